@@ -6,9 +6,9 @@ can get there before its ranks do. So a job with `--survive` could lose both cop
 **Cause.** Agents inherit the limit, and cannot ignore that signal.
 
 **Fix.** `ferry run --survive` refuses to start under a hard limit, and names it. A soft one is only a warning, which agents ignore. Without
-`--survive` the first process to reach the limit ends the job, whichever it is. An agent that a rank has started, as under MPI, [stays subject to the limit](time_limit_kills_unlaunched_agents.md).
+`--survive` the first process to reach the limit ends the job, whichever it is. Jobs without a launcher, as under MPI, [have their own page](time_limit_kills_unlaunched_agents.md).
 
-**Test.** `AJob.ThatIsToSurviveIsRefusedUnderAHardLimitOnTime`.
+**Test.** `AJob.ThatIsToSurviveIsRefusedUnderAHardLimitOnTime`. It fails on the programs of `fb4f3ef`, where that job starts and exits with 0.
 
 **Cost.** Such jobs are refused even if they would never have reached the limit.
 

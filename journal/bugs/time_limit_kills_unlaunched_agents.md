@@ -1,12 +1,18 @@
-# Open: without a launcher, a hard limit on processor time kills both holders
+# Without a launcher, a hard limit on processor time killed both holders
 
-**How it showed.** Three nodes start as under MPI, two of them under `ulimit -t 2`. A rank of the third keeps writing to memory that those
-two hold. The kernel kills both agents while their ranks sleep, and a get of a fenced word gives `FERRY_ERR_LOST`. The third node has no room for
-a copy; with room, a repair may finish between the two deaths.
+**How it showed.** Three nodes started as under MPI, two of them under `ulimit -t 2`. A rank of the third kept writing to memory that those
+two held. The kernel killed both agents while their ranks slept, and a get of a fenced word gave `FERRY_ERR_LOST`.
 
 **Cause.** An agent inherits the hard limit from the rank that starts it. It cannot ignore SIGKILL, and needs privilege to lift the limit.
 
-**Fix.** None yet. [`ferry run --survive` refuses such a job](hard_time_limit_kills_agents.md). To do so in `ferry_init_with` would refuse every MPI job under
-a hard limit, even one that never reaches it. That has not been tried. A soft limit does agents no harm.
+**Fix.** `ferry_init_with` refuses a job of several nodes if a rank that would start an agent has such a limit, as
+[`ferry run --survive` does](hard_time_limit_kills_agents.md). Every rank gets `FERRY_ERR_STATE` and the reason, before any agent runs.
+A soft limit does agents no harm.
 
-**Test.** [`open.time_limit_kills_unlaunched_agents`](../../tests/open/time_limit_kills_unlaunched_agents.sh), which is expected to fail.
+With `ferry run`, whoever cannot lift the limit can leave out `--survive`. Here `FERRY_ACCEPT_CPU_LIMIT=on` does the same. `libarmci` sets it,
+since it [keeps one copy](armci_has_one_copy.md) and any death ends its job.
+
+**Test.** `Unlaunched.AHardLimitOnOneAgentsTimeFailsEveryRank`. Jobs that must still start are in `ALimitOnTimeMayBeSoftOrAccepted`,
+`AJobOfOneNodeRunsUnderAHardLimitOnTime` and `armci.cpu_limit`. The script that first showed the loss is now refused at its start.
+
+**Cost.** Such jobs are refused even if they would never have reached the limit. There is one more setting.

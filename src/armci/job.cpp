@@ -41,12 +41,16 @@ void fail(std::string_view message, int code) {
 namespace {
 
 // Expelling a silent node would only lose its unmirrored memory, so unless told otherwise we give up first.
+// A limit on processor time takes no promise away, since any death ends the job.
 void start_ferry(MPI_Comm comm) {
   const bool choose_expel = !std::getenv("FERRY_EXPEL");
   const Duration expel = std::min<Duration>(job.settings.give_up + 3 * job.settings.timeout + 30s, 1000h);
   if (choose_expel) setenv("FERRY_EXPEL", (std::to_string(expel / 1ms) + "ms").c_str(), 0);
+  const bool choose_limit = !std::getenv("FERRY_ACCEPT_CPU_LIMIT");
+  if (choose_limit) setenv("FERRY_ACCEPT_CPU_LIMIT", "on", 0);
   const ferry_status status = ferry_init_mpi(comm);
   if (choose_expel) unsetenv("FERRY_EXPEL");
+  if (choose_limit) unsetenv("FERRY_ACCEPT_CPU_LIMIT");
   if (status != FERRY_OK) fail(ferry_last_error());
 }
 

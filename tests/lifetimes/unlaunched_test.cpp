@@ -18,9 +18,9 @@ class Unlaunched : public testing::Test {
 
   // Nobody is ever expelled, as under libarmci. A later setting overrides an earlier one.
   void start_rank(int count, const std::string& settings = "", const std::string& fatal_step = "") {
-    ranks.emplace_back(fmt::format("{} FERRY_EXPEL=1h FERRY_LEASE=500ms FERRY_RANKS_PER_NODE=1 {} exec " RANK_PROGRAM
-                                   " {} {} {} {}",
-                                   mark(ranks.size()), settings, scratch.path(), ranks.size(), count, fatal_step));
+    ranks.emplace_back(fmt::format(
+        "{} FERRY_EXPEL=1h FERRY_LEASE=500ms FERRY_RANKS_PER_NODE=1 {} exec {} " RANK_PROGRAM " {} {} {} {}",
+        mark(ranks.size()), settings, wrapper, scratch.path(), ranks.size(), count, fatal_step));
   }
   void start(int count) {
     for (int rank = 0; rank < count; ++rank) start_rank(count);
@@ -56,6 +56,7 @@ class Unlaunched : public testing::Test {
 
   const Scratch scratch;
   std::deque<Child> ranks;
+  std::string wrapper;  // Of the ranks that are started from now on.
 
  private:
   std::string mark(int rank) const { return fmt::format("TEST_RANK={}/{}", scratch.path(), rank); }
@@ -156,6 +157,34 @@ TEST_F(Unlaunched, AgentsOutliveWarnings) {
     for (int rank : {0, 1}) signal_agent(rank, number);
   tell(0, "read");
   EXPECT_EQ(ranks[0].wait(), 0);
+  end_job();
+}
+
+TEST_F(Unlaunched, AHardLimitOnOneAgentsTimeFailsEveryRank) {
+  start_rank(2);
+  wrapper = "prlimit --cpu=3600";
+  start_rank(2);
+  for (int rank : {0, 1}) tell(rank, "read");
+  for (Child& rank : ranks) {
+    EXPECT_EQ(rank.wait(), 7);
+    EXPECT_THAT(rank.output(), HasSubstr("ulimit -Ht"));
+  }
+  end_job();
+}
+
+TEST_F(Unlaunched, ALimitOnTimeMayBeSoftOrAccepted) {
+  wrapper = "prlimit --cpu=3600:unlimited";
+  start_rank(2);
+  wrapper = "prlimit --cpu=3600";
+  start_rank(2, "FERRY_ACCEPT_CPU_LIMIT=on");
+  for (const Child& rank : ranks) rank.await_output("ready");
+  end_job();
+}
+
+TEST_F(Unlaunched, AJobOfOneNodeRunsUnderAHardLimitOnTime) {
+  wrapper = "prlimit --cpu=3600";
+  for (int rank = 0; rank < 2; ++rank) start_rank(2, "FERRY_RANKS_PER_NODE=2");
+  for (const Child& rank : ranks) rank.await_output("ready");
   end_job();
 }
 

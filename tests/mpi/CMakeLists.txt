@@ -55,6 +55,7 @@ foreach(mpi openmpi mpich)
   mpi_test(armci.pause SETTINGS FERRY_TIMEOUT=300ms PRINTS "still waiting[^\n]*node 1.*PASSED  . 1 test"
            RUN armci_test --gtest_filter=*Pause)
   mpi_test(armci.suspension SETTINGS FERRY_TIMEOUT=300ms FERRY_GIVE_UP=8s RUN armci_test --gtest_filter=*Suspension)
+  mpi_test(armci.cpu_limit WRAPPER prlimit --cpu=3600 RUN newer_clients_test --gtest_filter=*Misaligned*)
   mpi_test(armci.selection RUN armci_test --gtest_filter=*ASelection*)
   mpi_test(armci.give_up SETTINGS FERRY_TIMEOUT=500ms FERRY_GIVE_UP=3s PRINTS "ends the job: gave up[^\n]*node 1"
            RUN armci_test --gtest_filter=*SilentNode*)

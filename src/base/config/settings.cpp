@@ -64,6 +64,8 @@ const SettingDefinition kDefinitions[] = {
      "Under MPI, splits each machine into nodes of this many ranks. 0 makes each machine one node."},
     {"FERRY_SEPARATE_JOBS", &Settings::separate_jobs, "off", "",
      "Lets each copy that mpirun or srun starts be a job of its own, which is otherwise refused as a mistake."},
+    {"FERRY_ACCEPT_CPU_LIMIT", &Settings::accept_cpu_limit, "off", "",
+     "Under MPI, lets a job of several nodes start under a hard ulimit -t, which can kill both holders of its memory."},
     {"FERRY_SUMS", &Settings::sums, "serial", "serial|relaxed",
      "For libarmci: relaxed lets floating-point accumulates merge, so that their rounding may vary."},
     {"FERRY_GIVE_UP", &Settings::give_up, "5min", "1ms..1000h",

@@ -24,7 +24,7 @@ struct Settings {
   bool trust_clock;
   bool merge, phase_exact;
   Switch pack;
-  bool separate_jobs;
+  bool separate_jobs, accept_cpu_limit;
   std::string sums, repair, keepers, interface, agent, log, connect;
 
   // Both throw std::invalid_argument with a message for the user. A FERRY_* name that is not in the table is an error.

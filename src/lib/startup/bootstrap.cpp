@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <sys/random.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -167,6 +168,16 @@ Endpoint choose_endpoint(const Settings& settings, const Placement& placement) {
   return at;
 }
 
+// An agent inherits this limit, and cannot ignore its SIGKILL. Both holders of some memory work alike, so they would
+// reach it together.
+void refuse_cpu_limit() {
+  if (rlimit time{}; getrlimit(RLIMIT_CPU, &time) == 0 && time.rlim_max != RLIM_INFINITY)
+    throw std::runtime_error("memory cannot be kept safe: the kernel would kill each agent after " +
+                             std::to_string(time.rlim_max) +
+                             " s of processor time; lift the hard limit (ulimit -Ht), or set only the soft one. To "
+                             "run all the same, set FERRY_ACCEPT_CPU_LIMIT=on");
+}
+
 std::string json(Endpoint endpoint) {
   return R"({"address":)" + std::to_string(endpoint.address) + R"(,"port":)" + std::to_string(endpoint.port) + '}';
 }
@@ -249,6 +260,8 @@ std::shared_ptr<Ticket> start_agents(const ferry_bootstrap& bootstrap, const Set
   std::vector<std::uint64_t> words;
   peers.together(true, [&] {
     placement = place(all, bootstrap.rank, charter.ranks_per_node);
+    const bool has_mirrors = std::ranges::max(placement.node_of) > 0;
+    if (placement.leads && has_mirrors && !settings.accept_cpu_limit) refuse_cpu_limit();
     if (placement.leads) listen = choose_endpoint(settings, placement);
     word = random_word();
     words.resize(bootstrap.ranks);
