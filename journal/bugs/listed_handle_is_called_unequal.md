@@ -1,11 +1,16 @@
-# Open: NumPy calls an unfinished read in a list unequal to its own data
+# NumPy called an unfinished read in a list unequal to its own data
 
-**How it showed.** `np.array_equal([a.get(wait=False)], [x])` gives `False`, though the array equals `x`.
+**How it showed.** `np.array_equal([a.get(wait=False)], [x])` gave `False`, though the array equalled `x`. So did `x[None] == [handle]`,
+with a warning of NumPy's that most programs never show.
 
-**Cause.** The handle refuses to become an array, and that function answers `False` to any exception from that.
+**Cause.** The handle refuses to become an array. `array_equal` and `array_equiv` answer `False` to any `Exception` from that, and ask no
+element of a list whether it takes the function. Before NumPy 1.25, `==` and `!=` do likewise.
 
-**Fix.** None yet. [A handle that is passed by itself raises](handle_is_called_unequal.md), since NumPy first asks whether it takes the function. NumPy asks no
-element of a list, so no exception can get through. The read could instead become an array by waiting, which would hide a forgotten `wait()`.
-That has not been tried.
+**Fix.** The refusal now gets through (`swallowed.py`). When one of those two functions asks, it is raised as a subclass that leaves `Exception`
+out of its bases. For `==` and `!=`, NumPy's warning becomes an error on that one line. A handle that became an array by waiting would have
+mended less: a segment has nothing to wait for, and [a read can fail](unreadable_view_is_called_unequal.md).
 
-**Test.** [`open.listed_handle_is_called_unequal`](../../tests/open/listed_handle_is_called_unequal.sh), which is expected to fail.
+**Test.** `test_numpy_does_not_call_a_listed_handle_unequal` in `Bindings.PythonValues`.
+
+**Cost.** An error from inside those two functions passes `except Exception`, though not a handler of its own class. They also refuse a view of a
+single element in a list, since NumPy reads that a second time, where no error can get out. Speed was not measured.

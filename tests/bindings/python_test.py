@@ -585,6 +585,16 @@ class Silence(unittest.TestCase):
             self.assertEqual(a[1], 2)
         ferry.agree(True)
 
+    def test_a_silent_part_is_not_called_unequal(self):
+        segment = survival.collective(ferry.alloc, 3, mirrored=False)
+        if ferry.rank() == 0:
+            stop_node(self.agent)
+            try:
+                self.assertRaises((ferry.Unreachable, ferry.Timeout), np.array_equal, segment[1], np.zeros(3))
+            finally:
+                os.killpg(self.agent, signal.SIGCONT)
+        ferry.agree(True)
+
     def test_a_lock_says_that_it_waits_and_gives_up_in_the_end(self):
         mutex = survival.collective(ferry.alloc, 1, np.int64)[0]
         with mutex.locked() if ferry.rank() == 1 else contextlib.nullcontext():

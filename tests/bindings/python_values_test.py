@@ -8,6 +8,7 @@ import itertools
 import operator
 import pickle
 import unittest
+import warnings
 
 import ferry
 import numpy as np
@@ -190,6 +191,34 @@ class Values(unittest.TestCase):
                 for compare in np.array_equal, np.array_equiv:
                     self.assertRaises(TypeError, compare, handle, self.model)
                     self.assertRaises(TypeError, compare, self.model, handle)
+
+    def test_numpy_does_not_call_a_listed_handle_unequal(self):
+        with ferry.array(self.model) as a, ferry.array(7) as single:
+            for handle in self.segment, self.remote.get(wait=False), a.get(wait=False):
+                for compare in np.array_equal, np.array_equiv:
+                    self.assertRaises(TypeError, compare, [handle], [self.model])
+                with warnings.catch_warnings():
+                    warnings.simplefilter("ignore")
+                    self.assertRaises(TypeError, lambda: self.model == handle)
+                    self.assertRaises((TypeError, DeprecationWarning), lambda: self.model[None] == [handle])
+                    self.assertRaises((ValueError, TypeError, DeprecationWarning), lambda: np.array([7]) != [single])
+                    self.assertRaises((TypeError, DeprecationWarning), operator.ne, self.model[None], [handle])
+            self.assertRaises(TypeError, np.array_equal, [single], [7])
+            with ferry.zeros(1) as one_tile:
+                self.assertRaises((TypeError, ferry.Error), one_tile.fill_tiles, lambda _: np.array_equal([single], [7]))
+            self.assertTrue(np.array_equal([a, self.remote], [self.model] * 2))
+            self.assertTrue(np.array_equal(self.remote[0, 1], 1))
+
+    def test_numpy_does_not_call_what_it_cannot_read_unequal(self):
+        with ferry.alloc(3) as segment, ferry.zeros(3) as a:
+            view, zeros = segment[0], np.zeros(3)
+        for compare in np.array_equal, np.array_equiv:
+            for operands in (view, zeros), (zeros, view), ([view], [zeros]), ([a], [zeros]):
+                self.assertRaises(ferry.ArgumentError, compare, *operands)
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore")
+            self.assertRaises(ferry.ArgumentError, lambda: zeros == view)
+            self.assertRaises((ferry.ArgumentError, DeprecationWarning), lambda: zeros == [view])
 
     def test_shape_and_type_cannot_be_set(self):
         with ferry.zeros(6) as a:

@@ -19,6 +19,7 @@ from .read_only import read_only
 from .reading import Reading
 from .remote import RemoteArray
 from .selection import Selection
+from .swallowed import never_swallowed
 from .tiling import Tiling, even_tile
 from .values import assigned, converted, unmasked
 
@@ -108,6 +109,7 @@ class GlobalArray(Arithmetic):
         for remote, part in self._pieces(selection):
             survival.finished(survival.started(remote.accumulate, block[part], scale))
 
+    @never_swallowed
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> np.ndarray:  # type: ignore
         if copy is False:
             raise ValueError("a global array cannot be read without a copy")

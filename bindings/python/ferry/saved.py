@@ -17,6 +17,7 @@ from .errors import check
 from .remote import strides_of
 from .segment import Segment
 from .selection import Selection
+from .swallowed import never_swallowed
 from .tiling import Tiling
 from .values import FixedAttributes, NoValue
 
@@ -46,7 +47,7 @@ class SavedArray(NoValue):
     has replaced this one, it raises DiskError."""
 
     _advice = "read it first, with a[...] or np.asarray(a)"
-    __array_ufunc__ = __iter__ = NoValue._refuse
+    __iter__ = NoValue._refuse
 
     def __init__(self, saved: OpenSave, index: int, dtype: np.dtype, tiling: Tiling, owners: Sequence[int]) -> None:
         self._saved, self._index, self._tiling, self._owners = saved, index, tiling, owners
@@ -65,6 +66,7 @@ class SavedArray(NoValue):
             self._read(self._owners[holder], offset, steps, block[(*in_block, ...)])
         return selection.result_of(block)
 
+    @never_swallowed
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> np.ndarray:  # type: ignore
         if copy is False:
             raise ValueError("a saved array cannot be read without a copy")

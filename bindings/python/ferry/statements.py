@@ -85,6 +85,10 @@ def _watching(kind):
     return type(kind.__name__, (kind,), {"_element": None, **methods})
 
 
+def is_comparing(frame):
+    return _instruction(frame)[0] in ("COMPARE_OP", "CONTAINS_OP")
+
+
 def _instruction(frame):
     """The name of the one that is running, and whether it is the read of an augmented assignment."""
     if frame is None:

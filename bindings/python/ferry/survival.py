@@ -98,7 +98,7 @@ def share_out(count, work, *, owners=None, description=(), dtype=None):
         except Inexact as warning:  # From a fence in the program's own function, which it has cut short.
             hold(warning)
             mine[0], error = 1, Error("a share of this call was cut short by an earlier sum that was inexact")
-        except Exception as raised:
+        except (Exception, Error, TypeError) as raised:  # See swallowed.py.
             mine[0], error = 1, raised
         results += collective(job.allreduce, mine)  # Each byte comes from one survivor, or from none.
         if results[0]:

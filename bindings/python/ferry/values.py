@@ -10,6 +10,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from . import lost_stores
+from .swallowed import never_swallowed, noting_failure
 
 
 class FixedAttributes:
@@ -39,11 +40,13 @@ class RemoteValues(FixedAttributes, SeenBySciPy, np.lib.mixins.NDArrayOperatorsM
 
     __hash__ = None  # type: ignore[assignment]
 
+    @never_swallowed
     def __array__(self, dtype=None, copy=None):
         if copy is False:
             raise ValueError("remote memory cannot become an array without a copy: see access() and in_place()")
         return lost_stores.as_array(self.get(), dtype, copy)
 
+    @noting_failure
     def __array_ufunc__(self, ufunc, method, *inputs, **options):
         targets = inputs[:1] if method == "at" else options.get("out", ())
         if any(isinstance(target, RemoteValues) for target in targets):
@@ -164,7 +167,8 @@ class NoValue(FixedAttributes, SeenBySciPy):
     def _refuse(self, *_, **__):
         raise TypeError(f"a {type(self).__name__} is not a value: {self._advice}")
 
-    __bool__ = __array__ = __contains__ = __copy__ = __deepcopy__ = __reduce__ = __reduce_ex__ = _refuse
+    __array__, __array_ufunc__ = never_swallowed(_refuse), noting_failure(_refuse)
+    __bool__ = __contains__ = __copy__ = __deepcopy__ = __reduce__ = __reduce_ex__ = _refuse
     __hash__ = object.__hash__
 
     def __eq__(self, other):
