@@ -1,12 +1,16 @@
-# Open: on one node, a stopped rank gets a task's other accumulates refused
+# On one node, a stopped rank got a task's other accumulates refused
 
-**How it showed.** In a job of one node, a rank is stopped in the middle of a write. Another rank's task adds to the same word, which times out.
-Its next accumulate, into its own rank's memory, gives `FERRY_ERR_UNREACHABLE`. Outside a pool that one succeeds. No sum is wrong.
+**How it showed.** In a job of one node, a rank was stopped in the middle of a write. Another rank's task added to the same word, which timed out.
+Its next accumulate, into its own rank's memory, gave `FERRY_ERR_UNREACHABLE`. Outside a pool that one succeeds. No sum was wrong.
 
-**Cause.** With one node nothing is logged, and one mark says how far a task has come (`memory/shard/unlogged_tasks.h`). So its parts must apply in
-order, and `Attempt::accumulate` waits for all of the rank's earlier writes, whatever their targets.
+**Cause.** With one node nothing is logged, and one mark said how far a task had come (`memory/shard/unlogged_tasks.h`). So its parts had to apply in
+order, and each accumulate waited for all of the rank's earlier writes, whatever their targets.
 
-**Fix.** None yet. [With several nodes the task goes on](task_refused_for_another_target.md), since each target has a tally of its own. One node would need
-a mark for each target, or a queue that keeps the later accumulates in order. Neither has been tried.
+**Fix.** A task has a mark for each of its targets, as [it has a tally with several nodes](task_refused_for_another_target.md). The wait is gone.
+An accumulate behind a stuck one is deferred, as on several nodes.
 
-**Test.** [`open.task_refused_behind_stopped_rank`](../../tests/open/task_refused_behind_stopped_rank.sh), which is expected to fail.
+**Test.** `TaskBehindAStoppedRank.AddsToOtherTargetsAndCountsOnceIfItsRankDies`. `TaskBehindAStoppedRank.LosesNoneOfTwoEqualAccumulates` expected
+its second accumulate to be refused, and the task to be run again. It now expects the same sum from one run.
+
+**Cost.** A rank's 256 marks now serve as many pairs of a thread and a target, not as many threads. Further pairs go through the agent. Speed was
+not measured.

@@ -10,8 +10,8 @@ It tries again when the task has made twice as many.
 
 **Test.** `TaskBesideAPause.AddsToHealthyNodesWithoutAnError`.
 
-**Cost.** After such a silence a long task does without partial sums for a while. Speed was not measured. In a job of one node a task's
-accumulates still apply in order, so one that waits for a stopped rank [holds up the task's later ones](task_refused_behind_stopped_rank.md).
+**Cost.** After such a silence a long task does without partial sums for a while. Speed was not measured. A job of one node
+[needed a fix of its own](task_refused_behind_stopped_rank.md).
 
 **Attack.** A reviewer who did not write it ran the README's loop through long pauses on two and three nodes, with more terms than the
 staging memory holds, and killed a rank whose accumulate had just been deferred. The sums were right.

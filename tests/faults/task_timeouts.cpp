@@ -186,7 +186,7 @@ TEST(TaskWithoutOutputs, RunsOnceThoughAGetTimesOut) {
   expect_end(job, input, 0, 0);
 }
 
-// In a job of one node an accumulate waits for the rank's earlier writes, and cannot be deferred.
+// The first accumulate waits with the agent, and the second is deferred behind it.
 TEST(TaskBehindAStoppedRank, LosesNoneOfTwoEqualAccumulates) {
   Job job({1, 2, {"FERRY_TIMEOUT=1s"}});
   const ferry_address sum = {job.allocate(MiB), 0, 0};
@@ -199,16 +199,39 @@ TEST(TaskBehindAStoppedRank, LosesNoneOfTwoEqualAccumulates) {
   job.await_paused(1);
   job.on(0, [=] {
     EXPECT_STATUS(add_one(), FERRY_ERR_TIMEOUT);
-    EXPECT_STATUS(add_one(), FERRY_ERR_UNREACHABLE);
+    EXPECT_STATUS(add_one(), FERRY_ERR_TIMEOUT);
   });
   job.resume(0);
   job.finish(1);
   job.on(0, [=] { EXPECT_OK(add_one()); });
+  expect_end(job, sum, 1003, 0);
+}
+
+// The second stuck accumulate dies with its rank. That a later one has counted must not vouch for it.
+TEST(TaskBehindAStoppedRank, AddsToOtherTargetsAndCountsOnceIfItsRankDies) {
+  Job job({1, 3, {"FERRY_TIMEOUT=1s"}});
+  const ferry_address stuck = {job.allocate(MiB), 1, 0}, own = {stuck.segment, 0, 0};
+  job.on(1, [=] { stop_at_first_store(stuck); });
+  job.on_all([=] { ASSERT_OK(patiently([=] { return ferry_tasks_begin(2, &own.segment, 1, &pool); })); });
+  for (int rank : {0, 1}) job.on(rank, [] { EXPECT_TRUE(next()); });
+  job.start(1, [=] { EXPECT_OK(add(stuck, 1000)); });
+  job.await_paused(1);
+  const auto run = [=](ferry_status behind_rank_1) {
+    EXPECT_OK(add(own, 1));
+    EXPECT_STATUS(add(stuck, 1), behind_rank_1);
+    EXPECT_STATUS(add(stuck, 10), behind_rank_1);
+    EXPECT_OK(add(own, 10));
+  };
+  job.on(0, [=] { run(FERRY_ERR_TIMEOUT); });
+  job.crash_rank(0);
+  job.resume(0);
+  job.finish(1);
   job.on_all([=] {
-    while (next())
-      for (int term = 0; term < 3; ++term) EXPECT_OK(add_one());
+    while (next()) run(FERRY_OK);
+    EXPECT_STATUS(patiently([] { return ferry_tasks_end(pool); }), FERRY_ERR_RANKS_FAILED);
+    EXPECT_EQ(get(own), 11u);
+    EXPECT_EQ(get(stuck), 1011u);
   });
-  expect_end(job, sum, 1003, 1);
 }
 
 // The window of parts that may go to partial sums cannot move while the first write is stuck.

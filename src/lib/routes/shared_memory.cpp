@@ -8,7 +8,7 @@ template <class Apply>
 bool SharedMemoryRoute::apply_for_task(ShardId shard, const Action& action, const Piece* piece, Apply apply) const {
   const std::lock_guard lock(unlogged_tasks_mutex_);
   UnloggedTasks& tasks = attachment_.memory().local_rank(attachment_.local_rank()).unlogged_tasks;
-  if (!action.receipt.is_empty() && !tasks.find_place(action.receipt)) return false;
+  if (!action.receipt.is_empty() && !tasks.find_place(shard, action.receipt)) return false;
   if (piece != nullptr) piece->store_runs(tasks.runs);
   tasks.begin_write(shard, action);
   apply(&tasks.before);

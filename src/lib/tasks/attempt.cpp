@@ -41,8 +41,15 @@ void Counted::add(Rank rank, const TaskTally& tally) {
   checks_[tally.end] = tally.check;
 }
 
+void Counted::add_mark(Rank home, std::uint32_t end, std::uint32_t check) {
+  if (end == 0) return;
+  marked_ends_[home] = std::max(marked_ends_[home], end);
+  checks_[end] = check;
+}
+
 bool Counted::has(std::uint32_t part, Rank home) const {
   if (part < window_) return true;
+  if (const auto marked = marked_ends_.find(home); marked != marked_ends_.end() && part < marked->second) return true;
   if (part - window_ < kWindowParts) return in_window_[part - window_];
   const auto end = ends_.find(home);
   return end != ends_.end() && part < end->second;
@@ -55,12 +62,8 @@ bool Counted::differs_at(const Receipt& piece) const {
 
 // ---- Attempt ----
 
-Attempt::Attempt(Rma& rma, std::optional<Receipt> name, bool in_order, Counted counted)
-    : rma_(rma),
-      has_receipts_(name),
-      in_order_(in_order),
-      counted_(std::move(counted)),
-      last_(name.value_or(Receipt{})) {
+Attempt::Attempt(Rma& rma, std::optional<Receipt> name, Counted counted)
+    : rma_(rma), has_receipts_(name), counted_(std::move(counted)), last_(name.value_or(Receipt{})) {
   last_.window = counted_.window();
 }
 
@@ -82,11 +85,7 @@ Status Attempt::accumulate(PartialSums* sums, const Write& write, const Patch& p
     // To move the window would erase the bits of parts that a later run has yet to come to. So that run diverts
     // nothing.
     if (!counted_.is_empty()) sums = nullptr;
-    if (in_order_) {
-      if (const Status status = await_earlier_writes()) return status;
-    } else if (sums != nullptr && reach - last_.window > kWindowParts) {
-      try_to_move_window();
-    }
+    if (sums != nullptr && reach - last_.window > kWindowParts) try_to_move_window();
   }
 
   Status status = issue(sums, numbered, patch);
@@ -130,13 +129,6 @@ void Attempt::try_to_move_window() {
     next_try_ = 2 * std::uint64_t{last_.end()} + 1;
 }
 
-Status Attempt::await_earlier_writes() {
-  const Status status = planted(Bug::window_without_fence) ? FERRY_OK : rma_.flusher.settle();
-  if (status == FERRY_ERR_TIMEOUT) return explain(FERRY_ERR_UNREACHABLE, "the task's earlier writes are still stuck");
-  if (status == FERRY_OK) last_.window = last_.end();
-  return status;
-}
-
 Status Attempt::accumulate_by_pieces(PiecewiseWrite& whole, PartialSums* sums, Write& write, const Patch& patch) {
   Receipt& receipt = write.model.receipt = last_;
   bool going = true;
@@ -158,7 +150,7 @@ bool Attempt::add_what_is_missing(PiecewiseWrite& out, const Write& write, const
   const auto is_counted = [&](std::uint32_t part) { return counted_.has(part, owner_of(write.destination)); };
   std::uint32_t counted = 0;
   for (std::uint32_t part = all.first; part < all.end(); ++part) counted += is_counted(part);
-  if (counted == 0) return add(out, write, piece);
+  if (counted == 0) return out.add(write, piece);
   if (counted == all.parts) return true;
 
   const Rows& row = piece.rows[0];
@@ -170,12 +162,6 @@ bool Attempt::add_what_is_missing(PiecewiseWrite& out, const Write& write, const
     if (!add_what_is_missing(out, some, Piece(row.part(from, to)))) return false;
   }
   return true;
-}
-
-// The pieces of one call go to one shard, so they too apply in order. With a window each, no two are ever merged.
-bool Attempt::add(PiecewiseWrite& out, Write write, const Piece& piece) const {
-  if (in_order_) write.model.receipt.window = write.model.receipt.first;
-  return out.add(write, piece);
 }
 
 }  // namespace ferry

@@ -14,6 +14,7 @@ namespace ferry {
 class Counted {
  public:
   void add(Rank rank, const TaskTally& tally);
+  void add_mark(Rank home, std::uint32_t end, std::uint32_t check);  // See memory/shard/unlogged_tasks.h.
 
   bool is_empty() const { return checks_.empty(); }
   bool is_inexact() const { return inexact_; }  // Some task of the pool took an exact sum out of its range.
@@ -27,15 +28,15 @@ class Counted {
   std::uint32_t window_ = 0;  // The latest that any shard has seen.
   std::bitset<kWindowParts> in_window_;
   std::map<Rank, std::uint32_t> ends_;
+  std::map<Rank, std::uint32_t> marked_ends_;      // These hold within the window too.
   std::map<std::uint32_t, std::uint32_t> checks_;  // By the end of a tally.
   bool inexact_ = false;
 };
 
 class Attempt {
  public:
-  // `name` has the task and its cell, if there are to be receipts. With `in_order`, each call applies only after all
-  // earlier ones.
-  Attempt(Rma& rma, std::optional<Receipt> name, bool in_order, Counted counted = {});
+  // `name` has the task and its cell, if there are to be receipts.
+  Attempt(Rma& rma, std::optional<Receipt> name, Counted counted = {});
 
   // As Writer::write. `sums` may be null. Gives FERRY_ERR_TASK once the task is seen to differ from an earlier run.
   // A call that times out is accepted if at all possible, since the program may not look at its status.
@@ -55,13 +56,11 @@ class Attempt {
   Status issue(PartialSums* sums, Write& write, const Patch& patch);
   Status defer(Write& write, const Patch& patch);
   void try_to_move_window();
-  Status await_earlier_writes();
   Status accumulate_by_pieces(PiecewiseWrite& whole, PartialSums* sums, Write& write, const Patch& patch);
   bool add_what_is_missing(PiecewiseWrite& out, const Write& write, const Piece& piece);
-  bool add(PiecewiseWrite& out, Write write, const Piece& piece) const;
 
   Rma& rma_;
-  const bool has_receipts_, in_order_;
+  const bool has_receipts_;
   const Counted counted_;
   Receipt last_;                // Of the latest piece, but with the present window.
   Calls made_, taken_;          // Since the last rewind, and in all.

@@ -159,10 +159,9 @@ Status Pool::gather(Worker& me) {
 }
 
 void Pool::start_attempt(Worker& me, Counted counted) {
-  const bool in_order = attachment_.memory().shape().nodes == 1;  // See memory/shard/unlogged_tasks.h.
   std::optional<Receipt> name;  // With an unmirrored output no other thread ever runs the task, so it needs none.
   if (!plan_.hidden->unmirrored) name = ledger_.name_of(me.held.cell, me.held.value.task());
-  me.attempt.emplace(rma_, name, in_order, std::move(counted));
+  me.attempt.emplace(rma_, name, std::move(counted));
 }
 
 // The thread knows what it has added, so the task stays in its cell as it is, and may be begun any number of times.

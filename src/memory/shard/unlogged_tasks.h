@@ -1,8 +1,8 @@
 // How a task counts exactly once in a job of one node, where ranks write in shared memory and nothing is logged.
 //
-// There a task's parts apply strictly in order, so the last one says it all. No lane sees them, so the rank marks it
-// here, for whoever runs the task again. It also saves the bytes that it is about to change. If it dies before it has
-// set the mark, the lane takes the write back.
+// There no part goes to a partial sum, and those for one shard apply in order. So each shard's last part says it all.
+// No lane sees them, so the rank marks it here, for whoever runs the task again. It also saves the bytes that it is
+// about to change. If it dies before it has set the mark, the lane takes the write back.
 #pragma once
 
 #include <algorithm>
@@ -13,7 +13,7 @@
 namespace ferry {
 
 struct UnloggedTasks {
-  // A rank that works on more cells than this has the agent make their writes.
+  // One for each task in hand and each of its targets. A rank that needs more has the agent make those writes.
   static constexpr std::uint32_t kMarks = 256;
 
   struct Mark {
@@ -21,6 +21,7 @@ struct UnloggedTasks {
       std::uint32_t end, check;
     };
     std::uint32_t cell;
+    ShardId shard;
     std::atomic<std::uint64_t> task;
     std::atomic<Reached> reached;
   };
@@ -35,16 +36,25 @@ struct UnloggedTasks {
   BeforeImage before;
   std::uint32_t place;  // Of its mark, if it has a receipt.
 
-  // Gives the receipt's cell a mark, unless all are taken.
-  bool find_place(const Receipt& receipt) {
-    for (place = 0; place < used && marks[place].cell != receipt.cell;) ++place;
-    if (place == kMarks) return false;
-    if (place == used || marks[place].task != receipt.task) {
-      marks[place].cell = receipt.cell;
-      marks[place].reached = Mark::Reached{};
-      marks[place].task = receipt.task;
-      if (place == used) ++used;
+  // Gives the receipt's task a mark for the target, unless all are taken. Those of the cell's earlier tasks are free.
+  bool find_place(ShardId target, const Receipt& receipt) {
+    const std::uint32_t end = used;
+    std::uint32_t free = end;
+    for (place = 0; place < end; ++place) {
+      const Mark& mark = marks[place];
+      if (mark.cell != receipt.cell) continue;
+      if (mark.task != receipt.task)
+        free = std::min(free, place);
+      else if (mark.shard == target)
+        return true;
     }
+    place = free;
+    if (place == kMarks) return false;
+    marks[place].reached = Mark::Reached{};
+    marks[place].cell = receipt.cell;
+    marks[place].shard = target;
+    marks[place].task = receipt.task;
+    if (place == end) ++used;
     return true;
   }
 
@@ -66,14 +76,11 @@ struct UnloggedTasks {
     return writing && (rows.receipt.is_empty() || marks[place % kMarks].reached.load().end != rows.receipt.end());
   }
 
-  // For any rank to ask, about a task that nobody is running.
-  TaskTally tally_of(std::uint64_t task) const {
-    for (const Mark& mark : std::span(marks, std::min<std::uint32_t>(used, kMarks))) {
-      if (mark.task != task) continue;
-      const auto [end, check] = mark.reached.load();
-      return {.task = task, .window = end, .end = end, .check = check};
-    }
-    return {};
+  // For any rank to ask, about a task that nobody is running. Calls visit(ShardId, Mark::Reached).
+  template <class Visit>
+  void for_each_mark(std::uint64_t task, Visit visit) const {
+    for (const Mark& mark : std::span(marks, std::min<std::uint32_t>(used, kMarks)))
+      if (mark.task == task) visit(mark.shard, mark.reached.load());
   }
 
  private:
