@@ -14,7 +14,7 @@ using Kind = EtcdError::Kind;
 
 // A hung member costs this much. The limit doubles, three times at most, whenever all members have failed in turn.
 constexpr Duration kFirstLimit = 1500ms;
-constexpr int kGrpcNotFound = 5, kGrpcPermissionDenied = 7;
+constexpr int kHttpOk = 200, kGrpcNotFound = 5, kGrpcPermissionDenied = 7;
 
 std::string to_base64(std::string_view bytes) {
   std::string text(sodium_base64_ENCODED_LEN(bytes.size(), sodium_base64_VARIANT_ORIGINAL), '\0');
@@ -236,10 +236,13 @@ Json EtcdClient::exchange(const std::string& path, const Json& request) {
     const std::string line = transfer->received.substr(0, transfer->received.find('\n')).substr(0, 200);
     fail(line.starts_with("CommonName") ? Kind::refused : Kind::unavailable, "unexpected reply: " + line);
   }
-  if (!reply.empty() && !reply.contains("header") && !reply.contains("result")) {
+  long status = 0;
+  curl_easy_getinfo(transfer->easy, CURLINFO_RESPONSE_CODE, &status);
+  if (status != kHttpOk || (!reply.empty() && !reply.contains("header") && !reply.contains("result"))) {
+    // It may come from a proxy, whose fields are of other types than etcd's.
     const Json& error = reply.contains("error") && reply["error"].is_object() ? reply["error"] : reply;
-    const std::string message = error.value("message", transfer->received.substr(0, 200));
-    const int code = error.value("code", 0);
+    const Json said = error.value("message", Json()), code = error.value("code", Json());
+    const std::string message = said.is_string() ? said.get<std::string>() : transfer->received.substr(0, 200);
     if (code == kGrpcNotFound && message.find("lease") != message.npos) throw EtcdError(Kind::no_lease, message);
     if (message.find("has been compacted") != message.npos) throw EtcdError(Kind::compacted, message);
     if (message.find("space exceeded") != message.npos) fail(Kind::full, message);
@@ -307,7 +310,7 @@ void EtcdClient::read_watch() {
   bool ended = false;
   for (std::size_t end; !ended && (end = text.find('\n')) != text.npos; text.erase(0, end + 1)) {
     const Json line = Json::parse(text.begin(), text.begin() + end, nullptr, false);
-    if (!line.contains("result")) return watch_.reset();
+    if (!line.contains("result") || !line["result"].is_object()) return watch_.reset();
     const Json& result = line["result"];
     std::vector<Entry> puts;
     std::set<std::string> deleted;

@@ -1,10 +1,13 @@
 #include <fmt/format.h>
+#include <poll.h>
 #include <signal.h>
+#include <sys/socket.h>
 
 #include <atomic>
 #include <deque>
 #include <thread>
 
+#include "net/socket.h"
 #include "store/etcd_cluster.h"
 #include "store/etcd_place.h"
 #include "store/recorder.h"
@@ -295,6 +298,30 @@ TEST_F(EtcdLog, KeepsTheLastOfEventsThatRepeatInAnOutage) {
 TEST_F(EtcdLog, HasALeaseThatOutlastsAnySuspension) {
   const auto lease = nlohmann::json::parse(etcd.control(fmt::format("lease timetolive -w json {:x}", run.lease)));
   EXPECT_GT(std::chrono::seconds(lease.at("ttl").get<std::int64_t>()), std::chrono::years(1));
+}
+
+// As a proxy answers while the etcd behind it is away.
+TEST(EtcdBehindAProxy, IsUnavailableWhateverTheErrorLooksLike) {
+  for (const std::string body :
+       {R"({"code":"Unavailable","message":"no upstream"})", R"({"message":null})", R"({"result":"error"})", "{}"}) {
+    const Fd listener = listen_tcp({kLoopback, 0});
+    const std::string reply = fmt::format(
+        "HTTP/1.1 503 Unavailable\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}\n", body.size() + 1, body);
+    const std::jthread proxy([&](std::stop_token stop) {
+      for (std::vector<Fd> callers; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
+        Fd caller = accept_tcp(listener.get());
+        if (!caller) continue;
+        pollfd request{caller.get(), POLLIN};
+        poll(&request, 1, 10'000);
+        send(caller.get(), reply.data(), reply.size(), MSG_NOSIGNAL);
+        callers.push_back(std::move(caller));
+      }
+    });
+    EtcdClient client({.urls = {fmt::format("http://127.0.0.1:{}", local_endpoint(listener.get()).port)}}, 0);
+    EXPECT_THROW(client.get("/"), EtcdError) << body;
+    client.watch("/", 1, {});
+    EXPECT_NO_THROW(while (client.is_watching()) client.wait(10ms)) << body;
+  }
 }
 
 TEST(EtcdSecurity, NeedsTheCertificatesAndThePassword) {
