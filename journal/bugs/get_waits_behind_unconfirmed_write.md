@@ -1,12 +1,23 @@
-# Open: a get waits behind a write that was under way at a pause
+# A get waited behind a write to other bytes that was under way at a pause
 
-**How it showed.** More of what stays of [gets_wait_behind_held_write](gets_wait_behind_held_write.md). One node of two is paused, and 50 ms later
-a rank of the other makes one put. Its neighbour never writes, but its gets of other bytes of that part time out for the whole pause.
-The check counts this as `held-gets`.
+**How it showed.** K33, as [gets_wait_behind_held_write](gets_wait_behind_held_write.md). One node of two was paused, and 50 ms later
+a rank of the other made one put. Its neighbour never wrote, but its gets of other bytes of that part timed out for the whole pause.
 
-**Cause.** By reading: the put was applied before the silence was noticed, and its second copy is in doubt. A get may show only what both
-copies have, and waits for every such write to the part, whichever bytes it touched.
+**Cause.** The put was applied before the silence was noticed, so it was in the primary's tail, and the dormant copy might lack it. A get may
+show only what both copies have, and the primary refused every get while it had a tail.
 
-**Fix.** None was tried. A get could pass if the primary kept the ranges of those writes. The call's error comes in time, and nothing is lost.
+**Fix.** A primary that begins to serve beside a dormant copy lists the bytes that its tail touches, and refuses only gets of those
+(`core/replication/tail_bytes.h`). All other bytes are the same in both copies, which is also what a rejoin relies on. An allocation or a free
+in the tail counts for its whole segment, and any write for the tallies. Beyond 4,096 rows, a strided write counts from its first byte to its last.
 
-**Test.** [`open.get_waits_behind_unconfirmed_write`](../../tests/open/get_waits_behind_unconfirmed_write.sh), which is expected to fail.
+The gets that now pass would have restarted the timeout of one that is refused, as in [neighbours_gets_stop_the_clock](neighbours_gets_stop_the_clock.md).
+So beside a dormant copy an answer is progress only if no older request waits.
+
+A get of the written bytes still waits, since either answer could be taken back. So do all gets once a rank has failed: the dormant copy
+may have a write of that rank, and only that copy knows to which bytes.
+
+**Test.** `Pause.OfOneOfTwoNodesHoldsUpOnlyTheGetsOfUnconfirmedBytes`, in `faults`. In the simulator,
+`Service.AGetWaitsOnlyForTheUnconfirmedWritesToItsBytes`, `Service.AGetThatPassesOneOfUnconfirmedBytesIsNoProgressForIt` and `TailBytes.*`.
+With no get refused at all, the simulator's random jobs lost a write that had been seen, within 600 seeds.
+
+**Cost.** One pass over the tail at the failover, and a search for each get while the copy is dormant. Speed not measured.

@@ -322,6 +322,21 @@ TEST(Pause, OfOneOfTwoNodesHoldsWritesBackSoThatTheOthersCrashLosesNothing) {
   job.on(1, [=] { EXPECT_EQ(get(fenced), 42u); });
 }
 
+// The lease is long enough for the put to be applied before the pause is noticed.
+TEST(Pause, OfOneOfTwoNodesHoldsUpOnlyTheGetsOfUnconfirmedBytes) {
+  Shape shape = ring(2, 2);
+  shape.settings.push_back("FERRY_LEASE=2s");
+  Job job(shape);
+  const ferry_address written = {job.allocate(16), 0, 0}, beside = {written.segment, 0, 8};
+  job.on(0, [=] { put(beside, 42), flush(0); });
+  job.pause_node(1);
+  job.on(1, [=] { put(written, 1); });
+  await("node 0 to go on alone", [&] { return job.counter(0, &ferry_counters::failovers) >= 4; });
+  job.on(0, [=] { EXPECT_EQ(get(beside), 42u); });
+  job.resume(1);
+  job.on(1, [=] { EXPECT_EQ(get(written), 1u); });
+}
+
 // The pause outlasts the timeout several times, and so the loop would end early if it saw that.
 TEST(Pause, OfBothHoldersLosesNothingHoweverLongItLasts) {
   Job job(ring(3, 1, "2s"));

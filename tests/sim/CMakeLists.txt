@@ -59,7 +59,7 @@ target_sources(sim_scenarios PRIVATE get_window_test.cpp news_of_failures_test.c
 target_sources(sim_scenarios PRIVATE overload_test.cpp)
 target_sources(sim_scenarios PRIVATE holders_test.cpp moves_test.cpp refill_test.cpp)
 target_sources(sim_scenarios PRIVATE blocks_test.cpp frozen_clocks_test.cpp placements_test.cpp)
-target_sources(sim_scenarios PRIVATE expulsions_test.cpp machines_test.cpp service_test.cpp)
+target_sources(sim_scenarios PRIVATE expulsions_test.cpp machines_test.cpp service_test.cpp tail_bytes_test.cpp)
 # In six parts of four processes each, since TSan makes them twenty times as slow.
 foreach(part RANGE 5)
   set(scenarios sh -c "seq ${part} 6 23 | xargs -P 4 -I % env GTEST_TOTAL_SHARDS=24 GTEST_SHARD_INDEX=% \"$0\" --gtest_brief=1"

@@ -84,6 +84,36 @@ TEST_P(Service, AGetThatPassesHeldWritesIsNoProgressForThem) {
   EXPECT_EQ(queue_news(n0), news);
 }
 
+TEST_P(Service, AGetWaitsOnlyForTheUnconfirmedWritesToItsBytes) {
+  start({.node_of = {0, 0, 0, 1}, .rules = {.lease = kLease, .expel = 40 * kLease}});
+  const Segment written = std::exchange(segment, Segment{SegmentId{kSegmentSlots + 2}});
+  all(alloc);
+  job->pause(n1, kLong);
+  job->process(r0).give({.what = put, .segment = written, .target = r0, .relayed = seed() % 2 == 0});
+  await([&] { return placement(r0).holds_writes; });
+  job->process(r2).give({get, written, r0});
+  pass(kLease / 4);
+  expect_get_within(kLease, r1, r0);
+  EXPECT_FALSE(is_idle(r2));
+}
+
+TEST_P(Service, AGetThatPassesOneOfUnconfirmedBytesIsNoProgressForIt) {
+  start({.node_of = {0, 0, 1}, .rules = {.lease = kLease, .expel = 40 * kLease}});
+  const Segment written = std::exchange(segment, Segment{SegmentId{kSegmentSlots + 2}});
+  all(alloc);
+  job->network.back_off(n0, n1, kLease);
+  job->process(r2).give({put, written, r0});
+  pass(kLease / 16);
+  job->pause(n1, kLong);
+  await([&] { return placement(r0).holds_writes; });
+  job->process(r0).give({get, written, r0});
+  pass(kLease);
+  const std::uint32_t news = queue_news(n0);
+  for (int i = 0; i < 20; ++i) expect_get_within(kLease, r1, r0), pass(kLease / 16);
+  EXPECT_FALSE(is_idle(r0));
+  EXPECT_EQ(queue_news(n0), news);
+}
+
 TEST_P(Service, AGetThatPassesOneWhichAwaitsTheMirrorIsNoProgressForIt) {
   start({.node_of = {0, 1, 2, 3, 3}, .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease}});
   const Segment written = std::exchange(segment, Segment{SegmentId{kSegmentSlots + 2}});

@@ -240,10 +240,14 @@ void Stream::note_progress() {
 void Stream::on_round() {
   const auto answered = context_.late_answers.find(awaited_node());
   if (answered == context_.late_answers.end() || !is_waiting()) return;
-  const auto is_older = [&](const Request& request) { return request.work.accepted_in < answered->second; };
+  if (!waits_since_before(answered->second)) note_progress();
+}
+
+bool Stream::waits_since_before(std::uint64_t round) const {
+  const auto is_older = [&](const Request& request) { return request.work.accepted_in < round; };
   for (const Requests* list : {&writes_, &gets_, &unsent_gets_})
-    if (std::ranges::any_of(*list, is_older)) return;
-  note_progress();
+    if (std::ranges::any_of(*list, is_older)) return true;
+  return false;
 }
 
 void Stream::give_up() {
@@ -351,7 +355,9 @@ void Stream::on_data(NodeId from, const wire::Data& data, Bytes payload) {
   }
   backoff_.reset();
   const bool passes_writes = placement_.holds_writes || get->sequence > acked_ || get->work.action.has(Action::sealed);
-  if (get == gets_.begin() && (writes_.empty() || !passes_writes)) note_progress();
+  // A get of bytes that a dormant copy may lack is refused again and again, and so is seldom the first.
+  const bool passes_gets = placement_.dormant && waits_since_before(get->work.accepted_in);
+  if (get == gets_.begin() && (writes_.empty() || !passes_writes) && !passes_gets) note_progress();
   finish(gets_, get, {0, data.status});
   send_unsent();
 }

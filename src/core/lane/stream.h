@@ -109,6 +109,7 @@ class Stream {
   void send_unsent();
   void finish(Requests& list, Requests::iterator request, Result result);
   bool is_waiting() const { return !writes_.empty() || !gets_.empty() || !unsent_gets_.empty(); }
+  bool waits_since_before(std::uint64_t round) const;
   bool is_idle() const { return held_.empty() && ready_.empty() && !is_waiting(); }
   std::uint64_t sent() const { return unsent_ == writes_.end() ? numbered_ : unsent_->sequence - 1; }
   bool is_returning() const { return acked_ < put_off_until_; }

@@ -118,6 +118,7 @@ void Primary::mark_cut_off() {
 void Primary::serve() {
   FERRY_CHECK(state_ == State::waiting && placement_.serves());
   state_ = State::serving;
+  if (placement_.dormant) tail_bytes_ = TailBytes(tail_);
   for (auto& [origin, progress] : replica_.filter()) progress.durable = progress.applied;
   unbar_gate();
   gate_.mirror = placement_.mirror;
@@ -142,11 +143,17 @@ void Primary::propose(EventKind kind, std::uint32_t epoch, std::int32_t status) 
 }
 
 // Once a rank has been reported, nothing more from it may appear. But the previous holder would bring back any write of
-// it that only that copy has. So if there may be one, nobody is shown its absence while that copy counts. Nor is
-// anybody shown a write that a dormant copy may lack. Gets wait meanwhile: that copy may yet be the last.
-bool Primary::must_withhold() const {
+// it that only that copy has. So if there may be one, nobody is shown its absence while that copy counts.
+bool Primary::must_withhold_all() const {
   const bool may_reappear = replica_.cut_off() < context_.view->failures() && !planted(Bug::serve_past_a_failure);
-  return replica_.is_damaged() || (placement_.dormant && (may_reappear || !tail_.empty()));
+  return replica_.is_damaged() || (placement_.dormant && may_reappear);
+}
+
+// Nor is anybody shown a write that a dormant copy may lack. Gets of its bytes wait: that copy may yet be the last.
+bool Primary::must_withhold(const Request& request) const {
+  const auto* get = std::get_if<wire::Get>(&request.message);
+  if (get == nullptr) return placement_.holds_writes || must_withhold();
+  return must_withhold_all() || (placement_.dormant && tail_bytes_.affects(get->action, request.payload.bytes()));
 }
 
 // Requests are refused meanwhile, so the log drains. Without another copy the stores stand, as a put that was cut
@@ -286,7 +293,7 @@ bool Primary::admit(const Request& request) {
   if (state_ != State::serving || is_handing_over()) return false;
   const auto* write = std::get_if<wire::Write>(&request.message);
   const bool is_write = write != nullptr;
-  if ((is_write && placement_.holds_writes) || must_withhold()) return false;
+  if (must_withhold(request)) return false;
   if (is_write && own_.is_full()) close_local_log();
   // An agent that is short of memory has a small quota, and beyond it one write for all other nodes together.
   const bool is_short = context_.memory.header().short_of_memory.load(std::memory_order_relaxed);

@@ -16,6 +16,7 @@
 #include "core/lane/stream.h"
 #include "core/replication/refetch.h"
 #include "core/replication/repair.h"
+#include "core/replication/tail_bytes.h"
 
 namespace ferry {
 
@@ -74,7 +75,9 @@ class Primary {
   void stop();
   void mark_cut_off();
   void propose(EventKind kind, std::uint32_t epoch, std::int32_t status = 0);
-  bool must_withhold() const;
+  bool must_withhold() const { return must_withhold_all() || (placement_.dormant && !tail_.empty()); }
+  bool must_withhold_all() const;
+  bool must_withhold(const Request& request) const;
   void mend();
   void follow_invitation();
   void abandon_third_copy();
@@ -125,6 +128,8 @@ class Primary {
   Replica& replica_;
   Gate& gate_;
   Tail& tail_;
+  TailBytes
+      tail_bytes_;  // While it serves beside a dormant copy. No write is applied then, so the tail stays as it is.
   Stream& own_;
   State state_ = State::starting;
 
