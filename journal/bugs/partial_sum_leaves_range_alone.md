@@ -5,23 +5,29 @@ leaves the range, but the sum was off by one, and the end gave `FERRY_ERR_INEXAC
 
 **Cause.** A partial sum lacks its block's value, and the block lacks the partial sum's terms. Either can leave the range alone.
 
-**Fix.** Exact sums of floating-point numbers get no partial sums, unless the program asks with `FERRY_PHASE_EXACT=on`, and so vouches that
-any of its terms may be left out. Halcyon does. Integers wrap round and relaxed sums have no range, so those collect as before.
+**Fix.** Exact sums of floating-point numbers get no partial sums, unless the program asks with `FERRY_PHASE_EXACT=on`, and so vouches for
+their range. Halcyon does. Integers wrap round and relaxed sums have no range, so those collect as before.
 
-Three other ways fail. Beginning a partial sum as a copy of its block was [taken back](partial_sum_begins_at_stale_copy.md). A wider range
+Other ways fail, or mend only a part. Beginning a partial sum as a copy of its block was [taken back](partial_sum_begins_at_stale_copy.md). A wider range
 for partial sums, or a budget for each rank, mends the partial sum but not the block: if that holds 2^53 - 1, and -5 goes to a partial sum,
 then a later 4 is rounded in the block itself.
 
-A second look, on paper only, found one way left, which mends just a part. If *no* order of the terms leaves the range, as in the script,
-the block never does, and a partial sum needs one bit more. Partial sums of whole quanta, as integers, would have it. But they cannot be packed,
-and would wrap round unnoticed after a real overflow, unless a budget sent further terms home. A budget alone trades one case for another:
-of two large terms that now cancel in a partial sum, the second would be rounded in the block.
+With the setting, each rank now has that budget (`lib/partial_sums/range_shares.h`): the sizes of its terms in one partial sum may come to
+its share of half the range, and further terms go to the block. So no partial sum is ever rounded, and the case above is mended. A sum is exact
+if no order of its terms leaves the range, or if it stays within half the range in the order that they had. Partial sums of whole quanta, as
+integers, would mend no more, and cannot be packed.
+
+What is left is the case of the -5 and the 4: a sum beyond half the range, which only the order of its terms keeps inside. The rank that adds
+the 4 cannot know that the -5 is elsewhere, and any budget above zero leaves such a case. Without the setting it is right.
 
 **Test.** `InPhase.AnExactSumThatStaysInRangeIsNotRounded` has both cases. The jobs that tested exact partial sums now ask for them.
-With the setting the bug remains: [`open.partial_sum_leaves_range_alone`](../../tests/open/partial_sum_leaves_range_alone.sh) is expected to fail.
+`InPhase.AnExactSumIsNotRoundedIfNoOrderOfItsTermsLeavesTheRange` and `InPhase.AnExactSumIsNotRoundedWhileItStaysWithinHalfTheRange` test the budget.
+With the setting the last case remains: [`open.partial_sum_leaves_range_alone`](../../tests/open/partial_sum_leaves_range_alone.sh) is expected to fail.
 
 **Cost.** Without the setting, a hot block of exact sums loads its home as it would outside a phase. That was measured
 [earlier](../hot-blocks-at-scale.md) as 278 against 346 thousand operations a second on 64 machines, and the gap grows with the job.
+With the setting, a rank reads once more each exact term that may go to a partial sum, and large terms load the block's home, as
+Halcyon's do with `--full-precision`. Without that option, its speed on three nodes of a busy machine stayed within the noise.
 
 **Attack.** A reviewer who did not write it looked for a way to do without the setting, on paper, and found none that is safe. The block
 itself needs more bits for the length of the phase. Spare patterns of a float cannot hold them, since a put may have left any pattern in an

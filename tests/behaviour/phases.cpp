@@ -147,6 +147,63 @@ TEST_F(InPhase, AnExactSumThatStaysInRangeIsNotRounded) {
   expect_sum(most, -5, 0, 4, most - 1);
 }
 
+// The terms alone would leave the range, in one partial sum or in two. Together with the block's value they cannot.
+template <class T>
+void expect_terms_to_stay_exact(ferry_segment segment, ferry_type type, int me, int ranks) {
+  const T range = std::ldexp(T{1}, std::numeric_limits<T>::digits), start = 1 - range, minus_four = -4;
+  const ferry_address at = {segment, 0, 0};
+  const auto expect_sum = [&](T sum, int times, auto add) {
+    EXPECT_OK(ferry_barrier());
+    EXPECT_OK(ferry_put({segment, me, 0}, &start, sizeof(T), nullptr));
+    EXPECT_OK(ferry_accumulate_begin(segment));
+    const T zero = 0;
+    for (int i = 0; i < 8; ++i) {
+      EXPECT_OK(ferry_accumulate(at, &zero, sizeof(T), type, nullptr, nullptr));
+      EXPECT_OK(ferry_barrier());
+    }
+    for (int i = 0; i < times; ++i) add();
+    EXPECT_OK(ferry_accumulate_end(segment));
+    T found;
+    EXPECT_OK(ferry_get(&found, at, sizeof(T), nullptr));
+    EXPECT_EQ(found, sum);
+  };
+  const auto add = [&](int rank, T term, const T* scale = nullptr) {
+    if (me != rank) return;
+    EXPECT_OK(ferry_accumulate(at, &term, sizeof(T), type, scale, nullptr));
+  };
+  const int last = ranks - 1;
+  expect_sum(range - 6, 1, [&] { add(last, range - 1), add(last, range - 6); });
+  expect_sum(range - 6, 1, [&] { add(last, range - 1), add(std::max(last - 1, 0), range - 6); });
+  expect_sum(range - 6, 1, [&] { add(last, (1 - range) / 4, &minus_four), add(last, (6 - range) / 4, &minus_four); });
+  expect_sum(range - 255, 256, [&] { add(last, range / 128 - 1); });
+  T term = range / 128 - 1;
+  const std::vector<ferry_piece> pieces(256, {&term, 0, sizeof(T)});
+  expect_sum(range - 255, me == last,
+             [&] { EXPECT_OK(ferry_accumulate_vector(at, pieces.data(), pieces.size(), type, nullptr, nullptr)); });
+}
+
+TEST_F(InPhase, AnExactSumIsNotRoundedIfNoOrderOfItsTermsLeavesTheRange) {
+  const ferry_segment segment = allocate(8, {.sums = FERRY_SUMS_EXACT, .quantum = 1});
+  expect_terms_to_stay_exact<float>(segment, FERRY_FLOAT, me, ranks);
+  expect_terms_to_stay_exact<double>(segment, FERRY_DOUBLE, me, ranks);
+}
+
+// Each large term is taken back at home before the next comes. Neither place alone would stay in range.
+TEST_F(InPhase, AnExactSumIsNotRoundedWhileItStaysWithinHalfTheRange) {
+  const ferry_segment segment = allocate(8, {.sums = FERRY_SUMS_EXACT, .quantum = 1});
+  const auto add = [&](int rank, double term) {
+    if (me == rank) {
+      EXPECT_OK(ferry_accumulate({segment, 0, 0}, &term, 8, FERRY_DOUBLE, nullptr, nullptr));
+    }
+    EXPECT_OK(ferry_barrier());
+  };
+  EXPECT_OK(ferry_accumulate_begin(segment));
+  for (int i = 0; i < 8; ++i) add(ranks - 1, 1);
+  for (int i = 0; i < 40; ++i) add(ranks - 1, 0x1p48 - 1), add(0, -0x1p48);
+  EXPECT_OK(ferry_accumulate_end(segment));
+  EXPECT_EQ(get<double>({segment, 0, 0}), -32);
+}
+
 TEST_F(InPhase, AllElseIsRefused) {
   ferry_segment segment;
   ASSERT_OK(ferry_alloc(8, nullptr, &segment));

@@ -51,7 +51,7 @@ const SettingDefinition kDefinitions[] = {
     {"FERRY_PACK", &Settings::pack, "auto", "auto|on|off",
      "Whether exact sums travel at the width that they need. auto packs where that saves more than it costs."},
     {"FERRY_PHASE_EXACT", &Settings::phase_exact, "off", "",
-     "Whether exact floats collect in partial sums. Only for sums that stay in range whichever terms are left out."},
+     "Whether exact floats collect in partial sums. Only for sums that stay within half their range."},
     {"FERRY_PHASE_NODES", &Settings::phase_nodes, "2", "2..1000000",
      "From how many nodes on an accumulate-only phase collects hot blocks on each node."},
     {"FERRY_KEEPERS", &Settings::keepers, "etcd", "etcd|one",

@@ -32,8 +32,8 @@ class Redirector {
     std::uint64_t added = start;  // Neighbouring blocks that have no slot stay in one piece.
     for (std::uint64_t at = start; at < end;) {
       const std::uint64_t next = std::min(end, round_up(at + 1, kBlockBytes));
-      if (const auto slot = slot_at(at)) {
-        Rows hot = row.part(at, next);
+      Rows hot = row.part(at, next);
+      if (const auto slot = slot_at(at); slot && sums_.admit(*slot, write_, {&hot, 1})) {
         if (!add_unchanged(added, at) || !add_to_slot(*slot, write_of(at, next), {&hot, 1}, hot.remote.bytes))
           return false;
         added = next;
@@ -46,7 +46,7 @@ class Redirector {
   bool add_whole(const Piece& piece) {
     if (!piece.lies_in_one(kBlockBytes)) return out_.add(write_, piece);
     const auto slot = slot_at(piece.rows[0].remote.offset);
-    if (!slot) return out_.add(write_, piece);
+    if (!slot || !sums_.admit(*slot, write_, piece.rows)) return out_.add(write_, piece);
     std::vector<Rows> rows;
     try {
       rows.assign(piece.rows.begin(), piece.rows.end());

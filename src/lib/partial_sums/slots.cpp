@@ -58,12 +58,16 @@ PartialPlan::PartialPlan(const Attachment& attachment, const Segment& segment, s
 }
 
 PartialSums::PartialSums(const Attachment& attachment, Rma& rma, PartialPlan plan)
-    : attachment_(attachment), rma_(rma), plan_(std::move(plan)), known_(plan_.sets) {
+    : attachment_(attachment),
+      rma_(rma),
+      plan_(std::move(plan)),
+      known_(plan_.sets),
+      shares_(plan_.sets * kWays, attachment.ranks()) {
   fold_room_.slots.reserve(plan_.nodes.size() * kWays);
 }
 
-// A partial sum lacks its block's value, and the block lacks the partial sum's terms. So either may leave the range of
-// an exact sum where the whole never does, unless the program vouches that neither will.
+// A block lacks the terms of its partial sums. So near the end of the range of an exact sum it may leave that where the
+// whole never does, unless the program vouches that it will not.
 bool PartialSums::may_hold(ferry_type type) const {
   const bool has_range = scratch_->sums == FERRY_SUMS_EXACT && type >= FERRY_FLOAT;
   return has_range ? attachment_.settings().phase_exact : scratch_->sums_in_any_order(type);
@@ -86,7 +90,7 @@ PartialSums::Found PartialSums::find(Rank target, std::uint64_t block, ferry_typ
   if (!way) return {std::nullopt, timed_out};
   if (!used_) used_ = true;
   const SetPlace place = place_of(*scratch_, plan_.hosts, set);
-  return {Slot{place.host, place.sum(*way)}, timed_out};
+  return {Slot{place.host, place.sum(*way), set * kWays + *way}, timed_out};
 }
 
 // The node's ranks count together. An entry is a tag and a count, which other blocks wear down before one takes it

@@ -2,7 +2,7 @@
 // Thread-safe. journal/hot-blocks-at-scale.md has the reasoning, and fold.h the way home.
 #pragma once
 
-#include "lib/partial_sums/layout.h"
+#include "lib/partial_sums/range_shares.h"
 
 namespace ferry {
 
@@ -22,6 +22,7 @@ class PartialSums {
   struct Slot {
     Target host;
     std::uint64_t offset;
+    std::size_t number;  // Among those of this node.
   };
   struct Found {
     std::optional<Slot> slot;
@@ -42,6 +43,10 @@ class PartialSums {
   // Counts an accumulate into the block, and gives the slot that it should go to instead, if any.
   // Looking for a new slot is done with ordinary gets and writes. It may take a whole timeout, and so needs `may_wait`.
   Found find(Rank target, std::uint64_t block, ferry_type type, bool may_wait);
+  // Whether the rows may go to that slot, as RangeShares::spend.
+  bool admit(const Slot& slot, const Write& write, std::span<const Rows> rows) {
+    return shares_.spend(slot.number, write, rows);
+  }
 
   const PartialPlan& plan() const { return plan_; }
   Segment& scratch() const { return *scratch_; }
@@ -64,6 +69,7 @@ class PartialSums {
   Segment* scratch_ = nullptr;
   FoldRoom fold_room_;
   std::vector<std::array<std::atomic<std::uint64_t>, kWays>> known_;  // The ready keys that this rank has seen.
+  RangeShares shares_;
   std::mutex taking_;
   std::atomic<std::uint32_t> sightings_made_ = 0;  // It stops at the first few.
   std::atomic<bool> used_ = false, has_waited_in_vain_ = false;
