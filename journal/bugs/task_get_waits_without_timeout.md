@@ -2,8 +2,10 @@
 
 **How it showed.** One node of two is paused for 7 s. A task's get stands behind a write of its rank, and waits for the whole pause with no
 error, though `FERRY_TIMEOUT` is 1 s. So do its waits, accesses, atomics, locks, and writes to other mirrored memory than the outputs.
+And while all agents are stopped, `ferry_tasks_next` gives its error only after a further `FERRY_GIVE_UP`.
 
-**Cause.** It is meant to: a pool's loop need not look at statuses, and would go on with bytes that never came.
+**Cause.** It is meant to: a pool's loop need not look at statuses, and would go on with bytes that never came. It also
+[ends at the first error](long_outage_ends_pool_loop.md) of the pool's own calls, and leaves its tasks undone.
 
 **Fix.** None. [We tried](task_waits_without_timeout.md) to let the get fail and run the task again, and [got wrong sums](task_uses_bytes_that_never_came.md).
 A program may keep a block that it believes it has fetched. Once the get has returned, ferry can neither fill that buffer nor tell whether
@@ -14,5 +16,5 @@ timeout of 2 s, a loop that keeps what it has read met pauses of 6 s. After one 
 next pool used the kept bytes, and ended with `FERRY_OK` and 200 for 400. After a pause of each node no rank was left, and the pool gave
 `FERRY_ERR_TASK`. As it is, the same program gets every sum right. To bar the rank for good would be to fail it for another node's pause.
 
-**Test.** [`open.task_get_waits_without_timeout`](../../tests/open/task_get_waits_without_timeout.sh), which is expected to fail. The check
+**Test.** [`open.task_get_waits_without_timeout`](../../tests/open/task_get_waits_without_timeout.sh), which has both cases, and is expected to fail. The check
 counts it as `task-get-deadline`.
