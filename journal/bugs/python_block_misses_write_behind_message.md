@@ -23,6 +23,18 @@ message. These have no hook. Other ways were thought through, and not built:
 - **Protecting the copy's pages** shows which page was stored to, but not which element, and only the first time.
 - **A thread that keeps catching up** may be slower than the message, and would make the loss a matter of chance.
 - **Writers that update the copy themselves** would be exact while the block's node serves it. After a failover they could not reach it.
+- **Raising wherever another rank has written** would be safe, but would refuse every program that adds to a tile while its holder works on it.
+- **Pages that the kernel copies at the first store** show others' writes only until then, and nothing says when that was.
+
+One more was built, and dropped: **catching up before every line of Python,** from a trace function. The script then passed. A compiled
+routine that waited for the message and stored in one call still lost its store, and that is how a routine with MPI inside behaves. Each
+line took about 4 µs more, or 1 ms under an unmirrored tile of 8 MB, and the hook is the one that debuggers need.
+
+No copy can be right in all cases. Between the message and the store no code of ferry's runs on that rank, and afterwards its memory is that of
+a rank which has stored nothing. So either the writer's fence must reach the copy, or the block must be in place, with an agent that can tell the
+rank's stores from what it has applied itself. Both need a new protocol.
+
+[Blocks that only read, and blocks that are passed to ferry,](python_read_block_misses_write_behind_message.md) were mended later.
 
 **Test.** `test_a_block_sees_what_was_written_before_a_message`, `test_a_view_of_a_block_refuses_stores_after_it_but_a_copy_does_not` and
 `test_a_store_waits_until_it_has_caught_up`, in `python_test.py`. The rest is

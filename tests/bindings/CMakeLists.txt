@@ -60,7 +60,7 @@ add_test(NAME Bindings.PythonLoss COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferr
 add_test(NAME Bindings.PythonLossBeforeAPool COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 --survive
   -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py LossBeforeAPool)
 foreach(case LossWhileAPoolBegins LossBeforeAFill Failing InterruptedSurvival
-  LossInALeftPool LossInALeftPoolBeforeASave)
+  LossInALeftPool LossInALeftPoolBeforeASave LossUnderABlock)
   add_test(NAME Bindings.Python${case} COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 --survive
     -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py ${case})
 endforeach()
@@ -86,7 +86,7 @@ set_tests_properties(Example.Python Bindings.PythonInexactSums Bindings.Python B
   Bindings.PythonLostTiles Bindings.PythonProperties Bindings.PythonCrashAnywhere Bindings.PythonLossBeforeAPool
   Bindings.PythonLossWhileAPoolBegins Bindings.PythonLossBeforeAFill Bindings.PythonFailing Bindings.PythonSilence
   Bindings.PythonInterruptedSurvival Bindings.PythonTraffic Bindings.PythonOutage
-  Bindings.PythonLossInALeftPool Bindings.PythonLossInALeftPoolBeforeASave
+  Bindings.PythonLossInALeftPool Bindings.PythonLossInALeftPoolBeforeASave Bindings.PythonLossUnderABlock
   PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 

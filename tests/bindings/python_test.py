@@ -191,7 +191,7 @@ class Interface(unittest.TestCase):
                     ferry.barrier()
                     segment[writer].put_at([0, 1, 2, 3, 599_999], 5)
                     ferry.barrier()
-                    assert_array_equal(read, [0, 5])
+                    assert_array_equal(np.asarray(read), [0, 5])
                     array = np.asarray(array)  # This one does not catch up by itself.
                     array[0] = 0
                     array[1] += 1
@@ -265,6 +265,75 @@ class Interface(unittest.TestCase):
                         assert_array_equal(segment[owner], model, use)
                         ferry.barrier()
 
+    def test_a_read_of_a_block_sees_what_was_written_before_a_message(self):
+        message = ferry._c.lib["ferry_barrier"]
+        with ferry.alloc(4, np.int64) as segment, ferry.alloc(8, np.int64) as other, ferry.zeros((4, 4), np.int64) as a:
+            own = other[self.me]
+            own.put(np.arange(8))
+            uses = [lambda x: x[1], lambda x: x.max(), lambda x: (x + 0)[1], lambda x: own.get_at(x)[0],
+                    lambda x: ferry.allreduce(x, "min")[0], lambda x: own[:4].put(x) or own[0].get(),
+                    lambda x: own[:4].put(0) or own[:4].accumulate(x) or own[0].get(),
+                    lambda x: a.__setitem__(self.me, [x]) or a[self.me, 0]]
+            for write, (number, use) in itertools.product((False, True), enumerate(uses)):
+                segment[self.next].put(0)
+                ferry.barrier()
+                with segment[self.me].access(write) as array:
+                    message()
+                    segment[self.next].put(5)
+                    message()
+                    self.assertEqual(use(array), 5, (write, number))
+                ferry.barrier()
+
+    def test_a_block_sees_what_was_written_before_a_flag_in_another_block(self):
+        message = ferry._c.lib["ferry_barrier"]
+        with ferry.alloc(1) as data, ferry.alloc(1) as flags:
+            with data[self.me].access() as array, flags[self.me].access(write=True) as flag:
+                message()
+                data[self.next].put(5)
+                flags[self.next].put(1)
+                message()
+                self.assertEqual((flag[0], np.asarray(array)[0]), (1, 5))
+
+    def test_a_block_is_not_fetched_while_its_segment_is_freed(self):
+        def use():
+            while not is_freed.is_set():
+                flag[self.me].get()
+                seen.update([array.min(), array.max()])
+                is_used.set()
+
+        with ferry.alloc(1) as flag:
+            for turn in range(40):
+                segment, seen = ferry.alloc(1 << 17, mirrored=turn % 2 == 0), set()
+                is_used, is_freed = threading.Event(), threading.Event()
+                segment[self.me].fill(3)
+                ferry.barrier()
+                with segment[(self.me + turn // 2) % 4].access() as array:
+                    (thread := threading.Thread(target=use, daemon=True)).start()
+                    is_used.wait()
+                    segment.free()
+                    is_freed.set()
+                    thread.join()
+                self.assertEqual(seen, {3})
+
+    def test_a_segment_is_not_freed_while_its_block_is_fetched(self):
+        def refresh(*arguments, refresh=ferry._c.lib.ferry_access_refresh):
+            if threading.current_thread() is thread:
+                is_fetching.set()
+                overlaps.append(is_freed.wait(0.5))
+            return refresh(*arguments)
+
+        is_fetching, is_freed, overlaps = threading.Event(), threading.Event(), []
+        segment = ferry.alloc(1)
+        with ferry.alloc(1) as flag, segment[self.next].access():
+            thread = threading.Thread(target=flag[self.me].get)
+            with mock.patch.object(ferry._c.lib, "ferry_access_refresh", refresh):
+                thread.start()
+                is_fetching.wait()
+                segment.free()
+                is_freed.set()
+                thread.join()
+        self.assertEqual(overlaps, [False])
+
     def test_a_view_of_a_block_refuses_stores_after_it_but_a_copy_does_not(self):
         with ferry.alloc((3, 4)) as segment:
             with segment[self.me].access(write=True) as array:
@@ -314,7 +383,7 @@ class Interface(unittest.TestCase):
             segment[self.next].put(5)
             with mock.patch.object(ferry._c.lib, "ferry_access_refresh", refresh):
                 ferry.barrier()
-            assert_array_equal(array, [5])
+            assert_array_equal(np.asarray(array), [5])
 
     def test_a_store_that_the_rank_has_replaced_is_not_sent(self):
         def by_an_inner_block(remote, value):
@@ -374,6 +443,8 @@ class Interface(unittest.TestCase):
             segment.seal()
 
     def test_a_block_that_was_interrupted_anywhere_has_ended(self):
+        files = "blocks.py", "catching_up.py", "attempts.py", "remote.py"
+
         def update():
             with mutex.locked(), data.access(write=True) as array:
                 array += 1
@@ -381,7 +452,7 @@ class Interface(unittest.TestCase):
         with ferry.alloc(2, np.int64) as segment:
             mutex, data = segment[self.me][0], segment[self.me][1:]
             for steps in itertools.count():
-                is_done = not is_interrupted(update, after_steps(steps, "blocks.py", "attempts.py", "remote.py"))
+                is_done = not is_interrupted(update, after_steps(steps, *files))
                 self.assertEqual((mutex.get(), ferry.blocks.open_copies), (0, {}))
                 if is_done:
                     break
@@ -710,6 +781,19 @@ class Loss(unittest.TestCase):
             with self.assertRaises(ferry.Lost) as caught:
                 ferry.allreduce(7)
             self.assertEqual(caught.exception.result, 7)
+
+
+class LossUnderABlock(unittest.TestCase):
+    def test_shows_no_old_value(self):
+        with ferry.session():
+            segment = ferry.alloc(2, mirrored=False)
+            blocks = [segment[1][0].access(), segment[1][1].access(write=True)] if ferry.rank() == 0 else []
+            arrays = [block.__enter__() for block in blocks]
+            os.killpg(stop_node_of_rank_1(), signal.SIGKILL)
+            self.assertRaises((ferry.Lost, ferry.RanksFailed), ferry.barrier)
+            for block, array in zip(blocks, arrays):
+                self.assertRaises(ferry.Lost, array.sum)
+                self.assertRaises(ferry.Lost, block.__exit__, None, None, None)
 
 
 class LossBeforeAPool(unittest.TestCase):

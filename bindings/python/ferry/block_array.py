@@ -1,4 +1,4 @@
-"""The array of a block that writes. Before NumPy reads it or stores into it, those elements catch up.
+"""The array of a block. Before NumPy reads it or stores into it, those elements catch up.
 
 Ranks may order their work by a message that ferry never sees. A store of the value that the copy still had would then
 leave no trace, and a sum would start from the old value.
@@ -8,12 +8,9 @@ import functools
 
 import numpy as np
 
-from ._c import lib
-from .patience import persist_even_without_memory
+from .catching_up import open_copies
 from .read_only import ReadOnlyArray
 from .ufunc_at import root_of
-
-open_copies: dict = {}  # By id: the arrays that the library may still write to.
 
 
 class BlockArray(ReadOnlyArray):
@@ -24,10 +21,10 @@ class BlockArray(ReadOnlyArray):
         return self.view(np.ndarray)
 
     def _catch_up(self, index=...):
-        copy = root_of(self)
-        if id(copy) in open_copies:
-            _refresh(copy, _view_around(self.view(np.ndarray), index))
-        elif not copy.flags.writeable:
+        root = root_of(self)
+        if copy := open_copies.get(id(root)):
+            copy.catch_up_part(*_bounds(_view_around(self.view(np.ndarray), index)))
+        elif not root.flags.writeable:
             self.flags.writeable = False
 
     def __getitem__(self, index):
@@ -84,21 +81,19 @@ for _name in "ctypes", "data", "flat", "real", "imag":
     setattr(BlockArray, _name, _property(_name, gives_view=_name in ("real", "imag")))
 
 
+def caught_up(values):
+    """For this package's own calls, which go on to make a plain array of the values."""
+    if open_copies:
+        _catch_up_any([values])
+    return values
+
+
 def _catch_up_any(operands):
     for operand in operands:
         if isinstance(operand, BlockArray):
             operand._catch_up()
         elif isinstance(operand, (list, tuple)):
             _catch_up_any(operand)
-
-
-def _refresh(copy, part):
-    """It waits out a silent node. A refusal would say that it is safe to repeat a statement which may be half done.
-
-    A block that another thread has just ended needs nothing, and one whose memory is gone hears of that at its end.
-    """
-    start = copy.ctypes.data
-    persist_even_without_memory(lib.ferry_access_refresh_part, start, *(address - start for address in _bounds(part)))
 
 
 def _view_around(array, index):

@@ -5,7 +5,7 @@ its node were paused and its memory taken over, its end would undo what other ra
 
 A copy must see the other ranks' writes, though: a store of the value that it still had would leave no trace. So it
 catches up wherever ranks order their work, which is in every collective, on taking a mutex, and on reading a flag.
-One that writes also does whenever NumPy uses it: see block_array.py.
+It also does whenever NumPy uses it: see block_array.py.
 """
 
 import contextlib
@@ -14,22 +14,21 @@ import numpy as np
 
 from ._c import COLLECTIVES, lib, pass_on
 from .attempts import Attempts
-from .block_array import BlockArray, open_copies
+from .block_array import BlockArray
+from .catching_up import Copy, after_read, catch_up, open_copies
 from .errors import TIMEOUT, UNREACHABLE, check, with_message
-from .patience import persist_even_without_memory
 from .permuted import admit_blocks
 from .read_only import read_only
-
-FLAG_BYTES = 4096  # A longer read is taken for data. To catch up after each would fetch a block once for every tile.
 
 
 @contextlib.contextmanager
 def block(address, shape, dtype, write, *, patient):
     """A `patient` block waits out a silent node, and leaves it to the next fence to confirm its stores."""
     array = np.empty(shape, dtype)  # A view of it may outlast the block, so NumPy must own the memory.
-    shown = array.view(BlockArray)
+    shown = (array if write else read_only(array)).view(BlockArray)
     if write:
         admit_blocks()
+    copy = Copy(array, address.segment.id)
     beginning = Attempts(lib.ferry_access_begin_copy, address, array.nbytes, array.itemsize or 1, bool(write),
                          array.ctypes.data)
     ending = Attempts(lib.ferry_access_end, array.ctypes.data)
@@ -43,31 +42,17 @@ def block(address, shape, dtype, write, *, patient):
 
     try:
         try:
-            open_copies[id(array)] = array
+            open_copies[id(array)] = copy
             check(beginning.repeat_while(None, *[UNREACHABLE] * patient))
             after_read(array)
-            yield shown if write else read_only(array)
+            yield shown
         finally:
             end()
     finally:
         end()  # One interruption cannot cut both short.
         if beginning.is_done and not (patient and ending.status == TIMEOUT):
             check(ending.status)
-
-
-def after_read(values):
-    """After a get or an atomic has fetched them."""
-    if open_copies and values.nbytes <= FLAG_BYTES:
-        catch_up(thorough=False, but=values)
-
-
-def catch_up(*, thorough=True, but=None):
-    """A block that another thread has just ended needs nothing, and one whose memory is gone keeps what it has.
-
-    The caller's own work is done by now, so no refusal may be raised in its name: the program would do it again.
-    """
-    for array in [array for array in list(open_copies.values()) if array is not but]:
-        persist_even_without_memory(lib.ferry_access_refresh, array.ctypes.data, thorough)
+    copy.raise_failure()  # A plain view may have shown old values.
 
 
 def _then_catching_up(collective):

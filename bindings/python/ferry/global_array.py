@@ -123,7 +123,7 @@ class GlobalArray(Arithmetic):
 
         Every tile is local to one survivor, since they share out those of the ranks that have failed. Stores count as
         writes made at the end of the block, and after it the arrays are read-only copies. Other ranks' writes show after
-        a collective, a lock, an atomic, or a get of up to 4 KiB, and with `write` whenever NumPy uses a tile. A block
+        a collective, a lock, an atomic, or a get of up to 4 KiB, and whenever NumPy uses a tile. A block
         cannot be run again, so if a rank fails inside it, all the others get RanksFailed at its end. fill_tiles()
         finishes the work instead.
         """

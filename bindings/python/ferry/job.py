@@ -12,6 +12,7 @@ from numpy.typing import ArrayLike
 
 from . import _c, failing, lost_stores
 from ._c import lib
+from .block_array import caught_up
 from .errors import RanksFailed, check
 from .patience import persist, persist_in_a_pool
 from .values import unmasked
@@ -111,7 +112,7 @@ def barrier() -> None:
 
 def allreduce(values: ArrayLike, reduction: str = "sum") -> Any:
     """Collective. Returns the "sum", "min" or "max" of the survivors' values, as a new array or a scalar."""
-    result = np.array(unmasked(values), order="C")
+    result = np.array(caught_up(unmasked(values)), order="C")
     status = lib.ferry_allreduce(result.ctypes.data, result.size, _c.type_of(result.dtype),
                                  _c.choice(reduction, ("sum", "min", "max")))
     return check(status, result[()])

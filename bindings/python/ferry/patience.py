@@ -46,9 +46,10 @@ def persist(call, *arguments):
 def persist_even_without_memory(call, *arguments):
     """For calls that the program has not made, and so could not make again."""
     patience = Patience()
-    while excused(call, *arguments) in (UNREACHABLE, TIMEOUT, NO_MEMORY):
+    while (status := excused(call, *arguments)) in (UNREACHABLE, TIMEOUT, NO_MEMORY):
         patience.bear()
         time.sleep(0.01)
+    return status
 
 
 def persist_in_a_pool(call, *arguments):

@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike
 from . import _c, blocks, windows
 from ._c import lib
 from .attempts import Attempts
+from .block_array import caught_up
 from .errors import OK, RANKS_FAILED, TIMEOUT, UNREACHABLE, check, with_message
 from .request import run
 from .values import RemoteValues, converted, unmasked
@@ -174,7 +175,7 @@ class RemoteArray(RemoteValues):
 
     def access(self, write: bool = False) -> ContextManager[np.ndarray]:
         """Yields this contiguous view as an array. Stores count as writes made at the end of the block. Other ranks'
-        writes show after a collective, a lock, an atomic, or a get of up to 4 KiB. With `write` they also do whenever
+        writes show after a collective, a lock, an atomic, or a get of up to 4 KiB. They also do whenever
         NumPy uses the array or a view of it, which is then a get that waits out a silent node. After the block the array
         is a read-only copy, with the values that it had then."""
         if self._patch().dimensions > 1:
@@ -219,6 +220,7 @@ class RemoteArray(RemoteValues):
         return None if scale is None else self._operand(unmasked(scale), ()).ctypes
 
     def _offsets(self, indices):
+        caught_up(indices)
         indices = tuple(map(np.asarray, indices if isinstance(indices, tuple) else (indices,)))
         if any(index.dtype == bool for index in indices):
             if [index.shape for index in indices] != [self.shape] or not self.shape:

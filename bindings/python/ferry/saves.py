@@ -17,6 +17,7 @@ import numpy as np
 
 from . import _c, job, survival
 from ._c import lib
+from .block_array import caught_up
 from .datasets import from_dataset
 from .errors import ArgumentError, DiskError, NoMemory, check
 from .global_array import GlobalArray
@@ -132,7 +133,7 @@ def _encode(value: Any, stored: list) -> Any:
     if kind is bytes:
         return ["bytes", base64.b64encode(value).decode()]
     if kind is np.ndarray or isinstance(value, (ReadOnlyArray, np.generic)):
-        np.save(file := io.BytesIO(), np.array(value, order="C"), allow_pickle=False)
+        np.save(file := io.BytesIO(), np.array(caught_up(value), order="C"), allow_pickle=False)
         return ["scalar" if isinstance(value, np.generic) else "array", base64.b64encode(file.getvalue()).decode()]
     raise TypeError(f"a {kind.__name__} cannot be saved; use numbers, strings, arrays, lists, tuples and dicts")
 

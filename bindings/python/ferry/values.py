@@ -10,6 +10,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from . import lost_stores
+from .block_array import caught_up
 from .swallowed import never_swallowed, noting_failure
 
 
@@ -114,7 +115,7 @@ for _name in "add sub mul truediv floordiv pow matmul".split():
 
 def converted(values, dtype):
     """The values as an array of that type, unless that would change more than their rounding."""
-    given = np.asarray(values)
+    given = np.asarray(caught_up(values))
     result = given.astype(dtype, casting="same_kind", copy=False)
     if dtype.kind in "iu" and not np.can_cast(given.dtype, dtype) and np.any(result != given):
         raise OverflowError(f"the values do not fit into {dtype}")
@@ -126,7 +127,7 @@ def assigned(values, dtype):
     if values is np.ma.masked:
         raise ValueError("a masked element has no value")
     if not isinstance(values, np.generic):
-        return np.asarray(values, dtype)
+        return np.asarray(caught_up(values), dtype)
     element = np.empty(1, dtype)
     element[0] = values
     return element.reshape(())
