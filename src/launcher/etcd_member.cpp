@@ -31,7 +31,7 @@ std::uint64_t quota() { return std::min<std::uint64_t>(limit_on(RLIMIT_AS) / 8, 
 
 // Variables, and not flags, because etcd ignores a variable that its version does not know.
 std::vector<std::string> settings_of(const Keeper& self, std::vector<std::string> peers, EtcdMember::Cluster cluster,
-                                     const EtcdAccess& access, const std::string& folder) {
+                                     const std::string& folder) {
   for (std::string& peer : peers) peer = peer + '=' + peer;  // Each is named after its URL.
   std::vector<std::string> settings = {
       "ETCD_NAME=" + etcd_url(self, self.peer_port),
@@ -45,9 +45,9 @@ std::vector<std::string> settings_of(const Keeper& self, std::vector<std::string
       "ETCD_AUTO_COMPACTION_RETENTION=1",
       "ETCD_PRE_VOTE=true",                // A member that was cut off does not unseat the leader when it is back.
       "ETCD_STRICT_RECONFIG_CHECK=false",  // Launchers count the members that stay, and do not wait 5 s for it.
-      "ETCD_PEER_CERT_FILE=" + access.cert_file,
-      "ETCD_PEER_KEY_FILE=" + access.key_file,
-      "ETCD_PEER_TRUSTED_CA_FILE=" + access.ca_file,
+      "ETCD_PEER_CERT_FILE=" + folder + kCertificateFile,
+      "ETCD_PEER_KEY_FILE=" + folder + kKeyFile,
+      "ETCD_PEER_TRUSTED_CA_FILE=" + folder + kCertificateFile,
       fmt::format("ETCD_QUOTA_BACKEND_BYTES={}", quota()),
       "MALLOC_ARENA_MAX=1",  // Each further one would take 64 MiB of addresses.
       "ETCD_LOGGER=zap",
@@ -89,7 +89,7 @@ EtcdMember::EtcdMember(const Keeper& self, const std::vector<std::string>& peers
   pid_ = spawn({.path = std::filesystem::absolute(find_etcd()),
                 .arguments = {"etcd"},
                 .descriptors = {{log.get(), STDOUT_FILENO}, {log.get(), STDERR_FILENO}},
-                .environment = settings_of(self, peers, cluster, access, folder),
+                .environment = settings_of(self, peers, cluster, folder),
                 .folder = folder,
                 .warnings = Command::Warnings::ignored_by_force});
 }

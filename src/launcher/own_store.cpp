@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 #include <fstream>
@@ -87,9 +88,17 @@ Json decide(const Plan& plan, const std::vector<Json>& offers, const std::string
   return decision;
 }
 
-std::string write_file(const std::string& path, const std::string& contents) {
+Fd write_file(const std::string& path, const std::string& contents) {
   if (!(std::ofstream(path) << contents << std::flush)) throw std::runtime_error("cannot write " + path);
-  return path;
+  return Fd(or_throw(open(path.c_str(), O_RDONLY | O_CLOEXEC), "cannot read " + path));
+}
+
+// It still leads to the file when that has been removed.
+std::string path_to(const Fd& file) { return fmt::format("/proc/self/fd/{}", file.get()); }
+
+bool is_removed(const Fd& file) {
+  struct stat status;
+  return fstat(file.get(), &status) == 0 && status.st_nlink == 0;
 }
 
 }  // namespace
@@ -131,10 +140,9 @@ void OwnStore::take_up(const Json& decision, const std::string& scratch) {
   uses_folder_ = decision.at("uses_folder");
   if (!decision.contains("certificate")) return;
   scratch_lock_ = make_scratch(scratch);
-  const std::string certificate = write_file(scratch + "/certificate.pem", decision.at("certificate"));
-  etcd_ = EtcdAccess{.ca_file = certificate,
-                     .cert_file = certificate,
-                     .key_file = write_file(scratch + "/key.pem", decision.at("key"))};
+  certificate_ = write_file(scratch + kCertificateFile, decision.at("certificate"));
+  key_ = write_file(scratch + kKeyFile, decision.at("key"));
+  etcd_ = EtcdAccess{.ca_file = path_to(certificate_), .cert_file = path_to(certificate_), .key_file = path_to(key_)};
   spares_ = decision.value("spares", std::vector<Keeper>());
   etcd_->spares = spares_.size();
   for (const auto& some : {keepers_, spares_})
@@ -215,9 +223,10 @@ std::vector<Candidate> OwnStore::candidates(const Roster& roster, const View& vi
 }
 
 // Once a repair has finished, the memory could outlive another crash. So the log moves as soon as the failover begins.
+// A member whose files have been removed ends itself within 30 s, and what has removed them may do so on every machine.
 bool OwnStore::should_move(const Roster& roster, const View& view) const {
   const bool is_failing_over = Clock::now() < failing_over_until_;
-  return (etcd_ && is_folder_safer_ && (is_failing_over || membership_->lacks_slack())) ||
+  return (etcd_ && is_folder_safer_ && (is_failing_over || membership_->lacks_slack() || is_removed(key_))) ||
          are_keepers_leaving(roster, view);
 }
 
@@ -270,7 +279,7 @@ void OwnStore::tend_etcd(const Roster& roster, const View& view, const LauncherT
   if (!etcd_ || !membership_ || !view.started() || view.over() || are_keepers_leaving(roster, view)) return;
   membership_->tend(candidates(roster, view), tethers, may_retire);
   if (trial_.valid() && trial_.wait_for(0s) == std::future_status::ready) is_folder_safer_ = trial_.get();
-  const bool is_in_doubt = membership_->lacks_slack() || membership_->may_lack_slack();
+  const bool is_in_doubt = membership_->lacks_slack() || membership_->may_lack_slack() || is_removed(key_);
   is_folder_safer_ &= is_in_doubt;
   if (uses_folder_ && is_in_doubt && !trial_.valid() && Clock::now() - tried_at_ >= kLookEvery) {
     tried_at_ = Clock::now();

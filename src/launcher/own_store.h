@@ -81,7 +81,7 @@ class OwnStore {
   Meeting meeting_;
   std::string secret_;
   std::vector<Keeper> keepers_, spares_;  // As they were at the start, or since the last move.
-  Fd scratch_lock_;
+  Fd scratch_lock_, certificate_, key_;
   std::optional<EtcdAccess> etcd_;
   std::optional<Membership> membership_;
   bool is_keeper_ = false;  // Of the embedded store.

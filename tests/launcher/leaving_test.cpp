@@ -521,6 +521,27 @@ TEST_F(Leaving, TheLogStaysInEtcdIfTwoMembersAreOnlySlow) {
   expect_success_on({2, 3, 4});
 }
 
+// As logind empties /dev/shm when the user logs out. A member then ends itself within 30 s.
+TEST_F(Leaving, TheLogLeavesMembersWhoseFilesHaveBeenRemoved) {
+  start_all(3, "FERRY_LEASE=3s");
+  for (int machine : {0, 1, 2})
+    await("a leader", [&] {
+      try {
+        return ask_member(machine, "maintenance/status").contains("leader");
+      } catch (const std::runtime_error&) {
+        return false;  // It does not listen yet.
+      }
+    });
+  for (int machine : {0, 1})
+    shell(
+        fmt::format("it=$(readlink /proc/$(pgrep -x etcd -P {})/cwd) && test -e $it/key.pem && mv $it $it- && "
+                    "rm -r $it-",
+                    machines[machine].pid()));
+  await_keeper();
+  for (int machine : {0, 1}) shell(fmt::format("kill -KILL $(pgrep -x etcd -P {}) || true", machines[machine].pid()));
+  expect_success_on({0, 1, 2});
+}
+
 TEST_F(Leaving, AMemberCountsThoughItsMachinesAgentHasDied) {
   start_all(5, "FERRY_LEASE=3s");
   for (int machine : {3, 4}) {
