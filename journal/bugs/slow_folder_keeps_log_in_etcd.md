@@ -9,7 +9,13 @@ before the log had [left etcd](two_members_die_together.md), and the second powe
 still loses the race. Without any, the log could move to a disk that hangs.
 
 **What remains.** That race. A repair that waited for the trial would leave memory with one copy for longer. A trial made earlier says nothing of
-a folder that the failed machine served. Not tried: moving the log to one machine's memory while the trial lasts.
+a folder that the failed machine served.
+
+**What was tried.** A trial without the sync. The script's job then went on, though it took 48 s. But with a folder whose syncs never return, the log moved
+there, and a single crash stopped the job, which today goes on in etcd. That trades a loss after two crashes for one after the first, and was dropped.
+
+Until a sync returns, a slow folder looks like one that the failed machine served, and the move cannot be taken back. To keep the log in one machine's
+memory meanwhile would only choose which second crash is fatal, and would make it fatal even if the first machine had merely paused. That was not built.
 
 **Test.** `store.FolderLog.IsTriedAgainWithOneSync` for the fix. [`open.slow_folder_keeps_log_in_etcd`](../../tests/open/slow_folder_keeps_log_in_etcd.sh),
 which is expected to fail, for what remains.
