@@ -334,6 +334,17 @@ class Interface(unittest.TestCase):
                 thread.join()
         self.assertEqual(overlaps, [False])
 
+    def test_a_tile_can_be_written_over_itself(self):
+        for write in False, True:
+            with ferry.array(np.arange(16), tile=(4,)) as a, ferry.array(np.arange(16), tile=(4,)) as b:
+                with a.local_tiles(write) as [(_, assigned)], b.local_tiles(write) as [(_, added)]:
+                    if self.me == 0:
+                        a[2:6] = assigned
+                        b.accumulate(np.s_[2:6], np.asarray(added)[::-1])
+                        b.accumulate(np.s_[2:6], added)
+                assert_array_equal(a[:7], [0, 1, 0, 1, 2, 3, 6])
+                assert_array_equal(b[:7], [0, 1, 5, 6, 10, 10, 6])
+
     def test_a_view_of_a_block_refuses_stores_after_it_but_a_copy_does_not(self):
         with ferry.alloc((3, 4)) as segment:
             with segment[self.me].access(write=True) as array:

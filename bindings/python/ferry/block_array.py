@@ -88,6 +88,11 @@ def caught_up(values):
     return values
 
 
+def detached(array):
+    """For a write in several steps. Each shows in the open blocks, and must not change what the next one sends."""
+    return array.copy() if open_copies and id(root_of(array)) in open_copies else array
+
+
 def _catch_up_any(operands):
     for operand in operands:
         if isinstance(operand, BlockArray):

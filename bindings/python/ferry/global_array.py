@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from . import _c, blocks, job, lost_stores, segment, statements, survival, unused
 from .arithmetic import Arithmetic
+from .block_array import detached
 from .errors import Inexact, Lost, RanksFailed
 from .late_warnings import after_the_work, hold, postpone
 from .read_only import read_only
@@ -105,7 +106,7 @@ class GlobalArray(Arithmetic):
     def accumulate(self, index: Any, values: ArrayLike, scale: complex | None = None) -> None:
         """Adds scale * values to a[index], exactly once. It loses no other rank's sum, as `a[index] += values` would."""
         selection = Selection(index, self.shape)
-        block = selection.block_of(converted(unmasked(_local(values)), self.dtype))
+        block = selection.block_of(detached(converted(unmasked(_local(values)), self.dtype)))
         for remote, part in self._pieces(selection):
             survival.finished(survival.started(remote.accumulate, block[part], scale))
 

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from . import lost_stores
-from .block_array import caught_up
+from .block_array import caught_up, detached
 from .swallowed import never_swallowed, noting_failure
 
 
@@ -127,7 +127,7 @@ def assigned(values, dtype):
     if values is np.ma.masked:
         raise ValueError("a masked element has no value")
     if not isinstance(values, np.generic):
-        return np.asarray(caught_up(values), dtype)
+        return detached(np.asarray(caught_up(values), dtype))
     element = np.empty(1, dtype)
     element[0] = values
     return element.reshape(())
