@@ -8,6 +8,8 @@
 !    Each of these waits says so at every timeout, and stops the program after FERRY_GIVE_UP.
 !  - Transfers take a scalar or an array of any rank, and learn its size and type from it. Any section will do:
 !    a(8:1:-2, :), atoms%charge, or a pointer or an associate name for one, but for the faults below.
+!    One that runs backwards takes memory for a list of its elements, as any with gaps does in ferry_allreduce. If there
+!    is none, a transfer gives FERRY_ERR_NO_MEMORY, and the reduction FERRY_ERR_ARGUMENT on every rank.
 !  - `within` makes a transfer strided: it is the shape of the remote array, and the local array lands on the section
 !    of it that begins at the address.
 !  - ferry_start_put, ferry_start_get and ferry_start_accumulate return a request. Their array must be a variable that

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <cstring>
 #include <iterator>
+#include <new>
 #include <vector>
 
 #include "ferry.h"
@@ -95,35 +96,49 @@ class Section {
   bool valid_;
 };
 
-ferry_status put(ferry_address to, const Section& from, ferry_request* request) {
+// Only the library can set ferry_last_error, so it is asked for what it cannot give.
+ferry_status no_memory() {
+  void* never;
+  ferry_buffer_alloc(std::size_t(1) << 60, &never);
+  return FERRY_ERR_NO_MEMORY;
+}
+
+ferry_status put(ferry_address to, const Section& from, ferry_request* request) try {
   if (from.needs_pieces()) {
     const auto pieces = from.pieces();
     return ferry_put_vector(to, pieces.data(), pieces.size(), request);
   }
   const ferry_shape shape = from.shape();
   return ferry_put_strided(to, from.base(), &shape, request);
+} catch (const std::bad_alloc&) {
+  return no_memory();
 }
 
-ferry_status get(const Section& to, ferry_address from, ferry_request* request) {
+ferry_status get(const Section& to, ferry_address from, ferry_request* request) try {
   if (to.needs_pieces()) {
     const auto pieces = to.pieces();
     return ferry_get_vector(from, pieces.data(), pieces.size(), request);
   }
   const ferry_shape shape = to.shape();
   return ferry_get_strided(to.base(), from, &shape, request);
+} catch (const std::bad_alloc&) {
+  return no_memory();
 }
 
 ferry_status accumulate(ferry_address to, const Section& from, ferry_type type, const void* scale,
-                        ferry_request* request) {
+                        ferry_request* request) try {
   if (from.needs_pieces()) {
     const auto pieces = from.pieces();
     return ferry_accumulate_vector(to, pieces.data(), pieces.size(), type, scale, request);
   }
   const ferry_shape shape = from.shape();
   return ferry_accumulate_strided(to, from.base(), &shape, type, scale, request);
+} catch (const std::bad_alloc&) {
+  return no_memory();
 }
 
-ferry_status allreduce(const CFI_cdesc_t& values, std::int64_t elements, ferry_type type, ferry_reduction reduction) {
+ferry_status allreduce(const CFI_cdesc_t& values, std::int64_t elements, ferry_type type,
+                       ferry_reduction reduction) try {
   const Section section(values, nullptr, elements);
   if (!section.valid()) return ferry_allreduce(nullptr, 1, type, reduction);  // Refused.
   const auto pieces = section.pieces();
@@ -135,9 +150,11 @@ ferry_status allreduce(const CFI_cdesc_t& values, std::int64_t elements, ferry_t
   const ferry_status status = ferry_allreduce(packed.data(), bytes / values.elem_len, type, reduction);
   for (const ferry_piece& piece : pieces) std::memcpy(piece.local, &packed[piece.offset], piece.bytes);
   return status;
+} catch (const std::bad_alloc&) {
+  return ferry_allreduce(nullptr, 1, type, reduction);  // The other ranks wait, so all must be refused.
 }
 
-ferry_status saved_read(const ferry_saved* saved, int index, int rank, std::size_t offset, const Section& into) {
+ferry_status saved_read(const ferry_saved* saved, int index, int rank, std::size_t offset, const Section& into) try {
   if (!into.valid()) return ferry_saved_read(saved, index, rank, offset, nullptr, 1);  // Refused.
   const auto pieces = into.pieces();
   const std::size_t bytes = pieces.empty() ? 0 : pieces.back().offset + pieces.back().bytes;
@@ -148,6 +165,8 @@ ferry_status saved_read(const ferry_saved* saved, int index, int rank, std::size
   if (status != FERRY_OK) return status;
   for (const ferry_piece& piece : pieces) std::memcpy(piece.local, &packed[piece.offset], piece.bytes);
   return FERRY_OK;
+} catch (const std::bad_alloc&) {
+  return no_memory();
 }
 
 using Array = const CFI_cdesc_t*;

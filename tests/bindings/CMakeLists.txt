@@ -30,6 +30,11 @@ if(TARGET ferry_fortran)
   add_test(NAME Bindings.FortranGivesUp COMMAND env FERRY_TIMEOUT=300ms FERRY_GIVE_UP=1.5s
     ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 -- $<TARGET_FILE:fortran_patience_test>)
   set_tests_properties(Bindings.FortranGivesUp PROPERTIES PASS_REGULAR_EXPRESSION "still waits.*gave up" TIMEOUT 120)
+  add_executable(fortran_memory_test fortran_memory_test.f90)
+  target_link_libraries(fortran_memory_test PRIVATE ferry_fortran)
+  add_test(NAME Bindings.FortranWithoutMemory COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 1
+    -- $<TARGET_FILE:fortran_memory_test>)
+  set_tests_properties(Bindings.FortranWithoutMemory PROPERTIES LABELS unsanitized)
   add_executable(fortran_pause_test fortran_pause_test.f90)
   target_link_libraries(fortran_pause_test PRIVATE ferry_fortran)
   foreach(call accumulate vector flush fence next refused outage)
