@@ -37,6 +37,19 @@ class Shedding : public Scenario {
     }
     return changes;
   }
+  void start_with_slow_reference() {  // Node 1, which has no sign of lag.
+    start({.node_of = {0, 1, 2, 3}, .latency = 20us});
+    writes = [&](Rank rank) { return rank == r2; };
+    set_delays(16 * kDelay);
+  }
+  // Until the first test of node 1 has begun, its link seems to carry that much more in each step.
+  void work_until_first_test(std::uint64_t bytes) {
+    NodeHeader& header = job->agent(n1).memory.header();
+    for (int step = 0; step < 8 * 12 && header.link.saturate_until.load() == Instant{}; ++step) {
+      header.inboxes[0].bytes_received += bytes;
+      work_for(0.125);
+    }
+  }
   int roles_of(NodeId node) {
     return std::ranges::count_if(job->processes, [&](const Process& process) {
       return placement(process.rank).primary == node || placement(process.rank).mirror == node;
@@ -194,6 +207,33 @@ TEST_P(Shedding, AReferenceThatDidFarWorseTestsItself) {
   set_delays(10 * kDelay);
   EXPECT_EQ(work_for(12), 1);
   EXPECT_TRUE(job->view().is_vacating(n1));
+}
+
+// It is a reference just after its link has slowed, so its last reading of the job's traffic is from before.
+TEST_P(Shedding, TrafficFromBeforeABadTestDoesNotClearALink) {
+  start_with_slow_reference();
+  work_until_first_test(1 * MiB);
+  EXPECT_EQ(work_for(6), 1);
+}
+
+// Its link slows just as its own inquiry begins.
+TEST_P(Shedding, TrafficFromBeforeAnInquiryDoesNotBeginARest) {
+  start_six();
+  set_delays(16 * kDelay);
+  work_until_first_test(2 * MiB);
+  EXPECT_EQ(work_for(7), 1);
+}
+
+// The test after the one in which it was a reference is the lucky one.
+TEST_P(Shedding, ALuckyFirstTestDoesNotClearAReferenceThatDidFarWorse) {
+  start_with_slow_reference();
+  work_until_first_test(0);
+  NodeHeader& header = job->agent(n1).memory.header();
+  const Instant first = header.link.saturate_until;
+  for (int step = 0; step < 8 * 4 && header.link.saturate_until.load() == first; ++step) work_for(0.125);
+  work_for(0.375);
+  header.inboxes[0].bytes_received += 2 * MiB;
+  EXPECT_EQ(work_for(5.5), 1);
 }
 
 // In every third test the link seems nearly half as fast as the others, as if TCP had held bytes back until then.

@@ -37,7 +37,7 @@ void Shedding::poll(Instant now) {
   take_readings(now);
   suspicion_ = std::clamp(suspicion_ + (is_suspect(now) ? 1 : -1), 0, kSuspectReadings);
   if (was_outdone(now)) suspicion_ = kSuspectReadings;
-  const bool has_grounds = is_shed() || verdicts_in_a_row_ > 0 || suspicion_ == kSuspectReadings;
+  const bool has_grounds = is_shed() || is_in_series() || suspicion_ == kSuspectReadings;
   // Lag shows sooner than loss does, so the rest after an inquiry into the first must not put off one into the second.
   const bool has_news = !is_shed() && keeps_losing_packets() && !losses_.judged;
   if (has_grounds && !inquiry_ && (now >= next_inquiry_ || has_news)) begin_inquiry(now);
@@ -86,6 +86,8 @@ void Shedding::take_readings(Instant now) {
     job_rate_ = (job_rate_ + rate) / 2;
     losses_.sum_of_rates += rate;
     ++losses_.readings;
+  } else {
+    job_rate_ = std::min(job_rate_, test_.rate());  // The job's traffic was part of the test's.
   }
   is_busy_ = traffic_.was_busy_since(earlier);
 
@@ -164,6 +166,8 @@ void Shedding::begin_inquiry(Instant now) {
   inquiry_ = Inquiry{now, job_rate_, std::nullopt, {references.begin(), references.end()}};
   if (keeps_losing_packets()) inquiry_->lossy_rate = losses_.sum_of_rates / losses_.readings;
   losses_.judged = keeps_losing_packets();
+  // That test gives no verdict, but one lucky test after it must not end the series.
+  if (!is_shed() && !is_in_series() && was_outdone(now)) own_rates_.push_back(test_.rate());
   // Nobody probes a node that has shed. Testing along with its references, it would get only a share of their links.
   if (!is_shed()) ask_references();
   begin_test(now);
@@ -213,7 +217,7 @@ void Shedding::end_inquiry(Instant now) {
 
 // The inquiry says nothing either way. A rest would undo the verdicts so far, and put off the next ones.
 void Shedding::pass_over(Instant now) {
-  if ((!is_shed() && verdicts_in_a_row_ == 0) || ++inquiries_in_vain_ > kMostInquiriesInVain) return rest(now);
+  if ((!is_shed() && !is_in_series()) || ++inquiries_in_vain_ > kMostInquiriesInVain) return rest(now);
   next_inquiry_ = is_shed() ? now + lease() : now;
 }
 
@@ -242,6 +246,11 @@ void Shedding::judge_at_work(const Inquiry& inquiry, Instant now) {
   if (!test_.was_busy()) own_rates_.push_back(test_.rate());
   const bool is_slow_overall =
       std::reduce(own_rates_.begin(), own_rates_.end()) * kSlowBy < own_rates_.size() * usual_rate_;
+  // The link may have slowed just as the inquiry began, so the job gets a lease in which to be fast again.
+  if (is_slow_overall && job_was_fast && !alone_is_lossy && own_rates_.size() == 1 && !test_.was_busy()) {
+    next_inquiry_ = now + lease();
+    return;
+  }
   if (!((is_slow_overall && !job_was_fast) || alone_is_lossy) || !others_can_take_over(inquiry)) return rest(now);
   if (!alone_is_lossy && (test_.was_busy() || !is_far_slower(test_.rate()))) return pass_over(now);
   inquiries_in_vain_ = 0;

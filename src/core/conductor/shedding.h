@@ -80,6 +80,7 @@ class Shedding : ConductorPart {
   bool shares_its_link() const;
   bool others_can_take_over(const Inquiry& inquiry) const;
   bool is_shed() const { return (view_.node(self_).vacancies & raw(Vacancy::slow)) != 0; }
+  bool is_in_series() const { return !own_rates_.empty(); }  // Of tests that may end in shedding.
   bool is_lossy() const { return memory_.header().link.lossy; }
   bool keeps_losing_packets() const;
   void propose(EventKind kind) { outbox_.propose({.kind = kind, .subject = self_, .status = raw(Vacancy::slow)}); }
@@ -119,7 +120,7 @@ class Shedding : ConductorPart {
   bool shed_for_losses_ = true;          // The last time. A restarted agent cannot know, and assumes so.
   std::uint64_t usual_rate_ = 0;         // Of the last references, and until when that is believed.
   Instant usual_until_;
-  std::vector<std::uint64_t> own_rates_, reference_rates_;  // From all inquiries since the first of those verdicts.
+  std::vector<std::uint64_t> own_rates_, reference_rates_;  // From all tests since the first bad one.
 };
 
 }  // namespace ferry
