@@ -7,7 +7,7 @@ later killed the rank, which was still writing its results.
 
 **Fix.** None of its own. The case has passed since the keepers wait for every machine's [last word](failed_rank_exit_0_elsewhere.md).
 
-**Test.** None of its own. `AfterTheJob.TheLogStaysForAMachineThatHasYetToHearTheOthers` has a related case.
+**Test.** `lifetimes.late_cut`. With the code at `fb4f3ef` it fails, since the keeper of the log has left before the cut heals.
 
 **Cost.** None beyond that fix.
 

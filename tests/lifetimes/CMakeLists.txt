@@ -1,5 +1,5 @@
 # When a job's processes begin and end: proof of a node's death, agents that end with their job, and the wrong launcher.
-foreach(program stale_reader unlaunched_rank)
+foreach(program late_rank stale_reader unlaunched_rank)
   add_executable(${program} ${program}.c)
   target_link_libraries(${program} PRIVATE ferry)
 endforeach()
@@ -18,6 +18,8 @@ add_test(NAME lifetimes.forged_resets
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/firewall.sh $<TARGET_FILE:unlaunched_rank> "reject with tcp reset")
 add_test(NAME lifetimes.blackout
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/blackout.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers>)
+add_test(NAME lifetimes.late_cut
+  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/late_cut.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:late_rank>)
 if(curl_FOUND AND crypto_FOUND AND ssl_FOUND)
   add_test(NAME lifetimes.lost_etcd
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/lost_etcd.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers>)
@@ -38,4 +40,5 @@ foreach(story cut deserted filtered proxied unread host holders rankless mpich)
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/unlaunched_cuts.sh $<TARGET_FILE:unlaunched_rank> ${story})
   set_tests_properties(lifetimes.unlaunched_cuts.${story} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)
 endforeach()
-set_tests_properties(lifetimes.blackout lifetimes.firewall lifetimes.forged_resets PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)
+set_tests_properties(lifetimes.blackout lifetimes.firewall lifetimes.forged_resets lifetimes.late_cut
+  PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)
