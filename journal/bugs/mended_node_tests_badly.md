@@ -16,7 +16,7 @@ losses, it takes three lossy readings in a row to keep it away, as it does to sh
 **Test.** The simulator's `Shedding.OneOldReadingOfLossesDoesNotPutOffAReturn` and `Shedding.AShedNodeIsTestedWhileItsReferencesHaveRoom`
 fail without the fix. The fault test is unchanged. With two jobs on two cores it then passed 84 of 84 runs, and the node was always back within 15 s.
 
-**What is left.** With three or more jobs on two cores, the fault test also fails in another way: the node is not called slow within the 6 s for which it is.
+With three or more jobs on two cores, the fault test also failed [in another way](old_traffic_clears_slow_node.md), which has since been mended.
 
 **Cost.** An inquiry of a node that has shed takes most of a lease longer, and so does its return. They begin as often as before.
 
