@@ -20,6 +20,7 @@ constexpr std::size_t kReadBudget = 512 * KiB;  // For one connection in one tur
 constexpr std::size_t kSendAtOnce = 12 * KiB;   // From here on, a system call is cheaper than a copy.
 constexpr std::size_t kLightRun = 16;  // After so many small messages, a reply is unlikely to wait behind a large one.
 constexpr int kLeasesMasked = 2;       // And a second. What was lost has been sent again by then.
+constexpr Duration kBetweenScouts = 100ms;
 constexpr std::size_t kPeerBacklog = 256 * KiB, kTotalBacklog = 64 * MiB;
 
 // A dialler that awaits a step of the handshake sends nothing, so only this tells it that the other end gave up
@@ -72,6 +73,8 @@ struct Links::Connection final : Decoder::Sink, Flow {
   bool dialled = false;
   bool is_controlled = false;  // By flow control: it is a lane's, and leads to another machine.
   Fd socket;
+  Fd scout;  // A later call, while the first is unanswered. Whichever is answered first becomes the socket.
+  Instant scout_at = kNever;
   Poller::Handler handler;
   State state = State::open;
   std::unique_ptr<Handshake> handshake;
@@ -119,15 +122,17 @@ std::unique_ptr<Links::Connection> Links::open(Fd socket, NodeId node, bool dial
   connection->incarnation = view_->node(node).incarnation;
   connection->dialled = dialled;
   connection->handler = [this, &self = *connection](std::uint32_t events) { on_ready(self, events); };
-  if (socket) {
-    // After a long cut, TCP's own back-off would keep the connection silent for as long again. A new one is quicker.
-    const unsigned patience_ms = std::max<Duration>(view_->rules().lease * 3 / 2, 1s) / 1ms;
-    setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience_ms, sizeof patience_ms);
-    limit_back_off(socket);
-    poller_.add(socket.get(), connection->handler);
-  }
+  if (socket) watch(socket, *connection);
   connection->socket = std::move(socket);
   return connection;
+}
+
+void Links::watch(const Fd& socket, Connection& connection) {
+  // After a long cut, TCP's own back-off would keep the connection silent for as long again. A new one is quicker.
+  const unsigned patience_ms = std::max<Duration>(view_->rules().lease * 3 / 2, 1s) / 1ms;
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience_ms, sizeof patience_ms);
+  limit_back_off(socket);
+  poller_.add(socket.get(), connection.handler);
 }
 
 void Links::dial(NodeId to) {
@@ -136,10 +141,40 @@ void Links::dial(NodeId to) {
   peer.dialled->state = Connection::State::shaking_hands;
   peer.dialled->handshake = std::make_unique<Handshake>(
       Hello{.from = self_, .to = {to, self_.channel, peer.dialled->incarnation}, .dial = ++dials_});
-  if (peer.dialled->socket)
-    keep_alive(peer.dialled->socket, true);
-  else
-    drop(*peer.dialled);
+  if (!peer.dialled->socket) return drop(*peer.dialled);
+  keep_alive(peer.dialled->socket, true);
+  if (self_.channel != NodeHeader::kConductor) return;
+  peer.dialled->scout_at = Clock::now() + kBetweenScouts;
+  scout_at_ = std::min(scout_at_, peer.dialled->scout_at);
+}
+
+// The kernel repeats an unanswered call only once a second, and would miss a link that is up for less. The first call
+// is kept all the same, since on a full link its answer takes longer than a scout is given.
+void Links::send_scouts(Instant now) {
+  scout_at_ = kNever;
+  for (auto& [node, peer] : peers_) {
+    Connection* connection = peer.dialled.get();
+    if (connection == nullptr) continue;
+    if (now >= connection->scout_at && !settle_calls(*connection)) {
+      poller_.close(connection->scout);
+      connection->scout = dial_tcp(view_->node(node).endpoint);
+      if (connection->scout) watch(connection->scout, *connection);
+      connection->scout_at = now + kBetweenScouts;
+    }
+    scout_at_ = std::min(scout_at_, connection->scout_at);
+  }
+}
+
+// Keeps only the call that has been answered. Returns false if neither has.
+bool Links::settle_calls(Connection& connection) {
+  if (!is_established(connection.socket.get())) {
+    if (!connection.scout || !is_established(connection.scout.get())) return false;
+    std::swap(connection.socket, connection.scout);
+    keep_alive(connection.socket, true);
+  }
+  poller_.close(connection.scout);
+  connection.scout_at = kNever;
+  return true;
 }
 
 void Links::adopt(Fd socket, const Hello& hello) {
@@ -155,6 +190,7 @@ void Links::drop(Connection& connection) {
   if (connection.state == Connection::State::dropped) return;
   connection.state = Connection::State::dropped;
   poller_.close(connection.socket);
+  poller_.close(connection.scout);
   FERRY_CHECK(backlog_ >= connection.queue.size());
   backlog_ -= connection.queue.size();
   Peer& peer = peers_[connection.node];
@@ -237,6 +273,7 @@ void Links::carry_replies(Connection& dialled) {
 
 bool Links::flush() {
   const Instant now = Clock::now();
+  if (now >= scout_at_) send_scouts(now);
   for (Connection* connection : unflushed_)
     if (connection->dialled && connection->is_writable()) carry_replies(*connection);
   flow_control_.poll(now);  // Only now, since a Grant must not ride: nothing would make up for its loss.
@@ -280,6 +317,7 @@ void Links::on_ready(Connection& connection, std::uint32_t events) {
 }
 
 void Links::shake_hands(Connection& connection) {
+  if (connection.scout_at != kNever) settle_calls(connection);
   const Handshake::Step step = connection.handshake->advance(connection.socket.get(), secret_);
   if (step == Handshake::Step::failed) drop(connection);
   if (step != Handshake::Step::done) return;

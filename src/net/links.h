@@ -57,7 +57,10 @@ class Links {
 
   std::unique_ptr<Connection> open(Fd socket, NodeId node, bool dialled);
   bool is_controlled(NodeId node) const;
+  void watch(const Fd& socket, Connection& connection);
   void dial(NodeId node);
+  void send_scouts(Instant now);
+  bool settle_calls(Connection& connection);
   void on_ready(Connection& connection, std::uint32_t events);
   void shake_hands(Connection& connection);
   void receive(Connection& connection);
@@ -85,6 +88,7 @@ class Links {
   std::size_t backlog_ = 0;                           // Of all send queues.
   std::uint32_t lanes_ = 1;                           // Of this agent. They share its room for backlogs.
   std::uint64_t dials_ = 0, masks_ = 0;
+  Instant scout_at_ = kNever;  // The earliest of any connection. Only a conductor sends scouts, as often as it ticks.
   std::unique_ptr<std::byte[]> scratch_;
 };
 
