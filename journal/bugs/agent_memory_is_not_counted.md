@@ -12,7 +12,7 @@ must leave. Lanes that have work look again four times a second, so the bounds f
 So does the backlog of a copy that a drain is making, now that [writers keep to its pace](busy_small_node_is_never_drained.md).
 
 The queues are not charged to `FERRY_MEMORY` itself, which says what segments may take. [Bounce buffers](bounce_buffers_overfill_machine.md)
-have room of their own. If the program uses up the rest, [a rank is killed and not its agent](kernel_kills_agent_first.md).
+stop growing on a full machine. If the program uses up the rest, [a rank is killed and not its agent](kernel_kills_agent_first.md).
 
 **Test.** `AnAgent.KeepsItsQueuesSmallInANodeWithLittleMemory` and `InAControlGroup.ThatIsSmallQueuesAreSmall` and `ThatFillsUpQueuesShrink`. Those are only
 shown a control group. No real one was tried.

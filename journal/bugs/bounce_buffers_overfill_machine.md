@@ -6,13 +6,18 @@ refused, and wrote to each other while a node was paused. Their use rose from 92
 **Cause.** A rank's bounce buffers take memory only as they are used, and a pause has it use them all. Segments left 64 MiB for that, however
 many ranks the machine had.
 
-**Fix.** They leave `FERRY_STAGING` and 3 MiB for each rank of the machine (`NodeMemory::spare`). That is never less than before, and at most a third
-of the machine or group, so that a crowded one can still allocate. Beyond that, [a rank is killed and not its agent](kernel_kills_agent_first.md).
+**Fix.** A rank asks the kernel before it uses another 256 KiB of buffers, and takes that memory at once. It may do so only while 4 MiB for each rank of
+the machine is free beyond the slack, so all can ask at the same time. Otherwise its pool ends 1 MiB beyond what was granted. Targets get their usual
+shares of that, and calls wait. The same job now peaks at 947 MiB.
 
-**Test.** `InAControlGroup.SegmentsLeaveRoomForBounceBuffers`, in `limits`.
+A first fix had segments leave 11 MiB for each rank instead. It was undone, since it [counted buffers twice](bounce_buffers_counted_twice.md),
+[refused repairs](room_for_buffers_refuses_repairs.md), and [could lose memory](silent_node_keeps_room_from_repairs.md).
 
-**Cost.** From six ranks on a machine, segments get 11 MiB less for each, less what [its buffers have taken](bounce_buffers_counted_twice.md).
+What needs no grant must fit into the slack. That is 1.25 MiB for each rank, and 1 MiB more while a silent node keeps its first buffers.
+With 64 ranks in 1 GiB it does not fit, and [a rank would be killed](kernel_kills_agent_first.md). The first fix did not hold there either.
 
-**Attack.** A reviewer who did not write it found that [buffers in use were counted twice](bounce_buffers_counted_twice.md). Halcyon ran on 32 nodes of
-eight ranks through a drain, a pause and a crash, shown as much memory for each rank as 4,096 ranks have on a machine of 125 GiB. The full size was
-not run. There segments have to leave up to 45 GiB. A second reviewer found that [repairs and pools had to as well](room_for_buffers_refuses_repairs.md).
+**Test.** `InAControlGroup.BounceBuffersGrowOnlyWhileThereIsRoom`, in `limits`. No real group was tried.
+
+**Cost.** On a nearly full machine a rank may act as with the least `FERRY_STAGING`: it has fewer pieces under way, and
+[a few silent nodes can hold them all](many_paused_nodes_use_up_buffers.md). A rank reads the free memory up to 40 times as its buffers grow, and now
+and then while it is refused. Speed was not measured.

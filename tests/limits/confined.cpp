@@ -305,32 +305,41 @@ void measure_agent_during_a_pause(bool fills_group) {
     OK(ferry_put({segment, 0, 0}, std::vector<char>(MiB, i).data(), MiB, nullptr));
 }
 
-// In a control group of 1 GiB, the bounce buffers of 32 ranks may come to 320 MiB.
-void leave_room_for_bounce_buffers() {
+// Nodes 1 and 2 of four stand still, and rank 0 writes to them until its buffers are stuck.
+void fill_bounce_buffers() {
   join();
   ferry_segment segment;
-  REQUIRE(ferry_alloc(12 * MiB, nullptr, &segment) == FERRY_ERR_NO_MEMORY);
-  OK(ferry_alloc(4 * MiB, nullptr, &segment));
+  OK(ferry_alloc(MiB, &kUnmirrored, &segment));
+  std::int64_t agents[4]{};
+  agents[me / 2] = getpgrp();
+  OK(ferry_allreduce(agents, 4, FERRY_INT64, FERRY_MAX));
+  if (me != 0) return;
+  std::vector<char> data(MiB / 4);
+  const auto put_until_stuck = [&] {
+    for (int rank = 2; rank < 6; ++rank)
+      while (ferry_put({segment, rank, 0}, data.data(), data.size(), nullptr) == FERRY_OK) continue;
+  };
+  pretend_group_uses(1000 * MiB);
+  for (const int node : {1, 2}) kill(agents[node], SIGSTOP);
+  const std::size_t before = node_memory();
+  put_until_stuck();
+  const std::size_t when_full = node_memory();
+  ferry_status of_healthy = FERRY_ERR_UNREACHABLE;
+  for (int tries = 0; tries < 30 && of_healthy != FERRY_OK; ++tries)
+    of_healthy = ferry_get(data.data(), {segment, 6, 0}, data.size(), nullptr);
+  pretend_group_uses(0);
+  const auto has_grown = [&] { return node_memory() > before + 4 * MiB; };
+  for (int tries = 0; tries < 30 && !has_grown(); ++tries) put_until_stuck();
+  const bool grows_with_room = has_grown();
+  for (const int node : {1, 2}) kill(agents[node], SIGCONT);
+  REQUIRE(when_full < before + 2 * MiB);
+  OK(of_healthy);
+  REQUIRE(grows_with_room);
+  while (ferry_fence() == FERRY_ERR_TIMEOUT) continue;
 }
 
-// What buffers have taken is missing from what the group has free, so no more room need be left for it. The group that
-// is shown here stays empty, and so seems to gain 2 MiB for each rank.
-void count_bounce_buffers_once() {
-  join();
-  ferry_segment segment, large;
-  const std::vector<char> data(MiB / 4);
-  OK(ferry_alloc(data.size(), nullptr, &segment));
-  REQUIRE(ferry_alloc(21 * MiB / 2, nullptr, &large) == FERRY_ERR_NO_MEMORY);
-  for (int i = 0; i < 80; ++i) {  // Enough for a huge page of buffers.
-    OK(ferry_put({segment, (me + ranks / 2) % ranks, 0}, data.data(), data.size(), nullptr));
-    OK(ferry_fence());
-  }
-  OK(ferry_barrier());
-  OK(ferry_alloc(21 * MiB / 2, nullptr, &large));
-}
-
-// A group of 1 GiB is left with enough for new mirrors, but with less than bounce buffers may still take.
-ferry_segment leave_only_room_for_buffers() {
+// A group of 1 GiB is left with enough for new mirrors, but not for all bounce buffers too.
+ferry_segment leave_only_room_for_mirrors() {
   join();
   ferry_segment segment;
   OK(ferry_alloc(4 * MiB, nullptr, &segment));
@@ -340,7 +349,7 @@ ferry_segment leave_only_room_for_buffers() {
 }
 
 void crash_in_a_full_group() {
-  ferry_segment segment = leave_only_room_for_buffers(), refused;
+  ferry_segment segment = leave_only_room_for_mirrors(), refused;
   if (me == ranks - 1) kill(0, SIGKILL);
   REQUIRE(ferry_barrier() == FERRY_ERR_RANKS_FAILED);
   for (int rank = 0; rank < ranks; ++rank) OK(ferry_put({segment, rank, me * sizeof me}, &me, sizeof me, nullptr));
@@ -351,21 +360,25 @@ void crash_in_a_full_group() {
     for (std::int64_t task = 0; task >= 0;) OK(ferry_tasks_next(pool, &task));
     OK(ferry_tasks_end(pool));
   }
-  REQUIRE(ferry_alloc(MiB, nullptr, &refused) == FERRY_ERR_NO_MEMORY);
+  REQUIRE(ferry_alloc(4 * MiB, nullptr, &refused) == FERRY_ERR_NO_MEMORY);
 }
 
-// A get is answered only once its memory has a new mirror, or has found none.
-void pause_in_a_full_group() {
-  const ferry_segment segment = leave_only_room_for_buffers();
-  std::int64_t agent = me == ranks - 1 ? getpgrp() : 0, word;
-  OK(ferry_allreduce(&agent, 1, FERRY_INT64, FERRY_SUM));
+// The last of three nodes falls silent for good. The second crashes once its writes have been confirmed without that.
+void silence_and_crash_in_a_full_group() {
+  const ferry_segment segment = leave_only_room_for_mirrors();
+  std::int64_t agents[3]{};
+  agents[me * 3 / ranks] = getpgrp();
+  OK(ferry_allreduce(agents, 3, FERRY_INT64, FERRY_MAX));
   if (me != 0) return;
-  const std::size_t before = node_memory();
-  kill(agent, SIGSTOP);
-  for (int rank = ranks - 1; rank >= 0; --rank) OK(ferry_get(&word, {segment, rank, 0}, sizeof word, nullptr));
-  const std::size_t during = node_memory();
-  kill(agent, SIGCONT);
-  REQUIRE(during < before + 8 * MiB);
+  kill(-agents[2], SIGSTOP);
+  for (int rank = 0; rank < ranks; ++rank) OK(ferry_put({segment, rank, 0}, &rank, sizeof rank, nullptr));
+  const ferry_status fenced = ferry_fence();
+  for (const int node : {1, 2}) kill(-agents[node], SIGKILL);
+  OK(fenced);
+  for (int rank = 0, found; rank < ranks; ++rank) {
+    OK(ferry_get(&found, {segment, rank, 0}, sizeof found, nullptr));
+    REQUIRE(found == rank);
+  }
 }
 
 // Rank 0 drains node 1, and then tells the others to stop writing.
@@ -442,10 +455,9 @@ const std::map<std::string, void (*)()> kScenes{
     {"pause-without-addresses", [] { write_during_a_pause(true); }},
     {"measured-pause", [] { measure_agent_during_a_pause(false); }},
     {"measured-pause-when-full", [] { measure_agent_during_a_pause(true); }},
-    {"bounce-buffers", leave_room_for_bounce_buffers},
-    {"used-bounce-buffers", count_bounce_buffers_once},
+    {"bounce-buffers", fill_bounce_buffers},
     {"crash-when-full", crash_in_a_full_group},
-    {"pause-when-full", pause_in_a_full_group},
+    {"silence-when-full", silence_and_crash_in_a_full_group},
     {"drain", drain_under_load},
     {"oom-scores", compare_oom_scores},
     {"status", look_from_outside}};

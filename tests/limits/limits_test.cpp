@@ -128,20 +128,18 @@ TEST_F(InAControlGroup, ABusyNodeCanBeDrained) {
   run(of(768) + " env -u FERRY_LEASE DRAIN='timeout 60 " FERRY_PROGRAM " drain'", "drain",
       "--nodes 4 --ranks-per-node 2");
 }
-TEST_F(InAControlGroup, BounceBuffersInUseAreCountedOnce) {
-  run(of(512), "used-bounce-buffers", "--nodes 2 --ranks-per-node 8");
-}
-TEST_F(InAControlGroup, SegmentsLeaveRoomForBounceBuffers) {
-  run(of(1024), "bounce-buffers", "--nodes 4 --ranks-per-node 8");
+TEST_F(InAControlGroup, BounceBuffersGrowOnlyWhileThereIsRoom) {
+  run(of(1024) + " env FERRY_TIMEOUT=200ms FERRY_LEASE=10min FERRY_EXPEL=1h", "bounce-buffers",
+      "--nodes 4 --ranks-per-node 2");
 }
 
 constexpr char kCrowded[] = "--nodes 3 --ranks-per-node 8 --survive";
 
-TEST_F(InAControlGroup, RepairsAndPoolsMayTakeTheRoomOfBounceBuffers) {
+TEST_F(InAControlGroup, RepairsAndPoolsNeedNoRoomForBounceBuffers) {
   run(of(1024) + " env FERRY_LEASE=2s", "crash-when-full", kCrowded);
 }
-TEST_F(InAControlGroup, APauseLeavesBounceBuffersTheirRoom) {
-  run(of(1024) + " env FERRY_LEASE=2s FERRY_EXPEL=5min", "pause-when-full", kCrowded);
+TEST_F(InAControlGroup, MemoryOfASilentNodeGetsNewMirrors) {
+  run(of(1024) + " env FERRY_LEASE=2s FERRY_EXPEL=5min", "silence-when-full", kCrowded);
 }
 
 TEST(AnAgent, IsNotTheFirstToBeKilledForWantOfMemory) { run("", "oom-scores"); }

@@ -215,7 +215,7 @@ void Conductor::publish_view() {
   published_version_ = view_.version();
   header.failures = view_.failures();
   std::uint64_t at_risk = 0, astray = 0;
-  bool any_unprotected = false, any_lacks_copy = false, any_has_silent_copy = false;
+  bool any_unprotected = false;
   for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank) {
     const Placement shard = view_.placement(shard_of(Rank{rank}, false));
     RankEntry& entry = memory_.entry(Rank{rank});
@@ -232,8 +232,6 @@ void Conductor::publish_view() {
     entry.awaits_holder.store(shard.holds_writes || (!shard.serves() && shard.state != PlacementState::lost),
                               std::memory_order_relaxed);
     any_unprotected |= unprotected;
-    any_lacks_copy |= unprotected || shard.awaits_second_copy();
-    any_has_silent_copy |= shard.previous != kNoNode;
     astray += view_.is_astray(Rank{rank});
     at_risk += shard.is_being_repaired() || shard.holds_writes || shard.state == PlacementState::orphaned;
   }
@@ -244,9 +242,6 @@ void Conductor::publish_view() {
     if (info.original && info.machine == join_.machine) ranks_on_machine += view_.layout().ranks_on(node).size();
   }
   header.ranks_on_machine.set(ranks_on_machine);
-  // A pause is what fills bounce buffers, and it needs no repair. After a crash a second copy matters more than they
-  // do.
-  heap_.keep_copies_from_buffers(any_has_silent_copy && !any_lacks_copy);
   header.unprotected = any_unprotected;
   header.shards_at_risk.set(at_risk);
   header.shards_astray.set(astray);

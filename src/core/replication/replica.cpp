@@ -68,20 +68,19 @@ Result Replica::execute_on_bytes(const Action& action, Bytes payload, std::byte*
     return partial_.apply(action, payload, base, elsewhere);
   if (!stalled_.empty() && is_shadowed(range_of(action, payload))) return execute_with_shadows(action, payload, base);
   if (action.verb != Verb::reserve) return apply(action, payload, base);
-  return {0, reserve(action.segment, action.offset, action.bytes, action.has(Action::internal))};
+  return {0, reserve(action.segment, action.offset, action.bytes)};
 }
 
-ferry_status Replica::reserve(SegmentId segment, std::uint64_t start, std::uint64_t bytes, bool is_internal) {
+ferry_status Replica::reserve(SegmentId segment, std::uint64_t start, std::uint64_t bytes) {
   const ByteRange range{segment, start, start + bytes};
-  if (!populate(range, is_internal)) return FERRY_ERR_NO_MEMORY;
+  if (!populate(range)) return FERRY_ERR_NO_MEMORY;
   note_backed(range);
   return FERRY_OK;
 }
 
-bool Replica::populate(const ByteRange& range, bool is_internal) {
+bool Replica::populate(const ByteRange& range) {
   const std::uint64_t start = range.begin - range.begin % kPageBytes;
-  const Place place = memory_.place_of(find(range.segment, range.end) + start);
-  return heap_.reserve(place, range.end - start, earmarked_, is_internal);
+  return heap_.reserve(memory_.place_of(find(range.segment, range.end) + start), range.end - start, earmarked_);
 }
 
 // Ranges that touch the new one become part of it.

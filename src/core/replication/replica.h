@@ -124,10 +124,10 @@ class Replica {
   void drop_shadows(Over is_over);
   std::vector<ByteRange> accessed_ranges(bool for_writing = false) const;
   ferry_status define(SegmentId segment, std::uint64_t bytes);
-  ferry_status reserve(SegmentId segment, std::uint64_t start, std::uint64_t bytes, bool is_internal);
+  ferry_status reserve(SegmentId segment, std::uint64_t start, std::uint64_t bytes);
   void install(SegmentId segment, std::uint64_t bytes, Place place);
   void note_backed(const ByteRange& range);
-  bool populate(const ByteRange& range, bool is_internal = false);
+  bool populate(const ByteRange& range);
   bool populate_huge_pages(const ByteRange& range);
 
   NodeMemory memory_;

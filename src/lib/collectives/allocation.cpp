@@ -72,10 +72,8 @@ Status Allocation::admit(const Segment& segment) const {
     return explain(FERRY_ERR_NO_MEMORY, "this node needs " + in_mib(on_node) +
                                             " for it, mirrors included, and may take only " + in_mib(allowance) +
                                             " more");
-  // A job must be able to go on with the segments that it has, so its pools leave no room for bounce buffers.
-  const auto measure = [&] { return segment.is_internal() ? spare_memory(0) : memory.spare(); };
   // What was freed just now may still be on its way back to the kernel.
-  for (std::uint64_t spare = measure(), before = 0; on_machine > spare; spare = measure()) {
+  for (std::uint64_t spare = spare_memory(), before = 0; on_machine > spare; spare = spare_memory()) {
     if (spare < std::exchange(before, spare) + 8 * MiB)
       return explain(FERRY_ERR_NO_MEMORY, "this machine needs " + in_mib(on_machine) +
                                               " for it, mirrors included, and can spare " + in_mib(spare));
@@ -98,15 +96,14 @@ Status Allocation::reserve(SegmentId id, const Segment& segment, ShardId shard, 
   const NodeHeader& node = attachment_.memory().header();
   const std::uint64_t shares = (node.cores + node.lanes - 1) / node.lanes;
   const std::uint64_t step_bytes = std::clamp(shares * kReserveShare, kReserveShare, kMaxReserve);
-  const std::uint8_t flags = segment.is_internal() ? Action::internal : 0;
   std::uint64_t at = 0;
   do {
     const RequestId request = rma_.requests.open_spare();
     if (at == 0) rma_.routes.via_agent.send_control(shard, define, request);
     for (int step = 0; step < 2 && at < backed; ++step, at += step_bytes) {
       const std::uint32_t part = std::min(backed - at, step_bytes);
-      const Action action{.segment = id, .offset = at, .bytes = part, .verb = Verb::reserve, .flags = flags};
-      rma_.routes.via_agent.send_control(shard, action, request);
+      rma_.routes.via_agent.send_control(shard, {.segment = id, .offset = at, .bytes = part, .verb = Verb::reserve},
+                                         request);
     }
     const Status status = rma_.requests.wait(request, Timeout::never());
     if (status == FERRY_ERR_LOST || status == FERRY_ERR_EXPELLED) break;  // Whoever uses the part will hear of it.

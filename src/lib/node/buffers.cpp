@@ -34,8 +34,7 @@ Buffers::LeftOver& Buffers::left_over() {
 }
 
 Buffers::Buffers(const Attachment& attachment)
-    : memory_(attachment.memory()),
-      place_(attachment.memory().buffers(attachment.local_rank())),
+    : place_(attachment.memory().buffers(attachment.local_rank())),
       bytes_(attachment.memory().shape().buffer_bytes),
       window_(attachment.memory_file(), raw(place_), bytes_, AddressRange::Access::write),
       free_(0, bytes_) {}
@@ -55,7 +54,7 @@ bool Buffers::free_if_left_over(void* buffer) {
 }
 
 Status Buffers::allocate(std::size_t bytes, void** buffer) {
-  if (bytes > kHugePageBytes && bytes > memory_.spare()) return explain(FERRY_ERR_NO_MEMORY, "the machine is too full");
+  if (bytes > kHugePageBytes && bytes > spare_memory()) return explain(FERRY_ERR_NO_MEMORY, "the machine is too full");
   bytes = round_up(std::max<std::size_t>(bytes, 1), kPageBytes);
   decltype(buffers_) entry{{nullptr, {}}};  // Nothing may throw once the pages have been taken.
   const std::lock_guard lock(mutex_);

@@ -40,7 +40,6 @@ class Buffers {
   static LeftOver& left_over();
   Status back(std::uint64_t offset, std::size_t bytes);  // Maps a part of the window, and gives it memory.
 
-  const NodeMemory& memory_;
   const Place place_;
   const std::size_t bytes_;
   AddressRange window_;  // Our own view of those bytes, which withdraw may change. Only live buffers are mapped.

@@ -1,5 +1,7 @@
 #include "lib/node/op_pool.h"
 
+#include <new>
+
 #include "memory/pages/pages.h"
 
 namespace ferry {
@@ -8,6 +10,8 @@ namespace {
 static_assert(kMaxPayload == 64 * kPageBytes, "a buffer lies within one word of the bitmap");
 constexpr std::size_t kLendableWords = kHugePageBytes / kMaxPayload;
 constexpr std::uint64_t kAllFree = ~std::uint64_t{0};
+constexpr std::size_t kLeastWords = MiB / kMaxPayload;  // The least pool that works. It needs no grant.
+constexpr std::size_t kRefusalsPerLook = 256;
 
 std::uint64_t page_bits(const OpSlot& slot) { return ~std::uint64_t{0} >> (64 - slot.pages) << slot.first_page % 64; }
 
@@ -23,12 +27,10 @@ OpPool::OpPool(const NodeMemory& memory, std::uint32_t local_rank)
       ops_(memory.ops(local_rank)),
       staging_(memory.at(memory.staging(local_rank))),
       lendable_(memory.local_rank(local_rank).first_staging_page),
-      used_pages_(memory.local_rank(local_rank).staging_pages),
       free_pages_(kLendableWords + memory.shape().staging_bytes / kMaxPayload, kAllFree),
       whole_weight_(memory.shape().staging_bytes / kMaxPayload * 64),
       free_weight_(whole_weight_),
       least_weight_(round_up(free_weight_, memory.shape().ops_per_rank) / memory.shape().ops_per_rank),
-      kept_for_sealed_gets_(free_weight_ / 16),
       by_shard_(memory.shape().ops_per_rank),
       by_node_(memory.shape().ops_per_rank) {
   for (std::uint32_t index = memory.shape().ops_per_rank; index-- > 0;) free_ops_.push_back(index);
@@ -38,14 +40,11 @@ OpPool::OpPool(const NodeMemory& memory, std::uint32_t local_rank)
 // only while none of them is lent.
 void OpPool::consider_huge_page(std::size_t bytes) {
   if (huge_ || (staged_ += bytes) < 8 * kHugePageBytes || by_shard_.total() > 0) return;
+  staged_ = 0;
+  if (!machine_has_room()) return;
   huge_ = true;
+  granted_lendable_ = kLendableWords;
   (void)reserve_pages(staging_, kHugePageBytes);
-  note_use(kHugePageBytes / kPageBytes);
-}
-
-// The lowest free pages go first, so nearly all below the highest have been used too.
-void OpPool::note_use(std::uint32_t pages) {
-  if (pages > used_pages_.load(std::memory_order_relaxed)) used_pages_.store(pages, std::memory_order_relaxed);
 }
 
 // The agent forfeits the page only while an op uses a buffer in it, so nobody can set the flag while this clears it.
@@ -58,12 +57,35 @@ void OpPool::renew_lendable_page() {
   staged_ = 0;
 }
 
-std::size_t OpPool::kept_for_the_idle(const OpSlot& slot, std::size_t of_node, std::size_t of_shard,
-                                      bool has_just_answered) const {
-  if (of_shard > 0) return whole_weight_ / 4;
-  if (of_node > 0) return whole_weight_ / 8;
+// All ranks of the machine may ask at once, and each may then take a huge page. As much again stays free.
+bool OpPool::machine_has_room() const try {
+  return spare_memory() > memory_.header().ranks_on_machine.get() * 2 * kHugePageBytes;
+} catch (const std::bad_alloc&) {
+  return false;
+}
+
+// The word gets its memory at once, so that whoever asks next finds it taken. A get would touch it only much later.
+bool OpPool::grant(std::size_t word) {
+  std::size_t& granted = word < kLendableWords ? granted_lendable_ : granted_others_;
+  const std::size_t index = word < kLendableWords ? word : word - kLendableWords;
+  if (index < granted) return true;
+  if (!machine_has_room()) return false;
+  (void)reserve_pages(staging_ + word * kMaxPayload, kMaxPayload);
+  granted = index + 1;
+  return true;
+}
+
+std::size_t OpPool::kept_for_the_idle(const OpSlot& slot, const Claim& claim, std::size_t whole) const {
+  if (claim.of_shard > 0) return whole / 4;
+  if (claim.of_node > 0) return whole / 8;
   const bool needs_no_answer = weight(slot) == least_weight_ || slot.use == OpUse::sealed_get;
-  return has_just_answered || needs_no_answer ? 0 : kMaxPayload / kPageBytes + whole_weight_ / 16;
+  return claim.has_just_answered || needs_no_answer ? 0 : kMaxPayload / kPageBytes + whole / 16;
+}
+
+bool OpPool::is_within_share(const OpSlot& slot, const Claim& claim, std::size_t whole, std::size_t free) const {
+  const std::size_t for_others = std::max(claim.of_node + claim.of_shard, kept_for_the_idle(slot, claim, whole));
+  const std::size_t for_sealed_gets = slot.use == OpUse::sealed_get ? 0 : whole / 16;
+  return weight(slot) + (slot.use == OpUse::undo ? 0 : for_others + for_sealed_gets) <= free;
 }
 
 std::optional<OpSlot> OpPool::take(ShardId shard, std::size_t bytes, OpUse use, bool has_just_answered) {
@@ -74,12 +96,10 @@ std::optional<OpSlot> OpPool::take(ShardId shard, std::size_t bytes, OpUse use, 
               .node = memory_.entry(owner_of(shard)).home,
               .use = use};
   const std::uint64_t node_account = account_of(slot.node, use), shard_account = account_of(shard, use);
-  const std::size_t need = weight(slot), of_node = by_node_.of(node_account), of_shard = by_shard_.of(shard_account);
-  const std::size_t for_the_idle = kept_for_the_idle(slot, of_node, of_shard, has_just_answered);
-  const std::size_t kept = use == OpUse::sealed_get ? 0 : kept_for_sealed_gets_;
-  const std::size_t slack = use == OpUse::undo ? 0 : std::max(of_node + of_shard, for_the_idle) + kept;
-  if (need + slack > free_weight_) return std::nullopt;
-  if (slot.pages > 0 && !take_pages(slot, free_pages_.size() - (of_node > 0))) return std::nullopt;
+  const std::size_t need = weight(slot);
+  const Claim claim{by_node_.of(node_account), by_shard_.of(shard_account), has_just_answered};
+  if (!is_within_share(slot, claim, whole_weight_, free_weight_)) return std::nullopt;
+  if (slot.pages > 0 && !take_pages(slot, claim)) return std::nullopt;
   by_node_.add(node_account, need);
   by_shard_.add(shard_account, need);
   slot.index = free_ops_.back();
@@ -88,19 +108,38 @@ std::optional<OpSlot> OpPool::take(ShardId shard, std::size_t bytes, OpUse use, 
   return slot;
 }
 
-bool OpPool::take_pages(OpSlot& slot, std::size_t words) {
+std::optional<std::uint32_t> OpPool::find_pages(const OpSlot& slot, const Claim& claim) const {
+  const std::size_t first = lendable_.forfeited ? kLendableWords : 0;
+  std::size_t end = free_pages_.size();
+  if (is_cramped_) {
+    end = std::min(end, (first == 0 ? granted_lendable_ : first) + granted_others_ + kLeastWords);
+    std::size_t free = 0;
+    for (std::size_t word = first; word < end; ++word) free += std::popcount(free_pages_[word]);
+    if (!is_within_share(slot, claim, std::min(whole_weight_, (end - first) * 64), free)) return std::nullopt;
+  }
   const std::uint64_t aligned = kAllFree / (kAllFree >> (64 - slot.pages));  // Every slot.pages-th bit.
-  for (std::size_t word = lendable_.forfeited ? kLendableWords : 0; word < words; ++word) {
+  for (std::size_t word = first; word < end - (claim.of_node > 0); ++word) {
     std::uint64_t starts = free_pages_[word];  // Bits from which `run` pages are free.
     for (std::uint32_t run = 1; run < slot.pages && starts != 0; run *= 2) starts &= starts >> run;
     starts &= aligned;
-    if (starts == 0) continue;
-    slot.first_page = word * 64 + std::countr_zero(starts);
-    free_pages_[word] &= ~page_bits(slot);
-    note_use(slot.first_page + slot.pages);
-    return true;
+    if (starts != 0) return word * 64 + std::countr_zero(starts);
   }
-  return false;
+  return std::nullopt;
+}
+
+bool OpPool::take_pages(OpSlot& slot, const Claim& claim) {
+  std::optional<std::uint32_t> page = find_pages(slot, claim);
+  if (page && !is_cramped_ && !grant(*page / 64)) {
+    is_cramped_ = true;
+    page = find_pages(slot, claim);
+  }
+  if (!page) {
+    if (is_cramped_ && ++refusals_ % kRefusalsPerLook == 0) is_cramped_ = !machine_has_room();
+    return false;
+  }
+  slot.first_page = *page;
+  free_pages_[*page / 64] &= ~page_bits(slot);
+  return true;
 }
 
 void OpPool::give_back(const OpSlot& slot) {

@@ -10,6 +10,10 @@
 // share. It counts towards the share, which therefore bounds such ops too.
 //
 // The first buffers lie in a LendablePage. The others alone are enough for the whole pool, so nothing waits for it.
+//
+// Buffers take memory only as they are used, and a pause has every rank use all that it may. So a rank asks the kernel
+// before it uses a word of pages for the first time. If its machine is full, the pool is *cramped*: it ends a few words
+// beyond those that were granted, and the same shares hold within that.
 #pragma once
 
 #include <optional>
@@ -46,22 +50,31 @@ class OpPool {
  private:
   // An op costs at least its share of the pages, so that ops and pages run out together.
   std::size_t weight(const OpSlot& slot) const { return std::max<std::size_t>(slot.pages, least_weight_); }
-  std::size_t kept_for_the_idle(const OpSlot& slot, std::size_t of_node, std::size_t of_shard,
-                                bool has_just_answered) const;
-  bool take_pages(OpSlot& slot, std::size_t words);  // From the first so many.
+  struct Claim {
+    std::size_t of_node, of_shard;  // The weights that they have under way.
+    bool has_just_answered;
+  };
+  std::size_t kept_for_the_idle(const OpSlot& slot, const Claim& claim, std::size_t whole) const;
+  bool is_within_share(const OpSlot& slot, const Claim& claim, std::size_t whole, std::size_t free) const;
+  std::optional<std::uint32_t> find_pages(const OpSlot& slot, const Claim& claim) const;  // The first of them.
+  bool take_pages(OpSlot& slot, const Claim& claim);
+  bool machine_has_room() const;
+  bool grant(std::size_t word);
   void renew_lendable_page();
   void consider_huge_page(std::size_t bytes);
-  void note_use(std::uint32_t pages);  // Of the first so many.
 
   const NodeMemory& memory_;
   Op* ops_;
   std::byte* staging_;
   LendablePage& lendable_;
-  std::atomic<std::uint32_t>& used_pages_;
   // Both hand out what was used last, which is still in the processor's cache and needs no page fault.
   std::vector<std::uint64_t> free_pages_;
   std::vector<std::uint16_t> free_ops_;
-  std::size_t whole_weight_, free_weight_, least_weight_, kept_for_sealed_gets_;
+  std::size_t whole_weight_, free_weight_, least_weight_;
+  // So many words of the lendable page, and of the rest, were granted. The very first is not worth asking for.
+  std::size_t granted_lendable_ = 1, granted_others_ = 0;
+  bool is_cramped_ = false;
+  std::size_t refusals_ = 0;  // While it was cramped.
   std::size_t staged_ = 0;
   bool huge_ = false;
   Counts by_shard_, by_node_;  // Weights, by account_of.

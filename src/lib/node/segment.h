@@ -75,8 +75,6 @@ struct SegmentKind {
   int quantum_exponent = 0;
   std::uint64_t backed = kMaxSegmentBytes;  // Only so much of this rank's part gets memory at first.
   bool has_tallies = false;                 // It is a pool's own, and each part is the room for its shard's tallies.
-
-  bool is_internal() const { return backed != kMaxSegmentBytes; }  // A pool's, or that of a phase's partial sums.
 };
 
 struct Segment : SegmentKind {

@@ -35,7 +35,7 @@ std::uint64_t Ledger::affordable_cells(const Attachment& attachment, std::span<c
   const std::uint64_t ranks = attachment.ranks(), most = ranks + std::min<std::uint64_t>(1024 * ranks, 65536);
   if (shard_bytes.empty()) return most;
   const NodeMemory& memory = attachment.memory();
-  const std::uint64_t left = std::min(memory.header().allowance.get(), spare_memory(0));
+  const std::uint64_t left = std::min(memory.header().allowance.get(), spare_memory());
   const std::uint64_t held = 2 * memory.shape().local_ranks;
   std::uint64_t growth = left / 16 / held;
   for (const std::uint64_t bytes : shard_bytes)

@@ -30,7 +30,7 @@ void Cache::grow() {
   constexpr std::size_t kSetBytes = kWays * kLineBytes, kStep = kHugePageBytes / kSetBytes;
   const std::uint64_t wanted = std::min(most_sets_, header_.exposed / 8 / kSetBytes);
   std::uint64_t sets = header_.cache_sets;
-  if (sets >= wanted || memory_.spare() < 2 * (wanted - sets) * kSetBytes) return;
+  if (sets >= wanted || spare_memory() < 2 * (wanted - sets) * kSetBytes) return;
   // Blocks move to other sets as their number changes. Those left behind are merely not found.
   while (sets < wanted) {
     const std::uint64_t more = std::min(kStep - sets % kStep, wanted - sets);

@@ -63,7 +63,7 @@ Place Heap::take(std::uint64_t bytes) {
   return {};
 }
 
-bool Heap::reserve(Place place, std::uint64_t bytes, Room& earmarked, bool is_internal) {
+bool Heap::reserve(Place place, std::uint64_t bytes, Room& earmarked) {
   const std::uint64_t prepaid = std::min(bytes, earmarked.spare);
   earmarked.spare -= prepaid;
   promised_ -= prepaid;
@@ -71,16 +71,15 @@ bool Heap::reserve(Place place, std::uint64_t bytes, Room& earmarked, bool is_in
   const std::uint64_t being_taken = being_taken_ += bytes;
   const bool is_unchecked = (unchecked_ += bytes) >= kCheckEvery;
   // What is promised stays free. So a copy that was accepted needs only its own bytes, even if they are the last.
-  const std::uint64_t needed = std::max(being_taken, kCheckEvery) + promised_;
-  const bool fits = !is_unchecked || can_spare(needed) || (is_internal && spare_memory(0) >= needed) ||
-                    (prepaid == bytes && spare_memory(0) >= being_taken);
+  const bool fits = !is_unchecked || can_spare(std::max(being_taken, kCheckEvery) + promised_) ||
+                    (prepaid == bytes && spare_memory() >= being_taken);
   const bool is_reserved = fits && reserve_pages_in_parallel(memory_.at(place), bytes);
   being_taken_ -= bytes;
   return is_reserved;
 }
 
 bool Heap::can_spare(std::uint64_t bytes) {
-  if (memory_.spare() < bytes) {
+  if (spare_memory() < bytes) {
     const std::lock_guard lock(mutex_);
     if (shelf_.empty()) return false;
     clear_shelf();
@@ -88,8 +87,6 @@ bool Heap::can_spare(std::uint64_t bytes) {
   unchecked_ = 0;
   return true;
 }
-
-std::uint64_t Heap::spare_for_copies() const { return keeps_copies_from_buffers_ ? memory_.spare() : spare_memory(0); }
 
 void Heap::release(Place place, std::uint64_t bytes) {
   release_metadata(place, bytes);
@@ -136,7 +133,7 @@ void Heap::clear_shelf() {
 }
 
 bool Heap::earmark(std::uint64_t bytes, Room& earmarked) {
-  const std::uint64_t spare = spare_for_copies();
+  const std::uint64_t spare = spare_memory();
   const std::lock_guard lock(mutex_);
   if (bytes > allowance_.get() || bytes > unpromised(spare + shelved_, promised_)) return false;
   if (bytes > unpromised(spare, promised_)) clear_shelf();
@@ -155,7 +152,7 @@ void Heap::give_back(Room& earmarked) {
   earmarked = {};
 }
 
-Room Heap::room() const { return {allowance_.get(), unpromised(spare_for_copies() + shelved_, promised_)}; }
+Room Heap::room() const { return {allowance_.get(), unpromised(spare_memory() + shelved_, promised_)}; }
 
 Place Heap::allocate_metadata(std::uint64_t bytes) { return take(round_up(bytes, kPageBytes)); }
 

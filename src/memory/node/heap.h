@@ -25,9 +25,9 @@ class Heap {
   Heap(const NodeMemory& memory, std::uint64_t limit);
 
   // Zeroed address space, or nowhere. Memory is taken by `reserve`.
-  // Both draw first on what the caller has `earmarked`. The library's own segments leave no room for bounce buffers.
+  // Both draw first on what the caller has `earmarked`.
   Place allocate(std::uint64_t bytes, Room& earmarked);
-  [[nodiscard]] bool reserve(Place place, std::uint64_t bytes, Room& earmarked, bool is_internal = false);
+  [[nodiscard]] bool reserve(Place place, std::uint64_t bytes, Room& earmarked);
   void release(Place place, std::uint64_t bytes);
 
   // As release, except that the bytes stay until their room is needed. Until then `unshelve` can take them back.
@@ -39,8 +39,6 @@ class Heap {
   [[nodiscard]] bool earmark(std::uint64_t bytes, Room& earmarked);
   void give_back(Room& earmarked);
   Room room() const;  // What nobody has earmarked. It asks the kernel.
-  // Otherwise copies may take the room that segments leave for bounce buffers (NodeMemory::spare).
-  void keep_copies_from_buffers(bool keep) { keeps_copies_from_buffers_ = keep; }
 
   // The same for the agent's own small tables, which do not count against the limit. Segments may have left no room.
   Place allocate_metadata(std::uint64_t bytes);
@@ -65,7 +63,6 @@ class Heap {
 
   Place take(std::uint64_t bytes);  // Whole pages that this process has mapped, or nowhere.
   bool can_spare(std::uint64_t bytes);
-  std::uint64_t spare_for_copies() const;
 
   // These three need the mutex.
   void use_allowance(std::uint64_t bytes);
@@ -75,7 +72,7 @@ class Heap {
   NodeMemory memory_;
   std::atomic<std::uint64_t> openings_ = 0, unchecked_ = 0, being_taken_ = 0, receiving_ = 0;
   std::atomic<std::uint64_t> promised_ = 0;  // The sum of `spare` over all that is earmarked.
-  std::atomic<bool> has_garbage_ = false, keeps_copies_from_buffers_ = false;
+  std::atomic<bool> has_garbage_ = false;
   std::mutex mutex_;  // Guards the rest, and is never held across a system call.
   RangeSet free_;
   Counter& allowance_;

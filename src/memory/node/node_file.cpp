@@ -83,12 +83,12 @@ NodeFile::NodeFile(NodeId node, const Layout& layout, const Settings& settings)
   memory_.header().agent_pid = getpid();
 }
 
-// Only half, since segments, ranks and the kernel may take more at any time.
+// Half of the slack is for bounce buffers and the kernel. So is half of the rest, which segments may take at any time.
 void NodeFile::share_machine(Instant now) {
   if (Instant due = share_again_at_; now < due || !share_again_at_.compare_exchange_strong(due, now + 250ms)) return;
   std::uint64_t nodes = 0;
   for (std::uint32_t node = 0; node < plan_.shape.nodes; ++node) nodes += memory_.entry(NodeId{node}).same_machine;
-  const std::uint64_t share = (memory_.spare() + slack_) / 2 / std::max<std::uint64_t>(nodes, 1);
+  const std::uint64_t share = (spare_memory() + slack_) / 2 / std::max<std::uint64_t>(nodes, 1);
   share_of_machine_ = std::max(share, least_working_memory(plan_.shape.local_ranks));
 }
 

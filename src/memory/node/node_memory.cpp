@@ -2,8 +2,6 @@
 
 #include <stdexcept>
 
-#include "memory/pages/pages.h"
-
 namespace ferry {
 
 NodeMemory::Regions::Regions(const NodeShape& shape) {
@@ -36,16 +34,6 @@ NodeMemory NodeMemory::open(Window& window) {
   if (!window.keep(0, sizeof header) || !window.keep(0, table_bytes(header.shape)))
     throw std::runtime_error("cannot map the node's memory: " + why_mapping_failed());
   return NodeMemory(window.base()).through(window);
-}
-
-// Bounce buffers take memory only as they are used, and a pause has every rank use all of its own. The kernel has
-// counted those that have been used. The machine's other nodes are taken to be like this one.
-std::uint64_t NodeMemory::spare() const {
-  const std::uint64_t stride = staging_stride(shape());
-  std::uint64_t unused = 0;
-  for (std::uint32_t rank = 0; rank < shape().local_ranks; ++rank)
-    unused += stride - std::min<std::uint64_t>(stride, local_rank(rank).staging_pages * kPageBytes);
-  return spare_memory(header().ranks_on_machine.get() * (unused / shape().local_ranks + MiB));
 }
 
 Op* NodeMemory::checked_op(Place place) const {

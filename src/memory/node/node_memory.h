@@ -48,7 +48,6 @@ struct alignas(64) LocalRank {
   std::atomic<bool> exited;
   LendablePage first_staging_page;
   std::atomic<std::uint32_t> lanes_cleared;  // After it exited: lanes that have delivered all its writes.
-  std::atomic<std::uint32_t> staging_pages;  // So many pages of its bounce buffers have memory by now, about.
   StrayCalls stray_calls;
   std::atomic<std::uint64_t> cache_hits, cache_misses;
   Exposure exposure[2];                      // Indexed by is_unmirrored. For observers.
@@ -237,9 +236,6 @@ class NodeMemory {
   Place buffers(std::uint32_t local_rank) const { return Place{regions_.buffers + local_rank * shape().buffer_bytes}; }
   Place cache() const { return Place{regions_.cache}; }
   Place heap() const { return Place{regions_.heap}; }
-
-  // What the machine could still give, with room left for its ranks' bounce buffers to grow. It asks the kernel.
-  std::uint64_t spare() const;
 
   std::atomic<Place>& gate_of(ShardId shard) const { return entry(owner_of(shard)).gate[is_unmirrored(shard)]; }
   std::uint32_t local_rank_of(const Op& op) const { return (&op - ops(0)) / shape().ops_per_rank; }

@@ -29,8 +29,10 @@ std::uint64_t number_in(const std::string& path, std::string_view key, std::uint
   return file >> number ? number : otherwise;
 }
 
-std::uint64_t slack_of(std::uint64_t total, std::uint64_t buffers) {
-  return total / 32 + std::max<std::uint64_t>(64 * MiB, std::min(buffers, total / 3));
+std::uint64_t slack_of(std::uint64_t total) { return total / 32 + 64 * MiB; }
+
+std::uint64_t leaving_slack(std::uint64_t spare, std::uint64_t total) {
+  return spare - std::min(spare, slack_of(total));
 }
 
 // Batch systems set their limit on some ancestor of our group, so every level counts.
@@ -127,10 +129,7 @@ void discard_pages(std::byte* start, std::size_t bytes) {
 
 std::uint64_t installed_memory() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE); }
 
-std::uint64_t spare_memory(std::uint64_t buffers) {
-  const auto leaving_slack = [&](std::uint64_t free, std::uint64_t total) {
-    return free - std::min(free, slack_of(total, buffers));
-  };
+std::uint64_t spare_memory() {
   const std::uint64_t available = number_in("/proc/meminfo", "MemAvailable:", installed_memory() / KiB) * KiB;
   std::uint64_t spare = leaving_slack(available, installed_memory());
   for_each_limited_group(
@@ -141,7 +140,7 @@ std::uint64_t spare_memory(std::uint64_t buffers) {
 std::uint64_t slack_of_memory() {
   std::uint64_t least = installed_memory();
   for_each_limited_group([&](std::uint64_t, std::uint64_t limit) { least = std::min(least, limit); });
-  return slack_of(least, 0);
+  return slack_of(least);
 }
 
 int add_to_oom_score(int points) {

@@ -14,10 +14,9 @@ inline constexpr std::size_t kReserveShare = 4 * MiB;
 void discard_pages(std::byte* start, std::size_t bytes);
 
 // What this process could still take without waking the OOM killer, as the machine and its control group count.
-// The slack that it leaves has room for so many bytes of `buffers`, up to a third of the limit.
-std::uint64_t spare_memory(std::uint64_t buffers);
+std::uint64_t spare_memory();
 std::uint64_t installed_memory();
-// The least that spare_memory leaves free, of the smallest of those limits.
+// What spare_memory leaves free, of the smallest of those limits.
 std::uint64_t slack_of_memory();
 
 // Adds to this process's oom_score_adj, as far as that goes, and returns what it has added. 1000 counts as much as all
