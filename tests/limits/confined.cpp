@@ -338,6 +338,15 @@ void fill_bounce_buffers() {
   while (ferry_fence() == FERRY_ERR_TIMEOUT) continue;
 }
 
+// Each segment takes 16 MiB of a group that has nothing to spare.
+void take_small_segments_when_full() {
+  join();
+  if (me == 0) pretend_group_uses(1000 * MiB);
+  OK(ferry_barrier());
+  int taken = 0;
+  for (ferry_segment segment; ferry_alloc(MiB, nullptr, &segment) == FERRY_OK;) REQUIRE(++taken <= 1);
+}
+
 // A group of 1 GiB is left with enough for new mirrors, but not for all bounce buffers too.
 ferry_segment leave_only_room_for_mirrors() {
   join();
@@ -456,6 +465,7 @@ const std::map<std::string, void (*)()> kScenes{
     {"measured-pause", [] { measure_agent_during_a_pause(false); }},
     {"measured-pause-when-full", [] { measure_agent_during_a_pause(true); }},
     {"bounce-buffers", fill_bounce_buffers},
+    {"small-when-full", take_small_segments_when_full},
     {"crash-when-full", crash_in_a_full_group},
     {"silence-when-full", silence_and_crash_in_a_full_group},
     {"drain", drain_under_load},

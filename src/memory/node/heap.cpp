@@ -69,7 +69,9 @@ bool Heap::reserve(Place place, std::uint64_t bytes, Room& earmarked) {
   promised_ -= prepaid;
   // The kernel does not know yet of what other lanes are about to take.
   const std::uint64_t being_taken = being_taken_ += bytes;
-  const bool is_unchecked = (unchecked_ += bytes) >= kCheckEvery;
+  // The nodes of a machine share what may be taken unchecked, except for a copy that was accepted.
+  const std::uint64_t ours = memory_.shape().local_ranks, all = std::max(ours, memory_.header().ranks_on_machine.get());
+  const bool is_unchecked = (unchecked_ += bytes) >= (prepaid > 0 ? kCheckEvery : kCheckEvery * ours / all);
   // What is promised stays free. So a copy that was accepted needs only its own bytes, even if they are the last.
   const bool fits = !is_unchecked || can_spare(std::max(being_taken, kCheckEvery) + promised_) ||
                     (prepaid == bytes && spare_memory() >= being_taken);
