@@ -8,7 +8,7 @@ many ranks the machine had.
 
 **Fix.** A rank asks the kernel before it uses another 256 KiB of buffers, and takes that memory at once. It may do so only while 4 MiB for each rank of
 the machine is free beyond the slack, so all can ask at the same time. Otherwise its pool ends 1 MiB beyond what was granted. Targets get their usual
-shares of that, and calls wait. The same job now peaks at 947 MiB.
+shares of that, and calls wait. The same job peaked at 947 MiB, and at 1,006 in a run whose count of memory lagged under load.
 
 A first fix had segments leave 11 MiB for each rank instead. It was undone, since it [counted buffers twice](bounce_buffers_counted_twice.md),
 [refused repairs](room_for_buffers_refuses_repairs.md), and [could lose memory](silent_node_keeps_room_from_repairs.md).

@@ -5,7 +5,7 @@ refused. They got to 994 MiB, where 928 should have been the end. A pause then t
 
 **Cause.** A node asked the kernel only once in 16 MiB, and small parts pass no other check. Eight nodes can take more than the slack that way.
 
-**Fix.** The nodes of a machine share those 16 MiB. A copy that was accepted is checked as seldom as before.
+**Fix.** The nodes of a machine share those 16 MiB. The same job stopped at 882 MiB. A copy that was accepted is checked as seldom as before.
 
 **Test.** `InAControlGroup.SmallSegmentsOfManyNodesLeaveTheSlack`, in `limits`.
 
