@@ -338,6 +338,29 @@ void fill_bounce_buffers() {
   while (ferry_fence() == FERRY_ERR_TIMEOUT) continue;
 }
 
+// The group has only its slack left. Node 1 of six stands still, and with it the writes to all memory that it mirrors.
+void reach_healthy_nodes_when_full() {
+  join();
+  ferry_segment mirrored, unmirrored;
+  OK(ferry_alloc(MiB, nullptr, &mirrored));
+  OK(ferry_alloc(MiB, &kUnmirrored, &unmirrored));
+  std::int64_t agent = me == 4 ? getpgrp() : 0;
+  OK(ferry_allreduce(&agent, 1, FERRY_INT64, FERRY_SUM));
+  if (me != 0) return;
+  std::vector<char> data(MiB / 4);
+  pretend_group_uses(930 * MiB);
+  kill(agent, SIGSTOP);
+  for (int rank = 4; rank < ranks; ++rank)
+    for (int i = 0; i < 8; ++i)
+      if (ferry_put({mirrored, rank, 0}, data.data(), data.size(), nullptr) != FERRY_OK) break;
+  ferry_status of_healthy = FERRY_ERR_UNREACHABLE;
+  for (int tries = 0; tries < 30 && of_healthy != FERRY_OK; ++tries)
+    of_healthy = ferry_get(data.data(), {unmirrored, 8, 0}, data.size(), nullptr);
+  kill(agent, SIGCONT);
+  OK(of_healthy);
+  while (ferry_fence() == FERRY_ERR_TIMEOUT) continue;
+}
+
 // Each segment takes 16 MiB of a group that has nothing to spare.
 void take_small_segments_when_full() {
   join();
@@ -465,6 +488,7 @@ const std::map<std::string, void (*)()> kScenes{
     {"measured-pause", [] { measure_agent_during_a_pause(false); }},
     {"measured-pause-when-full", [] { measure_agent_during_a_pause(true); }},
     {"bounce-buffers", fill_bounce_buffers},
+    {"healthy-when-full", reach_healthy_nodes_when_full},
     {"small-when-full", take_small_segments_when_full},
     {"crash-when-full", crash_in_a_full_group},
     {"silence-when-full", silence_and_crash_in_a_full_group},

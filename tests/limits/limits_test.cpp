@@ -132,6 +132,10 @@ TEST_F(InAControlGroup, BounceBuffersGrowOnlyWhileThereIsRoom) {
   run(of(1024) + " env FERRY_TIMEOUT=200ms FERRY_LEASE=10min FERRY_EXPEL=1h", "bounce-buffers",
       "--nodes 4 --ranks-per-node 2");
 }
+TEST_F(InAControlGroup, ThatIsFullAPausedMirrorLeavesBuffersForHealthyNodes) {
+  run(of(1024) + " env FERRY_TIMEOUT=200ms FERRY_LEASE=10min FERRY_EXPEL=1h", "healthy-when-full",
+      "--nodes 6 --ranks-per-node 4");
+}
 TEST_F(InAControlGroup, SmallSegmentsOfManyNodesLeaveTheSlack) { run(of(1024), "small-when-full", "--nodes 8"); }
 
 constexpr char kCrowded[] = "--nodes 3 --ranks-per-node 8 --survive";

@@ -11,7 +11,7 @@ static_assert(kMaxPayload == 64 * kPageBytes, "a buffer lies within one word of 
 constexpr std::size_t kLendableWords = kHugePageBytes / kMaxPayload;
 constexpr std::uint64_t kAllFree = ~std::uint64_t{0};
 constexpr std::size_t kLeastWords = MiB / kMaxPayload;  // The least pool that works. It needs no grant.
-constexpr std::size_t kRefusalsPerLook = 256;
+constexpr std::size_t kRefusalsPerLook = 256, kRefusalsPerStretch = 8;
 
 std::uint64_t page_bits(const OpSlot& slot) { return ~std::uint64_t{0} >> (64 - slot.pages) << slot.first_page % 64; }
 
@@ -64,6 +64,13 @@ bool OpPool::machine_has_room() const try {
   return false;
 }
 
+// Among healthy nodes room soon comes back. If none does, stuck ops hold it, and may do so until an expulsion.
+void OpPool::consider_stretch() try {
+  if (++refusals_in_need_ % kRefusalsPerStretch != 0) return;
+  if (spare_memory_in_need() > memory_.header().ranks_on_machine.get() * kMaxPayload) ++ungranted_words_;
+} catch (const std::bad_alloc&) {
+}
+
 // The word gets its memory at once, so that whoever asks next finds it taken. A get would touch it only much later.
 bool OpPool::grant(std::size_t word) {
   std::size_t& granted = word < kLendableWords ? granted_lendable_ : granted_others_;
@@ -112,7 +119,7 @@ std::optional<std::uint32_t> OpPool::find_pages(const OpSlot& slot, const Claim&
   const std::size_t first = lendable_.forfeited ? kLendableWords : 0;
   std::size_t end = free_pages_.size();
   if (is_cramped_) {
-    end = std::min(end, (first == 0 ? granted_lendable_ : first) + granted_others_ + kLeastWords);
+    end = std::min(end, (first == 0 ? granted_lendable_ : first) + granted_others_ + ungranted_words_);
     std::size_t free = 0;
     for (std::size_t word = first; word < end; ++word) free += std::popcount(free_pages_[word]);
     if (!is_within_share(slot, claim, std::min(whole_weight_, (end - first) * 64), free)) return std::nullopt;
@@ -131,12 +138,16 @@ bool OpPool::take_pages(OpSlot& slot, const Claim& claim) {
   std::optional<std::uint32_t> page = find_pages(slot, claim);
   if (page && !is_cramped_ && !grant(*page / 64)) {
     is_cramped_ = true;
+    ungranted_words_ = kLeastWords;
     page = find_pages(slot, claim);
   }
+  const bool is_in_need = claim.of_shard == 0 && (claim.has_just_answered || slot.use == OpUse::sealed_get);
   if (!page) {
+    if (is_cramped_ && is_in_need) consider_stretch();
     if (is_cramped_ && ++refusals_ % kRefusalsPerLook == 0) is_cramped_ = !machine_has_room();
     return false;
   }
+  if (is_in_need) refusals_in_need_ = 0;
   slot.first_page = *page;
   free_pages_[*page / 64] &= ~page_bits(slot);
   return true;

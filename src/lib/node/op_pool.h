@@ -13,7 +13,9 @@
 //
 // Buffers take memory only as they are used, and a pause has every rank use all that it may. So a rank asks the kernel
 // before it uses a word of pages for the first time. If its machine is full, the pool is *cramped*: it ends a few words
-// beyond those that were granted, and the same shares hold within that.
+// beyond those that were granted, and the same shares hold within that. One paused mirror can leave those few words
+// stuck. So the pool *stretches* into the machine's slack for a shard that answers, has nothing under way, and finds no
+// room.
 #pragma once
 
 #include <optional>
@@ -59,6 +61,7 @@ class OpPool {
   std::optional<std::uint32_t> find_pages(const OpSlot& slot, const Claim& claim) const;  // The first of them.
   bool take_pages(OpSlot& slot, const Claim& claim);
   bool machine_has_room() const;
+  void consider_stretch();
   bool grant(std::size_t word);
   void renew_lendable_page();
   void consider_huge_page(std::size_t bytes);
@@ -74,7 +77,8 @@ class OpPool {
   // So many words of the lendable page, and of the rest, were granted. The very first is not worth asking for.
   std::size_t granted_lendable_ = 1, granted_others_ = 0;
   bool is_cramped_ = false;
-  std::size_t refusals_ = 0;  // While it was cramped.
+  std::size_t ungranted_words_ = 0;                  // That it may use while it is cramped.
+  std::size_t refusals_ = 0, refusals_in_need_ = 0;  // Meanwhile. The latter count only in a row.
   std::size_t staged_ = 0;
   bool huge_ = false;
   Counts by_shard_, by_node_;  // Weights, by account_of.

@@ -31,10 +31,6 @@ std::uint64_t number_in(const std::string& path, std::string_view key, std::uint
 
 std::uint64_t slack_of(std::uint64_t total) { return total / 32 + 64 * MiB; }
 
-std::uint64_t leaving_slack(std::uint64_t spare, std::uint64_t total) {
-  return spare - std::min(spare, slack_of(total));
-}
-
 // Batch systems set their limit on some ancestor of our group, so every level counts.
 template <class Visit>
 void for_each_limited_group(Visit visit) {
@@ -52,6 +48,15 @@ void for_each_limited_group(Visit visit) {
       visit(room - std::min(room, used), limit);
     }
   }
+}
+
+std::uint64_t free_beyond(std::uint64_t (*kept_of)(std::uint64_t total)) {
+  const auto beyond = [&](std::uint64_t free, std::uint64_t total) { return free - std::min(free, kept_of(total)); };
+  const std::uint64_t available = number_in("/proc/meminfo", "MemAvailable:", installed_memory() / KiB) * KiB;
+  std::uint64_t least = beyond(available, installed_memory());
+  for_each_limited_group(
+      [&](std::uint64_t free, std::uint64_t limit) { least = std::min(least, beyond(free, limit)); });
+  return least;
 }
 
 // It allocates nothing, since malloc may need a mapping too.
@@ -129,12 +134,10 @@ void discard_pages(std::byte* start, std::size_t bytes) {
 
 std::uint64_t installed_memory() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE); }
 
-std::uint64_t spare_memory() {
-  const std::uint64_t available = number_in("/proc/meminfo", "MemAvailable:", installed_memory() / KiB) * KiB;
-  std::uint64_t spare = leaving_slack(available, installed_memory());
-  for_each_limited_group(
-      [&](std::uint64_t free, std::uint64_t limit) { spare = std::min(spare, leaving_slack(free, limit)); });
-  return spare;
+std::uint64_t spare_memory() { return free_beyond(slack_of); }
+
+std::uint64_t spare_memory_in_need() {
+  return free_beyond([](std::uint64_t total) { return slack_of(total) / 2; });
 }
 
 std::uint64_t slack_of_memory() {

@@ -15,6 +15,7 @@ void discard_pages(std::byte* start, std::size_t bytes);
 
 // What this process could still take without waking the OOM killer, as the machine and its control group count.
 std::uint64_t spare_memory();
+std::uint64_t spare_memory_in_need();  // With half of the slack. The other half is for the agents' queues.
 std::uint64_t installed_memory();
 // What spare_memory leaves free, of the smallest of those limits.
 std::uint64_t slack_of_memory();
