@@ -40,5 +40,8 @@ machine, with 0.5 MiB a rank. One node is killed, and another is then paused for
 The first row was 5 to 7% lower in each of the three pairs of runs, so that loss is probably real. A loop over single elements of a Python
 block that writes is [about a hundred times slower](bugs/python_block_misses_write_behind_message.md).
 
-Not measured: `libarmci`, real networks, exact sums in a phase without `FERRY_PHASE_EXACT`, and a get of a rank's own latest write, which
-now waits for the mirror.
+For a while segments left 11 MiB a rank for bounce buffers, which by arithmetic doubled the memory that the large job needs. That was undone.
+Buffers [stop growing on a full machine](bugs/bounce_buffers_overfill_machine.md) instead, so a rank there has fewer transfers under way.
+
+Not measured: ranks on a full machine, `libarmci`, real networks, exact sums in a phase without `FERRY_PHASE_EXACT`,
+and a get of a rank's own latest write, which now waits for the mirror.

@@ -14,3 +14,4 @@ agent, and the end of a rank loses nothing that was fenced. That does not help w
 
 **Attack.** A reviewer who did not write it only read it. A rank starts its agent before it raises its own score, and lowers that again when it leaves.
 It changes nothing for a job that begins at 1000, as in a container that has asked for no memory.
+If the machine is still full once its ranks are gone, [the agents are next](full_machine_kills_agents.md).

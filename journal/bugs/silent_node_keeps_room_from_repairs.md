@@ -13,3 +13,5 @@ still take it as it comes, so they can get ahead of a repair. They leave it abou
 **Test.** `InAControlGroup.MemoryOfASilentNodeGetsNewMirrors`, in `limits`.
 
 **Cost.** That of [buffers that stop growing](bounce_buffers_overfill_machine.md).
+
+**Attack.** A reviewer who did not write it ran the script that first showed it, which now loses nothing, and read the removal for what was left of the room.

@@ -10,3 +10,5 @@ refused. They got to 994 MiB, where 928 should have been the end. A pause then t
 **Test.** `InAControlGroup.SmallSegmentsOfManyNodesLeaveTheSlack`, in `limits`.
 
 **Cost.** Such nodes ask the kernel more often when they allocate. Speed was not measured.
+
+**Attack.** A reviewer who did not write it read it, and filled a shown group of 1 GiB from four and from eight nodes. They stopped at 820 to 941 MiB, with a count that lagged under load.
