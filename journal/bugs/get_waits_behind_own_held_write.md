@@ -2,7 +2,6 @@
 
 **How it showed.** What stays of [gets_wait_behind_held_write](gets_wait_behind_held_write.md). One node of two is paused. A rank of the
 other puts into its own memory, and its get of other bytes there times out. The check counts this as `held-gets`.
-By reading, the same follows a fence that has timed out there, since it leaves an empty write held.
 
 **Cause.** The write waits for its second copy, and a rank's gets of a part follow its writes to that part.
 

@@ -80,6 +80,25 @@ TEST(Fence, WaitsForASilentHolderOfWritesThatNoneHasCovered) {
   job.on(0, [] { EXPECT_OK(patiently(ferry_fence)); });
 }
 
+// The rank's own write is in both copies, so its gets have nothing to follow.
+TEST(Fence, ThatHasTimedOutHoldsUpNoGet) {
+  Job job(ring(2, 1));
+  const ferry_address word = {job.allocate(8), 0, 0};
+  job.on(0, [=] { put_without_fence(word, 2); });
+  job.pause_node(1);
+  await_alone(job);
+  const auto try_fence = [] { EXPECT_STATUS(ferry_fence(), FERRY_ERR_TIMEOUT); };
+  const auto try_get = [=] {
+    uint64_t value;
+    return ferry_get(&value, word, sizeof value, nullptr) == FERRY_OK && value == 2;
+  };
+  job.on(0, try_fence);
+  await("a get", [&] { return job.on(0, try_get); });
+  job.on(0, try_fence);
+  job.resume(1);
+  job.on(0, [] { EXPECT_OK(patiently(ferry_fence)); });
+}
+
 // The last term stays in a partial sum in rank 0's own memory. The flush of that shows that it has been confirmed.
 void expect_wait_for_partial_sum(bool is_fence) {
   Shape shape = ring(2, 1);
@@ -183,6 +202,34 @@ TEST(Fence, ReportsTheLossOfAnUnmirroredWriteThatNoneHasCovered) {
     EXPECT_OK(patiently(ferry_fence));
   });
 }
+
+// Such a call begins with a fence, but its own status leaves no room for what that has found.
+void expect_loss_after_refusal(bool is_collective) {
+  Job job(ring(4, 1));
+  const ferry_address word = {job.allocate(8, {.unmirrored = 1}), 0, 0}, mutex = {job.allocate(8), 2, 0};
+  for (const int rank : {1, 2}) job.on(rank, [=] { put_without_fence(word, rank); });
+  job.crash_node(0);
+  job.on_all([=] {
+    expect_lost(word);
+    if (is_collective)
+      EXPECT_STATUS(patiently([] { return ferry_alloc(8, nullptr, nullptr); }), FERRY_ERR_ARGUMENT);
+    else
+      EXPECT_STATUS(patiently([=] { return ferry_unlock(mutex); }), FERRY_ERR_STATE);
+  });
+  job.on(1, [] {
+    EXPECT_OK(patiently([] { return ferry_flush(2); }));
+    EXPECT_STATUS(patiently([] { return ferry_flush(0); }), FERRY_ERR_LOST);
+  });
+  job.on_all([=] {
+    EXPECT_STATUS(patiently(ferry_fence), ferry_rank() == 2 ? FERRY_ERR_LOST : FERRY_OK);
+    EXPECT_OK(patiently(ferry_fence));
+    EXPECT_STATUS(patiently(ferry_barrier), is_collective ? FERRY_ERR_LOST : FERRY_ERR_RANKS_FAILED);
+    EXPECT_OK(patiently(ferry_barrier));
+  });
+}
+
+TEST(Fence, ReportsALossThatARefusedCollectiveCouldNot) { expect_loss_after_refusal(true); }
+TEST(Fence, ReportsALossThatARefusedUnlockCouldNot) { expect_loss_after_refusal(false); }
 
 // The counter is on nodes 0 and 1, and the word on nodes 2 and 3.
 TEST(Fence, ThatOfATaskKeepsTheLossOfItsPutForTheEndOfThePool) {

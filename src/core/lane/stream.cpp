@@ -13,6 +13,9 @@ bool can_merge(const Action& action) {
   return action.verb == Verb::accumulate && action.has(Action::mergeable) && action.runs == 0;
 }
 
+// With this a flush asks whether the shard has two whole copies. It changes nothing.
+bool is_empty_write(const Action& action) { return action.verb == Verb::drop && action.segment == SegmentId{}; }
+
 // A write has room for one receipt, so of tasks' writes only consecutive ones of the same task can be merged.
 bool can_join(const Action& sum, const Action& term) { return sum == term && sum.receipt.is_followed_by(term.receipt); }
 
@@ -111,6 +114,7 @@ void Stream::release_held() {
 void Stream::let_gets_pass() {
   std::map<std::uint32_t, std::uint64_t> first_write;  // By local rank.
   const auto note = [&](const Request& write, std::uint64_t sequence) {
+    if (is_empty_write(write.work.action)) return;
     first_write.try_emplace(write.work.local_rank, sequence);
     for (const Work& joined : write.merged) first_write.try_emplace(joined.local_rank, sequence);
   };

@@ -23,7 +23,7 @@ struct Outcome final : GetHandler {
 
 Status Rounds::begin() {
   if (is_world()) history_.era = history_.entered + 1;
-  const Status status = rma_.flusher.flush(std::nullopt, false);
+  const Status status = rma_.flusher.flush(std::nullopt, false, found_at_start_);
   if (status == FERRY_ERR_TIMEOUT || status == FERRY_ERR_EXPELLED) return status;
   if (is_world()) history_.entered = history_.era;
   warn(status);
@@ -44,6 +44,7 @@ Status Rounds::conclude(Status status) {
   if (inexact_ && warning_ != FERRY_ERR_INEXACT)
     rma_.flusher.report_later(shard_of(attachment_.rank(), false), FERRY_ERR_INEXACT);
   if (status == FERRY_OK) return warning_;
+  if (status != warning_) rma_.flusher.report_later(found_at_start_);  // A flush may come before the next collective.
   const bool shows_failed_ranks = status == FERRY_ERR_LOST || status == FERRY_ERR_NOT_SAVED;
   if (!shows_failed_ranks || warning_ != FERRY_ERR_RANKS_FAILED) history_.unreported_warning = warning_;
   return status;

@@ -89,6 +89,7 @@ class Rounds {
   std::uint64_t rounds_run_ = 0;
   Status refusal_ = FERRY_OK, warning_ = FERRY_OK;
   bool inexact_ = false, inexact_first_ = false;
+  WriteErrors::Taken found_at_start_;
   CollectiveCall last_{};
 };
 

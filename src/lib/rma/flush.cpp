@@ -34,7 +34,7 @@ Status Flusher::settle(Lock& lock, std::optional<Rank> target) {
   return wait_for_writes(lock, target);
 }
 
-Status Flusher::flush(std::optional<Rank> target, bool reports_old_loss) {
+Status Flusher::flush(std::optional<Rank> target, bool reports_old_loss, WriteErrors::Taken& taken) {
   const NodeMemory& memory = attachment_.memory();
   if (!has_nothing_to_cover() || memory.header().shards_at_risk.get() != 0) {
     Lock lock = in_flight_.lock();
@@ -45,7 +45,7 @@ Status Flusher::flush(std::optional<Rank> target, bool reports_old_loss) {
       if (const Status status = check_copies(lock, target, reports_old_loss, has_asked)) return status;
     }
     in_flight_.written().on_flush(target, in_flight_.ops());
-    if (const Status status = in_flight_.write_errors().take(target, attachment_)) return status;
+    if (const Status status = in_flight_.write_errors().take(target, attachment_, taken)) return status;
   }
   if (!writer_.has_written_mirrored_memory()) return FERRY_OK;
   const bool unprotected = target ? memory.entry(*target).unprotected : memory.header().unprotected;
@@ -98,6 +98,11 @@ Status Flusher::ask_for_two_copies(Lock& lock, ShardId shard, ShardId destinatio
 void Flusher::report_later(ShardId shard, Status status) {
   const Lock lock = in_flight_.lock();
   in_flight_.write_errors().add(shard, status);
+}
+
+void Flusher::report_later(WriteErrors::Taken& taken) {
+  const Lock lock = in_flight_.lock();
+  in_flight_.write_errors().put_back(taken);
 }
 
 Status Flusher::wait_for_writes(Lock& lock, std::optional<Rank> target) {

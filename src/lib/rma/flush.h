@@ -17,7 +17,11 @@ class Flusher {
   // Waits for the writes issued so far, to one target or to all, and gives the worst that they met.
   // If earlier writes have lost a copy, it waits for the new one, or warns that none can be had. If their last copy
   // goes meanwhile, and a flush has covered them before, it says so only if it `reports_old_loss`.
-  Status flush(std::optional<Rank> target, bool reports_old_loss = true);
+  Status flush(std::optional<Rank> target, bool reports_old_loss, WriteErrors::Taken& taken);
+  Status flush(std::optional<Rank> target, bool reports_old_loss = true) {
+    WriteErrors::Taken taken;
+    return flush(target, reports_old_loss, taken);
+  }
   // Waits as a fence does, but leaves what the writes met for a flush to report.
   Status settle();
   // The same, but it gives up once a shard has been silent for a small part of the timeout. Returns whether it is done.
@@ -26,6 +30,7 @@ class Flusher {
   std::uint64_t inexact_sums() const { return in_flight_.write_errors().inexact_sums(); }
   // Keeps a status that the caller could not report for the next flush that covers the shard.
   void report_later(ShardId shard, Status status);
+  void report_later(WriteErrors::Taken& taken);
 
  private:
   bool has_nothing_to_cover() const;

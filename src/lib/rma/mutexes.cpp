@@ -170,8 +170,9 @@ Status Mutexes::unlock(const Target& target, std::size_t offset) {
 // A warning of the fence that this cannot give is kept for the next.
 Status Mutexes::release(const Target& target, std::size_t offset, MutexWord mine, Resumable& swap) {
   Status fenced = FERRY_OK, status;
+  WriteErrors::Taken found;
   try {
-    fenced = rma_.flusher.flush(std::nullopt);
+    fenced = rma_.flusher.flush(std::nullopt, true, found);
     if (fenced == FERRY_ERR_TIMEOUT && swap.request == RequestId::none)
       return explain_if_possible(FERRY_ERR_UNREACHABLE,
                                  [] { return "the fence that unlocking begins with timed out"; });
@@ -181,7 +182,7 @@ Status Mutexes::release(const Target& target, std::size_t offset, MutexWord mine
     status = FERRY_ERR_NO_MEMORY;
   }
   if (is_done(status) && swap.old == mine.value()) return std::max(status, fenced);
-  rma_.flusher.report_later(target.shard, fenced);
+  rma_.flusher.report_later(found);
   if (!is_done(status)) return status;
   return explain_if_possible(FERRY_ERR_STATE, [] { return "this rank does not hold the mutex"; });
 }
