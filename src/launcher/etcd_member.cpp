@@ -20,6 +20,8 @@ namespace {
 // etcd wants the name of a socket to look like a host and a port, and makes it in its current folder.
 const std::string kClientSocket = "clients:0", kPeerSocket = "peers:0";
 
+constexpr std::uint64_t kDatabaseRoom = 16 * MiB;
+
 std::uint64_t limit_on(int resource) {
   rlimit limit{};
   getrlimit(resource, &limit);
@@ -73,7 +75,7 @@ std::string etcd_url(const Keeper& member, std::uint32_t port) {
 // The user's environment stays out: proxies or ETCD_ variables in it are meant for something else.
 EtcdMember::EtcdMember(const Keeper& self, const std::vector<std::string>& peers, Cluster cluster,
                        const EtcdAccess& access, const std::string& folder)
-    : log_path_(folder + "/etcd.log") {
+    : log_path_(folder + "/etcd.log"), database_path_(folder + "/etcd/member/snap/db") {
   for (const std::string& of_earlier_member : {std::string("etcd"), kClientSocket, kPeerSocket})
     std::filesystem::remove_all(folder + '/' + of_earlier_member);
   const Fd log(
@@ -97,6 +99,15 @@ EtcdMember::EtcdMember(const Keeper& self, const std::vector<std::string>& peers
 void EtcdMember::end() {
   if (pid_ != 0 && kill(pid_, SIGKILL) == 0) waitpid(pid_, nullptr, 0);
   pid_ = 0;
+}
+
+// etcd itself does so for the files of its log. The size stays as it is, so etcd notices nothing.
+void EtcdMember::keep_room() {
+  if (has_kept_room_ || !is_running()) return;
+  const Fd database(open(database_path_.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!database) return;
+  has_kept_room_ = true;  // A try that fails takes what room there is for a moment, so there is only one.
+  std::ignore = fallocate(database.get(), FALLOC_FL_KEEP_SIZE, 0, kDatabaseRoom);
 }
 
 void EtcdMember::check() {

@@ -34,6 +34,9 @@ class EtcdMember {
 
   bool is_running() const { return pid_ != 0; }
 
+  // Called again and again. A member ends if its database cannot grow, and that grows just when a failover needs it.
+  void keep_room();
+
   // Both tell the user if the member has ended. The first is for as long as nobody else reaps our children.
   void check();
   void on_child_exit(pid_t pid);
@@ -42,7 +45,8 @@ class EtcdMember {
  private:
   void end();
 
-  const std::string log_path_;
+  const std::string log_path_, database_path_;
+  bool has_kept_room_ = false;
   std::list<EtcdDoor> doors_;  // Closed once it has ended, so that callers can tell that from a pause.
   pid_t pid_ = 0;              // 0 once it has been reaped.
 };

@@ -51,6 +51,7 @@ Seat Membership::seat() const { return seat_ == Seat::member && !is_running() ? 
 
 void Membership::tend(std::vector<Candidate> candidates, const LauncherTethers& tethers, bool may_retire) {
   if (step_.valid() && step_.wait_for(0s) == std::future_status::ready) take(step_.get());
+  if (member_) member_->keep_room();
   if (seat() == Seat::member) strike_out_the_dead(candidates, tethers);
   lacks_slack_ = seat() == Seat::member && is_slack_gone(candidates, Lateness::is_nothing);
   may_lack_slack_ = seat() == Seat::member && is_slack_gone(candidates, Lateness::is_silence);

@@ -26,7 +26,7 @@ constexpr Duration kLongestElection = 15s;  // With the time that a client takes
 constexpr Duration kLookEvery = 1s;
 constexpr Duration kFailoverTime = 2s;  // So long after a failover, a member that is late is taken for its cause.
 
-// A member reserves 125 MB for its logs as it starts, and dies without them.
+// A member takes 140 MB for its logs and its database as it starts, and dies without the former.
 bool can_run_member(const std::filesystem::path& scratch) {
   return can_use_etcd() && !find_etcd().empty() && do_limits_allow_a_member() &&
          std::filesystem::space(scratch.parent_path()).available >= 192 * MiB;

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 
 #include <deque>
 #include <future>
@@ -539,6 +540,19 @@ TEST_F(Leaving, TheLogLeavesMembersWhoseFilesHaveBeenRemoved) {
                     machines[machine].pid()));
   await_keeper();
   for (int machine : {0, 1}) shell(fmt::format("kill -KILL $(pgrep -x etcd -P {}) || true", machines[machine].pid()));
+  expect_success_on({0, 1, 2});
+}
+
+// Otherwise a program that fills /dev/shm would end them all at the next failover, when their databases grow.
+TEST_F(Leaving, MembersKeepRoomForTheirDatabases) {
+  start_all(3, "FERRY_LEASE=3s");
+  for (Launcher& machine : machines)
+    await("the room", [&] {
+      const pid_t member = std::stoi(shell(fmt::format("pgrep -x etcd -P {} || echo 0", machine.pid())));
+      struct stat database;
+      return stat(fmt::format("/proc/{}/cwd/etcd/member/snap/db", member).c_str(), &database) == 0 &&
+             database.st_blocks * 512 >= 16 << 20;
+    });
   expect_success_on({0, 1, 2});
 }
 
