@@ -82,7 +82,10 @@ KNOWN_RUNS = [
     _usual("delete_log", "kill_node", "empty_etcd", "pause_machine", "delete_log", "kill_machine", **_flat(5, 1)),
     _usual("lose_all_large_packets", *3 * ["pause_most_nodes"], **_flat(8, 1), nested_accesses=True),
     _large(3, 3, "choke_all_links", "lose_large_packets", "lose_all_large_packets"),
+    _usual(*2 * ["echo_into_cut", "hold_packets", "kill_machine"], "pause_machine", **_flat(5, 2), own_clocks=True),
+    _usual(*4 * ["restore_old_etcd"], **_flat(6, 1), own_clocks=True),
 ]
+STORMS = ["storm", "crash_in_storm", "power_off_in_storm", "kill_rank_in_storm", "crash_in_storm", "crash_two_in_storm"]
 
 # A planted bug counts as caught only by wrong data. Each has the faults that its jobs repeat, or none to draw them.
 # The other plants need an order of events that only the simulator can arrange: see journal/independent-check.md.
@@ -155,6 +158,19 @@ def short_run(options) -> bool:
     return not run_jobs(options, options.build, [{"script": script} for script in SHORT_RUNS[options.mode]])
 
 
+def storm_run(options) -> bool:
+    def plan(seed):
+        on_machines = options.mode == "machines"
+        changes = {"expel": 30, "restart_agents": True, "own_clocks": on_machines, "long_accesses": seed % 5 < 2}
+        changes |= {"bulk_mib": 48} if seed % 3 == 1 else {"nested_accesses": True}
+        changes |= {"own_log": on_machines and seed % 3 == 2, "fullness": 0.9 * (seed % 6 == 3)}
+        changes |= {"unmirrored": False} if changes["fullness"] else {}
+        script = [name for name in STORMS if on_machines or name != "power_off_in_storm"]
+        return {"script": script, "large_machines": options.large_machines, "changes": changes}
+
+    return not run_jobs(options, options.build, [plan(options.seed + i) for i in range(options.count)])
+
+
 def known_run(options) -> bool:
     return not run_jobs(options, options.build, KNOWN_RUNS, options.only)
 
@@ -203,17 +219,20 @@ def parse_arguments():
     long = command("long", long_run, "jobs with faults drawn from their seeds")
     short = command("short", short_run, "a fixed choice of faults, in about a minute")
     known = command("known", known_run, "the requests and faults behind known bugs, in about a quarter of an hour")
+    storms = command("storms", storm_run, "jobs with many short faults at once")
+    storms.add_argument("--count", type=int, default=8, help="of jobs")
+    storms.add_argument("--large-machines", action="store_true", help="several nodes on each")
     planted = command("plants", plants, "builds ferry with each planted bug, and expects to catch it")
     known.set_defaults(mode="machines")
     known.add_argument("--only", type=int, nargs="+", metavar="SEED", help="run only these of its jobs")
-    for sub in (long, short, planted):
+    for sub in (long, short, storms, planted):
         sub.add_argument("--mode", choices=SHORT_RUNS, default="machines", help="local needs no root")
-    for sub in (long, short, known, planted):
+    for sub in (long, short, known, storms, planted):
         sub.add_argument("--seed", type=int, default=1, help="of the first job; the others count on")
         sub.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4), help="at a time")
         sub.add_argument("--records", type=Path, help="where to make the directory for the records")
         sub.add_argument("--keep", action="store_true", help="keep the records of clean jobs too")
-    for sub in (long, short, known):
+    for sub in (long, short, known, storms):
         sub.add_argument("--build", type=Path, default=SOURCE / "build", help="the build to check")
     for sub, count in ((long, 240), (planted, 48)):
         sub.add_argument("--faults", type=int, default=count, help="at least this many in all")

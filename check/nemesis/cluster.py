@@ -48,6 +48,7 @@ class Shape:
     unmirrored_input: bool = False  # Of tasks.
     exact_partial_sums: bool = True
     relayed_store: bool = False  # So that it can be slowed.
+    own_clocks: bool = False  # Each machine has been up for another time, and one that rejoins has just booted.
 
     @property
     def launchers(self) -> int:
@@ -102,6 +103,9 @@ class Cluster(ExitStack):
         command = [self.build / "bin/ferry", "run", "--survive", "--pid-file", self._pid_file(machine)]
         command += ["--nodes", shape.nodes_per_launcher, "--ranks-per-node", shape.ranks_per_node]
         command += ["--restart-agents"] * shape.restart_agents + ["--rejoin"] * rejoin
+        if shape.own_clocks:
+            shift = (1 if rejoin else 500 ** (machine % 4)) - int(time.clock_gettime(time.CLOCK_BOOTTIME))
+            command = ["unshare", "--time", "--boottime", shift, *command]
         if self.network:
             command = self.network.machines[machine].enter + command
             command += ["--job", self._name, "--machine", machine, "--machines", shape.machines]
@@ -154,6 +158,9 @@ class Cluster(ExitStack):
             if self._agents[entry["agent"]].alive():
                 return self._agents[entry["agent"]]
         return None
+
+    def launcher(self, machine: int) -> Process:
+        return Process(self.launchers[machine].pid)
 
     def port(self, node: int) -> int:
         return self._entry(node)["port"]

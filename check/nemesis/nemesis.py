@@ -3,6 +3,7 @@
 import json
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from ..checker.history import SECOND, Settings
@@ -25,6 +26,7 @@ class Nemesis:
         self.failed: set[int] = set()  # Ranks.
         self.vacating: set[int] = set()  # Nodes, when `ferry status` was last asked.
         self.slow: list[int] = []
+        self.orders = ThreadPoolExecutor(1)  # For commands that are not waited for. They run in turn.
         self.times = Settings(*(getattr(self.shape, name) * SECOND for name in ("lease", "timeout", "expel")))
         times = {name: getattr(self.times, name) for name in ("lease", "timeout", "expel")}
         facts = {"records_kept": True, "little_memory": self.shape.fullness > 0}

@@ -6,9 +6,11 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 from collections import Counter
 from contextlib import contextmanager
 from pathlib import Path
+from signal import SIGCONT, SIGSTOP
 
 from .processes import spawn, wait_until
 
@@ -47,7 +49,7 @@ class Namespace:
 
 class Network:
     def __init__(self, machines: int, log: Path):
-        self.hub = Namespace(log)
+        self._log, self.hub = log, Namespace(log)
         self.machines = [Namespace(log) for _ in range(machines)]
         script = ["link set lo up", "link add name hub type bridge", f"address add {STORE_ADDRESS}/24 dev hub"]
         # A bridge would otherwise take the address of one of its ports.
@@ -102,6 +104,28 @@ class Network:
         yield
         for namespace, device in ends:
             namespace.run("tc", "qdisc", "del", "dev", device, "root")
+
+    @contextmanager
+    def holding(self, machine: int):
+        """What is sent to the machine stays in a queue, until the block ends."""
+
+        def pace(verb, rate):
+            self.hub.run(*f"tc qdisc {verb} dev port{machine} root tbf rate {rate} burst 128kb limit 64mb".split())
+
+        pace("add", "80bit")
+        yield
+        pace("change", "10gbit")
+        time.sleep(0.3)
+        self.hub.run("tc", "qdisc", "del", "dev", f"port{machine}", "root")
+
+    @contextmanager
+    def echoing(self, machine: int):
+        """The machine is sent its datagrams again and again."""
+        command = [sys.executable, "-P", Path(__file__).with_name("echo.py"), f"port{machine}"]
+        echo = spawn([*self.hub.enter, *command], self._log)
+        yield
+        echo.kill()
+        echo.wait()
 
     def heal(self, name: str, links: set[tuple]) -> Counter:
         """Returns how many packets of each protocol were dropped, or damaged."""
@@ -170,12 +194,28 @@ class Etcd:
     def delete_keys(self) -> None:
         self._etcdctl("del", "--prefix", "")
 
+    def back_up(self) -> None:
+        for member in self.members.values():
+            member.send_signal(SIGSTOP)
+        shutil.rmtree(f"{self._data.name}/backup", ignore_errors=True)
+        for i, member in self.members.items():
+            shutil.copytree(f"{self._data.name}/{i}", f"{self._data.name}/backup/{i}")
+        for member in self.members.values():
+            member.send_signal(SIGCONT)
+
     def restart_empty(self) -> None:
+        self._restart(lambda i: None)
+
+    def restart_from_backup(self) -> None:
+        self._restart(lambda i: os.rename(f"{self._data.name}/backup/{i}", f"{self._data.name}/{i}"))
+
+    def _restart(self, fill_disk) -> None:
         for i, member in self.members.items():
             member.kill()
             member.wait()
             shutil.rmtree(f"{self._data.name}/{i}")
         for i in self.MEMBERS:
+            fill_disk(i)
             self.start(i)
 
     def _etcdctl(self, *command: str):

@@ -97,6 +97,15 @@ class Process:
         names = Path(f"/proc/{self.pid}/task").glob("*/comm")
         return sorted(int(name.parent.name) for name in names if word in name.read_text())
 
+    def children_named(self, name: str) -> list["Process"]:
+        children = []
+        for pid in filter(str.isdigit, os.listdir("/proc")):
+            with suppress(OSError):
+                head, _, rest = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")
+                if head.endswith(f"({name}") and int(rest.split()[1]) == self.pid:
+                    children.append(Process(int(pid)))
+        return children
+
     @contextmanager
     def without_descriptors(self):
         """It keeps those that it has, and can open no other."""

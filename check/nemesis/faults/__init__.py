@@ -2,7 +2,7 @@
 
 from ..cluster import Shape
 from . import aimed, damage, deaths, drains, half, holders, last_two, leaving, overlapping, partial, passing, repairing
-from . import blackouts, lasting, machines, operators, outages, tight
+from . import blackouts, lasting, machines, operators, outages, stale, storms, tight
 
 # How often each is drawn.
 ANYWHERE = {
@@ -155,6 +155,9 @@ WITH_LITTLE_MEMORY = {
 # These take minutes, or need a job of their own.
 NEVER_DRAWN = [lasting.cut_off_both_holders, lasting.black_out_for_long, outages.trouble_with_slow_store]
 NEVER_DRAWN += [operators.give_up_live_ranks]  # It breaks a promise: see RESULTS.md.
+NEVER_DRAWN += [storms.storm, storms.kill_rank_in_storm, storms.crash_in_storm]
+NEVER_DRAWN += [storms.crash_two_in_storm, storms.power_off_in_storm]
+NEVER_DRAWN += [stale.echo_into_cut, stale.hold_packets, stale.restore_old_etcd]
 BY_NAME = {
     fault.__name__: fault
     for faults in (ANYWHERE, ON_MACHINES, WITH_WRAPPED_RANKS, WITH_LONG_ACCESSES, WITH_BULK, WITH_LITTLE_MEMORY)

@@ -72,7 +72,7 @@ def give_up_healthy_node(n: Nemesis):
         time.sleep(any_length(n))
 
 
-def _lose_log(n: Nemesis, kind: str, lose) -> None:
+def lose_log(n: Nemesis, kind: str, lose) -> None:
     """The launchers must put it back, also while one node cannot hear of that."""
     with n.fault(kind, "store") as struck:
         lose()
@@ -84,8 +84,8 @@ def _lose_log(n: Nemesis, kind: str, lose) -> None:
 
 
 def delete_log(n: Nemesis):
-    _lose_log(n, "delete_log", n.cluster.etcd.delete_keys)
+    lose_log(n, "delete_log", n.cluster.etcd.delete_keys)
 
 
 def empty_etcd(n: Nemesis):
-    _lose_log(n, "empty_etcd", n.cluster.etcd.restart_empty)
+    lose_log(n, "empty_etcd", n.cluster.etcd.restart_empty)
