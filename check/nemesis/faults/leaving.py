@@ -69,8 +69,10 @@ def _take_away(n: Nemesis, machines: list[int], nodes: list[int]) -> None:
     """Their ranks are still at work when the machines are cut off, and go on trying until the others have gone on."""
 
     def are_empty():
+        """One without ranks is expelled after a short pause. `needless-failure` asks whether it had any."""
         status = n.cluster.status()
-        return status and all(entry.get("roles") == 0 for entry in status["nodes"] if entry["node"] in nodes)
+        left = status and [entry for entry in status["nodes"] if entry["node"] in nodes and entry["state"] != "failed"]
+        return status and all(entry.get("roles") == 0 for entry in left)
 
     n.expect(f"the memory of machines {machines} to move", are_empty)
     links = between(machines, [*range(n.shape.machines), "store"]) - {(machine, machine) for machine in machines}

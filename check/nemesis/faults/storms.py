@@ -92,12 +92,11 @@ def _own_member(n: Nemesis):
 
 @contextmanager
 def _draining(n: Nemesis, node: int):
-    """The orders may wait for other faults, so they are given from a thread. Either may be refused."""
-    with n.fault("storm_drain", "drain", nodes=[node]) as struck:
-        n.orders.submit(n.cluster.ask, "drain", node, "--no-wait")
-        struck()
-        yield
-        n.orders.submit(n.cluster.ask, "drain", node, "--undo")
+    """It is no fault. The orders may wait for one, so they are given from a thread. Either may be refused."""
+    n.log(note="storm_drain", node=node)
+    n.orders.submit(n.cluster.ask, "drain", node, "--no-wait")
+    yield
+    n.orders.submit(n.cluster.ask, "drain", node, "--undo")
 
 
 def _drain(n: Nemesis):
