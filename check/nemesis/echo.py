@@ -1,4 +1,4 @@
-"""echo.py INTERFACE: sends each datagram that leaves by this port of the bridge again, seconds later, and often."""
+"""echo.py INTERFACE: sends each datagram that leaves by this port of the bridge again, at random, and often."""
 
 import ctypes
 import random

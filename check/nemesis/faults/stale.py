@@ -9,7 +9,7 @@ from .passing import any_length, between, cut_off, pause_node, shuffled_machines
 
 
 def echo_into_cut(n: Nemesis):
-    """A machine is cut off, and goes on hearing the datagrams of before. They must renew no lease."""
+    """Nothing leaves a machine, and only echoes reach it. Those of datagrams from before must renew no lease."""
     machine, *others = shuffled_machines(n)
     with n.cluster.network.echoing(machine):
         time.sleep(2 * n.shape.lease)
