@@ -43,7 +43,7 @@ void forbid_handling_sigterm() {
     copies[i] = fcntl(command.descriptors[i].first, F_DUPFD_CLOEXEC, 8);
   for (std::size_t i = 0; i < command.descriptors.size(); ++i) dup2(copies[i], command.descriptors[i].second);
   if (command.warnings != Command::Warnings::obeyed)
-    for (const int number : {SIGTERM, SIGUSR1, SIGUSR2}) signal(number, SIG_IGN);
+    for (const int number : {SIGHUP, SIGTERM, SIGUSR1, SIGUSR2}) signal(number, SIG_IGN);
   if (command.warnings == Command::Warnings::ignored_by_force) forbid_handling_sigterm();
   sigset_t none;
   sigemptyset(&none);

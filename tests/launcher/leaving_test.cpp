@@ -556,6 +556,13 @@ TEST_F(Leaving, MembersKeepRoomForTheirDatabases) {
   expect_success_on({0, 1, 2});
 }
 
+// As systemd signals every process of a session that it ends.
+TEST_F(Leaving, MembersOutliveAHangUp) {
+  start_all(3, "FERRY_LEASE=3s");
+  for (int machine : {0, 1}) signal_member(machine, SIGHUP);
+  expect_success_on({0, 1, 2});
+}
+
 TEST_F(Leaving, AMemberCountsThoughItsMachinesAgentHasDied) {
   start_all(5, "FERRY_LEASE=3s");
   for (int machine : {3, 4}) {
