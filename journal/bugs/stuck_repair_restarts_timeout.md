@@ -11,4 +11,10 @@ since here half of the memory is really copied. To stop the clock during a repai
 long only a moment between two steps. It would then fail during repairs that are slow but sound, which the model rules out. When the last step
 is made, nothing tells the two kinds apart.
 
+A milder form was then built, in `Silence::extend`. A repair gave a call back only as much time as it had been advancing, and always left it
+half a timeout between two steps. The script's get then failed after 6.3 s. But so did a get that should not have: its target was paused, with a
+lease of 3 s, and the repair's large packets had a link of 550 kbit/s. The get succeeds after 5.8 s without the change, and with it gave
+`FERRY_ERR_UNREACHABLE` after 5.1 s, though the repair was sound. That breaks "a repair that advances is progress", so the change was undone.
+Up to that moment a rank sees the same in both runs: some quick steps, and then none.
+
 **Test.** `tests/open/stuck_repair_restarts_timeout.sh`.
