@@ -1,28 +1,25 @@
-# Open: an open access has its whole part fetched again
+# An open access had its whole part fetched again
 
-**How it showed.** K51. A node is paused while one of its ranks has an access open in place. When it is back it is sent that rank's whole part
-again, though nothing has changed. It was also sent the rank's parts of all other mirrored segments. Only time is lost.
+**How it showed.** K51. A node was paused while one of its ranks had an access open in place. When it was back it was sent that rank's whole part
+again, though nothing had changed. It was also sent the rank's parts of all other mirrored segments. Only time was lost.
 
 **Cause.** A returning node compares its old copy with the current one, block by block, and keeps what is equal. But a rank may store into an
 open access at any moment, also after the comparison. So a copy with a rank inside was never reused.
 
-**Fix.** In part. The segments without an open access are now reused. No rank can touch them, since the gate is closed. A copy in which a rank
-holds a lock, as in the middle of a write, is still given up whole.
+**Fix.** The segments without an open access are reused in place. No rank can touch them, since the gate is closed.
 
-For the segment of the access itself, no simple way is safe:
+The segment of the access gets new pages, since the rank's stores must not reach a copy that counts. The old pages around the access are kept as
+**scraps** (`core/replication/scraps.h`). When the digest of a block arrives, the block is copied from them, and then compared. So a scrap can
+save a transfer, but cannot put a wrong byte into the copy. Scraps are the first thing to go when anybody needs the room.
 
-- **To reuse it in place** lets the rank's stores reach a copy that counts, with no write in the log. The two copies would differ.
-- **To reuse all but the pages of the access** needs new pages at the same address, which the rank has mapped. A copy's segment is one range of
-  the node's memory, and another process cannot move the rank's pointer.
-- **To copy it on the node first** needs room for the part twice, just when copies come home, and the old one cannot be given up on demand. So a
-  repair might be refused that fits today. In one step it would also keep a lane from its leases for as long as the copying takes.
+Still fetched are the huge pages from a part's first open access to its last; the whole part, if the node has no room for it twice; and a copy
+in which a rank holds a lock, as in the middle of a write.
 
-A program avoids the cost by keeping long accesses in a small segment of their own. Python's blocks are copies, and never have it.
+**Test.** `Return.AnOpenAccessCostsOnlyItsOwnSegment` and `Return.AnOpenAccessCostsOnlyItsOwnPages`, in `faults`. With an access to 8 bytes of
+32 MiB, the node now fetches 2 MiB.
 
-**Test.** `Return.AnOpenAccessCostsOnlyItsOwnSegment`, in `faults`.
-[`open.open_access_refetches_whole_part`](../../tests/open/open_access_refetches_whole_part.sh) shows the rest, and is expected to fail.
-
-**Cost.** None is known. What is kept for reuse is given up as soon as anybody needs the room.
+**Cost.** The scraps stay in memory until the new copy is whole, their room is needed, or `FERRY_EXPEL` has passed. Each 64 KiB of them is
+copied under the heap's mutex. Speed not measured.
 
 **Attack.** A reviewer who did not write it read what an old copy can still touch once its segments have gone. That showed
-[a loss of fenced data](old_shadow_overwrites_reused_segment.md), which is mended.
+[a loss of fenced data](old_shadow_overwrites_reused_segment.md), which is mended. The scraps came after that review.

@@ -86,6 +86,45 @@ TEST(Return, AnOpenAccessCostsOnlyItsOwnSegment) {
   });
 }
 
+TEST(Return, AnOpenAccessCostsOnlyItsOwnPages) {
+  Job job({3, 1, {"FERRY_LEASE=500ms", "FERRY_EXPEL=10min"}});
+  const ferry_segment segment = allocate_and_fill(job);
+  const ferry_address middle = {segment, 0, kPart / 2}, last = {segment, 0, kPart - MiB};
+  static void* word;
+  job.on(0, [=] { ASSERT_OK(ferry_access_begin(middle, 8, FERRY_WRITE, &word)); });
+  job.pause_node(0);
+  job.on(1, [=] {
+    for (int target : {0, 2}) add_pattern({segment, target, 0}, MiB, 1);
+    put_pattern(last, MiB, 5);
+    EXPECT_OK(patiently(ferry_fence));
+  });
+  await("new mirrors", [&] { return job.counter(1, &ferry_counters::shards_at_risk) == 0; });
+  const auto digest_of_part = [=] {
+    std::string bytes(kPart, 0);
+    EXPECT_OK(patiently([&] { return ferry_get(bytes.data(), {segment, 0, 0}, kPart, nullptr); }));
+    return std::hash<std::string>()(bytes.replace(middle.offset, 8, 8, 0));
+  };
+  static size_t digest;
+  job.on(2, [=] { digest = digest_of_part(); });
+  const auto sent = [&] {
+    return job.counter(1, &ferry_counters::bytes_sent) + job.counter(2, &ferry_counters::bytes_sent);
+  };
+  const uint64_t before = sent();
+  job.resume(0);
+  await("the way home", [&] { return shards_of(job).empty(); });
+  EXPECT_LT(sent() - before, kPart);
+  job.on(0, [=] {
+    *static_cast<int64_t*>(word) = 7;
+    EXPECT_OK(ferry_access_end(word));
+    EXPECT_OK(patiently(ferry_fence));
+  });
+  job.crash_node(1);
+  job.on(2, [=] {
+    EXPECT_EQ(digest_of_part(), digest);
+    EXPECT_EQ(get(middle), 7u);
+  });
+}
+
 TEST(Drain, EmptiesANodeUnderLoadSoThatItAndAnotherMayCrash) {
   Job job({4, 1, {"FERRY_LEASE=10s", "FERRY_EXPEL=10min"}});
   const ferry_segment segment = allocate_and_fill(job);

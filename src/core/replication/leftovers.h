@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "memory/node/heap.h"
+#include "core/replication/scraps.h"
 
 namespace ferry {
 
@@ -34,6 +34,7 @@ class Leftovers {
     if (old.size != size || old.backed != backed) heap_.discard(ticket);
     return heap_.unshelve(ticket) ? old.place : Place{};
   }
+  Scraps& scraps() { return scraps_; }
 
  private:
   struct Shelved {
@@ -43,6 +44,7 @@ class Leftovers {
 
   Heap& heap_;
   std::map<SegmentId, Shelved> segments_;
+  Scraps scraps_{heap_};
 };
 
 }  // namespace ferry

@@ -10,10 +10,13 @@ OldCopies::~OldCopies() {
 void OldCopies::give_up(ShardId shard, std::unique_ptr<Replica> replica, bool may_return) {
   if (!replica) return;
   const bool is_occupied = replica->is_occupied();
-  if (may_return && context_.limits.keeps_leftovers && !replica->segments().empty() && replica->gate().is_unlocked())
+  Scraps* scraps = nullptr;
+  if (may_return && context_.limits.keeps_leftovers && !replica->segments().empty() && replica->gate().is_unlocked()) {
     left_over_[shard] = {replica->dismantle(), context_.outbox.now() + context_.view->rules().expel};
+    scraps = &left_over_[shard].leftovers->scraps();
+  }
   if (is_occupied) {
-    replica->shrink();
+    replica->shrink(scraps);
     occupied_.push_back(std::move(replica));
   }
 }

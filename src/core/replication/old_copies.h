@@ -12,7 +12,7 @@ class OldCopies {
   ~OldCopies();
 
   // A copy that a local rank is still inside is kept until the rank has left. If the shard `may_return`, and no rank
-  // is inside a write, the segments without an open access are left behind for a while.
+  // is inside a write, all but the pages of open accesses are left behind for a while.
   void give_up(ShardId shard, std::unique_ptr<Replica> replica, bool may_return);
   std::unique_ptr<Leftovers> take_leftovers(ShardId shard);  // Null if there are none.
 

@@ -93,8 +93,8 @@ class Replica {
   bool is_under_write_access(const ByteRange& range) const;  // All of it, under one.
   bool has_writer() const { return !accessed_ranges(true).empty(); }
   bool has_stores() const { return has_writer() || is_damaged(); }  // That another copy may lack.
-  // For a copy that has been given up: frees all memory that no local rank can still touch.
-  void shrink();
+  // For a copy that has been given up: frees all memory that no local rank can still touch, or leaves it to `scraps`.
+  void shrink(Scraps* scraps = nullptr);
   // Frees what a dead rank held, after its write has been shadowed. If it died in a write access, it may have left
   // stores that the log does not describe. Those bytes are in doubt, and the copy is damaged.
   void evict(std::uint32_t local_rank);
@@ -141,6 +141,7 @@ class Replica {
   PartialCopy partial_;
   BlockSet unpopulated_;  // The huge pages whose backed ranges may have no memory yet, since they have absent blocks.
   bool has_old_bytes_ = false;
+  Scraps scraps_{heap_};  // While it is being made.
   std::uint32_t cut_off_ = 0;
   std::unordered_map<NodeId, Progress> filter_;
   Receipts receipts_{gate_};

@@ -50,7 +50,8 @@ bool Replica::lay_out(std::span<const wire::TableRow> table, std::uint64_t block
   partial_ = PartialCopy(table, block_bytes);
   unpopulated_ = BlockSet(table, kHugePageBytes);
   for (const auto& [segment, size] : adopted) unpopulated_.remove(segment);
-  has_old_bytes_ = !adopted.empty();
+  if (leftovers) scraps_.swap(leftovers->scraps());
+  has_old_bytes_ = !adopted.empty() || !scraps_.empty();
   return true;
 }
 
@@ -101,8 +102,10 @@ bool Replica::fill(const wire::LogChunk& chunk, Bytes bytes) {
 
 bool Replica::keep_if_equal(const ByteRange& range, const wire::Digest& digest) {
   const auto blocks = absent().first_in(range);
-  if (!blocks || !blocks->contains(range) || !range.contains(*blocks) || unpopulated_.first_in(range)) return false;
-  const std::byte* base = find(range.segment, range.end);
+  if (!blocks || !blocks->contains(range) || !range.contains(*blocks)) return false;
+  std::byte* const base = find(range.segment, range.end);
+  if (scraps_.has(range) && populate_huge_pages(range)) scraps_.copy(range, base + range.begin);
+  if (unpopulated_.first_in(range)) return false;
   if (!matches(digest, {base + range.begin, base + range.end}) && !planted(Bug::stale_bytes_kept)) return false;
   partial_.keep(range);
   return true;
@@ -112,6 +115,7 @@ void Replica::finish_filling() {
   FERRY_CHECK(absent().empty());
   partial_ = {};
   unpopulated_ = {};
+  scraps_.clear();
   heap_.give_back(earmarked_);
 }
 

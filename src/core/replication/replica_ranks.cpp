@@ -112,7 +112,7 @@ bool Replica::is_occupied() const { return !accessed_ranges().empty() || !gate_.
 
 // With the gate closed, ranks can touch only their open accesses and their shadowed writes. Huge pages are kept or
 // freed whole.
-void Replica::shrink() {
+void Replica::shrink(Scraps* scraps) {
   close_mirror();
   receipts_.reset();
   std::vector<ByteRange> in_use = accessed_ranges();
@@ -126,10 +126,17 @@ void Replica::shrink() {
     }
     std::byte* const base = find(segment, size);
     gate_.extents[slot_of(segment)].segment = SegmentId{};
-    if (begin > 0) heap_.release(memory_.place_of(base), begin);
+    const auto give_up = [&](const ByteRange& range) {
+      const Place place = memory_.place_of(base + range.begin);
+      if (scraps != nullptr && !unpopulated_.first_in(range))
+        scraps->add(range, place, backed(range.segment));
+      else
+        heap_.release(place, range.end - range.begin);
+    };
+    if (begin > 0) give_up({segment, 0, begin});
     if (end == 0) continue;
     remnants_.emplace_back(base + begin, end - begin);
-    if (end < size) heap_.release(memory_.place_of(base + end), size - end);
+    if (end < size) give_up({segment, end, size});
   }
 }
 

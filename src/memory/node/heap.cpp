@@ -96,12 +96,12 @@ void Heap::release(Place place, std::uint64_t bytes) {
   allowance_ += round_up(bytes, kPageBytes);
 }
 
-std::uint64_t Heap::shelve(Place place, std::uint64_t bytes) {
+std::uint64_t Heap::shelve(Place place, std::uint64_t bytes, bool is_scrap) {
   bytes = round_up(bytes, kPageBytes);
   const std::lock_guard lock(mutex_);
   allowance_ += bytes;
   shelved_ += bytes;
-  shelf_[++tickets_] = {raw(place), bytes};
+  shelf_[++tickets_] = {raw(place), bytes, is_scrap};
   if (memory_.shape().cramped_by != 0) clear_shelf();  // Addresses are short too.
   return tickets_;
 }
@@ -123,8 +123,18 @@ void Heap::discard(std::uint64_t ticket) {
   add_garbage(entry.mapped());
 }
 
+// The mutex keeps the block on the shelf. Both ranges have memory, and the caller keeps them short.
+void Heap::read_shelved(std::uint64_t ticket, std::uint64_t offset, MutableBytes to) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = shelf_.find(ticket);
+  if (entry == shelf_.end()) return;
+  FERRY_CHECK(offset + to.size() <= entry->second.bytes);
+  std::memcpy(to.data(), memory_.at(Place{entry->second.start + offset}), to.size());
+}
+
 void Heap::use_allowance(std::uint64_t bytes) {
   allowance_.set(allowance_.get() - bytes);
+  if (allowance_.get() < shelved_) clear_scraps();
   if (allowance_.get() < shelved_) clear_shelf();
 }
 
@@ -134,11 +144,22 @@ void Heap::clear_shelf() {
   shelved_ = 0;
 }
 
+std::uint64_t Heap::clear_scraps() {
+  const std::uint64_t before = shelved_;
+  std::erase_if(shelf_, [this](const auto& entry) {
+    if (!entry.second.is_scrap) return false;
+    shelved_ -= entry.second.bytes;
+    add_garbage(entry.second);
+    return true;
+  });
+  return before - shelved_;
+}
+
 bool Heap::earmark(std::uint64_t bytes, Room& earmarked) {
   const std::uint64_t spare = spare_memory();
   const std::lock_guard lock(mutex_);
   if (bytes > allowance_.get() || bytes > unpromised(spare + shelved_, promised_)) return false;
-  if (bytes > unpromised(spare, promised_)) clear_shelf();
+  if (bytes > unpromised(spare, promised_) && bytes > unpromised(spare + clear_scraps(), promised_)) clear_shelf();
   use_allowance(bytes);
   promised_ += bytes;
   earmarked.allowance += bytes;

@@ -31,9 +31,11 @@ class Heap {
   void release(Place place, std::uint64_t bytes);
 
   // As release, except that the bytes stay until their room is needed. Until then `unshelve` can take them back.
-  [[nodiscard]] std::uint64_t shelve(Place place, std::uint64_t bytes);  // Returns a ticket.
+  // Scraps go first, since they help only while there is room for a copy of them. Returns a ticket.
+  [[nodiscard]] std::uint64_t shelve(Place place, std::uint64_t bytes, bool is_scrap = false);
   [[nodiscard]] bool unshelve(std::uint64_t ticket);
   void discard(std::uint64_t ticket);
+  void read_shelved(std::uint64_t ticket, std::uint64_t offset, MutableBytes to);  // Unless they are gone.
 
   // Sets room aside, all or none, so that two copies which do not both fit cannot each get a half and fail.
   [[nodiscard]] bool earmark(std::uint64_t bytes, Room& earmarked);
@@ -59,14 +61,16 @@ class Heap {
  private:
   struct Block {
     std::uint64_t start, bytes;
+    bool is_scrap = false;
   };
 
   Place take(std::uint64_t bytes);  // Whole pages that this process has mapped, or nowhere.
   bool can_spare(std::uint64_t bytes);
 
-  // These three need the mutex.
+  // These four need the mutex.
   void use_allowance(std::uint64_t bytes);
   void clear_shelf();
+  std::uint64_t clear_scraps();  // Returns their size.
   void add_garbage(const Block& block);
 
   NodeMemory memory_;
