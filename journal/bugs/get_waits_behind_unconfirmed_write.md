@@ -13,8 +13,8 @@ in the tail counts for its whole segment, and any write for the tallies. Beyond 
 The gets that now pass would have restarted the timeout of one that is refused, as in [neighbours_gets_stop_the_clock](neighbours_gets_stop_the_clock.md).
 So beside a dormant copy an answer is progress only if no older request waits.
 
-A get of the written bytes still waits, since either answer could be taken back. So do all gets once a rank has failed: the dormant copy
-may have a write of that rank, and only that copy knows to which bytes.
+A get of the written bytes still waits, since either answer could be taken back. So do
+[all gets once a rank has failed](gets_wait_after_failure_in_pause.md).
 
 **Test.** `Pause.OfOneOfTwoNodesHoldsUpOnlyTheGetsOfUnconfirmedBytes`, in `faults`. In the simulator,
 `Service.AGetWaitsOnlyForTheUnconfirmedWritesToItsBytes`, `Service.AGetThatPassesOneOfUnconfirmedBytesIsNoProgressForIt` and `TailBytes.*`.
