@@ -7,6 +7,7 @@ import base64
 import hashlib
 import os
 import re
+import shutil
 import subprocess
 import sys
 import sysconfig
@@ -60,7 +61,8 @@ def _build(scratch):
     """The package's files by name. The programs and the library go inside it, so removing it removes them."""
     build, root = scratch / "build", scratch / "root"
     jobs = os.environ.get("CMAKE_BUILD_PARALLEL_LEVEL", len(os.sched_getaffinity(0)))
-    for arguments in (["-S", ".", "-B", build, "-DFERRY_TESTS=OFF", f"-DCMAKE_INSTALL_PREFIX={root}/ferry/_native",
+    generator = ["-GNinja"] if shutil.which("ninja") and not shutil.which("make") else []  # scripts/build installs no make.
+    for arguments in (["-S", ".", "-B", build, *generator, "-DFERRY_TESTS=OFF", f"-DCMAKE_INSTALL_PREFIX={root}/ferry/_native",
                        "-DCMAKE_INSTALL_LIBDIR=lib", "-DFERRY_PYTHON_DIR=../.."],
                       ["--build", build, "--parallel", jobs],
                       ["--install", build, "--strip"]):
