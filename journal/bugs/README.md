@@ -10,23 +10,22 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Armci has one copy](armci_has_one_copy.md)
 - [An atomic makes a store outlive its rank](atomic_keeps_dead_ranks_store.md)
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
+- [The least bounce buffers of many ranks overfill a small machine](crowded_machine_overfills.md)
 - [Etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [Fence returns with one copy](fence_returns_with_one_copy.md)
-- [A link that is up only for moments counts as cut throughout](flapping_link_counts_as_one_cut.md)
 - [An associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
+- [A machine that stays out of memory can have its agents killed](full_machine_kills_agents.md)
 - [A get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
-- [A get waits behind a write that was under way at a pause](get_waits_behind_unconfirmed_write.md)
+- [Gets wait if a rank fails while one node of two is paused](gets_wait_after_failure_in_pause.md)
 - [Holders that were wrongly given up go on answering their own ranks](given_up_holders_go_on.md)
 - [If both holders lose power, the job waits for an operator](last_holders_lose_power.md)
-- [NumPy calls an unfinished read in a list unequal to its own data](listed_handle_is_called_unequal.md)
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
-- [An open access has its whole part fetched again](open_access_refetches_whole_part.md)
+- [One answer gives a held write another whole timeout](one_answer_restarts_timeout.md)
 - [With FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
 - [A pause can have a task run again](pause_repeats_task.md)
 - [A Python block misses a write that was ordered outside ferry, if NumPy does not see the store](python_block_misses_write_behind_message.md)
 - [Without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
 - [A read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
-- [A silent node keeps the room of bounce buffers from repairs](silent_node_keeps_room_from_repairs.md)
 - [A slow folder keeps the log in etcd until after the repair](slow_folder_keeps_log_in_etcd.md)
 - [A node whose clock had stood still answered a get with old bytes (K20)](stale_get_after_frozen_clock.md)
 - [A stranger can spoil the log in etcd](stranger_deletes_log_in_etcd.md)
@@ -35,10 +34,9 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A repair that soon sticks gives a call another whole timeout](stuck_repair_restarts_timeout.md)
 - [Tallies grow with the job](tallies_grow_with_the_job.md)
 - [A task's get has no timeout](task_get_waits_without_timeout.md)
-- [On one node, a stopped rank gets a task's other accumulates refused](task_refused_behind_stopped_rank.md)
 - [Third copy stops healthy memory](third_copy_stops_healthy_memory.md)
-- [Without a launcher, a hard limit on processor time kills both holders](time_limit_kills_unlaunched_agents.md)
 - [Two of three members die together](two_members_die_together.md)
+- [A launcher that never reaches its etcd again waits for good](unreachable_etcd_is_waited_for.md)
 
 ## Mended, in whole or as far as the page says
 
@@ -70,6 +68,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [`a[0] += 1` went ahead in a compiled operator or subscript](compiled_iadd_in_an_operator.md)
 - [`a[0] += 1` lost updates in compiled code (K21)](compiled_iadd_loses_updates.md)
 - [A chunk of equal bytes passed for zeros](copy_takes_chunk_for_zeros.md)
+- [On a full machine, one paused mirror held up transfers to healthy nodes](cramped_buffers_block_healthy_nodes.md)
 - [The crash of the machine that kept the log ended the job (K3)](crash_of_machine_with_log.md)
 - [Machines that crashed in turn ended the job with its log](crashes_in_turn_cost_etcd.md)
 - [One cut between two machines lost fenced data](cut_machine_loses_data.md)
@@ -80,6 +79,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A copy that was accepted could not be filled](earmarked_memory_is_refused.md)
 - [An election costs a healthy member its vote](election_costs_a_member_its_vote.md)
 - [An element was torn between two pieces](element_torn_between_pieces.md)
+- [Emptying /dev/shm ended the job](emptied_dev_shm_ends_job.md)
 - [A short pause expelled a warned machine whose ranks still ran](emptied_machine_expelled_in_pause.md)
 - [An empty agent expelled a node with ranks](empty_agent_expels_healthy_node.md)
 - [A repair began again for ever under `ulimit -v`](endless_repair_under_ulimit.md)
@@ -99,6 +99,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A fence gave `FERRY_OK` for a confirmed write that had lost a copy](fence_overlooks_lost_copy.md)
 - [Under mpirun, an agent ended in a long cut if its ranks and the filter of their errors had](filter_ends_agent_in_cut.md)
 - [A flag that had been cleared was raised again](flag_raised_twice.md)
+- [A link that was up only for moments counted as cut throughout](flapping_link_counts_as_one_cut.md)
 - [A machine whose link flapped expelled healthy nodes](flapping_machine_expels_others.md)
 - [The end of a phase lost sums when one rank was short of memory](fold_short_of_memory_loses_sums.md)
 - [The fold took a failed allocation for a loss](fold_takes_failed_malloc_for_loss.md)
@@ -110,13 +111,16 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Forgotten rejoin deletes meeting](forgotten_rejoin_deletes_meeting.md)
 - [Fortran gave a pointer that reached beyond its part](fortran_count_is_not_checked.md)
 - [A refused accumulate still stopped a Fortran pool](fortran_refused_accumulate_stops_task.md)
+- [A Fortran section that ran backwards ended its rank when memory was short](fortran_section_ends_rank.md)
 - [A pause stopped a Fortran pool](fortran_task_stops_in_pause.md)
 - [A write access to a freed segment kept a node from being drained](freed_access_blocks_drain.md)
 - [A freed part stayed for ever](freed_part_stays_for_ever.md)
+- [With /dev/shm full, one crash ended the job](full_dev_shm_ends_members.md)
 - [A full etcd expelled healthy nodes](full_etcd_expels_healthy_nodes.md)
 - [A full link got healthy nodes expelled](full_link_expels_healthy_nodes.md)
 - [A machine that was full for a moment left writes with one copy](full_machine_unprotects_at_once.md)
 - [A get from an odd offset tore a word that was being stored](get_tears_stored_word.md)
+- [A get waited behind a write to other bytes that was under way at a pause](get_waits_behind_unconfirmed_write.md)
 - [Gets waited behind another rank's held write](gets_wait_behind_held_write.md)
 - [`ferry drain --gone` expelled a node that answered](gone_said_of_a_living_node.md)
 - [The examples `gram.py` and `gram.f90` stopped at a fault](gram_examples_stop_at_a_fault.md)
@@ -132,6 +136,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A log that was half removed looked whole](half_removed_log_looks_whole.md)
 - [NumPy called an unfinished read unequal to its own data](handle_is_called_unequal.md)
 - [Strangers' handshakes starve etcd](handshakes_starve_etcd.md)
+- [A hang-up ended the members of etcd](hang_up_ends_members.md)
 - [A hard limit on processor time killed both holders](hard_time_limit_kills_agents.md)
 - [A full disk crashed the rank that wrote HDF5](hdf5_crashes_on_full_disk.md)
 - [A crash in `to_hdf5` left an empty file with the final name](hdf5_leaves_empty_file.md)
@@ -159,6 +164,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A machine that left in good order killed the filters of its ranks' output](leaver_kills_filter_of_output.md)
 - [One crash after a leaving ended the job with its log (K7)](leaving_costs_etcd.md)
 - [A Python collective was skipped after a pool that was left](left_pool_skips_collective.md)
+- [NumPy called an unfinished read in a list unequal to its own data](listed_handle_is_called_unequal.md)
 - [A machine took a live keeper for dead](live_keeper_is_taken_for_dead.md)
 - [An atomic within the node returned unapplied](local_atomic_returns_unapplied.md)
 - [A put within the node gave `FERRY_OK` before it was applied](local_put_returns_unapplied.md)
@@ -208,12 +214,14 @@ These are the README's [known issues](../../README.md#known-issues).
 - [`np.add.at(np.asarray(a[...]), ...)` raised nothing](numpy_add_at_on_a_read.md)
 - [`np.add.at` on a kept `np.asarray(a)` was reported late](numpy_add_at_on_kept_copy.md)
 - [An old shadow overwrote a segment that had been reused](old_shadow_overwrites_reused_segment.md)
+- [A slow link was cleared by what it had carried before it slowed](old_traffic_clears_slow_node.md)
 - [One bad speed test kept a mended node idle for twice as long](one_bad_test_delays_return.md)
 - [One node expelled both holders of a shard](one_node_expels_both_holders.md)
 - [One put ended both holders](one_put_ends_both_holders.md)
 - [One warning counted as two](one_warning_counts_twice.md)
 - [One crash and a pause of etcd ended the job](only_member_is_paused.md)
 - [A pause of the only member of etcd, just after a crash, ended the job](only_member_is_paused_at_once.md)
+- [An open access had its whole part fetched again](open_access_refetches_whole_part.md)
 - [An open save could not be read after chdir](open_save_after_chdir.md)
 - [Other fences overlooked a lost write](other_fences_overlook_lost_write.md)
 - [The launcher killed a filter of the output, and exited with 0](output_filter_is_killed.md)
@@ -229,11 +237,15 @@ These are the README's [known issues](../../README.md#known-issues).
 - [An inexact sum was forgotten when its writer died](phase_forgets_inexact_sum.md)
 - [A phase kept a later write without an earlier one](phase_keeps_later_write_only.md)
 - [Another user could have `--pid-file` overwrite a file](pid_file_follows_symlink.md)
+- [On a fresh Debian, `pip install .` and `scripts/test` failed for want of make](pip_needs_make.md)
 - [A refused epoll_ctl ended the agent](poller_without_watches.md)
 - [A pool took the room that the repair of a group's segment needed](pool_takes_room_of_group.md)
 - [A pool's tallies took the room that a repair needed](pool_takes_room_of_repair.md)
 - [What a program printed went into a save](printing_into_a_save.md)
 - [A test of packing failed now and then](probes_count_as_packed_data.md)
+- [A proxy's error crashed every launcher](proxys_error_crashes_launchers.md)
+- [A Python block whose memory was lost went on giving its old values](python_block_hides_a_loss.md)
+- [A Python block got wrong values when its segment was freed](python_block_is_fetched_while_freed.md)
 - [`Generator.permuted(tile, out=tile)` raised `TypeError`](python_block_is_refused_by_permuted.md)
 - [Some methods of a Python block did nothing, or gave old values](python_block_methods_differ.md)
 - [A Python block missed another rank's write, and then its own store](python_block_misses_a_store.md)
@@ -254,12 +266,14 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Python's global arrays and pools never timed out (K34)](python_never_times_out.md)
 - [After a block, deep copies of `generator.permuted` all drew the same numbers](python_permuted_is_copied_with_its_generator.md)
 - [A pickled array held no data, and named another in the next job](python_pickled_array.md)
+- [A Python block gave old values after a write that was ordered outside ferry](python_read_block_misses_write_behind_message.md)
 - [A global array stored a scalar that NumPy refuses](python_scalar_is_cast_blindly.md)
 - [A segment had no parts after its job](python_segment_seems_empty_after_job.md)
 - [A Python block's store was sent though the rank's put had replaced it](python_store_outlives_own_put.md)
 - [Two ranks drew the same ticket under a Python block](python_store_undoes_atomics.md)
 - [A Python task was run again for a wait that it had sat out](python_task_runs_again_for_a_wait.md)
 - [A tile that was read after its block showed other memory](python_tile_after_block.md)
+- [A global array that was assigned from its own tile got wrong values](python_tile_overwrites_its_source.md)
 - [Assigning to a view's shape garbled its transfers](python_view_shape_assigned.md)
 - [A rank died in a failing sync, and a power cut left no save](rank_dies_in_failed_sync.md)
 - [A rank joined another user's agent](rank_joins_strangers_agent.md)
@@ -267,6 +281,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [The README's example printed nothing if node 0 died](readme_example_prints_nothing.md)
 - [A refused access later undid another rank's stores](refused_access_undoes_others_stores.md)
 - [A refused allocation kept the part of a rank that died in it](refused_allocation_keeps_room.md)
+- [A refused call hid a lost write from the next flush](refused_call_hides_lost_write.md)
 - [A machine that failed to rejoin ended the running job](rejoin_aborts_running_job.md)
 - [A machine that rejoined before the job had started made it hang](rejoin_before_start_hangs.md)
 - [A machine that rejoined waited for its old port, and did not say so](rejoiner_waits_for_its_port.md)
@@ -277,6 +292,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A replaced save stayed on the disk](replaced_save_stays_readable.md)
 - [A firewall's resets and one crash ended the job](resets_cost_a_member_its_vote.md)
 - [A launcher kept empty agents running for a job that had vanished](restart_agents_never_ends.md)
+- [A restarted agent took back memory over a link that still lost packets](restarted_agent_forgets_losses.md)
 - [Restarted agents made the log leave a healthy etcd](restarted_agents_cost_etcd.md)
 - [Restarted launcher refuses job](restarted_launcher_refuses_job.md)
 - [A restore that fitted was refused when a second rank failed](restore_refused_after_second_failure.md)
@@ -301,12 +317,14 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A machine that was cut off during a move of the log never found it again](short_cut_misses_move_of_log.md)
 - [A short pause of a mirror ended its primary](short_pause_fills_receive_pool.md)
 - [A pause ended the README's loop if the timeout was short](short_timeout_ends_pool_loop.md)
+- [A silent node kept the room of bounce buffers from repairs](silent_node_keeps_room_from_repairs.md)
 - [With a slow etcd, a crash was never failed over](slow_etcd_never_fails_over.md)
 - [A slow link hid that it damaged every large message](slow_link_hides_damage.md)
 - [A slow mirror never shed](slow_mirror_never_sheds.md)
 - [A node on a slow link shed late, or not at all](slow_node_sheds_late.md)
 - [A launcher that was noting a move of the log missed its warning](slow_note_of_move_hides_warning.md)
 - [With a slow store, a blackout expelled a healthy node](slow_store_hides_blackout.md)
+- [Small segments used up the slack of a machine with many nodes](small_segments_use_up_slack.md)
 - [A spoilt head in etcd stopped all confirmations](spoilt_head_stops_confirmations.md)
 - [A starved job nearly stopped](starved_job_nearly_stops.md)
 - [A stopped rank blocked other bytes](stopped_rank_blocks_other_bytes.md)
@@ -322,11 +340,14 @@ These are the README's [known issues](../../README.md#known-issues).
 - [The survivor of two nodes gave up while the store was away](survivor_gives_up_without_store.md)
 - [A job that was suspended for an hour lost its log](suspended_for_an_hour.md)
 - [A barrier of `libarmci` stopped MPI's progress](sync_stops_mpi_progress.md)
+- [On one node, a stopped rank got a task's other accumulates refused](task_refused_behind_stopped_rank.md)
 - [A task was refused for another target](task_refused_for_another_target.md)
 - [A pool ended well, with sums made of bytes that never came](task_uses_bytes_that_never_came.md)
 - [A task's accumulates had no timeout](task_waits_without_timeout.md)
 - [After a reset, a get could wait behind another rank's held writes again](throttle_stays_shut_behind_held_writes.md)
 - [A tight limit on data stalled the agents after a pause](tight_limit_stalls_agent.md)
+- [Without a launcher, a hard limit on processor time killed both holders](time_limit_kills_unlaunched_agents.md)
+- [A fence that had timed out held up its rank's gets](timed_out_fence_holds_up_gets.md)
 - [A rank timed out behind its neighbours' ops on other shards](timeout_behind_another_shard.md)
 - [Two accesses had one pointer, and the wrong one was ended](two_accesses_one_pointer.md)
 - [Two launchers depose each other](two_launchers_depose_each_other.md)
@@ -337,6 +358,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A machine said that no rank had survived, though the others' ranks had exited with 0](unfinalised_survivor_is_overlooked.md)
 - [An unlock that ran out of heap dropped the warning of its fence](unlock_without_heap_drops_warning.md)
 - [An unreachable node cost the others a core](unreachable_node_burns_cpu.md)
+- [NumPy called a view unequal while its node was paused](unreadable_view_is_called_unequal.md)
 - [A save whose last sync had failed replaced the earlier one](unsynced_manifest_replaces_save.md)
 - [A stride that is not used failed a pool](unused_stride_fails_pool.md)
 - [A speed test that measured nothing kept a mended node idle](void_test_keeps_node_shed.md)
