@@ -1,6 +1,7 @@
 """Every rank runs the same tests in the same order. Name one class on the command line."""
 import contextlib
 import copy
+import ctypes
 import inspect
 import itertools
 import logging
@@ -344,6 +345,13 @@ class Interface(unittest.TestCase):
                         b.accumulate(np.s_[2:6], added)
                 assert_array_equal(a[:7], [0, 1, 0, 1, 2, 3, 6])
                 assert_array_equal(b[:7], [0, 1, 5, 6, 10, 10, 6])
+
+    def test_a_tile_can_be_written_over_itself_through_a_pointer(self):
+        with ferry.array(np.arange(16.0), tile=(4,)) as a:
+            with a.local_tiles() as [(_, tile)]:
+                if self.me == 0:
+                    a[2:6] = np.ctypeslib.as_array(tile.ctypes.data_as(ctypes.POINTER(ctypes.c_double)), tile.shape)
+            assert_array_equal(a[:7], [0, 1, 0, 1, 2, 3, 6])
 
     def test_a_view_of_a_block_refuses_stores_after_it_but_a_copy_does_not(self):
         with ferry.alloc((3, 4)) as segment:

@@ -90,7 +90,8 @@ def caught_up(values):
 
 def detached(array):
     """For a write in several steps. Each shows in the open blocks, and must not change what the next one sends."""
-    return array.copy() if open_copies and id(root_of(array)) in open_copies else array
+    is_in_a_block = any(np.may_share_memory(array, copy.array) for copy in list(open_copies.values()))
+    return array.copy() if is_in_a_block else array
 
 
 def _catch_up_any(operands):
