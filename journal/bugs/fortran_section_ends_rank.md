@@ -12,3 +12,6 @@ a section with gaps.
 **Test.** `Bindings.FortranWithoutMemory`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it read it, and ran its test on two cores. Nothing was found. The refusal in `ferry_saved_read` was
+not run.

@@ -12,5 +12,9 @@ mended less: a segment has nothing to wait for, and [a read can fail](unreadable
 
 **Test.** `test_numpy_does_not_call_a_listed_handle_unequal` in `Bindings.PythonValues`.
 
-**Cost.** An error from inside those two functions passes `except Exception`, though not a handler of its own class. They also refuse a view of a
-single element in a list, since NumPy reads that a second time, where no error can get out. Speed was not measured.
+**Cost.** An error from inside those two functions passes `except Exception`, though not a handler of its own class.
+Speed was not measured.
+
+**Attack.** A reviewer who did not write it tried comparisons that had worked before, and the new errors in collectives and pickles. That
+found [a refusal of right code](listed_element_is_refused.md) and [an error that left the other ranks
+behind](comparison_error_leaves_ranks_behind.md). Both are fixed.

@@ -12,3 +12,6 @@ segment.
 `Bindings.Python`. The second is a race, and failed in one run of four.
 
 **Cost.** One lock for each block. Speed was not measured.
+
+**Attack.** A reviewer who did not write it had a thread read two blocks while their segment was sealed and unsealed, and went in and out of
+a phase, 100 times. Blocks were also read in a forked process and after the job's end. All values were right.

@@ -15,3 +15,8 @@ in `Bindings.Python`.
 
 **Cost.** Each use of a block that reads is now a get of what it spans, and waits out a silent node. On a crowded machine `x[i]` took 14 to 42 µs.
 The sum of 8 MB took 1 ms on the rank's node, 3 ms there if unmirrored, and 10 ms from another node. `np.asarray(x)` is as quick as before.
+
+**Attack.** A reviewer who did not write it ran 197 uses of NumPy and SciPy on a block that reads, and again after its end. All agreed with
+a plain array. The cost is higher for some, though. `x.item(i)`, `x.reshape(...)` and `x[[i, j]]` each fetch the whole block, and each use
+of a block of up to 4 KiB fetches all others. With 8 MB that took 1 ms in unmirrored memory and 8 ms from another node, where it had been 1
+µs. The guide now says so.

@@ -11,3 +11,6 @@ So did a view of a freed segment, and an array of a save that had been replaced.
 `Bindings.PythonValues`.
 
 **Cost.** As on that page.
+
+**Attack.** A reviewer who did not write it gave a freed view to `np.isin`, `in`, masked arrays, scalars, records and `np.testing`. Each
+raised. Only NumPy 1.24 was run.

@@ -9,6 +9,7 @@ import operator
 import pickle
 import unittest
 import warnings
+from unittest import mock
 
 import ferry
 import numpy as np
@@ -219,6 +220,32 @@ class Values(unittest.TestCase):
             warnings.simplefilter("ignore")
             self.assertRaises(ferry.ArgumentError, lambda: zeros == view)
             self.assertRaises((ferry.ArgumentError, DeprecationWarning), lambda: zeros == [view])
+
+    def test_single_elements_in_a_list_are_read_once_and_compared(self):
+        with ferry.alloc(2, np.int64) as segment:
+            segment[ferry.rank()].put([7, 2**53 + 1])
+            seven, large = segment[ferry.rank()][0], segment[ferry.rank()][1]
+            for compare, other in itertools.product((np.array_equal, np.array_equiv), (1, 1.5, 1j)):
+                with mock.patch.object(ferry.RemoteArray, "get", side_effect=[np.int64(7), ferry.Unreachable()]):
+                    self.assertTrue(compare([[seven, other]], [[7, other]]))
+                self.assertFalse(compare([8, other], (seven, other)))
+            self.assertRaises(TypeError, np.array_equal, [large, 0.5], [2**53 + 1, 0.5])
+            self.assertRaises(TypeError, np.array_equal, [seven, "a"], [7, "a"])
+            seven.put(8)
+            self.assertEqual(int(seven), 8)
+            self.assertTrue(np.array_equal([seven], [8]))
+
+    def test_an_error_from_a_comparison_reaches_every_rank(self):
+        with ferry.alloc(3) as segment:
+            view = segment[0]
+        with ferry.zeros(1) as one_tile:
+            self.assertRaises(ferry.ArgumentError, one_tile.fill_tiles, lambda _: np.array_equal(view, 0))
+            with mock.patch.object(ferry.RemoteArray, "get", side_effect=MemoryError):
+                self.assertRaises((MemoryError, ferry.Error), one_tile.fill_tiles, lambda _: np.array_equal(view, 0))
+            self.assertTrue(ferry.agree(True))
+        with self.assertRaises(ferry.ArgumentError) as caught:
+            np.array_equal(view, 0)
+        self.assertIs(type(pickle.loads(pickle.dumps(caught.exception))), ferry.ArgumentError)
 
     def test_shape_and_type_cannot_be_set(self):
         with ferry.zeros(6) as a:

@@ -14,6 +14,7 @@ from ._c import lib
 from .errors import Error, Inexact, Lost, RanksFailed, Timeout, Unreachable, check, class_of, status_of
 from .late_warnings import after_the_work, hold
 from .patience import Patience, persist
+from .swallowed import Unswallowable
 
 
 def survivors():
@@ -98,7 +99,9 @@ def share_out(count, work, *, owners=None, description=(), dtype=None):
         except Inexact as warning:  # From a fence in the program's own function, which it has cut short.
             hold(warning)
             mine[0], error = 1, Error("a share of this call was cut short by an earlier sum that was inexact")
-        except (Exception, Error, TypeError) as raised:  # See swallowed.py.
+        except Unswallowable as raised:
+            mine[0], error = 1, raised.error
+        except Exception as raised:
             mine[0], error = 1, raised
         results += collective(job.allreduce, mine)  # Each byte comes from one survivor, or from none.
         if results[0]:

@@ -8,9 +8,20 @@ import builtins
 import functools
 import re
 import sys
+import threading
 import warnings
 
+import numpy as np
+
 from . import statements
+
+
+class Unswallowable(BaseException):
+    """Stands for `error`, whose class it has too, but without Exception among its bases."""
+    error: Exception
+
+    def __reduce_ex__(self, protocol):
+        return self.error.__reduce_ex__(protocol)
 
 
 def never_swallowed(convert):
@@ -24,9 +35,8 @@ def never_swallowed(convert):
         is_asked_again = vars(self).pop("_ufunc_failed_at", None) == _place(caller)
         try:
             values = convert(self, *arguments, **options)
-            # In a list, NumPy drops an array without dimensions, and converts the handle again where no error gets out.
             if values.ndim == 0 and swallows and not any(self is operand for operand in caller.f_locals.values()):
-                raise TypeError("a single element in a list cannot be compared: read it first")
+                _keep_element(self, values[()], caller)
         except Exception as error:
             if swallows:
                 raise _unswallowable(error) from None
@@ -52,6 +62,29 @@ def noting_failure(apply):
     return __array_ufunc__
 
 
+def element_of(view):
+    """For int(), float() and their like: what _keep_element() has kept for their caller, or else a get."""
+    asker, element = vars(view).get("_kept", (None, None))
+    return element if asker == (threading.get_ident(), _place(sys._getframe(1).f_back)) else view.get()
+
+
+def _keep_element(handle, element, caller):
+    """In a list, NumPy drops an array without dimensions, and converts the handle again where no error gets out.
+    So that must not be able to fail."""
+    can_convert = hasattr(handle, "__complex__") and _are_numbers([element, *caller.f_locals.values()])
+    if not can_convert or (element.dtype.kind in "iu" and float(element) != int(element)):
+        raise TypeError("this single element cannot be compared in a list: read it first")
+    vars(handle)["_kept"] = (threading.get_ident(), _place(caller)), element
+
+
+def _are_numbers(values):
+    """And of types that a complex double can hold."""
+    if isinstance(values, (list, tuple)):
+        return all(map(_are_numbers, values))
+    dtype = np.asarray(values).dtype if isinstance(values, (int, float, complex)) else getattr(values, "dtype", None)
+    return isinstance(dtype, np.dtype) and np.can_cast(dtype, complex)
+
+
 def _place(frame):
     return frame and (frame.f_code, frame.f_lasti)
 
@@ -71,7 +104,7 @@ def _unswallowable(error):
     kind = next(kind for kind in type(error).__mro__
                 if kind.__module__ == "ferry.errors" or kind is getattr(builtins, kind.__name__, None))
     result = _without_exception(kind)(*error.args)
-    vars(result).update(vars(error))
+    vars(result).update(vars(error), error=error)
     return result.with_traceback(error.__traceback__)
 
 
@@ -83,4 +116,4 @@ class _Bypassing(type):
 @functools.cache
 def _without_exception(kind):
     """A subclass that every handler of `kind` catches, but for `except Exception`."""
-    return _Bypassing(kind.__name__, (kind,), {"__module__": kind.__module__})
+    return _Bypassing(kind.__name__, (kind, Unswallowable), {"__module__": kind.__module__})

@@ -11,7 +11,7 @@ import numpy as np
 
 from . import lost_stores
 from .block_array import caught_up, detached
-from .swallowed import never_swallowed, noting_failure
+from .swallowed import element_of, never_swallowed, noting_failure
 
 
 class FixedAttributes:
@@ -56,16 +56,16 @@ class RemoteValues(FixedAttributes, SeenBySciPy, np.lib.mixins.NDArrayOperatorsM
         return getattr(ufunc, method)(*map(_fetched, inputs), **options)
 
     def __bool__(self):
-        return bool(self.get())
+        return bool(element_of(self))
 
     def __int__(self):
-        return int(self.get())
+        return int(element_of(self))
 
     def __float__(self):
-        return float(_at_most_double(self.get()))
+        return float(_at_most_double(element_of(self)))
 
     def __complex__(self):
-        return complex(_at_most_double(self.get()))
+        return complex(_at_most_double(element_of(self)))
 
     def __index__(self):
         if len(self.shape) == 1 and self.dtype.kind in "iu" and self.dtype.itemsize > 1:
