@@ -132,8 +132,9 @@ TEST_F(InAControlGroup, BounceBuffersGrowOnlyWhileThereIsRoom) {
   run(of(1024) + " env FERRY_TIMEOUT=200ms FERRY_LEASE=10min FERRY_EXPEL=1h", "bounce-buffers",
       "--nodes 4 --ranks-per-node 2");
 }
+// The paused node has to mirror many others, or too few writes get stuck.
 TEST_F(InAControlGroup, ThatIsFullAPausedMirrorLeavesBuffersForHealthyNodes) {
-  run(of(1024) + " env FERRY_TIMEOUT=200ms FERRY_LEASE=10min FERRY_EXPEL=1h", "healthy-when-full",
+  run(of(1024) + " env FERRY_MIRROR_WIDTH=16 FERRY_TIMEOUT=200ms FERRY_LEASE=10min FERRY_EXPEL=1h", "healthy-when-full",
       "--nodes 6 --ranks-per-node 4");
 }
 TEST_F(InAControlGroup, SmallSegmentsOfManyNodesLeaveTheSlack) { run(of(1024), "small-when-full", "--nodes 8"); }
