@@ -1,5 +1,6 @@
 #include "store/etcd_door.h"
 
+#include <fcntl.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <signal.h>
@@ -44,7 +45,7 @@ Context make_context(const EtcdAccess& access) {
 }
 
 // Empty if the member does not listen yet, or its queue is full.
-Fd call_member(const std::string& path) {
+Fd call_socket(const std::string& path) {
   Fd fd(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   sockaddr_un address{.sun_family = AF_UNIX};
   path.copy(address.sun_path, sizeof address.sun_path - 1);
@@ -154,10 +155,18 @@ class EtcdDoor::Loop {
     ERR_clear_error();
     const int result = SSL_accept(call->tls.get());
     if (result != 1 && call->must_wait(result)) return;
-    if (result != 1 || !(call->inner = call_member(members_socket_))) return end(strangers_, call);
+    if (result != 1 || !(call->inner = call_member())) return end(strangers_, call);
     admitted_.splice(admitted_.end(), strangers_, call);
     poller_.add(call->inner.get(), call->handler, kAnyChange);
     serve(call);
+  }
+
+  // If the member's folder is emptied, the log can leave it only while it is reached. A descriptor outlasts the name.
+  Fd call_member() {
+    if (!socket_file_) socket_file_ = Fd(open(members_socket_.c_str(), O_PATH | O_CLOEXEC));
+    Fd inner = call_socket(members_socket_);
+    if (!inner && socket_file_) inner = call_socket("/proc/self/fd/" + std::to_string(socket_file_.get()));
+    return inner;
   }
 
   void end(Calls& from, Calls::iterator call) {
@@ -168,6 +177,7 @@ class EtcdDoor::Loop {
   }
 
   const std::string members_socket_;
+  Fd socket_file_;
   const Context context_;
   const Fd listener_;
   const Wakeup wakeup_;

@@ -106,6 +106,20 @@ class StandIn : public testing::Test {
   std::list<Member> members;
 };
 
+TEST_F(StandIn, ADoorStillLeadsToAMemberWhoseSocketHasBeenRemoved) {
+  const Member& member = add_member();
+  const auto call = [&] {
+    const Fd outer = dial_tcp(member.at);
+    const Session tls = session_with_key();
+    SSL_set_fd(tls.get(), outer.get());
+    Fd inner;
+    await("the call", [&] { return SSL_connect(tls.get()) == 1 && (inner = member.take_call()); });
+  };
+  call();
+  ASSERT_TRUE(std::filesystem::remove(scratch / "0"));
+  call();
+}
+
 // It counts, and takes no times: epoll reports in the order in which the door has written.
 TEST_F(StandIn, ACallerWithTheKeyDoesNotWaitForTheHandshakesOfStrangers) {
   rlimit limit{};
