@@ -11,5 +11,10 @@ get. That memory comes out of the machine's slack, and the kernel is asked first
 
 **Test.** `InAControlGroup.ThatIsFullAPausedMirrorLeavesBuffersForHealthyNodes`, in `limits`. No real group was tried.
 
-**Cost.** Such a call waits about 8 ms for each step. Once half of the slack is gone too, a few stuck writes can still hold all buffers, and calls
-are refused with nothing done. Speed was not measured.
+**Cost.** Such a call waits about 8 ms for each step. Once half of the slack is gone too,
+[a few stuck writes can still hold all buffers](full_machine_blocks_healthy_nodes.md), which is open. Speed was not measured.
+
+**Attack.** A reviewer who did not write it found that the test passed without the fix: each node had one mirror, so too few writes got stuck. It now has the
+default width, and fails without the fix. Six nodes with three threads each also read back their puts through eight pauses, in a group whose use kept changing.
+No byte was wrong with the least, the default or the largest `FERRY_STAGING`. `limits` is not built with sanitizers, so the five scenes of a full group were run
+under them by hand.

@@ -15,3 +15,6 @@ That takes a few tenths of a second. If most members look within that time, or t
 **Test.** `launcher.Leaving.TheLogLeavesMembersWhoseFilesHaveBeenRemoved`.
 
 **Cost.** Two descriptors. One emptied machine moves the log for good, even where a spare could have stepped in.
+
+**Attack.** A reviewer who did not write it emptied all of three, four and six machines, and one spare alone. That was done at the start and after two idle minutes, and
+before a crash of the new keeper. Those jobs finished. But [a crash at the same moment ended the job](removed_socket_cuts_member_off.md), which has been mended.

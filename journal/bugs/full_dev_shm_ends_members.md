@@ -12,3 +12,6 @@ crash, a job of ten nodes used 80 KiB of that.
 machines, and no member ended.
 
 **Cost.** 16 MiB on each machine with a member.
+
+**Attack.** A reviewer who did not write it read it, and ran its test on two cores and under both sanitizers. `ulimit -f` cannot refuse the room, since a member
+needs 80 MiB of that anyway. By reading, a spare that is sent a snapshot gets a new file, and so is left without the room.

@@ -10,3 +10,5 @@ got it too, as happens when systemd ends a session. With two members of three, t
 **Test.** `launcher.Leaving.MembersOutliveAHangUp`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it read it, and ran its test on two cores and under both sanitizers. Ranks still get the signal.

@@ -12,3 +12,6 @@ The job waits, as in any outage of etcd.
 **Test.** `store.EtcdBehindAProxy.IsUnavailableWhateverTheErrorLooksLike`.
 
 **Cost.** None. Whoever forges a success on the path to an etcd without TLS can [still end the job](stranger_deletes_log_in_etcd.md).
+
+**Attack.** A reviewer who did not write it read it, and ran its test under AddressSanitizer. A refusal of the password ends only a job that has not started.
+A reply with status 200 is still trusted to have etcd's types.

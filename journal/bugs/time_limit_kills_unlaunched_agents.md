@@ -16,3 +16,6 @@ since it [keeps one copy](armci_has_one_copy.md) and any death ends its job.
 `AJobOfOneNodeRunsUnderAHardLimitOnTime` and `armci.cpu_limit`. The script that first showed the loss is now refused at its start.
 
 **Cost.** Such jobs are refused even if they would never have reached the limit. There is one more setting.
+
+**Attack.** A reviewer who did not write it put the limit on all ranks under Open MPI, and on one under MPICH. Every rank was refused, none waited, and a second call
+with the setting then started the job. A limit on a rank that starts no agent, a job of one node, a single process and `ferry run` without `--survive` were not refused.
