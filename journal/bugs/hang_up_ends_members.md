@@ -12,3 +12,6 @@ got it too, as happens when systemd ends a session. With two members of three, t
 **Cost.** None.
 
 **Attack.** A reviewer who did not write it read it, and ran its test on two cores and under both sanitizers. Ranks still get the signal.
+
+A second reviewer sent SIGHUP to every process of two machines of four, with `/dev/shm` full, and nothing was lost. The test
+passes under AddressSanitizer. But SIGTERM and then SIGHUP, as systemd sends them, [lost data](hang_up_counts_as_second_warning.md).

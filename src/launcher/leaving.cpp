@@ -20,7 +20,8 @@ bool has_leaving_roles(const View& view) {
 
 void Supervisor::on_signal(int signal) {
   const bool may_leave = plan_.survive && plan_.machines > 1;
-  const bool is_warning = signal == SIGTERM || (signal == SIGHUP && may_leave);
+  const auto warns = [&](int number) { return number == SIGTERM || (number == SIGHUP && may_leave); };
+  const bool is_warning = warns(signal);
   const std::string cause = "interrupted by " + signal_name(signal);
   if (signal == SIGUSR1 || signal == SIGUSR2) {
     pass_on(signal);
@@ -29,9 +30,9 @@ void Supervisor::on_signal(int signal) {
     spdlog::info("warned by {}", signal_name(signal));
     pass_on(SIGTERM);
     if (may_leave) store_.announce(Intent::leaves);
-    // All that may have taken long, while a copy of the warning was waiting.
+    // All that may have taken long, while a copy of the warning was waiting. systemd's copy is a SIGHUP.
     for (const int next : signals_.take())
-      if (next != signal) on_signal(next);
+      if (!warns(next)) on_signal(next);
     warning_->passed_on_at = Clock::now();
     spdlog::warn("passing SIGTERM on to the ranks; another ends them at once");
   } else if (is_warning && warning_ && Clock::now() < warning_->passed_on_at + kSameWarning) {

@@ -563,6 +563,37 @@ TEST_F(Leaving, MembersOutliveAHangUp) {
   expect_success_on({0, 1, 2});
 }
 
+// systemd sends SIGHUP right after SIGTERM. A full pipe for its messages keeps the launcher busy with the first.
+TEST_F(Leaving, AHangUpRightAfterAWarningIsTheSameWarning) {
+  const Scratch scratch;
+  shell("mkfifo " + scratch / "pipe");
+  const Fd pipe(open((scratch / "pipe").c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  count = 3;
+  environment = kWithoutEtcd + " FERRY_LEASE=30s FERRY_LOG=info";
+  for (int machine = 0; machine < count; ++machine) {
+    command = program.command() + (machine == 2 ? " 2>" + scratch / "pipe" : "");
+    start(machine);
+  }
+  for (int machine = 0; machine < count; ++machine) await_ranks(machines[machine], machine, machine);
+  char byte = '\n';
+  while (write(pipe.get(), &byte, 1) == 1) continue;
+  machines[2].signal(SIGTERM);
+  await("the warning to be taken", [&] {
+    const std::string status = read_file(fmt::format("/proc/{}/status", machines[2].pid()));
+    return status.find("ShdPnd:\t0000000000000000") != std::string::npos;
+  });
+  std::this_thread::sleep_for(200ms);
+  machines[2].signal(SIGHUP);
+  std::string said;
+  await("the machine to leave", [&] {
+    const bool has_ended = !machines[2].is_running();
+    while (read(pipe.get(), &byte, 1) == 1) said += byte;
+    return has_ended;
+  });
+  EXPECT_THAT(said.substr(said.find("warned by")), HasSubstr("nothing is left here that the others need"));
+  expect_success_on({0, 1});
+}
+
 TEST_F(Leaving, AMemberCountsThoughItsMachinesAgentHasDied) {
   start_all(5, "FERRY_LEASE=3s");
   for (int machine : {3, 4}) {
