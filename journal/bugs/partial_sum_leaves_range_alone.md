@@ -35,3 +35,7 @@ element. Sums that wrap round would be nonsense after a real overflow. A second,
 Halcyon checks each element, so it would notice a rounded sum. Some fault tests had lost their partial sums to the new default, and
 `faults.exact_partial_sums` runs them that way again. `behaviour.direct_exact_sums` runs the default in the shape of
 `behaviour.partial_sums`, and packed.
+
+A reviewer who did not write the budget ran 240 phases whose terms cross the whole range. They had all four types, real and imaginary scales, rows and
+pieces that overlap, and quanta from the smallest denormal to nearly the largest. All were exact, where without the budget more than a quarter were rounded.
+Forty random jobs with pools on three nodes, with stops and kills, had the right sums too.

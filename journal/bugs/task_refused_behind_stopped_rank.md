@@ -14,3 +14,10 @@ its second accumulate to be refused, and the task to be run again. It now expect
 
 **Cost.** A rank's 256 marks now serve as many pairs of a thread and a target, not as many threads. Further pairs go through the agent. Speed was
 not measured.
+
+**Attack.** A reviewer who did not write it ran about 300 random jobs of one node, each with three pools, and compared every element with a model.
+They had up to 8 ranks and 70 threads, more than 256 pairs, timeouts of 10 ms, tasks given back, and stops and kills at random moments, also
+in repeated runs. Twenty ran under ThreadSanitizer. No sum was wrong, though the same jobs caught a mark that was made to vouch for other targets.
+In these and 61 jobs that gave tasks back without limit, `FERRY_ERR_TASK` came only for a task that had been begun three times.
+The changed test no longer had a refused accumulate, which was its point. `ATaskWithoutMemory.LosesNoneOfTwoEqualAccumulates` has one again,
+and fails if the refusal does not spoil the run. With 512 pairs a rank, a job on a busy machine took no longer than before.

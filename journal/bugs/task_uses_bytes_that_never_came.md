@@ -15,7 +15,7 @@ A task that ignores a failed read of unmirrored memory, and keeps that buffer fo
 So does one whose reads are made by other threads, if they ignore their statuses.
 
 **Test.** `Pause.OfOneOfTwoNodesFailsNoCallOfATask`, which is back as it was. `TaskInAPause.IsRunAgainWhateverFollowsAReadThatFailed`,
-`TaskBehindAStoppedRank.*` and `TaskWithoutOutputs.*`.
+`TaskBehindAStoppedRank.*`, `ATaskWithoutMemory.*` and `TaskWithoutOutputs.*`.
 
 **Cost.** [A task's get can be late](task_get_waits_without_timeout.md) again. A task that tries a failed read again is now run once more too. Speed was not measured.
 

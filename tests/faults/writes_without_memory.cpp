@@ -75,5 +75,44 @@ TEST_F(AWriteWithoutMemory, IsRefusedWholeIfItMayHaveNoFileEither) {
   });
 }
 
+ferry_tasks pool;
+
+// The first accumulate waits with the agent, and there is no room to defer the second. The third is no second try.
+TEST(ATaskWithoutMemory, LosesNoneOfTwoEqualAccumulates) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the sanitizers cannot run under a limit on address space";
+#endif
+  Job job({1, 2, {"FERRY_TIMEOUT=1s"}});
+  const ferry_address sum = {job.allocate(MiB), 0, 0};
+  static constexpr int64_t kOne = 1, kThousand = 1000;  // Equal calls have the same buffer too.
+  const auto add = [=](const int64_t& term) { return ferry_accumulate(sum, &term, 8, FERRY_INT64, nullptr, nullptr); };
+  const auto next = [] {
+    int64_t task;
+    EXPECT_OK(patiently([&] { return ferry_tasks_next(pool, &task); }));
+    return task >= 0;
+  };
+  job.on(1, [=] { stop_at_first_store(sum); });
+  job.on_all([=] { ASSERT_OK(patiently([=] { return ferry_tasks_begin(2, &sum.segment, 1, &pool); })); });
+  job.on_all([=] { EXPECT_TRUE(next()); });
+  job.start(1, [=] { EXPECT_OK(add(kThousand)); });
+  job.await_paused(1);
+  job.on(0, [=] {
+    EXPECT_STATUS(add(kOne), FERRY_ERR_TIMEOUT);
+    with_limits(MiB, MiB, [=] { EXPECT_STATUS(add(kOne), FERRY_ERR_UNREACHABLE); });
+  });
+  job.resume(0);
+  job.finish(1);
+  job.on(0, [=] { EXPECT_OK(add(kOne)); });
+  job.on_all([=] {
+    while (next())
+      for (int term = 0; term < 3; ++term) EXPECT_OK(add(kOne));
+    ferry_tasks_report report{.size = sizeof report};
+    EXPECT_OK(ferry_tasks_progress(pool, &report));
+    EXPECT_EQ(report.repeated, 1);
+    EXPECT_OK(patiently([] { return ferry_tasks_end(pool); }));
+    EXPECT_EQ(get(sum), 1003u);
+  });
+}
+
 }  // namespace
 }  // namespace ferry::test
