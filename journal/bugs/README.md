@@ -14,6 +14,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [Fence returns with one copy](fence_returns_with_one_copy.md)
 - [An associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
+- [With almost no memory left, one paused mirror holds up transfers to healthy nodes](full_machine_blocks_healthy_nodes.md)
 - [A machine that stays out of memory can have its agents killed](full_machine_kills_agents.md)
 - [A get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
 - [Gets wait if a rank fails while one node of two is paused](gets_wait_after_failure_in_pause.md)
@@ -65,6 +66,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A block's catching up overwrote another thread's stores](catching_up_overwrites_a_store.md)
 - [A collective hung on damaged contents](collective_hangs_on_damaged_contents.md)
 - [`ferry status`, `metrics`, `info` and `bench` exited with 0 though their output was lost](commands_hide_lost_output.md)
+- [An error in a comparison took one rank out of `fill_tiles` alone](comparison_error_leaves_ranks_behind.md)
 - [`a[0] += 1` went ahead in a compiled operator or subscript](compiled_iadd_in_an_operator.md)
 - [`a[0] += 1` lost updates in compiled code (K21)](compiled_iadd_loses_updates.md)
 - [A chunk of equal bytes passed for zeros](copy_takes_chunk_for_zeros.md)
@@ -136,6 +138,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A log that was half removed looked whole](half_removed_log_looks_whole.md)
 - [NumPy called an unfinished read unequal to its own data](handle_is_called_unequal.md)
 - [Strangers' handshakes starve etcd](handshakes_starve_etcd.md)
+- [A hang-up right after a warning counted as a second one](hang_up_counts_as_second_warning.md)
 - [A hang-up ended the members of etcd](hang_up_ends_members.md)
 - [A hard limit on processor time killed both holders](hard_time_limit_kills_agents.md)
 - [A full disk crashed the rank that wrote HDF5](hdf5_crashes_on_full_disk.md)
@@ -164,6 +167,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A machine that left in good order killed the filters of its ranks' output](leaver_kills_filter_of_output.md)
 - [One crash after a leaving ended the job with its log (K7)](leaving_costs_etcd.md)
 - [A Python collective was skipped after a pool that was left](left_pool_skips_collective.md)
+- [NumPy could no longer compare a list of remote elements](listed_element_is_refused.md)
 - [NumPy called an unfinished read in a list unequal to its own data](listed_handle_is_called_unequal.md)
 - [A machine took a live keeper for dead](live_keeper_is_taken_for_dead.md)
 - [An atomic within the node returned unapplied](local_atomic_returns_unapplied.md)
@@ -286,6 +290,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A machine that rejoined before the job had started made it hang](rejoin_before_start_hangs.md)
 - [A machine that rejoined waited for its old port, and did not say so](rejoiner_waits_for_its_port.md)
 - [A rank that locked again soon after unlocking starved those who waited](relocking_rank_starves_waiter.md)
+- [After /dev/shm was emptied, members of etcd could not be called again](removed_socket_cuts_member_off.md)
 - [Repaired memory waited for the store](repaired_memory_waits_for_store.md)
 - [A repeat with another local stride failed its pool](repeat_with_other_local_stride.md)
 - [The second drain of drain, undo, drain was dropped while etcd was down](repeated_event_dropped_in_outage.md)
