@@ -335,6 +335,39 @@ TEST(StoppedAgent, Trap8ALateReplyLeavesTheBufferAlone) {
   });
 }
 
+// The buffers have a get in common that is given up. The other get into each has arrived by then, or is still to.
+TEST(StoppedAgent, AnAbandonedGetLeavesTheDataOfAnother) {
+  Shape shape = without_failover(3, 1);
+  shape.settings.push_back("FERRY_DIRECT_GETS=0");
+  Job job(shape);
+  const ferry_segment segment = job.allocate(64 * KiB, {.unmirrored = 1});
+  const ferry_address stuck = {segment, 1, 0}, other = {segment, 2, 0};
+  static char *early, *late;
+  static ferry_request given_up[2], wanted;
+  job.on(0, [=] {
+    EXPECT_OK(ferry_put(other, std::string(64 * KiB, 'x').data(), 64 * KiB, nullptr));
+    flush(2);
+    for (char** buffer : {&early, &late}) EXPECT_OK(ferry_buffer_alloc(64 * KiB, reinterpret_cast<void**>(buffer)));
+  });
+  job.pause_agent(1);
+  job.on(0, [=] {
+    EXPECT_OK(ferry_get(early, stuck, 64 * KiB, &given_up[0]));
+    EXPECT_OK(ferry_get(late, stuck, 64 * KiB, &given_up[1]));
+    EXPECT_OK(ferry_get(early, other, 64 * KiB, &wanted));
+    EXPECT_OK(patiently([] { return ferry_wait(&wanted); }));
+  });
+  job.pause_agent(2);
+  job.on(0, [=] {
+    EXPECT_OK(ferry_get(late, other, 64 * KiB, &wanted));
+    for (ferry_request& request : given_up) EXPECT_OK(ferry_abandon(&request));
+  });
+  job.resume(2), job.resume(1);
+  job.on(0, [] {
+    EXPECT_OK(patiently([] { return ferry_wait(&wanted); }));
+    for (char* buffer : {early, late}) EXPECT_EQ(std::count(buffer, buffer + 64 * KiB, 'x'), 64 * 1024);
+  });
+}
+
 TEST(StoppedAgent, Trap9ALargeWriteIsAcceptedWholeOrNotAtAll) {
   Job job(without_failover(2, 1));
   const ferry_address memory = {job.allocate(8 * MiB), 1, 0};

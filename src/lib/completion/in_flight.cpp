@@ -206,6 +206,15 @@ bool InFlight::has_any(const Counts& counts, ShardId shard) {
   return counts.of(raw(shard)) > 0;
 }
 
+bool InFlight::has_get_in_place(Bytes pages) const {
+  return std::ranges::any_of(tracked_, [pages](const PendingOp* pending) {
+    if (pending->kind != PendingOp::Kind::get_in_place || pending->rows.empty()) return false;
+    const Rows& row = pending->rows[0];
+    return row.local < pages.data() + pages.size() && pages.data() < row.local + row.remote.bytes &&
+           !pending->op->is_done();
+  });
+}
+
 bool InFlight::last_write_is(ShardId shard, const Action& action) const {
   if (tracked_.empty()) return false;
   const PendingOp& last = *tracked_.back();

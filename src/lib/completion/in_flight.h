@@ -53,6 +53,7 @@ class InFlight {
   // These two reap before they say yes.
   bool has_writes(ShardId shard) { return has_any(writes_, shard); }
   bool has_relayed_writes(ShardId shard) { return has_any(relayed_writes_, shard); }
+  bool has_get_in_place(Bytes pages) const;  // An unfinished one, into any of them.
   WrittenShards& written() { return written_; }
   // Whether the newest op is an unfinished write just like this one.
   bool last_write_is(ShardId shard, const Action& action) const;

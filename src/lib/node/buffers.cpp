@@ -1,8 +1,10 @@
 #include "lib/node/buffers.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <cstring>
+#include <tuple>
 
 namespace ferry {
 namespace {
@@ -34,9 +36,10 @@ Buffers::LeftOver& Buffers::left_over() {
 }
 
 Buffers::Buffers(const Attachment& attachment)
-    : place_(attachment.memory().buffers(attachment.local_rank())),
+    : file_(attachment.memory_file()),
+      place_(attachment.memory().buffers(attachment.local_rank())),
       bytes_(attachment.memory().shape().buffer_bytes),
-      window_(attachment.memory_file(), raw(place_), bytes_, AddressRange::Access::write),
+      window_(file_, raw(place_), bytes_, AddressRange::Access::write),
       free_(0, bytes_) {}
 
 Buffers::~Buffers() {
@@ -114,10 +117,12 @@ bool Buffers::prepare_to_withdraw(std::size_t gets) {
 }
 
 // The new pages are shared like the old ones, if with nobody, since private ones would count against `ulimit -d`.
+// The old bytes may be another get's data. They come from the file, since that takes no further mapping.
 bool Buffers::withdraw(std::byte* start, std::size_t bytes) {
   const std::lock_guard lock(mutex_);
   while (mmap(start, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED, -1, 0) != start)
     if (!spares_.give_up_one()) return false;
+  std::ignore = pread(file_, start, bytes, raw(place_) + (start - window_.base()));
   if (const auto buffer = buffers_.lower_bound(start); buffer != buffers_.end())
     buffer->second.kind = Buffer::withdrawn;
   return true;

@@ -24,7 +24,7 @@ class Buffers {
   // Makes sure that so many gets can be withdrawn, however many mappings the program makes meanwhile.
   [[nodiscard]] bool prepare_to_withdraw(std::size_t gets);
   // Takes such pages back from a get that was given up. Its reply may still come, even from an agent that is stopped
-  // in mid-write, so the caller gets other pages at the same address and the agent keeps the old ones.
+  // in mid-write, so the caller gets a copy at the same address and the agent keeps the old ones.
   // Gives false if the process may have no more mappings even so, as when another thread takes each that is freed.
   [[nodiscard]] bool withdraw(std::byte* start, std::size_t bytes);
 
@@ -40,6 +40,7 @@ class Buffers {
   static LeftOver& left_over();
   Status back(std::uint64_t offset, std::size_t bytes);  // Maps a part of the window, and gives it memory.
 
+  const int file_;
   const Place place_;
   const std::size_t bytes_;
   AddressRange window_;  // Our own view of those bytes, which withdraw may change. Only live buffers are mapped.

@@ -102,10 +102,12 @@ Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run
       {.segment = target.segment->id, .verb = Verb::get, .flags = std::uint8_t(sealing != 0 ? Action::sealed : 0)});
 
   // The agent can write straight into whole pages of a registered buffer. Other data lands in the op's own buffer.
+  // So does that for pages which the agent has for an earlier get, since it keeps them if that one is given up.
+  Lock lock = in_flight_.lock();
   Place registered{};
   if (!line && piece.is_contiguous()) registered = buffers_.place_of(piece.rows[0].local, piece.bytes);
-  Lock lock = in_flight_.lock();
-  const bool in_place = registered != Place{} && buffers_.prepare_to_withdraw(in_flight_.gets() + 1);
+  const bool in_place = registered != Place{} && !in_flight_.has_get_in_place({piece.rows[0].local, piece.bytes}) &&
+                        buffers_.prepare_to_withdraw(in_flight_.gets() + 1);
   const std::size_t room = in_place ? 0 : action.data_offset() + action.bytes;
 
   const OpUse use = sealing != 0 ? OpUse::sealed_get : OpUse::ordinary;
