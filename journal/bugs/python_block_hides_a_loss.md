@@ -11,5 +11,5 @@ its end raised nothing. A collective promises to show other ranks' writes, and a
 
 **Cost.** Such a block raises even if nobody had written, since that cannot be known. `np.array(x)` still gives what it has.
 
-**Attack.** A reviewer who did not write it only read this. A tile that is passed to `allreduce` or `save` raises on its own rank, before
-the collective is entered, as any other use of it would.
+**Attack.** A reviewer who did not write it only read this. Another passed such a tile to ten collectives, and found that
+[its rank left them alone](lost_argument_leaves_ranks_behind.md). That is fixed.

@@ -69,6 +69,8 @@ foreach(case LossWhileAPoolBegins LossBeforeAFill Failing InterruptedSurvival
   add_test(NAME Bindings.Python${case} COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 --survive
     -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py ${case})
 endforeach()
+add_test(NAME Bindings.PythonLossInAnArgument COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
+  -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py LossInAnArgument)
 add_test(NAME Bindings.PythonSilence COMMAND env FERRY_TIMEOUT=300ms FERRY_EXPEL=5min
   ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Silence)
 add_test(NAME Bindings.PythonOutage COMMAND env FERRY_TIMEOUT=1s FERRY_EXPEL=6s
@@ -90,7 +92,7 @@ set_tests_properties(Example.Python Bindings.PythonInexactSums Bindings.Python B
   Bindings.PythonValues Bindings.PythonCommunicator Bindings.PythonArrays Bindings.PythonArraysSurvive
   Bindings.PythonLostTiles Bindings.PythonProperties Bindings.PythonCrashAnywhere Bindings.PythonLossBeforeAPool
   Bindings.PythonLossWhileAPoolBegins Bindings.PythonLossBeforeAFill Bindings.PythonFailing Bindings.PythonSilence
-  Bindings.PythonInterruptedSurvival Bindings.PythonTraffic Bindings.PythonOutage
+  Bindings.PythonInterruptedSurvival Bindings.PythonTraffic Bindings.PythonOutage Bindings.PythonLossInAnArgument
   Bindings.PythonLossInALeftPool Bindings.PythonLossInALeftPoolBeforeASave Bindings.PythonLossUnderABlock
   PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)

@@ -815,6 +815,29 @@ class LossUnderABlock(unittest.TestCase):
                 self.assertRaises(ferry.Lost, block.__exit__, None, None, None)
 
 
+class LossInAnArgument(unittest.TestCase):
+    def test_takes_no_rank_out_of_a_collective_alone(self):
+        with ferry.session():
+            me, segment = ferry.rank(), ferry.alloc(1, mirrored=False)
+            view = segment[2 if me == 0 else me]
+            block = view.access()
+            tile = block.__enter__()
+            agent = ferry.allreduce(os.getpgrp() * (me == 2))
+            if ferry.agree(True) and me == 2:
+                os.killpg(agent, signal.SIGKILL)
+            while not ferry.failed_ranks():
+                with contextlib.suppress(ferry.RanksFailed):
+                    ferry.barrier()
+            a = ferry.zeros(1)
+            calls = [ferry.allreduce, ferry.agree, a.fill, a.assign, a.__add__, a.__iadd__, a.dot, a.vdot, ferry.array]
+            cases = [*itertools.product(calls, (tile, view)), (lambda x: ferry.save("/dev/null/save", x=x), tile)]
+            for turn, (call, values) in enumerate(cases):
+                self.assertRaises(ferry.Lost if me == 0 else ferry.ArgumentError, call, values)
+                self.assertEqual(ferry.allreduce(turn), 2 * turn)
+            with contextlib.suppress(ferry.Lost):
+                block.__exit__(None, None, None)
+
+
 class LossBeforeAPool(unittest.TestCase):
     def test_hides_no_inexact_sum(self):
         with ferry.session():

@@ -11,7 +11,8 @@ from typing import Any
 
 import numpy as np
 
-from . import scratch, survival
+from . import job, scratch, survival
+from .block_array import caught_up
 from .late_warnings import after_the_work
 from .reading import Reading
 from .selection import Selection
@@ -104,7 +105,8 @@ class Arithmetic(NoValue):
 
     def assign(self, values: Any) -> None:
         """Does self[...] = values once, where `values` may be a global array too."""
-        values = values if isinstance(values, Arithmetic) else assigned(values, self.dtype)
+        with job.reading_arguments():
+            values = values if isinstance(values, Arithmetic) else assigned(values, self.dtype)
         self._require_room(values)
         self._compute(_describe("assign", values), lambda block: _parts([values], block)[0])
 
@@ -145,7 +147,8 @@ class Arithmetic(NoValue):
     @after_the_work
     def _in_place(self, ufunc, other):
         """Goes through a second array. Otherwise nobody could tell which elements a failed rank had changed."""
-        self._require_room(other)
+        with job.reading_arguments():
+            self._require_room(other)
         with self._elementwise(ufunc, self, other, dtype=self.dtype) as result:
             self.assign(result)
         return self
@@ -188,7 +191,8 @@ _METHODS = {np.sum: "sum", np.vdot: "vdot", np.linalg.norm: "norm", np.transpose
 def _array(operand):
     if isinstance(operand, (np.matrix, np.ma.MaskedArray)):
         raise TypeError(f"a {type(operand).__name__} has arithmetic of its own: for a plain array's, pass np.asarray(x)")
-    return operand if isinstance(operand, Arithmetic) else np.asarray(operand)
+    with job.reading_arguments():
+        return operand if isinstance(operand, Arithmetic) else np.asarray(caught_up(operand))
 
 
 def _shape(operand):

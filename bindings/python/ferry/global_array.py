@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from . import _c, blocks, job, lost_stores, segment, statements, survival, unused
 from .arithmetic import Arithmetic
-from .block_array import detached
+from .block_array import caught_up, detached
 from .errors import Inexact, Lost, RanksFailed
 from .late_warnings import after_the_work, hold, postpone
 from .read_only import read_only
@@ -158,7 +158,8 @@ class GlobalArray(Arithmetic):
 
     def fill(self, value: complex) -> None:
         """Sets every element."""
-        element = assigned(value, self.dtype).reshape(())
+        with job.reading_arguments():
+            element = assigned(value, self.dtype).reshape(())
         self._share_out(("fill", survival.fingerprint(element)), lambda holder: survival.finished(
             survival.started(self._part(holder).fill, element)))
 
@@ -262,7 +263,8 @@ def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequenc
 @after_the_work
 def array(values: ArrayLike, dtype: DTypeLike | None = None, **options: Any) -> GlobalArray:
     """Collective. A global array with these values, which every rank must pass alike. The options are zeros()'s."""
-    whole = np.asarray(_local(values), dtype)
+    with job.reading_arguments():
+        whole = np.asarray(caught_up(_local(values)), dtype)
     result = zeros(whole.shape, whole.dtype, **options)
     result.assign(whole)
     return result

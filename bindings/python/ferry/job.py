@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike
 from . import _c, failing, lost_stores
 from ._c import lib
 from .block_array import caught_up
-from .errors import RanksFailed, check
+from .errors import Lost, RanksFailed, check
 from .patience import persist, persist_in_a_pool
 from .values import unmasked
 
@@ -110,9 +110,21 @@ def barrier() -> None:
     check(lib.ferry_barrier())
 
 
+@contextlib.contextmanager
+def reading_arguments() -> Iterator[None]:
+    """Those of a collective, which may lie in lost memory on this rank alone. The others would take its next collective
+    for this one. So it enters one that is refused, on every rank. After a timeout it may still make the call again."""
+    try:
+        yield
+    except Lost:
+        persist(lib.ferry_allreduce, None, 1, 0, 0)
+        raise
+
+
 def allreduce(values: ArrayLike, reduction: str = "sum") -> Any:
     """Collective. Returns the "sum", "min" or "max" of the survivors' values, as a new array or a scalar."""
-    result = np.array(caught_up(unmasked(values)), order="C")
+    with reading_arguments():
+        result = np.array(caught_up(unmasked(values)), order="C")
     status = lib.ferry_allreduce(result.ctypes.data, result.size, _c.type_of(result.dtype),
                                  _c.choice(reduction, ("sum", "min", "max")))
     return check(status, result[()])

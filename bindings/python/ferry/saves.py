@@ -78,7 +78,8 @@ def open_save(path: str | os.PathLike) -> Any:
 
 def write(path: str | os.PathLike, contents: Any) -> None:
     stored: list = []
-    tree = _encode(contents, stored)
+    with job.reading_arguments():
+        tree = _encode(contents, stored)
     state = MARK + json.dumps([list(map(_describe, stored)), tree]).encode()
     segments = [getattr(item, "_segment", item) for item in stored]
     handles = (_c.Handle * len(segments))(*(segment._handle for segment in segments))

@@ -131,4 +131,6 @@ def fingerprint(values):
 @after_the_work
 def agree(condition: bool) -> bool:
     """Collective. Whether the condition holds on every survivor, so that all of them take the same branch."""
-    return bool(collective(job.allreduce, int(bool(condition)), "min"))
+    with job.reading_arguments():
+        holds = bool(condition)
+    return bool(collective(job.allreduce, int(holds), "min"))
