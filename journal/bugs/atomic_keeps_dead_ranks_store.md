@@ -3,9 +3,13 @@
 **How it showed.** A rank stores 40 through a write access, adds 2 to that word with an atomic, and dies in the access. The word is then 42,
 though a dead rank's stores are to be undone. The same may happen after an accumulate. Other stores of the access are undone.
 
-**Cause.** [A rank's atomic sees its own stores](atomic_under_access_gives_new_value.md), so it first puts the stored value.
+**Cause.** [A rank's atomic sees its own stores](own_write_under_access_differs.md), so it first puts the stored value.
 
-**Fix.** None for the atomic. It has given 40, and an atomic that has given its old value is mirrored and visible to all. So any rank may
-have read 42 by the time of the death, and what was read is never taken back. For the accumulate, none was tried.
+**Fix.** None was tried. An atomic that has given its old value is mirrored, so its 2 must stay. Mirroring that alone would leave 2 in
+the word. But the atomic has given 40, which the rank may have passed on as a ticket, and the word would later give that ticket again. So
+we hold 42 to be the safer result. An accumulate gives no old value, and there this argument does not apply.
 
 **Test.** [`open.atomic_keeps_dead_ranks_store`](../../tests/open/atomic_keeps_dead_ranks_store.sh), which is expected to fail.
+
+**Attack.** A reviewer who did not write it ran the script and its control. This page had called a fix impossible, since another rank may have
+read 42. But no other rank may use the bytes of an open access, so the reviewer rewrote the argument.

@@ -11,3 +11,6 @@ its class. And no such error could be pickled.
 **Test.** `test_an_error_from_a_comparison_reaches_every_rank` in `Bindings.PythonValues`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it raised nine classes of error in such a comparison, on one rank of two. Both ranks raised each
+time, and their next collective matched.

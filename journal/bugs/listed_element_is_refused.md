@@ -11,3 +11,6 @@
 
 **Cost.** It is still refused where the conversion itself might fail: for long doubles, for integers that no double holds, and beside anything
 but numbers. Each such element has the lists looked through once. Speed was not measured.
+
+**Attack.** A reviewer who did not write it compared 3,168 lists with elements of eleven types, NaN and infinity among them. 264 were
+refused, and the others got NumPy's answer. No kept value showed after a put.

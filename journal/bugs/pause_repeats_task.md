@@ -10,3 +10,7 @@
 [a get of mirrored memory does](task_get_waits_without_timeout.md), and then it breaks its timeout.
 
 **Test.** [`open.pause_repeats_task`](../../tests/open/pause_repeats_task.sh), which is expected to fail.
+
+**Attack.** A reviewer who did not write it ran the script and its control, and agrees, as long as a loop need not look at statuses. The
+argument forces one further run, though, not two. A task that looks, and gets the bytes at its second try, is repeated too, since ferry
+cannot tell it from one that does not.

@@ -9,3 +9,6 @@
 **Test.** The last step of `Bindings.Pip`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it ran that step five times each under Debian's Python and another, mostly on two cores. It always
+passed, and it failed without the fix. It shows only what CMake is told: the reviewer did not build without make.

@@ -14,3 +14,4 @@
 **Attack.** A reviewer who did not write it ran nine kinds of overlapping transfer on segments of up to 8 MB, and gave a tile to its own
 array in seven guises. One was still wrong: an array made from the tile's pointer, as compiled code returns it. `detached` now compares
 addresses, and `test_a_tile_can_be_written_over_itself_through_a_pointer` shows it.
+A second reviewer tried seven more guises, among them buffers, DLPack and ctypes, in puts and accumulates. All were right.

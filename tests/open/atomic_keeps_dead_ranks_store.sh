@@ -1,8 +1,8 @@
 #!/bin/bash
 # A rank stores 40 through a write access, adds 2 to that word with an atomic, and dies in the access. The word is then 42.
 # Breaks "the stores of a dead rank's open write access are undone".
-# Cause: the atomic has given 40 as the old value, and what an atomic has shown is never taken back.
-# Fix: none that keeps both promises. With the argument `control`, there is no atomic.
+# Cause: the atomic must give 40 as the old value, so it first puts the store.
+# Fix: mirror the sum's term alone, though the word may then give 40 a second time. With the argument `control`, there is no atomic.
 dir=$(mktemp -d); trap 'rm -rf "$dir"' EXIT; cd "$dir" || exit 2
 cat >test.c <<'END'
 #include <ferry.h>
