@@ -42,8 +42,10 @@ extern "C" [[gnu::visibility("default")]] int fsync(int fd) {
 
 // What this rank's disk does once a save has written its first bytes. libferry finds this function before libc's.
 static enum class Disk { works, stops_process, full, forgets_large_writes, prints } disk;
+static std::function<void()> after_writing;  // Once.
 
 extern "C" [[gnu::visibility("default")]] int sync_file_range(int fd, off64_t offset, off64_t bytes, unsigned flags) {
+  if (after_writing) std::exchange(after_writing, nullptr)();
   if (disk == Disk::stops_process) std::raise(SIGSTOP);
   if (disk == Disk::prints) dprintf(STDIN_FILENO, "still working\n");  // The other two streams are the test's.
   if (disk == Disk::forgets_large_writes && bytes >= 1 << 20)
@@ -569,13 +571,44 @@ TEST_F(Saves, MakeRoomOnADiskThatAKilledJobHasFilled) {
   Job job({.nodes = 1, .ranks_per_node = 1});
   const ferry_segment segment = allocate(job);
   write(job, segment, 20);
-  job.on(0, [path = path] { leaves_no_room_for_folders = path.text + std::string("/save-2/rank-0"); });
+  job.on(0, [path = path] { leaves_no_room_for_folders = std::string(path.text) + "/save-2/rank-0"; });
   EXPECT_PRED1(is_done, save(job, segment));
   EXPECT_THAT(names_in(""), testing::ElementsAre("other", "save-3"));
 
-  job.on(0, [path = path] { leaves_no_room_for_folders = path.text + std::string("/other"); });
+  job.on(0, [path = path] { leaves_no_room_for_folders = std::string(path.text) + "/other"; });
   EXPECT_EQ(save(job, segment), FERRY_ERR_DISK);
   expect_restored(job, 20);
+}
+
+// Whoever else may write to the folder can put links there.
+TEST_F(Saves, FollowNoLinkInPlaceOfTheirOwnFiles) {
+  Job job({.nodes = 1, .ranks_per_node = 1});
+  const ferry_segment segment = allocate(job);
+  const auto link_secret = [&](const char* name) {
+    std::ofstream(file("secret")) << "secret";
+    fs::create_directory(file(name).parent_path());
+    fs::create_symlink(file("secret"), file(name));
+  };
+
+  link_secret("save-1/ferry-1.discarded");  // It is emptied when the disk is full.
+  job.on(0, [path = path] { leaves_no_room_for_folders = path.text; });
+  EXPECT_EQ(save(job, segment), FERRY_ERR_DISK);
+  EXPECT_EQ(fs::file_size(file("secret")), 6u);
+
+  link_secret("save-2/ferry-2.saved");  // So the next is copied before this one is discarded.
+  link_secret("save-3/ferry-3.saved");
+  link_secret("link");
+  job.on(0, [path = path] {
+    leaves_no_room_for_folders.clear();
+    after_writing = [=] { fs::rename(fs::path(path.text) / "link", fs::path(path.text) / "save-4/ferry-4.begun"); };
+  });
+  EXPECT_EQ(save(job, segment), FERRY_ERR_DISK);
+  EXPECT_TRUE(fs::is_symlink(file("save-3/ferry-3.saved")));
+  EXPECT_EQ(fs::file_size(file("secret")), 6u);
+
+  write(job, segment, 10);
+  EXPECT_PRED1(is_done, save(job, segment));
+  expect_restored(job, 10);
 }
 
 // Each rank's working folder stands for the disk of a machine. The first save leaves save-1 on one of them.

@@ -18,17 +18,17 @@ File::File(std::filesystem::path path, int flags, const char* verb) : path_(std:
   fill_closed_standard_streams();
   fd_ = Fd(
       or_throw(::open(path_.c_str(), flags | O_CLOEXEC, 0666), std::string("cannot ") + verb + ' ' + path_.string()));
-  if (fd_.get() <= STDERR_FILENO && flags != O_RDONLY) reject("took the place of a stream that was closed just now");
+  if (fd_.get() <= STDERR_FILENO && (flags & O_WRONLY)) reject("took the place of a stream that was closed just now");
 }
 
 File File::write(std::filesystem::path path, std::uint64_t bytes, int flags) {
   // Writing beyond this limit would end the process with a signal.
   if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && bytes > limit.rlim_cur)
     throw std::runtime_error(path.string() + " would be larger than ulimit -f allows");
-  return File(std::move(path), O_WRONLY | flags, "write");
+  return File(std::move(path), O_WRONLY | O_NOFOLLOW | flags, "write");
 }
 
-File File::open(std::filesystem::path path) { return File(std::move(path), O_RDONLY, "read"); }
+File File::open(std::filesystem::path path, int flags) { return File(std::move(path), O_RDONLY | flags, "read"); }
 
 void File::append_lazily(Bytes bytes) {
   const std::string complaint = "cannot write " + path_.string();

@@ -10,8 +10,9 @@ namespace ferry {
 
 class File {
  public:
-  static File write(std::filesystem::path path, std::uint64_t bytes, int flags);  // It will be that long.
-  static File open(std::filesystem::path path);
+  // It will be that long. No link is followed, since others may be able to put one in the folder.
+  static File write(std::filesystem::path path, std::uint64_t bytes, int flags);
+  static File open(std::filesystem::path path, int flags = 0);
 
   // The disk starts on these bytes at once, so that it works while the caller prepares the next.
   void append(Bytes bytes);

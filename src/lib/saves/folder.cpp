@@ -171,7 +171,7 @@ void SaveFolder::commit(std::uint64_t attempt, Bytes bytes) const {
 // After a sync has failed, a second one may succeed and write nothing. Only a new file under that name is sure to
 // count.
 void SaveFolder::commit_again(std::uint64_t attempt) const {
-  const File old = File::open(manifest(attempt));
+  const File old = File::open(manifest(attempt), O_NOFOLLOW);  // Others may be able to read the copy.
   std::vector<std::byte> bytes(old.size());
   old.read(0, bytes);
   const fs::path copy = proof(attempt, "copy-") += std::to_string(std::random_device()());
@@ -211,7 +211,7 @@ void SaveFolder::remove_obsolete(std::uint64_t attempt, Commit state) const noex
 // Its folder stays, since it has the highest number.
 void SaveFolder::make_room(std::uint64_t attempt) const noexcept try {
   remove_obsolete(attempt, Commit::unknown);
-  if (empty_out(attempt, false)) fs::resize_file(proof(attempt, "discarded"), 0);
+  if (empty_out(attempt, false)) File::write(proof(attempt, "discarded"), 0, O_TRUNC);
 } catch (const std::exception&) {
   // The next attempt finds the disk as full as before, and says so.
 }
@@ -226,7 +226,7 @@ void SaveFolder::withdraw(std::uint64_t attempt) const noexcept try {
   const bool was_in_place = fs::exists(proof(attempt, "discarded"));
   if (was_in_place) sync_folder(folder_of(attempt));
   remove_parts(attempt);
-  fs::resize_file(proof(attempt, was_in_place ? "discarded" : "begun"), 0);
+  File::write(proof(attempt, was_in_place ? "discarded" : "begun"), 0, O_TRUNC);
 } catch (const std::exception&) {
   // The next save removes the rest.
 }
