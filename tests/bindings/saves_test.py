@@ -261,6 +261,21 @@ def expect_synced(path):
         assert ferry.allreduce(int(name.stat().st_ino in synced)), name
 
 
+def create_zarr_again():
+    """As a rank does that was paused just before the call, and wakes after the others have written the chunks."""
+    import zarr
+    create, publish = mock.Mock(wraps=zarr.create), datasets._publish
+
+    def wake_and_publish(*names):
+        with contextlib.suppress(zarr.errors.ContainsArrayError):
+            create(*create.call_args.args, **create.call_args.kwargs)
+        publish(*names)
+
+    with mock.patch.object(zarr, "create", create), mock.patch.object(datasets, "_publish", wake_and_publish):
+        ferry.to_zarr(ferry.array(SQUARE), "square", overwrite=True)
+    assert_array_equal(zarr.open_array("square", mode="r")[...], SQUARE)
+
+
 def sync_zarr():
     for name, values, options in [("flat", SQUARE, {"chunks": (64, 70)}), ("scalar", 3, {}),
                                   ("nested", SQUARE, {"chunks": (64, 70), "dimension_separator": "/"})]:
@@ -381,6 +396,10 @@ class Saves(unittest.TestCase):
     def test_hdf5_replaces_no_file(self):
         run(2, write_hdf5_while_the_name_is_taken)
         self.assertEqual(pathlib.Path("taken.h5").read_text(), "the user's")
+
+    @unittest.skipUnless(importlib.util.find_spec("zarr"), "needs Zarr")
+    def test_zarr_is_safe_from_a_rank_that_wakes_late(self):
+        run(1, create_zarr_again)
 
     @unittest.skipUnless(importlib.util.find_spec("zarr"), "needs Zarr")
     def test_zarr_is_synced(self):

@@ -50,6 +50,7 @@ def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
     import zarr
 
     path = os.path.abspath(path)
+    options.pop("overwrite", None)  # The draft is new. But a rank that wakes late in create() would empty it.
 
     def choose_draft(_: int) -> int:
         _require_absent(path)
