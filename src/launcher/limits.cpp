@@ -76,7 +76,9 @@ void secure_limits(const Plan& plan) {
   const std::uint64_t in_agent = exit_watches + 2 * lanes * plan.all_nodes() + 2 * plan.ranks_per_node + of_ranks;
   // Each machine may hold two calls to a launcher, and two that it passes on to its member of etcd.
   const std::uint64_t in_launcher = 3 * plan.nodes + (plan.meet_in && plan.survive ? 6 : 2) * plan.machines;
-  require(with_strangers(std::max(in_agent, in_launcher) + kSlack), "file descriptors in one process",
+  // Conductors have few partners. But around a wide cut each may call every node twice, and be called by it.
+  const std::uint64_t in_cut = in_agent + 3 * plan.all_nodes() + kSlack;
+  require(std::max(in_cut, with_strangers(std::max(in_agent, in_launcher) + kSlack)), "file descriptors in one process",
           raise_to_hard_limit(RLIMIT_NOFILE), 0, "the hard limit on open files (ulimit -Hn)");
 
   const std::uint64_t threads = plan.nodes * (plan.ranks_per_node + lanes + 2) + 4;

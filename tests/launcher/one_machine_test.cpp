@@ -218,6 +218,13 @@ TEST(Run, LeavesRoomForTheDescriptorsOfStrangers) {
   EXPECT_THAT(job.output(), HasSubstr("file descriptors in one process, but the limit is 1200"));
 }
 
+// These would do for the lanes and for strangers, but not for conductors that all call each other.
+TEST(Run, LeavesRoomForTheDescriptorsOfAWideCut) {
+  Child job("ulimit -n 800; FERRY_LANES=1 " FERRY_PROGRAM " run --nodes 130 -- true");
+  EXPECT_EQ(job.wait(), 1);
+  EXPECT_THAT(job.output(), HasSubstr("file descriptors in one process, but the limit is 800"));
+}
+
 TEST(Info, FailsIfItsOutputIsLost) { EXPECT_EQ(Child(FERRY_PROGRAM " info >/dev/full").wait(), 1); }
 
 TEST(Info, ShowsValuesAndDefaults) {
