@@ -16,3 +16,6 @@ verdicts to shed.
 With three jobs on two cores it then passed all 54 runs. Two at a time on two cores, `half_as_fast` passed all 38 runs, and `lossy` all 30.
 
 **Cost.** A healthy node that has one very bad test is tested once or twice more. Speed was not measured.
+
+**Attack.** A reviewer who did not write it gave healthy nodes slow spells of one to six leases, and random noise, in 96 simulated runs with the
+fix and without. As many shed either way: none for noise, or for a spell of under four leases. The three fault tests passed four times each on two cores.

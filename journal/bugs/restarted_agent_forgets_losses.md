@@ -11,3 +11,6 @@ keeps away only a node that shed for losses. A new agent took the reason for slo
 **Test.** The simulator's `Shedding.ALossyLinkStaysShedWhenItsAgentIsRestarted`, which sets the gauge by hand.
 
 **Cost.** One lossy reading keeps away a restarted node that had shed for slowness, until the next clean one.
+
+**Attack.** A reviewer who did not write it read the change and ran its test. The assumption matters only while the node has shed, and only
+to whether it returns. Nothing came of it.
