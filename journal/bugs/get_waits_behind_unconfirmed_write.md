@@ -21,3 +21,8 @@ A get of the written bytes still waits, since either answer could be taken back.
 With no get refused at all, the simulator's random jobs lost a write that had been seen, within 600 seeds.
 
 **Cost.** One pass over the tail at the failover, and a search for each get while the copy is dormant. Speed not measured.
+
+**Attack.** A reviewer who did not write it ran 70 random jobs on two nodes, one of them paused. Contiguous, strided and vector puts and sums,
+fills and atomics were under way, beside gets of the same shapes and read accesses. Half ended with a crash of the other node. No get showed an
+unconfirmed write. The simulator's mixed operations found that [a get could pass a write to the same word](get_passes_write_to_its_word.md),
+so the ranges are now whole words.

@@ -22,4 +22,6 @@ in which a rank holds a lock, as in the middle of a write.
 copied under the heap's mutex. Speed not measured.
 
 **Attack.** A reviewer who did not write it read what an old copy can still touch once its segments have gone. That showed
-[a loss of fenced data](old_shadow_overwrites_reused_segment.md), which is mended. The scraps came after that review.
+[a loss of fenced data](old_shadow_overwrites_reused_segment.md), which is mended. Another, who did not write the scraps, ran 40 random
+jobs with up to three accesses open through one or two pauses, with puts, zeros and sums during the return, some with little room, and then a crash
+of either holder. Every byte was right. The new test also passed on two cores, and under both sanitizers.

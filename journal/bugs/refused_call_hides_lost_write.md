@@ -12,3 +12,6 @@ kept it only for the next collective, and an unlock put it back without the targ
 **Test.** `Fence.ReportsALossThatARefusedCollectiveCouldNot` and `Fence.ReportsALossThatARefusedUnlockCouldNot`.
 
 **Cost.** The writer may hear of such a loss or warning twice: from its flush, and with all other ranks from the next collective. Speed was not measured.
+
+**Attack.** A reviewer who did not write it read each way out of a collective and of an unlock, and ran its tests on two cores and under both
+sanitizers, and found nothing. Nor did anything come of 30 jobs of random threaded programs against a model, each with pauses and one crash, though without unmirrored memory.

@@ -10,3 +10,6 @@ times out, as it should. From then on the rank's gets of that part timed out too
 **Test.** `Fence.ThatHasTimedOutHoldsUpNoGet`.
 
 **Cost.** None is known.
+
+**Attack.** A reviewer who did not write it checked by reading that only a flush sends such a write, and that a get still follows its rank's real
+writes. Its test passed on two cores and under both sanitizers. Nothing came of 30 random jobs with short timeouts, pauses and a crash.

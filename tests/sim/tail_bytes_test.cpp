@@ -1,4 +1,4 @@
-// Which gets a tail affects, against a plain list of its bytes.
+// Which gets a tail affects, against a plain list of its words.
 #include "core/replication/tail_bytes.h"
 
 #include <gtest/gtest.h>
@@ -22,25 +22,25 @@ bool affects(const Tail& tail, const TailWrite& get) {
   return TailBytes(tail).affects(get.entry.action, get.payload.bytes());
 }
 
-TEST(TailBytes, AffectsJustTheGetsOfItsBytes) {
+TEST(TailBytes, AffectsJustTheGetsOfItsWords) {
   std::mt19937 random(1);
   const auto draw = [&](Verb verb) {
     const auto below = [&](std::uint32_t limit) { return std::uint32_t(random() % limit); };
-    return make(verb, below(2) ? kSegment : kOther, {below(100), below(20), 1 + below(8), 1 + below(4)});
+    return make(verb, below(2) ? kSegment : kOther, {below(400), below(40), 1 + below(8), 1 + below(4)});
   };
-  const auto for_each_byte = [](const TailWrite& op, auto visit) {
+  const auto for_each_word = [](const TailWrite& op, auto visit) {
     for_each_row(op.entry.action, op.payload.bytes(), [&](std::uint64_t offset, std::size_t, std::size_t size) {
-      while (size-- > 0) visit(std::pair(op.entry.action.segment, offset + size));
+      while (size-- > 0) visit(std::pair(op.entry.action.segment, (offset + size) / 8));
     });
   };
   for (int round = 0; round < 3000; ++round) {
     Tail tail;
     std::set<std::pair<SegmentId, std::uint64_t>> written;
     for (int i = 0; i < round % 12; ++i)
-      for_each_byte(tail.emplace_back(draw(Verb::put)), [&](auto byte) { written.insert(byte); });
+      for_each_word(tail.emplace_back(draw(Verb::put)), [&](auto word) { written.insert(word); });
     const TailWrite get = draw(Verb::get);
     bool reads_them = false;
-    for_each_byte(get, [&](auto byte) { reads_them |= written.contains(byte); });
+    for_each_word(get, [&](auto word) { reads_them |= written.contains(word); });
     ASSERT_EQ(affects(tail, get), reads_them) << "round " << round;
   }
 }

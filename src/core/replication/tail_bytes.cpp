@@ -25,6 +25,8 @@ TailBytes::TailBytes(const Tail& tail) : has_writes_(!tail.empty()) {
 // Ranges that touch the new one become part of it.
 void TailBytes::add(ByteRange range) {
   if (range.begin >= range.end) return;
+  range.begin -= range.begin % kWordBytes;
+  range.end = round_up(range.end, kWordBytes);
   for (auto after = ends_.upper_bound({range.segment, range.end}); after != ends_.begin();) {
     const auto [start, end] = *std::prev(after);
     if (start.first != range.segment || end < range.begin) break;

@@ -21,6 +21,9 @@ class TailBytes {
   bool affects(const Action& get, Bytes runs) const;
 
  private:
+  // Ranges are whole words, so that the operations on one word keep one order, whichever of its bytes they touch.
+  static constexpr std::uint64_t kWordBytes = 8;
+
   using Position = std::pair<SegmentId, std::uint64_t>;
 
   void add(ByteRange range);
