@@ -11,4 +11,9 @@ collective for this one. So two ranks that each passed 100 got 1,100, and no err
 **Test.** `Bindings.PythonLossInAnArgument`.
 
 **Cost.** The other ranks get `ArgumentError`, not `Lost`. They get it even if that rank then exits, where they used to go on without it. A read
-that comes before ferry's call still raises on its own rank alone, as in `allreduce(tile.sum())`, `np.dot(tile, a)` or `view + a`. Speed was not measured.
+that the program makes first still raises on its own rank alone, as in `allreduce(tile.sum())`. So does a view that is passed for an option, such as
+`tile=`, or for the shape in `restore` or in a group's `alloc`. Speed was not measured.
+
+**Attack.** A reviewer who did not write it ran 14 more expressions with a lost argument. One rank still left `view + a`, `view @ a`, `tile + a` and
+`np.dot(tile, a)` alone, since the left operand read itself before the global array was asked. It now leaves that to the global array. The same happened with a
+view as the shape for `zeros` or `alloc`, or as the count for `tasks`. Those are fixed too, and the test has them all. Nobody else has attacked these changes.

@@ -21,3 +21,4 @@ in repeated runs. Twenty ran under ThreadSanitizer. No sum was wrong, though the
 In these and 61 jobs that gave tasks back without limit, `FERRY_ERR_TASK` came only for a task that had been begun three times.
 The changed test no longer had a refused accumulate, which was its point. `ATaskWithoutMemory.LosesNoneOfTwoEqualAccumulates` has one again,
 and fails if the refusal does not spoil the run. With 512 pairs a rank, a job on a busy machine took no longer than before.
+Another reviewer found that test as strict as the old one, and saw it pass 30 times on a busy machine, half of them on two cores.

@@ -818,7 +818,7 @@ class LossUnderABlock(unittest.TestCase):
 class LossInAnArgument(unittest.TestCase):
     def test_takes_no_rank_out_of_a_collective_alone(self):
         with ferry.session():
-            me, segment = ferry.rank(), ferry.alloc(1, mirrored=False)
+            me, segment = ferry.rank(), ferry.alloc(1, np.int64, mirrored=False)
             view = segment[2 if me == 0 else me]
             block = view.access()
             tile = block.__enter__()
@@ -829,7 +829,10 @@ class LossInAnArgument(unittest.TestCase):
                 with contextlib.suppress(ferry.RanksFailed):
                     ferry.barrier()
             a = ferry.zeros(1)
-            calls = [ferry.allreduce, ferry.agree, a.fill, a.assign, a.__add__, a.__iadd__, a.dot, a.vdot, ferry.array]
+            calls = [ferry.allreduce, ferry.agree, a.fill, a.assign, a.__add__, a.__iadd__, a.dot, a.vdot, ferry.array,
+                     lambda x: x + a, lambda x: x[0, ...] * a, lambda x: x @ a, lambda x: np.dot(x, a),
+                     lambda x: ferry.zeros(x[0, ...]), lambda x: ferry.alloc(x[0, ...]),
+                     lambda x: list(ferry.tasks(x[0, ...]))]
             cases = [*itertools.product(calls, (tile, view)), (lambda x: ferry.save("/dev/null/save", x=x), tile)]
             for turn, (call, values) in enumerate(cases):
                 self.assertRaises(ferry.Lost if me == 0 else ferry.ArgumentError, call, values)

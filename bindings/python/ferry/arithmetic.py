@@ -14,6 +14,7 @@ import numpy as np
 from . import job, scratch, survival
 from .block_array import caught_up
 from .late_warnings import after_the_work
+from .read_only import Collective
 from .reading import Reading
 from .selection import Selection
 from .tiling import blocks_of
@@ -29,7 +30,7 @@ def _operators(ufunc):
             lambda a, x: a._in_place(ufunc, x))
 
 
-class Arithmetic(NoValue):
+class Arithmetic(NoValue, Collective):
     """The part of GlobalArray that computes. All of it is collective: every rank makes the call, which happens once.
 
     An operand is a global array, or a number or a local array that is the same on every rank. Shapes and types combine

@@ -9,7 +9,7 @@ import functools
 import numpy as np
 
 from .catching_up import open_copies
-from .read_only import ReadOnlyArray
+from .read_only import Collective, ReadOnlyArray
 from .ufunc_at import root_of
 
 
@@ -40,6 +40,8 @@ class BlockArray(ReadOnlyArray):
         super().__setitem__(index, values)
 
     def __array_function__(self, function, types, arguments, options):
+        if any(issubclass(kind, Collective) for kind in types):
+            return NotImplemented
         _catch_up_any([*arguments, *options.values()])
         if not hasattr(function, "_implementation"):  # This array is only the `like` of a new one.
             return function(*arguments, **options)

@@ -238,7 +238,8 @@ def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequenc
 
     `sums` is "serial", "relaxed" or "exact", which rounds to multiples of `quantum`: see ferry_sums in ferry.h.
     """
-    lengths, element, _ = segment.layout(shape, dtype)
+    with job.reading_arguments():
+        lengths, element, _ = segment.layout(shape, dtype)
     if len(lengths) > MAX_DIMENSIONS:
         raise ValueError(f"a global array has at most {MAX_DIMENSIONS} dimensions")
     if tile is not None:

@@ -33,10 +33,11 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
     """
     segments = [output._segment if isinstance(output, GlobalArray) else output for output in outputs]
     handles = (_c.Handle * len(segments))(*(segment._handle for segment in segments))
+    with job.reading_arguments():
+        count = _c.integer(count, ctypes.c_int64)
     handle = _c.Handle()
     try:
-        survival.collective(lambda: check(
-            _briefly(lib.ferry_tasks_begin, _c.integer(count, ctypes.c_int64), handles, len(handles), handle)))
+        survival.collective(lambda: check(_briefly(lib.ferry_tasks_begin, count, handles, len(handles), handle)))
     except Inexact as warning:  # The pool's end raises it.
         postpone(warning)
     except Exception:

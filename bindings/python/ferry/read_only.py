@@ -7,6 +7,11 @@ import numpy as np
 from .ufunc_at import ADVICE, guard
 
 
+class Collective:
+    """An operand that makes an operation collective. A read of the other operand may fail on one rank alone. So that is
+    left to this one's methods, which keep the ranks together."""
+
+
 class ReadOnlyArray(np.ndarray):
     """In all else an ndarray. Its views are of this type too, but what is computed from it is a plain one."""
 
@@ -40,7 +45,7 @@ def _plain(values):
 
 
 def _on_plain(operation):
-    return lambda self, other: operation(_plain(self), _plain(other))
+    return lambda self, other: NotImplemented if isinstance(other, Collective) else operation(_plain(self), _plain(other))
 
 
 # Python lets the right operand go first only if its type derives from the left one's. np.matrix and np.ma rely on that.

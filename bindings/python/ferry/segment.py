@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import math
 import operator
@@ -12,7 +13,7 @@ from typing import Iterator, Sequence
 import numpy as np
 from numpy.typing import DTypeLike
 
-from . import _c
+from . import _c, job
 from ._c import lib
 from .errors import check
 from .remote import RemoteArray, strides_of
@@ -95,7 +96,8 @@ def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: boo
 
     `sums` is "serial", "relaxed" or "exact", which rounds to multiples of `quantum`: see ferry_sums in ferry.h.
     """
-    shape, dtype, nbytes = layout(shape, dtype)
+    with job.reading_arguments() if group is None else contextlib.nullcontext():
+        shape, dtype, nbytes = layout(shape, dtype)
     segment = Segment(shape, dtype)
     options = _c.AllocOptions(ctypes.sizeof(_c.AllocOptions), not mirrored,
                               _c.choice(sums, _c.SUMS), quantum)

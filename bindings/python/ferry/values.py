@@ -11,6 +11,7 @@ import numpy as np
 
 from . import lost_stores
 from .block_array import caught_up, detached
+from .read_only import Collective
 from .swallowed import element_of, never_swallowed, noting_failure
 
 
@@ -104,7 +105,8 @@ class RemoteValues(FixedAttributes, SeenBySciPy, np.lib.mixins.NDArrayOperatorsM
 
 
 def _on_copies(operation):
-    return (lambda view, other: operation(view.get(), _fetched(other)), lambda view, other: operation(other, view.get()))
+    return (lambda view, other: NotImplemented if isinstance(other, Collective) else operation(view.get(), _fetched(other)),
+            lambda view, other: operation(other, view.get()))
 
 
 # The mixin would call a ufunc, and so pass over the other operand's own arithmetic, such as the product of np.matrix.
