@@ -65,14 +65,17 @@ def _see_off(n: Nemesis, machines: list[int], nodes: list[int], last_seen: int) 
     _await_expulsion(n, gone)
 
 
-def _take_away(n: Nemesis, machines: list[int], nodes: list[int]) -> None:
+def _take_away(n: Nemesis, machines: list[int], nodes: list[int], rankless: set[int]) -> None:
     """Their ranks are still at work when the machines are cut off, and go on trying until the others have gone on."""
 
     def are_empty():
-        """One without ranks is expelled after a short pause. `needless-failure` asks whether it had any."""
+        """One without ranks is expelled after a short pause. Others must not be: the next fault would excuse it."""
         status = n.cluster.status()
-        left = status and [entry for entry in status["nodes"] if entry["node"] in nodes and entry["state"] != "failed"]
-        return status and all(entry.get("roles") == 0 for entry in left)
+        return status and all(
+            entry.get("roles") == 0 or (entry["state"] == "failed" and entry["node"] in rankless)
+            for entry in status["nodes"]
+            if entry["node"] in nodes
+        )
 
     n.expect(f"the memory of machines {machines} to move", are_empty)
     links = between(machines, [*range(n.shape.machines), "store"]) - {(machine, machine) for machine in machines}
@@ -99,6 +102,7 @@ def leave(n: Nemesis, trouble: bool = False, pause: bool = False):
         return
     second, old = SecondFault(n), n.cluster.processes_on(nodes)
     others, began = sorted(set(n.nodes_up) - set(nodes)), time.monotonic_ns()
+    rankless = {node for node in nodes if n.failed.issuperset(n.cluster.ranks_on([node]))}
     _warn(n, machines)
     if trouble:
         time.sleep(n.random.choice([0, n.random.uniform(0, 0.3)]))
@@ -110,7 +114,7 @@ def leave(n: Nemesis, trouble: bool = False, pause: bool = False):
         n.await_rounds(f"the job to go on with machines {machines}")
     emptied = [node for node in nodes if node not in second.crashed]
     if work_on:
-        _take_away(n, machines, emptied)
+        _take_away(n, machines, emptied, rankless)
     else:
         _see_off(n, machines, emptied, began)
     for machine in machines:
