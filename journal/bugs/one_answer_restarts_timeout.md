@@ -1,12 +1,16 @@
-# Open: one answer gives a held write another whole timeout
+# One answer gave a held write another whole timeout
 
 **How it showed.** In the check, the last two machines were cut from each other. One took the memory over and answered the gets that had
-waited, and the calls behind those failed after 10.8 s, with a timeout of 6 s. In the script one node of two is paused, and a flush fails after
-about 10 s. Without another rank's get it fails after 6 s. The statuses were true, and nothing was lost.
+waited, and the calls behind those failed after 10.8 s, with a timeout of 6 s. With one node of two paused, a flush failed after
+about 10 s. Without another rank's get it failed after 6 s. The statuses were true, and nothing was lost.
 
-**Cause.** By reading: an answer to an older request is progress for all that wait behind it, since they only wait for their turn
+**Cause.** An answer to an older request was progress for all that wait behind it, since they only wait for their turn
 (`Stream::on_round`). But a write that waits for a silent node's copy is no nearer its end for that.
 
-**Fix.** None was tried. While writes are held, an answered get could be left out of the count, as `Stream::on_data` already does.
+**Fix.** Each wait says whether it needs a write to be confirmed: one of its own, or one of its rank that its get follows. While the memory
+awaits a holder, such a wait takes no answer in the queue for progress (`Silence::extend`). The rank decides this and not the agent, because other
+gets still gain by those answers. A repair that advances is progress as before. [A get that is withheld](withheld_get_gets_second_timeout.md) is not covered.
 
-**Test.** [`open.one_answer_restarts_timeout`](../../tests/open/one_answer_restarts_timeout.sh), which is expected to fail.
+**Test.** `OneClock.ForHeldWritesBehindAGetThatAFailoverCompletes`. Without the fix its calls fail after 13 s, with a timeout of 7 s.
+
+**Cost.** A held write may now give its error sooner, but never before `FERRY_TIMEOUT`. Speed was not measured.

@@ -52,6 +52,36 @@ TEST(OneClock, ForAnAtomicBehindAWriteThatAFailoverCompletes) {
   job.resume(1);
 }
 
+// Rank 0's get is the oldest request, and is answered when the mirror has taken over. The others are younger, and wait
+// for the paused node all the same: a flush, a fence, an atomic, and a get that follows its own rank's put.
+TEST(OneClock, ForHeldWritesBehindAGetThatAFailoverCompletes) {
+  Job job({2, 4, {"FERRY_TIMEOUT=7s", "FERRY_LEASE=5s", "FERRY_EXPEL=1h"}});
+  const ferry_address word = {job.allocate(16), 4, 0}, beside = {word.segment, 4, 8};
+  job.pause_node(1);
+  job.start(0, [=] {
+    uint64_t value;
+    EXPECT_OK(patiently([&] { return ferry_get(&value, beside, sizeof value, nullptr); }));
+  });
+  std::this_thread::sleep_for(200ms);
+  job.start(1, [=] {
+    put(word, 1);
+    const std::jthread other([] { expect_end_within(10500ms, ferry_fence); });
+    expect_end_within(10500ms, [] { return ferry_flush(4); });
+  });
+  job.start(2, [=] {
+    int64_t old;
+    expect_end_within(10500ms, [&] { return ferry_fetch_add(word, FERRY_INT64, 1, &old, nullptr); });
+  });
+  job.start(3, [=] {
+    uint64_t value;
+    put(word, 1);
+    expect_end_within(10500ms, [&] { return ferry_get(&value, word, sizeof value, nullptr); });
+  });
+  for (const int rank : {1, 2, 3}) job.finish(rank);
+  job.resume(1);
+  job.finish(0);
+}
+
 // A task's accumulate is deferred behind a put to the paused node's unmirrored memory. Its own destination has moved,
 // and answers a neighbour all the while.
 TEST(OneClock, ForAThreadBehindAWriteThatWaitsForAnotherShard) {

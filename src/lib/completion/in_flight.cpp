@@ -49,7 +49,8 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
     const PendingOp& awaited = same != tracked_.end() ? **same : *tracked_.front();
     // Ops that other threads issue meanwhile give back only what they have taken. So their answers are no progress.
     const bool is_passer_by = has_answered && awaited.serial > last_before_call;
-    const Status status = timeout.check(attachment_, (is_passer_by ? *tracked_.front() : awaited).slot.shard);
+    const PendingOp& timed = is_passer_by ? *tracked_.front() : awaited;
+    const Status status = timeout.check(attachment_, timed.slot.shard, awaiting(timed));
     if (status == FERRY_ERR_TIMEOUT)
       return explain_if_possible(FERRY_ERR_UNREACHABLE, [&] {
         return "earlier operations on " + attachment_.describe(shard) +
@@ -213,6 +214,16 @@ bool InFlight::has_get_in_place(Bytes pages) const {
     return row.local < pages.data() + pages.size() && pages.data() < row.local + row.remote.bytes &&
            !pending->op->is_done();
   });
+}
+
+// A get follows the earlier writes of its rank.
+Awaiting InFlight::awaiting(const PendingOp& pending) const {
+  if (writes_.of(raw(pending.slot.shard)) == 0) return Awaiting::gets_only;
+  for (const PendingOp* other : tracked_) {
+    if (other->is_write() && other->slot.shard == pending.slot.shard) return Awaiting::write;
+    if (other == &pending) break;
+  }
+  return Awaiting::gets_only;
 }
 
 bool InFlight::last_write_is(ShardId shard, const Action& action) const {

@@ -67,6 +67,7 @@ class InFlight {
   PendingOp& prepare(const OpSlot& slot);
   bool ask_for_sign_of_life(ShardId shard);
   bool has_any(const Counts& counts, ShardId shard);
+  Awaiting awaiting(const PendingOp& pending) const;
   void reap();
   void finish(PendingOp& pending);
   void deliver_data(const PendingOp& pending) const;
@@ -103,7 +104,7 @@ Status InFlight::wait(Lock& lock, Timeout timeout, IsAwaited is_awaited) {
     if (const Status status = elapsed.check(attachment_)) return status;
     if (clocks.are_due(elapsed.waited())) {
       for (const PendingOp* pending : tracked_)
-        if (awaits(pending)) clocks.count(pending->slot.shard);
+        if (awaits(pending)) clocks.count(pending->slot.shard, awaiting(*pending));
       if (const auto silent = clocks.silent_shard(attachment_, elapsed.waited())) return report_silence(*silent);
     }
     slept_on = (*newest)->slot.shard;

@@ -19,12 +19,12 @@ class ShardClocks {
   bool are_due(Duration now) const { return now - read_at_ >= interval(); }
 
   // To be called for each op that is still awaited, and then `silent_shard`.
-  void count(ShardId shard) noexcept {
+  void count(ShardId shard, Awaiting awaiting) noexcept {
     try {
-      ++clocks_[shard].counted;
+      clocks_[shard].count(awaiting);
     } catch (const std::bad_alloc&) {
       last_without_clock_ = shard;
-      ++shared_clock_.counted;
+      shared_clock_.count(awaiting);
     }
   }
   std::optional<ShardId> silent_shard(const Attachment& attachment, Duration now) {
@@ -32,9 +32,11 @@ class ShardClocks {
     std::optional<ShardId> silent;
     const auto read = [&](ShardId shard, ShardClock& clock) {
       const std::uint32_t before = std::exchange(clock.ops, std::exchange(clock.counted, 0));
+      const Awaiting awaiting = std::exchange(clock.awaiting, Awaiting::gets_only);
       if (clock.ops < before) clock.silence.end();
       if (clock.ops == 0) return;
-      const Duration used = clock.silence.extend(attachment, shard, clock.ops == before ? step : Duration{}, limit_);
+      const Duration used =
+          clock.silence.extend(attachment, shard, awaiting, clock.ops == before ? step : Duration{}, limit_);
       if (!silent && used >= limit_) silent = shard;
     };
     for (auto& [shard, clock] : clocks_) read(shard, clock);
@@ -44,7 +46,13 @@ class ShardClocks {
 
  private:
   struct ShardClock {
+    void count(Awaiting op) {
+      ++counted;
+      if (op == Awaiting::write) awaiting = op;
+    }
+
     std::uint32_t ops = 0, counted = 0;
+    Awaiting awaiting = Awaiting::gets_only;  // For those counted.
     Silence silence;
   };
 

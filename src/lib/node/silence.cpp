@@ -34,7 +34,8 @@ void Patience::begin_task() { era_of_task = era; }
 void Patience::end_task() { era_of_task = 0; }
 void Patience::end_all_tasks() { ++era; }
 
-Duration Silence::extend(const Attachment& attachment, ShardId shard, Duration step, Duration limit) {
+Duration Silence::extend(const Attachment& attachment, ShardId shard, Awaiting awaiting, Duration step,
+                         Duration limit) {
   if (limit == Duration::max()) return {};
   if (call_.awaited != nullptr) *call_.awaited = shard;
   const RankEntry& entry = attachment.memory().entry(owner_of(shard));
@@ -42,7 +43,9 @@ Duration Silence::extend(const Attachment& attachment, ShardId shard, Duration s
   if (!news_ && call_.answered_last != shard) earlier_ = call_.longest_silence;
   length_ += step;
   const std::uint32_t queue_news = entry.queue_news[is_unmirrored(shard)];
-  if (std::exchange(queue_news_, queue_news).value_or(queue_news) != queue_news) end(), note_answer(shard);
+  const bool has_moved = std::exchange(queue_news_, queue_news).value_or(queue_news) != queue_news;
+  const bool is_held = awaiting == Awaiting::write && !is_unmirrored(shard) && entry.awaits_holder;
+  if (has_moved && !is_held) end(), note_answer(shard);
   if (std::exchange(news_, news).value_or(news) != news) {
     earlier_ = std::max(earlier_, std::exchange(length_, {}));
     has_seen_repair_ = true;

@@ -13,6 +13,9 @@
 
 namespace ferry {
 
+// Whether a wait can end while its shard confirms no writes.
+enum class Awaiting : bool { write, gets_only };
+
 class Silence {
  public:
   // These are about the calling thread's call.
@@ -25,9 +28,10 @@ class Silence {
   static void outlast_outages() { call_.outlasts_outages = true; }
   static void keep_timeout() { call_.keeps_timeout = true; }  // Even in a task, whose sums cannot suffer from that.
 
-  // Adds `step`, and returns how much of `limit` is used up. It is progress if this node's queue for the shard moves.
-  // So is a repair that advances, while it lasts. After it, the time before it counts again.
-  Duration extend(const Attachment& attachment, ShardId shard, Duration step, Duration limit);
+  // Adds `step`, and returns how much of `limit` is used up. It is progress if this node's queue for the shard moves,
+  // but not for a write that awaits a holder: only gets are answered then, and they bring it no nearer its end.
+  // A repair that advances is progress while it lasts. After it, the time before it counts again.
+  Duration extend(const Attachment& attachment, ShardId shard, Awaiting awaiting, Duration step, Duration limit);
   void end() { length_ = earlier_ = {}; }
 
  private:

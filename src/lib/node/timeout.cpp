@@ -2,11 +2,11 @@
 
 namespace ferry {
 
-Status Timeout::check(const Attachment& attachment, std::optional<ShardId> shard) {
+Status Timeout::check(const Attachment& attachment, std::optional<ShardId> shard, Awaiting awaiting) {
   const Instant now = Clock::now();
   const Duration step = last_check_ == kNever ? Duration{} : std::min(now - last_check_, 4 * kSlice);
   last_check_ = now;
-  waited_ = shard ? silence_.extend(attachment, *shard, step, limit_) : waited_ + step;
+  waited_ = shard ? silence_.extend(attachment, *shard, awaiting, step, limit_) : waited_ + step;
   since_agent_seen_ += step;
 
   // Looking for the agent costs a system call, so short waits do without.

@@ -19,7 +19,7 @@ class Timeout {
   Duration slice() const { return std::min(kSlice, limit_ - waited_); }
   // To be called before each sleep. Gives FERRY_OK, FERRY_ERR_TIMEOUT or FERRY_ERR_EXPELLED.
   // A wait for one shard names it, and so goes by the clock of the whole call.
-  Status check(const Attachment& attachment, std::optional<ShardId> shard = {});
+  Status check(const Attachment& attachment, std::optional<ShardId> shard = {}, Awaiting awaiting = Awaiting::write);
 
  private:
   Duration limit_, waited_{};
