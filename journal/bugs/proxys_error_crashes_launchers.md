@@ -14,4 +14,4 @@ The job waits, as in any outage of etcd.
 **Cost.** None. Whoever forges a success on the path to an etcd without TLS can [still end the job](stranger_deletes_log_in_etcd.md).
 
 **Attack.** A reviewer who did not write it read it, and ran its test under AddressSanitizer. A refusal of the password ends only a job that has not started.
-A reply with status 200 is still trusted to have etcd's types.
+A second gave a running job 17 kinds of odd reply. Errors held, but for an odd line in a watch. That and [odd successes](odd_success_crashes_launchers.md) have been mended.

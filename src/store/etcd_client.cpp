@@ -15,6 +15,7 @@ using Kind = EtcdError::Kind;
 // A hung member costs this much. The limit doubles, three times at most, whenever all members have failed in turn.
 constexpr Duration kFirstLimit = 1500ms;
 constexpr int kHttpOk = 200, kGrpcNotFound = 5, kGrpcPermissionDenied = 7;
+constexpr char kTransferLeadership[] = "maintenance/transfer-leadership";  // Only its reply has no header.
 
 std::string to_base64(std::string_view bytes) {
   std::string text(sodium_base64_ENCODED_LEN(bytes.size(), sodium_base64_VARIANT_ORIGINAL), '\0');
@@ -47,6 +48,27 @@ EtcdClient::Listing listing_of(const Json& reply) {
   for (const Json& kv : reply.value("kvs", Json::array())) listing.entries.push_back(entry_of(kv));
   std::ranges::sort(listing.entries, {}, &EtcdClient::Entry::revision);
   return listing;
+}
+
+// One line of a watch.
+struct News {
+  std::vector<EtcdClient::Entry> puts;
+  std::set<std::string> deleted;
+  bool is_compacted, is_cancelled;
+};
+
+// Empty if the line is an error, or not etcd's.
+std::optional<News> news_of(std::string_view text) try {
+  const Json line = Json::parse(text);
+  const Json& result = line.at("result");
+  News news{.is_compacted = result.contains("compact_revision"), .is_cancelled = result.value("canceled", false)};
+  for (const Json& event : result.value("events", Json::array())) {
+    const EtcdClient::Entry entry = entry_of(event.value("kv", Json::object()));
+    event.value("type", "PUT") == "DELETE" ? void(news.deleted.insert(entry.key)) : news.puts.push_back(entry);
+  }
+  return news;
+} catch (const Json::exception&) {
+  return std::nullopt;
 }
 
 Json range_of(std::string prefix) {
@@ -102,25 +124,33 @@ EtcdClient::EtcdClient(EtcdAccess access, std::size_t preferred)
 
 EtcdClient::~EtcdClient() = default;
 
+template <class Read>
+std::invoke_result_t<Read, const Json&> EtcdClient::decode(const Json& reply, Read read) try {
+  revision_of(reply);  // Checks the header.
+  return read(reply);
+} catch (const Json::exception& error) {
+  fail(Kind::unavailable, std::string("unexpected reply: ") + error.what());
+}
+
 EtcdClient::Listing EtcdClient::get(const std::string& key) {
-  return listing_of(call("kv/range", {{"key", to_base64(key)}}));
+  return decode(call("kv/range", {{"key", to_base64(key)}}), listing_of);
 }
 
 bool EtcdClient::had_keys(const std::string& prefix, std::int64_t as_of_revision) {
   Json request = range_of(prefix);
   request["revision"] = std::to_string(as_of_revision);
   request["count_only"] = true;
-  return number(call("kv/range", request), "count") > 0;
+  return decode(call("kv/range", request), [](const Json& reply) { return number(reply, "count") > 0; });
 }
 
 EtcdClient::Listing EtcdClient::list(const std::string& prefix, std::int64_t from_revision) {
   Json request = range_of(prefix);
   request["min_mod_revision"] = std::to_string(from_revision);
-  return listing_of(call("kv/range", request));
+  return decode(call("kv/range", request), listing_of);
 }
 
 std::int64_t EtcdClient::put(const std::string& key, const std::string& value, std::int64_t lease) {
-  return revision_of(call("kv/put", put_request(key, value, lease)));
+  return decode(call("kv/put", put_request(key, value, lease)), revision_of);
 }
 
 bool EtcdClient::create(const std::string& key, const std::string& value, std::int64_t lease, const std::string& after,
@@ -134,8 +164,9 @@ bool EtcdClient::create(const std::string& key, const std::string& value, std::i
   request["failure"].push_back(Json{{"request_range", {{"key", to_base64(key)}, {"count_only", true}}}});
   if (!after.empty()) request["compare"].push_back(creation(after, "GREATER"));
   if (!marker.empty()) request["success"].push_back(Json{{"request_put", put_request(marker, key, lease)}});
-  const Json reply = call("kv/txn", request);
-  return reply.value("succeeded", false) || reply.contains("/responses/0/response_range/count"_json_pointer);
+  return decode(call("kv/txn", request), [](const Json& reply) {
+    return reply.value("succeeded", false) || reply.contains("/responses/0/response_range/count"_json_pointer);
+  });
 }
 
 void EtcdClient::erase(const std::string& key) { call("kv/deleterange", {{"key", to_base64(key)}}); }
@@ -143,16 +174,18 @@ void EtcdClient::erase(const std::string& key) { call("kv/deleterange", {{"key",
 std::int64_t EtcdClient::grant_lease(std::chrono::seconds life, std::int64_t id) {
   Json request = {{"TTL", life.count()}};
   if (id != 0) request["ID"] = std::to_string(id);
-  return number(call("lease/grant", request), "ID");
+  return decode(call("lease/grant", request), [](const Json& reply) { return number(reply, "ID"); });
 }
 
 void EtcdClient::revoke_lease(std::int64_t lease) { call("lease/revoke", {{"ID", std::to_string(lease)}}); }
 
 std::vector<EtcdClient::Member> EtcdClient::members() {
-  std::vector<Member> members;
-  for (const Json& one : call("cluster/member/list", Json::object()).value("members", Json::array()))
-    members.push_back({one.at("ID"), one.at("peerURLs").at(0), one.value("isLearner", false)});
-  return members;
+  return decode(call("cluster/member/list", Json::object()), [](const Json& reply) {
+    std::vector<Member> members;
+    for (const Json& one : reply.value("members", Json::array()))
+      members.push_back({one.at("ID"), one.at("peerURLs").at(0), one.value("isLearner", false)});
+    return members;
+  });
 }
 
 void EtcdClient::add_learner(const std::string& peer_url) {
@@ -164,9 +197,10 @@ void EtcdClient::remove_member(const std::string& id) { call("cluster/member/rem
 
 // An election would take a second or two, in which nobody could confirm that it is still in the job.
 void EtcdClient::retire_member(const std::string& heir) {
-  const Json status = call("maintenance/status", Json::object());
-  const std::string self = status.at("header").value("member_id", "");
-  if (status.value("leader", "") == self) call("maintenance/transfer-leadership", {{"targetID", heir}});
+  const auto [self, leader] = decode(call("maintenance/status", Json::object()), [](const Json& status) {
+    return std::pair(status.at("header").value("member_id", ""), status.value("leader", ""));
+  });
+  if (leader == self) call(kTransferLeadership, {{"targetID", heir}});
   remove_member(self);
 }
 
@@ -218,7 +252,8 @@ Json EtcdClient::call(const std::string& path, const Json& request) {
 
 void EtcdClient::log_in() {
   if (access_.user.empty() || !token_.empty()) return;
-  token_ = exchange("auth/authenticate", {{"name", access_.user}, {"password", access_.password}}).value("token", "");
+  token_ = decode(exchange("auth/authenticate", {{"name", access_.user}, {"password", access_.password}}),
+                  [](const Json& reply) { return reply.value("token", ""); });
 }
 
 Json EtcdClient::exchange(const std::string& path, const Json& request) {
@@ -238,7 +273,8 @@ Json EtcdClient::exchange(const std::string& path, const Json& request) {
   }
   long status = 0;
   curl_easy_getinfo(transfer->easy, CURLINFO_RESPONSE_CODE, &status);
-  if (status != kHttpOk || (!reply.empty() && !reply.contains("header") && !reply.contains("result"))) {
+  const bool is_etcds = reply.value("header", Json()).is_object() || (reply.empty() && path == kTransferLeadership);
+  if (status != kHttpOk || !is_etcds) {
     // It may come from a proxy, whose fields are of other types than etcd's.
     const Json& error = reply.contains("error") && reply["error"].is_object() ? reply["error"] : reply;
     const Json said = error.value("message", Json()), code = error.value("code", Json());
@@ -309,19 +345,12 @@ void EtcdClient::read_watch() {
   std::string& text = watch_->received;
   bool ended = false;
   for (std::size_t end; !ended && (end = text.find('\n')) != text.npos; text.erase(0, end + 1)) {
-    const Json line = Json::parse(text.begin(), text.begin() + end, nullptr, false);
-    if (!line.contains("result") || !line["result"].is_object()) return watch_.reset();
-    const Json& result = line["result"];
-    std::vector<Entry> puts;
-    std::set<std::string> deleted;
-    for (const Json& event : result.value("events", Json::array())) {
-      const Entry entry = entry_of(event.value("kv", Json::object()));
-      event.value("type", "PUT") == "DELETE" ? void(deleted.insert(entry.key)) : puts.push_back(entry);
-    }
-    if (!puts.empty()) watcher_.on_puts(puts);
-    if (!deleted.empty()) watcher_.on_delete(deleted);
-    if (result.contains("compact_revision")) watcher_.on_compacted();
-    ended = result.contains("compact_revision") || result.value("canceled", false);
+    const std::optional<News> news = news_of(std::string_view(text).substr(0, end));
+    if (!news) return watch_.reset();
+    if (!news->puts.empty()) watcher_.on_puts(news->puts);
+    if (!news->deleted.empty()) watcher_.on_delete(news->deleted);
+    if (news->is_compacted) watcher_.on_compacted();
+    ended = news->is_compacted || news->is_cancelled;
   }
   if (ended || watch_->result) watch_.reset();
 }

@@ -99,6 +99,9 @@ class EtcdClient {
   struct Transfer;
   Json call(const std::string& path, const Json& request);
   Json exchange(const std::string& path, const Json& request);
+  // Every reply is read through this. One that is not shaped like etcd's counts as none.
+  template <class Read>
+  std::invoke_result_t<Read, const Json&> decode(const Json& reply, Read read);
   std::unique_ptr<Transfer> start(const std::string& path, const Json& request, Duration limit);
   [[noreturn]] void fail(EtcdError::Kind kind, const std::string& why);
   std::size_t known_members() const { return access_.urls.size() - access_.spares; }

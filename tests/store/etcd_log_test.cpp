@@ -300,28 +300,76 @@ TEST_F(EtcdLog, HasALeaseThatOutlastsAnySuspension) {
   EXPECT_GT(std::chrono::seconds(lease.at("ttl").get<std::int64_t>()), std::chrono::years(1));
 }
 
+// Gives every request the same reply.
+class Proxy {
+ public:
+  Proxy(int status, const std::string& body)
+      : reply_(fmt::format("HTTP/1.1 {} Any\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}\n", status,
+                           body.size() + 1, body)) {}
+  EtcdAccess access() const {
+    return {.urls = {fmt::format("http://127.0.0.1:{}", local_endpoint(listener_.get()).port)}};
+  }
+
+ private:
+  void serve(std::stop_token stop) {
+    for (std::vector<Fd> callers; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
+      Fd caller = accept_tcp(listener_.get());
+      if (!caller) continue;
+      pollfd request{caller.get(), POLLIN};
+      poll(&request, 1, 10'000);
+      send(caller.get(), reply_.data(), reply_.size(), MSG_NOSIGNAL);
+      callers.push_back(std::move(caller));
+    }
+  }
+
+  const std::string reply_;
+  const Fd listener_ = listen_tcp({kLoopback, 0});
+  std::jthread thread_{[this](std::stop_token stop) { serve(stop); }};
+};
+
+void expect_watch_to_show_nothing(EtcdClient& client) {
+  client.watch("/", 1, {});  // An empty watcher throws if it is called.
+  EXPECT_NO_THROW(while (client.is_watching()) client.wait(10ms));
+}
+
 // As a proxy answers while the etcd behind it is away.
 TEST(EtcdBehindAProxy, IsUnavailableWhateverTheErrorLooksLike) {
   for (const std::string body :
        {R"({"code":"Unavailable","message":"no upstream"})", R"({"message":null})", R"({"result":"error"})", "{}"}) {
-    const Fd listener = listen_tcp({kLoopback, 0});
-    const std::string reply = fmt::format(
-        "HTTP/1.1 503 Unavailable\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}\n", body.size() + 1, body);
-    const std::jthread proxy([&](std::stop_token stop) {
-      for (std::vector<Fd> callers; !stop.stop_requested(); std::this_thread::sleep_for(1ms)) {
-        Fd caller = accept_tcp(listener.get());
-        if (!caller) continue;
-        pollfd request{caller.get(), POLLIN};
-        poll(&request, 1, 10'000);
-        send(caller.get(), reply.data(), reply.size(), MSG_NOSIGNAL);
-        callers.push_back(std::move(caller));
-      }
-    });
-    EtcdClient client({.urls = {fmt::format("http://127.0.0.1:{}", local_endpoint(listener.get()).port)}}, 0);
-    EXPECT_THROW(client.get("/"), EtcdError) << body;
-    client.watch("/", 1, {});
-    EXPECT_NO_THROW(while (client.is_watching()) client.wait(10ms)) << body;
+    SCOPED_TRACE(body);
+    Proxy proxy(503, body);
+    EtcdClient client(proxy.access(), 0);
+    EXPECT_THROW(client.get("/"), EtcdError);
+    expect_watch_to_show_nothing(client);
   }
+}
+
+TEST(EtcdBehindAProxy, IsUnavailableIfASuccessIsNotEtcds) {
+  for (const std::string body : {"{}", R"({"result":"ok"})", R"({"header":"ok"})", R"({"header":{"revision":7}})",
+                                 R"({"result":{"events":[{"kv":{}},7]}})", R"({"result":{"canceled":"yes"}})"}) {
+    SCOPED_TRACE(body);
+    Proxy proxy(200, body);
+    EtcdClient client(proxy.access(), 0);
+    EXPECT_THROW(client.get("/"), EtcdError);
+    EXPECT_THROW(client.put("/", "", 0), EtcdError);
+    EXPECT_THROW(client.had_keys("/", 1), EtcdError);
+    expect_watch_to_show_nothing(client);
+  }
+}
+
+TEST(EtcdBehindAProxy, IsUnavailableIfFieldsAreOfOtherTypes) {
+  Proxy proxy(200, R"({"header":{"revision":"7"},"kvs":[1],"count":1,"succeeded":1,"ID":1,"members":[{}],"leader":1,)"
+                   R"("token":1})");
+  EtcdAccess access = proxy.access();
+  EtcdClient client(access, 0);
+  EXPECT_THROW(client.list("/"), EtcdError);
+  EXPECT_THROW(client.had_keys("/", 1), EtcdError);
+  EXPECT_THROW(client.create("/", "", 0), EtcdError);
+  EXPECT_THROW(client.grant_lease(1s), EtcdError);
+  EXPECT_THROW(client.members(), EtcdError);
+  EXPECT_THROW(client.retire_member("1"), EtcdError);
+  access.user = "root";
+  EXPECT_THROW(EtcdClient(access, 0).erase("/"), EtcdError);
 }
 
 TEST(EtcdSecurity, NeedsTheCertificatesAndThePassword) {
