@@ -14,7 +14,7 @@ machines, and no member ended.
 **Cost.** 16 MiB on each machine with a member.
 
 **Attack.** A reviewer who did not write it read it, and ran its test on two cores and under both sanitizers. `ulimit -f` cannot refuse the room, since a member
-needs 80 MiB of that anyway. By reading, a spare that is sent a snapshot gets a new file, and so is left without the room.
+needs 80 MiB of that anyway. A spare that was sent a snapshot [was left without the room](snapshot_takes_databases_room.md), which has been mended.
 
 A second reviewer gave each of four, five and seven machines a `/dev/shm` of its own, and filled them. Then two crashed in turn,
 or left together, or one crashed after a spare had stepped in. Nothing was lost, though a spare cannot start its member on a full machine. Without the fix

@@ -5,6 +5,7 @@
 #include <signal.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <filesystem>
@@ -102,11 +103,13 @@ void EtcdMember::end() {
 }
 
 // etcd itself does so for the files of its log. The size stays as it is, so etcd notices nothing.
+// A member that is sent a snapshot puts a new file in the place of its database.
 void EtcdMember::keep_room() {
-  if (has_kept_room_ || !is_running()) return;
+  struct stat file;
+  if (!is_running() || stat(database_path_.c_str(), &file) != 0 || file.st_ino == file_with_room_) return;
   const Fd database(open(database_path_.c_str(), O_WRONLY | O_CLOEXEC));
   if (!database) return;
-  has_kept_room_ = true;  // A try that fails takes what room there is for a moment, so there is only one.
+  file_with_room_ = file.st_ino;  // A try that fails takes what room there is for a moment, so there is only one.
   std::ignore = fallocate(database.get(), FALLOC_FL_KEEP_SIZE, 0, kDatabaseRoom);
 }
 

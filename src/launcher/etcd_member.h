@@ -46,7 +46,7 @@ class EtcdMember {
   void end();
 
   const std::string log_path_, database_path_;
-  bool has_kept_room_ = false;
+  ino_t file_with_room_ = 0;
   std::list<EtcdDoor> doors_;  // Closed once it has ended, so that callers can tell that from a pause.
   pid_t pid_ = 0;              // 0 once it has been reaped.
 };

@@ -546,13 +546,19 @@ TEST_F(Leaving, TheLogLeavesMembersWhoseFilesHaveBeenRemoved) {
 // Otherwise a program that fills /dev/shm would end them all at the next failover, when their databases grow.
 TEST_F(Leaving, MembersKeepRoomForTheirDatabases) {
   start_all(3, "FERRY_LEASE=3s");
+  std::string path;
+  const auto has_room = [&] {
+    struct stat database;
+    return stat(path.c_str(), &database) == 0 && database.st_blocks * 512 >= 16 << 20;
+  };
   for (Launcher& machine : machines)
     await("the room", [&] {
       const pid_t member = std::stoi(shell(fmt::format("pgrep -x etcd -P {} || echo 0", machine.pid())));
-      struct stat database;
-      return stat(fmt::format("/proc/{}/cwd/etcd/member/snap/db", member).c_str(), &database) == 0 &&
-             database.st_blocks * 512 >= 16 << 20;
+      path = fmt::format("/proc/{}/cwd/etcd/member/snap/db", member);
+      return has_room();
     });
+  shell(fmt::format("echo >{0}.new && mv {0}.new {0}", path));  // As a member does with a snapshot.
+  await("room for the new file", has_room);
   expect_success_on({0, 1, 2});
 }
 
