@@ -18,3 +18,4 @@ get. That memory comes out of the machine's slack, and the kernel is asked first
 default width, and fails without the fix. Six nodes with three threads each also read back their puts through eight pauses, in a group whose use kept changing.
 No byte was wrong with the least, the default or the largest `FERRY_STAGING`. `limits` is not built with sanitizers, so the five scenes of a full group were run
 under them by hand.
+A second reviewer checked the changed test: it failed three times of three without the stretch, and passed six of six with it, on two cores.

@@ -12,3 +12,7 @@ Members still cannot open new connections to each other then, since etcd reads i
 **Test.** `launcher.StandIn.ADoorStillLeadsToAMemberWhoseSocketHasBeenRemoved`.
 
 **Cost.** Two descriptors.
+
+**Attack.** A reviewer who did not write it emptied all of three, four and five machines while one with a member, or a spare, crashed. In five runs of six, one or two members
+had started four seconds late. A late member may get no client's call before the removal, and then none can reach it. But the members that had started the job
+could be reached, so the log moved and the job went on each time.
