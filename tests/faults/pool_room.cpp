@@ -12,7 +12,7 @@ namespace ferry::test {
 namespace {
 
 TEST(Room, APoolWithTwoOutputsBeginsWithoutPartialSums) {
-  Job job({4, 1, {"FERRY_MEMORY=16MiB"}});
+  Job job({4, 1, {"FERRY_MEMORY=16MiB", "FERRY_PHASE_EXACT=on"}});
   job.on_all([] {
     const ferry_alloc_options exact{.size = sizeof exact, .sums = FERRY_SUMS_EXACT};
     ferry_segment outputs[2], filler{}, next;

@@ -123,6 +123,21 @@ TEST(Room, ADeathInAnAccessCostsOnlyItsBytes) {
   expect_everywhere(job, segment, 1);
 }
 
+TEST(Room, GoingHomeAfterAPauseCopiesAShardAtMostOnce) {
+  Job job({2, 1, {"FERRY_LEASE=500ms", "FERRY_EXPEL=10min"}});
+  const ferry_segment segment = allocate_and_fill(job);
+  job.pause_node(0);
+  await("node 1 to go on alone", [&] { return job.counter(1, &ferry_counters::failovers) >= 2; });
+  const uint64_t before = bytes_sent(job, {1});
+  job.resume(0);
+  await_rest(job);
+  EXPECT_LT(bytes_sent(job, {1}) - before, 2 * kPart + MiB) << "at most one copy of each of the two shards";
+  EXPECT_LT(bytes_sent(job, {0}), kPart + MiB) << "only what was put before the pause";
+  start_adding_to_all(job, 1, segment);
+  job.finish(1);
+  expect_everywhere(job, segment, 2);
+}
+
 TEST(Room, GoingHomeCopiesAShardOnce) {
   Job job({2, 1, {"FERRY_LEASE=500ms", "FERRY_EXPEL=10min"}, true});
   const ferry_segment segment = allocate_and_fill(job);

@@ -157,11 +157,7 @@ std::string Cluster::what_is_unsettled() {
 }
 
 void Cluster::require_no_hang() {
-  // Only the log can tell a node that it has been expelled. `finish` demands that it then does.
-  const auto waits = [this](Process& process) {
-    const NodeId home = view().layout().home(process.rank);
-    return !process.is_halted() && !process.is_idle() && (view().node(home).original || !store.is_cut_off(home));
-  };
+  const auto waits = [](Process& process) { return !process.is_halted() && !process.is_idle(); };
   run_until([&] { return std::ranges::none_of(processes, waits); }, 4 * config.rules.expel + 100 * kLease);
   for (Process& process : processes)
     if (waits(process)) world.require(false, "rank {} hangs in {}", raw(process.rank), process.what_it_waits_for());

@@ -63,7 +63,7 @@ TEST(Placements, NoLogBreaksTheirInvariants) {
       next = views.front();
     }
   }
-  EXPECT_GT(seen.size(), 100u);
+  EXPECT_GT(seen.size(), 500u);
 }
 
 }  // namespace

@@ -42,7 +42,6 @@ class Store {
   std::function<void(const Event&)> on_proposal = [](const Event&) {};  // Before an agent sends it.
 
   void cut_off(NodeId node, Duration duration);
-  bool is_cut_off(NodeId node) const { return world_.now() < cut_until_[raw(node)]; }
   void set_duplicating(bool duplicating) { duplicating_ = duplicating; }
   void delay_answers(Duration delay) { answer_delay_ = delay; }  // Those to `confirm`.
   void heal();
