@@ -11,9 +11,14 @@ collective for this one. So two ranks that each passed 100 got 1,100, and no err
 **Test.** `Bindings.PythonLossInAnArgument`.
 
 **Cost.** The other ranks get `ArgumentError`, not `Lost`. They get it even if that rank then exits, where they used to go on without it. A read
-that the program makes first still raises on its own rank alone, as in `allreduce(tile.sum())`. So does a view that is passed for an option, such as
-`tile=`, or for the shape in `restore` or in a group's `alloc`. Speed was not measured.
+that the program makes first still raises on its own rank alone, as in `allreduce(tile.sum())`. So does
+[a view that is passed as `group=`](lost_group_leaves_ranks_behind.md), which is still open. Speed was not measured.
 
 **Attack.** A reviewer who did not write it ran 14 more expressions with a lost argument. One rank still left `view + a`, `view @ a`, `tile + a` and
 `np.dot(tile, a)` alone, since the left operand read itself before the global array was asked. It now leaves that to the global array. The same happened with a
-view as the shape for `zeros` or `alloc`, or as the count for `tasks`. Those are fixed too, and the test has them all. Nobody else has attacked these changes.
+view as the shape for `zeros` or `alloc`, or as the count for `tasks`. Those are fixed too, and the test has them all.
+
+A second reviewer ran 15,000 expressions with no fault, before and after those changes: operators among views, tiles, global arrays, numbers and SciPy's
+matrices, also with a different kind on each rank. That found [one regression](remote_element_disagrees_with_its_number.md). A lost view as `tile=`,
+`mirrored=` or `quantum=`, as an axis for `transpose`, or as the shape for `restore` still put the ranks out of step, so that a later `allreduce` added 100
+to 200. As the shape for a group's `alloc`, it raised on one rank alone. Those are fixed, and in the test. Nobody else has attacked these last changes.

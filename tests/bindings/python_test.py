@@ -75,6 +75,13 @@ class Interface(unittest.TestCase):
                     assert_array_equal(remote[index].get(), model[index])
                     assert_array_equal(remote, model)
 
+    def test_an_element_before_a_global_array_agrees_with_its_number(self):
+        with ferry.alloc(1) as segment, ferry.array([1.0, 2.0]) as a:
+            segment[self.me].put(5)
+            ferry.barrier()
+            with (segment[0][0] if self.me else 5.0) - a as difference:
+                assert_array_equal(difference.get(), [4, 3])
+
     def test_fill(self):
         for dtype in np.int8, np.int16, np.int32, np.float64, np.complex128, "S3":
             with ferry.alloc((4, 5, 6), dtype) as segment:
@@ -832,11 +839,17 @@ class LossInAnArgument(unittest.TestCase):
             calls = [ferry.allreduce, ferry.agree, a.fill, a.assign, a.__add__, a.__iadd__, a.dot, a.vdot, ferry.array,
                      lambda x: x + a, lambda x: x[0, ...] * a, lambda x: x @ a, lambda x: np.dot(x, a),
                      lambda x: ferry.zeros(x[0, ...]), lambda x: ferry.alloc(x[0, ...]),
-                     lambda x: list(ferry.tasks(x[0, ...]))]
+                     lambda x: list(ferry.tasks(x[0, ...])), lambda x: ferry.zeros(1, tile=[1] if me else x),
+                     lambda x: ferry.zeros(1, mirrored=x), lambda x: ferry.zeros(1, quantum=x[0, ...]),
+                     lambda x: ferry.alloc(1, mirrored=x), lambda x: ferry.restore("/dev/null/save", x),
+                     lambda x: a.transpose(x[0, ...])]
             cases = [*itertools.product(calls, (tile, view)), (lambda x: ferry.save("/dev/null/save", x=x), tile)]
             for turn, (call, values) in enumerate(cases):
                 self.assertRaises(ferry.Lost if me == 0 else ferry.ArgumentError, call, values)
                 self.assertEqual(ferry.allreduce(turn), 2 * turn)
+            self.assertRaises(ferry.Lost if me == 0 else ferry.ArgumentError, ferry.alloc, view, group=[0, 1])
+            with ferry.alloc(1 + me, group=[0, 1]) as second:
+                self.assertEqual(second[1].shape, (2,))
             with contextlib.suppress(ferry.Lost):
                 block.__exit__(None, None, None)
 

@@ -18,7 +18,7 @@ from .read_only import Collective
 from .reading import Reading
 from .selection import Selection
 from .tiling import blocks_of
-from .values import NoValue, assigned
+from .values import NoValue, RemoteValues, assigned
 
 BLOCK = 1 << 22  # Elements of a result that a rank works on at a time.
 PANEL = 1 << 20  # Elements of each factor that a product fetches at a time.
@@ -26,7 +26,7 @@ PANEL = 1 << 20  # Elements of each factor that a product fetches at a time.
 
 def _operators(ufunc):
     """The methods for `a + x`, `x + a` and `a += x`."""
-    return (lambda a, x: a._elementwise(ufunc, a, x), lambda a, x: a._elementwise(ufunc, x, a),
+    return (lambda a, x: a._elementwise(ufunc, a, x), lambda a, x: a._elementwise(ufunc, _fetched(x), a),
             lambda a, x: a._in_place(ufunc, x))
 
 
@@ -121,7 +121,8 @@ class Arithmetic(NoValue, Collective):
     @after_the_work
     def transpose(self, *axes: Any) -> Any:
         """A copy, where NumPy gives a view. It is sealed, since a store into it would not reach this array."""
-        order = np.empty(range(self.ndim)).transpose(*axes).shape  # NumPy reads and checks the arguments.
+        with job.reading_arguments():
+            order = np.empty(range(self.ndim)).transpose(*axes).shape  # NumPy reads and checks the arguments.
         result = self._zeros([self.shape[axis] for axis in order], self.dtype, tile=[self.tile[axis] for axis in order])
 
         def turned(block):
@@ -187,6 +188,12 @@ class Arithmetic(NoValue, Collective):
 
 
 _METHODS = {np.sum: "sum", np.vdot: "vdot", np.linalg.norm: "norm", np.transpose: "transpose", np.copy: "copy"}
+
+
+def _fetched(operand):
+    """A remote element becomes a number, and so agrees with that number on another rank."""
+    with job.reading_arguments():
+        return operand.get() if isinstance(operand, RemoteValues) else operand
 
 
 def _array(operand):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import ctypes
 import math
 import operator
 import os
@@ -240,12 +241,13 @@ def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequenc
     """
     with job.reading_arguments():
         lengths, element, _ = segment.layout(shape, dtype)
-    if len(lengths) > MAX_DIMENSIONS:
-        raise ValueError(f"a global array has at most {MAX_DIMENSIONS} dimensions")
-    if tile is not None:
-        if len(tile) != len(lengths) or min(tile, default=1) < 1:
-            raise ValueError(f"an array of the shape {lengths} cannot have tiles of {tuple(tile)}")
-        tile = tuple(min(operator.index(edge), max(length, 1)) for edge, length in zip(tile, lengths))
+        if len(lengths) > MAX_DIMENSIONS:
+            raise ValueError(f"a global array has at most {MAX_DIMENSIONS} dimensions")
+        if tile is not None:
+            if len(tile) != len(lengths) or min(tile, default=1) < 1:
+                raise ValueError(f"an array of the shape {lengths} cannot have tiles of {tuple(tile)}")
+            tile = tuple(min(operator.index(edge), max(length, 1)) for edge, length in zip(tile, lengths))
+        mirrored, quantum = bool(mirrored), ctypes.c_double(quantum).value
     survival.require_agreement(lengths, element, tile)
     unused.free_them()
 

@@ -111,13 +111,16 @@ def barrier() -> None:
 
 
 @contextlib.contextmanager
-def reading_arguments() -> Iterator[None]:
+def reading_arguments(group: ctypes.Array | None = None) -> Iterator[None]:
     """Those of a collective, which may lie in lost memory on this rank alone. The others would take its next collective
     for this one. So it enters one that is refused, on every rank. After a timeout it may still make the call again."""
     try:
         yield
     except Lost:
-        persist(lib.ferry_allreduce, None, 1, 0, 0)
+        if group is None:
+            persist(lib.ferry_allreduce, None, 1, 0, 0)
+        else:
+            persist(lib.ferry_alloc_group, group, len(group), 0, None, None)
         raise
 
 

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import ctypes
 import math
 import operator
@@ -96,21 +95,21 @@ def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: boo
 
     `sums` is "serial", "relaxed" or "exact", which rounds to multiples of `quantum`: see ferry_sums in ferry.h.
     """
-    with job.reading_arguments() if group is None else contextlib.nullcontext():
+    ranks = None if group is None else (ctypes.c_int * len(group))(*map(_c.integer, group))
+    with job.reading_arguments(ranks):
         shape, dtype, nbytes = layout(shape, dtype)
+        options = _c.AllocOptions(ctypes.sizeof(_c.AllocOptions), not mirrored, _c.choice(sums, _c.SUMS), quantum)
     segment = Segment(shape, dtype)
-    options = _c.AllocOptions(ctypes.sizeof(_c.AllocOptions), not mirrored,
-                              _c.choice(sums, _c.SUMS), quantum)
     if group is None:
         return check(lib.ferry_alloc(nbytes, options, segment._handle), segment)
-    ranks = (ctypes.c_int * len(group))(*map(_c.integer, group))
     return check(lib.ferry_alloc_group(ranks, len(ranks), nbytes, options, segment._handle), segment)
 
 
 def restore(path: str | os.PathLike, shape: int | Sequence[int] = 0, dtype: DTypeLike = float) -> Segment:
     """Collective, in a job of as many ranks. A saved Segment. A save holds bytes, so name the shape and type again;
     shape[0] does not matter, since each rank's follows from the size of its part."""
-    segment = Segment(*layout(shape, dtype)[:2])
+    with job.reading_arguments():
+        segment = Segment(*layout(shape, dtype)[:2])
     return check(lib.ferry_restore(_c.path(path), segment._handle), segment)
 
 
