@@ -11,6 +11,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [An atomic makes a store outlive its rank](atomic_keeps_dead_ranks_store.md)
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
 - [The least bounce buffers of many ranks overfill a small machine](crowded_machine_overfills.md)
+- [A dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
 - [Etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [Fence returns with one copy](fence_returns_with_one_copy.md)
 - [An associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
@@ -21,12 +22,13 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Holders that were wrongly given up go on answering their own ranks](given_up_holders_go_on.md)
 - [If both holders lose power, the job waits for an operator](last_holders_lose_power.md)
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
-- [One answer gives a held write another whole timeout](one_answer_restarts_timeout.md)
+- [A group that lies in lost memory takes one rank out of a Python `alloc` alone](lost_group_leaves_ranks_behind.md)
 - [With FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
 - [A pause can have a task run again](pause_repeats_task.md)
 - [A Python block misses a write that was ordered outside ferry, if NumPy does not see the store](python_block_misses_write_behind_message.md)
 - [Without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
 - [A read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
+- [Faults with only a short respite between them count as one](short_respite_joins_two_faults.md)
 - [A slow folder keeps the log in etcd until after the repair](slow_folder_keeps_log_in_etcd.md)
 - [A node whose clock had stood still answered a get with old bytes (K20)](stale_get_after_frozen_clock.md)
 - [A stranger can spoil the log in etcd](stranger_deletes_log_in_etcd.md)
@@ -38,11 +40,13 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Third copy stops healthy memory](third_copy_stops_healthy_memory.md)
 - [Two of three members die together](two_members_die_together.md)
 - [A launcher that never reaches its etcd again waits for good](unreachable_etcd_is_waited_for.md)
+- [One answer gives a withheld get another whole timeout](withheld_get_gets_second_timeout.md)
 
 ## Mended, in whole or as far as the page says
 
 - [Ferry_abandon waited when the rank had no mappings left](abandon_waits_without_mappings.md)
 - [Giving up a get aborted its rank under `ulimit -d`](abandoned_get_aborts_rank.md)
+- [A get that was given up wiped the data of another](abandoned_get_wipes_buffer.md)
 - [An access lost another thread's write](access_loses_other_threads_write.md)
 - [An access undid another thread's lock or unlock](access_undoes_other_threads_lock.md)
 - [An agent's queues ignored how little its machine had to spare](agent_memory_is_not_counted.md)
@@ -121,6 +125,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A full etcd expelled healthy nodes](full_etcd_expels_healthy_nodes.md)
 - [A full link got healthy nodes expelled](full_link_expels_healthy_nodes.md)
 - [A machine that was full for a moment left writes with one copy](full_machine_unprotects_at_once.md)
+- [A get passed an unconfirmed write to other bytes of its word](get_passes_write_to_its_word.md)
 - [A get from an odd offset tore a word that was being stored](get_tears_stored_word.md)
 - [A get waited behind a write to other bytes that was under way at a pause](get_waits_behind_unconfirmed_write.md)
 - [Gets waited behind another rank's held write](gets_wait_behind_held_write.md)
@@ -159,6 +164,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A large ulimit -s ended the agents](large_stack_limit_ends_both_holders.md)
 - [The last of three machines gave itself up](last_machine_gives_itself_up.md)
 - [A launcher gave 0 for a job in which nothing was alive](last_nodes_die_exit_0.md)
+- [A rank that woke late emptied a Zarr export](late_rank_empties_zarr.md)
 - [A failed holder's put landed after its mutex had been taken over](late_write_after_mutex_takeover.md)
 - [A rank that took no mutex could see a failed holder's write land after the takeover](late_write_seen_without_the_mutex.md)
 - [A failed malloc or a limit's signal ended the launcher, and all its nodes with it](launcher_dies_of_a_limit.md)
@@ -183,6 +189,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A long lease ended a healthy job](long_lease_ends_the_job.md)
 - [A long outage ended the README's loop](long_outage_ends_pool_loop.md)
 - [A long pause of a last holder lost its data](long_pause_of_last_holder_loses_data.md)
+- [An argument in lost memory took one rank out of a Python collective alone](lost_argument_leaves_ranks_behind.md)
 - [A failed allocation turned some lost blocks into a lost segment](lost_blocks_without_heap.md)
 - [Lost partial sums spoilt blocks that they were not for](lost_partial_sums_bar_saves.md)
 - [Lost partial sums spoilt their whole segment (K14)](lost_partial_sums_spoil_segment.md)
@@ -217,8 +224,10 @@ These are the README's [known issues](../../README.md#known-issues).
 - [`np.add.at(np.asarray(a), ...)` changed nothing, and raised nothing (K24)](numpy_add_at.md)
 - [`np.add.at(np.asarray(a[...]), ...)` raised nothing](numpy_add_at_on_a_read.md)
 - [`np.add.at` on a kept `np.asarray(a)` was reported late](numpy_add_at_on_kept_copy.md)
+- [A success that was not etcd's crashed every launcher](odd_success_crashes_launchers.md)
 - [An old shadow overwrote a segment that had been reused](old_shadow_overwrites_reused_segment.md)
 - [A slow link was cleared by what it had carried before it slowed](old_traffic_clears_slow_node.md)
+- [One answer gave a held write another whole timeout](one_answer_restarts_timeout.md)
 - [One bad speed test kept a mended node idle for twice as long](one_bad_test_delays_return.md)
 - [One node expelled both holders of a shard](one_node_expels_both_holders.md)
 - [One put ended both holders](one_put_ends_both_holders.md)
@@ -290,6 +299,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A machine that rejoined before the job had started made it hang](rejoin_before_start_hangs.md)
 - [A machine that rejoined waited for its old port, and did not say so](rejoiner_waits_for_its_port.md)
 - [A rank that locked again soon after unlocking starved those who waited](relocking_rank_starves_waiter.md)
+- [A remote element to the left of a global array disagreed with its own number](remote_element_disagrees_with_its_number.md)
 - [After /dev/shm was emptied, members of etcd could not be called again](removed_socket_cuts_member_off.md)
 - [Repaired memory waited for the store](repaired_memory_waits_for_store.md)
 - [A repeat with another local stride failed its pool](repeat_with_other_local_stride.md)
@@ -306,6 +316,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [The fault tests ignored what a rank's other threads found](rig_ignores_other_threads.md)
 - [The room for bounce buffers was kept from repairs and pools](room_for_buffers_refuses_repairs.md)
 - [A failed allocation in a save aborted its rank](save_aborts_on_failed_malloc.md)
+- [Another user could have a save overwrite, empty or copy a file](save_follows_symlink.md)
 - [A save was confirmed with its parts in different folders](save_split_between_machines.md)
 - [Saves believed that a name was missing](saves_believe_a_missing_name.md)
 - [Saves failed on machines that had looked for their folder too early](saves_miss_their_new_folder.md)
@@ -330,6 +341,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A launcher that was noting a move of the log missed its warning](slow_note_of_move_hides_warning.md)
 - [With a slow store, a blackout expelled a healthy node](slow_store_hides_blackout.md)
 - [Small segments used up the slack of a machine with many nodes](small_segments_use_up_slack.md)
+- [A spare that was sent a snapshot had no room for its database](snapshot_takes_databases_room.md)
 - [A spoilt head in etcd stopped all confirmations](spoilt_head_stops_confirmations.md)
 - [A starved job nearly stopped](starved_job_nearly_stops.md)
 - [A stopped rank blocked other bytes](stopped_rank_blocks_other_bytes.md)
@@ -371,5 +383,6 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A thread that waited behind another watched the wrong shard](waiter_watches_wrong_shard.md)
 - [A long repair ended every rank's loop over a pool](waiting_for_repair_ends_pool.md)
 - [A warning ended agents that ranks had started](warning_kills_mpi_agents.md)
+- [A wide cut used up the descriptors of a large job](wide_cut_uses_up_descriptors.md)
 - [A write under the rank's own access waited without limit](write_under_access_never_times_out.md)
 - [A write waited for two timeouts](write_waits_two_timeouts.md)
