@@ -58,7 +58,7 @@ def _held_writes(history, fault) -> list:
 
 
 def _may_hold_up_gets(history, fault, held, readers) -> bool:
-    """A known issue: a get waits for its own rank's held write, and for those to its bytes that were under way."""
+    """A known issue: a get waits for its own rank's held write, and for those to its bytes. Any bytes will do here."""
     noticed = fault.struck + _delay(history, fault) + history.settings.lease
     return any(write.start < noticed for write in held) or readers <= {write.rank for write in held}
 

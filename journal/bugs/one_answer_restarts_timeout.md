@@ -13,4 +13,11 @@ gets still gain by those answers. A repair that advances is progress as before. 
 
 **Test.** `OneClock.ForHeldWritesBehindAGetThatAFailoverCompletes`. Without the fix its calls fail after 13 s, with a timeout of 7 s.
 
-**Cost.** A held write may now give its error sooner, but never before `FERRY_TIMEOUT`. Speed was not measured.
+**Cost.** A held write may now give its error sooner, but never before `FERRY_TIMEOUT`. So a pause that the second timeout happened to
+outlast now gives an error. Speed was not measured.
+
+**Attack.** A reviewer who did not write it ran the old and the new code side by side: a flush, a fence of 16 MiB, an atomic and a get behind
+its rank's put, all beside an older get, on 2, 3 and 4 nodes of which one was paused; and a flush behind a repair on links of 8 to 16 Mbit/s, with and without
+a backlog. They differed only where one node of two stayed away for about a timeout or more. The `OneClock` tests passed under both sanitizers, and
+those of pools and of Halcyon's crashes in a plain build. By reading, a get behind the empty write of its rank's fence is timed as a write, though it may pass
+that. It could matter only where writes are held and the primary's link is slow, and was not run.
