@@ -13,3 +13,8 @@ strangers. But a conductor watches every node of a silent partner's machine, and
 **What is left.** A wide cut and a flood of strangers share their room, so a job that meets both under the least limit could still run short. That was not tried.
 
 **Cost.** A large job with one or two lanes may be refused under a hard limit that was accepted before. For 256 nodes it needs up to a third more.
+
+**Attack.** A reviewer who did not write it looked for ordinary jobs that are now refused, and found none. By the formula nothing changes below 65 nodes,
+or below 2,000 with four lanes or more, so no older test or reproducer that sets a limit meets the change. With one lane, a hard limit of 1,024 now admits 166 nodes of one rank,
+and one of 4,096 admits 780; on one machine it was 191 and 831. Jobs of 32 and 64 ranks started under 1,024, and those of 167 and 781 nodes were refused with
+the number that they need. The fix does not reach a job without a launcher, where [nothing is counted at all](mpi_job_outgrows_descriptors.md).
