@@ -89,11 +89,14 @@ bool Cluster::has_room(NodeId node, Rank rank) {
   // An old copy keeps room for as long as a rank is stalled inside it. All other old copies must have gone.
   if (std::ranges::any_of(view().layout().ranks_on(node), [&](Rank local) { return stalled_ & set_of(local); }))
     return copy->bytes() <= agent(node).memory.header().allowance.get();
+  // A third copy stays while a stalled rank keeps its move from ending. It must make way only for a missing mirror.
+  const bool has_mirror = view().placement(shard).mirror != kNoNode;
   std::uint64_t taken = copy->bytes();
   for (std::uint32_t index = 0; index < 2 * processes.size(); ++index) {
     const Placement other = view().placement(ShardId{index});
     const Replica* held = agent(node).lanes[lane_of(ShardId{index}, config.rules.lanes)].lane->copy_of(ShardId{index});
-    if (held != nullptr && (other.primary == node || other.mirror == node)) taken += held->bytes();
+    const bool stays = has_mirror && other.invited == node && is_kept_in_place(owner_of(ShardId{index}));
+    if (held != nullptr && (other.primary == node || other.mirror == node || stays)) taken += held->bytes();
   }
   return config.memory.empty() || taken <= config.memory[raw(node)];
 }

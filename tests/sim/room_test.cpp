@@ -215,6 +215,22 @@ TEST_P(Room, AMoveGivesItsRoomToAShardThatHasLostACopy) {
   for (const Rank rank : {r0, r1}) job->process(rank).resume();
 }
 
+// All copies are on the first machine when n2 comes back. Its room goes to moves that a stalled rank keeps from ending.
+TEST_P(Room, AStalledMoveKeepsItsRoomFromAnotherMove) {
+  start({.node_of = {0, 1, 2, 3},
+         .nodes_per_machine = 2,
+         .rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease},
+         .memory = {4 * kPageBytes, 4 * kPageBytes, 2 * kPageBytes, 2 * kPageBytes}});
+  for (const int node : {2, 3}) job->crash(NodeId(node), true);
+  pass(8 * kLease);
+  for (const Rank rank : {r0, r1}) issue(rank, Order::access, rank), run_to(rank, Point::stored), job->stall(rank);
+  job->restart(n2);
+  pass(8 * kLease);
+  EXPECT_TRUE(placement(r0).invited == n2 || placement(r1).invited == n2);
+  EXPECT_EQ(job->agent(n2).memory.header().allowance.get(), 0);
+  EXPECT_TRUE(all_are_mirrored());
+}
+
 // The new mirror's machine runs short, and stays so. The paused node's copy must count again when it is back.
 TEST_P(Room, ACopyThatFailsForMemoryLeavesThePausedNodeItsPlace) {
   start_with_pages({4, 4, 4});
