@@ -12,3 +12,7 @@ is read whole before anybody hears of it, and ends the watch if it is odd. The j
 **Test.** `store.EtcdBehindAProxy.IsUnavailableIfASuccessIsNotEtcds` and `IsUnavailableIfFieldsAreOfOtherTypes`.
 
 **Cost.** None. A forged reply that has a header and the right types is still believed, [unless etcd has TLS](stranger_deletes_log_in_etcd.md).
+
+**Attack.** A reviewer who did not write it made the same calls with the old client and the new one against etcd 3.4.23, and got the same outcomes.
+They covered TLS, wrong passwords, expired tokens, leases, a full quota, compaction, refused watches, a lost quorum, learners, and a leader that retires,
+whose reply has no header. The tests passed 30 times on two cores under tsan. No later etcd was tried.

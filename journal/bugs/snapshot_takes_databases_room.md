@@ -11,3 +11,6 @@ By default that takes 100,000 writes in etcd 3.4.
 **Test.** `launcher.Leaving.MembersKeepRoomForTheirDatabases`, which now also replaces a file.
 
 **Cost.** One `stat` in each turn of a launcher that runs a member. A `/dev/shm` that is full when the snapshot comes is not covered.
+
+**Attack.** A reviewer who did not write it crashed three of five machines in turn, after 6,500 writes with early snapshots, and let each rejoin. In two runs, all six
+new members had their 16 MiB, their databases had the same hash as an old member's, and the job finished. The test passed 10 times on two cores under tsan.
