@@ -10,3 +10,6 @@ nodes at once, and the memory that only those two held was lost.
 **Test.** `launcher.Leaving.AHangUpRightAfterAWarningIsTheSameWarning`. The first case was run again by hand, and nothing was lost.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it ran the test under ThreadSanitizer, and sent real second warnings, which still count.
+Both signals at once, with a slow reader of the messages, [still counted twice](warnings_read_together_count_twice.md).

@@ -18,7 +18,7 @@ bool has_leaving_roles(const View& view) {
 
 }  // namespace
 
-void Supervisor::on_signal(int signal) {
+void Supervisor::on_signal(int signal, Instant taken_at) {
   const bool may_leave = plan_.survive && plan_.machines > 1;
   const auto warns = [&](int number) { return number == SIGTERM || (number == SIGHUP && may_leave); };
   const bool is_warning = warns(signal);
@@ -32,10 +32,10 @@ void Supervisor::on_signal(int signal) {
     if (may_leave) store_.announce(Intent::leaves);
     // All that may have taken long, while a copy of the warning was waiting. systemd's copy is a SIGHUP.
     for (const int next : signals_.take())
-      if (!warns(next)) on_signal(next);
+      if (!warns(next)) on_signal(next, taken_at);
     warning_->passed_on_at = Clock::now();
     spdlog::warn("passing SIGTERM on to the ranks; another ends them at once");
-  } else if (is_warning && warning_ && Clock::now() < warning_->passed_on_at + kSameWarning) {
+  } else if (is_warning && warning_ && taken_at < warning_->passed_on_at + kSameWarning) {
     return;
   } else if (is_warning && may_leave) {
     end_here(128 + signal, cause + "; this machine leaves the job at once");

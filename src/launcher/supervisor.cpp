@@ -70,7 +70,9 @@ bool Supervisor::look_for_others() {
 }
 
 void Supervisor::step() {
-  for (const int signal : signals_.take()) on_signal(signal);
+  const std::vector<int> signals = signals_.take();
+  const Instant taken_at = Clock::now();  // Acting on one may take long, which makes the next no later.
+  for (const int signal : signals) on_signal(signal, taken_at);
   read_log();
   if (store_.is_lost(view_.started() && !over_at_ && !ending_, over_at_.has_value())) {
     is_log_gone_ = true;

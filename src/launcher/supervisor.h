@@ -31,7 +31,7 @@ class Supervisor {
   void write_pid_file();
 
   // leaving.cpp
-  void on_signal(int signal);
+  void on_signal(int signal, Instant taken_at);
   void pass_on(int signal) const;
   void leave_if_unneeded();
   void check_room();

@@ -600,6 +600,37 @@ TEST_F(Leaving, AHangUpRightAfterAWarningIsTheSameWarning) {
   expect_success_on({0, 1});
 }
 
+// The launcher reads both signals in one go, and its message about the first has to wait for a full pipe.
+TEST_F(Leaving, WarningsThatAreReadTogetherCountOnce) {
+  const Scratch scratch;
+  shell("mkfifo " + scratch / "pipe");
+  const Fd pipe(open((scratch / "pipe").c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  count = 3;
+  environment = kWithoutEtcd + " FERRY_LEASE=30s FERRY_LOG=warn";
+  for (int machine = 0; machine < count; ++machine) {
+    command = program.command() + (machine == 2 ? " 2>" + scratch / "pipe" : "");
+    start(machine);
+  }
+  for (int machine = 0; machine < count; ++machine) await_ranks(machines[machine], machine, machine);
+  char byte = '\n';
+  while (write(pipe.get(), &byte, 1) == 1) continue;
+  const auto shows = [&](const char* line) {
+    return read_file(fmt::format("/proc/{}/status", machines[2].pid())).find(line) != std::string::npos;
+  };
+  machines[2].signal(SIGSTOP);
+  await("the launcher to stop", [&] { return shows("State:\tT"); });
+  for (const int signal : {SIGTERM, SIGHUP, SIGCONT}) machines[2].signal(signal);
+  std::this_thread::sleep_for(1s);  // Much longer than the time within which a second warning counts as the same.
+  std::string said;
+  await("the machine to leave", [&] {
+    const bool has_ended = !machines[2].is_running();
+    while (read(pipe.get(), &byte, 1) == 1) said += byte;
+    return has_ended;
+  });
+  EXPECT_THAT(said.substr(said.find_first_not_of('\n')), HasSubstr("nothing is left here that the others need"));
+  expect_success_on({0, 1});
+}
+
 TEST_F(Leaving, AMemberCountsThoughItsMachinesAgentHasDied) {
   start_all(5, "FERRY_LEASE=3s");
   for (int machine : {3, 4}) {

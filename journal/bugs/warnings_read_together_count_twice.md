@@ -1,0 +1,12 @@
+# Two warnings that were read together counted twice
+
+**How it showed.** A launcher found both SIGTERM and SIGHUP waiting, and its messages went to a pipe that was full for a while. It ended its
+node at once, without moving its memory.
+
+**Cause.** The second signal was timed when the launcher came to act on it, which was after its message about the first.
+
+**Fix.** Signals are timed when they are read.
+
+**Test.** `launcher.Leaving.WarningsThatAreReadTogetherCountOnce`, which is the first case.
+
+**Cost.** None. A copy that arrives only after the warning has been passed on must still be read within 50 ms.
