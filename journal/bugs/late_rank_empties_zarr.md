@@ -10,3 +10,6 @@ the call returned without an error. The array held only zeros.
 **Test.** `test_zarr_is_safe_from_a_rank_that_wakes_late` in `Bindings.PythonSaves`. The first case was run again by hand.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it ran exports with six sets of Zarr 2's options, and `overwrite=True` on a path that exists, which is
+refused. The other steps at which a rank may wake were only read. No fault was found.

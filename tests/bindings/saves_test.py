@@ -194,6 +194,43 @@ def save_wide_records():
         assert_array_equal(np.asarray(item), WIDE_RECORDS)
 
 
+def save_odd_state():
+    state = {"halves": "\ud83d\ude00", "whole": "\U0001f600", "keys": {float("nan"): 1, float("nan"): 2},
+             "titled": np.zeros(2, [(("title", "a"), "f8")]), "padded": np.zeros(2, "i1,f8,i4")[["f0", "f2"]],
+             "scalars": [np.str_(""), np.bytes_(b"a\0b"), RECORDS[0]]}
+    ferry.save("save", **state)
+    union = np.dtype(("i4", [("low", "i2"), ("high", "i2")]))
+    for dtype in union, [("inner", union, (2,))], {"names": [""], "formats": ["V4"]}, [((float("inf"), "a"), "f8")]:
+        assert_raises(TypeError, ferry.save, "save", x=np.zeros(2, dtype))
+    for value in np.str_("a\0"), np.bytes_(b"a\0"), type("Metres", (np.float64,), {})(1), ferry.zeros(2, union):
+        assert_raises((TypeError, ValueError), ferry.save, "save", x=value)
+    assert repr(ferry.load("save")) == repr(state)
+
+
+def save_state_with_gaps():
+    """The ranks have the same values, and other bytes between them."""
+    state = {}
+    records = np.dtype([("flag", "i1"), ("inner", [("n", "i1"), ("x", "g")], (2,))], align=True)
+    for dtype in records, np.dtype("i1,f8", align=True):
+        state[str(dtype)] = values = np.full(3 * dtype.itemsize, ferry.rank() + 1, np.uint8).view(dtype)
+        for name in dtype.names:
+            values[name] = 7
+    state["thirds"] = thirds = np.arange(4, dtype=np.clongdouble) / 3 + 1j
+    if np.finfo(np.longdouble).nmant == 63:
+        thirds.view(np.uint8)[10] = ferry.rank()
+    state.update(swapped=thirds.astype(thirds.dtype.newbyteorder()), scalar=values[0], none=values[:0])
+    ferry.save("save", **state)
+    for name, loaded in ferry.load("save").items():
+        assert loaded.dtype == state[name].dtype and np.all(loaded == state[name]), name
+
+
+def export_past_a_link():
+    for package, export, names in ("zarr", ferry.to_zarr, ["zarr/"]), ("h5py", ferry.to_hdf5, ["h5", "square"]):
+        if importlib.util.find_spec(package):
+            export(ferry.array(SQUARE), "link/../" + names[0], *names[1:])
+            assert os.path.exists("far/" + names[0]) and not os.path.exists(names[0])
+
+
 def write_zarr_through_a_crash():
     import zarr
     for name, values in ("scalar", 3), ("empty", np.zeros((0, 4))), ("records", RECORDS):
@@ -360,6 +397,17 @@ class Saves(unittest.TestCase):
 
     def test_records_of_many_fields(self):
         run(2, save_wide_records)
+
+    def test_odd_state_comes_back_as_it_was_or_is_refused(self):
+        run(2, save_odd_state)
+
+    def test_state_is_the_same_whatever_its_gaps_hold(self):
+        run(2, save_state_with_gaps)
+
+    def test_an_export_follows_a_link_before_it_goes_up(self):
+        os.makedirs("far/away")
+        os.symlink("far/away", "link")
+        run(2, export_past_a_link)
 
     def test_state_of_over_two_gib(self):
         pages = np.frombuffer(mmap.mmap(-1, 2**31 + 1, prot=mmap.PROT_READ), np.uint8)

@@ -49,7 +49,7 @@ def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
     """
     import zarr
 
-    path = os.path.abspath(path)
+    path = files.absolute(path)
     options.pop("overwrite", None)  # The draft is new. But a rank that wakes late in create() would empty it.
 
     def choose_draft(_: int) -> int:
@@ -94,7 +94,7 @@ def to_hdf5(a: GlobalArray, path: str | os.PathLike, name: str, **options: Any) 
     """
     import h5py
 
-    path = os.path.abspath(path)
+    path = files.absolute(path)
 
     def write(_: int) -> int:
         files.fill_closed_standard_streams()

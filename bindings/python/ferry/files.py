@@ -20,6 +20,12 @@ def fill_closed_standard_streams() -> None:
     os.close(null)
 
 
+def absolute(path: str | os.PathLike) -> str:
+    """Of a name that is yet to be made. os.path.abspath would take `link/..` for the folder that the link is in."""
+    name = pathlib.PurePath(path)
+    return os.path.normpath(os.path.join(os.path.realpath(name.parent), name.name))
+
+
 def sync(path: str | os.PathLike) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:

@@ -7,10 +7,9 @@ loading a save runs no code from it.
 from __future__ import annotations
 
 import base64
-import inspect
-import io
 import json
 import os
+import re
 from typing import Any, Callable
 
 import numpy as np
@@ -22,6 +21,7 @@ from .datasets import from_dataset
 from .errors import ArgumentError, DiskError, NoMemory, check
 from .global_array import GlobalArray
 from .late_warnings import after_the_work
+from .packing import pack, unpack
 from .read_only import ReadOnlyArray
 from .saved import OpenSave, SavedArray, SavedSegment
 from .segment import Segment
@@ -29,8 +29,7 @@ from .tiling import Tiling, even_tile
 
 MARK = b"ferry Python save 1\n"
 PLAIN = (type(None), bool, int, float, str)
-# Newer NumPy writes a record of any number of fields, but by default reads back only one of a few hundred.
-ANY_HEADER = {"max_header_size": 2**32} if "max_header_size" in inspect.signature(np.load).parameters else {}
+SURROGATE_PAIR = re.compile("[\ud800-\udbff][\udc00-\udfff]")  # JSON would make one character of the two.
 
 
 def save(path: str | os.PathLike, /, **items: Any) -> None:
@@ -103,7 +102,8 @@ def _describe(item: GlobalArray | Segment) -> dict:
 def _contents(path: Any, saved: OpenSave, use: Callable) -> Any:
     if bytes(saved.state[:len(MARK)]) != MARK:
         raise ValueError(f"{path} holds a segment and not a global array; use ferry.restore()")
-    descriptions, tree = json.loads(str(saved.state[len(MARK):], "ascii"))
+    # By default all NaNs would be one object, and so one key.
+    descriptions, tree = json.loads(str(saved.state[len(MARK):], "ascii"), parse_constant=float)
     stored = []
     for index, description in enumerate(descriptions):
         dtype, shape = _decode(description["dtype"], []).dtype, tuple(description["shape"])
@@ -119,6 +119,8 @@ def _encode(value: Any, stored: list) -> Any:
     """Plain values stand for themselves, and any other for a pair of its kind and its contents. A subclass is refused,
     since it would come back as something else."""
     kind = type(value)
+    if kind is str and SURROGATE_PAIR.search(value):
+        return ["text", base64.b64encode(value.encode(errors="surrogatepass")).decode()]
     if kind in PLAIN:
         return value
     if kind in (GlobalArray, Segment):
@@ -133,9 +135,11 @@ def _encode(value: Any, stored: list) -> Any:
         return ["complex", [value.real, value.imag]]
     if kind is bytes:
         return ["bytes", base64.b64encode(value).decode()]
-    if kind is np.ndarray or isinstance(value, (ReadOnlyArray, np.generic)):
-        np.save(file := io.BytesIO(), np.array(caught_up(value), order="C"), allow_pickle=False)
-        return ["scalar" if isinstance(value, np.generic) else "array", base64.b64encode(file.getvalue()).decode()]
+    if kind in (np.str_, np.bytes_) and len(np.array(value)[()]) != len(value):
+        raise ValueError("a NumPy string would lose the nulls at its end; use a str or bytes")
+    is_scalar = isinstance(value, np.generic) and kind is value.dtype.type
+    if is_scalar or kind is np.ndarray or isinstance(value, ReadOnlyArray):
+        return ["scalar" if is_scalar else "array", base64.b64encode(pack(caught_up(value))).decode()]
     raise TypeError(f"a {kind.__name__} cannot be saved; use numbers, strings, arrays, lists, tuples and dicts")
 
 
@@ -151,5 +155,7 @@ def _decode(tree: Any, stored: list) -> Any:
         return complex(*contents)
     if kind == "bytes":
         return base64.b64decode(contents)
-    values = np.load(io.BytesIO(base64.b64decode(contents)), allow_pickle=False, **ANY_HEADER)
+    if kind == "text":
+        return base64.b64decode(contents).decode(errors="surrogatepass")
+    values = unpack(base64.b64decode(contents))
     return values if kind == "array" else values[()]

@@ -1,0 +1,15 @@
+# Odd state came back changed from a Python save
+
+**How it showed.** `ferry.save` succeeded, and `ferry.load` gave something else. Two surrogates in a string became one character, two NaN keys became
+one, a field without a name vanished, a union became a record, and a NumPy string lost its last nulls. A record with the title `inf` made the
+whole save unreadable, after it had replaced the last good one.
+
+**Cause.** JSON and NumPy's format were trusted to give back whatever they accept.
+
+**Fix.** Such strings and keys now come back as they were. A record's type is written and read back first, and refused if it differs. So are those
+NumPy strings, and subclasses of NumPy's scalars. All ranks have the same state, so all raise, before anything is written.
+
+**Test.** `test_odd_state_comes_back_as_it_was_or_is_refused` in `Bindings.PythonSaves`.
+
+**Cost.** Older versions cannot load a save that holds a string with such a pair. Speed was not measured. A type still comes back as one that NumPy
+calls equal: `longlong` as `int64`, `record` as `void`, and without its metadata, of which NumPy warns.
