@@ -21,4 +21,10 @@ view as the shape for `zeros` or `alloc`, or as the count for `tasks`. Those are
 A second reviewer ran 15,000 expressions with no fault, before and after those changes: operators among views, tiles, global arrays, numbers and SciPy's
 matrices, also with a different kind on each rank. That found [one regression](remote_element_disagrees_with_its_number.md). A lost view as `tile=`,
 `mirrored=` or `quantum=`, as an axis for `transpose`, or as the shape for `restore` still put the ranks out of step, so that a later `allreduce` added 100
-to 200. As the shape for a group's `alloc`, it raised on one rank alone. Those are fixed, and in the test. Nobody else has attacked these last changes.
+to 200. As the shape for a group's `alloc`, it raised on one rank alone. Those are fixed, and in the test.
+
+A third reviewer ran 2,300 calls on two ranks with no fault, before and after all of this: `zeros`, `array`, `copy`, `alloc`, `restore` and `transpose`,
+with each option as Python's, NumPy's and ctypes' types and as a remote view, also in a different form on each rank. That found
+[one regression](global_array_refuses_a_c_double_quantum.md). One more difference stays. A global array now reads a view that is passed as `mirrored=`
+or `quantum=` before the ranks meet, as it always read its shape and tile. So another rank's write to that view needs a barrier before the call.
+Tried without one, ranks that read different quanta got `ArgumentError`.

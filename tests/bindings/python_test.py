@@ -82,6 +82,12 @@ class Interface(unittest.TestCase):
             with (segment[0][0] if self.me else 5.0) - a as difference:
                 assert_array_equal(difference.get(), [4, 3])
 
+    def test_a_global_array_takes_the_quantum_that_a_segment_takes(self):
+        quantum = ctypes.c_double(0.25)
+        with ferry.alloc(1, sums="exact", quantum=quantum), ferry.zeros(1, sums="exact", quantum=quantum) as a:
+            a.accumulate(..., 0.25)
+            self.assertEqual(a.sum(), 0.25 * ferry.size())
+
     def test_fill(self):
         for dtype in np.int8, np.int16, np.int32, np.float64, np.complex128, "S3":
             with ferry.alloc((4, 5, 6), dtype) as segment:

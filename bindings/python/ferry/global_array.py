@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import ctypes
 import math
 import operator
 import os
@@ -247,7 +246,7 @@ def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequenc
             if len(tile) != len(lengths) or min(tile, default=1) < 1:
                 raise ValueError(f"an array of the shape {lengths} cannot have tiles of {tuple(tile)}")
             tile = tuple(min(operator.index(edge), max(length, 1)) for edge, length in zip(tile, lengths))
-        mirrored, quantum = bool(mirrored), ctypes.c_double(quantum).value
+        mirrored, quantum = bool(mirrored), _c.AllocOptions(quantum=quantum).quantum
     survival.require_agreement(lengths, element, tile)
     unused.free_them()
 
