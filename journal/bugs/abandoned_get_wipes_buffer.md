@@ -12,3 +12,6 @@ was gone. If it was still under way, it landed in the pages that the agent had k
 
 **Cost.** A copy of the pages when a get is given up. Each get into a registered buffer looks through the rank's operations in flight, and
 one that overlaps another is copied once more. Speed was not measured.
+
+**Attack.** A reviewer who did not write it read what else can store in those pages, and found that [a get which waits for an op](waiting_get_lands_in_withdrawn_pages.md)
+could still be lost in this way. That is mended.

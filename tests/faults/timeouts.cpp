@@ -368,6 +368,46 @@ TEST(StoppedAgent, AnAbandonedGetLeavesTheDataOfAnother) {
   });
 }
 
+// While one thread's get waits for an op, another into the same buffer is issued and given up.
+TEST(StoppedAgent, AnAbandonedGetLeavesTheDataOfOneThatWaitedForAnOp) {
+  Shape shape = without_failover(3, 1);
+  shape.settings.push_back("FERRY_DIRECT_GETS=0");
+  Job job(shape);
+  const ferry_segment segment = job.allocate(64 * KiB, {.unmirrored = 1});
+  const ferry_address stuck = {segment, 1, 0}, other = {segment, 2, 0};
+  static char *buffer, ballast[8];
+  static std::thread waiter;
+  static std::atomic<bool> has_begun;
+  job.on(0, [=] {
+    EXPECT_OK(ferry_put(other, std::string(64 * KiB, 'x').data(), 64 * KiB, nullptr));
+    flush(2);
+    EXPECT_OK(ferry_buffer_alloc(64 * KiB, reinterpret_cast<void**>(&buffer)));
+  });
+  job.pause_agent(1), job.pause_agent(2);
+  job.on(0, [=] {
+    ferry_request request;
+    while (ferry_get(ballast, other, sizeof ballast, &request) == FERRY_OK) EXPECT_OK(ferry_abandon(&request));
+    waiter = std::thread([=] {
+      has_begun = true;
+      ferry_request wanted;
+      ferry_status status;
+      do status = ferry_get(buffer, other, 64 * KiB, &wanted);
+      while (status == FERRY_ERR_UNREACHABLE);
+      ASSERT_EQ(status, FERRY_OK);
+      EXPECT_OK(patiently([&] { return ferry_wait(&wanted); }));
+    });
+    while (!has_begun) std::this_thread::yield();
+    std::this_thread::sleep_for(50ms);  // It only makes that order likely. Any other must give the same data.
+    EXPECT_OK(ferry_get(buffer, stuck, 64 * KiB, &request));
+    EXPECT_OK(ferry_abandon(&request));
+  });
+  job.resume(2), job.resume(1);
+  job.on(0, [] {
+    waiter.join();
+    EXPECT_EQ(std::count(buffer, buffer + 64 * KiB, 'x'), 64 * 1024);
+  });
+}
+
 TEST(StoppedAgent, Trap9ALargeWriteIsAcceptedWholeOrNotAtAll) {
   Job job(without_failover(2, 1));
   const ferry_address memory = {job.allocate(8 * MiB), 1, 0};

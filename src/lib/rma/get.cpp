@@ -94,6 +94,14 @@ Status Reader::get_from_line(const Target& target, const Piece& piece, RequestId
   return fetch(target, piece, routes_.cache.line_to_fetch(target, piece), request);
 }
 
+// The agent can write straight into whole pages of a registered buffer. Other data lands in the op's own buffer.
+// So does that for pages which the agent has for an earlier get, since it keeps them if that one is given up.
+Place Reader::place_to_land(const Piece& piece) {
+  const Place registered = piece.is_contiguous() ? buffers_.place_of(piece.rows[0].local, piece.bytes) : Place{};
+  if (registered == Place{} || in_flight_.has_get_in_place({piece.rows[0].local, piece.bytes})) return {};
+  return buffers_.prepare_to_withdraw(in_flight_.gets() + 1) ? registered : Place{};
+}
+
 Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run> line, RequestId& request) {
   const std::uint64_t sealing = target.segment->sealing;
   const Rows whole_line{line.value_or(Run{})};
@@ -101,19 +109,21 @@ Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run
   const Action action = asked.describe(
       {.segment = target.segment->id, .verb = Verb::get, .flags = std::uint8_t(sealing != 0 ? Action::sealed : 0)});
 
-  // The agent can write straight into whole pages of a registered buffer. Other data lands in the op's own buffer.
-  // So does that for pages which the agent has for an earlier get, since it keeps them if that one is given up.
   Lock lock = in_flight_.lock();
-  Place registered{};
-  if (!line && piece.is_contiguous()) registered = buffers_.place_of(piece.rows[0].local, piece.bytes);
-  const bool in_place = registered != Place{} && !in_flight_.has_get_in_place({piece.rows[0].local, piece.bytes}) &&
-                        buffers_.prepare_to_withdraw(in_flight_.gets() + 1);
-  const std::size_t room = in_place ? 0 : action.data_offset() + action.bytes;
-
-  const OpUse use = sealing != 0 ? OpUse::sealed_get : OpUse::ordinary;
   PendingOp* pending;
-  if (const Status status = in_flight_.reserve(lock, target.shard, room, Timeout::usual(attachment_), pending, use))
-    return status;
+  const auto reserve = [&](bool in_place) {
+    const std::size_t room = in_place ? 0 : action.data_offset() + action.bytes;
+    const OpUse use = sealing != 0 ? OpUse::sealed_get : OpUse::ordinary;
+    return in_flight_.reserve(lock, target.shard, room, Timeout::usual(attachment_), pending, use);
+  };
+  const Place registered = line ? Place{} : place_to_land(piece);
+  bool in_place = registered != Place{};
+  if (const Status status = reserve(in_place)) return status;
+  // The lock was dropped if that had to wait, so another thread's get may have taken the pages.
+  if (in_place && place_to_land(piece) != registered) {
+    in_place = false;
+    if (const Status status = reserve(in_place)) return status;
+  }
   pending->rows.assign(piece.rows.begin(), piece.rows.end());
   if (line) pending->handler = &routes_.cache;
   asked.store_runs(pending->buffer);

@@ -48,6 +48,7 @@ class Reader {
   Status get_piece(const Target& target, const Piece& piece, RequestId& request);
   Status get_by_lines(const Target& target, const Piece& piece, RequestId& request);
   Status get_from_line(const Target& target, const Piece& piece, RequestId& request);
+  Place place_to_land(const Piece& piece);  // Or none, for the op's own buffer. It needs the lock.
   // Sends an op for the piece, or for all of `line` if there is one.
   Status fetch(const Target& target, const Piece& piece, std::optional<Run> line, RequestId& request);
   void send(PendingOp& pending, PendingOp::Kind kind, RequestId request);
