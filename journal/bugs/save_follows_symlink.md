@@ -14,4 +14,4 @@ links, and so does the way to the folder.
 
 **Attack.** A reviewer who did not write it saved and loaded through links to the folder, chains of them and `link/..`, with a `save-N` moved behind a
 link, in a copy made of links, and with links planted under four of a save's names. All worked, and no link's target was harmed. The tests of saves pass under
-ThreadSanitizer. By reading, such a user can still make a save wait, with a named pipe in the place of a manifest.
+ThreadSanitizer. Such a user could still make a save wait, [with a named pipe](save_waits_for_named_pipe.md).

@@ -611,6 +611,28 @@ TEST_F(Saves, FollowNoLinkInPlaceOfTheirOwnFiles) {
   expect_restored(job, 10);
 }
 
+// Opening one would wait for somebody to open its other end.
+TEST_F(Saves, WaitForNoPipeInPlaceOfTheirOwnFiles) {
+  Job job({.nodes = 1, .ranks_per_node = 1});
+  const ferry_segment segment = allocate(job);
+  write(job, segment, 10);
+  EXPECT_PRED1(is_done, save(job, segment));
+
+  fs::create_directory(file("save-2"));
+  ASSERT_EQ(mkfifo(file("save-2/ferry-2.saved").c_str(), 0600), 0);  // It would be copied before save-1 is discarded.
+  ASSERT_EQ(mkfifo(file("pipe").c_str(), 0600), 0);
+  job.on(0, [path = path] {
+    after_writing = [=] { fs::rename(fs::path(path.text) / "pipe", fs::path(path.text) / "save-3/ferry-3.begun"); };
+  });
+  EXPECT_EQ(save(job, segment), FERRY_ERR_DISK);
+  EXPECT_TRUE(fs::remove(file("save-2/ferry-2.saved")));
+  expect_restored(job, 10);
+
+  write(job, segment, 20);
+  EXPECT_PRED1(is_done, save(job, segment));
+  expect_restored(job, 20);
+}
+
 // Each rank's working folder stands for the disk of a machine. The first save leaves save-1 on one of them.
 TEST_F(Saves, AreRefusedUnlessAllRanksShareTheFolder) {
   Job job({.nodes = 2, .ranks_per_node = 1});

@@ -16,8 +16,12 @@ constexpr std::uint64_t kMostUnwritten =
 
 File::File(std::filesystem::path path, int flags, const char* verb) : path_(std::move(path)) {
   fill_closed_standard_streams();
-  fd_ = Fd(
-      or_throw(::open(path_.c_str(), flags | O_CLOEXEC, 0666), std::string("cannot ") + verb + ' ' + path_.string()));
+  const std::string complaint = std::string("cannot ") + verb + ' ' + path_.string();
+  // Opening a named pipe would wait for its other end. A file heeds the flag only if a file server has leased it.
+  int fd = ::open(path_.c_str(), flags | O_CLOEXEC | O_NONBLOCK, 0666);
+  if (fd < 0 && errno == EWOULDBLOCK) fd = ::open(path_.c_str(), flags | O_CLOEXEC, 0666);
+  fd_ = Fd(or_throw(fd, complaint));
+  if (struct stat status; fstat(fd, &status) == 0 && S_ISFIFO(status.st_mode)) reject("is a named pipe");
   if (fd_.get() <= STDERR_FILENO && (flags & O_WRONLY)) reject("took the place of a stream that was closed just now");
 }
 

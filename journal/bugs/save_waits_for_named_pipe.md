@@ -1,0 +1,12 @@
+# A named pipe in a save's folder stalled the save
+
+**How it showed.** In a folder that another user could write to, a named pipe stood in the place of a manifest. The next save did not return.
+
+**Cause.** Opening a pipe waits until somebody opens its other end.
+
+**Fix.** A save's files are opened with `O_NONBLOCK`, and a pipe is rejected. The call gives `FERRY_ERR_DISK`, or leaves that tidying to later.
+A file on which a file server holds a lease is still waited for.
+
+**Test.** `faults.Saves.WaitForNoPipeInPlaceOfTheirOwnFiles`, which hangs without the fix.
+
+**Cost.** One `fstat` for each file; not measured. Such a user can still remove or replace the saves, or stall one for as long as the kernel allows a lease.
