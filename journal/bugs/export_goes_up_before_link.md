@@ -9,3 +9,6 @@
 **Test.** `test_an_export_follows_a_link_before_it_goes_up` in `Bindings.PythonSaves`.
 
 **Cost.** None.
+
+**Attack.** A reviewer who did not write it exported to 23 kinds of path, before and after the fix. Only `link/../x` goes elsewhere, and nothing that worked fails.
+`to_zarr` now makes the missing folder that a link on the way names, where it raised.

@@ -13,3 +13,7 @@ NumPy strings, and subclasses of NumPy's scalars. All ranks have the same state,
 
 **Cost.** Older versions cannot load a save that holds a string with such a pair. Speed was not measured. A type still comes back as one that NumPy
 calls equal: `longlong` as `int64`, `record` as `void`, and without its metadata, of which NumPy warns.
+
+**Attack.** A reviewer who did not write it saved 484 values on two ranks, before and after the fix: NumPy's types as arrays, scalars, fields and global arrays,
+odd strings, and the states of random generators. Nothing that came back before is refused or changed, and all such older saves load as they did.
+Records whose fields carry metadata, as h5py's strings and enums do, are now refused; with NumPy 1.24 their saves could not be loaded.

@@ -9,3 +9,6 @@
 **Test.** `test_state_is_the_same_whatever_its_gaps_hold` in `Bindings.PythonSaves`. The first cases were run again by hand.
 
 **Cost.** One more pass over such an array; not measured.
+
+**Attack.** A reviewer who did not write it saved aligned, nested and titled records, and long doubles in both byte orders, also as scalars, strided and empty.
+All were accepted on two ranks, and came back.

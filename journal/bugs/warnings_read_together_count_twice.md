@@ -10,3 +10,6 @@ node at once, without moving its memory.
 **Test.** `launcher.Leaving.WarningsThatAreReadTogetherCountOnce`, which is the first case.
 
 **Cost.** None. A copy that arrives only after the warning has been passed on must still be read within 50 ms.
+
+**Attack.** A reviewer who did not write it ran the test under AddressSanitizer, with that of a real second warning, which still counts.
+The copy that comes later [can lose data](late_copy_of_warning.md).
