@@ -1,14 +1,14 @@
-# Open: a copy of a warning that is read late counts as a second one
+# A copy of a warning that was read late counted as a second one
 
-**How it showed.** Two machines of four got SIGTERM, and SIGHUP just after their launchers had passed that on. Each launcher then waited half a second
-for a full pipe to take its message. Both ended their nodes at once, and a fenced word that only those two held was lost. Without the SIGHUP, both handed their memory over.
+**How it showed.** Two machines of four got SIGTERM, and SIGHUP just after their launchers had passed that on. Each launcher then waited half
+a second for a full pipe to take its message. Both ended their nodes at once, and a fenced word that only those two held was lost.
 
-**Cause.** A signal carries no time, so the launcher times it when it reads it. A copy that comes after the passing on must be read within 50 ms.
-By reading, a pause or a slow folder can delay that too.
+**Cause.** A signal carries no time, so the launcher timed it when it read it. If it was busy or paused, a copy seemed to have come late.
 
-**Fix.** None was tried: it was found too late for a change of the launcher to be attacked. A thread that only takes signals would time them rightly, except in a pause.
-A much longer window would be simpler, but would swallow a second warning that was meant.
+**Fix.** Signals are no longer timed. Once it has passed a warning on, the launcher waits 50 ms and drops the copies that have come. What it
+reads afterwards was sent later. And only SIGTERM can be a second warning, as the documents say.
 
-**Test.** [`late_copy_of_warning.sh`](../../tests/open/late_copy_of_warning.sh), which is expected to fail.
+**Test.** `launcher.AWarning.CountsOnceThoughItsCopyIsReadAfterAPause` and `launcher.Leaving.AHangUpIsNoSecondSigterm`. The first case was
+run again, and nothing was lost.
 
-**Cost.** None, as nothing was changed.
+**Cost.** A warned machine begins to hand over its memory 50 ms later. SIGHUP no longer hurries it.

@@ -5,11 +5,11 @@ node at once, without moving its memory.
 
 **Cause.** The second signal was timed when the launcher came to act on it, which was after its message about the first.
 
-**Fix.** Signals are timed when they are read.
+**Fix.** Signals that are read together are judged alike.
 
 **Test.** `launcher.Leaving.WarningsThatAreReadTogetherCountOnce`, which is the first case.
 
-**Cost.** None. A copy that arrives only after the warning has been passed on must still be read within 50 ms.
+**Cost.** None.
 
 **Attack.** A reviewer who did not write it ran the test under AddressSanitizer, with that of a real second warning, which still counts.
-The copy that comes later [can lose data](late_copy_of_warning.md).
+A copy that came later [could still lose data](late_copy_of_warning.md).

@@ -1,6 +1,8 @@
 // The supervisor's part in a warning: the ranks hear of it, and a machine that others outlive leaves in good order.
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "base/sys/background.h"
 #include "launcher/supervisor.h"
 
@@ -18,10 +20,9 @@ bool has_leaving_roles(const View& view) {
 
 }  // namespace
 
-void Supervisor::on_signal(int signal, Instant taken_at) {
+void Supervisor::on_signal(int signal, bool follows_warning) {
   const bool may_leave = plan_.survive && plan_.machines > 1;
-  const auto warns = [&](int number) { return number == SIGTERM || (number == SIGHUP && may_leave); };
-  const bool is_warning = warns(signal);
+  const bool is_warning = signal == SIGTERM || (signal == SIGHUP && may_leave);
   const std::string cause = "interrupted by " + signal_name(signal);
   if (signal == SIGUSR1 || signal == SIGUSR2) {
     pass_on(signal);
@@ -30,13 +31,12 @@ void Supervisor::on_signal(int signal, Instant taken_at) {
     spdlog::info("warned by {}", signal_name(signal));
     pass_on(SIGTERM);
     if (may_leave) store_.announce(Intent::leaves);
-    // All that may have taken long, while a copy of the warning was waiting. systemd's copy is a SIGHUP.
-    for (const int next : signals_.take())
-      if (!warns(next)) on_signal(next, taken_at);
-    warning_->passed_on_at = Clock::now();
+    // A signal carries no time. So copies are waited for here, and whatever is read afterwards was sent later.
+    std::this_thread::sleep_for(kSameWarning);
+    for (const int next : signals_.take()) on_signal(next, false);
     spdlog::warn("passing SIGTERM on to the ranks; another ends them at once");
-  } else if (is_warning && warning_ && taken_at < warning_->passed_on_at + kSameWarning) {
-    return;
+  } else if (is_warning && warning_ && (!follows_warning || signal == SIGHUP)) {
+    return;  // systemd sends SIGHUP after SIGTERM, and so does a terminal that is closed meanwhile.
   } else if (is_warning && may_leave) {
     end_here(128 + signal, cause + "; this machine leaves the job at once");
   } else {

@@ -70,9 +70,8 @@ bool Supervisor::look_for_others() {
 }
 
 void Supervisor::step() {
-  const std::vector<int> signals = signals_.take();
-  const Instant taken_at = Clock::now();  // Acting on one may take long, which makes the next no later.
-  for (const int signal : signals) on_signal(signal, taken_at);
+  const bool was_warned = warning_.has_value();
+  for (const int signal : signals_.take()) on_signal(signal, was_warned);
   read_log();
   if (store_.is_lost(view_.started() && !over_at_ && !ending_, over_at_.has_value())) {
     is_log_gone_ = true;

@@ -31,7 +31,7 @@ class Supervisor {
   void write_pid_file();
 
   // leaving.cpp
-  void on_signal(int signal, Instant taken_at);
+  void on_signal(int signal, bool follows_warning);  // Whether it was read after the time for a warning's copies.
   void pass_on(int signal) const;
   void leave_if_unneeded();
   void check_room();
@@ -105,7 +105,7 @@ class Supervisor {
 
   struct Warning {
     int signal;
-    Instant at, passed_on_at;
+    Instant at;
     std::set<Incarnation> vacated;
     std::future<std::string> room_check;  // Gives the obstacle, if any.
     bool saw_obstacle = false;

@@ -62,6 +62,22 @@ TEST(AWarning, CountsOnceThoughItsCopyHadToWait) {
   job.expect_end(0, "rank 1 is done");
 }
 
+TEST(AWarning, CountsOnceThoughItsCopyIsReadAfterAPause) {
+  const Barriers program{};
+  Launcher job("--nodes 2", deaf(program.command()));
+  await_ranks(job, 0, 1);
+  const Instant began = Clock::now();
+  job.signal(SIGTERM);
+  std::this_thread::sleep_for(35ms);
+  for (const int signal : {SIGSTOP, SIGTERM}) job.signal(signal);
+  const bool is_copy = Clock::now() - began < 50ms;
+  std::this_thread::sleep_for(200ms);
+  job.signal(SIGCONT);
+  program.finish();
+  if (!is_copy) GTEST_SKIP() << "the second signal was sent too late to be a copy";
+  job.expect_end(0, "rank 1 is done");
+}
+
 class Leaving : public testing::Test {
  protected:
   Launcher& start(int machine, const std::string& options = "") {
@@ -731,6 +747,18 @@ TEST_F(Leaving, AFilterOfTheOutputMayFinishFirst) {
   for (int machine = 0; machine < count; ++machine) await_ranks(machines[machine], machine, machine);
   machines[2].signal(SIGTERM);
   machines[2].expect_end(143, "the filter is done");
+  expect_success_on({0, 1});
+}
+
+TEST_F(Leaving, AHangUpIsNoSecondSigterm) {
+  start_all(3, kWithoutEtcd, deaf(program.command()));
+  machines[2].signal(SIGTERM);
+  await("its memory to move", [&] { return status()["nodes"][2].value("roles", 1) == 0; });
+  for (int i = 0; i < 10 && machines[2].is_running(); ++i)
+    machines[2].signal(SIGHUP), std::this_thread::sleep_for(100ms);
+  ASSERT_TRUE(machines[2].is_running());
+  machines[2].terminate_until_it_ends();
+  machines[2].expect_end(143, "interrupted by SIGTERM");
   expect_success_on({0, 1});
 }
 
