@@ -23,6 +23,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [If both holders lose power, the job waits for an operator](last_holders_lose_power.md)
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
 - [A group that lies in lost memory takes one rank out of a Python `alloc` alone](lost_group_leaves_ranks_behind.md)
+- [A job without a launcher is let in though it will run out of descriptors](mpi_job_outgrows_descriptors.md)
 - [With FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
 - [A pause can have a task run again](pause_repeats_task.md)
 - [A Python block misses a write that was ordered outside ferry, if NumPy does not see the store](python_block_misses_write_behind_message.md)
@@ -94,6 +95,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [An etcd with an old disk confirmed a machine that had been expelled](etcd_comes_back_old.md)
 - [When no rank survived, a slow launcher lost etcd before it heard of that](etcd_leaves_before_last_death_is_heard.md)
 - [A warned machine that was expelled exited with 0](expelled_leaver_exits_0.md)
+- [An export to `link/../x` went to another folder](export_goes_up_before_link.md)
 - [An export could replace a user's file](export_replaces_file_without_links.md)
 - [Exports to Zarr and HDF5 were not synced](exports_not_synced.md)
 - [A listing that failed passed for a removed log](failed_listing_passes_for_removal.md)
@@ -129,6 +131,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A get from an odd offset tore a word that was being stored](get_tears_stored_word.md)
 - [A get waited behind a write to other bytes that was under way at a pause](get_waits_behind_unconfirmed_write.md)
 - [Gets waited behind another rank's held write](gets_wait_behind_held_write.md)
+- [A global array refused a `ctypes.c_double` as its quantum](global_array_refuses_a_c_double_quantum.md)
 - [`ferry drain --gone` expelled a node that answered](gone_said_of_a_living_node.md)
 - [The examples `gram.py` and `gram.f90` stopped at a fault](gram_examples_stop_at_a_fault.md)
 - [A group waited for a member whose call had been refused](group_waits_for_refused_member.md)
@@ -164,6 +167,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A large ulimit -s ended the agents](large_stack_limit_ends_both_holders.md)
 - [The last of three machines gave itself up](last_machine_gives_itself_up.md)
 - [A launcher gave 0 for a job in which nothing was alive](last_nodes_die_exit_0.md)
+- [A copy of a warning that was read late counted as a second one](late_copy_of_warning.md)
 - [A rank that woke late emptied a Zarr export](late_rank_empties_zarr.md)
 - [A failed holder's put landed after its mutex had been taken over](late_write_after_mutex_takeover.md)
 - [A rank that took no mutex could see a failed holder's write land after the takeover](late_write_seen_without_the_mutex.md)
@@ -282,6 +286,8 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A Python block gave old values after a write that was ordered outside ferry](python_read_block_misses_write_behind_message.md)
 - [A global array stored a scalar that NumPy refuses](python_scalar_is_cast_blindly.md)
 - [A segment had no parts after its job](python_segment_seems_empty_after_job.md)
+- [Odd state came back changed from a Python save](python_state_comes_back_changed.md)
+- [Equal state was refused as different](python_state_with_gaps_refused.md)
 - [A Python block's store was sent though the rank's put had replaced it](python_store_outlives_own_put.md)
 - [Two ranks drew the same ticket under a Python block](python_store_undoes_atomics.md)
 - [A Python task was run again for a wait that it had sat out](python_task_runs_again_for_a_wait.md)
@@ -318,6 +324,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A failed allocation in a save aborted its rank](save_aborts_on_failed_malloc.md)
 - [Another user could have a save overwrite, empty or copy a file](save_follows_symlink.md)
 - [A save was confirmed with its parts in different folders](save_split_between_machines.md)
+- [A named pipe in a save's folder stalled the save](save_waits_for_named_pipe.md)
 - [Saves believed that a name was missing](saves_believe_a_missing_name.md)
 - [Saves failed on machines that had looked for their folder too early](saves_miss_their_new_folder.md)
 - [The simulator's scenarios outlasted their time under ThreadSanitizer](scenarios_outlast_their_time.md)
@@ -382,7 +389,9 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A wait for buffers did not time out](wait_for_room_never_ends.md)
 - [A thread that waited behind another watched the wrong shard](waiter_watches_wrong_shard.md)
 - [A long repair ended every rank's loop over a pool](waiting_for_repair_ends_pool.md)
+- [A get that had waited for an op landed in pages that were withdrawn](waiting_get_lands_in_withdrawn_pages.md)
 - [A warning ended agents that ranks had started](warning_kills_mpi_agents.md)
+- [Two warnings that were read together counted twice](warnings_read_together_count_twice.md)
 - [A wide cut used up the descriptors of a large job](wide_cut_uses_up_descriptors.md)
 - [A write under the rank's own access waited without limit](write_under_access_never_times_out.md)
 - [A write waited for two timeouts](write_waits_two_timeouts.md)
