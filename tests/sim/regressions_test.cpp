@@ -92,6 +92,43 @@ TEST_P(Regression, LateArrivalOfAClosedSeriesIsNotTakenForOneOfTheNext) {
   }
 }
 
+// The queries of n1 arrive once the others have closed the series without it, and are in a round of the whole job.
+TEST_P(Regression, LateQueryOfAClosedSeriesDoesNotUseUpTheNewsOfAFailure) {
+  start({.node_of = {0, 1, 2, 2}, .closes_groups = true});
+  const Order meet{.what = allreduce, .team = set_of(r0) | set_of(r1) | set_of(r2)};
+  for (Rank rank : {r0, r1}) job->process(rank).give(meet);
+  pass(kLease / 4);
+  job->network.slow_down(n1, n0, kLease / 2);
+  pass(kLease / 4);
+  job->process(r2).give(meet);
+  await([&] { return is_idle(r0) && is_idle(r2); });
+  job->kill(r1);
+  for (Rank rank : {r0, r2}) issue(rank, allreduce);
+  pass(kLease);
+  job->network.slow_down(n1, n0, {});
+  pass(kLease);
+  complete(r3, allreduce);
+  for (Rank rank : {r0, r2}) job->process(rank).give(meet);
+}
+
+// Only r1 enters the group's second round, which ends once the others are in a round of the whole job.
+TEST_P(Regression, RoundThatOnlyAFailedRankEnteredDoesNotUseUpTheNewsOfItsFailure) {
+  start({.node_of = {0, 1, 2, 2}});
+  const Order meet{.what = allreduce, .team = set_of(r0) | set_of(r1) | set_of(r2)};
+  job->give_all(meet);
+  pass(kLease);
+  job->process(r1).give(meet);
+  job->process(r0).give({.what = allreduce, .team = set_of(r0) | set_of(r2)});
+  pass(kLease);
+  job->kill(r1);
+  pass(kLease);
+  job->process(r2).give({.what = allreduce, .team = set_of(r0) | set_of(r2)});
+  for (Rank rank : {r0, r2}) issue(rank, allreduce);
+  pass(kLease);
+  complete(r3, allreduce);
+  for (Rank rank : {r0, r2}) job->process(rank).give(meet);
+}
+
 TEST_P(Regression, RankThatDiesWithALockOnAnUnusedGateHoldsUpNoRepair) {
   start({.node_of = {0, 1, 2}});
   issue(r0, accumulate);

@@ -251,6 +251,8 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
   if (overdue && id.era != 0 && !team.closing) follow_waits(id, team), count_strays(id, team, now);
   auto sum = settled && !team.arrived ? collect(id, team) : std::nullopt;
   if (sum && tree.parent == kNoNode) {
+    // A round that no survivor has entered tells nobody of a failure, so the next one must.
+    if (!sum->tally.attended) sum->tally.survivors = survivors_before(id, team);
     if (sum->tally.survivors < survivors_before(id, team))
       sum->tally.warning = std::max<std::uint32_t>(sum->tally.warning, FERRY_ERR_RANKS_FAILED);
     sum->tally.failures = view_.failures();
@@ -311,6 +313,7 @@ std::optional<Contribution> Collectives::collect(Series id, const Team& team) co
     const Entry& entry = team.entered.at(local_rank);
     Contribution one{entry.call.tally, {entry.values.begin(), entry.values.end()}};
     one.tally.survivors = 1;
+    one.tally.attended = true;
     if (one.tally.combine == Combine::sizes) one.values.resize(2 * sizeof(SizeStep));
     sum.add(one);
   }

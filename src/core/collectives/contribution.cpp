@@ -53,6 +53,7 @@ void Contribution::add(const Contribution& other) {
   tally.view = std::max(tally.view, other.tally.view);
   tally.stamp = std::max<std::uint64_t>(tally.stamp, other.tally.stamp);
   tally.closes |= other.tally.closes;
+  tally.attended |= other.tally.attended;
   tally.warning = std::max(tally.warning, other.tally.warning);
   tally.refusal = std::max(tally.refusal, other.tally.refusal);
 

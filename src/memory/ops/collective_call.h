@@ -37,10 +37,11 @@ struct Tally {
   std::uint32_t warning = FERRY_OK;  // The worst that a fence met.
   std::uint64_t flags = 0;           // Or-ed together.
   std::uint32_t survivors = 0;
-  std::uint32_t failures = 0;    // View::failures when it was decided.
-  std::uint64_t view = 0;        // The newest View::version that any node had seen when it arrived.
-  std::uint64_t stamp : 63 = 0;  // Above that of every round that any of the team's nodes had finished.
-  std::uint64_t closes : 1 = 0;  // Some node cannot afford to remember the group.
+  std::uint32_t failures = 0;      // View::failures when it was decided.
+  std::uint64_t view = 0;          // The newest View::version that any node had seen when it arrived.
+  std::uint64_t stamp : 62 = 0;    // Above that of every round that any of the team's nodes had finished.
+  std::uint64_t closes : 1 = 0;    // Some node cannot afford to remember the group.
+  std::uint64_t attended : 1 = 0;  // Some survivor has entered the round, and does not just count as refusing.
 
   Seal seal() const { return {std::uint32_t(view), failures}; }
 };
