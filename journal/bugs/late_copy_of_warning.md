@@ -12,3 +12,8 @@ reads afterwards was sent later. And only SIGTERM can be a second warning, as th
 run again, and nothing was lost.
 
 **Cost.** A warned machine begins to hand over its memory 50 ms later. SIGHUP no longer hurries it.
+
+**Attack.** A reviewer who did not write it warned two machines of four with SIGTERM, SIGHUP, SIGINT and SIGUSR1 in several orders, also across pauses,
+and read the fenced words afterwards. Copies counted once, and a real second SIGTERM counted. Sixty launchers that were warned as they started all ended.
+The launcher's tests of SIGTERM were also run on two cores under ThreadSanitizer. One order [still lost data](sigterm_after_hang_up_counts_twice.md).
+By reading, a second SIGTERM that is sent during a pause in those 50 ms is dropped too, and must be sent again.

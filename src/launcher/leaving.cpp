@@ -20,28 +20,35 @@ bool has_leaving_roles(const View& view) {
 
 }  // namespace
 
-void Supervisor::on_signal(int signal, bool follows_warning) {
+void Supervisor::on_signal(int signal, bool follows_sigterm) {
   const bool may_leave = plan_.survive && plan_.machines > 1;
   const bool is_warning = signal == SIGTERM || (signal == SIGHUP && may_leave);
   const std::string cause = "interrupted by " + signal_name(signal);
   if (signal == SIGUSR1 || signal == SIGUSR2) {
     pass_on(signal);
   } else if (is_warning && !warning_ && pid_records_.size() == plan_.nodes) {
-    warning_ = {.signal = signal, .at = Clock::now()};
+    warning_ = {.signal = signal, .at = Clock::now(), .has_had_sigterm = signal == SIGTERM};
     spdlog::info("warned by {}", signal_name(signal));
     pass_on(SIGTERM);
     if (may_leave) store_.announce(Intent::leaves);
-    // A signal carries no time. So copies are waited for here, and whatever is read afterwards was sent later.
-    std::this_thread::sleep_for(kSameWarning);
-    for (const int next : signals_.take()) on_signal(next, false);
-    spdlog::warn("passing SIGTERM on to the ranks; another ends them at once");
-  } else if (is_warning && warning_ && (!follows_warning || signal == SIGHUP)) {
+    drop_copies();
+    spdlog::warn("passing SIGTERM on to the ranks{}", warning_->has_had_sigterm ? "; another ends them at once" : "");
+  } else if (signal == SIGTERM && warning_ && !warning_->has_had_sigterm) {
+    warning_->has_had_sigterm = true;  // The warning was a SIGHUP, so this is the first.
+    drop_copies();
+  } else if (is_warning && warning_ && (!follows_sigterm || signal == SIGHUP)) {
     return;  // systemd sends SIGHUP after SIGTERM, and so does a terminal that is closed meanwhile.
   } else if (is_warning && may_leave) {
     end_here(128 + signal, cause + "; this machine leaves the job at once");
   } else {
     abort_job(128 + signal, cause, {.rank = kNoRank});
   }
+}
+
+// A signal carries no time. So copies are waited for here, and whatever is read afterwards was sent later.
+void Supervisor::drop_copies() {
+  std::this_thread::sleep_for(kSameWarning);
+  for (const int next : signals_.take()) on_signal(next, false);
 }
 
 // A wrapper may have put the program in a process group of its own.

@@ -70,8 +70,8 @@ bool Supervisor::look_for_others() {
 }
 
 void Supervisor::step() {
-  const bool was_warned = warning_.has_value();
-  for (const int signal : signals_.take()) on_signal(signal, was_warned);
+  const bool had_sigterm = warning_ && warning_->has_had_sigterm;
+  for (const int signal : signals_.take()) on_signal(signal, had_sigterm);
   read_log();
   if (store_.is_lost(view_.started() && !over_at_ && !ending_, over_at_.has_value())) {
     is_log_gone_ = true;

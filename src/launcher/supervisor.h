@@ -31,7 +31,8 @@ class Supervisor {
   void write_pid_file();
 
   // leaving.cpp
-  void on_signal(int signal, bool follows_warning);  // Whether it was read after the time for a warning's copies.
+  void on_signal(int signal, bool follows_sigterm);  // Whether it was read after the time for a SIGTERM's copies.
+  void drop_copies();
   void pass_on(int signal) const;
   void leave_if_unneeded();
   void check_room();
@@ -106,6 +107,7 @@ class Supervisor {
   struct Warning {
     int signal;
     Instant at;
+    bool has_had_sigterm;
     std::set<Incarnation> vacated;
     std::future<std::string> room_check;  // Gives the obstacle, if any.
     bool saw_obstacle = false;

@@ -762,6 +762,27 @@ TEST_F(Leaving, AHangUpIsNoSecondSigterm) {
   expect_success_on({0, 1});
 }
 
+TEST_F(Leaving, ASigtermAfterAHangUpIsNoSecondOne) {
+  signal(SIGHUP, SIG_DFL);  // Under nohup the launchers would ignore it.
+  start_all(3, kWithoutEtcd, deaf(program.command()));
+  machines[2].signal(SIGHUP);
+  machines[2].await_output("passing SIGTERM on");
+  machines[2].signal(SIGTERM);
+  machines[2].signal_rank(0, 0, SIGKILL);
+  machines[2].expect_end(129, "nothing is left here that the others need");
+  expect_success_on({0, 1});
+}
+
+TEST_F(Leaving, ASecondSigtermCountsAfterAHangUpToo) {
+  signal(SIGHUP, SIG_DFL);
+  start_all(3, kWithoutEtcd, deaf(program.command()));
+  machines[2].signal(SIGHUP);
+  await("its memory to move", [&] { return status()["nodes"][2].value("roles", 1) == 0; });
+  machines[2].terminate_until_it_ends();
+  machines[2].expect_end(143, "this machine leaves the job at once");
+  expect_success_on({0, 1});
+}
+
 TEST_F(Leaving, ASecondSigtermEndsTheMachineAtOnce) {
   start_all(3, kWithoutEtcd, deaf(program.command()));
   machines[2].signal(SIGTERM);
