@@ -14,3 +14,8 @@ next round reports the failure. Ignoring late queries was tried first. That mend
 `Regression.RoundThatOnlyAFailedRankEnteredDoesNotUseUpTheNewsOfItsFailure`, in the simulator. Without the fix each fails under all its 20 seeds.
 
 **Cost.** The protocol has changed: one bit of a round's stamp now says this. Speed was not measured.
+
+**Attack.** A reviewer who did not write it showed the bug in real jobs too: in both that were aimed at it, the old code told none of the group's four
+survivors. With the fix, 160 jobs ran in which ranks were killed, half of them so aimed, and half at random among three overlapping groups.
+Every collective gave the warning just when its group had lost a member since the last, and did so on all ranks. Whole nodes died only in the
+simulator, where 4,000 further seeds with closed groups were clean. Both tests pass under ThreadSanitizer.

@@ -11,3 +11,7 @@ node, and abandons that. The first get gave `FERRY_OK`, and the buffer held none
 **Test.** `StoppedAgent.AnAbandonedGetLeavesTheDataOfOneThatWaitedForAnOp`.
 
 **Cost.** A get that lands in place looks through the rank's operations in flight twice. Speed was not measured.
+
+**Attack.** A reviewer who did not write it ran 16 variants, each with three waiting threads: with requests or blocking, with direct gets or without,
+with the same pages or only some, and with the other get given up before or after theirs. All gave the right data. By reading, the first op is
+given back when the second is taken, and both waits go by the clock of the whole call.
