@@ -43,5 +43,17 @@ block that writes is [about a hundred times slower](bugs/python_block_misses_wri
 For a while segments left 11 MiB a rank for bounce buffers, which by arithmetic doubled the memory that the large job needs. That was undone.
 Buffers [stop growing on a full machine](bugs/bounce_buffers_overfill_machine.md) instead, so a rank there has fewer transfers under way.
 
-Not measured: ranks on a full machine, `libarmci`, real networks, exact sums in a phase without `FERRY_PHASE_EXACT`,
+The last fixes were compared in the same way at `8d7572a`. Every answer was right, and every median lies within the range of the runs before.
+
+| | Before | After |
+|---|--:|--:|
+| Operations a second, 8 nodes with 32 MiB a rank | 488,000 (442,000) | 473,000 (464,000) |
+| Operations a second, the large job | 134,000 (116,000) | 129,000 (123,000) |
+| Its longest stall, in s | 5.5 (5.7) | 5.4 (6.1) |
+| Operations a second through `libarmci`, 4 nodes of 8 ranks | 314,000 (275,000) | 326,000 (323,000) |
+
+A Python block that only reads now [fetches whenever NumPy uses it](bugs/python_read_block_misses_write_behind_message.md) too, which takes
+14 to 42 µs for a single element.
+
+Not measured: ranks on a full machine, real networks, exact sums in a phase without `FERRY_PHASE_EXACT`,
 and a get of a rank's own latest write, which now waits for the mirror.

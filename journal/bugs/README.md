@@ -89,6 +89,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Emptying /dev/shm ended the job](emptied_dev_shm_ends_job.md)
 - [A short pause expelled a warned machine whose ranks still ran](emptied_machine_expelled_in_pause.md)
 - [An empty agent expelled a node with ranks](empty_agent_expels_healthy_node.md)
+- [A round that nobody was in used up a group's news of a failure](empty_round_hides_failure.md)
 - [A repair began again for ever under `ulimit -v`](endless_repair_under_ulimit.md)
 - [Waits that only a person could end did not say so](endless_waits_gave_no_advice.md)
 - [A job hung when its etcd came back empty](etcd_comes_back_empty.md)
@@ -340,6 +341,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A machine that was cut off during a move of the log never found it again](short_cut_misses_move_of_log.md)
 - [A short pause of a mirror ended its primary](short_pause_fills_receive_pool.md)
 - [A pause ended the README's loop if the timeout was short](short_timeout_ends_pool_loop.md)
+- [The first SIGTERM counted as a second one if a SIGHUP had come before](sigterm_after_hang_up_counts_twice.md)
 - [A silent node kept the room of bounce buffers from repairs](silent_node_keeps_room_from_repairs.md)
 - [With a slow etcd, a crash was never failed over](slow_etcd_never_fails_over.md)
 - [A slow link hid that it damaged every large message](slow_link_hides_damage.md)

@@ -11,3 +11,5 @@ refuse a repair that would have fitted, and memory would stay with one copy.
 **Test.** `InAControlGroup.RepairsAndPoolsNeedNoRoomForBounceBuffers`, in `limits`, shows that nothing is subtracted.
 
 **Cost.** None of its own.
+
+**Attack.** The change that mends this was attacked as a whole: see [its page](silent_node_keeps_room_from_repairs.md).

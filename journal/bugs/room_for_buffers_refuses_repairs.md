@@ -13,3 +13,5 @@ Now no such room is kept from anybody, and buffers stop growing instead.
 **Test.** `InAControlGroup.RepairsAndPoolsNeedNoRoomForBounceBuffers`, in `limits`. No real group was tried.
 
 **Cost.** None of its own.
+
+**Attack.** The change that mends this was attacked as a whole: see [its page](silent_node_keeps_room_from_repairs.md).
