@@ -12,3 +12,7 @@ The ranks have been warned already, so they get no further signal.
 The first case was run again, and nothing was lost.
 
 **Cost.** After a SIGHUP, it takes two SIGTERMs to end a machine at once, and the first holds the launcher up for 50 ms.
+
+**Attack.** A reviewer who did not write it sent SIGHUP, SIGTERM, SIGINT and SIGUSR1 to two launchers of four, in 39 jobs with various orders,
+gaps and pauses. In the 28 with one SIGTERM, or copies of it, both machines left in good order, and every fenced word was kept. A real second
+SIGTERM ended them at once in all five tries, and SIGINT ended the job in all six.
