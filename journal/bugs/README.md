@@ -41,6 +41,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Third copy stops healthy memory](third_copy_stops_healthy_memory.md)
 - [Two of three members die together](two_members_die_together.md)
 - [A launcher that never reaches its etcd again waits for good](unreachable_etcd_is_waited_for.md)
+- [A wait for another thread's access can be followed by a whole timeout](wait_for_access_adds_timeout.md)
 - [One answer gives a withheld get another whole timeout](withheld_get_gets_second_timeout.md)
 
 ## Mended, in whole or as far as the page says
