@@ -12,6 +12,8 @@ if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)
 endif()
 
+# Finds bad accesses and races; there is no gain to measure. It is off because it slows everything. `scripts/test asan
+# tsan` turns it on, and is worth running after any change to the C++. See journal/real-process-tests.md.
 set(FERRY_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 
 # No fused multiply-add: every path and every processor must round alike.
@@ -29,6 +31,8 @@ find_package(PkgConfig REQUIRED)
 include(cmake/versions.cmake)
 
 # optional_package(NAME PKG_CONFIG_MODULE WHAT_NEEDS_IT)
+# Gives a build with fewer dependencies; the gain was not measured. It is off because what needs them is then missing.
+# Set it to build for machines that lack those packages. It has no journal entry.
 set(FERRY_WITHOUT "" CACHE STRING "Optional packages to leave out even if they are there, such as libcurl;ncursesw")
 set(has_all_packages ON)
 macro(optional_package name module purpose)

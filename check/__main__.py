@@ -221,6 +221,8 @@ def parse_arguments():
     known = command("known", known_run, "the requests and faults behind known bugs, in about a quarter of an hour")
     storms = command("storms", storm_run, "jobs with many short faults at once")
     storms.add_argument("--count", type=int, default=8, help="of jobs")
+    # Here and below, this reaches faults that strike several nodes at once; what it adds was not measured. It is off
+    # because it changes what a seed means. Use it after a change to failover. See journal/independent-check.md.
     storms.add_argument("--large-machines", action="store_true", help="several nodes on each")
     planted = command("plants", plants, "builds ferry with each planted bug, and expects to catch it")
     known.set_defaults(mode="machines")
@@ -231,6 +233,8 @@ def parse_arguments():
         sub.add_argument("--seed", type=int, default=1, help="of the first job; the others count on")
         sub.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4), help="at a time")
         sub.add_argument("--records", type=Path, help="where to make the directory for the records")
+        # For judging records again after a change to the rules; off because they are large. There is no gain to
+        # measure, and no journal entry.
         sub.add_argument("--keep", action="store_true", help="keep the records of clean jobs too")
     for sub in (long, short, known, storms):
         sub.add_argument("--build", type=Path, default=SOURCE / "build", help="the build to check")

@@ -27,20 +27,38 @@ Options parse_options(int argc, char** argv) {
   app.add_option("--gets-per-task", options.gets_per_task, "Input blocks, multiplied in pairs and summed")
       ->check(CLI::Range(1, 64));
   app.add_option("--compute-us", options.compute_us, "Extra busy time in each task")->check(CLI::Range(0.0, 1e8));
+  // Overlaps gets with work. The runs on real machines used 15 (journal/full-links.md), but its gain alone was not
+  // measured. It is off because it takes buffers for every task ahead. Set it where gets wait for the network.
   app.add_option("--prefetch", options.prefetch, "How many claimed tasks ahead to start gets, for slow networks")
       ->check(CLI::Range(0, kTasksPerClaim));
   const std::map<std::string, Hot> ways{{"none", Hot::none}, {"phase", Hot::phase}};
   app.add_option("--hot", options.hot, "Where hot output blocks collect: at home, or on each node")
       ->transform(CLI::CheckedTransformer(ways).description("none|phase"))
       ->default_str("phase");
+  // Halves the memory, and an accumulate crosses the network once and not twice; the gain in speed was not measured. It
+  // is off because a crash then ends the job. Use it to compare with runtimes that keep one copy. See
+  // journal/addressing.md.
   app.add_flag("--no-mirror", options.no_mirror, "Keep one copy of everything, so that a crash ends the job");
+  // Gains no speed: it sends every get to the block's home, to measure that path. It is off because the cache, with
+  // huge pages, raised 4 nodes of 4 ranks from 127,000 to 206,000 operations/s under Zipf. Use it only for such
+  // measurements. See journal/cache.md and journal/direct-gets.md.
   app.add_flag("--no-cache", options.no_cache, "Do not seal the input, so that nodes cannot cache it");
+  // Gains no speed: it shows the rate for sums that do not pack, as real ones rarely do. On 64 machines that was 4,960
+  // operations/s a machine against 6,960 (docs/scaling.md). It is off because the check is then no longer exact. Use it
+  // to predict a real program's rate. See journal/packing.md.
   app.add_flag(
       "--full-precision", options.full_precision,
       "Make contributions fill all 53 bits, so that they cannot be packed; the check then allows for rounding");
+  // Lets the work outlive the whole job; the time saved was not measured. It is off because it needs a shared folder,
+  // and each iteration waits for the disk. Use it for runs that may be cut short. See journal/checkpoints.md.
   auto* save = app.add_option("--save", options.save, "Save the input and each iteration's end in this shared folder");
+  // Skips the iterations that were saved; the time saved was not measured. It is off so that a new run never takes an
+  // old checkpoint for its own. Use it after a job with --save has ended early. See
+  // journal/bugs/halcyon_drops_checkpoint_first.md.
   app.add_flag("--resume", options.resume, "Go on from the checkpoint there; without this, there must be none")
       ->needs(save);
+  // Shows which phase sent the bytes; there is no gain to measure. It is off because every node prints a line for each
+  // phase. Use it to find a slow phase or a busy node. journal/counters.md has the counters.
   app.add_flag("--trace", options.trace, "Have every node print its counters at the start of each phase");
   apps::parse_or_exit(app, argc, argv);
   return options;

@@ -126,6 +126,7 @@ Action define_bench(CLI::App& command) {
       ->capture_default_str();
   command.add_option("--nodes", options->nodes, "Instead of each benchmark's own number")->check(CLI::PositiveNumber);
   command.add_option("--ranks-per-node", options->ranks_per_node, "Likewise")->check(CLI::PositiveNumber);
+  // For scripts; off because people read tables. There is no gain to measure, and no journal entry.
   command.add_flag("--json", options->json, "Print one JSON object instead of tables");
   return [options] { return run_benchmarks(*options); };
 }

@@ -100,9 +100,18 @@ int drain(Options& options) {
 
 Action define_drain(CLI::App& command) {
   const auto options = std::make_shared<Options>();
+  // Gives the job the node's room again; the gain was not measured. It is off because it is the opposite order. Use it
+  // once the machine is mended. journal/background-repair.md has the drain, for this flag and the next two.
   command.add_flag("--undo", options->undo, "Let the node hold shards again, and take its own back");
+  // Saves the caller the time of the move, which was not measured. It is off because success then does not mean that
+  // the node holds nothing. Use it to drain several nodes at once, and ask `ferry status` before switching one off.
   command.add_flag("--no-wait", options->no_wait, "Return once the job has taken the order");
+  // Takes some load off a node that cannot be emptied; the gain was not measured. It is off because the node may keep
+  // copies, or the others may all be on one machine. Use it if the node is failing, and a part is better than nothing.
   command.add_flag("--force", options->force, "Move what can be moved, even if that may not be all");
+  // Ends a wait that has no other end, so there is no gain to measure. It is off because it gives up memory, and
+  // holders that were only cut off go on answering their own ranks. Use it only once the node is switched off for good.
+  // See journal/bugs/last_holders_lose_power.md and journal/bugs/given_up_holders_go_on.md.
   command.add_flag("--gone", options->gone, "The node is switched off for good: give it up, even with the last copies")
       ->excludes("--undo");
   options->observer.define(command);

@@ -103,6 +103,9 @@ void define_machines(CLI::App& command, Options& options, CLI::Option* survive) 
   command.add_option("--port", options.port, "The first agent's port; the others take the next ones")
       ->type_name("P")
       ->check(CLI::Range(0, 65535).description(""));
+  // Gives the job back a machine's room for mirrors; the gain was not measured. It is off because it starts no ranks,
+  // and needs a job that is running. Use it when a crashed machine is back. See
+  // journal/bugs/crashes_in_turn_cost_etcd.md.
   command.add_flag("--rejoin", options.plan.rejoin, "Start only empty agents, for a machine whose launcher has died")
       ->needs(survive);
   options.etcd.define_credentials(command);
@@ -121,7 +124,13 @@ Action define_run(CLI::App& command) {
   command.add_option("--ranks-per-node", plan.ranks_per_node, "Copies of the program on each node (default: 1)")
       ->type_name("R")
       ->check(CLI::Range(1u, 4096u).description(""));
+  // A crash then costs a stall and not the job; journal/what-correctness-cost.md has the stalls, and the time saved was
+  // not measured. It is off because a program that does not expect failed ranks would go on without their work. Turn it
+  // on for one that does, or that takes its work from a pool. See journal/failover.md and journal/task-pools.md.
   auto* survive = command.add_flag("--survive", plan.survive, "Carry on when ranks or nodes die");
+  // Gives the job back a dead agent's room for mirrors; the gain was not measured. It is off because it needs
+  // --survive, and brings back no ranks. Turn it on for long jobs, and on few or full nodes, where a crash leaves no
+  // room for a second copy. See journal/bugs/fence_returns_with_one_copy.md.
   command.add_flag("--restart-agents", plan.restart_agents, "Start an agent that dies again, empty")->needs(survive);
   command.add_option("--pid-file", plan.pid_file, "Keep the job's process ids and ports here, as JSON, while it runs")
       ->type_name("FILE");

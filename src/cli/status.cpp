@@ -26,6 +26,7 @@ int print_status(Options& options) {
 
 Action define_status(CLI::App& command) {
   const auto options = std::make_shared<Options>();
+  // For scripts; off because people read text. There is no gain to measure. journal/counters.md has what is shown.
   command.add_flag("--json", options->json, "Answer in JSON");
   command.add_option("--waits-over", options->least_wait, "Leave out shorter waits (default: 100ms)")
       ->type_name("TIME");

@@ -118,6 +118,8 @@ int run_top(Options& options) {
 Action define_top(CLI::App& command) {
   const auto options = std::make_shared<Options>();
   command.add_option("--interval", options->interval, "Between screens (default: 1s)")->type_name("TIME");
+  // For a screen to keep or paste; off because `top` is for watching. There is no gain to measure. journal/counters.md
+  // has what is shown.
   command.add_flag("--once", options->once, "Print one screen as plain text, as it does without a terminal");
   options->observer.define(command);
   return [options] { return run_top(*options); };

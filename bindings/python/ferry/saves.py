@@ -52,6 +52,7 @@ def load(path: str | os.PathLike, *, missing_ok: bool = False) -> Any:
     A global array comes back in this machine's byte order.
     """
     survival.collective(job.barrier)
+    # `missing_ok` is FERRY_SAVED_OPTIONAL: ferry.h says why it is off, and when to use it (journal/checkpoints.md).
     saved = survival.collective(OpenSave.open, path, optional=missing_ok, alone=False)
     if saved is None:
         return None

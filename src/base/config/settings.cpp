@@ -24,6 +24,8 @@ const SettingDefinition kDefinitions[] = {
     {"FERRY_MIRROR_WIDTH", &Settings::mirror_width, "16", "1..1024",
      "Over how many buddies a node's shards are mirrored. Wider repairs faster; narrower survives more double "
      "crashes."},
+    // `background` gains nothing now, so never set it. It let fences return with one whole copy, and is accepted only
+    // so that old job scripts still start. See journal/background-repair.md.
     {"FERRY_REPAIR", &Settings::repair, "wait", "background|wait",
      "Has no effect any more: operations always wait while their memory gets a new mirror."},
     {"FERRY_SHED", &Settings::shed, "on", "",
@@ -44,28 +46,50 @@ const SettingDefinition kDefinitions[] = {
      "Each rank's bounce buffers, which hold its gets in flight and its writes until they are mirrored."},
     {"FERRY_CACHE", &Settings::cache, "4GiB", "0B..1TiB",
      "The most that a node's cache of sealed segments may take. It grows to 1/8 of what the node exposes."},
+    // A limit leaves memory for other programs; that gain was not measured. It is off because ferry cannot know what
+    // they need, and a node that is full cannot take over mirrors. Set it on a shared machine. See
+    // journal/little-memory.md.
     {"FERRY_MEMORY", &Settings::memory, "0B", "0B..16TiB",
      "The most that a node may hold in segments and mirrors. 0B means whatever the machine has free."},
     {"FERRY_MERGE", &Settings::merge, "on", "",
      "Whether accumulates into the same range are added together before they travel, where that keeps their result."},
     {"FERRY_PACK", &Settings::pack, "auto", "auto|on|off",
      "Whether exact sums travel at the width that they need. auto packs where that saves more than it costs."},
+    // Takes load off the home of a hot block: on 64 machines a phase raised Halcyon from 278,000 to 346,000
+    // operations/s, in one run each (journal/hot-blocks-at-scale.md). It is off because it can round a sum that is
+    // beyond half its range. Turn it on for hot blocks whose sums are known to stay below that, as Halcyon does. See
+    // journal/bugs/partial_sum_leaves_range_alone.md.
     {"FERRY_PHASE_EXACT", &Settings::phase_exact, "off", "",
      "Whether exact floats collect in partial sums. Only for sums that stay within half their range."},
     {"FERRY_PHASE_NODES", &Settings::phase_nodes, "2", "2..1000000",
      "From how many nodes on an accumulate-only phase collects hot blocks on each node."},
+    // `one` needs neither etcd nor a folder that outlives every machine; no gain in speed was measured. It is off
+    // because the job then ends with machine 0. Choose it if that machine serves the shared folder anyway, and there is
+    // no --etcd. See journal/bugs/crash_of_machine_with_log.md.
     {"FERRY_KEEPERS", &Settings::keepers, "etcd", "etcd|one",
      "Who keeps the log of a job on several machines with --survive. With one, machine 0 alone does, in its memory."},
     {"FERRY_INTERFACE", &Settings::interface, "", "",
      "The network interface or IPv4 address that agents use in a job on several machines."},
     {"FERRY_PORT", &Settings::port, "0", "0..65535",
      "The port of a machine's first agent; further agents take the next ones. 0 lets the system choose."},
+    // Splitting lets one machine exercise agents and TCP; no gain in speed was measured. It is off because ranks of one
+    // node reach each other through shared memory. Set it to try several nodes on one machine. journal/armci.md has the
+    // start under MPI, but nothing on this setting.
     {"FERRY_RANKS_PER_NODE", &Settings::ranks_per_node, "0", "0..4096",
      "Under MPI, splits each machine into nodes of this many ranks. 0 makes each machine one node."},
+    // Lets one mpirun or srun start many small jobs; there is no speed to measure. It is off because that is usually
+    // the wrong launcher, and each copy would then compute alone without a word. Turn it on only if the copies are
+    // meant to share nothing. See journal/bugs/second_task_of_srun_is_not_refused.md.
     {"FERRY_SEPARATE_JOBS", &Settings::separate_jobs, "off", "",
      "Lets each copy that mpirun or srun starts be a job of its own, which is otherwise refused as a mistake."},
+    // Lets a job start where the limit cannot be lifted; there is no speed to measure. It is off because the kernel can
+    // then kill both holders of fenced data. Turn it on if the job stays far below the limit, or would end with any
+    // death, as under libarmci. See journal/bugs/time_limit_kills_unlaunched_agents.md.
     {"FERRY_ACCEPT_CPU_LIMIT", &Settings::accept_cpu_limit, "off", "",
      "Under MPI, lets a job of several nodes start under a hard ulimit -t, which can kill both holders of its memory."},
+    // `relaxed` sends fewer accumulates to hot blocks; the gain for libarmci was not measured. It is off because
+    // rounding then depends on the path. Choose it if many ranks add into the same blocks, and the last bits do not
+    // matter. journal/hot-blocks-at-scale.md has what merging does for Halcyon.
     {"FERRY_SUMS", &Settings::sums, "serial", "serial|relaxed",
      "For libarmci: relaxed lets floating-point accumulates merge, so that their rounding may vary."},
     {"FERRY_GIVE_UP", &Settings::give_up, "5min", "1ms..1000h",
