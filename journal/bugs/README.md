@@ -22,7 +22,6 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Holders that were wrongly given up go on answering their own ranks](given_up_holders_go_on.md)
 - [If both holders lose power, the job waits for an operator](last_holders_lose_power.md)
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
-- [A group that lies in lost memory takes one rank out of a Python `alloc` alone](lost_group_leaves_ranks_behind.md)
 - [A job without a launcher is let in though it will run out of descriptors](mpi_job_outgrows_descriptors.md)
 - [With FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
 - [A pause can have a task run again](pause_repeats_task.md)
@@ -197,6 +196,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A long pause of a last holder lost its data](long_pause_of_last_holder_loses_data.md)
 - [An argument in lost memory took one rank out of a Python collective alone](lost_argument_leaves_ranks_behind.md)
 - [A failed allocation turned some lost blocks into a lost segment](lost_blocks_without_heap.md)
+- [A group that lay in lost memory took one rank out of a Python `alloc` alone](lost_group_leaves_ranks_behind.md)
 - [Lost partial sums spoilt blocks that they were not for](lost_partial_sums_bar_saves.md)
 - [Lost partial sums spoilt their whole segment (K14)](lost_partial_sums_spoil_segment.md)
 - [An agent took the end of a filter, or of its machine's step, for the end of the job](lost_reader_ends_agent_in_cut.md)

@@ -11,8 +11,8 @@ collective for this one. So two ranks that each passed 100 got 1,100, and no err
 **Test.** `Bindings.PythonLossInAnArgument`.
 
 **Cost.** The other ranks get `ArgumentError`, not `Lost`. They get it even if that rank then exits, where they used to go on without it. A read
-that the program makes first still raises on its own rank alone, as in `allreduce(tile.sum())`. So does
-[a view that is passed as `group=`](lost_group_leaves_ranks_behind.md), which is still open. Speed was not measured.
+that the program makes first still raises on its own rank alone, as in `allreduce(tile.sum())`.
+[A view that is passed as `group=`](lost_group_leaves_ranks_behind.md) is refused. Speed was not measured.
 
 **Attack.** A reviewer who did not write it ran 14 more expressions with a lost argument. One rank still left `view + a`, `view @ a`, `tile + a` and
 `np.dot(tile, a)` alone, since the left operand read itself before the global array was asked. It now leaves that to the global array. The same happened with a

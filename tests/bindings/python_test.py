@@ -856,6 +856,11 @@ class LossInAnArgument(unittest.TestCase):
             self.assertRaises(ferry.Lost if me == 0 else ferry.ArgumentError, ferry.alloc, view, group=[0, 1])
             with ferry.alloc(1 + me, group=[0, 1]) as second:
                 self.assertEqual(second[1].shape, (2,))
+            for values in view, tile, a:  # Lost or not, they are refused alike.
+                for group in values, [values, 1]:
+                    self.assertRaisesRegex(TypeError, "read it first", ferry.alloc, 1, group=group)
+            self.assertRaisesRegex(TypeError, "read it first", ferry.alloc, 1, group=[view[0], 1])
+            ferry.alloc(1, group=np.arange(2)).free()
             with contextlib.suppress(ferry.Lost):
                 block.__exit__(None, None, None)
 

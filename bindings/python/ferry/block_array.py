@@ -90,6 +90,10 @@ def caught_up(values):
     return values
 
 
+def is_in_an_open_block(values):
+    return isinstance(values, BlockArray) and id(root_of(values)) in open_copies
+
+
 def detached(array):
     """For a write in several steps. Each shows in the open blocks, and must not change what the next one sends."""
     is_in_a_block = any(np.may_share_memory(array, copy.array) for copy in list(open_copies.values()))

@@ -14,9 +14,11 @@ from numpy.typing import DTypeLike
 
 from . import _c, job
 from ._c import lib
+from .block_array import is_in_an_open_block
 from .errors import check
+from .read_only import Collective
 from .remote import RemoteArray, strides_of
-from .values import NoValue
+from .values import NoValue, RemoteValues
 
 
 class Segment(NoValue):
@@ -89,13 +91,26 @@ def layout(shape, dtype):
     return shape, dtype, nbytes
 
 
+def _members(group):
+    """A rank that cannot read them could not tell the others that it has left the call. So they may never lie in
+    memory that can be lost, whether it has been or not."""
+    def local(values):
+        if isinstance(values, (RemoteValues, Collective)) or is_in_an_open_block(values):
+            raise TypeError("a group cannot lie in ferry's memory, which may be lost: read it first, and pass a list")
+        return values
+
+    ranks = [_c.integer(local(member)) for member in local(group)]
+    return (ctypes.c_int * len(group))(*ranks)
+
+
 def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: bool = True, sums: str = "serial",
           quantum: float = 0.0, group: Sequence[int] | None = None) -> Segment:
     """Collective, among all ranks or those in `group`. Returns a Segment of zeros. Ranks may differ in shape[0].
 
     `sums` is "serial", "relaxed" or "exact", which rounds to multiples of `quantum`: see ferry_sums in ferry.h.
+    `group` cannot be a remote view, a global array or the array of an open block.
     """
-    ranks = None if group is None else (ctypes.c_int * len(group))(*map(_c.integer, group))
+    ranks = None if group is None else _members(group)
     with job.reading_arguments(ranks):
         shape, dtype, nbytes = layout(shape, dtype)
         options = _c.AllocOptions(ctypes.sizeof(_c.AllocOptions), not mirrored, _c.choice(sums, _c.SUMS), quantum)
