@@ -40,7 +40,6 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Third copy stops healthy memory](third_copy_stops_healthy_memory.md)
 - [Two of three members die together](two_members_die_together.md)
 - [A launcher that never reaches its etcd again waits for good](unreachable_etcd_is_waited_for.md)
-- [A wait for another thread's access can be followed by a whole timeout](wait_for_access_adds_timeout.md)
 - [One answer gives a withheld get another whole timeout](withheld_get_gets_second_timeout.md)
 
 ## Mended, in whole or as far as the page says
@@ -389,6 +388,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A save whose last sync had failed replaced the earlier one](unsynced_manifest_replaces_save.md)
 - [A stride that is not used failed a pool](unused_stride_fails_pool.md)
 - [A speed test that measured nothing kept a mended node idle](void_test_keeps_node_shed.md)
+- [A wait for another thread's access could be followed by a whole timeout](wait_for_access_adds_timeout.md)
 - [A wait for buffers did not time out](wait_for_room_never_ends.md)
 - [A thread that waited behind another watched the wrong shard](waiter_watches_wrong_shard.md)
 - [A long repair ended every rank's loop over a pool](waiting_for_repair_ends_pool.md)

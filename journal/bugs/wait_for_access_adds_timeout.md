@@ -1,11 +1,16 @@
-# Open: a wait for another thread's access can be followed by a whole timeout
+# A wait for another thread's access could be followed by a whole timeout
 
 **How it showed.** In storm 61010 of the check, an accumulate was refused after 11.9 s, with a timeout of 6 s. Its status was true.
 Another thread was ending an access to the same mirrored bytes, behind the rank's stuck writes to unmirrored memory of a silent node.
+The author of the fix found the reverse too: an access that began behind another thread's stuck write.
 
-**Cause.** While the call waits for that thread, `Accesses::Turn::await` takes answers to other ranks' writes to that part for progress.
-Its own wait behind the stuck writes then begins with a whole timeout.
+**Cause.** While a call waited for that thread, it took answers to other ranks' writes to that part for progress.
+Its own wait behind the stuck writes then began with a whole timeout.
 
-**Fix.** None was tried. The wait for a turn could share the clock of the call ahead.
+**Fix.** If any thread of the rank times out during such a wait, all of the wait counts as a silence (`WaitForThread`).
+So the call's later waits have only what is left of its timeout, unless they are for the shard that has answered.
 
-**Test.** [`open.wait_for_access_adds_timeout`](../../tests/open/wait_for_access_adds_timeout.sh), which is expected to fail.
+**Test.** `PausedNodes.ACallBehindAThreadsStuckAccessHasOneTimeout` and `PausedNodes.AnAccessBehindAThreadsStuckWriteHasOneTimeout`.
+
+**Cost.** The thread that timed out may have been waiting for another target. A later wait then has less time than before, but at least
+an eighth of the timeout, and the call as a whole has all of it. That eighth also adds up over threads that queue for the same bytes.

@@ -530,5 +530,41 @@ TEST(PausedNodes, AWaitForTheirBuffersEndsThoughAnotherThreadGetsAnswers) {
   job.on_all([] { EXPECT_OK(patiently(ferry_barrier)); });
 }
 
+// Rank 0's writes to the unmirrored memory of a paused node are stuck, and so is a thread's call that must follow them.
+// That is for mirrored memory, which has moved and answers rank 1 all the while. A call behind it has one timeout.
+void expect_one_timeout_behind_a_thread(bool ends_an_access) {
+  Job job({3, 2, {"FERRY_TIMEOUT=4s", "FERRY_EXPEL=1h"}});
+  const ferry_address word = {job.allocate(4 * KiB), 4, 0}, beside = {word.segment, 4, 2 * KiB};
+  const ferry_address stuck = {job.allocate(4 * MiB, {.unmirrored = true}), 4, 0};
+  job.pause_node(2);
+  job.on(0, [=] { put(word, 1), flush(4); });
+  job.start(1, [=] {
+    for (; get({word.segment, 1, 0}) == 0; std::this_thread::sleep_for(20ms)) put(beside, 1);
+  });
+  job.on(0, [=] {
+    void* stores = nullptr;
+    if (ends_an_access) EXPECT_OK(patiently([&] { return ferry_access_begin(word, 8, FERRY_WRITE, &stores); }));
+    const std::vector<std::byte> data(ends_an_access ? 64 * KiB : 4 * MiB);
+    while (ferry_put(stuck, data.data(), data.size(), nullptr) == FERRY_OK) continue;
+    const auto add = [&] { return ferry_accumulate(word, data.data(), 8, FERRY_INT64, nullptr, nullptr); };
+    std::jthread ahead([&] { EXPECT_NE(ends_an_access ? ferry_access_end(stores) : add(), FERRY_OK); });
+    std::this_thread::sleep_for(200ms);
+    const auto start = std::chrono::steady_clock::now();
+    void* loads = nullptr;
+    if (ends_an_access)
+      EXPECT_NE(add(), FERRY_OK);
+    else if (ferry_access_begin(word, 8, FERRY_READ, &loads) == FERRY_OK)
+      EXPECT_OK(ferry_access_end(loads));
+    EXPECT_LT(std::chrono::steady_clock::now() - start, 7s);
+  });
+  job.on(2, [=] { put({word.segment, 1, 0}, 1), flush(1); });
+  job.finish(1);
+  job.resume(2);
+  job.on_all([] { EXPECT_OK(patiently(ferry_barrier)); });
+}
+
+TEST(PausedNodes, ACallBehindAThreadsStuckAccessHasOneTimeout) { expect_one_timeout_behind_a_thread(true); }
+TEST(PausedNodes, AnAccessBehindAThreadsStuckWriteHasOneTimeout) { expect_one_timeout_behind_a_thread(false); }
+
 }  // namespace
 }  // namespace ferry::test

@@ -10,6 +10,7 @@ namespace {
 // A thread has a task if these two are equal.
 constinit std::atomic<std::uint64_t> era = 1;
 [[gnu::tls_model("initial-exec")]] constinit thread_local std::uint64_t era_of_task = 0;
+constinit std::atomic<std::uint64_t> timeouts = 0;  // Grows whenever a thread has used up all of FERRY_TIMEOUT.
 
 bool store_may_be_paused(const Attachment& attachment) {
   const Instant now = Clock::now(), until = attachment.memory().header().in_job_until;
@@ -34,8 +35,22 @@ void Patience::begin_task() { era_of_task = era; }
 void Patience::end_task() { era_of_task = 0; }
 void Patience::end_all_tasks() { ++era; }
 
+WaitForThread::WaitForThread() : began_(Clock::now()), timeouts_before_(timeouts) {}
+
+WaitForThread::~WaitForThread() {
+  Duration& longest = Silence::call_.longest_silence;
+  if (timeouts != timeouts_before_) longest = std::max(longest, Clock::now() - began_);
+}
+
 Duration Silence::extend(const Attachment& attachment, ShardId shard, Awaiting awaiting, Duration step,
                          Duration limit) {
+  const Duration used = measure(attachment, shard, awaiting, step, limit);
+  if (used >= attachment.settings().timeout) ++timeouts;
+  return used;
+}
+
+Duration Silence::measure(const Attachment& attachment, ShardId shard, Awaiting awaiting, Duration step,
+                          Duration limit) {
   if (limit == Duration::max()) return {};
   if (call_.awaited != nullptr) *call_.awaited = shard;
   const RankEntry& entry = attachment.memory().entry(owner_of(shard));

@@ -35,6 +35,7 @@ class Silence {
   void end() { length_ = earlier_ = {}; }
 
  private:
+  friend class WaitForThread;
   struct Call {
     Duration longest_silence;
     std::optional<ShardId> answered_last;
@@ -43,9 +44,24 @@ class Silence {
   };
   [[gnu::tls_model("initial-exec")]] static inline constinit thread_local Call call_{};
 
+  Duration measure(const Attachment& attachment, ShardId shard, Awaiting awaiting, Duration step, Duration limit);
+
   Duration length_{}, earlier_{};
   std::optional<std::uint32_t> news_, queue_news_;  // Those of RankEntry, once this has begun.
   bool has_seen_repair_ = false;
+};
+
+// A wait for another thread's call on some shard. That call may be stuck at a second shard, while the first answers
+// others. So if a thread has given up meanwhile, all of the wait counts as a silence that this call has sat through.
+class WaitForThread {
+ public:
+  WaitForThread();
+  WaitForThread(const WaitForThread&) = delete;
+  ~WaitForThread();
+
+ private:
+  const Instant began_;
+  const std::uint64_t timeouts_before_;
 };
 
 // While one of these exists, its thread waits without limit for memory that awaits a holder. That ends at the latest
