@@ -1,7 +1,7 @@
 ! What can be trusted about an array that the caller has passed to an ordinary procedure.
 !
 ! By the standard, everything. But gfortran passes a packed copy of atoms%charge, and sometimes a wrong address for a
-! section of a pointer to it. journal/fortran-sections.md has what it does with each kind of section.
+! section of a pointer to it, or for its transpose. journal/fortran-sections.md has what it does with each kind.
 module ferry_arrays
   use, intrinsic :: iso_c_binding, only: c_associated, c_int64_t, c_loc, c_ptr
   implicit none
@@ -11,8 +11,9 @@ module ferry_arrays
 #ifdef __GFORTRAN__
   ! These are in sections.cpp, since only gfortran's own descriptor has the answers.
   interface
-    logical function ferry_fortran_points_to_components(values)
+    logical function ferry_fortran_points_to_components(values, element_bytes)
       type(*), intent(in) :: values(..)
+      integer, intent(in) :: element_bytes
     end function
     logical function ferry_fortran_looks_packed(values)
       type(*), intent(in) :: values(..)
@@ -23,11 +24,12 @@ module ferry_arrays
 contains
 
   ! Negative if the array must be refused: its size is unknown, or its address may be wrong.
-  integer(c_int64_t) function count_of(values)
+  integer(c_int64_t) function count_of(values, element_bytes)
     type(*), intent(in) :: values(..)
+    integer, intent(in) :: element_bytes  ! Of the declared type.
     count_of = size(values, kind=c_int64_t)
 #ifdef __GFORTRAN__
-    if (ferry_fortran_points_to_components(values)) count_of = -1
+    if (ferry_fortran_points_to_components(values, element_bytes)) count_of = -1
 #endif
   end function
 

@@ -15,10 +15,12 @@
 !  - ferry_start_put, ferry_start_get and ferry_start_accumulate return a request. Their array must be a variable that
 !    could be assigned to, and should be declared `asynchronous`.
 !    gfortran passes a packed copy of components such as atoms%charge, so their request completes before it is returned.
-!  - Four faults of gfortran 12 remain. It cannot compile z%im as the array of a call: use an associate name. A pointer
+!  - Five faults of gfortran 12 remain. It cannot compile z%im as the array of a call: use an associate name. A pointer
 !    to components that was set in another procedure may arrive with a wrong address, so it gives FERRY_ERR_ARGUMENT:
 !    pass the components themselves. So does the empty a(n + 2:n), which looks like an array of assumed size.
-!    The fourth is silent: an associate name for such a pointer, or for a section of it, stands for the wrong elements, in
+!    So does transpose(cells%charge), which arrives as the cells themselves: write (transpose(cells%charge)), a copy.
+!    That is not noticed if `cells` is a polymorphic dummy argument whose declared type has no other component.
+!    The fifth is silent: an associate name for such a pointer, or for a section of it, stands for the wrong elements, in
 !    plain Fortran too. No call can tell, so it moves those. Never make such a name. The same goes for a name or a pointer
 !    for a section of a name for components, and for components of a polymorphic array: pass the components themselves.
 !  - As in C, ranks count from 0, and so do offsets, which are in bytes.

@@ -189,9 +189,10 @@ struct GfortranArray {
 }  // namespace
 
 // The next two are for arrays.F90. gfortran 12 finds the start of p(2:3) as if the span were an element's size, and
-// nothing shows whether this is such a section or all of p.
-extern "C" int ferry_fortran_points_to_components_(const GfortranArray* values) {
-  return values->rank > 0 && std::size_t(values->span) != values->element_bytes;
+// nothing shows whether this is such a section or all of p. For transpose(atoms%charge) it passes the atoms
+// themselves, and nothing shows which component was meant. So the descriptor's own size of an element proves nothing.
+extern "C" int ferry_fortran_points_to_components_(const GfortranArray* values, const int* element_bytes) {
+  return values->rank > 0 && (values->span != *element_bytes || values->element_bytes != std::size_t(*element_bytes));
 }
 
 // gfortran numbers the elements of a packed copy from 0, and those of the caller's own array from 1.

@@ -118,7 +118,7 @@ contains
     ELEMENT, intent(in) :: values(..)
     integer, intent(in), optional :: within(:)
     integer, intent(out), optional :: stat
-    call c_section_put(to, values, count_of(values), c_null_ptr, within, stat)
+    call c_section_put(to, values, count_of(values, element_bytes), c_null_ptr, within, stat)
   end subroutine
 
   subroutine typed_get(values, from, within, stat)
@@ -126,7 +126,7 @@ contains
     type(ferry_address), intent(in) :: from
     integer, intent(in), optional :: within(:)
     integer, intent(out), optional :: stat
-    call c_section_get(values, count_of(values), from, c_null_ptr, within, stat)
+    call c_section_get(values, count_of(values, element_bytes), from, c_null_ptr, within, stat)
   end subroutine
 
   subroutine typed_accumulate(to, values, scale, within, stat)
@@ -139,7 +139,7 @@ contains
     type(patience) :: wait
     wait = begin_task_wait()
     do
-      call c_section_accumulate(to, values, count_of(values), c_null_ptr, scale, within, status)
+      call c_section_accumulate(to, values, count_of(values, element_bytes), c_null_ptr, scale, within, status)
       if (.not. must_accumulate_again(status, stat, wait)) exit
     end do
     call report(status, stat)
@@ -152,7 +152,7 @@ contains
     type(ferry_request), intent(out), target :: request
     integer, intent(in), optional :: within(:)
     integer, intent(out), optional :: stat
-    call c_section_put(to, values, count_of(values), request_for(values, request), within, stat)
+    call c_section_put(to, values, count_of(values, element_bytes), request_for(values, request), within, stat)
   end subroutine
 
   subroutine typed_start_get(values, from, request, within, stat)
@@ -161,7 +161,7 @@ contains
     type(ferry_request), intent(out), target :: request
     integer, intent(in), optional :: within(:)
     integer, intent(out), optional :: stat
-    call c_section_get(values, count_of(values), from, request_for(values, request), within, stat)
+    call c_section_get(values, count_of(values, element_bytes), from, request_for(values, request), within, stat)
   end subroutine
 
   subroutine typed_start_accumulate(to, values, request, scale, within, stat)
@@ -175,7 +175,8 @@ contains
     type(patience) :: wait
     wait = begin_task_wait()
     do
-      call c_section_accumulate(to, values, count_of(values), request_for(values, request), scale, within, status)
+      call c_section_accumulate(to, values, count_of(values, element_bytes), request_for(values, request), scale, &
+        within, status)
       if (.not. must_accumulate_again(status, stat, wait)) exit
     end do
     call report(status, stat)
@@ -192,7 +193,7 @@ contains
     ELEMENT, intent(inout) :: values(..)
     integer, intent(in) :: reduction
     integer, intent(out), optional :: stat
-    call c_section_allreduce(values, count_of(values), reduction, stat)
+    call c_section_allreduce(values, count_of(values, element_bytes), reduction, stat)
   end subroutine
 
   subroutine typed_saved_read(saved, position, rank, offset, values, stat)
@@ -201,7 +202,8 @@ contains
     integer(c_size_t), intent(in) :: offset
     ELEMENT, intent(inout) :: values(..)
     integer, intent(out), optional :: stat
-    call c_section_saved_read(handle_of(saved), position - 1, rank, offset, values, count_of(values), stat)
+    call c_section_saved_read(handle_of(saved), position - 1, rank, offset, values, &
+      count_of(values, element_bytes), stat)
   end subroutine
 
   ! A count that no memory could hold gives a size that the library refuses, and not one that has wrapped around.

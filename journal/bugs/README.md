@@ -15,6 +15,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [Fence returns with one copy](fence_returns_with_one_copy.md)
 - [An associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
+- [The transpose of a polymorphic argument's only component has the wrong elements](fortran_transposed_polymorphic.md)
 - [With almost no memory left, one paused mirror holds up transfers to healthy nodes](full_machine_blocks_healthy_nodes.md)
 - [A machine that stays out of memory can have its agents killed](full_machine_kills_agents.md)
 - [A get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
@@ -121,6 +122,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A refused accumulate still stopped a Fortran pool](fortran_refused_accumulate_stops_task.md)
 - [A Fortran section that ran backwards ended its rank when memory was short](fortran_section_ends_rank.md)
 - [A pause stopped a Fortran pool](fortran_task_stops_in_pause.md)
+- [A Fortran put of transposed components moved another component](fortran_transposed_components.md)
 - [A write access to a freed segment kept a node from being drained](freed_access_blocks_drain.md)
 - [A freed part stayed for ever](freed_part_stays_for_ever.md)
 - [With /dev/shm full, one crash ended the job](full_dev_shm_ends_members.md)

@@ -19,6 +19,7 @@ program fortran_test
   call patches()
   call components()
   call sections_of_pointers()
+  call transposed_components()
   call sections()
   call ordinary_arrays()
   call requests()
@@ -215,6 +216,40 @@ contains
     call ferry_start_get(plain(::2), ferry_at(segment, ieor(me, 2)), request)
     call expect(request%id /= 0, 'a request with gaps that does not block')
     call ferry_wait(request)
+  end subroutine
+
+  subroutine transposed_components()
+    type cell
+      real(real64) :: mass = -1, charge = 0, place(3) = 0
+    end type
+    type(cell) :: cells(2, 3)
+    complex(real64) :: z(2, 3)
+    real(real64) :: plain(2, 3)
+    integer :: stat
+    plain = reshape([1, 2, 3, 4, 5, 6], shape(plain))
+    cells%charge = plain
+    cells%place(2) = plain
+    z = cmplx(-1, plain, real64)
+    call ferry_fill(there, 6_int64, 0d0)
+    call ferry_put(there, transpose(cells%charge), stat=stat)
+    call expect_transposed_or_refused(stat)
+    call ferry_accumulate(there, transpose(cells%place(2)), stat=stat)
+    call expect_transposed_or_refused(stat)
+    call ferry_put(there, transpose(z%im), stat=stat)
+    call expect_transposed_or_refused(stat)
+    call ferry_put(there, (transpose(cells%charge)))
+    call expect_transposed_or_refused(FERRY_OK)
+    call ferry_accumulate(there, transpose(plain))
+    call expect_transposed_or_refused(FERRY_OK)
+  end subroutine
+
+  subroutine expect_transposed_or_refused(stat)
+    integer, intent(in) :: stat
+    real(real64) :: found(6)
+    call ferry_get(found, there)
+    call expect(stat == FERRY_OK .or. stat == FERRY_ERR_ARGUMENT, 'the status of a transpose')
+    call expect(all(found == merge([1, 3, 5, 2, 4, 6], 0, stat == FERRY_OK)), 'a transpose')
+    call ferry_fill(there, 6_int64, 0d0)
   end subroutine
 
   subroutine through_pointer_to(values)
