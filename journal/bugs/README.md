@@ -304,6 +304,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A refused access later undid another rank's stores](refused_access_undoes_others_stores.md)
 - [A refused allocation kept the part of a rank that died in it](refused_allocation_keeps_room.md)
 - [A refused call hid a lost write from the next flush](refused_call_hides_lost_write.md)
+- [A replaced machine that came back deposed its replacement](restarted_agent_deposes_replacement.md)
 - [A machine that failed to rejoin ended the running job](rejoin_aborts_running_job.md)
 - [A machine that rejoined before the job had started made it hang](rejoin_before_start_hangs.md)
 - [A machine that rejoined waited for its old port, and did not say so](rejoiner_waits_for_its_port.md)

@@ -67,6 +67,7 @@ Supervisor::Supervisor(const Plan& plan, Command rank_command, std::string agent
       janitor_(janitor),
       store_(plan, janitor.scratch(), [&] { return signals.stop_request() != 0; }),
       config_(common_config(plan, store_)),
+      secret_(store_.secret(), plan.job),
       view_(config_.node_of),
       farewells_(plan),
       outcome_(plan, farewells_),
@@ -80,8 +81,10 @@ void Supervisor::start_all() {
   for (std::uint32_t i = 0; i < plan_.nodes && !signals_.stop_request(); ++i) {
     const NodeId id{raw(plan_.first_node()) + i};
     // If the node has never joined, the empty agent would pass for the one with the ranks. Otherwise this is void.
-    if (plan_.rejoin)
+    if (plan_.rejoin) {
       store_.append({.kind = EventKind::agent_exited, .subject = id, .subject_incarnation = kNeverStarted});
+      to_replace_.try_emplace(id);
+    }
     Node& node = start_agent(id);
     for (std::uint32_t local_rank = 0; local_rank < plan_.ranks_per_node && !plan_.rejoin; ++local_rank) {
       const Rank rank{raw(plan_.first_rank(node.id())) + local_rank};
@@ -113,18 +116,13 @@ void Supervisor::restart_agents() {
   if (ending_ || warning_ || is_finished()) restarts_.clear();
   bool restarted = false;
   for (const auto& [node, due] : std::exchange(restarts_, {})) {
-    // A new agent would depose the other launcher's, which that would then start again, and so on for ever.
-    const bool is_taken_over = view_.is_live(node) && !incarnations_.contains(view_.node(node).incarnation);
-    if (is_taken_over && taken_over_.insert(node).second)
-      spdlog::warn("another launcher has started an agent for node {}; this one stands by while that lives", raw(node));
-    if (is_taken_over || Clock::now() < due) {
+    if (is_taken_over(node) || Clock::now() < due) {
       restarts_[node] = due;
       continue;
     }
     try {
       spdlog::warn("starting an empty agent for node {}", raw(node));
       start_agent(node).finish_starting();
-      taken_over_.erase(node);
       restarted = true;
     } catch (const std::system_error& error) {
       spdlog::warn("{}; the job goes on without it for now", error.what());
@@ -132,6 +130,43 @@ void Supervisor::restart_agents() {
     }
   }
   if (restarted) write_pid_file();
+}
+
+bool Supervisor::is_taken_over(NodeId node) const {
+  return view_.is_live(node) && !incarnations_.contains(view_.node(node).incarnation);
+}
+
+// An agent joins only once the log has the end of the one before it. If that one's launcher has died too, it
+// is for --rejoin to report it.
+void Supervisor::check_places() {
+  if (ending_ || is_finished()) return;
+  for (auto next = to_replace_.begin(); next != to_replace_.end();) {
+    const NodeId id = next->first;
+    const Incarnation holder = view_.node(id).incarnation;
+    using enum Predecessor::Fate;
+    const auto fate = incarnations_.contains(holder) ? alive : next->second.call(view_, id, secret_);
+    if (fate == gone) store_.append({.kind = EventKind::agent_exited, .subject = id, .subject_incarnation = holder});
+    next = fate == alive ? to_replace_.erase(next) : std::next(next);
+  }
+
+  const auto has_agent_for = [&](NodeId id) {
+    return std::ranges::any_of(nodes_, [&](const Node& node) { return node.id() == id && !node.lost_at; });
+  };
+  for (std::uint32_t i = 0; i < plan_.nodes; ++i) {
+    const NodeId id{raw(plan_.first_node()) + i};
+    if (!is_taken_over(id) || to_replace_.contains(id) || !(restarts_.contains(id) || has_agent_for(id)))
+      taken_over_.erase(id);
+    else if (taken_over_.insert(id).second)
+      spdlog::warn("another launcher has started an agent for node {}; this one stands by while that lives", raw(id));
+  }
+}
+
+// An agent's join may reach the log after the report of its death, which was then void.
+void Supervisor::on_join(const Event& join) {
+  pid_file_is_stale_ |= plan_.is_here(join.author);
+  const auto runs = [&](const Node& node) { return node.incarnation() == join.incarnation && node.has_agent(); };
+  if (incarnations_.contains(join.incarnation) && std::ranges::none_of(nodes_, runs) && !is_finished())
+    store_.append({.kind = EventKind::agent_exited, .subject = join.author, .subject_incarnation = join.incarnation});
 }
 
 // Nobody expels a node that has never joined, so the job would wait for it for ever.

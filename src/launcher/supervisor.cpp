@@ -80,9 +80,10 @@ void Supervisor::step() {
   reap();
   check_arrivals();
   check_deserters();
+  check_places();
   restart_agents();
   // Empty agents would be started for ever, or those of another launcher waited for.
-  if (plan_.restart_agents && plan_.machines > 1 && view_.started() && !is_finished() &&
+  if ((plan_.restart_agents || !taken_over_.empty()) && plan_.machines > 1 && view_.started() && !is_finished() &&
       !(nodes_.empty() && restarts_.empty()) && std::ranges::none_of(nodes_, &Node::has_ranks))
     look_for_others();
   store_.offer_to_keep(view_);
@@ -166,7 +167,7 @@ void Supervisor::read_log() {
 void Supervisor::on_event(const Event& event) {
   switch (event.kind) {
     case EventKind::join:
-      pid_file_is_stale_ |= plan_.is_here(event.author);
+      on_join(event);
       break;
     case EventKind::expel:
       on_expel(event);

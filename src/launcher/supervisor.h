@@ -9,6 +9,7 @@
 #include "launcher/neighbours.h"
 #include "launcher/node.h"
 #include "launcher/outcome.h"
+#include "launcher/predecessor.h"
 #include "launcher/signals.h"
 
 namespace ferry {
@@ -27,6 +28,9 @@ class Supervisor {
   void start_all();
   Node& start_agent(NodeId id);
   void restart_agents();
+  bool is_taken_over(NodeId node) const;
+  void check_places();
+  void on_join(const Event& join);
   void check_arrivals();
   void write_pid_file();
 
@@ -73,6 +77,7 @@ class Supervisor {
   Janitor& janitor_;
   JobStore store_;
   AgentConfig config_;
+  const Secret secret_;
   View view_;
   Farewells farewells_;
   Neighbours neighbours_{plan_};
@@ -88,8 +93,9 @@ class Supervisor {
   };
   std::list<Remains> remains_;
   std::map<NodeId, Instant> restarts_;
-  std::set<Incarnation> incarnations_;  // Of all the agents that this launcher has started.
-  std::set<NodeId> taken_over_;         // These have another launcher's agent, and the user has been told.
+  std::set<Incarnation> incarnations_;        // Of all the agents that this launcher has started.
+  std::set<NodeId> taken_over_;               // These have another launcher's agent, and the user has been told.
+  std::map<NodeId, Predecessor> to_replace_;  // By --rejoin, until the node has an agent of ours or one that answers.
   std::map<NodeId, nlohmann::json> pid_records_;
   bool pid_file_is_stale_ = true;
 

@@ -323,15 +323,58 @@ TEST_F(Folder, ALauncherThatStandsByDoesNotOutliveTheJob) {
   count = 2, has_etcd = true;
   const std::string options = "--survive --restart-agents";
   start_all(options, kQuick);
-  start(1, options + " --rejoin", kQuick);
-  const auto stands_by = [&](int index) {
-    return machines[index].output().find("another launcher") != std::string::npos;
-  };
-  await("one to stand by", [&] { return stands_by(1) || stands_by(2); });
-  const int idle = stands_by(1) ? 1 : 2;
-  await("its node to go", [&] { return machines[idle].processes() <= 2; });
-  for (int other : {0, 3 - idle}) machines[other].signal(SIGKILL);
-  machines[idle].expect_end(1, "what became of the job is not known");
+  machines[1].signal(SIGSTOP);
+  machines[1].signal_node(0, SIGKILL);
+  start(1, options + " --rejoin", kQuick).node(0);
+  machines[1].signal(SIGCONT);
+  machines[1].await_output("another launcher");
+  start(1, "--survive --rejoin", kQuick).await_output("another launcher");  // This one has an agent, which waits.
+  for (int other : {0, 2}) machines[other].signal(SIGKILL);
+  for (int idle : {1, 3}) machines[idle].expect_end(1, "what became of the job is not known");
+}
+
+// The script holds the agent up, as a pause or a cut would.
+TEST_F(Folder, ARestartedAgentThatComesLateWaitsWhileItsReplacementLives) {
+  const Scratch scratch;
+  const std::string script = scratch.write(
+      "agent", fmt::format("#!/bin/sh\nwhile test -e {}; do sleep 0.02; done\nexec {}\n", scratch / "hold",
+                           (fs::path(FERRY_PROGRAM).parent_path() / "ferry-agent").string()));
+  fs::permissions(script, fs::perms::owner_all);
+  for (int machine : {0, 1}) start(machine);
+  Launcher& old = start(2, "--survive --restart-agents", "FERRY_AGENT=" + script);
+  await_ranks(old, 2, 2);
+  scratch.write("hold", "");
+  old.signal_node(0, SIGKILL);
+  old.await_output("starting an empty agent");
+  Launcher& replacement = start(2, "--survive --rejoin");
+  replacement.node(0);
+  fs::remove(scratch / "hold");
+  std::this_thread::sleep_for(2s);
+  ASSERT_THAT(replacement.output(), Not(HasSubstr("without this node")));
+
+  replacement.signal_agent(0, SIGKILL);
+  old.node(0);
+  expect_success_on({0, 1, 2});
+}
+
+TEST_F(Folder, ARejoinIsVoidForAnAgentThatAnswers) {
+  start_all();
+  Launcher& second = start(2, "--survive --rejoin");
+  second.await_output("another launcher");
+  std::this_thread::sleep_for(1s);
+  expect_success_on({0, 1, 2, 3});
+  machines[2].expect_end(0, "rank 2 is done");
+}
+
+TEST_F(Folder, ARejoinReplacesASilentAgentBeforeItIsExpelled) {
+  start_all("--survive", "FERRY_EXPEL=600s");
+  machines[2].signal(SIGSTOP);
+  machines[2].signal_node(0, SIGSTOP);
+  start(2, "--survive --rejoin").node(0);
+  machines[2].signal_node(0, SIGCONT);
+  machines[2].signal(SIGCONT);
+  machines[2].await_output("node 2 has been expelled");
+  expect_success_on({0, 1, 3});
 }
 
 TEST_F(Folder, MachinesThatDisagreeSaySo) {

@@ -8,7 +8,11 @@ Cluster::Cluster(const Config& config, std::uint64_t seed, bool tracing)
   const Layout& layout = view().layout();
   memory_is_short = false;
   on_expelled = [this](Agent& agent) { on_expelled_agent(agent); };
-  store.on_change = [this](const Event& event, const View& before) { on_view_change(event, before); };
+  store.on_change = [this](const Event& event, const View& before) {
+    on_view_change(event, before);
+    if (event.kind == EventKind::join && event.incarnation != agent(event.author).incarnation)
+      clear_place(event.author);
+  };
   machines.resize(layout.nodes());
   for (std::uint32_t index = 0; index < layout.nodes(); ++index) {
     const NodeId node{index};
@@ -184,7 +188,14 @@ void Cluster::restart(NodeId node) {
   // A launcher's own events keep their order, so the first agent's end is in the log before a second can join.
   if (!machine.agents.empty() && (agent(node).is_running() || view().node(node).state == NodeState::absent)) return;
   world.trace("an agent starts on n{}", raw(node));
+  clear_place(node);
   machine.agents.push_back(std::make_unique<Agent>(*this, node));
+}
+
+// A new agent waits until its launcher has reported the end of an earlier one that is live in the view.
+void Cluster::clear_place(NodeId node) {
+  for (const auto& earlier : machines[raw(node)].agents)
+    if (view().is_live(node, earlier->incarnation)) announce(*earlier, EventKind::agent_exited);
 }
 
 void Cluster::heal() {

@@ -64,6 +64,7 @@ class Cluster : public Surroundings {
   void end_agent(Agent& agent, Agent::End how, Duration lingering);
   void call_operator(Agent& dead);
   void announce(const Agent& agent, EventKind kind);
+  void clear_place(NodeId node);
   void on_expelled_agent(Agent& agent);
   void on_view_change(const Event& event, const View& before);
   void check_holders(Rank rank, const Placement& placement);

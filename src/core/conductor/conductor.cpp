@@ -55,8 +55,9 @@ void Conductor::on_confirmed(Instant asked) {
   const Duration gap = outbox_.now() - std::exchange(answered_at_, outbox_.now());
   if (gap >= view_.rules().lease / 8) answer_gaps_ = {gap, answer_gaps_[0]};
   confirmed_at_ = std::max(confirmed_at_, asked);
-  // A restarted agent's first join was void: it did not know of its predecessors.
-  if (!joined_ && join_.epoch != view_.node(self_).joins) {
+  // A restarted agent's first join was void: it did not know of its predecessors. It waits while the node has a live
+  // agent, which may have come since this one was started, and hold the last copy of a shard.
+  if (!joined_ && !view_.is_live(self_) && join_.epoch != view_.node(self_).joins) {
     join_.epoch = view_.node(self_).joins;
     outbox_.propose(join_);
   }

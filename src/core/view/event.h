@@ -14,7 +14,7 @@ namespace ferry {
 
 enum class EventKind : std::uint32_t {
   // Appended by agents, and void unless (author, incarnation) is a live agent.
-  join,         // The author has started. An earlier agent of its node has thereby failed.
+  join,         // The author has started. It waits with this until any earlier agent of its node has failed.
   expel,        // `subject` has been silent for too long. Void if it holds the last copy of a shard, or if
                 // `epoch` is not the author's NodeInfo::neighbours_expelled.
   rank_failed,  // `rank` exited without finalising, and its node has delivered all that it wrote.

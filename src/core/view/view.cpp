@@ -86,8 +86,8 @@ bool View::apply(const Event& event) {
   return effective;
 }
 
-// `epoch` says how many agents of the node the author saw join before it, so that a repeated join cannot depose its
-// successor.
+// `epoch` says how many agents of the node the author saw join before it, so that a join that is late or repeated
+// cannot depose an agent that has come meanwhile.
 bool View::join(const Event& event) {
   if (raw(event.author) >= nodes_.size() || event.epoch != node(event.author).joins) return false;
   NodeInfo& info = nodes_[raw(event.author)];

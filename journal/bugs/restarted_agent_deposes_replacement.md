@@ -1,0 +1,23 @@
+# A replaced machine that came back deposed its replacement
+
+**How it showed.** A tester of the operator's tools found it. Under `--restart-agents`, two machines were cut off in turn, and the agent of
+each died meanwhile. Both were replaced with `--rejoin`, and all memory had two copies again. When the cut healed, the empty agents that the
+old launchers had started deposed both replacements, and fenced memory was lost.
+
+**Cause.** A join failed whichever agent the node had, and an agent proposed its join until it took effect. The launcher
+[looked for another's agent](two_launchers_depose_each_other.md) only before it started its own, in a view that could be old. A `--rejoin`
+that came late or twice did the same harm.
+
+**Fix.** No agent deposes another. It proposes its join only while the node has no live agent (`Conductor::on_confirmed`), and that join
+is void if another comes first. So the end of the earlier agent must be in the log. Its own launcher reports that, and does so again if
+the join of a dead agent lands late. If that launcher has died too, the one with `--rejoin` calls the agent (launcher/predecessor.h), and
+reports its end if it refuses or stays silent. Once an agent has answered, the order is void. As with `ferry drain --gone`, one that is
+silent just then is taken for dead on the operator's word.
+
+**Test.** `Folder.ARestartedAgentThatComesLateWaitsWhileItsReplacementLives` and `Folder.ARejoinIsVoidForAnAgentThatAnswers`.
+`Folder.ARejoinReplacesASilentAgentBeforeItIsExpelled` guards what must still work. `Folder.ALauncherThatStandsByDoesNotOutliveTheJob` let
+a `--rejoin` depose a healthy agent to set its scene, and now kills that agent. The simulator's launchers report an earlier agent as real
+ones do.
+
+**Cost.** A `--rejoin` for a machine that is silent, and not yet expelled, takes 3 s and a lease longer. A launcher that stands by may keep an
+idle agent.

@@ -1,0 +1,38 @@
+#include "launcher/predecessor.h"
+
+#include <utility>
+
+namespace ferry {
+namespace {
+
+constexpr std::uint32_t kNoChannel = kMaxLanes + 1;  // An agent proves itself to such a caller, and hangs up.
+constexpr Duration kTimeToConnect = 3s;              // The kernel tries three times.
+constexpr Duration kLongestStep = 200ms;             // So that a launcher that has been paused blames nobody.
+
+}  // namespace
+
+Predecessor::Fate Predecessor::call(const View& view, NodeId node, const Secret& secret) {
+  if (!view.is_live(node)) return Fate::unknown;
+  const NodeInfo& agent = view.node(node);
+  if (agent.incarnation != incarnation_) *this = {}, incarnation_ = agent.incarnation;
+  if (is_gone_) return Fate::unknown;
+
+  const AgentName name{node, kNoChannel, incarnation_};
+  if (!call_) call_ = {Probe(agent.endpoint), Handshake({.from = name, .to = name})};
+  const Fate fate = listen(secret);
+  const Instant now = Clock::now();
+  silence_ += std::min<Duration>(now - std::exchange(listened_at_, now), kLongestStep);
+  is_gone_ = fate == Fate::gone || (fate == Fate::unknown && silence_ > kTimeToConnect + view.rules().lease);
+  return is_gone_ ? Fate::gone : fate;
+}
+
+// That a call is accepted proves nothing: the agent may be frozen, or another process may have its port.
+Predecessor::Fate Predecessor::listen(const Secret& secret) {
+  if (call_->probe.is_unanswered()) return Fate::unknown;
+  if (call_->probe.was_reset()) return Fate::gone;
+  const Handshake::Step step = call_->handshake.advance(call_->probe.socket(), secret);
+  if (step == Handshake::Step::failed) call_.reset();
+  return step == Handshake::Step::done ? Fate::alive : Fate::unknown;
+}
+
+}  // namespace ferry

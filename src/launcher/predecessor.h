@@ -1,0 +1,33 @@
+// The agent that a launcher with --rejoin finds in the place of one of its own. The operator has said that it is gone,
+// but perhaps long ago, or twice. So it is called first, and the order is void for one that answers.
+#pragma once
+
+#include <optional>
+
+#include "core/view/view.h"
+#include "net/handshake.h"
+#include "net/probe.h"
+
+namespace ferry {
+
+class Predecessor {
+ public:
+  enum class Fate { unknown, alive, gone };
+  // Asked again and again, about whichever agent the view has for the node. Says `gone` once for each.
+  Fate call(const View& view, NodeId node, const Secret& secret);
+
+ private:
+  struct Call {
+    Probe probe;
+    Handshake handshake;
+  };
+  Fate listen(const Secret& secret);
+
+  Incarnation incarnation_{};  // The rest is about this agent.
+  bool is_gone_ = false;
+  std::optional<Call> call_;
+  Duration silence_{};
+  Instant listened_at_;
+};
+
+}  // namespace ferry
