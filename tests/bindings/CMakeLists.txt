@@ -77,8 +77,10 @@ add_test(NAME Bindings.PythonOutage COMMAND env FERRY_TIMEOUT=1s FERRY_EXPEL=6s
   ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Outage)
 add_test(NAME Bindings.PythonCommunicator COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py Communicator)
 add_test(NAME Bindings.PythonArrays COMMAND ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/global_array_test.py LikeNumPy)
+add_test(NAME Bindings.PythonArraysWithoutMemory COMMAND ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/global_array_test.py
+  ShortOfMemory)
 add_test(NAME Bindings.PythonPools COMMAND ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/pool_test.py)
-set_tests_properties(Bindings.PythonPools PROPERTIES
+set_tests_properties(Bindings.PythonPools Bindings.PythonArraysWithoutMemory PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 add_test(NAME Bindings.PythonArraysSurvive COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3
   --ranks-per-node 1 --survive -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/global_array_test.py Survival)

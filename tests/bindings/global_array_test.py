@@ -1,6 +1,8 @@
 """Global arrays against NumPy. Every rank runs the same tests in the same order. Name one class on the command line."""
 import contextlib
 import copy
+import itertools
+import math
 import operator
 import os
 import random
@@ -9,6 +11,7 @@ import signal
 import time
 import tracemalloc
 import unittest
+from unittest import mock
 
 import ferry
 import numpy as np
@@ -277,6 +280,83 @@ class LikeNumPy(unittest.TestCase):
             self.assert_same(part.wait(), model[::-2, 7])
             self.assert_same(whole.wait(), model)
             self.assertRaises(TypeError, np.asarray, whole)
+
+
+class ShortOfMemory(unittest.TestCase):
+    """A call that is refused has done nothing, and any other has done all."""
+
+    @classmethod
+    def setUpClass(cls):
+        cls.enterClassContext(ferry.session())
+
+    @contextlib.contextmanager
+    def refusing(self, name, is_refused):
+        """On rank 0 the library refuses those strided transfers for whose number of bytes is_refused() holds."""
+        def transfer(*arguments, call=getattr(ferry._c.lib, name)):
+            nbytes = math.prod(arguments[2].count[:arguments[2].dimensions])
+            return ferry.errors.NO_MEMORY if ferry.rank() == 0 and is_refused(nbytes) else call(*arguments)
+
+        with mock.patch.object(ferry._c.lib, name, transfer):
+            yield
+
+    def test_one_ranks_writes(self):
+        values = np.arange(1.0, 61).reshape(6, 10)
+        for name, write in ("put", operator.setitem), ("accumulate", ferry.GlobalArray.accumulate):
+            with ferry.zeros((8, 12), tile=(4, 6)) as a, self.refusing(f"ferry_{name}_strided", lambda n: n > 64):
+                if ferry.rank() == 0:
+                    self.assertRaises(ferry.NoMemory, write, a, np.s_[:6, :10], values)
+                    write(a, np.s_[:1:-1, 2:], values)  # Only its first piece is small enough.
+                ferry.barrier()
+                assert_array_equal(a, np.pad(values[::-1], (2, 0)))
+
+    def test_a_copy_that_numpy_cannot_make(self):
+        def contiguous(values, call=np.ascontiguousarray):
+            return call(values) if values.size <= 2 else np.empty(1 << 60, np.uint8)
+
+        with ferry.zeros(16, tile=(8,)) as a:
+            with mock.patch.object(np, "ascontiguousarray", contiguous):
+                a.accumulate(np.s_[7:], 1)
+            ferry.barrier()
+            assert_array_equal(a, [0] * 7 + [ferry.size()] * 9)
+
+    def test_a_task_waits_since_its_shapes_must_not_change(self):
+        def is_refused(nbytes):
+            sizes.append(nbytes)
+            return len(sizes) in (2, 3)
+
+        sizes = []
+        with ferry.zeros(16, tile=(8,)) as a, self.refusing("ferry_accumulate_strided", is_refused):
+            pool = ferry.tasks(1, outputs=[a])
+            for _ in pool if ferry.rank() == 0 else ():
+                a.accumulate(np.s_[7:], 1)
+            pool.close()
+            self.assertEqual(sizes, [8, 64, 64, 64] * (ferry.rank() == 0))
+            assert_array_equal(a, [0] * 7 + [1] * 9)
+
+    def test_collectives(self):
+        with ferry.array([7] * 36, np.int16) as sevens:
+            for name in "ferry_put_strided", "ferry_get_strided":
+                for work in lambda a: a.fill(7), lambda a: a.assign(sevens), lambda a: a.fill_tiles(lambda _: 7):
+                    with ferry.zeros(36, np.int16) as a:
+                        with self.refusing(name, lambda nbytes: nbytes > 4):
+                            work(a)
+                        assert_array_equal(a, np.full(36, 7))
+
+    def test_a_sum_in_place_that_is_repeated_after_any_refusal_counts_once(self):
+        def allreduce(*arguments, call=ferry._c.lib.ferry_allreduce):
+            return ferry.errors.NO_MEMORY if next(steps) == refused_step else call(*arguments)
+
+        for refused_step in itertools.count():
+            steps = itertools.count()
+            with ferry.zeros(8) as a:
+                with mock.patch.object(ferry._c.lib, "ferry_allreduce", allreduce):
+                    try:
+                        a += 1
+                    except ferry.NoMemory:
+                        a += 1
+                assert_array_equal(a, np.ones(8))
+            if next(steps) <= refused_step:
+                break
 
 
 class LostTiles(unittest.TestCase):

@@ -11,7 +11,7 @@ from typing import Any
 
 import numpy as np
 
-from . import job, scratch, survival
+from . import job, scratch, shortage, survival
 from .block_array import caught_up
 from .late_warnings import after_the_work
 from .read_only import Collective
@@ -109,7 +109,15 @@ class Arithmetic(NoValue, Collective):
         with job.reading_arguments():
             values = values if isinstance(values, Arithmetic) else assigned(values, self.dtype)
         self._require_room(values)
-        self._compute(_describe("assign", values), lambda block: _parts([values], block)[0])
+
+        def copy(block):
+            self[block] = _parts([values], block)[0]
+
+        def store(holder):  # Other ranks may have done their shares, so this one cannot be refused.
+            for block in self._blocks(holder):
+                shortage.outlast(copy, block)
+
+        self._share_out(_describe("assign", values), store)
 
     @after_the_work
     def copy(self, **options: Any) -> Any:
@@ -179,7 +187,7 @@ class Arithmetic(NoValue, Collective):
         return (block for region in self._regions(holder) for block in blocks_of(region, BLOCK))
 
     def _compute(self, description, values_of):
-        """Sets each block of this array to values_of(block)."""
+        """Sets each block of this new array to values_of(block)."""
         def store(holder):
             for block in self._blocks(holder):
                 self[block] = values_of(block)

@@ -72,8 +72,8 @@ class NotSaved(Error):
 
 
 class GaveUp(Error):
-    """A call that waits out silent nodes has waited for FERRY_GIVE_UP. Any part of it may have been done, or may be done
-    yet. A read can be made again. After anything else the rank should exit."""
+    """A call that waits out silent nodes, or a lack of memory, has waited for FERRY_GIVE_UP. Any part of it may have
+    been done, or may be done yet. A read can be made again. After anything else the rank should exit."""
 
 
 _BY_STATUS = [None, ArgumentError, BoundsError, StateError, NoMemory, Unreachable, Timeout, Unprotected, Inexact,

@@ -11,7 +11,7 @@ from typing import Any, Callable, Iterator, Sequence
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from . import _c, blocks, job, lost_stores, segment, statements, survival, unused
+from . import _c, blocks, job, lost_stores, segment, shortage, statements, survival, unused
 from .arithmetic import Arithmetic
 from .block_array import caught_up, detached
 from .errors import Inexact, Lost, RanksFailed
@@ -99,16 +99,33 @@ class GlobalArray(Arithmetic):
     def __setitem__(self, index: Any, values: ArrayLike) -> None:
         selection = Selection(index, self.shape)
         statements.refuse_writing_back(values, (self._name, *selection.ranges))
+        self._store(selection, values, may_refuse=True)
+
+    def _store(self, selection: Selection, values: ArrayLike, *, may_refuse: bool) -> None:
         block = selection.block_of(assigned(_local(values), self.dtype))
-        for remote, part in self._pieces(selection):
-            survival.finished(survival.started(remote.put, block[part]))
+        self._write(RemoteArray.put, selection, block, may_refuse=may_refuse)
 
     def accumulate(self, index: Any, values: ArrayLike, scale: complex | None = None) -> None:
         """Adds scale * values to a[index], exactly once. It loses no other rank's sum, as `a[index] += values` would."""
         selection = Selection(index, self.shape)
         block = selection.block_of(detached(converted(unmasked(_local(values)), self.dtype)))
+        # A pool knows a task's accumulates by their shapes, so those must be the same in every run.
+        self._write(RemoteArray.accumulate, selection, block, scale, may_refuse=True, may_cut=not _c.open_pools)
+
+    def _write(self, operation: Callable, selection: Selection, block: np.ndarray, *arguments: Any, may_refuse: bool,
+               may_cut: bool = True) -> None:
+        """One operation for each tile. Only the first may be refused for lack of memory."""
+        def send(remote: RemoteArray, values: np.ndarray) -> None:
+            survival.finished(survival.started(operation, remote, values, *arguments))
+
         for remote, part in self._pieces(selection):
-            survival.finished(survival.started(remote.accumulate, block[part], scale))
+            values = block[part]
+            if may_refuse:
+                send(remote, values)
+            else:
+                shortage.outlast(lambda region: send(remote[region], values[(*region, ...)]),
+                                 shortage.whole(remote.shape), may_cut=may_cut)
+            may_refuse = False
 
     @never_swallowed
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> np.ndarray:  # type: ignore
@@ -160,15 +177,20 @@ class GlobalArray(Arithmetic):
         """Sets every element."""
         with job.reading_arguments():
             element = assigned(value, self.dtype).reshape(())
-        self._share_out(("fill", survival.fingerprint(element)), lambda holder: survival.finished(
-            survival.started(self._part(holder).fill, element)))
+
+        def store(holder: int) -> None:
+            part = self._part(holder)
+            shortage.outlast(lambda region: survival.finished(survival.started(part[region].fill, element)),
+                             shortage.whole(part.shape))
+
+        self._share_out(("fill", survival.fingerprint(element)), store)
 
     def fill_tiles(self, values_of: Callable[[tuple[slice, ...]], ArrayLike]) -> None:
         """Does a[index] = values_of(index) for the index of each tile, on the rank that holds it. If that rank fails,
         another does it again. So the function must not read this array."""
         def store(holder: int) -> None:
             for region in self._regions(holder):
-                self[region] = values_of(region)
+                self._store(Selection(region, self.shape), values_of(region), may_refuse=False)
 
         self._share_out(("fill_tiles",), store)
 

@@ -9,7 +9,7 @@ import zlib
 
 import numpy as np
 
-from . import job
+from . import job, shortage
 from ._c import lib
 from .errors import Error, Inexact, Lost, RanksFailed, Timeout, Unreachable, check, class_of, status_of
 from .late_warnings import after_the_work, hold
@@ -103,9 +103,9 @@ def share_out(count, work, *, owners=None, description=(), dtype=None):
             mine[0], error = 1, raised.error
         except Exception as raised:
             mine[0], error = 1, raised
-        results += collective(job.allreduce, mine)  # Each byte comes from one survivor, or from none.
+        results += collective(shortage.repeated, job.allreduce, mine)  # Each byte comes from one survivor, or from none.
         if results[0]:
-            status = collective(job.allreduce, status_of(error), "max")
+            status = collective(shortage.repeated, job.allreduce, status_of(error), "max")
             raise error or class_of(status)("another rank could not do its share of this call")
         alive = set(survivors())
         left = [item for item in left if workers[item] not in alive]
