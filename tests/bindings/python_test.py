@@ -688,6 +688,44 @@ class Silence(unittest.TestCase):
             self.assertEqual(a[1], 2)
         ferry.agree(True)
 
+    def test_a_get_that_has_raised_leaves_its_array_alone(self):
+        def bear(*_):
+            raise KeyboardInterrupt
+
+        segment = survival.collective(ferry.alloc, 1000, mirrored=False)
+        survival.started(segment[ferry.rank()].fill, ferry.rank() + 1)
+        for in_a_pool in False, True:
+            ferry.agree(True)
+            pool = ferry.tasks(1) if in_a_pool else [0]
+            for _ in pool if ferry.rank() == 0 else ():
+                out, raised = np.zeros(1000), None
+                stop_node(self.agent)
+                try:
+                    with mock.patch.object(ferry.patience.Patience, "bear", bear):
+                        segment[1].get(out)
+                except (ferry.Error, KeyboardInterrupt) as error:
+                    raised = error  # Its traceback keeps the request alive.
+                finally:
+                    os.killpg(self.agent, signal.SIGCONT)
+                survival.finished(survival.started(segment[1].get))
+                assert_array_equal(out, 0)
+                self.assertIsInstance(raised, KeyboardInterrupt if in_a_pool else ferry.Unreachable)
+        ferry.agree(True)
+
+    def test_a_write_whose_operand_is_silent_is_not_called_accepted(self):
+        segment = survival.collective(ferry.alloc, 2, np.int64, mirrored=False)
+        if ferry.rank() == 0:
+            here, silent = segment[0], segment[1]
+            stop_node(self.agent)
+            try:
+                for write in (lambda: here.put(silent), lambda: here.accumulate(silent),
+                              lambda: here.accumulate(1, scale=silent[0]), lambda: here.put_at(silent, 1),
+                              lambda: here[0].fetch_add(silent[0]), lambda: here.put(silent.get_at([0, 1]))):
+                    self.assertRaises(ferry.Unreachable, write)
+            finally:
+                os.killpg(self.agent, signal.SIGCONT)
+        ferry.agree(True)
+
     def test_a_silent_part_is_not_called_unequal(self):
         segment = survival.collective(ferry.alloc, 3, mirrored=False)
         if ferry.rank() == 0:

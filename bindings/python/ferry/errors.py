@@ -30,7 +30,7 @@ class NoMemory(Error, MemoryError):
 
 
 class Unreachable(Error):
-    """Not accepted in time, and never will be: it is safe to issue again."""
+    """Not accepted in time, and never will be, or a blocking get that was given up: it is safe to issue again."""
 
 
 class Timeout(Error):

@@ -15,7 +15,7 @@ from ._c import lib
 from .attempts import Attempts
 from .block_array import caught_up
 from .errors import OK, RANKS_FAILED, TIMEOUT, UNREACHABLE, check, with_message
-from .request import run
+from .request import run, run_get
 from .values import RemoteValues, converted, unmasked
 
 
@@ -70,7 +70,7 @@ class RemoteArray(RemoteValues):
     # ---- Transfers ----
 
     def get(self, out: np.ndarray | None = None, *, wait: bool = True) -> Any:
-        """Returns a copy, in `out` if that is given."""
+        """Returns a copy, in `out` if that is given. If the call raises, nothing more will arrive there."""
         if out is None:
             out = np.empty(self.shape, self.dtype)
         elif (out.shape, out.dtype) != (self.shape, self.dtype) or not (out.flags.c_contiguous and out.flags.writeable):
@@ -80,7 +80,7 @@ class RemoteArray(RemoteValues):
     def _get_into(self, out, *, wait):
         """`out` may have gaps, but no axis that runs backwards."""
         arguments = (self._pointer(out), self._address, self._patch(out.strides))
-        return run(lib.ferry_get_strided, arguments, out, returns=True, wait=wait)
+        return run_get(lib.ferry_get_strided, arguments, out, wait=wait)
 
     def put(self, values: ArrayLike, *, wait: bool = True) -> Any:
         """Stores `values`, which are broadcast to this view's shape."""
@@ -110,7 +110,7 @@ class RemoteArray(RemoteValues):
     def get_at(self, indices: Any, *, wait: bool = True) -> Any:
         offsets = self._offsets(indices)
         out = np.empty(offsets.shape, self.dtype)
-        return run(lib.ferry_get_vector, self._pieces(offsets, out), out, returns=True, wait=wait)
+        return run_get(lib.ferry_get_vector, self._pieces(offsets, out), out, wait=wait)
 
     def put_at(self, indices: Any, values: ArrayLike, *, wait: bool = True) -> Any:
         offsets = self._offsets(indices)

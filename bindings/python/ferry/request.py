@@ -9,7 +9,7 @@ from typing import Any
 
 from . import _c, blocks, lost_stores
 from ._c import lib
-from .errors import OK, TIMEOUT, UNREACHABLE, Error, GaveUp, StateError, Timeout, check
+from .errors import OK, TIMEOUT, UNREACHABLE, Error, GaveUp, StateError, Timeout, Unreachable, check
 from .patience import Patience, excused, persist_in_a_pool
 from .values import NoValue
 
@@ -81,16 +81,36 @@ class Request(NoValue):
         self._last_status.extend(itertools.starmap(call, [arguments]))
         return self._last_status[0]
 
-    def __del__(self, abandon=lib.ferry_abandon):
+    def _drop(self, abandon=lib.ferry_abandon):
+        """For a request that nobody will wait for. It raises nothing, so it hides no exception."""
         if self._handle.id:
             abandon(self._handle)
 
+    __del__ = _drop
+
 
 def run(call, arguments, local, *, returns, wait):
-    """Issues an operation on the array `local`, and returns its result, or its Request if `wait` is false."""
+    """Issues a write or an atomic on the array `local`, and returns its result, or its Request if `wait` is false."""
+    return _issue(Request(local, returns), call, arguments, wait)
+
+
+def run_get(call, arguments, out, *, wait):
+    """The same for a get. As in C, one that raises is over: nothing more arrives in `out`, and a timeout is Unreachable.
+    That is also true of any call that was only reading its arguments, which Timeout would call accepted."""
+    request = Request(out, returns=True)
+    try:
+        return _issue(request, call, arguments, wait)
+    except BaseException as error:
+        request._drop()  # The traceback would keep it alive.
+        if isinstance(error, Timeout):
+            reason = str(error).partition(": it is still under way")[0]
+            raise Unreachable(f"{reason}: the get was given up, and may be issued again") from None
+        raise
+
+
+def _issue(request, call, arguments, wait):
     lost_stores.raise_any()
-    request = Request(local, returns)
-    handle = None if wait and not returns else request._handle  # A write has been copied once it is accepted.
+    handle = None if wait and not request._returns else request._handle  # A write has been copied once it is accepted.
     patience = Patience() if _c.open_pools else None  # As in persist_in_a_pool.
     while (status := excused(call, *arguments, handle)) == UNREACHABLE and patience:
         patience.bear()
