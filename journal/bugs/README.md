@@ -307,6 +307,8 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A refused allocation kept the part of a rank that died in it](refused_allocation_keeps_room.md)
 - [A refused call hid a lost write from the next flush](refused_call_hides_lost_write.md)
 - [A replaced machine that came back deposed its replacement](restarted_agent_deposes_replacement.md)
+- [A machine that rejoined an etcd with an old disk ended the job](rejoiner_forks_restored_etcd.md)
+- [Machines with different protocols were not refused](two_protocols_pass_for_one_version.md)
 - [A machine that failed to rejoin ended the running job](rejoin_aborts_running_job.md)
 - [A machine that rejoined before the job had started made it hang](rejoin_before_start_hangs.md)
 - [A machine that rejoined waited for its old port, and did not say so](rejoiner_waits_for_its_port.md)

@@ -93,7 +93,8 @@ std::unique_ptr<MovableLog> JobStore::make_backing(EventLog::Listener server) {
                           .preferred_member = plan_.machine,
                           .confirm_spacing = std::min(plan_.settings.lease / 8, kWidestConfirmSpacing),
                           .on_removed = on_removed,
-                          .may_go_back = !own_},
+                          .may_go_back = !own_,
+                          .comes_late = plan_.rejoin},
                          listener);
   };
   return std::make_unique<MovableLog>(EventLog::Listener{on_events, on_confirmed}, first_store, moves());

@@ -8,6 +8,7 @@
 #include "base/sys/programs.h"
 #include "launcher/limits.h"
 #include "launcher/supervisor.h"
+#include "memory/node/welcome.h"
 
 namespace ferry {
 namespace {
@@ -26,8 +27,8 @@ AgentConfig common_config(const Plan& plan, const JobStore& store) {
 }  // namespace
 
 std::string Plan::shape() const {
-  return fmt::format("--nodes {} --ranks-per-node {}{} (ferry " VERSION ")", nodes, ranks_per_node,
-                     survive ? " --survive" : "");
+  return fmt::format("--nodes {} --ranks-per-node {}{} (ferry " VERSION ", protocol {})", nodes, ranks_per_node,
+                     survive ? " --survive" : "", kProtocolVersion & 0xffff);
 }
 
 int launch(Plan plan) {

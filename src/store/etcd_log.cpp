@@ -21,6 +21,8 @@ constexpr auto kLongestLag = 2s;  // How long the watch may take to reach a revi
 // A client cannot tell that etcd has lost what it never read. So if it has been away, or has seen a loss, it neither
 // confirms nor appends until the others have had the time to put back what they know.
 constexpr Duration kLongAbsence = 5s, kHoldAfterAbsence = 1500ms, kHoldAfterLoss = 3s;
+// One that comes late does so too, and then for as long as batches keep coming, since a long log is put back slowly.
+constexpr Duration kLongestFirstHold = 30s;
 constexpr Duration kPause = 100ms, kWarnAfter = 5s;
 
 class EtcdLog final : public EventLog {
@@ -132,6 +134,7 @@ class EtcdLog final : public EventLog {
     const EtcdHistory::Tip before = history_.tip();
     const Finding finding = history_.compare(news);
     last_contact_ = Clock::now();
+    if (std::exchange(is_newcomer_, false)) hold(kHoldAfterLoss), renew_hold_until_ = last_contact_ + kLongestFirstHold;
     if (was_away) hold(kHoldAfterAbsence);
     if (history_.tip().written != before.written) hold(kHoldAfterLoss);  // Another has put it back.
     if (finding != Finding::intact || news.revision < before.known || !etcd_.is_watching()) forget_store();
@@ -176,7 +179,9 @@ class EtcdLog final : public EventLog {
     if (history_.is_tampered_with() && !std::exchange(removed_, true))
       logger_->error("somebody has changed the job's log in etcd; ending the job");
     removed_ |= history_.has_ended();
-    if (!events.empty()) listener_.on_events(events);
+    if (events.empty()) return;
+    if (Clock::now() < std::min(hold_until_, renew_hold_until_)) hold(kHoldAfterAbsence);
+    listener_.on_events(events);
   }
 
   // A batch keeps its key and its contents until it has been read back, so it lands once and before the next.
@@ -278,10 +283,11 @@ class EtcdLog final : public EventLog {
   bool is_watch_trusted_ = false;
   bool is_in_doubt_ = true;  // The store must be compared with the history before anything else is done.
   bool is_ending_ = false, removed_ = false, warned_ = false;
+  bool is_newcomer_ = options_.comes_late && options_.may_go_back;
   std::string batch_key_, batch_;
   bool is_batch_sent_ = false, has_batch_landed_ = false;
   std::deque<Reading> readings_;
-  Instant last_read_, next_watch_, hold_until_, last_contact_ = Clock::now();
+  Instant last_read_, next_watch_, hold_until_, renew_hold_until_, last_contact_ = Clock::now();
   Instant next_probe_, next_send_, refused_since_ = kNever;
   bool warned_of_refusal_ = false;
 

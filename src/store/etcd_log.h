@@ -33,6 +33,7 @@ struct EtcdLogOptions {
   // compacted them away. If all the keys are merely deleted, they are put back.
   std::function<void()> on_removed = [] {};
   bool may_go_back = true;  // False for an etcd whose members are never started again.
+  bool comes_late = false;  // The run began without this client, which cannot tell whether etcd has gone back since.
 };
 
 std::unique_ptr<EventLog> make_etcd_log(EtcdLogOptions options, EventLog::Listener listener);

@@ -1,7 +1,9 @@
 // Jobs on several machines, each of which is a launcher on this one.
 #include <deque>
+#include <thread>
 
 #include "launcher/rig.h"
+#include "memory/node/welcome.h"
 #include "store/etcd_cluster.h"
 
 namespace ferry::test {
@@ -131,6 +133,25 @@ TEST_F(Machines, AMachineRejoinsEmpty) {
   expect_success_on({0, 2, 3}, "ranks 2-3 did not survive");
 }
 
+// The others are paused for a moment, so that the machine that rejoins is the first to reach etcd.
+TEST_F(Machines, OneThatRejoinsLetsTheOthersPutBackWhatEtcdHasLost) {
+  start_all("--survive");
+  etcd.back_up(0);
+  for (int node : {0, 1}) machines[2].signal_node(node, SIGKILL);
+  for (int node : {4, 5}) machines[0].await_output(fmt::format("node {} has died", node));
+  machines[2].wait();
+  for (int machine : {0, 1}) machines[machine].signal(SIGSTOP);
+  etcd.kill(0);
+  etcd.restore(0);
+  etcd.start(0);
+  Launcher& again = start(2, "--survive --rejoin");
+  await("its agents", [&] { return again.processes() >= 4; });
+  std::this_thread::sleep_for(200ms);
+  for (int machine : {0, 1}) machines[machine].signal(SIGCONT);
+  again.node(0);
+  expect_success_on({0, 1, 3}, "ranks 4-5 did not survive");
+}
+
 TEST_F(MachinesWithThreeMembers, OutliveOneMemberAndWaitForAll) {
   start_all("--survive");
   etcd.signal(0, SIGSTOP);
@@ -159,6 +180,13 @@ TEST_F(Machines, DoNotWaitForEverForLastWordsThatEtcdCannotCarry) {
   etcd.kill(0);
   scratch.write("exit", "");
   for (Launcher& machine : machines) machine.expect_end(1, "not known here");
+}
+
+// Two builds of one version may differ in it.
+TEST_F(Machines, MustAgreeOnTheProtocol) {
+  start(0, "");
+  start(1, "--survive");
+  for (Launcher& machine : machines) machine.expect_end(1, fmt::format("protocol {})", kProtocolVersion & 0xffff));
 }
 
 TEST_F(Machines, SayWhyTheyCannotStart) {
