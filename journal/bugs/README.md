@@ -288,6 +288,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A pickled array held no data, and named another in the next job](python_pickled_array.md)
 - [A Python block gave old values after a write that was ordered outside ferry](python_read_block_misses_write_behind_message.md)
 - [A write to a global array was called refused when it was half done](python_refused_accumulate_is_half_done.md)
+- [A lost tile took one rank out of `local_tiles()` alone](python_lost_tile_leaves_ranks_behind.md)
 - [A Python get that had timed out landed later, or passed for a write's timeout](python_timed_out_get_lands_later.md)
 - [A global array stored a scalar that NumPy refuses](python_scalar_is_cast_blindly.md)
 - [A segment had no parts after its job](python_segment_seems_empty_after_job.md)

@@ -88,6 +88,8 @@ add_test(NAME Bindings.PythonInexactSums COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTOR
   --ranks-per-node 3 --survive -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/global_array_test.py InexactSums)
 add_test(NAME Bindings.PythonLostTiles COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 4 --survive
   -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/global_array_test.py LostTiles)
+add_test(NAME Bindings.PythonTilesOfOneRankFail COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
+  -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/global_array_test.py TilesOfOneRankFail)
 add_test(NAME Bindings.PythonProperties COMMAND ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/properties_test.py)
 add_test(NAME Bindings.PythonCrashAnywhere COMMAND ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/crash_anywhere_test.py 4)
 set_tests_properties(Example.Python Bindings.PythonInexactSums Bindings.Python Bindings.PythonSurvives Bindings.PythonLoss
@@ -96,6 +98,7 @@ set_tests_properties(Example.Python Bindings.PythonInexactSums Bindings.Python B
   Bindings.PythonLossWhileAPoolBegins Bindings.PythonLossBeforeAFill Bindings.PythonFailing Bindings.PythonSilence
   Bindings.PythonInterruptedSurvival Bindings.PythonTraffic Bindings.PythonOutage Bindings.PythonLossInAnArgument
   Bindings.PythonLossInALeftPool Bindings.PythonLossInALeftPoolBeforeASave Bindings.PythonLossUnderABlock
+  Bindings.PythonTilesOfOneRankFail
   PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 

@@ -383,6 +383,44 @@ class LostTiles(unittest.TestCase):
             assert_array_equal(a, np.full(8, 3))
 
 
+class TilesOfOneRankFail(unittest.TestCase):
+    """On three nodes of one rank. After each failure the ranks must still be at the same collective."""
+
+    def assert_all_raise(self, kind, a, body=lambda: None):
+        with self.assertRaises(ferry.Error) as raised, a.local_tiles(write=True):
+            body()
+        self.assertIs(type(raised.exception), kind)
+        self.assertEqual(ferry.survival.collective(ferry.allreduce, 0.5, "max"), 0.5)
+
+    @contextlib.contextmanager
+    def giving(self, name, kind):
+        """On rank 0, that call of the library gives this status. An access is ended all the same."""
+        def call(*arguments, real=getattr(ferry._c.lib, name)):
+            if name == "ferry_access_end":
+                real(*arguments)
+            return ferry.errors.status_of(kind())
+
+        with mock.patch.object(ferry._c.lib, name, call) if ferry.rank() == 0 else contextlib.nullcontext():
+            yield
+
+    def test_every_rank_raises(self):
+        def use_lost_memory():
+            if ferry.rank() == 0:
+                raise ferry.Lost()
+
+        with ferry.session():
+            a, unmirrored = ferry.zeros(3), ferry.zeros(3, mirrored=False)
+            with self.giving("ferry_access_begin_copy", ferry.NoMemory):
+                self.assert_all_raise(ferry.NoMemory, a, self.fail)
+            with self.giving("ferry_access_end", ferry.Lost):
+                self.assert_all_raise(ferry.Lost, a)
+            self.assert_all_raise(ferry.Lost, a, use_lost_memory)
+            if ferry.rank() == 2:
+                os.kill(0, signal.SIGKILL)
+            ferry.survival.collective(ferry.barrier)
+            self.assert_all_raise(ferry.Lost, unmirrored)
+
+
 class Survival(unittest.TestCase):
     """On three nodes of one rank."""
 

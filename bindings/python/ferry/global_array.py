@@ -14,8 +14,8 @@ from numpy.typing import ArrayLike, DTypeLike
 from . import _c, blocks, job, lost_stores, segment, shortage, statements, survival, unused
 from .arithmetic import Arithmetic
 from .block_array import caught_up, detached
-from .errors import Inexact, Lost, RanksFailed
-from .late_warnings import after_the_work, hold, postpone
+from .joint_block import joint_block
+from .late_warnings import after_the_work
 from .read_only import read_only
 from .reading import Reading
 from .remote import RemoteArray
@@ -143,17 +143,10 @@ class GlobalArray(Arithmetic):
         writes made at the end of the block, and after it the arrays are read-only copies. Other ranks' writes show after
         a collective, a lock, an atomic, or a get of up to 4 KiB, and whenever NumPy uses a tile. A block
         cannot be run again, so if a rank fails inside it, all the others get RanksFailed at its end. fill_tiles()
-        finishes the work instead.
+        finishes the work instead. If a tile is lost, or Lost ends one rank's block, every rank gets Lost. If one lacks
+        the memory for its tiles, all get NoMemory before the block.
         """
-        loss = None
-        try:
-            survival.require_agreement("local_tiles", self._name)
-        except Inexact as warning:
-            postpone(warning)
-        except Lost as warning:
-            loss = warning
-        workers = survival.workers_of(self._owners)
-        with contextlib.ExitStack() as accesses:
+        def open_tiles(accesses: contextlib.ExitStack, workers: Sequence[int]) -> list:
             tiles = []
             for holder in (holder for holder, worker in enumerate(workers) if worker == job.rank()):
                 part = self._part(holder)
@@ -162,16 +155,10 @@ class GlobalArray(Arithmetic):
                     tile = stored[(position, *(slice(side.stop - side.start) for side in region), ...)]
                     accesses.callback(tile.setflags, write=False)
                     tiles.append((region, tile))
-            yield tiles
-        self._end_block(workers, loss)
+            return tiles
 
-    @after_the_work
-    def _end_block(self, workers: Sequence[int], loss: Lost | None) -> None:
-        if loss:
-            hold(loss)
-        survival.collective(job.barrier)
-        if failed := sorted(set(workers) - set(survival.survivors())):
-            raise RanksFailed(f"the ranks {failed} failed inside local_tiles(), with any part of their work done")
+        with joint_block(self._name, self._owners, open_tiles) as tiles:
+            yield tiles
 
     def fill(self, value: complex) -> None:
         """Sets every element."""

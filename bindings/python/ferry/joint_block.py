@@ -1,0 +1,79 @@
+"""A `with` block that is collective, though each rank opens and ends accesses of its own.
+
+A rank that left it alone would have its next collective taken for the end of the others' block. So where one rank
+cannot open or end its accesses, or meets lost memory between, all of them raise.
+"""
+
+import contextlib
+
+import numpy as np
+
+from . import job, shortage, survival
+from .errors import Error, GaveUp, Inexact, Lost, NoMemory, RanksFailed
+from .late_warnings import after_the_work, hold, postpone
+
+_BY_SEVERITY = None, Error, NoMemory, Lost
+
+
+@contextlib.contextmanager
+def joint_block(name, owners, open_accesses):
+    """Yields open_accesses(stack, workers). `workers` has the survivor that stands for each of `owners`."""
+    losses = []  # Of earlier writes. The block's end raises them.
+    _before_the_work(losses, survival.require_agreement, "local_tiles", name)
+    workers = survival.workers_of(owners)
+    with contextlib.ExitStack() as accesses:
+        opened, error = _outcome(open_accesses, accesses, workers)
+        if worst := _before_the_work(losses, _worst, error, may_refuse=True):
+            for loss in losses:
+                postpone(loss)
+            _raise(worst, error)
+        try:
+            yield opened
+        except Lost as loss:
+            error = loss
+        error = _outcome(accesses.close)[1] or error
+    _end(workers, losses, error)
+
+
+def _outcome(call, *arguments):
+    try:
+        return call(*arguments), None
+    except GaveUp:  # The rank is to exit.
+        raise
+    except Exception as error:
+        return None, error
+
+
+def _before_the_work(losses, collective, *arguments, **options):
+    try:
+        return collective(*arguments, **options)
+    except Inexact as warning:
+        postpone(warning)
+        return warning.result
+    except Lost as warning:
+        losses.append(warning)
+        return warning.result
+
+
+def _worst(error, *, may_refuse):
+    """Collective. The severity of the worst error that any rank has, or 0."""
+    is_refusal = may_refuse and isinstance(error, MemoryError)
+    kind = None if error is None else Lost if isinstance(error, Lost) else NoMemory if is_refusal else Error
+    return survival.collective(shortage.repeated, job.allreduce, np.int32(_BY_SEVERITY.index(kind)), "max")
+
+
+def _raise(severity, error):
+    kind = _BY_SEVERITY[severity]
+    if type(error) is kind:
+        raise error
+    raise kind(f"a rank could not do its share of local_tiles(): {error or 'its own error says why'}") from error
+
+
+@after_the_work
+def _end(workers, losses, error):
+    for loss in losses:
+        hold(loss)
+    if worst := _worst(error, may_refuse=False):
+        _raise(worst, error)
+    if failed := sorted(set(workers) - set(survival.survivors())):
+        raise RanksFailed(f"the ranks {failed} failed inside local_tiles(), with any part of their work done")

@@ -1,0 +1,15 @@
+# A lost tile took one rank out of `local_tiles()` alone
+
+**How it showed.** A tester of the clients found it. After a crash, the survivor that stood in for the dead rank's unmirrored tile
+raised `Lost`, and went on. Its next barrier ended the others' block, without an error. From then on it was a barrier ahead, and
+read old values from other arrays.
+
+**Cause.** An error in opening or ending a rank's accesses left the call before the barrier at its end. So did a `Lost` from
+using a tile.
+
+**Fix.** In `joint_block.py` the ranks agree on the worst error, once their tiles are open and again at the end, and all raise it.
+Any other exception of the program's still leaves the block at once, since that rank may be about to fail.
+
+**Test.** `Bindings.PythonTilesOfOneRankFail`.
+
+**Cost.** One more collective as the block begins, after which the tiles catch up once more.
