@@ -391,7 +391,8 @@ void ferry_saved_close(const ferry_saved* saved); /* It may be NULL. */
 /* Load and store directly: in place where this node serves the range, otherwise in a private copy.
  * Beginning counts as a get of the range, and ending a FERRY_WRITE access as a put. Others may work on
  * neighbouring bytes meanwhile, but not on these: order that with a barrier or a mutex.
- * If ending returns FERRY_ERR_UNREACHABLE the access is still open: end it again.
+ * Ending one in place may wait for the mirror. If ending returns FERRY_ERR_UNREACHABLE the access is still open, though
+ * some of its stores may have been put: end it again.
  *
  * The rank itself may go on using those bytes, with the same results in place and in a copy:
  *  - Its gets, accumulates and atomics see its stores, and its writes show in its open accesses when they return. No

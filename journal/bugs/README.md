@@ -5,8 +5,6 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 
 ## Open
 
-These are the README's [known issues](../../README.md#known-issues).
-
 - [Armci has one copy](armci_has_one_copy.md)
 - [An atomic makes a store outlive its rank](atomic_keeps_dead_ranks_store.md)
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
@@ -45,7 +43,7 @@ These are the README's [known issues](../../README.md#known-issues).
 
 ## Mended, in whole or as far as the page says
 
-- [Ferry_abandon waited when the rank had no mappings left](abandon_waits_without_mappings.md)
+- [ferry_abandon waited when the rank had no mappings left](abandon_waits_without_mappings.md)
 - [Giving up a get aborted its rank under `ulimit -d`](abandoned_get_aborts_rank.md)
 - [A get that was given up wiped the data of another](abandoned_get_wipes_buffer.md)
 - [An access lost another thread's write](access_loses_other_threads_write.md)
@@ -59,7 +57,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [An atomic that was done timed out, with nothing to resume](applied_atomic_times_out.md)
 - [Local memory of middling size ended with `ARMCI_Finalize` (K36)](armci_local_memory_after_finalize.md)
 - [ARMCI_Lock called MPI from any thread](armci_lock_calls_mpi_from_any_thread.md)
-- [Libarmci ended the job at a negative stride](armci_negative_stride.md)
+- [libarmci ended the job at a negative stride](armci_negative_stride.md)
 - [An atomic under an access gave its new value for the old](atomic_under_access_gives_new_value.md)
 - [An outage of all links ended the README's loop](bad_links_end_pool_loop.md)
 - [A Python block missed a store made in place, behind a flag](block_misses_store_in_place.md)
@@ -90,6 +88,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A short pause expelled a warned machine whose ranks still ran](emptied_machine_expelled_in_pause.md)
 - [An empty agent expelled a node with ranks](empty_agent_expels_healthy_node.md)
 - [A round that nobody was in used up a group's news of a failure](empty_round_hides_failure.md)
+- [An access that had ended undid another rank's atomic](ended_access_undoes_atomic.md)
 - [A repair began again for ever under `ulimit -v`](endless_repair_under_ulimit.md)
 - [Waits that only a person could end did not say so](endless_waits_gave_no_advice.md)
 - [A job hung when its etcd came back empty](etcd_comes_back_empty.md)

@@ -177,7 +177,7 @@ TEST(StoppedAgent, AFlushWaitsForTheMirrorOnEveryPath) {
 }
 
 // Rank 0 has handed the bytes over with the mutex, so its death must not have them fetched back from under rank 1.
-TEST(StoppedAgent, AnAccessWhoseEndTimedOutIsOverOnceItsPutIsIssued) {
+TEST(StoppedAgent, AnAccessWhoseEndTimedOutIsOverOnceItIsEndedAgain) {
   Job job(without_failover(3, 2));
   const ferry_segment segment = job.allocate(4 * MiB + 8);
   const ferry_address memory = {segment, 0, 0}, mutex = {segment, 0, 4 * MiB};
@@ -189,8 +189,9 @@ TEST(StoppedAgent, AnAccessWhoseEndTimedOutIsOverOnceItsPutIsIssued) {
   };
   job.on(0, [=] { store(1); });
   job.pause_agent(1);
-  job.on(0, [] { EXPECT_STATUS(ferry_access_end(pointer), FERRY_ERR_TIMEOUT); });
+  job.on(0, [] { EXPECT_STATUS(ferry_access_end(pointer), FERRY_ERR_UNREACHABLE); });
   job.resume(1);
+  job.on(0, [] { EXPECT_OK(patiently([] { return ferry_access_end(pointer); })); });
   job.on(0, [=] { EXPECT_OK(patiently([&] { return ferry_unlock(mutex); })); });
   job.on(1, [=] { store(2); });
   job.crash_rank(0);

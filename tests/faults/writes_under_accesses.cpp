@@ -67,6 +67,30 @@ TEST_P(UnderAnAccess, WritesReturnInTimeAndLandOnNoLaterStore) {
   expect_words(2, {8, 11, 28, 37, 442, 8, 8, 8});
 }
 
+// The put under the access goes by the agent, so the one that ends it must follow. Were the access over before that is
+// applied, others could work on its stores, and be undone.
+TEST_P(UnderAnAccess, ItStaysOpenUntilItsPutIsAppliedAndThatLandsOnNoLaterStore) {
+  open(FERRY_WRITE);
+  job.pause_agent(GetParam());
+  job.on(0, [memory = memory] {
+    put(word(memory, 1), 1);
+    for (uint64_t value : {20, 21}) {
+      words[2] = value;
+      expect_timeout(FERRY_ERR_UNREACHABLE, [] { return ferry_access_end(words + 1); });
+    }
+    words[2] = 22;
+  });
+  job.resume(GetParam());
+  job.on(0, [] {
+    flush(0);
+    EXPECT_EQ(words[2], 22u);
+    EXPECT_OK(patiently([] { return ferry_access_end(words + 1); }));
+    flush(0);
+  });
+  job.crash_node(0);
+  expect_words(2, {0, 1, 22, 0, 0, 0, 0, 0});
+}
+
 TEST_P(UnderAnAccess, AnInnerAccessEndsInTimeAndLandsOnNoLaterStore) {
   static uint64_t* inner;
   open(FERRY_WRITE);
@@ -169,6 +193,31 @@ TEST(Repair, CountsEachSumUnderAWriteAccessOnce) {
   job.await_mirrors();
   job.crash_node(0);
   job.on(3, [=] { EXPECT_TRUE(holds_pattern(memory, kBytes, sums)); });
+}
+
+// A repeated sum goes by the agent, and so does the put behind it. The flag is unmirrored, so it is raised at once.
+TEST(AnEndedAccess, UndoesNoAtomicThatHasSeenItsStore) {
+  Job job({.nodes = 2, .ranks_per_node = 2});
+  const ferry_segment data = job.allocate(16), flags = job.allocate(8, {.unmirrored = true});
+  job.on_all([=] {
+    const ferry_address at = {data, 0, 0}, count = {data, 0, 8}, flag = {flags, 1, 0};
+    for (int64_t value = 1000; value <= 100'000; value += 1000) {
+      int64_t *mine, one = 1, old = 0;
+      if (ferry_rank() == 0) {
+        ASSERT_OK(ferry_access_begin(at, 8, FERRY_WRITE, reinterpret_cast<void**>(&mine)));
+        *mine = value;
+        for (int i = 0; i < 2; ++i) EXPECT_OK(ferry_accumulate(count, &one, 8, FERRY_INT64, nullptr, nullptr));
+        EXPECT_OK(ferry_access_end(mine));
+        put(flag, value);
+      } else if (ferry_rank() == 1) {
+        while (get(flag) != uint64_t(value)) continue;
+        EXPECT_OK(ferry_fetch_add(at, FERRY_INT64, 1, &old, nullptr));
+      }
+      EXPECT_OK(ferry_barrier());
+      if (old == value) EXPECT_EQ(get(at), uint64_t(value + 1));
+      EXPECT_OK(ferry_barrier());
+    }
+  });
 }
 
 }  // namespace

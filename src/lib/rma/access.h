@@ -40,7 +40,8 @@ struct Access {
   // Only in place in mirrored memory.
   Hold* hold = nullptr;
   std::optional<LocalPath> path{};
-  bool may_lag = false;  // A read access in place, under which a write has timed out.
+  bool may_lag = false;        // A read access in place, under which a write has timed out.
+  bool end_timed_out = false;  // A write access in place, whose put may still be on its way.
   // Only for a write access that has overlapped another, or has an `element`. What differs from these bytes is a store
   // that share_stores has not found yet.
   std::vector<std::byte> agreed{};

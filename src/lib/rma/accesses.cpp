@@ -186,20 +186,31 @@ Status Accesses::end(void* pointer) {
   if (const Status status = find_in_turn(pointer, turn, found)) return status;
 
   Access& access = *found;
+  Status status = FERRY_OK;
+  if (access.writes()) status = access.hold ? put_back_in_place(access) : put_back(access);
+  if (status == FERRY_ERR_UNREACHABLE) return status;
   if (access.holds_for_writing()) rma_.pieces.count_write_access(-1);
-  const Status status = access.writes() ? put_back(access) : FERRY_OK;
-  if (status == FERRY_ERR_UNREACHABLE) {
-    if (access.holds_for_writing()) rma_.pieces.count_write_access(+1);
-    return status;
-  }
-  if (access.hold && status == FERRY_ERR_TIMEOUT)
-    rma_.deferred.release_once_issued(access.range.shard, *access.hold);
-  else if (access.hold)
-    *access.hold = 0;
+  if (access.hold) *access.hold = 0;
   const std::lock_guard lock(mutex_);
   open_.erase(found);
   --count_;
   return status;
+}
+
+// The primary's copy has the stores before any log does. Whoever worked on them then would be undone by the put, so
+// the access lasts until that is applied.
+Status Accesses::put_back_in_place(Access& access) {
+  const ShardId shard = access.range.shard;
+  // What is left of an earlier try must be issued while the access counts, or it could land on later stores.
+  Status status = access.end_timed_out ? await_applied(shard) : FERRY_OK;
+  if (status == FERRY_OK) {
+    rma_.pieces.count_write_access(-1);
+    status = put_back(access);
+    rma_.pieces.count_write_access(+1);
+  }
+  if (status == FERRY_OK) status = await_applied(shard);
+  access.end_timed_out |= status == FERRY_ERR_TIMEOUT;
+  return refuse_if_timed_out(status, attachment_, shard);
 }
 
 Status Accesses::put_back(Access& access) {

@@ -111,6 +111,7 @@ class Accesses {
   bool open_in_place(Access& access);
   Status open_in_copy(Access& access);
   Status put_back(Access& access);
+  Status put_back_in_place(Access& access);  // Of mirrored memory.
   // For stores that all write accesses have already.
   Status put_stores(const Target& target, const PartRange& range, const std::byte* stores, const Access* ending);
   // Puts what write accesses hold of one element, so that an atomic finds it wherever it is applied.

@@ -110,21 +110,10 @@ Status DeferredWrites::issue(std::optional<Rank> target) {
     if (status != FERRY_OK) return status;
     entry->piece = ++last_piece_;
     if (entry->issued == entry->copy.size()) {
-      for (auto* hold : entry->holds)
-        if (hold != nullptr) *hold = 0;
       entries_.erase(entry);
       --size_;
     }
   }
-}
-
-void DeferredWrites::release_once_issued(ShardId destination, std::atomic<std::uint64_t>& hold) {
-  const std::lock_guard lock(mutex_);
-  const auto last = std::ranges::find(entries_.rbegin(), entries_.rend(), destination, &Entry::destination);
-  if (last == entries_.rend())
-    hold = 0;
-  else
-    *std::ranges::find(last->holds, nullptr) = &hold;
 }
 
 }  // namespace ferry

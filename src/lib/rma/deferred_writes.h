@@ -4,7 +4,6 @@
 // hold only if the copy cannot fail, so the room for it is reserved before the first piece is issued.
 #pragma once
 
-#include <array>
 #include <condition_variable>
 #include <list>
 #include <mutex>
@@ -45,9 +44,6 @@ class DeferredWrites {
   }
   // Issues what was deferred for one target, or for all. Gives FERRY_ERR_UNREACHABLE if that is still stuck.
   Status issue(std::optional<Rank> target);
-  // Keeps the hold of an access until its deferred put is issued, and no longer: from then on the bytes may be another
-  // rank's, and this one's death must not have them fetched back.
-  void release_once_issued(ShardId destination, std::atomic<std::uint64_t>& hold);
 
  private:
   struct Entry {
@@ -59,8 +55,6 @@ class DeferredWrites {
     bool taken = false;        // A thread is issuing that piece.
     // The shard that it last had to wait for. An earlier write, or want of room, can make that another than its own.
     std::atomic<ShardId> awaited{};
-    // Null where unused. There is room for all of the rank's, since a write that is accepted must not fail here.
-    std::array<std::atomic<std::uint64_t>*, LocalRank::kHolds> holds{};
   };
   Status issue_next(Entry& entry);
 

@@ -59,7 +59,7 @@ Status PieceWriter::write(const Write& write, const Piece& piece) {
   const Action staged = stage(write, piece, action, pending->buffer);
   pending->op->action = staged;
   pending->op->checksum = checksum_of({pending->buffer, staged.payload_bytes()});
-  send(*pending, RequestId::none);
+  send(*pending, RequestId::none, write.is_in_place);
   try {
     return at_once ? in_flight_.wait(lock, timeout, is_write_to(write.shard)) : FERRY_OK;
   } catch (const std::bad_alloc&) {
@@ -181,7 +181,7 @@ bool PieceWriter::needs_no_op(const LocalPath& path, ShardId shard, const Action
   return !path.is_logged() && route(path, shard, action, false) == WriteRoute::shared_memory;
 }
 
-void PieceWriter::send(PendingOp& pending, RequestId request) {
+void PieceWriter::send(PendingOp& pending, RequestId request, bool is_in_place) {
   const ShardId shard = pending.slot.shard;
   const Action& action = pending.op->action;
   const Bytes payload(pending.buffer, action.payload_bytes());
@@ -190,6 +190,7 @@ void PieceWriter::send(PendingOp& pending, RequestId request) {
                                 (path && write_accesses_ > 0 && path.has_write_access_to(range_of(action, payload)));
   const bool apply_here = route(path, shard, action, under_own_access) == WriteRoute::shared_memory_logged;
   if (apply_here && routes_.shared_memory.write_logged(path, pending, request)) return;
+  if (is_in_place) pending.op->action.flags |= Action::stored;
   routes_.via_agent.send(pending, PendingOp::Kind::relayed_write, request);
 }
 

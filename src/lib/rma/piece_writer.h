@@ -46,7 +46,7 @@ class PieceWriter {
   void keep_pace(Lock& lock, ShardId shard, const Action& action);
   WriteRoute route(const LocalPath& path, ShardId shard, const Action& action, bool under_own_access);
   bool needs_no_op(const LocalPath& path, ShardId shard, const Action& action);
-  void send(PendingOp& pending, RequestId request);
+  void send(PendingOp& pending, RequestId request, bool is_in_place = false);
 
   const Attachment& attachment_;
   InFlight& in_flight_;

@@ -51,7 +51,8 @@ Status Accesses::put_stores(const Target& target, const PartRange& range, const 
   Outcomes outcomes;
   if (const Status status = foresee(range, patch, Effect::of_put(), true, ending, outcomes)) return status;
   if (ending != nullptr && !ending->copy && !ending->hold) return show(range.shard, outcomes, FERRY_OK);
-  const Write put{target.shard, describe_put(*target.segment)};
+  Write put{target.shard, describe_put(*target.segment)};
+  put.is_in_place = ending != nullptr && ending->hold;
   return show(range.shard, outcomes, write_around(rma_.writer, target, put, patch, outcomes));
 }
 
