@@ -6,6 +6,7 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 ## Open
 
 - [Armci has one copy](armci_has_one_copy.md)
+- [A misaligned accumulate of libarmci can undo a put](armci_misaligned_accumulate_undoes_put.md)
 - [An atomic makes a store outlive its rank](atomic_keeps_dead_ranks_store.md)
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
 - [The least bounce buffers of many ranks overfill a small machine](crowded_machine_overfills.md)

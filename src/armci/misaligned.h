@@ -2,6 +2,7 @@
 //
 // The caller gets the elements, adds to them and puts them back, while it holds a mutex of the target. That is atomic
 // because an element that is misaligned for one caller is so for all, and so every accumulate into it comes this way.
+// A put takes no such mutex, so one to the same element can be undone. That is a known issue.
 #pragma once
 
 #include "armci/job.h"
