@@ -5,9 +5,14 @@ though a dead rank's stores are to be undone. The same may happen after an accum
 
 **Cause.** [A rank's atomic sees its own stores](own_write_under_access_differs.md), so it first puts the stored value.
 
-**Fix.** None was tried. An atomic that has given its old value is mirrored, so its 2 must stay. Mirroring that alone would leave 2 in
-the word. But the atomic has given 40, which the rank may have passed on as a ticket, and the word would later give that ticket again. So
-we hold 42 to be the safer result. An accumulate gives no old value, and there this argument does not apply.
+**Fix.** None. One was built for a blocking fetch-add, and dropped. Every write access to mirrored memory got a private copy, and the atomic
+took its old value from that and sent only its term. The script then passed, with 2 in the word, and so did 26 of 27 tests of accesses.
+The other one needs an access in place. But there were two objections:
+
+- The atomic has given 40, which the rank may have passed on as a ticket, and the word would later give that ticket again. So we hold 42 to be
+  the safer result. An accumulate gives no old value, and there this argument does not apply.
+- No write access to mirrored memory would be in place, and each would take as much memory again. In place, the store has overwritten the
+  value that the mirror holds, so the rank cannot work out the 2. Nor can it send the term, which a repair that copies the 42 would count twice.
 
 **Test.** [`open.atomic_keeps_dead_ranks_store`](../../tests/open/atomic_keeps_dead_ranks_store.sh), which is expected to fail.
 
