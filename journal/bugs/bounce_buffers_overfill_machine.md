@@ -14,7 +14,7 @@ A first fix had segments leave 11 MiB for each rank instead. It was undone, sinc
 [refused repairs](room_for_buffers_refuses_repairs.md), and [could lose memory](silent_node_keeps_room_from_repairs.md).
 
 What needs no grant must fit into the slack. That is 1.25 MiB for each rank, and 1 MiB more while a silent node keeps its first buffers.
-With 64 ranks in 1 GiB [it does not fit](crowded_machine_overfills.md), which is open. The first fix did not hold there either.
+With 64 ranks in 1 GiB [it does not fit](crowded_machine_overfills.md), which is open in part. The first fix did not hold there either.
 
 **Test.** `InAControlGroup.BounceBuffersGrowOnlyWhileThereIsRoom`, in `limits`. No real group was tried.
 

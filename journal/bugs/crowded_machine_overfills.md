@@ -7,7 +7,17 @@ The kernel [would kill a rank](kernel_kills_agent_first.md), which loses nothing
 **Cause.** A rank uses 1.25 MiB of buffers [without asking the kernel](bounce_buffers_overfill_machine.md), and 1 MiB more while a silent node keeps
 its first ones. The slack does not grow with the number of ranks. It is enough where each has about 150 MiB of the machine, by arithmetic.
 
-**Fix.** None yet. Keeping room for each rank was tried, and undone since it [could lose memory](silent_node_keeps_room_from_repairs.md). To give those
-buffers their memory at the start would cost every job as much, and has not been tried.
+**Fix.** Only for a machine that segments fill. The program's segments now leave what those buffers need beyond their half of the slack
+(`room_for_buffers`). With 96 ranks in 1 GiB, the true use peaked at 890 MiB instead of 1,081. New mirrors and pools may still take that room, since keeping it
+from them [could lose memory](silent_node_keeps_room_from_repairs.md). So the bug stays where they have filled the machine, or the program's private memory has.
 
-**Test.** [`open.crowded_machine_overfills`](../../tests/open/crowded_machine_overfills.sh), which is expected to fail.
+Giving those buffers their memory when a rank joins was built too, and dropped. The script then passed, but that memory is kept from repairs just as well.
+With 96 ranks and 528 MiB of segments in 1 GiB, one node of four fell silent, and then a second crashed. That lost the memory of 13 ranks.
+Without it, and with the fix above, nothing was lost.
+
+**Test.** `InAControlGroup.SegmentsOfManyRanksLeaveRoomForTheirLeastBuffers`, in `limits`. What stays is
+[`open.crowded_machine_overfills`](../../tests/open/crowded_machine_overfills.sh), which is expected to fail. No real group was tried.
+
+**Cost.** None where each rank has 150 MiB of the machine. Elsewhere segments get less: 624 MiB instead of 816 for those 96 ranks, and by arithmetic 7 GiB less
+for 4,096 ranks in 125 GiB. Buffers that are in use already count twice for them. A small segment there takes as many rounds as a large one:
+237 ms among 912 ranks, against 109 ms among 896, in one run on a busy machine.

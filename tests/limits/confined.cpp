@@ -370,6 +370,23 @@ void take_small_segments_when_full() {
   for (ferry_segment segment; ferry_alloc(MiB, nullptr, &segment) == FERRY_OK;) REQUIRE(++taken <= 1);
 }
 
+// The least bounce buffers of 48 ranks need 60 MiB beyond their half of the slack. The group has 50, and then 200.
+void take_segments_when_crowded() {
+  join();
+  ferry_segment segment;
+  if (me == 0) pretend_group_uses(878 * MiB);
+  OK(ferry_barrier());
+  REQUIRE(ferry_alloc(4096, nullptr, &segment) == FERRY_ERR_NO_MEMORY);
+  ferry_tasks pool;
+  OK(ferry_tasks_begin(ranks, nullptr, 0, &pool));
+  for (std::int64_t task = 0; task >= 0;) OK(ferry_tasks_next(pool, &task));
+  OK(ferry_tasks_end(pool));
+  if (me == 0) pretend_group_uses(728 * MiB);
+  OK(ferry_barrier());
+  REQUIRE(ferry_alloc(3 * MiB, &kUnmirrored, &segment) == FERRY_ERR_NO_MEMORY);
+  OK(ferry_alloc(5 * MiB / 2, &kUnmirrored, &segment));
+}
+
 // A group of 1 GiB is left with enough for new mirrors, but not for all bounce buffers too.
 ferry_segment leave_only_room_for_mirrors() {
   join();
@@ -490,6 +507,7 @@ const std::map<std::string, void (*)()> kScenes{
     {"bounce-buffers", fill_bounce_buffers},
     {"healthy-when-full", reach_healthy_nodes_when_full},
     {"small-when-full", take_small_segments_when_full},
+    {"crowded", take_segments_when_crowded},
     {"crash-when-full", crash_in_a_full_group},
     {"silence-when-full", silence_and_crash_in_a_full_group},
     {"drain", drain_under_load},

@@ -138,6 +138,9 @@ TEST_F(InAControlGroup, ThatIsFullAPausedMirrorLeavesBuffersForHealthyNodes) {
       "--nodes 6 --ranks-per-node 4");
 }
 TEST_F(InAControlGroup, SmallSegmentsOfManyNodesLeaveTheSlack) { run(of(1024), "small-when-full", "--nodes 8"); }
+TEST_F(InAControlGroup, SegmentsOfManyRanksLeaveRoomForTheirLeastBuffers) {
+  run(of(1024), "crowded", "--nodes 4 --ranks-per-node 12");
+}
 
 constexpr char kCrowded[] = "--nodes 3 --ranks-per-node 8 --survive";
 

@@ -2,7 +2,8 @@
 # 96 ranks share a control group of 1 GiB that is full, and write to each other while a node is paused. Their nodes' memory grows by more
 # than the 96 MiB that segments leave free, so the kernel would kill a rank. The job is only shown a control group.
 # Cause: each rank may use 1.25 MiB of bounce buffers without asking the kernel, and the slack does not grow with the number of ranks.
-# Fix: perhaps to give those buffers their memory when a rank joins. With the argument `control`, there are 16 ranks.
+# Segments leave room for that, but here something else has filled the group.
+# Fix: none is known that keeps no room from repairs. With the argument `control`, there are 16 ranks.
 unshare --mount true || exit 2
 dir=$(mktemp -d); trap 'rm -rf "$dir"' EXIT; cd "$dir" || exit 2
 cat >test.c <<'END'

@@ -38,6 +38,9 @@ struct OpSlot {
 
 class OpPool {
  public:
+  // What it may use without asking the kernel: its first word, and the least pool both in the lendable page and beyond.
+  static constexpr std::size_t kUngrantedBytes = kMaxPayload + 2 * MiB;
+
   OpPool(const NodeMemory& memory, std::uint32_t local_rank);
 
   // An op with room for `bytes`, at most kMaxPayload. Nothing if the caller must wait for some to come back.

@@ -72,6 +72,7 @@ void discard_pages(std::byte* start, std::size_t bytes) { kernel->discard({start
 std::uint64_t spare_memory() { return UINT64_MAX; }
 std::uint64_t spare_memory_in_need() { return UINT64_MAX; }
 std::uint64_t installed_memory() { return UINT64_MAX; }
+std::uint64_t slack_of_memory() { return UINT64_MAX; }
 int add_to_oom_score(int) { return 0; }
 
 }  // namespace ferry
