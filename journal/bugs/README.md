@@ -310,6 +310,7 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 - [A replaced machine that came back deposed its replacement](restarted_agent_deposes_replacement.md)
 - [A machine that rejoined an etcd with an old disk ended the job](rejoiner_forks_restored_etcd.md)
 - [Machines with different protocols were not refused](two_protocols_pass_for_one_version.md)
+- [A healthy machine noticed too late that etcd had come back old](etcd_hold_is_shorter_than_retry.md)
 - [A machine that failed to rejoin ended the running job](rejoin_aborts_running_job.md)
 - [A machine that rejoined before the job had started made it hang](rejoin_before_start_hangs.md)
 - [A machine that rejoined waited for its old port, and did not say so](rejoiner_waits_for_its_port.md)

@@ -11,4 +11,4 @@ as neither, and appended at once.
 
 **Test.** `Machines.OneThatRejoinsLetsTheOthersPutBackWhatEtcdHasLost`.
 
-**Cost.** With `--etcd`, a `--rejoin` takes 3 s longer, and up to 30 s if the log is never quiet for 1.5 s.
+**Cost.** With `--etcd`, a `--rejoin` takes 3 s longer, and up to 30 s if the log is never quiet for half a second.

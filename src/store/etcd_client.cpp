@@ -4,6 +4,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <list>
 #include <optional>
 
 namespace ferry {
@@ -14,7 +15,8 @@ using Kind = EtcdError::Kind;
 
 // A hung member costs this much. The limit doubles, three times at most, whenever all members have failed in turn.
 constexpr Duration kFirstLimit = 1500ms;
-constexpr int kHttpOk = 200, kGrpcNotFound = 5, kGrpcPermissionDenied = 7;
+constexpr Duration kScoutEvery = 400ms;
+constexpr int kHttpOk = 200, kHttpServerError = 500, kGrpcNotFound = 5, kGrpcPermissionDenied = 7;
 constexpr char kTransferLeadership[] = "maintenance/transfer-leadership";  // Only its reply has no header.
 
 std::string to_base64(std::string_view bytes) {
@@ -107,6 +109,11 @@ struct EtcdClient::Transfer {
   static std::size_t on_data(char* data, std::size_t, std::size_t size, void* self) {
     static_cast<Transfer*>(self)->received.append(data, size);
     return size;
+  }
+  long status() const {
+    long status = 0;
+    curl_easy_getinfo(easy, CURLINFO_RESPONSE_CODE, &status);
+    return status;
   }
 
   CURLM* multi;
@@ -209,7 +216,7 @@ void EtcdClient::watch(const std::string& prefix, std::int64_t from_revision, Wa
   Json request = range_of(prefix);
   request["start_revision"] = std::to_string(from_revision);
   watcher_ = std::move(watcher);
-  watch_ = start("watch", {{"create_request", request}}, 0s);
+  watch_ = start(member_, "watch", {{"create_request", request}}, 0s);
 }
 
 bool EtcdClient::is_watching() const { return watch_ != nullptr; }
@@ -258,9 +265,8 @@ void EtcdClient::log_in() {
 
 Json EtcdClient::exchange(const std::string& path, const Json& request) {
   const std::size_t doublings = std::min<std::size_t>(failures_in_a_row_ / known_members(), 3);
-  const auto transfer = start(path, request, kFirstLimit * (1 << doublings));
-  for (advance(); !transfer->result; wait(1s))
-    if (cancelled_) throw EtcdError(Kind::unavailable, "cancelled");
+  const auto transfer = start(member_, path, request, kFirstLimit * (1 << doublings));
+  finish(*transfer);
 
   if (const CURLcode code = *transfer->result; code != CURLE_OK) {
     const std::string detail = *transfer->error ? transfer->error : curl_easy_strerror(code);
@@ -271,10 +277,8 @@ Json EtcdClient::exchange(const std::string& path, const Json& request) {
     const std::string line = transfer->received.substr(0, transfer->received.find('\n')).substr(0, 200);
     fail(line.starts_with("CommonName") ? Kind::refused : Kind::unavailable, "unexpected reply: " + line);
   }
-  long status = 0;
-  curl_easy_getinfo(transfer->easy, CURLINFO_RESPONSE_CODE, &status);
   const bool is_etcds = reply.value("header", Json()).is_object() || (reply.empty() && path == kTransferLeadership);
-  if (status != kHttpOk || !is_etcds) {
+  if (transfer->status() != kHttpOk || !is_etcds) {
     // It may come from a proxy, whose fields are of other types than etcd's.
     const Json& error = reply.contains("error") && reply["error"].is_object() ? reply["error"] : reply;
     const Json said = error.value("message", Json()), code = error.value("code", Json());
@@ -291,14 +295,38 @@ Json EtcdClient::exchange(const std::string& path, const Json& request) {
   return reply;
 }
 
+// A scout that is refused for want of a password has found a member too. One without a leader gives a server error.
+void EtcdClient::finish(const Transfer& transfer) {
+  const bool may_scout = uses_scouts_ && failures_in_a_row_ > 0 && !has_found_member_;
+  Instant scout_at = may_scout ? Clock::now() + kScoutEvery : kNever;
+  std::list<std::pair<std::size_t, std::unique_ptr<Transfer>>> scouts;  // With their members.
+  for (advance(); !transfer.result; wait(std::clamp<Duration>(scout_at - Clock::now(), 0s, 1s))) {
+    if (cancelled_) throw EtcdError(Kind::unavailable, "cancelled");
+    for (const auto& [member, scout] : scouts) {
+      if (scout->result != CURLE_OK || scout->status() >= kHttpServerError) continue;
+      const EtcdError error(Kind::unavailable, "etcd at " + access_.urls[member_] + ": no answer");
+      change_member();
+      member_ = member, has_found_member_ = true;
+      throw error;
+    }
+    scouts.remove_if([](const auto& scout) { return scout.second->result.has_value(); });
+    if (Clock::now() < scout_at) continue;
+    scout_at = Clock::now() + kScoutEvery;
+    for (std::size_t member = 0; member < known_members(); ++member)
+      scouts.emplace_back(member, start(member, "kv/range", {{"key", to_base64("/ferry/")}}, kFirstLimit));
+  }
+}
+
 void EtcdClient::fail(Kind kind, const std::string& why) {
   const EtcdError error(kind, "etcd at " + access_.urls[member_] + ": " + why);
   ++failures_in_a_row_;
+  has_found_member_ = false;
   change_member();
   throw error;
 }
 
-std::unique_ptr<EtcdClient::Transfer> EtcdClient::start(const std::string& path, const Json& request, Duration limit) {
+std::unique_ptr<EtcdClient::Transfer> EtcdClient::start(std::size_t member, const std::string& path,
+                                                        const Json& request, Duration limit) {
   auto transfer = std::make_unique<Transfer>(multi_.get());
   const auto set = [&](CURLoption option, auto value) { curl_easy_setopt(transfer->easy, option, value); };
   const auto add_header = [&](const std::string& line) {
@@ -308,7 +336,7 @@ std::unique_ptr<EtcdClient::Transfer> EtcdClient::start(const std::string& path,
   add_header("Grpc-Metadata-Hasleader: true");  // A member without a quorum then says so, and does not just wait.
   if (!token_.empty()) add_header("Authorization: " + token_);
 
-  std::string url = access_.urls[member_];
+  std::string url = access_.urls[member];
   if (!url.ends_with('/')) url += '/';
   set(CURLOPT_URL, (url + "v3/" + path).c_str());
   set(CURLOPT_DEFAULT_PROTOCOL, access_.ca_file.empty() && access_.cert_file.empty() ? "http" : "https");

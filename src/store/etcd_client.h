@@ -88,6 +88,9 @@ class EtcdClient {
   bool is_watching() const;
   void end_watch();
   void change_member();
+  // From now on, a request that follows a failure is given up as soon as any member answers a cheap one on the side.
+  // The next goes to that member, and has its full time. So the end of an outage is noticed within a second.
+  void use_scouts() { uses_scouts_ = true; }
 
   void wait(Duration longest);  // Returns early on any activity.
   void wake();                  // From any thread.
@@ -102,7 +105,8 @@ class EtcdClient {
   // Every reply is read through this. One that is not shaped like etcd's counts as none.
   template <class Read>
   std::invoke_result_t<Read, const Json&> decode(const Json& reply, Read read);
-  std::unique_ptr<Transfer> start(const std::string& path, const Json& request, Duration limit);
+  std::unique_ptr<Transfer> start(std::size_t member, const std::string& path, const Json& request, Duration limit);
+  void finish(const Transfer& transfer);
   [[noreturn]] void fail(EtcdError::Kind kind, const std::string& why);
   std::size_t known_members() const { return access_.urls.size() - access_.spares; }
   void log_in();
@@ -112,6 +116,7 @@ class EtcdClient {
   EtcdAccess access_;  // A spare that answers moves up to the members.
   const std::unique_ptr<void, void (*)(void*)> multi_;
   std::size_t member_, failures_in_a_row_ = 0, spares_tried_ = 0;
+  bool uses_scouts_ = false, has_found_member_ = false;  // The second: by a scout, and no request has failed since.
   std::string token_, local_address_;
   std::unique_ptr<Transfer> watch_;
   Watcher watcher_;

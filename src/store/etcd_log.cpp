@@ -21,8 +21,8 @@ constexpr auto kLongestLag = 2s;  // How long the watch may take to reach a revi
 // A client cannot tell that etcd has lost what it never read. So if it has been away, or has seen a loss, it neither
 // confirms nor appends until the others have had the time to put back what they know.
 constexpr Duration kLongAbsence = 5s, kHoldAfterAbsence = 1500ms, kHoldAfterLoss = 3s;
-// One that comes late does so too, and then for as long as batches keep coming, since a long log is put back slowly.
-constexpr Duration kLongestFirstHold = 30s;
+// One that comes late does so too. A long log is put back batch by batch, so each that comes renews the hold.
+constexpr Duration kHoldAfterBatch = 500ms, kLongestHold = 30s;
 constexpr Duration kPause = 100ms, kWarnAfter = 5s;
 
 class EtcdLog final : public EventLog {
@@ -58,6 +58,7 @@ class EtcdLog final : public EventLog {
 
   void run(std::stop_token stop) {
     const std::stop_callback cancel(stop, [this] { etcd_.cancel(); });
+    if (options_.may_go_back) etcd_.use_scouts();  // The others hold back only for so long.
     while (!stop.stop_requested() && !removed_) {
       try {
         follow();
@@ -134,7 +135,7 @@ class EtcdLog final : public EventLog {
     const EtcdHistory::Tip before = history_.tip();
     const Finding finding = history_.compare(news);
     last_contact_ = Clock::now();
-    if (std::exchange(is_newcomer_, false)) hold(kHoldAfterLoss), renew_hold_until_ = last_contact_ + kLongestFirstHold;
+    if (std::exchange(is_newcomer_, false)) hold(kHoldAfterLoss);
     if (was_away) hold(kHoldAfterAbsence);
     if (history_.tip().written != before.written) hold(kHoldAfterLoss);  // Another has put it back.
     if (finding != Finding::intact || news.revision < before.known || !etcd_.is_watching()) forget_store();
@@ -165,7 +166,11 @@ class EtcdLog final : public EventLog {
   }
 
   bool is_long_away() const { return options_.may_go_back && Clock::now() - last_contact_ > kLongAbsence; }
-  void hold(Duration time) { hold_until_ = std::max(hold_until_, Clock::now() + time); }
+  void hold(Duration time) {
+    const Instant now = Clock::now();
+    if (now >= hold_until_) held_since_ = now;
+    hold_until_ = std::max(hold_until_, now + time);
+  }
   bool may_act() const { return !is_in_doubt_ && !is_ending_ && Clock::now() >= hold_until_ && !is_long_away(); }
 
   void deliver(const std::vector<EtcdClient::Entry>& entries, std::int64_t up_to = 0) {
@@ -180,7 +185,7 @@ class EtcdLog final : public EventLog {
       logger_->error("somebody has changed the job's log in etcd; ending the job");
     removed_ |= history_.has_ended();
     if (events.empty()) return;
-    if (Clock::now() < std::min(hold_until_, renew_hold_until_)) hold(kHoldAfterAbsence);
+    if (Clock::now() < std::min(hold_until_, held_since_ + kLongestHold)) hold(kHoldAfterBatch);
     listener_.on_events(events);
   }
 
@@ -287,7 +292,7 @@ class EtcdLog final : public EventLog {
   std::string batch_key_, batch_;
   bool is_batch_sent_ = false, has_batch_landed_ = false;
   std::deque<Reading> readings_;
-  Instant last_read_, next_watch_, hold_until_, renew_hold_until_, last_contact_ = Clock::now();
+  Instant last_read_, next_watch_, held_since_, hold_until_, last_contact_ = Clock::now();
   Instant next_probe_, next_send_, refused_since_ = kNever;
   bool warned_of_refusal_ = false;
 

@@ -175,6 +175,32 @@ TEST_F(EtcdLog, IsPutBackIntoAnEmptyEtcdWithItsMeeting) {
   EXPECT_TRUE(etcd.keys().empty());
 }
 
+// When etcd is back, the only client with the whole log is in its longest wait for a member that hangs.
+TEST(AnEtcdWithAnOldDisk, IsFoundInTimeThoughAnotherMemberHangs) {
+  EtcdCluster etcd(1);
+  const EtcdRun run = meet(etcd.access(), {.job = "job", .limit = 1min}).run;
+  const Fd hung = listen_tcp({kLoopback, 0});
+  EtcdAccess both = etcd.access();
+  both.urls.push_back(fmt::format("http://127.0.0.1:{}", local_endpoint(hung.get()).port));
+  std::atomic<bool> has_ended = false;
+  Recorder client([&](EventLog::Listener listener) {
+    return make_etcd_log({both, run, 0, 10ms, [&] { has_ended = true; }}, listener);
+  });
+  etcd.back_up(0);
+  client->append(numbered(0, 0));
+  client.await_size(1);
+  etcd.kill(0);
+  etcd.restore(0);
+  std::this_thread::sleep_for(17s);
+  etcd.start(0);
+  Recorder late([&](EventLog::Listener listener) {
+    return make_etcd_log({.access = etcd.access(), .run = run, .comes_late = true}, listener);
+  });
+  late->append(numbered(1, 0));
+  await("both events", [&] { return has_ended || client.size() == 2; });
+  EXPECT_FALSE(has_ended);
+}
+
 // Members 0 and 1 take a write. Then 0 forgets it, and makes a majority with 2, which never had it.
 TEST_F(EtcdLog, OutlivesOneMemberWithAnOldDisk) {
   write_and_check(10);

@@ -1,0 +1,16 @@
+# A healthy machine noticed too late that etcd had come back old
+
+**How it showed.** A tester of the operator's tools found it. A machine was frozen and expelled. The three members of `--etcd` then lost
+power, and two came back with old disks. The frozen machine woke, took the old log for the truth, and read a value that had been
+overwritten. The healthy machine then found the fork, and ended the job.
+
+**Cause.** A machine that has been away gives the others 1.5 s to put the log back. But they try the members in turn, and in a long
+outage wait 12 s for each that is silent (store/etcd_client.cpp). And putting back a long log can itself take longer than that.
+
+**Fix.** While a request that follows a failure waits, the client asks every member for one key, every 0.4 s. It turns to the first that
+answers, and the request then has its full time, so a slow etcd is still waited for. A hold goes on while batches keep coming, for up to 30 s.
+
+**Test.** `AnEtcdWithAnOldDisk.IsFoundInTimeThoughAnotherMemberHangs`. No test puts back a log that is long enough to need the longer hold.
+
+**Cost.** While the etcd of `--etcd` hangs, each launcher calls each member 2.5 times a second. A hold lasts longer if the job writes to its
+log meanwhile.
