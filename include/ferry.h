@@ -172,8 +172,8 @@ ferry_status ferry_alloc_group(const int* ranks, int count, size_t bytes, const 
  * handle of a group's segment that the caller does not have is refused without entering. */
 ferry_status ferry_free(ferry_segment segment);
 /* Collective, and a barrier. A sealed segment refuses writes, so nodes may cache it and read either copy.
- * While any rank has a FERRY_WRITE access to the segment open, sealing it, freeing it or beginning an accumulate-only
- * phase gives FERRY_ERR_STATE on every rank. */
+ * While any rank has an access to the segment open, freeing it or beginning an accumulate-only phase gives
+ * FERRY_ERR_STATE on every rank. So does sealing it, if that is a FERRY_WRITE access. */
 ferry_status ferry_seal(ferry_segment segment);
 ferry_status ferry_unseal(ferry_segment segment); /* First waits for the caller's gets from it. */
 /* Collective, and a barrier: the twin of sealing, for sums that many nodes add to. In between, the segment takes only

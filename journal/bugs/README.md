@@ -5,6 +5,8 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 
 ## Open
 
+These are the README's [known issues](../../README.md#known-issues).
+
 - [Armci has one copy](armci_has_one_copy.md)
 - [A misaligned accumulate of libarmci can undo a put](armci_misaligned_accumulate_undoes_put.md)
 - [An atomic makes a store outlive its rank](atomic_keeps_dead_ranks_store.md)
@@ -28,6 +30,7 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 - [A Python block misses a write that was ordered outside ferry, if NumPy does not see the store](python_block_misses_write_behind_message.md)
 - [Without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
 - [A read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
+- [A sealed get waits for etcd's election](sealed_get_waits_for_election.md)
 - [Faults with only a short respite between them count as one](short_respite_joins_two_faults.md)
 - [A slow folder keeps the log in etcd until after the repair](slow_folder_keeps_log_in_etcd.md)
 - [A node whose clock had stood still answered a get with old bytes (K20)](stale_get_after_frozen_clock.md)
@@ -89,11 +92,13 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 - [A short pause expelled a warned machine whose ranks still ran](emptied_machine_expelled_in_pause.md)
 - [An empty agent expelled a node with ranks](empty_agent_expels_healthy_node.md)
 - [A round that nobody was in used up a group's news of a failure](empty_round_hides_failure.md)
+- [The end of an access to unmirrored memory passed an earlier put](ended_access_passes_write.md)
 - [An access that had ended undid another rank's atomic](ended_access_undoes_atomic.md)
 - [A repair began again for ever under `ulimit -v`](endless_repair_under_ulimit.md)
 - [Waits that only a person could end did not say so](endless_waits_gave_no_advice.md)
 - [A job hung when its etcd came back empty](etcd_comes_back_empty.md)
 - [An etcd with an old disk confirmed a machine that had been expelled](etcd_comes_back_old.md)
+- [A healthy machine noticed too late that etcd had come back old](etcd_hold_is_shorter_than_retry.md)
 - [When no rank survived, a slow launcher lost etcd before it heard of that](etcd_leaves_before_last_death_is_heard.md)
 - [A warned machine that was expelled exited with 0](expelled_leaver_exits_0.md)
 - [An export to `link/../x` went to another folder](export_goes_up_before_link.md)
@@ -256,6 +261,7 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 - [A phase that one rank began without heap lost sums](phase_begun_without_heap_loses_sums.md)
 - [An inexact sum was forgotten when its writer died](phase_forgets_inexact_sum.md)
 - [A phase kept a later write without an earlier one](phase_keeps_later_write_only.md)
+- [A phase's sums showed in a read access in place, and not in a copy](phase_shows_in_read_access.md)
 - [Another user could have `--pid-file` overwrite a file](pid_file_follows_symlink.md)
 - [On a fresh Debian, `pip install .` and `scripts/test` failed for want of make](pip_needs_make.md)
 - [A refused epoll_ctl ended the agent](poller_without_watches.md)
@@ -283,13 +289,12 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 - [An interruption left a mutex held, or a write access open](python_interrupt_keeps_mutex.md)
 - [A Python read that was interrupted gave uninitialised memory](python_interrupt_leaves_holes.md)
 - [A `TaskError` that one rank heard late cut a collective in half](python_late_task_error_splits_collective.md)
+- [A lost tile took one rank out of `local_tiles()` alone](python_lost_tile_leaves_ranks_behind.md)
 - [Python's global arrays and pools never timed out (K34)](python_never_times_out.md)
 - [After a block, deep copies of `generator.permuted` all drew the same numbers](python_permuted_is_copied_with_its_generator.md)
 - [A pickled array held no data, and named another in the next job](python_pickled_array.md)
 - [A Python block gave old values after a write that was ordered outside ferry](python_read_block_misses_write_behind_message.md)
 - [A write to a global array was called refused when it was half done](python_refused_accumulate_is_half_done.md)
-- [A lost tile took one rank out of `local_tiles()` alone](python_lost_tile_leaves_ranks_behind.md)
-- [A Python get that had timed out landed later, or passed for a write's timeout](python_timed_out_get_lands_later.md)
 - [A global array stored a scalar that NumPy refuses](python_scalar_is_cast_blindly.md)
 - [A segment had no parts after its job](python_segment_seems_empty_after_job.md)
 - [Odd state came back changed from a Python save](python_state_comes_back_changed.md)
@@ -299,20 +304,19 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 - [A Python task was run again for a wait that it had sat out](python_task_runs_again_for_a_wait.md)
 - [A tile that was read after its block showed other memory](python_tile_after_block.md)
 - [A global array that was assigned from its own tile got wrong values](python_tile_overwrites_its_source.md)
+- [A Python get that had timed out landed later, or passed for a write's timeout](python_timed_out_get_lands_later.md)
 - [Assigning to a view's shape garbled its transfers](python_view_shape_assigned.md)
 - [A rank died in a failing sync, and a power cut left no save](rank_dies_in_failed_sync.md)
 - [A rank joined another user's agent](rank_joins_strangers_agent.md)
+- [A read access showed the next segment's bytes](read_access_shows_next_segment.md)
 - [An open read access turned to zeros after a pause](read_access_turns_to_zeros.md)
 - [The README's example printed nothing if node 0 died](readme_example_prints_nothing.md)
 - [A refused access later undid another rank's stores](refused_access_undoes_others_stores.md)
 - [A refused allocation kept the part of a rank that died in it](refused_allocation_keeps_room.md)
 - [A refused call hid a lost write from the next flush](refused_call_hides_lost_write.md)
-- [A replaced machine that came back deposed its replacement](restarted_agent_deposes_replacement.md)
-- [A machine that rejoined an etcd with an old disk ended the job](rejoiner_forks_restored_etcd.md)
-- [Machines with different protocols were not refused](two_protocols_pass_for_one_version.md)
-- [A healthy machine noticed too late that etcd had come back old](etcd_hold_is_shorter_than_retry.md)
 - [A machine that failed to rejoin ended the running job](rejoin_aborts_running_job.md)
 - [A machine that rejoined before the job had started made it hang](rejoin_before_start_hangs.md)
+- [A machine that rejoined an etcd with an old disk ended the job](rejoiner_forks_restored_etcd.md)
 - [A machine that rejoined waited for its old port, and did not say so](rejoiner_waits_for_its_port.md)
 - [A rank that locked again soon after unlocking starved those who waited](relocking_rank_starves_waiter.md)
 - [A remote element to the left of a global array disagreed with its own number](remote_element_disagrees_with_its_number.md)
@@ -323,6 +327,7 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 - [A replaced save stayed on the disk](replaced_save_stays_readable.md)
 - [A firewall's resets and one crash ended the job](resets_cost_a_member_its_vote.md)
 - [A launcher kept empty agents running for a job that had vanished](restart_agents_never_ends.md)
+- [A replaced machine that came back deposed its replacement](restarted_agent_deposes_replacement.md)
 - [A restarted agent took back memory over a link that still lost packets](restarted_agent_forgets_losses.md)
 - [Restarted agents made the log leave a healthy etcd](restarted_agents_cost_etcd.md)
 - [Restarted launcher refuses job](restarted_launcher_refuses_job.md)
@@ -388,6 +393,7 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 - [Two launchers depose each other](two_launchers_depose_each_other.md)
 - [Two machines lost their keeper (K3)](two_machines_lose_their_keeper.md)
 - [The last of three machines ended with its etcd](two_members_need_each_other.md)
+- [Machines with different protocols were not refused](two_protocols_pass_for_one_version.md)
 - [Importing ferry broke `np.add.at` for other libraries](ufunc_at_breaks_other_libraries.md)
 - [Ulimit v stops etcd](ulimit_v_stops_etcd.md)
 - [A machine said that no rank had survived, though the others' ranks had exited with 0](unfinalised_survivor_is_overlooked.md)

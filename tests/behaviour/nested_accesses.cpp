@@ -333,5 +333,24 @@ TEST_P(OnEveryPath, OneRanksOpenWriteAccessRefusesAFreeOnEveryRank) {
   expect_model();
 }
 
+// In place it would show the phase's sums, or the next segment's bytes, and in a copy it would not.
+TEST_P(OnEveryPath, OneRanksOpenReadAccessRefusesAFreeAPhaseAndAPoolOnEveryRank) {
+  expose(64);
+  void* data = nullptr;
+  ferry_tasks pool;
+  if (me == 0) {
+    EXPECT_OK(ferry_access_begin(at(0), 8, FERRY_READ, &data));
+  }
+  ASSERT_EQ(ferry_free(segment), FERRY_ERR_STATE);
+  ASSERT_EQ(ferry_accumulate_begin(segment), FERRY_ERR_STATE);
+  ASSERT_EQ(ferry_tasks_begin(1, &segment, 1, &pool), FERRY_ERR_STATE);
+  if (me == 0) {
+    EXPECT_OK(ferry_access_end(data));
+  }
+  EXPECT_OK(ferry_accumulate_begin(segment));
+  EXPECT_OK(ferry_accumulate_end(segment));
+  expect_model();
+}
+
 }  // namespace
 }  // namespace ferry::test

@@ -91,6 +91,20 @@ TEST_P(UnderAnAccess, ItStaysOpenUntilItsPutIsAppliedAndThatLandsOnNoLaterStore)
   expect_words(2, {0, 1, 22, 0, 0, 0, 0, 0});
 }
 
+TEST_P(UnderAnAccess, OneToUnmirroredMemoryEndsOnlyAfterEarlierWritesToTheSameTarget) {
+  const ferry_address flag = {job.allocate(8, {.unmirrored = true}), 0, 0};
+  job.on(0, [=] { ASSERT_OK(ferry_access_begin(flag, 8, FERRY_WRITE, reinterpret_cast<void**>(&words))); });
+  job.pause_agent(GetParam());
+  job.on(0, [memory = memory] {
+    put(memory, 1);
+    *words = 2;
+    expect_timeout(FERRY_ERR_UNREACHABLE, [] { return ferry_access_end(words); });
+  });
+  job.resume(GetParam());
+  job.on(0, [] { EXPECT_OK(patiently([] { return ferry_access_end(words); })); });
+  job.on(2, [=, memory = memory] { EXPECT_TRUE(get(flag) == 2 && get(memory) == 1); });
+}
+
 TEST_P(UnderAnAccess, AnInnerAccessEndsInTimeAndLandsOnNoLaterStore) {
   static uint64_t* inner;
   open(FERRY_WRITE);

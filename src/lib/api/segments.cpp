@@ -215,6 +215,13 @@ void refuse_while_writing(Client& client, Rounds& rounds, const Segment& segment
     rounds.refuse(explain(FERRY_ERR_STATE, "a write access to the segment is open; end it first"));
 }
 
+// A read access in place would show what a phase adds, or what has the pages after a free. One in a copy would not.
+void refuse_while_accessed(Client& client, Rounds& rounds, const Segment& segment) {
+  refuse_while_writing(client, rounds, segment);
+  if (client.accesses.may_read_in_place(segment.id))
+    rounds.refuse(explain(FERRY_ERR_STATE, "a read access to the segment is open; end it first"));
+}
+
 // The partial sums of an open phase go with their segment.
 Status destroy(Client& client, Rounds& rounds, Segment& segment) {
   if (const Status status = Allocation(client.attachment, client.rma, rounds).destroy(segment.id, segment))
@@ -226,7 +233,7 @@ Status destroy(Client& client, Rounds& rounds, Segment& segment) {
 
 void refuse_unless_phase_can_begin(Client& client, Rounds& rounds, const Segment& segment) {
   if (segment.sealing != 0) rounds.refuse(explain(FERRY_ERR_STATE, "the segment is sealed"));
-  refuse_while_writing(client, rounds, segment);
+  refuse_while_accessed(client, rounds, segment);
 }
 
 // Partial sums only save traffic, so where there is no room for them the phase goes ahead without. So only the first
@@ -296,7 +303,7 @@ ferry_status ferry_free(ferry_segment handle) {
     const std::uint64_t mine = segment->sizes.of(client.attachment.rank());
     return collective(client, segment->team, signature_of("free", handle.id), [&](Rounds& rounds) {
       refuse_while_in_pool(rounds, *segment);
-      refuse_while_writing(client, rounds, *segment);
+      refuse_while_accessed(client, rounds, *segment);
       const Status status = destroy(client, rounds, *segment);
       if (status != FERRY_OK) return status;
       client.attachment.memory().header().exposed -= mine;

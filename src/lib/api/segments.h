@@ -9,6 +9,7 @@ Status create(Client& client, const Team& team, Rounds& rounds, SegmentKind kind
 ferry_segment expose(Client& client, const Segment& segment);  // Counts a new one as the user's, and gives its handle.
 Status find_together(Client& client, ferry_segment handle, Segment*& segment);
 void refuse_while_writing(Client& client, Rounds& rounds, const Segment& segment);
+void refuse_while_accessed(Client& client, Rounds& rounds, const Segment& segment);
 Status destroy(Client& client, Rounds& rounds, Segment& segment);
 
 void refuse_unless_phase_can_begin(Client& client, Rounds& rounds, const Segment& segment);

@@ -247,6 +247,13 @@ bool Accesses::is_writing(SegmentId segment) {
                              [&](const Access& access) { return access.range.segment == segment && access.writes(); });
 }
 
+bool Accesses::may_read_in_place(SegmentId segment) {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(open_, [&](const Access& access) {
+    return access.range.segment == segment && !access.writes() && access.element == 0;
+  });
+}
+
 bool Accesses::covers(PartRange range, bool only_for_writing) {
   const std::lock_guard lock(mutex_);
   if (!only_for_writing && last_turn_ != nullptr && last_turn_->opens_any_of(range)) return true;

@@ -40,6 +40,8 @@ class Accesses {
     return write(patch.packed_in(copy.get()));
   }
   bool is_writing(SegmentId segment);
+  // Whether a read access is open that would be in place if this node served it. One in the caller's memory never is.
+  bool may_read_in_place(SegmentId segment);
 
   // ---- The rank's own transfers ----
 

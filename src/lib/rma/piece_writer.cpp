@@ -101,6 +101,11 @@ Status PieceWriter::undo(ShardId shard, const Action& action, AtomicOperands ope
   return FERRY_OK;
 }
 
+Status PieceWriter::await_other_shards(ShardId shard) {
+  Lock lock = in_flight_.lock();
+  return wait_for_other_shards(lock, shard, shard);
+}
+
 // Packing takes the place of the copy into the bounce buffer where it can, and otherwise follows it.
 Action PieceWriter::stage(const Write& write, const Piece& piece, Action action, std::byte* payload) {
   const bool packs = can_pack(action) && should_pack(packing_facts(write.shard, action));

@@ -33,6 +33,9 @@ class PieceWriter {
   // rank has no op left at all. Gives FERRY_OK or FERRY_ERR_EXPELLED.
   Status undo(ShardId shard, const Action& action, AtomicOperands operands);
 
+  // Waits for the writes to the same target that any write to this shard would wait for.
+  Status await_other_shards(ShardId shard);
+
   // Counts the write accesses in place through which the program may still store. One that is being ended is not.
   void count_write_access(int change) { write_accesses_ += change; }
 

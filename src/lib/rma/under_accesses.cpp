@@ -50,7 +50,8 @@ Status Accesses::put_stores(const Target& target, const PartRange& range, const 
   const Patch patch = is_whole ? Patch(stores, range.begin, range.size()) : Patch(0, runs);
   Outcomes outcomes;
   if (const Status status = foresee(range, patch, Effect::of_put(), true, ending, outcomes)) return status;
-  if (ending != nullptr && !ending->copy && !ending->hold) return show(range.shard, outcomes, FERRY_OK);
+  if (ending != nullptr && !ending->copy && !ending->hold)  // The only copy has the stores, so no put need go.
+    return show(range.shard, outcomes, rma_.writer.await_earlier_writes(target.shard));
   Write put{target.shard, describe_put(*target.segment)};
   put.is_in_place = ending != nullptr && ending->hold;
   return show(range.shard, outcomes, write_around(rma_.writer, target, put, patch, outcomes));

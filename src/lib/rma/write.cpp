@@ -9,6 +9,11 @@ Status Writer::admit(ShardId shard) {
   return deferred_.admit(shard);
 }
 
+Status Writer::await_earlier_writes(ShardId shard) {
+  if (const Status status = deferred_.admit(shard)) return status;
+  return pieces_.await_other_shards(shard);
+}
+
 Status Writer::write(const Write& write, const Patch& patch) {
   if (const auto rows = patch.as_one_run()) {
     if (const Status status = admit(write.shard)) return status;

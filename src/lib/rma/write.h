@@ -20,6 +20,9 @@ class Writer {
     return pieces_.try_write(target.shard, target.segment->id, *rows, apply);
   }
 
+  // For stores that need no put: waits as one would, so that they count after earlier writes to the same target.
+  Status await_earlier_writes(ShardId shard);
+
   // These return when the caller's buffer is free. FERRY_ERR_TIMEOUT means that the write is accepted, but some of it
   // is deferred, or is late as in PieceWriter.
   Status write(const Write& write, const Patch& patch);
