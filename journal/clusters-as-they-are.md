@@ -41,8 +41,9 @@ Not tried: a real NFS or Lustre, and more than six machines.
 `configure` find ours and then fail to start any program. So that file is a linker script, which names a copy of the library
 that has no soname; programs then record its full path.
 
-Misaligned accumulates take a mutex of the target, and get, add and put. Allowing them in ferry itself would be faster, but
-partial sums rely on elements that do not straddle blocks, and Global Arrays never makes one.
+Misaligned accumulates took a mutex of the target, and got, added and put. We kept them out of ferry itself, since partial sums
+rely on elements that do not straddle blocks, and Global Arrays never makes one. That
+[could undo a put](bugs/armci_misaligned_accumulate_undoes_put.md), so the target now adds them, in unmirrored memory only.
 
 We built Global Arrays 5.9.2 with that option and Open MPI, and ran its parallel tests once on two nodes of one machine. All 73
 that we ran passed. Left out were `cache_test`, which takes too long, and `testspd`, which needs ScaLAPACK.

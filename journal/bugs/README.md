@@ -8,7 +8,6 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 These are the README's [known issues](../../README.md#known-issues).
 
 - [Armci has one copy](armci_has_one_copy.md)
-- [A misaligned accumulate of libarmci can undo a put](armci_misaligned_accumulate_undoes_put.md)
 - [An atomic makes a store outlive its rank](atomic_keeps_dead_ranks_store.md)
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
 - [The least bounce buffers of many ranks overfill a small machine](crowded_machine_overfills.md)
@@ -61,6 +60,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [An atomic that was done timed out, with nothing to resume](applied_atomic_times_out.md)
 - [Local memory of middling size ended with `ARMCI_Finalize` (K36)](armci_local_memory_after_finalize.md)
 - [ARMCI_Lock called MPI from any thread](armci_lock_calls_mpi_from_any_thread.md)
+- [A misaligned accumulate of libarmci undid a put](armci_misaligned_accumulate_undoes_put.md)
 - [libarmci ended the job at a negative stride](armci_negative_stride.md)
 - [An atomic under an access gave its new value for the old](atomic_under_access_gives_new_value.md)
 - [An outage of all links ended the README's loop](bad_links_end_pool_loop.md)

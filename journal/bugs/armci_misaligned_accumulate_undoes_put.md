@@ -1,19 +1,20 @@
-# Open: a misaligned accumulate of libarmci can undo a put
+# A misaligned accumulate of libarmci undid a put
 
 **How it showed.** A tester of the clients found it. One rank kept adding 1 to a double at offset 4. Another put a larger value
 there, fenced, and got back one from before its put. Global Arrays aligns its elements, so it takes a program on ARMCI itself.
 
-**Cause.** ferry refuses a misaligned accumulate. So libarmci gets the elements, adds, and puts them back, under a mutex that puts
+**Cause.** ferry refuses a misaligned accumulate. So libarmci got the elements, added, and put them back, under a mutex that puts
 do not take.
 
-**Fix.** None yet. We weighed three, and built none:
+**Fix.** The target adds such elements, under the stripes that puts take too, and libarmci's mutexes are gone. It asks for that
+through a private call (`lib/api/for_armci.h`), which marks the action as `misaligned`. Such an action is never merged or packed.
+Only unmirrored memory takes it, since repairs and partial sums work in blocks and the element may lie in two.
+`ferry_accumulate` refuses misaligned elements as before.
 
-| Way | Why not |
-|---|---|
-| Compare and swap the aligned words | Such a double lies in two. A put between the two swaps that leaves the second word as it was goes unseen, and the element is then half of each value. |
-| Have puts take the mutex | A put has no type, so every put would have to, and would take four round trips. |
-| Let the target add, under the locks that puts take | Agents reject such an action as malformed, so this changes the protocol. Long puts are also cut at aligned offsets, which may lie inside such an element. |
+**What it does not change.** A put has no type, so a row of more than 256 KiB is cut at aligned offsets. A misaligned element at
+such a cut is stored in two steps. Another rank's write between them leaves a mixture, be it an accumulate or a put. No choice of
+cuts suits every alignment, and [the model](../../docs/model.md#order) promises wholeness only for aligned elements.
 
-The last is the one to try.
+**Test.** `NewerClients.MisalignedAccumulatesUndoNoPut` failed before. `ALongMisalignedRowIsAddedWhole` covers the cutting of an accumulate.
 
-**Test.** [The script](../../tests/open/armci_misaligned_accumulate_undoes_put.sh) shows it.
+**Cost.** The protocol has a new version. A misaligned row takes one message instead of four round trips; speed was not measured.

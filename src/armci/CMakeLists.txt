@@ -7,8 +7,8 @@ set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME armci)
 function(add_armci suffix mpi_target mpi_module)
   set(target ferry-armci${suffix})
   add_library(${target}-objects OBJECT
-    atomics.cpp completion.cpp groups.cpp job.cpp meeting.cpp memory.cpp messages.cpp misaligned.cpp slabs.cpp
-    transfers.cpp waiting.cpp watch.cpp)
+    atomics.cpp completion.cpp groups.cpp job.cpp meeting.cpp memory.cpp messages.cpp slabs.cpp transfers.cpp
+    waiting.cpp watch.cpp)
   target_link_libraries(${target}-objects PRIVATE ferry_base)
 
   # Global Arrays' --with-armci=PREFIX links with -larmci, and records no path for the loader. So the libarmci.so in

@@ -11,7 +11,6 @@
 #include "armci/completion.h"
 #include "armci/meeting.h"
 #include "armci/memory.h"
-#include "armci/misaligned.h"
 #include "armci/slabs.h"
 #include "armci/waiting.h"
 #include "armci/watch.h"
@@ -90,13 +89,11 @@ int start(MPI_Comm comm) {
   job.masters = split_world(job.domain.rank == 0 ? 0 : MPI_UNDEFINED);
   open_meeting_place();
   open_slabs();
-  create_accumulate_mutexes();
   return 0;
 }
 
 void stop() {
   barrier(job.world);
-  destroy_accumulate_mutexes();
   stop_watching();
   close_meeting_place();
   forget_memory();

@@ -6,8 +6,8 @@
 
 #include "armci/completion.h"
 #include "armci/memory.h"
-#include "armci/misaligned.h"
 #include "armci/waiting.h"
+#include "lib/api/for_armci.h"
 
 namespace ferry::armci {
 namespace {
@@ -17,7 +17,11 @@ struct Operation {
   ferry_type type;
   const void* scale;
 
-  bool is_misaligned_at(std::size_t offsets) const { return kind == kAccumulate && is_misaligned(type, offsets); }
+  // `offsets` is an address, or-ed with any strides. ferry takes misaligned elements only one row at a time.
+  bool is_misaligned_at(std::size_t offsets) const {
+    const bool has_short_words = type == FERRY_INT32 || type == FERRY_FLOAT || type == FERRY_COMPLEX_FLOAT;
+    return kind == kAccumulate && (has_short_words ? offsets % 4 : offsets % 8) != 0;
+  }
 };
 constexpr Operation kPut{Operation::kPut}, kGet{Operation::kGet};
 
@@ -55,14 +59,11 @@ Completion later(armci_hdl_t* handle) { return {false, handle}; }
                                              int rank, Completion when) {
   if (bytes == 0) return 0;
   const ferry_address at = locate(remote, bytes, rank);
-  if (operation.is_misaligned_at(at.offset)) {
-    accumulate_misaligned(at, local, bytes, operation.type, operation.scale);
-    return 0;
-  }
+  const auto add = operation.is_misaligned_at(at.offset) ? ferry_accumulate_misaligned : ferry_accumulate;
   return issue(
       operation, rank, when, [&](ferry_request* out) { return ferry_put(at, local, bytes, out); },
       [&](ferry_request* out) { return ferry_get(local, at, bytes, out); },
-      [&](ferry_request* out) { return ferry_accumulate(at, local, bytes, operation.type, operation.scale, out); });
+      [&](ferry_request* out) { return add(at, local, bytes, operation.type, operation.scale, out); });
 }
 
 void row_by_row(const Operation& operation, char* local, const char* remote, const ferry_shape& shape, int dimension,
@@ -139,7 +140,8 @@ int vector(const Operation& operation, const armci_giov_t* vectors, int count, i
     for (int i = 0; i < pieces.ptr_array_len && pieces.bytes != 0; ++i) {
       const ferry_address piece = locate(remote[i], pieces.bytes, rank);
       if (operation.is_misaligned_at(piece.offset)) {
-        accumulate_misaligned(piece, local[i], pieces.bytes, operation.type, operation.scale);
+        issue_run();
+        contiguous(operation, local[i], remote[i], pieces.bytes, rank, when);
         continue;
       }
       if (piece.segment.id != at.segment.id) issue_run();

@@ -64,4 +64,56 @@ TEST(NewerClients, MisalignedAccumulatesLoseNothing) {
   ARMCI_Finalize();
 }
 
+// The other ranks, near and far, keep adding 1 to an element of rank 0 that lies in two stripes. Each value that rank 0
+// puts there is larger than all their terms together.
+TEST(NewerClients, MisalignedAccumulatesUndoNoPut) {
+  constexpr int kSums = 5000, kAt = 64 * 1024 - 4;
+  ARMCI_Init();
+  void* bases[4];
+  ARMCI_Malloc(bases, 128 * 1024);
+  char *own = static_cast<char*>(bases[armci_msg_me()]), *first = static_cast<char*>(bases[0]);
+  int* finished = reinterpret_cast<int*>(first);
+  double one = 1, value = 0, found = 0;
+  int undone = 0;
+  if (armci_msg_me() == 0) {
+    while (ARMCI_GetValueInt(finished, 0) < 3) {
+      value += 1e6;
+      ARMCI_Put(&value, first + kAt, sizeof value, 0);
+      ARMCI_Fence(0);
+      ARMCI_Get(first + kAt, &found, sizeof found, 0);
+      undone += found < value || found > value + 3 * kSums;
+    }
+  } else {
+    for (int i = 0; i < kSums; ++i) ARMCI_Acc(ARMCI_ACC_DBL, &one, &one, first + kAt, sizeof one, 0);
+    int before;
+    ARMCI_Rmw(ARMCI_FETCH_AND_ADD, &before, finished, 1, 0);
+  }
+  ARMCI_Barrier();
+  EXPECT_EQ(undone, 0);
+  ARMCI_Free(own);
+  ARMCI_Finalize();
+}
+
+// The row takes several pieces, and follows a put of the same rank without a fence.
+TEST(NewerClients, ALongMisalignedRowIsAddedWhole) {
+  constexpr int kCount = 50'001, kBytes = kCount * sizeof(std::complex<double>), kAt = 3;
+  ARMCI_Init();
+  void* bases[4];
+  ARMCI_Malloc(bases, kAt + kBytes);
+  const int next = (armci_msg_me() + 1) % 4;
+  char* row = static_cast<char*>(bases[next]) + kAt;
+  std::complex<double> scale(0, 2);
+  std::vector<std::complex<double>> terms(kCount), expected(kCount), found(kCount);
+  for (int i = 0; i < kCount; ++i) {
+    terms[i] = {i + 0.5, -3.0 * i};
+    expected[i] = terms[i] + scale * terms[i];
+  }
+  ARMCI_Put(terms.data(), row, kBytes, next);
+  ARMCI_Acc(ARMCI_ACC_DCP, &scale, terms.data(), row, kBytes, next);
+  ARMCI_Get(row, found.data(), kBytes, next);
+  EXPECT_TRUE(found == expected);
+  ARMCI_Free(bases[armci_msg_me()]);
+  ARMCI_Finalize();
+}
+
 }  // namespace

@@ -78,7 +78,7 @@ void ARMCI_Set_shm_limit(unsigned long bytes);
  *
  * A blocking call returns when its local buffer is free or filled. ARMCI_Wait marks that moment for all the calls that
  * were given a handle; those given NULL are waited for by ARMCI_WaitProc, ARMCI_WaitAll or a fence.
- * An accumulate's target need not be aligned, but each misaligned row then costs four round trips. */
+ * An accumulate's target need not be aligned, but each misaligned row then travels by itself. */
 
 enum ARMCI_Acc_e { ARMCI_ACC_INT, ARMCI_ACC_LNG, ARMCI_ACC_FLT, ARMCI_ACC_DBL, ARMCI_ACC_CPL, ARMCI_ACC_DCP };
 

@@ -1,5 +1,6 @@
 // The C interface: transfers, atomics and mutexes, and waiting for them.
 #include "lib/api/client.h"
+#include "lib/api/for_armci.h"
 #include "lib/collectives/untold_sums.h"
 #include "lib/partial_sums/redirect.h"
 #include "lib/tasks/lapses.h"
@@ -165,6 +166,27 @@ Status accumulate(Client& client, const ferry_address& to, const Patch& patch, c
   return accepted(client, target, client.accesses.with_stable_source(target, patch, write, packed), request);
 }
 
+// Such sums are never merged, since two that overlap by part of an element do not commute.
+Status accumulate_misaligned(Client& client, const ferry_address& to, const Patch& patch, const ferry_type& type,
+                             const void* scale, ferry_request* request) {
+  if (request) request->id = 0;
+  Target target;
+  if (const Status status = require(is_known(type, FERRY_COMPLEX_DOUBLE), "the type is unknown")) return status;
+  if (const Status status = client.find(to, FERRY_WRITE, target)) return status;
+  const Segment& segment = *target.segment;
+  if (!segment.unmirrored || segment.sums == FERRY_SUMS_EXACT || segment.in_pool)
+    return explain(FERRY_ERR_STATE, "the segment takes only aligned elements");
+  if (const Status status = check(target, patch, size_of(type), 1)) return status;
+  const Metered metered(CallKind::accumulate, &to, patch.bytes());
+  const Action model{
+      .segment = segment.id, .verb = Verb::accumulate, .type = std::uint8_t(type), .flags = Action::misaligned};
+  const Write sum{target.shard, model, scale_of(type, scale)};
+  const Accesses::Bypass bypass(client.accesses, target, patch);
+  if (!bypass) return accumulate_under_access(client, target, patch, model, sum.scale);
+  const auto write = [&](const Patch& source) { return client.rma.writer.write(sum, source); };
+  return accepted(client, target, client.accesses.with_stable_source(target, patch, write), request);
+}
+
 Status find_word(Client& client, ferry_address at, std::size_t bytes, Target& target) {
   if (const Status status = client.find(at, FERRY_WRITE, target)) return status;
   return check(target, Patch(&target, at.offset, bytes), bytes, bytes);
@@ -257,6 +279,13 @@ ferry_status ferry_fill(ferry_address to, size_t bytes, ferry_type type, const v
                                                const void* scale, ferry_request* request) {
   return transfer(__func__, to, {from, to.offset, bytes}, [&](Client& client, const Patch& patch) {
     return accumulate(client, to, patch, type, scale, request);
+  });
+}
+
+ferry_status ferry_accumulate_misaligned(ferry_address to, const void* from, size_t bytes, ferry_type type,
+                                         const void* scale, ferry_request* request) {
+  return transfer(__func__, to, {from, to.offset, bytes}, [&](Client& client, const Patch& patch) {
+    return accumulate_misaligned(client, to, patch, type, scale, request);
   });
 }
 

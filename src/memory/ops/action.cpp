@@ -11,6 +11,8 @@ bool is_well_formed(const Action& action, Bytes payload) {
   if (payload.size() != action.payload_bytes()) return false;
   if (action.packed_bytes != 0 && (!can_pack(action) || action.packed_bytes >= action.bytes)) return false;
   if (action.has(Action::stored) && action.verb != Verb::put && action.verb != Verb::swap) return false;
+  if (action.has(Action::misaligned) && (action.verb != Verb::accumulate || action.flags != Action::misaligned))
+    return false;
   if (action.has(Action::fill))
     return action.verb == Verb::put && action.runs == 0 && action.bytes > 0 && action.bytes <= kMaxFill;
   if (action.verb == Verb::tallies) return action.runs == 0 && action.bytes <= kMaxPayload;
@@ -25,8 +27,8 @@ bool is_well_formed(const Action& action, Bytes payload) {
 
   const auto type = static_cast<ferry_type>(action.type);
   if (is_atomic(action.verb) && (type > FERRY_INT64 || action.runs != 0 || action.bytes != size_of(type))) return false;
-  const bool typed = action.verb >= Verb::accumulate;
-  const std::uint64_t size_mask = typed ? size_of(type) - 1 : 0, alignment_mask = typed ? alignment_of(type) - 1 : 0;
+  const bool typed = action.verb >= Verb::accumulate, aligned = typed && !action.has(Action::misaligned);
+  const std::uint64_t size_mask = typed ? size_of(type) - 1 : 0, alignment_mask = aligned ? alignment_of(type) - 1 : 0;
   std::uint64_t total = 0;
   bool sound = true;
   for_each_run(action, payload, [&](const Run& run) {

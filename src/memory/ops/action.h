@@ -65,6 +65,8 @@ struct Action {
     // A put or a swap whose rank stores the same bytes itself, through an access in place. The copy that holds that
     // access leaves them alone. The swap's `expected` is its old value, in any copy.
     stored = 16,
+    // An accumulate into unmirrored memory whose elements may lie at any offset. It has no other flag.
+    misaligned = 32,
     // A get, not of bytes, but of the TaskTally of the receipt's task. Or the define of a pool's segment.
     receipts = 128,
   };
