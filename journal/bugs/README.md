@@ -141,6 +141,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A global array refused a `ctypes.c_double` as its quantum](global_array_refuses_a_c_double_quantum.md)
 - [`ferry drain --gone` expelled a node that answered](gone_said_of_a_living_node.md)
 - [The examples `gram.py` and `gram.f90` stopped at a fault](gram_examples_stop_at_a_fault.md)
+- [Members of a group got different statuses from one collective](group_members_differ_on_inexact_sum.md)
 - [A group waited for a member whose call had been refused](group_waits_for_refused_member.md)
 - [Groups grew the agent](groups_grow_the_agent.md)
 - [Halcyon gave up a checkpoint before it had a new one](halcyon_drops_checkpoint_first.md)

@@ -239,5 +239,30 @@ TEST(AnInexactSum, IsLeftToALaterFenceByAFlushOfALostRank) {
   });
 }
 
+// Only rank 0 has exact sums, so only it finds what the failed rank has left.
+TEST(InexactSumsOfAFailedRank, GiveTheMembersOfAnotherGroupOneOutcome) {
+  Job job({.nodes = 3, .ranks_per_node = 1});
+  const ferry_segment mutexes = job.allocate(8);  // Taking one over shows that a node knows of the failure.
+  static ferry_segment sums, table;
+  job.on_all([] {
+    const int adders[] = {0, 2}, sealers[] = {0, 1};
+    ferry_alloc_options exact = kWholeNumbers;
+    exact.size = sizeof exact;
+    EXPECT_OK(ferry_rank() == 1 ? FERRY_OK : ferry_alloc_group(adders, 2, 8, &exact, &sums));
+    EXPECT_OK(ferry_rank() == 2 ? FERRY_OK : ferry_alloc_group(sealers, 2, 8, nullptr, &table));
+  });
+  job.on(2, [=] {
+    for (int rank : {0, 1}) EXPECT_OK(ferry_lock({mutexes, rank, 0}));
+    add({sums, 0, 0}, kTooLarge);
+    EXPECT_STATUS(ferry_fence(), FERRY_ERR_INEXACT);
+  });
+  job.crash_rank(2);
+  job.on_all([=] {
+    EXPECT_STATUS(patiently([&] { return ferry_lock({mutexes, ferry_rank(), 0}); }), FERRY_ERR_RANKS_FAILED);
+    EXPECT_OK(patiently([] { return ferry_seal(table); }));
+    EXPECT_STATUS(patiently(ferry_fence), ferry_rank() == 0 ? FERRY_ERR_INEXACT : FERRY_OK);
+  });
+}
+
 }  // namespace
 }  // namespace ferry::test

@@ -119,8 +119,13 @@ Status Rounds::run(CollectiveCall call, MutableBytes values) {
   warning_ = std::max(warning_, Status(call.tally.warning));
   const std::uint32_t earlier = history_.failures.exchange(call.tally.failures);
   if (failures() != earlier && !inexact_ &&
-      have_failed_ranks_left_range(earlier, history_.told_before, attachment_, rma_))
-    warn(FERRY_ERR_INEXACT);
+      have_failed_ranks_left_range(earlier, history_.told_before, attachment_, rma_)) {
+    // Only this rank may have found that, and a group need not have a failed member whose report outranks it.
+    if (is_world())
+      warn(FERRY_ERR_INEXACT);
+    else
+      rma_.flusher.report_later(shard_of(attachment_.rank(), false), FERRY_ERR_INEXACT);
+  }
   if (is_world()) history_.world_round = call.round, history_.told_before = history_.entered;
   const auto refusal = Status(call.tally.refusal);
   if (call.tally.signature != signature)
