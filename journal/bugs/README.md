@@ -92,6 +92,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A short pause expelled a warned machine whose ranks still ran](emptied_machine_expelled_in_pause.md)
 - [An empty agent expelled a node with ranks](empty_agent_expels_healthy_node.md)
 - [A round that nobody was in used up a group's news of a failure](empty_round_hides_failure.md)
+- [After a failover, an access that had ended still undid an atomic](ended_access_is_put_twice.md)
 - [The end of an access to unmirrored memory passed an earlier put](ended_access_passes_write.md)
 - [An access that had ended undid another rank's atomic](ended_access_undoes_atomic.md)
 - [A repair began again for ever under `ulimit -v`](endless_repair_under_ulimit.md)

@@ -91,6 +91,23 @@ TEST_P(UnderAnAccess, ItStaysOpenUntilItsPutIsAppliedAndThatLandsOnNoLaterStore)
   expect_words(2, {0, 1, 22, 0, 0, 0, 0, 0});
 }
 
+// The sum takes the store to the mirror. After a failover others could work on it there, before the put that ends it.
+TEST_P(UnderAnAccess, OneWhoseStoresTheMirrorHasStaysOpenUntilItsPutIsThereToo) {
+  open(FERRY_WRITE);
+  job.on(0, [memory = memory] {
+    const int64_t two = 2;
+    words[1] = 40;
+    EXPECT_OK(ferry_accumulate(word(memory, 1), &two, 8, FERRY_INT64, nullptr, nullptr));
+    flush(0);
+  });
+  job.pause_agent(GetParam());
+  job.on(0, [] { expect_timeout(FERRY_ERR_UNREACHABLE, [] { return ferry_access_end(words + 1); }); });
+  job.resume(GetParam());
+  job.on(0, [] { EXPECT_OK(patiently([] { return ferry_access_end(words + 1); })); });
+  job.crash_node(0);
+  expect_words(2, {0, 42, 0, 0, 0, 0, 0, 0});
+}
+
 TEST_P(UnderAnAccess, OneToUnmirroredMemoryEndsOnlyAfterEarlierWritesToTheSameTarget) {
   const ferry_address flag = {job.allocate(8, {.unmirrored = true}), 0, 0};
   job.on(0, [=] { ASSERT_OK(ferry_access_begin(flag, 8, FERRY_WRITE, reinterpret_cast<void**>(&words))); });
@@ -207,6 +224,26 @@ TEST(Repair, CountsEachSumUnderAWriteAccessOnce) {
   job.await_mirrors();
   job.crash_node(0);
   job.on(3, [=] { EXPECT_TRUE(holds_pattern(memory, kBytes, sums)); });
+}
+
+// The repair has copied the store, so the same holds as after a sum.
+TEST(AnAccessThatOutlastsARepair, StaysOpenUntilItsPutIsMirrored) {
+  Job job({3, 1, {"FERRY_TIMEOUT=1s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_MIRROR_WIDTH=1"}});
+  const ferry_address at = {job.allocate(16), 0, 0};
+  static uint64_t* word;
+  job.on(0, [=] {
+    await_in_place(at);
+    ASSERT_OK(ferry_access_begin(at, 8, FERRY_WRITE, reinterpret_cast<void**>(&word)));
+    *word = 7;
+  });
+  job.crash_node(1);
+  job.on(0, [=] { put({at.segment, 0, 8}, 1), flush(0); });
+  job.await_mirrors();
+  job.pause_agent(2);
+  job.on(0, [] { expect_timeout(FERRY_ERR_UNREACHABLE, [] { return ferry_access_end(word); }); });
+  job.resume(2);
+  job.on(0, [] { EXPECT_OK(patiently([] { return ferry_access_end(word); })); });
+  job.on(2, [=] { EXPECT_EQ(get(at), 7u); });
 }
 
 // A repeated sum goes by the agent, and so does the put behind it. The flag is unmirrored, so it is raised at once.

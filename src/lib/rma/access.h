@@ -40,8 +40,9 @@ struct Access {
   // Only in place in mirrored memory.
   Hold* hold = nullptr;
   std::optional<LocalPath> path{};
-  bool may_lag = false;        // A read access in place, under which a write has timed out.
-  bool end_timed_out = false;  // A write access in place, whose put may still be on its way.
+  bool may_lag = false;            // A read access in place, under which a write has timed out.
+  bool end_timed_out = false;      // A write access in place, whose put may still be on its way.
+  bool was_written_under = false;  // By the rank, which may have taken some of its stores along.
   // Only for a write access that has overlapped another, or has an `element`. What differs from these bytes is a store
   // that share_stores has not found yet.
   std::vector<std::byte> agreed{};

@@ -198,7 +198,8 @@ Status Accesses::end(void* pointer) {
 }
 
 // The primary's copy has the stores before any log does. Whoever worked on them then would be undone by the put, so
-// the access lasts until that is applied.
+// the access lasts until that is applied. If the other copy may have some too, a failover could show them before the
+// put, so then it lasts until that is mirrored.
 Status Accesses::put_back_in_place(Access& access) {
   const ShardId shard = access.range.shard;
   // What is left of an earlier try must be issued while the access counts, or it could land on later stores.
@@ -208,7 +209,8 @@ Status Accesses::put_back_in_place(Access& access) {
     status = put_back(access);
     rma_.pieces.count_write_access(+1);
   }
-  if (status == FERRY_OK) status = await_applied(shard);
+  if (status == FERRY_OK)
+    status = await_applied(shard, access.was_written_under || access.end_timed_out || !access.is_served());
   access.end_timed_out |= status == FERRY_ERR_TIMEOUT;
   return refuse_if_timed_out(status, attachment_, shard);
 }

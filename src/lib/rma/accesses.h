@@ -122,7 +122,7 @@ class Accesses {
   Status foresee(const PartRange& range, const Patch& patch, const Effect& effect, bool is_stored, const Access* ending,
                  Outcomes& outcomes);
   Status show(ShardId shard, Outcomes& outcomes, Status issued, bool is_applied = false);
-  Status await_applied(ShardId shard);
+  Status await_applied(ShardId shard, bool in_both_copies = false);
   // This needs mutex_ too.
   void show_stores(const PartRange& range, const Patch& patch);
 

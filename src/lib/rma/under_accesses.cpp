@@ -74,7 +74,9 @@ Status Accesses::foresee(const PartRange& range, const Patch& patch, const Effec
     if (&access == ending || (outcome.is_shown && access.copy && access.element == 0)) continue;
     if (!outcome.work_out(patch, effect))
       return explain(FERRY_ERR_STATE, "an open access of this rank begins or ends inside one of the elements");
-    if (!outcome.rows.empty()) outcomes.push_back(std::move(outcome));
+    if (outcome.rows.empty()) continue;
+    access.was_written_under = true;
+    outcomes.push_back(std::move(outcome));
   }
   return FERRY_OK;
 }
@@ -96,12 +98,13 @@ Status Accesses::show(ShardId shard, Outcomes& outcomes, Status issued, bool is_
   return status;
 }
 
-Status Accesses::await_applied(ShardId shard) try {
+Status Accesses::await_applied(ShardId shard, bool in_both_copies) try {
   if (const Status status = rma_.deferred.issue(owner_of(shard)))
     return status == FERRY_ERR_UNREACHABLE ? FERRY_ERR_TIMEOUT : status;
   Lock lock = rma_.in_flight.lock();
   return rma_.in_flight.wait(lock, Timeout::usual(attachment_), [&](const PendingOp& pending) {
-    return pending.kind == PendingOp::Kind::relayed_write && pending.slot.shard == shard;
+    const bool is_awaited = in_both_copies ? pending.is_write() : pending.kind == PendingOp::Kind::relayed_write;
+    return is_awaited && pending.slot.shard == shard;
   });
 } catch (const std::bad_alloc&) {
   return FERRY_ERR_TIMEOUT;

@@ -1,0 +1,14 @@
+# After a failover, an access that had ended still undid an atomic
+
+**How it showed.** The tester who attacked [the first fix](ended_access_undoes_atomic.md) found it, and it is older than that. A repair copied a store of an open
+access to the new mirror. The access ended while its own agent was paused. Another rank's fetch-add at the new primary saw the store, and was then overwritten.
+
+**Cause.** An end whose put went into the node's own log returned at once. That is right only while the other copy has none of the stores.
+
+**Fix.** If it may have some, the end waits until the put is mirrored. That is after a repair or a move, a write under the access, or an end that timed out.
+
+**Test.** `AnAccessThatOutlastsARepair.StaysOpenUntilItsPutIsMirrored` and `UnderAnAccess.OneWhoseStoresTheMirrorHasStaysOpenUntilItsPutIsThereToo`.
+
+The second scene of the script that showed it took any refusal of the end for a failed set-up, and now stops there.
+
+**Cost.** Those ends take a round trip to the mirror. Not measured.
