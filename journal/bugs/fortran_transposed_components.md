@@ -18,3 +18,9 @@ We then put 24 kinds of array in 17 kinds of expression. Each that compiled was 
 **Test.** `transposed_components` in `Bindings.Fortran`.
 
 **Cost.** The transpose of a type's first component, or of `z%re`, was right by luck, and is now refused too.
+
+**Attack.** A tester who did not write it put 14 kinds of array in 19 kinds of expression, before and after the fix. All twelve
+plain or double transposes that had been wrong are refused, and the only new refusals besides are those named under Cost.
+`reshape(transpose(cells%charge), [6])` is still wrong, and so is a `transfer` of `z%im` or of a pointer or a name for components.
+But gfortran 12 gets those wrong in a plain assignment too, without ferry. The test fails without the fix, and passed five times on
+two cores.

@@ -1,6 +1,7 @@
 # A group that lay in lost memory took one rank out of a Python `alloc` alone
 
-**How it showed.** What stayed of [lost_argument_leaves_ranks_behind](lost_argument_leaves_ranks_behind.md). Rank 0 passed a view of lost
+**How it showed.** We found it while we mended what a reviewer had found in
+[lost_argument_leaves_ranks_behind](lost_argument_leaves_ranks_behind.md). Rank 0 passed a view of lost
 memory as `group=`, caught `Lost`, and went on to its next `alloc` in that group. Rank 1 took that for its first, with no error. So a put
 into what rank 0 called the second segment landed in rank 1's first.
 
@@ -12,3 +13,7 @@ as the group or as one of its members, whether it is lost or not. So such a prog
 **Test.** `Bindings.PythonLossInAnArgument`.
 
 **Cost.** A program that passed such a group must read it first. If that read raises, the program knows that it has not made the call.
+
+**Attack.** A tester who did not write it passed 27 forms of group. Views, global arrays and open blocks were refused, also as members, and lists, copies
+and ended blocks were taken. A masked array over an open block got past the check as first made, and showed the bug again. The test fails without the
+fix, and passed five times on two cores.

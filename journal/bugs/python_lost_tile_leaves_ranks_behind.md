@@ -13,3 +13,12 @@ Any other exception of the program's still leaves the block at once, since that 
 **Test.** `Bindings.PythonTilesOfOneRankFail`.
 
 **Cost.** One more collective as the block begins, after which the tiles catch up once more.
+
+**Attack.** A tester who did not write it killed a node at a random moment in 80 jobs that looped over blocks, mirrored and not,
+some nested. The survivors always had the same outcomes, and stayed in step. The test fails without the fix, and passed five times
+on two cores. But the fix, as first made, had three faults of its own:
+
+- If one rank passed lost memory to a collective inside the block, the others left with `ArgumentError`, while that rank entered
+  the closing reduction. Their next collective met it, and a maximum of 0, 1 and 2 came out as 3.
+- A rank with room for its tiles and little more waited for memory in the new catching up, and gave up.
+- Opening a sealed array for writing raised a plain `Error`, where it had raised `StateError`.

@@ -14,3 +14,9 @@ in a pool, which recognises it by its shape.
 **Test.** `Bindings.PythonArraysWithoutMemory`.
 
 **Cost.** Some microseconds for each tile after the first. A task whose later tile lacks memory now waits, where it was handed back.
+
+**Attack.** A tester who did not write it made about 280 random writes, fills, assignments and sums in place under real limits on
+one rank. Each `NoMemory` had changed nothing, and each call that returned had done all. The old code failed the same check.
+Only a `MemoryError` from the program's own function left a `fill_tiles` half done. In twelve more jobs, large accumulates under
+those limits counted once, while one node was paused and another killed. Each of the five tests fails without the fix, and they
+passed five times on two cores. They imitate the refusals, and none sets a real limit.

@@ -16,3 +16,7 @@
 
 **Cost.** A program that caught `Timeout` from a blocking get must catch `Unreachable`, which a large get raised already. To go on
 waiting for the same get, pass `wait=False`.
+
+**Attack.** A tester who did not write it ended 60 gets by pausing a node before or during them, or by a signal's exception. They
+had 8 bytes to 32 MiB, with and without strides and mirrors, and went into plain arrays and `ferry.buffer`. The exception was kept,
+and nothing arrived later. Both tests fail without the fix, and passed five times on two cores.
