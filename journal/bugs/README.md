@@ -38,6 +38,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Stray call is misread](stray_call_is_misread.md)
 - [A repair that soon sticks gives a call another whole timeout](stuck_repair_restarts_timeout.md)
 - [Tallies grow with the job](tallies_grow_with_the_job.md)
+- [A task adds what it could not read](task_adds_what_it_could_not_read.md)
 - [A task's get has no timeout](task_get_waits_without_timeout.md)
 - [Third copy stops healthy memory](third_copy_stops_healthy_memory.md)
 - [Two of three members die together](two_members_die_together.md)
@@ -382,6 +383,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [The survivor of two nodes gave up while the store was away](survivor_gives_up_without_store.md)
 - [A job that was suspended for an hour lost its log](suspended_for_an_hour.md)
 - [A barrier of `libarmci` stopped MPI's progress](sync_stops_mpi_progress.md)
+- [A task went on without its lock, and the pool ended well](task_goes_on_without_its_lock.md)
 - [On one node, a stopped rank got a task's other accumulates refused](task_refused_behind_stopped_rank.md)
 - [A task was refused for another target](task_refused_for_another_target.md)
 - [A pool ended well, with sums made of bytes that never came](task_uses_bytes_that_never_came.md)

@@ -271,6 +271,30 @@ TEST(TaskBesideAPause, CountsAWriteThatWasStuckWhenItsRankDied) {
   });
 }
 
+TEST(ATaskWhoseLockIsRefused, IsRunAgainUnlessItLocksAgainAtOnce) {
+  for (const bool passes_over : {true, false}) {
+    Job job({2, 1, {"FERRY_TIMEOUT=1s"}});
+    const ferry_address sum = {job.allocate(8), 0, 0}, mutex = {job.allocate(8), 0, 0};
+    job.on(1, [=] { EXPECT_OK(patiently([=] { return ferry_lock(mutex); })); });
+    begin(job, sum.segment);
+    job.on(0, [=] {
+      EXPECT_TRUE(next());
+      EXPECT_STATUS(ferry_lock(mutex), FERRY_ERR_UNREACHABLE);
+    });
+    job.on(1, [=] { EXPECT_OK(patiently([=] { return ferry_unlock(mutex); })); });
+    job.on(0, [=] {
+      if (passes_over) {
+        EXPECT_OK(add(sum, 60));
+        ASSERT_TRUE(next());
+      }
+      EXPECT_OK(patiently([=] { return ferry_lock(mutex); }));
+      EXPECT_OK(patiently([=] { return ferry_unlock(mutex); }));
+      EXPECT_OK(add(sum, 100));
+    });
+    expect_end(job, sum, 100, passes_over);
+  }
+}
+
 TEST(ARepeatedTask, MayAddFromRowsWithAnotherStride) {
   for (const int nodes : {1, 2})
     for (const size_t rows : {size_t{2}, size_t{40'000}}) {

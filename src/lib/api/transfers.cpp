@@ -354,7 +354,9 @@ ferry_status ferry_lock(ferry_address mutex) {
   return in_job(__func__, [&](Client& client) {
     Target target;
     const Status status = find_word(client, mutex, 8, target);
-    return status != FERRY_OK ? status : client.mutexes.lock(target, mutex.offset);
+    const auto name = [&] { return hash_of(mutex.segment.id, mutex.rank, mutex.offset); };
+    const auto lock = [&] { return client.mutexes.lock(target, mutex.offset); };
+    return status != FERRY_OK ? status : Lapses::mine().watch(name, lock);
   });
 }
 
@@ -362,6 +364,7 @@ ferry_status ferry_unlock(ferry_address mutex) {
   return in_job(__func__, [&](Client& client) {
     Target target;
     const Status status = find_word(client, mutex, 8, target);
+    Lapses::mine().spoil_run();  // After this, the same lock is no second try.
     const auto unlock = [&] { return client.mutexes.unlock(target, mutex.offset); };
     return status != FERRY_OK ? status : client.accesses.on_mutex(target, mutex.offset, unlock);
   });

@@ -3,8 +3,8 @@
 // A pool's loop need not look at statuses. One that does not would go on to add terms made of bytes that never came. So
 // a run that goes on after such a lapse is spoilt: it adds nothing more, and its thread is handed the task again.
 //
-// Only a refused write to other memory than the outputs can be made up for, if the thread's next transfer is the very
-// same. A second get or accumulate may be the task's next step, and nothing tells that from a second try.
+// Only a refused lock, or write to other memory than the outputs, can be made up for, if the thread's next transfer is
+// the very same. A second get or accumulate may be the task's next step, and nothing tells that from a second try.
 // But a binding that repeats every call itself can say so, right after each that has timed out.
 #pragma once
 
