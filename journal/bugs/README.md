@@ -292,6 +292,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [An interruption left a mutex held, or a write access open](python_interrupt_keeps_mutex.md)
 - [A Python read that was interrupted gave uninitialised memory](python_interrupt_leaves_holes.md)
 - [A `TaskError` that one rank heard late cut a collective in half](python_late_task_error_splits_collective.md)
+- [The end of `local_tiles()` was taken for a collective of the program's](python_lost_argument_splits_block.md)
 - [A lost tile took one rank out of `local_tiles()` alone](python_lost_tile_leaves_ranks_behind.md)
 - [Python's global arrays and pools never timed out (K34)](python_never_times_out.md)
 - [After a block, deep copies of `generator.permuted` all drew the same numbers](python_permuted_is_copied_with_its_generator.md)

@@ -403,6 +403,28 @@ class TilesOfOneRankFail(unittest.TestCase):
         with mock.patch.object(ferry._c.lib, name, call) if ferry.rank() == 0 else contextlib.nullcontext():
             yield
 
+    def check_collectives_in_the_body(self, a):
+        class LostView:
+            def __array__(self, *_, **__):
+                raise ferry.Lost()
+
+        def pass_lost_memory():
+            ferry.allreduce(LostView() if ferry.rank() == 0 else 1)
+
+        def skip_collectives():
+            if ferry.rank() == 0:
+                raise ferry.Lost()
+            for _ in range(3):
+                self.assertRaises(ferry.ArgumentError, ferry.allreduce, np.int32(0), "max")
+
+        def catch_only_the_loss():
+            with contextlib.suppress(ferry.Lost):
+                pass_lost_memory()
+
+        self.assert_all_raise(ferry.Lost, a, pass_lost_memory)
+        self.assert_all_raise(ferry.Lost, a, skip_collectives)
+        self.assert_all_raise(ferry.ArgumentError, a, catch_only_the_loss)
+
     def test_every_rank_raises(self):
         def use_lost_memory():
             if ferry.rank() == 0:
@@ -415,6 +437,10 @@ class TilesOfOneRankFail(unittest.TestCase):
             with self.giving("ferry_access_end", ferry.Lost):
                 self.assert_all_raise(ferry.Lost, a)
             self.assert_all_raise(ferry.Lost, a, use_lost_memory)
+            self.check_collectives_in_the_body(a)
+            with ferry.zeros(1) as sealed:
+                sealed.seal()
+                self.assert_all_raise(ferry.StateError, sealed, self.fail)
             if ferry.rank() == 2:
                 os.kill(0, signal.SIGKILL)
             ferry.survival.collective(ferry.barrier)

@@ -144,7 +144,8 @@ class GlobalArray(Arithmetic):
         a collective, a lock, an atomic, or a get of up to 4 KiB, and whenever NumPy uses a tile. A block
         cannot be run again, so if a rank fails inside it, all the others get RanksFailed at its end. fill_tiles()
         finishes the work instead. If a tile is lost, or Lost ends one rank's block, every rank gets Lost. If one lacks
-        the memory for its tiles, all get NoMemory before the block.
+        the memory for its tiles, all get NoMemory before the block. An ArgumentError that ends one rank's block is raised
+        on all too, unless there is a worse error.
         """
         def open_tiles(accesses: contextlib.ExitStack, workers: Sequence[int]) -> list:
             tiles = []

@@ -1,7 +1,8 @@
 """A `with` block that is collective, though each rank opens and ends accesses of its own.
 
 A rank that left it alone would have its next collective taken for the end of the others' block. So where one rank
-cannot open or end its accesses, or meets lost memory between, all of them raise.
+cannot open or end its accesses, or meets lost memory between, all of them raise. It may meet that memory before a
+collective of the body, or in its arguments. The others get ArgumentError from that collective, and follow it to the end.
 """
 
 import contextlib
@@ -9,10 +10,12 @@ import contextlib
 import numpy as np
 
 from . import job, shortage, survival
-from .errors import Error, GaveUp, Inexact, Lost, NoMemory, RanksFailed
+from ._c import lib
+from .errors import ArgumentError, BoundsError, Error, GaveUp, Inexact, Lost, NoMemory, RanksFailed, StateError, check
 from .late_warnings import after_the_work, hold, postpone
 
-_BY_SEVERITY = None, Error, NoMemory, Lost
+_BY_SEVERITY = None, ArgumentError, BoundsError, StateError, Error, NoMemory, Lost
+_TOO_MANY = 2**62  # No array has as many elements.
 
 
 @contextlib.contextmanager
@@ -29,10 +32,10 @@ def joint_block(name, owners, open_accesses):
             _raise(worst, error)
         try:
             yield opened
-        except Lost as loss:
-            error = loss
+        except (Lost, ArgumentError) as raised:
+            error = raised
         error = _outcome(accesses.close)[1] or error
-    _end(workers, losses, error)
+    _end(name, workers, losses, error)
 
 
 def _outcome(call, *arguments):
@@ -57,9 +60,24 @@ def _before_the_work(losses, collective, *arguments, **options):
 
 def _worst(error, *, may_refuse):
     """Collective. The severity of the worst error that any rank has, or 0."""
-    is_refusal = may_refuse and isinstance(error, MemoryError)
-    kind = None if error is None else Lost if isinstance(error, Lost) else NoMemory if is_refusal else Error
+    if isinstance(error, MemoryError):
+        kind = NoMemory if may_refuse else Error
+    else:
+        kind = error and (type(error) if type(error) in _BY_SEVERITY else Error)
     return survival.collective(shortage.repeated, job.allreduce, np.int32(_BY_SEVERITY.index(kind)), "max")
+
+
+def _meet(name):
+    """Returns when every survivor is at the end of this block. Until then their collectives are refused.
+
+    A reduction of too many elements gives BoundsError if all ranks ask for as many, and ArgumentError otherwise. No call
+    of the program's can ask for as many, so none is ever taken for this one.
+    """
+    count = _TOO_MANY + name % _TOO_MANY
+    with contextlib.suppress(BoundsError):
+        while True:
+            with contextlib.suppress(ArgumentError):
+                survival.collective(lambda: check(lib.ferry_allreduce(None, count, 0, 0)))
 
 
 def _raise(severity, error):
@@ -70,9 +88,10 @@ def _raise(severity, error):
 
 
 @after_the_work
-def _end(workers, losses, error):
+def _end(name, workers, losses, error):
     for loss in losses:
         hold(loss)
+    _meet(name)
     if worst := _worst(error, may_refuse=False):
         _raise(worst, error)
     if failed := sorted(set(workers) - set(survival.survivors())):

@@ -1,0 +1,15 @@
+# The end of `local_tiles()` was taken for a collective of the program's
+
+**How it showed.** A tester of the bindings found it, in [an earlier fix](python_lost_tile_leaves_ranks_behind.md). Inside the block,
+one rank passed lost memory to a collective. The others' next maximum of one `int32` then gave a number that nobody had passed. Any
+other collective was refused, and left that rank one behind. Also, opening a sealed array to write raised `Error`, not `StateError`.
+
+**Cause.** After `Lost` a rank entered the reduction at the block's end. The others had `ArgumentError`, and left without it. That
+reduction looked like any of the program's, so it was also mistaken for one that the rank had skipped in the body.
+
+**Fix.** `ArgumentError` leads to the block's end too. There the ranks first meet in a call that no program can make, which each
+repeats until all are in it. The errors that they agree on include `StateError`, `BoundsError` and `ArgumentError`.
+
+**Test.** `Bindings.PythonTilesOfOneRankFail`.
+
+**Cost.** One more collective as the block ends. An `ArgumentError` that ends one rank's block now ends everybody's.
