@@ -309,6 +309,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A tile that was read after its block showed other memory](python_tile_after_block.md)
 - [A global array that was assigned from its own tile got wrong values](python_tile_overwrites_its_source.md)
 - [A Python get that had timed out landed later, or passed for a write's timeout](python_timed_out_get_lands_later.md)
+- [A global array mixed the ranks' different records](python_unequal_records_are_mixed.md)
 - [Assigning to a view's shape garbled its transfers](python_view_shape_assigned.md)
 - [A rank died in a failing sync, and a power cut left no save](rank_dies_in_failed_sync.md)
 - [A rank joined another user's agent](rank_joins_strangers_agent.md)

@@ -160,6 +160,19 @@ class LikeNumPy(unittest.TestCase):
         self.assertRaises(ValueError, ferry.zeros, (4, 4), tile=(2,))
         self.assertRaisesRegex(ValueError, "different shapes", ferry.zeros, 8 + ferry.rank())
 
+    def test_ranks_must_agree_on_values_but_not_on_padding(self):
+        padded = np.dtype("i1, f8", align=True)
+        for dtype in np.longdouble, np.clongdouble, "i4, f8", padded, "V8":
+            values = np.zeros(10_000, dtype)
+            with ferry.array(values) as a:
+                values[-1:].view(np.uint8)[0] = ferry.rank()
+                self.assertRaisesRegex(ValueError, "different", a.assign, values)
+                self.assertRaisesRegex(ValueError, "different", a.fill, values[-1])
+        values = np.zeros(10_000, padded)
+        values.view(np.uint8)[1::padded.itemsize] = ferry.rank()
+        with ferry.array(values) as a:
+            assert_array_equal(a, values)
+
     def test_no_update_is_lost_in_silence(self):
         with ferry.zeros((4, 4)) as a, ferry.zeros(2, "i4, f8") as records:
             for _ in range(50):  # Python changes the bytecode of a line that is run often.

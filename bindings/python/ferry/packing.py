@@ -17,7 +17,7 @@ def pack(array: np.ndarray | np.generic) -> bytes:
     values = np.array(array, order="C")
     if values.dtype.names is not None and not _comes_back(values.dtype):
         raise TypeError(f"the type {values.dtype} would not come back as it is; use a view of plain records")
-    if not (used := _used_bytes(values.dtype)).all():  # The others hold whatever was in this rank's heap.
+    if not (used := used_bytes(values.dtype)).all():  # The others hold whatever was in this rank's heap.
         values.reshape(-1).view(np.uint8).reshape(-1, values.itemsize)[:, ~used] = 0
     return _written(values)
 
@@ -39,14 +39,14 @@ def _comes_back(dtype: np.dtype) -> bool:
     return False
 
 
-def _used_bytes(dtype: np.dtype) -> np.ndarray:
+def used_bytes(dtype: np.dtype) -> np.ndarray:
     """Records may have gaps, and the long double of x86 has only ten bytes."""
     if dtype.subdtype:
-        return np.tile(_used_bytes(dtype.base), math.prod(dtype.shape))
+        return np.tile(used_bytes(dtype.base), math.prod(dtype.shape))
     if dtype.char in "gG" and np.finfo(np.longdouble).nmant == 63:
         part = np.arange(np.dtype(np.longdouble).itemsize) < 10
         return np.resize(part if dtype.isnative else part[::-1], dtype.itemsize)
     used = np.full(dtype.itemsize, dtype.fields is None)
     for field, offset, *_ in (dtype.fields or {}).values():
-        used[offset:offset + field.itemsize] |= _used_bytes(field)
+        used[offset:offset + field.itemsize] |= used_bytes(field)
     return used

@@ -13,6 +13,7 @@ from . import job, shortage
 from ._c import lib
 from .errors import Error, Inexact, Lost, RanksFailed, Timeout, Unreachable, check, class_of, status_of
 from .late_warnings import after_the_work, hold
+from .packing import used_bytes
 from .patience import Patience, persist
 from .swallowed import Unswallowable
 
@@ -123,9 +124,15 @@ def require_agreement(*description):
 
 def fingerprint(values):
     """Stands for an array in a description. Records and long doubles have padding, which may differ."""
-    if values.dtype.kind == "V" or values.dtype.char in "gG":
+    if values.dtype.kind == "V" and (values.dtype.hasobject or not values.itemsize):
         return values.dtype, values.shape
-    return values.dtype, values.shape, zlib.crc32(np.ascontiguousarray(values).reshape(-1).view(np.uint8))
+    stored, used = np.ascontiguousarray(values).reshape(-1).view(np.uint8), used_bytes(values.dtype)
+    if used.all():
+        return values.dtype, values.shape, zlib.crc32(stored)
+    elements, step, checksum = stored.reshape(-1, values.itemsize), 1 + 2**16 // values.itemsize, 0
+    for start in range(0, len(elements), step):  # A copy of the whole might not fit, on this rank alone.
+        checksum = zlib.crc32(elements[start:start + step] * used, checksum)
+    return values.dtype, values.shape, checksum
 
 
 @after_the_work
