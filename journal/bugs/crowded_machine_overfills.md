@@ -1,6 +1,7 @@
 # Open: the least bounce buffers of many ranks overfill a small machine
 
-**How it showed.** 96 ranks were shown a full control group of 1 GiB, and wrote to each other during a pause. Their nodes grew by about 135 MiB, and
+**How it showed.** The review of [an earlier fix](bounce_buffers_overfill_machine.md) found it.
+96 ranks were shown a full control group of 1 GiB, and wrote to each other during a pause. Their nodes grew by about 135 MiB, and
 segments leave only 96. With 64 ranks that had filled such a group with segments, the job's true use peaked at 1,048 MiB. With 32 it stayed below the limit.
 The kernel [would kill a rank](kernel_kills_agent_first.md), which loses nothing that was fenced.
 
@@ -21,3 +22,7 @@ Without it, and with the fix above, nothing was lost.
 **Cost.** None where each rank has 150 MiB of the machine. Elsewhere segments get less: 624 MiB instead of 816 for those 96 ranks, and by arithmetic 7 GiB less
 for 4,096 ranks in 125 GiB. Buffers that are in use already count twice for them. A small segment there takes as many rounds as a large one:
 237 ms among 912 ranks, against 109 ms among 896, in one run on a busy machine.
+
+**Attack.** A tester who did not write the fix showed 48 ranks a group with only the buffers' room left. A small segment, one with a single part, a group's and
+a restore were all refused, while an empty segment, a phase, a pool and a save worked. The test fails without the fix, and holds on two cores. Again no real
+group was tried.

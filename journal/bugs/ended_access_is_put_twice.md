@@ -9,6 +9,8 @@ access to the new mirror. The access ended while its own agent was paused. Anoth
 
 **Test.** `AnAccessThatOutlastsARepair.StaysOpenUntilItsPutIsMirrored` and `UnderAnAccess.OneWhoseStoresTheMirrorHasStaysOpenUntilItsPutIsThereToo`.
 
-The second scene of the script that showed it took any refusal of the end for a failed set-up, and now stops there.
-
 **Cost.** Those ends take a round trip to the mirror. Not measured.
+
+**Attack.** A tester who did not write it reran the three scenes that had shown it, in which the mirror has the store from a repair, a sum or a refused end.
+The last now ends the access again when it is refused. All were right. So were accesses begun just after the mirror's death, though five of those six were copies,
+and four more jobs under pauses and drains, of 100,000 rounds in all. The tests fail without the fix, and hold on two cores.

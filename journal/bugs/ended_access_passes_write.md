@@ -10,3 +10,6 @@ access, ended that, and raised a flag. Another rank then read the second word ne
 **Test.** `UnderAnAccess.OneToUnmirroredMemoryEndsOnlyAfterEarlierWritesToTheSameTarget`.
 
 **Cost.** Such an end waits for the mirror, if the rank has unconfirmed writes to the same target's mirrored memory. Not measured.
+
+**Attack.** A tester who did not write it put up to 4.6 MiB before each such end, and had ranks of the same and of another node check the order. In three jobs
+with 51,000 rounds and 64 pauses and drains, nothing was out of order. The test fails without the fix, and holds on two cores.

@@ -10,3 +10,6 @@ place showed each new term, so the same program gave 8 on its own node and 4 on 
 **Test.** `OnEveryPath.OneRanksOpenReadAccessRefusesAFreeAPhaseAndAPoolOnEveryRank`.
 
 **Cost.** A program that wants the old values during a phase must get them first.
+
+**Attack.** A tester who did not write it tried phases and pools on near and far parts, mirrored and not, with the access on a pool's second output. All were
+refused on every rank, and the first output stayed usable. The test fails without the fix, and holds on two cores.

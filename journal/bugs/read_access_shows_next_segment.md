@@ -10,3 +10,6 @@ bytes. In place it showed zeros and then the next segment's, or the load crashed
 **Test.** `OnEveryPath.OneRanksOpenReadAccessRefusesAFreeAPhaseAndAPoolOnEveryRank`.
 
 **Cost.** A program that never ended its read accesses must now do so before it frees their segment.
+
+**Attack.** A tester who did not write it tried near and far parts, mirrored, unmirrored and sealed segments, a group's segment, and an access that a thread had
+opened twice and ended once. Every free was refused on every rank, and worked once the access had ended. The test fails without the fix, and holds on two cores.

@@ -14,3 +14,6 @@ So the call's later waits have only what is left of its timeout, unless they are
 
 **Cost.** The thread that timed out may have been waiting for another target. A later wait then has less time than before, but at least
 an eighth of the timeout, and the call as a whole has all of it. That eighth also adds up over threads that queue for the same bytes.
+
+**Attack.** A tester who did not write it ran the script that had shown it: with a timeout of 4 s the call came back after 4 or 5 s, and after 8 s on the old
+code. Both tests fail without the fix, and held three times on two cores of a busy machine. Longer queues of threads were not tried.
