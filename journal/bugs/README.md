@@ -308,6 +308,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A Python task was run again for a wait that it had sat out](python_task_runs_again_for_a_wait.md)
 - [A tile that was read after its block showed other memory](python_tile_after_block.md)
 - [A global array that was assigned from its own tile got wrong values](python_tile_overwrites_its_source.md)
+- [`local_tiles()` waited for memory that it did not need](python_tiles_wait_for_needless_memory.md)
 - [A Python get that had timed out landed later, or passed for a write's timeout](python_timed_out_get_lands_later.md)
 - [A global array mixed the ranks' different records](python_unequal_records_are_mixed.md)
 - [Assigning to a view's shape garbled its transfers](python_view_shape_assigned.md)

@@ -12,7 +12,7 @@ Any other exception of the program's still leaves the block at once, since that 
 
 **Test.** `Bindings.PythonTilesOfOneRankFail`.
 
-**Cost.** One more collective as the block begins, after which the tiles catch up once more.
+**Cost.** One more collective as the block begins.
 
 **Attack.** A tester who did not write it killed a node at a random moment in 80 jobs that looped over blocks, mirrored and not,
 some nested. The survivors always had the same outcomes, and stayed in step. The test fails without the fix, and passed five times

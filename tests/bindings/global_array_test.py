@@ -312,6 +312,14 @@ class ShortOfMemory(unittest.TestCase):
         with mock.patch.object(ferry._c.lib, name, transfer):
             yield
 
+    def test_tiles_are_not_fetched_again_before_their_block(self):
+        refresh = mock.Mock(wraps=ferry._c.lib.ferry_access_refresh)  # It would wait for memory.
+        with ferry.zeros(ferry.size() << 10) as a, mock.patch.object(ferry._c.lib, "ferry_access_refresh", refresh):
+            with a.local_tiles():
+                refresh.assert_not_called()
+                ferry.barrier()
+                refresh.assert_called()
+
     def test_one_ranks_writes(self):
         values = np.arange(1.0, 61).reshape(6, 10)
         for name, write in ("put", operator.setitem), ("accumulate", ferry.GlobalArray.accumulate):

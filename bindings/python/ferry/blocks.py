@@ -9,6 +9,7 @@ It also does whenever NumPy uses it: see block_array.py.
 """
 
 import contextlib
+import contextvars
 
 import numpy as np
 
@@ -19,6 +20,8 @@ from .catching_up import Copy, after_read, catch_up, open_copies
 from .errors import TIMEOUT, UNREACHABLE, check, with_message
 from .permuted import admit_blocks
 from .read_only import read_only
+
+_orders_work = contextvars.ContextVar("orders_work", default=True)
 
 
 @contextlib.contextmanager
@@ -55,10 +58,17 @@ def block(address, shape, dtype, write, *, patient):
     copy.raise_failure()  # A plain view may have shown old values.
 
 
+def without_catching_up(collective, *arguments, **options):
+    """For a collective that follows another with nothing of the program's between, and so orders no writes."""
+    context = contextvars.copy_context()
+    context.run(_orders_work.set, False)
+    return context.run(collective, *arguments, **options)
+
+
 def _then_catching_up(collective):
     def call(*arguments):
         status = collective(*arguments)
-        if open_copies and status not in (UNREACHABLE, TIMEOUT):
+        if open_copies and _orders_work.get() and status not in (UNREACHABLE, TIMEOUT):
             status = with_message(status)
             try:
                 catch_up()

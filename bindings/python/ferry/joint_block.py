@@ -9,7 +9,7 @@ import contextlib
 
 import numpy as np
 
-from . import job, shortage, survival
+from . import blocks, job, shortage, survival
 from ._c import lib
 from .errors import ArgumentError, BoundsError, Error, GaveUp, Inexact, Lost, NoMemory, RanksFailed, StateError, check
 from .late_warnings import after_the_work, hold, postpone
@@ -26,7 +26,7 @@ def joint_block(name, owners, open_accesses):
     workers = survival.workers_of(owners)
     with contextlib.ExitStack() as accesses:
         opened, error = _outcome(open_accesses, accesses, workers)
-        if worst := _before_the_work(losses, _worst, error, may_refuse=True):
+        if worst := _before_the_work(losses, blocks.without_catching_up, _worst, error, may_refuse=True):
             for loss in losses:
                 postpone(loss)
             _raise(worst, error)
