@@ -14,6 +14,8 @@ as the group or as one of its members, whether it is lost or not. So such a prog
 
 **Cost.** A program that passed such a group must read it first. If that read raises, the program knows that it has not made the call.
 
+**Attack.** A tester of the bindings found that a masked array over an open block was not refused. It now is, and the test has that case.
+
 **Attack.** A tester who did not write it passed 27 forms of group. Views, global arrays and open blocks were refused, also as members, and lists, copies
 and ended blocks were taken. A masked array over an open block got past the check as first made, and showed the bug again. The test fails without the
 fix, and passed five times on two cores.

@@ -873,6 +873,7 @@ class LossInAnArgument(unittest.TestCase):
             view = segment[2 if me == 0 else me]
             block = view.access()
             tile = block.__enter__()
+            masked = np.ma.array(tile)
             agent = ferry.allreduce(os.getpgrp() * (me == 2))
             if ferry.agree(True) and me == 2:
                 os.killpg(agent, signal.SIGKILL)
@@ -894,7 +895,7 @@ class LossInAnArgument(unittest.TestCase):
             self.assertRaises(ferry.Lost if me == 0 else ferry.ArgumentError, ferry.alloc, view, group=[0, 1])
             with ferry.alloc(1 + me, group=[0, 1]) as second:
                 self.assertEqual(second[1].shape, (2,))
-            for values in view, tile, a:  # Lost or not, they are refused alike.
+            for values in view, tile, masked, a:  # Lost or not, they are refused alike.
                 for group in values, [values, 1]:
                     self.assertRaisesRegex(TypeError, "read it first", ferry.alloc, 1, group=group)
             self.assertRaisesRegex(TypeError, "read it first", ferry.alloc, 1, group=[view[0], 1])

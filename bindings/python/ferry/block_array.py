@@ -91,6 +91,8 @@ def caught_up(values):
 
 
 def is_in_an_open_block(values):
+    if isinstance(values, np.ma.MaskedArray):
+        return is_in_an_open_block(values.data) or is_in_an_open_block(values.mask)
     return isinstance(values, BlockArray) and id(root_of(values)) in open_copies
 
 
