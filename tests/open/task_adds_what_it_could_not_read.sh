@@ -3,7 +3,8 @@
 # FERRY_ERR_LOST, and they add whatever their buffer held. The pool ends with FERRY_ERR_RANKS_FAILED, which says that the sums
 # are complete, and they are wrong. A task's write to the same memory would have made it end with FERRY_ERR_LOST.
 # Cause: only a read that times out spoils a run. One that meets lost memory is noted nowhere.
-# Fix: let the pool end with FERRY_ERR_LOST. With the argument `control`, the input is mirrored.
+# Fix: a call by which a task says that it has seen the loss; without it, FERRY_ERR_LOST at the end.
+# With the argument `control`, the input is mirrored.
 dir=$(mktemp -d); trap 'rm -rf "$dir"' EXIT; cd "$dir" || exit 2
 cat >test.c <<'END'
 #include <ferry.h>
