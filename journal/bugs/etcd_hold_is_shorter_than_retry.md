@@ -14,3 +14,8 @@ answers, and the request then has its full time, so a slow etcd is still waited 
 
 **Cost.** While the etcd of `--etcd` hangs, each launcher calls each member 2.5 times a second. A hold lasts longer if the job writes to its
 log meanwhile.
+
+**Attack.** A tester who did not write it reran the script, also with outages of 8 to 40 s, and with the machine waking as etcd started. The
+log was put back in time. After an outage, a failover took about as long as before the fix, also if every request to etcd took 0.6 s. But
+ordinary news renewed the hold too. With `FERRY_EXPEL=7s`, a machine that had been paused for 5.3 s held back for as long as other ranks kept
+dying, and was expelled; the fix had caused that. The test fails without the calls to all members, and holds on two cores.

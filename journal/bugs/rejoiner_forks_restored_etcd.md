@@ -12,3 +12,6 @@ as neither, and appended at once.
 **Test.** `Machines.OneThatRejoinsLetsTheOthersPutBackWhatEtcdHasLost`.
 
 **Cost.** With `--etcd`, a `--rejoin` takes 3 s longer, and up to 30 s if the log is never quiet for half a second.
+
+**Attack.** A tester who did not write it reran the script, then with an empty disk, and with two further members that stayed silent, after
+outages of 1 to 38 s. The job went on each time. The test fails without the fix, and holds on two cores.

@@ -21,3 +21,11 @@ ones do.
 
 **Cost.** A `--rejoin` for a machine that is silent, and not yet expelled, takes 3 s and a lease longer. A launcher that stands by may keep an
 idle agent.
+
+**Attack.** A tester who did not write it reran the script, and let both holders of some memory lose power and rejoin, on their old ports
+and at new addresses. In ten jobs, one machine's agents and launchers were killed at random during cuts and outages of etcd. Its node always
+came back, and nothing was lost. But three things went wrong. A launcher that stood by for one node of its machine ended the other, with last
+copies, once no other machine answered; the fix had caused that. A `--rejoin` that had been frozen deposed a paused agent that had joined
+after it. And a launcher that stood by spoke for its machine, in `ferry status` and in the exit status. The first two tests fail without the
+fix, the third if silence is never reported, and all hold on two cores. The changed test is as strict as before: it still fails if a launcher
+with `--restart-agents` does not look for the others.

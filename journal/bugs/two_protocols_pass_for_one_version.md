@@ -10,3 +10,6 @@ expelled each other as silent, or read different views from one log and hung.
 **Test.** `Machines.MustAgreeOnTheProtocol` shows that it is in that text. The tester's script ran the two builds.
 
 **Cost.** None.
+
+**Attack.** A tester who did not write it ran the two builds again, and the job was refused. Two machines with one build ran it. A rejoin
+across builds was not tried. The test fails without the fix.
