@@ -69,6 +69,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Bounce buffers in use were counted twice](bounce_buffers_counted_twice.md)
 - [Bounce buffers overfilled a machine that segments had filled](bounce_buffers_overfill_machine.md)
 - [Pools in Python and Fortran gave up after hours](bound_pool_gives_up_late.md)
+- [A forked child shared the rank's buffers](buffer_is_shared_with_child.md)
 - [A busy node with little memory was never drained](busy_small_node_is_never_drained.md)
 - [Threads that kept calling held a failed rank in its job](busy_threads_keep_failed_rank.md)
 - [A block's catching up overwrote another thread's stores](catching_up_overwrites_a_store.md)

@@ -106,6 +106,34 @@ TEST(Lifetime, AForkedChildIsOutsideTheJob) {
   EXPECT_OK(ferry_finalize());
 }
 
+TEST(Lifetime, AForkedChildHasItsOwnBuffers) {
+  EXPECT_OK(ferry_init());
+  void *kept, *freed;
+  int go[2];
+  ASSERT_EQ(pipe(go), 0);
+  for (void** buffer : {&kept, &freed}) {
+    EXPECT_OK(ferry_buffer_alloc(8192, buffer));
+    std::memset(*buffer, 1, 8192);
+  }
+  const auto last_of = [](void* buffer) { return static_cast<volatile char*>(buffer)[8191]; };
+  const pid_t child = fork();
+  if (child == 0) {
+    char byte;
+    const bool is_as_it_was = read(go[0], &byte, 1) == 1 && last_of(kept) == 1 && last_of(freed) == 1;
+    std::memset(kept, 3, 8192);
+    _exit(is_as_it_was && ferry_buffer_free(kept) == FERRY_OK ? 0 : 1);
+  }
+  std::memset(kept, 2, 8192);
+  EXPECT_OK(ferry_buffer_free(freed));
+  EXPECT_EQ(write(go[1], "", 1), 1);
+  int status = -1;
+  waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+  EXPECT_EQ(last_of(kept), 2);
+  EXPECT_OK(ferry_buffer_free(kept));
+  EXPECT_OK(ferry_finalize());
+}
+
 // Otherwise one of ferry's descriptors takes the free number, and the program prints into the node's memory.
 TEST(Lifetime, AProgramMayPrintToAStreamThatWasClosed) {
   for (const int closed : {STDOUT_FILENO, STDERR_FILENO}) {

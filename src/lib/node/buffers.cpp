@@ -1,10 +1,12 @@
 #include "lib/node/buffers.h"
 
+#include <pthread.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <cstring>
 #include <tuple>
+#include <utility>
 
 namespace ferry {
 namespace {
@@ -13,12 +15,24 @@ void* map_private(std::size_t bytes) {
   return mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
 }
 
-// Where that is refused the shared pages stay, and with them the whole of the node's memory.
-void make_private(std::byte* start, std::size_t bytes) {
+// Null if it is refused.
+void* private_copy_of(const std::byte* start, std::size_t bytes) {
   void* copy = map_private(bytes);
-  if (copy == MAP_FAILED) return;
-  std::memcpy(copy, start, bytes);
-  if (mremap(copy, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, start) == MAP_FAILED) munmap(copy, bytes);
+  return copy == MAP_FAILED ? nullptr : std::memcpy(copy, start, bytes);
+}
+
+// Uses up the copy, which may be null.
+bool replace_by(void* copy, std::byte* start, std::size_t bytes) {
+  if (copy == nullptr) return false;
+  if (mremap(copy, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, start) != MAP_FAILED) return true;
+  munmap(copy, bytes);
+  return false;
+}
+
+bool can_spare(std::size_t bytes) try {
+  return bytes <= kHugePageBytes || bytes <= spare_memory();
+} catch (const std::bad_alloc&) {
+  return false;
 }
 
 }  // namespace
@@ -26,6 +40,7 @@ void make_private(std::byte* start, std::size_t bytes) {
 struct Buffers::LeftOver {
   std::mutex mutex;
   Map buffers;
+  Buffers* of_job = nullptr;  // Those that are not left over yet.
 };
 
 // It takes no heap, and is never destroyed, since an exit handler may free a buffer.
@@ -40,13 +55,54 @@ Buffers::Buffers(const Attachment& attachment)
       place_(attachment.memory().buffers(attachment.local_rank())),
       bytes_(attachment.memory().shape().buffer_bytes),
       window_(file_, raw(place_), bytes_, AddressRange::Access::write),
-      free_(0, bytes_) {}
-
-Buffers::~Buffers() {
-  for (const auto& [start, buffer] : buffers_)
-    if (buffer.kind != Buffer::private_memory) make_private(start, buffer.bytes);
+      free_(0, bytes_) {
+  [[maybe_unused]] static const int registered = pthread_atfork(before_fork, after_fork_in_parent, after_fork_in_child);
   const std::lock_guard lock(left_over().mutex);
+  left_over().of_job = this;
+}
+
+// Where a copy is refused the shared pages stay, and with them the whole of the node's memory.
+Buffers::~Buffers() {
+  const std::lock_guard lock(left_over().mutex);
+  for (const auto& [start, buffer] : buffers_)
+    if (buffer.kind != Buffer::private_memory) replace_by(private_copy_of(start, buffer.bytes), start, buffer.bytes);
   left_over().buffers.merge(buffers_);
+  left_over().of_job = nullptr;
+}
+
+// The parent makes the copies, since it may change or free a buffer before the child has run.
+void Buffers::before_fork() noexcept {
+  left_over().mutex.lock();
+  Buffers* const self = left_over().of_job;
+  if (self == nullptr) return;
+  self->mutex_.lock();
+  std::size_t bytes = 0;
+  for (const auto& [start, buffer] : self->buffers_)
+    if (buffer.kind != Buffer::private_memory) bytes += buffer.bytes;
+  if (!can_spare(bytes)) return;
+  for (auto& [start, buffer] : self->buffers_)
+    if (buffer.kind != Buffer::private_memory) buffer.copy_for_child = private_copy_of(start, buffer.bytes);
+}
+
+void Buffers::after_fork_in_parent() noexcept {
+  if (Buffers* const self = left_over().of_job) {
+    for (auto& [start, buffer] : self->buffers_)
+      if (buffer.copy_for_child != nullptr) munmap(std::exchange(buffer.copy_for_child, nullptr), buffer.bytes);
+    self->mutex_.unlock();
+  }
+  left_over().mutex.unlock();
+}
+
+// A child that could get no copy may still run another program. But it must not touch its parent's bytes.
+void Buffers::after_fork_in_child() noexcept {
+  if (Buffers* const self = std::exchange(left_over().of_job, nullptr)) {
+    for (const auto& [start, buffer] : self->buffers_)
+      if (buffer.kind != Buffer::private_memory && !replace_by(buffer.copy_for_child, start, buffer.bytes))
+        mprotect(start, buffer.bytes, PROT_NONE);
+    left_over().buffers.merge(self->buffers_);
+    self->mutex_.unlock();
+  }
+  left_over().mutex.unlock();
 }
 
 bool Buffers::free_if_left_over(void* buffer) {
@@ -57,7 +113,7 @@ bool Buffers::free_if_left_over(void* buffer) {
 }
 
 Status Buffers::allocate(std::size_t bytes, void** buffer) {
-  if (bytes > kHugePageBytes && bytes > spare_memory()) return explain(FERRY_ERR_NO_MEMORY, "the machine is too full");
+  if (!can_spare(bytes)) return explain(FERRY_ERR_NO_MEMORY, "the machine is too full");
   bytes = round_up(std::max<std::size_t>(bytes, 1), kPageBytes);
   decltype(buffers_) entry{{nullptr, {}}};  // Nothing may throw once the pages have been taken.
   const std::lock_guard lock(mutex_);
@@ -88,8 +144,9 @@ Status Buffers::free(void* buffer) {
   const std::lock_guard lock(mutex_);
   const auto entry = buffers_.extract(static_cast<std::byte*>(buffer));
   if (!entry) return explain(FERRY_ERR_ARGUMENT, "that is not from ferry_buffer_alloc, or was freed already");
-  const auto [bytes, kind] = entry.mapped();
-  if (kind == Buffer::shared) {  // A late reply may yet land in one that was withdrawn, so that is never reused.
+  const std::size_t bytes = entry.mapped().bytes;
+  // A late reply may yet land in one that was withdrawn, so that is never reused.
+  if (entry.mapped().kind == Buffer::shared) {
     discard_pages(entry.key(), bytes);
     try {
       free_.give(entry.key() - window_.base(), bytes);
