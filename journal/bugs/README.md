@@ -323,6 +323,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A refused call hid a lost write from the next flush](refused_call_hides_lost_write.md)
 - [A machine that failed to rejoin ended the running job](rejoin_aborts_running_job.md)
 - [A machine that rejoined before the job had started made it hang](rejoin_before_start_hangs.md)
+- [A rejoin gave a machine two launchers, and one ended the last copies](rejoin_splits_machine.md)
 - [A machine that rejoined an etcd with an old disk ended the job](rejoiner_forks_restored_etcd.md)
 - [A machine that rejoined waited for its old port, and did not say so](rejoiner_waits_for_its_port.md)
 - [A rank that locked again soon after unlocking starved those who waited](relocking_rank_starves_waiter.md)

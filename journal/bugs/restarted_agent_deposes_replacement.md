@@ -11,7 +11,7 @@ that came late or twice did the same harm.
 **Fix.** No agent deposes another. It proposes its join only while the node has no live agent (`Conductor::on_confirmed`), and that join
 is void if another comes first. So the end of the earlier agent must be in the log. Its own launcher reports that, and does so again if
 the join of a dead agent lands late. If that launcher has died too, the one with `--rejoin` calls the agent (launcher/predecessor.h), and
-reports its end if it refuses or stays silent. Once an agent has answered, the order is void. As with `ferry drain --gone`, one that is
+reports its end if it refuses or stays silent. If it answers, the order [is refused](rejoin_splits_machine.md). As with `ferry drain --gone`, one that is
 silent just then is taken for dead on the operator's word.
 
 **Test.** `Folder.ARestartedAgentThatComesLateWaitsWhileItsReplacementLives` and `Folder.ARejoinIsVoidForAnAgentThatAnswers`.

@@ -29,29 +29,29 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<b
       agents_address_(plan.meets_others() ? interface_address(plan.settings.interface) : kLoopback),
       secret_(plan.etcd ? plan.secret : Secret::random_text()),
       etcd_(plan.etcd) {
-  MeetingTerms terms{
-      plan.job, plan.machine, plan.machines, plan.shape(), "", plan.start_timeout, [this, is_interrupted] {
-        if (own_ && own_->member()) own_->member()->check();
-        return is_interrupted();
-      }};
+  terms_ = {plan.job, plan.machine, plan.machines, plan.shape(), "", plan.start_timeout, [this, is_interrupted] {
+              if (own_ && own_->member()) own_->member()->check();
+              return is_interrupted();
+            }};
   if (plan.meet_in) {
-    own_.emplace(plan, agents_address_, scratch, terms);
+    own_.emplace(plan, agents_address_, scratch, terms_);
     secret_ = own_->secret();
     etcd_ = own_->etcd();
     may_use_folder_ = !own_->log_folder().empty();
     if (!etcd_ && !own_->was_keeper()) keeper_ = own_->embedded();
   }
   const Secret secret(secret_, plan.job);
-  terms.proof = secret.derive("a proof for the meeting");
-  terms.signing_key = secret.derive("a key for what goes into etcd");
+  terms_.proof = secret.derive("a proof for the meeting");
+  terms_.signing_key = secret.derive("a key for what goes into etcd");
   if (etcd_) {
-    const Admission admission = plan.rejoin ? find_running_job(*etcd_, terms) : meet(*etcd_, terms);
+    const Admission admission = plan.rejoin ? find_running_job(*etcd_, terms_) : meet(*etcd_, terms_);
     run_ = admission.run;
     if (!own_ && plan.settings.interface.empty()) agents_address_ = address_for_agents(admission.local_address);
   }
   if (plan.meets_others())
     respondent_.emplace(port_after_agents(own_ ? 2 : 0), raw(plan.first_node()), plan.machines, secret);
-  if (plan.etcd) publish_contact(*etcd_, terms, run_, nlohmann::json(respondent_->contact().for_looking()).dump());
+  if (plan.etcd)
+    run_.notes[contact_key(run_, plan.machine)] = nlohmann::json(respondent_->contact().for_looking()).dump();
   // Any machine of a job that keeps its own log may come to serve it to the others.
   Endpoint listen = own_ ? port_after_agents(3) : Endpoint{kLoopback, 0};
   if (own_ && !etcd_ && own_->is_kept_here()) listen = own_->embedded();
@@ -60,7 +60,14 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<b
     log_ = backing.get();
     return backing;
   });
-  if (plan.meets_others()) announce(Intent::stays);
+  if (!plan.rejoin) take_place();
+}
+
+void JobStore::take_place() {
+  if (own_ && plan_.rejoin) own_->take_place();
+  if (plan_.etcd) publish_contact(*etcd_, terms_, run_);
+  has_place_ = true;
+  if (plan_.meets_others()) announce(Intent::stays);
 }
 
 Endpoint JobStore::port_after_agents(std::uint32_t index) const {
@@ -145,6 +152,7 @@ void JobStore::seek_log(bool has_left_folder) {
 }
 
 void JobStore::announce(Intent intent) {
+  if (!has_place_) return;
   intent_ = intent;
   announced_seat_ = own_ ? own_->seat() : Seat::none;
   announced_moves_ = own_ ? own_->noted_moves() : 0;
@@ -157,7 +165,7 @@ void JobStore::announce(Intent intent) {
 }
 
 void JobStore::tend_etcd(const View& view) {
-  if (!own_ || !own_->etcd() || is_given_up_) return;
+  if (!own_ || !own_->etcd() || is_given_up_ || !has_place_) return;
   own_->tend_etcd(roster_, view, tethers_, std::exchange(may_retire_, false));
   if (intent_ == Intent::leaves && own_->is_vote_needed()) announce(Intent::leaves_with_a_vote);
   if (own_->seat() != announced_seat_) announce(intent_);
@@ -186,7 +194,8 @@ bool JobStore::is_tethered_to_others(const View& view) const {
 
 // The machine offers itself, so the log never goes to one that had died before.
 void JobStore::offer_to_keep(const View& view) {
-  if (!own_ || intent_ != Intent::stays || is_given_up_ || offer_.epoch > moves() || !view.started()) return;
+  if (!own_ || !has_place_ || intent_ != Intent::stays || is_given_up_ || offer_.epoch > moves() || !view.started())
+    return;
   if (view.over() || !roster_.stays(plan_.machine, view) || !own_->should_move(roster_, view)) return;
   offer_ = {.kind = EventKind::log_moves, .epoch = moves() + 1, .endpoint = endpoint(), .machine = plan_.machine};
   offer_.incarnation = load<Incarnation>(random_nonce().data());  // Unlike that of an earlier launcher here.
@@ -286,6 +295,7 @@ void JobStore::on_end() {
 }
 
 void JobStore::close(const View& view, bool has_job_ended) {
+  if (!has_place_) return;
   // If the folder no longer has this machine's history, others may be going on with theirs.
   if (own_) return own_->close(view, roster_, has_job_ended && !(is_removed_ && is_in_folder_), is_in_folder_);
   if (etcd_ && has_job_ended && !remove_run(*etcd_, run_, kRemovalLimit))

@@ -39,6 +39,10 @@ class JobStore {
   News take_news();
 
   const Roster& roster() const { return roster_; }
+  // The roster, the meeting and observers know one launcher for each machine. One that rejoins tells them nothing
+  // until it takes that place. Throws std::runtime_error.
+  void take_place();
+  bool has_place() const { return has_place_; }
   void announce(Intent intent);
   void tend_etcd(const View& view);     // Called again and again, if the job runs its own.
   void tend_tethers(const View& view);  // Called again and again.
@@ -71,6 +75,8 @@ class JobStore {
   Endpoint port_after_agents(std::uint32_t index) const;
 
   const Plan& plan_;
+  MeetingTerms terms_;
+  bool has_place_ = false;
   std::uint32_t agents_address_;
   std::optional<OwnStore> own_;
   std::string secret_;

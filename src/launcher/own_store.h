@@ -61,6 +61,7 @@ class OwnStore {
   bool is_vote_needed() const { return etcd_ && membership_ && membership_->is_vote_needed(); }
 
   EtcdMember* member() { return membership_ ? membership_->member() : nullptr; }
+  void take_place() { meeting_.take_place(); }
   void leave() { meeting_.leave(); }  // This machine needs the log no more.
   // A keeper gives the others the time to learn that the job has ended, and then clears the meeting away.
   void close(const View& view, const Roster& roster, bool has_job_ended, bool is_in_folder);

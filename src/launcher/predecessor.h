@@ -1,5 +1,5 @@
 // The agent that a launcher with --rejoin finds in the place of one of its own. The operator has said that it is gone,
-// but perhaps long ago, or twice. So it is called first, and the order is void for one that answers.
+// but perhaps long ago, or twice. So it is called first, and the order is refused if it answers.
 #pragma once
 
 #include <optional>

@@ -77,15 +77,37 @@ Supervisor::Supervisor(const Plan& plan, Command rank_command, std::string agent
     spdlog::warn("this job has one node, so its memory has one copy; it can outlive ranks, but not that node");
 }
 
+// If a node has never joined, the empty agent would pass for the one with the ranks. Otherwise these events are void.
+// They are unlike those of any earlier launcher, so once they have landed the view is no older than this one.
+void Supervisor::ask_for_place() {
+  for (std::uint32_t i = 0; i < plan_.nodes; ++i) {
+    const NodeId id{raw(plan_.first_node()) + i};
+    store_.append({.kind = EventKind::agent_exited,
+                   .incarnation = load<Incarnation>(random_nonce().data()),
+                   .subject = id,
+                   .subject_incarnation = kNeverStarted});
+    to_replace_.try_emplace(id);
+  }
+  spdlog::info("looking for earlier agents of this machine");
+}
+
+// Only once none of the machine's nodes is live. So a machine that still has ranks has only one launcher.
+void Supervisor::take_place() try {
+  if (store_.has_place() || ending_) return;
+  if (!has_caught_up_ || store_.roster().is_live(plan_.machine, view_)) {
+    if (is_finished()) end_here(1, "the job has ended, so there is nothing to rejoin");
+    return;
+  }
+  store_.take_place();
+  if (!is_finished()) start_all();
+} catch (const std::exception& error) {
+  abort_job(1, error.what(), {.rank = kNoRank});
+}
+
 // Nothing is reaped meanwhile, so a node's process group exists even if its agent has died already.
 void Supervisor::start_all() {
   for (std::uint32_t i = 0; i < plan_.nodes && !signals_.stop_request(); ++i) {
     const NodeId id{raw(plan_.first_node()) + i};
-    // If the node has never joined, the empty agent would pass for the one with the ranks. Otherwise this is void.
-    if (plan_.rejoin) {
-      store_.append({.kind = EventKind::agent_exited, .subject = id, .subject_incarnation = kNeverStarted});
-      to_replace_.try_emplace(id);
-    }
     Node& node = start_agent(id);
     for (std::uint32_t local_rank = 0; local_rank < plan_.ranks_per_node && !plan_.rejoin; ++local_rank) {
       const Rank rank{raw(plan_.first_rank(node.id())) + local_rank};
@@ -140,12 +162,17 @@ bool Supervisor::is_taken_over(NodeId node) const {
 // An agent joins only once the log has the end of the one before it. If that one's launcher has died too, it
 // is for --rejoin to report it.
 void Supervisor::check_places() {
-  if (ending_ || is_finished()) return;
+  has_caught_up_ |= store_.is_settled();
+  if (ending_ || is_finished() || (plan_.rejoin && !has_caught_up_)) return;
   for (auto next = to_replace_.begin(); next != to_replace_.end();) {
     const NodeId id = next->first;
     const Incarnation holder = view_.node(id).incarnation;
     using enum Predecessor::Fate;
     const auto fate = incarnations_.contains(holder) ? alive : next->second.call(view_, id, secret_);
+    if (fate == alive && !store_.has_place())
+      return end_here(
+          1, fmt::format("node {} is still running, so machine {} cannot rejoin until its launcher has ended", raw(id),
+                         plan_.machine));
     if (fate == gone) store_.append({.kind = EventKind::agent_exited, .subject = id, .subject_incarnation = holder});
     next = fate == alive ? to_replace_.erase(next) : std::next(next);
   }
@@ -192,7 +219,7 @@ void Supervisor::check_arrivals() {
 
 void Supervisor::write_pid_file() {
   pid_file_is_stale_ = false;
-  if (plan_.pid_file.empty()) return;
+  if (plan_.pid_file.empty() || !store_.has_place()) return;
   for (const Node& node : nodes_)
     if (view_.is_live(node.id(), node.incarnation()) && pid_records_[node.id()]["agent"] == node.group())
       pid_records_[node.id()]["port"] = view_.node(node.id()).endpoint.port;

@@ -35,7 +35,7 @@ void on_failed_allocation() {
 
 int Supervisor::run() {
   try {
-    start_all();
+    plan_.rejoin ? ask_for_place() : start_all();
   } catch (const std::exception& error) {
     abort_job(1, error.what(), {.rank = kNoRank});
   }
@@ -56,6 +56,7 @@ int Supervisor::run() {
 bool Supervisor::has_work() {
   if (!nodes_.empty() || !restarts_.empty()) return idle_since_ = kNever, true;
   if (ending_ || is_finished()) return false;
+  if (!store_.has_place()) return true;
   idle_since_ = std::min(idle_since_, Clock::now());
   if (!view_.started() || Clock::now() - idle_since_ < kSameBlow) return true;
   return !look_for_others() || store_.is_needed_by_others(view_);
@@ -81,6 +82,7 @@ void Supervisor::step() {
   check_arrivals();
   check_deserters();
   check_places();
+  take_place();
   restart_agents();
   // Empty agents would be started for ever, or those of another launcher waited for.
   if ((plan_.restart_agents || !taken_over_.empty()) && plan_.machines > 1 && view_.started() && !is_finished() &&
@@ -293,7 +295,7 @@ bool Supervisor::are_leftovers_awaited() {
 
 // Without --survive a rank's failure is an abort, so a machine that has ended without one has succeeded.
 void Supervisor::take_leave() {
-  if (!over_at_ || aborted_ || (ending_ && !plan_.survive) || !plan_.meets_others()) return;
+  if (!over_at_ || aborted_ || (ending_ && !plan_.survive) || !plan_.meets_others() || !store_.has_place()) return;
   store_.announce(outcome_.has_survivors_here(view_) ? Intent::ended : Intent::ended_without_survivors);
   for (; !ending_ && !is_log_gone_ && farewells_.is_anybody_awaited(); step()) {
     farewells_.call_the_awaited();

@@ -25,6 +25,8 @@ class Supervisor {
   static constexpr Rank kNoRank{UINT32_MAX};  // In an abort that is the fault of no rank and no node.
 
   // starting.cpp
+  void ask_for_place();
+  void take_place();
   void start_all();
   Node& start_agent(NodeId id);
   void restart_agents();
@@ -96,6 +98,7 @@ class Supervisor {
   std::set<Incarnation> incarnations_;        // Of all the agents that this launcher has started.
   std::set<NodeId> taken_over_;               // These have another launcher's agent, and the user has been told.
   std::map<NodeId, Predecessor> to_replace_;  // By --rejoin, until the node has an agent of ours or one that answers.
+  bool has_caught_up_ = false;                // With the log as it was when --rejoin asked for this machine's place.
   std::map<NodeId, nlohmann::json> pid_records_;
   bool pid_file_is_stale_ = true;
 

@@ -145,10 +145,13 @@ Admission find_running_job(const EtcdAccess& access, const MeetingTerms& terms) 
   return {place.describe(meeting.run(), revision), place.local_address()};
 }
 
-void publish_contact(const EtcdAccess& access, const MeetingTerms& terms, EtcdRun& run, const std::string& text) {
-  const std::string key = fmt::format("{}contacts/{}", run.prefix, terms.machine);
-  EtcdPlace(access, terms).put(key, text, run);
-  run.notes[key] = text;
+std::string contact_key(const EtcdRun& run, std::uint32_t machine) {
+  return fmt::format("{}contacts/{}", run.prefix, machine);
+}
+
+void publish_contact(const EtcdAccess& access, const MeetingTerms& terms, const EtcdRun& run) {
+  const std::string key = contact_key(run, terms.machine);
+  EtcdPlace(access, terms).put(key, run.notes.at(key), run);
 }
 
 std::map<std::string, std::vector<std::string>> published_contacts(const EtcdAccess& access, const std::string& job) {

@@ -21,7 +21,9 @@ struct Admission {
 // These three throw std::runtime_error with a message for the user.
 Admission meet(const EtcdAccess& access, const MeetingTerms& terms);
 Admission find_running_job(const EtcdAccess& access, const MeetingTerms& terms);
-void publish_contact(const EtcdAccess& access, const MeetingTerms& terms, EtcdRun& run, const std::string& text);
+void publish_contact(const EtcdAccess& access, const MeetingTerms& terms, const EtcdRun& run);  // From its notes.
+
+std::string contact_key(const EtcdRun& run, std::uint32_t machine);
 
 // The published texts, by the names of their jobs; only of `job`, unless it is empty. Throws EtcdError.
 std::map<std::string, std::vector<std::string>> published_contacts(const EtcdAccess& access, const std::string& job);

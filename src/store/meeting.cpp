@@ -111,7 +111,6 @@ Meeting::Json Meeting::rejoin() {
   if (const std::string objection = objection_to(0, call->shape, call->proof); !objection.empty())
     throw std::runtime_error(objection);
   const Json decision = decision_in(*call);
-  remove_earlier_answers(call->run);
   answer(call->run, nullptr);
   return decision;
 }
@@ -139,7 +138,7 @@ void Meeting::answer(const std::string& run, const Json& offer) {
 
 void Meeting::remove_earlier_answers(const std::string& run) {
   for (const std::string& ticket : place_.tickets(run))
-    if (machine_of(ticket) == terms_.machine) place_.remove_answer(run, ticket);
+    if (machine_of(ticket) == terms_.machine && ticket != ticket_) place_.remove_answer(run, ticket);
 }
 
 // It covers the tickets, so the decision of an earlier run cannot be passed off as that of this one.

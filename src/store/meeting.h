@@ -89,7 +89,8 @@ class Meeting {
   Json decision() const;                    // As last revised. Null if it cannot be read.
   const std::string& run() const { return run_; }
 
-  void leave();  // Takes this machine's answer away.
+  void take_place() { remove_earlier_answers(run_); }  // Of this machine's earlier launchers, after rejoin().
+  void leave();                                        // Takes this machine's answer away.
   // Waits a few seconds at most for the machines that are `expected` to leave.
   void see_off(const std::function<bool(std::uint32_t machine)>& expected) const;
   // The same for as long as `limit`, unless this machine is interrupted.

@@ -67,6 +67,16 @@ class AfterTheJob : public Folder {
   const Scratch scratch;
 };
 
+TEST_F(AfterTheJob, ARejoinDoesNotSpeakForAMachineThatIsStillThere) {
+  finalise_all("--survive");
+  start(2, "--survive --rejoin").expect_end(1, "nothing to rejoin");
+  for (int machine : {0, 1, 2}) let_exit(machine, 0);
+  for (int machine : {0, 1, 2}) {
+    machines[machine].expect_end(0);
+    EXPECT_THAT(machines[machine].output(), Not(HasSubstr("did not survive")));
+  }
+}
+
 TEST_F(AfterTheJob, ARankThatFailsGivesEveryMachineItsStatus) {
   finalise_all("");
   let_exit(0, 0), let_exit(1, 0), let_exit(2, 3);
@@ -328,9 +338,8 @@ TEST_F(Folder, ALauncherThatStandsByDoesNotOutliveTheJob) {
   start(1, options + " --rejoin", kQuick).node(0);
   machines[1].signal(SIGCONT);
   machines[1].await_output("another launcher");
-  start(1, "--survive --rejoin", kQuick).await_output("another launcher");  // This one has an agent, which waits.
   for (int other : {0, 2}) machines[other].signal(SIGKILL);
-  for (int idle : {1, 3}) machines[idle].expect_end(1, "what became of the job is not known");
+  machines[1].expect_end(1, "what became of the job is not known");
 }
 
 // The script holds the agent up, as a pause or a cut would.
@@ -359,10 +368,11 @@ TEST_F(Folder, ARestartedAgentThatComesLateWaitsWhileItsReplacementLives) {
 
 TEST_F(Folder, ARejoinIsVoidForAnAgentThatAnswers) {
   start_all();
-  Launcher& second = start(2, "--survive --rejoin");
-  second.await_output("another launcher");
-  std::this_thread::sleep_for(1s);
-  expect_success_on({0, 1, 2, 3});
+  const auto tickets = [&] { return shell(fmt::format("find {} -name '2-*'", shared.path())); };
+  const std::string before = tickets();
+  start(2, "--survive --rejoin").expect_end(1, "node 2 is still running");
+  EXPECT_EQ(tickets(), before);
+  expect_success_on({0, 1, 2});
   machines[2].expect_end(0, "rank 2 is done");
 }
 

@@ -133,6 +133,15 @@ TEST_F(Machines, AMachineRejoinsEmpty) {
   expect_success_on({0, 2, 3}, "ranks 2-3 did not survive");
 }
 
+// With a node each, two launchers would not know that the other still needs their copies.
+TEST_F(Machines, OneThatStillHasANodeDoesNotRejoin) {
+  start_all("--survive");
+  machines[1].signal_node(1, SIGKILL);
+  machines[0].await_output("node 3 has died");
+  start(1, "--survive --rejoin").expect_end(1, "node 2 is still running");
+  expect_success_on({0, 1, 2}, "rank 3 did not survive");
+}
+
 // The others are paused for a moment, so that the machine that rejoins is the first to reach etcd.
 TEST_F(Machines, OneThatRejoinsLetsTheOthersPutBackWhatEtcdHasLost) {
   start_all("--survive");
@@ -144,8 +153,8 @@ TEST_F(Machines, OneThatRejoinsLetsTheOthersPutBackWhatEtcdHasLost) {
   etcd.kill(0);
   etcd.restore(0);
   etcd.start(0);
-  Launcher& again = start(2, "--survive --rejoin");
-  await("its agents", [&] { return again.processes() >= 4; });
+  Launcher& again = start(2, "--survive --rejoin", "FERRY_LOG=info");
+  again.await_output("looking for earlier agents");
   std::this_thread::sleep_for(200ms);
   for (int machine : {0, 1}) machines[machine].signal(SIGCONT);
   again.node(0);

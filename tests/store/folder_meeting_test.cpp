@@ -64,6 +64,8 @@ TEST(FolderMeeting, AMachineThatRejoinsAgainTakesAllItsEarlierAnswersAway) {
   first.meet({}, [](auto&) { return "decision"; });
   second.rejoin();
   third.rejoin();
+  EXPECT_EQ(place->tickets(third.run()).size(), 3u);
+  third.take_place();
   EXPECT_EQ(place->tickets(third.run()).size(), 1u);
 }
 

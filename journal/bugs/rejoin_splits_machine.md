@@ -1,0 +1,23 @@
+# A rejoin gave a machine two launchers, and one ended the last copies
+
+**How it showed.** Two testers found it in their attacks on [an earlier fix](restarted_agent_deposes_replacement.md), which caused it. One
+of a machine's two nodes crashed, and `--rejoin` brought it back while the first launcher still ran the other. Then the other machine
+crashed. The new launcher found that "no other machine answers" and ended its agent. If the first node was paused meanwhile, fenced memory
+was lost.
+
+A `--rejoin` for a healthy machine also spoke for it. A job that had succeeded ended with "no rank survived", `ferry status` showed the idle
+agent, `ferry drain` hung, and the log left a healthy etcd.
+
+**Cause.** That fix let a `--rejoin` stand by for an agent that answers. But the roster, the farewells, the meeting and the contacts for
+observers all know one launcher for each machine, and a launcher without ranks assumes that its machine has none.
+
+**Fix.** The case is gone. A launcher with `--rejoin` first catches up with the log and calls its machine's agents. If one answers, it exits
+with 1. Only when none is live does it announce itself, publish its contact, remove earlier tickets and start agents
+(`Supervisor::take_place`). Two launchers of one machine can still meet, when a replaced one wakes up or two rejoin at once. But that
+machine then has no ranks, so neither can be wrong about those.
+
+**Test.** `Machines.OneThatStillHasANodeDoesNotRejoin`, `AfterTheJob.ARejoinDoesNotSpeakForAMachineThatIsStillThere`, and
+`Folder.ARejoinIsVoidForAnAgentThatAnswers`, which now expects the refusal.
+
+**Cost.** `--rejoin` cannot bring back one node of a machine that still has others; `--restart-agents` does. Its agents start one round trip
+to the log later, and only when all the earlier ones are known to be gone.
