@@ -70,6 +70,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Bounce buffers overfilled a machine that segments had filled](bounce_buffers_overfill_machine.md)
 - [Pools in Python and Fortran gave up after hours](bound_pool_gives_up_late.md)
 - [A forked child shared the rank's buffers](buffer_is_shared_with_child.md)
+- [A busy log kept a healthy machine waiting until it was expelled](busy_log_prolongs_hold.md)
 - [A busy node with little memory was never drained](busy_small_node_is_never_drained.md)
 - [Threads that kept calling held a failed rank in its job](busy_threads_keep_failed_rank.md)
 - [A block's catching up overwrote another thread's stores](catching_up_overwrites_a_store.md)
@@ -186,6 +187,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A launcher that stands by outlives its job](launcher_stands_by_for_ever.md)
 - [Launchers waited for ever for a dead etcd](launchers_wait_for_dead_etcd.md)
 - [A machine that left in good order killed the filters of its ranks' output](leaver_kills_filter_of_output.md)
+- [Warned machines handed nothing to a drained node](leavers_shun_drained_node.md)
 - [One crash after a leaving ended the job with its log (K7)](leaving_costs_etcd.md)
 - [A Python collective was skipped after a pool that was left](left_pool_skips_collective.md)
 - [NumPy could no longer compare a list of remote elements](listed_element_is_refused.md)
@@ -359,6 +361,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [With `--meet-in`, a second task of `srun` on a machine was not refused](second_task_of_srun_is_not_refused.md)
 - [A second thread waited for two timeouts](second_thread_waits_two_timeouts.md)
 - [A handle of an earlier job named a segment of the next](segment_ids_reused_in_next_job.md)
+- [A machine that was cut off for two seconds forked an etcd with an old disk](short_cut_forks_restored_etcd.md)
 - [A short cut at the job's end had a rank killed](short_cut_misses_end_of_job.md)
 - [A machine that was cut off during a move of the log never found it again](short_cut_misses_move_of_log.md)
 - [A short pause of a mirror ended its primary](short_pause_fills_receive_pool.md)

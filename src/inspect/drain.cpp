@@ -13,6 +13,10 @@
 namespace ferry::inspect {
 
 std::string obstacle_to_draining(const Snapshot& job, std::uint32_t node) {
+  const auto is_leaving = [&](std::uint32_t id) {
+    const auto found = job.view.vacating.find(id);
+    return found != job.view.vacating.end() && (found->second.reasons & raw(Vacancy::leaving)) != 0;
+  };
   Ranks staying, unseen;
   std::set<std::string> hosts, staying_hosts;
   for (std::uint32_t id = 0; id < job.view.nodes; ++id) {
@@ -21,7 +25,7 @@ std::string obstacle_to_draining(const Snapshot& job, std::uint32_t node) {
     if (health == Health::unseen) unseen.insert(id);
     if (health != Health::up) continue;
     hosts.insert(job.nodes.at(id).host);
-    if (id == node || job.view.vacating.contains(id)) continue;
+    if (id == node || (is_leaving(node) ? is_leaving(id) : job.view.vacating.contains(id))) continue;
     staying.insert(id);
     staying_hosts.insert(job.nodes.at(id).host);
   }

@@ -110,6 +110,12 @@ struct EtcdClient::Transfer {
     static_cast<Transfer*>(self)->received.append(data, size);
     return size;
   }
+  static std::size_t on_upload(char* data, std::size_t, std::size_t room, void* self) {
+    std::string& unsent = static_cast<Transfer*>(self)->unsent;
+    const std::size_t size = unsent.copy(data, room);
+    unsent.erase(0, size);
+    return size;
+  }
   long status() const {
     long status = 0;
     curl_easy_getinfo(easy, CURLINFO_RESPONSE_CODE, &status);
@@ -119,7 +125,7 @@ struct EtcdClient::Transfer {
   CURLM* multi;
   CURL* easy = curl_easy_init();
   curl_slist* headers = nullptr;
-  std::string received;
+  std::string unsent, received;
   char error[CURL_ERROR_SIZE] = "";
   std::optional<CURLcode> result;
 };
@@ -161,7 +167,7 @@ std::int64_t EtcdClient::put(const std::string& key, const std::string& value, s
 }
 
 bool EtcdClient::create(const std::string& key, const std::string& value, std::int64_t lease, const std::string& after,
-                        const std::string& marker) {
+                        const std::string& marker, const std::string& remark) {
   const auto creation = [](const std::string& of, const char* relation) -> Json {
     return {{"key", to_base64(of)}, {"target", "CREATE"}, {"result", relation}, {"create_revision", "0"}};
   };
@@ -170,7 +176,7 @@ bool EtcdClient::create(const std::string& key, const std::string& value, std::i
   request["success"].push_back(Json{{"request_put", put_request(key, value, lease)}});
   request["failure"].push_back(Json{{"request_range", {{"key", to_base64(key)}, {"count_only", true}}}});
   if (!after.empty()) request["compare"].push_back(creation(after, "GREATER"));
-  if (!marker.empty()) request["success"].push_back(Json{{"request_put", put_request(marker, key, lease)}});
+  if (!marker.empty()) request["success"].push_back(Json{{"request_put", put_request(marker, key + remark, lease)}});
   return decode(call("kv/txn", request), [](const Json& reply) {
     return reply.value("succeeded", false) || reply.contains("/responses/0/response_range/count"_json_pointer);
   });
@@ -340,7 +346,15 @@ std::unique_ptr<EtcdClient::Transfer> EtcdClient::start(std::size_t member, cons
   if (!url.ends_with('/')) url += '/';
   set(CURLOPT_URL, (url + "v3/" + path).c_str());
   set(CURLOPT_DEFAULT_PROTOCOL, access_.ca_file.empty() && access_.cert_file.empty() ? "http" : "https");
-  set(CURLOPT_COPYPOSTFIELDS, request.dump().c_str());
+  if (sends_only_once_) {  // A body that is read through a function cannot be rewound.
+    transfer->unsent = request.dump();
+    set(CURLOPT_POST, 1L);
+    set(CURLOPT_POSTFIELDSIZE, static_cast<long>(transfer->unsent.size()));
+    set(CURLOPT_READFUNCTION, &Transfer::on_upload);
+    set(CURLOPT_READDATA, transfer.get());
+  } else {
+    set(CURLOPT_COPYPOSTFIELDS, request.dump().c_str());
+  }
   set(CURLOPT_HTTPHEADER, transfer->headers);
   set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});  // A request that hangs then takes its connection with it.
   set(CURLOPT_PROXY, "");                                  // etcd is inside the cluster, whatever http_proxy says.

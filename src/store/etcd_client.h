@@ -70,9 +70,9 @@ class EtcdClient {
   Listing list(const std::string& prefix, std::int64_t from_revision = 0);
   std::int64_t put(const std::string& key, const std::string& value, std::int64_t lease);  // Returns the revision.
   // Does nothing if `key` exists, so a try that arrives late is harmless. With `after`, that key must exist, and
-  // any `marker` is set to `key` in the same revision. Returns whether `key` exists now.
+  // any `marker` is set to `key` and `remark` in the same revision. Returns whether `key` exists now.
   bool create(const std::string& key, const std::string& value, std::int64_t lease, const std::string& after = "",
-              const std::string& marker = "");
+              const std::string& marker = "", const std::string& remark = "");
   void erase(const std::string& key);
   std::int64_t grant_lease(std::chrono::seconds life, std::int64_t id = 0);
   void revoke_lease(std::int64_t lease);
@@ -91,6 +91,9 @@ class EtcdClient {
   // From now on, a request that follows a failure is given up as soon as any member answers a cheap one on the side.
   // The next goes to that member, and has its full time. So the end of an outage is noticed within a second.
   void use_scouts() { uses_scouts_ = true; }
+  // From now on, a request fails if its connection turns out to be dead. libcurl would send it again without a word,
+  // perhaps to a member that has been started again since.
+  void send_only_once() { sends_only_once_ = true; }
 
   void wait(Duration longest);  // Returns early on any activity.
   void wake();                  // From any thread.
@@ -117,6 +120,7 @@ class EtcdClient {
   const std::unique_ptr<void, void (*)(void*)> multi_;
   std::size_t member_, failures_in_a_row_ = 0, spares_tried_ = 0;
   bool uses_scouts_ = false, has_found_member_ = false;  // The second: by a scout, and no request has failed since.
+  bool sends_only_once_ = false;
   std::string token_, local_address_;
   std::unique_ptr<Transfer> watch_;
   Watcher watcher_;

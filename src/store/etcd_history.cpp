@@ -4,10 +4,16 @@
 #include <utility>
 
 namespace ferry {
+namespace {
+
+constexpr char kPutBack[] = " put back";  // Follows the batch's key in the head.
+
+}  // namespace
 
 bool EtcdHistory::Tip::may_lead_to(const Entry& head) const {
   if (head == compared_head && head.revision > written) return true;
-  return head.revision > known || (head.value == key && (key.empty() || head.revision == written));
+  const bool names_key = head.value == key || head.value == key + kPutBack;
+  return head.revision > known || (names_key && (key.empty() || head.revision == written));
 }
 
 EtcdHistory::Tip EtcdHistory::tip() const {
@@ -24,6 +30,7 @@ std::vector<EtcdHistory::Entry> EtcdHistory::extend(const std::vector<Entry>& en
   std::vector<Entry> fresh;
   for (const Entry& entry : entries) {
     has_seen_probe_ |= entry.key == probe_;
+    if (entry.key == run_.head()) is_being_put_back_ = entry.value.ends_with(kPutBack);
     if (entry.revision <= revision_ || keys_.contains(entry.key) || is_no_batch(entry)) continue;
     is_tampered_with_ = is_tampered_with_ || entry.is_rewritten || !seals_.take(entry.value);
     has_ended_ |= !is_tampered_with_ && EtcdSeals::events_of(entry.value).empty();
@@ -42,6 +49,7 @@ EtcdHistory::Finding EtcdHistory::compare(EtcdClient::Listing& news) {
     const auto head = std::ranges::find(news.entries, run_.head(), &Entry::key);
     const bool has_head = head != news.entries.end();
     compared_head_ = has_head ? *head : Entry{};
+    is_being_put_back_ = compared_head_.value.ends_with(kPutBack);
     std::erase_if(news.entries, [&](const Entry& entry) { return is_no_batch(entry); });
     return has_head;
   };
@@ -96,7 +104,7 @@ void EtcdHistory::put_back_head() {
 void EtcdHistory::put_back(std::size_t first) {
   for (std::size_t i = first; i < batches_.size(); ++i) {
     const std::string after = i == 0 ? run_.head() : batches_[i - 1].key;
-    if (!etcd_.create(batches_[i].key, batches_[i].value, run_.lease, after, run_.head())) return;
+    if (!etcd_.create(batches_[i].key, batches_[i].value, run_.lease, after, run_.head(), kPutBack)) return;
   }
 }
 

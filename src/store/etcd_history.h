@@ -41,6 +41,8 @@ class EtcdHistory {
   bool is_tampered_with() const { return is_tampered_with_; }  // Then it grows no more.
 
   bool has_ended() const { return has_ended_; }  // It has the batch of end_run().
+  // The last head that it has seen came with a batch that was put back, and not with a new one.
+  bool is_being_put_back() const { return is_being_put_back_; }
   bool has(const std::string& key) const { return keys_.contains(key); }
 
   // Takes the entries, in the order of their revisions, and returns the batches among them that are new. What no
@@ -67,7 +69,7 @@ class EtcdHistory {
   std::set<std::string> keys_;  // Of those.
   std::int64_t revision_;
   Entry compared_head_{};
-  bool is_tampered_with_ = false, has_ended_ = false;
+  bool is_tampered_with_ = false, has_ended_ = false, is_being_put_back_ = false;
   std::string probe_;
   bool has_seen_probe_ = false;
 };

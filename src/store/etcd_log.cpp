@@ -21,8 +21,10 @@ constexpr auto kLongestLag = 2s;  // How long the watch may take to reach a revi
 // A client cannot tell that etcd has lost what it never read. So if it has been away, or has seen a loss, it neither
 // confirms nor appends until the others have had the time to put back what they know.
 constexpr Duration kLongAbsence = 5s, kHoldAfterAbsence = 1500ms, kHoldAfterLoss = 3s;
-// One that comes late does so too. A long log is put back batch by batch, so each that comes renews the hold.
-constexpr Duration kHoldAfterBatch = 500ms, kLongestHold = 30s;
+// To be away for less counts too if the watch has broken, as it does when etcd is started again.
+constexpr Duration kShortAbsence = 1s;
+// One that comes late does so too. A long log is put back batch by batch, and each of those renews the hold.
+constexpr Duration kHoldAfterBatch = 500ms;
 constexpr Duration kPause = 100ms, kWarnAfter = 5s;
 
 class EtcdLog final : public EventLog {
@@ -58,7 +60,10 @@ class EtcdLog final : public EventLog {
 
   void run(std::stop_token stop) {
     const std::stop_callback cancel(stop, [this] { etcd_.cancel(); });
-    if (options_.may_go_back) etcd_.use_scouts();  // The others hold back only for so long.
+    if (options_.may_go_back) {
+      etcd_.use_scouts();  // The others hold back only for so long.
+      etcd_.send_only_once();
+    }
     while (!stop.stop_requested() && !removed_) {
       try {
         follow();
@@ -69,6 +74,7 @@ class EtcdLog final : public EventLog {
         etcd_.wait(time_to_spare());
       } catch (const EtcdError& error) {
         if (stop.stop_requested()) return;
+        may_have_restarted_ = options_.may_go_back;
         note_trouble(error);
         for (const Instant until = Clock::now() + kPause; Clock::now() < until;) etcd_.wait(kPause);
       }
@@ -83,10 +89,12 @@ class EtcdLog final : public EventLog {
       readings_.clear();
       etcd_.change_member();
     }
+    if (has_lost_watch() && !is_ending_) is_in_doubt_ = may_have_restarted_ = true;
     if (!is_ending_ && (is_in_doubt_ || !held_.empty() || is_long_away())) compare();
     if (etcd_.is_watching() || Clock::now() < next_watch_ || (is_in_doubt_ && !is_ending_)) return;
     next_watch_ = Clock::now() + kPause;
     is_watch_trusted_ = is_ending_;
+    expects_watch_ = true;
     etcd_.watch(run_.log(), history_.revision() + 1,
                 {.on_puts =
                      [this](const auto& entries) {
@@ -134,6 +142,8 @@ class EtcdLog final : public EventLog {
     EtcdClient::Listing news;
     const EtcdHistory::Tip before = history_.tip();
     const Finding finding = history_.compare(news);
+    if (std::exchange(may_have_restarted_, false) && Clock::now() - last_contact_ > kShortAbsence)
+      hold(kHoldAfterAbsence);
     last_contact_ = Clock::now();
     if (std::exchange(is_newcomer_, false)) hold(kHoldAfterLoss);
     if (was_away) hold(kHoldAfterAbsence);
@@ -159,6 +169,7 @@ class EtcdLog final : public EventLog {
   }
 
   void forget_store() {
+    expects_watch_ = false;
     etcd_.end_watch();
     held_.clear();
     readings_.clear();
@@ -166,12 +177,11 @@ class EtcdLog final : public EventLog {
   }
 
   bool is_long_away() const { return options_.may_go_back && Clock::now() - last_contact_ > kLongAbsence; }
-  void hold(Duration time) {
-    const Instant now = Clock::now();
-    if (now >= hold_until_) held_since_ = now;
-    hold_until_ = std::max(hold_until_, now + time);
+  bool has_lost_watch() const { return options_.may_go_back && expects_watch_ && !etcd_.is_watching(); }
+  void hold(Duration time) { hold_until_ = std::max(hold_until_, Clock::now() + time); }
+  bool may_act() const {
+    return !is_in_doubt_ && !is_ending_ && Clock::now() >= hold_until_ && !is_long_away() && !has_lost_watch();
   }
-  bool may_act() const { return !is_in_doubt_ && !is_ending_ && Clock::now() >= hold_until_ && !is_long_away(); }
 
   void deliver(const std::vector<EtcdClient::Entry>& entries, std::int64_t up_to = 0) {
     std::vector<Event> events;
@@ -185,7 +195,7 @@ class EtcdLog final : public EventLog {
       logger_->error("somebody has changed the job's log in etcd; ending the job");
     removed_ |= history_.has_ended();
     if (events.empty()) return;
-    if (Clock::now() < std::min(hold_until_, held_since_ + kLongestHold)) hold(kHoldAfterBatch);
+    if (history_.is_being_put_back()) hold(kHoldAfterBatch);
     listener_.on_events(events);
   }
 
@@ -285,14 +295,15 @@ class EtcdLog final : public EventLog {
 
   EtcdHistory history_{etcd_, run_};     // What the listener has had.
   std::vector<EtcdClient::Entry> held_;  // From a watch that is not trusted yet.
-  bool is_watch_trusted_ = false;
-  bool is_in_doubt_ = true;  // The store must be compared with the history before anything else is done.
+  bool is_watch_trusted_ = false, expects_watch_ = false;
+  bool may_have_restarted_ = false;  // A request or the watch has failed since the last comparison.
+  bool is_in_doubt_ = true;          // The store must be compared with the history before anything else is done.
   bool is_ending_ = false, removed_ = false, warned_ = false;
   bool is_newcomer_ = options_.comes_late && options_.may_go_back;
   std::string batch_key_, batch_;
   bool is_batch_sent_ = false, has_batch_landed_ = false;
   std::deque<Reading> readings_;
-  Instant last_read_, next_watch_, held_since_, hold_until_, last_contact_ = Clock::now();
+  Instant last_read_, next_watch_, hold_until_, last_contact_ = Clock::now();
   Instant next_probe_, next_send_, refused_since_ = kNever;
   bool warned_of_refusal_ = false;
 

@@ -40,6 +40,22 @@ TEST_P(Expelling, ANodeThatMissesBothHoldersGoesItself) {
   EXPECT_EQ(job->view().failures(), 1);
 }
 
+TEST_P(Expelling, AWarnedNodeEmptiesItselfIntoADrainedOneIfNoOtherWillDo) {
+  start_ring(3);
+  job->drain(n0, true);
+  await([&] { return job->view().roles_of(n0) == 0; });
+  warn(n1);
+}
+
+TEST_P(Expelling, TwoWarnedNodesLeaveEveryShardWithTheDrainedOneThatStays) {
+  start_ring(3);
+  job->drain(n0, true);
+  await([&] { return job->view().roles_of(n0) == 0; });
+  for (const NodeId node : {n1, n2})
+    job->agent(node).conductor.propose({.kind = EventKind::vacate, .subject = node, .status = raw(Vacancy::leaving)});
+  for (const Rank rank : {r0, r1, r2}) await([&] { return placement(rank).primary == n0; });
+}
+
 TEST(Expulsion, IsVoidIfItsSubjectHasTheCopyOfAnOrphanedShard) {
   const std::uint32_t node_of[] = {0, 1, 2};
   View view(node_of);

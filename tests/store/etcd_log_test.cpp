@@ -11,6 +11,7 @@
 #include "store/etcd_cluster.h"
 #include "store/etcd_place.h"
 #include "store/recorder.h"
+#include "store/relay.h"
 
 namespace ferry::test {
 namespace {
@@ -199,6 +200,37 @@ TEST(AnEtcdWithAnOldDisk, IsFoundInTimeThoughAnotherMemberHangs) {
   late->append(numbered(1, 0));
   await("both events", [&] { return has_ended || client.size() == 2; });
   EXPECT_FALSE(has_ended);
+}
+
+// The cut may end before any request has timed out. Then only a dead connection shows that something has happened.
+TEST(AnEtcdThatMayHaveRestarted, GetsNoEventUntilOthersCouldPutItsLogBack) {
+  EtcdCluster etcd(1);
+  const EtcdRun run = meet(etcd.access(), {.job = "job", .limit = 1min}).run;
+  Relay relay(etcd.access().urls[0]);
+  Recorder client([&](EventLog::Listener listener) { return make_etcd_log({{.urls = {relay.url()}}, run}, listener); });
+  client.confirm();
+  relay.cut();
+  client->append(numbered(0, 0));
+  std::this_thread::sleep_for(1300ms);
+  const Instant healed = Clock::now();
+  relay.heal();
+  EtcdClient reader(etcd.access(), 0);
+  await("the batch", [&] { return reader.list(run.log()).entries.size() == 2; });
+  EXPECT_GE((Clock::now() - healed) / 1ms, 1500);
+  client.await_size(1);
+}
+
+// The log is never quiet for long, but nothing in it is being put back.
+TEST_F(EtcdLog, NewsDoesNotHoldBackAClientThatComesLate) {
+  Recorder late([&](EventLog::Listener listener) {
+    return make_etcd_log({.access = etcd.access(), .run = run, .comes_late = true}, listener);
+  });
+  const Instant start = Clock::now();
+  for (; !late.has_confirmation_since(start) && Clock::now() < start + 20s; std::this_thread::sleep_for(20ms)) {
+    clients[0]->append(numbered(0, written++));
+    late->confirm(Clock::now());
+  }
+  EXPECT_TRUE(late.has_confirmation_since(start));
 }
 
 // Members 0 and 1 take a write. Then 0 forgets it, and makes a majority with 2, which never had it.

@@ -39,8 +39,8 @@ void Moves::review(Rank rank, const Placement& shard, Instant now) {
   const bool has_purpose = shard.invited == view_.layout().home(rank) || shard.invited == view_.buddy(rank) ||
                            view_.is_vacating(shard.mirror) || !view_.are_apart(shard.mirror, self_);
   const bool is_in_the_way = view_.node(shard.invited).may_regain_room && is_room_needed(shard.invited);
-  if (has_purpose && !is_in_the_way && !view_.is_vacating(shard.invited) && !liveness_.is_silent(shard.invited, now))
-    return;
+  const bool is_fit = view_.may_relieve(shard.invited, shard.mirror) && !liveness_.is_silent(shard.invited, now);
+  if (has_purpose && !is_in_the_way && is_fit) return;
   if (std::exchange(attempts_[rank].withdrawn, shard.transfer()) == shard.transfer()) return;
   outbox_.propose({.kind = EventKind::decline, .rank = rank, .epoch = shard.transfer(), .status = kOutOfTouch});
 }
@@ -71,9 +71,12 @@ bool Moves::is_ready(NodeId node, Rank rank, Instant now) const {
 }
 
 NodeId Moves::choose_replacement(Rank rank, NodeId mirror, Instant now) const {
-  return view_.choose_mirror(rank, self_, [&](NodeId node) {
-    return protects_as_well(node, mirror) && !view_.is_vacating(node) && can_take(node, rank, now);
-  });
+  const auto will_do = [&](NodeId node) {
+    return protects_as_well(node, mirror) && view_.may_relieve(node, mirror) && can_take(node, rank, now);
+  };
+  const NodeId best =
+      view_.choose_mirror(rank, self_, [&](NodeId node) { return !view_.is_vacating(node) && will_do(node); });
+  return best != kNoNode || !view_.is_leaving(mirror) ? best : view_.choose_mirror(rank, self_, will_do);
 }
 
 NodeId Moves::choose_apart(Rank rank, Instant now) const {

@@ -197,7 +197,7 @@ bool View::move_shard(const Event& event) {
       const NodeId invited = shard.invited, old_mirror = shard.mirror;
       ++moves_decided_;
       // A node that is to go has no role yet, and so may be gone already.
-      if (transfer != 0 && is_vacating(invited)) return shard.invited = kNoNode, true;
+      if (transfer != 0 && !may_relieve(invited, old_mirror)) return shard.invited = kNoNode, true;
       transfer == 0 ? shard.serve_on(shard.mirror, author) : shard.serve_on(author, invited);
       if (transfer == 0 && invited == layout_->home(event.rank)) shard.invited = invited, ++shard.transfers;
       if (transfer != 0) shard.retiring = old_mirror;
@@ -283,7 +283,7 @@ bool View::set_vacancy(const Event& event) {
 int View::fitness_to_lead(Rank rank, NodeId id) const {
   const NodeId home = layout_->home(rank);
   if (placements_[raw(rank)].invited == home) return 2 * are_apart(id, home) + !is_vacating(id);
-  if (is_vacating(id)) return 0;
+  if (is_vacating(id)) return is_leaving(id) ? -1 : 0;
   return id == home ? 2 : 1;
 }
 

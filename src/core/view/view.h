@@ -52,6 +52,10 @@ class View {
   // Roles leave such a node, as far as that costs no protection. Its ranks and their unmirrored memory stay.
   bool is_vacating(NodeId id) const { return node(id).vacancies != 0; }
   bool is_leaving(NodeId id) const { return is_live(id) && (node(id).vacancies & raw(Vacancy::leaving)) != 0; }
+  // Whether a move may bring it the mirror's copy. To be drained or slow is still better than to be about to vanish.
+  bool may_relieve(NodeId id, NodeId mirror) const {
+    return !is_vacating(id) || (is_leaving(mirror) && !is_leaving(id));
+  }
   bool are_apart(NodeId one, NodeId other) const { return node(one).machine != node(other).machine; }
   Placement placement(ShardId shard) const;
   NodeId buddy(Rank rank) const { return buddies_[raw(rank)]; }  // The mirror that its shard began with, if any.
@@ -61,11 +65,11 @@ class View {
   bool is_astray(Rank rank) const;
   // Whether some other node, silent or not, has not said for sure that a copy of this size is too large for it.
   bool may_fit_beside(NodeId primary, std::uint64_t bytes) const;
-  bool is_invited(NodeId id) const;         // To make a third copy of some shard.
-  std::uint32_t roles_of(NodeId id) const;  // How many mirrored shards need its copy.
+  bool is_invited(NodeId id) const;            // To make a third copy of some shard.
+  std::uint32_t roles_of(NodeId id) const;     // How many mirrored shards need its copy.
   bool is_primary_or_mirror(NodeId id) const;  // Of some mirrored shard.
-  bool holds_only_copy(NodeId id) const;    // Of some mirrored shard, even one that it is copying to a new mirror.
-  bool serves_alone(NodeId id) const;       // It holds one, and has gone on without a mirror.
+  bool holds_only_copy(NodeId id) const;       // Of some mirrored shard, even one that it is copying to a new mirror.
+  bool serves_alone(NodeId id) const;          // It holds one, and has gone on without a mirror.
   // Whether it is a holder of some shard that would be lost if all of `nodes` failed.
   bool is_among_last_holders(NodeId id, std::span<const NodeId> nodes) const;
   bool is_last_holder(NodeId id) const { return is_among_last_holders(id, {&id, 1}); }
