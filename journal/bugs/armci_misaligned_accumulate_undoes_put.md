@@ -18,3 +18,9 @@ cuts suits every alignment, and [the model](../../docs/model.md#order) promises 
 **Test.** `NewerClients.MisalignedAccumulatesUndoNoPut` failed before. `ALongMisalignedRowIsAddedWhole` covers the cutting of an accumulate.
 
 **Cost.** The protocol has a new version. A misaligned row takes one message instead of four round trips; speed was not measured.
+
+**Attack.** A tester who did not write it made 2,000 rounds of accumulates from four ranks at random offsets, of every type and form,
+800 of them under ASan and UBSan. All sums were right. A patched library then sent sanitized agents tens of thousands of such actions,
+most with wrong flags, verbs, types, lengths or offsets, also into mirrored memory. Nothing crashed. Only the library keeps the flag
+from mirrored memory; agents do not check that. The mixture at a cut is real: about 2 in 100 long puts that raced with accumulates left
+a value that nobody wrote. The first test fails without the fix, and both passed five times on two cores under each MPI.

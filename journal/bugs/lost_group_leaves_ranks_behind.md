@@ -19,3 +19,7 @@ as the group or as one of its members, whether it is lost or not. So such a prog
 **Attack.** A tester who did not write it passed 27 forms of group. Views, global arrays and open blocks were refused, also as members, and lists, copies
 and ended blocks were taken. A masked array over an open block got past the check as first made, and showed the bug again. The test fails without the
 fix, and passed five times on two cores.
+
+**Attack.** A tester who did not write it then tried the check for masked arrays. Slices, views and members of them were refused. The
+forms that are still taken, such as copies, masks and plain views, raised nothing once the block was lost. The new case fails without
+that check.

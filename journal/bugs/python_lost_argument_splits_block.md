@@ -13,3 +13,8 @@ repeats until all are in it. The errors that they agree on include `StateError`,
 **Test.** `Bindings.PythonTilesOfOneRankFail`.
 
 **Cost.** One more collective as the block ends. An `ArgumentError` that ends one rank's block now ends everybody's.
+
+**Attack.** A tester who did not write it had one rank leave the block with `Lost` while the others made each of 24 kinds of collective,
+among them nested blocks, pools, saves, groups and `finalize`. All got `Lost`, and stayed in step. So they did in 30 jobs in which a
+rank or a node was killed at a random moment. A rank that leaves with another exception and carries on has its collectives refused, and
+the others wait until it exits. The test fails without the fix, and passed five times on two cores.

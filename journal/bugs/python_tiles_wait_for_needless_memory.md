@@ -11,3 +11,6 @@ fetched them again, which needs more memory.
 **Test.** `Bindings.PythonArraysWithoutMemory`.
 
 **Cost.** None.
+
+**Attack.** A tester who did not write it looked for stale tiles in 30 jobs of 150 blocks, each right after another rank's unfenced
+accumulate, with a crash in each job. There were none. The test fails without the fix, and passed five times on two cores.

@@ -10,3 +10,7 @@
 **Test.** `test_ranks_must_agree_on_values_but_not_on_padding` in `tests/bindings/global_array_test.py`.
 
 **Cost.** One more pass over such an argument.
+
+**Attack.** A tester who did not write it passed 12 types in four shapes: nested, overlapping and very long records, and long doubles of
+both byte orders. Random padding was always accepted, and one differing bit was always refused. The test fails without the fix, and
+passed five times on two cores.
