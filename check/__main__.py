@@ -221,8 +221,9 @@ def parse_arguments():
     known = command("known", known_run, "the requests and faults behind known bugs, in about a quarter of an hour")
     storms = command("storms", storm_run, "jobs with many short faults at once")
     storms.add_argument("--count", type=int, default=8, help="of jobs")
-    # Here and below, this reaches faults that strike several nodes at once; what it adds was not measured. It is off
-    # because it changes what a seed means. Use it after a change to failover. See journal/independent-check.md.
+    # This reaches faults that strike several nodes at once; what it adds was not measured. It is off because it changes
+    # what a seed means. Use it after a change to failover. journal/independent-check.md has the check, but nothing on
+    # this flag.
     storms.add_argument("--large-machines", action="store_true", help="several nodes on each")
     planted = command("plants", plants, "builds ferry with each planted bug, and expects to catch it")
     known.set_defaults(mode="machines")
@@ -240,6 +241,7 @@ def parse_arguments():
         sub.add_argument("--build", type=Path, default=SOURCE / "build", help="the build to check")
     for sub, count in ((long, 240), (planted, 48)):
         sub.add_argument("--faults", type=int, default=count, help="at least this many in all")
+        # As for `storms`, above.
         sub.add_argument("--large-machines", action="store_true", help="several nodes on each, struck together")
         sub.add_argument("--per-job", type=int, default=12, help="faults in each job")
         sub.add_argument(

@@ -135,8 +135,9 @@ int ferry_node_of(int rank); /* where the rank was started, counted from 0; -1 i
 /* How floating-point accumulates are summed. Integer sums wrap round, are exact in any order, and always merge.
  * A sum that is no number is always the same quiet NaN, whatever sign or payload its terms had.
  * The others are off by default, since exact sums need a range and relaxed ones vary. Choose exact sums for results
- * that must repeat, and either for hot blocks. The gain of merging alone was not measured; that of a phase is in
- * journal/hot-blocks-at-scale.md, and that of packing exact sums in journal/packing.md. */
+ * that must repeat, and either for hot blocks. On 16 nodes of 16 ranks, merging raised one hot block from 14,000 to
+ * 381,000 accumulates/s (journal/mirror-operations-or-bytes.md). journal/hot-blocks-at-scale.md has the gain of a
+ * phase, and journal/packing.md that of packing exact sums. */
 typedef enum ferry_sums {
   FERRY_SUMS_SERIAL, /* one at a time: the bits of some serial order, on either path */
   /* Both terms of every sum are rounded to a multiple of quantum: they merge, and the bits never vary. Sums must stay
@@ -146,8 +147,9 @@ typedef enum ferry_sums {
   FERRY_SUMS_EXACT,
   FERRY_SUMS_RELAXED /* they merge, and the caller accepts that rounding depends on how */
 } ferry_sums;
-/* `unmirrored` halves the memory, and a flush waits for no mirror; the gain in speed was not measured. It is off
- * because one crash then loses fenced data. Set it for what can be computed again. See journal/addressing.md. */
+/* `unmirrored` halves the memory, and a flush waits for no mirror. On a busy machine, an accumulate of 8 bytes into the
+ * caller's own memory took 0.073 microseconds against 0.89 (journal/stalled-ranks.md). It is off because one crash then
+ * loses fenced data. Set it for what can be computed again. See journal/addressing.md. */
 typedef struct ferry_alloc_options {
   size_t size;    /* sizeof(ferry_alloc_options); in every other field zero means the default */
   int unmirrored; /* one copy, which never moves: it waits for a paused node, and is lost with a failed one */
@@ -371,7 +373,7 @@ typedef struct ferry_saved {
 } ferry_saved;
 /* Both flags are off by default, and neither has a gain to measure. The first suits a program that starts afresh if it
  * finds no save, but hides a mistyped path. The second suits a tool outside the job, but ranks that open alone may get
- * different saves. See journal/checkpoints.md. */
+ * different saves. journal/checkpoints.md has the second; the first has no entry of its own. */
 enum {
   FERRY_SAVED_OPTIONAL = 1, /* a folder without a finished save gives NULL and no error; a damaged save still fails */
   FERRY_SAVED_ALONE = 2     /* not collective, and needs no job */

@@ -35,17 +35,17 @@ Options parse_options(int argc, char** argv) {
   app.add_option("--hot", options.hot, "Where hot output blocks collect: at home, or on each node")
       ->transform(CLI::CheckedTransformer(ways).description("none|phase"))
       ->default_str("phase");
-  // Halves the memory, and an accumulate crosses the network once and not twice; the gain in speed was not measured. It
-  // is off because a crash then ends the job. Use it to compare with runtimes that keep one copy. See
-  // journal/addressing.md.
+  // Halves the memory, and an accumulate crosses the network once and not twice; no gain in Halcyon's speed is on
+  // record, though `scripts/compare` has the row `uniform` for it. It is off because a crash then ends the job. Use it
+  // to compare with runtimes that keep one copy. See journal/addressing.md.
   app.add_flag("--no-mirror", options.no_mirror, "Keep one copy of everything, so that a crash ends the job");
   // Gains no speed: it sends every get to the block's home, to measure that path. It is off because the cache, with
   // huge pages, raised 4 nodes of 4 ranks from 127,000 to 206,000 operations/s under Zipf. Use it only for such
   // measurements. See journal/cache.md and journal/direct-gets.md.
   app.add_flag("--no-cache", options.no_cache, "Do not seal the input, so that nodes cannot cache it");
-  // Gains no speed: it shows the rate for sums that do not pack, as real ones rarely do. On 64 machines that was 4,960
-  // operations/s a machine against 6,960 (docs/scaling.md). It is off because the check is then no longer exact. Use it
-  // to predict a real program's rate. See journal/packing.md.
+  // Gains no speed: it shows the rate for sums that are too wide to pack. On 64 machines that was 4,960 operations/s a
+  // machine against 6,960 (docs/scaling.md). It is off because the check is then no longer exact. Use it to predict the
+  // rate of a program whose terms use all their bits. See journal/packing.md.
   app.add_flag(
       "--full-precision", options.full_precision,
       "Make contributions fill all 53 bits, so that they cannot be packed; the check then allows for rounding");

@@ -118,7 +118,7 @@ def read_options():
     parser.add_argument("work", type=pathlib.Path)
     parser.add_argument("rows", nargs="*", help=f"of {', '.join(ROWS)}; by default all but hot")
     # Saves time, which was not measured. It is off because one round does not show the noise. Use it for a first look
-    # after a change. journal/against-peers.md has the full comparison.
+    # after a change. journal/against-peers.md has the results of full runs.
     parser.add_argument("--quick", action="store_true",
                         help=f"one round against the peers that have been the best, by default of {', '.join(QUICK_ROWS)}")
     parser.add_argument("--rounds", type=int, help="3 by default")

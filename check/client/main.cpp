@@ -77,13 +77,14 @@ int main(int argc, char** argv) {
   app.add_option("--saves", options.saves, "Save and restore too, in this folder, which all machines must reach");
   // These four flags add or leave out a kind of request, to reach bugs that the usual load misses; what each adds was
   // not measured. They are off so that each job can choose its own mix, as `scripts/check` does. By hand, use them
-  // after a change to accesses or pools, or to have no loss excused. See journal/independent-check.md.
+  // after a change to accesses or pools, or to have no loss excused. journal/independent-check.md has the check, but
+  // nothing on these flags.
   app.add_flag("--long-accesses", options.long_accesses, "Keep an access open for seconds, amid large strided writes");
   app.add_flag("--nested-accesses", options.nested_accesses, "Open accesses on the same bytes, and work under them");
   app.add_flag("!--no-unmirrored", options.unmirrored, "Use mirrored memory only");
   app.add_flag("--unmirrored-input", options.unmirrored_input, "Tasks read unmirrored memory, and so can time out");
   // Orders calls without an allowance for skew; there is no gain to measure. It is off because real machines share no
-  // such clock. Use it when all ranks are on one. See journal/independent-check.md.
+  // such clock. Use it when all ranks are on one. journal/independent-check.md has the skew of real machines.
   app.add_flag("--monotonic", options.monotonic, "Record this machine's monotonic clock, not the time of day");
   CLI11_PARSE(app, argc, argv);
 

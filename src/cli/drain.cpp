@@ -101,7 +101,8 @@ int drain(Options& options) {
 Action define_drain(CLI::App& command) {
   const auto options = std::make_shared<Options>();
   // Gives the job the node's room again; the gain was not measured. It is off because it is the opposite order. Use it
-  // once the machine is mended. journal/background-repair.md has the drain, for this flag and the next two.
+  // once the machine is mended. journal/background-repair.md has how shards are moved, but nothing on this flag or the
+  // next two.
   command.add_flag("--undo", options->undo, "Let the node hold shards again, and take its own back");
   // Saves the caller the time of the move, which was not measured. It is off because success then does not mean that
   // the node holds nothing. Use it to drain several nodes at once, and ask `ferry status` before switching one off.

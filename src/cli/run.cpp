@@ -88,6 +88,9 @@ int run(Options options) {
 
 void define_machines(CLI::App& command, Options& options, CLI::Option* survive) {
   command.option_defaults()->group("Several machines (run the same command on each)");
+  // Takes the log off the job's machines, so that the job can outlive any of them; no gain in speed was measured. It is
+  // off because it needs an etcd that is running. Use it if the site has one, or if a machine of the job serves the
+  // shared folder. See journal/view-store.md.
   auto* etcd = options.etcd.define_members(command, "Meet in this etcd, and not in a folder");
   const auto add = [&](const char* name, auto& value, const char* type, const char* meaning) {
     return command.add_option(name, value, meaning)->type_name(type);
@@ -130,8 +133,11 @@ Action define_run(CLI::App& command) {
   auto* survive = command.add_flag("--survive", plan.survive, "Carry on when ranks or nodes die");
   // Gives the job back a dead agent's room for mirrors; the gain was not measured. It is off because it needs
   // --survive, and brings back no ranks. Turn it on for long jobs, and on few or full nodes, where a crash leaves no
-  // room for a second copy. See journal/bugs/fence_returns_with_one_copy.md.
+  // room for a second copy. It has no journal entry of its own; journal/bugs/fence_returns_with_one_copy.md has that
+  // lack of room.
   command.add_flag("--restart-agents", plan.restart_agents, "Start an agent that dies again, empty")->needs(survive);
+  // Lets a script find the job's processes; there is no gain to measure. It is off because it needs a path. Set it to
+  // signal or watch a node. See journal/bugs/pid_file_follows_symlink.md.
   command.add_option("--pid-file", plan.pid_file, "Keep the job's process ids and ports here, as JSON, while it runs")
       ->type_name("FILE");
   command.add_option("--start-timeout", options->start_timeout, "How long to wait for every node (default: 2min)")

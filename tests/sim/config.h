@@ -23,9 +23,13 @@ struct Config {
   Duration reaction = 20us;           // The most that a woken thread takes to run.
   double drift = 0;                   // Clocks run this much fast or slow.
   std::vector<std::uint64_t> memory;  // FERRY_MEMORY of each node. Empty gives them plenty.
-  // Accumulates are packed exact sums, and not integers. Any story can be told both ways.
+  // Accumulates are packed exact sums, and not integers. Any story can be told both ways. The variable reaches the code
+  // for packing; what that adds was not measured. It is off so that a seed keeps its meaning. Set it after a change to
+  // exact sums. journal/packing.md has those, but nothing on the variable.
   bool exact_sums = std::getenv("SIM_EXACT_SUMS") != nullptr;
-  // Groups meet often, and most nodes remember few or none.
+  // Groups meet often, and most nodes remember few or none. The variable found
+  // journal/bugs/empty_round_hides_failure.md; what else it adds was not measured. It is off because it changes what a
+  // seed means. Set it after a change to collectives.
   bool closes_groups = std::getenv("SIM_CLOSE_GROUPS") != nullptr;
   std::optional<std::uint32_t> library_ops;  // For each rank, if the ranks run the shipped library.
   bool mixes = false;                        // The bytes before a segment's Words take mixed operations, and no others.

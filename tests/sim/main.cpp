@@ -104,8 +104,9 @@ int main(int argc, char** argv) {
   app.add_option("--seeds", seeds, "Run the seeds FIRST..LAST")->capture_default_str();
   app.add_option("-j,--jobs", jobs, "Processes to run them in")->check(CLI::Range(1u, kMostJobs));
   app.add_option("--failures", most_failures, "Stop after this many failing seeds")->capture_default_str();
-  // Each of these four flags reaches code that the plain mode does not; what each adds was not measured. They are off
-  // because a flag changes what a seed means. Run each after a change to the protocol. See journal/simulator.md, and
+  // Each of these four flags reaches code that the plain mode does not; what each adds was not measured, except that 63
+  // of 600 seeds of --machines showed the bug in journal/bugs/cut_machine_loses_data.md. They are off because a flag
+  // changes what a seed means. Run each after a change to the protocol. See journal/simulator.md, and
   // journal/task-pools.md and journal/mixed-loads.md for their modes.
   app.add_flag("!--no-datagrams", datagrams, "Let no datagram pass, as within one machine");
   app.add_flag("--pools", pools, "Have the ranks run pools of tasks");

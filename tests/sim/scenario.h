@@ -1,5 +1,6 @@
 // A fixed story, told on the simulator's rig. The model checks every step, and the whole audit follows at the end.
 // Each story runs under several seeds, which vary its timing, with and without datagrams. SIM_TRACE=1 prints it.
+// That is for a story that fails, and is off because traces are long. It has no gain to measure, and no journal entry.
 #pragma once
 
 #include <gtest/gtest.h>

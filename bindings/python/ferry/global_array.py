@@ -241,6 +241,8 @@ def _local(values: Any) -> Any:
     return values
 
 
+# `mirrored=False` and `sums` are ferry_alloc_options' `unmirrored` and `sums`. ferry.h says what each gains, why it is
+# off, when to choose it, and where the journal has it.
 @after_the_work
 def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequence[int] | None = None,
           mirrored: bool = True, sums: str = "serial", quantum: float = 0.0) -> GlobalArray:

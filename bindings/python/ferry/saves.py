@@ -52,7 +52,8 @@ def load(path: str | os.PathLike, *, missing_ok: bool = False) -> Any:
     A global array comes back in this machine's byte order.
     """
     survival.collective(job.barrier)
-    # `missing_ok` is FERRY_SAVED_OPTIONAL: ferry.h says why it is off, and when to use it (journal/checkpoints.md).
+    # `missing_ok` suits a program that starts afresh if it finds no save. It is off because it hides a mistyped path.
+    # It has no gain to measure, and no journal entry of its own.
     saved = survival.collective(OpenSave.open, path, optional=missing_ok, alone=False)
     if saved is None:
         return None

@@ -103,6 +103,8 @@ def _members(group):
     return (ctypes.c_int * len(group))(*ranks)
 
 
+# `mirrored=False` and `sums` are ferry_alloc_options' `unmirrored` and `sums`. ferry.h says what each gains, why it is
+# off, when to choose it, and where the journal has it.
 def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: bool = True, sums: str = "serial",
           quantum: float = 0.0, group: Sequence[int] | None = None) -> Segment:
     """Collective, among all ranks or those in `group`. Returns a Segment of zeros. Ranks may differ in shape[0].

@@ -47,8 +47,8 @@ const SettingDefinition kDefinitions[] = {
     {"FERRY_CACHE", &Settings::cache, "4GiB", "0B..1TiB",
      "The most that a node's cache of sealed segments may take. It grows to 1/8 of what the node exposes."},
     // A limit leaves memory for other programs; that gain was not measured. It is off because ferry cannot know what
-    // they need, and a node that is full cannot take over mirrors. Set it on a shared machine. See
-    // journal/little-memory.md.
+    // they need, and a node that is full cannot take over mirrors. Set it on a shared machine. journal/little-memory.md
+    // has what full nodes do, but nothing on this setting.
     {"FERRY_MEMORY", &Settings::memory, "0B", "0B..16TiB",
      "The most that a node may hold in segments and mirrors. 0B means whatever the machine has free."},
     {"FERRY_MERGE", &Settings::merge, "on", "",
@@ -89,7 +89,8 @@ const SettingDefinition kDefinitions[] = {
      "Under MPI, lets a job of several nodes start under a hard ulimit -t, which can kill both holders of its memory."},
     // `relaxed` sends fewer accumulates to hot blocks; the gain for libarmci was not measured. It is off because
     // rounding then depends on the path. Choose it if many ranks add into the same blocks, and the last bits do not
-    // matter. journal/hot-blocks-at-scale.md has what merging does for Halcyon.
+    // matter. In `ferry bench hot`, merging raised 16 nodes of 16 ranks from 14,000 to 381,000 accumulates/s
+    // (journal/mirror-operations-or-bytes.md).
     {"FERRY_SUMS", &Settings::sums, "serial", "serial|relaxed",
      "For libarmci: relaxed lets floating-point accumulates merge, so that their rounding may vary."},
     {"FERRY_GIVE_UP", &Settings::give_up, "5min", "1ms..1000h",
