@@ -11,3 +11,9 @@ answer. A group without that rank has no such report.
 **Test.** `InexactSumsOfAFailedRank.GiveTheMembersOfAnotherGroupOneOutcome`.
 
 **Cost.** None.
+
+**Attack.** A tester who did not write it ran the case again, and with a group's allocation, free, and both ends of a phase in place of the seal, with the sums in a
+group's segment and in one of the whole job. The members always agreed, and the inexact sum was still reported. A barrier and the end of a pool agreed too.
+But `ferry_finalize` gave `FERRY_ERR_INEXACT` to one rank and `FERRY_ERR_RANKS_FAILED` to the other, since there the failure does not outrank the sum. And a group's
+seal used up the `FERRY_ERR_RANKS_FAILED` that a refused allocation of the whole job had left, so that the job's next barrier gave `FERRY_OK`. Both are older than the fix.
+The test fails without the fix, and passed ten times on two cores.

@@ -12,3 +12,11 @@ program that carries on as it should. To run the task again would never end. It 
 Python raises, and Fortran stops unless it is given `stat`. `ferry.h` and the model now say that a task in C must look. That is no fix.
 
 **Test.** [`open.task_adds_what_it_could_not_read`](../../tests/open/task_adds_what_it_could_not_read.sh), which is expected to fail.
+
+**Review.** A tester who did not write this page finds that the argument holds only in part. The two programs do make the same calls, and the input is gone, so
+nothing can give the first its right sums. But that shows only that no fix is free. A pool that ended with `FERRY_ERR_LOST` would give no wrong answer, and the
+second program would need one more call to keep its status. Timeouts are settled in just that way: a run is spoilt even if its task has looked, unless a binding
+excuses it. So the bug is open because that change to the interface was not tried, and not because none is possible.
+
+Nor does the argument cover a refusal that passes. With mirrored memory and no crash, a get gave `FERRY_ERR_NO_MEMORY` while its rank's heap was full, and the pool ended
+with `FERRY_OK` and 0 for 5. To run that task again would have mended it.
