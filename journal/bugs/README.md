@@ -181,6 +181,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A launcher gave 0 for a job in which nothing was alive](last_nodes_die_exit_0.md)
 - [A copy of a warning that was read late counted as a second one](late_copy_of_warning.md)
 - [A rank that woke late emptied a Zarr export](late_rank_empties_zarr.md)
+- [A rejoin that was held up deposed an agent that came after it](late_rejoin_deposes_younger_agent.md)
 - [A failed holder's put landed after its mutex had been taken over](late_write_after_mutex_takeover.md)
 - [A rank that took no mutex could see a failed holder's write land after the takeover](late_write_seen_without_the_mutex.md)
 - [A failed malloc or a limit's signal ended the launcher, and all its nodes with it](launcher_dies_of_a_limit.md)

@@ -11,7 +11,7 @@ constexpr Duration kLongestStep = 200ms;             // So that a launcher that 
 
 }  // namespace
 
-Predecessor::Fate Predecessor::call(const View& view, NodeId node, const Secret& secret) {
+Predecessor::Fate Predecessor::call(const View& view, NodeId node, const Secret& secret, bool has_given_up) {
   if (!view.is_live(node)) return Fate::unknown;
   const NodeInfo& agent = view.node(node);
   if (agent.incarnation != incarnation_) *this = {}, incarnation_ = agent.incarnation;
@@ -22,7 +22,8 @@ Predecessor::Fate Predecessor::call(const View& view, NodeId node, const Secret&
   const Fate fate = listen(secret);
   const Instant now = Clock::now();
   silence_ += std::min<Duration>(now - std::exchange(listened_at_, now), kLongestStep);
-  is_gone_ = fate == Fate::gone || (fate == Fate::unknown && silence_ > kTimeToConnect + view.rules().lease);
+  is_gone_ =
+      fate == Fate::gone || (fate == Fate::unknown && has_given_up && silence_ > kTimeToConnect + view.rules().lease);
   return is_gone_ ? Fate::gone : fate;
 }
 

@@ -14,7 +14,8 @@ class Predecessor {
  public:
   enum class Fate { unknown, alive, gone };
   // Asked again and again, about whichever agent the view has for the node. Says `gone` once for each.
-  Fate call(const View& view, NodeId node, const Secret& secret);
+  // Silence counts only against one that the operator `has_given_up`.
+  Fate call(const View& view, NodeId node, const Secret& secret, bool has_given_up);
 
  private:
   struct Call {

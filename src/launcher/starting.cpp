@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 5s;     // After an agent could not be started again.
 constexpr Duration kLongestStep = 1s;    // A longer one means that this launcher was suspended.
+constexpr Duration kOrderLife = 5s;      // For --rejoin to read the log.
 constexpr Incarnation kNeverStarted{2};  // Those of agents are odd.
 
 AgentConfig common_config(const Plan& plan, const JobStore& store) {
@@ -168,7 +169,8 @@ void Supervisor::check_places() {
     const NodeId id = next->first;
     const Incarnation holder = view_.node(id).incarnation;
     using enum Predecessor::Fate;
-    const auto fate = incarnations_.contains(holder) ? alive : next->second.call(view_, id, secret_);
+    const auto fate =
+        incarnations_.contains(holder) ? alive : next->second.call(view_, id, secret_, given_up_.contains(holder));
     if (fate == alive && !store_.has_place())
       return end_here(
           1, fmt::format("node {} is still running, so machine {} cannot rejoin until its launcher has ended", raw(id),
@@ -192,6 +194,7 @@ void Supervisor::check_places() {
 // An agent's join may reach the log after the report of its death, which was then void.
 void Supervisor::on_join(const Event& join) {
   pid_file_is_stale_ |= plan_.is_here(join.author);
+  if (plan_.is_here(join.author) && Clock::now() - began_ < kOrderLife) given_up_.insert(join.incarnation);
   const auto runs = [&](const Node& node) { return node.incarnation() == join.incarnation && node.has_agent(); };
   if (incarnations_.contains(join.incarnation) && std::ranges::none_of(nodes_, runs) && !is_finished())
     store_.append({.kind = EventKind::agent_exited, .subject = join.author, .subject_incarnation = join.incarnation});

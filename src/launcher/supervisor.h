@@ -77,6 +77,7 @@ class Supervisor {
   const std::string agent_path_;
   Signals& signals_;
   Janitor& janitor_;
+  const Instant began_ = Clock::now();  // Before the wait for the store.
   JobStore store_;
   AgentConfig config_;
   const Secret secret_;
@@ -98,7 +99,9 @@ class Supervisor {
   std::set<Incarnation> incarnations_;        // Of all the agents that this launcher has started.
   std::set<NodeId> taken_over_;               // These have another launcher's agent, and the user has been told.
   std::map<NodeId, Predecessor> to_replace_;  // By --rejoin, until the node has an agent of ours or one that answers.
-  bool has_caught_up_ = false;                // With the log as it was when --rejoin asked for this machine's place.
+  // The agents that --rejoin can have meant. One that the launcher reads of later may be younger than that order.
+  std::set<Incarnation> given_up_;
+  bool has_caught_up_ = false;  // With the log as it was when --rejoin asked for this machine's place.
   std::map<NodeId, nlohmann::json> pid_records_;
   bool pid_file_is_stale_ = true;
 

@@ -387,6 +387,31 @@ TEST_F(Folder, ARejoinReplacesASilentAgentBeforeItIsExpelled) {
   expect_success_on({0, 1, 3});
 }
 
+TEST_F(Folder, ARejoinThatWasHeldUpDoesNotReplaceASilentAgentThatCameMeanwhile) {
+  const Scratch scratch;
+  const std::string never_joins = scratch.write("agent", "#!/bin/sh\nexec sleep 600\n");
+  fs::permissions(never_joins, fs::perms::owner_all);
+  const std::string lease = "FERRY_LEASE=500ms ";
+  start_all("--survive", lease);
+  machines[2].signal_node(0, SIGKILL);
+  machines[2].wait();
+  Launcher& late = start(2, "--survive --rejoin", lease + "FERRY_LOG=info FERRY_AGENT=" + never_joins);
+  late.await_output("looking for earlier agents");
+  late.signal(SIGSTOP);
+  Launcher& replacement = start(2, "--survive --rejoin", lease);
+  replacement.node(0);
+  std::this_thread::sleep_for(5s);
+  replacement.signal_node(0, SIGSTOP);
+  late.signal(SIGCONT);
+  std::this_thread::sleep_for(5s);  // Over 3 s and a lease.
+  replacement.signal_node(0, SIGCONT);
+  late.signal(SIGINT);
+  late.wait();
+  expect_success_on({0, 1, 4});
+  const std::string said = machines[0].output();
+  EXPECT_EQ(said.find("node 2 has died"), said.rfind("node 2 has died")) << said;
+}
+
 TEST_F(Folder, MachinesThatDisagreeSaySo) {
   start(0);
   start(1, "--survive --ranks-per-node 2");
