@@ -283,9 +283,9 @@ int ferry_rank_failed(int rank); /* as of the last collective */
  * differ gets FERRY_ERR_TASK. Values are not compared: each element of an accumulate is that of one run or another.
  * Nothing else that a task does is protected, so it should only read, compute and add to the outputs.
  *
- * If a task's read times out, as one of unmirrored memory can, or its thread passes over a write or a lock that gave
- * FERRY_ERR_UNREACHABLE, the run adds nothing more, and ferry_tasks_next hands it the same task again. Not so without
- * outputs. A read's other errors, such as FERRY_ERR_LOST, are the task's to look at.
+ * If a task's read times out, as one of unmirrored memory can, or its thread passes over a write, lock or unlock that
+ * gave FERRY_ERR_UNREACHABLE, the run adds nothing more, and ferry_tasks_next hands it the same task again. Not so
+ * without outputs. A read's other errors, such as FERRY_ERR_LOST, are the task's to look at.
  *
  * Any number of threads may call ferry_tasks_next at once, and each gets tasks of its own. One pool is open at a time,
  * and no rank may enter another collective between its first ferry_tasks_next and ferry_tasks_end. */

@@ -116,6 +116,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A fence gave `FERRY_OK` while its data had one whole copy](fence_ok_with_one_copy.md)
 - [A fence gave `FERRY_OK` for a confirmed write that had lost a copy](fence_overlooks_lost_copy.md)
 - [Under mpirun, an agent ended in a long cut if its ranks and the filter of their errors had](filter_ends_agent_in_cut.md)
+- [Survivors got different statuses from `ferry_finalize`](finalize_differs_on_inexact_sum.md)
 - [A flag that had been cleared was raised again](flag_raised_twice.md)
 - [A link that was up only for moments counted as cut throughout](flapping_link_counts_as_one_cut.md)
 - [A machine whose link flapped expelled healthy nodes](flapping_machine_expels_others.md)
@@ -146,6 +147,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [`ferry drain --gone` expelled a node that answered](gone_said_of_a_living_node.md)
 - [The examples `gram.py` and `gram.f90` stopped at a fault](gram_examples_stop_at_a_fault.md)
 - [Members of a group got different statuses from one collective](group_members_differ_on_inexact_sum.md)
+- [A group used up the report of a failure that the whole job was owed](group_uses_up_report_of_failure.md)
 - [A group waited for a member whose call had been refused](group_waits_for_refused_member.md)
 - [Groups grew the agent](groups_grow_the_agent.md)
 - [Halcyon gave up a checkpoint before it had a new one](halcyon_drops_checkpoint_first.md)
@@ -393,6 +395,8 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A job that was suspended for an hour lost its log](suspended_for_an_hour.md)
 - [A barrier of `libarmci` stopped MPI's progress](sync_stops_mpi_progress.md)
 - [A task went on without its lock, and the pool ended well](task_goes_on_without_its_lock.md)
+- [A task kept its mutex, and the pool never ended](task_keeps_mutex_and_pool_never_ends.md)
+- [A task passed over the refused end of an access, and its stores never arrived](task_leaves_access_unended.md)
 - [On one node, a stopped rank got a task's other accumulates refused](task_refused_behind_stopped_rank.md)
 - [A task was refused for another target](task_refused_for_another_target.md)
 - [A pool ended well, with sums made of bytes that never came](task_uses_bytes_that_never_came.md)

@@ -220,6 +220,23 @@ void use_groups(int first, int last, bool with_barriers = true) {
   }
 }
 
+TEST(AGroup, DoesNotUseUpAReportThatARefusedCallOwesTheWholeJob) {
+  Job job({3, 1, {"FERRY_MEMORY=256MiB"}});
+  static ferry_segment table;
+  job.on_all([] {
+    const int members[] = {0, 1};
+    EXPECT_OK(ferry_rank() == 2 ? FERRY_OK : ferry_alloc_group(members, 2, 8, nullptr, &table));
+  });
+  job.crash_rank(2);
+  job.on_all([] {
+    ferry_segment huge;
+    EXPECT_STATUS(patiently([&] { return ferry_alloc(1024 * MiB, nullptr, &huge); }), FERRY_ERR_NO_MEMORY);
+    EXPECT_OK(patiently([] { return ferry_seal(table); }));
+    EXPECT_STATUS(patiently(ferry_barrier), FERRY_ERR_RANKS_FAILED);
+    EXPECT_OK(patiently(ferry_barrier));
+  });
+}
+
 TEST(AGroup, IsForgottenByItsAgent) {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
   GTEST_SKIP() << "the sanitizers keep what is freed";

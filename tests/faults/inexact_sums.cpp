@@ -264,5 +264,23 @@ TEST(InexactSumsOfAFailedRank, GiveTheMembersOfAnotherGroupOneOutcome) {
   });
 }
 
+TEST(InexactSumsOfAFailedRank, AreToldToAllAtTheEndOfTheJob) {
+  Job job({.nodes = 3, .ranks_per_node = 1});
+  static ferry_segment sums;
+  job.on_all([] {
+    const int adders[] = {0, 2};
+    ferry_alloc_options exact = kWholeNumbers;
+    exact.size = sizeof exact;
+    EXPECT_OK(ferry_rank() == 1 ? FERRY_OK : ferry_alloc_group(adders, 2, 8, &exact, &sums));
+  });
+  job.on(2, [] {
+    add({sums, 0, 0}, kTooLarge);
+    EXPECT_STATUS(ferry_fence(), FERRY_ERR_INEXACT);
+  });
+  job.crash_rank(2);
+  job.on_all([] { EXPECT_STATUS(patiently(ferry_finalize), FERRY_ERR_INEXACT); });
+  for (int rank : {0, 1}) job.dismiss(rank);
+}
+
 }  // namespace
 }  // namespace ferry::test

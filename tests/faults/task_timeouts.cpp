@@ -70,6 +70,39 @@ TEST_P(TaskInAPause, IsRunAgainIfItPassesOverAGetThatFailed) {
   expect_end(job, sum, 1084, 1);
 }
 
+// The fence that an unlock begins with cannot pass the put. Other ranks' tasks would wait for the mutex for good.
+TEST(ATaskThatPassesOver, ARefusedUnlockOrEndOfAnAccessIsRunAgain) {
+  for (const bool unlocks : {true, false}) {
+    Job job({3, 1, {"FERRY_TIMEOUT=1s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_MIRROR_WIDTH=1"}});
+    const ferry_address sum = {job.allocate(8), 0, 0}, mutex = {job.allocate(8), 0, 0};
+    const ferry_segment notes = job.allocate(32 * MiB, {.unmirrored = true});
+    static void* note;
+    const auto open = [=] {
+      return unlocks ? ferry_lock(mutex) : ferry_access_begin({notes, 2, 0}, 8, FERRY_WRITE, &note);
+    };
+    const auto close = [=] { return unlocks ? ferry_unlock(mutex) : ferry_access_end(note); };
+    begin(job, sum.segment);
+    job.on(0, [=] {
+      EXPECT_TRUE(next());
+      EXPECT_OK(open());
+    });
+    job.pause_node(2);
+    job.on(0, [=] {
+      const std::vector<char> bulk(31 * MiB);
+      EXPECT_STATUS(ferry_put({notes, 2, MiB}, bulk.data(), bulk.size(), nullptr), FERRY_ERR_TIMEOUT);
+      EXPECT_STATUS(close(), FERRY_ERR_UNREACHABLE);
+    });
+    job.resume(2);
+    job.on(0, [=] {
+      EXPECT_OK(add(sum, 60));
+      ASSERT_TRUE(next());
+      EXPECT_OK(patiently(close));
+      EXPECT_OK(add(sum, 100));
+    });
+    expect_end(job, sum, 100, 1);
+  }
+}
+
 TEST_P(TaskInAPause, IsRunAgainIfItPassesOverAWait) {
   job.on(0, [sum = sum, input = input] {
     ferry_request request;

@@ -123,7 +123,11 @@ ferry_status ferry_finalize() {
   const Status status = in_job(__func__, [](Client& client) {
     return collective(client, client.world, signature_of("finalize"), [&](Rounds& rounds) {
       rounds.put_inexact_first();
-      const Status status = rounds.run();
+      // A rank may find a failed one's inexact sum alone, after the round that reports it. The next tells the others.
+      Status status = rounds.run();
+      for (std::uint32_t told = 0; status == FERRY_OK && rounds.warning() == FERRY_ERR_RANKS_FAILED &&
+                                   std::exchange(told, rounds.failures()) != rounds.failures();)
+        status = rounds.run();
       if (status == FERRY_OK) client.attachment.memory().local_rank(client.attachment.local_rank()).finalised = true;
       return status;
     });

@@ -63,7 +63,9 @@ ferry_status ferry_access_refresh_part(void* copy, size_t from, size_t to) {
 }
 
 ferry_status ferry_access_end(void* pointer) {
-  return in_job(__func__, [&](Client& client) { return client.accesses.end(pointer); });
+  return in_job(__func__, [&](Client& client) {
+    return Lapses::mine().watch([&] { return hash_of(pointer); }, [&] { return client.accesses.end(pointer); });
+  });
 }
 
 ferry_status ferry_pointer(ferry_address at, void** pointer) {

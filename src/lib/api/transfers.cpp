@@ -225,6 +225,8 @@ Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& typ
   return status;
 }
 
+std::uint64_t name_of(const ferry_address& mutex) { return hash_of(mutex.segment.id, mutex.rank, mutex.offset); }
+
 // The frame around all transfers. `call` is a function's __func__, so its address tells them apart.
 template <class Body>
 Status transfer(const char* call, const ferry_address& at, const Patch& patch, Body body) {
@@ -354,7 +356,7 @@ ferry_status ferry_lock(ferry_address mutex) {
   return in_job(__func__, [&](Client& client) {
     Target target;
     const Status status = find_word(client, mutex, 8, target);
-    const auto name = [&] { return hash_of(mutex.segment.id, mutex.rank, mutex.offset); };
+    const auto name = [&] { return name_of(mutex); };
     const auto lock = [&] { return client.mutexes.lock(target, mutex.offset); };
     return status != FERRY_OK ? status : Lapses::mine().watch(name, lock);
   });
@@ -364,9 +366,10 @@ ferry_status ferry_unlock(ferry_address mutex) {
   return in_job(__func__, [&](Client& client) {
     Target target;
     const Status status = find_word(client, mutex, 8, target);
-    Lapses::mine().spoil_run();  // After this, the same lock is no second try.
+    const auto name = [&] { return ~name_of(mutex); };
     const auto unlock = [&] { return client.mutexes.unlock(target, mutex.offset); };
-    return status != FERRY_OK ? status : client.accesses.on_mutex(target, mutex.offset, unlock);
+    const auto in_turn = [&] { return client.accesses.on_mutex(target, mutex.offset, unlock); };
+    return status != FERRY_OK ? status : Lapses::mine().watch(name, in_turn);
   });
 }
 

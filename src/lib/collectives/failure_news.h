@@ -20,6 +20,12 @@ class FailureNews {
   void note_told(const Team& team, std::uint32_t failures) noexcept { note(team, &Heard::failures, failures); }
   void note_refused(const Team& team) noexcept { note(team, &Heard::refusals, refusals_asked_); }
 
+  // A call of the team could not say so, and leaves that to the team's next. This fails only for want of memory.
+  bool owe_report(const Team& team) noexcept { return note(team, &Heard::is_owed, 1); }
+  bool take_owed_report(const Team& team) noexcept {
+    return heard_by(team).is_owed != 0 && note(team, &Heard::is_owed, 0);
+  }
+
   // Whether the team's next save must be refused. It does not matter which status has hidden a failure.
   bool is_refusal_due(const Attachment& attachment, const Team& team, const Team& world, std::uint32_t failures) const {
     const Heard heard = heard_by(team);
@@ -33,14 +39,15 @@ class FailureNews {
 
  private:
   struct Heard {
-    std::uint32_t failures = 0, refusals = 0;
+    std::uint32_t failures = 0, refusals = 0, is_owed = 0;
   };
 
   Heard heard_by(const Team& team) const { return heard_.contains(team.id) ? heard_.at(team.id) : Heard{}; }
-  void note(const Team& team, std::uint32_t Heard::*count, std::uint32_t value) noexcept try {
+  bool note(const Team& team, std::uint32_t Heard::*count, std::uint32_t value) noexcept try {
     heard_[team.id].*count = value;
+    return true;
   } catch (const std::bad_alloc&) {
-    // The team's next save is refused once more than it had to be.
+    return false;  // The team's next save may be refused once more than it had to be.
   }
 
   std::atomic<std::uint32_t> refusals_asked_ = 0;

@@ -28,6 +28,7 @@ Status Rounds::begin() {
   if (is_world()) history_.entered = history_.era;
   warn(status);
   warn(std::exchange(history_.unreported_warning, FERRY_OK));
+  if (history_.news.take_owed_report(team_)) warn(FERRY_ERR_RANKS_FAILED);
   return FERRY_OK;
 }
 
@@ -38,7 +39,7 @@ void Rounds::warn(Status status) {
 
 Status Rounds::conclude(Status status) {
   if (status == FERRY_OK && inexact_first_ && inexact_ && warning_ == FERRY_ERR_RANKS_FAILED) {
-    history_.unreported_warning = warning_;
+    keep_warning();
     return FERRY_ERR_INEXACT;
   }
   if (inexact_ && warning_ != FERRY_ERR_INEXACT)
@@ -46,8 +47,13 @@ Status Rounds::conclude(Status status) {
   if (status == FERRY_OK) return warning_;
   if (status != warning_) rma_.flusher.report_later(found_at_start_);  // A flush may come before the next collective.
   const bool shows_failed_ranks = status == FERRY_ERR_LOST || status == FERRY_ERR_NOT_SAVED;
-  if (!shows_failed_ranks || warning_ != FERRY_ERR_RANKS_FAILED) history_.unreported_warning = warning_;
+  if (!shows_failed_ranks || warning_ != FERRY_ERR_RANKS_FAILED) keep_warning();
   return status;
+}
+
+// Each team hears of failures by itself, so no other may use up that report.
+void Rounds::keep_warning() {
+  if (warning_ != FERRY_ERR_RANKS_FAILED || !history_.news.owe_report(team_)) history_.unreported_warning = warning_;
 }
 
 Status Rounds::fence(Status* found) {

@@ -78,6 +78,7 @@ class Rounds {
  private:
   std::size_t header_bytes() const { return sizeof(CollectiveCall) + team_.runs.size() * sizeof(RankRun); }
   bool is_world() const { return team_.runs.size() == 1 && team_.runs[0].count == attachment_.ranks(); }
+  void keep_warning();
   Status run(CollectiveCall call, MutableBytes values);
   void read_table(SegmentId segment, Sizes& sizes) const;
 
