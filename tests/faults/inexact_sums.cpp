@@ -278,8 +278,9 @@ TEST(InexactSumsOfAFailedRank, AreToldToAllAtTheEndOfTheJob) {
     EXPECT_STATUS(ferry_fence(), FERRY_ERR_INEXACT);
   });
   job.crash_rank(2);
-  job.on_all([] { EXPECT_STATUS(patiently(ferry_finalize), FERRY_ERR_INEXACT); });
-  for (int node : {0, 1}) job.note_crash(node);  // The test has ended the job itself, so the rig must not.
+  for (int node : {0, 1, 2}) job.note_crash(node);  // The test ends the job itself, so the rig must not.
+  for (int rank : {0, 1}) job.start(rank, [] { EXPECT_STATUS(patiently(ferry_finalize), FERRY_ERR_INEXACT); });
+  for (int rank : {0, 1}) job.finish(rank);
   for (int rank : {0, 1}) job.dismiss(rank);
   EXPECT_EQ(job.await_exit(), 0);
 }
