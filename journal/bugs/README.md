@@ -128,6 +128,8 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A firewall's reset ended an agent that others needed](forged_reset_ends_agent.md)
 - [Forged resets ended launchers](forged_resets_end_launchers.md)
 - [Forgotten rejoin deletes meeting](forgotten_rejoin_deletes_meeting.md)
+- [A fork waited for the buffers' mutexes](fork_waits_for_buffers.md)
+- [A forked child crashed under UCX](forked_child_crashes_under_ucx.md)
 - [Fortran gave a pointer that reached beyond its part](fortran_count_is_not_checked.md)
 - [A refused accumulate still stopped a Fortran pool](fortran_refused_accumulate_stops_task.md)
 - [A Fortran section that ran backwards ended its rank when memory was short](fortran_section_ends_rank.md)

@@ -1,8 +1,11 @@
 // Before ferry_init and after ferry_finalize. Each test is a process of its own, without a launcher.
+#include <pthread.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <atomic>
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
@@ -131,6 +134,52 @@ TEST(Lifetime, AForkedChildHasItsOwnBuffers) {
   EXPECT_EQ(status, 0);
   EXPECT_EQ(last_of(kept), 2);
   EXPECT_OK(ferry_buffer_free(kept));
+  EXPECT_OK(ferry_finalize());
+}
+
+char* buffer_of_fork;
+
+// Whether a child reads 1 in that buffer and can free it, and leaves the parent's alone.
+bool child_has_a_copy() {
+  const pid_t child = fork();
+  if (child == 0) _exit(buffer_of_fork[0]++ == 1 && ferry_buffer_free(buffer_of_fork) == FERRY_OK ? 0 : 1);
+  int status = -1;
+  waitpid(child, &status, 0);
+  return status == 0 && buffer_of_fork[0] == 1;
+}
+
+void make_buffer_of_fork() {
+  EXPECT_OK(ferry_buffer_alloc(4 << 20, reinterpret_cast<void**>(&buffer_of_fork)));
+  buffer_of_fork[0] = 1;
+}
+
+TEST(Lifetime, AForkHandlerMayWaitForAThreadThatAllocatesABuffer) {
+  static bool is_armed = false;
+  pthread_atfork([] { is_armed ? std::thread(make_buffer_of_fork).join() : void(); }, nullptr, nullptr);
+  EXPECT_OK(ferry_init());
+  is_armed = true;
+  EXPECT_TRUE(child_has_a_copy());
+  is_armed = false;
+  EXPECT_OK(ferry_buffer_free(buffer_of_fork));
+  EXPECT_OK(ferry_finalize());
+}
+
+// The signal comes when ferry_buffer_alloc stores its result, which it does with its mutex held.
+TEST(Lifetime, ASignalHandlerMayForkWhileABufferIsAllocated) {
+  static void* const page = mmap(nullptr, 4096, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  static std::atomic<bool> had_a_copy = false;
+  EXPECT_OK(ferry_init());
+  make_buffer_of_fork();
+  const auto before = std::signal(SIGSEGV, [](int) {
+    std::signal(SIGSEGV, SIG_DFL);
+    had_a_copy = child_has_a_copy();
+    mprotect(page, 4096, PROT_READ | PROT_WRITE);
+  });
+  EXPECT_OK(ferry_buffer_alloc(1, static_cast<void**>(page)));
+  std::signal(SIGSEGV, before);
+  EXPECT_TRUE(had_a_copy);
+  EXPECT_OK(ferry_buffer_free(*static_cast<void**>(page)));
+  EXPECT_OK(ferry_buffer_free(buffer_of_fork));
   EXPECT_OK(ferry_finalize());
 }
 

@@ -1,6 +1,8 @@
 // What Global Arrays 5.9 and direct users of ARMCI ask for beyond Global Arrays 5.8.
 #include <armci.h>
 #include <gtest/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <complex>
 #include <cstring>
@@ -92,6 +94,28 @@ TEST(NewerClients, MisalignedAccumulatesUndoNoPut) {
   EXPECT_EQ(undone, 0);
   ARMCI_Free(own);
   ARMCI_Finalize();
+}
+
+// An MPI may hook the functions that change mappings, as UCX does.
+TEST(NewerClients, AForkedChildHasItsOwnLocalMemory) {
+  ARMCI_Init();
+  auto* local = static_cast<char*>(ARMCI_Malloc_local(1 << 20));
+  const auto expect_a_copy = [byte = static_cast<volatile char*>(local)] {
+    *byte = 1;
+    const pid_t child = fork();
+    if (child == 0) {
+      *byte = *byte + 1;
+      _exit(*byte == 2 ? 0 : 1);
+    }
+    int status = -1;
+    waitpid(child, &status, 0);
+    EXPECT_EQ(status, 0);
+    EXPECT_EQ(char(*byte), 1);
+  };
+  expect_a_copy();
+  ARMCI_Finalize();
+  expect_a_copy();
+  ARMCI_Free_local(local);
 }
 
 // The row takes several pieces, and follows a put of the same rank without a fence.

@@ -154,6 +154,7 @@ _PARAMETERS = {
     "access_begin_copy": [Address, c_size_t, c_size_t, c_int, c_void_p],
     "access_refresh": [c_void_p, c_int],
     "access_refresh_part": [c_void_p, c_size_t, c_size_t],
+    "map_again": [c_void_p, c_void_p, c_size_t],
     "access_end": [c_void_p],
     "pointer": [Address, _pointer],
     "lock": [Address],

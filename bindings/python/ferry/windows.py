@@ -15,10 +15,7 @@ from ._c import Handle, lib
 from .errors import NoMemory, with_message
 from .read_only import read_only
 
-MAP_NORESERVE, MREMAP_MAYMOVE, MREMAP_FIXED = 0x4000, 1, 2
-_mremap = ctypes.CDLL(None, use_errno=True).mremap
-_mremap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_size_t, ctypes.c_int, ctypes.c_void_p]
-_mremap.restype = ctypes.c_void_p
+MAP_NORESERVE = 0x4000
 
 _windows: weakref.WeakValueDictionary = weakref.WeakValueDictionary()  # By segment's id and rank.
 
@@ -32,8 +29,8 @@ class _Pages(mmap.mmap):
 
     def show(self, source):
         """From now on these addresses have the shared pages that are at `source`."""
-        if _mremap(source, 0, len(self), MREMAP_MAYMOVE | MREMAP_FIXED, self.start) != self.start:
-            raise NoMemory(f"cannot map a part a second time: {os.strerror(ctypes.get_errno())}")
+        if error := lib.ferry_map_again(source, self.start, len(self)):
+            raise NoMemory(f"cannot map a part a second time: {os.strerror(error)}")
         self.source = source
 
 

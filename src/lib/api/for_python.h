@@ -34,5 +34,8 @@ ferry_status ferry_access_refresh(void* copy, int thorough);
 
 // The same, and not thorough, but it may leave out the elements that have no byte between these offsets in the copy.
 ferry_status ferry_access_refresh_part(void* copy, size_t from, size_t to);
+
+// Puts the shared pages at `from` in place of those at `to` as well. It needs no job. Gives 0, or else an errno.
+int ferry_map_again(void* from, void* to, size_t bytes);
 }
 #pragma GCC visibility pop

@@ -2,6 +2,7 @@
 #include "lib/api/client.h"
 #include "lib/api/for_python.h"
 #include "lib/tasks/lapses.h"
+#include "memory/pages/remap.h"
 
 using namespace ferry;
 
@@ -40,6 +41,8 @@ ferry_status ferry_buffer_free(void* buffer) {
   if (Buffers::free_if_left_over(buffer)) return FERRY_OK;
   return in_job(__func__, [&](Client& client) { return buffer ? client.buffers.free(buffer) : FERRY_OK; });
 }
+
+int ferry_map_again(void* from, void* to, size_t bytes) { return remap(from, 0, to, bytes) ? 0 : errno; }
 
 ferry_status ferry_access_begin(ferry_address at, size_t bytes, ferry_access access, void** pointer) {
   return in_job(__func__, [&](Client& client) { return begin_access(client, at, bytes, access, pointer, nullptr, 1); });

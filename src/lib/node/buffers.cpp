@@ -4,7 +4,6 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include <cstring>
 #include <tuple>
 #include <utility>
 
@@ -15,32 +14,13 @@ void* map_private(std::size_t bytes) {
   return mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
 }
 
-// Null if it is refused.
-void* private_copy_of(const std::byte* start, std::size_t bytes) {
-  void* copy = map_private(bytes);
-  return copy == MAP_FAILED ? nullptr : std::memcpy(copy, start, bytes);
-}
-
-// Uses up the copy, which may be null.
-bool replace_by(void* copy, std::byte* start, std::size_t bytes) {
-  if (copy == nullptr) return false;
-  if (mremap(copy, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, start) != MAP_FAILED) return true;
-  munmap(copy, bytes);
-  return false;
-}
-
-bool can_spare(std::size_t bytes) try {
-  return bytes <= kHugePageBytes || bytes <= spare_memory();
-} catch (const std::bad_alloc&) {
-  return false;
-}
-
 }  // namespace
 
 struct Buffers::LeftOver {
   std::mutex mutex;
   Map buffers;
-  Buffers* of_job = nullptr;  // Those that are not left over yet.
+  Buffers* of_job = nullptr;    // Those that are not left over yet.
+  bool has_lost_track = false;  // Of some that a fork has handed down.
 };
 
 // It takes no heap, and is never destroyed, since an exit handler may free a buffer.
@@ -55,8 +35,8 @@ Buffers::Buffers(const Attachment& attachment)
       place_(attachment.memory().buffers(attachment.local_rank())),
       bytes_(attachment.memory().shape().buffer_bytes),
       window_(file_, raw(place_), bytes_, AddressRange::Access::write),
-      free_(0, bytes_) {
-  [[maybe_unused]] static const int registered = pthread_atfork(before_fork, after_fork_in_parent, after_fork_in_child);
+      free_(0, bytes_),
+      shared_(window_.base(), bytes_) {
   const std::lock_guard lock(left_over().mutex);
   left_over().of_job = this;
 }
@@ -65,51 +45,36 @@ Buffers::Buffers(const Attachment& attachment)
 Buffers::~Buffers() {
   const std::lock_guard lock(left_over().mutex);
   for (const auto& [start, buffer] : buffers_)
-    if (buffer.kind != Buffer::private_memory) replace_by(private_copy_of(start, buffer.bytes), start, buffer.bytes);
+    if (buffer.kind != Buffer::private_memory) shared_.make_private(start, buffer.bytes);
   left_over().buffers.merge(buffers_);
   left_over().of_job = nullptr;
 }
 
-// The parent makes the copies, since it may change or free a buffer before the child has run.
-void Buffers::before_fork() noexcept {
-  left_over().mutex.lock();
-  Buffers* const self = left_over().of_job;
-  if (self == nullptr) return;
-  self->mutex_.lock();
-  std::size_t bytes = 0;
-  for (const auto& [start, buffer] : self->buffers_)
-    if (buffer.kind != Buffer::private_memory) bytes += buffer.bytes;
-  if (!can_spare(bytes)) return;
-  for (auto& [start, buffer] : self->buffers_)
-    if (buffer.kind != Buffer::private_memory) buffer.copy_for_child = private_copy_of(start, buffer.bytes);
+// As early as can be. The program's own handlers then run first, and its threads are at rest when the copies are made.
+void Buffers::watch_forks() {
+  left_over();  // So that no child finds it half made.
+  pthread_atfork(SharedBuffers::before_fork, SharedBuffers::after_fork_in_parent, after_fork_in_child);
 }
 
-void Buffers::after_fork_in_parent() noexcept {
-  if (Buffers* const self = left_over().of_job) {
-    for (auto& [start, buffer] : self->buffers_)
-      if (buffer.copy_for_child != nullptr) munmap(std::exchange(buffer.copy_for_child, nullptr), buffer.bytes);
-    self->mutex_.unlock();
-  }
-  left_over().mutex.unlock();
-}
-
-// A child that could get no copy may still run another program. But it must not touch its parent's bytes.
+// A map whose mutex is held may be half changed, and nobody will finish that. The child does without it.
 void Buffers::after_fork_in_child() noexcept {
-  if (Buffers* const self = std::exchange(left_over().of_job, nullptr)) {
-    for (const auto& [start, buffer] : self->buffers_)
-      if (buffer.kind != Buffer::private_memory && !replace_by(buffer.copy_for_child, start, buffer.bytes))
-        mprotect(start, buffer.bytes, PROT_NONE);
-    left_over().buffers.merge(self->buffers_);
-    self->mutex_.unlock();
-  }
-  left_over().mutex.unlock();
+  SharedBuffers::after_fork_in_child();
+  LeftOver& all = left_over();
+  if (!all.mutex.try_lock()) return void(new (&all) LeftOver{.has_lost_track = true});
+  const std::lock_guard lock(all.mutex, std::adopt_lock);
+  Buffers* const self = std::exchange(all.of_job, nullptr);
+  if (self == nullptr) return;
+  if (const std::unique_lock of_job(self->mutex_, std::try_to_lock); of_job)
+    all.buffers.merge(self->buffers_);
+  else
+    all.has_lost_track = true;
 }
 
 bool Buffers::free_if_left_over(void* buffer) {
   const std::lock_guard lock(left_over().mutex);
   const auto entry = left_over().buffers.extract(static_cast<std::byte*>(buffer));
   if (entry) munmap(buffer, entry.mapped().bytes);
-  return bool(entry);
+  return entry || (left_over().has_lost_track && left_over().of_job == nullptr);  // Then its pages stay until the exit.
 }
 
 Status Buffers::allocate(std::size_t bytes, void** buffer) {
@@ -129,6 +94,7 @@ Status Buffers::allocate(std::size_t bytes, void** buffer) {
   node.key() = start;
   node.mapped() = {bytes, offset ? Buffer::shared : Buffer::private_memory};
   buffers_.insert(std::move(node));
+  if (offset) shared_.list(start, bytes);
   *buffer = start;
   return FERRY_OK;
 }
@@ -145,6 +111,7 @@ Status Buffers::free(void* buffer) {
   const auto entry = buffers_.extract(static_cast<std::byte*>(buffer));
   if (!entry) return explain(FERRY_ERR_ARGUMENT, "that is not from ferry_buffer_alloc, or was freed already");
   const std::size_t bytes = entry.mapped().bytes;
+  if (entry.mapped().kind != Buffer::private_memory) shared_.unlist(entry.key());
   // A late reply may yet land in one that was withdrawn, so that is never reused.
   if (entry.mapped().kind == Buffer::shared) {
     discard_pages(entry.key(), bytes);

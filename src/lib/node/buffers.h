@@ -6,6 +6,7 @@
 
 #include "base/data/range_set.h"
 #include "lib/node/attachment.h"
+#include "lib/node/shared_buffers.h"
 #include "lib/node/spare_mappings.h"
 
 namespace ferry {
@@ -32,18 +33,14 @@ class Buffers {
   struct Buffer {
     std::size_t bytes;
     enum { shared, withdrawn, private_memory } kind;
-    void* copy_for_child = nullptr;  // Only during a fork.
   };
 
   using Map = std::map<std::byte*, Buffer, std::greater<>>;
   struct LeftOver;
 
   static LeftOver& left_over();
-  // A fork does not copy shared pages, so these do. The child gets its buffers as left over. Both mutexes are held from
-  // the first to either of the others.
-  static void before_fork() noexcept;
-  static void after_fork_in_parent() noexcept;
-  static void after_fork_in_child() noexcept;
+  static void after_fork_in_child() noexcept;  // The child gets its buffers as left over.
+  [[gnu::constructor(101)]] static void watch_forks();
   Status back(std::uint64_t offset, std::size_t bytes);  // Maps a part of the window, and gives it memory.
 
   const int file_;
@@ -53,6 +50,7 @@ class Buffers {
   mutable std::mutex mutex_;
   RangeSet free_;
   Map buffers_;
+  SharedBuffers shared_;  // Those of them that are not private memory.
   SpareMappings spares_;
 };
 

@@ -6,9 +6,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <charconv>
 #include <cstdio>
-#include <fstream>
-#include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -20,13 +20,35 @@
 namespace ferry {
 namespace {
 
-// The number that follows `key` in a file of words, or the first word if the key is empty.
-std::uint64_t number_in(const std::string& path, std::string_view key, std::uint64_t otherwise) {
-  std::ifstream file(path);
-  for (std::string word; !key.empty() && file >> word && word != key;) {
-  }
-  std::uint64_t number;
-  return file >> number ? number : otherwise;
+constexpr std::size_t kLongestLine = 1024;
+
+// Longer lines are cut short. The file's name is the parts, end to end.
+template <class Visit>
+void for_each_line(std::initializer_list<std::string_view> parts, Visit visit) {
+  char line[kLongestLine + 64], text[512];
+  std::size_t length = 0;
+  for (const std::string_view part : parts) length += part.copy(line + length, sizeof line - 1 - length);
+  line[std::exchange(length, 0)] = '\0';
+  const Fd file(open(line, O_RDONLY | O_CLOEXEC));
+  if (!file) return;
+  for (ssize_t count; (count = read(file.get(), text, sizeof text)) > 0;)
+    for (const char letter : std::string_view(text, count)) {
+      if (letter == '\n')
+        visit(std::string_view(line, std::exchange(length, 0)));
+      else if (length < kLongestLine)
+        line[length++] = letter;
+    }
+  if (length > 0) visit(std::string_view(line, length));
+}
+
+// The number that follows `key` at the start of a line.
+std::uint64_t number_in(std::initializer_list<std::string_view> path, std::string_view key, std::uint64_t otherwise) {
+  std::uint64_t number = otherwise;
+  for_each_line(path, [&](std::string_view line) {
+    const std::size_t at = line.starts_with(key) ? line.find_first_not_of(' ', key.size()) : line.npos;
+    if (at != line.npos) std::from_chars(line.data() + at, line.data() + line.size(), number);
+  });
+  return number;
 }
 
 std::uint64_t slack_of(std::uint64_t total) { return total / 32 + 64 * MiB; }
@@ -34,25 +56,28 @@ std::uint64_t slack_of(std::uint64_t total) { return total / 32 + 64 * MiB; }
 // Batch systems set their limit on some ancestor of our group, so every level counts.
 template <class Visit>
 void for_each_limited_group(Visit visit) {
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
+  for_each_line({"/proc/self/cgroup"}, [&](std::string_view line) {
     const bool unified = line.starts_with("0::");
-    if (!unified && line.find(":memory:") == line.npos) continue;
-    for (std::string path = line.substr(line.rfind(':') + 1) + "/"; !path.empty();) {
-      path.resize(path.rfind('/'));
-      const std::string prefix = (unified ? "/sys/fs/cgroup" : "/sys/fs/cgroup/memory") + path + "/memory.";
-      const std::uint64_t limit = number_in(prefix + (unified ? "max" : "limit_in_bytes"), "", UINT64_MAX);
-      if (limit > installed_memory()) continue;
-      const std::uint64_t used = number_in(prefix + (unified ? "current" : "usage_in_bytes"), "", 0);
-      const std::uint64_t room = limit + number_in(prefix + "stat", "inactive_file", 0);
-      visit(room - std::min(room, used), limit);
+    if (!unified && line.find(":memory:") == line.npos) return;
+    const std::string_view root = unified ? "/sys/fs/cgroup" : "/sys/fs/cgroup/memory";
+    for (std::string_view group = line.substr(line.rfind(':') + 1);; group = group.substr(0, group.rfind('/'))) {
+      const auto number = [&](std::string_view name, std::string_view key, std::uint64_t otherwise) {
+        return number_in({root, group, "/memory.", name}, key, otherwise);
+      };
+      const std::uint64_t limit = number(unified ? "max" : "limit_in_bytes", "", UINT64_MAX);
+      if (limit <= installed_memory()) {
+        const std::uint64_t used = number(unified ? "current" : "usage_in_bytes", "", 0);
+        const std::uint64_t room = limit + number("stat", "inactive_file ", 0);
+        visit(room - std::min(room, used), limit);
+      }
+      if (group.find('/') == group.npos) break;
     }
-  }
+  });
 }
 
 std::uint64_t free_beyond(std::uint64_t (*kept_of)(std::uint64_t total)) {
   const auto beyond = [&](std::uint64_t free, std::uint64_t total) { return free - std::min(free, kept_of(total)); };
-  const std::uint64_t available = number_in("/proc/meminfo", "MemAvailable:", installed_memory() / KiB) * KiB;
+  const std::uint64_t available = number_in({"/proc/meminfo"}, "MemAvailable:", installed_memory() / KiB) * KiB;
   std::uint64_t least = beyond(available, installed_memory());
   for_each_limited_group(
       [&](std::uint64_t free, std::uint64_t limit) { least = std::min(least, beyond(free, limit)); });

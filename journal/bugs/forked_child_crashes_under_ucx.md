@@ -1,0 +1,15 @@
+# A forked child crashed under UCX
+
+**How it showed.** A tester who attacked [the copies for a child](buffer_is_shared_with_child.md) found it. Under MPICH with UCX 1.13,
+every child crashed when it touched memory from `ARMCI_Malloc_local`. After `ARMCI_Finalize` its stores changed the parent's bytes,
+which is older than that fix.
+
+**Cause.** UCX hooks `mremap`, and drops the address to move to. So a private copy never took the place of the shared pages.
+Python's arrays in place used the same function.
+
+**Fix.** Both make the system call directly (`memory/pages/remap.h`). When a job ends, an `madvise` first tells the MPI that the pages
+are going.
+
+**Test.** `NewerClients.AForkedChildHasItsOwnLocalMemory` failed before under MPICH. Python under UCX has no test.
+
+**Cost.** None.

@@ -1,0 +1,138 @@
+#include "lib/node/shared_buffers.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstring>
+#include <span>
+#include <thread>
+#include <utility>
+
+#include "memory/pages/pages.h"
+#include "memory/pages/remap.h"
+
+namespace ferry {
+namespace {
+
+constinit std::atomic<SharedBuffers*> current = nullptr;
+constinit std::atomic<int> readers = 0;  // Counts only within before_fork, so never across the program's handlers.
+
+void wait_for_readers() {
+  while (readers != 0) std::this_thread::sleep_for(std::chrono::microseconds(100));
+}
+
+// Null if it is refused.
+void* map_private(std::size_t bytes) {
+  void* pages = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  return pages == MAP_FAILED ? nullptr : pages;
+}
+
+struct Copy {
+  std::byte* start;
+  std::size_t bytes;
+  void* pages;  // Null if they were refused.
+
+  static Copy of(std::byte* start, std::size_t bytes) {
+    void* pages = map_private(bytes);
+    return {start, bytes, pages ? std::memcpy(pages, start, bytes) : nullptr};
+  }
+  bool put_in_place() const { return pages && remap(pages, bytes, start, bytes); }
+  void drop() const {
+    if (pages) munmap(pages, bytes);
+  }
+};
+
+// Those of one fork, in the order of their addresses. They lie in a mapping of their own.
+struct Copies {
+  Copy* first = nullptr;
+  std::size_t count = 0, room = 0;
+
+  void drop() {
+    for (const Copy& copy : std::span(first, count)) copy.drop();
+    if (first) munmap(first, room * sizeof(Copy));
+    *this = {};
+  }
+};
+
+[[gnu::tls_model("initial-exec")]] constinit thread_local Copies copies;
+
+}  // namespace
+
+// With calloc, only the part of the table that is used takes memory.
+SharedBuffers::SharedBuffers(std::byte* window, std::size_t bytes)
+    : window_(window),
+      lengths_(static_cast<std::uint32_t*>(std::calloc(bytes / kPageBytes + 1, sizeof(std::uint32_t))), std::free) {
+  if (!lengths_) throw std::bad_alloc();
+  current = this;
+}
+
+SharedBuffers::~SharedBuffers() {
+  current = nullptr;
+  wait_for_readers();
+}
+
+std::atomic_ref<std::uint32_t> SharedBuffers::length_at(const std::byte* start) const {
+  return std::atomic_ref(lengths_[(start - window_) / kPageBytes]);
+}
+
+template <class Visit>
+void SharedBuffers::for_each(Visit visit) const {
+  for (std::byte *start = window_, *end = start + bytes_ever_used_; start < end; start += kPageBytes)
+    if (const std::size_t bytes = length_at(start)) visit(start, bytes);
+}
+
+void SharedBuffers::list(std::byte* start, std::size_t bytes) {
+  bytes_ever_used_ = std::max<std::size_t>(bytes_ever_used_, start - window_ + kPageBytes);
+  length_at(start) = bytes;
+}
+
+void SharedBuffers::unlist(std::byte* start) {
+  length_at(start) = 0;
+  wait_for_readers();
+}
+
+void SharedBuffers::make_private(std::byte* start, std::size_t bytes) {
+  const Copy copy = Copy::of(start, bytes);
+  // Shared pages keep their bytes through this. It tells an MPI that has registered them that they are going.
+  if (copy.pages) madvise(start, bytes, MADV_DONTNEED);
+  if (!copy.put_in_place()) copy.drop();
+  unlist(start);
+}
+
+void SharedBuffers::copy_all() const {
+  std::size_t total = 0;
+  for_each([&](std::byte*, std::size_t bytes) { total += bytes; });
+  if (total == 0 || !can_spare(total)) return;
+  copies.room = bytes_ever_used_ / kPageBytes;  // Other threads may list more meanwhile.
+  copies.first = static_cast<Copy*>(map_private(copies.room * sizeof(Copy)));
+  for_each([](std::byte* start, std::size_t bytes) {
+    if (copies.first && copies.count < copies.room) copies.first[copies.count++] = Copy::of(start, bytes);
+  });
+}
+
+// The parent makes the copies, since it may change or free a buffer before the child has run.
+void SharedBuffers::before_fork() noexcept {
+  ++readers;
+  if (const SharedBuffers* const self = current) self->copy_all();
+  --readers;
+}
+
+void SharedBuffers::after_fork_in_parent() noexcept { copies.drop(); }
+
+// A child that lacks a copy may still run another program. But it must not touch its parent's bytes.
+void SharedBuffers::after_fork_in_child() noexcept {
+  readers = 0;
+  if (const SharedBuffers* const self = current.exchange(nullptr)) {
+    const std::span all(copies.first, copies.count);
+    self->for_each([&](std::byte* start, std::size_t bytes) {
+      const auto copy = std::ranges::lower_bound(all, start, {}, &Copy::start);
+      if (copy != all.end() && copy->start == start && copy->bytes == bytes && copy->put_in_place())
+        copy->pages = nullptr;
+      else
+        mprotect(start, bytes, PROT_NONE);
+    });
+  }
+  copies.drop();
+}
+
+}  // namespace ferry
