@@ -23,6 +23,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Holders that were wrongly given up go on answering their own ranks](given_up_holders_go_on.md)
 - [If both holders lose power, the job waits for an operator](last_holders_lose_power.md)
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
+- [A long put can tear a misaligned element](long_put_tears_misaligned_element.md)
 - [A job without a launcher is let in though it will run out of descriptors](mpi_job_outgrows_descriptors.md)
 - [With FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
 - [A pause can have a task run again](pause_repeats_task.md)

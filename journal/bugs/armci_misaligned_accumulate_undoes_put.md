@@ -14,6 +14,7 @@ Only unmirrored memory takes it, since repairs and partial sums work in blocks a
 **What it does not change.** A put has no type, so a row of more than 256 KiB is cut at aligned offsets. A misaligned element at
 such a cut is stored in two steps. Another rank's write between them leaves a mixture, be it an accumulate or a put. No choice of
 cuts suits every alignment, and [the model](../../docs/model.md#order) promises wholeness only for aligned elements.
+That [stays open](long_put_tears_misaligned_element.md).
 
 **Test.** `NewerClients.MisalignedAccumulatesUndoNoPut` failed before. `ALongMisalignedRowIsAddedWhole` covers the cutting of an accumulate.
 

@@ -1,0 +1,21 @@
+# Open: a long put can tear a misaligned element
+
+**How it showed.** A tester who attacked [the misaligned accumulates](armci_misaligned_accumulate_undoes_put.md) found it. One rank put
+320,000 bytes of doubles at offset 4, while another added 1 to the double at offset 262,140. It was left as 2.0000000000000018 after a
+put of 1. Global Arrays aligns its elements, so it takes a program on ARMCI itself.
+
+**Cause.** A row of more than 256 KiB is cut at aligned offsets, and each piece is stored by itself. Another write can come between the
+halves of an element that lies across a cut.
+
+**Fix.** None yet. A put has no type, so it cannot know where elements begin. We tried two other cuts, as wrappers around `ARMCI_Put`.
+Each kept that double whole, but tore an aligned one, which [the model](../../docs/model.md#order) promises to keep whole:
+
+| Way | Puts that left an aligned double torn |
+|---|---|
+| Cut at even steps from the row's start | 20,491 of 284,076 |
+| The same, and let pieces overlap by 16 bytes | 25,705 of 350,339 |
+
+What is left is for the target to keep the stripes at a cut until the next piece comes. That changes the protocol, and a writer that
+stalls there would hold up the others. It was not built.
+
+**Test.** [The script](../../tests/open/long_put_tears_misaligned_element.sh) shows it.
