@@ -5,11 +5,11 @@ every child crashed when it touched memory from `ARMCI_Malloc_local`. After `ARM
 which is older than that fix.
 
 **Cause.** UCX hooks `mremap`, and drops the address to move to. So a private copy never took the place of the shared pages.
-Python's arrays in place used the same function.
+Python's arrays in place used the same function, and raised `NoMemory`.
 
 **Fix.** Both make the system call directly (`memory/pages/remap.h`). When a job ends, an `madvise` first tells the MPI that the pages
 are going.
 
-**Test.** `NewerClients.AForkedChildHasItsOwnLocalMemory` failed before under MPICH. Python under UCX has no test.
+**Test.** `NewerClients.AForkedChildHasItsOwnLocalMemory` failed before under MPICH. The Python case was checked by hand, before and after.
 
 **Cost.** None.
