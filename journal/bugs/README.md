@@ -86,6 +86,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Machines that crashed in turn ended the job with its log](crashes_in_turn_cost_etcd.md)
 - [One cut between two machines lost fenced data](cut_machine_loses_data.md)
 - [A short cut after the job's end made one launcher give 1](cut_machine_misses_last_words.md)
+- [A link to a disk that was away passed for a folder without a save](dangling_link_passes_for_no_save.md)
 - [A launcher said of a node that had died that it had left](dead_node_said_to_have_left.md)
 - [Giving memory back aborted a process that was out of mappings](discard_at_max_map_count.md)
 - [A double crash just after the start was waited for without end](early_double_crash_is_waited_for.md)
@@ -384,6 +385,8 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A spare that was sent a snapshot had no room for its database](snapshot_takes_databases_room.md)
 - [A spoilt head in etcd stopped all confirmations](spoilt_head_stops_confirmations.md)
 - [A starved job nearly stopped](starved_job_nearly_stops.md)
+- [While the log was down, `ferry status` counted a dead node's copies](status_counts_dead_copy.md)
+- [`ferry status` left out the memory of a failed node](status_omits_failed_nodes_memory.md)
 - [A stopped rank blocked other bytes](stopped_rank_blocks_other_bytes.md)
 - [A rank's own write landed on top of its later stores](store_lost_after_own_write.md)
 - [Stranger forges log in etcd](stranger_forges_log_in_etcd.md)

@@ -12,21 +12,62 @@ bool any_rank(const Snapshot& job, bool RankReport::*property) {
   return false;
 }
 
+bool is_mirrored_in_view(const Snapshot& job, std::uint32_t rank) {
+  const auto shard = job.view.shards.find(rank);
+  return shard == job.view.shards.end() || state_of(shard->second) == ShardState::moved;
+}
+
+// By rank. A shard outlives its rank, so its holders speak for a rank that has failed or is not seen.
+std::map<std::uint32_t, std::uint64_t> shard_sizes(const Snapshot& job) {
+  std::map<std::uint32_t, std::uint64_t> sizes;
+  for (const auto& [id, node] : job.nodes)
+    if (health_of(job, id) != Health::failed)
+      for (const auto& [rank, bytes] : node.copies)
+        if (bytes > 0) sizes[rank] = std::max(sizes[rank], bytes);
+  for (const auto& [id, node] : job.nodes)
+    for (const RankReport& rank : node.ranks)
+      if (!job.view.failed_ranks.contains(rank.rank) && !job.view.ranks_of_lost_nodes.contains(rank.rank))
+        sizes[rank.rank] = rank.mirrored_bytes;
+  return sizes;
+}
+
 }  // namespace
 
 Copies copies_of(const Snapshot& job) {
   Copies copies;
   if (any_rank(job, &RankReport::has_used_unmirrored)) copies.unmirrored_lost = job.view.ranks_of_lost_nodes;
+  Ranks seen;
   for (const auto& [id, node] : job.nodes)
     for (const RankReport& rank : node.ranks) {
+      seen.insert(rank.rank);
       if (!job.view.ranks_of_lost_nodes.contains(rank.rank)) copies.unmirrored += rank.unmirrored_bytes;
-      const auto shard = job.view.shards.find(rank.rank);
-      if (shard == job.view.shards.end() || state_of(shard->second) == ShardState::moved)
-        copies.mirrored += rank.mirrored_bytes;
-      else if (state_of(shard->second) != ShardState::lost)
-        copies.unprotected += rank.mirrored_bytes;
     }
+  if (!uses_shards(job)) return copies;
+
+  copies.unprotected_ranks = shards_in_doubt(job);
+  for (const auto& [rank, shard] : job.view.shards)
+    if (state_of(shard) != ShardState::moved && state_of(shard) != ShardState::lost)
+      copies.unprotected_ranks.insert(rank);
+  copies.unsized = copies.unprotected_ranks;
+  for (const auto& [rank, bytes] : shard_sizes(job)) {
+    // A shard that is safe at home counts only where its own node is seen.
+    const bool counts_here = seen.contains(rank) || job.view.shards.contains(rank);
+    if (copies.unsized.erase(rank) > 0)
+      copies.unprotected += bytes;
+    else if (counts_here && is_mirrored_in_view(job, rank))
+      copies.mirrored += bytes;
+  }
   return copies;
+}
+
+Ranks shards_in_doubt(const Snapshot& job) {
+  Ranks in_doubt;
+  for (const auto& [id, node] : job.nodes)
+    for (const auto& [holder, ranks] : node.held_by_silent)
+      if (health_of(job, holder) == Health::silent)
+        for (const std::uint32_t rank : ranks)
+          if (is_mirrored_in_view(job, rank)) in_doubt.insert(rank);
+  return in_doubt;
 }
 
 bool uses_shards(const Snapshot& job) {

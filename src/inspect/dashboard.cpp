@@ -114,13 +114,18 @@ class Dashboard {
     if (!uses_shards(job_)) return line;
     std::map<ShardState, std::size_t> shards;
     RepairReport repairs;
+    const Ranks in_doubt = shards_in_doubt(job_);
+    std::size_t usual = job_.view.ranks - in_doubt.size();
     for (const auto& [rank, shard] : job_.view.shards) {
+      if (in_doubt.contains(rank)) continue;
+      --usual;
       ++shards[state_of(shard)];
       if (const auto repair = repair_of(job_, rank))
         repairs.sent_bytes += repair->sent_bytes, repairs.total_bytes += repair->total_bytes;
     }
     line.push_back({"  shards ", Tone::faint});
-    line.push_back({fmt::format(" {} at home ", job_.view.ranks - job_.view.shards.size())});
+    line.push_back({fmt::format(" {} at home ", usual)});
+    if (!in_doubt.empty()) line.push_back({fmt::format(" {} with a silent holder ", in_doubt.size()), Tone::alarm});
     for (const auto& [state, count] : shards) {
       line.push_back({fmt::format(" {} {} ", count, kShardStateNames[raw(state)]),
                       state == ShardState::moved ? Tone::warning : Tone::alarm});

@@ -28,6 +28,8 @@ class NodeReader {
       const RankEntry& entry = memory_.entry(Rank{rank});
       if (entry.home == shape_.node) report_.ranks.push_back({rank});
       if (holds_copy(entry)) report_.copies[rank] = entry.copy_bytes;
+      for (const NodeId holder : {entry.primary.load(), entry.mirror.load()})
+        if (report_.silent_nodes.contains(raw(holder))) report_.held_by_silent[raw(holder)].insert(rank);
       if (const std::uint64_t total = entry.repair.total_kib)
         report_.repairs[rank] = {entry.repair.sent_kib * KiB, total * KiB};
     }

@@ -106,7 +106,7 @@ std::string prometheus_text(std::span<const Snapshot> jobs) {
     for (const auto& [state, bytes] :
          {std::pair("mirrored", copies.mirrored), std::pair("unprotected", copies.unprotected),
           std::pair("unmirrored", copies.unmirrored)})
-      out.gauge("exposed_bytes", "Memory of the ranks seen. Only what is mirrored has two copies.",
+      out.gauge("exposed_bytes", "Memory on the nodes seen. Only what is mirrored has two copies.",
                 fmt::format(R"({},state="{}")", of_job, state), bytes);
     for (const auto& [id, node] : job.nodes) {
       const std::string of_node = fmt::format(R"({},node="{}")", of_job, id);

@@ -104,8 +104,9 @@ struct NodeReport {
   double age = 0, silent = 0;  // Since the agent started, and since its main thread last ran.
   Ailment ailment{};
   std::uint32_t stuck_lane = 0;
-  Ranks no_data_with;  // Nodes that answer its pings, while no data moves.
-  Ranks silent_nodes;  // Those that do not.
+  Ranks no_data_with;                             // Nodes that answer its pings, while no data moves.
+  Ranks silent_nodes;                             // Those that do not.
+  std::map<std::uint32_t, Ranks> held_by_silent;  // By silent node, the ranks whose shards it serves or mirrors.
   std::vector<RankReport> ranks;
   std::vector<Waiter> waiters;
   std::vector<HeldStripes> held_stripes;
@@ -119,8 +120,9 @@ struct NodeReport {
   std::uint64_t damaged_log_records = 0;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, host, pid, agent, age, silent, ailment, stuck_lane, no_data_with,
-                                   silent_nodes, ranks, waiters, held_stripes, repairs, copies, allowance_bytes,
-                                   spare_bytes, counts, mirror_backlog, hot, damaged, damaged_log_records)
+                                   silent_nodes, held_by_silent, ranks, waiters, held_stripes, repairs, copies,
+                                   allowance_bytes, spare_bytes, counts, mirror_backlog, hot, damaged,
+                                   damaged_log_records)
 
 struct ShardReport {
   std::uint32_t home = 0, primary = kNobody, mirror = kNobody;

@@ -106,7 +106,12 @@ Lines shard_lines(const Snapshot& job) {
   if (!job.view.absent_nodes.empty()) return {"none are placed until every node has joined"};
   if (!uses_shards(job)) return {};
   std::map<std::string, std::pair<Ranks, RepairReport>> groups;
+  const Ranks in_doubt = shards_in_doubt(job);
+  if (!in_doubt.empty()) groups["one copy is on a silent node"].first = in_doubt;
+  std::size_t usual = job.view.ranks - in_doubt.size();
   for (const auto& [rank, shard] : job.view.shards) {
+    if (in_doubt.contains(rank)) continue;
+    --usual;
     auto& [ranks, progress] = groups[fate_of(shard)];
     ranks.insert(rank);
     const RepairReport repair = repair_of(job, rank).value_or(RepairReport{});
@@ -114,8 +119,7 @@ Lines shard_lines(const Snapshot& job) {
     progress.total_bytes += repair.total_bytes;
   }
   Lines lines;
-  if (const std::size_t usual = job.view.ranks - job.view.shards.size())
-    lines.push_back(fmt::format("{} at home and mirrored", usual));
+  if (usual > 0) lines.push_back(fmt::format("{} at home and mirrored", usual));
   for (const auto& [fate, group] : groups) {
     const auto& [ranks, progress] = group;
     lines.push_back(named("rank", ranks) + ": " + fate);
@@ -159,6 +163,8 @@ Lines copy_lines(const Snapshot& job) {
                                        std::pair(copies.unprotected, "unprotected, and has one copy"),
                                        std::pair(copies.unmirrored, "unmirrored, and would be lost with its node")})
     if (bytes > 0) lines.push_back(fmt::format("{}{} is {}", volume_of(bytes), scope, verdict));
+  if (!copies.unsized.empty())
+    lines.push_back(fmt::format("the memory of {}, of unknown size, is unprotected", named("rank", copies.unsized)));
   if (!copies.unmirrored_lost.empty())
     lines.push_back(fmt::format("the unmirrored memory of {} is lost", named("rank", copies.unmirrored_lost)));
   return lines;
@@ -254,6 +260,7 @@ Json status_json(const Snapshot& job, double least_wait) {
           {"ranks", ranks},
           {"failed_ranks", job.view.failed_ranks},
           {"copies", copies_json(job)},
+          {"unprotected_ranks", copies_of(job).unprotected_ranks},
           {"shards", shards},
           {"room", room_json(job)},
           {"held_stripes", held_stripes},

@@ -933,6 +933,28 @@ TEST_F(Checkpoints, RefuseStateThatDiffersAndTellAMissingSaveFromADamagedOne) {
   });
 }
 
+TEST_F(Checkpoints, BehindALinkToADiskThatIsAwayAreNotMissing) {
+  Job job({.nodes = 1, .ranks_per_node = 1});
+  job.on(0, [path = path] {
+    const auto expect_opened = [](const char* folder, ferry_status expected) {
+      for (const int alone : {0, int{FERRY_SAVED_ALONE}}) {
+        const ferry_saved* saved;
+        EXPECT_STATUS(ferry_saved_open(folder, FERRY_SAVED_OPTIONAL | alone, &saved), expected);
+        ferry_saved_close(saved);
+      }
+    };
+    fs::current_path(path.text);
+    fs::create_symlink("disk", "scratch");
+    for (const char* folder : {"scratch", "scratch/", "scratch/a/b"}) expect_opened(folder, FERRY_ERR_DISK);
+    fs::create_directory("disk");
+    for (const char* folder : {"scratch", "scratch/", "scratch/a/b"}) expect_opened(folder, FERRY_OK);
+    fs::create_symlink("elsewhere", "disk/save-1");
+    expect_opened("disk", FERRY_ERR_DISK);
+    EXPECT_OK(ferry_save_all(nullptr, 0, "state", 5, "disk"));
+    expect_opened("disk", FERRY_OK);
+  });
+}
+
 TEST_F(Checkpoints, WhoseManifestIsDeletedOrExchangedAreDamaged) {
   Job job({.nodes = 1, .ranks_per_node = 1});
   job.on(0, [path = path] {

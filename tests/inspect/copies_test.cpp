@@ -1,6 +1,7 @@
 // No command calls memory mirrored unless it has two copies.
 #include "inspect/headroom.h"
 #include "inspect/stage.h"
+#include "inspect/status.h"
 
 namespace ferry::test {
 namespace {
@@ -42,6 +43,48 @@ TEST(Copies, NothingIsMirroredOnOneNode) {
   EXPECT_THAT(text, HasSubstr("48.0 MiB is unprotected"));
   EXPECT_THAT(text, Not(HasSubstr(" mirrored")));
   stage.finish();
+}
+
+// The only node that can become the new mirror is stopped, so the repairs cannot end.
+TEST(Copies, TheMemoryOfAFailedNodeStillCounts) {
+  Stage stage(3, 1, "write", "--survive");
+  stage.launcher.signal_agent(0, SIGSTOP);
+  stage.launcher.signal_node(1, SIGKILL);
+  const json status = await_status(stage.job, has("shards", R"({"rank": 1, "state": "repairing", "primary": 2})"));
+  EXPECT_GE(status["copies"]["unprotected_bytes"], 32 * MiB);
+  EXPECT_EQ(status["unprotected_ranks"], json::parse("[0, 1]"));
+
+  stage.launcher.signal_agent(0, SIGCONT);
+  await_status(stage.job, [](const json& now) {
+    return now["copies"]["mirrored_bytes"] >= 48 * MiB && now["copies"]["unprotected_bytes"] == 0;
+  });
+  stage.finish();
+}
+
+// The launcher keeps the log, so the view cannot change while it is stopped.
+TEST(Copies, OneOnASilentNodeDoesNotCount) {
+  const Scene scene("write");
+  Launcher launcher("--nodes 4 --survive", scene.command, "FERRY_LEASE=2s FERRY_EXPEL=300s");
+  await_ranks(launcher, 0, 3);
+  const pid_t keeper = inspect::find_process(launcher.node(0)["agent"])->parent;
+  const std::string job = fmt::format("local-{}", keeper);
+  await_status(job, [](const json& now) { return now["shards"].empty(); });
+  kill(keeper, SIGSTOP);
+  await("the launcher to stop", [&] { return inspect::find_process(keeper)->stopped; });
+  launcher.signal_node(2, SIGKILL);
+  const json status = await_status(job, has("nodes", R"({"node": 2, "state": "silent"})"));
+  EXPECT_GE(status["copies"]["unprotected_bytes"], 32 * MiB);
+  EXPECT_THAT(ferry_says("status " + job), HasSubstr("ranks 1-2: one copy is on a silent node"));
+  kill(keeper, SIGCONT);
+  scene.finish();
+  launcher.expect_end(0);
+}
+
+TEST(Copies, AShardOfUnknownSizeIsNamed) {
+  inspect::Snapshot job;
+  job.view.nodes = job.view.ranks = 2;
+  job.view.shards[1] = {.home = 1, .primary = 1, .state = PlacementState::orphaned};
+  EXPECT_THAT(inspect::status_text(job, 1), HasSubstr("the memory of rank 1, of unknown size, is unprotected"));
 }
 
 // Node 2 mirrors rank 0's shard, which node 0 is copying to node 1. That has taken all of node 1's room.

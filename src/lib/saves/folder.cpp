@@ -56,6 +56,15 @@ void refresh_way_to(const fs::path& folder) {
   for (fs::path above; const fs::path& name : folder) refresh(above /= name);
 }
 
+// Whether the way has a symbolic link whose target is missing, as when its disk is away. A save may be behind it.
+bool leads_nowhere(const fs::path& path) {
+  struct stat about;
+  for (fs::path above; const fs::path& name : path)
+    if (lstat((above /= name).c_str(), &about) == 0 && S_ISLNK(about.st_mode) && stat(above.c_str(), &about) != 0)
+      return true;
+  return false;
+}
+
 // Of a name that is exactly the prefix and a number.
 std::optional<std::uint64_t> number_in(const fs::path& path, const std::string& prefix) {
   const std::string name = path.filename();
@@ -94,13 +103,15 @@ std::set<std::uint64_t> SaveFolder::numbers() const {
 // A folder that cannot be searched may be the save, so reading it reports that, unless a higher one is saved.
 std::uint64_t SaveFolder::newest_save() const {
   refresh_way_to(path_);
+  if (leads_nowhere(path_)) throw std::runtime_error("a symbolic link in " + path_.string() + " leads nowhere");
   if (!fs::exists(path_)) return 0;
   for (;;) {
     const std::set<std::uint64_t> listed = numbers();
     std::uint64_t newest = 0;
     for (const std::uint64_t number : listed) {
       refresh(folder_of(number));
-      if (std::error_code error; fs::exists(manifest(number), error) || error) newest = number;
+      if (std::error_code error; fs::exists(manifest(number), error) || error || leads_nowhere(manifest(number)))
+        newest = number;
     }
     if (numbers() != listed) continue;
     // A program that is told that there is none begins from nothing.
