@@ -250,6 +250,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [`np.add.at(np.asarray(a[...]), ...)` raised nothing](numpy_add_at_on_a_read.md)
 - [`np.add.at` on a kept `np.asarray(a)` was reported late](numpy_add_at_on_kept_copy.md)
 - [A success that was not etcd's crashed every launcher](odd_success_crashes_launchers.md)
+- [A folder that came back older ended the job, or took back a fenced write](old_folder_takes_back_fenced_write.md)
 - [An old shadow overwrote a segment that had been reused](old_shadow_overwrites_reused_segment.md)
 - [A slow link was cleared by what it had carried before it slowed](old_traffic_clears_slow_node.md)
 - [One answer gave a held write another whole timeout](one_answer_restarts_timeout.md)

@@ -71,6 +71,7 @@ class JobStore {
   std::unique_ptr<EventLog> connect_to_keeper(EventLog::Listener listener);
   std::unique_ptr<EventLog> open_folder(bool is_keeper, EventLog::Listener listener);
   std::unique_ptr<EventLog> keep(EventLog::Listener listener);
+  bool is_job_there();  // For the folder's thread, which it may hold up.
   std::uint32_t moves() const { return own_ ? own_->moves() : 0; }
   Endpoint port_after_agents(std::uint32_t index) const;
 
@@ -91,6 +92,8 @@ class JobStore {
   Event offer_{};                            // The last move of the log that this launcher has proposed.
   std::atomic<std::uint64_t> received_ = 0;  // Events.
   LogDigest digest_{};                       // Of those. It is read only while no store runs.
+  std::vector<Event> history_;               // Those themselves, for the folder. Likewise.
+  const std::shared_ptr<std::uint64_t> shared_up_to_ = std::make_shared<std::uint64_t>();  // See FolderLogOptions.
   Instant offered_at_, use_folder_at_;
   std::vector<Event> past_;  // What the job's own etcd has had.
   Endpoint keeper_;          // The last single one that this launcher knows of.
@@ -107,6 +110,8 @@ class JobStore {
 
   std::mutex mutex_;
   News news_;
+  bool is_alone_ = false;  // No other machine has a node.
+  Endpoint witness_;       // The launcher of one that has, if it is not known to have ended.
   const Wakeup wakeup_;
 
   MovableLog* log_ = nullptr;  // Owned by the server.

@@ -47,7 +47,8 @@ class FolderLog final : public EventLog {
         if (questions.size() > kMostQuestions) questions.clear();
         std::ranges::copy(std::exchange(asked_, {}), std::back_inserter(questions));
       }
-      bool is_current = place_ == Place::folder && catch_up() && (write_all() || may_refuse_everybody());
+      bool is_current =
+          place_ == Place::folder && catch_up() && is_hold_over() && (write_all() || may_refuse_everybody());
       if (place_ == Place::memory) is_current = is_closed_ || close_old_log();
       if (is_current && place_ == Place::memory && !unwritten_.empty())
         listener_.on_events(std::exchange(unwritten_, {}));
@@ -69,7 +70,7 @@ class FolderLog final : public EventLog {
     if (!(last_ ? check_last() : find_start(places))) return false;
     int error;
     for (LogBatch batch; (error = files_.read(next_, batch)) == 0;)
-      if (!take(batch)) return false;
+      if (!check_last() || !take(batch)) return false;
     if (error != ENOENT) return on_trouble(error);
     if (places.lower_bound(next_) != places.end()) return on_trouble(EBADMSG);
     sure_at_ = began;
@@ -83,29 +84,81 @@ class FolderLog final : public EventLog {
       const LogBatch first{0, past, extended({}, past)};
       return put(first) && take(first);
     }
-    if (places.contains(next_) || (next_ == 0 && options_.is_keeper)) return true;
-    const auto after = places.upper_bound(next_);
-    if (after == places.begin()) return on_removal();
     LogBatch batch;
-    if (const int error = files_.read(*std::prev(after), batch)) return on_trouble(error);
-    return batch.is_closing() || batch.end() >= next_ ? take(batch) : on_removal();
+    const int error = read_before_next(places, batch);
+    if (error == 0 && batch.end() > next_) return take(batch);
+    if (places.contains(next_) || (next_ == 0 && options_.is_keeper)) return true;
+    if (places.lower_bound(next_) == places.begin()) return on_loss();
+    if (error != 0) return on_trouble(error);
+    return batch.is_closing() || batch.end() == next_ ? take(batch) : on_loss();
+  }
+
+  // The last batch that begins among the known events. It stays as it is if there is none.
+  int read_before_next(const std::set<std::uint64_t>& places, LogBatch& batch) const {
+    const auto after = places.lower_bound(next_);
+    return after == places.begin() ? 0 : files_.read(*std::prev(after), batch);
   }
 
   // A folder that has gone back to an older state lacks the last batch, or has another in its place.
+  // A batch that was put back may span the place of a new one, so that counts only if this succeeds afterwards.
   bool check_last() {
+    if (!last_) return true;
     LogBatch there;
     int error = files_.read(last_->place, there);
     if (error == EBADMSG) error = files_.mend(there = *last_);
-    if (error != 0) return error == ENOENT ? on_removal() : on_trouble(error);
-    return there == *last_ || end_with_folder();
+    if (error != 0) return error == ENOENT ? on_loss() : on_trouble(error);
+    return there == *last_ || on_loss();
   }
+
+  // The log is not where it was. Returns false, so that the next look starts afresh.
+  bool on_loss() {
+    std::set<std::uint64_t> places;
+    if (const int error = files_.list(places)) return error == ENOENT ? on_removal() : on_trouble(error);
+    LogBatch left;
+    if (const int error = read_before_next(places, left))
+      return error == ENOENT || error == EBADMSG ? on_removal() : on_trouble(error);
+    if (left.is_closing() && places.contains(left.place)) return on_removal();
+    held_until_ = Clock::now() + options_.hold_after_loss;
+    if (left.end() < next_ || next_ == 0) return put_back(left);
+    take(left);
+    return false;
+  }
+
+  // `left` is the last batch that the folder still has. Only a log that no keeper can go on with alone is put back.
+  bool put_back(const LogBatch& left) {
+    if (!(is_keeper_in_doubt() || is_shared()) || next_ == 0 || history_.size() != next_) return on_removal();
+    if (extended({}, std::span(history_).first(left.end())) != left.digest) return end_with_folder();
+    if (const int error = files_.find_call()) return error == ENOENT ? on_removal() : on_trouble(error);
+    was_away_for_loss_ |= !last_ || is_away();
+    const LogBatch lost{left.end(), {history_.begin() + left.end(), history_.end()}, digest_, !is_shared()};
+    const int error = files_.add(lost);
+    if (error == 0) {
+      logger_->warn("the job's folder had lost {} events of its log, which have been put back", lost.events.size());
+      last_ = lost;
+    } else if (error != EEXIST && error != ENOENT) {
+      on_refusal(error);
+    }
+    return false;
+  }
+
+  // While this machine was away, the others may have finished the job in files that are lost too.
+  bool is_hold_over() {
+    if (sure_at_ < held_until_) return false;
+    if (!std::exchange(was_away_for_loss_, false)) return true;
+    return options_.is_job_there() ? false : end_with_folder();  // The question takes time, so a new look follows.
+  }
+
+  bool is_away() const { return Clock::now() - sure_at_ >= kShortAbsence; }
+  bool is_shared() const { return next_ > 0 && *options_.shared_up_to == next_; }
+  // The keeper's memory has the whole log only if nobody else can have added to it.
+  bool is_keeper_in_doubt() const { return has_other_writers_ || (options_.is_keeper && is_away()); }
 
   // Returns whether it has not fallen behind meanwhile.
   bool write_all() {
     if (unwritten_.empty()) return true;
     has_other_writers_ |= !options_.is_keeper;
     const LogBatch batch{next_, unwritten_, extended(digest_, unwritten_), options_.is_keeper};
-    if (!put(batch)) return false;
+    if (!put(batch) || !check_last()) return false;
     unwritten_.clear();
     refused_at_.reset();
     return take(batch);
@@ -133,6 +186,8 @@ class FolderLog final : public EventLog {
     if (is_closed_) return leave_folder("the folder has refused a write");
     const std::span news = std::span(batch.events).last(batch.end() - next_);
     if (extended(digest_, news) != batch.digest) return end_with_folder();
+    if (is_shared() || !batch.is_keepers) *options_.shared_up_to = batch.end();
+    history_.insert(history_.end(), news.begin(), news.end());
     next_ = batch.end();
     digest_ = batch.digest;
     last_ = batch;
@@ -144,7 +199,7 @@ class FolderLog final : public EventLog {
 
   // A keeper may have what cannot be read here.
   bool on_trouble(int error) {
-    if (Clock::now() - sure_at_ < kShortAbsence) return false;
+    if (!is_away()) return false;
     if (!options_.is_keeper && error == EBADMSG) return leave_folder("");
     on_refusal(error);
     return false;
@@ -161,12 +216,7 @@ class FolderLog final : public EventLog {
                     error == EBADMSG ? "a file is damaged or missing" : std::strerror(error));
   }
 
-  // The keeper's memory has the whole log only if nobody else can have added to it.
-  bool on_removal() {
-    if (has_other_writers_ || (options_.is_keeper && Clock::now() - sure_at_ >= kShortAbsence))
-      return end_with_folder();
-    return leave_folder("its folder has been removed");
-  }
+  bool on_removal() { return is_keeper_in_doubt() ? end_with_folder() : leave_folder("its folder has been removed"); }
 
   // The folder may come back, in any older state, and must not be believed then. Returns whether nobody can go on
   // there.
@@ -205,10 +255,13 @@ class FolderLog final : public EventLog {
   Place place_ = Place::folder;
   std::uint64_t next_ = options_.known;  // The listener has had all events before this place,
   LogDigest digest_ = options_.digest;   // which are these.
+  std::vector<Event> history_ = options_.history;
   std::optional<LogBatch> last_;
   std::vector<Event> unwritten_;
   std::optional<std::uint64_t> refused_at_;  // The place where the folder began to refuse those.
   Instant sure_at_ = options_.sure_at;
+  Instant held_until_{};  // Nothing is written or confirmed before a look that has begun after this.
+  bool was_away_for_loss_ = false;
   bool has_other_writers_ = false;  // Than a keeper.
   bool is_closed_ = false, has_warned_ = false;
 

@@ -5,6 +5,8 @@
 // may append side by side. Nobody hears of an event before its file is on the disk and has that name.
 // Each also has a digest of the log so far, so nobody goes on from a history that is not its own.
 //
+// A folder may come back in an older state. What it has lost is then put back as one batch, by whoever has it.
+//
 // A closing batch is the last. With it a keeper that cannot write says that the log goes on in its memory alone.
 #pragma once
 
@@ -19,14 +21,20 @@ namespace ferry {
 
 struct FolderLogOptions {
   std::filesystem::path folder;
-  std::uint64_t known = 0;  // So many events the listener has had already,
-  LogDigest digest{};       // and these.
-  std::vector<Event> past;  // If the log began in another store: all that it had there.
+  std::uint64_t known = 0;     // So many events the listener has had already,
+  LogDigest digest{};          // and these.
+  std::vector<Event> past;     // If the log began in another store: all that it had there.
+  std::vector<Event> history;  // The known events themselves. Without them nothing is put back.
+  // How far this machine has read a log that others than a keeper write. It is kept from one use to the next.
+  std::shared_ptr<std::uint64_t> shared_up_to = std::make_shared<std::uint64_t>();
   bool is_keeper = false;
   Instant sure_at = Clock::now();  // For a keeper: when nobody can have been doing without it yet.
   Duration look_every = 50ms;
+  // So long the others have to put back what they have. One that has just turned to the keeper returns within it.
+  Duration hold_after_loss = 10s;
 
   std::function<bool()> is_keeper_there = [] { return false; };  // If not, a folder that fails is waited for.
+  std::function<bool()> is_job_there = [] { return false; };     // It has not ended without this machine.
 
   enum class End {
     ask_keeper,  // The folder does not have the log. The keeper may.

@@ -108,6 +108,8 @@ int LogFiles::list(std::set<std::uint64_t>& places) const {
   return error.value();
 }
 
+int LogFiles::find_call() const { return Fd(open((folder_ / ".call").c_str(), O_RDONLY | O_CLOEXEC)) ? 0 : errno; }
+
 int LogFiles::read(std::uint64_t place, LogBatch& batch) const {
   batch.place = place;
   return read_file(name_of(place), batch);

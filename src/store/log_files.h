@@ -35,6 +35,7 @@ class LogFiles {
   // for everybody.
   int refresh() const;
   int list(std::set<std::uint64_t>& places) const;
+  int find_call() const;  // That of the meeting, which goes first when a run is removed (folder_place.h).
   int read(std::uint64_t place, LogBatch& batch) const;  // Gives EBADMSG if it is damaged or cut.
   // Gives EEXIST if another batch has its place. It may be there after any other error.
   int add(const LogBatch& batch) const;

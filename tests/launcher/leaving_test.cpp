@@ -484,6 +484,36 @@ TEST_F(Leaving, AKeeperThatWakesAfterTheEndDoesNotGoOnAlone) {
   machines[0].expect_end(1, "it has ended without this machine");
 }
 
+// The keeper knows more than that backup, but less than the machine that has finished the job.
+TEST_F(Leaving, NorIfTheFolderIsThenRestored) {
+  start_all(2, "FERRY_LEASE=1s FERRY_EXPEL=3s");
+  const fs::path run = *fs::directory_iterator(shared / fmt::format(".ferry-{}", geteuid()));
+  machines[0].signal_node(0, SIGSTOP);
+  machines[0].signal(SIGSTOP);
+  fs::create_directory(shared / "backup");
+  for (const char* name : {".call", ".log-0"}) fs::copy(run / name, fs::path(shared / "backup") / name);
+  expect_success_on({1});
+  fs::rename(shared / "backup", run);
+  machines[0].signal(SIGCONT);
+  machines[0].expect_end(1, "it has ended without this machine");
+  fs::remove_all(run);
+}
+
+TEST_F(Leaving, AnExpelledKeeperDoesNotGoOnFromAnOlderFolder) {
+  start_all(2, "FERRY_LEASE=2s FERRY_EXPEL=4s");
+  const fs::path run = *fs::directory_iterator(shared / fmt::format(".ferry-{}", geteuid()));
+  machines[0].signal_node(0, SIGSTOP);
+  machines[0].signal(SIGSTOP);
+  const std::string backup = shared / "backup";
+  fs::copy(run, backup, fs::copy_options::recursive | fs::copy_options::skip_symlinks);
+  machines[1].await_output("node 0 has been expelled");
+  ASSERT_EQ(renameat2(AT_FDCWD, backup.c_str(), AT_FDCWD, run.c_str(), RENAME_EXCHANGE), 0);
+  machines[1].await_output("have been put back");
+  machines[0].signal(SIGCONT);
+  machines[0].await_output("node 0 has been expelled");
+  expect_success_on({1});
+}
+
 TEST_F(Leaving, AKeeperThatHasLeftTheFolderYieldsToAMachineThatWentOnThere) {
   start_all(2, "FERRY_LEASE=2s FERRY_EXPEL=4s");
   const fs::path run = *fs::directory_iterator(shared / fmt::format(".ferry-{}", geteuid()));

@@ -51,6 +51,7 @@ class FolderLog : public testing::Test {
 
   LogFactory client(FolderLogOptions options) {
     options.folder = folder;
+    options.hold_after_loss = hold;
     if (options.digest == LogDigest{} && options.known <= past.size())
       options.digest = extended({}, std::span(past).first(options.known));
     options.on_end = [this](End end) { ++(end == End::removed ? removals : referrals); };
@@ -61,6 +62,44 @@ class FolderLog : public testing::Test {
   void write_three(Recorder& keeper) {
     keeper.confirm();
     for (std::uint32_t i = 0; i < 3; ++i) keeper->append(numbered(0, i)), keeper.await_size(3 + i);
+  }
+  // Makes a log of five events, of which the folder keeps only the past. Returns what their writer knows.
+  FolderLogOptions lose_three(bool is_keeper) {
+    scratch.write("run/.call", "");
+    Recorder(client({.past = past, .is_keeper = true})).confirm();
+    FolderLogOptions options{.is_keeper = is_keeper};
+    {
+      Recorder writer(client(options));
+      write_three(writer);
+      options.history = writer.events();
+    }
+    go_back();
+    options.known = 5;
+    options.digest = extended({}, options.history);
+    options.sure_at = Clock::now() - 1min;
+    options.is_job_there = [] { return true; };
+    return options;
+  }
+  // In one step for those who look.
+  void go_back() const {
+    const fs::path old = scratch / "old";
+    fs::create_directory(old);
+    for (const char* name : {".call", ".log-0"}) fs::copy(folder / name, old / name);
+    ASSERT_EQ(renameat2(AT_FDCWD, old.c_str(), AT_FDCWD, folder.c_str(), RENAME_EXCHANGE), 0);
+  }
+  void expect_to_go_on(Recorder& one) {
+    one->append(numbered(7, 0));
+    await("its answer", [&] { return removals + referrals > 0 || std::ranges::count(one.events(), numbered(7, 0)); });
+    ASSERT_EQ(removals + referrals, 0);
+    Recorder late(client({}));
+    ASSERT_EQ(late.confirm(), 6u);
+    EXPECT_TRUE(late.events()[4] == numbered(0, 2));
+  }
+  void expect_to_end(const FolderLogOptions& options) {
+    Recorder one(client(options));
+    one->append(numbered(7, 0));
+    await("its answer", [&] { return removals > 0 || one.size() > 0; });
+    EXPECT_EQ(one.size(), 0u);
   }
   void expect_to_be_sent_to_keeper() {
     const int before = referrals;
@@ -74,6 +113,7 @@ class FolderLog : public testing::Test {
   const Scratch scratch;
   const fs::path folder = scratch / "run";
   const std::vector<Event> past{numbered(9, 0), numbered(9, 1)};
+  Duration hold = 100ms;
   std::atomic<int> removals = 0, referrals = 0;
 };
 
@@ -181,6 +221,72 @@ TEST_F(FolderLog, AnOlderStateIsClosedWhereItEnds) {
   for (const char* name : {".log-2", ".log-3", ".log-4"}) fs::remove(folder / name);
   keeper.confirm();
   expect_to_be_sent_to_keeper();
+}
+
+TEST_F(FolderLog, WhatAnOlderStateLacksIsPutBackByAnotherWriter) {
+  scratch.write("run/.call", "");
+  Recorder(client({.past = past, .is_keeper = true})).confirm();
+  Recorder other(client({.is_job_there = [] { return true; }}));
+  write_three(other);
+  go_back();
+  expect_to_go_on(other);
+}
+
+TEST_F(FolderLog, AlsoIfThatHasTurnedToTheKeeperMeanwhile) {
+  Recorder other(client(lose_three(false)));
+  expect_to_go_on(other);
+}
+
+TEST_F(FolderLog, AndByAKeeperThatWasAway) {
+  Recorder keeper(client(lose_three(true)));
+  expect_to_go_on(keeper);
+}
+
+TEST_F(FolderLog, OneWhoPutsBackLessWaitsForOneWhoHasMore) {
+  const FolderLogOptions more = lose_three(true);
+  FolderLogOptions less = more;
+  less.history.resize(less.known = 3);
+  less.digest = extended({}, less.history);
+  hold = 5s;
+  Recorder first(client(less));
+  first->append(numbered(1, 0));
+  await("the first to put back", [&] { return fs::exists(folder / ".log-2") || removals > 0; });
+  std::this_thread::sleep_for(200ms);  // Without the hold, it would write meanwhile.
+  Recorder second(client(more));
+  await("their answers", [&] { return removals > 0 || second.size() > 0; });
+  EXPECT_EQ(removals, 0);
+}
+
+TEST_F(FolderLog, AJobThatMayHaveEndedIsNotRevived) {
+  FolderLogOptions options = lose_three(true);
+  options.is_job_there = [] { return false; };
+  expect_to_end(options);
+}
+
+TEST_F(FolderLog, NorIsOneThatIsBeingRemoved) {
+  const FolderLogOptions options = lose_three(true);
+  fs::remove(folder / ".call");
+  expect_to_end(options);
+  EXPECT_FALSE(fs::exists(folder / ".log-2"));
+}
+
+TEST_F(FolderLog, NothingIsPutBackAfterAnotherHistory) {
+  const FolderLogOptions options = lose_three(true);
+  const std::vector other{numbered(5, 0)};
+  LogFiles(folder).add({2, other, extended(extended({}, past), other), false});
+  expect_to_end(options);
+  EXPECT_FALSE(fs::exists(folder / ".log-3"));
+}
+
+// Its writer was held up, and found that place free in an older state.
+TEST_F(FolderLog, ABatchWithinOneThatWasPutBackDoesNotCount) {
+  const FolderLogOptions all = lose_three(true);
+  const std::vector known(all.history.begin(), all.history.begin() + 3), stray{numbered(5, 0)};
+  LogFiles(folder).add({2, {all.history.begin() + 2, all.history.end()}, all.digest});
+  LogFiles(folder).add({3, stray, extended(extended({}, known), stray), false});
+  Recorder other(client({.known = 3, .digest = extended({}, known)}));
+  ASSERT_EQ(other.confirm(), 2u);
+  EXPECT_TRUE(other.events().front() == all.history[3]);
 }
 
 TEST_F(FolderLog, NobodyGoesOnFromAnotherHistory) {

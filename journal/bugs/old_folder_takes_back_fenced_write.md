@@ -1,0 +1,24 @@
+# A folder that came back older ended the job, or took back a fenced write
+
+**How it showed.** A tester of the saves found both. A file server was away for 3 s and returned with an older disk, and a job of two healthy
+machines ended. In the second case one machine had been paused and expelled. The other saw the loss and ended. Then the first woke, found
+its own history in the folder, and read an overwritten value with `FERRY_OK`.
+
+**Cause.** A launcher took an older state for a removal. Only a keeper that had been the one writer, and never out of touch, outlived that.
+
+**Fix.** Each launcher keeps the events that it has had. If the folder has the beginning of that history, and the meeting's `.call`, which a
+job that ends removes first, the launcher puts back the rest as one batch (`store/folder_log.cpp`). It then writes and confirms nothing for
+10 s, so that one who knows more can add that. Such a batch may span the place of a file that was on its way, so a new batch counts only if
+the one before it is still there afterwards.
+
+A launcher that was out of touch cannot tell whether the job has ended in files that are lost too. It goes on only if no other machine has a
+node, or if the launcher of the next one that has is still tethered and accepts a new call. Otherwise it ends, as before.
+
+**What remains.** As [with etcd](etcd_comes_back_old_to_nobody.md), a machine that knows no more than the old folder cannot see the loss. It goes
+on if it looks before one who knows better has put the events back.
+
+**Test.** In `store.FolderLog`: `WhatAnOlderStateLacksIsPutBackByAnotherWriter` and the seven tests after it. In `launcher.Leaving`:
+`AnExpelledKeeperDoesNotGoOnFromAnOlderFolder` and `NorIfTheFolderIsThenRestored`. Nothing ran on a real NFS.
+
+**Cost.** One more read of a small file for each batch, and one more copy of the log in each launcher's memory. After a loss, failovers
+and the end of the job wait for those 10 s.
