@@ -10,3 +10,7 @@ gave `FERRY_ERR_RANKS_FAILED`, and no call of the whole job ever did.
 **Test.** `AGroup.DoesNotUseUpAReportThatARefusedCallOwesTheWholeJob`.
 
 **Cost.** None.
+
+**Attack.** A tester who did not write it ran ten orders of calls after a rank's death: refused allocations of the job and of a group, calls that did not match,
+saves, a pool and `ferry_finalize`, with three groups that overlap. The job and each group that had lost the rank heard of it once, and the other group never.
+The test fails without the fix, and passed 60 times in 60 on two cores.

@@ -11,3 +11,7 @@ until the program ends it.
 **Test.** `ATaskThatPassesOver.ARefusedUnlockOrEndOfAnAccessIsRunAgain`.
 
 **Cost.** Such a task is run once more.
+
+**Attack.** A tester who did not write it paused a node under pools in C, Fortran and Python. A task that passed over the end was run again, and one that repeated it was not.
+The access that stays open still does harm, as it did before: its rank read its own old 7 where another had since put 100, and the segment could be neither sealed nor
+freed. Other ranks read the right value. Without the fix the test had not ended after a minute. With it, it passed 10 times in 10 on two cores.
