@@ -166,6 +166,9 @@ TEST(Lifetime, AForkHandlerMayWaitForAThreadThatAllocatesABuffer) {
 
 // The signal comes when ferry_buffer_alloc stores its result, which it does with its mutex held.
 TEST(Lifetime, ASignalHandlerMayForkWhileABufferIsAllocated) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "ThreadSanitizer starts a thread in each child, and reports that itself in a signal handler";
+#endif
   static void* const page = mmap(nullptr, 4096, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   static std::atomic<bool> had_a_copy = false;
   EXPECT_OK(ferry_init());
