@@ -43,7 +43,7 @@ block that writes is [about a hundred times slower](bugs/python_block_misses_wri
 For a while segments left 11 MiB a rank for bounce buffers, which by arithmetic doubled the memory that the large job needs. That was undone.
 Buffers [stop growing on a full machine](bugs/bounce_buffers_overfill_machine.md) instead, so a rank there has fewer transfers under way.
 
-The last fixes were compared in the same way at `8d7572a`. Every answer was right, and every median lies within the range of the runs before.
+Further fixes were compared in the same way at `8d7572a`. Every answer was right, and every median lies within the range of the runs before.
 
 | | Before | After |
 |---|--:|--:|
@@ -54,6 +54,18 @@ The last fixes were compared in the same way at `8d7572a`. Every answer was righ
 
 A Python block that only reads now [fetches whenever NumPy uses it](bugs/python_read_block_misses_write_behind_message.md) too, which takes
 14 to 42 µs for a single element.
+
+Testers then found more bugs, and most of those fixes were compared at `b70cfe5`. The small job had 4 ranks on each node. Every answer was right.
+
+| | Before | After |
+|---|--:|--:|
+| Operations a second, 8 nodes with 32 MiB a rank | 446,000 (444,000) | 429,000 (415,000) |
+| Operations a second, the large job | 128,000 (107,000) | 118,000 (118,000) |
+| Its longest stall, in s | 5.6 (5.7) | 5.9 (5.9) |
+
+So the first row has been 3 to 7% lower in each of the last four comparisons. The end of a write access in place
+[can now wait for the mirror](bugs/ended_access_undoes_atomic.md), and a machine waits some seconds before it writes to a store that
+[may have gone back](bugs/old_folder_takes_back_fenced_write.md).
 
 Not measured: ranks on a full machine, real networks, exact sums in a phase without `FERRY_PHASE_EXACT`,
 and a get of a rank's own latest write, which now waits for the mirror.

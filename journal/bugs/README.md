@@ -41,6 +41,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Tallies grow with the job](tallies_grow_with_the_job.md)
 - [A task adds what it could not read](task_adds_what_it_could_not_read.md)
 - [A task's get has no timeout](task_get_waits_without_timeout.md)
+- [Tasks that pass over a refused unlock can wait for each other](task_waits_for_mutex_that_rerun_keeps.md)
 - [Third copy stops healthy memory](third_copy_stops_healthy_memory.md)
 - [Two of three members die together](two_members_die_together.md)
 - [A launcher that never reaches its etcd again waits for good](unreachable_etcd_is_waited_for.md)

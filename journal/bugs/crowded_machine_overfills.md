@@ -16,6 +16,8 @@ Giving those buffers their memory when a rank joins was built too, and dropped. 
 With 96 ranks and 528 MiB of segments in 1 GiB, one node of four fell silent, and then a second crashed. That lost the memory of 13 ranks.
 Without it, and with the fix above, nothing was lost.
 
+Halcyon on 256 nodes of 16 ranks still starts, and outlives a crash and a pause, on a machine of 125 GiB.
+
 **Test.** `InAControlGroup.SegmentsOfManyRanksLeaveRoomForTheirLeastBuffers`, in `limits`. What stays is
 [`open.crowded_machine_overfills`](../../tests/open/crowded_machine_overfills.sh), which is expected to fail. No real group was tried.
 
