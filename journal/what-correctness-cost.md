@@ -63,7 +63,7 @@ Testers then found more bugs, and most of those fixes were compared at `b70cfe5`
 | Operations a second, the large job | 128,000 (107,000) | 118,000 (118,000) |
 | Its longest stall, in s | 5.6 (5.7) | 5.9 (5.9) |
 
-So the first row has been 3 to 7% lower in each of the last four comparisons. The end of a write access in place
+So the first row has been 3 to 6% lower in each of the last four comparisons. The end of a write access in place
 [can now wait for the mirror](bugs/ended_access_undoes_atomic.md), and a machine waits some seconds before it writes to a store that
 [may have gone back](bugs/old_folder_takes_back_fenced_write.md).
 
