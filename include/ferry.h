@@ -285,7 +285,8 @@ int ferry_rank_failed(int rank); /* as of the last collective */
  *
  * If a task's read times out, as one of unmirrored memory can, or its thread passes over a write, lock or unlock that
  * gave FERRY_ERR_UNREACHABLE, the run adds nothing more, and ferry_tasks_next hands it the same task again. Not so
- * without outputs. A read's other errors, such as FERRY_ERR_LOST, are the task's to look at.
+ * without outputs. So it is after FERRY_ERR_NO_MEMORY, in up to three runs; and after a read of lost memory, the end
+ * gives FERRY_ERR_LOST. A task that deals with those two itself says so by calling ferry_last_error before it adds.
  *
  * Any number of threads may call ferry_tasks_next at once, and each gets tasks of its own. One pool is open at a time,
  * and no rank may enter another collective between its first ferry_tasks_next and ferry_tasks_end. */
@@ -304,7 +305,7 @@ ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int 
  * unfinished. Failed ranks are no error here, and warnings are kept for ferry_tasks_end. After FERRY_ERR_TIMEOUT or
  * FERRY_ERR_UNREACHABLE, call it again: no task is skipped. With any status but FERRY_OK, *task is -1.
  * After any other error the thread holds no task, and the others go on without it. FERRY_ERR_NO_MEMORY says that there
- * is no room for one more thread to hold a task.
+ * is no room for one more thread to hold a task, or that three runs of its task have passed over that error.
  * FERRY_ERR_TASK comes in place of the final -1, on every rank, if a task differed or was begun 3 times in vain. */
 ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task);
 /* Collective, and a barrier. Ends the pool and its phases, so that the sums are visible; unless it times out, and must

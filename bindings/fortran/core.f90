@@ -20,8 +20,10 @@ contains
     integer(c_int), value :: status
     integer(c_int), intent(out), optional :: stat
     logical, save :: warned = .false.
+    type(c_ptr) :: unused
     if (present(stat)) then
       stat = status
+      if (status /= FERRY_OK) unused = c_last_error()  ! That tells a pool that the error is not passed over.
     else if (status == FERRY_ERR_UNPROTECTED) then
       if (.not. warned) write (error_unit, '(2a)') 'ferry: warning: ', ferry_last_error()
       warned = .true.

@@ -25,6 +25,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
 - [A long put can tear a misaligned element](long_put_tears_misaligned_element.md)
 - [A job without a launcher is let in though it will run out of descriptors](mpi_job_outgrows_descriptors.md)
+- [A task's next call is taken for another try](next_call_is_taken_for_a_retry.md)
 - [With FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
 - [A pause can have a task run again](pause_repeats_task.md)
 - [A Python block misses a write that was ordered outside ferry, if NumPy does not see the store](python_block_misses_write_behind_message.md)
@@ -39,7 +40,6 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Stray call is misread](stray_call_is_misread.md)
 - [A repair that soon sticks gives a call another whole timeout](stuck_repair_restarts_timeout.md)
 - [Tallies grow with the job](tallies_grow_with_the_job.md)
-- [A task adds what it could not read](task_adds_what_it_could_not_read.md)
 - [A task's get has no timeout](task_get_waits_without_timeout.md)
 - [Tasks that pass over a refused unlock can wait for each other](task_waits_for_mutex_that_rerun_keeps.md)
 - [Third copy stops healthy memory](third_copy_stops_healthy_memory.md)
@@ -402,6 +402,8 @@ These are the README's [known issues](../../README.md#known-issues).
 - [The survivor of two nodes gave up while the store was away](survivor_gives_up_without_store.md)
 - [A job that was suspended for an hour lost its log](suspended_for_an_hour.md)
 - [A barrier of `libarmci` stopped MPI's progress](sync_stops_mpi_progress.md)
+- [A task passed over a get that found no room, and the pool ended well](task_adds_after_get_without_memory.md)
+- [A task added what it could not read](task_adds_what_it_could_not_read.md)
 - [A task went on without its lock, and the pool ended well](task_goes_on_without_its_lock.md)
 - [A task kept its mutex, and the pool never ended](task_keeps_mutex_and_pool_never_ends.md)
 - [A task passed over the refused end of an access, and its stores never arrived](task_leaves_access_unended.md)

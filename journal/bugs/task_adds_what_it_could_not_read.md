@@ -1,22 +1,19 @@
-# Open: a task adds what it could not read
+# A task added what it could not read
 
 **How it showed.** A tester of the C library found it. The README's loop read an unmirrored input, and looked at no status. One node crashed. Gets of its part gave
 `FERRY_ERR_LOST`, the tasks added what their buffers held, and the pool ended with `FERRY_ERR_RANKS_FAILED` and a sum of about 780 for 1000.
 
-**Cause.** A pool watches its tasks' calls only for timeouts.
+**Cause.** A pool watched its tasks' calls only for timeouts.
 
-**Fix.** None is possible with the calls that there are, and none was built. Take a second program, which sees `FERRY_ERR_LOST` and computes that input again. It makes the same
-calls as the first, with the same statuses, and its sums are right. So the end cannot tell them apart. To give `FERRY_ERR_LOST` to both would take a right answer from a
-program that carries on as it should. To run the task again would never end. It takes a new call, by which a task says that it has seen the loss.
+**Fix.** The input is gone, so nothing can give that program its sums. What was wrong is that the pool called them complete. It now ends with `FERRY_ERR_LOST`, as it
+did after a task's write to such memory. That goes on record beside the counter before the task leaves its cell, so it outlives the rank.
 
-Python raises, and Fortran stops unless it is given `stat`. `ferry.h` and the model now say that a task in C must look. That is no fix.
+But a second program may see `FERRY_ERR_LOST` and compute that input again. Its sums are right, and it makes the same transfers as the first. So a task that calls
+`ferry_last_error` before it goes on to add is taken to have dealt with the error (`lib/tasks/oversights.h`). Python and Fortran make that call for their programs.
 
-**Test.** [`open.task_adds_what_it_could_not_read`](../../tests/open/task_adds_what_it_could_not_read.sh), which is expected to fail.
+This page first said that no fix was possible. A tester who reviewed it showed that the argument proved only that none is free.
 
-**Review.** A tester who did not write this page finds that the argument holds only in part. The two programs do make the same calls, and the input is gone, so
-nothing can give the first its right sums. But that shows only that no fix is free. A pool that ended with `FERRY_ERR_LOST` would give no wrong answer, and the
-second program would need one more call to keep its status. Timeouts are settled in just that way: a run is spoilt even if its task has looked, unless a binding
-excuses it. So the bug is open because that change to the interface was not tried, and not because none is possible.
+**Test.** `TaskWithLostInput.*`, and `Bindings.FortranLostInput` for the second program.
 
-Nor does the argument cover a refusal that passes. With mirrored memory and no crash, a get gave `FERRY_ERR_NO_MEMORY` while its rank's heap was full, and the pool ended
-with `FERRY_OK` and 0 for 5. To run that task again would have mended it.
+**Cost.** A task in C that makes up for a lost input, and does not call `ferry_last_error`, now ends its pool with `FERRY_ERR_LOST`. Its sums are right all the same, and
+can be read. A task that is told of the loss, by that call or by Fortran's `stat`, answers for what it adds.

@@ -7,6 +7,7 @@
 #include <cstring>
 #include <utility>
 
+#include "lib/tasks/oversights.h"
 #include "memory/pages/process_limits.h"
 
 namespace ferry {
@@ -41,6 +42,7 @@ struct Texts {
   char last_error[1024];
 };
 thread_local const char* last_error = "";
+thread_local Status last_status = FERRY_OK;
 
 // Null if there is no memory for them. They are not thread_local themselves, since a library that is loaded late gets
 // little of such storage, and glibc ends the process if it has no memory to note a destructor.
@@ -77,6 +79,7 @@ Status elaborate(Status status, const char* more) {
 }
 
 void report(const char* call, Status status) noexcept {
+  last_status = status;
   Texts* texts = texts_of_thread();
   if (texts == nullptr) {
     last_error = kWords[status].advice;
@@ -100,4 +103,7 @@ const char* ferry_status_name(ferry_status status) {
   return unsigned(status) < std::size(ferry::kWords) ? ferry::kWords[status].name : "an unknown ferry_status";
 }
 
-const char* ferry_last_error() { return ferry::last_error; }
+const char* ferry_last_error() {
+  ferry::Oversights::mine().excuse(ferry::last_status);
+  return ferry::last_error;
+}

@@ -25,6 +25,11 @@ if(TARGET ferry_fortran)
   add_test(NAME Bindings.FortranSurvives COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
     -- $<TARGET_FILE:fortran_survival_test> ${CMAKE_CURRENT_BINARY_DIR}/survivors-save)
   set_tests_properties(Bindings.FortranSurvives PROPERTIES PASS_REGULAR_EXPRESSION "refused once.*refused once")
+  add_executable(fortran_lost_input_test fortran_lost_input_test.f90)
+  target_link_libraries(fortran_lost_input_test PRIVATE ferry_fortran)
+  add_test(NAME Bindings.FortranLostInput COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
+    -- $<TARGET_FILE:fortran_lost_input_test>)
+  set_tests_properties(Bindings.FortranLostInput PROPERTIES PASS_REGULAR_EXPRESSION "made up for.*made up for")
   add_executable(fortran_patience_test fortran_patience_test.f90)
   target_link_libraries(fortran_patience_test PRIVATE ferry_fortran)
   add_test(NAME Bindings.FortranGivesUp COMMAND env FERRY_TIMEOUT=300ms FERRY_GIVE_UP=1.5s

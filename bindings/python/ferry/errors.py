@@ -78,8 +78,8 @@ class GaveUp(Error):
 
 _BY_STATUS = [None, ArgumentError, BoundsError, StateError, NoMemory, Unreachable, Timeout, Unprotected, Inexact,
               RanksFailed, Lost, Expelled, DiskError, TaskError, NotSaved]
-OK, NO_MEMORY, UNREACHABLE, TIMEOUT, UNPROTECTED, RANKS_FAILED = map(
-    _BY_STATUS.index, (None, NoMemory, Unreachable, Timeout, Unprotected, RanksFailed))
+OK, NO_MEMORY, UNREACHABLE, TIMEOUT, UNPROTECTED, RANKS_FAILED, LOST = map(
+    _BY_STATUS.index, (None, NoMemory, Unreachable, Timeout, Unprotected, RanksFailed, Lost))
 
 
 class _Held(threading.local):

@@ -10,7 +10,7 @@ import re
 import time
 
 from ._c import lib, open_pools
-from .errors import NO_MEMORY, TIMEOUT, UNREACHABLE, GaveUp
+from .errors import LOST, NO_MEMORY, TIMEOUT, UNREACHABLE, GaveUp
 
 _UNITS = {"us": 1e-6, "ms": 1e-3, "s": 1, "min": 60, "h": 3600}
 
@@ -67,6 +67,8 @@ def excused(call, *arguments):
 def excuse(status):
     if status in (UNREACHABLE, TIMEOUT) and open_pools:
         lib.ferry_excuse_timeout()
+    elif status in (NO_MEMORY, LOST):
+        lib.ferry_last_error()  # That tells a pool that the error is not passed over.
 
 
 def _seconds(setting, default):

@@ -2,6 +2,7 @@
 #include "lib/api/client.h"
 #include "lib/api/for_python.h"
 #include "lib/tasks/lapses.h"
+#include "lib/tasks/oversights.h"
 #include "memory/pages/remap.h"
 
 using namespace ferry;
@@ -45,7 +46,9 @@ ferry_status ferry_buffer_free(void* buffer) {
 int ferry_map_again(void* from, void* to, size_t bytes) { return remap(from, 0, to, bytes) ? 0 : errno; }
 
 ferry_status ferry_access_begin(ferry_address at, size_t bytes, ferry_access access, void** pointer) {
-  return in_job(__func__, [&](Client& client) { return begin_access(client, at, bytes, access, pointer, nullptr, 1); });
+  const auto body = [&](Client& client) { return begin_access(client, at, bytes, access, pointer, nullptr, 1); };
+  const auto call = [&, name = __func__] { return in_job(name, body); };
+  return Oversights::mine().note_read(Oversights::mine().watch(__func__, at, nullptr, call));
 }
 
 ferry_status ferry_access_begin_copy(ferry_address at, size_t bytes, size_t element, ferry_access access, void* copy) {

@@ -116,6 +116,8 @@ Status end_pool(Client& client, Rounds& rounds) {
   rounds.put_inexact_first();
   rounds.warn(client.pool->warning());
   if (client.pool->is_inexact()) rounds.warn(FERRY_ERR_INEXACT);
+  if (client.pool->missed_input())
+    rounds.warn(explain(FERRY_ERR_LOST, "a task read lost memory, and went on without asking ferry_last_error"));
   for (Segment* output : plan.outputs)
     if (const Status status = end_phase(client, rounds, *output)) return status;
   // A node counts as a failure even if all its ranks had failed before.

@@ -4,6 +4,7 @@
 #include "lib/collectives/untold_sums.h"
 #include "lib/partial_sums/redirect.h"
 #include "lib/tasks/lapses.h"
+#include "lib/tasks/oversights.h"
 
 namespace ferry {
 namespace {
@@ -229,12 +230,26 @@ std::uint64_t name_of(const ferry_address& mutex) { return hash_of(mutex.segment
 
 // The frame around all transfers. `call` is a function's __func__, so its address tells them apart.
 template <class Body>
-Status transfer(const char* call, const ferry_address& at, const Patch& patch, Body body) {
+Status transfer(const char* call, const ferry_address& at, const void* buffer, const Patch& patch, Body body) {
   const auto name = [&] {
     const Patch copy = patch;
     return hash_of(call, at.segment.id, at.rank, copy.hash_of_remote_side(), copy.hash_of_local_side());
   };
-  return in_job(call, [&](Client& client) { return Lapses::mine().watch(name, [&] { return body(client, patch); }); });
+  const auto watched = [&](Client& client) { return Lapses::mine().watch(name, [&] { return body(client, patch); }); };
+  return Oversights::mine().watch(call, at, buffer, [&] { return in_job(call, watched); });
+}
+
+// An atomic without a `buffer` reads nothing.
+template <class Body>
+Status read(const char* call, const ferry_address& at, const void* buffer, const Patch& patch, Body body) {
+  const Status status = transfer(call, at, buffer, patch, body);
+  return buffer != nullptr ? Oversights::mine().note_read(status) : status;
+}
+
+// It names a buffer, so that only the same call can make up for it.
+template <class Body>
+Status on_mutex(const char* call, const ferry_address& mutex, Body body) {
+  return Oversights::mine().watch(call, mutex, call, [&] { return in_job(call, body); });
 }
 
 // Runs body(client, id) for a live request, and retires the handle unless the request still is.
@@ -245,7 +260,7 @@ Status with_request(const char* call, ferry_request* request, Body body) {
     const RequestId id{request->id};
     if (const Status status = require(client.rma.requests.is_open(id), "the request has completed, or never existed"))
       return status;
-    const Status status = body(client, id);
+    const Status status = Oversights::mine().note_read(body(client, id));
     if (!client.rma.requests.is_open(id)) request->id = 0;
     return status;
   });
@@ -263,70 +278,70 @@ using namespace ferry;
 // ---- Transfers ----
 
 [[gnu::flatten]] ferry_status ferry_put(ferry_address to, const void* from, size_t bytes, ferry_request* request) {
-  return transfer(__func__, to, {from, to.offset, bytes},
+  return transfer(__func__, to, from, {from, to.offset, bytes},
                   [&](Client& client, const Patch& patch) { return put(client, to, patch, request); });
 }
 
 ferry_status ferry_fill(ferry_address to, size_t bytes, ferry_type type, const void* value, ferry_request* request) {
-  return transfer(__func__, to, {value, to.offset, bytes},
+  return transfer(__func__, to, value, {value, to.offset, bytes},
                   [&](Client& client, const Patch&) { return fill(client, to, bytes, type, value, request); });
 }
 
 [[gnu::flatten]] ferry_status ferry_get(void* to, ferry_address from, size_t bytes, ferry_request* request) {
-  return transfer(__func__, from, {to, from.offset, bytes},
-                  [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
+  return read(__func__, from, to, {to, from.offset, bytes},
+              [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
 }
 
 [[gnu::flatten]] ferry_status ferry_accumulate(ferry_address to, const void* from, size_t bytes, ferry_type type,
                                                const void* scale, ferry_request* request) {
-  return transfer(__func__, to, {from, to.offset, bytes}, [&](Client& client, const Patch& patch) {
+  return transfer(__func__, to, from, {from, to.offset, bytes}, [&](Client& client, const Patch& patch) {
     return accumulate(client, to, patch, type, scale, request);
   });
 }
 
 ferry_status ferry_accumulate_misaligned(ferry_address to, const void* from, size_t bytes, ferry_type type,
                                          const void* scale, ferry_request* request) {
-  return transfer(__func__, to, {from, to.offset, bytes}, [&](Client& client, const Patch& patch) {
+  return transfer(__func__, to, from, {from, to.offset, bytes}, [&](Client& client, const Patch& patch) {
     return accumulate_misaligned(client, to, patch, type, scale, request);
   });
 }
 
 ferry_status ferry_put_strided(ferry_address to, const void* from, const ferry_shape* shape, ferry_request* request) {
   if (shape == nullptr) return null_shape(__func__);
-  return transfer(__func__, to, {from, to.offset, *shape},
+  return transfer(__func__, to, from, {from, to.offset, *shape},
                   [&](Client& client, const Patch& patch) { return put(client, to, patch, request); });
 }
 
 ferry_status ferry_get_strided(void* to, ferry_address from, const ferry_shape* shape, ferry_request* request) {
   if (shape == nullptr) return null_shape(__func__);
-  return transfer(__func__, from, {to, from.offset, *shape},
-                  [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
+  return read(__func__, from, to, {to, from.offset, *shape},
+              [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
 }
 
 ferry_status ferry_accumulate_strided(ferry_address to, const void* from, const ferry_shape* shape, ferry_type type,
                                       const void* scale, ferry_request* request) {
   if (shape == nullptr) return null_shape(__func__);
-  return transfer(__func__, to, {from, to.offset, *shape}, [&](Client& client, const Patch& patch) {
+  return transfer(__func__, to, from, {from, to.offset, *shape}, [&](Client& client, const Patch& patch) {
     return accumulate(client, to, patch, type, scale, request);
   });
 }
 
 ferry_status ferry_put_vector(ferry_address to, const ferry_piece* pieces, size_t count, ferry_request* request) {
   if (pieces == nullptr && count > 0) return null_shape(__func__);
-  return transfer(__func__, to, {to.offset, {pieces, count}},
+  return transfer(__func__, to, pieces, {to.offset, {pieces, count}},
                   [&](Client& client, const Patch& patch) { return put(client, to, patch, request); });
 }
 
 ferry_status ferry_get_vector(ferry_address from, const ferry_piece* pieces, size_t count, ferry_request* request) {
   if (pieces == nullptr && count > 0) return null_shape(__func__);
-  return transfer(__func__, from, {from.offset, {pieces, count}},
-                  [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
+  return read(__func__, from, pieces, {from.offset, {pieces, count}},
+              [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
 }
 
 ferry_status ferry_accumulate_vector(ferry_address to, const ferry_piece* pieces, size_t count, ferry_type type,
                                      const void* scale, ferry_request* request) {
   if (pieces == nullptr && count > 0) return null_shape(__func__);
-  return transfer(__func__, to, {to.offset, {pieces, count}}, [&](Client& client, const Patch& patch) {
+  return transfer(__func__, to, pieces, {to.offset, {pieces, count}}, [&](Client& client, const Patch& patch) {
     return accumulate(client, to, patch, type, scale, request);
   });
 }
@@ -334,26 +349,26 @@ ferry_status ferry_accumulate_vector(ferry_address to, const ferry_piece* pieces
 // ---- Atomics and mutexes ----
 
 ferry_status ferry_fetch_add(ferry_address at, ferry_type type, int64_t add, int64_t* old, ferry_request* request) {
-  return transfer(__func__, at, {old, at.offset, 0}, [&](Client& client, const Patch&) {
+  return read(__func__, at, old, {old, at.offset, 0}, [&](Client& client, const Patch&) {
     return atomic(client, Verb::fetch_add, at, type, {add}, old, request);
   });
 }
 
 ferry_status ferry_swap(ferry_address at, ferry_type type, int64_t value, int64_t* old, ferry_request* request) {
-  return transfer(__func__, at, {old, at.offset, 0}, [&](Client& client, const Patch&) {
+  return read(__func__, at, old, {old, at.offset, 0}, [&](Client& client, const Patch&) {
     return atomic(client, Verb::swap, at, type, {value}, old, request);
   });
 }
 
 ferry_status ferry_compare_swap(ferry_address at, ferry_type type, int64_t expected, int64_t value, int64_t* old,
                                 ferry_request* request) {
-  return transfer(__func__, at, {old, at.offset, 0}, [&](Client& client, const Patch&) {
+  return read(__func__, at, old, {old, at.offset, 0}, [&](Client& client, const Patch&) {
     return atomic(client, Verb::compare_swap, at, type, {value, expected}, old, request);
   });
 }
 
 ferry_status ferry_lock(ferry_address mutex) {
-  return in_job(__func__, [&](Client& client) {
+  return on_mutex(__func__, mutex, [&](Client& client) {
     Target target;
     const Status status = find_word(client, mutex, 8, target);
     const auto name = [&] { return name_of(mutex); };
@@ -363,7 +378,7 @@ ferry_status ferry_lock(ferry_address mutex) {
 }
 
 ferry_status ferry_unlock(ferry_address mutex) {
-  return in_job(__func__, [&](Client& client) {
+  return on_mutex(__func__, mutex, [&](Client& client) {
     Target target;
     const Status status = find_word(client, mutex, 8, target);
     const auto name = [&] { return ~name_of(mutex); };

@@ -18,9 +18,10 @@ class Meetings {
  public:
   // What one rank brings.
   struct Report {
-    bool willing;    // It is still in the loop, and would run orphans.
-    bool stopped;    // It has asked for no new tasks.
-    bool gave_back;  // It may have left a task in a cell.
+    bool willing;       // It is still in the loop, and would run orphans.
+    bool stopped;       // It has asked for no new tasks.
+    bool gave_back;     // It may have left a task in a cell.
+    bool missed_input;  // A task has passed over a read of lost memory.
     std::uint64_t claimed;
     std::uint64_t retaken;  // Tasks that it gave back, and then ran again itself.
   };
@@ -52,6 +53,7 @@ class Meetings {
 
   const std::optional<Verdict>& verdict() const { return verdict_; }
   std::uint64_t claimed() const { return claimed_; }
+  bool missed_input() const { return missed_input_; }
   std::uint64_t repeated() const { return shared_out_ + retaken_; }
 
  private:
@@ -68,6 +70,7 @@ class Meetings {
   const std::uint32_t failures_;
   Room room_;
   std::uint64_t claimed_ = 0, shared_out_ = 0, retaken_ = 0;
+  bool missed_input_ = false;
   std::optional<Verdict> verdict_;
 };
 

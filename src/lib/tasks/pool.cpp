@@ -4,6 +4,7 @@
 
 #include "lib/node/meters.h"
 #include "lib/tasks/lapses.h"
+#include "lib/tasks/oversights.h"
 
 namespace ferry {
 namespace {
@@ -60,7 +61,7 @@ Status Pool::accumulate(PartialSums* sums, const Write& write, const Patch& patc
   Worker* me = find_worker();
   if (me == nullptr || me->step != Worker::running)
     return explain(FERRY_ERR_STATE, "the segment is an output of a pool, and this thread has no task");
-  if (Lapses::mine().spoil_run()) return FERRY_OK;  // The next run makes this call again.
+  if (!review_run()) return FERRY_OK;  // The next run makes this call again.
   Silence::keep_timeout();
   const Status status = Lapses::mine().must_not_fail(me->attempt->accumulate(sums, write, patch));
   if (status != FERRY_ERR_TASK) return status;
@@ -86,6 +87,7 @@ Status Pool::next(std::int64_t& task) {
   task = me->held.value.task();
   Patience::begin_task();
   Lapses::mine().begin_run();
+  Oversights::mine().begin_run(me->runs_without_room > 0);
   return FERRY_OK;
 }
 
@@ -102,7 +104,7 @@ Status Pool::advance(Worker& me) try {
       me.step = Worker::running;
       return FERRY_OK;
     case Worker::running:
-      return !plan_.outputs.empty() && Lapses::mine().spoil_run() ? rewind(me) : finish(me);
+      return plan_.outputs.empty() || review_run() ? finish(me) : rewind(me);
     case Worker::releasing:
       return release(me);
   }
@@ -162,11 +164,25 @@ void Pool::start_attempt(Worker& me, Counted counted) {
   std::optional<Receipt> name;  // With an unmirrored output no other thread ever runs the task, so it needs none.
   if (!plan_.hidden->unmirrored) name = ledger_.name_of(me.held.cell, me.held.value.task());
   me.attempt.emplace(rma_, name, std::move(counted));
+  me.runs_without_room = 0;
+}
+
+// Before the calling thread's run adds or ends. False if it is spoilt.
+bool Pool::review_run() {
+  if (Lapses::mine().spoil_run() || Oversights::mine().lacks_room()) return false;
+  if (Oversights::mine().lacks_input()) [[unlikely]] {
+    const std::lock_guard lock(mutex_);
+    missed_input_ = true;
+  }
+  return true;
 }
 
 // The thread knows what it has added, so the task stays in its cell as it is, and may be begun any number of times.
+// But nothing says that room will come, and other ranks may have more.
 Status Pool::rewind(Worker& me) {
   Lapses::mine().abandon_late(rma_.requests);
+  if (Oversights::mine().lacks_room() && ++me.runs_without_room == kMostAttempts)
+    return explain(FERRY_ERR_NO_MEMORY, "three runs of the thread's task have passed over a call that found no room");
   me.attempt->rewind();
   const std::lock_guard lock(mutex_);
   ++retaken_, ++repeated_;
@@ -176,6 +192,7 @@ Status Pool::rewind(Worker& me) {
 
 // A loop ends on any status but FERRY_OK, so warnings are kept for the end of the pool. Once a task has left its cell
 // nobody runs it again, so its inexact sum must be on record by then, even if another fence has taken the warning.
+// So must an input that it has missed.
 Status Pool::finish(Worker& me) {
   Status fenced;
   {
@@ -186,13 +203,18 @@ Status Pool::finish(Worker& me) {
   std::unique_lock lock(mutex_);
   warning_ = std::max(warning_, fenced);
   inexact_ |= fenced == FERRY_ERR_INEXACT || rma_.flusher.inexact_sums() != earlier_inexact_sums_;
-  if (inexact_ && !inexact_is_recorded_) {
-    lock.unlock();
-    if (const Status status = ledger_.record_inexact_sum()) return status;
-    lock.lock();
-    inexact_is_recorded_ = true;
-  }
+  if (const Status status = record(inexact_, inexact_is_recorded_, kInexactOffset, lock)) return status;
+  if (const Status status = record(missed_input_, missed_input_is_recorded_, kMissedInputOffset, lock)) return status;
   me.step = may_claim() && me.attempt->matches_earlier_runs() ? Worker::claiming : Worker::releasing;
+  return FERRY_OK;
+}
+
+Status Pool::record(bool fact, bool& is_recorded, std::uint64_t offset, std::unique_lock<std::mutex>& lock) {
+  if (!fact || is_recorded) return FERRY_OK;
+  lock.unlock();
+  if (const Status status = ledger_.set_flag(offset)) return status;
+  lock.lock();
+  is_recorded = true;
   return FERRY_OK;
 }
 
@@ -276,7 +298,7 @@ Status Pool::await_work(std::unique_lock<std::mutex>& lock) {
 }
 
 Status Pool::meet(std::unique_lock<std::mutex>& lock) {
-  const Meetings::Report mine{!leaving_, stopped_, gave_back_, claimed_, retaken_};
+  const Meetings::Report mine{!leaving_, stopped_, gave_back_, missed_input_, claimed_, retaken_};
   given_back_.clear();
   Rounds rounds(attachment_, rma_, history_, plan_.hidden->team, kMeetingSignature);
   if (inexact_) rounds.warn(FERRY_ERR_INEXACT);  // This rank may fail before the end, with no survey to come.

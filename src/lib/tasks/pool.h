@@ -7,6 +7,7 @@
 //  3. Ranks that find the counter exhausted meet (meeting.h). They share out the tasks in doubt, gather their receipts,
 //     run them again without the parts that have one, and meet again.
 //  4. A run whose terms may suffer from a call that timed out is begun again by its own thread (lapses.h).
+//     So is one that has passed over a lack of room. One that has passed over lost input is reported (oversights.h).
 //
 // journal/task-pools.md has the reasoning.
 #pragma once
@@ -46,10 +47,11 @@ class Pool {
 
   // Collective, and alone. Gives back the tasks of all threads, and attends meetings until the pool is done.
   Status leave();
-  // These three need leave to have succeeded.
+  // These four need leave to have succeeded.
   const Meetings::Verdict& verdict() const { return *meetings_.verdict(); }
   Status warning() const { return warning_; }  // The worst that this rank's fences and meetings have met.
   bool is_inexact() const { return inexact_; }
+  bool missed_input() const { return meetings_.missed_input(); }
 
  private:
   // A thread, from when it asks for a task until it holds none. Any step may time out, and the next call takes it up
@@ -66,6 +68,7 @@ class Pool {
     Step step = enrolling;
     HeldTask held{};
     std::optional<Attempt> attempt;
+    std::uint32_t runs_without_room = 0;  // Of that attempt.
     Resumable pending;
     Ledger::Gathering receipts;
     std::shared_ptr<const std::atomic<bool>> has_exited;  // Its thread.
@@ -76,8 +79,10 @@ class Pool {
   Status enrol(Worker& me);
   Status claim(Worker& me);
   Status gather(Worker& me);
+  bool review_run();
   Status rewind(Worker& me);
   Status finish(Worker& me);
+  Status record(bool fact, bool& is_recorded, std::uint64_t offset, std::unique_lock<std::mutex>& lock);
   Status release(Worker& me);
   void start_attempt(Worker& me, Counted counted);
   // These four need the mutex.
@@ -109,6 +114,7 @@ class Pool {
   Status warning_ = FERRY_OK;
   std::optional<std::uint64_t> earlier_inexact_sums_;  // Those of this rank before it took its first task.
   bool inexact_ = false, inexact_is_recorded_ = false;
+  bool missed_input_ = false, missed_input_is_recorded_ = false;
 };
 
 }  // namespace ferry
