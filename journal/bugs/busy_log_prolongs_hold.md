@@ -11,3 +11,7 @@ the limit of 30 s is gone.
 **Test.** `EtcdLog.NewsDoesNotHoldBackAClientThatComesLate`.
 
 **Cost.** The value of the head in etcd has a second form.
+
+**Attack.** A tester who did not write it reran the script that showed the bug, and the machine stayed in the job. Five jobs under load had
+their etcd come back with an old or an empty disk, and none forked or lost a word. The new test fails without the fix, and passed three
+times on two cores.

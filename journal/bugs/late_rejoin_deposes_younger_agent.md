@@ -15,3 +15,8 @@ operator's word.
 
 **Cost.** A `--rejoin` that has had to wait for the log also waits for a silent agent to be expelled. If that one has the last copy of
 something, run the command again, or use `ferry drain --gone`.
+
+**Attack.** A tester who did not write it reran the script, with its set-up changed to suit a rejoin that starts its agents later, and the
+replacement kept its memory. The test fails without the fix, and passed three times on two cores. The cost also comes without any pause.
+With two silent members of etcd ahead of the one that worked, a rejoin waited for the old agent to be expelled, without saying why, and
+joined after 33 s, not 10 s. Running it again would meet the same members, unless they are taken out of `--etcd`.

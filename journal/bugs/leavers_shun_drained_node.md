@@ -11,3 +11,7 @@ better primary than one that is leaving.
 **Test.** `Expelling.AWarnedNodeEmptiesItselfIntoADrainedOneIfNoOtherWillDo` and `Expelling.TwoWarnedNodesLeaveEveryShardWithTheDrainedOneThatStays`.
 
 **Cost.** The view takes a `move` that it used to refuse, so all machines of a job need the fix. A drained node may come to serve shards again.
+
+**Attack.** A tester who did not write it reran the script, and then drained and warned one or two of three or four machines, with one or
+two nodes each, while the ranks wrote, fenced and read back. In some jobs a drained machine was paused or lost power just after the warning.
+No fenced word was lost. Both new tests fail without the fix, for every seed, and pass on two cores.

@@ -21,3 +21,14 @@ machine then has no ranks, so neither can be wrong about those.
 
 **Cost.** `--rejoin` cannot bring back one node of a machine that still has others; `--restart-agents` does. Its agents start one round trip
 to the log later, and only when all the earlier ones are known to be gone.
+
+**Attack.** A tester who did not write it reran the three scripts, changed to expect the refusal, and none showed its bug. Under load,
+`--rejoin` was run for healthy machines, one of them the keeper of the log; straight after SIGKILL to the launcher; after a loss of power;
+twice at once; and with SIGTERM while it waited. No fenced word was lost, no rejoin was refused wrongly, and a refused one left the pid file
+alone. One trace stays: a refused rejoin for the keeper has written to the log in the folder, so deleting the job's files afterwards ends
+the job, as it does once any other machine has written there.
+
+The three tests above fail without the fix, and passed three times on two cores. Of the others that changed,
+`Machines.OneThatRejoinsLetsTheOthersPutBackWhatEtcdHasLost` still fails without its own fix, and the one of `FolderMeeting` only gained a
+check. `Folder.ALauncherThatStandsByDoesNotOutliveTheJob` is less strict: it no longer has a launcher whose agent waits to join, which two
+rejoins at once can still produce. In four real jobs such a launcher did exit when the other machines died.
