@@ -11,3 +11,7 @@ An empty mount point looks like any empty folder, so it still passes for one.
 **Test.** `Checkpoints.BehindALinkToADiskThatIsAwayAreNotMissing`.
 
 **Cost.** Opening a save makes one `lstat` for each name in the path, and as many for each unfinished attempt. Not measured.
+
+**Attack.** A tester who did not write it tried chains of links, a loop, paths with `.` and `..`, and a dangling link in place of the newest
+`save-N` and of its manifest. Each link that led nowhere gave `FERRY_ERR_DISK`, and so did a save through one. A dangling `save-N` below
+the newest stopped neither a load nor a save. Nothing was found. The test fails without the fix, and passed eight times on two cores.

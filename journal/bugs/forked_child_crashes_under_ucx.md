@@ -13,3 +13,7 @@ are going.
 **Test.** `NewerClients.AForkedChildHasItsOwnLocalMemory` failed before under MPICH. The Python case was checked by hand, before and after.
 
 **Cost.** None.
+
+**Attack.** A tester who did not write it reran the first script, and used Python's arrays in place in ranks that had started MPICH. They
+showed another rank's stores, and kept their values through a free, a new segment and the job's end. Before the fix that program raised
+`NoMemory`. Nothing was found. Under MPICH the test's child crashes without the fix. The test passed eight times on two cores with each MPI.

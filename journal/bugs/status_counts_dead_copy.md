@@ -12,3 +12,8 @@ shards count as unprotected, and the text and `ferry top` set them apart. The li
 **Test.** `Copies.OneOnASilentNodeDoesNotCount`.
 
 **Cost.** The report that launchers give to `ferry status` has one more field, so both must be of this version.
+
+**Attack.** A tester who did not write it paused the log, and then killed one, two or three nodes, or paused one. One kill followed an
+earlier failover. No shard with a dead holder was called mirrored. But if both its holders are silent, the text still says that one copy
+is on a silent node, and calls it unprotected; only its unknown size sets it apart. The test fails without the fix, and passed eight
+times on two cores.

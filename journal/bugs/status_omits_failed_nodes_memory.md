@@ -11,3 +11,7 @@ shard is orphaned, the text names the rank. `--json` always does, in `unprotecte
 **Test.** `Copies.TheMemoryOfAFailedNodeStillCounts` and `Copies.AShardOfUnknownSizeIsNamed`.
 
 **Cost.** None in a job. A holder reports the room that its copy takes, which may be a little more than was allocated.
+
+**Attack.** A tester who did not write it reran the first script, and killed one node of two, one and then another of four, and two of five
+at once, with two ranks on each. Text and `--json` gave the right sums each time, and left out a shard that was lost. Nothing was found.
+Both tests fail without the fix, and passed eight times on two cores.
