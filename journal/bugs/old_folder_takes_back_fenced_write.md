@@ -22,3 +22,15 @@ on if it looks before one who knows better has put the events back.
 
 **Cost.** One more read of a small file for each batch, and one more copy of the log in each launcher's memory. After a loss, failovers
 and the end of the job wait for those 10 s.
+
+**Attack.** A tester who did not write it ran both scripts and new scenes on this fix and on the code before it. Both scripts pass. Four machines
+outlived an older folder, also three times in a row, and with the crash of a machine other than the keeper. The old code lost all those jobs.
+If the keeper crashes during the outage, the others still end. Both versions let a machine go on that knows no more than the folder, and its
+job and the true one then both fence writes, also once the folder is back for both.
+
+The fix as first written also gave three wrong answers where the old code had ended the job. An expelled machine put back its own history and
+went on beside the healthy one, which got to the folder more than 10 s later: that one's port accepted the call, and it was asked nothing.
+A launcher that was still paused vouched in the same way for a job that had ended. And a machine that put back its events and then ended
+left a whole log for a second one, which woke and read an overwritten value. Two expelled machines that woke together did no harm in the one
+run of that. The tests of the store and the two of the launcher passed three times on two cores. Those of the store fail without the put-back,
+the 10 s, the question whether the job is there, or the look for `.call`. None of them fails without either of the two new checks of the batch before.
