@@ -171,6 +171,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A full disk crashed the rank that wrote HDF5](hdf5_crashes_on_full_disk.md)
 - [A crash in `to_hdf5` left an empty file with the final name](hdf5_leaves_empty_file.md)
 - [A node that had just healed expelled a healthy one](healed_node_expels_healthy_one.md)
+- [A machine that held back from etcd took its own hold for an absence](hold_renews_itself.md)
 - [A test's two holders outlived their loss of power](holders_outlive_their_loss_of_power.md)
 - [A hot block flooded its link](hot_block_floods_its_link.md)
 - [Idle callers push out a launcher's tether](idle_callers_push_out_tether.md)

@@ -25,6 +25,7 @@ constexpr Duration kLongAbsence = 5s, kHoldAfterAbsence = 1500ms, kHoldAfterLoss
 constexpr Duration kShortAbsence = 1s;
 // One that comes late does so too. A long log is put back batch by batch, and each of those renews the hold.
 constexpr Duration kHoldAfterBatch = 500ms;
+constexpr Duration kProbeInHold = kShortAbsence / 4;
 constexpr Duration kPause = 100ms, kWarnAfter = 5s;
 
 class EtcdLog final : public EventLog {
@@ -70,6 +71,7 @@ class EtcdLog final : public EventLog {
         undo_deletion();
         send_batch();
         read_head();
+        keep_in_touch();
         answer();
         etcd_.wait(time_to_spare());
       } catch (const EtcdError& error) {
@@ -179,9 +181,8 @@ class EtcdLog final : public EventLog {
   bool is_long_away() const { return options_.may_go_back && Clock::now() - last_contact_ > kLongAbsence; }
   bool has_lost_watch() const { return options_.may_go_back && expects_watch_ && !etcd_.is_watching(); }
   void hold(Duration time) { hold_until_ = std::max(hold_until_, Clock::now() + time); }
-  bool may_act() const {
-    return !is_in_doubt_ && !is_ending_ && Clock::now() >= hold_until_ && !is_long_away() && !has_lost_watch();
-  }
+  bool is_in_step() const { return !is_in_doubt_ && !is_ending_ && !is_long_away() && !has_lost_watch(); }
+  bool may_act() const { return Clock::now() >= hold_until_ && is_in_step(); }
 
   void deliver(const std::vector<EtcdClient::Entry>& entries, std::int64_t up_to = 0) {
     std::vector<Event> events;
@@ -260,6 +261,13 @@ class EtcdLog final : public EventLog {
     if (std::exchange(warned_, false)) logger_->warn("etcd answers again");
   }
 
+  // A hold must not pass for an absence, which would begin the next one. A cut during a hold still counts.
+  void keep_in_touch() {
+    if (Clock::now() >= hold_until_ || Clock::now() < last_contact_ + kProbeInHold || !is_in_step()) return;
+    etcd_.get(run_.head());
+    last_contact_ = Clock::now();
+  }
+
   void answer() {
     for (; !readings_.empty() && readings_.front().revision <= history_.revision(); readings_.pop_front())
       for (Instant asked : readings_.front().questions) listener_.on_confirmed(asked);
@@ -277,6 +285,7 @@ class EtcdLog final : public EventLog {
     const std::lock_guard lock(mutex_);
     if ((batch_.empty() ? !unsent_.empty() : !is_batch_sent_) && !is_ending_) until = std::min(until, next_send_);
     until = std::max(until, hold_until_);
+    if (Clock::now() < hold_until_ && is_in_step()) until = std::min(until, last_contact_ + kProbeInHold);
     if (!etcd_.is_watching()) until = std::min(until, next_watch_);
     return std::max<Duration>(until - Clock::now(), 0s);
   }

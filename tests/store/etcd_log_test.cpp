@@ -220,6 +220,39 @@ TEST(AnEtcdThatMayHaveRestarted, GetsNoEventUntilOthersCouldPutItsLogBack) {
   client.await_size(1);
 }
 
+// A client that comes late begins with a hold of 3 s.
+class AHold : public testing::Test {
+ protected:
+  EtcdCluster etcd{1};
+  const EtcdRun run = meet(etcd.access(), {.job = "job", .limit = 1min}).run;
+  Relay relay{etcd.access().urls[0]};
+  Recorder client{[this](EventLog::Listener listener) {
+    return make_etcd_log({.access = {.urls = {relay.url()}}, .run = run, .comes_late = true}, listener);
+  }};
+};
+
+TEST_F(AHold, EndsThoughTheWatchKeepsBreaking) {
+  client->append(numbered(0, 0));
+  for (int breaks = 0; breaks < 16 && client.size() == 0; ++breaks) {
+    std::this_thread::sleep_for(1250ms);
+    relay.hang_up();
+  }
+  EXPECT_EQ(client.size(), 1u);
+}
+
+TEST_F(AHold, DoesNotHideACut) {
+  await("a connection beside the watch", [&] { return relay.links() >= 2; });
+  std::this_thread::sleep_for(1s);
+  relay.cut();
+  client->append(numbered(0, 0));
+  std::this_thread::sleep_for(2300ms);
+  const Instant healed = Clock::now();
+  relay.heal();
+  EtcdClient reader(etcd.access(), 0);
+  await("the batch", [&] { return reader.list(run.log()).entries.size() == 2; });
+  EXPECT_GE((Clock::now() - healed) / 1ms, 1500);
+}
+
 // The log is never quiet for long, but nothing in it is being put back.
 TEST_F(EtcdLog, NewsDoesNotHoldBackAClientThatComesLate) {
   Recorder late([&](EventLog::Listener listener) {

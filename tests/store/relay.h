@@ -29,6 +29,14 @@ class Relay {
     const std::lock_guard lock(mutex_);
     is_cut_ = false;
   }
+  void hang_up() {  // Unlike a cut, this is noticed at once.
+    const std::lock_guard lock(mutex_);
+    links_.clear();
+  }
+  std::size_t links() {
+    const std::lock_guard lock(mutex_);
+    return links_.size();
+  }
 
  private:
   struct Link {
