@@ -1,12 +1,13 @@
 # A rejoin gave a machine two launchers, and one ended the last copies
 
-**How it showed.** Two testers found it in their attacks on [an earlier fix](restarted_agent_deposes_replacement.md), which caused it. One
-of a machine's two nodes crashed, and `--rejoin` brought it back while the first launcher still ran the other. Then the other machine
+**How it showed.** [An earlier fix](restarted_agent_deposes_replacement.md) caused two bugs. The tester who attacked that fix found the first.
+One of a machine's two nodes crashed, and `--rejoin` brought it back while the first launcher still ran the other. Then the other machine
 crashed. The new launcher found that "no other machine answers" and ended its agent. If the first node was paused meanwhile, fenced memory
 was lost.
 
-A `--rejoin` for a healthy machine also spoke for it. A job that had succeeded ended with "no rank survived", `ferry status` showed the idle
-agent, `ferry drain` hung, and the log left a healthy etcd.
+A tester of the operator's tools found the second: a `--rejoin` for a healthy machine spoke for it. A job that had succeeded ended with
+"no rank survived", `ferry status` showed the idle agent, and the log left a healthy etcd. The tester who attacked the fix reported this bug
+too, and saw `ferry drain` hang.
 
 **Cause.** That fix let a `--rejoin` stand by for an agent that answers. But the roster, the farewells, the meeting and the contacts for
 observers all know one launcher for each machine, and a launcher without ranks assumes that its machine has none.
@@ -31,4 +32,5 @@ the job, as it does once any other machine has written there.
 The three tests above fail without the fix, and passed three times on two cores. Of the others that changed,
 `Machines.OneThatRejoinsLetsTheOthersPutBackWhatEtcdHasLost` still fails without its own fix, and the one of `FolderMeeting` only gained a
 check. `Folder.ALauncherThatStandsByDoesNotOutliveTheJob` is less strict: it no longer has a launcher whose agent waits to join, which two
-rejoins at once can still produce. In four real jobs such a launcher did exit when the other machines died.
+rejoins at once can still produce. In four real jobs such a launcher did exit when the other machines died. That case now has a test of its
+own, `Folder.ALauncherWhoseAgentWaitsToJoinDoesNotOutliveTheJob`, which fails if such a launcher does not look for the others.

@@ -342,6 +342,26 @@ TEST_F(Folder, ALauncherThatStandsByDoesNotOutliveTheJob) {
   machines[1].expect_end(1, "what became of the job is not known");
 }
 
+// Two rejoin at once. The script holds up the agent of the first, whose launcher has already found the place free.
+TEST_F(Folder, ALauncherWhoseAgentWaitsToJoinDoesNotOutliveTheJob) {
+  count = 2, has_etcd = true;
+  const Scratch scratch;
+  const std::string script = scratch.write(
+      "agent", fmt::format("#!/bin/sh\n: >{0}\nwhile test -e {0}; do sleep 0.02; done\nexec {1}\n", scratch / "hold",
+                           (fs::path(FERRY_PROGRAM).parent_path() / "ferry-agent").string()));
+  fs::permissions(script, fs::perms::owner_all);
+  start_all("--survive", kQuick);
+  machines[1].signal(SIGKILL);
+  machines[0].await_output("node 1 has been expelled");
+  Launcher& late = start(1, "--survive --rejoin", kQuick + "FERRY_AGENT=" + script);
+  await("its agent", [&] { return fs::exists(scratch / "hold"); });
+  start(1, "--survive --rejoin", kQuick).node(0);
+  fs::remove(scratch / "hold");
+  late.await_output("another launcher");
+  for (int other : {0, 3}) machines[other].signal(SIGKILL);
+  late.expect_end(1, "what became of the job is not known");
+}
+
 // The script holds the agent up, as a pause or a cut would.
 TEST_F(Folder, ARestartedAgentThatComesLateWaitsWhileItsReplacementLives) {
   const Scratch scratch;
