@@ -77,6 +77,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Threads that kept calling held a failed rank in its job](busy_threads_keep_failed_rank.md)
 - [A block's catching up overwrote another thread's stores](catching_up_overwrites_a_store.md)
 - [A collective hung on damaged contents](collective_hangs_on_damaged_contents.md)
+- [A colon in the name of a control group hid its memory limit](colon_hides_memory_limit.md)
 - [`ferry status`, `metrics`, `info` and `bench` exited with 0 though their output was lost](commands_hide_lost_output.md)
 - [An error in a comparison took one rank out of `fill_tiles` alone](comparison_error_leaves_ranks_behind.md)
 - [`a[0] += 1` went ahead in a compiled operator or subscript](compiled_iadd_in_an_operator.md)
@@ -132,6 +133,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Forged resets ended launchers](forged_resets_end_launchers.md)
 - [Forgotten rejoin deletes meeting](forgotten_rejoin_deletes_meeting.md)
 - [A fork waited for the buffers' mutexes](fork_waits_for_buffers.md)
+- [A fork in a signal handler crashed a rank that was forking](fork_within_fork_crashes_rank.md)
 - [A forked child crashed under UCX](forked_child_crashes_under_ucx.md)
 - [Fortran gave a pointer that reached beyond its part](fortran_count_is_not_checked.md)
 - [A refused accumulate still stopped a Fortran pool](fortran_refused_accumulate_stops_task.md)

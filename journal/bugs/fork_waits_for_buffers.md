@@ -16,8 +16,8 @@ have run. If a mutex was held at the fork, the child does without that map: its 
 Stores in that time may be missed, as before. Handlers that were registered before ferry was loaded run in that time too.
 
 **Attack.** A tester who did not write it had two threads fork, with grandchildren, while two others allocated, got and freed, and on
-through `ferry_finalize`. In about 5,000 forks no copy was wrong. But the rank crashed, 5 times of 5, if a handler of `SIGCHLD` forked while
+through `ferry_finalize`. In about 5,000 forks no copy was wrong. But [the rank crashed](fork_within_fork_crashes_rank.md), 5 times of 5, if a handler of `SIGCHLD` forked while
 another fork of that thread was copying. With six threads that kept forking, an allocation and its free took up to 1.2 s. The fix also
 rewrote the reading of memory limits, so old and new were compared on 35 faked layouts. They differed on a path of over 1,024 bytes, on
 two odd forms of `/proc/meminfo`, and on control groups with a colon in their name. There the old code failed at the start, and the new
-saw no limit, so the OOM killer ended a real job. Both tests hang without the fix, and passed eight times on two cores.
+[saw no limit](colon_hides_memory_limit.md), so the OOM killer ended a real job. Both tests hang without the fix, and passed eight times on two cores.

@@ -186,6 +186,29 @@ TEST(Lifetime, ASignalHandlerMayForkWhileABufferIsAllocated) {
   EXPECT_OK(ferry_finalize());
 }
 
+// The copying of the buffer meets a closed page, and the signal is raised just then.
+TEST(Lifetime, ASignalHandlerMayForkWhileItsThreadIsForking) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "ThreadSanitizer starts a thread in each child, and reports that itself in a signal handler";
+#endif
+  static std::atomic<bool> had_a_copy = false;
+  EXPECT_OK(ferry_init());
+  make_buffer_of_fork();
+  const auto on_signal = std::signal(SIGUSR1, [](int) { had_a_copy = child_has_a_copy(); });
+  const auto on_fault = std::signal(SIGSEGV, [](int) {
+    std::signal(SIGSEGV, SIG_DFL);
+    mprotect(buffer_of_fork, 4096, PROT_READ | PROT_WRITE);
+    raise(SIGUSR1);
+  });
+  mprotect(buffer_of_fork, 4096, PROT_NONE);
+  EXPECT_TRUE(child_has_a_copy());
+  std::signal(SIGSEGV, on_fault);
+  std::signal(SIGUSR1, on_signal);
+  EXPECT_TRUE(had_a_copy);
+  EXPECT_OK(ferry_buffer_free(buffer_of_fork));
+  EXPECT_OK(ferry_finalize());
+}
+
 // Otherwise one of ferry's descriptors takes the free number, and the program prints into the node's memory.
 TEST(Lifetime, AProgramMayPrintToAStreamThatWasClosed) {
   for (const int closed : {STDOUT_FILENO, STDERR_FILENO}) {

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstring>
 #include <span>
 #include <thread>
@@ -55,6 +56,20 @@ struct Copies {
 };
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local Copies copies;
+[[gnu::tls_model("initial-exec")]] constinit thread_local sigset_t mask_before_fork{};
+
+// A thread has the copies of one fork at a time, so a handler that might fork must wait. Faults cannot.
+void hold_signals() {
+  sigset_t held;
+  sigfillset(&held);
+  for (const int fault : {SIGSEGV, SIGBUS, SIGSYS}) sigdelset(&held, fault);
+  pthread_sigmask(SIG_BLOCK, &held, &mask_before_fork);
+}
+
+void end_fork() {
+  copies.drop();
+  pthread_sigmask(SIG_SETMASK, &mask_before_fork, nullptr);
+}
 
 }  // namespace
 
@@ -112,12 +127,13 @@ void SharedBuffers::copy_all() const {
 
 // The parent makes the copies, since it may change or free a buffer before the child has run.
 void SharedBuffers::before_fork() noexcept {
+  hold_signals();
   ++readers;
   if (const SharedBuffers* const self = current) self->copy_all();
   --readers;
 }
 
-void SharedBuffers::after_fork_in_parent() noexcept { copies.drop(); }
+void SharedBuffers::after_fork_in_parent() noexcept { end_fork(); }
 
 // A child that lacks a copy may still run another program. But it must not touch its parent's bytes.
 void SharedBuffers::after_fork_in_child() noexcept {
@@ -132,7 +148,7 @@ void SharedBuffers::after_fork_in_child() noexcept {
         mprotect(start, bytes, PROT_NONE);
     });
   }
-  copies.drop();
+  end_fork();
 }
 
 }  // namespace ferry

@@ -60,7 +60,8 @@ void for_each_limited_group(Visit visit) {
     const bool unified = line.starts_with("0::");
     if (!unified && line.find(":memory:") == line.npos) return;
     const std::string_view root = unified ? "/sys/fs/cgroup" : "/sys/fs/cgroup/memory";
-    for (std::string_view group = line.substr(line.rfind(':') + 1);; group = group.substr(0, group.rfind('/'))) {
+    const std::string_view own = line.substr(line.find(':', line.find(':') + 1) + 1);  // It may have colons too.
+    for (std::string_view group = own;; group = group.substr(0, group.rfind('/'))) {
       const auto number = [&](std::string_view name, std::string_view key, std::uint64_t otherwise) {
         return number_in({root, group, "/memory.", name}, key, otherwise);
       };
