@@ -347,6 +347,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A repeat with another local stride failed its pool](repeat_with_other_local_stride.md)
 - [The second drain of drain, undo, drain was dropped while etcd was down](repeated_event_dropped_in_outage.md)
 - [A replaced save stayed on the disk](replaced_save_stays_readable.md)
+- [A rank died after adding what it could not read, and the pool ended well](rerun_hides_missed_input.md)
 - [A firewall's resets and one crash ended the job](resets_cost_a_member_its_vote.md)
 - [A launcher kept empty agents running for a job that had vanished](restart_agents_never_ends.md)
 - [A replaced machine that came back deposed its replacement](restarted_agent_deposes_replacement.md)
@@ -408,6 +409,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A task passed over a get that found no room, and the pool ended well](task_adds_after_get_without_memory.md)
 - [A task added what it could not read](task_adds_what_it_could_not_read.md)
 - [A task went on without its lock, and the pool ended well](task_goes_on_without_its_lock.md)
+- [A task went on without a mutex that was lost, and the pool ended well](task_goes_on_without_lost_lock.md)
 - [A task kept its mutex, and the pool never ended](task_keeps_mutex_and_pool_never_ends.md)
 - [A task passed over the refused end of an access, and its stores never arrived](task_leaves_access_unended.md)
 - [On one node, a stopped rank got a task's other accumulates refused](task_refused_behind_stopped_rank.md)

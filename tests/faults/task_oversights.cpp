@@ -85,6 +85,29 @@ TEST_F(TaskWithLostInput, FailsItsPoolThoughItsRankThenDies) {
   expect_end(job, FERRY_ERR_LOST, sum, 1);
 }
 
+TEST_F(TaskWithLostInput, FailsItsPoolThoughItsRankDiesInItAndTheNextRunHasTheInput) {
+  begin_task();
+  job.on(2, [sum = sum, input = input] {
+    EXPECT_EQ(get_word(input), FERRY_ERR_LOST);
+    EXPECT_OK(add(sum, 1));
+    flush(0);
+  });
+  job.crash_rank(2);
+  job.on_all([sum = sum] {
+    while (next()) EXPECT_OK(add(sum, 5));
+  });
+  expect_end(job, FERRY_ERR_LOST, sum, 1);
+}
+
+TEST_F(TaskWithLostInput, FailsItsPoolIfThatIsItsMutex) {
+  begin_task();
+  job.on(2, [sum = sum, input = input] {
+    EXPECT_EQ(ferry_lock(input), FERRY_ERR_LOST);
+    EXPECT_OK(add(sum, 1));
+  });
+  expect_end(job, FERRY_ERR_LOST, sum, 1);
+}
+
 // ---- No room ----
 
 ferry_status without_heap(auto call) {

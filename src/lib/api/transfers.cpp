@@ -373,7 +373,7 @@ ferry_status ferry_lock(ferry_address mutex) {
     const Status status = find_word(client, mutex, 8, target);
     const auto name = [&] { return name_of(mutex); };
     const auto lock = [&] { return client.mutexes.lock(target, mutex.offset); };
-    return status != FERRY_OK ? status : Lapses::mine().watch(name, lock);
+    return status != FERRY_OK ? status : Oversights::mine().note_read(Lapses::mine().watch(name, lock));
   });
 }
 

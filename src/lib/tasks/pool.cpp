@@ -62,6 +62,9 @@ Status Pool::accumulate(PartialSums* sums, const Write& write, const Patch& patc
   if (me == nullptr || me->step != Worker::running)
     return explain(FERRY_ERR_STATE, "the segment is an output of a pool, and this thread has no task");
   if (!review_run()) return FERRY_OK;  // The next run makes this call again.
+  if (Oversights::mine().lacks_input()) [[unlikely]] {
+    if (const Status status = record_missed_input()) return Lapses::mine().must_not_fail(status);
+  }
   Silence::keep_timeout();
   const Status status = Lapses::mine().must_not_fail(me->attempt->accumulate(sums, write, patch));
   if (status != FERRY_ERR_TASK) return status;
@@ -207,6 +210,15 @@ Status Pool::finish(Worker& me) {
   if (const Status status = record(missed_input_, missed_input_is_recorded_, kMissedInputOffset, lock)) return status;
   me.step = may_claim() && me.attempt->matches_earlier_runs() ? Worker::claiming : Worker::releasing;
   return FERRY_OK;
+}
+
+// A term that has been added stays, even if this rank dies and another run has the input. So the record comes first.
+Status Pool::record_missed_input() {
+  std::unique_lock lock(mutex_);
+  Status status = record(true, missed_input_is_recorded_, kMissedInputOffset, lock);
+  if (lock) lock.unlock();
+  if (status == FERRY_OK) status = rma_.flusher.settle();
+  return status == FERRY_ERR_TIMEOUT ? FERRY_ERR_UNREACHABLE : status;
 }
 
 Status Pool::record(bool fact, bool& is_recorded, std::uint64_t offset, std::unique_lock<std::mutex>& lock) {

@@ -82,6 +82,7 @@ class Pool {
   bool review_run();
   Status rewind(Worker& me);
   Status finish(Worker& me);
+  Status record_missed_input();
   Status record(bool fact, bool& is_recorded, std::uint64_t offset, std::unique_lock<std::mutex>& lock);
   Status release(Worker& me);
   void start_attempt(Worker& me, Counted counted);
