@@ -26,6 +26,8 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A long put can tear a misaligned element](long_put_tears_misaligned_element.md)
 - [A job without a launcher is let in though it will run out of descriptors](mpi_job_outgrows_descriptors.md)
 - [A task's next call is taken for another try](next_call_is_taken_for_a_retry.md)
+- [A folder that is away and comes back older ends the job](old_folder_ends_job.md)
+- [An older folder hides an expulsion](old_folder_hides_expulsion.md)
 - [With FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
 - [A pause can have a task run again](pause_repeats_task.md)
 - [A Python block misses a write that was ordered outside ferry, if NumPy does not see the store](python_block_misses_write_behind_message.md)
@@ -254,7 +256,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [`np.add.at(np.asarray(a[...]), ...)` raised nothing](numpy_add_at_on_a_read.md)
 - [`np.add.at` on a kept `np.asarray(a)` was reported late](numpy_add_at_on_kept_copy.md)
 - [A success that was not etcd's crashed every launcher](odd_success_crashes_launchers.md)
-- [A folder that came back older ended the job, or took back a fenced write](old_folder_takes_back_fenced_write.md)
+- [A folder that came back older took back a fenced write](old_folder_takes_back_fenced_write.md)
 - [An old shadow overwrote a segment that had been reused](old_shadow_overwrites_reused_segment.md)
 - [A slow link was cleared by what it had carried before it slowed](old_traffic_clears_slow_node.md)
 - [One answer gave a held write another whole timeout](one_answer_restarts_timeout.md)
@@ -288,6 +290,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [What a program printed went into a save](printing_into_a_save.md)
 - [A test of packing failed now and then](probes_count_as_packed_data.md)
 - [A proxy's error crashed every launcher](proxys_error_crashes_launchers.md)
+- [An expelled machine put back its own history, and went on](put_back_makes_two_histories.md)
 - [A Python block whose memory was lost went on giving its old values](python_block_hides_a_loss.md)
 - [A Python block got wrong values when its segment was freed](python_block_is_fetched_while_freed.md)
 - [`Generator.permuted(tile, out=tile)` raised `TypeError`](python_block_is_refused_by_permuted.md)

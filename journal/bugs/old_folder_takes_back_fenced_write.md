@@ -1,4 +1,4 @@
-# A folder that came back older ended the job, or took back a fenced write
+# A folder that came back older took back a fenced write
 
 **How it showed.** A tester of the saves found both. A file server was away for 3 s and returned with an older disk, and a job of two healthy
 machines ended. In the second case one machine had been paused and expelled. The other saw the loss and ended. Then the first woke, found
@@ -11,11 +11,11 @@ job that ends removes first, the launcher puts back the rest as one batch (`stor
 10 s, so that one who knows more can add that. Such a batch may span the place of a file that was on its way, so a new batch counts only if
 the one before it is still there afterwards.
 
-A launcher that was out of touch cannot tell whether the job has ended in files that are lost too. It goes on only if no other machine has a
-node, or if the launcher of the next one that has is still tethered and accepts a new call. Otherwise it ends, as before.
+A launcher that was out of touch cannot tell whether others have gone on in files that are lost too. It puts back only if no other machine has a
+node. [A first attempt](put_back_makes_two_histories.md) allowed more.
 
-**What remains.** As [with etcd](etcd_comes_back_old_to_nobody.md), a machine that knows no more than the old folder cannot see the loss. It goes
-on if it looks before one who knows better has put the events back.
+**What remains.** So [the first case](old_folder_ends_job.md) is still open. And a machine that knows no more than the old folder
+[cannot see the loss](old_folder_hides_expulsion.md).
 
 **Test.** In `store.FolderLog`: `WhatAnOlderStateLacksIsPutBackByAnotherWriter` and the seven tests after it. In `launcher.Leaving`:
 `AnExpelledKeeperDoesNotGoOnFromAnOlderFolder` and `NorIfTheFolderIsThenRestored`. Nothing ran on a real NFS.

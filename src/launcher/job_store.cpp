@@ -79,6 +79,7 @@ std::unique_ptr<MovableLog> JobStore::make_backing(EventLog::Listener server) {
     const std::lock_guard lock(mutex_);
     news_.events.insert(news_.events.end(), events.begin(), events.end());
     received_ += events.size();
+    is_alone_ = false;
     digest_ = extended(digest_, events);
     if (may_use_folder_) history_.insert(history_.end(), events.begin(), events.end());
     wakeup_.signal();
@@ -178,30 +179,17 @@ void JobStore::tend_tethers(const View& view) {
   std::map<std::uint32_t, Endpoint> wanted;
   for (const Keeper& keeper : own_ ? own_->keepers(roster_) : std::vector<Keeper>())
     if (keeper.machine != plan_.machine) wanted[keeper.machine] = roster_.endpoint(keeper.machine);
-  std::optional<std::uint32_t> next;
+  bool is_alone = true;
   for (std::uint32_t step = 1; step < plan_.machines; ++step) {
     const std::uint32_t machine = (plan_.machine + step) % plan_.machines;
     if (!roster_.is_live(machine, view)) continue;
     wanted[machine] = roster_.endpoint(machine);
-    next = machine;
+    is_alone = false;
     break;
   }
   tethers_.tend(wanted, respondent_->contact());
   const std::lock_guard lock(mutex_);
-  is_alone_ = !next;
-  witness_ = next && tethers_.holds(*next) ? roster_.endpoint(*next) : Endpoint{};
-}
-
-// A tether misses the end of a launcher that was cut off just then, so that one must also accept a new call.
-bool JobStore::is_job_there() {
-  constexpr Duration kCallLimit = 5s;
-  std::unique_lock lock(mutex_);
-  if (is_alone_ || witness_ == Endpoint{}) return is_alone_;
-  const Probe call(witness_);
-  lock.unlock();
-  for (const Instant until = Clock::now() + kCallLimit; call.is_unanswered() && Clock::now() < until;)
-    std::this_thread::sleep_for(10ms);
-  return call.was_accepted();
+  is_alone_ = is_alone && news_.events.empty();
 }
 
 bool JobStore::is_tethered_to_others(const View& view) const {
@@ -260,7 +248,7 @@ std::unique_ptr<EventLog> JobStore::open_folder(bool is_keeper, EventLog::Listen
   if (!is_keeper) options.look_every = std::max<Duration>(options.look_every, kLookPerMachine * plan_.machines);
   options.history = history_;
   options.shared_up_to = shared_up_to_;
-  options.is_job_there = std::bind_front(&JobStore::is_job_there, this);
+  options.is_alone = [this] { return is_alone_.load(); };
   options.is_keeper_there = [this] { return is_keeper_there_.load(); };
   options.on_end = [this](FolderLogOptions::End end) {
     const std::lock_guard lock(mutex_);

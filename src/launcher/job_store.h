@@ -71,7 +71,6 @@ class JobStore {
   std::unique_ptr<EventLog> connect_to_keeper(EventLog::Listener listener);
   std::unique_ptr<EventLog> open_folder(bool is_keeper, EventLog::Listener listener);
   std::unique_ptr<EventLog> keep(EventLog::Listener listener);
-  bool is_job_there();  // For the folder's thread, which it may hold up.
   std::uint32_t moves() const { return own_ ? own_->moves() : 0; }
   Endpoint port_after_agents(std::uint32_t index) const;
 
@@ -110,8 +109,7 @@ class JobStore {
 
   std::mutex mutex_;
   News news_;
-  bool is_alone_ = false;  // No other machine has a node.
-  Endpoint witness_;       // The launcher of one that has, if it is not known to have ended.
+  std::atomic<bool> is_alone_ = false;  // No other machine has a node, after all events that have been received.
   const Wakeup wakeup_;
 
   MovableLog* log_ = nullptr;  // Owned by the server.

@@ -48,7 +48,7 @@ class FolderLog final : public EventLog {
         std::ranges::copy(std::exchange(asked_, {}), std::back_inserter(questions));
       }
       bool is_current =
-          place_ == Place::folder && catch_up() && is_hold_over() && (write_all() || may_refuse_everybody());
+          place_ == Place::folder && catch_up() && sure_at_ >= held_until_ && (write_all() || may_refuse_everybody());
       if (place_ == Place::memory) is_current = is_closed_ || close_old_log();
       if (is_current && place_ == Place::memory && !unwritten_.empty())
         listener_.on_events(std::exchange(unwritten_, {}));
@@ -129,7 +129,8 @@ class FolderLog final : public EventLog {
     if (!(is_keeper_in_doubt() || is_shared()) || next_ == 0 || history_.size() != next_) return on_removal();
     if (extended({}, std::span(history_).first(left.end())) != left.digest) return end_with_folder();
     if (const int error = files_.find_call()) return error == ENOENT ? on_removal() : on_trouble(error);
-    was_away_for_loss_ |= !last_ || is_away();
+    // While this machine was away, others may have gone on without it, in files that are lost too.
+    if ((!last_ || is_away()) && !options_.is_alone()) return on_removal();
     const LogBatch lost{left.end(), {history_.begin() + left.end(), history_.end()}, digest_, !is_shared()};
     const int error = files_.add(lost);
     if (error == 0) {
@@ -139,13 +140,6 @@ class FolderLog final : public EventLog {
       on_refusal(error);
     }
     return false;
-  }
-
-  // While this machine was away, the others may have finished the job in files that are lost too.
-  bool is_hold_over() {
-    if (sure_at_ < held_until_) return false;
-    if (!std::exchange(was_away_for_loss_, false)) return true;
-    return options_.is_job_there() ? false : end_with_folder();  // The question takes time, so a new look follows.
   }
 
   bool is_away() const { return Clock::now() - sure_at_ >= kShortAbsence; }
@@ -260,8 +254,7 @@ class FolderLog final : public EventLog {
   std::vector<Event> unwritten_;
   std::optional<std::uint64_t> refused_at_;  // The place where the folder began to refuse those.
   Instant sure_at_ = options_.sure_at;
-  Instant held_until_{};  // Nothing is written or confirmed before a look that has begun after this.
-  bool was_away_for_loss_ = false;
+  Instant held_until_{};            // Nothing is written or confirmed before a look that has begun after this.
   bool has_other_writers_ = false;  // Than a keeper.
   bool is_closed_ = false, has_warned_ = false;
 

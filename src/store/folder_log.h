@@ -5,7 +5,8 @@
 // may append side by side. Nobody hears of an event before its file is on the disk and has that name.
 // Each also has a digest of the log so far, so nobody goes on from a history that is not its own.
 //
-// A folder may come back in an older state. What it has lost is then put back as one batch, by whoever has it.
+// A folder may come back in an older state. What it has lost is then put back as one batch, by a launcher that
+// has been in touch with it all along, or whose machine is the last.
 //
 // A closing batch is the last. With it a keeper that cannot write says that the log goes on in its memory alone.
 #pragma once
@@ -34,7 +35,7 @@ struct FolderLogOptions {
   Duration hold_after_loss = 10s;
 
   std::function<bool()> is_keeper_there = [] { return false; };  // If not, a folder that fails is waited for.
-  std::function<bool()> is_job_there = [] { return false; };     // It has not ended without this machine.
+  std::function<bool()> is_alone = [] { return false; };  // No other machine has a node, so none can have gone on.
 
   enum class End {
     ask_keeper,  // The folder does not have the log. The keeper may.

@@ -514,6 +514,29 @@ TEST_F(Leaving, AnExpelledKeeperDoesNotGoOnFromAnOlderFolder) {
   expect_success_on({1});
 }
 
+// The keeper knows more than that backup. The other launcher's port accepts calls all the while.
+TEST_F(Leaving, NorIfItSeesTheLossFirst) {
+  start_all(2, "FERRY_LEASE=2s FERRY_EXPEL=4s");
+  const fs::path run = *fs::directory_iterator(shared / fmt::format(".ferry-{}", geteuid()));
+  machines[0].signal_node(0, SIGSTOP);
+  machines[0].signal(SIGSTOP);
+  const fs::path backup = shared / "backup";
+  fs::create_directory(backup);
+  for (const char* name : {".call", ".log-0"}) fs::copy(run / name, backup / name);
+  machines[1].await_output("node 0 has been expelled");
+  machines[1].signal(SIGSTOP);
+  await("its pause",
+        [&] { return read_file(fmt::format("/proc/{}/stat", machines[1].pid())).find(") T ") != std::string::npos; });
+  ASSERT_EQ(renameat2(AT_FDCWD, backup.c_str(), AT_FDCWD, run.c_str(), RENAME_EXCHANGE), 0);
+  machines[0].signal(SIGCONT);
+  machines[0].expect_end(1, "it has ended without this machine");
+  EXPECT_THAT(machines[0].output(), Not(HasSubstr("have been put back")));
+  machines[1].signal(SIGCONT);
+  program.finish();
+  machines[1].wait();
+  fs::remove_all(run);
+}
+
 TEST_F(Leaving, AKeeperThatHasLeftTheFolderYieldsToAMachineThatWentOnThere) {
   start_all(2, "FERRY_LEASE=2s FERRY_EXPEL=4s");
   const fs::path run = *fs::directory_iterator(shared / fmt::format(".ferry-{}", geteuid()));

@@ -63,7 +63,8 @@ class FolderLog : public testing::Test {
     keeper.confirm();
     for (std::uint32_t i = 0; i < 3; ++i) keeper->append(numbered(0, i)), keeper.await_size(3 + i);
   }
-  // Makes a log of five events, of which the folder keeps only the past. Returns what their writer knows.
+  // Makes a log of five events, of which the folder keeps only the past. Returns what their writer knows,
+  // which has been away since, on the last machine.
   FolderLogOptions lose_three(bool is_keeper) {
     scratch.write("run/.call", "");
     Recorder(client({.past = past, .is_keeper = true})).confirm();
@@ -77,7 +78,7 @@ class FolderLog : public testing::Test {
     options.known = 5;
     options.digest = extended({}, options.history);
     options.sure_at = Clock::now() - 1min;
-    options.is_job_there = [] { return true; };
+    options.is_alone = [] { return true; };
     return options;
   }
   // In one step for those who look.
@@ -226,7 +227,7 @@ TEST_F(FolderLog, AnOlderStateIsClosedWhereItEnds) {
 TEST_F(FolderLog, WhatAnOlderStateLacksIsPutBackByAnotherWriter) {
   scratch.write("run/.call", "");
   Recorder(client({.past = past, .is_keeper = true})).confirm();
-  Recorder other(client({.is_job_there = [] { return true; }}));
+  Recorder other(client({}));
   write_three(other);
   go_back();
   expect_to_go_on(other);
@@ -259,8 +260,9 @@ TEST_F(FolderLog, OneWhoPutsBackLessWaitsForOneWhoHasMore) {
 
 TEST_F(FolderLog, AJobThatMayHaveEndedIsNotRevived) {
   FolderLogOptions options = lose_three(true);
-  options.is_job_there = [] { return false; };
+  options.is_alone = [] { return false; };
   expect_to_end(options);
+  EXPECT_FALSE(fs::exists(folder / ".log-2"));  // That would hide the loss from the next one who wakes.
 }
 
 TEST_F(FolderLog, NorIsOneThatIsBeingRemoved) {
