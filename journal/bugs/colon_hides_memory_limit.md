@@ -10,3 +10,8 @@ beyond the limit was not refused, and the kernel killed the agent.
 **Test.** `InAControlGroup.WithColonsInItsNameTheLimitIsSeen`.
 
 **Cost.** None.
+
+**Attack.** A tester who did not write it reran the script in a real control group, and tried twelve faked layouts of both versions, with colons
+in the group's name, in an ancestor's, at the end, and around the word `memory`. The limit was seen in all. It is not seen if version 1 mounts
+`memory` together with another controller, which the old code did not look for either. The test fails without the fix, and passed six times on
+two cores. Builds with sanitizers leave it out.

@@ -13,3 +13,9 @@ A real cut makes those reads fail, so it still counts.
 **Test.** `AHold.EndsThoughTheWatchKeepsBreaking` and `AHold.DoesNotHideACut`.
 
 **Cost.** Four small reads a second from each machine that is holding back.
+
+**Attack.** A tester who did not write it reran the script, and five variants of its proxy: silences of 0.6, 1.05 and 1.45 s, an end to every
+connection after 1.2 s, and requests that came 0.2 s late. The mirror took over each time. In three more jobs a machine was cut off 0.2 to 1.2 s
+after a long pause, while etcd came back with an old disk. All went on with every fenced word. Both tests passed six times on two cores, and the
+first fails without the fix. The second passes without it, and also if the client only claims to be in touch and reads nothing, so no test
+shows that the read is needed.

@@ -34,3 +34,4 @@ The three tests above fail without the fix, and passed three times on two cores.
 check. `Folder.ALauncherThatStandsByDoesNotOutliveTheJob` is less strict: it no longer has a launcher whose agent waits to join, which two
 rejoins at once can still produce. In four real jobs such a launcher did exit when the other machines died. That case now has a test of its
 own, `Folder.ALauncherWhoseAgentWaitsToJoinDoesNotOutliveTheJob`, which fails if such a launcher does not look for the others.
+Another tester confirmed that, with a change that the less strict test lets pass. Both passed six times on two cores.
