@@ -134,6 +134,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A firewall's reset ended an agent that others needed](forged_reset_ends_agent.md)
 - [Forged resets ended launchers](forged_resets_end_launchers.md)
 - [Forgotten rejoin deletes meeting](forgotten_rejoin_deletes_meeting.md)
+- [A fork hung in a program that stops its threads with signals](fork_deadlocks_with_collector.md)
 - [A fork waited for the buffers' mutexes](fork_waits_for_buffers.md)
 - [A fork in a signal handler crashed a rank that was forking](fork_within_fork_crashes_rank.md)
 - [A forked child crashed under UCX](forked_child_crashes_under_ucx.md)
@@ -412,6 +413,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A task passed over a get that found no room, and the pool ended well](task_adds_after_get_without_memory.md)
 - [A task added what it could not read](task_adds_what_it_could_not_read.md)
 - [A task went on without its lock, and the pool ended well](task_goes_on_without_its_lock.md)
+- [A task went on without a mutex that lay in a spoilt block](task_goes_on_without_lock_in_lost_block.md)
 - [A task went on without a mutex that was lost, and the pool ended well](task_goes_on_without_lost_lock.md)
 - [A task kept its mutex, and the pool never ended](task_keeps_mutex_and_pool_never_ends.md)
 - [A task passed over the refused end of an access, and its stores never arrived](task_leaves_access_unended.md)

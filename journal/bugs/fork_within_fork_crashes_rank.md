@@ -5,7 +5,7 @@ of `SIGCHLD` forked their replacements. The rank died of `SIGSEGV`.
 
 **Cause.** The inner fork took and cleared the thread's list of copies, which the outer one was still filling.
 
-**Fix.** The thread's signals are blocked from the beginning of a fork to its end, but for those of faults.
+**Fix.** The thread's signals are blocked within ferry's handlers, and each depth of fork has its own copies. To block them for the whole fork [could hang](fork_deadlocks_with_collector.md).
 
 **Test.** `Lifetime.ASignalHandlerMayForkWhileItsThreadIsForking`.
 

@@ -209,6 +209,29 @@ TEST(Lifetime, ASignalHandlerMayForkWhileItsThreadIsForking) {
   EXPECT_OK(ferry_finalize());
 }
 
+// A collector stops threads with a signal, and may hold a lock of malloc's, which the fork takes, until they answer.
+// This handler is older than ferry's, so it runs where the fork would wait for that lock.
+std::atomic<bool> signal_was_blocked_in_fork = false;
+void watch_mask_in_forks(int, char**, char**) {
+  const auto look = [] {
+    sigset_t mask;
+    pthread_sigmask(SIG_SETMASK, nullptr, &mask);
+    signal_was_blocked_in_fork = sigismember(&mask, SIGUSR2) == 1;
+  };
+  pthread_atfork(look, nullptr, nullptr);
+}
+[[gnu::used, gnu::section(".preinit_array")]] const auto kBeforeLibraries = watch_mask_in_forks;
+
+TEST(Lifetime, AThreadAnswersSignalsWhileItsForkWaits) {
+  EXPECT_OK(ferry_init());
+  make_buffer_of_fork();
+  signal_was_blocked_in_fork = true;
+  EXPECT_TRUE(child_has_a_copy());
+  EXPECT_FALSE(signal_was_blocked_in_fork);
+  EXPECT_OK(ferry_buffer_free(buffer_of_fork));
+  EXPECT_OK(ferry_finalize());
+}
+
 // Otherwise one of ferry's descriptors takes the free number, and the program prints into the node's memory.
 TEST(Lifetime, AProgramMayPrintToAStreamThatWasClosed) {
   for (const int closed : {STDOUT_FILENO, STDERR_FILENO}) {

@@ -263,6 +263,25 @@ TEST(Phase, LostPartialSumsSpoilTheirBlocks) {
   });
 }
 
+TEST(Phase, ATaskThatPassesOverAMutexInASpoiltBlockFailsItsPool) {
+  Job job(ring(5, 1));
+  const ferry_segment segment = job.allocate(kPart);
+  job.on_all([=] { begin(segment), contribute(segment, 0); });
+  job.pause_node(2);  // So that it cannot hand node 1's memory on.
+  job.crash_node(1);
+  job.crash_node(2);
+  job.on_all([=] {
+    EXPECT_STATUS(end(segment), FERRY_ERR_LOST);
+    ferry_segment sums;
+    ferry_tasks pool;
+    ASSERT_PRED1(is_done, patiently([&] { return ferry_alloc(8, nullptr, &sums); }));
+    ASSERT_PRED1(is_done, patiently([&] { return ferry_tasks_begin(1, &sums, 1, &pool); }));
+    for (int64_t task; patiently([&] { return ferry_tasks_next(pool, &task); }) == FERRY_OK && task >= 0;)
+      EXPECT_EQ(ferry_lock({segment, 4, 0}), FERRY_ERR_LOST);
+    EXPECT_STATUS(patiently([&] { return ferry_tasks_end(pool); }), FERRY_ERR_LOST);
+  });
+}
+
 TEST(Phase, LostPartialSumsSpoilNoOtherBlock) {
   Job job(ring(5, 1));
   const ferry_segment segment = job.allocate(3 * kBlock);

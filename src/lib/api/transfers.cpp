@@ -368,13 +368,14 @@ ferry_status ferry_compare_swap(ferry_address at, ferry_type type, int64_t expec
 }
 
 ferry_status ferry_lock(ferry_address mutex) {
-  return on_mutex(__func__, mutex, [&](Client& client) {
+  const Status outcome = on_mutex(__func__, mutex, [&](Client& client) {
     Target target;
     const Status status = find_word(client, mutex, 8, target);
     const auto name = [&] { return name_of(mutex); };
     const auto lock = [&] { return client.mutexes.lock(target, mutex.offset); };
-    return status != FERRY_OK ? status : Oversights::mine().note_read(Lapses::mine().watch(name, lock));
+    return status != FERRY_OK ? status : Lapses::mine().watch(name, lock);
   });
+  return Oversights::mine().note_read(outcome);
 }
 
 ferry_status ferry_unlock(ferry_address mutex) {

@@ -55,21 +55,34 @@ struct Copies {
   }
 };
 
-[[gnu::tls_model("initial-exec")]] constinit thread_local Copies copies;
-[[gnu::tls_model("initial-exec")]] constinit thread_local sigset_t mask_before_fork{};
+// A signal handler may fork between the handlers of another fork, so each depth has its own. Deeper ones get none.
+constexpr int kDeepestFork = 3;
+[[gnu::tls_model("initial-exec")]] constinit thread_local Copies copies_by_depth[kDeepestFork + 1];
+[[gnu::tls_model("initial-exec")]] constinit thread_local int forks_under_way = 0;
 
-// A thread has the copies of one fork at a time, so a handler that might fork must wait. Faults cannot.
-void hold_signals() {
-  sigset_t held;
-  sigfillset(&held);
-  for (const int fault : {SIGSEGV, SIGBUS, SIGSYS}) sigdelset(&held, fault);
-  pthread_sigmask(SIG_BLOCK, &held, &mask_before_fork);
-}
+Copies& innermost_copies() { return copies_by_depth[std::min(forks_under_way - 1, kDeepestFork)]; }
 
 void end_fork() {
-  copies.drop();
-  pthread_sigmask(SIG_SETMASK, &mask_before_fork, nullptr);
+  innermost_copies().drop();
+  --forks_under_way;
 }
+
+// So that no handler forks within ours. They wait for nobody, so no signal is kept waiting for long. Faults cannot
+// wait.
+class HeldSignals {
+ public:
+  HeldSignals() {
+    sigset_t held;
+    sigfillset(&held);
+    for (const int fault : {SIGSEGV, SIGBUS, SIGSYS}) sigdelset(&held, fault);
+    pthread_sigmask(SIG_BLOCK, &held, &before_);
+  }
+  HeldSignals(const HeldSignals&) = delete;
+  ~HeldSignals() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+
+ private:
+  sigset_t before_;
+};
 
 }  // namespace
 
@@ -117,29 +130,35 @@ void SharedBuffers::make_private(std::byte* start, std::size_t bytes) {
 void SharedBuffers::copy_all() const {
   std::size_t total = 0;
   for_each([&](std::byte*, std::size_t bytes) { total += bytes; });
-  if (total == 0 || !can_spare(total)) return;
+  if (total == 0 || forks_under_way > kDeepestFork || !can_spare(total)) return;
+  Copies& copies = innermost_copies();
   copies.room = bytes_ever_used_ / kPageBytes;  // Other threads may list more meanwhile.
   copies.first = static_cast<Copy*>(map_private(copies.room * sizeof(Copy)));
-  for_each([](std::byte* start, std::size_t bytes) {
+  for_each([&](std::byte* start, std::size_t bytes) {
     if (copies.first && copies.count < copies.room) copies.first[copies.count++] = Copy::of(start, bytes);
   });
 }
 
 // The parent makes the copies, since it may change or free a buffer before the child has run.
 void SharedBuffers::before_fork() noexcept {
-  hold_signals();
+  const HeldSignals held;
+  ++forks_under_way;
   ++readers;
   if (const SharedBuffers* const self = current) self->copy_all();
   --readers;
 }
 
-void SharedBuffers::after_fork_in_parent() noexcept { end_fork(); }
+void SharedBuffers::after_fork_in_parent() noexcept {
+  const HeldSignals held;
+  end_fork();
+}
 
 // A child that lacks a copy may still run another program. But it must not touch its parent's bytes.
 void SharedBuffers::after_fork_in_child() noexcept {
+  const HeldSignals held;
   readers = 0;
   if (const SharedBuffers* const self = current.exchange(nullptr)) {
-    const std::span all(copies.first, copies.count);
+    const std::span all(innermost_copies().first, innermost_copies().count);
     self->for_each([&](std::byte* start, std::size_t bytes) {
       const auto copy = std::ranges::lower_bound(all, start, {}, &Copy::start);
       if (copy != all.end() && copy->start == start && copy->bytes == bytes && copy->put_in_place())
