@@ -285,8 +285,9 @@ int ferry_rank_failed(int rank); /* as of the last collective */
  *
  * If a task's read times out, as one of unmirrored memory can, or its thread passes over a write, lock or unlock that
  * gave FERRY_ERR_UNREACHABLE, the run adds nothing more, and ferry_tasks_next hands it the same task again. Not so
- * without outputs. So it is after FERRY_ERR_NO_MEMORY, in up to three runs; and after a read or lock of lost memory, the end
- * gives FERRY_ERR_LOST. A task that deals with those two itself says so by calling ferry_last_error before it adds.
+ * without outputs. So it is after FERRY_ERR_NO_MEMORY, in up to three runs; and after a read or lock of lost memory,
+ * the end gives FERRY_ERR_LOST. A task that deals with those two itself says so by calling ferry_last_error before it
+ * adds.
  *
  * Any number of threads may call ferry_tasks_next at once, and each gets tasks of its own. One pool is open at a time,
  * and no rank may enter another collective between its first ferry_tasks_next and ferry_tasks_end. */

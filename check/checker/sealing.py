@@ -10,6 +10,7 @@ from .history import NEVER, SECOND, TIMED_OUT, History, Violation, group
 
 SCHEDULING = 0.5 * SECOND
 PROMPT = 0.15 * SECOND + SCHEDULING
+HELD = 1.9 * SECOND  # After an outage of etcd a machine needs 0.4 s to notice its end, and then waits 1.5 s.
 
 
 def check(history: History):
@@ -46,7 +47,8 @@ def check_prompt(history: History):
         stalls = [stall for stall in history.notes["stall"] if history.node_of[stall["rank"]] not in fault.nodes]
         until = min(fault.struck + history.settings.lease, fault.healed) - PROMPT / 2
         allowed = _allowed(gets, fault)
-        for get in (get for get in slow if allowed < get.end - get.start):
+        back = max((f.healed + HELD for f in history.faults if f.kind == "lose_etcd" and f.start < fault.start), default=0)
+        for get in (get for get in slow if allowed < get.end - max(get.start, back)):
             if fault.struck < get.start < until and history.node_of[get.rank] not in fault.nodes:
                 if not any(get.start - SECOND < stall["t"] and stall["from"] < get.start + allowed for stall in stalls):
                     yield Violation("sealed-prompt", "the other holder should have answered", (fault, get))

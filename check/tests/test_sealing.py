@@ -72,6 +72,13 @@ class EitherCopy(Story):
         self.rank_notes(2, "stall", 5, **{"from": 3.2e9})
         self.breaks()
 
+    def test_its_time_counts_from_when_the_machines_use_etcd_again(self):
+        self.fault("store", 1.2, 1.9, kind="lose_etcd")
+        self.get(0, 4.4)
+        self.breaks()
+        self.get(1, 4.5)
+        self.breaks("sealed-prompt")
+
     def test_or_was_slow_before(self):
         self.get(1, 4.7)
         self.call(2, "read", 2.5, 2.9, segment="sealed", block="tile-1", target=0)
