@@ -13,3 +13,10 @@ The exception is the last machine with a node: nobody else has memory to go on w
 **Test.** `launcher.Leaving.NorIfItSeesTheLossFirst` and `store.FolderLog.AJobThatMayHaveEndedIsNotRevived`.
 
 **Cost.** [A folder that is away and comes back older ends the job](old_folder_ends_job.md) again.
+
+**Attack.** A tester who did not write it reran both cases, which no longer show, and found two more that the code before the put-back does
+not have. A machine was paused for 1.1 s, which counts as being in touch, while two others took over its memory and fenced writes. They crashed
+as the folder went back. It put back a log without that failover, and read an overwritten value with `FERRY_OK`, in 4 runs of 4. If the others
+were only paused, its get waited. And the last machine with a node was paused while a launcher with `--rejoin` took its place and ended the job.
+From a restored folder it then went on with that job, though with no wrong value. The tests passed on two cores. That of the store fails without
+the fix, but no test of the store notices if only the check of the 2 s is left out. That of the launcher then did not end within a minute.
