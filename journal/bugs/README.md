@@ -22,6 +22,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Gets wait if a rank fails while one node of two is paused](gets_wait_after_failure_in_pause.md)
 - [Holders that were wrongly given up go on answering their own ranks](given_up_holders_go_on.md)
 - [If both holders lose power, the job waits for an operator](last_holders_lose_power.md)
+- [The last machine goes on with a job that a rejoiner has ended](last_machine_revives_ended_job.md)
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
 - [A long put can tear a misaligned element](long_put_tears_misaligned_element.md)
 - [A job without a launcher is let in though it will run out of descriptors](mpi_job_outgrows_descriptors.md)
