@@ -35,6 +35,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
 - [A read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
 - [A sealed get waits for etcd's election](sealed_get_waits_for_election.md)
+- [After a short pause, a machine puts back a log that lacks its own failover](short_pause_puts_back_too_little.md)
 - [Faults with only a short respite between them count as one](short_respite_joins_two_faults.md)
 - [A slow folder keeps the log in etcd until after the repair](slow_folder_keeps_log_in_etcd.md)
 - [A node whose clock had stood still answered a get with old bytes (K20)](stale_get_after_frozen_clock.md)
@@ -233,6 +234,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Many paused nodes used up a rank's buffers](many_paused_nodes_use_up_buffers.md)
 - [Under ulimit -d, a pause stopped the healthy agents of nodes with many ranks](many_ranks_exhaust_agent.md)
 - [Many readers never finished](many_readers_never_finish.md)
+- [A masked array got past the check of a group](masked_group_leaves_ranks_behind.md)
 - [A masked reply made a healthy link look damaged](masked_reply_damages_its_twin.md)
 - [A member of a job's etcd sometimes could not listen](member_finds_its_port_taken.md)
 - [A mended node was judged by an old reading, and by its references' full links](mended_node_tests_badly.md)
@@ -293,6 +295,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A test of packing failed now and then](probes_count_as_packed_data.md)
 - [A proxy's error crashed every launcher](proxys_error_crashes_launchers.md)
 - [An expelled machine put back its own history, and went on](put_back_makes_two_histories.md)
+- [One expelled machine's put-back let another revive an ended job](put_back_revives_ended_job.md)
 - [A Python block whose memory was lost went on giving its old values](python_block_hides_a_loss.md)
 - [A Python block got wrong values when its segment was freed](python_block_is_fetched_while_freed.md)
 - [`Generator.permuted(tile, out=tile)` raised `TypeError`](python_block_is_refused_by_permuted.md)
@@ -330,6 +333,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A global array that was assigned from its own tile got wrong values](python_tile_overwrites_its_source.md)
 - [`local_tiles()` waited for memory that it did not need](python_tiles_wait_for_needless_memory.md)
 - [A Python get that had timed out landed later, or passed for a write's timeout](python_timed_out_get_lands_later.md)
+- [A timeout in reading a write's source passed for the write's own](python_timeout_of_source_drops_write.md)
 - [A global array mixed the ranks' different records](python_unequal_records_are_mixed.md)
 - [Assigning to a view's shape garbled its transfers](python_view_shape_assigned.md)
 - [A rank died in a failing sync, and a power cut left no save](rank_dies_in_failed_sync.md)
@@ -395,6 +399,8 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Small segments used up the slack of a machine with many nodes](small_segments_use_up_slack.md)
 - [A spare that was sent a snapshot had no room for its database](snapshot_takes_databases_room.md)
 - [A spoilt head in etcd stopped all confirmations](spoilt_head_stops_confirmations.md)
+- [A launcher that stood by for one node ended another's last copies](standby_rejoiner_takes_last_copy.md)
+- [A launcher that stood by spoke for a healthy machine](standby_speaks_for_machine.md)
 - [A starved job nearly stopped](starved_job_nearly_stops.md)
 - [While the log was down, `ferry status` counted a dead node's copies](status_counts_dead_copy.md)
 - [`ferry status` left out the memory of a failed node](status_omits_failed_nodes_memory.md)

@@ -1,6 +1,6 @@
 # Open: the last machine goes on with a job that a rejoiner has ended
 
-**How it showed.** The tester who attacked [the second fix for older folders](put_back_revives_ended_job.md) found it, and putting back has caused it. The last machine with a node was
+**How it showed.** The tester who attacked [the second fix for older folders](put_back_makes_two_histories.md) found it, and putting back has caused it. The last machine with a node was
 paused. A `--rejoin` for that machine said that no rank had survived, and removed the folder. The folder was restored from a backup, and the machine woke and went on. No value was wrong,
 since nobody else had written.
 
