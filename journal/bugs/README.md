@@ -388,6 +388,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A machine that was cut off during a move of the log never found it again](short_cut_misses_move_of_log.md)
 - [A short pause of a mirror ended its primary](short_pause_fills_receive_pool.md)
 - [A pause ended the README's loop if the timeout was short](short_timeout_ends_pool_loop.md)
+- [A new child's signal handler wrote to its parent's buffer](signal_in_new_child_writes_to_rank.md)
 - [The first SIGTERM counted as a second one if a SIGHUP had come before](sigterm_after_hang_up_counts_twice.md)
 - [A silent node kept the room of bounce buffers from repairs](silent_node_keeps_room_from_repairs.md)
 - [With a slow etcd, a crash was never failed over](slow_etcd_never_fails_over.md)

@@ -211,16 +211,20 @@ TEST(Lifetime, ASignalHandlerMayForkWhileItsThreadIsForking) {
 
 // A collector stops threads with a signal, and may hold a lock of malloc's, which the fork takes, until they answer.
 // This handler is older than ferry's, so it runs where the fork would wait for that lock.
-std::atomic<bool> signal_was_blocked_in_fork = false;
-void watch_mask_in_forks(int, char**, char**) {
+std::atomic<bool> signal_was_blocked_in_fork = false, fails_if_child_sees_buffer = false;
+void watch_forks(int, char**, char**) {
   const auto look = [] {
     sigset_t mask;
     pthread_sigmask(SIG_SETMASK, nullptr, &mask);
     signal_was_blocked_in_fork = sigismember(&mask, SIGUSR2) == 1;
   };
-  pthread_atfork(look, nullptr, nullptr);
+  const auto look_in_child = [] {
+    unsigned char page;
+    if (fails_if_child_sees_buffer && mincore(buffer_of_fork, 1, &page) == 0) _exit(1);
+  };
+  pthread_atfork(look, nullptr, look_in_child);
 }
-[[gnu::used, gnu::section(".preinit_array")]] const auto kBeforeLibraries = watch_mask_in_forks;
+[[gnu::used, gnu::section(".preinit_array")]] const auto kBeforeLibraries = watch_forks;
 
 TEST(Lifetime, AThreadAnswersSignalsWhileItsForkWaits) {
   EXPECT_OK(ferry_init());
@@ -228,6 +232,17 @@ TEST(Lifetime, AThreadAnswersSignalsWhileItsForkWaits) {
   signal_was_blocked_in_fork = true;
   EXPECT_TRUE(child_has_a_copy());
   EXPECT_FALSE(signal_was_blocked_in_fork);
+  EXPECT_OK(ferry_buffer_free(buffer_of_fork));
+  EXPECT_OK(ferry_finalize());
+}
+
+// It may handle a signal before ferry has put its copies in place. The older handler runs then too.
+TEST(Lifetime, AChildNeverHasItsParentsBuffers) {
+  EXPECT_OK(ferry_init());
+  make_buffer_of_fork();
+  fails_if_child_sees_buffer = true;
+  EXPECT_TRUE(child_has_a_copy());
+  fails_if_child_sees_buffer = false;
   EXPECT_OK(ferry_buffer_free(buffer_of_fork));
   EXPECT_OK(ferry_finalize());
 }

@@ -146,6 +146,7 @@ bool Buffers::withdraw(std::byte* start, std::size_t bytes) {
   const std::lock_guard lock(mutex_);
   while (mmap(start, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED, -1, 0) != start)
     if (!spares_.give_up_one()) return false;
+  madvise(start, bytes, MADV_DONTFORK);  // As for any shared buffer.
   std::ignore = pread(file_, start, bytes, raw(place_) + (start - window_.base()));
   if (const auto buffer = buffers_.lower_bound(start); buffer != buffers_.end())
     buffer->second.kind = Buffer::withdrawn;

@@ -7,6 +7,7 @@
 #include <cstring>
 #include <span>
 #include <thread>
+#include <tuple>
 #include <utility>
 
 #include "memory/pages/pages.h"
@@ -111,6 +112,7 @@ void SharedBuffers::for_each(Visit visit) const {
 
 void SharedBuffers::list(std::byte* start, std::size_t bytes) {
   bytes_ever_used_ = std::max<std::size_t>(bytes_ever_used_, start - window_ + kPageBytes);
+  madvise(start, bytes, MADV_DONTFORK);  // A child may handle a signal before its copies are in place.
   length_at(start) = bytes;
 }
 
@@ -153,7 +155,7 @@ void SharedBuffers::after_fork_in_parent() noexcept {
   end_fork();
 }
 
-// A child that lacks a copy may still run another program. But it must not touch its parent's bytes.
+// A child that lacks a copy may still run another program. But nothing else must come to lie at that address.
 void SharedBuffers::after_fork_in_child() noexcept {
   const HeldSignals held;
   readers = 0;
@@ -164,7 +166,7 @@ void SharedBuffers::after_fork_in_child() noexcept {
       if (copy != all.end() && copy->start == start && copy->bytes == bytes && copy->put_in_place())
         copy->pages = nullptr;
       else
-        mprotect(start, bytes, PROT_NONE);
+        std::ignore = mmap(start, bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
     });
   }
   end_fork();
