@@ -10,3 +10,7 @@ some hundred forks.
 **Test.** `Lifetime.AThreadAnswersSignalsWhileItsForkWaits`.
 
 **Cost.** A child that is forked more than three deep within other forks of one thread gets no copies.
+
+**Attack.** A tester who did not write it reran the script, also on two cores, and forked 3,000 times beside Boehm's collector, with its fork handlers on and off. Nothing hung. Forks nested one to six
+deep, and forks in a timer's handler, left the rank's bytes right and leaked no memory; beyond three deep the child had no copy, as stated. The test fails without the fix. But the fix had let
+[a new child's signal handler write to the rank's buffer](signal_in_new_child_writes_to_rank.md).

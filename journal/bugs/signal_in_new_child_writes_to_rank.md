@@ -10,3 +10,6 @@ stored to a buffer. In about 150 forks of 200 that changed the rank's bytes.
 **Test.** `Lifetime.AChildNeverHasItsParentsBuffers`.
 
 **Cost.** A child that touches a buffer so early crashes. So does one that was forked without the handlers, as by `_Fork`.
+
+**Attack.** The tester who found it, and who had proposed this fix, reran the script: no child of 200 changed the rank's bytes. The scripts of five earlier bugs with forks stayed right, as did nested
+forks and forks in a timer's handler. The test fails without the fix. A buffer that was withdrawn from a get was not tried.

@@ -10,3 +10,6 @@ Tasks passed over `FERRY_ERR_LOST` from their locks, and the pool ended with `FE
 **Test.** `Phase.ATaskThatPassesOverAMutexInASpoiltBlockFailsItsPool`.
 
 **Cost.** None.
+
+**Attack.** A tester who did not write it reran the script five times, four of them on two cores, and the pool always ended with `FERRY_ERR_LOST`. The test fails without the fix, and passed ten times
+of ten on two cores. No other scene was tried.
