@@ -21,5 +21,6 @@ and two gets took 0.66 s, where its rule allows 0.65 s. That wait keeps answers 
 - The 1.9 s cannot be cut to 1.5 s as the system is. In six cuts aimed at the end of the wait, with a lease of 1 s, one get ended 2.33 s after the outage, and the limit is 2.55 s. A drawn job may still exceed that, rarely.
   Gets that begin after the 1.9 s, or after any other fault, are judged as before.
 - It could be stricter in two ways. It also excuses gets after an outage too short to cause a wait. And it passes them silently, where other known issues are counted and printed.
+  Both have been mended since, and such gets are counted as `sealed-after-outage`.
 
 `check.machines` then passed nine times in nine, on a busy machine. Reading its five scripts showed no other rule that these waits could break.
