@@ -13,3 +13,8 @@ stored to a buffer. In about 150 forks of 200 that changed the rank's bytes.
 
 **Attack.** The tester who found it, and who had proposed this fix, reran the script: no child of 200 changed the rank's bytes. The scripts of five earlier bugs with forks stayed right, as did nested
 forks and forks in a timer's handler. The test fails without the fix. A buffer that was withdrawn from a get was not tried.
+
+**Attack.** A tester who did not write it found one harm that the fix caused: a child crashed if it forked in such an early signal handler, or after `_Fork`, though it touched no buffer.
+That fork tried to copy the missing pages. The rank's bytes were safe. The rest held: forks while buffers were freed and their pages used again, with 30,000 buffers, with buffers taken back from
+abandoned gets, and after `ferry_finalize`; `system`, `popen`, `posix_spawn` and `vfork`; Python's `subprocess` and `multiprocessing`; MPICH and Open MPI. With 70,000 buffers, more than
+`vm.max_map_count`, a child that read them all crashed, as it did just before the fix. The new test fails without the fix and passed 30 times of 30 on two cores. `Lifetime.*` passes under the sanitizers.
