@@ -194,7 +194,7 @@ ferry_status ferry_segment_size(ferry_segment segment, int rank, size_t* bytes);
  * saves the copy through a bounce buffer. One that outlasts the job keeps its address and bytes, as ordinary memory,
  * and can still be freed. A fork copies them for the child as it begins, so the child may miss what other threads store
  * during it. The child may not touch one that was allocated during the fork, or any if there is no memory to copy,
- * or in a signal handler before fork has returned, or after _Fork. */
+ * or in a handler that runs before fork has returned, or after _Fork. */
 ferry_status ferry_buffer_alloc(size_t bytes, void** buffer);
 ferry_status ferry_buffer_free(void* buffer);
 

@@ -137,6 +137,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [Forged resets ended launchers](forged_resets_end_launchers.md)
 - [Forgotten rejoin deletes meeting](forgotten_rejoin_deletes_meeting.md)
 - [A fork hung in a program that stops its threads with signals](fork_deadlocks_with_collector.md)
+- [A child that had no copies yet crashed if it forked](fork_in_new_child_crashes.md)
 - [A fork waited for the buffers' mutexes](fork_waits_for_buffers.md)
 - [A fork in a signal handler crashed a rank that was forking](fork_within_fork_crashes_rank.md)
 - [A forked child crashed under UCX](forked_child_crashes_under_ucx.md)

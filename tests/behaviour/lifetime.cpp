@@ -1,6 +1,7 @@
 // Before ferry_init and after ferry_finalize. Each test is a process of its own, without a launcher.
 #include <pthread.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -243,6 +244,27 @@ TEST(Lifetime, AChildNeverHasItsParentsBuffers) {
   fails_if_child_sees_buffer = true;
   EXPECT_TRUE(child_has_a_copy());
   fails_if_child_sees_buffer = false;
+  EXPECT_OK(ferry_buffer_free(buffer_of_fork));
+  EXPECT_OK(ferry_finalize());
+}
+
+// The first child is made without the handlers, so it has no buffers at all.
+TEST(Lifetime, AChildWithoutCopiesMayFork) {
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+  GTEST_SKIP() << "the sanitizers must see every fork";
+#endif
+  const auto succeeds = [](pid_t child) {
+    int status = -1;
+    return waitpid(child, &status, 0) == child && status == 0;
+  };
+  EXPECT_OK(ferry_init());
+  make_buffer_of_fork();
+  const pid_t child = syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0);
+  if (child == 0) {
+    const pid_t grandchild = fork();
+    _exit(grandchild == 0 || succeeds(grandchild) ? 0 : 1);
+  }
+  EXPECT_TRUE(succeeds(child));
   EXPECT_OK(ferry_buffer_free(buffer_of_fork));
   EXPECT_OK(ferry_finalize());
 }

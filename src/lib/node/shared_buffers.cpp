@@ -146,7 +146,7 @@ void SharedBuffers::before_fork() noexcept {
   const HeldSignals held;
   ++forks_under_way;
   ++readers;
-  if (const SharedBuffers* const self = current) self->copy_all();
+  if (const SharedBuffers* const self = current; self && self->owner_ == getpid()) self->copy_all();
   --readers;
 }
 

@@ -4,6 +4,8 @@
 // So what it runs here takes no lock and no heap, and waits for nobody.
 #pragma once
 
+#include <unistd.h>
+
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -33,6 +35,7 @@ class SharedBuffers {
   void for_each(Visit visit) const;
   void copy_all() const;
 
+  const pid_t owner_ = getpid();  // Only that process has the shared pages.
   std::byte* const window_;
   const std::unique_ptr<std::uint32_t[], void (*)(void*)> lengths_;  // One for each page of the window.
   std::atomic<std::size_t> bytes_ever_used_ = 0;
