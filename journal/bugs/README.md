@@ -14,6 +14,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
 - [Etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [Fence returns with one copy](fence_returns_with_one_copy.md)
+- [A child in a new PID namespace crashes if it forks](fork_in_new_pid_namespace_crashes.md)
 - [An associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
 - [The transpose of a polymorphic argument's only component has the wrong elements](fortran_transposed_polymorphic.md)
 - [With almost no memory left, one paused mirror holds up transfers to healthy nodes](full_machine_blocks_healthy_nodes.md)
