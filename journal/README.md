@@ -85,3 +85,4 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [reviews](reviews.md) | What separate reviews of the code and the tests found |
 | [bugs](bugs/README.md) | One page for each bug since `fb4f3ef`, mended or open |
 | [what-correctness-cost](what-correctness-cost.md) | The stalls and rates before and after those fixes |
+| [mended-before-6bee394d](mended-before-6bee394d.md) | Those fixes as users saw them |

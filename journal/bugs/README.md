@@ -5,15 +5,13 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 
 ## Open
 
-These are the README's [known issues](../../README.md#known-issues).
+These are the [known issues](../../docs/known-issues.md).
 
-- [Armci has one copy](armci_has_one_copy.md)
 - [An atomic makes a store outlive its rank](atomic_keeps_dead_ranks_store.md)
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
 - [The least bounce buffers of many ranks overfill a small machine](crowded_machine_overfills.md)
 - [A dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
 - [Etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
-- [Fence returns with one copy](fence_returns_with_one_copy.md)
 - [A child in a new PID namespace crashes if it forks](fork_in_new_pid_namespace_crashes.md)
 - [An associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
 - [The transpose of a polymorphic argument's only component has the wrong elements](fortran_transposed_polymorphic.md)
@@ -21,11 +19,9 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A machine that stays out of memory can have its agents killed](full_machine_kills_agents.md)
 - [A get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
 - [Gets wait if a rank fails while one node of two is paused](gets_wait_after_failure_in_pause.md)
-- [Holders that were wrongly given up go on answering their own ranks](given_up_holders_go_on.md)
 - [If both holders lose power, the job waits for an operator](last_holders_lose_power.md)
 - [The last machine goes on with a job that a rejoiner has ended](last_machine_revives_ended_job.md)
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
-- [A long put can tear a misaligned element](long_put_tears_misaligned_element.md)
 - [A job without a launcher is let in though it will run out of descriptors](mpi_job_outgrows_descriptors.md)
 - [A task's next call is taken for another try](next_call_is_taken_for_a_retry.md)
 - [A folder that is away and comes back older ends the job](old_folder_ends_job.md)
@@ -39,7 +35,6 @@ These are the README's [known issues](../../README.md#known-issues).
 - [After a short pause, a machine puts back a log that lacks its own failover](short_pause_puts_back_too_little.md)
 - [Faults with only a short respite between them count as one](short_respite_joins_two_faults.md)
 - [A slow folder keeps the log in etcd until after the repair](slow_folder_keeps_log_in_etcd.md)
-- [A node whose clock had stood still answered a get with old bytes (K20)](stale_get_after_frozen_clock.md)
 - [A stranger can spoil the log in etcd](stranger_deletes_log_in_etcd.md)
 - [A stranger on the path changes data](stranger_on_path_changes_data.md)
 - [Stray call is misread](stray_call_is_misread.md)
@@ -48,9 +43,19 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A task's get has no timeout](task_get_waits_without_timeout.md)
 - [Tasks that pass over a refused unlock can wait for each other](task_waits_for_mutex_that_rerun_keeps.md)
 - [Third copy stops healthy memory](third_copy_stops_healthy_memory.md)
-- [Two of three members die together](two_members_die_together.md)
 - [A launcher that never reaches its etcd again waits for good](unreachable_etcd_is_waited_for.md)
 - [One answer gives a withheld get another whole timeout](withheld_get_gets_second_timeout.md)
+
+## Beyond any fix
+
+Each page has the argument. Users find these under [what is not promised](../../docs/not-promised.md).
+
+- [Armci has one copy](armci_has_one_copy.md)
+- [Fence returns with one copy](fence_returns_with_one_copy.md)
+- [Holders that were wrongly given up go on answering their own ranks](given_up_holders_go_on.md)
+- [A long put can tear a misaligned element](long_put_tears_misaligned_element.md)
+- [A node whose clock had stood still answered a get with old bytes (K20)](stale_get_after_frozen_clock.md)
+- [Two of three members die together](two_members_die_together.md)
 
 ## Mended, in whole or as far as the page says
 

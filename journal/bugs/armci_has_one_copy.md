@@ -1,4 +1,4 @@
-# Open: armci has one copy
+# Bound: armci has one copy
 
 **How it showed.** K44, N8. Under `libarmci` the agent of node 1 crashes after a fence, and its data is lost with the job.
 
@@ -16,6 +16,9 @@ One fault was found there and mended: time for which the waiting rank was itself
 could end the job.
 
 **Test.** `mpich.armci.suspension` and `openmpi.armci.suspension`. For the crash,
-[`open.armci_has_one_copy`](../../tests/open/armci_has_one_copy.sh), which is expected to fail.
+`open.armci_has_one_copy`, which is expected to fail.
 
 **Cost.** None.
+
+**How it ended.** The argument above was read again, and holds. The case is [not promised](../../docs/not-promised.md). The script that was
+expected to fail has gone, and [`bounds.armci_ends_the_job_at_a_loss`](../../tests/bounds/armci_ends_the_job_at_a_loss.sh) asserts what is documented.

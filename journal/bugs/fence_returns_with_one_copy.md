@@ -1,4 +1,4 @@
-# Open: fence returns with one copy
+# Bound: fence returns with one copy
 
 **How it showed.** One node of two has crashed. A fence then returns, with the warning `FERRY_ERR_UNPROTECTED`, though its data has one copy.
 The same goes for nodes without room for a mirror.
@@ -15,4 +15,7 @@ where the warning lets the program put it there. The copy is made as soon as the
 A job of one node gives no such status. No rank outlives that node, so none can miss what was fenced. `ferry run --survive` now says at the
 start that such a job has one copy (`AJob.OfOneNodeIsToldThatItCannotSurviveIt`).
 
-**Test.** [`open.fence_returns_with_one_copy`](../../tests/open/fence_returns_with_one_copy.sh), which is expected to fail.
+**Test.** `open.fence_returns_with_one_copy`, which is expected to fail.
+
+**How it ended.** The argument above was read again, and holds. The case is [not promised](../../docs/not-promised.md). The script that was
+expected to fail has gone, and `Crash.TheLastNodeCarriesOnUnprotected` asserts what is documented.

@@ -1,4 +1,4 @@
-# Open: holders that were wrongly given up go on answering their own ranks
+# Bound: holders that were wrongly given up go on answering their own ranks
 
 **How it showed.** The check paused both holders of some memory with their launchers, and said `ferry drain --gone` of them. The other ranks
 got `FERRY_ERR_LOST`. When the two woke, their ranks' gets of that memory succeeded for about 50 ms, until the log reached them. With a cut in
@@ -15,3 +15,6 @@ So only the operator can rule this out. [The manual](../../docs/observing.md#fer
 to switch the node off first. That is no fix.
 
 **Test.** `tests/open/given_up_holders_go_on.sh`.
+
+**How it ended.** The argument above was read again, and holds. The case is [not promised](../../docs/not-promised.md). The script that was
+expected to fail has gone, and [`bounds.given_up_holders_harm_no_survivor`](../../tests/bounds/given_up_holders_harm_no_survivor.sh) asserts what is documented.

@@ -1,4 +1,4 @@
-# Open: a long put can tear a misaligned element
+# Bound: a long put can tear a misaligned element
 
 **How it showed.** A tester who attacked [the misaligned accumulates](armci_misaligned_accumulate_undoes_put.md) found it. One rank put
 320,000 bytes of doubles at offset 4, while another added 1 to the double at offset 262,140. It was left as 2.0000000000000018 after a
@@ -18,4 +18,7 @@ Each kept that double whole, but tore an aligned one, which [the model](../../do
 What is left is for the target to keep the stripes at a cut until the next piece comes. That changes the protocol, and a writer that
 stalls there would hold up the others. It was not built.
 
-**Test.** [The script](../../tests/open/long_put_tears_misaligned_element.sh) shows it.
+**Test.** The script shows it.
+
+**How it ended.** The argument above was read again, and holds. The case is [not promised](../../docs/not-promised.md). The script that was
+expected to fail has gone, and [`bounds.long_put_keeps_aligned_elements`](../../tests/bounds/long_put_keeps_aligned_elements.sh) asserts what is documented.

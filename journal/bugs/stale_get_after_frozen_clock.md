@@ -1,4 +1,4 @@
-# Open: a node whose clock had stood still answered a get with old bytes (K20)
+# Bound: a node whose clock had stood still answered a get with old bytes (K20)
 
 **How it showed.** A node was paused for 3 s together with its clock. Another rank put a word into its memory, and fenced. On
 waking, the node's own rank got the old word.
@@ -24,3 +24,6 @@ copy. Not measured.
 
 **Attack.** A reviewer who did not write it checked the argument, and agrees with it. They ran the behavioural suite on two nodes
 with the setting off, and it passed. They did not try the setting during a repair or a move.
+
+**How it ended.** The argument above was read again, and holds. The case is [not promised](../../docs/not-promised.md). The script that was
+expected to fail has gone, and [`bounds.frozen_clock_is_not_trusted`](../../tests/bounds/frozen_clock_is_not_trusted.sh) asserts what is documented.

@@ -1,4 +1,4 @@
-# Open: two of three members die together
+# Bound: two of three members die together
 
 **How it showed.** Of three machines that run the job's etcd, two lost power within a few seconds. The third had a whole copy of everything
 by then, but no log. The check met it too: a crash, its repair, a pause, and a second crash.
@@ -17,7 +17,7 @@ The first of these cannot be mended for free. Two members must be able to go on 
 If the third and the folder could also go on without those two, a cut between the pairs would make two jobs. A job without etcd makes the other choice,
 and outlives this.
 
-**Test.** `lifetimes.power_cuts.after_the_repair` for the fix. [`open.two_members_die_together`](../../tests/open/two_members_die_together.sh), which is
+**Test.** `lifetimes.power_cuts.after_the_repair` for the fix. `open.two_members_die_together`, which is
 expected to fail, for what remains.
 
 **Cost.** A cut of one lease, and no longer of 4 s, can move the log for good. Each member's launcher calls the others five times a second.
@@ -36,3 +36,6 @@ is on one of its machines. To go on from the third member where the two are know
 
 A third reviewer found the new end of `after_the_repair` stricter than the old. It passed 125 runs of 125 on a crowded machine, 75 of them on two shared cores, and 3 of 3 under
 ThreadSanitizer. It did fail when [the folder's syncs were slow](slow_folder_keeps_log_in_etcd.md).
+
+**How it ended.** The argument above was read again, and holds. The case is [not promised](../../docs/not-promised.md). The script that was
+expected to fail has gone, and [`bounds.two_members_die_together`](../../tests/bounds/two_members_die_together.sh) asserts what is documented.

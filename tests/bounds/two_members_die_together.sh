@@ -1,8 +1,6 @@
 #!/bin/sh
-# Of four machines, three run the job's etcd. Two of those lose power at the same moment. They had no memory in common, so the others have a copy of
-# everything, but etcd has no majority, and the job cannot go on. (CONTROL=1: the second crash comes after ten seconds.)
-# Cause: the log leaves etcd with the first failover, and that move needs a majority.
-# No fix is known but to do without etcd: the others cannot tell this from being cut off while those two go on.
+# Of four machines, three run the job's etcd. Two of those lose power at the same moment, so etcd has no majority. The others cannot
+# tell that from being cut off while those two go on. So they must wait and say why, beyond twice FERRY_EXPEL, and decide nothing.
 work=$(mktemp -d) && cd "$work" || exit 2
 trap 'rm -rf "$work"' EXIT
 cat >keep.c <<'C'
@@ -31,10 +29,10 @@ int main(void) {
   ferry_finalize();
 }
 C
+# shellcheck disable=SC2046  # Each flag is a word.
 cc -O2 keep.c $(pkg-config --cflags --libs ferry) -o keep || exit 2
 cat >test.py <<'PY'
 import json, os, shutil, signal, subprocess, sys, time, traceback
-CONTROL = "CONTROL" in os.environ
 groups = []
 def text(name): return open(name).read() if os.path.exists(name) else ""
 def nodes_of(name): return [node["group"] for node in json.loads(text(f"pids{name}") or '{"nodes": []}')["nodes"]]
@@ -80,19 +78,16 @@ def crash(machine, launcher):  # As a loss of power: nobody is told.
 
 # ---- The story ----
 make_machines(4)
-launchers = [launch(m, 4, ["--meet-in", os.getcwd(), "--survive"], ["./keep"], FERRY_EXPEL="15s") for m in range(4)]
+launchers = [launch(m, 4, ["--meet-in", os.getcwd(), "--survive"], ["./keep"], FERRY_EXPEL="4s") for m in range(4)]
 if not until(lambda: all("ready" in text(f"log{m}") for m in range(4)), 30): give_up("the job did not start")
 crash(0, launchers[0])
-time.sleep(10 if CONTROL else 0)
 crash(2, launchers[2])
 open("go", "w").close()
-until(lambda: "has read all" in text("log1") or "rank 1 is expelled" in text("log1"), 70)
-print(text("log1"), end="")
-if "has read all" in text("log1") and "the word of" not in text("log1"): finish(0, "The others have read every fenced word.")
-finish(1, "The others were healthy and had a copy of everything, but never went on.")
+has_said_why = until(lambda: "no member of etcd answers" in text("log1"), 40)
+said = lambda: text("log1") + text("log3")
+has_decided = until(lambda: any(words in said() for words in ("has read all", "the word of", "expelled")), 12)
+is_waiting = launchers[1].poll() is None and launchers[3].poll() is None
+finish(0 if has_said_why and is_waiting and not has_decided else 1, said())
 PY
-unshare -n true || exit 2
+command -v etcd && unshare -n true || exit 77
 timeout 115 unshare -n python3 test.py
-status=$?
-[ $status -le 1 ] || status=2
-exit $status
