@@ -24,6 +24,9 @@ if(FERRY_SANITIZE)
   # ThreadSanitizer ignores the fences of lock-free reads, and GCC says so at each one.
   add_compile_options("$<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-tsan>")
 endif()
+if(FERRY_SANITIZE MATCHES thread)
+  include(cmake/thread_sanitizer.cmake)
+endif()
 
 include(GNUInstallDirs)
 find_package(Threads REQUIRED)

@@ -4,6 +4,9 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 jobs=${CMAKE_BUILD_PARALLEL_LEVEL:-$(nproc)}
 
+# Builds in other folders, such as the one that a test leaves to pip, then find what build/ has compiled.
+if command -v ccache >/dev/null; then export CMAKE_{C,CXX}_COMPILER_LAUNCHER=ccache CCACHE_NOHASHDIR=1; fi
+
 say() { echo "${0##*/}: $*" >&2; }
 
 # with_progress LABEL LOG COMMAND...: runs the command with its output in the file LOG, and shows only how far it is: on
@@ -80,10 +83,7 @@ install_packages() {
 configure() {
   local directory=$1 first_time=()
   shift
-  if [[ ! -e $directory/CMakeCache.txt ]]; then
-    first_time=(-G Ninja)
-    if command -v ccache >/dev/null; then first_time+=(-DCMAKE_{C,CXX}_COMPILER_LAUNCHER=ccache); fi
-  fi
+  [[ -e $directory/CMakeCache.txt ]] || first_time=(-G Ninja)
   cmake -S . -B "$directory" --log-level=WARNING "${first_time[@]}" "$@" >/dev/null
 }
 

@@ -1,5 +1,6 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
+set(CMAKE_GTEST_DISCOVER_TESTS_DISCOVERY_MODE PRE_TEST)  # The build itself runs no sanitized program.
 set(without_descriptors "UBSAN_OPTIONS=suppressions=${CMAKE_CURRENT_SOURCE_DIR}/support/no_descriptors.ubsan")
 if(FERRY_SANITIZE MATCHES undefined)
   target_sources(ferry_agent PRIVATE support/no_descriptors.cpp)
