@@ -71,6 +71,11 @@ class NotSaved(Error):
     """Refused: ranks have failed, so the earlier save stays. Finish their work, and save again."""
 
 
+class Conflict(Error):
+    """Another rank has written the bytes of a block of access() or local_tiles() while it was open. All that it wrote
+    is kept. The block's array may have had old values, and any of its stores may be missing."""
+
+
 class GaveUp(Error):
     """A call that waits out silent nodes, or a lack of memory, has waited for FERRY_GIVE_UP. Any part of it may have
     been done, or may be done yet. A read can be made again. After anything else the rank should exit."""
