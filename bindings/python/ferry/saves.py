@@ -16,7 +16,6 @@ import numpy as np
 
 from . import _c, job, survival
 from ._c import lib
-from .block_array import caught_up
 from .datasets import from_dataset
 from .errors import ArgumentError, DiskError, NoMemory, check
 from .global_array import GlobalArray
@@ -141,7 +140,7 @@ def _encode(value: Any, stored: list) -> Any:
         raise ValueError("a NumPy string would lose the nulls at its end; use a str or bytes")
     is_scalar = isinstance(value, np.generic) and kind is value.dtype.type
     if is_scalar or kind is np.ndarray or isinstance(value, ReadOnlyArray):
-        return ["scalar" if is_scalar else "array", base64.b64encode(pack(caught_up(value))).decode()]
+        return ["scalar" if is_scalar else "array", base64.b64encode(pack(value)).decode()]
     raise TypeError(f"a {kind.__name__} cannot be saved; use numbers, strings, arrays, lists, tuples and dicts")
 
 
