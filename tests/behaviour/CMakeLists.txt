@@ -1,6 +1,6 @@
 # One suite on the public interface, run in jobs of several shapes.
 add_executable(behaviour_test main.cpp fixture.cpp access.cpp atomics.cpp collectives.cpp limits.cpp phases.cpp refusals.cpp
-               fills.cpp nested_accesses.cpp overlap.cpp own_copies.cpp packing.cpp pools.cpp requests.cpp sealing.cpp sums.cpp
+               fills.cpp nested_accesses.cpp overlap.cpp blocks.cpp packing.cpp pools.cpp requests.cpp sealing.cpp sums.cpp
                tearing.cpp transfers.cpp visibility.cpp)
 target_include_directories(behaviour_test PRIVATE .. ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(behaviour_test PRIVATE ferry GTest::gtest)

@@ -113,6 +113,20 @@ add_test(NAME Example.PrintsThroughACrash COMMAND sh -c [[export SCRATCH=$(mktem
 set_tests_properties(Example.PrintsThroughACrash PROPERTIES PASS_REGULAR_EXPRESSION "eigenvalue is 2.44315162"
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 
+set(blocks ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/blocks_test.py)
+add_test(NAME Bindings.PythonBlocks COMMAND ${run} ${blocks} Ownership)
+add_test(NAME Bindings.PythonBlocksOnOneNode COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 1
+  --ranks-per-node 4 -- ${blocks} Ownership)
+foreach(fault crash pause)
+  add_test(NAME Bindings.PythonBlocksInA.${fault} COMMAND env FERRY_TIMEOUT=1min ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run
+    --nodes 4 --survive -- ${blocks} Failover.test_a_${fault})
+  set_tests_properties(Bindings.PythonBlocksInA.${fault} PROPERTIES PASS_REGULAR_EXPRESSION "every block counted once"
+    FAIL_REGULAR_EXPRESSION "Traceback" PROCESSORS 4)
+endforeach()
+set_tests_properties(Bindings.PythonBlocks Bindings.PythonBlocksOnOneNode Bindings.PythonBlocksInA.crash
+  Bindings.PythonBlocksInA.pause PROPERTIES
+  ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
+
 add_test(NAME Bindings.PythonSaves COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/saves_test.py)
 set_tests_properties(Bindings.PythonSaves PROPERTIES LABELS unsanitized
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1;PYTHONDONTWRITEBYTECODE=1")

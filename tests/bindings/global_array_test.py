@@ -90,18 +90,6 @@ class LikeNumPy(unittest.TestCase):
                 self.assertEqual(ferry.allreduce(count), model.size)
                 assert_array_equal(a, model)
 
-    def test_local_tiles_put_back_only_what_was_stored(self):
-        for dtype, mirrored in ("f8", True), ("f4", True), ("i4", False):
-            with ferry.zeros(4 * ferry.size(), dtype, tile=(4,), mirrored=mirrored) as a:
-                with a.local_tiles(write=True) as [((mine,), tile)]:
-                    tile[0] = 7
-                    for first in range(0, a.size, 4):
-                        a.accumulate(slice(first + 1, first + 3), 1)
-                    ferry.barrier()
-                    assert_array_equal(a[mine], [7, 4, 4, 0])
-                    tile[3] = 9
-                assert_array_equal(a, [7, 4, 4, 9] * ferry.size())
-
     def test_save_and_load(self):
         folder = f"saved-{os.getppid()}"
         model = np.arange(210, dtype=np.complex64).reshape(5, 6, 7)
@@ -312,13 +300,13 @@ class ShortOfMemory(unittest.TestCase):
         with mock.patch.object(ferry._c.lib, name, transfer):
             yield
 
-    def test_tiles_are_not_fetched_again_before_their_block(self):
-        refresh = mock.Mock(wraps=ferry._c.lib.ferry_access_refresh)  # It would wait for memory.
-        with ferry.zeros(ferry.size() << 10) as a, mock.patch.object(ferry._c.lib, "ferry_access_refresh", refresh):
+    def test_tiles_are_not_checked_before_their_block(self):
+        look = mock.Mock(wraps=ferry._c.lib.ferry_block_check)  # It would wait for memory.
+        with ferry.zeros(ferry.size() << 10) as a, mock.patch.object(ferry._c.lib, "ferry_block_check", look):
             with a.local_tiles():
-                refresh.assert_not_called()
+                look.assert_not_called()
                 ferry.barrier()
-                refresh.assert_called()
+                look.assert_called()
 
     def test_one_ranks_writes(self):
         values = np.arange(1.0, 61).reshape(6, 10)
@@ -453,7 +441,7 @@ class TilesOfOneRankFail(unittest.TestCase):
 
         with ferry.session():
             a, unmirrored = ferry.zeros(3), ferry.zeros(3, mirrored=False)
-            with self.giving("ferry_access_begin_copy", ferry.NoMemory):
+            with self.giving("ferry_block_begin", ferry.NoMemory):
                 self.assert_all_raise(ferry.NoMemory, a, self.fail)
             with self.giving("ferry_access_end", ferry.Lost):
                 self.assert_all_raise(ferry.Lost, a)

@@ -176,139 +176,7 @@ class Interface(unittest.TestCase):
             assert_array_equal(view, 1)
             self.assertRaises(ValueError, array.fill, 3)
 
-    def test_an_access_leaves_alone_what_it_did_not_store_to(self):
-        with ferry.alloc(2, np.int64) as segment:
-            with segment[self.me].access(write=True) as array:
-                array[0] = 5
-                ferry.barrier()
-                segment[self.next][1].fetch_add(1)
-                ferry.barrier()
-                self.assertEqual([segment[self.me][i].fetch_add(10) for i in (0, 1)], [5, 1])
-            assert_array_equal(segment[self.me], [15, 11])
-
-    def test_a_store_goes_ahead_of_atomics_only_once(self):
-        with ferry.alloc(1, np.int64) as segment:
-            with segment[self.me].access(write=True) as array:
-                array[0] = 100
-                tickets = []
-                for rank in self.me, self.next, self.me, self.next:
-                    tickets.append(segment[rank][0].fetch_add(1))
-                    ferry.barrier()
-            self.assertEqual(tickets, [100, 101, 102, 103])
-            assert_array_equal(segment[self.me], [104])
-
-    def test_a_block_sees_what_was_written_before_a_collective(self):
-        for owner, writer in (self.me, self.next), (self.next, (self.me + 2) % 4):
-            with ferry.alloc(600_000, np.int64) as segment:
-                with segment[owner].access(write=True) as array, segment[owner][-2:].access() as read:
-                    array[2] = 7
-                    ferry.barrier()
-                    segment[writer].put_at([0, 1, 2, 3, 599_999], 5)
-                    ferry.barrier()
-                    assert_array_equal(np.asarray(read), [0, 5])
-                    array = np.asarray(array)  # This one does not catch up by itself.
-                    array[0] = 0
-                    array[1] += 1
-                    array[-1] = 0
-                assert_array_equal(segment[owner].get_at([0, 1, 2, 3, 4, 599_999]), [0, 6, 7, 5, 0, 0])
-
-    def test_a_block_sees_what_was_written_before_a_lock(self):
-        with ferry.alloc(2, np.int64) as segment:
-            mutex, count = segment[0][0], segment[0][1:]
-            with contextlib.ExitStack() as stack:
-                array = np.asarray(stack.enter_context(count.access(write=True)))
-                ferry.barrier()
-                with mutex.locked():
-                    array += 1
-                    stack.close()
-            ferry.barrier()
-            assert_array_equal(count, [4])
-
-    def test_a_block_sees_what_was_written_before_a_flag(self):
-        def in_a_block(flag):
-            with flag.access() as value:
-                return value[()]
-
-        def by_testing(flag):
-            request = flag.get(out := np.zeros((), np.int64), wait=False)
-            while not request.test():
-                pass
-            return out
-
-        for read in lambda flag: flag.fetch_add(0), ferry.RemoteArray.get, in_a_block, by_testing, lambda _: flags[self.me]:
-            for owner, written in (self.me, self.next), (self.next, (self.me + 2) % 4):
-                with ferry.alloc(2, np.int64) as segment, ferry.zeros(4, np.int64) as flags:
-                    flag = flags._part(self.me)[0, 0]
-                    with segment[owner].access(write=True) as array:
-                        ferry.barrier()
-                        while self.me > 0 and not read(flag):  # The ranks take turns, so rank 0's block is written last.
-                            pass
-                        segment[written].put(5)
-                        ferry.fence()
-                        flags[self.next] = 1
-                        while self.me == 0 and not read(flag):
-                            pass
-                        array = np.asarray(array)
-                        array[0] = 0
-                        array[1] += 1
-                    assert_array_equal(segment[owner], [0, 6])
-
-    def test_a_block_sees_what_was_written_before_a_message(self):
-        message = ferry._c.lib["ferry_barrier"]  # The package sees nothing of this one.
-        uses = ["x[1, 2] = 0", "x[1][::-2] = 0", "x[[0, 1], [1, 1]] = 0", "x[1, 2] += 1", "x[:, 1] += 1", "x *= 0",
-                "x[0, 0] = x[2, 1]", "x[0] = x[2]", "x[...] = x + 1", "x.T.fill(0)", "x.real = 0", "x.flat[3] = 0",
-                "x.reshape(-1)[-1] = 0", "np.copyto(x, 0)", "np.add.at(x, (0, 0), 1)", "np.dot(np.eye(3), 0 * x, out=x)",
-                "x[0, 0] = np.concatenate([x[1], x[2]]).sum()", "x[0, 0] = int(x[1, 1, ...])", "x[0, 0] = sum(x[1])",
-                "x[0] = x.T.ravel()[-4:]", "x[0] = x[1:, :2].reshape(-1)", "x[0, 0] = x[0].dot(x[2])",
-                "x[0, 0] = np.block([[x[1]], [x[2]]]).sum()", "x.resize(2, 6); x[1] = 0; x.resize(3, 4)",
-                "assert np.random.default_rng(1).permuted(x, axis=1, out=x) is x",
-                "x[0] = np.random.default_rng(1).permuted(x=x[2])"]
-        for mirrored in True, False:
-            for owner, written in (self.me, self.next), (self.next, (self.me + 2) % 4):
-                with ferry.alloc((3, 4), mirrored=mirrored) as segment:
-                    for use in uses:
-                        segment[written].put(0)
-                        ferry.barrier()
-                        with segment[owner].access(write=True) as array:
-                            ferry.barrier()
-                            message()
-                            segment[written].put(5)
-                            message()
-                            exec(use, {"np": np, "x": array})
-                        exec(use, {"np": np, "x": (model := np.full((3, 4), 5.0))})
-                        assert_array_equal(segment[owner], model, use)
-                        ferry.barrier()
-
-    def test_a_read_of_a_block_sees_what_was_written_before_a_message(self):
-        message = ferry._c.lib["ferry_barrier"]
-        with ferry.alloc(4, np.int64) as segment, ferry.alloc(8, np.int64) as other, ferry.zeros((4, 4), np.int64) as a:
-            own = other[self.me]
-            own.put(np.arange(8))
-            uses = [lambda x: x[1], lambda x: x.max(), lambda x: (x + 0)[1], lambda x: own.get_at(x)[0],
-                    lambda x: ferry.allreduce(x, "min")[0], lambda x: own[:4].put(x) or own[0].get(),
-                    lambda x: own[:4].put(0) or own[:4].accumulate(x) or own[0].get(),
-                    lambda x: a.__setitem__(self.me, [x]) or a[self.me, 0]]
-            for write, (number, use) in itertools.product((False, True), enumerate(uses)):
-                segment[self.next].put(0)
-                ferry.barrier()
-                with segment[self.me].access(write) as array:
-                    message()
-                    segment[self.next].put(5)
-                    message()
-                    self.assertEqual(use(array), 5, (write, number))
-                ferry.barrier()
-
-    def test_a_block_sees_what_was_written_before_a_flag_in_another_block(self):
-        message = ferry._c.lib["ferry_barrier"]
-        with ferry.alloc(1) as data, ferry.alloc(1) as flags:
-            with data[self.me].access() as array, flags[self.me].access(write=True) as flag:
-                message()
-                data[self.next].put(5)
-                flags[self.next].put(1)
-                message()
-                self.assertEqual((flag[0], np.asarray(array)[0]), (1, 5))
-
-    def test_a_block_is_not_fetched_while_its_segment_is_freed(self):
+    def test_a_block_keeps_its_values_while_its_segment_is_freed(self):
         def use():
             while not is_freed.is_set():
                 flag[self.me].get()
@@ -329,109 +197,39 @@ class Interface(unittest.TestCase):
                     thread.join()
                 self.assertEqual(seen, {3})
 
-    def test_a_segment_is_not_freed_while_its_block_is_fetched(self):
-        def refresh(*arguments, refresh=ferry._c.lib.ferry_access_refresh):
-            if threading.current_thread() is thread:
-                is_fetching.set()
-                overlaps.append(is_freed.wait(0.5))
-            return refresh(*arguments)
-
-        is_fetching, is_freed, overlaps = threading.Event(), threading.Event(), []
-        segment = ferry.alloc(1)
-        with ferry.alloc(1) as flag, segment[self.next].access():
-            thread = threading.Thread(target=flag[self.me].get)
-            with mock.patch.object(ferry._c.lib, "ferry_access_refresh", refresh):
-                thread.start()
-                is_fetching.wait()
-                segment.free()
-                is_freed.set()
-                thread.join()
-        self.assertEqual(overlaps, [False])
-
     def test_a_tile_can_be_written_over_itself(self):
         for write in False, True:
             with ferry.array(np.arange(16), tile=(4,)) as a, ferry.array(np.arange(16), tile=(4,)) as b:
-                with a.local_tiles(write) as [(_, assigned)], b.local_tiles(write) as [(_, added)]:
-                    if self.me == 0:
+                if self.me == 0:
+                    with a._part(0)[0].access(write) as assigned, b._part(0)[0].access(write) as added:
                         a[2:6] = assigned
-                        b.accumulate(np.s_[2:6], np.asarray(added)[::-1])
+                        b.accumulate(np.s_[2:6], added[::-1])
                         b.accumulate(np.s_[2:6], added)
+                ferry.barrier()
                 assert_array_equal(a[:7], [0, 1, 0, 1, 2, 3, 6])
                 assert_array_equal(b[:7], [0, 1, 5, 6, 10, 10, 6])
 
     def test_a_tile_can_be_written_over_itself_through_a_pointer(self):
         with ferry.array(np.arange(16.0), tile=(4,)) as a:
-            with a.local_tiles() as [(_, tile)]:
-                if self.me == 0:
+            if self.me == 0:
+                with a._part(0)[0].access() as tile:
                     a[2:6] = np.ctypeslib.as_array(tile.ctypes.data_as(ctypes.POINTER(ctypes.c_double)), tile.shape)
+            ferry.barrier()
             assert_array_equal(a[:7], [0, 1, 0, 1, 2, 3, 6])
 
-    def test_a_view_of_a_block_refuses_stores_after_it_but_a_copy_does_not(self):
-        with ferry.alloc((3, 4)) as segment:
-            with segment[self.me].access(write=True) as array:
-                views, copies = [array[1], array.T, array[2]], [array.copy(), np.zeros_like(array), array + 0, array[[1]]]
-                views.append(array.astype(float, copy=False))
-                copies.append(array.T.reshape(-1))
-            self.assertRaises(ValueError, views[0].__setitem__, 0, 1)
-            self.assertRaises(ValueError, views[1].fill, 1)
-            self.assertRaises(ValueError, np.add.at, views[2], 0, 1)
-            self.assertRaises(ValueError, views[3].fill, 1)
-            self.assertEqual({(type(copy), copy.flags.writeable) for copy in copies}, {(np.ndarray, True)})
-
-    def test_a_block_changes_no_random_numbers(self):
-        def draws(method_of):
-            generator = np.random.default_rng(1)
-            return [copy.deepcopy(method_of(generator))(range(9)) for _ in range(2)]
-
-        with ferry.alloc(1) as segment, segment[self.me].access(write=True):
-            assert_array_equal(draws(lambda generator: generator.permuted),
-                               draws(np.random.Generator.permuted.__wrapped__.__get__))
-
-    def test_a_store_waits_until_it_has_caught_up(self):
-        def refresh(*arguments, refresh=ferry._c.lib.ferry_access_refresh_part):
-            return next(statuses) or refresh(*arguments)
-
-        message = ferry._c.lib["ferry_barrier"]
-        with ferry.alloc(2) as segment:
-            for status in ferry.errors.UNREACHABLE, ferry.errors.TIMEOUT, ferry.errors.NO_MEMORY:
-                for step in range(3):  # The statement catches up three times, and the sum is made before the last.
-                    statuses = itertools.chain([0] * step, [status] * 4, itertools.repeat(0))  # It outlasts all three.
-                    with segment[self.next].access(write=True) as array:
-                        message()
-                        segment[self.me].put(step)
-                        message()
-                        with mock.patch.object(ferry._c.lib, "ferry_access_refresh_part", refresh):
-                            array[:1] += 1
-                    assert_array_equal(segment[self.next], [step + 1, step])
-                    ferry.barrier()
-
-    def test_a_block_without_memory_to_catch_up_has_no_collective_refused(self):
-        def refresh(*arguments, refresh=ferry._c.lib.ferry_access_refresh):
-            return statuses.pop() if statuses else refresh(*arguments)
+    def test_a_block_without_memory_for_its_check_has_no_collective_refused(self):
+        def look(*arguments, look=ferry._c.lib.ferry_block_check):
+            return statuses.pop() if statuses else look(*arguments)
 
         statuses = [ferry.errors.status_of(ferry.NoMemory())] * (self.me == 0)
-        with ferry.alloc(1, np.int64) as segment, segment[self.me].access() as array:
+        with ferry.alloc(1, np.int64) as segment, self.assertRaises(ferry.Conflict), segment[self.me].access():
             ferry.barrier()
             segment[self.next].put(5)
-            with mock.patch.object(ferry._c.lib, "ferry_access_refresh", refresh):
+            with mock.patch.object(ferry._c.lib, "ferry_block_check", look):
                 ferry.barrier()
-            assert_array_equal(np.asarray(array), [5])
-
-    def test_a_store_that_the_rank_has_replaced_is_not_sent(self):
-        def by_an_inner_block(remote, value):
-            with remote.access(write=True) as inner:
-                inner[0] = value
-
-        for replace in ferry.RemoteArray.put, ferry.RemoteArray.fill, by_an_inner_block:
-            with ferry.alloc(1, np.int64) as segment:
-                with segment[self.me].access(write=True) as array:
-                    array[0] = 99
-                    replace(segment[self.me], 100)
-                    ferry.barrier()
-                    segment[self.next][0].fetch_add(1)
-                    ferry.barrier()
-                    self.assertEqual(segment[self.me][0].fetch_add(1), 101)
-                assert_array_equal(segment[self.me], [102])
+            ferry._c.lib["ferry_barrier"]()  # The package sees nothing of these, so no other check finds the 5.
+            segment[self.next].put(0)
+            ferry._c.lib["ferry_barrier"]()
 
     def test_an_array_in_place_keeps_its_values_after_its_segment(self):
         with ferry.alloc(100_000, mirrored=False) as segment:
@@ -475,7 +273,7 @@ class Interface(unittest.TestCase):
             segment.seal()
 
     def test_a_block_that_was_interrupted_anywhere_has_ended(self):
-        files = "blocks.py", "catching_up.py", "attempts.py", "remote.py"
+        files = "blocks.py", "attempts.py", "remote.py"
 
         def update():
             with mutex.locked(), data.access(write=True) as array:
@@ -485,7 +283,7 @@ class Interface(unittest.TestCase):
             mutex, data = segment[self.me][0], segment[self.me][1:]
             for steps in itertools.count():
                 is_done = not is_interrupted(update, after_steps(steps, *files))
-                self.assertEqual((mutex.get(), ferry.blocks.open_copies), (0, {}))
+                self.assertEqual((mutex.get(), ferry.blocks.open_blocks), (0, {}))
                 if is_done:
                     break
             segment.seal()  # An access that writes would have this refused.
@@ -524,10 +322,10 @@ class Interface(unittest.TestCase):
                 self.assertTrue(is_interrupted(getattr(ferry, name), after_saying("exact", name)))
                 self.assertRaises(ferry.Inexact, ferry.barrier)
 
-    def test_an_interruption_while_a_block_catches_up_hides_no_inexact_sum(self):
+    def test_an_interruption_while_a_block_is_checked_hides_no_inexact_sum(self):
         with ferry.alloc(1, sums="exact", quantum=1) as sums, ferry.alloc(1) as data, data[self.me].access():
             sums[self.me].accumulate(2.0**60)
-            self.assertTrue(is_interrupted(ferry.barrier, lambda frame: frame.f_code.co_name == "catch_up"))
+            self.assertTrue(is_interrupted(ferry.barrier, lambda frame: ferry._c.lib.ferry_block_check in frame.f_locals.values()))
             self.assertRaises(ferry.Inexact, ferry.barrier)
 
     def test_an_interruption_hides_no_unfinished_pool(self):
@@ -750,7 +548,8 @@ class Silence(unittest.TestCase):
 
     def test_a_block_of_tiles_waits(self):
         def end_in_silence(pointer, end=ferry._c.lib.ferry_access_end):
-            stop_node(self.agent)
+            if not statuses:
+                stop_node(self.agent)
             statuses.append(end(pointer))
             os.killpg(self.agent, signal.SIGCONT)
             return statuses[-1]
@@ -760,7 +559,7 @@ class Silence(unittest.TestCase):
             self.enterContext(mock.patch.object(ferry._c.lib, "ferry_access_end", end_in_silence))
         with a.local_tiles(write=True) as [(_, tile)]:
             tile[...] = 1
-        self.assertEqual(statuses[-1:], [ferry.errors.TIMEOUT] * (ferry.rank() == 0))
+        self.assertEqual(statuses[:1] + statuses[-1:], [ferry.errors.UNREACHABLE, ferry.errors.OK] * (ferry.rank() == 0))
         self.assertEqual(a.sum(), a.size)
 
     def test_a_task_waits(self):
@@ -854,15 +653,15 @@ class Loss(unittest.TestCase):
 
 
 class LossUnderABlock(unittest.TestCase):
-    def test_shows_no_old_value(self):
+    def test_is_raised_at_its_end(self):
         with ferry.session():
             segment = ferry.alloc(2, mirrored=False)
             blocks = [segment[1][0].access(), segment[1][1].access(write=True)] if ferry.rank() == 0 else []
-            arrays = [block.__enter__() for block in blocks]
+            for block in blocks:
+                block.__enter__()
             os.killpg(stop_node_of_rank_1(), signal.SIGKILL)
             self.assertRaises((ferry.Lost, ferry.RanksFailed), ferry.barrier)
-            for block, array in zip(blocks, arrays):
-                self.assertRaises(ferry.Lost, array.sum)
+            for block in blocks:
                 self.assertRaises(ferry.Lost, block.__exit__, None, None, None)
 
 
@@ -871,9 +670,6 @@ class LossInAnArgument(unittest.TestCase):
         with ferry.session():
             me, segment = ferry.rank(), ferry.alloc(1, np.int64, mirrored=False)
             view = segment[2 if me == 0 else me]
-            block = view.access()
-            tile = block.__enter__()
-            masked = np.ma.array(tile)
             agent = ferry.allreduce(os.getpgrp() * (me == 2))
             if ferry.agree(True) and me == 2:
                 os.killpg(agent, signal.SIGKILL)
@@ -888,20 +684,17 @@ class LossInAnArgument(unittest.TestCase):
                      lambda x: ferry.zeros(1, mirrored=x), lambda x: ferry.zeros(1, quantum=x[0, ...]),
                      lambda x: ferry.alloc(1, mirrored=x), lambda x: ferry.restore("/dev/null/save", x),
                      lambda x: a.transpose(x[0, ...])]
-            cases = [*itertools.product(calls, (tile, view)), (lambda x: ferry.save("/dev/null/save", x=x), tile)]
-            for turn, (call, values) in enumerate(cases):
-                self.assertRaises(ferry.Lost if me == 0 else ferry.ArgumentError, call, values)
+            for turn, call in enumerate(calls):
+                self.assertRaises(ferry.Lost if me == 0 else ferry.ArgumentError, call, view)
                 self.assertEqual(ferry.allreduce(turn), 2 * turn)
             self.assertRaises(ferry.Lost if me == 0 else ferry.ArgumentError, ferry.alloc, view, group=[0, 1])
             with ferry.alloc(1 + me, group=[0, 1]) as second:
                 self.assertEqual(second[1].shape, (2,))
-            for values in view, tile, masked, a:  # Lost or not, they are refused alike.
+            for values in view, a:  # Lost or not, they are refused alike.
                 for group in values, [values, 1]:
                     self.assertRaisesRegex(TypeError, "read it first", ferry.alloc, 1, group=group)
             self.assertRaisesRegex(TypeError, "read it first", ferry.alloc, 1, group=[view[0], 1])
             ferry.alloc(1, group=np.arange(2)).free()
-            with contextlib.suppress(ferry.Lost):
-                block.__exit__(None, None, None)
 
 
 class LossBeforeAPool(unittest.TestCase):

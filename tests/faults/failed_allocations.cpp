@@ -203,21 +203,21 @@ void write_under_an_access() {
   EXPECT_OK(ferry_free(segment));
 }
 
-// Each rank has a copy of the next one's part, which its owner writes meanwhile.
-void catch_up() {
+// Each rank has a block on the next one's part, and writes under it.
+void own_a_block() {
   const ferry_segment segment = allocate(2 * kBlock);
-  const ferry_address mine = {segment, ferry_rank(), 0}, next = {segment, (ferry_rank() + 1) % ferry_size(), 0};
+  const ferry_address next = {segment, (ferry_rank() + 1) % ferry_size(), 0};
   std::vector<uint64_t> copy(2 * kBlock / 8), expected = pattern(2 * kBlock, 1);
-  ALONE(ferry_access_begin_copy(next, 2 * kBlock, 8, FERRY_WRITE, copy.data()));
+  int conflict = 0;
+  ALONE(ferry_block_begin(next, 2 * kBlock, FERRY_WRITE, copy.data(), &conflict));
+  ALONE(ferry_put(next, expected.data(), 2 * kBlock, nullptr));
   copy[1] = expected[1] = 7;
-  EXPECT_OK(ferry_barrier());
-  put_pattern(mine, 2 * kBlock, 1);
-  EXPECT_OK(ferry_barrier());
-  ALONE(ferry_access_refresh(copy.data(), false));
+  ALONE(ferry_block_check(copy.data()));
   EXPECT_TRUE(copy == expected);
   copy[0] = expected[0] = 0;
   const ferry_status ended = once([&] { return ferry_access_end(copy.data()); });
   EXPECT_OK(ended == FERRY_ERR_UNREACHABLE ? ferry_access_end(copy.data()) : ended);
+  EXPECT_EQ(conflict, 0);
   EXPECT_OK(ferry_get(copy.data(), next, 2 * kBlock, nullptr));
   EXPECT_TRUE(copy == expected);
   EXPECT_OK(ferry_free(segment));
@@ -449,7 +449,7 @@ TEST_P(AFailedAllocation, AddsNoBlockToThoseThatAPhaseHasLost) {
 TEST_P(AFailedAllocation, SpoilsNoMutex) { sweep<lock_unmapped>(); }
 TEST_P(AFailedAllocation, HidesNoWarningOfAnUnlock) { sweep<unlock_after_an_inexact_sum>(); }
 TEST_P(AFailedAllocation, SpoilsNoWriteUnderAnAccess) { sweep<write_under_an_access>(); }
-TEST_P(AFailedAllocation, SpoilsNoOwnCopy) { sweep<catch_up>(); }
+TEST_P(AFailedAllocation, SpoilsNoBlock) { sweep<own_a_block>(); }
 TEST_P(AFailedAllocation, SpoilsNoCollective) { sweep<meet>(); }
 TEST_P(AFailedAllocation, SpoilsNoPhase) { sweep<add_in_a_phase>(); }
 TEST_P(AFailedAllocation, SpoilsNoPool) { sweep<add_in_a_pool>(); }

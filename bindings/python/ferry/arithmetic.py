@@ -12,7 +12,6 @@ from typing import Any
 import numpy as np
 
 from . import job, scratch, shortage, survival
-from .block_array import caught_up
 from .late_warnings import after_the_work
 from .read_only import Collective
 from .reading import Reading
@@ -208,7 +207,7 @@ def _array(operand):
     if isinstance(operand, (np.matrix, np.ma.MaskedArray)):
         raise TypeError(f"a {type(operand).__name__} has arithmetic of its own: for a plain array's, pass np.asarray(x)")
     with job.reading_arguments():
-        return operand if isinstance(operand, Arithmetic) else np.asarray(caught_up(operand))
+        return operand if isinstance(operand, Arithmetic) else np.asarray(operand)
 
 
 def _shape(operand):

@@ -1,77 +1,91 @@
 """The arrays of access() and local_tiles().
 
-Each is a copy, of which only the changed elements are put back. A block in place could not tell those from the rest. If
-its node were paused and its memory taken over, its end would undo what other ranks had written since.
-
-A copy must see the other ranks' writes, though: a store of the value that it still had would leave no trace. So it
-catches up wherever ranks order their work, which is in every collective, on taking a mutex, and on reading a flag.
-It also does whenever NumPy uses it: see block_array.py.
+A block is a get at its beginning and a put at its end, and its array is a plain copy. It owns its bytes meanwhile: if
+anybody else has changed them, its end raises Conflict. The library compares and stores each piece in one step, and
+keeps the rank's own transfers in order with the block (src/lib/rma/block.h).
 """
 
 import contextlib
 import contextvars
+import ctypes
+from typing import Any, Callable, Iterator
 
 import numpy as np
 
-from ._c import COLLECTIVES, lib, pass_on
+from ._c import COLLECTIVES, Address, lib, pass_on
 from .attempts import Attempts
-from .block_array import BlockArray
-from .catching_up import Copy, after_read, catch_up, open_copies
-from .errors import TIMEOUT, UNREACHABLE, check, with_message
-from .permuted import admit_blocks
-from .read_only import read_only
+from .errors import OK, UNPROTECTED, UNREACHABLE, ArgumentError, Conflict, check, with_message
+from .patience import persist_even_without_memory
+from .read_only import freeze
 
+ADVICE = ("another rank has written these elements while a block had them open, so the block's values may be old and its "
+          "stores missing. Read shared elements with get(), and add to them with accumulate(); or end the block before "
+          "others write. A block that only reads may ask for snapshot=True")
+
+# By the array's address: what the library may still write to.
+open_blocks: dict[int, tuple[np.ndarray, ctypes.c_int]] = {}
 _orders_work = contextvars.ContextVar("orders_work", default=True)
 
 
 @contextlib.contextmanager
-def block(address, shape, dtype, write, *, patient):
-    """A `patient` block waits out a silent node, and leaves it to the next fence to confirm its stores."""
-    array = np.empty(shape, dtype)  # A view of it may outlast the block, so NumPy must own the memory.
-    shown = (array if write else read_only(array)).view(BlockArray)
-    if write:
-        admit_blocks()
-    copy = Copy(array, address.segment.id)
-    beginning = Attempts(lib.ferry_access_begin_copy, address, array.nbytes, array.itemsize or 1, bool(write),
-                         array.ctypes.data)
-    ending = Attempts(lib.ferry_access_end, array.ctypes.data)
+def block(address: Address, shape: tuple[int, ...], dtype: np.dtype, write: bool, *, patient: bool) -> Iterator[np.ndarray]:
+    """The end always waits out a silent node, and so does the beginning of a `patient` block."""
+    array, conflict = np.empty(shape, dtype), ctypes.c_int(0)  # A view may outlast the block, so NumPy owns the memory.
+    start = array.ctypes.data
+    beginning = Attempts(lib.ferry_block_begin, address, array.nbytes, bool(write), start, conflict)
+    ending = Attempts(lib.ferry_access_end, start)
 
-    def end():
+    def end() -> None:
         if beginning.is_done:
             ending.repeat_while(None, UNREACHABLE)
-        read_only(array)
-        shown.flags.writeable = False
-        open_copies.pop(id(array), None)
+        freeze(array)
+        open_blocks.pop(start, None)
 
     try:
         try:
-            open_copies[id(array)] = copy
+            open_blocks[start] = array, conflict
             check(beginning.repeat_while(None, *[UNREACHABLE] * patient))
-            after_read(array)
-            yield shown
+            yield array if write else freeze(array)
         finally:
             end()
     finally:
         end()  # One interruption cannot cut both short.
-        if beginning.is_done and not (patient and ending.status == TIMEOUT):
+        if beginning.is_done:
             check(ending.status)
-    copy.raise_failure()  # A plain view may have shown old values.
+        if conflict:
+            raise Conflict(ADVICE)
 
 
-def without_catching_up(collective, *arguments, **options):
+@contextlib.contextmanager
+def snapshot(get: Callable[[], Any], write: bool) -> Iterator[np.ndarray]:
+    """A block that owns nothing."""
+    if write:
+        raise ArgumentError("a snapshot is never put back, so it cannot be written: leave out snapshot=True, or use get()")
+    yield freeze(get())
+
+
+def detached(array: np.ndarray) -> np.ndarray:
+    """For a write in several steps. Each shows in the open blocks, and must not change what the next one sends."""
+    is_in_a_block = any(np.may_share_memory(array, copy) for copy, _ in list(open_blocks.values()))
+    return array.copy() if is_in_a_block else array
+
+
+def without_checking(collective: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
     """For a collective that follows another with nothing of the program's between, and so orders no writes."""
     context = contextvars.copy_context()
     context.run(_orders_work.set, False)
     return context.run(collective, *arguments, **options)
 
 
-def _then_catching_up(collective):
-    def call(*arguments):
+def _then_checking(collective: Callable[..., int]) -> Callable[..., int]:
+    """A write that a collective has made visible is a conflict, even if it is undone before the block ends."""
+    def call(*arguments: Any) -> int:
         status = collective(*arguments)
-        if open_copies and _orders_work.get() and status not in (UNREACHABLE, TIMEOUT):
+        if open_blocks and _orders_work.get() and (status == OK or status >= UNPROTECTED):
             status = with_message(status)
             try:
-                catch_up()
+                for start in list(open_blocks):  # If its memory is lost, its end says so.
+                    persist_even_without_memory(lib.ferry_block_check, start)
             except BaseException:
                 pass_on(status)
                 raise
@@ -80,4 +94,4 @@ def _then_catching_up(collective):
 
 
 for _name in {*COLLECTIVES, "tasks_end"} - {"finalize"}:
-    setattr(lib, "ferry_" + _name, _then_catching_up(getattr(lib, "ferry_" + _name)))
+    setattr(lib, "ferry_" + _name, _then_checking(getattr(lib, "ferry_" + _name)))

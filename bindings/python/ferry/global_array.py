@@ -6,14 +6,13 @@ import contextlib
 import math
 import operator
 import os
-from typing import Any, Callable, Iterator, Sequence
+from typing import Any, Callable, ContextManager, Iterator, Sequence
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from . import _c, blocks, job, lost_stores, segment, shortage, statements, survival, unused
 from .arithmetic import Arithmetic
-from .block_array import caught_up, detached
 from .joint_block import joint_block
 from .late_warnings import after_the_work
 from .read_only import read_only
@@ -108,7 +107,7 @@ class GlobalArray(Arithmetic):
     def accumulate(self, index: Any, values: ArrayLike, scale: complex | None = None) -> None:
         """Adds scale * values to a[index], exactly once. It loses no other rank's sum, as `a[index] += values` would."""
         selection = Selection(index, self.shape)
-        block = selection.block_of(detached(converted(unmasked(_local(values)), self.dtype)))
+        block = selection.block_of(blocks.detached(converted(unmasked(_local(values)), self.dtype)))
         # A pool knows a task's accumulates by their shapes, so those must be the same in every run.
         self._write(RemoteArray.accumulate, selection, block, scale, may_refuse=True, may_cut=not _c.open_pools)
 
@@ -136,22 +135,29 @@ class GlobalArray(Arithmetic):
     # ---- Collectives: every rank calls them, with the same arguments, and each is a barrier ----
 
     @contextlib.contextmanager
-    def local_tiles(self, write: bool = False) -> Iterator[list[tuple[tuple[slice, ...], np.ndarray]]]:
+    def local_tiles(self, write: bool = False, *,
+                    snapshot: bool = False) -> Iterator[list[tuple[tuple[slice, ...], np.ndarray]]]:
         """Yields this rank's tiles as pairs: an index into the whole array, and an array of those elements.
 
-        Every tile is local to one survivor, since they share out those of the ranks that have failed. Stores count as
-        writes made at the end of the block, and after it the arrays are read-only copies. Other ranks' writes show after
-        a collective, a lock, an atomic, or a get of up to 4 KiB, and whenever NumPy uses a tile. A block
-        cannot be run again, so if a rank fails inside it, all the others get RanksFailed at its end. fill_tiles()
-        finishes the work instead. If a tile is lost, or Lost ends one rank's block, every rank gets Lost. If one lacks
-        the memory for its tiles, all get NoMemory before the block. An ArgumentError that ends one rank's block is raised
-        on all too, unless there is a worse error.
+        Every tile is local to one survivor, since they share out those of the ranks that have failed. The arrays are
+        copies. With `write` they are put back at the end of the block, and after it they are read-only. If a rank has
+        changed another's tiles inside the block, every rank gets Conflict at its end. A `snapshot` is only a get, so
+        others may write.
+
+        A block cannot be run again, so if a rank fails inside it, all the others get RanksFailed at its end.
+        fill_tiles() finishes the work instead. If a tile is lost, or Lost ends one rank's block, every rank gets Lost. If
+        one lacks the memory for its tiles, all get NoMemory before the block. An ArgumentError that ends one rank's block
+        is raised on all too, unless there is a worse error.
         """
+        def open_part(part: RemoteArray) -> ContextManager[np.ndarray]:
+            if snapshot:
+                return blocks.snapshot(lambda: survival.finished(survival.started(part.get)), write)
+            return blocks.block(part._address, part.shape, self.dtype, write, patient=True)
+
         def open_tiles(accesses: contextlib.ExitStack, workers: Sequence[int]) -> list:
             tiles = []
             for holder in (holder for holder, worker in enumerate(workers) if worker == job.rank()):
-                part = self._part(holder)
-                stored = accesses.enter_context(blocks.block(part._address, part.shape, self.dtype, write, patient=True))
+                stored = accesses.enter_context(open_part(self._part(holder)))
                 for position, region in enumerate(self._regions(holder)):
                     tile = stored[(position, *(slice(side.stop - side.start) for side in region), ...)]
                     accesses.callback(tile.setflags, write=False)
@@ -278,7 +284,7 @@ def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequenc
 def array(values: ArrayLike, dtype: DTypeLike | None = None, **options: Any) -> GlobalArray:
     """Collective. A global array with these values, which every rank must pass alike. The options are zeros()'s."""
     with job.reading_arguments():
-        whole = np.asarray(caught_up(_local(values)), dtype)
+        whole = np.asarray(_local(values), dtype)
     result = zeros(whole.shape, whole.dtype, **options)
     result.assign(whole)
     return result

@@ -12,7 +12,6 @@ from numpy.typing import ArrayLike
 
 from . import _c, failing, lost_stores
 from ._c import lib
-from .block_array import caught_up
 from .errors import Lost, RanksFailed, check
 from .patience import persist, persist_in_a_pool
 from .values import unmasked
@@ -127,7 +126,7 @@ def reading_arguments(group: ctypes.Array | None = None) -> Iterator[None]:
 def allreduce(values: ArrayLike, reduction: str = "sum") -> Any:
     """Collective. Returns the "sum", "min" or "max" of the survivors' values, as a new array or a scalar."""
     with reading_arguments():
-        result = np.array(caught_up(unmasked(values)), order="C")
+        result = np.array(unmasked(values), order="C")
     status = lib.ferry_allreduce(result.ctypes.data, result.size, _c.type_of(result.dtype),
                                  _c.choice(reduction, ("sum", "min", "max")))
     return check(status, result[()])

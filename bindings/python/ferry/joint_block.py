@@ -11,10 +11,11 @@ import numpy as np
 
 from . import blocks, job, shortage, survival
 from ._c import lib
-from .errors import ArgumentError, BoundsError, Error, GaveUp, Inexact, Lost, NoMemory, RanksFailed, StateError, check
+from .errors import (ArgumentError, BoundsError, Conflict, Error, GaveUp, Inexact, Lost, NoMemory, RanksFailed, StateError,
+                     check, class_of)
 from .late_warnings import after_the_work, hold, postpone
 
-_BY_SEVERITY = None, ArgumentError, BoundsError, StateError, Error, NoMemory, Lost
+_BY_SEVERITY = None, ArgumentError, BoundsError, StateError, Conflict, Error, NoMemory, Lost
 _TOO_MANY = 2**62  # No array has as many elements.
 
 
@@ -26,7 +27,7 @@ def joint_block(name, owners, open_accesses):
     workers = survival.workers_of(owners)
     with contextlib.ExitStack() as accesses:
         opened, error = _outcome(open_accesses, accesses, workers)
-        if worst := _before_the_work(losses, blocks.without_catching_up, _worst, error, may_refuse=True):
+        if worst := _before_the_work(losses, blocks.without_checking, _worst, error, may_refuse=True):
             for loss in losses:
                 postpone(loss)
             _raise(worst, error)
@@ -34,8 +35,7 @@ def joint_block(name, owners, open_accesses):
             yield opened
         except (Lost, ArgumentError) as raised:
             error = raised
-        error = _outcome(accesses.close)[1] or error
-    _end(name, workers, losses, error)
+        _end(name, workers, accesses, losses, error)
 
 
 def _outcome(call, *arguments):
@@ -58,13 +58,15 @@ def _before_the_work(losses, collective, *arguments, **options):
         return warning.result
 
 
+def _severity(error, *, may_refuse=False):
+    if isinstance(error, MemoryError):
+        return _BY_SEVERITY.index(NoMemory if may_refuse else Error)
+    return _BY_SEVERITY.index(error and (type(error) if type(error) in _BY_SEVERITY else Error))
+
+
 def _worst(error, *, may_refuse):
     """Collective. The severity of the worst error that any rank has, or 0."""
-    if isinstance(error, MemoryError):
-        kind = NoMemory if may_refuse else Error
-    else:
-        kind = error and (type(error) if type(error) in _BY_SEVERITY else Error)
-    return survival.collective(shortage.repeated, job.allreduce, np.int32(_BY_SEVERITY.index(kind)), "max")
+    return survival.collective(shortage.repeated, job.allreduce, np.int32(_severity(error, may_refuse=may_refuse)), "max")
 
 
 def _meet(name):
@@ -73,25 +75,32 @@ def _meet(name):
     A reduction of too many elements gives BoundsError if all ranks ask for as many, and ArgumentError otherwise. No call
     of the program's can ask for as many, so none is ever taken for this one.
     """
-    count = _TOO_MANY + name % _TOO_MANY
-    with contextlib.suppress(BoundsError):
-        while True:
-            with contextlib.suppress(ArgumentError):
-                survival.collective(lambda: check(lib.ferry_allreduce(None, count, 0, 0)))
+    def enter():
+        status = lib.ferry_allreduce(None, _TOO_MANY + name % _TOO_MANY, 0, 0)
+        if class_of(status) not in (BoundsError, ArgumentError):  # A traceback would keep the tiles until a collection.
+            check(status)
+        return class_of(status)
+
+    while survival.collective(enter) is not BoundsError:
+        pass
 
 
 def _raise(severity, error):
     kind = _BY_SEVERITY[severity]
     if type(error) is kind:
         raise error
+    if kind is Conflict:
+        raise Conflict(blocks.ADVICE) from error
     raise kind(f"a rank could not do its share of local_tiles(): {error or 'its own error says why'}") from error
 
 
 @after_the_work
-def _end(name, workers, losses, error):
+def _end(name, workers, accesses, losses, error):
+    """No access ends before all writes of the bodies are there. So a conflict does not depend on who was quicker."""
     for loss in losses:
         hold(loss)
     _meet(name)
+    error = max(_outcome(accesses.close)[1], error, key=_severity)
     if worst := _worst(error, may_refuse=False):
         _raise(worst, error)
     if failed := sorted(set(workers) - set(survival.survivors())):

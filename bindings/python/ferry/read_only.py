@@ -15,9 +15,6 @@ class Collective:
 class ReadOnlyArray(np.ndarray):
     """In all else an ndarray. Its views are of this type too, but what is computed from it is a plain one."""
 
-    def _plain(self):
-        return self.view(np.ndarray)
-
     def __array_ufunc__(self, ufunc, method, *inputs, **options):
         operands = list(map(_plain, inputs))
         if method == "at" and isinstance(inputs[0], ReadOnlyArray) and not operands[0].flags.writeable:
@@ -34,14 +31,18 @@ class ReadOnlyArray(np.ndarray):
         return _plain(self).__reduce_ex__(protocol)
 
 
-def read_only(values):
+def freeze(values: np.ndarray) -> np.ndarray:
     values.flags.writeable = False
     guard(values)
-    return values.view(ReadOnlyArray)
+    return values
+
+
+def read_only(values):
+    return freeze(values).view(ReadOnlyArray)
 
 
 def _plain(values):
-    return values._plain() if isinstance(values, ReadOnlyArray) else values
+    return values.view(np.ndarray) if isinstance(values, ReadOnlyArray) else values
 
 
 def _on_plain(operation):

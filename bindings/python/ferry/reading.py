@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from . import blocks, survival
+from . import survival
 from .values import NoValue
 
 WINDOW = 256  # Gets under way at a time.
@@ -35,15 +35,12 @@ class Reading(NoValue):
         while self._start_more():
             survival.finished(self._under_way[0])
             self._under_way.popleft()
-        blocks.after_read(self._block)
         return self._selection.result_of(self._block)
 
     def test(self) -> bool:
         """Whether wait() would return at once."""
         while self._start_more() and self._under_way[0].test():
             self._under_way.popleft()
-        if not self._under_way:
-            blocks.after_read(self._block)
         return not self._under_way
 
     def _start_more(self):
@@ -52,9 +49,7 @@ class Reading(NoValue):
         if rest is None:
             rest = itertools.islice(self._array._pieces(self._selection), self._started, None)
         for remote, part in itertools.islice(rest, WINDOW - len(self._under_way)):
-            request = survival.started(remote._get_into, self._block[part])
-            request._may_be_a_flag = False  # Only the whole may.
-            self._under_way.append(request)
+            self._under_way.append(survival.started(remote._get_into, self._block[part]))
             self._started += 1
         self._rest = rest
         return bool(self._under_way)

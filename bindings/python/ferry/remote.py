@@ -13,8 +13,7 @@ from numpy.typing import ArrayLike
 from . import _c, blocks, windows
 from ._c import lib
 from .attempts import Attempts
-from .block_array import caught_up
-from .errors import OK, RANKS_FAILED, TIMEOUT, UNREACHABLE, check, with_message
+from .errors import OK, RANKS_FAILED, TIMEOUT, UNREACHABLE, check
 from .request import run, run_get
 from .values import RemoteValues, converted, unmasked
 
@@ -141,9 +140,7 @@ class RemoteArray(RemoteValues):
         nothing taken, if one holder keeps it or its node is silent for FERRY_TIMEOUT. locked() waits through that."""
         locking = Attempts(lib.ferry_lock, self._word(8))
         try:
-            status = with_message(locking.repeat_while(None))
-            if locking.is_done:
-                blocks.catch_up()
+            status = locking.repeat_while(None)
         except BaseException:
             check(_give_back(locking, Attempts(lib.ferry_unlock, self._address)))
             raise
@@ -164,7 +161,6 @@ class RemoteArray(RemoteValues):
                 taken_over = locking.repeat_while(None, UNREACHABLE) == RANKS_FAILED
                 if not taken_over:
                     check(locking.status)
-                blocks.catch_up()
                 yield taken_over
             finally:
                 _give_back(locking, unlocking)
@@ -173,13 +169,14 @@ class RemoteArray(RemoteValues):
 
     # ---- Direct access ----
 
-    def access(self, write: bool = False) -> ContextManager[np.ndarray]:
-        """Yields this contiguous view as an array. Stores count as writes made at the end of the block. Other ranks'
-        writes show after a collective, a lock, an atomic, or a get of up to 4 KiB. They also do whenever
-        NumPy uses the array or a view of it, which is then a get that waits out a silent node. After the block the array
-        is a read-only copy, with the values that it had then."""
+    def access(self, write: bool = False, *, snapshot: bool = False) -> ContextManager[np.ndarray]:
+        """Yields a copy of this contiguous view, which is put back at the end of the block if it may `write`. The
+        block owns those elements: if another rank has changed them meanwhile, its end raises Conflict. A `snapshot` is
+        only a get, so others may write. After the block the array is read-only."""
         if self._patch().dimensions > 1:
             raise ValueError("direct access needs a contiguous view")
+        if snapshot:
+            return blocks.snapshot(lambda: np.asarray(self.get()), write)
         return blocks.block(self._address, self.shape, self.dtype, write, patient=bool(_c.open_pools))
 
     def in_place(self) -> np.ndarray:
@@ -220,7 +217,6 @@ class RemoteArray(RemoteValues):
         return None if scale is None else self._operand(unmasked(scale), ()).ctypes
 
     def _offsets(self, indices):
-        caught_up(indices)
         indices = tuple(map(np.asarray, indices if isinstance(indices, tuple) else (indices,)))
         if any(index.dtype == bool for index in indices):
             if [index.shape for index in indices] != [self.shape] or not self.shape:

@@ -7,7 +7,7 @@ import ctypes
 import itertools
 from typing import Any
 
-from . import _c, blocks, lost_stores
+from . import _c, lost_stores
 from ._c import lib
 from .errors import OK, TIMEOUT, UNREACHABLE, Error, GaveUp, StateError, Timeout, Unreachable, check
 from .patience import Patience, excused, persist_in_a_pool
@@ -24,7 +24,6 @@ class Request(NoValue):
         self._handle = _c.Handle()
         self._local = local
         self._returns = returns
-        self._may_be_a_flag = returns  # Until the open blocks have heard of it.
         self._last_status = collections.deque([OK], maxlen=1)
         self._failure = None
 
@@ -65,9 +64,6 @@ class Request(NoValue):
         except Error as error:
             self._failure = error
             raise
-        if self._may_be_a_flag and not self._handle.id:
-            blocks.after_read(self._local)
-            self._may_be_a_flag = False
 
     def _raise_timeout(self):
         try:

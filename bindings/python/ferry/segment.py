@@ -14,7 +14,6 @@ from numpy.typing import DTypeLike
 
 from . import _c, job
 from ._c import lib
-from .block_array import is_in_an_open_block
 from .errors import check
 from .read_only import Collective
 from .remote import RemoteArray, strides_of
@@ -95,7 +94,7 @@ def _members(group):
     """A rank that cannot read them could not tell the others that it has left the call. So they may never lie in
     memory that can be lost, whether it has been or not."""
     def local(values):
-        if isinstance(values, (RemoteValues, Collective)) or is_in_an_open_block(values):
+        if isinstance(values, (RemoteValues, Collective)):
             raise TypeError("a group cannot lie in ferry's memory, which may be lost: read it first, and pass a list")
         return values
 
@@ -110,7 +109,7 @@ def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: boo
     """Collective, among all ranks or those in `group`. Returns a Segment of zeros. Ranks may differ in shape[0].
 
     `sums` is "serial", "relaxed" or "exact", which rounds to multiples of `quantum`: see ferry_sums in ferry.h.
-    `group` cannot be a remote view, a global array or the array of an open block.
+    `group` cannot be a remote view or a global array.
     """
     ranks = None if group is None else _members(group)
     with job.reading_arguments(ranks):

@@ -83,7 +83,7 @@ class _Checked:
         return repr(self.__wrapped__)
 
 
-def replace_method(kind, name, method):
+def _replace_method(kind, name, method):
     """A built-in type refuses setattr. Only CPython has a way around that."""
     if sys.implementation.name == "cpython":
         attributes, = gc.get_referents(kind.__dict__)
@@ -93,4 +93,4 @@ def replace_method(kind, name, method):
 
 FLAG_IS_IGNORED = _flag_is_ignored()
 if FLAG_IS_IGNORED:
-    replace_method(np.ufunc, "at", _Checked(np.ufunc.at))
+    _replace_method(np.ufunc, "at", _Checked(np.ufunc.at))

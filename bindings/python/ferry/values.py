@@ -10,7 +10,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from . import lost_stores
-from .block_array import caught_up, detached
+from .blocks import detached
 from .read_only import Collective
 from .swallowed import element_of, never_swallowed, noting_failure
 
@@ -117,7 +117,7 @@ for _name in "add sub mul truediv floordiv pow matmul".split():
 
 def converted(values, dtype):
     """The values as an array of that type, unless that would change more than their rounding."""
-    given = np.asarray(caught_up(values))
+    given = np.asarray(values)
     result = given.astype(dtype, casting="same_kind", copy=False)
     if dtype.kind in "iu" and not np.can_cast(given.dtype, dtype) and np.any(result != given):
         raise OverflowError(f"the values do not fit into {dtype}")
@@ -129,7 +129,7 @@ def assigned(values, dtype):
     if values is np.ma.masked:
         raise ValueError("a masked element has no value")
     if not isinstance(values, np.generic):
-        return detached(np.asarray(caught_up(values), dtype))
+        return detached(np.asarray(values, dtype))
     element = np.empty(1, dtype)
     element[0] = values
     return element.reshape(())

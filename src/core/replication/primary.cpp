@@ -1,5 +1,6 @@
 #include "core/replication/primary.h"
 
+#include "base/data/checksum.h"
 #include "base/debug/check.h"
 #include "base/debug/plant.h"
 #include "core/liveness/liveness.h"
@@ -383,6 +384,12 @@ bool Primary::try_write(NodeId from, const wire::Write& write, Payload& payload)
 
   const StripeSet stripes = stripes_to_lock(write.action, payload.bytes());
   if (!lock(stripes)) return false;
+  if (finds_other_bytes(write.action)) {
+    gate_.unlock(stripes);
+    // The log gets the result, so that a repeat gets the same after a failover. Dropping no segment changes nothing.
+    commit(from, {.sequence = write.sequence, .acked = write.acked, .action = {.verb = Verb::drop}}, {1}, {}, 0);
+    return true;
+  }
   gate_.begin_write(stripes);
   const Result result = execute(from, write.action, payload.bytes());
   gate_.end_write(stripes);
@@ -390,6 +397,11 @@ bool Primary::try_write(NodeId from, const wire::Write& write, Payload& payload)
   context_.inbox.requests_served += 1;
   commit(from, write, result, std::move(payload), stripes);
   return true;
+}
+
+bool Primary::finds_other_bytes(const Action& write) const {
+  if (!write.has(Action::conditional) || !replica_.can_read(write, {})) return false;
+  return checksum_of(replica_.read(write, {}).bytes()) != write.expected_checksum();
 }
 
 // A write must not land on what its rank has stored since. Once the access has ended it may: the put that ended it

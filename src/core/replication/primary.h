@@ -100,6 +100,7 @@ class Primary {
   bool try_request(Request& request);
   bool try_write(NodeId from, const wire::Write& write, Payload& payload);
   bool try_get(NodeId from, const wire::Get& get, Bytes runs);
+  bool finds_other_bytes(const Action& write) const;
   Result execute(NodeId from, const Action& action, Bytes payload);
   bool lock(StripeSet stripes);
   StripeSet stripes_to_lock(const Action& action, Bytes payload) const;

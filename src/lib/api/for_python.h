@@ -19,21 +19,16 @@ void ferry_excuse_timeout();
 // caller that says so and counts the time towards FERRY_GIVE_UP. So it does not wait that long itself.
 void ferry_tasks_will_repeat();
 
-// As ferry_access_begin, but the access is always a copy, in ordinary memory of the caller's that is aligned as by
-// malloc. ferry_access_end(copy) ends it, and leaves those bytes as they are. It puts back only the elements, of
-// `element` bytes each, that a store has changed. So others may work on the rest meanwhile.
-ferry_status ferry_access_begin_copy(ferry_address at, size_t bytes, size_t element, ferry_access access, void* copy);
-
-// Such a copy catches up, as by a get, in every element that it has not changed. Call it wherever ranks order their
-// work, or a store of the value that the copy still has would not count. It does nothing if the segment has been freed,
-// or takes only accumulates. Other threads may go on using the copy.
+// As ferry_access_begin, but the access is a block (lib/rma/block.h): always a copy, in ordinary memory of the
+// caller's. ferry_access_end(copy) ends it, and leaves those bytes as they are. *conflict, which starts as 0 and must
+// last as long as the block, becomes 1 when it is found that somebody else has changed the range. The end then has put
+// any of the pieces that nobody else has changed, and none of the others.
 //
-// Unless it is `thorough`, it fetches nothing from a mirrored part on this node that has not been written since the
-// last time.
-ferry_status ferry_access_refresh(void* copy, int thorough);
+// FERRY_ERR_STATE refuses a block that overlaps another access of this rank, unless both only read.
+ferry_status ferry_block_begin(ferry_address at, size_t bytes, ferry_access access, void* copy, int* conflict);
 
-// The same, and not thorough, but it may leave out the elements that have no byte between these offsets in the copy.
-ferry_status ferry_access_refresh_part(void* copy, size_t from, size_t to);
+// Looks for a conflict now, as the end would.
+ferry_status ferry_block_check(void* copy);
 
 // Puts the shared pages at `from` in place of those at `to` as well. It needs no job. Gives 0, or else an errno.
 int ferry_map_again(void* from, void* to, size_t bytes);

@@ -10,14 +10,13 @@ using namespace ferry;
 namespace {
 
 Status begin_access(Client& client, ferry_address at, size_t bytes, const ferry_access& access, void** pointer,
-                    void* room, size_t element) {
+                    int* conflict) {
   Target target;
   if (const Status status = require(is_known(access, FERRY_WRITE), "the kind of access is unknown")) return status;
   if (const Status status = require(pointer, "the pointer is null")) return status;
-  if (const Status status = require(element > 0 && bytes % element == 0, "those are no whole elements")) return status;
   if (const Status status = client.find(at, access, target)) return status;
   if (const Status status = check(target, Patch(pointer, at.offset, bytes), 1, 1)) return status;
-  return Lapses::mine().must_not_fail(client.accesses.begin(target, at.offset, bytes, access, pointer, room, element));
+  return Lapses::mine().must_not_fail(client.accesses.begin(target, at.offset, bytes, access, pointer, conflict));
 }
 
 }  // namespace
@@ -46,26 +45,19 @@ ferry_status ferry_buffer_free(void* buffer) {
 int ferry_map_again(void* from, void* to, size_t bytes) { return remap(from, 0, to, bytes) ? 0 : errno; }
 
 ferry_status ferry_access_begin(ferry_address at, size_t bytes, ferry_access access, void** pointer) {
-  const auto body = [&](Client& client) { return begin_access(client, at, bytes, access, pointer, nullptr, 1); };
+  const auto body = [&](Client& client) { return begin_access(client, at, bytes, access, pointer, nullptr); };
   const auto call = [&, name = __func__] { return in_job(name, body); };
   return Oversights::mine().note_read(Oversights::mine().watch(__func__, at, nullptr, call));
 }
 
-ferry_status ferry_access_begin_copy(ferry_address at, size_t bytes, size_t element, ferry_access access, void* copy) {
+ferry_status ferry_block_begin(ferry_address at, size_t bytes, ferry_access access, void* copy, int* conflict) {
   return in_job(__func__, [&](Client& client) {
-    return begin_access(client, at, bytes, access, copy ? &copy : nullptr, copy, element);
+    return begin_access(client, at, bytes, access, copy && conflict ? &copy : nullptr, conflict);
   });
 }
 
-ferry_status ferry_access_refresh(void* copy, int thorough) {
-  return in_job(__func__,
-                [&](Client& client) { return Lapses::mine().must_not_fail(client.accesses.refresh(copy, thorough)); });
-}
-
-ferry_status ferry_access_refresh_part(void* copy, size_t from, size_t to) {
-  return in_job(__func__, [&](Client& client) {
-    return Lapses::mine().must_not_fail(client.accesses.refresh(copy, false, from, to));
-  });
+ferry_status ferry_block_check(void* copy) {
+  return in_job(__func__, [&](Client& client) { return client.accesses.check_block(copy); });
 }
 
 ferry_status ferry_access_end(void* pointer) {

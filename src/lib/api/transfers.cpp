@@ -41,7 +41,7 @@ thread_local RequestId interrupted_atomic;
     for (std::size_t i = 0; i < size; ++i) to[i] = element[(offset - start + i) % element.size()];
   };
   return client.accesses.write(target, describe_fill(target, element), Patch(element.data(), start, bytes),
-                               {1, repeat, true});
+                               {1, repeat});
 }
 
 [[gnu::cold, gnu::noinline]] Status accumulate_under_access(Client& client, Target target, Patch patch, Action model,

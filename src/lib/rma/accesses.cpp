@@ -45,28 +45,24 @@ bool Accesses::Turn::opens_any_of(const PartRange& range) const {
 // ---- Beginning ----
 
 Status Accesses::begin(const Target& target, std::size_t offset, std::size_t bytes, ferry_access mode, void** pointer,
-                       void* room, std::size_t element) {
+                       int* conflict) {
   std::list<Access> entry;  // Made first, since nothing may fail once a hold is taken.
   Access& access = entry.emplace_back(Access{target, {target.shard, target.segment->id, offset, offset + bytes}, mode});
   Turn turn(*this, access.range, true);
   if (const Status status = turn.await()) return status;
   if (const Status status = plain_writes_.await(attachment_, access.range)) return status;
-  if (room != nullptr) {
-    const std::lock_guard lock(mutex_);
-    if (std::ranges::count(open_, room, &Access::start) > 0)
-      return explain(FERRY_ERR_ARGUMENT, "that is the pointer of an open access");
-    access.copy = {room, [](void*) {}};
-    access.element = element;
-    if (access.writes()) access.changed.resize(bytes / element);
-  }
+  if (const Status status = refuse_overlap(access, conflict ? *pointer : nullptr)) return status;
+  if (conflict) access.copy = {*pointer, [](void*) {}};
   if (access.copy || bytes == 0 || !open_in_place(access)) {
     if (const Status status = open_in_copy(access)) return status;
   }
+  if (conflict)
+    access.block = std::make_unique<Block>(rma_, target, access.range, access.start, access.writes(), *conflict);
 
   const std::lock_guard lock(mutex_);
   if (access.copy) {
     share_stores(open_, access.range);
-    bool shares = access.writes() && access.element > 0;
+    bool shares = false;
     for (Access& other : open_) {
       if (!access.writes() || !other.writes() || !other.range.overlaps(access.range)) continue;
       other.begin_sharing();
@@ -79,6 +75,19 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
   open_.splice(open_.end(), entry);
   ++count_;
   *pointer = access.start;
+  return FERRY_OK;
+}
+
+// A block shows no stores but its own, and no other access shows the block's.
+Status Accesses::refuse_overlap(const Access& access, const void* block) {
+  const std::lock_guard lock(mutex_);
+  for (const Access& other : open_) {
+    if (other.start == block) return explain(FERRY_ERR_ARGUMENT, "that is the pointer of an open access");
+    if ((block || other.block) && (access.writes() || other.writes()) && other.range.overlaps(access.range))
+      return explain(FERRY_ERR_STATE,
+                     "this rank has those bytes open already, and one of the two blocks would write: use the first "
+                     "block's array, or read with get() or snapshot=True, and add with accumulate()");
+  }
   return FERRY_OK;
 }
 
@@ -138,42 +147,24 @@ Status Accesses::find_in_turn(void* pointer, std::optional<Turn>& turn, std::lis
   return FERRY_OK;
 }
 
-// ---- Catching up ----
+// ---- Blocks ----
 
-Status Accesses::refresh(void* room, bool thorough, std::size_t from, std::size_t to) {
-  constexpr std::size_t kStepBytes = 4 << 20;
+Status Accesses::check_block(void* copy) {
   std::optional<Turn> turn;
   std::list<Access>::iterator access;
-  if (const Status status = find_in_turn(room, turn, access)) return status;
-  if (access->element == 0) return explain(FERRY_ERR_ARGUMENT, "that access is no copy in the caller's memory");
-  const PartRange range = access->to_refresh(from, to);
-  const Segment* segment = rma_.segments.find(range.segment);
-  if (segment == nullptr || segment->accumulating) return FERRY_OK;
-  if (segment->lost.meet(owner_of(range.shard), range.begin, range.size()))
-    return explain(FERRY_ERR_LOST, "partial sums for those bytes");
+  if (const Status status = find_in_turn(copy, turn, access)) return status;
+  return access->block ? access->block->check(access->range) : explain(FERRY_ERR_ARGUMENT, "that access is no block");
+}
 
-  std::optional<LocalPath> read;  // A store in place in unmirrored memory changes no version.
-  if (!is_unmirrored(range.shard))
-    if (const auto path = rma_.reader.path_for_access(access->target, range.end)) read.emplace(*path);
-  std::optional<LocalPath>& earlier = access->unwritten;
-  if (!thorough && read && earlier && earlier->is_open() && earlier->end_read() && earlier->may_trust(Clock::now))
-    return FERRY_OK;
-  if (read && !read->begin_read(stripes_of(range.segment, range.begin, range.size()), segment->sealing != 0))
-    read.reset();
-
-  earlier.reset();
-  std::vector<std::byte> latest(std::min(range.size(), (kStepBytes / access->element + 1) * access->element));
-  for (std::uint64_t next = range.begin; next < range.end; next += latest.size()) {
-    const PartRange some = range.within(next, next + latest.size());
-    const Patch patch(latest.data(), some.begin, some.size());
-    if (const Status status = rma_.reader.get(access->target, patch, nullptr)) return status;
-    const std::lock_guard lock(mutex_);
-    if (std::memcmp(access->settled_at(some.begin), latest.data(), some.size()) == 0) continue;
-    share_stores(open_, some);
-    show_stores(some, patch);
-    access->catch_up(some, latest.data());
+// A put could otherwise hide another rank's write, with values that came from the block and so lack it.
+Status Accesses::check_blocks(const PartRange& range) {
+  std::unique_lock lock(mutex_);
+  for (Access& access : open_) {
+    if (!access.block || !access.range.overlaps(range)) continue;
+    lock.unlock();
+    if (const Status status = access.block->check(range)) return status;
+    lock.lock();
   }
-  if (read && range == access->range) earlier.emplace(*read);
   return FERRY_OK;
 }
 
@@ -187,7 +178,7 @@ Status Accesses::end(void* pointer) {
 
   Access& access = *found;
   Status status = FERRY_OK;
-  if (access.writes()) status = access.hold ? put_back_in_place(access) : put_back(access);
+  if (access.writes() || access.block) status = access.hold ? put_back_in_place(access) : put_back(access);
   if (status == FERRY_ERR_UNREACHABLE) return status;
   if (access.holds_for_writing()) rma_.pieces.count_write_access(-1);
   if (access.hold) *access.hold = 0;
@@ -220,7 +211,8 @@ Status Accesses::put_back(Access& access) {
     std::unique_lock lock(mutex_);
     share_stores(open_, access.range);
     lock.unlock();
-    const Status status = put_stores(access.target, access.range, access.start, &access);
+    const Status status =
+        access.block ? access.block->end(attachment_) : put_stores(access.target, access.range, access.start, &access);
     if (status != FERRY_ERR_NO_MEMORY) return status;
   } catch (const std::bad_alloc&) {
   }
@@ -252,7 +244,7 @@ bool Accesses::is_writing(SegmentId segment) {
 bool Accesses::may_read_in_place(SegmentId segment) {
   const std::lock_guard lock(mutex_);
   return std::ranges::any_of(open_, [&](const Access& access) {
-    return access.range.segment == segment && !access.writes() && access.element == 0;
+    return access.range.segment == segment && !access.writes() && !access.block;
   });
 }
 

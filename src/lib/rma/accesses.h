@@ -21,11 +21,10 @@ class Accesses {
  public:
   Accesses(const Attachment& attachment, Rma& rma) : attachment_(attachment), rma_(rma) {}
 
-  // With `room`, the access is a copy there, and puts back only the elements that it has changed.
   Status begin(const Target& target, std::size_t offset, std::size_t bytes, ferry_access mode, void** pointer,
-               void* room = nullptr, std::size_t element = 0);
+               int* conflict = nullptr);  // With `conflict` it is a Block, and its copy is at *pointer.
   Status end(void* pointer);
-  Status refresh(void* room, bool thorough, std::size_t from = 0, std::size_t to = SIZE_MAX);
+  Status check_block(void* copy);
   // Whether the caller's side of the patch may be some of the very bytes that it names in the target.
   bool may_overlap(const Target& target, const Patch& patch);
   // Calls write(const Patch&) with a source that the write itself cannot change. With `packed` that is a copy.
@@ -40,7 +39,7 @@ class Accesses {
     return write(patch.packed_in(copy.get()));
   }
   bool is_writing(SegmentId segment);
-  // Whether a read access is open that would be in place if this node served it. One in the caller's memory never is.
+  // Whether a read access is open that would be in place if this node served it. A block never is.
   bool may_read_in_place(SegmentId segment);
 
   // ---- The rank's own transfers ----
@@ -110,9 +109,11 @@ class Accesses {
   Status find_in_turn(void* pointer, std::optional<Turn>& turn, std::list<Access>::iterator& access);
 
   // These need a turn.
+  Status refuse_overlap(const Access& access, const void* block);
   bool open_in_place(Access& access);
   Status open_in_copy(Access& access);
   Status put_back(Access& access);
+  Status check_blocks(const PartRange& range);  // Each of the rank's own transfers begins with this.
   Status put_back_in_place(Access& access);  // Of mirrored memory.
   // For stores that all write accesses have already.
   Status put_stores(const Target& target, const PartRange& range, const std::byte* stores, const Access* ending);

@@ -88,7 +88,7 @@ SplitRows split(const Patch& patch, std::vector<PartRange> spans) {
 // The target lacks the stores of a private copy, so only the rank knows whether a sum there leaves its range.
 bool has_the_true_sum(const Outcome& outcome, const Action& write) {
   const bool is_exact_sum = write.verb == Verb::accumulate && write.has(Action::exact) && write.type >= FERRY_FLOAT;
-  return is_exact_sum && outcome.decides_on_stores() && outcome.access->copy;
+  return is_exact_sum && outcome.access->writes() && outcome.access->copy;
 }
 
 bool is_accepted(Status status) { return status == FERRY_OK || status == FERRY_ERR_TIMEOUT; }
@@ -100,8 +100,7 @@ Status write_around(Writer& writer, const Target& target, const Write& write, co
   std::vector<Stored> stored;
   std::vector<PartRange> in_place, summed;
   for (Outcome& outcome : outcomes) {
-    if (has_the_true_sum(outcome, write.model))
-      outcome.access->for_each_store(outcome.span, [&](const PartRange& run) { summed.push_back(run); });
+    if (has_the_true_sum(outcome, write.model)) summed.push_back(outcome.span);
     if (!outcome.is_for_rank_to_store()) continue;
     stored.emplace_back(target, outcome, write.model.receipt);
     in_place.push_back(outcome.span);

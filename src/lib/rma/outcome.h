@@ -10,7 +10,6 @@ namespace ferry {
 struct Effect {
   std::size_t element;
   std::function<void(std::byte* to, const std::byte* from, std::uint64_t offset, std::size_t bytes)> apply;
-  bool replaces = false;  // Nothing is left of what the bytes held.
   // If it is set, it takes the place of `apply` for the bytes whose outcome is the one that stays.
   decltype(apply) apply_for_good{};
 
@@ -21,18 +20,15 @@ struct Outcome {
   Access* access;
   PartRange span;
   bool is_shown;                    // The access has these bytes already.
-  bool replaces = false;            // As the Effect does.
   std::vector<std::byte> bytes{};   // Of all of the span.
   std::vector<ferry_piece> rows{};  // They point into `bytes`.
-  bool splits_elements = false;     // The access's own elements do not hold whole ones of the write.
+  std::vector<std::byte> expected{};  // As `bytes`, but without the stores. Only for a block that writes.
 
   // Returns false if the access begins or ends inside an element.
   bool work_out(const Patch& patch, const Effect& effect);
   bool is_for_rank_to_store() const { return access->writes_in_place(); }
-  // Whether the access decides what becomes of the bytes that it counts as stored. The target decides about the rest.
-  bool decides_on_stores() const { return access->writes() && !splits_elements; }
   void store();
-  void show();  // Stores if nobody else has, and keeps Access::agreed and Access::changed true.
+  void show();  // Stores if nobody else has, and keeps Access::agreed and what a block expects true.
 };
 using Outcomes = std::vector<Outcome>;
 

@@ -49,22 +49,27 @@ Status PieceWriter::write(const Write& write, const Piece& piece) {
     lock.lock();
   }
 
-  if (is_bulk_write(action)) keep_pace(lock, write.shard, action);
   PendingOp* pending;
   const Timeout timeout = Timeout::usual(attachment_);
-  if (const Status status = in_flight_.reserve(lock, write.shard, action.payload_bytes(), timeout, pending))
-    return status;
-  pending->destination = write.destination;
-  pending->is_range_checked = write.is_range_checked;
-  const Action staged = stage(write, piece, action, pending->buffer);
-  pending->op->action = staged;
-  pending->op->checksum = checksum_of({pending->buffer, staged.payload_bytes()});
+  if (const Status status = reserve_and_stage(lock, write, piece, timeout, pending)) return status;
   send(*pending, RequestId::none, write.is_in_place);
   try {
     return at_once ? in_flight_.wait(lock, timeout, is_write_to(write.shard)) : FERRY_OK;
   } catch (const std::bad_alloc&) {
     return FERRY_ERR_TIMEOUT;  // The piece is accepted, so no trouble here may look like a refusal.
   }
+}
+
+Status PieceWriter::put_if_expected(const Write& put, const Piece& piece, std::int64_t* was_refused,
+                                    RequestId& request) {
+  Lock lock = in_flight_.lock();
+  if (const Status status = wait_for_other_shards(lock, put.shard, put.shard)) return status;
+  PendingOp* pending = nullptr;
+  if (const Status status = reserve_and_stage(lock, put, piece, Timeout::usual(attachment_), pending)) return status;
+  request = in_flight_.requests().open();
+  in_flight_.requests()[request].old = was_refused;
+  routes_.via_agent.send(*pending, PendingOp::Kind::relayed_write, request);
+  return FERRY_OK;
 }
 
 Status PieceWriter::atomic(ShardId shard, const Action& action, AtomicOperands operands, std::int64_t* old,
@@ -104,6 +109,20 @@ Status PieceWriter::undo(ShardId shard, const Action& action, AtomicOperands ope
 Status PieceWriter::await_other_shards(ShardId shard) {
   Lock lock = in_flight_.lock();
   return wait_for_other_shards(lock, shard, shard);
+}
+
+Status PieceWriter::reserve_and_stage(Lock& lock, const Write& write, const Piece& piece, const Timeout& timeout,
+                                      PendingOp*& pending) {
+  const Action action = piece.describe(write.model);
+  if (is_bulk_write(action)) keep_pace(lock, write.shard, action);
+  if (const Status status = in_flight_.reserve(lock, write.shard, action.payload_bytes(), timeout, pending))
+    return status;
+  pending->destination = write.destination;
+  pending->is_range_checked = write.is_range_checked;
+  const Action staged = stage(write, piece, action, pending->buffer);
+  pending->op->action = staged;
+  pending->op->checksum = checksum_of({pending->buffer, staged.payload_bytes()});
+  return FERRY_OK;
 }
 
 // Packing takes the place of the copy into the bounce buffer where it can, and otherwise follows it.

@@ -27,6 +27,8 @@ class PieceWriter {
   }
 
   Status write(const Write& write, const Piece& piece);
+  // For an Action::conditional put, which only the primary's lane carries out. Its answer comes as an old value does.
+  Status put_if_expected(const Write& put, const Piece& piece, std::int64_t* was_refused, RequestId& request);
   // Sets `request` if the old value is still to come.
   Status atomic(ShardId shard, const Action& action, AtomicOperands operands, std::int64_t* old, RequestId& request);
   // Sends an atomic behind one that is in flight, whose old value nobody wants. It needs no heap, and waits only if the
@@ -41,6 +43,8 @@ class PieceWriter {
 
  private:
   // These need InFlight's lock.
+  Status reserve_and_stage(Lock& lock, const Write& write, const Piece& piece, const Timeout& timeout,
+                           PendingOp*& pending);
   Action stage(const Write& write, const Piece& piece, Action action, std::byte* payload);
   PackingFacts packing_facts(ShardId shard, const Action& action) const;
   Status wait_for_other_shards(Lock& lock, ShardId shard, ShardId destination);

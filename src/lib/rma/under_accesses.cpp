@@ -8,6 +8,7 @@ Status Accesses::write(const Target& target, const Write& write, const Patch& pa
   const PartRange range = PartRange::of(target, patch);
   Turn turn(*this, range);
   if (const Status status = turn.await()) return status;
+  if (const Status status = check_blocks(range)) return status;
   Outcomes outcomes;
   if (const Status status = foresee(range, patch, effect, false, nullptr, outcomes)) return status;
   const auto issue = [&](const Patch& source) { return write_around(rma_.writer, target, write, source, outcomes); };
@@ -20,6 +21,7 @@ Status Accesses::atomic(const Target& target, const Action& action, AtomicOperan
   const PartRange range = PartRange::of(target, patch);
   Turn turn(*this, range);
   if (const Status status = turn.await()) return status;
+  if (const Status status = check_blocks(range)) return status;
   if (const Status status = publish(target, range)) return refuse_if_timed_out(status, attachment_, range.shard);
 
   std::int64_t before = 0;
@@ -39,15 +41,7 @@ Status Accesses::atomic(const Target& target, const Action& action, AtomicOperan
 
 Status Accesses::put_stores(const Target& target, const PartRange& range, const std::byte* stores,
                             const Access* ending) {
-  std::vector<ferry_piece> runs;
-  if (ending != nullptr && ending->element > 0)
-    ending->for_each_store(range, [&](const PartRange& run) {
-      runs.push_back({ending->at(run.begin), run.begin, run.size()});
-    });
-  const bool is_whole =
-      ending == nullptr || ending->element == 0 || (runs.size() == 1 && runs[0].bytes == range.size());
-  if (!is_whole && runs.empty()) return FERRY_OK;
-  const Patch patch = is_whole ? Patch(stores, range.begin, range.size()) : Patch(0, runs);
+  const Patch patch(stores, range.begin, range.size());
   Outcomes outcomes;
   if (const Status status = foresee(range, patch, Effect::of_put(), true, ending, outcomes)) return status;
   if (ending != nullptr && !ending->copy && !ending->hold)  // The only copy has the stores, so no put need go.
@@ -71,7 +65,7 @@ Status Accesses::foresee(const PartRange& range, const Patch& patch, const Effec
   for (Access& access : open_) {
     if (!access.range.overlaps(range)) continue;
     Outcome outcome{&access, access.range.within(range.begin, range.end), is_stored && access.writes()};
-    if (&access == ending || (outcome.is_shown && access.copy && access.element == 0)) continue;
+    if (&access == ending || (outcome.is_shown && access.copy)) continue;
     if (!outcome.work_out(patch, effect))
       return explain(FERRY_ERR_STATE, "an open access of this rank begins or ends inside one of the elements");
     if (outcome.rows.empty()) continue;
@@ -114,6 +108,7 @@ Status Accesses::get(const Target& target, const Patch& patch) {
   const PartRange range = PartRange::of(target, patch);
   Turn turn(*this, range);
   if (const Status status = turn.await()) return status;
+  if (const Status status = check_blocks(range)) return status;
   if (const Status status = rma_.reader.get(target, patch, nullptr)) return status;
   const std::lock_guard lock(mutex_);
   share_stores(open_, range);
@@ -124,10 +119,9 @@ Status Accesses::get(const Target& target, const Patch& patch) {
 void Accesses::show_stores(const PartRange& range, const Patch& patch) {
   for (Access& access : open_) {
     if (!access.writes() || !access.range.overlaps(range)) continue;
+    if (access.block && access.block->has_conflict()) continue;  // The rank may be waiting for the other's write.
     for_each_row_in(access, patch, [&](std::byte* to, const PartRange& row, std::size_t) {
-      access.for_each_store(row, [&](const PartRange& run) {
-        std::memcpy(to + (run.begin - row.begin), access.settled_at(run.begin), run.size());
-      });
+      std::memcpy(to, access.settled_at(row.begin), row.size());
     });
   }
 }
@@ -141,10 +135,12 @@ Status Accesses::publish(const Target& target, const PartRange& range) {
     if (!access.range.overlaps(range)) continue;
     if (access.range.within(range.begin, range.end) != range) return FERRY_OK;  // The atomic will be refused.
     if (!access.writes()) continue;
-    access.for_each_store(range, [&](const PartRange&) {
-      std::memcpy(element, access.settled_at(range.begin), range.size());
-      is_stored = true;
-    });
+    if (access.block) {
+      lock.unlock();
+      return access.block->put_early(range);
+    }
+    std::memcpy(element, access.settled_at(range.begin), range.size());
+    is_stored = true;
   }
   if (!is_stored) return FERRY_OK;
   lock.unlock();

@@ -29,6 +29,11 @@ class Writer {
   Status put(const Target& target, const Patch& patch) {
     return write({target.shard, describe_put(*target.segment)}, patch.untyped());
   }
+  // As PieceWriter::put_if_expected.
+  Status put_if_expected(const Write& put, const Piece& piece, std::int64_t* was_refused, RequestId& request) {
+    if (const Status status = admit(put.shard)) return status;
+    return pieces_.put_if_expected(put, piece, was_refused, request);
+  }
   // The size of the element divides that of a Pattern.
   Status fill(const Target& target, std::uint64_t offset, std::uint64_t bytes, Bytes element);
   // Never waits for the old value: that is the caller's to do, if `request` is set.

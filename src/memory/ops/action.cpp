@@ -13,6 +13,8 @@ bool is_well_formed(const Action& action, Bytes payload) {
   if (action.has(Action::stored) && action.verb != Verb::put && action.verb != Verb::swap) return false;
   if (action.has(Action::misaligned) && (action.verb != Verb::accumulate || action.flags != Action::misaligned))
     return false;
+  if (action.has(Action::conditional) && (action.verb != Verb::put || action.runs != 0 || action.has(Action::fill)))
+    return false;
   if (action.has(Action::fill))
     return action.verb == Verb::put && action.runs == 0 && action.bytes > 0 && action.bytes <= kMaxFill;
   if (action.verb == Verb::tallies) return action.runs == 0 && action.bytes <= kMaxPayload;

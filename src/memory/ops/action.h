@@ -67,6 +67,9 @@ struct Action {
     stored = 16,
     // An accumulate into unmirrored memory whose elements may lie at any offset. It has no other flag.
     misaligned = 32,
+    // A contiguous put that the primary carries out only if the bytes there have the expected checksum. Its result's
+    // value is 1 if they have not. Only the primary compares: what it logs is stored by every other copy.
+    conditional = 64,
     // A get, not of bytes, but of the TaskTally of the receipt's task. Or the define of a pool's segment.
     receipts = 128,
   };
@@ -84,6 +87,9 @@ struct Action {
   std::uint64_t packed_bytes = 0;  // What the data takes in the payload if it is packed (packing.h). Otherwise 0.
 
   constexpr bool has(Flag flag) const { return (flags & flag) != 0; }
+  // A put has no other use for a receipt.
+  void expect(std::uint64_t checksum) { flags |= conditional, receipt.task = checksum; }
+  std::uint64_t expected_checksum() const { return receipt.task; }
   std::size_t data_offset() const { return round_up(std::size_t{runs} * sizeof(Run), 16); }
   std::size_t payload_bytes() const {
     if (is_atomic(verb)) return sizeof(AtomicOperands);

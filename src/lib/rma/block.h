@@ -1,0 +1,57 @@
+// What makes an access in a copy a block: it knows what the target must hold if nobody else has written there.
+//
+// A block that finds other bytes has a conflict, and puts nothing more. One that ends without a conflict has had the
+// same effect on each piece as if it had got, changed and put that piece in one step, at its end.
+//
+// The caller has the turn of the range that it names (accesses.h). Calls on other bytes may run meanwhile.
+#pragma once
+
+#include <list>
+#include <mutex>
+
+#include "lib/rma/part_range.h"
+
+namespace ferry {
+
+class Block {
+ public:
+  // `copy` has the bytes of the range, just fetched. `conflict` is set to 1 when one is found. Throws std::bad_alloc.
+  Block(Rma& rma, const Target& target, const PartRange& range, const std::byte* copy, bool writes, int& conflict);
+
+  bool has_conflict() const { return std::atomic_ref(conflict_).load() != 0; }
+  // Only of a block that writes. One that reads expects its copy. The rank's own writes must be applied here too.
+  std::byte* expected_at(std::uint64_t offset) { return &expected_[offset - range_.begin]; }
+
+  // Compares the target with what is expected, wherever `some` meets the block.
+  Status check(const PartRange& some);
+  // Puts the stores in one element now, as the end would.
+  Status put_early(const PartRange& element);
+  // Checks each piece without stores, and has the primary check and put each of the others. It waits for the answers.
+  // After FERRY_ERR_UNREACHABLE or FERRY_ERR_NO_MEMORY it must be called again, and goes on where it was.
+  Status end(const Attachment& attachment);
+
+ private:
+  struct Put {
+    RequestId request{};
+    std::int64_t was_refused = 0;
+  };
+  Status put(const PartRange& piece);
+  bool has_stores(const PartRange& some);
+  Bytes copied(const PartRange& some) const { return {copy_ + (some.begin - range_.begin), some.size()}; }
+  Bytes expected(const PartRange& some) {
+    return expected_.empty() ? copied(some) : Bytes(expected_at(some.begin), some.size());
+  }
+  void note_conflict() { std::atomic_ref(conflict_).store(1); }
+
+  Rma& rma_;
+  const Target target_;
+  const PartRange range_;
+  const std::byte* const copy_;
+  std::vector<std::byte> expected_;
+  int& conflict_;
+  std::uint64_t owned_from_ = range_.begin;  // The end has dealt with the bytes before, so others may write them.
+  std::mutex puts_mutex_;
+  std::list<Put> puts_;  // Under way.
+};
+
+}  // namespace ferry
