@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "core/view/lane_count.h"
+#include "memory/pages/control_groups.h"
 #include "net/strangers.h"
 
 namespace ferry {
@@ -24,23 +25,13 @@ std::uint64_t raise_to_hard_limit(int resource) {
   return limit.rlim_cur;
 }
 
-std::uint64_t number_in(const std::string& path, std::uint64_t fallback = kUnlimited) {
-  std::uint64_t value;
-  return std::ifstream(path) >> value ? value : fallback;
-}
+std::uint64_t sysctl(std::string_view name) { return number_in({"/proc/sys/", name}, "", kUnlimited); }
 
 std::uint64_t threads_on_machine() {
   std::ifstream load("/proc/loadavg");
   std::uint64_t threads = 0;
   load.ignore(64, '/') >> threads;
   return threads;
-}
-
-std::string control_group() {
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);)
-    if (line.starts_with("0::")) return "/sys/fs/cgroup" + line.substr(3);
-  return "";
 }
 
 void require(std::uint64_t needed, std::string_view what, std::uint64_t limit, std::uint64_t used,
@@ -87,15 +78,16 @@ void secure_limits(const Plan& plan) {
   };
   if (const std::uint64_t limit = raise_to_hard_limit(RLIMIT_NPROC); getuid() != 0)
     require_threads(limit, 0, "the hard limit on processes (ulimit -Hu)");
-  require_threads(number_in("/proc/sys/kernel/pid_max"), threads_on_machine(), "sysctl kernel.pid_max");
-  require_threads(number_in("/proc/sys/kernel/threads-max"), threads_on_machine(), "sysctl kernel.threads-max");
-  for (std::string group = control_group(); group.starts_with("/sys/fs/cgroup"); group.resize(group.rfind('/')))
-    require_threads(number_in(group + "/pids.max"), number_in(group + "/pids.current", 0), group + "/pids.max");
+  require_threads(sysctl("kernel/pid_max"), threads_on_machine(), "sysctl kernel.pid_max");
+  require_threads(sysctl("kernel/threads-max"), threads_on_machine(), "sysctl kernel.threads-max");
+  ControlGroups("pids").for_each([&](const ControlGroup& group) {
+    require_threads(group.number("pids.max", kUnlimited), group.number("pids.current", 0),
+                    fmt::format("{}{}/pids.max", group.mount, group.name));
+  });
 
   // A node's memory takes a few mappings, since neighbours are joined. The rest is for the program's libraries, heap
   // and stacks.
-  require(1024, "memory mappings in one process", number_in("/proc/sys/vm/max_map_count"), 0,
-          "sysctl vm.max_map_count");
+  require(1024, "memory mappings in one process", sysctl("vm/max_map_count"), 0, "sysctl vm.max_map_count");
 }
 
 }  // namespace ferry

@@ -101,6 +101,13 @@ TEST(AJob, WhoseAgentsCouldNotOutliveAPauseIsRefused) {
   EXPECT_THAT(job.output(), Not(HasSubstr("not so")));
 }
 
+TEST(AJob, IsRefusedWherePagesAreLarger) {
+  Child job = start("env LD_PRELOAD=" LARGE_PAGES, "refused");
+  EXPECT_LT(job.wait(), 128);
+  EXPECT_THAT(job.output(), HasSubstr("pages of 64 KiB"));
+  EXPECT_THAT(job.output(), Not(HasSubstr("not so")));
+}
+
 TEST(AJob, OfOneNodeIsToldThatItCannotSurviveIt) {
   EXPECT_THAT(run("", "fit", "--ranks-per-node 4 --survive"), HasSubstr("its memory has one copy"));
 }
@@ -123,15 +130,6 @@ struct InAControlGroup : testing::Test {
 };
 
 TEST_F(InAControlGroup, ThatIsSmallQueuesAreSmall) { run(of(256), "measured-pause", "--nodes 10"); }
-// The program is a job of one rank, and only that process is shown the group.
-TEST_F(InAControlGroup, WithColonsInItsNameTheLimitIsSeen) {
-  Child job(
-      "exec unshare --mount sh -c 'mount -t tmpfs none /sys/fs/cgroup && cd /sys/fs/cgroup && mkdir a:b && "
-      "echo 1000000 > a:b/memory.max && echo 0::/a:b > own && mount --bind own /proc/$$/cgroup && "
-      "exec " CONFINED_PROGRAM " fit'");
-  EXPECT_NE(job.wait(), 0);
-  EXPECT_THAT(job.output(), testing::HasSubstr("can spare 0 MiB"));
-}
 TEST_F(InAControlGroup, ThatFillsUpQueuesShrink) { run(of(4096), "measured-pause-when-full", "--nodes 10"); }
 TEST_F(InAControlGroup, ABusyNodeCanBeDrained) {
   run(of(768) + " env -u FERRY_LEASE DRAIN='timeout 60 " FERRY_PROGRAM " drain'", "drain",

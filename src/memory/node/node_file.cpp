@@ -38,6 +38,10 @@ std::byte* map_fixed_part(Window& window, const NodeShape& shape) {
 // The file gets its final size at once, which costs nothing since it is sparse. So nobody ever makes it grow beyond
 // ulimit -f, which would raise SIGXFSZ, or touches a page beyond its end, which would raise SIGBUS.
 NodeFile::Plan NodeFile::plan(NodeId node, const Layout& layout, const Settings& settings) {
+  // The kernel would free or zero a larger page whole, with the neighbours of what was to go.
+  if (const std::size_t page = getpagesize(); page != kPageBytes)
+    throw std::runtime_error("this kernel has pages of " + std::to_string(page / KiB) +
+                             " KiB, and ferry needs one with pages of 4 KiB");
   const std::uint64_t by_addresses = address_space_for_file(), by_file_size = limit_on(kFileSize);
   const std::uint64_t room = round_down(std::min(by_addresses, by_file_size), kHugePageBytes);
   const std::uint32_t tightest = by_addresses < by_file_size ? kAddressSpace : kFileSize;

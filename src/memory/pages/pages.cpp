@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <charconv>
 #include <cstdio>
 #include <string_view>
 #include <utility>
@@ -16,63 +15,27 @@
 #include "base/sys/fd.h"
 #include "base/sys/newer_linux.h"
 #include "memory/pages/address_range.h"
+#include "memory/pages/control_groups.h"
 
 namespace ferry {
 namespace {
 
-constexpr std::size_t kLongestLine = 1024;
-
-// Longer lines are cut short. The file's name is the parts, end to end.
-template <class Visit>
-void for_each_line(std::initializer_list<std::string_view> parts, Visit visit) {
-  char line[kLongestLine + 64], text[512];
-  std::size_t length = 0;
-  for (const std::string_view part : parts) length += part.copy(line + length, sizeof line - 1 - length);
-  line[std::exchange(length, 0)] = '\0';
-  const Fd file(open(line, O_RDONLY | O_CLOEXEC));
-  if (!file) return;
-  for (ssize_t count; (count = read(file.get(), text, sizeof text)) > 0;)
-    for (const char letter : std::string_view(text, count)) {
-      if (letter == '\n')
-        visit(std::string_view(line, std::exchange(length, 0)));
-      else if (length < kLongestLine)
-        line[length++] = letter;
-    }
-  if (length > 0) visit(std::string_view(line, length));
-}
-
-// The number that follows `key` at the start of a line.
-std::uint64_t number_in(std::initializer_list<std::string_view> path, std::string_view key, std::uint64_t otherwise) {
-  std::uint64_t number = otherwise;
-  for_each_line(path, [&](std::string_view line) {
-    const std::size_t at = line.starts_with(key) ? line.find_first_not_of(' ', key.size()) : line.npos;
-    if (at != line.npos) std::from_chars(line.data() + at, line.data() + line.size(), number);
-  });
-  return number;
-}
-
 std::uint64_t slack_of(std::uint64_t total) { return total / 32 + 64 * MiB; }
 
-// Batch systems set their limit on some ancestor of our group, so every level counts.
+// The kernel drops cached files on demand, so they count as free. In version 1 only the totals include a group's
+// children, as its use does.
 template <class Visit>
 void for_each_limited_group(Visit visit) {
-  for_each_line({"/proc/self/cgroup"}, [&](std::string_view line) {
-    const bool unified = line.starts_with("0::");
-    if (!unified && line.find(":memory:") == line.npos) return;
-    const std::string_view root = unified ? "/sys/fs/cgroup" : "/sys/fs/cgroup/memory";
-    const std::string_view own = line.substr(line.find(':', line.find(':') + 1) + 1);  // It may have colons too.
-    for (std::string_view group = own;; group = group.substr(0, group.rfind('/'))) {
-      const auto number = [&](std::string_view name, std::string_view key, std::uint64_t otherwise) {
-        return number_in({root, group, "/memory.", name}, key, otherwise);
-      };
-      const std::uint64_t limit = number(unified ? "max" : "limit_in_bytes", "", UINT64_MAX);
-      if (limit <= installed_memory()) {
-        const std::uint64_t used = number(unified ? "current" : "usage_in_bytes", "", 0);
-        const std::uint64_t room = limit + number("stat", "inactive_file ", 0);
-        visit(room - std::min(room, used), limit);
-      }
-      if (group.find('/') == group.npos) break;
-    }
+  static const ControlGroups groups("memory");
+  groups.for_each([&](const ControlGroup& group) {
+    const bool unified = group.is_unified;
+    const std::uint64_t limit = group.number(unified ? "memory.max" : "memory.limit_in_bytes", UINT64_MAX);
+    if (limit > installed_memory()) return;
+    const std::uint64_t used = group.number(unified ? "memory.current" : "memory.usage_in_bytes", 0);
+    const std::uint64_t room = limit +
+                               group.number("memory.stat", 0, unified ? "inactive_file " : "total_inactive_file ") +
+                               group.number("memory.stat", 0, unified ? "active_file " : "total_active_file ");
+    visit(room - std::min(room, used), limit);
   });
 }
 

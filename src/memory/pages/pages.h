@@ -15,7 +15,7 @@ inline constexpr std::size_t kReserveShare = 4 * MiB;
 void discard_pages(std::byte* start, std::size_t bytes);
 
 // What this process could still take without waking the OOM killer, as the machine and its control group count.
-// It takes no heap and no lock, so a signal handler may ask.
+// After the first call it takes no heap and no lock, so a signal handler may ask.
 std::uint64_t spare_memory();
 inline bool can_spare(std::size_t bytes) { return bytes <= kHugePageBytes || bytes <= spare_memory(); }
 std::uint64_t spare_memory_in_need();  // With half of the slack. The other half is for the agents' queues.
