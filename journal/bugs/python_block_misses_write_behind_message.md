@@ -1,4 +1,8 @@
-# Open: a Python block misses a write that was ordered outside ferry, if NumPy does not see the store
+# A Python block missed a write that was ordered outside ferry
+
+**How it ended.** [A block owns its bytes](../python-blocks.md), so this program gets `Conflict`, and the 5 stays. That is the option that this page
+turned down as "raising wherever another rank has written". The test is `test_a_store_of_the_old_value_after_a_message_raises`, in
+`Bindings.PythonBlocks`. The rest of the page is from before, and the code that it names is gone.
 
 **How it showed.** What stayed of [python_block_misses_write_behind_flag](python_block_misses_write_behind_flag.md). Rank 1 assigned 5 to an
 element of rank 0's tile, fenced, and said so by a file or a message of MPI's. Rank 0 stored 0, which its copy still had. The element
@@ -38,7 +42,7 @@ rank's stores from what it has applied itself. Both need a new protocol.
 
 **Test.** `test_a_block_sees_what_was_written_before_a_message`, `test_a_view_of_a_block_refuses_stores_after_it_but_a_copy_does_not` and
 `test_a_store_waits_until_it_has_caught_up`, in `python_test.py`. The rest is
-[`open.python_block_misses_write_behind_message`](../../tests/open/python_block_misses_write_behind_message.sh), which is expected to fail.
+the open bug's script, which was expected to fail.
 
 **Cost.** Each use is a get of the bytes that it spans, or of the whole view for a method or a list of indices. That is skipped for a mirrored part
 on the rank's node which nobody has written. `tile[1, 2] += 1` took 22 µs there on a crowded machine, so loops over single elements are about a hundred

@@ -22,7 +22,9 @@ struct OpenBlock {
   int conflict = 0;
 };
 
-void add_to(ferry_address at, int64_t term) { EXPECT_OK(ferry_accumulate(at, &term, 8, FERRY_INT64, nullptr, nullptr)); }
+void add_to(ferry_address at, int64_t term) {
+  EXPECT_OK(ferry_accumulate(at, &term, 8, FERRY_INT64, nullptr, nullptr));
+}
 
 // The next rank writes the memory on which this one has its block.
 TEST_P(OnEveryPath, ABlockFindsAnotherRanksSumAndKeepsIt) {

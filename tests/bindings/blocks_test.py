@@ -2,6 +2,7 @@
 import contextlib
 import gc
 import itertools
+import logging
 import os
 import random
 import signal
@@ -28,6 +29,7 @@ class Ownership(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
         cls.enterClassContext(ferry.session())
+        logging.getLogger("ferry").addHandler(logging.NullHandler())
         cls.me, cls.next = ferry.rank(), (ferry.rank() + 1) % 4
 
     def parts(self, shape, dtype=np.int64):
@@ -73,7 +75,7 @@ class Ownership(unittest.TestCase):
 
     def test_a_write_that_a_collective_ordered_is_reported_though_it_is_undone(self):
         for mine, theirs in self.parts(1):
-            with self.conflict(), mine.access():
+            with self.conflict(), mine.access(), self.assertLogs("ferry"):
                 for term in 1, -1:
                     ferry.barrier()
                     theirs.accumulate(term)
@@ -206,6 +208,25 @@ class Ownership(unittest.TestCase):
                         time.sleep(0.2)
                         a[0] = 5
                 self.assertEqual(a.sum(), 5)
+
+    def test_a_store_of_the_old_value_after_a_message_raises(self):
+        with ferry.zeros(8) as a:
+            with self.conflict(), a.local_tiles(write=True) as [(_, tile)]:
+                if self.me == 3:
+                    a[0] = 5
+                message()
+                tile[0] = 0
+            self.assertEqual(a[0], 5)
+
+    def test_a_write_that_leaves_the_same_bytes_comes_before_the_block(self):
+        for mine, theirs in self.parts(2):
+            with mine.access(write=True) as array:
+                array[0] += 7
+                message()
+                for term in 1, -1:
+                    theirs.accumulate(term)
+                    message()
+            assert_array_equal(mine, [7, 0])
 
     def test_a_worse_error_comes_before_a_conflict(self):
         with ferry.zeros(8) as a, self.assertRaises(ferry.Lost), a.local_tiles():

@@ -8,6 +8,7 @@ keeps the rank's own transfers in order with the block (src/lib/rma/block.h).
 import contextlib
 import contextvars
 import ctypes
+import logging
 from typing import Any, Callable, Iterator
 
 import numpy as np
@@ -77,6 +78,15 @@ def without_checking(collective: Callable[..., Any], *arguments: Any, **options:
     return context.run(collective, *arguments, **options)
 
 
+def _check_all() -> None:
+    """A loop that waits for its block to change would never get to the end, so a conflict is also logged."""
+    for start, (_, conflict) in list(open_blocks.items()):
+        if not conflict:
+            persist_even_without_memory(lib.ferry_block_check, start)  # If its memory is lost, its end says so.
+            if conflict:
+                logging.getLogger("ferry").warning("ferry: rank %d will raise Conflict: %s", lib.ferry_rank(), ADVICE)
+
+
 def _then_checking(collective: Callable[..., int]) -> Callable[..., int]:
     """A write that a collective has made visible is a conflict, even if it is undone before the block ends."""
     def call(*arguments: Any) -> int:
@@ -84,8 +94,7 @@ def _then_checking(collective: Callable[..., int]) -> Callable[..., int]:
         if open_blocks and _orders_work.get() and (status == OK or status >= UNPROTECTED):
             status = with_message(status)
             try:
-                for start in list(open_blocks):  # If its memory is lost, its end says so.
-                    persist_even_without_memory(lib.ferry_block_check, start)
+                _check_all()
             except BaseException:
                 pass_on(status)
                 raise
