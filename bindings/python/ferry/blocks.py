@@ -19,9 +19,9 @@ from .errors import OK, UNPROTECTED, UNREACHABLE, ArgumentError, Conflict, check
 from .patience import persist_even_without_memory
 from .read_only import freeze
 
-ADVICE = ("another rank has written these elements while a block had them open, so the block's values may be old and its "
-          "stores missing. Read shared elements with get(), and add to them with accumulate(); or end the block before "
-          "others write. A block that only reads may ask for snapshot=True")
+ADVICE = ("another rank has written these elements while a block had them open, so the block's values may be old and "
+          "its stores missing. Read shared elements with get(), and add to them with accumulate(); or end the block "
+          "before others write. A block that only reads may ask for snapshot=True")
 
 # By the array's address: what the library may still write to.
 open_blocks: dict[int, tuple[np.ndarray, ctypes.c_int]] = {}
@@ -29,7 +29,8 @@ _orders_work = contextvars.ContextVar("orders_work", default=True)
 
 
 @contextlib.contextmanager
-def block(address: Address, shape: tuple[int, ...], dtype: np.dtype, write: bool, *, patient: bool) -> Iterator[np.ndarray]:
+def block(address: Address, shape: tuple[int, ...], dtype: np.dtype, write: bool, *,
+          patient: bool) -> Iterator[np.ndarray]:
     """The end always waits out a silent node, and so does the beginning of a `patient` block."""
     array, conflict = np.empty(shape, dtype), ctypes.c_int(0)  # A view may outlast the block, so NumPy owns the memory.
     start = array.ctypes.data
@@ -61,7 +62,7 @@ def block(address: Address, shape: tuple[int, ...], dtype: np.dtype, write: bool
 def snapshot(get: Callable[[], Any], write: bool) -> Iterator[np.ndarray]:
     """A block that owns nothing."""
     if write:
-        raise ArgumentError("a snapshot is never put back, so it cannot be written: leave out snapshot=True, or use get()")
+        raise ArgumentError("a snapshot is never put back, so it cannot be written: leave out snapshot=True")
     yield freeze(get())
 
 

@@ -145,9 +145,9 @@ class GlobalArray(Arithmetic):
         others may write.
 
         A block cannot be run again, so if a rank fails inside it, all the others get RanksFailed at its end.
-        fill_tiles() finishes the work instead. If a tile is lost, or Lost ends one rank's block, every rank gets Lost. If
-        one lacks the memory for its tiles, all get NoMemory before the block. An ArgumentError that ends one rank's block
-        is raised on all too, unless there is a worse error.
+        fill_tiles() finishes the work instead. If a tile is lost, or Lost ends one rank's block, every rank gets Lost.
+        If one lacks the memory for its tiles, all get NoMemory before the block. An ArgumentError that ends one rank's
+        block is raised on all too, unless there is a worse error.
         """
         def open_part(part: RemoteArray) -> ContextManager[np.ndarray]:
             if snapshot:

@@ -11,8 +11,8 @@ import numpy as np
 
 from . import blocks, job, shortage, survival
 from ._c import lib
-from .errors import (ArgumentError, BoundsError, Conflict, Error, GaveUp, Inexact, Lost, NoMemory, RanksFailed, StateError,
-                     check, class_of)
+from .errors import (ArgumentError, BoundsError, Conflict, Error, GaveUp, Inexact, Lost, NoMemory, RanksFailed,
+                     StateError, check, class_of)
 from .late_warnings import after_the_work, hold, postpone
 
 _BY_SEVERITY = None, ArgumentError, BoundsError, StateError, Conflict, Error, NoMemory, Lost
@@ -66,7 +66,8 @@ def _severity(error, *, may_refuse=False):
 
 def _worst(error, *, may_refuse):
     """Collective. The severity of the worst error that any rank has, or 0."""
-    return survival.collective(shortage.repeated, job.allreduce, np.int32(_severity(error, may_refuse=may_refuse)), "max")
+    mine = np.int32(_severity(error, may_refuse=may_refuse))
+    return survival.collective(shortage.repeated, job.allreduce, mine, "max")
 
 
 def _meet(name):
