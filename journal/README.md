@@ -38,6 +38,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [saves](saves.md) | Restarting from disk, and a save that a crash cannot tear |
 | [checkpoints](checkpoints.md) | Several arrays in one save, for a job of any size; removing only what ferry made |
 | [python-arrays](python-arrays.md) | One array over all ranks in Python, and installing with pip |
+| [python-blocks](python-blocks.md) | A Python block owns its bytes, in place of a copy that passed for shared memory |
 | [python-arithmetic](python-arithmetic.md) | Python arrays that compute through a crash, give NumPy's answer or raise, and how they compare with Dask |
 | [fortran-sections](fortran-sections.md) | Every kind of array section, and what gfortran makes of each |
 | [counters](counters.md) | Reading a job from outside, and what that costs |

@@ -28,7 +28,6 @@ These are the [known issues](../../docs/known-issues.md).
 - [An older folder hides an expulsion](old_folder_hides_expulsion.md)
 - [With FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
 - [A pause can have a task run again](pause_repeats_task.md)
-- [A Python block misses a write that was ordered outside ferry, if NumPy does not see the store](python_block_misses_write_behind_message.md)
 - [Without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
 - [A read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
 - [A sealed get waits for etcd's election](sealed_get_waits_for_election.md)
@@ -220,6 +219,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A put within the node gave `FERRY_OK` before it was applied](local_put_returns_unapplied.md)
 - [Local stranger stalls agent](local_stranger_stalls_agent.md)
 - [A short pause ended a job in `local_tiles()`](local_tiles_gives_up.md)
+- [`local_tiles()` in a loop kept every copy of the tiles](local_tiles_keeps_every_copy.md)
 - [A lock after a failed allocation was not held](lock_after_failed_malloc_is_not_held.md)
 - [A lock that timed out took the mutex later](lock_taken_after_timeout.md)
 - [Python's `locked()` and Fortran's locks and pools waited without limit or message](locks_never_give_up.md)
@@ -306,9 +306,11 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A Python block whose memory was lost went on giving its old values](python_block_hides_a_loss.md)
 - [A Python block got wrong values when its segment was freed](python_block_is_fetched_while_freed.md)
 - [`Generator.permuted(tile, out=tile)` raised `TypeError`](python_block_is_refused_by_permuted.md)
+- [A Python block dropped some of the other ranks' fenced sums](python_block_keeps_some_sums.md)
 - [Some methods of a Python block did nothing, or gave old values](python_block_methods_differ.md)
 - [A Python block missed another rank's write, and then its own store](python_block_misses_a_store.md)
 - [A Python block missed a write that only a flag had ordered](python_block_misses_write_behind_flag.md)
+- [A Python block missed a write that was ordered outside ferry](python_block_misses_write_behind_message.md)
 - [A block of `local_tiles()` undid other ranks' fenced writes](python_block_overwrites_others.md)
 - [A statement in a Python block raised `Unreachable` when it was half done](python_block_refuses_half_a_statement.md)
 - [A pause had a Python task run twice if it used a block](python_block_reruns_its_task.md)
@@ -341,6 +343,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [`local_tiles()` waited for memory that it did not need](python_tiles_wait_for_needless_memory.md)
 - [A Python get that had timed out landed later, or passed for a write's timeout](python_timed_out_get_lands_later.md)
 - [A timeout in reading a write's source passed for the write's own](python_timeout_of_source_drops_write.md)
+- [Two Python blocks of one rank lost each other's stores](python_two_blocks_lose_stores.md)
 - [A global array mixed the ranks' different records](python_unequal_records_are_mixed.md)
 - [Assigning to a view's shape garbled its transfers](python_view_shape_assigned.md)
 - [A rank died in a failing sync, and a power cut left no save](rank_dies_in_failed_sync.md)
