@@ -1,4 +1,7 @@
-"""measure.py FILE NAME COMMAND...: runs a test, ends as it did, and adds its cost to the file, as in costs.tsv."""
+"""measure.py FILE NAME COMMAND...: runs a test, ends as it did, and adds its cost to the file.
+
+A line, there as in costs.tsv, is the name, the seconds, the CPU seconds and the most MiB, between tabs.
+"""
 
 import ctypes
 import os

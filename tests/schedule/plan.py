@@ -43,6 +43,10 @@ def tests_of(flavour):
             return listed("build", ["--label-exclude", "open"])
         case "open":
             return listed("build", ["--label-regex", "open"])
+        case "conda":
+            python = ROOT / "build-conda/bin/python3"
+            return [(name, [python if Path(word).name == "python3" else word for word in command], properties)
+                    for name, command, properties in tests_of("plain") if re.match(r"(Bindings|Example)\.Python", name)]
         case "lean":
             return [("lean", [ROOT / "tests/portability/lean-build", ROOT / "build-lean"], {})]
         case "lint":
@@ -79,7 +83,7 @@ def main(folder, cores, *flavours):
     with open(folder / "CTestTestfile.cmake", "w") as plan:
         print(f"set(CTEST_RESOURCE_SPEC_FILE {quoted(folder / 'resources.json')})", file=plan)
         for flavour in flavours:
-            suffix = f"@{flavour}" if flavour in ("asan", "tsan") else ""
+            suffix = f"@{flavour}" if flavour in ("asan", "tsan", "conda") else ""
             shown = suffix if len(flavours) > 1 else ""
             for name, command, properties in tests_of(flavour):
                 unmeasured = Need(seconds=60, cores=max(2, properties.pop("PROCESSORS", 1)), mib=2048)
@@ -92,6 +96,8 @@ def main(folder, cores, *flavours):
                 properties |= {
                     # A wide test that came late would see every core that is freed go to a narrow one.
                     "COST": need.seconds * max(1, need.cores),
+                    # `ferry status` finds a job by its name in every namespace, so no test runs beside itself.
+                    "RESOURCE_LOCK": [name, *properties.get("RESOURCE_LOCK", [])],
                     "RESOURCE_GROUPS": ",".join(f"{kind}:{min(wanted[kind], slots[kind])}" for kind in slots),
                 }
                 measure = [sys.executable, "-I", HERE / "measure.py", folder / "costs.tsv", name + suffix]
