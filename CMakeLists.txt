@@ -59,7 +59,6 @@ endif()
 option(FERRY_TESTS "Build the tests, which need GoogleTest and all optional packages" ${has_all_packages})
 
 add_subdirectory(src)
-add_subdirectory(apps)
 
 # The Fortran module is built if there is a compiler for it, which may have been installed since the last time.
 include(CheckLanguage)
@@ -71,6 +70,7 @@ if(CMAKE_Fortran_COMPILER)
   enable_language(Fortran)
 endif()
 add_subdirectory(bindings)
+add_subdirectory(apps)
 add_subdirectory(examples)
 include(cmake/install.cmake)
 include(cmake/packages.cmake)
