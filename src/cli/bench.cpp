@@ -1,16 +1,13 @@
 // `ferry bench`: starts ferry-bench on the cluster that each benchmark is meant for, and shows what it measured.
 #include <fmt/format.h>
-#include <sys/mman.h>
-#include <sys/wait.h>
-#include <unistd.h>
 
 #include <chrono>
 #include <cmath>
 #include <memory>
 #include <nlohmann/json.hpp>
 
-#include "base/sys/files.h"
-#include "base/sys/programs.h"
+#include "cli/bench_calls.h"
+#include "cli/bench_jobs.h"
 #include "cli/commands.h"
 #include "launcher/process.h"
 
@@ -30,7 +27,7 @@ const Job kJobs[] = {
     {"latency", "latency", "latency", 2, 2},
     {"bandwidth", "bandwidth", "bandwidth", 2, 2},
     {"agent", "agent_4k", "agent-small", 9, 16},
-    {"agent", "agent_64k", "agent-large", 9, 16, "FERRY_LANES=16"},
+    {"agent", "agent_64k", "agent-large", 9, 16},
     {"idle", "idle", "idle", 9, 16},
     {"hot", "hot_unmerged", "hot", 16, 16, "FERRY_MERGE=off"},
     {"hot", "hot", "hot", 16, 16},
@@ -45,25 +42,20 @@ struct Options {
   int nodes = 0, ranks_per_node = 0;
   double seconds = 3;
   bool json = false;
+  CallsOptions calls;
 };
 
 Json run_job(const Job& job, const Options& options) {
   const int nodes = options.nodes ? options.nodes : job.nodes;
   const int ranks = options.ranks_per_node ? options.ranks_per_node : job.ranks_per_node;
   const std::chrono::nanoseconds now = std::chrono::steady_clock::now().time_since_epoch();
-  const Fd output(or_throw(memfd_create("output", MFD_CLOEXEC), "memfd_create"));
-  Command command{
-      .path = find_program("env"),
-      .arguments = {"env", std::filesystem::read_symlink("/proc/self/exe"), "run", fmt::format("--nodes={}", nodes),
-                    fmt::format("--ranks-per-node={}", ranks), "--", beside_this_program("ferry-bench"), job.mode,
-                    fmt::format("--seconds={}", options.seconds), fmt::format("--launched-ns={}", now.count())},
-      .descriptors = {{output.get(), STDOUT_FILENO}},
-      .group = getpgrp()};
-  if (!job.setting.empty()) command.arguments.insert(command.arguments.begin() + 1, job.setting);
-  int status = -1;
-  waitpid(spawn(command), &status, 0);
+  std::vector<std::string> command = launcher_of(nodes, ranks);
+  command.insert(command.end(),
+                 {beside_this_program("ferry-bench"), job.mode, fmt::format("--seconds={}", options.seconds),
+                  fmt::format("--launched-ns={}", now.count())});
+  if (!job.setting.empty()) command.insert(command.begin(), {"env", job.setting});
+  const auto [status, text, errors] = output_of(command, Errors::shown);
 
-  const std::string text = contents_of(fmt::format("/proc/self/fd/{}", output.get())).value_or("");
   const Json printed = Json::parse(text, nullptr, /*allow_exceptions=*/false);
   if (!printed.is_object() || (status != 0 && printed.at("verified")))
     throw std::runtime_error(fmt::format("the {} benchmark failed", job.name));
@@ -94,8 +86,7 @@ void print_table(const Job& job, const Json& result) {
              result["verified"] ? "every answer was right" : "WRONG ANSWERS");
   for (const auto& [name, figure] : result["figures"].items()) {
     const double value = figure["value"].is_number() ? figure["value"].get<double>() : NAN;
-    const int decimals = value >= 100 ? 0 : value >= 10 ? 1 : value >= 1 ? 2 : 3;
-    fmt::print("  {:>9.{}f} {:<5}  {}\n", value, decimals, unit_of(name), figure["meaning"].get<std::string>());
+    fmt::print("  {:>9} {:<5}  {}\n", with_three_digits(value), unit_of(name), figure["meaning"].get<std::string>());
   }
   fmt::print("\n");
   std::fflush(stdout);
@@ -115,20 +106,51 @@ int run_benchmarks(const Options& options) {
   return verified ? 0 : 1;
 }
 
+int run_calls(const Options& options) {
+  if (options.benchmarks.size() > 1) throw std::invalid_argument("calls has a table of its own, so ask for it alone");
+  CallsOptions calls = options.calls;
+  if (options.nodes) calls.nodes = options.nodes;
+  if (options.ranks_per_node) calls.ranks_per_node = options.ranks_per_node;
+  calls.seconds = options.seconds / 100;
+  calls.json = options.json;
+  return bench_calls(calls);
+}
+
 }  // namespace
 
 Action define_bench(CLI::App& command) {
   const auto options = std::make_shared<Options>();
-  command.add_option("benchmarks", options->benchmarks, "Which to run (default: all)")
-      ->check(CLI::IsMember(kBenchmarks));
-  command.add_option("--seconds", options->seconds, "How long to measure each load; one kind of transfer gets a tenth")
+  std::vector<std::string> names = kBenchmarks;
+  names.push_back("calls");
+  command.add_option("benchmarks", options->benchmarks, "Which to run (default: all but calls)")
+      ->check(CLI::IsMember(names));
+  command
+      .add_option("--seconds", options->seconds,
+                  "How long to measure each load; one kind of transfer gets a tenth, and a row of calls a hundredth")
       ->check(CLI::Range(0.001, 3600.0))
       ->capture_default_str();
   command.add_option("--nodes", options->nodes, "Instead of each benchmark's own number")->check(CLI::PositiveNumber);
   command.add_option("--ranks-per-node", options->ranks_per_node, "Likewise")->check(CLI::PositiveNumber);
   // For scripts; off because people read tables. There is no gain to measure, and no journal entry.
   command.add_flag("--json", options->json, "Print one JSON object instead of tables");
-  return [options] { return run_benchmarks(*options); };
+
+  CallsOptions& calls = options->calls;
+  const std::vector<CLI::Option*> of_calls = {
+      command.add_option("--only", calls.only, "The rows whose line in --list matches this regular expression"),
+      // Shows what --only can choose; off because it measures nothing. It has no gain, and no journal entry.
+      command.add_flag("--list", calls.list, "Name the rows, and time nothing"),
+      command.add_option("--seed", calls.seed, "Chooses the sizes and the data")->capture_default_str(),
+      command.add_option("--large-kib", calls.large_kib, "About how large a large input is")
+          ->check(CLI::Range(1, 65536))
+          ->capture_default_str(),
+      command.add_option("--python", calls.python, "An interpreter that has NumPy")->capture_default_str()};
+  for (CLI::Option* option : of_calls) option->group("Options of calls");
+  return [options, of_calls] {
+    if (std::ranges::count(options->benchmarks, "calls")) return run_calls(*options);
+    for (const CLI::Option* option : of_calls)
+      if (*option) throw std::invalid_argument(option->get_name() + " belongs to `ferry bench calls`");
+    return run_benchmarks(*options);
+  };
 }
 
 }  // namespace ferry::cli
