@@ -114,6 +114,6 @@ build_native() {
 build_ferry() {
   install_packages build mpi peers
   configure build -DCMAKE_BUILD_TYPE=Release
-  compile build --target halcyon ferry-armci-openmpi ferry_agent ferry_cli ferry-bench
+  compile build --target halcyon ferry-armci-openmpi ferry_agent ferry_cli ferry-bench floor
   ferry_libraries="-L$root/build/lib -Wl,-rpath,$root/build/lib -lferry-armci-openmpi"
 }
