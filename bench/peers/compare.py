@@ -12,7 +12,7 @@ import sys
 import time
 
 import tables
-from rows import AGENT, ARMCI, DEFAULT_ROWS, HALCYON_OPTIONS, PEERS, PROGRESS_RANKS, QUICK_ROWS, ROWS
+from rows import AGENT, ARMCI, DEFAULT_ROWS, HALCYONS, PEERS, PROGRESS_RANKS, QUICK_ROWS, ROWS
 
 HERE = pathlib.Path(__file__).resolve().parent
 PROGRAMS = HERE.parents[1] / "build/bin"
@@ -41,8 +41,11 @@ def command(work, row, runtime, seed, seconds):
         program = [work / f"{name}-{library}", *arguments, "--seconds", seconds]
     else:
         tasks = int(seconds * TASKS_PER_SECOND)
-        program = ["env", f"LD_PRELOAD={work}/under_mpi.so", PROGRAMS / "halcyon", *HALCYON_OPTIONS[runtime]]
+        program = [PROGRAMS / "halcyon", *HALCYONS[runtime].options(), "--mib-per-rank", row.mib_per_rank]
         program += ["--tasks", tasks, "--iterations", 1]
+        environment |= HALCYONS[runtime].settings
+    if row.compute_us:
+        program += ["--compute-us", row.compute_us]
     if runtime == "openmpi":
         environment["ARMCI_RMA_ATOMICITY"] = "0"
     if runtime in PROGRESS_RANKS:
@@ -50,8 +53,13 @@ def command(work, row, runtime, seed, seconds):
     if row.nodes * per_node >= CORES * (1 - row.taken_share):
         environment["OMPI_MCA_mpi_yield_when_idle"] = "1"
     mpi = "mpich" if runtime == "mpich" else "openmpi"
-    words = [HERE / "emulate-nodes", mpi, row.nodes, per_node, *program, "--seed", seed]
-    return [str(word) for word in words], environment
+    launcher = [HERE / "emulate-nodes", mpi, row.nodes, per_node]
+    if row.loopback_mbit:
+        launcher = [HERE / "capped-loopback", row.loopback_mbit, PROGRAMS / "ferry", "run", f"--nodes={row.nodes}",
+                    f"--ranks-per-node={per_node}", "--"]
+    elif runtime in HALCYONS:
+        launcher += ["env", f"LD_PRELOAD={work}/under_mpi.so"]
+    return [str(word) for word in (*launcher, *program, "--seed", seed)], environment
 
 
 def parse(text):
@@ -74,6 +82,14 @@ def run(words, environment, log):
         job.wait()
     text = log.read_text()
     return parse(text) if "verified=yes" in text else None
+
+
+def floor_of(row, halcyon, figures):
+    """The least CPU that an operation could take, with that run's cache hits and bytes on the wire."""
+    job = [row.nodes, row.per_node, halcyon.copies, row.mib_per_rank, halcyon.zipf, int(halcyon.full_precision),
+           figures["cache_hit_rate"], figures["wire_kib_per_op"]]
+    floor = parse(subprocess.check_output([PROGRAMS / "floor", "halcyon", *map(str, job)], text=True))
+    return floor | {"floor_cpu_us_per_op": floor["floor_cpu_us_per_op"] + row.compute_us / 3}
 
 
 def run_agent(seconds, log):
@@ -124,7 +140,7 @@ def read_options():
     parser.add_argument("--rounds", type=int, help="3 by default")
     parser.add_argument("--first-seed", type=int, default=1, help="each further round takes the next")
     parser.add_argument("--seconds", type=float, default=2, help="measured in each run, after 1 s of warm-up")
-    parser.add_argument("--only", help=f"some of {','.join((*ARMCI, *HALCYON_OPTIONS))}")
+    parser.add_argument("--only", help=f"some of {','.join((*ARMCI, *HALCYONS))}")
     options = parser.parse_intermixed_args()
     options.rows = options.rows or (QUICK_ROWS if options.quick else DEFAULT_ROWS)
     options.rounds = options.rounds or (1 if options.quick else 3)
@@ -154,6 +170,8 @@ def main():
                         figures = run_agent(options.seconds, log)
                     else:
                         figures = run(*command(options.work, row, runtime, seed, options.seconds), log)
+                if figures and runtime in HALCYONS and runtime not in row.references:
+                    figures |= floor_of(row, HALCYONS[runtime], figures)
                 if figures:
                     results[name][runtime].append(figures)
                 else:
@@ -161,14 +179,10 @@ def main():
             print(f"seed {seed}, {name}: {time.monotonic() - start:.0f} s", file=sys.stderr, flush=True)
     (logs / "results.json").write_text(json.dumps(results, indent=1))
 
-    print(f"Every runtime had {CORES} cores. 'ferry' is our libarmci; 'halcyon' and 'uniform' are halcyon, mirrored.")
-    floor = None
-    if any(runs.get(runtime) for runs in results.values() for runtime in HALCYON_OPTIONS):
-        floor = parse(subprocess.check_output(options.work / "floor", text=True))["halcyon_floor_cpu_us_per_op"]
-        print(f"The floor is {floor} us of CPU per mirrored operation.")
+    print(f"Every runtime had {CORES} cores. 'ferry' is our libarmci; 'halcyon' and its variants are mirrored.")
     for runtime, log in failed:
         print(f"{runtime} did not verify: {log}")
-    tables.print_tables(rows, results, options.rounds, floor)
+    tables.print_tables(rows, results, options.rounds)
     return any(runtime not in PEERS for runtime, _ in failed)
 
 

@@ -2,11 +2,11 @@
 
 import statistics
 
-from rows import HALCYON_OPTIONS, KIBIBYTES, SHAPES, TRANSFERS
+from rows import KIBIBYTES, SHAPES, TRANSFERS
 
 
-def is_time(figure):
-    return figure.endswith("_us")
+def is_cost(figure):
+    return figure.endswith(("_us", "_us_per_op", "_cores"))
 
 
 def medians(runs, figure):
@@ -14,29 +14,31 @@ def medians(runs, figure):
 
 
 def best_of(names, values, figure):
-    return (min if is_time(figure) else max)((name for name in names if name in values), key=values.get, default=None)
+    return (min if is_cost(figure) else max)((name for name in names if name in values), key=values.get, default=None)
 
 
 def ratio(value, reference, figure):
     """Above 1 is better."""
-    return reference / value if is_time(figure) else value / reference
+    return reference / value if is_cost(figure) else value / reference
 
 
-def print_figure(name, row, runs, figure, rounds, floor):
+def print_figure(name, row, runs, figure, rounds):
     values = medians(runs, figure)
     reference = best_of(row.references, values, figure)
     for runtime, median in values.items():
         notes = []
         if reference and runtime not in row.references:
             notes.append(f"{ratio(median, values[reference], figure):.2f} x {reference}")
-        if runtime in HALCYON_OPTIONS:
-            cpu = statistics.median(run["cpu_us_per_op"] for run in runs[runtime])
-            notes.append(f"{cpu:.1f} us of CPU per operation, {cpu / floor:.1f} x the floor")
+        if figure == "ops_per_s" and "floor_cpu_us_per_op" in runs[runtime][0]:
+            cpu, floor = (statistics.median(run[key] for run in runs[runtime])
+                          for key in ("cpu_us_per_op", "floor_cpu_us_per_op"))
+            notes.append(f"{cpu:.1f} us of CPU per operation, {cpu / floor:.1f} x the floor of {floor:.1f}")
         if len(runs[runtime]) < rounds:
             notes.append(f"{len(runs[runtime])} of {rounds} rounds")
-        worst = (max if is_time(figure) else min)(run[figure] for run in runs[runtime])
+        worst = (max if is_cost(figure) else min)(run[figure] for run in runs[runtime])
         digits = 2 if median < 100 else 0
-        print(f"{name:11} {figure:24} {runtime:8} {median:9.{digits}f} {worst:9.{digits}f}  {'; '.join(notes)}".rstrip())
+        line = f"{name:14} {figure:24} {runtime:14} {median:9.{digits}f} {worst:9.{digits}f}  {'; '.join(notes)}"
+        print(line.rstrip())
 
 
 def print_transfers(name, row, runs):
@@ -52,12 +54,12 @@ def print_transfers(name, row, runs):
         print(f"{shape:23}" + "".join(cell(f"{shape}_{size}k_mb_per_s") for size in KIBIBYTES))
 
 
-def print_tables(rows, results, rounds, floor):
+def print_tables(rows, results, rounds):
     if plain := [name for name, row in rows.items() if row.figures != TRANSFERS]:
-        print(f"\n{'row':11} {'figure':24} {'runtime':8} {'median':>9} {'worst':>9}  ratio (above 1 is better)")
+        print(f"\n{'row':14} {'figure':24} {'runtime':14} {'median':>9} {'worst':>9}  ratio (above 1 is better)")
     for name in plain:
         for figure in rows[name].figures:
-            print_figure(name, rows[name], results[name], figure, rounds, floor)
+            print_figure(name, rows[name], results[name], figure, rounds)
     for name, row in rows.items():
         if name not in plain and results[name].get("ferry"):
             print_transfers(name, row, results[name])

@@ -75,7 +75,7 @@ Json draw_plan(const CallsOptions& options) {
 std::vector<Program> all_programs(const CallsOptions& options) {
   const fs::path packages = home() / contents_of(home() / "python-path").value_or("");
   const Words python = {
-      "env", "PYTHONPATH=" + packages.string(), "OPENBLAS_NUM_THREADS=1", "OMP_NUM_THREADS=1", "--", options.python,
+      "env", "PYTHONPATH=" + packages.string(), "OPENBLAS_NUM_THREADS=1", "OMP_NUM_THREADS=1", options.python,
       "-B",  home() / "python_calls.py"};
   return {{"C", {home() / "calls-c"}},
           {"Fortran", {home() / "calls-fortran"}},

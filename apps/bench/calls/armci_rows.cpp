@@ -284,6 +284,8 @@ void add_questions() {
     ARMCI_Group_set_default(&world), ARMCI_Group_get_default(&half), s.expect(half.size == s.ranks);
   });
   row("ARMCI_Absolute_id", "ask", [](Scene& s) { s.expect(ARMCI_Absolute_id(&world, s.target) == s.target); });
+  row("ARMCI_Uses_shm", "ask", [](Scene& s) { s.expect(ARMCI_Uses_shm() != 0); });
+  row("ARMCI_Uses_shm_grp", "ask", [](Scene& s) { s.expect(ARMCI_Uses_shm_grp(&world) != 0); });
   row("ARMCI_Same_node", "ask", [](Scene& s) { s.expect(ARMCI_Same_node(s.target) == 0); });
   row("armci_domain_count", "ask",
       [](Scene& s) { s.expect(armci_domain_count(kNodes) == s.ranks / s.ranks_per_node); });

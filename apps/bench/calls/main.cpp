@@ -45,10 +45,11 @@ const char* name_of(Place place) {
 }
 
 // A write to mirrored memory crosses the network even from within the node, so it is set beside MPI's between nodes.
+// Within a node, a large transfer is set beside a plain loop, and a small one beside MPI's in shared memory.
 Json reference_of(const Case& one) {
   Place place = one.place;
   if (place == kNear) place = one.work.effect == Effect::get ? kNearUnmirrored : kFar;
-  const bool is_plain = place == kNearUnmirrored && one.work.reference == "MPI";
+  const bool is_plain = place == kNearUnmirrored && one.size == kLarge && one.work.reference == "MPI";
   return {{"interface", is_plain ? "plain" : one.work.reference}, {"place", name_of(place)}};
 }
 

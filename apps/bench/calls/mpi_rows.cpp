@@ -10,7 +10,12 @@
 namespace calls {
 namespace {
 
-MPI_Win window;
+// One window has all ranks, and the other those of the caller's node, in shared memory.
+struct Memory {
+  MPI_Win window;
+  double* own;
+} whole, near;
+MPI_Win window;  // Of the one that is chosen.
 double* own;
 // The scene's elements, as they lie at the target: that many of that type.
 int spreads;
@@ -19,7 +24,7 @@ MPI_Comm half;
 
 int length(const Scene& s) { return static_cast<int>(s.count); }
 
-Row& row(const std::string& work, Step step) { return add({"MPI", kFar | kAlone | kAll, true}, "", work, step); }
+Row& row(const std::string& work, Step step) { return add({"MPI", kEverywhere & ~kNear, true}, "", work, step); }
 
 void flush(const Scene& s) { MPI_Win_flush(s.target, window); }
 
@@ -33,6 +38,11 @@ void put(Scene& s, const double* from) {
 
 void add_transfers() {
   for (const std::string layout : {"", " a word", " short rows", " a patch", " scattered"}) {
+    row("get" + layout, [](Scene& s) {
+      MPI_Request request = MPI_REQUEST_NULL;
+      MPI_Rget(s.local, length(s), MPI_DOUBLE, s.target, 0, spreads, spread, window, &request);
+      MPI_Wait(&request, MPI_STATUS_IGNORE);
+    });
     row("get" + layout,
         [](Scene& s) { MPI_Get(s.local, length(s), MPI_DOUBLE, s.target, 0, spreads, spread, window), flush(s); });
     row("put" + layout, [](Scene& s) { put(s, s.source); });
@@ -67,7 +77,7 @@ void add_transfers() {
 
 std::int64_t fetch_add(const Scene& s, std::int64_t add, MPI_Aint offset) {
   std::int64_t old = 0;
-  MPI_Fetch_and_op(&add, &old, MPI_INT64_T, s.target, offset, MPI_SUM, window), flush(s);
+  MPI_Fetch_and_op(&add, &old, MPI_INT64_T, s.target, offset, MPI_SUM, window), MPI_Win_flush_local(s.target, window);
   return old;
 }
 
@@ -156,14 +166,23 @@ double runtime::largest(double value) {
 }
 
 void runtime::allocate(std::size_t doubles) {
-  MPI_Win_allocate(static_cast<MPI_Aint>(doubles * sizeof(double)), sizeof(double), MPI_INFO_NULL, MPI_COMM_WORLD, &own,
-                   &window);
-  MPI_Win_lock_all(0, window);
+  const auto bytes = static_cast<MPI_Aint>(doubles * sizeof(double));
+  MPI_Comm node = MPI_COMM_NULL;
+  MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &node);
+  MPI_Win_allocate(bytes, sizeof(double), MPI_INFO_NULL, MPI_COMM_WORLD, &whole.own, &whole.window);
+  MPI_Win_allocate_shared(bytes, sizeof(double), MPI_INFO_NULL, node, &near.own, &near.window);
+  MPI_Comm_free(&node);
+  for (const Memory& memory : {whole, near}) MPI_Win_lock_all(0, memory.window);
 }
 
-void runtime::release() { MPI_Win_unlock_all(window), MPI_Win_free(&window); }
+void runtime::release() {
+  for (Memory memory : {whole, near}) MPI_Win_unlock_all(memory.window), MPI_Win_free(&memory.window);
+}
 
-void runtime::aim(Scene& scene, Place /*place*/) {
+void runtime::aim(Scene& scene, Place place) {
+  const Memory& chosen = place == kNearUnmirrored ? near : whole;
+  window = chosen.window;
+  own = chosen.own;
   if (spread != MPI_DOUBLE) MPI_Type_free(&spread);
   spread = MPI_DOUBLE;
   spreads = scene.rows == 1 ? length(scene) : 1;

@@ -4,10 +4,8 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cstdio>
 #include <memory>
-#include <mutex>
 #include <system_error>
 
 #include "bench/calls/on_ferry.h"
@@ -50,8 +48,6 @@ void accumulate(std::size_t length, const double* __restrict here, double* __res
   for (std::size_t i = 0; i < length; ++i) there[i] += here[i];
 }
 
-std::int64_t& first_word() { return *reinterpret_cast<std::int64_t*>(remote); }
-
 auto open_own_file(const Scene& s, const char* mode) {
   const std::string path = fmt::format("{}-{}", s.folder, s.rank);
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), mode), std::fclose);
@@ -79,15 +75,7 @@ void add_plain_rows() {
   add_loops<get>("get");
   add_loops<put>("put");
   add_loops<accumulate>("accumulate");
-  loop("get a word", [](Scene& s) { *s.local = *remote; });
-  loop("put a word", [](Scene& s) { *remote = *s.source; });
   loop("fill", [](Scene& s) { std::fill_n(remote, s.count, *s.source); });
-  loop("atomic", [](Scene& s) { s.expect(std::atomic_ref(first_word())++ == s.step); });
-  loop("locked increment", [](Scene&) {
-    static std::mutex mutex;
-    const std::lock_guard lock(mutex);
-    ++first_word();
-  });
   row("local copy", [](Scene& s) { std::copy_n(s.source, s.count, s.local); });
   row("local buffer", [](Scene& s) { s.pass_through(std::make_unique_for_overwrite<double[]>(s.count).get()); });
   row("save", [](Scene& s) { write_file(s), ok(ferry_barrier()); }).around(nullptr, read_file);

@@ -32,8 +32,7 @@ struct Work {
   unsigned places, sizes;
   Effect effect;
   Layout layout = Layout::contiguous;
-  // Those of another node are always MPI's, and those of unmirrored memory on this one a plain loop's.
-  std::string_view reference = "MPI";
+  std::string_view reference = "MPI";  // main.cpp has the exceptions within a node.
   std::size_t (*count)(std::size_t drawn) = [](std::size_t drawn) { return drawn; };
   std::string_view unit = "doubles";  // Of the count; empty if it means nothing.
 };

@@ -12,13 +12,11 @@ import operator
 import os
 import sys
 import types
-from typing import Any, Callable
+from typing import Any
 
 import ferry
 import numpy as np
-from cases import CASES, Case, Plan, Prepared, numbers, same
-
-Action = Callable[[Any], Any]
+from cases import CASES, Action, Case, Plan, Prepared, add_numpy, numbers, same
 
 
 def scene_of(side: int, seed: int, folder: str) -> Any:
@@ -51,14 +49,9 @@ def row(plan: Plan, calls: str, work: str, action: Action, plain: Action | None 
             before(s)
             yield lambda: action(s), is_right
 
-        @contextlib.contextmanager
-        def prepare_numpy(folder: str) -> Prepared:
-            s = scene_of(side, plan["seed"], folder) if ferry.rank() == 0 else None
-            yield lambda: in_numpy(s), lambda _: True
-
         given = f"{side}x{side}"
         CASES.append(Case("Python", calls, work, place, size, given, {"interface": "NumPy", "place": place}, prepare))
-        CASES.append(Case("NumPy", "", work, place, size, given, None, prepare_numpy))
+        add_numpy(work, place, size, lambda folder: scene_of(side, plan["seed"], folder), in_numpy)
 
     add("small", 58 + plan["small"])
     add("large", math.isqrt(plan["large"] * plan["ranks"]))
@@ -108,7 +101,7 @@ def add_operators(plan: Plan, name: str, sign: str) -> None:
     apply, update = getattr(operator, name), getattr(operator, f"i{name}")
     row(plan, f"GlobalArray.__{name}__", f"a {sign} b", lambda s: apply(s.a, s.b))
     row(plan, f"GlobalArray.__r{name}__", f"2 {sign} a", lambda s: apply(2, s.a))
-    row(plan, f"GlobalArray.__i{name}__", f"a {sign}= 1", lambda s: update(s.a, 1))
+    row(plan, f"GlobalArray.__i{name}__", f"a {sign}= -1", lambda s: update(s.a, -1))
 
 
 def negate_tiles(s: Any) -> None:

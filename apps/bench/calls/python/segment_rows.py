@@ -3,14 +3,15 @@
 import contextlib
 import math
 import types
-from typing import Any, Callable
+from typing import Any
 
 import ferry
 import numpy as np
-from cases import CASES, Case, Plan, Prepared, numbers, same
+from cases import CASES, Action, Case, Plan, Prepared, add_numpy, numbers, same
 
-Action = Callable[[Any], Any]
 SIZES, SMALL, LARGE = ("small", "large"), ("small",), ("large",)
+IN_NUMPY: dict[str, Action] = {"ask": lambda s: s.source.shape,
+                               "local buffer": lambda s: pass_through(s, np.empty(s.count))}
 
 
 def scene_of(work: str, count: int, seed: int) -> Any:
@@ -54,17 +55,12 @@ def transfer(plan: Plan, calls: str, work: str, action: Action, plain: Action, s
 
                 yield (lambda: action(s)) if reads else write, is_right
 
-        @contextlib.contextmanager
-        def prepare_numpy(_: str) -> Prepared:
-            s = scene_of(work, count, plan["seed"])
-            yield lambda: plain(s), lambda _: True
-
         is_local = place == "near-unmirrored" or (place == "near" and reads)
         against = {"interface": "NumPy", "place": "near-unmirrored"} if is_local else {"interface": "MPI", "place": "far"}
         given = "" if sizes == SMALL else f"{count} doubles"
         CASES.append(Case("Python", calls, work, place, size, given, against, prepare))
         if place == "near-unmirrored":
-            CASES.append(Case("NumPy", "", work, place, size, given, None, prepare_numpy))
+            add_numpy(work, place, size, lambda _: scene_of(work, count, plan["seed"]), plain)
 
     for place in places:
         for size in sizes:
@@ -146,7 +142,7 @@ def call(plan: Plan, calls: str, work: str, action: Action, right: Action = lamb
          sizes: tuple[str, ...] = SMALL, before: Action = lambda s: None) -> None:
     """The scene has `source`, a `segment` that holds it on every rank, an integer `counter` and a `folder`."""
     place = "alone" if work in ("ask", "local buffer", "read a save") else "all"
-    reference = "plain" if work in ("local buffer", "save", "restore", "read a save") else "MPI"
+    reference = "NumPy" if work in IN_NUMPY else "plain" if work in ("save", "restore", "read a save") else "MPI"
 
     def add(size: str) -> None:
         count = plan[size] // 64 if work == "long pool" else plan[size]
@@ -166,6 +162,9 @@ def call(plan: Plan, calls: str, work: str, action: Action, right: Action = lamb
 
         given = f"{count} tasks" if "pool" in work else "" if sizes == SMALL else f"{count} doubles"
         CASES.append(Case("Python", calls, work, place, size, given, {"interface": reference, "place": place}, prepare))
+        if work in IN_NUMPY:
+            add_numpy(work, place, size, lambda _: types.SimpleNamespace(source=np.ones(count), count=count),
+                      IN_NUMPY[work])
 
     for size in sizes:
         add(size)
@@ -195,8 +194,7 @@ def save(s: Any) -> Any:
     return lambda: own_part(ferry.restore(s.folder))
 
 
-def through_buffer(s: Any) -> Any:
-    buffer = ferry.buffer(s.count)
+def pass_through(s: Any, buffer: Any) -> Any:
     buffer[...] = s.source
     return buffer.copy()
 
@@ -214,7 +212,7 @@ def add_rows(plan: Plan) -> None:
     call(plan, "alloc Segment.free", "allocate", allocate, lambda s: 0, SIZES)
     call(plan, "tasks", "pool", run_pool, lambda s: s.count)
     call(plan, "tasks", "long pool", run_pool, lambda s: s.count, LARGE)
-    call(plan, "buffer", "local buffer", through_buffer, lambda s: s.source, SIZES)
+    call(plan, "buffer", "local buffer", lambda s: pass_through(s, ferry.buffer(s.count)), lambda s: s.source, SIZES)
     call(plan, "Segment.save", "save", save, lambda s: s.source, SIZES)
     call(plan, "restore", "restore", lambda s: own_part(ferry.restore(s.folder)), lambda s: s.source, SIZES, save)
     call(plan, "open_save SavedSegment.__getitem__", "read a save", lambda s: ferry.open_save(s.folder)["x"][0][...],
