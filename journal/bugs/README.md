@@ -5,15 +5,13 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 
 ## Open
 
-These are the README's [known issues](../../README.md#known-issues).
+These are the [known issues](../../docs/known-issues.md).
 
-- [Armci has one copy](armci_has_one_copy.md)
 - [An atomic makes a store outlive its rank](atomic_keeps_dead_ranks_store.md)
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
 - [The least bounce buffers of many ranks overfill a small machine](crowded_machine_overfills.md)
 - [A dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
 - [Etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
-- [Fence returns with one copy](fence_returns_with_one_copy.md)
 - [A child in a new PID namespace crashes if it forks](fork_in_new_pid_namespace_crashes.md)
 - [An associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
 - [The transpose of a polymorphic argument's only component has the wrong elements](fortran_transposed_polymorphic.md)
@@ -21,25 +19,21 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A machine that stays out of memory can have its agents killed](full_machine_kills_agents.md)
 - [A get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
 - [Gets wait if a rank fails while one node of two is paused](gets_wait_after_failure_in_pause.md)
-- [Holders that were wrongly given up go on answering their own ranks](given_up_holders_go_on.md)
 - [If both holders lose power, the job waits for an operator](last_holders_lose_power.md)
 - [The last machine goes on with a job that a rejoiner has ended](last_machine_revives_ended_job.md)
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
-- [A long put can tear a misaligned element](long_put_tears_misaligned_element.md)
 - [A job without a launcher is let in though it will run out of descriptors](mpi_job_outgrows_descriptors.md)
 - [A task's next call is taken for another try](next_call_is_taken_for_a_retry.md)
 - [A folder that is away and comes back older ends the job](old_folder_ends_job.md)
 - [An older folder hides an expulsion](old_folder_hides_expulsion.md)
 - [With FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
 - [A pause can have a task run again](pause_repeats_task.md)
-- [A Python block misses a write that was ordered outside ferry, if NumPy does not see the store](python_block_misses_write_behind_message.md)
 - [Without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
 - [A read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
 - [A sealed get waits for etcd's election](sealed_get_waits_for_election.md)
 - [After a short pause, a machine puts back a log that lacks its own failover](short_pause_puts_back_too_little.md)
 - [Faults with only a short respite between them count as one](short_respite_joins_two_faults.md)
 - [A slow folder keeps the log in etcd until after the repair](slow_folder_keeps_log_in_etcd.md)
-- [A node whose clock had stood still answered a get with old bytes (K20)](stale_get_after_frozen_clock.md)
 - [A stranger can spoil the log in etcd](stranger_deletes_log_in_etcd.md)
 - [A stranger on the path changes data](stranger_on_path_changes_data.md)
 - [Stray call is misread](stray_call_is_misread.md)
@@ -48,9 +42,19 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A task's get has no timeout](task_get_waits_without_timeout.md)
 - [Tasks that pass over a refused unlock can wait for each other](task_waits_for_mutex_that_rerun_keeps.md)
 - [Third copy stops healthy memory](third_copy_stops_healthy_memory.md)
-- [Two of three members die together](two_members_die_together.md)
 - [A launcher that never reaches its etcd again waits for good](unreachable_etcd_is_waited_for.md)
 - [One answer gives a withheld get another whole timeout](withheld_get_gets_second_timeout.md)
+
+## Beyond any fix
+
+Each page has the argument. Users find these under [what is not promised](../../docs/not-promised.md).
+
+- [Armci has one copy](armci_has_one_copy.md)
+- [Fence returns with one copy](fence_returns_with_one_copy.md)
+- [Holders that were wrongly given up go on answering their own ranks](given_up_holders_go_on.md)
+- [A long put can tear a misaligned element](long_put_tears_misaligned_element.md)
+- [A node whose clock had stood still answered a get with old bytes (K20)](stale_get_after_frozen_clock.md)
+- [Two of three members die together](two_members_die_together.md)
 
 ## Mended, in whole or as far as the page says
 
@@ -215,6 +219,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A put within the node gave `FERRY_OK` before it was applied](local_put_returns_unapplied.md)
 - [Local stranger stalls agent](local_stranger_stalls_agent.md)
 - [A short pause ended a job in `local_tiles()`](local_tiles_gives_up.md)
+- [`local_tiles()` in a loop kept every copy of the tiles](local_tiles_keeps_every_copy.md)
 - [A lock after a failed allocation was not held](lock_after_failed_malloc_is_not_held.md)
 - [A lock that timed out took the mutex later](lock_taken_after_timeout.md)
 - [Python's `locked()` and Fortran's locks and pools waited without limit or message](locks_never_give_up.md)
@@ -301,9 +306,11 @@ These are the README's [known issues](../../README.md#known-issues).
 - [A Python block whose memory was lost went on giving its old values](python_block_hides_a_loss.md)
 - [A Python block got wrong values when its segment was freed](python_block_is_fetched_while_freed.md)
 - [`Generator.permuted(tile, out=tile)` raised `TypeError`](python_block_is_refused_by_permuted.md)
+- [A Python block dropped some of the other ranks' fenced sums](python_block_keeps_some_sums.md)
 - [Some methods of a Python block did nothing, or gave old values](python_block_methods_differ.md)
 - [A Python block missed another rank's write, and then its own store](python_block_misses_a_store.md)
 - [A Python block missed a write that only a flag had ordered](python_block_misses_write_behind_flag.md)
+- [A Python block missed a write that was ordered outside ferry](python_block_misses_write_behind_message.md)
 - [A block of `local_tiles()` undid other ranks' fenced writes](python_block_overwrites_others.md)
 - [A statement in a Python block raised `Unreachable` when it was half done](python_block_refuses_half_a_statement.md)
 - [A pause had a Python task run twice if it used a block](python_block_reruns_its_task.md)
@@ -336,6 +343,7 @@ These are the README's [known issues](../../README.md#known-issues).
 - [`local_tiles()` waited for memory that it did not need](python_tiles_wait_for_needless_memory.md)
 - [A Python get that had timed out landed later, or passed for a write's timeout](python_timed_out_get_lands_later.md)
 - [A timeout in reading a write's source passed for the write's own](python_timeout_of_source_drops_write.md)
+- [Two Python blocks of one rank lost each other's stores](python_two_blocks_lose_stores.md)
 - [A global array mixed the ranks' different records](python_unequal_records_are_mixed.md)
 - [Assigning to a view's shape garbled its transfers](python_view_shape_assigned.md)
 - [A rank died in a failing sync, and a power cut left no save](rank_dies_in_failed_sync.md)
