@@ -36,8 +36,8 @@ EXCUSED = {
 }
 
 
-def bench(*arguments, **options):
-    command = [FERRY, "bench", "calls", f"--python={sys.executable}", *arguments]
+def bench(*arguments, python=sys.executable, **options):
+    command = [FERRY, "bench", "calls", f"--python={python}", *arguments]
     return subprocess.run(command, capture_output=True, text=True, **options)
 
 
@@ -124,7 +124,7 @@ class Coverage(unittest.TestCase):
             self.assertIn(words, result.stderr)
 
     def test_a_missing_interface_is_left_out_with_a_word(self):
-        result = subprocess.run([FERRY, "bench", "calls", "--list", "--python=/no/python"], capture_output=True, text=True)
+        result = bench("--list", python="/no/python")
         self.assertEqual(result.returncode, 0)
         self.assertRegex(result.stdout, r"(?s)^C .*\nPython is left out: .*/no/python")
 

@@ -218,11 +218,11 @@ void add_memory() {
 template <class T, auto reduce, auto reduce_in_group>
 void add_reductions(const std::string& letters) {
   row("armci_msg_" + letters + "gop", "allreduce a word", [](Scene& s) {
-    auto value = static_cast<T>(s.rank + 1);
+    T value = static_cast<T>(s.rank) + 1;
     reduce(&value, 1, "+"), s.expect(value == static_cast<T>(s.sum_of_ranks()));
   });
   row("armci_msg_group_" + letters + "gop", "allreduce a word", [](Scene& s) {
-    auto value = static_cast<T>(s.rank + 1);
+    T value = static_cast<T>(s.rank) + 1;
     reduce_in_group(&value, 1, "+", &world), s.expect(value == static_cast<T>(s.sum_of_ranks()));
   });
 }

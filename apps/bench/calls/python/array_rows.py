@@ -27,8 +27,8 @@ def scene_of(side: int, seed: int, folder: str) -> Any:
 
 def row(plan: Plan, calls: str, work: str, action: Action, plain: Action | None = None, *, place: str = "all",
         before: Action = lambda s: None, tile: tuple[int, int] | None = None) -> None:
-    """`plain` is the same in NumPy, if that is spelt differently. Both must give the same answer, and leave the same `a`.
-    An action whose answer takes time to fetch returns a function that does so. Only rank 0 checks."""
+    """`plain` is the same in NumPy, if that is spelt differently. Both must give the same answer, and leave the same
+    `a`. An action whose answer takes time to fetch returns a function that does so. Only rank 0 checks."""
     in_numpy = plain or action
 
     def fetched(answer: Any) -> Any:

@@ -56,7 +56,7 @@ def transfer(plan: Plan, calls: str, work: str, action: Action, plain: Action, s
                 yield (lambda: action(s)) if reads else write, is_right
 
         is_local = place == "near-unmirrored" or (place == "near" and reads)
-        against = {"interface": "NumPy", "place": "near-unmirrored"} if is_local else {"interface": "MPI", "place": "far"}
+        against = {"interface": "NumPy" if is_local else "MPI", "place": "near-unmirrored" if is_local else "far"}
         given = "" if sizes == SMALL else f"{count} doubles"
         CASES.append(Case("Python", calls, work, place, size, given, against, prepare))
         if place == "near-unmirrored":
@@ -138,9 +138,10 @@ def add_transfers(plan: Plan) -> None:
     transfer(plan, "RemoteArray.locked", "locked increment", increment_in_block, increment, SMALL)
 
 
-def call(plan: Plan, calls: str, work: str, action: Action, right: Action = lambda s: True,
+def call(plan: Plan, calls: str, work: str, action: Action, right: Action | None = lambda s: True,
          sizes: tuple[str, ...] = SMALL, before: Action = lambda s: None) -> None:
-    """The scene has `source`, a `segment` that holds it on every rank, an integer `counter` and a `folder`."""
+    """The scene has `source`, a `segment` that holds it on every rank, an integer `counter` and a `folder`.
+    `right` gives the answer, if the call has one."""
     place = "alone" if work in ("ask", "local buffer", "read a save") else "all"
     reference = "NumPy" if work in IN_NUMPY else "plain" if work in ("save", "restore", "read a save") else "MPI"
 
@@ -156,7 +157,7 @@ def call(plan: Plan, calls: str, work: str, action: Action, right: Action = lamb
                 before(s)
 
                 def is_right(answer: Any) -> bool:
-                    return same(answer() if callable(answer) else answer, right(s))
+                    return right is None or same(answer() if callable(answer) else answer, right(s))
 
                 yield lambda: action(s), is_right
 
@@ -202,13 +203,15 @@ def pass_through(s: Any, buffer: Any) -> Any:
 def add_rows(plan: Plan) -> None:
     """An action whose answer takes time to fetch returns a function that does so."""
     add_transfers(plan)
-    CASES.append(Case("Python", "init finalize", "start", "all", "small", "", {"interface": "MPI", "place": "all"}, None))
-    call(plan, "barrier", "barrier", lambda s: ferry.barrier() is None)
+    against = {"interface": "MPI", "place": "all"}
+    CASES.append(Case("Python", "init finalize", "start", "all", "small", "", against, None))
+    call(plan, "barrier", "barrier", lambda s: ferry.barrier(), None)
     call(plan, "allreduce", "allreduce", lambda s: ferry.allreduce(s.source), lambda s: s.source * plan["ranks"], SIZES)
     call(plan, "agree", "allreduce a word", lambda s: ferry.agree(True))
-    call(plan, "Segment.seal Segment.unseal", "two barriers", lambda s: s.segment.seal() is s.segment.unseal())
+    call(plan, "Segment.seal Segment.unseal", "two barriers",
+         lambda s: (s.segment.seal(), s.segment.unseal()), None)
     call(plan, "Segment.accumulate_begin Segment.accumulate_end", "two barriers",
-         lambda s: s.segment.accumulate_begin() is s.segment.accumulate_end())
+         lambda s: (s.segment.accumulate_begin(), s.segment.accumulate_end()), None)
     call(plan, "alloc Segment.free", "allocate", allocate, lambda s: 0, SIZES)
     call(plan, "tasks", "pool", run_pool, lambda s: s.count)
     call(plan, "tasks", "long pool", run_pool, lambda s: s.count, LARGE)
