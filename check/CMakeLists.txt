@@ -17,4 +17,10 @@ if(FERRY_TESTS)
     set_tests_properties(check.${mode} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 900 PROCESSORS 2)
   endforeach()
   set_tests_properties(check.rules check.local check.machines PROPERTIES LABELS unsanitized)
+
+  # The rig that the check's machines stand on.
+  add_test(NAME rig COMMAND Python3::Interpreter -m unittest discover -v -s rig/tests -t .
+           WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  set_tests_properties(rig PROPERTIES TIMEOUT 600 PROCESSORS 2 LABELS unsanitized
+                                      ENVIRONMENT RIG_BUILD=${PROJECT_BINARY_DIR})
 endif()

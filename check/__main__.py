@@ -12,9 +12,11 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from contextlib import suppress
 from pathlib import Path
 
+from rig import network
+
 from . import job
 from .checker.history import SECOND, History, Settings
-from .nemesis import faults, network
+from .nemesis import faults
 
 SOURCE = Path(__file__).resolve().parent.parent
 SKIPPED = 77

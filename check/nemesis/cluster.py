@@ -2,17 +2,18 @@
 
 import json
 import os
-import secrets
 import signal
 import subprocess
-import tempfile
 import time
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from .network import INTERFACE, Etcd, Network
-from .processes import Process, spawn, wait_until
+from rig.network import INTERFACE
+from rig.processes import scratch, spawn, wait_until
+
+from .network import Etcd, Network
+from .processes import Process
 
 EXPOSED = 24 << 20  # By each rank, in a job with little memory.
 LONGEST_COMMAND = 60  # Seconds.
@@ -70,7 +71,7 @@ class Cluster(ExitStack):
 
     def start(self) -> bool:
         # In memory, since a save waits for its disk without limit, and other jobs' records keep that busy.
-        self._saves = self.enter_context(tempfile.TemporaryDirectory(prefix="ferry-check-", dir="/dev/shm"))
+        self._saves = self.enter_context(scratch("/dev/shm"))
         if self.shape.machines:
             self.network = Network(self.shape.machines, self.directory / "network.log")
             self.callback(self.network.close)
@@ -81,9 +82,6 @@ class Cluster(ExitStack):
             self.callback(self.etcd.close)
             if not wait_until(self.etcd.healthy, 60):
                 raise RuntimeError(f"etcd did not start: see {self.directory}")
-            secret = self.directory / "secret"
-            secret.touch(0o600)
-            secret.write_text(secrets.token_hex(32))
         self.callback(self._kill_all)
         for machine in range(self.shape.launchers):
             self.launch(machine)
@@ -111,7 +109,7 @@ class Cluster(ExitStack):
             command += ["--job", self._name, "--machine", machine, "--machines", shape.machines]
             command += ["--interface", INTERFACE] + ["--meet-in", self.directory / "meeting"] * shape.own_log
         if self.etcd:
-            command += self._etcd_options()
+            command += self.etcd.options()
         command += ["--", *WRAPPER * shape.wrapped, *DEAFENER * shape.ignores_warnings]
         command += [self.build / "bin/ferry-check-client", self.directory]
         command += ["--monotonic", "--seed", self.seed] + ["--long-accesses"] * shape.long_accesses
@@ -134,9 +132,6 @@ class Cluster(ExitStack):
         self.launchers[machine] = spawn(
             command, self.directory / f"machine-{machine}.log", env=settings | dict(os.environ)
         )
-
-    def _etcd_options(self) -> list:
-        return ["--secret-file", self.directory / "secret", "--etcd", ",".join(self.etcd.urls)]
 
     def _pid_file(self, machine: int) -> Path:
         return self.directory / f"pids-{machine}.json"
@@ -183,7 +178,7 @@ class Cluster(ExitStack):
         if self.network:
             command = [*self.network.hub.enter, *command]
         if self.etcd and verb == "drain":
-            command += self._etcd_options()
+            command += self.etcd.options()
         return subprocess.run(["timeout", str(LONGEST_COMMAND), *command], capture_output=True)
 
     def status(self) -> dict | None:

@@ -6,9 +6,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
+from rig.processes import wait_until
+
 from ..checker.history import SECOND, Settings
 from .cluster import Cluster
-from .processes import wait_until
 
 PATIENCE = 45  # Seconds for a job to recover, beyond FERRY_EXPEL.
 AGENTS_END_WITHIN = 5  # Seconds after their job.

@@ -1,4 +1,4 @@
-"""Starting, signalling and disturbing processes."""
+"""Signalling and disturbing processes."""
 
 import ctypes
 import os
@@ -7,8 +7,6 @@ import select
 import signal
 import socket
 import struct
-import subprocess
-import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -16,22 +14,6 @@ from typing import NamedTuple
 _libc = ctypes.CDLL(None, use_errno=True)
 _SYS_PIDFD_GETFD = 438  # The same on every architecture.
 _PTRACE_DETACH, _PTRACE_SEIZE, _PTRACE_INTERRUPT, _WAIT_FOR_THREADS = 17, 0x4206, 0x4207, 0x40000000
-
-
-def spawn(command: list, log: Path, **options) -> subprocess.Popen:
-    """The process is killed when this one ends, however it does."""
-    with log.open("ab") as output:
-        command = ["setpriv", "--pdeathsig", "KILL", *map(str, command)]
-        return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, **options)
-
-
-def wait_until(condition, seconds: float) -> bool:
-    deadline = time.monotonic() + seconds
-    while not condition():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(0.05)
-    return True
 
 
 @contextmanager

@@ -5,8 +5,9 @@ import os
 import time
 from contextlib import ExitStack, contextmanager
 
+from rig.processes import wait_until
+
 from ..nemesis import Nemesis
-from ..processes import wait_until
 from .deaths import await_end_of, crash, kill_rank, outlast_expel, spare_nodes
 from .passing import any_length, any_node, paused, reset_connections, store_down
 from .repairing import SecondFault, pause_and_crash_other_holder, pause_and_return

@@ -3,9 +3,11 @@
 import time
 from contextlib import ExitStack, contextmanager
 
+from rig.processes import wait_until
+
 from ...checker.history import SECOND, SLACK
 from ..nemesis import Nemesis
-from ..processes import thread_stopped, wait_until
+from ..processes import thread_stopped
 from .deaths import outlast_expel
 from .passing import any_length, any_node, between, cut_off, shuffled_machines
 

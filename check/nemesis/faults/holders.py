@@ -4,9 +4,10 @@ import time
 from contextlib import contextmanager
 from signal import SIGCONT
 
+from rig.processes import wait_until
+
 from ...checker.history import SECOND, SLACK
 from ..nemesis import Nemesis
-from ..processes import wait_until
 from .deaths import await_end_of, crash, kill_rank
 
 

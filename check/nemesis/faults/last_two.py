@@ -3,8 +3,9 @@
 import time
 from contextlib import ExitStack
 
+from rig.processes import wait_until
+
 from ..nemesis import PATIENCE, Nemesis
-from ..processes import wait_until
 from . import passing
 from .deaths import await_end_of, crash
 from .passing import between, cut_off, paused

@@ -4,8 +4,9 @@ import time
 from contextlib import ExitStack, contextmanager
 from signal import SIGKILL, SIGSTOP
 
+from rig.processes import wait_until
+
 from ..nemesis import PATIENCE, Nemesis
-from ..processes import wait_until
 from .deaths import await_end_of
 from .passing import between, cut_off, paused, send, shuffled_machines, with_launcher
 

@@ -3,9 +3,10 @@
 import time
 from contextlib import contextmanager
 
+from rig.processes import wait_until
+
 from ...checker.history import SECOND, SLACK
 from ..nemesis import Nemesis
-from ..processes import wait_until
 from .drains import drained
 from .machines import powered_off
 from .passing import any_node, between, pause_node, paused, shuffled_machines, store_down

@@ -3,9 +3,10 @@
 import time
 from contextlib import ExitStack, contextmanager
 
+from rig.processes import wait_until
+
 from ...checker.history import SECOND, SLACK
 from ..nemesis import Nemesis
-from ..processes import wait_until
 from .deaths import await_end_of, crash, kill_rank
 from .passing import any_node, paused
 from .repairing import SecondFault

@@ -1,0 +1,169 @@
+"""Machines as network namespaces on one bridge. Nothing here touches the host's network, and no route leads to it."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+from .processes import spawn, wait_until
+
+INTERFACE = "eth0"
+STORE_ADDRESS = "10.214.0.250"
+MOST_MACHINES = 249
+
+End = int | str  # A machine, or "store".
+Paths = Collection[tuple[End, End]]  # Each is from its first end to its second.
+
+
+def why_not() -> str | None:
+    """What keeps this machine from emulating several."""
+    if os.geteuid() != 0:
+        return "network namespaces need root"
+    if missing := [tool for tool in ("ip", "tc", "nft", "etcd", "etcdctl", "nsenter") if not shutil.which(tool)]:
+        return f"{', '.join(missing)} must be installed"
+    if subprocess.run(["unshare", "--net", "nft", "add", "table", "probe"], capture_output=True).returncode != 0:
+        return "this system does not allow network namespaces with nftables"
+    return None
+
+
+@dataclass(frozen=True)
+class Link:
+    """It carries so much each way, and drops what overflows its queue."""
+
+    mbit: float
+    queue_bytes: int
+    burst_kib: int = 256
+
+
+class Namespace:
+    """It has no name, and so vanishes with its last process."""
+
+    def __init__(self, log: Path) -> None:
+        self._holder = spawn(["unshare", "--net", "sleep", "infinity"], log)
+        self.pid = self._holder.pid
+        self.path = f"/proc/{self.pid}/ns/net"
+        if not wait_until(lambda: os.readlink(self.path) != os.readlink("/proc/self/ns/net"), 20, 0.005):
+            raise RuntimeError("cannot make a network namespace")
+        self.enter = ["nsenter", "--target", str(self.pid), "--net"]
+
+    def run(self, *command: str, script: str = "", check: bool = True) -> subprocess.CompletedProcess[str]:
+        return subprocess.run([*self.enter, *command], input=script, text=True, check=check, capture_output=True)
+
+    def ip(self, *commands: str) -> None:
+        self.run("ip", "-batch", "-", script="\n".join(commands))
+
+    def close(self) -> None:
+        self._holder.kill()
+        self._holder.wait()
+
+
+class Network:
+    def __init__(self, machines: int, log: Path, mtu: int = 1500) -> None:
+        self._log, self._mtu, self.hub = log, mtu, Namespace(log)
+        self._links: dict[int, Link] = {}
+        self._tables: dict[End, dict[str, str]] = defaultdict(dict)  # The script that made each, by name.
+        # A bridge would otherwise take the address of one of its ports.
+        self.hub.ip("link set lo up", "link add name hub address 02:00:00:00:00:fa type bridge")
+        self.hub.ip(f"address add {STORE_ADDRESS}/24 dev hub", "link set hub type bridge ageing_time 100000000")
+        self.machines = [self._plug_in(machine) for machine in range(machines)]
+        self.hub.ip("link set hub up")
+
+    @staticmethod
+    def address(end: End) -> str:
+        return STORE_ADDRESS if isinstance(end, str) else f"10.214.0.{end + 1}"
+
+    def _plug_in(self, machine: int) -> Namespace:
+        namespace, port, mtu = Namespace(self._log), f"port{machine}", f"mtu {self._mtu}"
+        peer = f"name {INTERFACE} {mtu} address 02:00:00:00:00:{machine + 1:02x} netns {namespace.pid}"
+        self.hub.ip(
+            f"link add name {port} {mtu} type veth peer {peer}",
+            f"link set {port} master hub up",
+            f"link set {port} type bridge_slave flood off",  # Or all links would carry what is sent to the dead.
+        )
+        namespace.ip(
+            "link set lo up", f"address add {self.address(machine)}/24 dev {INTERFACE}", f"link set {INTERFACE} up"
+        )
+        return namespace
+
+    def unplug(self, machines: Iterable[int]) -> None:
+        """All at once. Nothing tells the others."""
+        self.hub.ip(*(f"link set port{machine} down" for machine in machines))
+
+    def renew(self, machine: int) -> None:
+        """As after a boot: the same address, link and faults, but no sockets, and counters at zero."""
+        self.hub.ip(f"link delete port{machine}")
+        self.machines[machine].close()
+        self.machines[machine] = self._plug_in(machine)
+        if machine in self._links:
+            self.cap(machine, self._links[machine])
+        for script in self._tables[machine].values():
+            self.machines[machine].run("nft", "-f", "-", script=script)
+
+    def _sides(self, machine: int) -> list[tuple[Namespace, str]]:
+        return [(self.machines[machine], INTERFACE), (self.hub, f"port{machine}")]
+
+    def cap(self, machine: int, link: Link) -> None:
+        self._links[machine] = link
+        bucket = f"tbf rate {link.mbit}mbit burst {link.burst_kib}kb limit {link.queue_bytes}"
+        for namespace, device in self._sides(machine):
+            namespace.run(*f"tc qdisc replace dev {device} root {bucket}".split())
+
+    def uncap(self, machine: int) -> None:
+        del self._links[machine]
+        for namespace, device in self._sides(machine):
+            namespace.run("tc", "qdisc", "del", "dev", device, "root")
+
+    def overflows(self, machine: int) -> int:
+        """The packets that its link's two queues have dropped."""
+        shown = (side.run("tc", "-s", "-j", "qdisc", "show", "dev", device) for side, device in self._sides(machine))
+        return sum(json.loads(one.stdout)[0]["drops"] for one in shown)
+
+    def add_rules(self, end: End, table: str, chains: str, replace: bool = False) -> None:
+        script = f"table ip {table}\ndelete table ip {table}\n" * replace + f"table ip {table} {{ {chains}; }}\n"
+        self._at(end).run("nft", "-f", "-", script=script)
+        self._tables[end][table] = self._tables[end].get(table, "") + script
+
+    def lose(self, machine: int, percent: float) -> None:
+        """Of what it sends to the others. They drop it on arrival, since TCP knows of a drop on its own machine."""
+        rule = f"ip saddr {self.address(machine)} numgen random mod 1000 < {round(percent * 10)} drop; "
+        for other in set(range(len(self.machines))) - {machine}:
+            self.add_rules(other, f"loss{machine}", input_chain(rule if percent else ""), replace=True)
+
+    def cut(self, name: str, links: Paths, only: tuple[str, ...] = ("",), resets: bool = False) -> None:
+        """Silently drops what each link's first end sends to its second.
+
+        That is every packet, of any protocol, unless `only` narrows it to those that match one of its nftables tests.
+        With `resets`, TCP is answered as by a port on which nobody listens.
+        """
+        reject = "meta l4proto tcp reject with tcp reset; " * resets
+        spare = "tcp flags & rst == rst accept; " * resets
+        for end in {to for _, to in links}:
+            sources = ", ".join(self.address(a) for a, to in links if to == end)
+            rules = "".join(f"ip saddr {{ {sources} }} {test} goto lose; " for test in only)
+            lose = f"chain lose {{ meta l4proto tcp counter; meta l4proto udp counter; {spare}{reject}drop; }}"
+            self.add_rules(end, name, f"{lose}; {input_chain(rules)}")
+
+    def heal(self, name: str, links: Paths) -> Counter[str]:
+        """Returns how many packets of each protocol the table of that name had counted."""
+        dropped: Counter[str] = Counter()
+        for end in {to for _, to in links}:
+            listing = self._at(end).run("sh", "-c", f"nft list table ip {name} && nft delete table ip {name}").stdout
+            del self._tables[end][name]
+            dropped.update({kind: int(n) for kind, n in re.findall(r"(tcp|udp) counter packets (\d+)", listing)})
+        return dropped
+
+    def _at(self, end: End) -> Namespace:
+        return self.hub if isinstance(end, str) else self.machines[end]
+
+    def close(self) -> None:
+        for namespace in (self.hub, *self.machines):
+            namespace.close()
+
+
+def input_chain(rules: str) -> str:
+    return f"chain input {{ type filter hook input priority 0; {rules}}}"
