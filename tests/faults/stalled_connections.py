@@ -10,8 +10,9 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
-from check.nemesis.network import INTERFACE, Etcd, Network, why_not
-from check.nemesis.processes import spawn, wait_until
+from rig.etcd import Etcd
+from rig.network import INTERFACE, Network, why_not
+from rig.processes import spawn, wait_until
 
 MACHINES, PORT, STALL_SECONDS = 4, 7000, 3
 STRANGER = f"""
