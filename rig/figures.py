@@ -135,7 +135,8 @@ class Figures:
 
     def _growth(self) -> Row:
         """Of the average machine, from the second quarter of the work to the last."""
-        quarter, row = (self._last - self._first) / 4, Row()
+        quarter = (self._last - self._first) / 4
+        row: Row = {}
         for name, column in ("private_mib", 1), ("descriptors", 2):
             for suffix, start in ("early", self._first + quarter), ("late", self._last - quarter):
                 seen = [one[column] for life in self._lives for one in life.footprints if 0 <= one[0] - start < quarter]

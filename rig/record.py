@@ -26,7 +26,7 @@ class Life:
     footprints: list[tuple[float, float, int]] = field(default_factory=list)  # When, private MiB and descriptors.
 
     def between(self, first: float, last: float) -> list[Sample]:
-        return self.samples[self._index(first) : self._index(last)]
+        return self.samples[slice(self._index(first), self._index(last))]
 
     def _index(self, at: float) -> int:
         return bisect_left(self.samples, at, key=lambda sample: sample.at)
@@ -35,7 +35,7 @@ class Life:
         index = self._index(at)
         if index in (0, len(self.samples)):
             return float(getattr(self.samples[-1], counter)) if index else 0.0
-        before, after = self.samples[index - 1 : index + 1]
+        before, after = self.samples[index - 1], self.samples[index]
         low, high = getattr(before, counter), getattr(after, counter)
         return float(low + (high - low) * (at - before.at) / (after.at - before.at))
 
