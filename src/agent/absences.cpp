@@ -3,16 +3,15 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include "base/sys/files.h"
+#include "base/sys/process_status.h"
 
 namespace ferry {
 namespace {
 
 // By a signal or a debugger.
 bool is_stopped(pid_t pid) {
-  const std::string line = contents_of(fmt::format("/proc/{}/stat", pid)).value_or("");
-  const std::size_t name_end = line.rfind(") ");
-  return name_end != line.npos && (line[name_end + 2] == 'T' || line[name_end + 2] == 't');
+  const std::string state = status_field(pid, "State");
+  return state.starts_with('T') || state.starts_with('t');
 }
 
 }  // namespace

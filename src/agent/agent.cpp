@@ -170,7 +170,7 @@ void Agent::end_lanes(int status) {
     if (lane->stop(2s)) continue;
     spdlog::warn("a lane is stuck, and the agent ends without it");
     file_.memory().header().expelled = true;
-    std::_Exit(status);
+    std::quick_exit(status);
   }
   lanes_.clear();
 }

@@ -10,12 +10,15 @@
 
 #include "agent/agent.h"
 #include "agent/slack.h"
+#include "base/sys/queued_stderr.h"
 #include "base/sys/thread_stacks.h"
 #include "base/sys/time_slice.h"
 #include "memory/pages/process_limits.h"
 
 namespace ferry {
 namespace {
+
+std::string speaker = "ferry-agent";  // What its messages begin with.
 
 // An agent ends with its job. A batch system's warning, a closed terminal, or a limit on time or on the size of a log
 // file is for the ranks to act on, and they may need their memory to do so.
@@ -38,7 +41,6 @@ void prepare_process() {
   std::set_new_handler(Slack::on_failed_allocation);
   fix_size_of_thread_stacks();
   if (limit_on(kAddressSpace) != kNoLimit) grow_stack();
-  ask_for_short_slices();
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
@@ -57,7 +59,8 @@ int run() {
   if (!first_line) throw std::runtime_error("this program is started by `ferry run` and by libferry, not by hand");
   auto config = first_line->get<AgentConfig>();
   const Settings settings = Settings::from_environment();
-  spdlog::set_pattern(fmt::format("ferry: node {}: %v", config.node));
+  speaker = fmt::format("ferry: node {}", config.node);
+  spdlog::set_pattern(speaker + ": %v");
   spdlog::set_level(spdlog::level::from_str(settings.log));
   prepare_process();
 
@@ -69,10 +72,11 @@ int run() {
 
 int main() try {
   ferry::ignore_warnings();
+  ferry::ask_for_short_slices();  // Every thread inherits them.
+  ferry::queue_stderr();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("agent"));
-  spdlog::set_pattern("ferry-agent: %v");
   return ferry::run();
 } catch (const std::exception& error) {
-  spdlog::error("{}{}", error.what(), ferry::limits_in_force());
+  fmt::print(stderr, "{}: {}{}\n", ferry::speaker, error.what(), ferry::limits_in_force());
   return 1;
 }

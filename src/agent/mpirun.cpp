@@ -13,24 +13,16 @@
 
 #include "base/config/other_launchers.h"
 #include "base/sys/files.h"
+#include "base/sys/process_status.h"
 #include "net/local.h"
 
 namespace ferry {
 namespace {
 
-std::ifstream open_in_proc(pid_t pid, const char* name) { return std::ifstream("/proc/" + std::to_string(pid) + name); }
-
-pid_t parent_of(pid_t pid) {
-  std::ifstream status = open_in_proc(pid, "/status");
-  for (std::string line; std::getline(status, line);)
-    if (line.starts_with("PPid:")) return std::atoi(&line[5]);
-  return 0;
-}
-
 // It is the nearest ancestor without the variables that it gives to what it starts.
 pid_t mpirun_above(pid_t rank) {
   for (pid_t pid = parent_of(rank); pid != 0; pid = parent_of(pid)) {
-    std::ifstream environment = open_in_proc(pid, "/environ");
+    std::ifstream environment("/proc/" + std::to_string(pid) + "/environ");
     bool is_known = false, is_below = false;
     for (std::string entry; std::getline(environment, entry, '\0'); is_known = true)
       for (const std::string name : kVariablesOfMpirun) is_below |= entry.starts_with(name + '=');
