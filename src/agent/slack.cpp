@@ -19,7 +19,7 @@ std::atomic<Slack*> in_force;
 [[noreturn]] void leave() {
   const bool limited = limit_on(kAddressSpace) != kNoLimit;
   std::fputs(limited ? "ferry-agent: out of memory; raise ulimit -v\n" : "ferry-agent: out of memory\n", stderr);
-  std::_Exit(1);
+  std::quick_exit(1);
 }
 
 }  // namespace
