@@ -26,6 +26,7 @@ CredType=cred/none
 ProctrackType=proctrack/linuxproc
 SlurmdParameters=config_overrides
 SchedulerParameters=batch_sched_delay=0,sched_min_interval=0
+LaunchParameters=use_interactive_step
 TmpFS=/dev/shm
 StateSaveLocation=$PWD/state
 SlurmdSpoolDir=$PWD/spool-%n
@@ -58,6 +59,17 @@ export PATH=$PWD/bin:$PWD/build/bin:$PATH PYTHONPATH=$PWD/build/python
 $(which srun) --nodes=3 env FERRY_KEEPERS=one ferry run --survive -- halcyon --mib-per-rank 0.25 --tasks 256 &>plain.out
 grep 'cannot outlive machine 0 (n1)' plain.out
 grep verified=yes plain.out
+
+# Each copy of the example prints the sum over its own job. All that a shell of Slurm's starts inherits its variables.
+type_into() { SHELL=/bin/bash timeout 100 script --quiet --command "$1" typed.log <<<"$2; exit 0"; }
+type_into 'salloc -N2' 'srun ferry run --ranks-per-node 2 -- example_sum >step.out; srun -n2 example_sum &>bare.out'
+[[ $(<step.out) == '1 + ... + 4 = 10' && $(<bare.out) == *'a job of its own'* && $(<bare.out) != *'1 + '* ]]
+type_into 'srun -N2 --pty bash' 'ferry run --nodes 3 -- example_sum >typed.out; echo $(example_sum) >alone.out;\
+sbatch -N2 --output=submitted.out --wrap "example_sum; srun ferry run -- example_sum; touch submitted"'
+await '[[ -e submitted ]]'
+[[ $(cat typed.out alone.out submitted.out | grep -o '= [0-9]*$' | xargs) == '= 6 = 1 = 1 = 3' ]]
+timeout 100 script --quiet --return --command 'srun -N2 --pty ferry run --ranks-per-node 2 -- example_sum' pty.out
+grep -F '1 + ... + 4 = 10' pty.out
 
 source mpi.sh >mpi.out
 grep -F 'tickets [0, 1, 2, 3, 4, 5] on 3 nodes' mpi.out

@@ -30,6 +30,7 @@ TEST_F(WrongLauncher, Mpirun) {
 
 TEST_F(WrongLauncher, Srun) {
   expect_refusal(srun + program.command(), "ferry_init_mpi");
+  expect_refusal(srun + "SLURM_PTY_PORT=1 setsid -w " + program.command(), "ferry_init_mpi");  // It is inherited.
   expect_refusal(srun + FERRY_PROGRAM " run -- " + program.command(), "--etcd");
 }
 
@@ -50,8 +51,8 @@ TEST_F(WrongLauncher, FerryRunForAnMpiProgram) {
 
 TEST_F(WrongLauncher, IsNotSuspectedWithoutCause) {
   const std::string batch_script = "SLURM_JOB_ID=1 SLURM_NTASKS=32 SLURM_JOB_NUM_NODES=2 SLURM_PROCID=0 ";
-  for (const std::string& environment : {batch_script, batch_script + "SLURM_STEP_NUM_TASKS=1 ",
-                                         srun + "SLURM_PTY_PORT=1 ", srun + "FERRY_SEPARATE_JOBS=on "}) {
+  for (const std::string& environment :
+       {batch_script, batch_script + "SLURM_STEP_NUM_TASKS=1 ", srun + "FERRY_SEPARATE_JOBS=on "}) {
     shell(environment + program.command());
     shell(environment + FERRY_PROGRAM " run --nodes 2 -- " + program.command());
   }
