@@ -1,7 +1,7 @@
 add_executable(ferry_cli main.cpp bench.cpp drain.cpp etcd_options.cpp info.cpp metrics.cpp observer.cpp run.cpp status.cpp)
 set_target_properties(ferry_cli PROPERTIES OUTPUT_NAME ferry)
 target_compile_definitions(ferry_cli PRIVATE VERSION="${PROJECT_VERSION}")
-target_link_libraries(ferry_cli PRIVATE ferry_launcher CLI11::CLI11 nlohmann_json::nlohmann_json)
+target_link_libraries(ferry_cli PRIVATE ferry_launcher apps_common CLI11::CLI11 nlohmann_json::nlohmann_json)
 
 if(ncurses_FOUND)
   target_sources(ferry_cli PRIVATE top.cpp)

@@ -118,7 +118,11 @@ Action define_drain(CLI::App& command) {
   options->observer.define(command);
   options->observer.define_secret(command);
   command.get_option("job")->required()->description("The job's name");
-  command.add_option("node", options->node, "The node's number")->required()->type_name("NODE")->group("Positionals");
+  command.add_option("node", options->node, "The node's number")
+      ->required()
+      ->option_text("NODE REQUIRED")
+      ->check(CLI::Range(0u, kMaxRanks - 1))
+      ->group("Positionals");
   return [options] { return drain(*options); };
 }
 

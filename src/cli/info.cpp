@@ -1,5 +1,7 @@
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <cstring>
 #include <sstream>
 
 #include "base/config/settings.h"
@@ -20,11 +22,17 @@ int print_settings() {
   fmt::print("ferry " VERSION ". Settings are environment variables, and times and sizes take a unit.\n");
   for (const SettingDefinition& setting : setting_definitions()) {
     const char* given = std::getenv(std::string(setting.name).c_str());
+    if (given && is_address_of_service(setting.name, given)) given = nullptr;
     fmt::print("\n{}={}", setting.name, given ? given : setting.fallback);
     if (given) fmt::print("  (default: {})", setting.fallback.empty() ? "none" : setting.fallback);
     fmt::print("\n");
     print_paragraph(setting.allowed.empty() ? std::string(setting.meaning)
                                             : fmt::format("{} Allowed: {}.", setting.meaning, setting.allowed));
+  }
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view name(*entry, std::strcspn(*entry, "="));
+    if (name.starts_with("FERRY_") && std::ranges::count(setting_definitions(), name, &SettingDefinition::name) == 0)
+      fmt::print("\n{} is not a setting, and is ignored.\n", name);
   }
   return 0;
 }

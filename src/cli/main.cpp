@@ -1,12 +1,15 @@
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <csignal>
 #include <map>
 
 #include "base/config/settings.h"
+#include "base/sys/queued_stderr.h"
 #include "base/sys/standard_streams.h"
 #include "base/sys/thread_stacks.h"
 #include "cli/commands.h"
+#include "common/decimal_options.h"
 
 namespace {
 
@@ -27,23 +30,40 @@ const struct {
     {"bench", "Measure ferry on this machine", define_bench},
 };
 
-}  // namespace
-
-int main(int argc, char** argv) {
-  ferry::fill_closed_standard_streams();
-  ferry::fix_size_of_thread_stacks();
-  spdlog::set_default_logger(spdlog::stderr_color_mt("ferry"));
+// The logger keeps the stream that `stderr` is now, and cannot tell whether a terminal is behind a queue.
+void log_to_stderr() {
+  static const auto colours =
+      spdlog::sinks::stderr_color_sink_mt().should_color() ? spdlog::color_mode::always : spdlog::color_mode::never;
+  spdlog::drop("ferry");
+  spdlog::set_default_logger(spdlog::stderr_color_mt("ferry", colours));
   spdlog::set_pattern("%^ferry:%$ %v");
+}
 
+// Nothing depends on a launcher whose job has ended. So it waits for its reader as any program does, until a signal.
+void await_last_messages() {
+  if (ferry::await_queued_stderr(std::chrono::seconds(1))) return;
+  sigset_t endings;
+  sigemptyset(&endings);
+  for (const int number : {SIGHUP, SIGINT, SIGQUIT, SIGTERM}) sigaddset(&endings, number);
+  pthread_sigmask(SIG_UNBLOCK, &endings, nullptr);
+  ferry::await_queued_stderr(ferry::Duration::max());
+}
+
+int run_command(int argc, char** argv) {
   CLI::App app("One-sided remote memory that survives node failures.", "ferry");
   app.set_version_flag("--version", "ferry " VERSION);
   app.require_subcommand(1);
   std::map<std::string, Action> actions;
   for (const auto& command : kCommands)
     actions[command.name] = command.define(*app.add_subcommand(command.name, command.summary));
+  apps::require_decimals(app);
 
   try {
     app.parse(argc, argv);
+    if (app.got_subcommand("run")) {
+      ferry::queue_stderr();
+      log_to_stderr();
+    }
     spdlog::set_level(spdlog::level::from_str(ferry::Settings::from_environment().log));
     const int status = actions.at(app.get_subcommands().front()->get_name())();
     if (std::fflush(stdout) != 0 || std::ferror(stdout)) throw std::runtime_error("cannot write to standard output");
@@ -57,4 +77,15 @@ int main(int argc, char** argv) {
     spdlog::error("{}", error.what());
     return 1;
   }
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  ferry::fill_closed_standard_streams();
+  ferry::fix_size_of_thread_stacks();
+  log_to_stderr();
+  const int status = run_command(argc, argv);
+  await_last_messages();
+  return status;
 }

@@ -54,7 +54,7 @@ Action define_metrics(CLI::App& command) {
   // Lets a monitor fetch the counters; there is no gain to measure. It is off because the command then listens, and
   // does not end. Set it for such a monitor. journal/counters.md has what is shown.
   auto* port = command.add_option("--port", options->port, "Serve them over HTTP, instead of printing them once");
-  port->type_name("P")->check(CLI::Range(0, 65535).description(""));
+  port->option_text("P")->check(CLI::Range(0, 65535));
   command.add_option("--address", options->address, "Where to listen (default: 127.0.0.1)")
       ->type_name("IP")
       ->needs(port);

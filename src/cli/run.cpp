@@ -98,14 +98,18 @@ void define_machines(CLI::App& command, Options& options, CLI::Option* survive) 
   add("--meet-in", options.plan.meet_in, "DIR", "A folder that all machines share (default: your home)")
       ->excludes(etcd);
   add("--job", options.plan.job, "NAME", "The job's name (default: from Slurm)");
-  add("--machine", options.machine, "I", "This machine's number, from 0 (default: from Slurm)");
-  add("--machines", options.machines, "M", "How many there are (default: from Slurm)");
+  command.add_option("--machine", options.machine, "This machine's number, from 0 (default: from Slurm)")
+      ->option_text("I")
+      ->check(CLI::Range(0u, kMaxRanks - 1));
+  command.add_option("--machines", options.machines, "How many there are (default: from Slurm)")
+      ->option_text("M")
+      ->check(CLI::Range(1u, kMaxRanks));
   etcd->needs(add("--secret-file", options.secret_file, "FILE", "Holds the same secret on every machine")->needs(etcd));
   add("--interface", options.interface, "IF",
       "The agents' interface or IPv4 address (default: the way to etcd, or the default route)");
   command.add_option("--port", options.port, "The first agent's port; the others take the next ones")
-      ->type_name("P")
-      ->check(CLI::Range(0, 65535).description(""));
+      ->option_text("P")
+      ->check(CLI::Range(0, 65535));
   // Gives the job back a machine's room for mirrors; the gain was not measured. It is off because it starts no ranks,
   // and needs a job that is running. Use it when a crashed machine is back. See
   // journal/bugs/crashes_in_turn_cost_etcd.md.
@@ -122,11 +126,11 @@ Action define_run(CLI::App& command) {
   command.add_option("program", plan.program, "The program that every rank runs, and its arguments, after --");
   command.positionals_at_end();
   command.add_option("--nodes", plan.nodes, "Nodes on this machine, each with an agent (default: 1)")
-      ->type_name("N")
-      ->check(CLI::Range(1u, kMaxRanks).description(""));
+      ->option_text("N")
+      ->check(CLI::Range(1u, kMaxRanks));
   command.add_option("--ranks-per-node", plan.ranks_per_node, "Copies of the program on each node (default: 1)")
-      ->type_name("R")
-      ->check(CLI::Range(1u, 4096u).description(""));
+      ->option_text("R")
+      ->check(CLI::Range(1u, 4096u));
   // A crash then costs a stall and not the job; journal/what-correctness-cost.md has the stalls, and the time saved was
   // not measured. It is off because a program that does not expect failed ranks would go on without their work. Turn it
   // on for one that does, or that takes its work from a pool. See journal/failover.md and journal/task-pools.md.

@@ -3,14 +3,18 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <charconv>
+#include <cctype>
 #include <numeric>
 #include <stdexcept>
 #include <utility>
 #include <vector>
 
+#include "common/decimal.h"
+
 namespace ferry {
 namespace {
+
+constexpr std::string_view kPrefix = "FERRY_";
 
 const SettingDefinition kDefinitions[] = {
     {"FERRY_TIMEOUT", &Settings::timeout, "10s", "1ms..1000h",
@@ -24,10 +28,6 @@ const SettingDefinition kDefinitions[] = {
     {"FERRY_MIRROR_WIDTH", &Settings::mirror_width, "16", "1..1024",
      "Over how many buddies a node's shards are mirrored. Wider repairs faster; narrower survives more double "
      "crashes."},
-    // `background` gains nothing now, so never set it. It let fences return with one whole copy, and is accepted only
-    // so that old job scripts still start. See journal/background-repair.md.
-    {"FERRY_REPAIR", &Settings::repair, "wait", "background|wait",
-     "Has no effect any more: operations always wait while their memory gets a new mirror."},
     {"FERRY_SHED", &Settings::shed, "on", "",
      "Whether a node whose link is far slower than the others, or loses packets, hands its shards over to them."},
     {"FERRY_TRUST_CLOCK", &Settings::trust_clock, "on", "",
@@ -106,24 +106,21 @@ struct Unit {
 };
 
 std::uint64_t parse_quantity(std::string_view text, std::initializer_list<Unit> units, const char* expected) {
-  double number = 0;
-  auto [rest, error] = std::from_chars(text.begin(), text.end(), number, std::chars_format::fixed);
-  for (const Unit& unit : units) {
-    const double value = number * unit.factor;
-    if (error == std::errc{} && std::string_view(rest, text.end()) == unit.name && value >= 0 && value < 0x1p63)
-      return static_cast<std::uint64_t>(value);
-  }
+  text = apps::without_blanks(text);
   if (text == "0") return 0;
-  throw std::invalid_argument(std::string("expected ") + expected);
+  const std::size_t digits_end = text.find_last_of("0123456789.") + 1;
+  const auto unit = std::ranges::find(units, apps::without_blanks(text.substr(digits_end)), &Unit::name);
+  if (digits_end == 0 || unit == units.end()) throw std::invalid_argument(std::string("expected ") + expected);
+  const double value = apps::parse_decimal<double>(text.substr(0, digits_end)) * unit->factor;
+  if (value < 0) throw std::invalid_argument("it is negative");
+  if (value >= 0x1p63) throw std::invalid_argument("it is out of range");
+  return static_cast<std::uint64_t>(value);
 }
 
 void parse(std::string_view text, Duration& value) { value = parse_duration(text); }
 void parse(std::string_view text, Size& value) { value = parse_size(text); }
 void parse(std::string_view text, std::string& value) { value = text; }
-void parse(std::string_view text, std::uint32_t& value) {
-  auto [rest, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc{} || rest != text.end()) throw std::invalid_argument("expected a whole number");
-}
+void parse(std::string_view text, std::uint32_t& value) { value = apps::parse_decimal<std::uint32_t>(text); }
 void parse(std::string_view text, bool& value) {
   value = text == "on" || text == "1";
   if (!value && text != "off" && text != "0") throw std::invalid_argument("expected on or off");
@@ -167,7 +164,34 @@ std::size_t edit_distance(std::string_view a, std::string_view b) {
   return row.back();
 }
 
+// What follows the prefix, in capitals and without underscores.
+std::string letters_of(std::string_view name) {
+  std::string letters;
+  for (const unsigned char letter : name.substr(kPrefix.size()))
+    if (letter != '_') letters += static_cast<char>(std::toupper(letter));
+  return letters;
+}
+
+// A slip is a letter that is wrong, missing, extra or swapped with the next. Two turn a short name into another word,
+// as PORT into ROOT or HOST.
+bool looks_like(std::string_view name, std::string_view setting) {
+  const std::string typed = letters_of(name), meant = letters_of(setting);
+  const std::size_t slips = edit_distance(typed, meant);
+  return slips <= 1 || (slips == 2 && (meant.size() > 6 || std::ranges::is_permutation(typed, meant)));
+}
+
+void refuse_if_mistyped(std::string_view name) {
+  for (const SettingDefinition& setting : kDefinitions)
+    if (looks_like(name, setting.name))
+      throw std::invalid_argument(std::string(name) + " is not a setting; did you mean " + std::string(setting.name) +
+                                  "? `ferry info` lists them");
+}
+
 }  // namespace
+
+bool is_address_of_service(std::string_view name, std::string_view value) {
+  return name == "FERRY_PORT" && value.find("://") != value.npos;
+}
 
 std::span<const SettingDefinition> setting_definitions() { return kDefinitions; }
 
@@ -189,13 +213,13 @@ Settings Settings::from(const char* const* environment) {
   for (const auto& definition : kDefinitions) assign(settings, definition, definition.fallback);
   for (; environment && *environment; ++environment) {
     const std::string_view entry = *environment, name = entry.substr(0, entry.find('='));
-    if (!name.starts_with("FERRY_") || name == entry) continue;
-    const auto& nearest = *std::ranges::min_element(
-        kDefinitions, {}, [&](const SettingDefinition& definition) { return edit_distance(name, definition.name); });
-    if (nearest.name != name)
-      throw std::invalid_argument(std::string(name) + " is not a setting; did you mean " + std::string(nearest.name) +
-                                  "? `ferry info` lists them");
-    assign(settings, nearest, entry.substr(name.size() + 1));
+    if (!name.starts_with(kPrefix) || name == entry) continue;
+    const std::string_view value = entry.substr(name.size() + 1);
+    if (const auto known = std::ranges::find(kDefinitions, name, &SettingDefinition::name);
+        known == std::end(kDefinitions))
+      refuse_if_mistyped(name);
+    else if (!is_address_of_service(name, value))
+      assign(settings, *known, value);
     settings.lease_was_given |= name == "FERRY_LEASE";
     expel_was_given |= name == "FERRY_EXPEL";
   }

@@ -25,9 +25,11 @@ struct Settings {
   bool merge, phase_exact;
   Switch pack;
   bool separate_jobs, accept_cpu_limit;
-  std::string sums, repair, keepers, interface, agent, log, connect;
+  std::string sums, keepers, interface, agent, log, connect;
 
-  // Both throw std::invalid_argument with a message for the user. A FERRY_* name that is not in the table is an error.
+  // Both throw std::invalid_argument with a message for the user. Module files, build systems and Kubernetes set
+  // FERRY_* variables too, so one that is not in the table is an error only if its name is a slip away from one that
+  // is.
   static Settings from_environment();
   static Settings from(const char* const* environment);
 };
@@ -42,6 +44,9 @@ struct SettingDefinition {
   std::string_view meaning;
 };
 std::span<const SettingDefinition> setting_definitions();
+
+// Whether it is the address of a service called ferry, which Kubernetes and Docker give in FERRY_PORT.
+bool is_address_of_service(std::string_view name, std::string_view value);
 
 // "500ms", "64MiB". Both throw std::invalid_argument.
 Duration parse_duration(std::string_view text);
