@@ -242,6 +242,31 @@ def write_zarr_through_a_crash():
     assert ferry.failed_ranks() == [0]
 
 
+ODD_NAMES = ["run#2", "run?2", "run::2", "run%202", "run;a=b", "run*", "run\\2", "~", "file:run", " é\n", "run.zip"]
+
+
+def write_under_odd_names():
+    import h5py
+    import zarr
+    os.makedirs("run", exist_ok=True)
+    square = ferry.array(SQUARE)
+    for name in ODD_NAMES:
+        ferry.to_zarr(square, name)
+        ferry.to_zarr(square, pathlib.Path(name + "/inner"))
+        ferry.to_hdf5(square, name + "/h5", "square")
+        square.save(name + "/save")
+        assert_array_equal(ferry.open_save(name + "/save")[...], SQUARE)
+        assert_array_equal(np.asarray(ferry.load(name + "/save")), SQUARE)
+        with h5py.File(name + "/h5") as file:
+            assert_array_equal(file["square"][...], SQUARE)
+        ferry.barrier()
+        if ferry.rank() == 0:
+            os.rename(name, "plain")  # So that Zarr finds it.
+            for array in "plain", "plain/inner":
+                assert_array_equal(zarr.open_array(array, mode="r")[...], SQUARE)
+            os.rename("plain", name)
+
+
 def read_zarr():
     import zarr
     assert_array_equal(np.asarray(ferry.from_dataset(zarr.open_array("square", mode="r"), tile=(50, 50))), SQUARE)
@@ -444,6 +469,11 @@ class Saves(unittest.TestCase):
     def test_hdf5_replaces_no_file(self):
         run(2, write_hdf5_while_the_name_is_taken)
         self.assertEqual(pathlib.Path("taken.h5").read_text(), "the user's")
+
+    @unittest.skipUnless(importlib.util.find_spec("zarr") and importlib.util.find_spec("h5py"), "needs Zarr and h5py")
+    def test_a_path_is_never_taken_for_a_url(self):
+        run(2, write_under_odd_names)
+        self.assertEqual((sorted(os.listdir()), os.listdir("run")), (sorted(["run", *ODD_NAMES]), []))
 
     @unittest.skipUnless(importlib.util.find_spec("zarr"), "needs Zarr")
     def test_zarr_is_safe_from_a_rank_that_wakes_late(self):

@@ -59,13 +59,13 @@ def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
     def create(_: int) -> None:
         files.fill_closed_standard_streams()
         with contextlib.suppress(zarr.errors.ContainsArrayError):  # A rank did it, and then failed.
-            zarr.create(a.shape, dtype=a.dtype, store=draft, **options)
+            zarr.create(a.shape, dtype=a.dtype, store=_folder_store(draft), **options)
         for name in os.listdir(draft):
             files.sync(os.path.join(draft, name))
 
     def write(share: int) -> None:
         files.fill_closed_standard_streams()
-        target = zarr.open_array(draft, mode="r+")
+        target = zarr.open_array(_folder_store(draft), mode="r+")
         chunks = Tiling(a.shape, getattr(target, "shards", None) or target.chunks, job.size())
         for region in map(chunks.region_of, chunks.tiles_of(share)):
             target[region] = a.get(region)
@@ -115,6 +115,13 @@ def to_hdf5(a: GlobalArray, path: str | os.PathLike, name: str, **options: Any) 
 
 def _draft(path: str, token: int) -> str:
     return f"{path}.partial-{token:016x}"
+
+
+def _folder_store(path: str) -> Any:
+    """Given the name alone, Zarr would read a URL into it: Zarr 3 at '#' or '?', and Zarr 2 at '::'."""
+    import zarr.storage
+
+    return (zarr.storage.DirectoryStore if zarr.__version__.startswith("2.") else zarr.storage.LocalStore)(path)
 
 
 def _sync_chunk(draft: str, position: list[str]) -> None:
