@@ -46,7 +46,7 @@ class LineQueue {
     const std::lock_guard lock(mutex_);
     for (const char letter : text) {
       if (end_ - begin_ == ring_.size()) {
-        while (begin_ != end_ && ring_[begin_++ % ring_.size()] != '\n') continue;
+        while (begin_ != end_ && pop() != '\n') continue;
         ++dropped_;
       }
       ring_[end_++ % ring_.size()] = letter;
@@ -63,6 +63,8 @@ class LineQueue {
   bool is_written() const { return is_written_; }
 
  private:
+  char pop() { return ring_[begin_++ % ring_.size()]; }
+
   std::string_view take(Line& line) {
     std::unique_lock lock(mutex_);
     is_written_ = begin_ == end_;
@@ -73,8 +75,8 @@ class LineQueue {
                              "ferry: %zu lines were dropped here, since standard error was not being read\n",
                              std::exchange(dropped_, 0));
     } else {
-      do line[length] = ring_[begin_++ % ring_.size()];
-      while (line[length++] != '\n' && length < line.size() && begin_ != end_);
+      do line[length++] = pop();
+      while (line[length - 1] != '\n' && length < line.size() && begin_ != end_);
     }
     return {line.data(), length};
   }
