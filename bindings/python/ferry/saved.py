@@ -49,8 +49,10 @@ class SavedArray(NoValue):
     _advice = "read it first, with a[...] or np.asarray(a)"
     __iter__ = NoValue._refuse
 
-    def __init__(self, saved: OpenSave, index: int, dtype: np.dtype, tiling: Tiling, owners: Sequence[int]) -> None:
+    def __init__(self, saved: OpenSave, index: int, dtype: np.dtype, tiling: Tiling, owners: Sequence[int],
+                 start: int = 0) -> None:
         self._saved, self._index, self._tiling, self._owners = saved, index, tiling, owners
+        self._start = start  # Of the tiles in each part.
         vars(self).update(dtype=dtype, shape=tiling.shape, ndim=len(tiling.shape), size=math.prod(tiling.shape))
 
     def __repr__(self) -> str:
@@ -63,7 +65,7 @@ class SavedArray(NoValue):
         for holder, position, in_tile, in_block in self._tiling.pieces(selection.ranges):
             offset = position * tile_bytes + sum(side.start * stride for side, stride in zip(in_tile, strides))
             steps = [side.step * stride for side, stride in zip(in_tile, strides)]
-            self._read(self._owners[holder], offset, steps, block[(*in_block, ...)])
+            self._read(self._owners[holder], self._start + offset, steps, block[(*in_block, ...)])
         return selection.result_of(block)
 
     @never_swallowed

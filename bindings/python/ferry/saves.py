@@ -19,6 +19,7 @@ from ._c import lib
 from .block_array import caught_up
 from .datasets import from_dataset
 from .errors import ArgumentError, DiskError, NoMemory, check
+from .format_1 import labelled_array
 from .global_array import GlobalArray
 from .late_warnings import after_the_work
 from .packing import pack, unpack
@@ -36,6 +37,7 @@ def save(path: str | os.PathLike, /, **items: Any) -> None:
     """Collective. Writes the items under a folder that all machines share, in place of its last save. Whatever
     happens, the folder holds all of the old items or all of the new. If ranks have failed and no exception has said
     so, their work may be half done: the old items stay, and every rank gets NotSaved. So save in a loop.
+    Where load() has found no save, one that this job has not made is never replaced: every rank gets DiskError.
 
     An item is a global array, a segment, or state that is the same on every rank: None, a number, a string, bytes or
     a NumPy array. Lists, tuples and dicts of all these will do too.
@@ -103,6 +105,8 @@ def _describe(item: GlobalArray | Segment) -> dict:
 
 def _contents(path: Any, saved: OpenSave, use: Callable) -> Any:
     if bytes(saved.state[:len(MARK)]) != MARK:
+        if (array := labelled_array(saved)) is not None:
+            return use(array)
         raise ValueError(f"{path} holds a segment and not a global array; use ferry.restore()")
     # By default all NaNs would be one object, and so one key.
     descriptions, tree = json.loads(str(saved.state[len(MARK):], "ascii"), parse_constant=float)

@@ -4,6 +4,7 @@
 #include "base/data/checksum.h"
 #include "lib/api/collective.h"
 #include "lib/api/segments.h"
+#include "lib/saves/missed_saves.h"
 #include "lib/saves/restore.h"
 #include "lib/saves/save.h"
 
@@ -160,11 +161,12 @@ ferry_status ferry_saved_open(const char* path, int flags, const ferry_saved** h
       while ((saved->attempt = saved->folder.newest_save()) != 0) {
         try {
           saved->read_manifest();
-          return;
+          return note_opened(saved->folder, saved->manifest.header.identity);
         } catch (const std::system_error&) {
           if (saved->folder.newest_save() == saved->attempt) throw;  // Or else a job has just replaced it.
         }
       }
+      note_no_save(saved->folder);
     });
     return status != FERRY_OK ? status : hand_out(std::move(saved), flags, handle);
   });

@@ -108,18 +108,38 @@ std::uint64_t SaveFolder::newest_save() const {
   for (;;) {
     const std::set<std::uint64_t> listed = numbers();
     std::uint64_t newest = 0;
+    bool is_of_format_1 = false;
     for (const std::uint64_t number : listed) {
       refresh(folder_of(number));
       if (std::error_code error; fs::exists(manifest(number), error) || error || leads_nowhere(manifest(number)))
-        newest = number;
+        newest = number, is_of_format_1 = false;
+      else if (manifest_of_format_1(number))
+        newest = number, is_of_format_1 = true;
     }
     if (numbers() != listed) continue;
-    // A program that is told that there is none begins from nothing.
+    // A program that is told that there is none begins from nothing. A save of format 1 outlasts those that replace it.
     for (const std::uint64_t number : listed)
-      if (newest == 0 && has_lost_manifest(number))
+      if ((newest == 0 || is_of_format_1) && number > newest && has_lost_manifest(number))
         throw std::runtime_error("there is no finished save, since " + manifest(number).string() + " is missing");
     return newest;
   }
+}
+
+// Text under that name is a stranger's. Whatever else is there may be a save, so reading it reports what is wrong.
+std::optional<fs::path> SaveFolder::manifest_of_format_1(std::uint64_t attempt) const {
+  fs::path path = folder_of(attempt) / "manifest";
+  std::error_code ignored;
+  if (!fs::is_regular_file(path, ignored) || fs::exists(manifest(attempt), ignored)) return std::nullopt;
+  try {
+    const File file = File::open(path);
+    std::string start(std::min<std::uint64_t>(file.size(), 32), '\0');
+    file.read(0, std::as_writable_bytes(std::span(start)));
+    const bool is_text = start.find('\0') == start.npos;  // A header has zeros, even where its mark is damaged.
+    if (is_text && !kManifestMark.starts_with(start.substr(0, kManifestMark.size()))) return std::nullopt;
+  } catch (const std::system_error& error) {
+    if (error.code() == std::errc::no_such_file_or_directory) return std::nullopt;
+  }
+  return path;
 }
 
 // The identity comes after the first state and goes before the last, and the states are looked for in their order.

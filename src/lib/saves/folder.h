@@ -19,6 +19,9 @@
 // The identity shows each rank that its folder is the first rank's, and a reader that a manifest is missing or belongs
 // to another save. Saves of earlier versions have none, and are read without it.
 //
+// Format 1 has no proof: its manifest is PATH/save-7/manifest, and is known by its first bytes. Such a folder is read
+// if it is the highest save, and is never changed or removed.
+//
 // Whatever goes wrong here throws a std::runtime_error with a message for the user.
 #pragma once
 
@@ -32,6 +35,10 @@
 
 namespace ferry {
 
+// Every manifest begins with these letters and the digit of its format. A later format must keep them, and the name
+// ferry-N.saved, so that this version can tell that there is a save which it cannot read.
+inline constexpr std::string_view kManifestMark = "frysav";
+
 class SaveFolder {
  public:
   explicit SaveFolder(const char* path);  // It stays the same folder if the program changes its own.
@@ -39,6 +46,7 @@ class SaveFolder {
   const std::filesystem::path& path() const { return path_; }
   std::filesystem::path file_of(std::uint64_t attempt, Rank rank) const;
   std::filesystem::path manifest(std::uint64_t attempt) const { return proof(attempt, "saved"); }
+  std::optional<std::filesystem::path> manifest_of_format_1(std::uint64_t attempt) const;
   std::uint64_t newest_save() const;  // 0 if there is none. Throws if the only one has lost its manifest.
   std::optional<std::uint64_t> identity_of(std::uint64_t attempt) const;
 

@@ -13,7 +13,36 @@ constexpr std::size_t kWord = sizeof(std::uint64_t);
 
 std::uint64_t blocks_in(std::uint64_t bytes) { return (bytes + kSavedBlockBytes - 1) / kSavedBlockBytes; }
 
+constexpr std::uint64_t kFormat1 = 0x31'7661'7379'7266;  // "frysav1"
+constexpr std::size_t kChunkBytesOfFormat1 = 2 * MiB;    // Its checksum is chained over pieces of this size.
+
+// The sizes follow it.
+struct HeaderOfFormat1 {
+  std::uint64_t format, identity;
+  std::uint32_t ranks, unmirrored, sums;
+  std::int32_t quantum_exponent;
+};
+
+// Before anything else is looked at, since nothing else is known of a later format.
+void refuse_later_format(const File& file, Bytes bytes) {
+  const std::string_view text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  if (!text.starts_with(kManifestMark)) return;
+  const std::string_view rest = text.substr(kManifestMark.size(), kWord - kManifestMark.size());
+  const std::string format(rest.substr(0, rest.find_first_not_of("0123456789")));
+  if (!format.empty() && std::stoi(format) > 2)
+    file.reject("is a save of format " + format + ", which needs a later version of ferry; this one reads 1 and 2");
+}
+
+File open_part(const Saved& saved, Rank rank) try {
+  return File::open(saved.folder.file_of(saved.attempt, rank));
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::no_such_file_or_directory || saved.folder.newest_save() <= saved.attempt) throw;
+  throw std::runtime_error("a later save has replaced this one in " + saved.folder.path().string() + "; open it again");
+}
+
 }  // namespace
+
+bool Manifest::is_of_format_1() const { return header.format == kFormat1; }
 
 std::vector<std::byte> Manifest::encode() const {
   std::vector<std::byte> bytes;
@@ -30,6 +59,7 @@ Manifest Manifest::read(const std::filesystem::path& path) {
   const File file = File::open(path);
   std::vector<std::byte> bytes(file.size());
   file.read(0, bytes);
+  refuse_later_format(file, bytes);
   if (bytes.size() < sizeof(Header) + kWord) file.reject("is cut short or altered");
   Bytes rest = Bytes(bytes).first(bytes.size() - kWord);
   if (checksum_of(rest) != load<std::uint64_t>(&bytes[rest.size()])) file.reject("is cut short or altered");
@@ -42,10 +72,16 @@ Manifest Manifest::read(const std::filesystem::path& path) {
     rest = rest.subspan(count * sizeof(T));
   };
   Manifest manifest{load<Header>(rest.data())};
-  const Header& header = manifest.header;
-  expect(header.format == Header{}.format && header.ranks <= kMaxRanks);
+  Header& header = manifest.header;
+  if (manifest.is_of_format_1()) {
+    static_assert(sizeof(HeaderOfFormat1) == sizeof(Header));
+    const auto old = load<HeaderOfFormat1>(rest.data());
+    header.segments = 1, header.state_bytes = 0;
+    manifest.options = {{old.unmirrored, old.sums, old.quantum_exponent}};
+  }
+  expect((header.format == Header{}.format || manifest.is_of_format_1()) && header.ranks <= kMaxRanks);
   rest = rest.subspan(sizeof header);
-  take(manifest.options, header.segments);
+  if (!manifest.is_of_format_1()) take(manifest.options, header.segments);
   take(manifest.sizes, std::uint64_t{header.segments} * header.ranks);
   take(manifest.state, header.state_bytes);
   for (const Options& options : manifest.options) expect(options.sums <= FERRY_SUMS_RELAXED);
@@ -67,7 +103,7 @@ void Manifest::add_checksums(Bytes blocks, Rank rank, std::uint64_t position,
 }
 
 void Saved::read_manifest() {
-  manifest = Manifest::read(folder.manifest(attempt));
+  manifest = Manifest::read(folder.manifest_of_format_1(attempt).value_or(folder.manifest(attempt)));
   if (folder.identity_of(attempt).value_or(manifest.header.identity) != manifest.header.identity)
     throw std::runtime_error(folder.manifest(attempt).string() + " belongs to another save than its folder does");
 }
@@ -77,8 +113,27 @@ SavedPart::SavedPart(const Saved& saved, std::size_t segment, Rank rank)
       rank_(rank),
       start_(manifest_.start(segment, rank)),
       size_(manifest_.size(segment, rank)),
-      file_(File::open(saved.folder.file_of(saved.attempt, rank))) {
-  if (file_.size() != manifest_.file_bytes(rank)) file_.reject("is cut short or altered");
+      file_(open_part(saved, rank)) {
+  const bool is_old = manifest_.is_of_format_1();
+  if (file_.size() != (is_old ? size_ + kWord : manifest_.file_bytes(rank))) file_.reject("is cut short or altered");
+  if (is_old) block_checksums_ = &check_whole(saved);
+}
+
+const std::vector<std::uint64_t>& SavedPart::check_whole(const Saved& saved) const {
+  const std::lock_guard lock(saved.mutex);
+  if (const auto known = saved.block_checksums.find(rank_); known != saved.block_checksums.end()) return known->second;
+  std::vector<std::uint64_t> checksums;
+  std::vector<std::byte> buffer(std::min<std::uint64_t>(kChunkBytesOfFormat1, size_));
+  std::uint64_t found = scramble(manifest_.header.identity + raw(rank_)), expected = 0;
+  for (std::uint64_t at = 0; at < size_; at += buffer.size()) {
+    const MutableBytes chunk = MutableBytes(buffer).first(std::min<std::uint64_t>(buffer.size(), size_ - at));
+    file_.read(at, chunk);
+    found = scramble(found + checksum_of(chunk));
+    manifest_.add_checksums(chunk, rank_, at, checksums);
+  }
+  file_.read(size_, std::as_writable_bytes(std::span(&expected, 1)));
+  if (found != expected) file_.reject("is altered");
+  return saved.block_checksums[rank_] = std::move(checksums);
 }
 
 void SavedPart::read(std::uint64_t offset, MutableBytes into) const {
@@ -102,7 +157,10 @@ void SavedPart::read(std::uint64_t offset, MutableBytes into) const {
 void SavedPart::read_blocks(std::uint64_t offset, MutableBytes into) const {
   std::vector<std::uint64_t> expected(blocks_in(into.size())), found;
   file_.read(start_ + offset, into);
-  file_.read(start_ + size_ + offset / kSavedBlockBytes * kWord, std::as_writable_bytes(std::span(expected)));
+  if (block_checksums_ != nullptr)
+    std::copy_n(block_checksums_->begin() + offset / kSavedBlockBytes, expected.size(), expected.begin());
+  else
+    file_.read(start_ + size_ + offset / kSavedBlockBytes * kWord, std::as_writable_bytes(std::span(expected)));
   manifest_.add_checksums(into, rank_, start_ + offset, found);
   if (found != expected) file_.reject("is altered");
 }

@@ -4,7 +4,12 @@
 //   a rank's file     for each segment: the bytes of that rank's part, and then a checksum for each block of them
 //
 // So any range can be read and checked without the rest. A rank whose parts are all empty has no file.
+//
+// Format 1 is read too. It has one segment and no state, and a rank's file has one checksum, of the whole part.
 #pragma once
+
+#include <map>
+#include <mutex>
 
 #include "lib/saves/file.h"
 #include "lib/saves/folder.h"
@@ -29,6 +34,7 @@ struct Manifest {
   std::vector<std::uint64_t> sizes;  // By segment, and then by rank.
   std::vector<std::byte> state;
 
+  bool is_of_format_1() const;
   static Manifest read(const std::filesystem::path& path);
   std::vector<std::byte> encode() const;
 
@@ -46,6 +52,10 @@ struct Saved {
   std::uint64_t attempt = 0;
   Manifest manifest{};
 
+  // Format 1 has none for blocks. They are worked out, by rank, when a part is first read and checked as a whole.
+  mutable std::map<Rank, std::vector<std::uint64_t>> block_checksums{};
+  mutable std::mutex mutex{};  // For those.
+
   void read_manifest();  // That of `attempt`.
 };
 
@@ -57,11 +67,13 @@ class SavedPart {
 
  private:
   void read_blocks(std::uint64_t offset, MutableBytes into) const;
+  const std::vector<std::uint64_t>& check_whole(const Saved& saved) const;
 
   const Manifest& manifest_;
   const Rank rank_;
   const std::uint64_t start_, size_;
   const File file_;
+  const std::vector<std::uint64_t>* block_checksums_ = nullptr;  // Unless they are in the file.
 };
 
 }  // namespace ferry

@@ -1,6 +1,7 @@
 #include "lib/saves/restore.h"
 
 #include "lib/collectives/allocation.h"
+#include "lib/saves/missed_saves.h"
 
 namespace ferry {
 namespace {
@@ -37,7 +38,10 @@ bool is_lost(Rma& rma, const Target& part) {
 
 Status open_together(Steps& steps, Rounds& rounds, Saved& saved) {
   // A shared file system may show one machine a new folder later than another, so the highest that any sees counts.
-  if (const Status status = steps.together([&] { saved.attempt = saved.folder.newest_save(); })) return status;
+  const auto look = [&] {
+    if ((saved.attempt = saved.folder.newest_save()) == 0) note_no_save(saved.folder);
+  };
+  if (const Status status = steps.together(look)) return status;
   if (const Status status = rounds.run(Combine::max, std::as_writable_bytes(std::span(&saved.attempt, 1))))
     return status;
   if (saved.attempt == 0) return FERRY_OK;
@@ -50,6 +54,7 @@ Status open_together(Steps& steps, Rounds& rounds, Saved& saved) {
   return steps.together([&] {
     if (highest != saved.manifest.header.identity)
       throw std::runtime_error("the folder holds another save than elsewhere");
+    note_opened(saved.folder, highest);
   });
 }
 

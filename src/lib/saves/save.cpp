@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-#include <random>
+#include "lib/saves/missed_saves.h"
 
 namespace ferry {
 namespace {
@@ -13,9 +13,8 @@ struct Attempt {
 };
 
 // A job that was killed while it saved may have left no room even for a folder.
-Attempt begin_attempt(const SaveFolder& folder, bool may_lack_room) try {
-  std::random_device entropy;
-  return {folder.begin_attempt(), std::uniform_int_distribution<std::uint64_t>()(entropy)};
+Attempt begin_attempt(const Attachment& attachment, const SaveFolder& folder, bool may_lack_room) try {
+  return {folder.begin_attempt(), choose_identity(attachment)};
 } catch (const std::system_error& error) {
   const bool is_full = error.code().value() == ENOSPC || error.code().value() == EDQUOT;
   if (!is_full || !may_lack_room || !std::filesystem::exists(folder.path())) throw;
@@ -60,7 +59,7 @@ Status save_segments(const Attachment& attachment, Rma& rma, Rounds& rounds, con
     steps.deal();
     Attempt attempt;
     Status status = steps.together([&] {
-      if (steps.is_first()) attempt = begin_attempt(folder, !has_made_room);
+      if (steps.is_first()) attempt = begin_attempt(attachment, folder, !has_made_room);
     });
     if (status == FERRY_OK) status = steps.spread(std::as_writable_bytes(std::span(&attempt, 1)));
     if (status != FERRY_OK) return status;
@@ -92,6 +91,8 @@ Status save_segments(const Attachment& attachment, Rma& rma, Rounds& rounds, con
       if (folder.identity_of(attempt.number) != attempt.identity)
         throw std::runtime_error(folder.path().string() +
                                  " is another folder than on the first rank; all must share it");
+      // Only now, when the attempt is tied to one disk: if another is mounted later, it cannot be committed there.
+      refuse_to_replace_missed_save(attachment, folder);
       manifest = describe(segments, state, attachment.ranks(), attempt.identity);
       for (const Rank rank : steps.parts()) {
         if (manifest.file_bytes(rank) == 0) continue;

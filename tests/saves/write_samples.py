@@ -1,0 +1,28 @@
+"""The saves from Python in the archives. It takes three nodes and --survive, since it ends by crashing one."""
+import os
+import signal
+
+import ferry
+import numpy as np
+
+SQUARE = np.arange(30.0 * 20).reshape(30, 20)
+CUBE = np.arange(7 * 9 * 11, dtype=np.complex64).reshape(7, 9, 11)
+RECORDS = np.array([(1, b"one"), (2, b"two")], [("number", "i2"), ("name", "S3")])
+
+if __name__ == "__main__":
+    with ferry.session():
+        ferry.array(SQUARE, sums="exact", quantum=0.25).save("square")
+        cube = ferry.array(CUBE, tile=(2, 4, 5), mirrored=False)
+        cube.save("cube")
+        ferry.array(RECORDS).save("records")
+        if hasattr(ferry, "save"):  # Not in format 1.
+            ferry.save("items", cube=cube, step=7, overlaps={(0, 1): np.eye(3)})
+        ferry.barrier()
+        if ferry.rank() == 0:
+            os.killpg(0, signal.SIGKILL)
+        ferry.survival.collective(ferry.barrier)
+        survivors = ferry.array(SQUARE)
+        try:
+            survivors.save("survivors")
+        except ferry.Error:  # The first save after a failure may be refused.
+            survivors.save("survivors")
