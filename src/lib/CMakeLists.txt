@@ -10,7 +10,8 @@ add_library(ferry SHARED
   rma/write.cpp
   collectives/allocation.cpp collectives/passing_shortage.cpp collectives/rounds.cpp collectives/untold_sums.cpp
   partial_sums/fold.cpp partial_sums/range_shares.cpp partial_sums/redirect.cpp partial_sums/slots.cpp
-  saves/file.cpp saves/folder.cpp saves/format.cpp saves/restore.cpp saves/save.cpp saves/steps.cpp
+  saves/file.cpp saves/folder.cpp saves/format.cpp saves/missed_saves.cpp saves/restore.cpp saves/save.cpp
+  saves/steps.cpp
   tasks/attempt.cpp tasks/lapses.cpp tasks/ledger.cpp tasks/meeting.cpp tasks/oversights.cpp tasks/pool.cpp
   api/collectives.cpp api/job.cpp api/memory.cpp api/saves.cpp api/segments.cpp api/tasks.cpp api/transfers.cpp)
 add_library(ferry::ferry ALIAS ferry)
