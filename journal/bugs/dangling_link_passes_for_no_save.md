@@ -6,7 +6,7 @@
 **Cause.** The search for the newest save took a link that leads nowhere for a name that does not exist.
 
 **Fix.** Such a link gives `FERRY_ERR_DISK`, if it is on the way to the folder or stands for a `save-N` above the newest save.
-An empty mount point looks like any empty folder, so it still passes for one.
+An empty mount point looks like any empty folder, so it still passes for one, but [its save is not replaced](../stored-saves.md#an-empty-mount-point).
 
 **Test.** `Checkpoints.BehindALinkToADiskThatIsAwayAreNotMissing`.
 

@@ -1,0 +1,39 @@
+# "No save" must be true
+
+A program that hears of no save begins from nothing, and its first save replaces what was there. Two cases gave that answer wrongly.
+
+## Format 1
+
+Format 2 renamed the manifest to `ferry-N.saved`, as a proof that ferry made the folder. Folders of format 1 have no such proof, and passed for a stranger's.
+
+| Option | Verdict |
+|---|---|
+| Migrate in place | It writes to the only copy, needs room for two, and fails on a read-only disk or beside other readers. |
+| A command that converts | Until somebody runs it, jobs still begin from nothing, or must be refused. |
+| **Read it where it lies** | Chosen. It is about 70 lines of C++ and 30 of Python. |
+
+Format 1 has one checksum for a whole part, and `ferry_saved_read` promises that any range is checked. So the first read of a part checks all of it,
+and keeps a checksum for each 64 KiB in memory. That takes 1/8,192 of the part, and later damage still shows. The cost is that each process reads
+every part that it touches once more. In Python every rank touches the first, for the array's description.
+
+A file called `manifest` counts unless it is text, so a damaged one is an error and a user's notes are left alone. ferry never removes a save of
+format 1, since it cannot prove the folder its own. That makes a trap: if the later save lost its manifest, the old one would stand in for it. That is an error too.
+
+A later format is named before the manifest's checksum is looked at, and must keep the mark and the file's name for that.
+`tests/saves` has real saves of both formats.
+
+## An empty mount point
+
+Nothing tells it from an empty folder. But the loss comes only with the save, after the disk is back, and that can be refused.
+
+| Option | Verdict |
+|---|---|
+| Refuse if the first save finds one there | The job may save to the bare mount point first, and the disk may come later. |
+| Remember the identity of each save that the job makes | A rank outside the group that saved does not learn it. |
+| **Let the identity show the job** | Chosen. Its high half is a hash of its low half and the job's run, so any rank can tell, and nothing is sent. |
+
+A process notes each path where it found none, and compares folders by inode, so another spelling does not escape. The check comes after the attempt's
+folder exists: a disk that is mounted later than that lacks it, and the commit fails. Opening the save lifts the refusal. The status is
+`FERRY_ERR_DISK`, because programs repeat a save after `FERRY_ERR_NOT_SAVED`.
+
+A foreign save passes for the job's own once in 2^32 times. What was saved to the bare mount point is hidden by the mount, as any file would be.
