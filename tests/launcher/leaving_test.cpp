@@ -41,25 +41,33 @@ TEST(AWarning, ReachesTheRanksAndLeavesThemTheirAgents) {
   job.expect_end(0, "rank 1 is done");
 }
 
-// The launcher's messages go to a full pipe, so it is still busy with the warning when the copy comes.
-TEST(AWarning, CountsOnceThoughItsCopyHadToWait) {
-  const Barriers program{};
-  const Scratch scratch;
-  shell("mkfifo " + scratch / "pipe");
-  const Fd pipe(open((scratch / "pipe").c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
-  Launcher job("--nodes 2", deaf(program.command()) + " 2>" + scratch / "pipe", "FERRY_LOG=info");
-  await_ranks(job, 0, 1);
-  char byte = 0;
-  while (write(pipe.get(), &byte, 1) == 1) continue;
-  job.signal(SIGTERM);
-  await("the warning to be taken", [&] {
-    return read_file(fmt::format("/proc/{}/status", job.pid())).find("ShdPnd:\t0000000000000000") != std::string::npos;
-  });
-  std::this_thread::sleep_for(200ms);
-  job.signal(SIGTERM);
-  while (read(pipe.get(), &byte, 1) == 1) continue;
-  program.finish();
-  job.expect_end(0, "rank 1 is done");
+// The launcher's messages go to a full pipe. That makes a copy no second warning, and a second warning no copy.
+TEST(AWarning, IsCountedRightlyThoughNobodyReadsOfIt) {
+  for (const bool is_repeated : {false, true}) {
+    const Barriers program{};
+    const Scratch scratch;
+    shell("mkfifo " + scratch / "pipe");
+    const Fd pipe(open((scratch / "pipe").c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
+    Launcher job("--nodes 2", deaf(program.command()) + " 2>" + scratch / "pipe", "FERRY_LOG=info");
+    await_ranks(job, 0, 1);
+    char byte = 0;
+    while (write(pipe.get(), &byte, 1) == 1) continue;
+    const Instant began = Clock::now();
+    job.signal(SIGTERM);
+    const std::string status = fmt::format("/proc/{}/status", job.pid());
+    while (read_file(status).find("ShdPnd:\t0000000000000000") == std::string::npos) continue;
+    job.signal(SIGTERM);
+    if (Clock::now() - began >= 50ms) GTEST_SKIP() << "the second signal was sent too late to be a copy";
+    std::this_thread::sleep_for(200ms);
+    if (is_repeated) {
+      await("the job to end", [&] { return job.processes() <= 1 || (job.signal(SIGTERM), false); });
+    } else {
+      program.finish();
+      job.await_output("rank 1 is done");
+    }
+    while (read(pipe.get(), &byte, 1) == 1) continue;
+    job.expect_end(is_repeated ? 128 + SIGTERM : 0);
+  }
 }
 
 TEST(AWarning, CountsOnceThoughItsCopyIsReadAfterAPause) {
