@@ -81,6 +81,10 @@ int start(MPI_Comm comm) {
   MPI_Comm_dup(comm, &job.world.comm);
   MPI_Comm_set_errhandler(job.world.comm, MPI_ERRORS_ARE_FATAL);
   MPI_Comm_dup(job.world.comm, &job.silent);
+  // Segments need one value, and mpirun may give a variable to its own machine only. So rank 0's counts.
+  int is_relaxed = job.settings.sums == "relaxed";
+  MPI_Bcast(&is_relaxed, 1, MPI_INT, 0, job.world.comm);
+  job.settings.sums = is_relaxed ? "relaxed" : "serial";
   job.world = job.default_group = adopt_group(job.world.comm);
   start_ferry(job.world.comm);
   start_watching();

@@ -92,7 +92,8 @@ const SettingDefinition kDefinitions[] = {
     // matter. In `ferry bench hot`, merging raised 16 nodes of 16 ranks from 14,000 to 381,000 accumulates/s
     // (journal/mirror-operations-or-bytes.md).
     {"FERRY_SUMS", &Settings::sums, "serial", "serial|relaxed",
-     "For libarmci: relaxed lets floating-point accumulates merge, so that their rounding may vary."},
+     "For libarmci: relaxed lets floating-point accumulates merge, so that their rounding may vary. Rank 0's value "
+     "counts."},
     {"FERRY_GIVE_UP", &Settings::give_up, "5min", "1ms..1000h",
      "How long pools, libarmci, Python and Fortran go on waiting where they pass over timeouts. Then they give up."},
     {"FERRY_LOG", &Settings::log, "warn", "debug|info|warn|error|off", "What agents and the launcher report."},
