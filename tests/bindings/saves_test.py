@@ -339,8 +339,10 @@ def create_zarr_again():
 
 
 def sync_zarr():
+    import zarr
+    nested = {"dimension_separator": "/"} | ({} if zarr.__version__.startswith("2.") else {"zarr_format": 2})
     for name, values, options in [("flat", SQUARE, {"chunks": (64, 70)}), ("scalar", 3, {}),
-                                  ("nested", SQUARE, {"chunks": (64, 70), "dimension_separator": "/"})]:
+                                  ("nested", SQUARE, {"chunks": (64, 70), **nested})]:
         with expect_synced(name):
             ferry.to_zarr(ferry.array(values), name, **options)
 

@@ -9,3 +9,9 @@ target_compile_definitions(cli_test PRIVATE
 target_link_libraries(cli_test PRIVATE ferry_base test_processes nlohmann_json::nlohmann_json fmt::fmt GTest::gtest_main)
 gtest_discover_tests(cli_test TEST_PREFIX cli. DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 180)
 add_dependencies(cli_test ferry_cli ferry_agent barriers halcyon last_words)
+
+if(FERRY_SANITIZE MATCHES thread)
+  foreach(program ferry_agent ferry_cli)
+    target_sources(${program} PRIVATE ../support/no_sleep_at_exit.cpp)
+  endforeach()
+endif()
