@@ -164,6 +164,37 @@ class Values(unittest.TestCase):
             self.assertRaises(OverflowError, narrow[0].put, 2**32 + 1)
             self.assertRaises(OverflowError, narrow[0].swap, 2**32 + 1)
 
+    def test_unsigned_memory_takes_the_integers_that_fit(self):
+        for dtype in np.uint8, np.uint32, np.uint64:
+            with ferry.alloc(2, dtype) as segment:
+                own = segment[ferry.rank()]
+                for store, value, expected in ((own.fill, 7, [7, 7]), (own.put, [1, 255], [1, 255]),
+                                               (own[0].put, np.int8(3), [3, 255]),
+                                               (functools.partial(own.put_at, [1]), 0, [3, 0])):
+                    store(value)
+                    self.assertRaises(OverflowError, store, -1)
+                    self.assertRaises(TypeError, store, 1.5)
+                    assert_array_equal(own, expected)
+                if dtype is not np.uint64:
+                    self.assertRaises(OverflowError, own.put, np.iinfo(dtype).max + 1)
+
+    def test_ranks_agree_on_a_number_by_its_value(self):
+        with ferry.array([1.0, 2.0]) as a:
+            self.assertRaises(ValueError, operator.mul, a, np.float32(0.1) if ferry.rank() else 0.1)
+            with np.printoptions(legacy="1.13"):
+                self.assertRaises(ValueError, operator.mul, a, np.longdouble(1) + ferry.rank() * 2.0**-60)
+            with a * (np.float64(0.1) if ferry.rank() else 0.1) as product:
+                assert_array_equal(product, [0.1, 0.2])
+
+    def test_every_operator_lets_the_other_operand_go_first(self):
+        class Deferring:
+            __array_priority__ = 20
+            __eq__ = __lt__ = __rand__ = __rmod__ = __rlshift__ = lambda self, other: "mine"
+
+        for function in operator.eq, operator.gt, operator.and_, operator.mod, operator.lshift:
+            self.assertEqual(function(self.model, Deferring()), "mine")
+            self.assertEqual(function(self.remote, Deferring()), "mine")
+
     def test_no_rank_has_its_nan_overlooked(self):
         values = np.where(np.arange(4) == ferry.rank(), np.nan, 1)
         for reduction in "min", "max":
@@ -310,6 +341,7 @@ class Values(unittest.TestCase):
                 for compare in operator.eq, operator.ne:
                     sparse = kind(self.model % 5)
                     assert_array_equal(compare(sparse, self.remote), compare(self.model % 5, self.model), strict=True)
+                    assert_array_equal(compare(self.remote, sparse), compare(self.model, self.model % 5), strict=True)
                     self.assertRaises(TypeError, compare, sparse, a)
             self.assertNotIsInstance(a, np.ndarray)
 

@@ -148,9 +148,11 @@ class Arithmetic(NoValue, Collective):
             raise TypeError("a global array without dimensions is no operand: read it first, with a[()]")
         shape = np.broadcast_shapes(*map(_shape, operands))
         samples = [np.empty(0, x.dtype) if _shape(x) else x for x in operands]
-        dtype = ufunc(*samples, out=None if dtype is None else np.empty(0, dtype)).dtype
+        working_type = ufunc(*samples).dtype
+        dtype = ufunc(*samples, out=np.empty(0, working_type if dtype is None else dtype)).dtype
         result = self._zeros(shape, dtype, tile=self.tile if shape == self.shape else None)
-        result._compute(_describe(ufunc.__name__, *operands), lambda block: ufunc(*_parts(operands, block)))
+        result._compute(_describe(ufunc.__name__, working_type, *operands),
+                        lambda block: ufunc(*_parts(operands, block)))
         return result
 
     @after_the_work
@@ -215,9 +217,11 @@ def _shape(operand):
 
 
 def _describe(*items):
-    """What the ranks must agree on."""
+    """What the ranks must agree on. How NumPy prints a number depends on its version, and may leave out digits."""
     return tuple(("global", item._name) if isinstance(item, Arithmetic)
-                 else survival.fingerprint(item) if isinstance(item, np.ndarray) else item for item in items)
+                 else item.item() if isinstance(item, np.generic) and item.dtype.char not in "gG"
+                 else survival.fingerprint(item) if isinstance(item, (np.ndarray, np.generic)) else item
+                 for item in items)
 
 
 def _start(operand, index, empty=np.empty):

@@ -110,15 +110,18 @@ def _on_copies(operation):
 
 
 # The mixin would call a ufunc, and so pass over the other operand's own arithmetic, such as the product of np.matrix.
-for _name in "add sub mul truediv floordiv pow matmul".split():
-    for _prefix, _method in zip(("", "r"), _on_copies(getattr(operator, _name))):
+for _name in "add sub mul truediv floordiv mod pow matmul and or xor lshift rshift".split():
+    for _prefix, _method in zip(("", "r"), _on_copies(getattr(operator, f"__{_name}__"))):
         setattr(RemoteValues, f"__{_prefix}{_name}__", _method)
+for _name in "eq ne lt le gt ge".split():
+    setattr(RemoteValues, f"__{_name}__", _on_copies(getattr(operator, _name))[0])
 
 
 def converted(values, dtype):
     """The values as an array of that type, unless that would change more than their rounding."""
     given = np.asarray(values)
-    result = given.astype(dtype, casting="same_kind", copy=False)
+    are_integers = given.dtype.kind in "iu" and dtype.kind in "iu"  # To NumPy, signed and unsigned are two kinds.
+    result = given.astype(dtype, casting="unsafe" if are_integers else "same_kind", copy=False)
     if dtype.kind in "iu" and not np.can_cast(given.dtype, dtype) and np.any(result != given):
         raise OverflowError(f"the values do not fit into {dtype}")
     return result
