@@ -83,3 +83,30 @@ Small blocks are slower, since the end waits for an answer: a second round trip 
 
 `np.ufunc.at` is still patched, and the caller's bytecode still read. They serve `a[...]` and `a[i] += x`, and not only blocks. Most of `joint_block.py`
 stayed too: a remote view can still raise `Lost` inside a block, and its meeting is what makes a conflict certain.
+
+## Attack
+
+A reviewer who did not write it, and had not read this page, tried to break it on real processes.
+
+**What held.**
+
+| Tried | Result |
+|---|---|
+| About 16,700 blocks with ten random calls of the rank's own under each: strided and scattered puts, fills, scaled sums and atomics. Eleven types with elements of 1 to 16 bytes, at odd offsets; NaNs, negative zeros, subnormals and random bits; serial, relaxed and exact sums, packed too; one node and three; NumPy 1 and 2 | Each byte was that of the same calls without a block. No false conflict |
+| Blocks, sums and atomics of two threads of each rank on the same pieces, and blocks of four pieces that nobody shared. Two jobs with no fault, nine with a node paused again and again for up to 2.5 s, and nine with one killed, on two to four nodes | Each count was exact, and no block that nobody shared had a conflict |
+| The same while nodes were drained and taken back six times, and while one rank was stopped at random | The same |
+| About 5,000 blocks that a signal's handler interrupted at a random moment | Each had ended, with all of its stores or none |
+| Sealing and unsealing under a block, a group's segment, empty blocks, blocks in tasks, a pool's output under a block | Right, or `Conflict` |
+| The Python programs of 6bee394d's guide, and `gram.py` and `power.py` | They run unchanged. None of the guide's opens a block |
+
+**What broke,** all of it mended: [an end during another thread's free](bugs/block_ends_during_free.md),
+[a write before a free or a phase](bugs/free_or_phase_hides_conflict.md), [`Conflict` in place of a worse error](bugs/conflict_hides_worse_error.md), and
+[an inexact sum with no warning](bugs/conflict_hides_inexact_sum.md).
+
+**What is loud, but blames another rank.** The rank's own lock of a mutex under a block that reads, if it is held at a collective or at the end, and its own sums
+in a phase. Neither shows in the block, so both raise `Conflict`.
+
+**The tests that the change removed.** Four still had a meaning and no successor, and are back: a free during a fetch, which is the first bug above; a store that
+goes ahead of atomics only once; another rank's access in place to mirrored memory; and a thread that stores during the rank's other calls.
+
+**Not tried.** Several machines, and a primary that is cut off but not paused, which only the simulator's test has.

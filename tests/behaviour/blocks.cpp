@@ -1,5 +1,7 @@
 // Accesses in the caller's own memory that own their bytes, as Python's blocks do.
 #include <algorithm>
+#include <atomic>
+#include <thread>
 
 #include "behaviour/fixture.h"
 #include "lib/api/for_python.h"
@@ -45,6 +47,42 @@ TEST_P(OnEveryPath, ABlockFindsAnotherRanksSumAndKeepsIt) {
       EXPECT_OK(ferry_barrier());
     }
   }
+}
+
+TEST_P(OnEveryPath, ABlockFindsTheStoreOfAnotherRanksAccessAndKeepsIt) {
+  if (ranks == 1) GTEST_SKIP() << "no other rank writes";
+  expose(8);
+  const int other = int(gather({target})[(me + 1) % ranks]);
+  OpenBlock block(at(0), 1);
+  block.words[0] = 7;
+  EXPECT_OK(ferry_barrier());
+  void* word = nullptr;
+  ASSERT_OK(ferry_access_begin({segment, other, 0}, 8, FERRY_WRITE, &word));
+  *static_cast<int64_t*>(word) = 5;
+  EXPECT_OK(ferry_access_end(word));
+  EXPECT_OK(ferry_barrier());
+  EXPECT_TRUE(block.ends_in_conflict());
+  EXPECT_EQ(get<int64_t>(at(0)), 5);
+}
+
+TEST_P(OnEveryPath, ABlockLosesNoStoreOfAnotherThreadToTheRanksOwnCalls) {
+  constexpr size_t kStored = 64;
+  expose(2 * kStored * 8);
+  OpenBlock block(at(0), 2 * kStored);
+  std::atomic<bool> done = false;
+  int64_t passes = 0;
+  std::thread storing([&] {
+    for (; !done; ++passes, std::this_thread::yield())
+      for (size_t i = 0; i < kStored; ++i) ++block.words[2 * i];
+  });
+  for (size_t i = 0; i < kStored; ++i) {
+    add_to(at((2 * i + 1) * 8), 3);
+    EXPECT_OK(ferry_block_check(block.words.data()));
+  }
+  done = true;
+  storing.join();
+  EXPECT_FALSE(block.ends_in_conflict());
+  for (size_t i = 0; i < 2 * kStored; ++i) EXPECT_EQ(get<int64_t>(at(i * 8)), i % 2 == 0 ? passes : 3);
 }
 
 TEST_P(OnEveryPath, ABlockOwnsNoNeighbouringByte) {

@@ -11,6 +11,7 @@ import time
 import unittest
 import warnings
 import weakref
+from concurrent.futures import ThreadPoolExecutor
 
 import ferry
 import numpy as np
@@ -137,6 +138,62 @@ class Ownership(unittest.TestCase):
             segment.free()
         assert_array_equal(array, [0])
 
+    def test_a_block_may_end_while_another_thread_frees_its_segment(self):
+        def read(view):
+            with view.access():
+                is_open.set()
+                time.sleep(random.uniform(0, 0.003))
+
+        with ThreadPoolExecutor() as threads:
+            for mirrored, step in [*itertools.product((True, False), (0, 2))] * 6:
+                segment, is_open = ferry.alloc(2_000_000, mirrored=mirrored), threading.Event()
+                segment[self.me].fill(1)
+                ferry.barrier()
+                reading = threads.submit(read, segment[(self.me + step) % 4])
+                is_open.wait()
+                message()
+                segment.free()
+                reading.result()
+
+    def test_a_block_still_owns_its_bytes_after_a_free_that_was_refused(self):
+        with ferry.alloc(2) as segment, self.conflict(), segment[self.me][0].access():
+            with segment[self.me][1].access(write=True):
+                self.assertRaises(ferry.StateError, segment.free)
+            segment[self.next][0].put(5)
+            message()
+
+    def test_neither_a_free_nor_a_phase_hides_an_earlier_write(self):
+        for call in ferry.Segment.free, ferry.Segment.accumulate_begin:
+            segment = ferry.alloc(1)
+            with self.conflict(), segment[self.me].access():
+                message()
+                segment[self.next].put(5)
+                message()
+                call(segment)
+        segment.free()
+
+    def test_a_conflict_hides_no_order_to_stop_and_no_loss(self):
+        cases = [(error, type(error)) for error in (KeyboardInterrupt(), SystemExit(3), ferry.Lost(), ferry.GaveUp())]
+        with ferry.alloc(1) as segment:
+            for error, expected in *cases, (SystemExit(0), ferry.Conflict), (ValueError(), ferry.Conflict):
+                is_logged = contextlib.nullcontext() if expected is ferry.Conflict else self.assertLogs("ferry")
+                with is_logged, self.assertRaises(expected), segment[self.me].access(write=True):
+                    message()
+                    segment[self.next].accumulate(1)
+                    message()
+                    raise error
+
+    def test_a_store_goes_ahead_of_atomics_only_once(self):
+        with ferry.alloc(1, np.int64) as segment:
+            with self.conflict(), segment[self.me].access(write=True) as array:
+                array[0] = 100
+                tickets = []
+                for rank in self.me, self.next, self.me, self.next:
+                    tickets.append(segment[rank][0].fetch_add(1))
+                    message()
+            self.assertEqual(tickets, [100, 101, 102, 103])
+            assert_array_equal(segment[self.me], [104])
+
     def test_a_second_block_on_the_same_bytes_is_refused_unless_both_only_read(self):
         with ferry.array(np.arange(8)) as a:
             for first, second in (True, True), (True, False), (False, True):
@@ -188,6 +245,19 @@ class Ownership(unittest.TestCase):
                     for term in terms:
                         segment[self.next].accumulate(term, 0.3)
                 assert_array_equal(segment[self.next], array)
+
+    def test_a_conflict_hides_no_inexact_sum(self):
+        for store in 0, 1:
+            with ferry.alloc(1, sums="exact", quantum=1) as segment:
+                with self.conflict(), segment[self.me].access(write=True) as array:
+                    array[0] = store
+                    message()
+                    segment[self.next].accumulate(3 * 2.0**51)
+                    message()
+                    segment[self.me].accumulate(3 * 2.0**51)
+                self.assertRaises(ferry.Inexact, ferry.fence)
+                with contextlib.suppress(ferry.Inexact):
+                    ferry.barrier()
 
     def test_tiles_that_were_cleared_and_added_to_raise_whatever_they_held(self):
         with ferry.array([0.0, 5, 0, 5] * 2) as a:
@@ -256,6 +326,32 @@ class Ownership(unittest.TestCase):
             for options in {}, {"write": True}, {"snapshot": True}:
                 self.assertIsNone(copy_of(a.local_tiles(**options), lambda tiles: tiles[0][1].base)())
                 self.assertIsNone(copy_of(segment[self.me].access(**options), lambda array: array)())
+
+
+class LossAndConflict(unittest.TestCase):
+    """On two nodes of one rank."""
+
+    def test_the_loss_is_raised(self):
+        with ferry.session():
+            segment = ferry.alloc(4, mirrored=False)
+            same_part, two_parts = contextlib.ExitStack(), contextlib.ExitStack()  # As local_tiles() ends its parts.
+            if ferry.rank() == 0:
+                same_part.enter_context(segment[1][0].access(write=True))[...] = 1
+                two_parts.enter_context(segment[0][0].access())
+                two_parts.enter_context(segment[1][1].access())
+            ferry.barrier()
+            if ferry.rank() == 1:
+                for part in segment:
+                    part[0].put(5)
+            ferry.barrier()
+            if ferry.agree(True) and ferry.rank() == 1:
+                os.killpg(0, signal.SIGKILL)
+            with contextlib.suppress(ferry.Lost):
+                survival.collective(ferry.barrier)
+            self.assertRaises(ferry.Lost, segment[1].get)
+            self.assertRaises(ferry.Lost, two_parts.close)
+            self.assertRaises(ferry.Lost, same_part.close)
+            print("the loss came first")
 
 
 class Failover(unittest.TestCase):

@@ -325,7 +325,7 @@ class Interface(unittest.TestCase):
     def test_an_interruption_while_a_block_is_checked_hides_no_inexact_sum(self):
         with ferry.alloc(1, sums="exact", quantum=1) as sums, ferry.alloc(1) as data, data[self.me].access():
             sums[self.me].accumulate(2.0**60)
-            self.assertTrue(is_interrupted(ferry.barrier, lambda frame: frame.f_code.co_name == "_check_all"))
+            self.assertTrue(is_interrupted(ferry.barrier, lambda frame: frame.f_code.co_name == "check_blocks"))
             self.assertRaises(ferry.Inexact, ferry.barrier)
 
     def test_an_interruption_hides_no_unfinished_pool(self):

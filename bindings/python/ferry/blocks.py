@@ -15,7 +15,7 @@ import numpy as np
 
 from ._c import COLLECTIVES, Address, lib, pass_on
 from .attempts import Attempts
-from .errors import OK, UNPROTECTED, UNREACHABLE, ArgumentError, Conflict, check, with_message
+from .errors import OK, UNPROTECTED, UNREACHABLE, ArgumentError, Conflict, GaveUp, Lost, check, with_message
 from .patience import persist_even_without_memory
 from .read_only import freeze
 
@@ -23,8 +23,8 @@ ADVICE = ("another rank has written these elements while a block had them open, 
           "its stores missing. Read shared elements with get(), and add to them with accumulate(); or end the block "
           "before others write. A block that only reads may ask for snapshot=True")
 
-# By the array's address: what the library may still write to.
-open_blocks: dict[int, tuple[np.ndarray, ctypes.c_int]] = {}
+# By the array's address: what the library may still write to, and the segment's id.
+open_blocks: dict[int, tuple[np.ndarray, ctypes.c_int, int]] = {}
 _orders_work = contextvars.ContextVar("orders_work", default=True)
 
 
@@ -36,6 +36,7 @@ def block(address: Address, shape: tuple[int, ...], dtype: np.dtype, write: bool
     start = array.ctypes.data
     beginning = Attempts(lib.ferry_block_begin, address, array.nbytes, bool(write), start, conflict)
     ending = Attempts(lib.ferry_access_end, start)
+    is_outranked = False
 
     def end() -> None:
         if beginning.is_done:
@@ -45,17 +46,29 @@ def block(address: Address, shape: tuple[int, ...], dtype: np.dtype, write: bool
 
     try:
         try:
-            open_blocks[start] = array, conflict
+            open_blocks[start] = array, conflict, address.segment.id
             check(beginning.repeat_while(None, *[UNREACHABLE] * patient))
             yield array if write else freeze(array)
         finally:
             end()
+    except BaseException as error:
+        is_outranked = _outranks_a_conflict(error)
+        raise
     finally:
         end()  # One interruption cannot cut both short.
         if beginning.is_done:
             check(ending.status)
-        if conflict:
+        if conflict and is_outranked:
+            logging.getLogger("ferry").warning("ferry: rank %d has also met a conflict: %s", lib.ferry_rank(), ADVICE)
+        elif conflict:
             raise Conflict(ADVICE)
+
+
+def _outranks_a_conflict(error: BaseException) -> bool:
+    """A program that tries again after Conflict would never hear of these. But an exit must not pass for a success."""
+    if isinstance(error, SystemExit):
+        return error.code not in (None, 0)
+    return isinstance(error, (KeyboardInterrupt, Lost, GaveUp))
 
 
 @contextlib.contextmanager
@@ -68,7 +81,7 @@ def snapshot(get: Callable[[], Any], write: bool) -> Iterator[np.ndarray]:
 
 def detached(array: np.ndarray) -> np.ndarray:
     """For a write in several steps. Each shows in the open blocks, and must not change what the next one sends."""
-    is_in_a_block = any(np.may_share_memory(array, copy) for copy, _ in list(open_blocks.values()))
+    is_in_a_block = any(np.may_share_memory(array, copy) for copy, *_ in list(open_blocks.values()))
     return array.copy() if is_in_a_block else array
 
 
@@ -79,10 +92,11 @@ def without_checking(collective: Callable[..., Any], *arguments: Any, **options:
     return context.run(collective, *arguments, **options)
 
 
-def _check_all() -> None:
-    """A loop that waits for its block to change would never get to the end, so a conflict is also logged."""
-    for start, (_, conflict) in list(open_blocks.items()):
-        if not conflict:
+def check_blocks(segment: int | None = None) -> None:
+    """Those of one segment, or all. A loop that waits for its block to change would never get to the end, so a conflict
+    is also logged."""
+    for start, (_, conflict, its_segment) in list(open_blocks.items()):
+        if not conflict and segment in (None, its_segment):
             persist_even_without_memory(lib.ferry_block_check, start)  # If its memory is lost, its end says so.
             if conflict:
                 logging.getLogger("ferry").warning("ferry: rank %d will raise Conflict: %s", lib.ferry_rank(), ADVICE)
@@ -95,7 +109,7 @@ def _then_checking(collective: Callable[..., int]) -> Callable[..., int]:
         if open_blocks and _orders_work.get() and (status == OK or status >= UNPROTECTED):
             status = with_message(status)
             try:
-                _check_all()
+                check_blocks()
             except BaseException:
                 pass_on(status)
                 raise

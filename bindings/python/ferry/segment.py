@@ -12,7 +12,7 @@ from typing import Iterator, Sequence
 import numpy as np
 from numpy.typing import DTypeLike
 
-from . import _c, job
+from . import _c, blocks, job
 from ._c import lib
 from .errors import check
 from .read_only import Collective
@@ -66,6 +66,7 @@ class Segment(NoValue):
 
     def free(self) -> None:
         """Collective."""
+        blocks.check_blocks(self._handle.id)  # Their ends will find nothing to compare with.
         check(lib.ferry_free(self._handle))
 
     def __enter__(self) -> Segment:

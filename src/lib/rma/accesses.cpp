@@ -42,6 +42,12 @@ bool Accesses::Turn::opens_any_of(const PartRange& range) const {
   return false;
 }
 
+bool Accesses::Turn::is_on(SegmentId segment) const {
+  for (const Turn* turn = this; turn != nullptr; turn = turn->earlier_)
+    if (turn->range_.segment == segment) return true;
+  return false;
+}
+
 // ---- Beginning ----
 
 Status Accesses::begin(const Target& target, std::size_t offset, std::size_t bytes, ferry_access mode, void** pointer,
@@ -166,6 +172,20 @@ Status Accesses::check_blocks(const PartRange& range) {
     lock.lock();
   }
   return FERRY_OK;
+}
+
+// Each of the calls that this waits for has a timeout.
+Accesses::Freeing::Freeing(Accesses& accesses, SegmentId segment) : accesses_(accesses), segment_(segment) {
+  tell_blocks(true);
+  std::unique_lock lock(accesses.mutex_);
+  accesses.turn_ended_.wait(lock, [&] { return !accesses.last_turn_ || !accesses.last_turn_->is_on(segment); });
+}
+
+void Accesses::Freeing::tell_blocks(bool is_being_freed) {
+  const std::lock_guard lock(accesses_.mutex_);
+  for (Access& access : accesses_.open_)
+    if (access.block && !access.writes() && access.range.segment == segment_)
+      access.block->set_being_freed(is_being_freed);
 }
 
 // ---- Ending ----

@@ -42,6 +42,21 @@ class Accesses {
   // Whether a read access is open that would be in place if this node served it. A block never is.
   bool may_read_in_place(SegmentId segment);
 
+  // A block that only reads bars no free, and its part may go at any moment of one. So while this exists, no such block
+  // of the segment looks at its part.
+  class Freeing {
+   public:
+    Freeing(Accesses& accesses, SegmentId segment);  // Waits for other threads' calls on the segment's accesses.
+    Freeing(const Freeing&) = delete;
+    ~Freeing() { tell_blocks(false); }
+
+   private:
+    void tell_blocks(bool is_being_freed);
+
+    Accesses& accesses_;
+    const SegmentId segment_;
+  };
+
   // ---- The rank's own transfers ----
 
   // If it is true, the target's side of the patch lies under no access, and none begins there while this exists.
@@ -97,6 +112,7 @@ class Accesses {
     ~Turn();
     Status await();                                   // Gives FERRY_ERR_UNREACHABLE if an earlier call is stuck.
     bool opens_any_of(const PartRange& range) const;  // It or an earlier one. This needs mutex_.
+    bool is_on(SegmentId segment) const;              // Likewise.
 
    private:
     Accesses& accesses_;

@@ -19,11 +19,11 @@ Block::Block(Rma& rma, const Target& target, const PartRange& range, const std::
       expected_(copy, copy + (writes ? range.size() : 0)),
       conflict_(conflict) {}
 
-// A block that only reads bars neither a free nor a phase, and no get is allowed after the one or during the other.
+// A block that only reads bars neither a free nor a phase. In a phase this may or may not find the sums.
 Status Block::check(const PartRange& some) {
   const PartRange owned = some.within(owned_from_, range_.end);
   const Segment* segment = rma_.segments.find(range_.segment);
-  if (owned.size() == 0 || segment == nullptr || segment->accumulating) return FERRY_OK;
+  if (owned.size() == 0 || is_being_freed_ || segment == nullptr) return FERRY_OK;
   if (segment->lost.meet(owner_of(range_.shard), owned.begin, owned.size()))
     return explain(FERRY_ERR_LOST, "partial sums for those bytes");
   const auto found = std::make_unique_for_overwrite<std::byte[]>(std::min(owned.size(), kCheckBytes));
@@ -73,6 +73,9 @@ Status Block::end(const Attachment& attachment) {
     if (!is_done(answer)) status = answer;  // A flush gives the warnings, as after any put.
     if (puts_.front().was_refused != 0) note_conflict();
   }
+  // Nothing is asked of the target after a conflict, which would say that the other rank's writes are kept.
+  if (has_conflict() && attachment.is_lost(range_.shard))
+    return explain_if_possible(FERRY_ERR_LOST, [&] { return attachment.describe(range_.shard); });
   return status;
 }
 

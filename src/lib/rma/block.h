@@ -21,6 +21,10 @@ class Block {
   bool has_conflict() const { return std::atomic_ref(conflict_).load() != 0; }
   // Only of a block that writes. One that reads expects its copy. The rank's own writes must be applied here too.
   std::byte* expected_at(std::uint64_t offset) { return &expected_[offset - range_.begin]; }
+  bool has_stores(const PartRange& some);
+
+  // Only of a block that reads. While it is set, nothing is compared.
+  void set_being_freed(bool is_being_freed) { is_being_freed_ = is_being_freed; }
 
   // Compares the target with what is expected, wherever `some` meets the block.
   Status check(const PartRange& some);
@@ -36,7 +40,6 @@ class Block {
     std::int64_t was_refused = 0;
   };
   Status put(const PartRange& piece);
-  bool has_stores(const PartRange& some);
   Bytes copied(const PartRange& some) const { return {copy_ + (some.begin - range_.begin), some.size()}; }
   Bytes expected(const PartRange& some) {
     return expected_.empty() ? copied(some) : Bytes(expected_at(some.begin), some.size());
@@ -50,6 +53,7 @@ class Block {
   std::vector<std::byte> expected_;
   int& conflict_;
   std::uint64_t owned_from_ = range_.begin;  // The end has dealt with the bytes before, so others may write them.
+  std::atomic<bool> is_being_freed_ = false;
   std::mutex puts_mutex_;
   std::list<Put> puts_;  // Under way.
 };

@@ -86,9 +86,12 @@ SplitRows split(const Patch& patch, std::vector<PartRange> spans) {
 }
 
 // The target lacks the stores of a private copy, so only the rank knows whether a sum there leaves its range.
+// But the target's sum stays where a block will put nothing, and other ranks may have added to that.
 bool has_the_true_sum(const Outcome& outcome, const Action& write) {
   const bool is_exact_sum = write.verb == Verb::accumulate && write.has(Action::exact) && write.type >= FERRY_FLOAT;
-  return is_exact_sum && outcome.access->writes() && outcome.access->copy;
+  if (!is_exact_sum || !outcome.access->writes() || !outcome.access->copy) return false;
+  Block* block = outcome.access->block.get();
+  return block == nullptr || (!block->has_conflict() && block->has_stores(outcome.span));
 }
 
 bool is_accepted(Status status) { return status == FERRY_OK || status == FERRY_ERR_TIMEOUT; }
