@@ -297,6 +297,7 @@ ferry_status ferry_free(ferry_segment handle) {
   return in_job(__func__, [&](Client& client) {
     Segment* segment;
     if (const Status status = find_together(client, handle, segment)) return status;
+    const Accesses::Freeing freeing(client.accesses, segment->id);
     // Otherwise the parts could be dropped before this rank's open gets have reached them.
     if (const Status status = client.rma.requests.wait_for_gets(segment->id, Timeout::usual(client.attachment)))
       return status;
