@@ -123,8 +123,12 @@ foreach(fault crash pause)
   set_tests_properties(Bindings.PythonBlocksInA.${fault} PROPERTIES PASS_REGULAR_EXPRESSION "every block counted once"
     FAIL_REGULAR_EXPRESSION "Traceback" PROCESSORS 4)
 endforeach()
+add_test(NAME Bindings.PythonBlocksInALoss COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 --survive
+  -- ${blocks} LossAndConflict)
+set_tests_properties(Bindings.PythonBlocksInALoss PROPERTIES PASS_REGULAR_EXPRESSION "the loss came first"
+  FAIL_REGULAR_EXPRESSION "Traceback")
 set_tests_properties(Bindings.PythonBlocks Bindings.PythonBlocksOnOneNode Bindings.PythonBlocksInA.crash
-  Bindings.PythonBlocksInA.pause PROPERTIES
+  Bindings.PythonBlocksInA.pause Bindings.PythonBlocksInALoss PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 
 add_test(NAME Bindings.PythonSaves COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/saves_test.py)
