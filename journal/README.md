@@ -31,11 +31,14 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [view-store](view-store.md) | Agreeing through a log of events |
 | [leaving](leaving.md) | Warnings, machines that leave, and moving the log |
 | [launcher](launcher.md) | Leaving no process behind |
+| [queued-messages](queued-messages.md) | Why no thread that others depend on prints for itself |
+| [what-users-type](what-users-type.md) | Numbers, unknown variables, Slurm's shells, and paths that look like URLs |
 | [lifetimes](lifetimes.md) | Knowing that a node, a job or a group has ended |
 | [clusters-as-they-are](clusters-as-they-are.md) | Slurm with no set-up, Global Arrays 5.9, and older systems |
 | [armci](armci.md) | Global Arrays and NWChem, and starting under MPI |
 | [slabs](slabs.md) | Making and freeing arrays of uneven sizes |
 | [saves](saves.md) | Restarting from disk, and a save that a crash cannot tear |
+| [stored-saves](stored-saves.md) | Reading format 1 where it lies, and the empty mount point |
 | [checkpoints](checkpoints.md) | Several arrays in one save, for a job of any size; removing only what ferry made |
 | [python-arrays](python-arrays.md) | One array over all ranks in Python, and installing with pip |
 | [python-blocks](python-blocks.md) | A Python block owns its bytes, in place of a copy that passed for shared memory |
@@ -83,6 +86,8 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [simulator](simulator.md) | The simulator, the Spin models and the fuzzers |
 | [mixed-loads](mixed-loads.md) | Loads that mix everything on the same words, a bound on a lane's turn, and a stricter audit of losses |
 | [independent-check](independent-check.md) | Recorded histories under faults, checked against each promise |
+| [rig](rig.md) | One rig for machines on one machine, the figures of `6bee394d` on it, and the collapse |
+| [call-times](call-times.md) | The table of calls and the comparison's rows at `6bee394d`, and how the floor became a roofline |
 | [reviews](reviews.md) | What separate reviews of the code and the tests found |
 | [bugs](bugs/README.md) | One page for each bug since `fb4f3ef`, mended or open |
 | [what-correctness-cost](what-correctness-cost.md) | The stalls and rates before and after those fixes |
