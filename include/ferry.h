@@ -12,10 +12,8 @@
  *    A repair that advances is progress.
  *
  * Some calls wait longer. Collectives and ferry_tasks_next wait for ranks that have not failed, and for mirrored memory
- * until its silent node is back or expelled. A thread that has a task of a pool waits as long for mirrored memory, but
- * not in a flush, a fence or an accumulate into an output. If anything else holds up mirrored memory, a pool's own
- * calls wait FERRY_GIVE_UP longer, and at least FERRY_EXPEL, unless FERRY_LEASE is above both FERRY_GIVE_UP and
- * FERRY_TIMEOUT.
+ * until its silent node is back or expelled. A pool's own calls, and those of its tasks, repeat themselves for
+ * FERRY_GIVE_UP.
  *
  * Every call may be made from any thread, and all threads of a process count as one rank. The exceptions: collectives
  * are called by one thread at a time, in the same order on every rank; a request belongs to one thread at a time; and
@@ -280,15 +278,17 @@ int ferry_rank_failed(int rank); /* as of the last collective */
  *
  * A task is finished when its thread calls ferry_tasks_next again. One that is left unfinished, as by a rank that
  * fails, is run again by one that lives. Each of its accumulates into the outputs counts once all the same, provided
- * that every run makes the same ones (segment, rank, type, offsets and shape) in the same order. A run that is seen to
- * differ gets FERRY_ERR_TASK. Values are not compared: each element of an accumulate is that of one run or another.
+ * that every run makes the same ones in the same order. Two are the same if they add one type to the same bytes of the
+ * target, whatever their shapes, pieces and buffers; one that adds to a byte twice must also keep its own order. A run
+ * that is seen to differ gets FERRY_ERR_TASK. Values are not compared: each element is that of one run or another.
  * Nothing else that a task does is protected, so it should only read, compute and add to the outputs.
  *
- * If a task's read times out, as one of unmirrored memory can, or its thread passes over a write, lock or unlock that
- * gave FERRY_ERR_UNREACHABLE, the run adds nothing more, and ferry_tasks_next hands it the same task again. Not so
- * without outputs. So it is after FERRY_ERR_NO_MEMORY, in up to three runs; and after a read or lock of lost memory,
- * the end gives FERRY_ERR_LOST. A task that deals with those two itself says so by calling ferry_last_error before it
- * adds.
+ * The loop need not look at statuses. Either the sums are right, or ferry_tasks_end says that they are not:
+ *  - In a thread that has a task, a call that times out repeats itself for FERRY_GIVE_UP, and one that lacks memory for
+ *    FERRY_TIMEOUT. The pool's own calls repeat their timeouts too. Other threads' calls do not.
+ *  - If a transfer, atomic, lock, unlock, wait, test, flush, fence, access, pointer, new buffer or read of a save fails
+ *    all the same, in any thread, before the loop is over, the rank adds nothing more and takes no further task. The
+ *    pool then ends on every rank with FERRY_ERR_LOST if that was the error, and with FERRY_ERR_TASK otherwise.
  *
  * Any number of threads may call ferry_tasks_next at once, and each gets tasks of its own. One pool is open at a time,
  * and no rank may enter another collective between its first ferry_tasks_next and ferry_tasks_end. */
@@ -300,15 +300,23 @@ typedef struct ferry_tasks {
  * accumulate-only phase on each output. There may be any number of outputs, with any kind of sums; a group's segment is
  * refused. An output takes accumulates only from threads that have a task, and gives others FERRY_ERR_STATE.
  * Every node sets memory aside for the pool's receipts; if one cannot, all ranks get FERRY_ERR_NO_MEMORY.
- * If any output is unmirrored, a task is run again only as said above: one left unfinished gives FERRY_ERR_TASK. */
+ * If any output is unmirrored, no task is run again: one left unfinished gives FERRY_ERR_TASK. */
 ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int output_count, ferry_tasks* pool);
+/* For a program that looks at every status itself, in all threads. In this pool the rank's calls then give their
+ * statuses after FERRY_TIMEOUT, and a failure does nothing to the pool. An accumulate into an output that times out is
+ * accepted, unless there is no memory to keep it. This is not collective, and must come before the rank's first
+ * ferry_tasks_next. It is off by default because an error that is passed over then makes wrong sums. Call
+ * it if tasks make up for lost input or a lack of memory, or if other threads go on after their errors. See
+ * journal/errors-in-tasks.md. */
+ferry_status ferry_tasks_unwatch(ferry_tasks pool);
 /* Fences the thread's last task, and claims another from the pool's shared counter. Gives -1 once every task has
  * counted; until then it waits, like a collective, for the other ranks and threads, and hands out what they left
  * unfinished. Failed ranks are no error here, and warnings are kept for ferry_tasks_end. After FERRY_ERR_TIMEOUT or
  * FERRY_ERR_UNREACHABLE, call it again: no task is skipped. With any status but FERRY_OK, *task is -1.
  * After any other error the thread holds no task, and the others go on without it. FERRY_ERR_NO_MEMORY says that there
- * is no room for one more thread to hold a task, or that three runs of its task have passed over that error.
- * FERRY_ERR_TASK comes in place of the final -1, on every rank, if a task differed or was begun 3 times in vain. */
+ * is no room for one more thread to hold a task.
+ * FERRY_ERR_TASK comes in place of the final -1, on every rank, if a task differed or was begun 3 times in vain,
+ * or a call failed. So does FERRY_ERR_LOST. */
 ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task);
 /* Collective, and a barrier. Ends the pool and its phases, so that the sums are visible; unless it times out, and must
  * be called again. FERRY_ERR_RANKS_FAILED says that ranks failed since the pool began, and the sums are complete all

@@ -76,6 +76,7 @@ void Arrays::seal_input() {
 ferry_tasks Arrays::begin_pool(std::int64_t claims) {
   ferry_tasks pool;
   patient::collective([&] { return ferry_tasks_begin(claims, &output_, 1, &pool); });
+  patient::require(ferry_tasks_unwatch(pool));  // Every call goes through common/patient.h, which sees its status.
   return pool;
 }
 

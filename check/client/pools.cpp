@@ -67,6 +67,7 @@ void Pools::add(const Sum& sum, std::int64_t task, Word term) const {
   };
   Json arguments = describe(sum);
   arguments["task"] = task;
+  arguments["watched"] = plot_ == Plot::watched;
   while (recorded("task_add", arguments, accumulate) == FERRY_ERR_UNREACHABLE) continue;
 }
 
@@ -78,15 +79,17 @@ void Pools::add_and_take_back(std::int64_t task) const {
       if (task % sum.every == sum.from && sum.name != "two-pieces") add(sum, task, turn < kTurns ? 1 : -kTurns);
 }
 
-// False if the get timed out. It is not made again, which spoils the run.
+// False if a watched get has failed. It is not made again.
 bool Pools::get_input(Worker& worker, int thread, std::int64_t task) const {
   const int target = worker.any_rank();
-  const Json arguments = {
-      {"segment", input_.name}, {"target", target}, {"pool", pool_}, {"thread", thread}, {"task", task}};
+  const bool watched = plot_ == Plot::watched;
+  const Json arguments = {{"segment", input_.name}, {"target", target}, {"pool", pool_},
+                          {"thread", thread},       {"task", task},     {"watched", watched}};
   Word word;
-  return !timed_out(recorded("task_get", arguments, [&] {
-    return ferry_get(&word, Memory::at(input_, target, Slot::swapped), sizeof word, nullptr);
-  }));
+  const auto get = [&] { return ferry_get(&word, Memory::at(input_, target, Slot::swapped), sizeof word, nullptr); };
+  if (watched) return done(recorded("task_get", arguments, get));
+  insist("task_get", arguments, get);
+  return true;
 }
 
 // A run that has missed its input goes on with wrong terms, as a program would that looks at no status.
@@ -174,23 +177,27 @@ void Pools::run_one(std::size_t pace_us) {
   if (sums_.empty() && !allocate()) return;
   const std::uint64_t dice = mix(mix(seed_) + ++pool_);
   const std::int64_t count = dice % (kMostTasks + 1);
-  constexpr Plot kPlots[] = {Plot::all_stop, Plot::one_leaves, Plot::hopeless, Plot::long_task, Plot::plain};
-  plot_ = kPlots[std::min<std::uint64_t>(4, (dice >> 16) % 10)];
+  constexpr Plot kPlots[] = {Plot::all_stop, Plot::one_leaves, Plot::hopeless, Plot::long_task,
+                             Plot::watched,  Plot::watched,    Plot::plain};
+  plot_ = kPlots[std::min<std::uint64_t>(6, (dice >> 16) % 10)];
   const bool leaves = plot_ == Plot::one_leaves && static_cast<int>((dice >> 32) % ferry_size()) == ferry_rank();
 
   ferry_tasks pool{};
   collective_("tasks_begin", [&](Json& results) {
-    results = {{"pool", pool_}, {"count", count}};
+    results = {{"pool", pool_}, {"count", count}, {"watched", plot_ == Plot::watched}};
     return ferry_tasks_begin(count, outputs_, 2, &pool);
   });
   if (pool.id == 0) {
     release();
     return;
   }
-  const double zero = 0;
-  recorded("accumulate", {{"expect", "STATE"}}, [&] {  // This thread has no task yet.
-    return ferry_accumulate(sums_.front().address(), &zero, sizeof zero, FERRY_DOUBLE, nullptr, nullptr);
-  });
+  if (plot_ != Plot::watched) {
+    ferry_tasks_unwatch(pool);
+    const double zero = 0;
+    recorded("accumulate", {{"expect", "STATE"}}, [&] {  // This thread has no task yet.
+      return ferry_accumulate(sums_.front().address(), &zero, sizeof zero, FERRY_DOUBLE, nullptr, nullptr);
+    });
+  }
   {
     std::jthread second;
     if (!leaves) second = std::jthread([&] { work_in_new_threads(pool, pace_us); });

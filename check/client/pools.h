@@ -17,8 +17,8 @@ class Pools {
   void run_one(std::size_t pace_us);
 
  private:
-  // Besides this, any run may be given back half done.
-  enum class Plot { plain, all_stop, one_leaves, hopeless, long_task };
+  // Besides this, any run may be given back half done. In all plots but the last, the ranks are unwatched.
+  enum class Plot { plain, all_stop, one_leaves, hopeless, long_task, watched };
 
   struct Sum {
     std::string name;

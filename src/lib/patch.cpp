@@ -194,22 +194,6 @@ bool Patch::rows_may_overlap_locally() const {
   return false;
 }
 
-std::uint64_t Patch::hash_of_remote_side() const {
-  std::uint64_t hash = hash_of(offset_, bytes_);
-  for (const ferry_piece& piece : pieces_) hash = hash_of(hash, piece.offset, piece.bytes);
-  for (int d = 0; shape_ != nullptr && d < std::min(shape_->dimensions, 8); ++d)
-    hash = hash_of(hash, shape_->count[d], d > 0 && shape_->count[d] > 1 ? shape_->remote_stride[d] : 0);
-  return hash;
-}
-
-std::uint64_t Patch::hash_of_local_side() const {
-  std::uint64_t hash = std::uintptr_t(local_);
-  for (const ferry_piece& piece : pieces_) hash = hash_of(hash, std::uintptr_t(piece.local));
-  for (int d = 1; shape_ != nullptr && d < std::min(shape_->dimensions, 8); ++d)
-    if (shape_->count[d] > 1) hash = hash_of(hash, shape_->local_stride[d]);
-  return hash;
-}
-
 void Patch::cut_rows(const std::function<bool(const Piece&)>& emit) const {
   Cutter cutter(emit, runs(), is_packed_ ? local_ : nullptr, is_untyped_);
   for (const ferry_piece& piece : pieces_)

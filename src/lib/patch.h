@@ -19,13 +19,6 @@ inline bool intersect(const void* a, std::size_t a_bytes, const void* b, std::si
   return a_start < b_start + b_bytes && b_start < a_start + a_bytes;
 }
 
-template <class... Words>
-constexpr std::uint64_t hash_of(Words... words) {
-  std::uint64_t hash = 0;
-  ((hash = scramble(hash + std::uint64_t(words) + 1)), ...);
-  return hash;
-}
-
 // Where a piece of at most `most` bytes may end, so that no aligned element lies in two pieces.
 constexpr std::uint64_t aligned_cut(std::uint64_t start, std::uint64_t most) {
   return (start + most) - (start + most) % size_of(FERRY_COMPLEX_DOUBLE);
@@ -136,6 +129,8 @@ class Patch {
       : local_(writable(local)), offset_(offset), shape_(&shape) {}
   Patch(std::size_t offset, std::span<const ferry_piece> pieces) : offset_(offset), pieces_(pieces), is_vector_(true) {}
 
+  bool is_one_row() const { return shape_ == nullptr && !is_vector_; }
+
   // Checks the whole patch against the size of the target, and against the size and alignment of its elements.
   Status check(std::uint64_t size, std::size_t element, std::size_t alignment) const {
     const bool is_plainly_good = is_one_row() && local_ != nullptr && offset_ <= size && bytes_ <= size - offset_ &&
@@ -152,15 +147,14 @@ class Patch {
   std::uint64_t runs() const;                     // Before it is cut.
   bool may_overlap(const std::byte* part) const;  // As Rows::may_overlap.
   bool rows_may_overlap_locally() const;
-  // Whether it would be cut into other pieces if it were packed.
-  bool is_dense_only_remotely() const {
-    return shape_ != nullptr && shape_->dimensions > 1 && shape_->count[1] > 1 &&
-           shape_->remote_stride[1] == shape_->count[0] && shape_->local_stride[1] != shape_->count[0];
+  // Lays the caller's rows end to end, in the order in which they are cut.
+  void pack_into(std::byte* copy) const {
+    cut([&](const Piece& piece) {
+      piece.gather(std::exchange(copy, copy + piece.bytes));
+      return true;
+    });
   }
-  // Of where its bytes are, and not of their values. These two also take a patch that has not been checked.
-  std::uint64_t hash_of_remote_side() const;
-  std::uint64_t hash_of_local_side() const;
-  // The same remote bytes, but with the local rows laid end to end in `copy`, in the order in which they are cut.
+  // The same remote bytes, but with the local rows laid out like that.
   Patch packed_in(std::byte* copy) const {
     Patch packed = *this;
     packed.local_ = copy;
@@ -206,8 +200,8 @@ class Patch {
   }
 
  private:
+  friend class CanonicalPatch;
   static std::byte* writable(const void* local) { return static_cast<std::byte*>(const_cast<void*>(local)); }
-  bool is_one_row() const { return shape_ == nullptr && !is_vector_; }
   Status check_rows(std::uint64_t size, std::size_t element, std::size_t alignment) const;
   std::uint64_t bytes_in_rows() const;
   std::pair<std::uint64_t, std::uint64_t> hull_of_rows() const;

@@ -7,7 +7,6 @@
 #include <cstring>
 #include <utility>
 
-#include "lib/tasks/oversights.h"
 #include "memory/pages/process_limits.h"
 
 namespace ferry {
@@ -42,7 +41,6 @@ struct Texts {
   char last_error[1024];
 };
 thread_local const char* last_error = "";
-thread_local Status last_status = FERRY_OK;
 
 // Null if there is no memory for them. They are not thread_local themselves, since a library that is loaded late gets
 // little of such storage, and glibc ends the process if it has no memory to note a destructor.
@@ -79,7 +77,6 @@ Status elaborate(Status status, const char* more) {
 }
 
 void report(const char* call, Status status) noexcept {
-  last_status = status;
   Texts* texts = texts_of_thread();
   if (texts == nullptr) {
     last_error = kWords[status].advice;
@@ -97,13 +94,17 @@ void report(const char* call, Status status) noexcept {
   last_error = texts->last_error;
 }
 
+void add_to_report(const char* more) noexcept {
+  Texts* texts = texts_of_thread();
+  if (texts == nullptr) return;
+  const std::size_t used = std::strlen(texts->last_error);
+  std::snprintf(texts->last_error + used, sizeof texts->last_error - used, "; %s", more);
+}
+
 }  // namespace ferry
 
 const char* ferry_status_name(ferry_status status) {
   return unsigned(status) < std::size(ferry::kWords) ? ferry::kWords[status].name : "an unknown ferry_status";
 }
 
-const char* ferry_last_error() {
-  ferry::Oversights::mine().excuse(ferry::last_status);
-  return ferry::last_error;
-}
+const char* ferry_last_error() { return ferry::last_error; }

@@ -35,5 +35,6 @@ template <class MakeReason>
 [[gnu::cold]] Status elaborate(Status status, const char* more);
 // Makes ferry_last_error's text as the call returns.
 [[gnu::cold]] void report(const char* call, Status status) noexcept;
+[[gnu::cold]] void add_to_report(const char* more) noexcept;
 
 }  // namespace ferry

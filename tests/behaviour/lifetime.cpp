@@ -57,6 +57,7 @@ TEST(Lifetime, AHandleOfAnEarlierJobNamesNothing) {
   EXPECT_OK(ferry_tasks_end(old.pool));
   EXPECT_OK(ferry_finalize());
   begin_job(fresh);
+  EXPECT_OK(ferry_tasks_unwatch(fresh.pool));
   std::int64_t word = 0;
   EXPECT_STATUS(ferry_put({old.segment, 0, 0}, &word, 8, nullptr), FERRY_ERR_ARGUMENT);
   EXPECT_STATUS(ferry_put({old.of_group, 0, 0}, &word, 8, nullptr), FERRY_ERR_ARGUMENT);

@@ -312,6 +312,7 @@ TEST_F(InPool, RefusesWhatItCannotPromise) {
   EXPECT_EQ(get<int64_t>({output, 0, 0}), 0);  // No phase was begun.
 
   begin(0, {output});
+  EXPECT_OK(ferry_tasks_unwatch(pool));
   ferry_tasks second;
   EXPECT_STATUS(ferry_tasks_begin(1, nullptr, 0, &second), FERRY_ERR_STATE);
   EXPECT_STATUS(ferry_free(output), FERRY_ERR_STATE);

@@ -239,6 +239,7 @@ TEST(Fence, ThatOfATaskKeepsTheLossOfItsPutForTheEndOfThePool) {
   const ferry_address word = {job.allocate(8), 2, 0};
   job.on_all([] { EXPECT_OK(patiently([] { return ferry_tasks_begin(2, nullptr, 0, &pool); })); });
   const auto next = [] { EXPECT_OK(patiently([] { return ferry_tasks_next(pool, &task); })); };
+  job.on(0, [] { EXPECT_OK(ferry_tasks_unwatch(pool)); });  // Or the get that finds the loss would fail the pool.
   job.on(0, [=] { next(), put_without_fence(word, 2); });
   job.pause_store();
   for (const int node : {2, 3}) job.pause_node(node);

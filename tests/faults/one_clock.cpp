@@ -91,6 +91,7 @@ TEST(OneClock, ForAThreadBehindAWriteThatWaitsForAnotherShard) {
   static ferry_tasks pool;
   static int64_t task;
   job.on_all([=] { ASSERT_OK(patiently([=] { return ferry_tasks_begin(1, &sum.segment, 1, &pool); })); });
+  job.on_all([] { EXPECT_OK(ferry_tasks_unwatch(pool)); });
   job.on(0, [] { EXPECT_OK(patiently([] { return ferry_tasks_next(pool, &task); })); });
   job.pause_node(1);
   job.on(0, [=] {

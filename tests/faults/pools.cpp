@@ -349,6 +349,7 @@ TEST(Pool, SaysWhenItsOutputWasLostBeforeItBegan) {
   job.on_all([=] {
     const int64_t one = 1;
     begin(output, 1);
+    EXPECT_OK(ferry_tasks_unwatch(pool));  // So that the end must find the loss by itself.
     while (next()) {
       ferry_accumulate({output, 1, 0}, &one, sizeof one, FERRY_INT64, nullptr, nullptr);
       patiently(ferry_fence);
@@ -456,6 +457,7 @@ TEST(Pool, AClaimThatTimesOutSkipsNoTask) {
   Job job({3, 1, {"FERRY_TIMEOUT=1s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
   const ferry_segment output = job.allocate(kPart);
   job.on_all([=] { begin(output, 10); });
+  job.on(2, [] { EXPECT_OK(ferry_tasks_unwatch(pool)); });
   job.pause_agent(0);
   job.on(2, [] {
     for (int call = 0; call < 2; ++call)
@@ -475,6 +477,7 @@ TEST(Pool, ARepeatThatTimesOutDoesNotAskForItsReceiptsAgain) {
   Job job({3, 1, {"FERRY_TIMEOUT=200ms", "FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_MIRROR_WIDTH=1"}});
   const ferry_segment output = job.allocate(kPart);
   job.on_all([=] { begin(output, 10); });
+  job.on(0, [] { EXPECT_OK(ferry_tasks_unwatch(pool)); });
   const auto take_and_give_back = [] {
     EXPECT_OK(patiently([] { return ferry_tasks_next(pool, &task); }));
     EXPECT_OK(ferry_tasks_give_back(pool));

@@ -1,40 +1,28 @@
 // When a task's calls time out, the pool's sums are right whether or not the program looks at them.
-#include "faults/job.h"
-#include "faults/steps.h"
+#include <thread>
 
-namespace ferry::test {
+#include "faults/task_steps.h"
+
+namespace ferry::test::tasks {
 namespace {
 
-ferry_tasks pool;
-int64_t task;
+using namespace std::chrono_literals;
 
-void begin(Job& job, ferry_segment output) {
-  job.on_all([=] { ASSERT_OK(patiently([=] { return ferry_tasks_begin(1, &output, 1, &pool); })); });
-}
-bool next() {
-  EXPECT_OK(patiently([] { return ferry_tasks_next(pool, &task); }));
-  return task >= 0;
-}
-ferry_status add(ferry_address to, int64_t term) {
-  return ferry_accumulate(to, &term, sizeof term, FERRY_INT64, nullptr, nullptr);
-}
-void expect_end(Job& job, ferry_address sum, uint64_t total, int64_t repeats) {
-  job.on_all([=] {
-    EXPECT_FALSE(next());
-    ferry_tasks_report report{.size = sizeof report};
-    EXPECT_OK(ferry_tasks_progress(pool, &report));
-    EXPECT_EQ(report.repeated, repeats);
-    EXPECT_OK(patiently([] { return ferry_tasks_end(pool); }));
-    EXPECT_EQ(get(sum), total);
-  });
+// The rank's step must outlast three timeouts of 1 s, and end once the node is resumed.
+void sit_out_pause(Job& job, int rank, int node, auto step) {
+  job.start(rank, step);
+  std::this_thread::sleep_for(3500ms);
+  EXPECT_FALSE(job.has_finished(rank));
+  job.resume(node);
+  job.finish(rank);
 }
 
 // One of two nodes is paused while rank 0 has the only task. So writes wait, and the input cannot be read.
 class TaskInAPause : public testing::TestWithParam<bool> {
  protected:
-  void SetUp() override {
+  void pause_in_task(decltype(begin) begin_pool = begin) {
     job.on(0, [input = input] { put(input, 42), flush(1); });
-    begin(job, sum.segment);
+    begin_pool(job, sum.segment, 1);
     job.on(0, [sum = sum] {
       EXPECT_TRUE(next());
       EXPECT_OK(add(sum, 1000));
@@ -49,109 +37,7 @@ class TaskInAPause : public testing::TestWithParam<bool> {
 };
 INSTANTIATE_TEST_SUITE_P(Unmirrored, TaskInAPause, testing::Bool());
 
-int64_t first, second;
-
-TEST_P(TaskInAPause, IsRunAgainIfItPassesOverAGetThatFailed) {
-  job.on(0, [input = input] {
-    expect_timeout(FERRY_ERR_UNREACHABLE, [=] { return ferry_get(&first, input, 8, nullptr); });
-  });
-  job.resume(1);
-  job.on(0, [sum = sum, input = input] {
-    const auto rest = [=] {
-      EXPECT_OK(patiently([=] { return ferry_get(&second, input, 8, nullptr); }));
-      EXPECT_OK(add(sum, first + second));
-    };
-    rest();
-    ASSERT_TRUE(next());
-    EXPECT_OK(add(sum, 1000));
-    EXPECT_OK(patiently([=] { return ferry_get(&first, input, 8, nullptr); }));
-    rest();
-  });
-  expect_end(job, sum, 1084, 1);
-}
-
-// The fence that an unlock begins with cannot pass the put. Other ranks' tasks would wait for the mutex for good.
-TEST(ATaskThatPassesOver, ARefusedUnlockOrEndOfAnAccessIsRunAgain) {
-  for (const bool unlocks : {true, false}) {
-    Job job({3, 1, {"FERRY_TIMEOUT=1s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_MIRROR_WIDTH=1"}});
-    const ferry_address sum = {job.allocate(8), 0, 0}, mutex = {job.allocate(8), 0, 0};
-    const ferry_segment notes = job.allocate(32 * MiB, {.unmirrored = true});
-    static void* note;
-    const auto open = [=] {
-      return unlocks ? ferry_lock(mutex) : ferry_access_begin({notes, 2, 0}, 8, FERRY_WRITE, &note);
-    };
-    const auto close = [=] { return unlocks ? ferry_unlock(mutex) : ferry_access_end(note); };
-    begin(job, sum.segment);
-    job.on(0, [=] {
-      EXPECT_TRUE(next());
-      EXPECT_OK(open());
-    });
-    job.pause_node(2);
-    job.on(0, [=] {
-      const std::vector<char> bulk(31 * MiB);
-      EXPECT_STATUS(ferry_put({notes, 2, MiB}, bulk.data(), bulk.size(), nullptr), FERRY_ERR_TIMEOUT);
-      EXPECT_STATUS(close(), FERRY_ERR_UNREACHABLE);
-    });
-    job.resume(2);
-    job.on(0, [=] {
-      EXPECT_OK(add(sum, 60));
-      ASSERT_TRUE(next());
-      EXPECT_OK(patiently(close));
-      EXPECT_OK(add(sum, 100));
-    });
-    expect_end(job, sum, 100, 1);
-  }
-}
-
-TEST_P(TaskInAPause, IsRunAgainIfItPassesOverAWait) {
-  job.on(0, [sum = sum, input = input] {
-    ferry_request request;
-    EXPECT_OK(ferry_get(&second, input, 8, &request));
-    expect_timeout(FERRY_ERR_TIMEOUT, [&] { return ferry_wait(&request); });
-    EXPECT_OK(add(sum, second));
-    EXPECT_TRUE(next());
-  });
-  job.resume(1);
-  job.on(0, [sum = sum, input = input] {
-    EXPECT_OK(add(sum, 1000));
-    EXPECT_OK(patiently([=] { return ferry_get(&first, input, 8, nullptr); }));
-    EXPECT_OK(add(sum, first));
-    EXPECT_EQ(second, 0);  // The get that was passed over must not land in this run.
-  });
-  expect_end(job, sum, 1042, 1);
-}
-
-TEST_P(TaskInAPause, FailsThePoolIfItsNextRunDiffers) {
-  job.on(0, [sum = sum, input = input] {
-    EXPECT_STATUS(ferry_get(&first, input, 8, nullptr), FERRY_ERR_UNREACHABLE);
-    EXPECT_TRUE(next());
-    EXPECT_STATUS(add({sum.segment, sum.rank, 8}, 1000), FERRY_ERR_TASK);
-  });
-  job.resume(1);
-  job.on_all([] {
-    EXPECT_STATUS(patiently([] { return ferry_tasks_next(pool, &task); }), FERRY_ERR_TASK);
-    EXPECT_STATUS(patiently([] { return ferry_tasks_end(pool); }), FERRY_ERR_TASK);
-  });
-}
-
-TEST_P(TaskInAPause, MayDifferInAStrideThatIsNotUsed) {
-  job.on(0, [sum = sum] {
-    const int64_t term = 1;
-    const ferry_shape shape{2, {8, 1}, {0, 8}, {0, 8}};
-    const ferry_status status = ferry_accumulate_strided(sum, &term, &shape, FERRY_INT64, nullptr, nullptr);
-    EXPECT_TRUE(status == FERRY_OK || status == FERRY_ERR_TIMEOUT) << ferry_last_error();
-  });
-  job.on(0, [input = input] { EXPECT_STATUS(ferry_get(&first, input, 8, nullptr), FERRY_ERR_UNREACHABLE); });
-  job.resume(1);
-  job.on(0, [sum = sum] {
-    const int64_t term = 1;
-    const ferry_shape shape{2, {8, 1}, {0, 8}, {0, 12345}};
-    ASSERT_TRUE(next());
-    EXPECT_OK(add(sum, 1000));
-    EXPECT_OK(ferry_accumulate_strided(sum, &term, &shape, FERRY_INT64, nullptr, nullptr));
-  });
-  expect_end(job, sum, 1001, 1);
-}
+int64_t first;
 
 ferry_status get_first(ferry_address from) { return ferry_get(&first, from, 8, nullptr); }
 ferry_status wait_for_first(ferry_address from) {
@@ -165,26 +51,159 @@ ferry_status access_first(ferry_address from) {
   first = *static_cast<int64_t*>(bytes);
   return ferry_access_end(bytes);
 }
+ferry_status fetch_first(ferry_address from) { return ferry_fetch_add(from, FERRY_INT64, 1, &first, nullptr); }
+constexpr std::array kReads = {get_first, wait_for_first, access_first, fetch_first};
 
-// Each read looks as if it were made up for, but the task may have used the bytes that never came.
-TEST_P(TaskInAPause, IsRunAgainWhateverFollowsAReadThatFailed) {
-  static constexpr std::array kReads = {get_first, wait_for_first, access_first};
+TEST_P(TaskInAPause, SitsOutEveryKindOfReadAndRunsOnce) {
+  pause_in_task();
   for (size_t read = 0; read < kReads.size(); ++read) {
     if (read > 0) job.pause_node(1);
-    job.on(0, [read, input = input] { EXPECT_NE(kReads[read](input), FERRY_OK); });
-    job.resume(1);
-    job.on(0, [read, sum = sum, input = input] {
-      EXPECT_OK(patiently([=] { return kReads[read](input); }));
+    sit_out_pause(job, 0, 1, [read, sum = sum, input = input] {
+      first = 0;
+      EXPECT_OK(kReads[read](input));
       EXPECT_OK(add(sum, first));
-      ASSERT_TRUE(next());
-      EXPECT_OK(add(sum, 1000));
     });
   }
-  job.on(0, [sum = sum] { EXPECT_OK(add(sum, 84)); });
-  expect_end(job, sum, 1084, 3);
+  expect_end(job, sum, 1000 + 4 * 42);
+  job.on(0, [input = input] { EXPECT_EQ(get(input), 43u); });
 }
 
-TEST_P(TaskInAPause, StillHasATimeoutForItsFence) {
+TEST_P(TaskInAPause, FailsItsPoolIfAnotherThreadsReadTimesOut) {
+  pause_in_task();
+  job.on(0, [input = input] {
+    std::jthread([=] { expect_timeout(FERRY_ERR_UNREACHABLE, [=] { return get_first(input); }); }).join();
+  });
+  job.resume(1);
+  job.on(0, [sum = sum] { EXPECT_STATUS(add(sum, first), FERRY_ERR_TASK); });
+  expect_failure(job, FERRY_ERR_TASK, FERRY_ERR_UNREACHABLE);
+}
+
+TEST_P(TaskInAPause, HasTheUsualTimeoutsIfItsRankIsUnwatched) {
+  pause_in_task(begin_unwatched);
+  job.on(0, [input = input] {
+    expect_timeout(FERRY_ERR_UNREACHABLE, [=] { return get_first(input); });
+    expect_timeout(FERRY_ERR_UNREACHABLE, [=] { return access_first(input); });
+    expect_timeout(FERRY_ERR_TIMEOUT, [=] { return wait_for_first(input); });
+  });
+  job.resume(1);
+  job.on(0, [sum = sum, input = input] {
+    EXPECT_OK(patiently([=] { return wait_for_first(input); }));
+    EXPECT_OK(add(sum, first));
+  });
+  expect_end(job, sum, 1042);
+}
+
+TEST_P(TaskInAPause, SitsOutItsAccumulatesAndItsFence) {
+  pause_in_task();
+  sit_out_pause(job, 0, 1, [sum = sum] {
+    const std::vector<int64_t> ones(MiB / 8, 1);
+    for (const size_t bytes : {MiB, 128 * KiB})
+      for (int call = 0; call < 8; ++call)
+        EXPECT_OK(ferry_accumulate(sum, ones.data(), bytes, FERRY_INT64, nullptr, nullptr));
+    EXPECT_OK(ferry_fence());
+  });
+  expect_end(job, sum, 1016);
+}
+
+// The fence that an unlock begins with cannot pass the put, and nor can the end of an access. If either were left
+// undone, other ranks' tasks would wait for the mutex, or this rank would go on seeing its old store.
+TEST(ATaskBehindAStuckPut, SitsOutAnUnlockOrTheEndOfAnAccess) {
+  for (const bool unlocks : {true, false}) {
+    Job job({3, 1, {"FERRY_TIMEOUT=1s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_MIRROR_WIDTH=1"}});
+    const ferry_address sum = {job.allocate(8), 0, 0}, mutex = {job.allocate(8), 0, 0};
+    const ferry_address note = {job.allocate(32 * MiB, {.unmirrored = true}), 2, 0};
+    static void* stores;
+    job.on_all([=] { ASSERT_OK(patiently([=] { return ferry_tasks_begin(1, &sum.segment, 1, &pool); })); });
+    job.on(0, [=] {
+      EXPECT_TRUE(next());
+      EXPECT_OK(unlocks ? ferry_lock(mutex) : ferry_access_begin(note, 8, FERRY_WRITE, &stores));
+      if (!unlocks) *static_cast<int64_t*>(stores) = 7;
+    });
+    job.pause_node(2);
+    sit_out_pause(job, 0, 2, [=] {
+      const std::vector<char> bulk(31 * MiB);
+      ferry_request accepted;
+      EXPECT_OK(ferry_put({note.segment, 2, MiB}, bulk.data(), bulk.size(), &accepted));
+      EXPECT_OK(unlocks ? ferry_unlock(mutex) : ferry_access_end(stores));
+      EXPECT_OK(add(sum, 100));
+    });
+    expect_end(job, sum, 100);
+    job.on(1, [=] {
+      EXPECT_OK(patiently([=] { return ferry_lock(mutex); }));
+      EXPECT_OK(patiently([=] { return ferry_unlock(mutex); }));
+      EXPECT_EQ(get(note), unlocks ? 0u : 7u);
+      put(note, 100), flush(2);
+    });
+    job.on(0, [=] { EXPECT_EQ(get(note), 100u); });
+  }
+}
+
+// Each takes two mutexes in turn, in opposite orders, and looks at no status.
+TEST(TasksInAPause, LeaveNoMutexHeldForEachOther) {
+  Job job({4, 1, {"FERRY_TIMEOUT=1s"}});
+  const ferry_address sum = {job.allocate(8), 0, 0}, note = {job.allocate(8, {.unmirrored = true}), 3, 0};
+  const ferry_segment table = job.allocate(16);
+  begin(job, sum.segment, 2);
+  for (const int rank : {0, 1}) job.on(rank, [] { EXPECT_TRUE(next()); });
+  job.pause_node(3);
+  const auto run = [=] {
+    for (const size_t step : {0, 1}) {
+      const ferry_address mutex = {table, 0, 8 * ((task + step) % 2)};
+      ferry_lock(mutex);
+      ferry_put(note, &task, 8, nullptr);
+      ferry_unlock(mutex);
+    }
+    add(sum, 1);
+  };
+  job.start(1, run);
+  sit_out_pause(job, 0, 3, run);
+  job.finish(1);
+  expect_end(job, sum, 2);
+}
+
+// The call must give up FERRY_GIVE_UP=3s after its first timeout of 1 s.
+void expect_to_give_up(ferry_status expected, auto call) {
+  const auto start = std::chrono::steady_clock::now();
+  EXPECT_STATUS(call(), expected);
+  EXPECT_THAT(ferry_last_error(), testing::HasSubstr("gave up after FERRY_GIVE_UP"));
+  EXPECT_GE(std::chrono::steady_clock::now() - start, 3500ms);
+  EXPECT_LT(std::chrono::steady_clock::now() - start, 9s);
+}
+
+// The get stands behind a write, which waits for the paused node.
+TEST(ATaskInALongPause, GivesUpAtTheLimitAndFailsItsPool) {
+  for (const bool unmirrored : {false, true}) {
+    Job job({2, 1, {"FERRY_LEASE=500ms", "FERRY_EXPEL=10min", "FERRY_TIMEOUT=1s", "FERRY_GIVE_UP=3s"}});
+    const ferry_address sum = {job.allocate(8), 0, 0}, input = {job.allocate(8, {.unmirrored = unmirrored}), 1, 0};
+    begin(job, sum.segment);
+    job.on(0, [] { EXPECT_TRUE(next()); });
+    job.pause_node(1);
+    job.on(0, [=] {
+      EXPECT_OK(ferry_put(input, &task, 8, nullptr));
+      expect_to_give_up(FERRY_ERR_UNREACHABLE, [=] { return get_first(input); });
+      expect_timeout(FERRY_ERR_UNREACHABLE, [=] { return get_first(input); });
+    });
+    job.resume(1);
+    expect_failure(job, FERRY_ERR_TASK, FERRY_ERR_UNREACHABLE);
+  }
+}
+
+TEST(APoolInALongOutage, GivesUpAtTheLimitAndCanGoOn) {
+  Job job({2, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_TIMEOUT=1s", "FERRY_GIVE_UP=3s"}});
+  const ferry_address sum = {job.allocate(8), 1, 0};
+  begin(job, sum.segment);
+  job.on(0, [] { EXPECT_TRUE(next()); });
+  for (const int node : {0, 1}) job.pause_agent(node);
+  job.on(0, [=] {
+    EXPECT_OK(add(sum, 1));
+    expect_to_give_up(FERRY_ERR_TIMEOUT, [] { return ferry_tasks_next(pool, &task); });
+  });
+  for (const int node : {0, 1}) job.resume(node);
+  expect_end(job, sum, 1);
+}
+
+TEST_P(TaskInAPause, StillHasATimeoutForItsFenceIfItsRankIsUnwatched) {
+  pause_in_task(begin_unwatched);
   job.on(0, [sum = sum] {
     add(sum, 1);
     expect_timeout(FERRY_ERR_TIMEOUT, ferry_fence);
@@ -193,7 +212,8 @@ TEST_P(TaskInAPause, StillHasATimeoutForItsFence) {
   expect_end(job, sum, 1001, 0);
 }
 
-TEST_P(TaskInAPause, LosesNoAccumulateThatTimesOut) {
+TEST_P(TaskInAPause, LosesNoAccumulateThatTimesOutIfItsRankIsUnwatched) {
+  pause_in_task(begin_unwatched);
   const int64_t calls = job.on(0, [sum = sum] {
     const std::vector<int64_t> ones(128 * KiB / 8, 1);
     int64_t calls = 0;
@@ -214,8 +234,7 @@ TEST(TaskWithoutOutputs, RunsOnceThoughAGetTimesOut) {
   job.on_all([] { ASSERT_OK(patiently([] { return ferry_tasks_begin(1, nullptr, 0, &pool); })); });
   job.on(0, [] { EXPECT_TRUE(next()); });
   job.pause_node(1);
-  job.on(0, [=] { expect_timeout(FERRY_ERR_UNREACHABLE, [=] { return ferry_get(&first, input, 8, nullptr); }); });
-  job.resume(1);
+  sit_out_pause(job, 0, 1, [=] { EXPECT_OK(get_first(input)); });
   expect_end(job, input, 0, 0);
 }
 
@@ -226,7 +245,7 @@ TEST(TaskBehindAStoppedRank, LosesNoneOfTwoEqualAccumulates) {
   static constexpr int64_t kOne = 1;
   const auto add_one = [=] { return ferry_accumulate(sum, &kOne, sizeof kOne, FERRY_INT64, nullptr, nullptr); };
   job.on(1, [=] { stop_at_first_store(sum); });
-  job.on_all([=] { ASSERT_OK(patiently([=] { return ferry_tasks_begin(2, &sum.segment, 1, &pool); })); });
+  begin_unwatched(job, sum.segment, 2);
   job.on_all([] { EXPECT_TRUE(next()); });
   job.start(1, [=] { EXPECT_OK(add(sum, 1000)); });
   job.await_paused(1);
@@ -245,7 +264,7 @@ TEST(TaskBehindAStoppedRank, AddsToOtherTargetsAndCountsOnceIfItsRankDies) {
   Job job({1, 3, {"FERRY_TIMEOUT=1s"}});
   const ferry_address stuck = {job.allocate(MiB), 1, 0}, own = {stuck.segment, 0, 0};
   job.on(1, [=] { stop_at_first_store(stuck); });
-  job.on_all([=] { ASSERT_OK(patiently([=] { return ferry_tasks_begin(2, &own.segment, 1, &pool); })); });
+  begin_unwatched(job, own.segment, 2);
   for (int rank : {0, 1}) job.on(rank, [] { EXPECT_TRUE(next()); });
   job.start(1, [=] { EXPECT_OK(add(stuck, 1000)); });
   job.await_paused(1);
@@ -271,7 +290,7 @@ TEST(TaskBehindAStoppedRank, AddsToOtherTargetsAndCountsOnceIfItsRankDies) {
 TEST(TaskBesideAPause, AddsToHealthyNodesWithoutAnError) {
   Job job({4, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_TIMEOUT=3s", "FERRY_MIRROR_WIDTH=1"}});
   const ferry_address own = {job.allocate(MiB), 0, 0}, far = {own.segment, 2, 0};
-  begin(job, own.segment);
+  begin_unwatched(job, own.segment);
   job.on(0, [] { EXPECT_TRUE(next()); });
   job.pause_node(2);
   job.on(0, [=] {
@@ -290,7 +309,7 @@ TEST(TaskBesideAPause, CountsAWriteThatWasStuckWhenItsRankDied) {
     EXPECT_OK(add(far, 1));
     for (int term = 0; term < 1000; ++term) ASSERT_OK(add(own, 1));
   };
-  begin(job, own.segment);
+  begin_unwatched(job, own.segment);
   job.on(0, [] { EXPECT_TRUE(next()); });
   job.pause_node(2);
   job.on(0, [=] { run(), flush(0); });
@@ -304,28 +323,23 @@ TEST(TaskBesideAPause, CountsAWriteThatWasStuckWhenItsRankDied) {
   });
 }
 
-TEST(ATaskWhoseLockIsRefused, IsRunAgainUnlessItLocksAgainAtOnce) {
-  for (const bool passes_over : {true, false}) {
-    Job job({2, 1, {"FERRY_TIMEOUT=1s"}});
-    const ferry_address sum = {job.allocate(8), 0, 0}, mutex = {job.allocate(8), 0, 0};
-    job.on(1, [=] { EXPECT_OK(patiently([=] { return ferry_lock(mutex); })); });
-    begin(job, sum.segment);
-    job.on(0, [=] {
-      EXPECT_TRUE(next());
-      EXPECT_STATUS(ferry_lock(mutex), FERRY_ERR_UNREACHABLE);
-    });
-    job.on(1, [=] { EXPECT_OK(patiently([=] { return ferry_unlock(mutex); })); });
-    job.on(0, [=] {
-      if (passes_over) {
-        EXPECT_OK(add(sum, 60));
-        ASSERT_TRUE(next());
-      }
-      EXPECT_OK(patiently([=] { return ferry_lock(mutex); }));
-      EXPECT_OK(patiently([=] { return ferry_unlock(mutex); }));
-      EXPECT_OK(add(sum, 100));
-    });
-    expect_end(job, sum, 100, passes_over);
-  }
+TEST(ATaskWhoseMutexIsKept, WaitsForItAndRunsOnce) {
+  Job job({2, 1, {"FERRY_TIMEOUT=1s"}});
+  const ferry_address sum = {job.allocate(8), 0, 0}, mutex = {job.allocate(8), 0, 0};
+  job.on(1, [=] { EXPECT_OK(patiently([=] { return ferry_lock(mutex); })); });
+  begin(job, sum.segment);
+  job.on(1, [] { EXPECT_OK(ferry_tasks_unwatch(pool)); });
+  job.start(0, [=] {
+    EXPECT_TRUE(next());
+    EXPECT_OK(ferry_lock(mutex));
+    EXPECT_OK(ferry_unlock(mutex));
+    EXPECT_OK(add(sum, 100));
+  });
+  std::this_thread::sleep_for(3500ms);
+  EXPECT_FALSE(job.has_finished(0));
+  job.on(1, [=] { EXPECT_OK(patiently([=] { return ferry_unlock(mutex); })); });
+  job.finish(0);
+  expect_end(job, sum, 100);
 }
 
 TEST(ARepeatedTask, MayAddFromRowsWithAnotherStride) {
@@ -351,4 +365,4 @@ TEST(ARepeatedTask, MayAddFromRowsWithAnotherStride) {
 }
 
 }  // namespace
-}  // namespace ferry::test
+}  // namespace ferry::test::tasks

@@ -77,7 +77,7 @@ TEST_F(AWriteWithoutMemory, IsRefusedWholeIfItMayHaveNoFileEither) {
 
 ferry_tasks pool;
 
-// The first accumulate waits with the agent, and there is no room to defer the second. The third is no second try.
+// The first accumulate waits with the agent, and there is no room to defer the second. So that is made again.
 TEST(ATaskWithoutMemory, LosesNoneOfTwoEqualAccumulates) {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
   GTEST_SKIP() << "the sanitizers cannot run under a limit on address space";
@@ -93,6 +93,7 @@ TEST(ATaskWithoutMemory, LosesNoneOfTwoEqualAccumulates) {
   };
   job.on(1, [=] { stop_at_first_store(sum); });
   job.on_all([=] { ASSERT_OK(patiently([=] { return ferry_tasks_begin(2, &sum.segment, 1, &pool); })); });
+  job.on_all([=] { EXPECT_OK(ferry_tasks_unwatch(pool)); });
   job.on_all([=] { EXPECT_TRUE(next()); });
   job.start(1, [=] { EXPECT_OK(add(kThousand)); });
   job.await_paused(1);
@@ -102,13 +103,14 @@ TEST(ATaskWithoutMemory, LosesNoneOfTwoEqualAccumulates) {
   });
   job.resume(0);
   job.finish(1);
-  job.on(0, [=] { EXPECT_OK(add(kOne)); });
+  job.on(0, [=] {
+    for (int term = 1; term < 3; ++term) EXPECT_OK(add(kOne));
+  });
   job.on_all([=] {
-    while (next())
-      for (int term = 0; term < 3; ++term) EXPECT_OK(add(kOne));
+    EXPECT_FALSE(next());
     ferry_tasks_report report{.size = sizeof report};
     EXPECT_OK(ferry_tasks_progress(pool, &report));
-    EXPECT_EQ(report.repeated, 1);
+    EXPECT_EQ(report.repeated, 0);
     EXPECT_OK(patiently([] { return ferry_tasks_end(pool); }));
     EXPECT_EQ(get(sum), 1003u);
   });

@@ -6,7 +6,7 @@ Python runs a signal's handler as soon as a call into C returns. If that raises,
 import itertools
 
 from .errors import OK, RANKS_FAILED, UNPROTECTED
-from .patience import Patience, excuse
+from .patience import Patience
 
 
 class Attempts:
@@ -26,7 +26,6 @@ class Attempts:
             else:
                 self._patience.bear()
             self._statuses.extend(itertools.starmap(self._call, [self._arguments]))  # No bytecode runs in between.
-            excuse(self.status)
         return self.status
 
     def insist_while(self, *statuses):

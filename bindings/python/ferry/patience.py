@@ -10,7 +10,7 @@ import re
 import time
 
 from ._c import lib, open_pools
-from .errors import LOST, NO_MEMORY, TIMEOUT, UNREACHABLE, GaveUp
+from .errors import NO_MEMORY, TIMEOUT, UNREACHABLE, GaveUp
 
 _UNITS = {"us": 1e-6, "ms": 1e-3, "s": 1, "min": 60, "h": 3600}
 
@@ -46,7 +46,7 @@ def persist(call, *arguments):
 def persist_even_without_memory(call, *arguments):
     """For calls that the program has not made, and so could not make again."""
     patience = Patience()
-    while (status := excused(call, *arguments)) in (UNREACHABLE, TIMEOUT, NO_MEMORY):
+    while (status := call(*arguments)) in (UNREACHABLE, TIMEOUT, NO_MEMORY):
         patience.bear()
         time.sleep(0.01)
     return status
@@ -55,20 +55,6 @@ def persist_even_without_memory(call, *arguments):
 def persist_in_a_pool(call, *arguments):
     """A pool needs no recovery code, and an exception would hand a task back to ranks that meet the same silence."""
     return persist(call, *arguments) if open_pools else call(*arguments)
-
-
-def excused(call, *arguments):
-    """In a pool a call that times out is repeated, or raises. So the task need not be run again for it."""
-    status = call(*arguments)
-    excuse(status)
-    return status
-
-
-def excuse(status):
-    if status in (UNREACHABLE, TIMEOUT) and open_pools:
-        lib.ferry_excuse_timeout()
-    elif status in (NO_MEMORY, LOST):
-        lib.ferry_last_error()  # That tells a pool that the error is not passed over.
 
 
 def _seconds(setting, default):

@@ -37,13 +37,13 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
         count = _c.integer(count, ctypes.c_int64)
     handle = _c.Handle()
     try:
-        survival.collective(lambda: check(_briefly(lib.ferry_tasks_begin, count, handles, len(handles), handle)))
+        survival.collective(lambda: check(lib.ferry_tasks_begin(count, handles, len(handles), handle)))
     except Inexact as warning:  # The pool's end raises it.
         postpone(warning)
     except Exception:
         if handle.id:  # It was only a warning, which every rank has got. But nobody will be given this pool.
             lib.ferry_tasks_stop(handle)
-            kind = class_of(persist(_briefly, lib.ferry_tasks_end, handle))
+            kind = class_of(persist(lib.ferry_tasks_end, handle))
             if kind is RanksFailed:
                 survival.pass_over()
             elif kind is Inexact:
@@ -53,12 +53,6 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
     if progress is not None and job.rank() == survival.survivors()[0]:
         pool._bar = progress(total=count)
     return pool
-
-
-def _briefly(call, *arguments):
-    """Has a pool's call time out as others do, so that patience.py can say that it waits, and count the time."""
-    lib.ferry_tasks_will_repeat()
-    return call(*arguments)
 
 
 class Pool:
@@ -106,7 +100,7 @@ class Pool:
             self._asking.add(me)
         try:
             with contextlib.suppress(TaskError):  # It comes in place of -1, and again from the end.
-                check(persist(_briefly, lib.ferry_tasks_next, self._handle, task))
+                check(persist(lib.ferry_tasks_next, self._handle, task))
         finally:
             with self._lock:
                 self._stop_asking(me)
@@ -135,7 +129,7 @@ class Pool:
         self._holders.clear()
         try:
             try:
-                check(persist(_briefly, lib.ferry_tasks_end, self._handle))
+                check(persist(lib.ferry_tasks_end, self._handle))
             except RanksFailed:
                 survival.pass_over()
                 check(with_postponed(OK))
@@ -152,6 +146,11 @@ class Pool:
 
     def _is_open(self) -> bool:
         return lib.ferry_tasks_progress(self._handle, _c.TasksReport(ctypes.sizeof(_c.TasksReport))) == OK
+
+    def unwatch(self) -> None:
+        """For tasks whose compiled code calls ferry itself, and looks at every status: see ferry_tasks_unwatch in ferry.h.
+        Without it, any failure of such a call fails the pool. This package's own calls raise, and never do."""
+        check(lib.ferry_tasks_unwatch(self._handle))
 
     def close(self) -> None:
         """Collective. Ends the pool, unless it has ended."""

@@ -29,6 +29,7 @@ struct Client {
     std::uint64_t team;
   };
   std::array<Freed, 256> freed{};  // The segments of groups that were freed last, so that a stale handle tells whose.
+  Watch watch;
   std::optional<Pool> pool;
 
   Status check_rank(int rank) const {

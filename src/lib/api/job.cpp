@@ -8,7 +8,6 @@
 #include "base/sys/standard_streams.h"
 #include "lib/api/collective.h"
 #include "lib/api/for_python.h"
-#include "lib/tasks/lapses.h"
 #include "memory/pages/process_limits.h"
 
 namespace ferry {
@@ -141,8 +140,6 @@ void ferry_fail() {
   the_client->attachment.fail();
   is_failing = true;
 }
-
-void ferry_excuse_timeout() { Lapses::mine().excuse_last(); }
 
 int ferry_rank() {
   return ask([](Client& client) { return int(client.attachment.rank()); }, -1);

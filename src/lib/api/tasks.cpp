@@ -1,17 +1,11 @@
 // The C interface: pools of tasks.
 #include "lib/api/collective.h"
-#include "lib/api/for_python.h"
 #include "lib/api/segments.h"
+#include "lib/api/watched.h"
 #include "lib/collectives/allocation.h"
 
 namespace ferry {
 namespace {
-
-[[gnu::tls_model("initial-exec")]] constinit thread_local bool will_be_repeated = false;
-
-void outlast_outages_unless_repeated() {
-  if (!std::exchange(will_be_repeated, false)) Silence::outlast_outages();
-}
 
 Status check_outputs(Client& client, const ferry_segment* handles, int count) {
   if (const Status status = require(count == 0 || (count > 0 && handles), "the list of outputs is null")) return status;
@@ -97,7 +91,8 @@ Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
     if (const Status status = begin_phase(client, rounds, *output)) return status;
   for (Segment* output : plan.outputs) output->in_pool = true;
   plan.failures = rounds.failures();
-  client.pool.emplace(client.attachment, client.rma, client.history, std::move(plan), std::move(room));
+  client.watch.begin();
+  client.pool.emplace(client.attachment, client.rma, client.history, client.watch, std::move(plan), std::move(room));
   return FERRY_OK;
 }
 
@@ -116,8 +111,6 @@ Status end_pool(Client& client, Rounds& rounds) {
   rounds.put_inexact_first();
   rounds.warn(client.pool->warning());
   if (client.pool->is_inexact()) rounds.warn(FERRY_ERR_INEXACT);
-  if (client.pool->missed_input())
-    rounds.warn(explain(FERRY_ERR_LOST, "a task read lost memory, and went on without asking ferry_last_error"));
   for (Segment* output : plan.outputs)
     if (const Status status = end_phase(client, rounds, *output)) return status;
   // A node counts as a failure even if all its ranks had failed before.
@@ -128,15 +121,26 @@ Status end_pool(Client& client, Rounds& rounds) {
   if (const Status status = destroy(client, rounds, *plan.hidden)) return status;
   for (Segment* output : plan.outputs) output->in_pool = false;
   client.pool.reset();
-  if (verdict.status != FERRY_OK && rounds.warning() != FERRY_ERR_LOST)
+  client.watch.end();
+  if (verdict.status == FERRY_ERR_LOST || (verdict.status != FERRY_OK && rounds.warning() != FERRY_ERR_LOST))
     rounds.warn(explain(verdict.status, verdict.reason));
   return FERRY_OK;
+}
+
+// The usual loop ends at the first error of a pool's own calls, and leaves its tasks undone.
+template <class Body>
+Status outlasting_timeouts(const char* call, Body body) {
+  Repeats repeats(Repeats::always);
+  Status status;
+  do status = in_job(call, body);
+  while ((status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_TIMEOUT) && repeats.go_on(status));
+  return status;
 }
 
 // Runs body(Client&, Pool&).
 template <class Body>
 Status with_pool(const char* call, ferry_tasks handle, Body body) {
-  return in_job(call, [&](Client& client) {
+  return outlasting_timeouts(call, [&](Client& client) {
     const bool is_open = client.pool && raw(client.pool->plan().hidden->id.load()) == handle.id;
     if (const Status status = require(is_open, "the pool has ended, or never began")) return status;
     return body(client, *client.pool);
@@ -148,11 +152,8 @@ Status with_pool(const char* call, ferry_tasks handle, Body body) {
 
 using namespace ferry;
 
-void ferry_tasks_will_repeat() { will_be_repeated = true; }
-
 ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int output_count, ferry_tasks* pool) {
-  return in_job(__func__, [&](Client& client) {
-    outlast_outages_unless_repeated();
+  return outlasting_timeouts(__func__, [&](Client& client) {
     Pool::Plan plan{.count = std::uint64_t(count)};
     Status refusal = require(count >= 0 && count <= kMostTasks, "a pool has 0 to 2^55 tasks");
     if (refusal == FERRY_OK) refusal = require(pool, "the pointer to the pool is null");
@@ -174,9 +175,12 @@ ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task) {
   if (task != nullptr) *task = -1;
   return with_pool(__func__, pool, [&](Client&, Pool& open) {
     const Patience patience;
-    outlast_outages_unless_repeated();
     return task != nullptr ? open.next(*task) : require(false, "the pointer to the task is null");
   });
+}
+
+ferry_status ferry_tasks_unwatch(ferry_tasks pool) {
+  return with_pool(__func__, pool, [](Client&, Pool& open) { return open.unwatch(); });
 }
 
 ferry_status ferry_tasks_give_back(ferry_tasks pool) {
@@ -204,7 +208,6 @@ ferry_status ferry_tasks_progress(ferry_tasks pool, ferry_tasks_report* report) 
 ferry_status ferry_tasks_end(ferry_tasks pool) {
   return with_pool(__func__, pool, [](Client& client, Pool& open) {
     const Patience patience;
-    outlast_outages_unless_repeated();
     if (const Status status = open.leave()) return status;
     return collective(client, client.world, signature_of("end of tasks"),
                       [&](Rounds& rounds) { return end_pool(client, rounds); });

@@ -1,10 +1,8 @@
 // The C interface: transfers, atomics and mutexes, and waiting for them.
-#include "lib/api/client.h"
 #include "lib/api/for_armci.h"
+#include "lib/api/watched.h"
 #include "lib/collectives/untold_sums.h"
 #include "lib/partial_sums/redirect.h"
-#include "lib/tasks/lapses.h"
-#include "lib/tasks/oversights.h"
 
 namespace ferry {
 namespace {
@@ -21,7 +19,7 @@ thread_local RequestId interrupted_atomic;
   const Status status = client.accesses.may_cover_with_stores(target, patch)
                             ? client.accesses.get(target, packed)
                             : client.rma.reader.get(target, packed, nullptr);
-  if (status != FERRY_OK) return Lapses::mine().must_not_fail(status);
+  if (status != FERRY_OK) return status;
   patch.cut([next = copy.get()](const Piece& piece) mutable {
     piece.unpack(std::exchange(next, next + piece.bytes));
     return true;
@@ -72,7 +70,7 @@ thread_local RequestId interrupted_atomic;
   RequestId id{};
   const Status status = client.rma.reader.get(target, patch, request ? &id : nullptr);
   if (request) request->id = raw(id);
-  return Lapses::mine().must_not_fail(status);
+  return status;
 }
 
 [[gnu::always_inline]] inline Status get(Client& client, const ferry_address& from, const Patch& patch,
@@ -162,9 +160,7 @@ Status accumulate(Client& client, const ferry_address& to, const Patch& patch, c
     if (partial_sums != nullptr) return accumulate_in_phase(client.rma.writer, *partial_sums, sum, source);
     return client.rma.writer.write(sum, source);
   };
-  // A task's pieces must be the same in every run, wherever their bytes come from.
-  const bool packed = target.segment->in_pool && patch.is_dense_only_remotely();
-  return accepted(client, target, client.accesses.with_stable_source(target, patch, write, packed), request);
+  return accepted(client, target, client.accesses.with_stable_source(target, patch, write), request);
 }
 
 // Such sums are never merged, since two that overlap by part of an element do not commute.
@@ -193,8 +189,9 @@ Status find_word(Client& client, ferry_address at, std::size_t bytes, Target& ta
   return check(target, Patch(&target, at.offset, bytes), bytes, bytes);
 }
 
-Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& type, AtomicOperands operands,
-              std::int64_t* old, ferry_request* request) {
+// Sets `is_interrupted` if it leaves its request for ferry_resume.
+Status issue_atomic(Client& client, Verb verb, ferry_address at, const ferry_type& type, AtomicOperands operands,
+                    std::int64_t* old, ferry_request* request, bool& is_interrupted) {
   if (request) request->id = 0;
   Target target;
   if (const Status status = require(is_known(type, FERRY_INT64), "atomics are on FERRY_INT32 or FERRY_INT64"))
@@ -211,7 +208,6 @@ Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& typ
   Status status = bypass ? client.rma.writer.atomic(target, action, operands, old, id)
                          : client.accesses.atomic(target, action, operands, old, id);
   bypass.end();
-  if (old != nullptr) Lapses::mine().must_not_fail(status);
   if (request) request->id = raw(id);
   if (id == RequestId::none) return status;
   if (status != FERRY_ERR_TIMEOUT && (!request || has_only_copy_here(client, target))) {
@@ -222,52 +218,47 @@ Status atomic(Client& client, Verb verb, ferry_address at, const ferry_type& typ
   client.rma.requests.leave_atomic(id, target.shard);
   if (request) return status;
   client.rma.requests.abandon(std::exchange(interrupted_atomic, id));
-  if (old != nullptr) Lapses::mine().note_late(client.rma.requests, id);
+  is_interrupted = true;
   return status;
 }
 
-std::uint64_t name_of(const ferry_address& mutex) { return hash_of(mutex.segment.id, mutex.rank, mutex.offset); }
-
-// The frame around all transfers. `call` is a function's __func__, so its address tells them apart.
-template <class Body>
-Status transfer(const char* call, const ferry_address& at, const void* buffer, const Patch& patch, Body body) {
-  const auto name = [&] {
-    const Patch copy = patch;
-    return hash_of(call, at.segment.id, at.rank, copy.hash_of_remote_side(), copy.hash_of_local_side());
+Status atomic(const char* call, Verb verb, ferry_address at, const ferry_type& type, AtomicOperands operands,
+              std::int64_t* old, ferry_request* request) {
+  bool is_interrupted = false;
+  const auto issue = [&](Client& client) {
+    return issue_atomic(client, verb, at, type, operands, old, request, is_interrupted);
   };
-  const auto watched = [&](Client& client) { return Lapses::mine().watch(name, [&] { return body(client, patch); }); };
-  return Oversights::mine().watch(call, at, buffer, [&] { return in_job(call, watched); });
+  return issue_watched(call, issue, [&](Client& client) {
+    if (!is_interrupted) return client.rma.flusher.settle();
+    const Status status = client.rma.requests.wait(interrupted_atomic, Timeout::usual(client.attachment));
+    if (status != FERRY_ERR_TIMEOUT) interrupted_atomic = {};
+    return status;
+  });
 }
 
-// An atomic without a `buffer` reads nothing.
+// The frame around all transfers.
 template <class Body>
-Status read(const char* call, const ferry_address& at, const void* buffer, const Patch& patch, Body body) {
-  const Status status = transfer(call, at, buffer, patch, body);
-  return buffer != nullptr ? Oversights::mine().note_read(status) : status;
-}
-
-// It names a buffer, so that only the same call can make up for it.
-template <class Body>
-Status on_mutex(const char* call, const ferry_address& mutex, Body body) {
-  return Oversights::mine().watch(call, mutex, call, [&] { return in_job(call, body); });
+Status transfer(const char* call, const Patch& patch, Body body) {
+  return issue_watched(call, [&](Client& client) { return body(client, patch); });
 }
 
 // Runs body(client, id) for a live request, and retires the handle unless the request still is.
 template <class Body>
 Status with_request(const char* call, ferry_request* request, Body body) {
-  return in_job(call, [&](Client& client) {
+  return await_watched(call, [&](Client& client) {
     if (request == nullptr || request->id == 0) return require(request, "the request is null");
     const RequestId id{request->id};
     if (const Status status = require(client.rma.requests.is_open(id), "the request has completed, or never existed"))
       return status;
-    const Status status = Oversights::mine().note_read(body(client, id));
+    const Status status = body(client, id);
     if (!client.rma.requests.is_open(id)) request->id = 0;
     return status;
   });
 }
 
 Status null_shape(const char* call) {
-  return in_job(call, [](Client&) { return explain(FERRY_ERR_ARGUMENT, "the shape or the list of pieces is null"); });
+  return await_watched(call,
+                       [](Client&) { return explain(FERRY_ERR_ARGUMENT, "the shape or the list of pieces is null"); });
 }
 
 }  // namespace
@@ -278,70 +269,70 @@ using namespace ferry;
 // ---- Transfers ----
 
 [[gnu::flatten]] ferry_status ferry_put(ferry_address to, const void* from, size_t bytes, ferry_request* request) {
-  return transfer(__func__, to, from, {from, to.offset, bytes},
+  return transfer(__func__, {from, to.offset, bytes},
                   [&](Client& client, const Patch& patch) { return put(client, to, patch, request); });
 }
 
 ferry_status ferry_fill(ferry_address to, size_t bytes, ferry_type type, const void* value, ferry_request* request) {
-  return transfer(__func__, to, value, {value, to.offset, bytes},
+  return transfer(__func__, {value, to.offset, bytes},
                   [&](Client& client, const Patch&) { return fill(client, to, bytes, type, value, request); });
 }
 
 [[gnu::flatten]] ferry_status ferry_get(void* to, ferry_address from, size_t bytes, ferry_request* request) {
-  return read(__func__, from, to, {to, from.offset, bytes},
-              [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
+  return transfer(__func__, {to, from.offset, bytes},
+                  [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
 }
 
 [[gnu::flatten]] ferry_status ferry_accumulate(ferry_address to, const void* from, size_t bytes, ferry_type type,
                                                const void* scale, ferry_request* request) {
-  return transfer(__func__, to, from, {from, to.offset, bytes}, [&](Client& client, const Patch& patch) {
+  return transfer(__func__, {from, to.offset, bytes}, [&](Client& client, const Patch& patch) {
     return accumulate(client, to, patch, type, scale, request);
   });
 }
 
 ferry_status ferry_accumulate_misaligned(ferry_address to, const void* from, size_t bytes, ferry_type type,
                                          const void* scale, ferry_request* request) {
-  return transfer(__func__, to, from, {from, to.offset, bytes}, [&](Client& client, const Patch& patch) {
+  return transfer(__func__, {from, to.offset, bytes}, [&](Client& client, const Patch& patch) {
     return accumulate_misaligned(client, to, patch, type, scale, request);
   });
 }
 
 ferry_status ferry_put_strided(ferry_address to, const void* from, const ferry_shape* shape, ferry_request* request) {
   if (shape == nullptr) return null_shape(__func__);
-  return transfer(__func__, to, from, {from, to.offset, *shape},
+  return transfer(__func__, {from, to.offset, *shape},
                   [&](Client& client, const Patch& patch) { return put(client, to, patch, request); });
 }
 
 ferry_status ferry_get_strided(void* to, ferry_address from, const ferry_shape* shape, ferry_request* request) {
   if (shape == nullptr) return null_shape(__func__);
-  return read(__func__, from, to, {to, from.offset, *shape},
-              [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
+  return transfer(__func__, {to, from.offset, *shape},
+                  [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
 }
 
 ferry_status ferry_accumulate_strided(ferry_address to, const void* from, const ferry_shape* shape, ferry_type type,
                                       const void* scale, ferry_request* request) {
   if (shape == nullptr) return null_shape(__func__);
-  return transfer(__func__, to, from, {from, to.offset, *shape}, [&](Client& client, const Patch& patch) {
+  return transfer(__func__, {from, to.offset, *shape}, [&](Client& client, const Patch& patch) {
     return accumulate(client, to, patch, type, scale, request);
   });
 }
 
 ferry_status ferry_put_vector(ferry_address to, const ferry_piece* pieces, size_t count, ferry_request* request) {
   if (pieces == nullptr && count > 0) return null_shape(__func__);
-  return transfer(__func__, to, pieces, {to.offset, {pieces, count}},
+  return transfer(__func__, {to.offset, {pieces, count}},
                   [&](Client& client, const Patch& patch) { return put(client, to, patch, request); });
 }
 
 ferry_status ferry_get_vector(ferry_address from, const ferry_piece* pieces, size_t count, ferry_request* request) {
   if (pieces == nullptr && count > 0) return null_shape(__func__);
-  return read(__func__, from, pieces, {from.offset, {pieces, count}},
-              [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
+  return transfer(__func__, {from.offset, {pieces, count}},
+                  [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
 }
 
 ferry_status ferry_accumulate_vector(ferry_address to, const ferry_piece* pieces, size_t count, ferry_type type,
                                      const void* scale, ferry_request* request) {
   if (pieces == nullptr && count > 0) return null_shape(__func__);
-  return transfer(__func__, to, pieces, {to.offset, {pieces, count}}, [&](Client& client, const Patch& patch) {
+  return transfer(__func__, {to.offset, {pieces, count}}, [&](Client& client, const Patch& patch) {
     return accumulate(client, to, patch, type, scale, request);
   });
 }
@@ -349,44 +340,34 @@ ferry_status ferry_accumulate_vector(ferry_address to, const ferry_piece* pieces
 // ---- Atomics and mutexes ----
 
 ferry_status ferry_fetch_add(ferry_address at, ferry_type type, int64_t add, int64_t* old, ferry_request* request) {
-  return read(__func__, at, old, {old, at.offset, 0}, [&](Client& client, const Patch&) {
-    return atomic(client, Verb::fetch_add, at, type, {add}, old, request);
-  });
+  return atomic(__func__, Verb::fetch_add, at, type, {add}, old, request);
 }
 
 ferry_status ferry_swap(ferry_address at, ferry_type type, int64_t value, int64_t* old, ferry_request* request) {
-  return read(__func__, at, old, {old, at.offset, 0}, [&](Client& client, const Patch&) {
-    return atomic(client, Verb::swap, at, type, {value}, old, request);
-  });
+  return atomic(__func__, Verb::swap, at, type, {value}, old, request);
 }
 
 ferry_status ferry_compare_swap(ferry_address at, ferry_type type, int64_t expected, int64_t value, int64_t* old,
                                 ferry_request* request) {
-  return read(__func__, at, old, {old, at.offset, 0}, [&](Client& client, const Patch&) {
-    return atomic(client, Verb::compare_swap, at, type, {value, expected}, old, request);
-  });
+  return atomic(__func__, Verb::compare_swap, at, type, {value, expected}, old, request);
 }
 
 ferry_status ferry_lock(ferry_address mutex) {
-  const Status outcome = on_mutex(__func__, mutex, [&](Client& client) {
+  const auto lock = [&](Client& client) {
     Target target;
-    const Status status = find_word(client, mutex, 8, target);
-    const auto name = [&] { return name_of(mutex); };
-    const auto lock = [&] { return client.mutexes.lock(target, mutex.offset); };
-    return status != FERRY_OK ? status : Lapses::mine().watch(name, lock);
-  });
-  return Oversights::mine().note_read(outcome);
+    if (const Status status = find_word(client, mutex, 8, target)) return status;
+    return client.mutexes.lock(target, mutex.offset);
+  };
+  return issue_watched(__func__, lock, lock, Repeats::lock);
 }
 
 ferry_status ferry_unlock(ferry_address mutex) {
-  return on_mutex(__func__, mutex, [&](Client& client) {
+  const auto unlock = [&](Client& client) {
     Target target;
-    const Status status = find_word(client, mutex, 8, target);
-    const auto name = [&] { return ~name_of(mutex); };
-    const auto unlock = [&] { return client.mutexes.unlock(target, mutex.offset); };
-    const auto in_turn = [&] { return client.accesses.on_mutex(target, mutex.offset, unlock); };
-    return status != FERRY_OK ? status : Lapses::mine().watch(name, in_turn);
-  });
+    if (const Status status = find_word(client, mutex, 8, target)) return status;
+    return client.accesses.on_mutex(target, mutex.offset, [&] { return client.mutexes.unlock(target, mutex.offset); });
+  };
+  return issue_watched(__func__, unlock, unlock);
 }
 
 // ---- Requests and completion ----
@@ -394,14 +375,12 @@ ferry_status ferry_unlock(ferry_address mutex) {
 ferry_status ferry_wait(ferry_request* request) {
   return with_request(__func__, request, [](Client& client, RequestId id) {
     const Metered metered(CallKind::wait);
-    const Status status = client.rma.requests.wait(id, Timeout::usual(client.attachment));
-    if (status == FERRY_ERR_TIMEOUT) Lapses::mine().note_late(client.rma.requests, id);
-    return status;
+    return client.rma.requests.wait(id, Timeout::usual(client.attachment));
   });
 }
 
 ferry_status ferry_test(ferry_request* request, int* done) {
-  if (done == nullptr) return guarded(__func__, [] { return require(false, "done is null"); });
+  if (done == nullptr) return await_watched(__func__, [](Client&) { return require(false, "done is null"); });
   const Status status = with_request(__func__, request, [](Client& client, RequestId id) {
     if (client.rma.requests.is_complete(id)) return client.rma.requests.wait(id, Timeout::never());
     thread_local unsigned calls = 0;  // A caller that only ever tests must still learn that its agent has died.
@@ -427,10 +406,9 @@ ferry_status ferry_resume(ferry_request* request) {
 }
 
 ferry_status ferry_flush(int rank) {
-  return in_job(__func__, [&](Client& client) {
+  return await_watched(__func__, [&](Client& client) {
     if (const Status status = client.check_rank(rank)) return status;
     const Metered metered(CallKind::flush);
-    Silence::keep_timeout();
     const Status status = client.rma.flusher.flush(Rank(rank));
     const ShardId shard = shard_of(Rank(rank), false);
     if (!client.attachment.is_lost(shard)) return status;
@@ -440,9 +418,8 @@ ferry_status ferry_flush(int rank) {
 }
 
 ferry_status ferry_fence() {
-  return in_job(__func__, [](Client& client) {
+  return await_watched(__func__, [](Client& client) {
     const Metered metered(CallKind::flush);
-    Silence::keep_timeout();
     return client.rma.flusher.flush(std::nullopt);
   });
 }

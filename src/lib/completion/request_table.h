@@ -19,7 +19,6 @@ struct Request {
   bool open = false;
   std::int64_t value = 0;            // The old value of an atomic.
   std::int64_t* old = nullptr;       // Only a wait stores `value` there, so a caller that never waits may free it.
-  std::uint64_t mark = 0;            // See Requests::mark.
   std::optional<ShardId> unflushed;  // See Requests::leave_atomic.
 };
 
@@ -53,11 +52,6 @@ class RequestTable {
   void for_each_open(auto visit) {
     for (Request& request : requests_)
       if (request.open) visit(request);
-  }
-  RequestId find_marked(std::uint64_t mark) const {
-    for (std::uint32_t index = 0; index < requests_.size(); ++index)
-      if (requests_[index].open && requests_[index].mark == mark) return id_of(index);
-    return RequestId::none;
   }
 
  private:

@@ -39,16 +39,6 @@ bool Requests::is_complete(RequestId id) {
   return request.unfinished_ops == 0;
 }
 
-void Requests::mark(RequestId id, std::uint64_t mark) {
-  const Lock lock = in_flight_.lock();
-  in_flight_.requests()[id].mark = mark;
-}
-
-RequestId Requests::find_marked(std::uint64_t mark) {
-  const Lock lock = in_flight_.lock();
-  return in_flight_.requests().find_marked(mark);
-}
-
 void Requests::leave_atomic(RequestId id, ShardId shard) {
   const Lock lock = in_flight_.lock();
   const auto ops = in_flight_.ops();

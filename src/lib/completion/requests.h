@@ -19,10 +19,6 @@ class Requests {
   Status wait(RequestId id, Timeout timeout);
   bool is_complete(RequestId id);
 
-  // Lets an open request be found again, for as long as it is open. `mark` is not 0.
-  void mark(RequestId id, std::uint64_t mark);
-  RequestId find_marked(std::uint64_t mark);
-
   // The program has this request, of an atomic, and may never wait for it. So if a flush comes first, or the request is
   // abandoned, the atomic counts as a write that needs a flush.
   void leave_atomic(RequestId id, ShardId shard);

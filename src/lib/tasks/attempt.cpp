@@ -1,6 +1,7 @@
 #include "lib/tasks/attempt.h"
 
 #include "base/debug/plant.h"
+#include "lib/tasks/canonical_patch.h"
 
 namespace ferry {
 namespace {
@@ -69,15 +70,10 @@ Attempt::Attempt(Rma& rma, std::optional<Receipt> name, Counted counted)
 
 // A call that is refused for now will be made again, and must then get the same numbers. One that is refused for good
 // uses its numbers up, since an earlier run may have reached the target before it was lost.
-Status Attempt::accumulate(PartialSums* sums, const Write& write, const Patch& patch) {
-  const Calls made{made_.count + 1, hash_of(made_.hash, write.model.segment, write.destination, write.model.type,
-                                            patch.hash_of_remote_side())};
-  if (made.count <= taken_.count) {
-    made_ = made;
-    differs_ |= made.count == taken_.count && made != taken_;
-    return differs_ ? FERRY_ERR_TASK : FERRY_OK;
-  }
+Status Attempt::accumulate(PartialSums* sums, const Write& write, const Patch& given) {
   if (differs_) return FERRY_ERR_TASK;
+  std::optional<CanonicalPatch> canonical;
+  const Patch& patch = has_receipts_ && !given.is_one_row() ? canonical.emplace(given).patch() : given;
   Write numbered = write;
   if (has_receipts_) {
     const std::uint64_t reach = last_.end() + most_parts(patch);
@@ -93,7 +89,6 @@ Status Attempt::accumulate(PartialSums* sums, const Write& write, const Patch& p
   if (differs_) return FERRY_ERR_TASK;
   if (status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_NO_MEMORY) return status;
   if (has_receipts_) last_ = numbered.model.receipt;
-  made_ = taken_ = made;
   return status;
 }
 

@@ -39,20 +39,13 @@ class Attempt {
   Attempt(Rma& rma, std::optional<Receipt> name, Counted counted = {});
 
   // As Writer::write. `sums` may be null. Gives FERRY_ERR_TASK once the task is seen to differ from an earlier run.
-  // A call that times out is accepted if at all possible, since the program may not look at its status.
+  // A call that times out is accepted if at all possible, as ferry.h promises.
   Status accumulate(PartialSums* sums, const Write& write, const Patch& patch);
-  // Its thread begins the task again. The calls that it has made so far will be dropped.
-  void rewind() { made_ = {}; }
 
   // At the end of the task: whether it has made every accumulate that an earlier run left a receipt for.
-  bool matches_earlier_runs() const { return !differs_ && counted_.end() <= last_.end() && made_ == taken_; }
+  bool matches_earlier_runs() const { return !differs_ && counted_.end() <= last_.end(); }
 
  private:
-  struct Calls {
-    std::uint64_t count = 0, hash = 0;
-    bool operator==(const Calls&) const = default;
-  };
-
   Status issue(PartialSums* sums, Write& write, const Patch& patch);
   Status defer(Write& write, const Patch& patch);
   void try_to_move_window();
@@ -63,7 +56,6 @@ class Attempt {
   const bool has_receipts_;
   const Counted counted_;
   Receipt last_;                // Of the latest piece, but with the present window.
-  Calls made_, taken_;          // Since the last rewind, and in all.
   std::uint64_t next_try_ = 0;  // The window stays where it is until this part.
   bool differs_ = false;
 };

@@ -76,21 +76,19 @@ Status Ledger::store(std::uint64_t cell, Cell value, Resumable& pending) {
   return atomic(Verb::swap, offset_of_cell(cell), sizeof value, value.word(), pending);
 }
 
-Status Ledger::set_flag(std::uint64_t offset) {
-  const std::uint32_t yes = 1;
-  return rma_.writer.put(host_, Patch(&yes, offset, sizeof yes));
+Status Ledger::record_inexact() {
+  const std::uint64_t yes = 1;
+  return rma_.writer.put(host_, Patch(&yes, kInexactOffset, sizeof yes));
 }
 
 Status Ledger::read(Head& head) {
   struct {
-    std::uint64_t counter, extra_cells;
-    std::uint32_t inexact, missed_input;
+    std::uint64_t counter, extra_cells, inexact;
   } raw;
   const Status status =
       rma_.reader.get_between_rounds(host_, kCounterOffset, std::as_writable_bytes(std::span(&raw, 1)));
   if (status == FERRY_OK)
-    head = {raw.counter, raw.inexact != 0, raw.missed_input != 0,
-            std::min(attachment_.ranks() + raw.extra_cells, cells_)};
+    head = {raw.counter, raw.inexact != 0, std::min(attachment_.ranks() + raw.extra_cells, cells_)};
   return status;
 }
 

@@ -17,7 +17,7 @@ class Ledger {
   };
   struct Head {
     std::uint64_t counter = 0;
-    bool inexact = false, missed_input = false;
+    bool inexact = false;
     std::uint64_t cells = 0;  // That may be in use.
   };
 
@@ -43,7 +43,7 @@ class Ledger {
   Status read(std::uint64_t first, std::span<Cell> cells);
 
   // These two may be called again after FERRY_ERR_UNREACHABLE.
-  Status set_flag(std::uint64_t offset);  // It applies before this rank's next claim or store.
+  Status record_inexact();  // It applies before this rank's next claim or store.
   // Only once nothing more can arrive from the task's earlier runs.
   Status gather(const Receipt& name, Gathering& gathering, Resumable& pending);
 

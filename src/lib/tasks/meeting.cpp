@@ -5,7 +5,7 @@
 namespace ferry {
 namespace {
 
-constexpr std::uint64_t kSomeStopped = 1, kSomeGaveBack = 2, kSomeMissedInput = 4;  // Flags of the rounds.
+constexpr std::uint64_t kSomeStopped = 1, kSomeGaveBack = 2;  // Flags of the rounds.
 constexpr std::size_t kOrphansAtOnce = 256, kCellsAtOnce = 512;
 
 }  // namespace
@@ -15,7 +15,7 @@ struct Meetings::Survey {
   std::uint64_t taken = false;  // Not if that rank has failed.
   std::uint64_t counter_lost = false;
   std::uint64_t counter = 0;
-  std::uint32_t inexact = false, missed_input = false;
+  std::uint64_t inexact = false;
   Cell hopeless;  // A task that will not be run again, if there is one.
   std::uint64_t listed = 0;
   HeldTask orphans[kOrphansAtOnce] = {};
@@ -33,10 +33,11 @@ Rank first_survivor(const Attachment& attachment, std::uint32_t failures) {
 
 // A healthy pool needs only the first round.
 Status Meetings::meet(Rounds& rounds, const Report& mine, std::span<const HeldTask>& share) {
-  rounds.flags = (mine.stopped ? kSomeStopped : 0) | (mine.gave_back ? kSomeGaveBack : 0) |
-                 (mine.missed_input ? kSomeMissedInput : 0);
-  std::uint64_t claimed = mine.claimed;
-  if (const Status status = rounds.run(Combine::max, std::as_writable_bytes(std::span(&claimed, 1)))) return status;
+  rounds.flags = (mine.stopped ? kSomeStopped : 0) | (mine.gave_back ? kSomeGaveBack : 0);
+  std::uint64_t highest[] = {mine.claimed, 0};
+  auto& [claimed, mark] = highest;
+  if (mine.failure != FERRY_OK) mark = std::uint64_t(mine.failure) << 32 | raw(attachment_.rank());
+  if (const Status status = rounds.run(Combine::max, std::as_writable_bytes(std::span(highest)))) return status;
   if ((rounds.flags & kSomeGaveBack) != 0) {
     retaken_ = mine.retaken;
     if (const Status status = rounds.run(Combine::sum, std::as_writable_bytes(std::span(&retaken_, 1)))) return status;
@@ -48,11 +49,10 @@ Status Meetings::meet(Rounds& rounds, const Report& mine, std::span<const HeldTa
       if (const Status status = take_survey(rounds, mine.willing, survey)) return status;
   }
   if (survey.inexact) rounds.warn(FERRY_ERR_INEXACT);
-  missed_input_ |= survey.missed_input || (rounds.flags & kSomeMissedInput) != 0;
   claimed_ = std::min(count_, std::max(claimed, survey.counter));
   const std::uint64_t volunteers = survey.listed > 0 ? volunteers_below(attachment_.ranks()) : 0;
-  if (volunteers == 0) {
-    verdict_ = judge(survey, (rounds.flags & kSomeStopped) != 0);
+  if (mark != 0 || volunteers == 0) {
+    verdict_ = mark != 0 ? blame_mark(mark, mine) : judge(survey, (rounds.flags & kSomeStopped) != 0);
     return FERRY_OK;
   }
   // A survey that was decided afresh would still list a task that has since counted.
@@ -106,10 +106,20 @@ Status Meetings::read_orphans(Survey& survey) {
   if (status == FERRY_ERR_EXPELLED) return status;
   survey.counter = head.counter;
   survey.inexact = head.inexact;
-  survey.missed_input = head.missed_input;
   if (status != FERRY_OK) survey = {.counter_lost = true};
   survey.taken = true;
   return FERRY_OK;
+}
+
+// Any other error would tell the caller that the pool's end was refused, or is to be called again.
+Meetings::Verdict Meetings::blame_mark(std::uint64_t mark, const Report& mine) const {
+  const auto failure = Status(mark >> 32);
+  const auto rank = std::uint32_t(mark);
+  Verdict verdict{failure == FERRY_ERR_LOST ? FERRY_ERR_LOST : FERRY_ERR_TASK};
+  std::snprintf(verdict.reason, sizeof verdict.reason, "%s of rank %u gave %s while the pool was open; %s",
+                rank == raw(attachment_.rank()) ? mine.failed_call : "a call", rank, ferry_status_name(failure),
+                kHowToUnwatch);
+  return verdict;
 }
 
 Meetings::Verdict Meetings::judge(const Survey& survey, bool any_stopped) const {

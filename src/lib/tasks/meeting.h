@@ -5,6 +5,7 @@
 
 #include "lib/collectives/rounds.h"
 #include "lib/tasks/ledger.h"
+#include "lib/tasks/watch.h"
 
 namespace ferry {
 
@@ -18,17 +19,18 @@ class Meetings {
  public:
   // What one rank brings.
   struct Report {
-    bool willing;       // It is still in the loop, and would run orphans.
-    bool stopped;       // It has asked for no new tasks.
-    bool gave_back;     // It may have left a task in a cell.
-    bool missed_input;  // A task has passed over a read of lost memory.
+    bool willing;    // It is still in the loop, and would run orphans.
+    bool stopped;    // It has asked for no new tasks.
+    bool gave_back;  // It may have left a task in a cell.
+    Status failure;  // That has marked it, if any.
+    const char* failed_call;
     std::uint64_t claimed;
     std::uint64_t retaken;  // Tasks that it gave back, and then ran again itself.
   };
   // The same on every rank, once the pool is done.
   struct Verdict {
     Status status = FERRY_OK;
-    char reason[160] = "";
+    char reason[256] = "";
   };
   // All that meetings need of the heap.
   struct Room {
@@ -53,7 +55,6 @@ class Meetings {
 
   const std::optional<Verdict>& verdict() const { return verdict_; }
   std::uint64_t claimed() const { return claimed_; }
-  bool missed_input() const { return missed_input_; }
   std::uint64_t repeated() const { return shared_out_ + retaken_; }
 
  private:
@@ -61,6 +62,7 @@ class Meetings {
   Status take_survey(Rounds& rounds, bool willing, Survey& survey);
   std::uint64_t volunteers_below(std::uint32_t rank) const;  // In the last survey.
   Status read_orphans(Survey& survey);
+  Verdict blame_mark(std::uint64_t mark, const Report& mine) const;
   Verdict judge(const Survey& survey, bool any_stopped) const;
 
   const Attachment& attachment_;
@@ -70,7 +72,6 @@ class Meetings {
   const std::uint32_t failures_;
   Room room_;
   std::uint64_t claimed_ = 0, shared_out_ = 0, retaken_ = 0;
-  bool missed_input_ = false;
   std::optional<Verdict> verdict_;
 };
 

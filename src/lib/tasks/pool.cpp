@@ -3,8 +3,6 @@
 #include <pthread.h>
 
 #include "lib/node/meters.h"
-#include "lib/tasks/lapses.h"
-#include "lib/tasks/oversights.h"
 
 namespace ferry {
 namespace {
@@ -14,9 +12,10 @@ constexpr std::uint64_t kMeetingSignature = scramble(0x706f6f6c);
 // can do it. But beyond this many, the rank runs the oldest again itself, so that it needs only a few cells.
 constexpr std::size_t kMostGivenBack = 4;
 
-std::atomic<std::uint64_t> last_serial;
+// Grows whenever all threads lose their workers at once. One pool is open at a time.
+std::atomic<std::uint64_t> era;
 struct CurrentWorker {
-  std::uint64_t pool_serial;
+  std::uint64_t era;
   void* worker;
 };
 [[gnu::tls_model("initial-exec")]] constinit thread_local CurrentWorker current_worker{};
@@ -41,38 +40,42 @@ std::shared_ptr<const std::atomic<bool>> watch_for_exit() {
 
 }  // namespace
 
-Pool::Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, Plan plan, Meetings::Room room)
+Pool::Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, Watch& watch, Plan plan,
+           Meetings::Room room)
     : attachment_(attachment),
       rma_(rma),
       history_(history),
+      watch_(watch),
       plan_(std::move(plan)),
-      serial_(++last_serial),
       ledger_(attachment, rma, *plan_.hidden, plan_.host, plan_.cells),
       meetings_(attachment, ledger_, plan_.count, plan_.failures_before_claims, !plan_.hidden->unmirrored,
-                std::move(room)) {}
+                std::move(room)) {
+  ++era;
+}
 
-Pool::Worker* Pool::find_worker() const {
-  return current_worker.pool_serial == serial_ ? static_cast<Worker*>(current_worker.worker) : nullptr;
+Pool::Worker* Pool::find_worker() {
+  return current_worker.era == era ? static_cast<Worker*>(current_worker.worker) : nullptr;
 }
 
 // ---- One thread's tasks ----
+
+// It touches no worker, since another thread may be ending the pool.
+bool Pool::thread_has_task() { return find_worker() != nullptr; }
 
 Status Pool::accumulate(PartialSums* sums, const Write& write, const Patch& patch) {
   Worker* me = find_worker();
   if (me == nullptr || me->step != Worker::running)
     return explain(FERRY_ERR_STATE, "the segment is an output of a pool, and this thread has no task");
-  if (!review_run()) return FERRY_OK;  // The next run makes this call again.
-  if (Oversights::mine().lacks_input()) [[unlikely]] {
-    if (const Status status = record_missed_input()) return Lapses::mine().must_not_fail(status);
-  }
-  Silence::keep_timeout();
-  const Status status = Lapses::mine().must_not_fail(me->attempt->accumulate(sums, write, patch));
+  if (is_marked()) [[unlikely]]
+    return elaborate(explain(FERRY_ERR_TASK, "a call of this rank has failed while the pool was open"), kHowToUnwatch);
+  const Status status = me->attempt->accumulate(sums, write, patch);
   if (status != FERRY_ERR_TASK) return status;
   return explain(status,
                  "task " + std::to_string(me->held.value.task()) + " adds to other places than when it was last run");
 }
 
 Status Pool::next(std::int64_t& task) {
+  if (is_marked()) give_back();
   Worker* me = find_worker();
   do {
     if (me == nullptr) {
@@ -88,9 +91,6 @@ Status Pool::next(std::int64_t& task) {
     me = find_worker();
   } while (me == nullptr || me->step != Worker::running);
   task = me->held.value.task();
-  Patience::begin_task();
-  Lapses::mine().begin_run();
-  Oversights::mine().begin_run(me->runs_without_room > 0);
   return FERRY_OK;
 }
 
@@ -107,7 +107,7 @@ Status Pool::advance(Worker& me) try {
       me.step = Worker::running;
       return FERRY_OK;
     case Worker::running:
-      return plan_.outputs.empty() || review_run() ? finish(me) : rewind(me);
+      return finish(me);
     case Worker::releasing:
       return release(me);
   }
@@ -167,35 +167,10 @@ void Pool::start_attempt(Worker& me, Counted counted) {
   std::optional<Receipt> name;  // With an unmirrored output no other thread ever runs the task, so it needs none.
   if (!plan_.hidden->unmirrored) name = ledger_.name_of(me.held.cell, me.held.value.task());
   me.attempt.emplace(rma_, name, std::move(counted));
-  me.runs_without_room = 0;
-}
-
-// Before the calling thread's run adds or ends. False if it is spoilt.
-bool Pool::review_run() {
-  if (Lapses::mine().spoil_run() || Oversights::mine().lacks_room()) return false;
-  if (Oversights::mine().lacks_input()) [[unlikely]] {
-    const std::lock_guard lock(mutex_);
-    missed_input_ = true;
-  }
-  return true;
-}
-
-// The thread knows what it has added, so the task stays in its cell as it is, and may be begun any number of times.
-// But nothing says that room will come, and other ranks may have more.
-Status Pool::rewind(Worker& me) {
-  Lapses::mine().abandon_late(rma_.requests);
-  if (Oversights::mine().lacks_room() && ++me.runs_without_room == kMostAttempts)
-    return explain(FERRY_ERR_NO_MEMORY, "three runs of the thread's task have passed over a call that found no room");
-  me.attempt->rewind();
-  const std::lock_guard lock(mutex_);
-  ++retaken_, ++repeated_;
-  gave_back_ = true;
-  return FERRY_OK;
 }
 
 // A loop ends on any status but FERRY_OK, so warnings are kept for the end of the pool. Once a task has left its cell
 // nobody runs it again, so its inexact sum must be on record by then, even if another fence has taken the warning.
-// So must an input that it has missed.
 Status Pool::finish(Worker& me) {
   Status fenced;
   {
@@ -206,27 +181,13 @@ Status Pool::finish(Worker& me) {
   std::unique_lock lock(mutex_);
   warning_ = std::max(warning_, fenced);
   inexact_ |= fenced == FERRY_ERR_INEXACT || rma_.flusher.inexact_sums() != earlier_inexact_sums_;
-  if (const Status status = record(inexact_, inexact_is_recorded_, kInexactOffset, lock)) return status;
-  if (const Status status = record(missed_input_, missed_input_is_recorded_, kMissedInputOffset, lock)) return status;
+  if (inexact_ && !inexact_is_recorded_) {
+    lock.unlock();
+    if (const Status status = ledger_.record_inexact()) return status;
+    lock.lock();
+    inexact_is_recorded_ = true;
+  }
   me.step = may_claim() && me.attempt->matches_earlier_runs() ? Worker::claiming : Worker::releasing;
-  return FERRY_OK;
-}
-
-// A term that has been added stays, even if this rank dies and another run has the input. So the record comes first.
-Status Pool::record_missed_input() {
-  std::unique_lock lock(mutex_);
-  Status status = record(true, missed_input_is_recorded_, kMissedInputOffset, lock);
-  if (lock) lock.unlock();
-  if (status == FERRY_OK) status = rma_.flusher.settle();
-  return status == FERRY_ERR_TIMEOUT ? FERRY_ERR_UNREACHABLE : status;
-}
-
-Status Pool::record(bool fact, bool& is_recorded, std::uint64_t offset, std::unique_lock<std::mutex>& lock) {
-  if (!fact || is_recorded) return FERRY_OK;
-  lock.unlock();
-  if (const Status status = ledger_.set_flag(offset)) return status;
-  lock.lock();
-  is_recorded = true;
   return FERRY_OK;
 }
 
@@ -263,7 +224,6 @@ void Pool::give_back(Worker& me) {
 void Pool::retire(Worker& me) {
   workers_.remove_if([&me](const Worker& worker) { return &worker == &me; });
   current_worker = {};
-  Patience::end_task();
   changed_.notify_all();
 }
 
@@ -275,11 +235,11 @@ bool Pool::hire() {
     if (Worker& other = *at++; *other.has_exited) give_back(other);
   const bool retakes = may_claim() && given_back_.size() > (is_out_of_cells_ ? 0 : kMostGivenBack);
   if (retakes && (plan_.hidden->unmirrored || !given_back_.front().value.may_be_repeated())) stopped_ = true;
-  if (meeting_ || (!may_claim() && share_.empty())) return false;
+  if (meeting_ || is_marked() || (!may_claim() && share_.empty())) return false;
   if (!earlier_inexact_sums_) earlier_inexact_sums_ = rma_.flusher.inexact_sums();
 
   Worker& me = workers_.emplace_back(Worker{.has_exited = watch_for_exit()});
-  current_worker = {serial_, &me};
+  current_worker = {era, &me};
   if (!share_.empty()) {
     me.held = share_.front();
     share_ = share_.subspan(1);
@@ -310,7 +270,8 @@ Status Pool::await_work(std::unique_lock<std::mutex>& lock) {
 }
 
 Status Pool::meet(std::unique_lock<std::mutex>& lock) {
-  const Meetings::Report mine{!leaving_, stopped_, gave_back_, missed_input_, claimed_, retaken_};
+  const Meetings::Report mine{!leaving_, stopped_, gave_back_, watch_.failure(), watch_.failed_call(),
+                              claimed_,  retaken_};
   given_back_.clear();
   Rounds rounds(attachment_, rma_, history_, plan_.hidden->team, kMeetingSignature);
   if (inexact_) rounds.warn(FERRY_ERR_INEXACT);  // This rank may fail before the end, with no survey to come.
@@ -337,11 +298,17 @@ Status Pool::meet(std::unique_lock<std::mutex>& lock) {
 Status Pool::leave() {
   std::unique_lock lock(mutex_);
   while (!workers_.empty()) give_back(workers_.front());
-  serial_ = ++last_serial;
-  Patience::end_all_tasks();
+  ++era;
   share_ = {};
   leaving_ = true;
   return await_work(lock);
+}
+
+Status Pool::unwatch() {
+  const std::lock_guard lock(mutex_);
+  if (own_cell_taken_ && watch_.is_on()) return explain(FERRY_ERR_STATE, "this rank has asked for a task already");
+  watch_.turn_off();
+  return FERRY_OK;
 }
 
 void Pool::stop() {

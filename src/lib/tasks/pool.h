@@ -6,8 +6,7 @@
 //     sums them up in one tally for each cell, which the cell's next task replaces.
 //  3. Ranks that find the counter exhausted meet (meeting.h). They share out the tasks in doubt, gather their receipts,
 //     run them again without the parts that have one, and meet again.
-//  4. A run whose terms may suffer from a call that timed out is begun again by its own thread (lapses.h).
-//     So is one that has passed over a lack of room. One that has passed over lost input is reported (oversights.h).
+//  4. A rank whose call has failed does no more work, and the next meeting ends the pool with an error (watch.h).
 //
 // journal/task-pools.md has the reasoning.
 #pragma once
@@ -33,25 +32,27 @@ class Pool {
   };
 
   // It follows the last round of the collective that begins the pool, so it needs no heap.
-  Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, Plan plan, Meetings::Room room);
+  Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, Watch& watch, Plan plan,
+       Meetings::Room room);
 
   const Plan& plan() const { return plan_; }
 
+  static bool thread_has_task();
   // These three are for the calling thread and its task. ferry.h says what they do.
   Status next(std::int64_t& task);
   Status give_back();
   Status accumulate(PartialSums* sums, const Write& write, const Patch& patch);
 
+  Status unwatch();
   void stop();
   ferry_tasks_report report();
 
   // Collective, and alone. Gives back the tasks of all threads, and attends meetings until the pool is done.
   Status leave();
-  // These four need leave to have succeeded.
+  // These three need leave to have succeeded.
   const Meetings::Verdict& verdict() const { return *meetings_.verdict(); }
   Status warning() const { return warning_; }  // The worst that this rank's fences and meetings have met.
   bool is_inexact() const { return inexact_; }
-  bool missed_input() const { return meetings_.missed_input(); }
 
  private:
   // A thread, from when it asks for a task until it holds none. Any step may time out, and the next call takes it up
@@ -68,22 +69,18 @@ class Pool {
     Step step = enrolling;
     HeldTask held{};
     std::optional<Attempt> attempt;
-    std::uint32_t runs_without_room = 0;  // Of that attempt.
     Resumable pending;
     Ledger::Gathering receipts;
     std::shared_ptr<const std::atomic<bool>> has_exited;  // Its thread.
   };
 
-  Worker* find_worker() const;
+  static Worker* find_worker();
+  bool is_marked() const { return watch_.failure() != FERRY_OK; }
   Status advance(Worker& me);
   Status enrol(Worker& me);
   Status claim(Worker& me);
   Status gather(Worker& me);
-  bool review_run();
-  Status rewind(Worker& me);
   Status finish(Worker& me);
-  Status record_missed_input();
-  Status record(bool fact, bool& is_recorded, std::uint64_t offset, std::unique_lock<std::mutex>& lock);
   Status release(Worker& me);
   void start_attempt(Worker& me, Counted counted);
   // These four need the mutex.
@@ -97,8 +94,8 @@ class Pool {
   const Attachment& attachment_;
   Rma& rma_;
   CollectiveHistory& history_;
+  Watch& watch_;
   const Plan plan_;
-  std::uint64_t serial_;  // Says which pool a thread's worker belongs to. Never the same twice in a process.
   Ledger ledger_;
   Meetings meetings_;  // For the thread that has set `meeting_`.
 
@@ -115,7 +112,6 @@ class Pool {
   Status warning_ = FERRY_OK;
   std::optional<std::uint64_t> earlier_inexact_sums_;  // Those of this rank before it took its first task.
   bool inexact_ = false, inexact_is_recorded_ = false;
-  bool missed_input_ = false, missed_input_is_recorded_ = false;
 };
 
 }  // namespace ferry

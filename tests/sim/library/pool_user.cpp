@@ -1,7 +1,5 @@
 #include "sim/library/pool_user.h"
 
-#include "lib/api/for_python.h"
-
 namespace ferry::sim {
 namespace {
 
@@ -29,10 +27,7 @@ template <class Call>
 ferry_status PoolUser::call(const char* name, Call body, Retry retry) {
   threads_.note_call(name);
   ferry_status status;
-  // Three ranks in four ask for timeouts from a pool's own calls, as the bindings do, so that those get repeated too.
-  const bool asks_for_timeouts = std::string_view(name).starts_with("ferry_tasks_") && int(rank_) % 4 != 3;
   do {
-    if (asks_for_timeouts) ferry_tasks_will_repeat();
     status = body();
   } while (status == FERRY_ERR_UNREACHABLE || (status == FERRY_ERR_TIMEOUT && retry == Retry::after_any_timeout));
   if (status != FERRY_OK && !threads_.is_run_over()) world_.trace("rank {} gets {}", rank_, ferry_last_error());
@@ -76,7 +71,7 @@ bool PoolUser::has_cause(ferry_status status) const {
     case FERRY_ERR_EXPELLED:
       return !cluster_.machines[raw(view.layout().home(process_.rank))].agents.front()->is_running();
     case FERRY_ERR_TASK:
-      return may_leave_tasks_undone();
+      return record_.marked != 0 || may_leave_tasks_undone();
     default:
       return false;
   }
@@ -118,6 +113,8 @@ void PoolUser::run_pool() {
   };
   collective("ferry_tasks_begin", begin);
   if (pool_.id == 0) return;
+  is_watched_ = int(rank_) % 4 == 3;  // The others get their timeouts, so that the program's repeats are tried too.
+  if (!is_watched_) ferry_tasks_unwatch(pool_);
   threads_.run_together(std::vector<std::function<void()>>(script_.threads[rank_], [this] { work(); }));
   if (!stayed_) record_.left |= set_of(process_.rank);
 
@@ -166,7 +163,23 @@ void PoolUser::work() {
   }
 }
 
-// Makes its first so many accumulates. Returns false if one is refused for lack of memory, and the task must end.
+// Returns false if the task must end: for lack of memory, or since its rank is marked.
+template <class Call>
+bool PoolUser::accumulate(std::int64_t task, Call body) {
+  bool is_marked = false;  // Perhaps by a thread that has yet to return. The pool's end asks for the cause.
+  const auto noting_marks = [&] {
+    const ferry_status status = body();
+    if (is_watched_ && (status == FERRY_ERR_NO_MEMORY || status == FERRY_ERR_LOST))
+      record_.marked |= set_of(process_.rank);
+    is_marked = is_watched_ && status == FERRY_ERR_TASK && std::strstr(ferry_last_error(), "unwatch") != nullptr;
+    return is_marked ? FERRY_OK : status;
+  };
+  const ferry_status status = call("ferry_accumulate", noting_marks, Retry::after_refusal);
+  world_.require(status != FERRY_ERR_TASK || is_out(), "task {} is said to differ from its last run", task);
+  return !is_marked && status != FERRY_ERR_NO_MEMORY && status != FERRY_ERR_EXPELLED;
+}
+
+// Makes its first so many accumulates. Returns false if the task must end.
 bool PoolUser::run_task(std::int64_t task, std::size_t terms) {
   if (script_.overflow && script_.overflow->task == task && !overflow()) return false;
   for (const PoolScript::Term& term : std::span(script_.tasks[task]).first(terms)) {
@@ -174,10 +187,7 @@ bool PoolUser::run_task(std::int64_t task, std::size_t terms) {
     world_.note_thinking(term.thinking + 4 * (cluster_.config.latency + cluster_.config.reaction));
     if (term.thinking != Duration{}) threads_.sleep(term.thinking);
     if (!has_part(term.output, term.target)) continue;
-    const ferry_status status = call(
-        "ferry_accumulate", [&] { return add(task, term); }, Retry::after_refusal);
-    world_.require(status != FERRY_ERR_TASK || is_out(), "task {} is said to differ from its last run", task);
-    if (status == FERRY_ERR_NO_MEMORY || status == FERRY_ERR_EXPELLED) return false;
+    if (!accumulate(task, [&] { return add(task, term); })) return false;
   }
   return true;
 }
@@ -190,8 +200,7 @@ bool PoolUser::overflow() {
   for (const double term : {0.0, 0x1p54, 0x1p54, -0x1p55}) {
     world_.note_thinking(4 * (cluster_.config.latency + cluster_.config.reaction));
     const auto add = [&] { return ferry_accumulate(to, &term, sizeof term, FERRY_DOUBLE, nullptr, nullptr); };
-    const ferry_status status = call("ferry_accumulate", add, Retry::after_refusal);
-    if (status == FERRY_ERR_NO_MEMORY || status == FERRY_ERR_EXPELLED) return false;
+    if (!accumulate(task, add)) return false;
   }
   world_.note_thinking(thinking + 4 * (cluster_.config.latency + cluster_.config.reaction));
   threads_.sleep(thinking);
@@ -227,6 +236,7 @@ std::int64_t PoolUser::tasks_handed_out() const {
 
 void PoolUser::check_ending(const PoolRecord::Ending& ending) {
   if (ending.status != FERRY_OK) return;
+  world_.require((record_.marked & set_of(process_.rank)) == 0, "rank {} was marked, and its pool ended well", rank_);
   const std::int64_t handed_out = tasks_handed_out();
   world_.require(handed_out == std::ssize(script_.tasks) || record_.stopped != 0,
                  "a pool that nobody stopped ended after {} of {} tasks", handed_out, script_.tasks.size());

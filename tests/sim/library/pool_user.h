@@ -19,6 +19,7 @@ struct PoolRecord {
   PoolScript script;
   std::vector<std::uint32_t> begun, given_back;  // How often, by task.
   RankSet stopped = 0, left = 0;                 // Left: all its threads quit the loop before they were given -1.
+  RankSet marked = 0;                            // An accumulate of theirs has failed while they were watched.
   std::map<Rank, Ending> endings;
 };
 
@@ -41,6 +42,8 @@ class PoolUser {
   void run_pool();
   void work();
   bool run_task(std::int64_t task, std::size_t terms);
+  template <class Call>
+  bool accumulate(std::int64_t task, Call body);
   bool overflow();
   ferry_status add(std::int64_t task, const PoolScript::Term& term);
 
@@ -69,6 +72,7 @@ class PoolUser {
   std::vector<ferry_segment> outputs_;
   ferry_tasks pool_{};
   bool stayed_ = false;  // Some thread has been given -1.
+  bool is_watched_ = false;
   bool expelled_ = false;
   ferry_status last_status_ = FERRY_OK;
 };

@@ -1,0 +1,106 @@
+#include "lib/api/watched.h"
+
+#include <cstdio>
+#include <cstdlib>
+#include <thread>
+
+#include "lib/api/for_bindings.h"
+
+namespace ferry {
+namespace {
+
+enum class Caller { may_not_look, raises, insists };
+[[gnu::tls_model("initial-exec")]] constinit thread_local Caller caller = Caller::may_not_look;
+
+constexpr Duration kNap = 10ms;  // A refusal for lack of memory comes at once.
+
+// The default must leave time for a silent node to be expelled.
+Duration longest_wait(const Settings& settings) {
+  return std::getenv("FERRY_GIVE_UP") != nullptr ? settings.give_up : std::max(settings.give_up, 4 * settings.expel);
+}
+
+template <auto call>
+struct Unwatched;
+template <class... Arguments, Status (*call)(Arguments...)>
+struct Unwatched<call> {
+  static Status twin(Arguments... arguments) {
+    const Caller before = std::exchange(caller, Caller::raises);
+    const Status status = call(arguments...);
+    caller = before;
+    return status;
+  }
+};
+
+}  // namespace
+
+bool Repeats::is_wanted() const {
+  if (caller == Caller::raises) return false;
+  const Watch& watch = the_client->watch;
+  if (caller == Caller::insists) return scope_ != in_a_task || watch.is_pool_open();
+  if (scope_ == always) return watch.is_on() || !watch.is_pool_open();
+  return watch.is_on() && watch.failure() == FERRY_OK && Pool::thread_has_task();
+}
+
+// No attempt is silent for more than two timeouts. The rest of it was progress, or this process was itself stopped.
+bool Repeats::go_on(Status status) {
+  if (!is_wanted()) return false;
+  const Settings& settings = the_client->attachment.settings();
+  const Instant now = Clock::now();
+  if (!std::exchange(has_begun_, true)) last_ = now, waited_ = {}, said_ = -settings.timeout;
+  waited_ += std::min(now - std::exchange(last_, now), 2 * settings.timeout + kNap);
+  if (status == FERRY_ERR_NO_MEMORY && waited_ >= settings.timeout) return false;
+  if (waited_ >= longest_wait(settings)) return add_to_report("ferry gave up after FERRY_GIVE_UP"), false;
+  if (waited_ - said_ >= settings.timeout / 2 && settings.log != "error" && settings.log != "off") {
+    said_ = waited_;
+    std::fprintf(stderr, "ferry: rank %d still waits: %s\n", ferry_rank(), ferry_last_error());
+  }
+  std::this_thread::sleep_for(kNap);
+  return true;
+}
+
+// A rank that is expelled adds nothing more, and FERRY_ERR_TASK is the pool's own word.
+Status mark_rank(const char* call, Status failure) {
+  if (caller == Caller::raises || failure == FERRY_ERR_EXPELLED || failure == FERRY_ERR_TASK) return failure;
+  if (is_failing || the_client == nullptr || !the_client->watch.is_on()) return failure;
+  the_client->watch.mark(call, failure);
+  add_to_report("until its loop is over, that fails the open pool");
+  add_to_report(kHowToUnwatch);
+  return failure;
+}
+
+}  // namespace ferry
+
+using namespace ferry;
+
+void ferry_insist(int on) { caller = on != 0 ? Caller::insists : Caller::may_not_look; }
+
+void* ferry_unwatched(const char* name) {
+#define FERRY_TWIN(call) \
+  if (std::string_view(name) == #call) return reinterpret_cast<void*>(Unwatched<ferry_##call>::twin)
+  FERRY_TWIN(fill);
+  FERRY_TWIN(put_strided);
+  FERRY_TWIN(get_strided);
+  FERRY_TWIN(accumulate_strided);
+  FERRY_TWIN(put_vector);
+  FERRY_TWIN(get_vector);
+  FERRY_TWIN(accumulate_vector);
+  FERRY_TWIN(fetch_add);
+  FERRY_TWIN(swap);
+  FERRY_TWIN(compare_swap);
+  FERRY_TWIN(lock);
+  FERRY_TWIN(unlock);
+  FERRY_TWIN(wait);
+  FERRY_TWIN(test);
+  FERRY_TWIN(flush);
+  FERRY_TWIN(fence);
+  FERRY_TWIN(access_begin);
+  FERRY_TWIN(access_end);
+  FERRY_TWIN(pointer);
+  FERRY_TWIN(buffer_alloc);
+  FERRY_TWIN(saved_read);
+  FERRY_TWIN(tasks_begin);
+  FERRY_TWIN(tasks_next);
+  FERRY_TWIN(tasks_end);
+#undef FERRY_TWIN
+  return nullptr;
+}

@@ -1,0 +1,63 @@
+// The frames around calls that a pool's loop may make without looking at their statuses. They repeat a call as ferry.h
+// tells a program to, and mark the rank if it fails all the same (tasks/watch.h).
+#pragma once
+
+#include "lib/api/client.h"
+
+namespace ferry {
+
+// Decides whether one call is made again, and counts the time from its first failure.
+class Repeats {
+ public:
+  // Who repeats it, as long as the rank's watch is not off.
+  enum Scope : std::uint8_t {
+    in_a_task,
+    lock,    // The same, but if the caller insists, also outside a pool.
+    always,  // A pool's own call.
+  };
+  explicit Repeats(Scope scope) : scope_(scope) {}
+
+  // After an attempt that lacked memory or timed out. Takes a nap if it gives true.
+  [[gnu::cold]] bool go_on(Status status);
+
+ private:
+  bool is_wanted() const;
+
+  const Scope scope_;
+  bool has_begun_ = false;
+  Instant last_;  // These three are set once it has.
+  Duration waited_, said_;
+};
+
+// Passes on the final status of a call.
+[[gnu::cold]] Status mark_rank(const char* call, Status failure);
+inline Status watched(const char* call, Status status) { return is_done(status) ? status : mark_rank(call, status); }
+
+// For a call that may be refused for now, or be accepted and time out. Both take the Client.
+template <class Issue, class Await>
+Status issue_watched(const char* call, Issue issue, Await await, Repeats::Scope scope = Repeats::in_a_task) {
+  Repeats repeats(scope);
+  Status status;
+  do status = in_job(call, issue);
+  while ((status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_NO_MEMORY) && repeats.go_on(status));
+  while (status == FERRY_ERR_TIMEOUT && repeats.go_on(status)) status = in_job(call, await);
+  return watched(call, status);
+}
+
+// A write that has timed out is only waited for. This takes no warning from the next fence.
+template <class Issue>
+Status issue_watched(const char* call, Issue issue) {
+  return issue_watched(call, issue, [](Client& client) { return client.rma.flusher.settle(); });
+}
+
+// For a call that only waits. Any status but a timeout is given just once, so a second try would hide it.
+template <class Await>
+Status await_watched(const char* call, Await await) {
+  Repeats repeats(Repeats::in_a_task);
+  Status status;
+  do status = in_job(call, await);
+  while (status == FERRY_ERR_TIMEOUT && repeats.go_on(status));
+  return watched(call, status);
+}
+
+}  // namespace ferry

@@ -1,0 +1,124 @@
+#include "lib/tasks/canonical_patch.h"
+
+namespace ferry {
+namespace {
+
+constexpr int kMostDimensions = std::size(ferry_shape{}.count);
+
+void add_dimension(ferry_shape& shape, std::size_t count, std::size_t local_stride, std::size_t remote_stride) {
+  const int d = shape.dimensions++;
+  shape.count[d] = count, shape.local_stride[d] = local_stride, shape.remote_stride[d] = remote_stride;
+}
+
+// The same elements, with the shortest remote stride innermost, and no dimension that counts to 1.
+ferry_shape sorted_by_stride(const ferry_shape& shape) {
+  ferry_shape sorted{1, {shape.count[0]}, {1}, {1}};
+  for (int d = 1; d < shape.dimensions; ++d) {
+    if (shape.count[d] == 1) continue;
+    add_dimension(sorted, shape.count[d], shape.local_stride[d], shape.remote_stride[d]);
+    for (int at = sorted.dimensions - 1; at > 1 && sorted.remote_stride[at] < sorted.remote_stride[at - 1]; --at)
+      for (std::size_t* field : {sorted.count, sorted.local_stride, sorted.remote_stride})
+        std::swap(field[at], field[at - 1]);
+  }
+  return sorted;
+}
+
+std::vector<ferry_piece> rows_of(const Patch& patch) {
+  std::vector<ferry_piece> rows;
+  patch.cut([&](const Piece& piece) {
+    piece.for_each_row([&](std::byte* local, std::uint64_t offset, std::size_t bytes) {
+      rows.push_back({local, offset, bytes});
+    });
+    return true;
+  });
+  return rows;
+}
+
+bool ascend(std::span<const ferry_piece> rows) {
+  const auto passes = [](const ferry_piece& row, const ferry_piece& next) {
+    return row.offset + row.bytes > next.offset;
+  };
+  return std::ranges::adjacent_find(rows, passes) == rows.end();
+}
+
+// Finds the shape whose rows these are, if there is one. They ascend, and lie end to end in the caller's memory.
+bool find_shape(std::span<const ferry_piece> rows, ferry_shape& shape) {
+  const std::size_t bytes = rows[0].bytes;
+  if (std::ranges::any_of(rows, [&](const ferry_piece& row) { return row.bytes != bytes; })) return false;
+  shape = {1, {bytes}};
+  for (std::size_t inner = 1; inner < rows.size();) {  // So many rows repeat in the next dimension.
+    const std::size_t stride = rows[inner].offset - rows[0].offset;
+    std::size_t outer = inner;
+    while (outer < rows.size() && rows[outer].offset == rows[0].offset + outer / inner * stride) outer += inner;
+    if (shape.dimensions == kMostDimensions || rows.size() % outer != 0) return false;
+    for (std::size_t i = inner; i < rows.size(); i += inner)
+      if (i % outer != 0 && rows[i].offset != rows[i - inner].offset + stride) return false;
+    add_dimension(shape, outer / inner, inner * bytes, stride);
+    inner = outer;
+  }
+  return true;
+}
+
+}  // namespace
+
+CanonicalPatch::CanonicalPatch(const Patch& given) {
+  if (given.bytes() > 0 && (given.is_vector_ || !take_nested_shape(given))) take_rows(given);
+}
+
+// What take_rows would find, without a list, if each dimension continues the last or leaves a gap after it.
+bool CanonicalPatch::take_nested_shape(const Patch& given) {
+  ferry_shape source = *given.shape_;
+  for (std::size_t d = 1, bytes = source.count[0]; given.is_packed_ && int(d) < source.dimensions; ++d)
+    source.local_stride[d] = std::exchange(bytes, bytes * source.count[d]);
+  source = sorted_by_stride(source);
+
+  shape_ = {1, {source.count[0]}, {1}, {1}};
+  bool fits_buffer = true;
+  std::size_t span = source.count[0];
+  for (int d = 1; d < source.dimensions; ++d) {
+    const int last = shape_.dimensions - 1;
+    if (source.remote_stride[d] == shape_.count[last] * shape_.remote_stride[last]) {
+      fits_buffer &= source.local_stride[d] == shape_.count[last] * shape_.local_stride[last];
+      shape_.count[last] *= source.count[d];
+    } else if (source.remote_stride[d] > span) {
+      add_dimension(shape_, source.count[d], source.local_stride[d], source.remote_stride[d]);
+    } else {
+      return false;
+    }
+    span += (source.count[d] - 1) * source.remote_stride[d];
+  }
+  take_shape(given.local_, given.offset_);
+  if (fits_buffer) return true;
+
+  packed_ = std::make_unique_for_overwrite<std::byte[]>(given.bytes());
+  Patch(given.local_, given.offset_, source).pack_into(packed_.get());
+  patch_ = patch_.packed_in(packed_.get());
+  return true;
+}
+
+void CanonicalPatch::take_rows(const Patch& given) {
+  std::vector<ferry_piece> rows = rows_of(given);
+  if (!ascend(rows)) std::ranges::sort(rows, {}, &ferry_piece::offset);
+  const bool are_apart = ascend(rows);
+  if (!are_apart) rows = rows_of(given);
+
+  packed_ = std::make_unique_for_overwrite<std::byte[]>(given.bytes());
+  std::byte* next = packed_.get();
+  for (const ferry_piece& row : rows) {
+    if (!rows_.empty() && rows_.back().offset + rows_.back().bytes == row.offset)
+      rows_.back().bytes += row.bytes;
+    else
+      rows_.push_back({next, row.offset, row.bytes});
+    std::memcpy(std::exchange(next, next + row.bytes), row.local, row.bytes);
+  }
+  if (are_apart && find_shape(rows_, shape_))
+    take_shape(packed_.get(), rows_[0].offset);
+  else
+    patch_ = Patch(0, rows_);
+}
+
+void CanonicalPatch::take_shape(const std::byte* local, std::size_t offset) {
+  patch_ = shape_.dimensions == 1 ? Patch(local, offset, shape_.count[0]) : Patch(local, offset, shape_);
+}
+
+}  // namespace ferry
