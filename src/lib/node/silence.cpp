@@ -7,9 +7,6 @@ namespace ferry {
 namespace {
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local int patience = 0;
-// A thread has a task if these two are equal.
-constinit std::atomic<std::uint64_t> era = 1;
-[[gnu::tls_model("initial-exec")]] constinit thread_local std::uint64_t era_of_task = 0;
 constinit std::atomic<std::uint64_t> timeouts = 0;  // Grows whenever a thread has used up all of FERRY_TIMEOUT.
 
 bool store_may_be_paused(const Attachment& attachment) {
@@ -17,23 +14,10 @@ bool store_may_be_paused(const Attachment& attachment) {
   return now >= until && now - attachment.settings().expel < until;
 }
 
-// Such an outage need not show in the view, nor end in an expulsion: nothing moves while the store is away, or while
-// all links are equally bad. But with a lease beyond both limits, nothing could have moved by the end of the wait.
-Duration longest_outage(const Attachment& attachment, ShardId shard) {
-  const Settings& settings = attachment.settings();
-  const bool has_two_copies = !is_unmirrored(shard) && attachment.memory().shape().nodes > 1;
-  const bool may_move = settings.lease <= std::max(settings.timeout, settings.give_up);
-  return has_two_copies && may_move ? std::max(settings.expel, settings.give_up) : Duration{};
-}
-
 }  // namespace
 
 Patience::Patience() { ++patience; }
 Patience::~Patience() { --patience; }
-
-void Patience::begin_task() { era_of_task = era; }
-void Patience::end_task() { era_of_task = 0; }
-void Patience::end_all_tasks() { ++era; }
 
 WaitForThread::WaitForThread() : began_(Clock::now()), timeouts_before_(timeouts) {}
 
@@ -65,9 +49,7 @@ Duration Silence::measure(const Attachment& attachment, ShardId shard, Awaiting 
     earlier_ = std::max(earlier_, std::exchange(length_, {}));
     has_seen_repair_ = true;
   }
-  const bool is_patient = patience > 0 || (era_of_task == era && !call_.keeps_timeout);
-  if (is_patient && !is_unmirrored(shard) && (entry.awaits_holder || store_may_be_paused(attachment))) end();
-  if (call_.outlasts_outages) return length_ - std::min(length_, longest_outage(attachment, shard));
+  if (patience > 0 && !is_unmirrored(shard) && (entry.awaits_holder || store_may_be_paused(attachment))) end();
   if (patience > 0) return length_;
   call_.longest_silence = std::max(call_.longest_silence, length_);
   if (has_seen_repair_ && entry.awaits_holder) return length_;

@@ -23,10 +23,6 @@ class Silence {
   static void note_answer(ShardId shard) { call_.answered_last = shard; }
   static void forget_answer() { call_.answered_last.reset(); }
   static void show_waits(std::atomic<ShardId>* awaited) { call_.awaited = awaited; }  // To threads that wait for it.
-  // For a pool's own calls, at whose first error the usual loop ends. They wait FERRY_GIVE_UP longer for mirrored
-  // memory.
-  static void outlast_outages() { call_.outlasts_outages = true; }
-  static void keep_timeout() { call_.keeps_timeout = true; }  // Even in a task, whose sums cannot suffer from that.
 
   // Adds `step`, and returns how much of `limit` is used up. It is progress if this node's queue for the shard moves,
   // but not for a write that awaits a holder: only gets are answered then, and they bring it no nearer its end.
@@ -40,7 +36,6 @@ class Silence {
     Duration longest_silence;
     std::optional<ShardId> answered_last;
     std::atomic<ShardId>* awaited;
-    bool keeps_timeout, outlasts_outages;
   };
   [[gnu::tls_model("initial-exec")]] static inline constinit thread_local Call call_{};
 
@@ -73,12 +68,6 @@ class Patience {
   Patience();
   Patience(const Patience&) = delete;
   ~Patience();
-
-  // A thread waits as long for such memory while it has a task. A pool's loop need not look at statuses, and a second
-  // run cannot undo all that it might do with bytes that never came: it may have kept them.
-  static void begin_task();
-  static void end_task();
-  static void end_all_tasks();  // Of every thread.
 };
 
 }  // namespace ferry
