@@ -1,4 +1,4 @@
-// Calls that the Python package needs, and in one case the Fortran module. They are no part of the public interface.
+// Calls that the Python package needs. They are no part of the public interface.
 #pragma once
 
 #include "ferry.h"
@@ -10,14 +10,6 @@ extern "C" {
 // that are waiting. Once the calls that began earlier have returned, ferry_finalize waits for nobody, and the others
 // find that the rank has failed. Its threads may go on making calls all the while.
 void ferry_fail();
-
-// The thread's last call was a transfer or a wait that timed out, and the program will see nothing of it until it has
-// been repeated with success. So it does not spoil the run of the thread's task.
-void ferry_excuse_timeout();
-
-// The thread's next ferry_tasks_begin, ferry_tasks_next or ferry_tasks_end will be repeated if it times out, by a
-// caller that says so and counts the time towards FERRY_GIVE_UP. So it does not wait that long itself.
-void ferry_tasks_will_repeat();
 
 // As ferry_access_begin, but the access is a block (lib/rma/block.h): always a copy, in ordinary memory of the
 // caller's. ferry_access_end(copy) ends it, and leaves those bytes as they are. *conflict, which starts as 0 and must

@@ -1,8 +1,6 @@
 // The C interface: the sizes of segments, local buffers, and in-place access.
-#include "lib/api/client.h"
 #include "lib/api/for_python.h"
-#include "lib/tasks/lapses.h"
-#include "lib/tasks/oversights.h"
+#include "lib/api/watched.h"
 #include "memory/pages/remap.h"
 
 using namespace ferry;
@@ -16,7 +14,7 @@ Status begin_access(Client& client, ferry_address at, size_t bytes, const ferry_
   if (const Status status = require(pointer, "the pointer is null")) return status;
   if (const Status status = client.find(at, access, target)) return status;
   if (const Status status = check(target, Patch(pointer, at.offset, bytes), 1, 1)) return status;
-  return Lapses::mine().must_not_fail(client.accesses.begin(target, at.offset, bytes, access, pointer, conflict));
+  return client.accesses.begin(target, at.offset, bytes, access, pointer, conflict);
 }
 
 }  // namespace
@@ -32,7 +30,7 @@ ferry_status ferry_segment_size(ferry_segment segment, int rank, size_t* bytes) 
 }
 
 ferry_status ferry_buffer_alloc(size_t bytes, void** buffer) {
-  return in_job(__func__, [&](Client& client) {
+  return await_watched(__func__, [&](Client& client) {
     return buffer ? client.buffers.allocate(bytes, buffer) : require(false, "the pointer to the buffer is null");
   });
 }
@@ -46,8 +44,7 @@ int ferry_map_again(void* from, void* to, size_t bytes) { return remap(from, 0, 
 
 ferry_status ferry_access_begin(ferry_address at, size_t bytes, ferry_access access, void** pointer) {
   const auto body = [&](Client& client) { return begin_access(client, at, bytes, access, pointer, nullptr); };
-  const auto call = [&, name = __func__] { return in_job(name, body); };
-  return Oversights::mine().note_read(Oversights::mine().watch(__func__, at, nullptr, call));
+  return issue_watched(__func__, body);
 }
 
 ferry_status ferry_block_begin(ferry_address at, size_t bytes, ferry_access access, void* copy, int* conflict) {
@@ -61,13 +58,11 @@ ferry_status ferry_block_check(void* copy) {
 }
 
 ferry_status ferry_access_end(void* pointer) {
-  return in_job(__func__, [&](Client& client) {
-    return Lapses::mine().watch([&] { return hash_of(pointer); }, [&] { return client.accesses.end(pointer); });
-  });
+  return issue_watched(__func__, [&](Client& client) { return client.accesses.end(pointer); });
 }
 
 ferry_status ferry_pointer(ferry_address at, void** pointer) {
-  return in_job(__func__, [&](Client& client) {
+  return await_watched(__func__, [&](Client& client) {
     Target target;
     if (const Status status = require(pointer, "the pointer is null")) return status;
     if (const Status status = client.find(at, FERRY_READ, target)) return status;
