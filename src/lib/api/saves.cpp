@@ -4,6 +4,7 @@
 #include "base/data/checksum.h"
 #include "lib/api/collective.h"
 #include "lib/api/segments.h"
+#include "lib/api/watched.h"
 #include "lib/saves/missed_saves.h"
 #include "lib/saves/restore.h"
 #include "lib/saves/save.h"
@@ -207,7 +208,7 @@ ferry_status ferry_saved_options(const ferry_saved* saved, int index, ferry_allo
 }
 
 ferry_status ferry_saved_read(const ferry_saved* saved, int index, int rank, size_t offset, void* into, size_t bytes) {
-  return guarded(__func__, [&] {
+  const Status outcome = guarded(__func__, [&] {
     if (const Status status = std::max(check_part(saved, index, rank), require(into || !bytes, "the buffer is null")))
       return status;
     const std::uint64_t size = opened(saved).manifest.size(index, Rank(rank));
@@ -218,4 +219,5 @@ ferry_status ferry_saved_read(const ferry_saved* saved, int index, int rank, siz
       SavedPart(opened(saved), index, Rank(rank)).read(offset, {static_cast<std::byte*>(into), bytes});
     });
   });
+  return watched(__func__, outcome);
 }
