@@ -27,15 +27,12 @@ class Accesses {
   Status check_block(void* copy);
   // Whether the caller's side of the patch may be some of the very bytes that it names in the target.
   bool may_overlap(const Target& target, const Patch& patch);
-  // Calls write(const Patch&) with a source that the write itself cannot change. With `packed` that is a copy.
+  // Calls write(const Patch&) with a source that the write itself cannot change.
   template <class Issue>
-  [[gnu::noinline]] Status with_stable_source(Target target, Patch patch, Issue write, bool packed = false) {
-    if (!packed && !may_overlap(target, patch)) return write(patch);
+  [[gnu::noinline]] Status with_stable_source(Target target, Patch patch, Issue write) {
+    if (!may_overlap(target, patch)) return write(patch);
     const auto copy = std::make_unique_for_overwrite<std::byte[]>(patch.bytes());
-    patch.cut([next = copy.get()](const Piece& piece) mutable {
-      piece.gather(std::exchange(next, next + piece.bytes));
-      return true;
-    });
+    patch.pack_into(copy.get());
     return write(patch.packed_in(copy.get()));
   }
   bool is_writing(SegmentId segment);
