@@ -102,7 +102,6 @@ _PARAMETERS = {
     "init_with": [POINTER(Bootstrap)],
     "finalize": [],
     "fail": [],
-    "excuse_timeout": [],
     "rank": [],
     "size": [],
     "node_of": [c_int],
@@ -125,7 +124,7 @@ _PARAMETERS = {
     "tasks_stop": [Handle],
     "tasks_progress": [Handle, POINTER(TasksReport)],
     "tasks_end": [Handle],
-    "tasks_will_repeat": [],
+    "tasks_unwatch": [Handle],
     "seal": [Handle],
     "unseal": [Handle],
     "accumulate_begin": [Handle],
@@ -160,7 +159,10 @@ _PARAMETERS = {
     "unlock": [Address],
     "node_counters": [POINTER(Counters)],
 }
+lib.ferry_unwatched.restype = c_void_p
 for _name, _parameters in _PARAMETERS.items():
+    if _twin := lib.ferry_unwatched(_name.encode()):  # This package raises every error, so no pool need watch its calls.
+        setattr(lib, "ferry_" + _name, ctypes.CFUNCTYPE(c_int)(_twin))
     getattr(lib, "ferry_" + _name).argtypes = _parameters
 lib.ferry_last_error.restype = c_char_p
 

@@ -10,7 +10,7 @@ from typing import Any
 from . import _c, lost_stores
 from ._c import lib
 from .errors import OK, TIMEOUT, UNREACHABLE, Error, GaveUp, StateError, Timeout, Unreachable, check
-from .patience import Patience, excused, persist_in_a_pool
+from .patience import Patience, persist_in_a_pool
 from .values import NoValue
 
 
@@ -54,7 +54,7 @@ class Request(NoValue):
             raise self._failure
         try:
             if self._handle.id:
-                persist_in_a_pool(excused, self._noting_status, call, self._handle, *arguments)
+                persist_in_a_pool(self._noting_status, call, self._handle, *arguments)
             check(self._last_status[0])
         except Timeout as timeout:
             timeout.request = self
@@ -108,7 +108,7 @@ def _issue(request, call, arguments, wait):
     lost_stores.raise_any()
     handle = None if wait and not request._returns else request._handle  # A write has been copied once it is accepted.
     patience = Patience() if _c.open_pools else None  # As in persist_in_a_pool.
-    while (status := excused(call, *arguments, handle)) == UNREACHABLE and patience:
+    while (status := call(*arguments, handle)) == UNREACHABLE and patience:
         patience.bear()
     # Being accepted is all that a request promises. A task's writes are confirmed before it counts.
     if status != TIMEOUT or (handle is None and not patience):
