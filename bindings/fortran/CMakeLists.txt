@@ -1,4 +1,4 @@
-add_library(ferry_fortran SHARED arrays.F90 c_interface.f90 core.f90 patience.f90 saves.f90 typed.F90 ferry.f90
+add_library(ferry_fortran SHARED arrays.F90 c_interface.f90 core.f90 saves.f90 typed.F90 ferry.f90
   sections.cpp)
 # The layout of an array's descriptor is the Fortran compiler's own, so the C++ compiler's header will not do.
 find_file(FERRY_FORTRAN_DESCRIPTORS ISO_Fortran_binding.h REQUIRED NO_DEFAULT_PATH

@@ -119,8 +119,6 @@ module ferry_c_interface
     integer(c_int) function c_refuse_next_save() bind(c, name='ferry_refuse_next_save')
       import
     end function
-    subroutine c_excuse_timeout() bind(c, name='ferry_excuse_timeout')
-    end subroutine
     integer(c_int) function c_restore(path, segment) bind(c, name='ferry_restore')
       import
       character(kind=c_char), intent(in) :: path(*)
@@ -142,8 +140,14 @@ module ferry_c_interface
       import
       type(ferry_tasks), value :: pool
     end function
-    subroutine c_tasks_will_repeat() bind(c, name='ferry_tasks_will_repeat')  ! From src/lib/api/for_python.h.
+    subroutine c_insist(on) bind(c, name='ferry_insist')  ! From src/lib/api/for_bindings.h.
+      import
+      integer(c_int), value :: on
     end subroutine
+    integer(c_int) function c_tasks_unwatch(pool) bind(c, name='ferry_tasks_unwatch')
+      import
+      type(ferry_tasks), value :: pool
+    end function
     integer(c_int) function c_tasks_give_back(pool) bind(c, name='ferry_tasks_give_back')
       import
       type(ferry_tasks), value :: pool

@@ -2,11 +2,7 @@
 module ferry_core
   use, intrinsic :: iso_fortran_env, only: error_unit
   use ferry_c_interface
-  use ferry_patience
   implicit none
-  private :: patience, begin_wait, bear, in_pool, is_borne
-
-  logical, save :: in_pool = .false.  ! Only collectives change it.
 
   ! ferry_at(segment, rank [, offset]), with the offset in bytes and of either integer kind.
   interface ferry_at
@@ -20,10 +16,9 @@ contains
     integer(c_int), value :: status
     integer(c_int), intent(out), optional :: stat
     logical, save :: warned = .false.
-    type(c_ptr) :: unused
+    call c_insist(0)
     if (present(stat)) then
       stat = status
-      if (status /= FERRY_OK) unused = c_last_error()  ! That tells a pool that the error is not passed over.
     else if (status == FERRY_ERR_UNPROTECTED) then
       if (.not. warned) write (error_unit, '(2a)') 'ferry: warning: ', ferry_last_error()
       warned = .true.
@@ -33,35 +28,11 @@ contains
     end if
   end subroutine
 
-  ! A task's accumulates, flushes and fences time out even on mirrored memory. Without `stat`, they wait as its pool does.
-  logical function is_borne(status, stat, wait)
-    integer(c_int), intent(in) :: status
-    integer, optional :: stat
-    type(patience), intent(inout) :: wait
-    is_borne = status == FERRY_ERR_TIMEOUT .and. in_pool .and. .not. present(stat)
-    if (is_borne) call bear(wait, ferry_last_error())
-  end function
-
-  ! One that has timed out is accepted, and only has to be waited for. One that was refused for now is issued again.
-  logical function must_accumulate_again(status, stat, wait)
-    integer(c_int), intent(inout) :: status
-    integer, optional :: stat
-    type(patience), intent(inout) :: wait
-    must_accumulate_again = status == FERRY_ERR_UNREACHABLE .and. in_pool .and. .not. present(stat)
-    if (must_accumulate_again) then
-      call c_excuse_timeout()
-      call bear(wait, ferry_last_error())
-    end if
-    do while (is_borne(status, stat, wait))
-      status = c_fence()
-    end do
-  end function
-
-  ! Only in a pool is the clock worth reading.
-  type(patience) function begin_task_wait()
-    begin_task_wait = patience(0, 0)
-    if (in_pool) begin_task_wait = begin_wait()
-  end function
+  ! Comes before a call that may time out. Without `stat` it could only stop, so the library waits on until `report`.
+  subroutine insist_without(stat) bind(c, name='ferry_fortran_insist_without')
+    integer(c_int), optional :: stat
+    if (.not. present(stat)) call c_insist(1)
+  end subroutine
 
   function from_c(text) result(string)
     type(c_ptr), intent(in) :: text
@@ -123,7 +94,6 @@ contains
   subroutine ferry_finalize(stat)
     integer, intent(out), optional :: stat
     call report(c_finalize(), stat)
-    if (ferry_rank() < 0) in_pool = .false.
   end subroutine
 
   ! Among all ranks, or those in `group`.
@@ -190,64 +160,42 @@ contains
     call report(c_accumulate_end(segment), stat)
   end subroutine
 
-  ! A pool exists to outlive ranks and silent nodes. So without `stat`, these three wait through timeouts, and take
-  ! failed ranks for no error. The next save tells of them, since their other work may be half done.
-  logical function must_repeat(status, stat, wait)
-    integer(c_int), intent(inout) :: status
-    type(patience), intent(inout) :: wait
-    integer, optional :: stat
-    must_repeat = .false.
-    if (present(stat)) return
-    must_repeat = status == FERRY_ERR_UNREACHABLE .or. status == FERRY_ERR_TIMEOUT
-    if (must_repeat) call bear(wait, ferry_last_error())
-    if (status == FERRY_ERR_RANKS_FAILED) status = c_refuse_next_save()
-  end function
+  ! A pool exists to outlive ranks. So without `stat`, failed ones are no error. The next save tells of them, since their
+  ! other work may be half done.
+  subroutine report_of_pool(status, stat)
+    integer(c_int), value :: status
+    integer, intent(out), optional :: stat
+    if (status == FERRY_ERR_RANKS_FAILED .and. .not. present(stat)) status = c_refuse_next_save()
+    call report(status, stat)
+  end subroutine
 
   subroutine ferry_tasks_begin(count, outputs, pool, stat)
     integer(c_int64_t), intent(in) :: count
     type(ferry_segment), intent(in) :: outputs(:)
     type(ferry_tasks), intent(out) :: pool
     integer, intent(out), optional :: stat
-    integer(c_int) :: status
-    type(patience) :: wait
-    wait = begin_wait()
-    do
-      if (.not. present(stat)) call c_tasks_will_repeat()
-      status = c_tasks_begin(count, outputs, size(outputs), pool)
-      if (.not. must_repeat(status, stat, wait)) exit
-    end do
-    if (pool%id /= 0) in_pool = .true.
-    call report(status, stat)
+    call report_of_pool(c_tasks_begin(count, outputs, size(outputs), pool), stat)
   end subroutine
 
   subroutine ferry_tasks_next(pool, task, stat)
     type(ferry_tasks), intent(in) :: pool
     integer(c_int64_t), intent(out) :: task
     integer, intent(out), optional :: stat
-    integer(c_int) :: status
-    type(patience) :: wait
-    wait = begin_wait()
-    do
-      if (.not. present(stat)) call c_tasks_will_repeat()
-      status = c_tasks_next(pool, task)
-      if (.not. must_repeat(status, stat, wait)) exit
-    end do
-    call report(status, stat)
+    call insist_without(stat)
+    call report(c_tasks_next(pool, task), stat)
   end subroutine
 
   subroutine ferry_tasks_end(pool, stat)
     type(ferry_tasks), intent(in) :: pool
     integer, intent(out), optional :: stat
-    integer(c_int) :: status
-    type(patience) :: wait
-    wait = begin_wait()
-    do
-      if (.not. present(stat)) call c_tasks_will_repeat()
-      status = c_tasks_end(pool)
-      if (.not. must_repeat(status, stat, wait)) exit
-    end do
-    if (status == FERRY_OK .or. status > FERRY_ERR_TIMEOUT) in_pool = .false.
-    call report(status, stat)
+    call insist_without(stat)
+    call report_of_pool(c_tasks_end(pool), stat)
+  end subroutine
+
+  subroutine ferry_tasks_unwatch(pool, stat)
+    type(ferry_tasks), intent(in) :: pool
+    integer, intent(out), optional :: stat
+    call report(c_tasks_unwatch(pool), stat)
   end subroutine
 
   subroutine ferry_tasks_give_back(pool, stat)
@@ -283,6 +231,7 @@ contains
     type(ferry_piece), intent(in), target :: pieces(:)
     type(ferry_request), intent(out), optional :: request
     integer, intent(out), optional :: stat
+    call insist_without(stat)
     call report(c_put_vector(to, pieces, size(pieces, kind=c_size_t), request), stat)
   end subroutine
 
@@ -291,6 +240,7 @@ contains
     type(ferry_piece), intent(in), target :: pieces(:)
     type(ferry_request), intent(out), optional :: request
     integer, intent(out), optional :: stat
+    call insist_without(stat)
     call report(c_get_vector(from, pieces, size(pieces, kind=c_size_t), request), stat)
   end subroutine
 
@@ -302,6 +252,7 @@ contains
     integer, intent(in), optional :: type
     type(ferry_request), intent(out), optional :: request
     integer, intent(out), optional :: stat
+    call insist_without(stat)
     call report(c_fetch_add(at, word_type(type), add, old, request), stat)
   end subroutine
 
@@ -312,6 +263,7 @@ contains
     integer, intent(in), optional :: type
     type(ferry_request), intent(out), optional :: request
     integer, intent(out), optional :: stat
+    call insist_without(stat)
     call report(c_swap(at, word_type(type), value, old, request), stat)
   end subroutine
 
@@ -322,12 +274,14 @@ contains
     integer, intent(in), optional :: type
     type(ferry_request), intent(out), optional :: request
     integer, intent(out), optional :: stat
+    call insist_without(stat)
     call report(c_compare_swap(at, word_type(type), expected, value, old, request), stat)
   end subroutine
 
   subroutine ferry_wait(request, stat)
     type(ferry_request), intent(inout) :: request
     integer, intent(out), optional :: stat
+    call insist_without(stat)
     call report(c_wait(request), stat)
   end subroutine
 
@@ -356,26 +310,14 @@ contains
   subroutine ferry_flush(rank, stat)
     integer, intent(in) :: rank
     integer, intent(out), optional :: stat
-    integer(c_int) :: status
-    type(patience) :: wait
-    wait = begin_task_wait()
-    do
-      status = c_flush(rank)
-      if (.not. is_borne(status, stat, wait)) exit
-    end do
-    call report(status, stat)
+    call insist_without(stat)
+    call report(c_flush(rank), stat)
   end subroutine
 
   subroutine ferry_fence(stat)
     integer, intent(out), optional :: stat
-    integer(c_int) :: status
-    type(patience) :: wait
-    wait = begin_task_wait()
-    do
-      status = c_fence()
-      if (.not. is_borne(status, stat, wait)) exit
-    end do
-    call report(status, stat)
+    call insist_without(stat)
+    call report(c_fence(), stat)
   end subroutine
 
   subroutine ferry_barrier(stat)
@@ -386,20 +328,14 @@ contains
   subroutine ferry_lock(mutex, stat)
     type(ferry_address), intent(in) :: mutex
     integer, intent(out), optional :: stat
-    integer(c_int) :: status
-    type(patience) :: wait
-    wait = begin_wait()
-    do
-      status = c_lock(mutex)
-      if (present(stat) .or. (status /= FERRY_ERR_UNREACHABLE .and. status /= FERRY_ERR_TIMEOUT)) exit
-      call bear(wait, ferry_last_error())
-    end do
-    call report(status, stat)
+    call insist_without(stat)
+    call report(c_lock(mutex), stat)
   end subroutine
 
   subroutine ferry_unlock(mutex, stat)
     type(ferry_address), intent(in) :: mutex
     integer, intent(out), optional :: stat
+    call insist_without(stat)
     call report(c_unlock(mutex), stat)
   end subroutine
 

@@ -4,8 +4,9 @@
 !    But ferry_lock then waits through timeouts, since a holder may keep its mutex for longer than FERRY_TIMEOUT.
 !    So do the calls of a pool of tasks, which also go on if ranks have failed. The next save then gives FERRY_ERR_NOT_SAVED,
 !    so a program that is to survive passes `stat` to its saves, and repeats them.
-!    While a pool is open, accumulates, flushes and fences wait through timeouts too.
+!    While a pool is open, every call without `stat` waits through timeouts, in any thread.
 !    Each of these waits says so at every timeout, and stops the program after FERRY_GIVE_UP.
+!    A call with `stat` is as in C: if it fails while a pool is open, so does the pool, unless ferry_tasks_unwatch came first.
 !  - Transfers take a scalar or an array of any rank, and learn its size and type from it. Any section will do:
 !    a(8:1:-2, :), atoms%charge, or a pointer or an associate name for one, but for the faults below.
 !    One that runs backwards takes memory for a list of its elements, as any with gaps does in ferry_allreduce. If there
@@ -19,7 +20,6 @@
 !    to components that was set in another procedure may arrive with a wrong address, so it gives FERRY_ERR_ARGUMENT:
 !    pass the components themselves. So does the empty a(n + 2:n), which looks like an array of assumed size.
 !    So does transpose(cells%charge), which arrives as the cells themselves: write (transpose(cells%charge)), a copy.
-!    That is not noticed if `cells` is a polymorphic dummy argument whose declared type has no other component.
 !    The fifth is silent: an associate name for such a pointer, or for a section of it, stands for the wrong elements, in
 !    plain Fortran too. No call can tell, so it moves those. Never make such a name. The same goes for a name or a pointer
 !    for a section of a name for components, and for components of a polymorphic array: pass the components themselves.
@@ -36,7 +36,7 @@ module ferry
     ferry_node_of, ferry_alloc, ferry_free, ferry_seal, ferry_unseal, ferry_segment_size, ferry_at, &
     ferry_accumulate_begin, ferry_accumulate_end, ferry_save, ferry_restore, &
     ferry_tasks, ferry_tasks_report, ferry_tasks_begin, ferry_tasks_next, ferry_tasks_end, ferry_tasks_give_back, &
-    ferry_tasks_stop, ferry_tasks_progress, &
+    ferry_tasks_stop, ferry_tasks_progress, ferry_tasks_unwatch, &
     ferry_put_vector, ferry_get_vector, ferry_fetch_add, ferry_swap, ferry_compare_swap, &
     ferry_wait, ferry_test, ferry_abandon, ferry_resume, ferry_flush, ferry_fence, ferry_barrier, ferry_rank_failed, &
     ferry_lock, ferry_unlock, ferry_node_counters

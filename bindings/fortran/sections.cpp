@@ -11,7 +11,9 @@
 
 #include "ferry.h"
 
-extern "C" void ferry_fortran_report(int status, int* stat);  // core.f90
+// These are in core.f90.
+extern "C" void ferry_fortran_insist_without(int* stat);
+extern "C" void ferry_fortran_report(int status, int* stat);
 
 namespace {
 
@@ -96,7 +98,7 @@ class Section {
   bool valid_;
 };
 
-// Only the library can set ferry_last_error, so it is asked for what it cannot give.
+// Only the library can set ferry_last_error, so it is asked for what it cannot give. That fails a pool too.
 ferry_status no_memory() {
   void* never;
   ferry_buffer_alloc(std::size_t(1) << 60, &never);
@@ -190,9 +192,11 @@ struct GfortranArray {
 
 // The next two are for arrays.F90. gfortran 12 finds the start of p(2:3) as if the span were an element's size, and
 // nothing shows whether this is such a section or all of p. For transpose(atoms%charge) it passes the atoms
-// themselves, and nothing shows which component was meant. So the descriptor's own size of an element proves nothing.
+// themselves, and nothing shows which component was meant. If they are polymorphic, even their size is not shown.
 extern "C" int ferry_fortran_points_to_components_(const GfortranArray* values, const int* element_bytes) {
-  return values->rank > 0 && (values->span != *element_bytes || values->element_bytes != std::size_t(*element_bytes));
+  constexpr signed char kDerivedType = 5;
+  return values->rank > 0 && (values->span != *element_bytes || values->element_bytes != std::size_t(*element_bytes) ||
+                              values->type == kDerivedType);
 }
 
 // gfortran numbers the elements of a packed copy from 0, and those of the caller's own array from 1.
@@ -205,14 +209,17 @@ extern "C" int ferry_fortran_looks_packed_(const GfortranArray* values) {
 #define FERRY_CALLS_ON(name, type)                                                                                 \
   FERRY_EXPORT ferry_fortran_put_##name(Address to, Array values, Count elements, Request request, Array within,   \
                                         int* stat) noexcept {                                                      \
+    ferry_fortran_insist_without(stat);                                                                            \
     ferry_fortran_report(put(*to, {*values, within, elements}, request), stat);                                    \
   }                                                                                                                \
   FERRY_EXPORT ferry_fortran_get_##name(Array values, Count elements, Address from, Request request, Array within, \
                                         int* stat) noexcept {                                                      \
+    ferry_fortran_insist_without(stat);                                                                            \
     ferry_fortran_report(get({*values, within, elements}, *from, request), stat);                                  \
   }                                                                                                                \
   FERRY_EXPORT ferry_fortran_accumulate_##name(Address to, Array values, Count elements, Request request,          \
                                                const void* scale, Array within, int* stat) noexcept {              \
+    ferry_fortran_insist_without(stat);                                                                            \
     ferry_fortran_report(accumulate(*to, {*values, within, elements}, type, scale, request), stat);                \
   }                                                                                                                \
   FERRY_EXPORT ferry_fortran_saved_read_##name(const ferry_saved* saved, int index, int rank, size_t offset,       \

@@ -1,7 +1,6 @@
 ! The calls on arrays of ELEMENT. Each inclusion adds one procedure to every generic name.
   use ferry_arrays
   use ferry_core
-  use ferry_patience, only: patience
   use ferry_saves, only: ferry_saved, handle_of
   implicit none
   private
@@ -135,14 +134,7 @@ contains
     ELEMENT, intent(in), optional :: scale
     integer, intent(in), optional :: within(:)
     integer, intent(out), optional :: stat
-    integer(c_int) :: status
-    type(patience) :: wait
-    wait = begin_task_wait()
-    do
-      call c_section_accumulate(to, values, count_of(values, element_bytes), c_null_ptr, scale, within, status)
-      if (.not. must_accumulate_again(status, stat, wait)) exit
-    end do
-    call report(status, stat)
+    call c_section_accumulate(to, values, count_of(values, element_bytes), c_null_ptr, scale, within, stat)
   end subroutine
 
   ! A request's array is `inout` so that the compiler refuses an expression, whose value would not outlive the call.
@@ -171,15 +163,8 @@ contains
     ELEMENT, intent(in), optional :: scale
     integer, intent(in), optional :: within(:)
     integer, intent(out), optional :: stat
-    integer(c_int) :: status
-    type(patience) :: wait
-    wait = begin_task_wait()
-    do
-      call c_section_accumulate(to, values, count_of(values, element_bytes), request_for(values, request), scale, &
-        within, status)
-      if (.not. must_accumulate_again(status, stat, wait)) exit
-    end do
-    call report(status, stat)
+    call c_section_accumulate(to, values, count_of(values, element_bytes), request_for(values, request), scale, &
+      within, stat)
   end subroutine
 
   ! None for what may be a packed copy. The call then finishes with that, and the request stays one that has completed.
@@ -220,6 +205,7 @@ contains
     ELEMENT, intent(in), target :: element
     type(ferry_request), intent(out), optional :: request
     integer, intent(out), optional :: stat
+    call insist_without(stat)
     call report(c_fill(to, bytes_of(count), TYPE_CODE, c_loc(element), request), stat)
   end subroutine
 
@@ -230,15 +216,8 @@ contains
     ELEMENT, intent(in), target :: scale
     type(ferry_request), intent(out), optional :: request
     integer, intent(out), optional :: stat
-    integer(c_int) :: status
-    type(patience) :: wait
-    wait = begin_task_wait()
-    do
-      status = c_accumulate_vector(to, pieces, size(pieces, kind=c_size_t), TYPE_CODE, &
-        c_loc(scale), request)
-      if (.not. must_accumulate_again(status, stat, wait)) exit
-    end do
-    call report(status, stat)
+    call insist_without(stat)
+    call report(c_accumulate_vector(to, pieces, size(pieces, kind=c_size_t), TYPE_CODE, c_loc(scale), request), stat)
   end subroutine
 
   subroutine typed_access_begin(at, count, access, values, stat)
@@ -249,6 +228,7 @@ contains
     integer, intent(out), optional :: stat
     type(c_ptr) :: memory
     memory = c_null_ptr
+    call insist_without(stat)
     call report(c_access_begin(at, bytes_of(count), access, memory), stat)
     nullify (values)
     if (c_associated(memory)) call c_f_pointer(memory, values, [count])
@@ -258,6 +238,7 @@ contains
     ELEMENT, pointer, contiguous, intent(inout) :: values(:)
     integer, intent(out), optional :: stat
     integer(c_int) :: status
+    call insist_without(stat)
     status = c_access_end(c_loc(values))
     if (status /= FERRY_ERR_UNREACHABLE) nullify (values)
     call report(status, stat)

@@ -30,6 +30,11 @@ if(TARGET ferry_fortran)
   add_test(NAME Bindings.FortranLostInput COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
     -- $<TARGET_FILE:fortran_lost_input_test>)
   set_tests_properties(Bindings.FortranLostInput PROPERTIES PASS_REGULAR_EXPRESSION "made up for.*made up for")
+  add_executable(fortran_rerun_test fortran_rerun_test.f90)
+  target_link_libraries(fortran_rerun_test PRIVATE ferry_fortran)
+  add_test(NAME Bindings.FortranRerun COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
+    -- $<TARGET_FILE:fortran_rerun_test>)
+  set_tests_properties(Bindings.FortranRerun PROPERTIES PASS_REGULAR_EXPRESSION "counted once.*counted once")
   add_executable(fortran_patience_test fortran_patience_test.f90)
   target_link_libraries(fortran_patience_test PRIVATE ferry_fortran)
   add_test(NAME Bindings.FortranGivesUp COMMAND env FERRY_TIMEOUT=300ms FERRY_GIVE_UP=1.5s
@@ -42,7 +47,7 @@ if(TARGET ferry_fortran)
   set_tests_properties(Bindings.FortranWithoutMemory PROPERTIES LABELS unsanitized)
   add_executable(fortran_pause_test fortran_pause_test.f90)
   target_link_libraries(fortran_pause_test PRIVATE ferry_fortran)
-  foreach(call accumulate vector flush fence next refused outage)
+  foreach(call accumulate vector flush fence next refused outage unwatched)
     add_test(NAME Bindings.FortranTaskInAPause.${call} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/fortran_pause_test.sh
       ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry $<TARGET_FILE:fortran_pause_test> ${call})
     set_tests_properties(Bindings.FortranTaskInAPause.${call} PROPERTIES TIMEOUT 120)

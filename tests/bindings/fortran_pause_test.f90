@@ -1,6 +1,7 @@
 ! A task without `stat` pauses the other of two nodes, and makes the call that the argument names until it must wait.
 ! With `next` the output is unmirrored, so that the pool's own call times out.
 ! With `refused` the task adds to other memory, which is unmirrored, until an accumulate is not even accepted.
+! With `unwatched` it fences, in a pool that is unwatched.
 ! With `outage` it pauses both agents instead, so that no memory moves.
 program fortran_pause_test
   use, intrinsic :: iso_c_binding, only: c_int, c_loc
@@ -34,6 +35,7 @@ program fortran_pause_test
   if (name == 'refused') call ferry_alloc(8_int64, output)
 
   call ferry_tasks_begin(1_int64, [output], pool)
+  if (name == 'unwatched') call ferry_tasks_unwatch(pool)
   do
     call ferry_tasks_next(pool, task)
     if (task < 0) exit
@@ -64,7 +66,7 @@ program fortran_pause_test
         call ferry_accumulate(ferry_at(sums, other), ones(:merge(size(ones), 1, name == 'accumulate')))
       end if
       if (name == 'flush') call ferry_flush(other)
-      if (name == 'fence') call ferry_fence()
+      if (name == 'fence' .or. name == 'unwatched') call ferry_fence()
     end do
   end do
   call ferry_tasks_end(pool)

@@ -4,6 +4,12 @@ program fortran_test
   use, intrinsic :: iso_fortran_env, only: int8, int32, int64, real32, real64
   use ferry
   implicit none
+  type bare_cell
+    real(real64) :: charge = 0
+  end type
+  type, extends(bare_cell) :: heavy_cell
+    real(real64) :: mass = -1
+  end type
   type(ferry_segment) :: segment
   type(ferry_address) :: there
   integer :: me, next
@@ -223,6 +229,7 @@ contains
       real(real64) :: mass = -1, charge = 0, place(3) = 0
     end type
     type(cell) :: cells(2, 3)
+    type(heavy_cell) :: heavy_cells(2, 3)
     complex(real64) :: z(2, 3)
     real(real64) :: plain(2, 3)
     integer :: stat
@@ -240,6 +247,37 @@ contains
     call ferry_put(there, (transpose(cells%charge)))
     call expect_transposed_or_refused(FERRY_OK)
     call ferry_accumulate(there, transpose(plain))
+    call expect_transposed_or_refused(FERRY_OK)
+    heavy_cells%charge = plain
+    call transposed_polymorphic(heavy_cells)
+    call only_component()
+  end subroutine
+
+  ! The declared type is as large as its only component, so only the descriptor's type shows that these are the cells.
+  subroutine transposed_polymorphic(cells)
+    class(bare_cell), intent(in) :: cells(:, :)
+    integer :: stat
+    call ferry_put(there, transpose(cells%charge), stat=stat)
+    call expect_transposed_or_refused(stat)
+    call ferry_accumulate(there, transpose(cells%charge), stat=stat)
+    call expect_transposed_or_refused(stat)
+    call ferry_put(there, (transpose(cells%charge)))
+    call expect_transposed_or_refused(FERRY_OK)
+  end subroutine
+
+  ! These have no gaps, and must not be taken for the cells themselves.
+  subroutine only_component()
+    type(bare_cell), target :: cells(3, 2)
+    real(real64), pointer :: charges(:, :)
+    cells%charge = reshape([1, 3, 5, 2, 4, 6], shape(cells))
+    call ferry_put(there, cells%charge)
+    call expect_transposed_or_refused(FERRY_OK)
+    charges => cells%charge
+    call ferry_put(there, charges)
+    call expect_transposed_or_refused(FERRY_OK)
+    associate (name => cells%charge)
+      call ferry_put(there, name)
+    end associate
     call expect_transposed_or_refused(FERRY_OK)
   end subroutine
 

@@ -1,9 +1,11 @@
 """Loops of tasks that are left, shared by threads, or watched. Every rank runs the same tests in the same order."""
 import contextlib
+import ctypes
 import threading
 import unittest
 
 import ferry
+import numpy as np
 
 
 class Bar:
@@ -108,6 +110,43 @@ class Pools(unittest.TestCase):
         for _ in ferry.tasks(5, outputs=[self.total]):
             self.total.accumulate(0, 1)
         self.assertEqual(self.total[0], 55)
+
+    def test_a_run_may_add_from_any_layout(self):
+        terms = np.arange(24).reshape(2, 3, 4)
+        scratch = np.zeros((4, 5, 6), "int64")
+        scratch[:2, :3, :4] = terms
+        layouts = [scratch[:2, :3, :4], np.asfortranarray(terms), np.flip(np.flip(terms).copy())]
+        cube, segment = ferry.zeros(terms.shape, "int64"), ferry.alloc(terms.shape, "int64")
+        pool = ferry.tasks(1, outputs=[cube, segment])
+        for run, layout in enumerate(layouts if ferry.rank() == 0 else []):
+            for _ in pool:
+                cube.accumulate(..., layout)
+                if run == 1:
+                    segment[1].accumulate_at(tuple(np.indices(terms.shape).transpose(0, 3, 2, 1)), layout.T)
+                else:
+                    segment[1].accumulate(layout)
+                if run < 2:
+                    break
+        pool.close()
+        np.testing.assert_array_equal(cube[...], terms)
+        np.testing.assert_array_equal(segment[1].get(), terms)
+
+    def test_only_errors_of_compiled_code_fail_the_pool_unless_it_is_unwatched(self):
+        compiled = ctypes.CDLL(ferry._c.lib._name)
+
+        def run(flush, unwatched=False):
+            pool = ferry.tasks(1, outputs=[self.total])
+            if unwatched:
+                pool.unwatch()
+            for _ in pool:
+                flush(ferry.size())
+                with contextlib.suppress(ferry.TaskError):
+                    self.total.accumulate(0, 1)
+
+        run(lambda rank: self.assertRaises(ferry.ArgumentError, ferry.flush, rank))
+        run(compiled.ferry_flush, unwatched=True)
+        self.assertRaisesRegex(ferry.TaskError, "ferry_tasks_unwatch", run, compiled.ferry_flush)
+        self.assertEqual(self.total[0], 2)
 
     def test_one_bar_shows_the_whole_job(self):
         bars = []
