@@ -24,7 +24,7 @@ class Call:
     """A call, with its arguments and results as attributes. Those that the record lacks are None."""
 
     end = NEVER
-    status = segment = target = name = expect = steps = first = verb = waits = None  # __getattr__ is slow.
+    status = segment = target = name = expect = steps = first = verb = waits = watched = None  # __getattr__ is slow.
 
     def __init__(self, rank: int, line: dict):
         self.__dict__ = line

@@ -3,7 +3,7 @@
 from collections import Counter
 from typing import NamedTuple
 
-from .history import DONE, NEVER, TIMED_OUT, Call, History, Violation, group
+from .history import DONE, NEVER, Call, History, Violation, group
 
 THREADS = 2  # The most that call ferry_tasks_next in one rank.
 TRIES = 3  # So often may a task be begun in vain.
@@ -28,21 +28,7 @@ class Pool:
         dismissed = {call.rank for call in self.dismissals}
         self.reports = [note for note in notes if note["note"] == "pool_report" and note["rank"] in dismissed]
         threads = group((call for call in calls if call.op != "stop"), lambda call: (call.rank, call.thread))
-        self.restarts: list[tuple[Call, Call]] = []  # A get that spoilt a run, and the thread's next answer.
-        self.runs = [run for thread in threads.values() for run in self._runs([*self._without_restarts(thread)])]
-
-    def _without_restarts(self, calls: list[Call]):
-        """A spoilt run and its repeat count as one, so the repeat uses up none of the task's tries."""
-        lapse = None
-        for call in sorted(calls, key=lambda call: call.start):
-            if call.op == "task_get":
-                lapse = call if call.status in TIMED_OUT else lapse
-            elif lapse and call.op == "tasks_next" and call.status == "OK":
-                self.restarts.append((lapse, call))
-                lapse = None
-            else:
-                lapse = None if call.op == "give_back" else lapse
-                yield call
+        self.runs = [run for calls in threads.values() for run in self._runs(sorted(calls, key=lambda call: call.start))]
 
     def _runs(self, calls: list[Call]):
         for i, claim in enumerate(calls):
@@ -67,13 +53,15 @@ class Pool:
 
 def check(history: History):
     collectives = group((c for c in history.of("collective") if c.pool), lambda call: (call.name, call.pool))
-    calls = group(history.of("tasks_next", "give_back", "stop", "task_get"), lambda call: call.pool)
+    calls = group(history.of("tasks_next", "give_back", "stop"), lambda call: call.pool)
     notes = group(history.notes["left"] + history.notes["pool_report"], lambda note: note["pool"])
     reads = group((read for read in history.of("pool_read") if read.status in DONE), lambda read: read.pool)
+    of_tasks = group(history.of("task_get", "task_add"), lambda call: call.pool)
     for number in calls:
         begin = min(collectives["tasks_begin", number], key=lambda call: (call.status not in DONE, call.end))
         pool = Pool(history, begin, calls[number], collectives["tasks_end", number], notes[number])
         yield from _check_answers(pool)
+        yield from _check_marks(history, pool, of_tasks[number])
         if pool.end is None or pool.end.status == "LOST":
             continue
         yield from _check_handouts(history, pool)
@@ -86,10 +74,32 @@ def check(history: History):
             yield from _check_reports(history, pool)
 
 
+def _marks(history: History, pool: Pool) -> list[Call]:
+    """The calls of any thread that may have failed while a watched pool was open."""
+    if not pool.begin.watched:
+        return []
+    begin, end = pool.begin.start - history.settings.skew, max(call.end for call in pool.nexts) + history.settings.skew
+    failed = (call for call in history.calls if call.status not in DONE | {None, "TASK"})
+    others = (call for call in failed if call.op not in ("collective", "group", "tasks_next"))
+    return [call for call in others if begin < call.end and call.start < end]
+
+
+def _check_marks(history: History, pool: Pool, calls: list[Call]):
+    """In a watched pool, a task's failure fails the pool, and nothing else has an accumulate refused."""
+    calls = [call for call in calls if call.watched and call.status not in DONE | {None, "EXPELLED"}]
+    if not calls or pool.end is None:
+        return
+    marked = {call.rank for call in _marks(history, pool)}
+    for call in calls:
+        if call.rank in pool.end.failed:
+            continue
+        if pool.end.status in DONE:
+            yield Violation("task-error", "a task's call failed, and its pool ended well", (call, pool.end))
+        elif call.rank not in marked:
+            yield Violation("task-error", "an accumulate was refused, but no call of its rank had failed", (call,))
+
+
 def _check_answers(pool: Pool):
-    for lapse, answer in pool.restarts:
-        if answer.task != lapse.task:
-            yield Violation("task-handout", "a spoilt run was not begun again at once", (lapse, answer))
     dismissed = {}
     for call in sorted(pool.dismissals, key=lambda call: call.end):
         dismissed.setdefault(call.rank, call)
@@ -152,7 +162,7 @@ def _check_dismissals(history: History, pool: Pool):
 def _check_reports(history: History, pool: Pool):
     if len({(report["claimed"], report["repeated"]) for report in pool.reports}) > 1:
         yield Violation("task-report", "the ranks' reports differ", tuple(pool.reports))
-    most = sum(run.quit for run in pool.runs) + THREADS * len(pool.failed) + len(pool.left) + len(pool.restarts)
+    most = sum(run.quit for run in pool.runs) + THREADS * len(pool.failed) + len(pool.left)
     for report in pool.reports[:1]:
         if report["claimed"] != pool.claimed:
             yield Violation("task-report", "not every task was claimed", (pool.begin, report))
@@ -162,6 +172,8 @@ def _check_reports(history: History, pool: Pool):
 
 def _check_error(history: History, pool: Pool):
     """The client's runs never differ. A rank that failed amid a claim may have had any task."""
+    if _marks(history, pool):
+        return
     last = {(call.rank, call.thread): call for call in sorted(pool.nexts, key=lambda call: call.start)}
     claiming = {call.rank for call in last.values() if call.status != "OK"} & pool.failed
     unfinished = [run for run in pool.runs if run.finished is None]

@@ -6,6 +6,7 @@ from .holds import KeptMutexes
 from .repairs import has_room
 
 MAY_WAIT_FOR_RANKS = {"collective", "group", "lock", "tasks_next"}
+GIVE_UP = 300 * SECOND  # For so much longer a watched task repeats its calls.
 
 
 def check_deadlines(history: History):
@@ -15,14 +16,12 @@ def check_deadlines(history: History):
         if call.steps:  # Its steps are recorded too.
             continue
         limit = (2 if call.waits or call.first else 1) * timeout + SLACK  # Those stand for more than one call.
+        limit += GIVE_UP if call.watched and call.op in ("task_add", "task_get") else 0
         end = call.end if call.end < NEVER else running.get(call.rank, 0)
         if limit < end - call.start and call.op not in MAY_WAIT_FOR_RANKS:
             if _time_stuck(history, call.rank, call.start, end) - _time_in_repair(history, call) > limit:
-                rule = "task-deadline" if call.op == "task_add" else "deadline"
+                rule = "task-deadline" if call.op in ("task_add", "task_get") else "deadline"
                 rule = "access-deadline" if call.under_access else rule
-                if call.op == "task_get" and call.segment != "unmirrored":
-                    stuck = _time_stuck(history, call.rank, call.start, end)
-                    rule = rule if stuck - _time_awaiting_holder(history, call, end) > limit else "task-get-deadline"
                 yield Violation(rule, f"it took much longer than the timeout of {timeout / SECOND} s", (call,))
         if call.status in TIMED_OUT and history.knows_faults and not _explains_timeout(history, call):
             if not (call.op == "lock" and call.status == "UNREACHABLE" and kept.explain(call)):
@@ -38,13 +37,6 @@ def _time_stuck(history, rank, start, end) -> float:
     """A timeout counts from the last progress, which a full link may stretch for as long as it is full."""
     slow = (fault.noticed_over for fault in history.faults if fault.effect == "slow" and fault.start < end)
     return history.time_awake(rank, min(end, max([start, *slow])), end)
-
-
-def _time_awaiting_holder(history, call, end) -> float:
-    """A known issue: a task's get waits for memory that awaits a holder, and for a silent store until FERRY_EXPEL."""
-    faults = (fault for fault in history.faults if fault.effect not in HARMLESS)
-    troubled = sum(max(0, min(end, fault.noticed_over) - max(call.start, fault.start)) for fault in faults)
-    return _time_at_risk(history, call) + min(troubled, history.settings.expel)
 
 
 def _time_at_risk(history, call) -> float:

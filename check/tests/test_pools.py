@@ -32,18 +32,10 @@ class Pools(Story):
         self.end(most="21")
         self.breaks("task-once")
 
-    def test_a_spoilt_run_is_begun_again(self):
+    def test_a_get_that_timed_out_is_no_reason_to_repeat_a_task(self):
         self.fault("hamper", 2, 4, nodes=[3])
         self.call(0, "task_get", 2.5, 4, "UNREACHABLE", pool=1, thread=0, task=0)
         self.next(0, 5, 0)
-        self.end()
-        self.breaks()
-        self.records[0][6]["status"] = "OK"
-        self.breaks("task-handout")
-
-    def test_and_must_be(self):
-        self.fault("hamper", 2, 4, nodes=[3])
-        self.call(0, "task_get", 2.5, 4, "UNREACHABLE", pool=1, thread=0, task=0)
         self.end()
         self.breaks("task-handout")
 
@@ -52,13 +44,35 @@ class Pools(Story):
         history = History(copy.deepcopy(self.records), self.faults, Settings(lease=2 * SECOND))
         return {violation.rule for violation in check_deadlines(history)}
 
-    def test_a_late_get_is_a_known_issue_only_if_its_memory_is_mirrored(self):
+    def test_a_late_get_has_no_excuse(self):
+        self.assertEqual(self.rules_of_a_late_get("mirrored"), {"task-deadline"})
         self.fault("blackout", 2, 70, nodes=[*RANKS])
-        self.assertEqual(self.rules_of_a_late_get("mirrored"), {"task-get-deadline"})
-        self.assertEqual(self.rules_of_a_late_get("unmirrored"), {"task-get-deadline", "deadline"})
+        self.assertEqual(self.rules_of_a_late_get("mirrored"), {"task-deadline"})
+        self.assertEqual(self.rules_of_a_late_get("unmirrored"), {"task-deadline"})
 
-    def test_and_only_during_a_fault(self):
-        self.assertEqual(self.rules_of_a_late_get("mirrored"), {"deadline"})
+    def watch(self):
+        for record in self.records.values():
+            for line in record:
+                if line.get("pool") == 1 and "count" in line:
+                    line["watched"] = True
+
+    def test_a_watched_get_that_failed_must_fail_its_pool(self):
+        self.watch()
+        self.fault("hamper", 2, 4, nodes=[3])
+        self.call(0, "task_get", 2.5, 4, "UNREACHABLE", pool=1, thread=0, task=0, watched=True)
+        self.end()
+        self.breaks("task-error")
+
+    def test_a_watched_pool_fails_only_after_some_call_has(self):
+        self.watch()
+        self.fault("hamper", 2, 4, nodes=[3])
+        self.call(0, "task_add", 5, 6, "TASK", pool=1, task=0, watched=True)
+        for rank in RANKS:
+            self.next(rank, 8, -1, "TASK")
+        self.end("TASK")
+        self.breaks("task-error")
+        self.call(0, "flush", 2.5, 4, "TIMEOUT", target=3)
+        self.breaks()
 
     def test_nothing_else_is_added(self):
         self.end(invalid=1)
