@@ -1,4 +1,4 @@
-# Open: an associate name for a dummy pointer to components has the wrong elements (K22)
+# Not promised: an associate name for a dummy pointer to components has the wrong elements (K22)
 
 **How it showed.** With gfortran 12, a procedure is given a pointer `p` to `atoms%charge`, and says `associate (q => p(2:3))` or
 `associate (q => p)`. A put of `q` sends other components with `stat` 0, and a get overwrites them.
@@ -23,6 +23,10 @@ Each was either right, refused, or wrong in plain Fortran too, before any call. 
 
 Passing the components themselves was right every time, also those of polymorphic arrays.
 
-**Test.** None can pass with this compiler.
+**Checked again,** after a field that we had overlooked gave away [the transpose](fortran_transposed_polymorphic.md). Here every field is the same, the
+type too, at `-O0` and `-O2`. gfortran 16 still gives the name the wrong elements, but passes a span of 40, which the module refuses.
+
+**Test.** [`bounds.fortran_moves_what_a_name_stands_for`](../../tests/bounds/fortran_moves_what_a_name_stands_for.sh): a put moves just what the
+program itself reads through the name, or is refused.
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-# Open: with FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range
+# Not promised: with FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range
 
 **How it showed.** An exact float held 1 - 2^24. In a phase, a rank on another node added two terms just below 2^24. No order of those
 leaves the range, but the sum was off by one, and the end gave `FERRY_ERR_INEXACT`. Without partial sums it was right.
@@ -22,7 +22,12 @@ the 4 cannot know that the -5 is elsewhere, and any budget above zero leaves suc
 
 **Test.** `InPhase.AnExactSumThatStaysInRangeIsNotRounded` has both cases. The jobs that tested exact partial sums now ask for them.
 `InPhase.AnExactSumIsNotRoundedIfNoOrderOfItsTermsLeavesTheRange` and `InPhase.AnExactSumIsNotRoundedWhileItStaysWithinHalfTheRange` test the budget.
-With the setting the last case remains: [`open.partial_sum_leaves_range_alone`](../../tests/open/partial_sum_leaves_range_alone.sh) is expected to fail.
+With the setting the last case remains, and [`bounds.exact_phase_warns_if_it_rounds`](../../tests/bounds/exact_phase_warns_if_it_rounds.sh) asserts that every rank is warned.
+
+**Checked again.** The block must hold 2^24 + 3 for a while, and a float cannot. To divert nothing from a block that is beyond half its range does not
+help: it may hold 0 when the -5 is diverted, and be given 2^24 - 1 and 4 afterwards. To refuse the 4 would lose a term that the program has fenced. What is left is
+to keep the rounding's error somewhere, mirrored, in room that no write can be refused, which is the second copy below. The setting is the
+program's word that no such sum occurs, and a broken word is never silent.
 
 **Cost.** Without the setting, a hot block of exact sums loads its home as it would outside a phase. That was measured
 [earlier](../hot-blocks-at-scale.md) as 278 against 346 thousand operations a second on 64 machines, and the gap grows with the job.

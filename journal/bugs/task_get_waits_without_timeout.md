@@ -1,4 +1,4 @@
-# Open: a task's get has no timeout
+# A task's get had no timeout
 
 **How it showed.** One node of two is paused for 7 s. A task's get stands behind a write of its rank, and waits for the whole pause with no
 error, though `FERRY_TIMEOUT` is 1 s. So do its waits, accesses, atomics, locks, and writes to other mirrored memory than the outputs.
@@ -16,5 +16,7 @@ timeout of 2 s, a loop that keeps what it has read met pauses of 6 s. After one 
 next pool used the kept bytes, and ended with `FERRY_OK` and 200 for 400. After a pause of each node no rank was left, and the pool gave
 `FERRY_ERR_TASK`. As it is, the same program gets every sum right. To bar the rank for good would be to fail it for another node's pause.
 
-**Test.** [`open.task_get_waits_without_timeout`](../../tests/open/task_get_waits_without_timeout.sh), which has both cases, and is expected to fail. The check
-counts it as `task-get-deadline`.
+**How it ended.** The wait is [bounded by `FERRY_GIVE_UP`](../errors-in-tasks.md), and says so at every timeout. After that the get fails, and so does the pool, on every rank. That is what the
+stricter way lacked: its first pool ended well, so nothing told the program that it had kept bad bytes. With `ferry_tasks_unwatch`, a task's calls and the pool's own have the usual timeout.
+
+**Test.** `ATaskInALongPause.GivesUpAtTheLimitAndFailsItsPool` and `APoolInALongOutage.GivesUpAtTheLimitAndCanGoOn`. The check's excuse `task-get-deadline` is gone.

@@ -15,3 +15,6 @@ until the program ends it.
 **Attack.** A tester who did not write it paused a node under pools in C, Fortran and Python. A task that passed over the end was run again, and one that repeated it was not.
 The access that stays open still does harm, as it did before: its rank read its own old 7 where another had since put 100, and the segment could be neither sealed nor
 freed. Other ranks read the right value. Without the fix the test had not ended after a minute. With it, it passed 10 times in 10 on two cores.
+
+**How it ended.** The end [repeats itself](../errors-in-tasks.md), so no access is left open in a pool that ends well. The test is
+`ATaskBehindAStuckPut.SitsOutAnUnlockOrTheEndOfAnAccess`, in which the rank then reads another's put.
