@@ -20,6 +20,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [background-repair](background-repair.md) | Serving while a shard is copied, cheap returns, and draining a node |
 | [whole-blocks](whole-blocks.md) | Rebuilding the copy that is being made: whole or absent blocks, a keyed digest, and a pace for repairs |
 | [task-pools](task-pools.md) | Tasks that count exactly once, and a tally for each cell in place of sweeps and deposits; how every copy has room for them |
+| [errors-in-tasks](errors-in-tasks.md) | A pool's sums are right, or its end says that they are not |
 | [cold-memory](cold-memory.md) | Allocating with all cores, when the host must first find the pages |
 | [little-memory](little-memory.md) | Going home without a second copy, and finding room for mirrors |
 | [last-copies](last-copies.md) | Keeping a copy that may be the last, a death in an access, moves without the store, and fair turns |

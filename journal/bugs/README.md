@@ -13,8 +13,6 @@ These are the [known issues](../../docs/known-issues.md).
 - [A dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
 - [Etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [A child in a new PID namespace crashes if it forks](fork_in_new_pid_namespace_crashes.md)
-- [An associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
-- [The transpose of a polymorphic argument's only component has the wrong elements](fortran_transposed_polymorphic.md)
 - [With almost no memory left, one paused mirror holds up transfers to healthy nodes](full_machine_blocks_healthy_nodes.md)
 - [A machine that stays out of memory can have its agents killed](full_machine_kills_agents.md)
 - [A get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
@@ -23,11 +21,8 @@ These are the [known issues](../../docs/known-issues.md).
 - [The last machine goes on with a job that a rejoiner has ended](last_machine_revives_ended_job.md)
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
 - [A job without a launcher is let in though it will run out of descriptors](mpi_job_outgrows_descriptors.md)
-- [A task's next call is taken for another try](next_call_is_taken_for_a_retry.md)
 - [A folder that is away and comes back older ends the job](old_folder_ends_job.md)
 - [An older folder hides an expulsion](old_folder_hides_expulsion.md)
-- [With FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
-- [A pause can have a task run again](pause_repeats_task.md)
 - [Without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
 - [A read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
 - [A sealed get waits for etcd's election](sealed_get_waits_for_election.md)
@@ -39,8 +34,6 @@ These are the [known issues](../../docs/known-issues.md).
 - [Stray call is misread](stray_call_is_misread.md)
 - [A repair that soon sticks gives a call another whole timeout](stuck_repair_restarts_timeout.md)
 - [Tallies grow with the job](tallies_grow_with_the_job.md)
-- [A task's get has no timeout](task_get_waits_without_timeout.md)
-- [Tasks that pass over a refused unlock can wait for each other](task_waits_for_mutex_that_rerun_keeps.md)
 - [Third copy stops healthy memory](third_copy_stops_healthy_memory.md)
 - [A launcher that never reaches its etcd again waits for good](unreachable_etcd_is_waited_for.md)
 - [One answer gives a withheld get another whole timeout](withheld_get_gets_second_timeout.md)
@@ -51,8 +44,10 @@ Each page has the argument. Users find these under [what is not promised](../../
 
 - [Armci has one copy](armci_has_one_copy.md)
 - [Fence returns with one copy](fence_returns_with_one_copy.md)
+- [Not promised: an associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
 - [Holders that were wrongly given up go on answering their own ranks](given_up_holders_go_on.md)
 - [A long put can tear a misaligned element](long_put_tears_misaligned_element.md)
+- [Not promised: with FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
 - [A node whose clock had stood still answered a get with old bytes (K20)](stale_get_after_frozen_clock.md)
 - [Two of three members die together](two_members_die_together.md)
 
@@ -148,9 +143,11 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A forked child crashed under UCX](forked_child_crashes_under_ucx.md)
 - [Fortran gave a pointer that reached beyond its part](fortran_count_is_not_checked.md)
 - [A refused accumulate still stopped a Fortran pool](fortran_refused_accumulate_stops_task.md)
+- [A pool failed if a task was run again from a larger scratch array](fortran_rerun_from_larger_scratch.md)
 - [A Fortran section that ran backwards ended its rank when memory was short](fortran_section_ends_rank.md)
 - [A pause stopped a Fortran pool](fortran_task_stops_in_pause.md)
 - [A Fortran put of transposed components moved another component](fortran_transposed_components.md)
+- [The transpose of a polymorphic argument's only component had the wrong elements](fortran_transposed_polymorphic.md)
 - [A write access to a freed segment kept a node from being drained](freed_access_blocks_drain.md)
 - [A freed part stayed for ever](freed_part_stays_for_ever.md)
 - [With /dev/shm full, one crash ended the job](full_dev_shm_ends_members.md)
@@ -260,6 +257,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Memory stopped answering for a mirror that lacked the store](new_mirror_without_store.md)
 - [A new partner made a sick node trust itself](new_partner_clears_sick_node.md)
 - [A new thread was told that it held a mutex](new_thread_told_it_holds_mutex.md)
+- [A task's next call was taken for another try](next_call_is_taken_for_a_retry.md)
 - [Nobody took over from one of two machines](no_failover_for_a_machine.md)
 - [A rank without heap left a collective alone (K19)](no_heap_between_rounds.md)
 - [A table of sizes, or a repair's gate, ended agents](no_room_for_tables_or_gates.md)
@@ -287,6 +285,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A passing lack of room left writes with one copy](passing_lack_of_room_unprotects.md)
 - [A pause made the README's loop fail](pause_fails_call_of_task.md)
 - [A long pause of the log's keeper ended the job (K3)](pause_of_machine_with_log.md)
+- [A pause could have a task run again](pause_repeats_task.md)
 - [A write during a pause gave up the paused node's copy](pause_write_crash.md)
 - [Paused nodes blocked healthy targets](paused_nodes_block_healthy_targets.md)
 - [A phase that one rank began without heap lost sums](phase_begun_without_heap_loses_sums.md)
@@ -298,6 +297,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A refused epoll_ctl ended the agent](poller_without_watches.md)
 - [A pool took the room that the repair of a group's segment needed](pool_takes_room_of_group.md)
 - [A pool's tallies took the room that a repair needed](pool_takes_room_of_repair.md)
+- [A task's sum was wrong if it only logged an error, or read in another thread](pool_trusts_whoever_asks.md)
 - [What a program printed went into a save](printing_into_a_save.md)
 - [A test of packing failed now and then](probes_count_as_packed_data.md)
 - [A proxy's error crashed every launcher](proxys_error_crashes_launchers.md)
@@ -430,6 +430,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A barrier of `libarmci` stopped MPI's progress](sync_stops_mpi_progress.md)
 - [A task passed over a get that found no room, and the pool ended well](task_adds_after_get_without_memory.md)
 - [A task added what it could not read](task_adds_what_it_could_not_read.md)
+- [A task's get had no timeout](task_get_waits_without_timeout.md)
 - [A task went on without its lock, and the pool ended well](task_goes_on_without_its_lock.md)
 - [A task went on without a mutex that lay in a spoilt block](task_goes_on_without_lock_in_lost_block.md)
 - [A task went on without a mutex that was lost, and the pool ended well](task_goes_on_without_lost_lock.md)
@@ -438,6 +439,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [On one node, a stopped rank got a task's other accumulates refused](task_refused_behind_stopped_rank.md)
 - [A task was refused for another target](task_refused_for_another_target.md)
 - [A pool ended well, with sums made of bytes that never came](task_uses_bytes_that_never_came.md)
+- [Tasks that passed over a refused unlock could wait for each other](task_waits_for_mutex_that_rerun_keeps.md)
 - [A task's accumulates had no timeout](task_waits_without_timeout.md)
 - [After a reset, a get could wait behind another rank's held writes again](throttle_stays_shut_behind_held_writes.md)
 - [A tight limit on data stalled the agents after a pause](tight_limit_stalls_agent.md)
