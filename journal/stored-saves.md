@@ -36,4 +36,6 @@ A process notes each path where it found none, and compares folders by inode, so
 folder exists: a disk that is mounted later than that lacks it, and the commit fails. Opening the save lifts the refusal. The status is
 `FERRY_ERR_DISK`, because programs repeat a save after `FERRY_ERR_NOT_SAVED`.
 
+The first version also refused a save beside a `save-N` that is a dangling link. An existing test showed that, and nothing behind a link is ever removed.
+
 A foreign save passes for the job's own once in 2^32 times. What was saved to the bare mount point is hidden by the mount, as any file would be.

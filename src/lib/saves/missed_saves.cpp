@@ -47,7 +47,8 @@ std::set<fs::path> noted_names_of(const SaveFolder& folder) {
 
 bool holds_foreign_save(const SaveFolder& folder) try {
   const std::uint64_t newest = folder.newest_save();
-  if (newest == 0) return false;
+  // A link that leads nowhere holds none, and no save removes what is behind it.
+  if (newest == 0 || !(fs::exists(folder.manifest(newest)) || folder.manifest_of_format_1(newest))) return false;
   const std::optional<std::uint64_t> identity = folder.identity_of(newest);
   return !identity || !is_own(*identity);
 } catch (const std::runtime_error&) {
