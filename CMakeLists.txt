@@ -23,6 +23,8 @@ if(FERRY_SANITIZE)
   add_link_options(-fsanitize=${FERRY_SANITIZE})
   # ThreadSanitizer ignores the fences of lock-free reads, and GCC says so at each one.
   add_compile_options("$<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-tsan>")
+  # These builds take longest, and GCC is faster if it collects no garbage below 1 GB. See journal/ci-time.md.
+  add_compile_options("$<$<COMPILE_LANG_AND_ID:CXX,GNU>:--param=ggc-min-heapsize=1000000>")
 endif()
 if(FERRY_SANITIZE MATCHES thread)
   include(cmake/thread_sanitizer.cmake)
