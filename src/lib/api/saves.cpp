@@ -4,6 +4,8 @@
 #include "base/data/checksum.h"
 #include "lib/api/collective.h"
 #include "lib/api/segments.h"
+#include "lib/api/watched.h"
+#include "lib/saves/missed_saves.h"
 #include "lib/saves/restore.h"
 #include "lib/saves/save.h"
 
@@ -160,11 +162,12 @@ ferry_status ferry_saved_open(const char* path, int flags, const ferry_saved** h
       while ((saved->attempt = saved->folder.newest_save()) != 0) {
         try {
           saved->read_manifest();
-          return;
+          return note_opened(saved->folder, saved->manifest.header.identity);
         } catch (const std::system_error&) {
           if (saved->folder.newest_save() == saved->attempt) throw;  // Or else a job has just replaced it.
         }
       }
+      note_no_save(saved->folder);
     });
     return status != FERRY_OK ? status : hand_out(std::move(saved), flags, handle);
   });
@@ -205,7 +208,7 @@ ferry_status ferry_saved_options(const ferry_saved* saved, int index, ferry_allo
 }
 
 ferry_status ferry_saved_read(const ferry_saved* saved, int index, int rank, size_t offset, void* into, size_t bytes) {
-  return guarded(__func__, [&] {
+  const Status outcome = guarded(__func__, [&] {
     if (const Status status = std::max(check_part(saved, index, rank), require(into || !bytes, "the buffer is null")))
       return status;
     const std::uint64_t size = opened(saved).manifest.size(index, Rank(rank));
@@ -216,4 +219,5 @@ ferry_status ferry_saved_read(const ferry_saved* saved, int index, int rank, siz
       SavedPart(opened(saved), index, Rank(rank)).read(offset, {static_cast<std::byte*>(into), bytes});
     });
   });
+  return watched(__func__, outcome);
 }
