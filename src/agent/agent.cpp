@@ -90,7 +90,8 @@ int Agent::run() {
     if (conductor_.is_in_job() && shown_version_ != conductor_.view().version()) show_view();  // Another agent's news.
     conductor_.poll(now);
     if (!ranks_descriptors_.empty()) let_ranks_in(now);
-    if (conductor_.take_roll_call())
+    const bool has_chores = file_.share_machine(now) || file_.memory().header().is_recalled;
+    if (conductor_.take_roll_call() || has_chores)
       for (const auto& lane : lanes_) lane->ring();
     transport_->flush();
     acceptor_.tidy(now);

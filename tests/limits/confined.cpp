@@ -4,52 +4,23 @@
 #include <signal.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdio>
 #include <cstdlib>
-#include <filesystem>
 #include <fstream>
 #include <map>
 #include <string>
 #include <vector>
 
-#define REQUIRE(condition) ((condition) ? void() : fail(#condition))
-#define OK(call) REQUIRE((call) == FERRY_OK)
+#include "scene.h"
 
 namespace {
-
-constexpr std::size_t MiB = 1 << 20;
-constexpr ferry_alloc_options kUnmirrored{.size = sizeof kUnmirrored, .unmirrored = 1};
-int me, ranks;
-
-[[noreturn]] void fail(const char* what) {
-  std::printf("rank %d: not so: %s; %s\n", ferry_rank(), what, ferry_last_error());
-  std::exit(1);
-}
 
 std::size_t address_space(const std::string& process = "self") {
   std::size_t pages = 0;
   std::ifstream("/proc/" + process + "/statm") >> pages;
   return pages * getpagesize();
-}
-
-// The memory that the node's file really takes.
-std::size_t node_memory() {
-  for (const auto& link : std::filesystem::directory_iterator("/proc/self/fd")) {
-    std::error_code ignored;
-    struct stat about;
-    if (read_symlink(link, ignored) == "/memfd:ferry (deleted)" && stat(link.path().c_str(), &about) == 0)
-      return about.st_blocks * 512;
-  }
-  fail("the node's file is open");
-}
-
-void join() {
-  OK(ferry_init());
-  me = ferry_rank();
-  ranks = ferry_size();
 }
 
 // Every rank adds to the end of every part, and reads it back, unsealed and then through the cache.
@@ -269,20 +240,6 @@ void write_everywhere_during_a_pause() {
   check_marks(segment);
 }
 
-std::size_t kib_in_status(pid_t process, const std::string& field) {
-  std::ifstream status("/proc/" + std::to_string(process) + "/status");
-  std::size_t kib = 0;
-  for (std::string word; status >> word && word != field;) continue;
-  REQUIRE(status >> kib);
-  return kib;
-}
-
-// The test has made these files up.
-void pretend_group_uses(std::size_t bytes) {
-  for (const char* file : {"memory.current", "memory/memory.usage_in_bytes"})
-    REQUIRE(std::ofstream(std::string("/sys/fs/cgroup/") + file) << bytes);
-}
-
 // The mirror of rank 0 stands still, and the ranks of all other nodes write to it.
 void measure_agent_during_a_pause(bool fills_group) {
   join();
@@ -368,23 +325,6 @@ void take_small_segments_when_full() {
   OK(ferry_barrier());
   int taken = 0;
   for (ferry_segment segment; ferry_alloc(MiB, nullptr, &segment) == FERRY_OK;) REQUIRE(++taken <= 1);
-}
-
-// The least bounce buffers of 48 ranks need 60 MiB beyond their half of the slack. The group has 50, and then 200.
-void take_segments_when_crowded() {
-  join();
-  ferry_segment segment;
-  if (me == 0) pretend_group_uses(878 * MiB);
-  OK(ferry_barrier());
-  REQUIRE(ferry_alloc(4096, nullptr, &segment) == FERRY_ERR_NO_MEMORY);
-  ferry_tasks pool;
-  OK(ferry_tasks_begin(ranks, nullptr, 0, &pool));
-  for (std::int64_t task = 0; task >= 0;) OK(ferry_tasks_next(pool, &task));
-  OK(ferry_tasks_end(pool));
-  if (me == 0) pretend_group_uses(728 * MiB);
-  OK(ferry_barrier());
-  REQUIRE(ferry_alloc(3 * MiB, &kUnmirrored, &segment) == FERRY_ERR_NO_MEMORY);
-  OK(ferry_alloc(5 * MiB / 2, &kUnmirrored, &segment));
 }
 
 // A group of 1 GiB is left with enough for new mirrors, but not for all bounce buffers too.
@@ -507,7 +447,6 @@ const std::map<std::string, void (*)()> kScenes{
     {"bounce-buffers", fill_bounce_buffers},
     {"healthy-when-full", reach_healthy_nodes_when_full},
     {"small-when-full", take_small_segments_when_full},
-    {"crowded", take_segments_when_crowded},
     {"crash-when-full", crash_in_a_full_group},
     {"silence-when-full", silence_and_crash_in_a_full_group},
     {"drain", drain_under_load},

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "launcher/rig.h"
+#include "limits/shown_group.h"
 
 namespace ferry::test {
 namespace {
@@ -79,8 +80,6 @@ TEST(AgentsOutlive, MoreTablesThanFit) {
   run("env FERRY_LANES=1 prlimit --fsize=$((24 << 20))", "tables", "--nodes 18 --ranks-per-node 2");
 }
 
-constexpr char kPatiently[] = "env FERRY_LEASE=1min FERRY_TIMEOUT=1min FERRY_MIRROR_WIDTH=1 FERRY_LANES=2 ";
-
 TEST(AgentsOutlive, APausedMirrorUnderALimitOnData) {
   run(std::string(kPatiently) + "prlimit --data=$((64 << 20))", "pause", "--nodes 8 --ranks-per-node 4");
 }
@@ -116,19 +115,6 @@ TEST(AnAgent, KeepsItsQueuesSmallInANodeWithLittleMemory) {
   run(std::string(kPatiently) + "FERRY_MEMORY=4MiB", "measured-pause", "--nodes 10");
 }
 
-// The job is only shown a control group, in the files of both versions.
-struct InAControlGroup : testing::Test {
-  void SetUp() override {
-    if (std::system("unshare --mount true") != 0) GTEST_SKIP() << "no mount namespace can be made";
-  }
-  static std::string of(std::uint64_t mib) {
-    return fmt::format(
-        "{} unshare --mount sh -c 'mount -t tmpfs none /sys/fs/cgroup && cd /sys/fs/cgroup && mkdir memory && "
-        "echo {} | tee memory.max > memory/memory.limit_in_bytes && exec \"$@\"' -",
-        kPatiently, mib << 20);
-  }
-};
-
 TEST_F(InAControlGroup, ThatIsSmallQueuesAreSmall) { run(of(256), "measured-pause", "--nodes 10"); }
 TEST_F(InAControlGroup, ThatFillsUpQueuesShrink) { run(of(4096), "measured-pause-when-full", "--nodes 10"); }
 TEST_F(InAControlGroup, ABusyNodeCanBeDrained) {
@@ -145,9 +131,6 @@ TEST_F(InAControlGroup, ThatIsFullAPausedMirrorLeavesBuffersForHealthyNodes) {
       "--nodes 6 --ranks-per-node 4");
 }
 TEST_F(InAControlGroup, SmallSegmentsOfManyNodesLeaveTheSlack) { run(of(1024), "small-when-full", "--nodes 8"); }
-TEST_F(InAControlGroup, SegmentsOfManyRanksLeaveRoomForTheirLeastBuffers) {
-  run(of(1024), "crowded", "--nodes 4 --ranks-per-node 12");
-}
 
 constexpr char kCrowded[] = "--nodes 3 --ranks-per-node 8 --survive";
 

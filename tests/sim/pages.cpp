@@ -38,7 +38,7 @@ void discard_pages(std::byte* start, std::size_t bytes) {
     if (std::memcmp(page, kZeros, kPageBytes) != 0) std::memset(page, 0, kPageBytes);
 }
 
-std::uint64_t spare_memory() { return sim::memory_to_spare; }
+std::uint64_t spare_memory(std::uint64_t owed) { return sim::memory_to_spare + owed; }
 std::uint64_t slack_of_memory() { return 0; }
 std::uint64_t installed_memory() { return UINT64_MAX; }
 

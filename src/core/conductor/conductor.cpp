@@ -40,6 +40,7 @@ void Conductor::apply(std::span<const Event> events) {
     if (had_ranks && !view_.node(concerned).original) lingering_[concerned] = now + view_.rules().lease;
     if (event.kind == EventKind::decline && event.status != kOutOfTouch) {
       failover_.on_lack_of_room(event.rank);
+      room_offers_.on_decline(event);
       if (event.incarnation == join_.incarnation) room_offers_.on_own_decline(event.status, now);
     }
     joined_ |= view_.node(self_).incarnation == join_.incarnation;

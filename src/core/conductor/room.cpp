@@ -1,5 +1,7 @@
 #include "core/conductor/room.h"
 
+#include "memory/node/surplus.h"
+
 namespace ferry {
 namespace {
 
@@ -22,10 +24,18 @@ void RoomOffers::on_own_decline(std::int32_t status, Instant now) {
   offer_from_ = now + pause_;
 }
 
+// A node knows only its own surplus. So its neighbours give theirs back, and it offers the room when it sees it.
+void RoomOffers::on_decline(const Event& decline) {
+  if (decline.status != kMachineIsFull || !memory_.entry(decline.author).same_machine) return;
+  memory_.header().repair_lacks_room = true;
+  recall_surplus(memory_);
+}
+
 void RoomOffers::poll(Instant now) {
   if (now < measure_at_) return;
   const bool has_declined = too_large() != kNeverDeclined;
   measure_at_ = now + lease() / (has_declined ? 8 : 2);
+  if (memory_.header().shards_at_risk.get() == 0) memory_.header().repair_lacks_room = false;
   const Room room = heap_.room();
   memory_.header().spare.set(room.spare);
   const bool has_more = now >= offer_from_ && room.least() >= std::max(too_large(), offered_);

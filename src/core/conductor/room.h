@@ -14,6 +14,7 @@ class RoomOffers : ConductorPart {
   RoomOffers(const ConductorPart& part, Heap& heap) : ConductorPart(part), heap_(heap) {}
 
   void on_own_decline(std::int32_t status, Instant now);  // The view has applied it.
+  void on_decline(const Event& decline);                  // Of any node.
   void poll(Instant now);
 
  private:

@@ -3,7 +3,7 @@
 #include <cstdio>
 #include <thread>
 
-#include "lib/node/op_pool.h"
+#include "memory/node/surplus.h"
 #include "memory/pages/pages.h"
 #include "memory/pages/process_limits.h"
 
@@ -16,18 +16,9 @@ constexpr std::uint64_t kNeedsAdmission = 1 << 8;
 
 std::string in_mib(std::uint64_t bytes) { return std::to_string(round_up(bytes, MiB) / MiB) + " MiB"; }
 
-// What the ranks' least bounce buffers need beyond their half of the slack. Only the program's segments leave that
-// free: a pool or a new mirror that was refused would do more harm than the buffers might.
-std::uint64_t room_for_buffers(const NodeMemory& memory, const Segment& segment) {
-  if (segment.backed != kMaxSegmentBytes || memory.shape().nodes == 1) return 0;
-  static const std::uint64_t in_slack = slack_of_memory() / 2;
-  const std::uint64_t needed = memory.header().ranks_on_machine.get() * OpPool::kUngrantedBytes;
-  return needed - std::min(needed, in_slack);
-}
-
 }  // namespace
 
-// Small parts are simply taken, and one round settles it. If any part is large, or any machine crowded, every machine
+// Small parts are simply taken, and one round settles it. If any part is large, every machine
 // first adds up what it would have to hold, so that a segment that cannot fit is refused before it fills the memory.
 Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes) {
   const NodeMemory& memory = attachment_.memory();
@@ -39,16 +30,13 @@ Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes) {
   }
   rounds_.prepare([&] { segment.sizes.own.reserve(rounds_.most_steps()); });
   const std::uint64_t backed = std::min(segment.backed, bytes);
-  std::uint64_t for_buffers = 0;
-  rounds_.prepare([&] { for_buffers = room_for_buffers(memory, segment); });
-  const bool small = for_buffers == 0 && backed <= kSmallPart &&
-                     4 * memory.shape().local_ranks * bytes <= memory.header().allowance.get();
+  const bool small = backed <= kSmallPart && 4 * memory.shape().local_ranks * bytes <= memory.header().allowance.get();
   if (small) rounds_.refuse(reserve(id, segment, shard, bytes, backed));
   rounds_.flags = memory.shape().cramped_by | (small ? 0 : kNeedsAdmission);
   Status status = rounds_.gather_sizes(id, bytes, segment.sizes);
 
   if (status == FERRY_OK && (rounds_.flags & kNeedsAdmission) != 0) {
-    rounds_.prepare([&] { rounds_.refuse(admit(segment, for_buffers)); });
+    rounds_.prepare([&] { rounds_.refuse(admit(segment)); });
     status = rounds_.release_sizes(id);
     if (status == FERRY_OK && !small) rounds_.refuse(reserve(id, segment, shard, bytes, backed));
     // Gathered again, since a rank that has failed meanwhile may have only some of its part.
@@ -71,7 +59,7 @@ Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes) {
   return status;
 }
 
-Status Allocation::admit(const Segment& segment, std::uint64_t for_buffers) const {
+Status Allocation::admit(const Segment& segment) const {
   const NodeMemory& memory = attachment_.memory();
   std::uint64_t on_node = 0, on_machine = 0;
   for (std::uint32_t rank = 0; rank < attachment_.ranks(); ++rank) {
@@ -85,13 +73,15 @@ Status Allocation::admit(const Segment& segment, std::uint64_t for_buffers) cons
     return explain(FERRY_ERR_NO_MEMORY, "this node needs " + in_mib(on_node) +
                                             " for it, mirrors included, and may take only " + in_mib(allowance) +
                                             " more");
-  // What was freed just now may still be on its way back to the kernel.
-  const std::uint64_t needed = on_machine == 0 ? 0 : on_machine + for_buffers;
-  for (std::uint64_t spare = spare_memory(), before = 0; needed > spare; spare = spare_memory()) {
-    if (spare < std::exchange(before, spare) + 8 * MiB)
+  // What was freed just now may still be on its way back to the kernel, and so may the surplus of this machine's nodes.
+  std::optional<std::uint64_t> before;
+  for (std::uint64_t spare; on_machine > (spare = spare_memory()); before = spare) {
+    if (before && spare < *before + 8 * MiB)
       return explain(FERRY_ERR_NO_MEMORY, "this machine needs " + in_mib(on_machine) +
-                                              " for it, mirrors included, and can spare " +
-                                              in_mib(spare - std::min(spare, for_buffers)));
+                                              " for it, mirrors included, and can spare " + in_mib(spare));
+    recall_surplus(memory);
+    attachment_.ring(0);
+    if (on_machine <= spare_with_surplus(memory)) break;
     std::this_thread::sleep_for(200ms);
   }
   return FERRY_OK;

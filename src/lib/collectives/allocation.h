@@ -17,7 +17,7 @@ class Allocation {
   Status reserve(SegmentId id, const Segment& segment, ShardId shard, std::uint64_t bytes, std::uint64_t backed);
 
  private:
-  Status admit(const Segment& segment, std::uint64_t for_buffers) const;
+  Status admit(const Segment& segment) const;
   bool is_first_survivor(const Team& team) const;
   void drop_parts_of_failed(SegmentId id, const Segment& segment);
   void drop(SegmentId id, const Segment& segment, Rank rank);

@@ -41,7 +41,7 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
       Silence::note_answer(shard), has_answered = true;
     slot = take_slot(shard, bytes, use, has_answered);
     if (slot) break;
-    const bool may_ask = oldest == 0 && !has_answered && use == OpUse::ordinary && sleeps >= kSleepsBeforeAsking;
+    const bool may_ask = oldest == 0 && !has_answered && needs_sign_of_life(use) && sleeps >= kSleepsBeforeAsking;
     if (may_ask && ask_for_sign_of_life(shard)) {
       oldest_before = last_serial_;
       continue;

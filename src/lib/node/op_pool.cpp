@@ -1,7 +1,6 @@
 #include "lib/node/op_pool.h"
 
-#include <new>
-
+#include "memory/node/surplus.h"
 #include "memory/pages/pages.h"
 
 namespace ferry {
@@ -10,8 +9,8 @@ namespace {
 static_assert(kMaxPayload == 64 * kPageBytes, "a buffer lies within one word of the bitmap");
 constexpr std::size_t kLendableWords = kHugePageBytes / kMaxPayload;
 constexpr std::uint64_t kAllFree = ~std::uint64_t{0};
-constexpr std::size_t kLeastWords = MiB / kMaxPayload;  // The least pool that works. It needs no grant.
-constexpr std::size_t kRefusalsPerLook = 256, kRefusalsPerStretch = 8;
+constexpr std::size_t kLeastWords = kLeastStaging / kMaxPayload;
+constexpr std::size_t kTakesPerLook = 256;
 
 std::uint64_t page_bits(const OpSlot& slot) { return ~std::uint64_t{0} >> (64 - slot.pages) << slot.first_page % 64; }
 
@@ -24,26 +23,30 @@ std::uint64_t account_of(Id id, OpUse use) {
 
 OpPool::OpPool(const NodeMemory& memory, std::uint32_t local_rank)
     : memory_(memory),
+      local_rank_(local_rank),
       ops_(memory.ops(local_rank)),
       staging_(memory.at(memory.staging(local_rank))),
       lendable_(memory.local_rank(local_rank).first_staging_page),
+      extra_(memory.local_rank(local_rank).extra_buffers),
       free_pages_(kLendableWords + memory.shape().staging_bytes / kMaxPayload, kAllFree),
       whole_weight_(memory.shape().staging_bytes / kMaxPayload * 64),
       free_weight_(whole_weight_),
       least_weight_(round_up(free_weight_, memory.shape().ops_per_rank) / memory.shape().ops_per_rank),
       by_shard_(memory.shape().ops_per_rank),
-      by_node_(memory.shape().ops_per_rank) {
+      by_node_(memory.shape().ops_per_rank),
+      by_mirror_(memory.shape().ops_per_rank) {
   for (std::uint32_t index = memory.shape().ops_per_rank; index-- > 0;) free_ops_.push_back(index);
 }
 
 // Lending from a huge page is cheaper, but only a rank that moves bulk data should pay for one. Pages can be gathered
 // only while none of them is lent.
 void OpPool::consider_huge_page(std::size_t bytes) {
+  huge_ &= extra_.lendable.load(std::memory_order_relaxed) > 0;
   if (huge_ || (staged_ += bytes) < 8 * kHugePageBytes || by_shard_.total() > 0) return;
   staged_ = 0;
-  if (!machine_has_room()) return;
+  if (!may_borrow(memory_, kHugePageBytes)) return;
   huge_ = true;
-  granted_lendable_ = kLendableWords;
+  extra_.lendable = kLendableWords;
   (void)reserve_pages(staging_, kHugePageBytes);
 }
 
@@ -53,32 +56,30 @@ void OpPool::renew_lendable_page() {
   if (!lendable_.forfeited || std::ranges::count(words, kAllFree) != kLendableWords) return;
   discard_pages(staging_, kHugePageBytes);
   lendable_.forfeited = false;
-  huge_ = false;
+  extra_.lendable = 0;
   staged_ = 0;
 }
 
-// All ranks of the machine may ask at once, and each may then take a huge page. As much again stays free.
-bool OpPool::machine_has_room() const try {
-  return spare_memory() > memory_.header().ranks_on_machine.get() * 2 * kHugePageBytes;
-} catch (const std::bad_alloc&) {
-  return false;
+// Whether new ops may go beyond the least buffers.
+bool OpPool::hold_extras() {
+  if (holds_extras_) return extra_.state.load(std::memory_order_relaxed) == ExtraBuffers::in_use;
+  return holds_extras_ = extra_.change(ExtraBuffers::idle, ExtraBuffers::in_use);
 }
 
-// Among healthy nodes room soon comes back. If none does, stuck ops hold it, and may do so until an expulsion.
-void OpPool::consider_stretch() try {
-  if (++refusals_in_need_ % kRefusalsPerStretch != 0) return;
-  if (spare_memory_in_need() > memory_.header().ranks_on_machine.get() * kMaxPayload) ++ungranted_words_;
-} catch (const std::bad_alloc&) {
+void OpPool::let_go_of_extras() {
+  if (ops_in_extras_ > 0 || !std::exchange(holds_extras_, false)) return;
+  if (!extra_.change(ExtraBuffers::in_use, ExtraBuffers::idle)) discard_extra_buffers(memory_, local_rank_);
 }
+
+bool OpPool::is_extra(std::size_t word) const { return word < kLendableWords || word >= kLendableWords + kLeastWords; }
 
 // The word gets its memory at once, so that whoever asks next finds it taken. A get would touch it only much later.
-bool OpPool::grant(std::size_t word) {
-  std::size_t& granted = word < kLendableWords ? granted_lendable_ : granted_others_;
-  const std::size_t index = word < kLendableWords ? word : word - kLendableWords;
-  if (index < granted) return true;
-  if (!machine_has_room()) return false;
-  (void)reserve_pages(staging_ + word * kMaxPayload, kMaxPayload);
-  granted = index + 1;
+bool OpPool::borrow(std::size_t word) {
+  std::atomic<std::uint32_t>& borrowed = word < kLendableWords ? extra_.lendable : extra_.others;
+  const std::size_t index = word < kLendableWords ? word : word - kLendableWords - kLeastWords;
+  if (!is_extra(word) || index < borrowed.load(std::memory_order_relaxed)) return true;
+  if (!may_borrow(memory_, kMaxPayload) || !reserve_pages(staging_ + word * kMaxPayload, kMaxPayload)) return false;
+  borrowed = index + 1;
   return true;
 }
 
@@ -96,17 +97,22 @@ bool OpPool::is_within_share(const OpSlot& slot, const Claim& claim, std::size_t
 }
 
 std::optional<OpSlot> OpPool::take(ShardId shard, std::size_t bytes, OpUse use, bool has_just_answered) {
-  renew_lendable_page();
-  consider_huge_page(bytes);
   OpSlot slot{.pages = bytes <= sizeof(Op::small) ? 0 : std::bit_ceil(std::uint32_t((bytes - 1) / kPageBytes + 1)),
               .shard = shard,
               .node = memory_.entry(owner_of(shard)).home,
+              .mirror = kNoNode,
               .use = use};
   const std::uint64_t node_account = account_of(slot.node, use), shard_account = account_of(shard, use);
   const std::size_t need = weight(slot);
   const Claim claim{by_node_.of(node_account), by_shard_.of(shard_account), has_just_answered};
   if (!is_within_share(slot, claim, whole_weight_, free_weight_)) return std::nullopt;
-  if (slot.pages > 0 && !take_pages(slot, claim)) return std::nullopt;
+  if (slot.pages > 0) {
+    if (use == OpUse::ordinary && !is_unmirrored(shard)) slot.mirror = memory_.entry(owner_of(shard)).mirror;
+    const bool has_pages = take_pages(slot, claim);
+    let_go_of_extras();
+    if (!has_pages) return std::nullopt;
+  }
+  if (slot.mirror != kNoNode) by_mirror_.add(raw(slot.mirror), 1);
   by_node_.add(node_account, need);
   by_shard_.add(shard_account, need);
   slot.index = free_ops_.back();
@@ -115,17 +121,29 @@ std::optional<OpSlot> OpPool::take(ShardId shard, std::size_t bytes, OpUse use, 
   return slot;
 }
 
-std::optional<std::uint32_t> OpPool::find_pages(const OpSlot& slot, const Claim& claim) const {
-  const std::size_t first = lendable_.forfeited ? kLendableWords : 0;
-  std::size_t end = free_pages_.size();
-  if (is_cramped_) {
-    end = std::min(end, (first == 0 ? granted_lendable_ : first) + granted_others_ + ungranted_words_);
-    std::size_t free = 0;
-    for (std::size_t word = first; word < end; ++word) free += std::popcount(free_pages_[word]);
-    if (!is_within_share(slot, claim, std::min(whole_weight_, (end - first) * 64), free)) return std::nullopt;
+// In a cramped pool. A shard that has just answered still waits for its mirror, but only in a write.
+std::size_t OpPool::words_kept_from(const OpSlot& slot, const Claim& claim) const {
+  const bool is_clear = claim.has_just_answered && claim.of_shard == 0 && by_mirror_.of(raw(slot.mirror)) == 0;
+  return is_clear || !needs_sign_of_life(slot.use) ? 0 : weight(slot) == least_weight_ ? 1 : 2;
+}
+
+std::optional<std::uint32_t> OpPool::find_pages(const OpSlot& slot, const Claim& claim, bool has_extras) const {
+  std::size_t lendable = has_extras && !lendable_.forfeited ? kLendableWords : 0;
+  std::size_t end = free_pages_.size() - (claim.of_node > 0);
+  const auto next = [&](std::size_t word) { return word == lendable ? kLendableWords : word; };
+  if (is_cramped_ || !has_extras) {
+    lendable = std::min<std::size_t>(lendable, extra_.lendable);
+    end = kLendableWords + kLeastWords + (has_extras ? extra_.others.load() : 0);
+    std::size_t whole = 0, free = 0;
+    for (std::size_t word = next(0); word < end; word = next(word + 1), whole += 64)
+      free += std::popcount(free_pages_[word]);
+    const std::size_t kept = words_kept_from(slot, claim);
+    const bool is_shared = kept > 0 || !needs_sign_of_life(slot.use);
+    if (is_shared && !is_within_share(slot, claim, std::min(whole_weight_, whole), free)) return std::nullopt;
+    end -= kept;
   }
   const std::uint64_t aligned = kAllFree / (kAllFree >> (64 - slot.pages));  // Every slot.pages-th bit.
-  for (std::size_t word = first; word < end - (claim.of_node > 0); ++word) {
+  for (std::size_t word = next(0); word < end; word = next(word + 1)) {
     std::uint64_t starts = free_pages_[word];  // Bits from which `run` pages are free.
     for (std::uint32_t run = 1; run < slot.pages && starts != 0; run *= 2) starts &= starts >> run;
     starts &= aligned;
@@ -135,26 +153,34 @@ std::optional<std::uint32_t> OpPool::find_pages(const OpSlot& slot, const Claim&
 }
 
 bool OpPool::take_pages(OpSlot& slot, const Claim& claim) {
-  std::optional<std::uint32_t> page = find_pages(slot, claim);
-  if (page && !is_cramped_ && !grant(*page / 64)) {
+  const bool has_extras = hold_extras();
+  if (has_extras) {
+    renew_lendable_page();
+    consider_huge_page(slot.pages * kPageBytes);
+  }
+  if ((is_cramped_ || !has_extras) && ++takes_ % kTakesPerLook == 0 && may_borrow(memory_, kMaxPayload)) {
+    is_cramped_ = false;
+    extra_.change(ExtraBuffers::recalled, ExtraBuffers::in_use);  // Stuck ops have outlasted the need.
+  }
+  std::optional<std::uint32_t> page = find_pages(slot, claim, has_extras);
+  if (page && !borrow(*page / 64)) {
     is_cramped_ = true;
-    ungranted_words_ = kLeastWords;
-    page = find_pages(slot, claim);
+    page = find_pages(slot, claim, has_extras);
   }
-  const bool is_in_need = claim.of_shard == 0 && (claim.has_just_answered || slot.use == OpUse::sealed_get);
-  if (!page) {
-    if (is_cramped_ && is_in_need) consider_stretch();
-    if (is_cramped_ && ++refusals_ % kRefusalsPerLook == 0) is_cramped_ = !machine_has_room();
-    return false;
-  }
-  if (is_in_need) refusals_in_need_ = 0;
+  if (!page) return false;
   slot.first_page = *page;
   free_pages_[*page / 64] &= ~page_bits(slot);
+  ops_in_extras_ += is_extra(*page / 64);
   return true;
 }
 
 void OpPool::give_back(const OpSlot& slot) {
-  if (slot.pages > 0) free_pages_[slot.first_page / 64] |= page_bits(slot);
+  if (slot.pages > 0) {
+    free_pages_[slot.first_page / 64] |= page_bits(slot);
+    ops_in_extras_ -= is_extra(slot.first_page / 64);
+    let_go_of_extras();
+  }
+  if (slot.mirror != kNoNode) by_mirror_.remove(raw(slot.mirror), 1);
   free_ops_.push_back(slot.index);
   free_weight_ += weight(slot);
   by_node_.remove(account_of(slot.node, slot.use), weight(slot));

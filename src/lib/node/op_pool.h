@@ -11,11 +11,9 @@
 //
 // The first buffers lie in a LendablePage. The others alone are enough for the whole pool, so nothing waits for it.
 //
-// Buffers take memory only as they are used, and a pause has every rank use all that it may. So a rank asks the kernel
-// before it uses a word of pages for the first time. If its machine is full, the pool is *cramped*: it ends a few words
-// beyond those that were granted, and the same shares hold within that. One paused mirror can leave those few words
-// stuck. So the pool *stretches* into the machine's slack for a shard that answers, has nothing under way, and finds no
-// room.
+// The least buffers get their memory at the start. All others are borrowed, a word of pages at a time
+// (memory/node/surplus.h). A pool that can borrow no more is *cramped*. One paused node could then leave all its words
+// stuck, so the last two are kept for ops that are unlikely to wait for that node.
 #pragma once
 
 #include <optional>
@@ -26,21 +24,19 @@
 
 namespace ferry {
 
-enum class OpUse : std::uint8_t { ordinary, sealed_get, undo };
+enum class OpUse : std::uint8_t { ordinary, get, sealed_get, undo };
+constexpr bool needs_sign_of_life(OpUse use) { return use == OpUse::ordinary || use == OpUse::get; }
 
 struct OpSlot {
   std::uint32_t index;  // Of its op.
   std::uint32_t first_page, pages;
   ShardId shard;
-  NodeId node;
+  NodeId node, mirror;  // The latter only for a write that has pages, or else kNoNode.
   OpUse use;
 };
 
 class OpPool {
  public:
-  // What it may use without asking the kernel: its first word, and the least pool both in the lendable page and beyond.
-  static constexpr std::size_t kUngrantedBytes = kMaxPayload + 2 * MiB;
-
   OpPool(const NodeMemory& memory, std::uint32_t local_rank);
 
   // An op with room for `bytes`, at most kMaxPayload. Nothing if the caller must wait for some to come back.
@@ -61,30 +57,34 @@ class OpPool {
   };
   std::size_t kept_for_the_idle(const OpSlot& slot, const Claim& claim, std::size_t whole) const;
   bool is_within_share(const OpSlot& slot, const Claim& claim, std::size_t whole, std::size_t free) const;
-  std::optional<std::uint32_t> find_pages(const OpSlot& slot, const Claim& claim) const;  // The first of them.
+  bool is_extra(std::size_t word) const;
+  std::size_t words_kept_from(const OpSlot& slot, const Claim& claim) const;
+  std::optional<std::uint32_t> find_pages(const OpSlot& slot, const Claim& claim, bool has_extras) const;  // The first.
   bool take_pages(OpSlot& slot, const Claim& claim);
-  bool machine_has_room() const;
-  void consider_stretch();
-  bool grant(std::size_t word);
+  bool hold_extras();
+  void let_go_of_extras();
+  bool borrow(std::size_t word);
   void renew_lendable_page();
   void consider_huge_page(std::size_t bytes);
 
   const NodeMemory& memory_;
+  const std::uint32_t local_rank_;
   Op* ops_;
   std::byte* staging_;
   LendablePage& lendable_;
+  ExtraBuffers& extra_;
   // Both hand out what was used last, which is still in the processor's cache and needs no page fault.
   std::vector<std::uint64_t> free_pages_;
   std::vector<std::uint16_t> free_ops_;
   std::size_t whole_weight_, free_weight_, least_weight_;
-  // So many words of the lendable page, and of the rest, were granted. The very first is not worth asking for.
-  std::size_t granted_lendable_ = 1, granted_others_ = 0;
+  std::size_t ops_in_extras_ = 0;
+  bool holds_extras_ = false;  // Outside `take`, only while there are such ops.
   bool is_cramped_ = false;
-  std::size_t ungranted_words_ = 0;                  // That it may use while it is cramped.
-  std::size_t refusals_ = 0, refusals_in_need_ = 0;  // Meanwhile. The latter count only in a row.
+  std::size_t takes_ = 0;  // Meanwhile. Now and then it tries to borrow again.
   std::size_t staged_ = 0;
   bool huge_ = false;
   Counts by_shard_, by_node_;  // Weights, by account_of.
+  Counts by_mirror_;           // Ops.
 };
 
 }  // namespace ferry

@@ -113,7 +113,7 @@ Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run
   PendingOp* pending;
   const auto reserve = [&](bool in_place) {
     const std::size_t room = in_place ? 0 : action.data_offset() + action.bytes;
-    const OpUse use = sealing != 0 ? OpUse::sealed_get : OpUse::ordinary;
+    const OpUse use = sealing != 0 ? OpUse::sealed_get : OpUse::get;
     return in_flight_.reserve(lock, target.shard, room, Timeout::usual(attachment_), pending, use);
   };
   const Place registered = line ? Place{} : place_to_land(piece);

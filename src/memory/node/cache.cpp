@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "memory/node/surplus.h"
 #include "memory/pages/pages.h"
 
 namespace ferry {
@@ -27,17 +28,34 @@ Cache::Cache(const NodeMemory& memory, IsCurrent is_current)
       sets_(reinterpret_cast<Set*>(lines_ + most_sets_ * kWays * kLineBytes)) {}
 
 void Cache::grow() {
-  constexpr std::size_t kSetBytes = kWays * kLineBytes, kStep = kHugePageBytes / kSetBytes;
   const std::uint64_t wanted = std::min(most_sets_, header_.exposed / 8 / kSetBytes);
   std::uint64_t sets = header_.cache_sets;
-  if (sets >= wanted || spare_memory() < 2 * (wanted - sets) * kSetBytes) return;
   // Blocks move to other sets as their number changes. Those left behind are merely not found.
-  while (sets < wanted) {
-    const std::uint64_t more = std::min(kStep - sets % kStep, wanted - sets);
+  while (sets < wanted && may_borrow(memory_, (wanted - sets) * kSetBytes)) {
+    const std::uint64_t more = std::min(kSetsPerPage - sets % kSetsPerPage, wanted - sets);
     if (!header_.cache_sets.compare_exchange_strong(sets, sets + more)) continue;
     if (!map(sets) || !reserve_pages(lines_ + sets * kSetBytes, more * kSetBytes)) return;
     sets += more;
   }
+}
+
+// Each line is emptied as if it were being filled, so no reader takes the zeros for data. One that a rank is filling
+// keeps its memory.
+bool Cache::shrink() {
+  std::uint64_t end = header_.cache_sets;
+  if (end == 0) return false;
+  const std::uint64_t first = (end - 1) / kSetsPerPage * kSetsPerPage;
+  if (!header_.cache_sets.compare_exchange_strong(end, first) || !map(first) || !map(end - 1)) return true;
+  const auto tag = [this](std::uint64_t line) -> Tag& { return sets_[line / kWays].tags[line % kWays]; };
+  for (std::uint64_t from = first * kWays, to = from; from < end * kWays; from = ++to) {
+    while (to < end * kWays && tag(to).lock()) ++to;
+    discard_pages(lines_ + from * kLineBytes, (to - from) * kLineBytes);
+    for (; from < to; ++from) {
+      tag(from).segment = SegmentId{};
+      tag(from).unlock();
+    }
+  }
+  return true;
 }
 
 Cache::Set* Cache::set_of(std::uint64_t hash) const {
@@ -69,7 +87,7 @@ unsigned Cache::frequency(const Set& set, std::uint64_t hash) const {
 void Cache::age() {
   const std::uint64_t misses = header_.cache_clock.fetch_add(1, std::memory_order_relaxed);
   if (misses % kMissesPerAgeing != 0) return;
-  const std::uint64_t set = misses / kMissesPerAgeing % header_.cache_sets;
+  const std::uint64_t set = misses / kMissesPerAgeing % std::max<std::uint64_t>(header_.cache_sets, 1);
   if (!map(set)) return;
   for (auto& counter : sets_[set].counters)
     counter.store(counter.load(std::memory_order_relaxed) / 2, std::memory_order_relaxed);
@@ -104,15 +122,14 @@ void Cache::insert(const CacheKey& key, Bytes data) {
   const int way = victim(set, key);
   if (way < 0) return;
   Tag& tag = set.tags[way];
-  std::uint64_t version = tag.version & ~std::uint64_t{1};
-  if (!tag.version.compare_exchange_strong(version, version + 1)) return;
+  if (!tag.lock()) return;
   tag.segment = key.segment;
   tag.sealing = key.sealing;
   tag.start = key.start;
   tag.rank = key.rank;
   set.hashes[way] = hash_of(key);
   std::memcpy(line(set, way), data.data(), data.size());
-  tag.version.store(version + 2, std::memory_order_release);
+  tag.unlock();
 }
 
 }  // namespace ferry

@@ -26,8 +26,11 @@ class Cache {
 
   Cache(const NodeMemory& memory, IsCurrent is_current);
 
-  // Up to 1/8 of what the node exposes. Ranks that call this together share the work. It never shrinks.
+  // Up to 1/8 of what the node exposes. Ranks that call this together share the work.
   void grow();
+  // Gives a huge page back, unless the cache is empty. Readers and writers may be at work in it.
+  bool shrink();
+  std::uint64_t bytes() const { return header_.cache_sets * kSetBytes; }
 
   // Counts the request and, on a hit, calls copy(const std::byte* line). Unless this returns true, what was copied is
   // garbage.
@@ -56,6 +59,7 @@ class Cache {
 
  private:
   static constexpr int kWays = 8;
+  static constexpr std::size_t kSetBytes = kWays * kLineBytes, kSetsPerPage = kHugePageBytes / kSetBytes;
   static constexpr std::size_t kCountersPerSet = 32 * kWays;
 
   // A rank that dies while it fills a line leaves the version odd, which loses that line and nothing else.
@@ -64,6 +68,8 @@ class Cache {
     std::atomic<SegmentId> segment;
     std::atomic<std::uint64_t> sealing, start, rank;
     CacheKey key() const { return {segment, sealing, start, rank}; }
+    bool lock() { return version.fetch_or(1) % 2 == 0; }
+    void unlock() { version.fetch_add(1, std::memory_order_release); }
   };
   struct alignas(64) Set {
     std::atomic<std::uint64_t> hashes[kWays];  // Only hints.

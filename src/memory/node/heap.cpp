@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/debug/check.h"
+#include "memory/node/surplus.h"
 #include "memory/pages/pages.h"
 
 namespace ferry {
@@ -22,7 +23,10 @@ std::uint64_t unpromised(std::uint64_t spare, std::uint64_t promised) {
 }  // namespace
 
 Heap::Heap(const NodeMemory& memory, std::uint64_t limit)
-    : memory_(memory), free_(raw(memory.heap()), memory.shape().heap_bytes), allowance_(memory.header().allowance) {
+    : memory_(memory),
+      promised_(memory.header().promised),
+      free_(raw(memory.heap()), memory.shape().heap_bytes),
+      allowance_(memory.header().allowance) {
   allowance_.set(limit);
 }
 
@@ -50,7 +54,7 @@ Place Heap::take(std::uint64_t bytes) {
   while (!unswept_.empty() && (!start || (is_cramped && *unswept_.begin() < *start))) {
     if (start) free_.give(*start, bytes);
     lock.unlock();
-    if (!sweep()) std::this_thread::yield();  // Another thread has the last part.
+    if (!sweep_garbage()) std::this_thread::yield();  // Another thread has the last part.
     lock.lock();
     start = free_.take(bytes, alignment_for(bytes));
   }
@@ -73,15 +77,20 @@ bool Heap::reserve(Place place, std::uint64_t bytes, Room& earmarked) {
   const std::uint64_t ours = memory_.shape().local_ranks, all = std::max(ours, memory_.header().ranks_on_machine.get());
   const bool is_unchecked = (unchecked_ += bytes) >= (prepaid > 0 ? kCheckEvery : kCheckEvery * ours / all);
   // What is promised stays free. So a copy that was accepted needs only its own bytes, even if they are the last.
-  const bool fits = !is_unchecked || can_spare(std::max(being_taken, kCheckEvery) + promised_) ||
-                    (prepaid == bytes && spare_memory() >= being_taken);
+  const bool fits = !is_unchecked || can_spare(std::max(being_taken, kCheckEvery) + promised_, bytes) ||
+                    (prepaid == bytes && spare_with_surplus(memory_) >= being_taken);
   const bool is_reserved = fits && reserve_pages_in_parallel(memory_.at(place), bytes);
   being_taken_ -= bytes;
   return is_reserved;
 }
 
-bool Heap::can_spare(std::uint64_t bytes) {
+// Surplus goes back at least as fast as its room is taken.
+bool Heap::can_spare(std::uint64_t bytes, std::uint64_t at_once) {
   if (spare_memory() < bytes) {
+    recall_surplus(memory_);
+    for (std::uint64_t freed = 0; freed < at_once + kCheckEvery && give_back_some(memory_);) freed += kHugePageBytes;
+  }
+  if (spare_with_surplus(memory_) < bytes) {
     const std::lock_guard lock(mutex_);
     if (shelf_.empty()) return false;
     clear_shelf();
@@ -156,7 +165,7 @@ std::uint64_t Heap::clear_scraps() {
 }
 
 bool Heap::earmark(std::uint64_t bytes, Room& earmarked) {
-  const std::uint64_t spare = spare_memory();
+  const std::uint64_t spare = spare_with_surplus(memory_);
   const std::lock_guard lock(mutex_);
   if (bytes > allowance_.get() || bytes > unpromised(spare + shelved_, promised_)) return false;
   if (bytes > unpromised(spare, promised_) && bytes > unpromised(spare + clear_scraps(), promised_)) clear_shelf();
@@ -175,7 +184,7 @@ void Heap::give_back(Room& earmarked) {
   earmarked = {};
 }
 
-Room Heap::room() const { return {allowance_.get(), unpromised(spare_memory() + shelved_, promised_)}; }
+Room Heap::room() const { return {allowance_.get(), unpromised(spare_with_surplus(memory_) + shelved_, promised_)}; }
 
 Place Heap::allocate_metadata(std::uint64_t bytes) { return take(round_up(bytes, kPageBytes)); }
 
@@ -204,7 +213,9 @@ void Heap::add_garbage(const Block& block) {
   has_garbage_ = true;
 }
 
-bool Heap::sweep() {
+bool Heap::sweep() { return sweep_garbage() || give_back_some(memory_) || memory_.shed_some(); }
+
+bool Heap::sweep_garbage() {
   if (!has_garbage_.load(std::memory_order_relaxed)) return false;
   std::unique_lock lock(mutex_);
   if (garbage_.empty()) return false;

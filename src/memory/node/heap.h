@@ -40,7 +40,7 @@ class Heap {
   // Sets room aside, all or none, so that two copies which do not both fit cannot each get a half and fail.
   [[nodiscard]] bool earmark(std::uint64_t bytes, Room& earmarked);
   void give_back(Room& earmarked);
-  Room room() const;  // What nobody has earmarked. It asks the kernel.
+  Room room() const;  // What nobody has earmarked, with the surplus. It asks the kernel.
 
   // The same for the agent's own small tables, which do not count against the limit. Segments may have left no room.
   Place allocate_metadata(std::uint64_t bytes);
@@ -50,7 +50,8 @@ class Heap {
   Place allocate_receiving_page();
   void release_receiving_page(Place place);
 
-  // Giving gigabytes back takes the kernel seconds, so it is done in steps. Returns whether more is left.
+  // Giving gigabytes back takes the kernel seconds, so it is done in steps: of what was freed, and of a recall
+  // (memory/node/surplus.h). Returns whether more is left.
   bool sweep();
 
   // A gate is only ever reused as a gate, and is not cleared, because a paused rank may still look at it.
@@ -65,7 +66,8 @@ class Heap {
   };
 
   Place take(std::uint64_t bytes);  // Whole pages that this process has mapped, or nowhere.
-  bool can_spare(std::uint64_t bytes);
+  bool sweep_garbage();
+  bool can_spare(std::uint64_t bytes, std::uint64_t at_once);
 
   // These four need the mutex.
   void use_allowance(std::uint64_t bytes);
@@ -75,7 +77,7 @@ class Heap {
 
   NodeMemory memory_;
   std::atomic<std::uint64_t> openings_ = 0, unchecked_ = 0, being_taken_ = 0, receiving_ = 0;
-  std::atomic<std::uint64_t> promised_ = 0;  // The sum of `spare` over all that is earmarked.
+  std::atomic<std::uint64_t>& promised_;  // The sum of `spare` over all that is earmarked.
   std::atomic<bool> has_garbage_ = false;
   std::mutex mutex_;  // Guards the rest, and is never held across a system call.
   RangeSet free_;

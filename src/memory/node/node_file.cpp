@@ -1,7 +1,9 @@
 #include "memory/node/node_file.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
+#include "memory/node/surplus.h"
 #include "memory/pages/process_limits.h"
 
 namespace ferry {
@@ -56,7 +58,7 @@ NodeFile::Plan NodeFile::plan(NodeId node, const Layout& layout, const Settings&
   // A local rank's bounce buffers take whole huge pages, and one more that is lent from.
   // The agent copies from them whatever a socket does not take at once, so they must fit its own memory too.
   const std::uint64_t staging_pages = std::min(share, working_memory() / 2) / local_ranks / kHugePageBytes;
-  const std::uint64_t most_staging = staging_pages >= 2 ? (staging_pages - 1) * kHugePageBytes : MiB;
+  const std::uint64_t most_staging = staging_pages >= 2 ? (staging_pages - 1) * kHugePageBytes : kLeastStaging;
   NodeShape shape{.node = node,
                   .ranks = layout.ranks(),
                   .nodes = layout.nodes(),
@@ -85,15 +87,47 @@ NodeFile::NodeFile(NodeId node, const Layout& layout, const Settings& settings)
       memory_(NodeMemory::format(map_fixed_part(window_, plan_.shape), plan_.shape, layout).through(window_)),
       heap_(memory_, plan_.limit) {
   memory_.header().agent_pid = getpid();
+  take_least_memory();
 }
 
-// Half of the slack is for bounce buffers and the kernel. So is half of the rest, which segments may take at any time.
-void NodeFile::share_machine(Instant now) {
-  if (Instant due = share_again_at_; now < due || !share_again_at_.compare_exchange_strong(due, now + 250ms)) return;
+// No rank runs before every node has done this. It may take half of the slack, since nothing works without it.
+void NodeFile::take_least_memory() {
+  const NodeShape& shape = plan_.shape;
+  const std::uint64_t op_bytes = shape.ops_per_rank * sizeof(Op), each = kLeastStaging + op_bytes + sizeof(LoggedWrite);
+  const std::uint64_t for_queues = shape.nodes > 1 ? least_working_memory(shape.local_ranks) : 0;
+  const std::uint64_t needed = shape.local_ranks * each + for_queues, spare = spare_memory(slack_ / 2);
+  if (needed > spare)
+    throw std::runtime_error("this node needs " + std::to_string(round_up(needed, MiB) / MiB) +
+                             " MiB for buffers and queues, and its machine or control group can spare " +
+                             std::to_string(spare / MiB) + " MiB; free some memory, or start fewer ranks there");
+  const auto take = [this](const void* start, std::uint64_t bytes) {
+    or_throw(fallocate(fd(), 0, raw(memory_.place_of(start)), bytes), "cannot take memory for the ranks' buffers");
+  };
+  for (std::uint32_t rank = 0; rank < shape.local_ranks; ++rank) {
+    take(memory_.at(memory_.staging(rank)) + kHugePageBytes, kLeastStaging);
+    take(memory_.ops(rank), op_bytes);
+    take(&memory_.local_rank(rank).logged_write, sizeof(LoggedWrite));
+  }
+}
+
+// The queues get half of what is free, the slack included.
+//
+// A kernel without memory kills the largest process, after the ranks (lib/node/attachment.cpp). So an agent makes
+// itself small when its last rank has gone, and for as long as half of the slack is.
+bool NodeFile::share_machine(Instant now) {
+  const bool is_alone = memory_.header().exits.load(std::memory_order_relaxed) == plan_.shape.local_ranks;
+  const bool was_just_left = is_alone && !is_alone_ && !is_alone_.exchange(true);
+  if (was_just_left) window_.begin_to_shed();
+  if (Instant due = share_again_at_; now < due || !share_again_at_.compare_exchange_strong(due, now + 250ms))
+    return was_just_left;
   std::uint64_t nodes = 0;
   for (std::uint32_t node = 0; node < plan_.shape.nodes; ++node) nodes += memory_.entry(NodeId{node}).same_machine;
-  const std::uint64_t share = (spare_memory() + slack_) / 2 / std::max<std::uint64_t>(nodes, 1);
-  share_of_machine_ = std::max(share, least_working_memory(plan_.shape.local_ranks));
+  const std::uint64_t free = spare_memory(slack_);
+  share_of_machine_ =
+      std::max(free / 2 / std::max<std::uint64_t>(nodes, 1), least_working_memory(plan_.shape.local_ranks));
+  if (free < slack_) recall_surplus(memory_);
+  if (free < slack_ / 2) window_.begin_to_shed();
+  return was_just_left || free < slack_;
 }
 
 }  // namespace ferry

@@ -10,7 +10,8 @@ namespace ferry {
 
 class NodeFile {
  public:
-  // Fits the file into ulimit -f and ulimit -v, or throws and names the limit.
+  // Fits the file into ulimit -f and ulimit -v, and takes what its ranks need to make progress. Or throws, and
+  // names the limit.
   NodeFile(NodeId node, const Layout& layout, const Settings& settings);
 
   int fd() const { return file_.get(); }
@@ -19,7 +20,9 @@ class NodeFile {
   // What the agent's queues must fit into, beside the file: by its ulimits, in proportion to FERRY_MEMORY, and by this
   // node's share of what its machine has free. For any thread.
   std::uint64_t room_for_queues() const { return std::min(plan_.room_for_queues, share_of_machine_.load()); }
-  void share_machine(Instant now);  // Lanes call this while they work. Now and then it asks the kernel.
+  // All threads of the agent call this whenever they are awake. Now and then it asks the kernel, and gives memory back
+  // to a machine that is short. Returns whether it has left the lanes something to sweep.
+  bool share_machine(Instant now);
   std::optional<off_t> offset_of(const std::byte* pointer) const {
     const std::uint64_t offset =
         reinterpret_cast<std::uintptr_t>(pointer) - reinterpret_cast<std::uintptr_t>(window_.base());
@@ -33,6 +36,7 @@ class NodeFile {
     std::uint64_t room_for_queues;
   };
   static Plan plan(NodeId node, const Layout& layout, const Settings& settings);
+  void take_least_memory();
 
   Plan plan_;
   Fd file_;
@@ -40,6 +44,7 @@ class NodeFile {
   NodeMemory memory_;
   Heap heap_;
   const std::uint64_t slack_ = slack_of_memory();
+  std::atomic<bool> is_alone_ = false;
   std::atomic<Instant> share_again_at_{};
   std::atomic<std::uint64_t> share_of_machine_ = UINT64_MAX;
 };

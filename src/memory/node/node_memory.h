@@ -10,6 +10,7 @@
 
 #include "base/job/layout.h"
 #include "base/time/clock.h"
+#include "memory/node/extra_buffers.h"
 #include "memory/node/loan.h"
 #include "memory/node/welcome.h"
 #include "memory/ops/stray_calls.h"
@@ -55,6 +56,7 @@ struct alignas(64) LocalRank {
   SharedRange held_ranges[kHolds];           // The bytes of each of those accesses.
   LoggedWrite logged_write;                  // A rank makes one at a time.
   UnloggedTasks unlogged_tasks;
+  ExtraBuffers extra_buffers;
 
   // After taking a hold, and before checking the gate. So a lane that has closed the gate sees the range, or else the
   // access does not begin.
@@ -154,6 +156,9 @@ struct NodeHeader {
   Counter allowance;         // What FERRY_MEMORY still lets the node take.
   Counter spare;             // What the machine could still give it, when last measured.
   Counter ranks_on_machine;  // Of the nodes that were started with it.
+  // These three stop the borrowing of memory (memory/node/surplus.h).
+  std::atomic<std::uint64_t> promised;  // To copies that the node has accepted, and not yet taken from the machine.
+  std::atomic<bool> is_recalled, repair_lacks_room;
   Counter failovers, shards_at_risk;
   Counter shards_astray, views_with_strays;  // As View::is_astray: how many are, and how many views have had any.
   Counter damaged_log_records;               // Between this node and the event log, either way.
@@ -208,6 +213,7 @@ class NodeMemory {
   void give_back(SegmentId segment) const {
     if (window_) window_->give_back(segment);
   }
+  bool shed_some() const { return window_ && window_->shed_some(); }
 
   template <class T = std::byte>
   T* at(Place place) const {
@@ -228,7 +234,7 @@ class NodeMemory {
   Op* ops(std::uint32_t local_rank) const {
     return at<Op>(Place{regions_.ops}) + std::size_t{local_rank} * shape().ops_per_rank;
   }
-  // Bounce buffers: one LendablePage, and then `staging_bytes` that are never lent, to use while it is forfeited.
+  // Bounce buffers: one LendablePage, and then `staging_bytes` that are never lent. The least ones come first in those.
   Place staging(std::uint32_t local_rank) const {
     return Place{regions_.staging + local_rank * staging_stride(shape())};
   }

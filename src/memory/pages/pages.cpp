@@ -39,15 +39,6 @@ void for_each_limited_group(Visit visit) {
   });
 }
 
-std::uint64_t free_beyond(std::uint64_t (*kept_of)(std::uint64_t total)) {
-  const auto beyond = [&](std::uint64_t free, std::uint64_t total) { return free - std::min(free, kept_of(total)); };
-  const std::uint64_t available = number_in({"/proc/meminfo"}, "MemAvailable:", installed_memory() / KiB) * KiB;
-  std::uint64_t least = beyond(available, installed_memory());
-  for_each_limited_group(
-      [&](std::uint64_t free, std::uint64_t limit) { least = std::min(least, beyond(free, limit)); });
-  return least;
-}
-
 // It allocates nothing, since malloc may need a mapping too.
 void unlock_mappings_around(const std::byte* start, std::size_t bytes) {
   const auto first = reinterpret_cast<std::uintptr_t>(start);
@@ -123,10 +114,14 @@ void discard_pages(std::byte* start, std::size_t bytes) {
 
 std::uint64_t installed_memory() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE); }
 
-std::uint64_t spare_memory() { return free_beyond(slack_of); }
-
-std::uint64_t spare_memory_in_need() {
-  return free_beyond([](std::uint64_t total) { return slack_of(total) / 2; });
+std::uint64_t spare_memory(std::uint64_t owed) {
+  std::uint64_t least = UINT64_MAX;
+  const auto count = [&](std::uint64_t free, std::uint64_t total) {
+    least = std::min(least, free + owed - std::min(free + owed, slack_of(total)));
+  };
+  count(number_in({"/proc/meminfo"}, "MemAvailable:", installed_memory() / KiB) * KiB, installed_memory());
+  for_each_limited_group(count);
+  return least;
 }
 
 std::uint64_t slack_of_memory() {

@@ -16,9 +16,9 @@ void discard_pages(std::byte* start, std::size_t bytes);
 
 // What this process could still take without waking the OOM killer, as the machine and its control group count.
 // After the first call it takes no heap and no lock, so a signal handler may ask.
-std::uint64_t spare_memory();
+// `owed` counts as free.
+std::uint64_t spare_memory(std::uint64_t owed = 0);
 inline bool can_spare(std::size_t bytes) { return bytes <= kHugePageBytes || bytes <= spare_memory(); }
-std::uint64_t spare_memory_in_need();  // With half of the slack. The other half is for the agents' queues.
 std::uint64_t installed_memory();
 // What spare_memory leaves free, of the smallest of those limits.
 std::uint64_t slack_of_memory();

@@ -1,5 +1,7 @@
 #include "memory/pages/window.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <bit>
 #include <cerrno>
@@ -80,6 +82,17 @@ void Window::give_back(SegmentId segment) {
       if (--users_.at(chunk) == 0) idle_.push_back(chunk);
   }
   unmap_idle(kIdleChunks);
+}
+
+bool Window::shed_some() {
+  constexpr std::uint64_t kChunksPerStep = 32;
+  if (shed_from_.load(std::memory_order_relaxed) == UINT64_MAX) return false;
+  const std::lock_guard lock(mutex_);
+  auto chunk = users_.lower_bound(shed_from_);
+  for (std::uint64_t step = 0; step < kChunksPerStep && chunk != users_.end(); ++step, ++chunk)
+    madvise(base() + chunk->first * kHugePageBytes, kHugePageBytes, MADV_DONTNEED);
+  shed_from_ = chunk == users_.end() ? UINT64_MAX : chunk->first;
+  return chunk != users_.end();
 }
 
 bool Window::acquire(Chunks chunks) {

@@ -49,6 +49,11 @@ class Window {
   // No thread may be using the segment's memory any more.
   void give_back(SegmentId segment);
 
+  // Drops this process's page tables, so that the kernel does not count the file as its size. The bytes stay, and cost
+  // a fault when they are next used. It takes many short steps, of which each returns whether more are left.
+  void begin_to_shed() { shed_from_ = 0; }
+  bool shed_some();
+
  private:
   // A program that makes and frees small arrays uses the same few chunks again and again.
   static constexpr std::size_t kIdleChunks = 8;
@@ -94,6 +99,7 @@ class Window {
   // These two change only under the mutex. Invariant: the chunks that they name are mapped.
   std::vector<std::atomic<std::uint64_t>> kept_;                   // A bit for each chunk.
   std::array<std::atomic<std::uint64_t>, kRecentParts> recent_{};  // A cache of `borrowed_`, as words.
+  std::atomic<std::uint64_t> shed_from_ = UINT64_MAX;              // A chunk.
   std::mutex mutex_;
   std::bitset<kSegmentSlots> in_pieces_;
   std::map<std::uint32_t, std::set<Borrowed>> borrowed_;  // By the segment's slot.

@@ -69,8 +69,7 @@ std::string why_mapping_failed() { return "that is not the node's memory"; }
 bool reserve_pages(std::byte*, std::size_t) { return true; }
 bool reserve_pages_in_parallel(std::byte*, std::size_t) { return true; }
 void discard_pages(std::byte* start, std::size_t bytes) { kernel->discard({start, bytes}); }
-std::uint64_t spare_memory() { return UINT64_MAX; }
-std::uint64_t spare_memory_in_need() { return UINT64_MAX; }
+std::uint64_t spare_memory(std::uint64_t) { return UINT64_MAX; }
 std::uint64_t installed_memory() { return UINT64_MAX; }
 std::uint64_t slack_of_memory() { return UINT64_MAX; }
 int add_to_oom_score(int) { return 0; }

@@ -1,0 +1,50 @@
+#include "memory/node/surplus.h"
+
+#include "memory/node/cache.h"
+#include "memory/pages/pages.h"
+
+namespace ferry {
+namespace {
+
+// Writes that wait for a repair hold their buffers until it is over. So the slack stands in for buffers, up to a half.
+std::uint64_t owed(const NodeMemory& memory) {
+  std::uint64_t buffers = 0;
+  for (std::uint32_t rank = 0; rank < memory.shape().local_ranks; ++rank)
+    if (const LocalRank& local = memory.local_rank(rank); !local.exited) buffers += local.extra_buffers.bytes();
+  return Cache(memory, {}).bytes() + (buffers == 0 ? 0 : std::min(buffers, slack_of_memory() / 2));
+}
+
+}  // namespace
+
+// All ranks of the machine may ask at once, and each may then take a huge page. As much again stays free.
+bool may_borrow(const NodeMemory& memory, std::uint64_t bytes) {
+  const NodeHeader& header = memory.header();
+  return !header.is_recalled && !header.repair_lacks_room &&
+         spare_memory() > bytes + header.promised + header.ranks_on_machine.get() * 2 * kHugePageBytes;
+}
+
+std::uint64_t spare_with_surplus(const NodeMemory& memory) { return spare_memory(owed(memory)); }
+
+bool give_back_some(const NodeMemory& memory) {
+  if (!memory.header().is_recalled.load(std::memory_order_relaxed)) return false;
+  for (std::uint32_t rank = 0; rank < memory.shape().local_ranks; ++rank) {
+    ExtraBuffers& extra = memory.local_rank(rank).extra_buffers;
+    if (extra.change(ExtraBuffers::in_use, ExtraBuffers::recalled) || extra.bytes() == 0) continue;
+    if (extra.change(ExtraBuffers::idle, ExtraBuffers::being_discarded)) discard_extra_buffers(memory, rank);
+    if (extra.state == ExtraBuffers::idle || extra.state == ExtraBuffers::in_use) return true;
+  }
+  if (Cache(memory, {}).shrink()) return true;
+  memory.header().is_recalled = false;
+  return false;
+}
+
+void discard_extra_buffers(const NodeMemory& memory, std::uint32_t local_rank) {
+  ExtraBuffers& extra = memory.local_rank(local_rank).extra_buffers;
+  std::byte* const start = memory.at(memory.staging(local_rank));
+  if (extra.lendable.exchange(0) > 0) discard_pages(start, kHugePageBytes);
+  if (const std::size_t others = extra.others.exchange(0))
+    discard_pages(start + kHugePageBytes + kLeastStaging, others * kMaxPayload);
+  extra.state = ExtraBuffers::idle;
+}
+
+}  // namespace ferry

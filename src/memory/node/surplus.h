@@ -1,0 +1,28 @@
+// A machine's memory has one account, and the kernel keeps it.
+//
+//   taken     What progress needs from the start (NodeFile::take_least_memory), and segments and their copies.
+//   surplus   What only saves time: further bounce buffers, the cache, and the heap's shelf.
+//   slack     What neither may take (memory/pages/pages.h). The agents' queues fit themselves into it.
+//
+// Surplus is borrowed only while the machine has plenty. It counts as room, and is recalled when an allocation, a
+// repair or another program needs that room. To add a kind, ask may_borrow before it grows, count it in `owed`, and
+// free it in `give_back_some`.
+#pragma once
+
+#include "memory/node/node_memory.h"
+
+namespace ferry {
+
+// For any process of the node.
+bool may_borrow(const NodeMemory& memory, std::uint64_t bytes);
+// The lanes then give the surplus back, once they are awake.
+inline void recall_surplus(const NodeMemory& memory) { memory.header().is_recalled = true; }
+// What the machine could spare if this node's cache and further buffers were given back.
+std::uint64_t spare_with_surplus(const NodeMemory& memory);
+
+// For the agent. One short step of a recall, if there is one. Returns whether more is left.
+bool give_back_some(const NodeMemory& memory);
+// For whoever has the rank's ExtraBuffers to itself. It leaves them idle.
+void discard_extra_buffers(const NodeMemory& memory, std::uint32_t local_rank);
+
+}  // namespace ferry

@@ -1,0 +1,55 @@
+// The account of a machine's memory (memory/node/surplus.h), on real processes. The scenes are in crowded.cpp.
+#include "launcher/rig.h"
+#include "limits/shown_group.h"
+
+namespace ferry::test {
+namespace {
+
+void play(const std::string& prefix, const std::string& scene, const std::string& options) {
+  Child job(fmt::format("exec {} " FERRY_PROGRAM " run {} -- " CROWDED_PROGRAM " {}", prefix, options, scene));
+  EXPECT_EQ(job.wait(), 0) << job.output();
+  EXPECT_THAT(job.output(), HasSubstr("the scene is over"));
+}
+
+constexpr char kUsually[] = " env -u FERRY_MIRROR_WIDTH -u FERRY_LANES FERRY_LEASE=10min FERRY_EXPEL=1h ";
+
+TEST_F(InAControlGroup, WithoutRoomForTheLeastBuffersAJobIsRefused) {
+  Child job(fmt::format("exec {} " FERRY_PROGRAM " run --nodes 2 --ranks-per-node 32 -- " CONFINED_PROGRAM " refused",
+                        of(128)));
+  EXPECT_LT(job.wait(), 128);
+  EXPECT_THAT(job.output(), HasSubstr("for buffers and queues, and its machine or control group can spare 94 MiB"));
+  EXPECT_THAT(job.output(), Not(HasSubstr("not so")));
+}
+
+TEST_F(InAControlGroup, ThatIsFullManyRanksStayWithinTheSlackInAPause) {
+  play(of(1024) + kUsually + "FERRY_TIMEOUT=1s", "pause", "--nodes 8 --ranks-per-node 12");
+}
+
+TEST_F(InAControlGroup, WithoutSlackAPausedMirrorLeavesBuffersForHealthyNodes) {
+  play(of(1024) + kUsually + "FERRY_TIMEOUT=200ms", "healthy", "--nodes 6 --ranks-per-node 4");
+}
+
+TEST_F(InAControlGroup, TheLeastBuffersOfManyRanksLeaveRoomForRepairs) {
+  play(of(1024) + " env FERRY_MIRROR_WIDTH=16 FERRY_LEASE=4s FERRY_EXPEL=5min", "silence-and-crash",
+       "--nodes 4 --ranks-per-node 24 --survive");
+}
+
+TEST_F(InAControlGroup, SurplusGivesWayToAnAllocation) { play(of(1024), "allocation", "--nodes 2 --ranks-per-node 4"); }
+
+TEST_F(InAControlGroup, SurplusGivesWayToARepair) {
+  play(of(1024) + " env FERRY_MIRROR_WIDTH=16 FERRY_LEASE=2s FERRY_EXPEL=5min", "repair",
+       "--nodes 4 --ranks-per-node 4 --survive");
+}
+
+TEST_F(InAControlGroup, SurplusGivesWayToAnotherProgramUnderLoad) {
+  play(of(1024) + " env FERRY_LEASE=4s", "tides", "--nodes 3 --ranks-per-node 2");
+}
+
+TEST_F(InAControlGroup, ThatIsFullAnAgentMakesItselfSmall) {
+  play(of(1024) + " env FERRY_LEASE=4s", "small-when-full", "--nodes 2");
+}
+
+TEST(AnAgent, WhoseRanksWereKilledMakesItselfSmall) { play(kPatiently, "small-when-alone", "--nodes 3 --survive"); }
+
+}  // namespace
+}  // namespace ferry::test

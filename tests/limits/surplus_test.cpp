@@ -1,0 +1,79 @@
+// A recall of a node's surplus, while ranks are at work in it.
+#include "memory/node/surplus.h"
+
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include "memory/node/cache.h"
+#include "memory/node/node_file.h"
+
+namespace ferry {
+namespace {
+
+constexpr std::uint32_t kNodeOf[] = {0};
+
+class Surplus : public testing::Test {
+ protected:
+  Surplus() { memory.header().exposed = 32 * MiB; }
+
+  std::uint64_t taken() const {
+    struct stat about {};
+    fstat(file.fd(), &about);
+    return about.st_blocks * 512;
+  }
+  void recall() {
+    recall_surplus(memory);
+    while (file.heap().sweep()) continue;
+  }
+  void borrow_buffers() {
+    ASSERT_TRUE(reserve_pages(memory.at(memory.staging(0)), kHugePageBytes));
+    extra.lendable = kHugePageBytes / kMaxPayload;
+  }
+
+  NodeFile file{NodeId{0}, Layout(kNodeOf), {.staging = Size{MiB}, .cache = Size{8 * MiB}, .memory = Size{GiB}}};
+  const NodeMemory& memory = file.memory();
+  ExtraBuffers& extra = memory.local_rank(0).extra_buffers;
+  Cache cache{memory, [](SegmentId, std::uint64_t) { return false; }};
+};
+
+TEST_F(Surplus, GoesBackToTheMachine) {
+  const std::uint64_t before = taken();
+  borrow_buffers();
+  cache.grow();
+  EXPECT_GE(taken(), before + 6 * MiB);
+  recall();
+  EXPECT_LT(taken(), before + 64 * KiB);
+  EXPECT_EQ(cache.bytes() + extra.bytes(), 0u);
+}
+
+TEST_F(Surplus, LeavesBuffersThatAreInUseToTheirRank) {
+  borrow_buffers();
+  extra.state = ExtraBuffers::in_use;
+  *memory.at(memory.staging(0)) = std::byte{7};
+  recall();
+  EXPECT_EQ(*memory.at(memory.staging(0)), std::byte{7});
+  EXPECT_EQ(extra.state, ExtraBuffers::recalled);
+}
+
+TEST_F(Surplus, IsNotBorrowedWhileARepairLacksRoom) {
+  memory.header().repair_lacks_room = true;
+  cache.grow();
+  EXPECT_EQ(cache.bytes(), 0u);
+}
+
+TEST_F(Surplus, NoReaderTakesADiscardedLineForData) {
+  const std::vector<std::byte> line(Cache::kLineBytes, std::byte{7});
+  const CacheKey key{SegmentId{1}, 1, 0, 0};
+  const auto fill = [&] {
+    cache.grow();
+    for (int misses = 0; misses < 4; ++misses) ASSERT_FALSE(cache.read(key, [](const std::byte*) {}));
+    cache.insert(key, line);
+    ASSERT_TRUE(cache.read(key, [](const std::byte*) {}));
+  };
+  fill();
+  EXPECT_FALSE(cache.read(key, [&](const std::byte*) { recall(); }));
+  fill();  // It begins with misses, in the set that held the line.
+}
+
+}  // namespace
+}  // namespace ferry
