@@ -278,7 +278,7 @@ void fill_bounce_buffers() {
   };
   pretend_group_uses(1000 * MiB);
   for (const int node : {1, 2}) kill(agents[node], SIGSTOP);
-  const std::size_t before = node_memory();
+  const std::size_t before = node_memory() - MiB;  // Without the least buffers, which were taken at the start.
   put_until_stuck();
   const std::size_t when_full = node_memory();
   ferry_status of_healthy = FERRY_ERR_UNREACHABLE;

@@ -69,7 +69,8 @@ class TrueUse {
   std::jthread thread_;
 };
 
-// All write to each other while node 0 stands still. Neither the nodes' files nor the agents' queues may outgrow the slack.
+// All write to each other while node 0 stands still. Neither the nodes' files nor the agents' queues may outgrow the
+// slack.
 void pause_among_many_ranks() {
   const std::vector<char> data(MiB / 8);
   ferry_segment segment;
@@ -148,9 +149,9 @@ void silence_and_crash_among_many_ranks() {
 }
 
 // Every rank borrows a huge page of bounce buffers, and every node a cache.
-ferry_segment borrow_surplus(std::size_t bytes) {
+void borrow_surplus(std::size_t bytes) {
   ferry_segment segment;
-  OK(ferry_alloc(bytes, nullptr, &segment));
+  OK(ferry_alloc(bytes, &kUnmirrored, &segment));
   const std::vector<char> data(MiB / 4);
   for (int i = 0; i < 80; ++i) {
     OK(ferry_put({segment, (me + ranks / 2) % ranks, 0}, data.data(), data.size(), nullptr));
@@ -158,31 +159,32 @@ ferry_segment borrow_surplus(std::size_t bytes) {
   }
   OK(ferry_seal(segment));
   OK(ferry_unseal(segment));
-  return segment;
 }
 
 std::size_t others_that_leave(std::size_t spare, const std::vector<pid_t>& agents) {
   return 928 * MiB - spare - memory_of(agents);
 }
 
-// Two nodes have borrowed 16 MiB each, and 24 MiB are spare. Neither's surplus alone makes room for 48 MiB.
+// Two nodes have borrowed 16 MiB each, and 8 MiB are spare. Neither's surplus alone makes room for 32 MiB.
 void allocate_in_place_of_surplus() {
   const std::vector<pid_t> agents = find_agents(2);
   borrow_surplus(16 * MiB);
   std::optional<TrueUse> use;
-  if (me == 0) use.emplace(agents, others_that_leave(24 * MiB, agents));
+  if (me == 0) use.emplace(agents, others_that_leave(8 * MiB, agents));
   OK(ferry_barrier());
   ferry_segment segment;
   REQUIRE(ferry_alloc(me == 0 ? 64 * MiB : 0, &kUnmirrored, &segment) == FERRY_ERR_NO_MEMORY);
   OK(ferry_alloc(me == 0 ? 32 * MiB : 0, &kUnmirrored, &segment));
 }
 
-// Four nodes have borrowed 12 MiB each, and 40 MiB are spare. The silent node's copies take 64 MiB.
+// Four nodes have borrowed about 20 MiB each, and 8 MiB are spare. A copy of 72 MiB fits only if three give theirs back.
 void repair_in_place_of_surplus() {
   const std::vector<pid_t> agents = find_agents(4);
-  const ferry_segment segment = borrow_surplus(8 * MiB);
+  ferry_segment segment;
+  OK(ferry_alloc(me == ranks - 1 ? 72 * MiB : sizeof me, nullptr, &segment));
+  borrow_surplus(3 * MiB);
   if (me != 0) return;
-  const TrueUse use(agents, others_that_leave(60 * MiB, agents));
+  const TrueUse use(agents, others_that_leave(8 * MiB, agents));
   outlive_silence_and_crash(segment, agents);
 }
 
@@ -224,7 +226,8 @@ void work_through_tides() {
   if (me != 0) return;
   const std::size_t before = memory_of(agents);
   pretend_group_uses(1000 * MiB);
-  REQUIRE(comes_true([&] { return memory_of(agents) <= before - (3 * 8 + 6 * 2) * MiB; }));
+  const std::size_t surplus = (3 * 8 + 6 * 2) * MiB, for_tables = MiB;
+  REQUIRE(comes_true([&] { return memory_of(agents) <= before - surplus + for_tables; }));
 }
 
 // The kernel chooses its victim by this size. An agent's code and heap are about 6 MiB.

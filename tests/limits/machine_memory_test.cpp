@@ -38,7 +38,7 @@ TEST_F(InAControlGroup, SurplusGivesWayToAnAllocation) { play(of(1024), "allocat
 
 TEST_F(InAControlGroup, SurplusGivesWayToARepair) {
   play(of(1024) + " env FERRY_MIRROR_WIDTH=16 FERRY_LEASE=2s FERRY_EXPEL=5min", "repair",
-       "--nodes 4 --ranks-per-node 4 --survive");
+       "--nodes 4 --ranks-per-node 8 --survive");
 }
 
 TEST_F(InAControlGroup, SurplusGivesWayToAnotherProgramUnderLoad) {

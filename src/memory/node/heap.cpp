@@ -78,7 +78,7 @@ bool Heap::reserve(Place place, std::uint64_t bytes, Room& earmarked) {
   const bool is_unchecked = (unchecked_ += bytes) >= (prepaid > 0 ? kCheckEvery : kCheckEvery * ours / all);
   // What is promised stays free. So a copy that was accepted needs only its own bytes, even if they are the last.
   const bool fits = !is_unchecked || can_spare(std::max(being_taken, kCheckEvery) + promised_, bytes) ||
-                    (prepaid == bytes && spare_with_surplus(memory_) >= being_taken);
+                    (prepaid == bytes && spare_for_copies(memory_) >= being_taken);
   const bool is_reserved = fits && reserve_pages_in_parallel(memory_.at(place), bytes);
   being_taken_ -= bytes;
   return is_reserved;
@@ -165,7 +165,7 @@ std::uint64_t Heap::clear_scraps() {
 }
 
 bool Heap::earmark(std::uint64_t bytes, Room& earmarked) {
-  const std::uint64_t spare = spare_with_surplus(memory_);
+  const std::uint64_t spare = spare_for_copies(memory_);
   const std::lock_guard lock(mutex_);
   if (bytes > allowance_.get() || bytes > unpromised(spare + shelved_, promised_)) return false;
   if (bytes > unpromised(spare, promised_) && bytes > unpromised(spare + clear_scraps(), promised_)) clear_shelf();
@@ -184,7 +184,7 @@ void Heap::give_back(Room& earmarked) {
   earmarked = {};
 }
 
-Room Heap::room() const { return {allowance_.get(), unpromised(spare_with_surplus(memory_) + shelved_, promised_)}; }
+Room Heap::room() const { return {allowance_.get(), unpromised(spare_for_copies(memory_) + shelved_, promised_)}; }
 
 Place Heap::allocate_metadata(std::uint64_t bytes) { return take(round_up(bytes, kPageBytes)); }
 

@@ -6,12 +6,12 @@
 namespace ferry {
 namespace {
 
-// Writes that wait for a repair hold their buffers until it is over. So the slack stands in for buffers, up to a half.
-std::uint64_t owed(const NodeMemory& memory) {
-  std::uint64_t buffers = 0;
+// Buffers cannot always go back: writes that wait for a repair hold theirs until it is over. So the slack stands in for
+// them, up to a half.
+std::uint64_t spare_without(const NodeMemory& memory, std::uint64_t buffers) {
   for (std::uint32_t rank = 0; rank < memory.shape().local_ranks; ++rank)
     if (const LocalRank& local = memory.local_rank(rank); !local.exited) buffers += local.extra_buffers.bytes();
-  return Cache(memory, {}).bytes() + (buffers == 0 ? 0 : std::min(buffers, slack_of_memory() / 2));
+  return spare_memory(Cache(memory, {}).bytes() + std::min(buffers, slack_of_memory() / 2));
 }
 
 }  // namespace
@@ -23,7 +23,11 @@ bool may_borrow(const NodeMemory& memory, std::uint64_t bytes) {
          spare_memory() > bytes + header.promised + header.ranks_on_machine.get() * 2 * kHugePageBytes;
 }
 
-std::uint64_t spare_with_surplus(const NodeMemory& memory) { return spare_memory(owed(memory)); }
+std::uint64_t spare_with_surplus(const NodeMemory& memory) { return spare_without(memory, 0); }
+
+std::uint64_t spare_for_copies(const NodeMemory& memory) {
+  return spare_without(memory, memory.header().ranks_on_machine.get() * kLeastStaging);
+}
 
 bool give_back_some(const NodeMemory& memory) {
   if (!memory.header().is_recalled.load(std::memory_order_relaxed)) return false;

@@ -5,8 +5,8 @@
 //   slack     What neither may take (memory/pages/pages.h). The agents' queues fit themselves into it.
 //
 // Surplus is borrowed only while the machine has plenty. It counts as room, and is recalled when an allocation, a
-// repair or another program needs that room. To add a kind, ask may_borrow before it grows, count it in `owed`, and
-// free it in `give_back_some`.
+// repair or another program needs that room. To add a kind, ask may_borrow before it grows, count it in
+// `spare_without`, and free it in `give_back_some`.
 #pragma once
 
 #include "memory/node/node_memory.h"
@@ -19,6 +19,8 @@ bool may_borrow(const NodeMemory& memory, std::uint64_t bytes);
 inline void recall_surplus(const NodeMemory& memory) { memory.header().is_recalled = true; }
 // What the machine could spare if this node's cache and further buffers were given back.
 std::uint64_t spare_with_surplus(const NodeMemory& memory);
+// The same, and without the least buffers too. A repair that is refused can lose data, and a full machine only a rank.
+std::uint64_t spare_for_copies(const NodeMemory& memory);
 
 // For the agent. One short step of a recall, if there is one. Returns whether more is left.
 bool give_back_some(const NodeMemory& memory);
