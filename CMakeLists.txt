@@ -24,6 +24,9 @@ if(FERRY_SANITIZE)
   # ThreadSanitizer ignores the fences of lock-free reads, and GCC says so at each one.
   add_compile_options("$<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-tsan>")
 endif()
+if(FERRY_SANITIZE MATCHES thread)
+  include(cmake/thread_sanitizer.cmake)
+endif()
 
 include(GNUInstallDirs)
 find_package(Threads REQUIRED)
@@ -59,7 +62,6 @@ endif()
 option(FERRY_TESTS "Build the tests, which need GoogleTest and all optional packages" ${has_all_packages})
 
 add_subdirectory(src)
-add_subdirectory(apps)
 
 # The Fortran module is built if there is a compiler for it, which may have been installed since the last time.
 include(CheckLanguage)
@@ -71,6 +73,8 @@ if(CMAKE_Fortran_COMPILER)
   enable_language(Fortran)
 endif()
 add_subdirectory(bindings)
+add_subdirectory(apps)
+add_subdirectory(bench/peers)
 add_subdirectory(examples)
 include(cmake/install.cmake)
 include(cmake/packages.cmake)
