@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "core/view/lane_count.h"
+#include "memory/node/node_file.h"
 #include "memory/pages/control_groups.h"
 #include "net/strangers.h"
 
@@ -84,6 +85,9 @@ void secure_limits(const Plan& plan) {
     require_threads(group.number("pids.max", kUnlimited), group.number("pids.current", 0),
                     fmt::format("{}{}/pids.max", group.mount, group.name));
   });
+
+  // Each agent checks its own need too, but all do so at once.
+  NodeFile::require_least_memory(plan.nodes, plan.ranks_per_node, plan.all_nodes() > 1);
 
   // A node's memory takes a few mappings, since neighbours are joined. The rest is for the program's libraries, heap
   // and stacks.

@@ -13,12 +13,17 @@ void play(const std::string& prefix, const std::string& scene, const std::string
 
 constexpr char kUsually[] = " env -u FERRY_MIRROR_WIDTH -u FERRY_LANES FERRY_LEASE=10min FERRY_EXPEL=1h ";
 
+// Each of the nodes alone would fit.
 TEST_F(InAControlGroup, WithoutRoomForTheLeastBuffersAJobIsRefused) {
-  Child job(fmt::format("exec {} " FERRY_PROGRAM " run --nodes 2 --ranks-per-node 32 -- " CONFINED_PROGRAM " refused",
-                        of(128)));
-  EXPECT_LT(job.wait(), 128);
-  EXPECT_THAT(job.output(), HasSubstr("for buffers and queues, and its machine or control group can spare 94 MiB"));
-  EXPECT_THAT(job.output(), Not(HasSubstr("not so")));
+  Child job(fmt::format("exec {} " FERRY_PROGRAM " run --nodes 4 --ranks-per-node 8 -- true", of(128)));
+  EXPECT_EQ(job.wait(), 1);
+  EXPECT_THAT(job.output(), HasSubstr("for buffers and queues, and their machine or control group can spare 94 MiB"));
+}
+
+TEST_F(InAControlGroup, WithoutRoomForTheLeastBuffersARankWithoutALauncherIsRefused) {
+  Child rank(fmt::format("exec {} " CONFINED_PROGRAM " refused", of(33)));
+  EXPECT_EQ(rank.wait(), 0);
+  EXPECT_THAT(rank.output(), HasSubstr("can spare 0 MiB"));
 }
 
 TEST_F(InAControlGroup, ThatIsFullManyRanksStayWithinTheSlackInAPause) {

@@ -9,6 +9,8 @@
 namespace ferry {
 namespace {
 
+constexpr std::uint32_t kOpsPerRank = 1024;
+
 // The agent may come to map the whole file, and needs room beside it for its threads, logs and queues.
 std::uint64_t address_space_for_file() {
   const std::uint64_t limit = limit_on(kAddressSpace);
@@ -63,7 +65,7 @@ NodeFile::Plan NodeFile::plan(NodeId node, const Layout& layout, const Settings&
                   .ranks = layout.ranks(),
                   .nodes = layout.nodes(),
                   .local_ranks = local_ranks,
-                  .ops_per_rank = 1024,
+                  .ops_per_rank = kOpsPerRank,
                   .staging_bytes = round_up(std::min(raw(settings.staging), most_staging), kMaxPayload),
                   .buffer_bytes = round_down(std::min<std::uint64_t>(512 * MiB, share / local_ranks), kHugePageBytes),
                   .cache_bytes = std::min({raw(settings.cache), wanted / 8, share})};
@@ -90,22 +92,28 @@ NodeFile::NodeFile(NodeId node, const Layout& layout, const Settings& settings)
   take_least_memory();
 }
 
-// No rank runs before every node has done this. It may take half of the slack, since nothing works without it.
+// It may take half of the slack, since nothing works without it.
+void NodeFile::require_least_memory(std::uint32_t nodes, std::uint32_t ranks_each, bool has_peers) {
+  const std::uint64_t buffers = ranks_each * (kLeastStaging + kOpsPerRank * sizeof(Op) + sizeof(LoggedWrite));
+  const std::uint64_t needed = nodes * (buffers + (has_peers ? least_working_memory(ranks_each) : 0));
+  if (const std::uint64_t spare = spare_memory(slack_of_memory() / 2); needed > spare)
+    throw std::runtime_error(std::to_string(nodes * ranks_each) + " ranks need " +
+                             std::to_string(round_up(needed, MiB) / MiB) +
+                             " MiB for buffers and queues, and their machine or control group can spare " +
+                             std::to_string(spare / MiB) + " MiB; free some memory, or start fewer ranks there");
+}
+
+// No rank runs before every node has done this.
 void NodeFile::take_least_memory() {
   const NodeShape& shape = plan_.shape;
-  const std::uint64_t op_bytes = shape.ops_per_rank * sizeof(Op), each = kLeastStaging + op_bytes + sizeof(LoggedWrite);
-  const std::uint64_t for_queues = shape.nodes > 1 ? least_working_memory(shape.local_ranks) : 0;
-  const std::uint64_t needed = shape.local_ranks * each + for_queues, spare = spare_memory(slack_ / 2);
-  if (needed > spare)
-    throw std::runtime_error("this node needs " + std::to_string(round_up(needed, MiB) / MiB) +
-                             " MiB for buffers and queues, and its machine or control group can spare " +
-                             std::to_string(spare / MiB) + " MiB; free some memory, or start fewer ranks there");
+  require_least_memory(1, shape.local_ranks, shape.nodes > 1);
   const auto take = [this](const void* start, std::uint64_t bytes) {
-    or_throw(fallocate(fd(), 0, raw(memory_.place_of(start)), bytes), "cannot take memory for the ranks' buffers");
+    or_throw(TEMP_FAILURE_RETRY(fallocate(fd(), 0, raw(memory_.place_of(start)), bytes)),
+             "cannot take memory for the ranks' buffers");
   };
   for (std::uint32_t rank = 0; rank < shape.local_ranks; ++rank) {
     take(memory_.at(memory_.staging(rank)) + kHugePageBytes, kLeastStaging);
-    take(memory_.ops(rank), op_bytes);
+    take(memory_.ops(rank), kOpsPerRank * sizeof(Op));
     take(&memory_.local_rank(rank).logged_write, sizeof(LoggedWrite));
   }
 }

@@ -13,6 +13,8 @@ class NodeFile {
   // Fits the file into ulimit -f and ulimit -v, and takes what its ranks need to make progress. Or throws, and
   // names the limit.
   NodeFile(NodeId node, const Layout& layout, const Settings& settings);
+  // Throws unless this machine has what so many nodes need to make progress.
+  static void require_least_memory(std::uint32_t nodes, std::uint32_t ranks_each, bool has_peers);
 
   int fd() const { return file_.get(); }
   const NodeMemory& memory() const { return memory_; }
