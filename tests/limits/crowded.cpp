@@ -177,7 +177,8 @@ void allocate_in_place_of_surplus() {
   OK(ferry_alloc(me == 0 ? 32 * MiB : 0, &kUnmirrored, &segment));
 }
 
-// Four nodes have borrowed about 20 MiB each, and 8 MiB are spare. A copy of 72 MiB fits only if three give theirs back.
+// Four nodes have borrowed about 20 MiB each, and 8 MiB are spare. A copy of 72 MiB fits only if three give theirs
+// back.
 void repair_in_place_of_surplus() {
   const std::vector<pid_t> agents = find_agents(4);
   ferry_segment segment;

@@ -25,7 +25,8 @@ inline int me, ranks;
 // The memory that the node's file really takes. Nothing if the process has ended.
 inline std::size_t node_memory(const std::string& process = "self") {
   std::error_code error;
-  for (std::filesystem::directory_iterator link("/proc/" + process + "/fd", error), end; link != end; link.increment(error)) {
+  for (std::filesystem::directory_iterator link("/proc/" + process + "/fd", error), end; link != end;
+       link.increment(error)) {
     struct stat about {};
     if (read_symlink(*link, error) == "/memfd:ferry (deleted)" && stat(link->path().c_str(), &about) == 0)
       return about.st_blocks * 512;
@@ -50,8 +51,7 @@ inline std::size_t kib_in_status(pid_t process, const std::string& field) {
 
 // The test has made these files up.
 inline void pretend_group_uses(std::size_t bytes) {
-  for (const char* file : {"memory.current", "memory/memory.usage_in_bytes"})
-  {
+  for (const char* file : {"memory.current", "memory/memory.usage_in_bytes"}) {
     const std::string path = std::string("/sys/fs/cgroup/") + file;
     REQUIRE(std::ofstream(path + ".new") << bytes);
     std::filesystem::rename(path + ".new", path);  // So that nobody finds it empty.
