@@ -7,7 +7,7 @@ beyond the limit was not refused, and the kernel killed the agent.
 
 **Fix.** It begins at the second colon.
 
-**Test.** `InAControlGroup.WithColonsInItsNameTheLimitIsSeen`.
+**Test.** `ControlGroupFiles.AreFoundWithColonsInTheirName`.
 
 **Cost.** None.
 

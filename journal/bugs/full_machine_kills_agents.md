@@ -1,4 +1,4 @@
-# Open: a machine that stays out of memory can have its agents killed
+# A machine that stayed out of memory had its agents killed before smaller processes
 
 **How it showed.** By the figures that the kernel chooses its victim by. Two nodes hold some memory, and their ranks are killed,
 [as the kernel would begin](kernel_kills_agent_first.md). Each agent then still counts as 70 MiB, and an unrelated process as 2. So if something else
@@ -6,7 +6,14 @@ goes on filling their machines, the agents are next. If both go before a repair 
 
 **Cause.** The segments of a dead rank stay, by design, so its end frees none of them. The agent has them mapped, and has the `oom_score_adj` of any process.
 
-**Fix.** None was tried. Only a process with `CAP_SYS_RESOURCE` may lower its score, and jobs seldom have that. Whoever has it can start the job
-with an `oom_score_adj` of -999: ranks add 1000 to theirs, and agents keep it.
+**Fix.** The agent [drops its page tables](../memory-account.md#the-agent-as-a-victim) when its last rank has gone, and while half of the slack is.
+It then counts as 6 MiB, however large its segments are.
 
-**Test.** [`open.full_machine_kills_agents`](../../tests/open/full_machine_kills_agents.sh), which is expected to fail. It shows the choice, and not the kill.
+**What no fix can reach.** A kernel that stays out of memory kills until it has some, and spares only a process whose `oom_score_adj` is -1000. Lowering that takes
+`CAP_SYS_RESOURCE`. So the agent still goes before smaller processes, and with its whole control group if that is killed as one. A program that takes the last half of the slack
+between two looks can also meet the agent while it is large. Each is a crash of that node, and only two at once lose data.
+Whoever has the privilege can start the job with -999: ranks add 1000 to theirs, and agents keep it.
+
+**Test.** `AnAgent.WhoseRanksWereKilledMakesItselfSmall` and `InAControlGroup.ThatIsFullAnAgentMakesItselfSmall`, in `limits`. They show the size, and not the kill.
+
+**Cost.** A fault for each page that the agent serves next.

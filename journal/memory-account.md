@@ -1,0 +1,61 @@
+# One account for a machine's memory
+
+## The problem
+
+Memory was promised when it was first touched, and six claims took room from each other: the slack and its two halves, the room that segments
+left for bounce buffers, the buffers' grants and their stretch, the agents' queues, the cache, and the copies' earmarks. Each had its own rule, and
+none ever gave anything back. We knew from a chain of bugs in which each fix made the next:
+[buffers overfilled a machine](bugs/bounce_buffers_overfill_machine.md), [room for them refused repairs](bugs/silent_node_keeps_room_from_repairs.md),
+[too few blocked healthy nodes](bugs/cramped_buffers_block_healthy_nodes.md), and [the least ones still overfilled](bugs/crowded_machine_overfills.md).
+
+## The rule
+
+`memory/node/surplus.h` has it. The kernel's figure is the only account.
+
+| | What | When it is taken | When it goes back |
+|---|---|---|---|
+| Taken | 1 MiB of bounce buffers, the ops and the undo record of each rank: 1.5 MiB. Segments and copies | Before the node joins, or the job is refused | When freed |
+| Surplus | Further buffers, the cache | While `may_borrow` says so | On a recall |
+| Slack | A thirty-second and 64 MiB | The agents' queues fit themselves into it | |
+
+A recall is one flag. An allocation raises it, and so do a copy that is being filled, a decline by any node of the same machine, and an agent that
+finds the slack touched. The lanes then free a step at a time. Surplus counts in the room that a node announces.
+
+The agent discards a rank's idle buffers itself, since a rank that computes would never look. That costs the rank two atomic operations on its own cache
+line for each burst of large ops. The cache's lines are emptied under the version that readers check anyway.
+
+## What we tried
+
+All figures are from made-up control groups of 1 GiB with 96 ranks. No real group was filled.
+
+| Option | Result |
+|---|---|
+| Take all that a rank could use unasked, 2.25 MiB | [Starved repairs](bugs/crowded_machine_overfills.md), when it was tried before. The lendable page can be forfeited, which doubled the need. The least buffers now lie beyond it |
+| Each rank takes its own in `ferry_init` | A test caught it: rank 0 was running, and had filled the group, before rank 2 had joined. The agent takes it, with `fallocate`, which maps and clears nothing |
+| Take 1.5 MiB, and count it as used | **Starved the repair again** (the commit "Take the least bounce buffers at the start"). 528 MiB of segments stood at 817 MiB, and the silent node's 132 MiB did not fit below 928. We had guessed that it would, by 12 MiB |
+| The same, and copies may take the half of the slack that was meant for buffers | Chosen. The schedule loses nothing, and peaks at 940 MiB, against 776 before |
+| Touch the agents' queues at the start too | Not built. Their least is 240 MiB for those ranks, so that schedule could not even allocate. Touched private memory also makes the agent the kernel's first victim: 44 MiB against 6 for 16 ranks. They are checked at the start, and not taken |
+| Hold their room as ballast in the node's file | Not built. The agent cannot tell when `malloc` touches a new page, so it would free the ballast when the machine is full, to whoever fills it |
+| Recall the shelf of old copies too | Not built. A copy that comes back from the shelf needs no room. Once freed it would have to find it again, on a machine that is full |
+| A recall that stands until the rank's ops are done | One stuck op kept the rank cramped for a whole pause, though the room had come back. The rank now cancels it once it may borrow again |
+
+In a pause on a full machine, files and queues together grew by 33 to 43 MiB in three runs, against 147 in one run before. The slack is 96.
+
+**The price.** Memory that is taken early is kept from repairs. The slack makes up for it entirely where each rank has about 100 MiB of the machine. With 96
+ranks in 1 GiB, repairs have 96 MiB less than before, and the `Room` line of `ferry status` says so. For 4,096 ranks on 125 GiB, 6 GiB are taken at the start, and
+segments gain the 7 GiB that they used to leave for buffers. Their start needs 17 GiB free.
+
+## Few buffers, and a paused node
+
+The stretch into the slack is gone. Instead a cramped pool keeps its last two words for ops that are unlikely to wait for the paused node: gets from a shard that has
+just answered, and writes to one whose mirror has no write of this rank under way. Two paused nodes can still fill those.
+
+## The agent as a victim
+
+The kernel counts mapped pages of the node's file as the agent's size. So the agent drops its page tables when its last rank has gone, and four times a second while half
+of the slack is. With 64 MiB of segments it went from 70 MiB to 6.1. Of that, 5.5 MiB is code, which a kernel without memory has dropped by then.
+A healthy job never pays for it. Dropping them always would cost a fault for each page that the agent serves.
+
+## What is still outside
+
+The lanes' receive buffers and whatever `malloc` keeps are part of the queues. They are bounded by what was free when they grew, and are not recalled.
