@@ -41,7 +41,7 @@ All figures are from made-up control groups of 1 GiB with 96 ranks. No real grou
 
 In a pause on a full machine, files and queues together grew by 33 to 43 MiB in three runs, against 147 in one run before. The slack is 96.
 
-**The price.** Memory that is taken early is kept from repairs. The slack makes up for it entirely where each rank has about 100 MiB of the machine. With 96
+**The price.** Memory that is taken early is kept from repairs. The slack makes up for two thirds of it where each rank has 64 MiB of the machine. With 96
 ranks in 1 GiB, repairs have 96 MiB less than before, and the `Room` line of `ferry status` says so. For 4,096 ranks on 125 GiB, 6 GiB are taken at the start, and
 segments gain the 7 GiB that they used to leave for buffers. Their start needs 17 GiB free.
 
