@@ -1,11 +1,15 @@
 #include "memory/node/node_file.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
+#include "memory/node/surplus.h"
 #include "memory/pages/process_limits.h"
 
 namespace ferry {
 namespace {
+
+constexpr std::uint32_t kOpsPerRank = 1024;
 
 // The agent may come to map the whole file, and needs room beside it for its threads, logs and queues.
 std::uint64_t address_space_for_file() {
@@ -56,12 +60,12 @@ NodeFile::Plan NodeFile::plan(NodeId node, const Layout& layout, const Settings&
   // A local rank's bounce buffers take whole huge pages, and one more that is lent from.
   // The agent copies from them whatever a socket does not take at once, so they must fit its own memory too.
   const std::uint64_t staging_pages = std::min(share, working_memory() / 2) / local_ranks / kHugePageBytes;
-  const std::uint64_t most_staging = staging_pages >= 2 ? (staging_pages - 1) * kHugePageBytes : MiB;
+  const std::uint64_t most_staging = staging_pages >= 2 ? (staging_pages - 1) * kHugePageBytes : kLeastStaging;
   NodeShape shape{.node = node,
                   .ranks = layout.ranks(),
                   .nodes = layout.nodes(),
                   .local_ranks = local_ranks,
-                  .ops_per_rank = 1024,
+                  .ops_per_rank = kOpsPerRank,
                   .staging_bytes = round_up(std::min(raw(settings.staging), most_staging), kMaxPayload),
                   .buffer_bytes = round_down(std::min<std::uint64_t>(512 * MiB, share / local_ranks), kHugePageBytes),
                   .cache_bytes = std::min({raw(settings.cache), wanted / 8, share})};
@@ -85,15 +89,53 @@ NodeFile::NodeFile(NodeId node, const Layout& layout, const Settings& settings)
       memory_(NodeMemory::format(map_fixed_part(window_, plan_.shape), plan_.shape, layout).through(window_)),
       heap_(memory_, plan_.limit) {
   memory_.header().agent_pid = getpid();
+  take_least_memory();
 }
 
-// Half of the slack is for bounce buffers and the kernel. So is half of the rest, which segments may take at any time.
-void NodeFile::share_machine(Instant now) {
-  if (Instant due = share_again_at_; now < due || !share_again_at_.compare_exchange_strong(due, now + 250ms)) return;
+// It may take half of the slack, since nothing works without it.
+void NodeFile::require_least_memory(std::uint32_t nodes, std::uint32_t ranks_each, bool has_peers) {
+  const std::uint64_t buffers = ranks_each * (kLeastStaging + kOpsPerRank * sizeof(Op) + sizeof(LoggedWrite));
+  const std::uint64_t needed = nodes * (buffers + (has_peers ? least_working_memory(ranks_each) : 0));
+  if (const std::uint64_t spare = spare_memory(slack_of_memory() / 2); needed > spare)
+    throw std::runtime_error(std::to_string(nodes * ranks_each) + " ranks need " +
+                             std::to_string(round_up(needed, MiB) / MiB) +
+                             " MiB for buffers and queues, and their machine or control group can spare " +
+                             std::to_string(spare / MiB) + " MiB; free some memory, or start fewer ranks there");
+}
+
+// No rank runs before every node has done this.
+void NodeFile::take_least_memory() {
+  const NodeShape& shape = plan_.shape;
+  require_least_memory(1, shape.local_ranks, shape.nodes > 1);
+  const auto take = [this](const void* start, std::uint64_t bytes) {
+    or_throw(TEMP_FAILURE_RETRY(fallocate(fd(), 0, raw(memory_.place_of(start)), bytes)),
+             "cannot take memory for the ranks' buffers");
+  };
+  for (std::uint32_t rank = 0; rank < shape.local_ranks; ++rank) {
+    take(memory_.at(memory_.staging(rank)) + kHugePageBytes, kLeastStaging);
+    take(memory_.ops(rank), kOpsPerRank * sizeof(Op));
+    take(&memory_.local_rank(rank).logged_write, sizeof(LoggedWrite));
+  }
+}
+
+// The queues get half of what is free, the slack included.
+//
+// A kernel without memory kills the largest process, after the ranks (lib/node/attachment.cpp). So an agent makes
+// itself small when its last rank has gone, and for as long as half of the slack is.
+bool NodeFile::share_machine(Instant now) {
+  const bool is_alone = memory_.header().exits.load(std::memory_order_relaxed) == plan_.shape.local_ranks;
+  const bool was_just_left = is_alone && !is_alone_ && !is_alone_.exchange(true);
+  if (was_just_left) window_.begin_to_shed();
+  if (Instant due = share_again_at_; now < due || !share_again_at_.compare_exchange_strong(due, now + 250ms))
+    return was_just_left;
   std::uint64_t nodes = 0;
   for (std::uint32_t node = 0; node < plan_.shape.nodes; ++node) nodes += memory_.entry(NodeId{node}).same_machine;
-  const std::uint64_t share = (spare_memory() + slack_) / 2 / std::max<std::uint64_t>(nodes, 1);
-  share_of_machine_ = std::max(share, least_working_memory(plan_.shape.local_ranks));
+  const std::uint64_t free = spare_memory(slack_);
+  share_of_machine_ =
+      std::max(free / 2 / std::max<std::uint64_t>(nodes, 1), least_working_memory(plan_.shape.local_ranks));
+  if (free < slack_) recall_surplus(memory_);
+  if (free < slack_ / 2) window_.begin_to_shed();
+  return was_just_left || free < slack_;
 }
 
 }  // namespace ferry
