@@ -23,6 +23,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [errors-in-tasks](errors-in-tasks.md) | A pool's sums are right, or its end says that they are not |
 | [cold-memory](cold-memory.md) | Allocating with all cores, when the host must first find the pages |
 | [little-memory](little-memory.md) | Going home without a second copy, and finding room for mirrors |
+| [memory-account](memory-account.md) | One account for a machine's memory |
 | [last-copies](last-copies.md) | Keeping a copy that may be the last, a death in an access, moves without the store, and fair turns |
 | [dormant-copies](dormant-copies.md) | Why a get waits for a paused node on full nodes, how its copy catches up, and room for unequal parts |
 | [handover](handover.md) | Moves that never stop for the view store: serving until the event is seen, and news from agent to agent |
@@ -88,6 +89,8 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [mixed-loads](mixed-loads.md) | Loads that mix everything on the same words, a bound on a lane's turn, and a stricter audit of losses |
 | [independent-check](independent-check.md) | Recorded histories under faults, checked against each promise |
 | [rig](rig.md) | One rig for machines on one machine, the figures of `6bee394d` on it, and the collapse |
+| [ci-time](ci-time.md) | One pool of tests for all flavours |
+| [linters](linters.md) | Which files are linted, and with which checks |
 | [call-times](call-times.md) | The table of calls and the comparison's rows at `6bee394d`, and how the floor became a roofline |
 | [reviews](reviews.md) | What separate reviews of the code and the tests found |
 | [bugs](bugs/README.md) | One page for each bug since `fb4f3ef`, mended or open |

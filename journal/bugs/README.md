@@ -9,12 +9,9 @@ These are the [known issues](../../docs/known-issues.md).
 
 - [An atomic makes a store outlive its rank](atomic_keeps_dead_ranks_store.md)
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
-- [The least bounce buffers of many ranks overfill a small machine](crowded_machine_overfills.md)
 - [A dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
 - [Etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [A child in a new PID namespace crashes if it forks](fork_in_new_pid_namespace_crashes.md)
-- [With almost no memory left, one paused mirror holds up transfers to healthy nodes](full_machine_blocks_healthy_nodes.md)
-- [A machine that stays out of memory can have its agents killed](full_machine_kills_agents.md)
 - [A get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
 - [Gets wait if a rank fails while one node of two is paused](gets_wait_after_failure_in_pause.md)
 - [If both holders lose power, the job waits for an operator](last_holders_lose_power.md)
@@ -71,6 +68,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [libarmci ended the job at a negative stride](armci_negative_stride.md)
 - [An atomic under an access gave its new value for the old](atomic_under_access_gives_new_value.md)
 - [An outage of all links ended the README's loop](bad_links_end_pool_loop.md)
+- [A Python block that only read raised `BoundsError` if another thread was freeing its segment](block_ends_during_free.md)
 - [A Python block missed a store made in place, behind a flag](block_misses_store_in_place.md)
 - [Bounce buffers in use were counted twice](bounce_buffers_counted_twice.md)
 - [Bounce buffers overfilled a machine that segments had filled](bounce_buffers_overfill_machine.md)
@@ -86,10 +84,14 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An error in a comparison took one rank out of `fill_tiles` alone](comparison_error_leaves_ranks_behind.md)
 - [`a[0] += 1` went ahead in a compiled operator or subscript](compiled_iadd_in_an_operator.md)
 - [`a[0] += 1` lost updates in compiled code (K21)](compiled_iadd_loses_updates.md)
+- [An exact sum under a Python block with a conflict left its range with no warning](conflict_hides_inexact_sum.md)
+- [`Conflict` took the place of Ctrl-C, an exit or a loss](conflict_hides_worse_error.md)
+- [The limits of control groups were missed, or their cached files counted as used](control_groups_were_misread.md)
 - [A chunk of equal bytes passed for zeros](copy_takes_chunk_for_zeros.md)
 - [On a full machine, one paused mirror held up transfers to healthy nodes](cramped_buffers_block_healthy_nodes.md)
 - [The crash of the machine that kept the log ended the job (K3)](crash_of_machine_with_log.md)
 - [Machines that crashed in turn ended the job with its log](crashes_in_turn_cost_etcd.md)
+- [The least bounce buffers of many ranks overfilled a small machine](crowded_machine_overfills.md)
 - [One cut between two machines lost fenced data](cut_machine_loses_data.md)
 - [A short cut after the job's end made one launcher give 1](cut_machine_misses_last_words.md)
 - [A link to a disk that was away passed for a folder without a save](dangling_link_passes_for_no_save.md)
@@ -148,11 +150,14 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A pause stopped a Fortran pool](fortran_task_stops_in_pause.md)
 - [A Fortran put of transposed components moved another component](fortran_transposed_components.md)
 - [The transpose of a polymorphic argument's only component had the wrong elements](fortran_transposed_polymorphic.md)
+- [A free or a phase hid another rank's write from a Python block](free_or_phase_hides_conflict.md)
 - [A write access to a freed segment kept a node from being drained](freed_access_blocks_drain.md)
 - [A freed part stayed for ever](freed_part_stays_for_ever.md)
 - [With /dev/shm full, one crash ended the job](full_dev_shm_ends_members.md)
 - [A full etcd expelled healthy nodes](full_etcd_expels_healthy_nodes.md)
 - [A full link got healthy nodes expelled](full_link_expels_healthy_nodes.md)
+- [With almost no memory left, one paused mirror held up transfers to healthy nodes](full_machine_blocks_healthy_nodes.md)
+- [A machine that stayed out of memory had its agents killed before smaller processes](full_machine_kills_agents.md)
 - [A machine that was full for a moment left writes with one copy](full_machine_unprotects_at_once.md)
 - [A get passed an unconfirmed write to other bytes of its word](get_passes_write_to_its_word.md)
 - [A get from an odd offset tore a word that was being stored](get_tears_stored_word.md)
@@ -194,6 +199,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Killed job leaves etcd in memory](killed_job_leaves_etcd_in_memory.md)
 - [A job that was killed while it saved could leave no room for any later save](killed_save_fills_disk.md)
 - [At the limit on threads, one crash or one warning ended every launcher](lack_of_threads_ends_launchers.md)
+- [Pages of 64 KiB aborted the agent](large_pages_abort_agent.md)
 - [A large ulimit -s ended the agents](large_stack_limit_ends_both_holders.md)
 - [The last of three machines gave itself up](last_machine_gives_itself_up.md)
 - [A launcher gave 0 for a job in which nothing was alive](last_nodes_die_exit_0.md)
@@ -261,6 +267,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Nobody took over from one of two machines](no_failover_for_a_machine.md)
 - [A rank without heap left a collective alone (K19)](no_heap_between_rounds.md)
 - [A table of sizes, or a repair's gate, ended agents](no_room_for_tables_or_gates.md)
+- [Unsigned memory refused Python's integers](numpy2_refuses_int_for_unsigned.md)
 - [`np.add.at(np.asarray(a), ...)` changed nothing, and raised nothing (K24)](numpy_add_at.md)
 - [`np.add.at(np.asarray(a[...]), ...)` raised nothing](numpy_add_at_on_a_read.md)
 - [`np.add.at` on a kept `np.asarray(a)` was reported late](numpy_add_at_on_kept_copy.md)
@@ -348,6 +355,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Assigning to a view's shape garbled its transfers](python_view_shape_assigned.md)
 - [A rank died in a failing sync, and a power cut left no save](rank_dies_in_failed_sync.md)
 - [A rank joined another user's agent](rank_joins_strangers_agent.md)
+- [Ranks agreed on a number by how NumPy prints it](ranks_agree_on_printed_number.md)
 - [A read access showed the next segment's bytes](read_access_shows_next_segment.md)
 - [An open read access turned to zeros after a pause](read_access_turns_to_zeros.md)
 - [The README's example printed nothing if node 0 died](readme_example_prints_nothing.md)
@@ -459,6 +467,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [NumPy called a view unequal while its node was paused](unreadable_view_is_called_unequal.md)
 - [A save whose last sync had failed replaced the earlier one](unsynced_manifest_replaces_save.md)
 - [A stride that is not used failed a pool](unused_stride_fails_pool.md)
+- [A remote view could not be compared with a sparse matrix](view_compares_by_ufunc.md)
 - [A speed test that measured nothing kept a mended node idle](void_test_keeps_node_shed.md)
 - [A wait for another thread's access could be followed by a whole timeout](wait_for_access_adds_timeout.md)
 - [A wait for buffers did not time out](wait_for_room_never_ends.md)
