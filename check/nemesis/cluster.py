@@ -148,11 +148,20 @@ class Cluster(ExitStack):
     def agent(self, node: int) -> Process | None:
         """The node's present agent, if it runs."""
         if (entry := self._entry(node)) and entry["agent"] > 0:
-            if entry["agent"] not in self._agents:
-                self._agents[entry["agent"]] = Process(entry["agent"])
-            if self._agents[entry["agent"]].alive():
-                return self._agents[entry["agent"]]
+            identity = (node, entry["agent"], entry["port"])  # Process ids are used again within a minute.
+            if identity not in self._agents:
+                self._agents[identity] = Process(entry["agent"])
+            if self._agents[identity].alive():
+                return self._agents[identity]
         return None
+
+    def pid_files(self) -> dict[str, str]:
+        """What the launchers say of their processes."""
+        files = {}
+        for path in self.directory.glob("pids-*"):
+            with suppress(FileNotFoundError):
+                files[path.name] = path.read_text()
+        return files
 
     def launcher(self, machine: int) -> Process:
         return Process(self.launchers[machine].pid)

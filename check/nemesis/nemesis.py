@@ -72,7 +72,8 @@ class Nemesis:
     def give_up(self, what: str):
         progress = {rank: self.cluster.progress(rank) for rank in self.survivors}
         gone = [rank for rank in self.survivors if not self.cluster.ranks[rank].alive()]
-        self.log(note="stuck", **{"for": what + (f", and ranks {gone} have exited" if gone else "")}, progress=progress)
+        what += f", and ranks {gone} have exited" if gone else ""
+        self.log(note="stuck", **{"for": what}, progress=progress, pid_files=self.cluster.pid_files())
         raise Stuck
 
     def await_rounds(self, what: str, also=lambda progress: True) -> None:
