@@ -56,6 +56,20 @@ The kernel counts mapped pages of the node's file as the agent's size. So the ag
 of the slack is. With 64 MiB of segments it went from 70 MiB to 6.1. Of that, 5.5 MiB is code, which a kernel without memory has dropped by then.
 A healthy job never pays for it. Dropping them always would cost a fault for each page that the agent serves.
 
+## What it costs
+
+On a busy machine of 32 cores, old and new in turn. The new side has other changes of the same day too.
+
+| | Before | After |
+|---|---|---|
+| Halcyon on 4 × 8, 262,144 tasks, whole run | 3.81, 2.91, 2.80, 2.50 s | 3.34, 2.88, 2.82, 3.59 s |
+| Its processor time | 59, 51, 52, 50 s | 52, 50, 52, 51 s |
+| A trivial job on 64 × 16, start to end | 0.78, 0.83, 0.84 s | 1.09, 1.02, 1.02 s |
+| Halcyon's processor time for each op, once the slack is touched | 58, 61 µs | 88, 80 µs, as the cache has gone |
+| The same beyond half of the slack, where page tables are dropped too | 64 µs | 84, 85 µs |
+
+So dropping page tables is lost in the noise, with huge pages. Small pages were not measured. On a full machine both versions stall once for about 0.5 s, and we have not looked why.
+
 ## What is still outside
 
 The lanes' receive buffers and whatever `malloc` keeps are part of the queues. They are bounded by what was free when they grew, and are not recalled.
