@@ -27,7 +27,7 @@ constexpr char kFileName[] = "ferry-contacts", kPurpose[] = "a key for observers
 struct Question {
   Nonce nonce;
   Endpoint to;
-  enum class Kind : std::uint32_t { look, order, stay } kind;
+  enum class Kind : std::uint32_t { look, order, stay, note } kind;
   DrainOrder order;
 };
 
@@ -60,7 +60,7 @@ struct Caller {
 };
 
 // Waits for nobody who has not signed. Returns whether the caller may stay.
-bool answer(const Caller& caller, const Contact& self) try {
+bool answer(const Caller& caller, const Contact& self, const Respondent::Listener& listener) try {
   const int socket = caller.socket.get();
   SignedQuestion asked;
   if (recv(socket, &asked, sizeof asked, 0) != sizeof asked) return false;
@@ -70,6 +70,12 @@ bool answer(const Caller& caller, const Contact& self) try {
       !secret.verify(bytes_of(question), asked.signature))
     return false;
   if (question.kind == Kind::stay) return true;
+  if (question.kind == Kind::note) {
+    std::array<std::byte, 256> note;
+    listener.on_note(Bytes(note).first(std::max<ssize_t>(recv(socket, note.data(), note.size(), 0), 0)));
+    return false;
+  }
+  if (question.kind == Kind::order) listener.on_order(question.order);
   const timeval patience{.tv_sec = 1};
   fcntl(socket, F_SETFL, 0);
   setsockopt(socket, SOL_SOCKET, SO_SNDTIMEO, &patience, sizeof patience);
@@ -123,6 +129,15 @@ bool is_complete(const Snapshot& job) {
   return !job.nodes.empty();
 }
 
+bool ask_once_greeted(int socket, const Contact& contact, Kind kind, Bytes note) {
+  SignedQuestion asked{{.to = contact.endpoint, .kind = kind}};
+  if (recv(socket, &asked.question.nonce, sizeof(Nonce), MSG_PEEK) != sizeof(Nonce)) return false;
+  recv(socket, &asked.question.nonce, sizeof(Nonce), 0);  // With unread bytes, closing would reset the call.
+  asked.signature = secret_of(contact, kind).sign(bytes_of(asked.question));
+  const std::string whole = transcript(asked, {reinterpret_cast<const char*>(note.data()), note.size()});
+  return send(socket, whole.data(), whole.size(), MSG_NOSIGNAL) == std::ssize(whole);
+}
+
 }  // namespace
 
 std::string order_key_from(const Secret& secret) { return secret.derive("a key for orders"); }
@@ -140,6 +155,11 @@ void Respondent::introduce(std::uint32_t first_node, Endpoint endpoint) {
   if (write(file_.get(), line.data(), line.size()) < 0) spdlog::debug("observers will not see node {}", first_node);
 }
 
+void Respondent::pass_on_to(Listener listener) {
+  const std::lock_guard lock(mutex_);
+  passes_on_to_ = std::move(listener);
+}
+
 void Respondent::run(std::stop_token stop) {
   const std::stop_callback wake(stop, [this] { shutdown(listener_.get(), SHUT_RDWR); });
   std::list<Caller> callers;  // Who have yet to ask, oldest first.
@@ -155,7 +175,7 @@ void Respondent::run(std::stop_token stop) {
     for (auto next = callers.begin(); next != callers.end(); ++ready) {
       const auto caller = next++;
       if (ready->revents == 0) continue;
-      if (answer(*caller, contact_))
+      if (const std::lock_guard lock(mutex_); answer(*caller, contact_, passes_on_to_))
         staying.splice(staying.end(), callers, caller);
       else
         callers.erase(caller);
@@ -166,11 +186,10 @@ void Respondent::run(std::stop_token stop) {
   }
 }
 
-bool ask_to_stay(int socket, const Contact& contact) {
-  SignedQuestion asked{{.to = contact.endpoint, .kind = Kind::stay}};
-  if (recv(socket, &asked.question.nonce, sizeof(Nonce), MSG_PEEK) != sizeof(Nonce)) return false;
-  asked.signature = secret_of(contact, Kind::stay).sign(bytes_of(asked.question));
-  return send(socket, &asked, sizeof asked, MSG_NOSIGNAL) == sizeof asked;
+bool ask_to_stay(int socket, const Contact& contact) { return ask_once_greeted(socket, contact, Kind::stay, {}); }
+
+bool tell(int socket, const Contact& contact, Bytes note) {
+  return ask_once_greeted(socket, contact, Kind::note, note);
 }
 
 // A later line is of a machine that has rejoined.

@@ -4,6 +4,8 @@
 //   launcher: a nonce    observer: a signed question, with any order    launcher: a signed snapshot, and the end
 #pragma once
 
+#include <functional>
+#include <mutex>
 #include <thread>
 
 #include "agent/config.h"
@@ -33,6 +35,11 @@ class Respondent {
   const Contact& contact() const { return contact_; }
   // Tells observers on this machine of a launcher, through a file that only this user can reach.
   void introduce(std::uint32_t first_node, Endpoint endpoint);
+  struct Listener {  // It is called from that thread.
+    std::function<void(Bytes)> on_note = [](Bytes) {};
+    std::function<void(const DrainOrder&)> on_order = [](const DrainOrder&) {};
+  };
+  void pass_on_to(Listener listener);
 
  private:
   void run(std::stop_token stop);
@@ -40,11 +47,15 @@ class Respondent {
   const Fd listener_, file_;
   const Contact contact_;
   const std::size_t most_callers_;  // Who have proved nothing. Each launcher may be making two calls.
+  std::mutex mutex_;
+  Listener passes_on_to_;
   std::jthread thread_;
 };
 
 // Has a launcher keep an idle call for as long as it lives. Returns false until its greeting has come.
 bool ask_to_stay(int socket, const Contact& contact);
+// Hands a launcher a note that fits in a small packet. Returns false until its greeting has come.
+bool tell(int socket, const Contact& contact, Bytes note);
 
 Contacts contacts_known_to(pid_t launcher);  // None if that process is no launcher of a job on several machines.
 

@@ -21,6 +21,10 @@ enum class Bug {
   stale_bytes_kept,
   move_without_draining,
   alone_without_lease,
+  trust_after_absence,
+  trust_shorter_log,
+  put_back_without_majority,
+  go_on_with_other_history,
   reuse_lent_buffer,
   write_into_lent_page
 };
