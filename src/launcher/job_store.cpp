@@ -52,6 +52,13 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<b
     respondent_.emplace(port_after_agents(own_ ? 2 : 0), raw(plan.first_node()), plan.machines, secret);
   if (plan.etcd)
     run_.notes[contact_key(run_, plan.machine)] = nlohmann::json(respondent_->contact().for_looking()).dump();
+  if (plan.etcd || may_use_folder_) {
+    recall_.emplace(plan, respondent_->contact(), Secret(secret_, "notes of " + plan.job + run_.prefix));
+    respondent_->pass_on_to({.on_note = std::bind_front(&RecallLink::on_note, &*recall_),
+                             .on_order = [this](const inspect::DrainOrder& order) {
+                               if (order.what == order.give_up) recall_->give_up(NodeId{order.node});
+                             }});
+  }
   // Any machine of a job that keeps its own log may come to serve it to the others.
   Endpoint listen = own_ ? port_after_agents(3) : Endpoint{kLoopback, 0};
   if (own_ && !etcd_ && own_->is_kept_here()) listen = own_->embedded();
@@ -60,6 +67,7 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<b
     log_ = backing.get();
     return backing;
   });
+  if (recall_) recall_thread_ = std::jthread(std::bind_front(&RecallLink::run, &*recall_));
   if (!plan.rejoin) take_place();
 }
 
@@ -76,24 +84,25 @@ Endpoint JobStore::port_after_agents(std::uint32_t index) const {
 
 std::unique_ptr<MovableLog> JobStore::make_backing(EventLog::Listener server) {
   const auto on_events = [this, pass_on = server.on_events](std::span<const Event> events) {
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     news_.events.insert(news_.events.end(), events.begin(), events.end());
     received_ += events.size();
-    is_alone_ = false;
     digest_ = extended(digest_, events);
     if (may_use_folder_) history_.insert(history_.end(), events.begin(), events.end());
     wakeup_.signal();
-    pass_on(events);
+    lock.unlock();
+    recall_ ? recall_->on_events(events) : pass_on(events);
   };
   const auto on_confirmed = [this, pass_on = server.on_confirmed](Instant asked) {
     unanswered_ = 0;
-    pass_on(asked);
+    if (!recall_ || recall_->has_passed_all_on()) pass_on(asked);
   };
   const auto on_removed = [this] {
     const std::lock_guard lock(mutex_);
     news_.removed = true;
     wakeup_.signal();
   };
+  if (recall_) recall_->listen({server.on_events, [=, this] { has_forked_ = true, on_removed(); }});
   const auto first_store = [&](EventLog::Listener listener) {
     if (own_ && (own_->was_keeper() || own_->has_missed_move())) return open_folder(false, listener);
     if (!etcd_) return own_ && !own_->is_kept_here() ? connect_to_keeper(listener) : keep(listener);
@@ -103,7 +112,8 @@ std::unique_ptr<MovableLog> JobStore::make_backing(EventLog::Listener server) {
                           .confirm_spacing = std::min(plan_.settings.lease / 8, kWidestConfirmSpacing),
                           .on_removed = on_removed,
                           .may_go_back = !own_,
-                          .comes_late = plan_.rejoin},
+                          .comes_late = plan_.rejoin,
+                          .trust = own_ ? Trust{} : recall_->trust()},
                          listener);
   };
   return std::make_unique<MovableLog>(EventLog::Listener{on_events, on_confirmed}, first_store, moves());
@@ -179,17 +189,13 @@ void JobStore::tend_tethers(const View& view) {
   std::map<std::uint32_t, Endpoint> wanted;
   for (const Keeper& keeper : own_ ? own_->keepers(roster_) : std::vector<Keeper>())
     if (keeper.machine != plan_.machine) wanted[keeper.machine] = roster_.endpoint(keeper.machine);
-  bool is_alone = true;
   for (std::uint32_t step = 1; step < plan_.machines; ++step) {
     const std::uint32_t machine = (plan_.machine + step) % plan_.machines;
     if (!roster_.is_live(machine, view)) continue;
     wanted[machine] = roster_.endpoint(machine);
-    is_alone = false;
     break;
   }
   tethers_.tend(wanted, respondent_->contact());
-  const std::lock_guard lock(mutex_);
-  is_alone_ = is_alone && news_.events.empty();
 }
 
 bool JobStore::is_tethered_to_others(const View& view) const {
@@ -236,6 +242,7 @@ void JobStore::go_on_in(const LogFactory& next) {
 
 std::unique_ptr<EventLog> JobStore::connect_to_keeper(EventLog::Listener listener) {
   is_in_folder_ = false;
+  if (recall_) recall_->trust().may_act(false);  // The keeper answers for the folder.
   return connect_to_log(keeper_, Secret(secret_, plan_.job), std::move(listener), received_);
 }
 
@@ -246,14 +253,15 @@ std::unique_ptr<EventLog> JobStore::open_folder(bool is_keeper, EventLog::Listen
   if (!past_.empty() && MovableLog::is_move(past_.back(), 0)) options.past = past_;
   if (offer_.epoch > 0) options.sure_at = offered_at_;
   if (!is_keeper) options.look_every = std::max<Duration>(options.look_every, kLookPerMachine * plan_.machines);
+  options.look_every = std::min(options.look_every, plan_.settings.lease / 4);  // A longer rest is an absence.
   options.history = history_;
-  options.shared_up_to = shared_up_to_;
-  options.is_alone = [this] { return is_alone_.load(); };
+  options.trust = recall_->trust();
   options.is_keeper_there = [this] { return is_keeper_there_.load(); };
   options.on_end = [this](FolderLogOptions::End end) {
     const std::lock_guard lock(mutex_);
     has_folder_failed_ = end == FolderLogOptions::End::failing;
-    (end == FolderLogOptions::End::removed ? news_.removed : news_.has_left_folder) = true;
+    if (end == FolderLogOptions::End::forked) has_forked_ = true;
+    (end == FolderLogOptions::End::removed || has_forked_ ? news_.removed : news_.has_left_folder) = true;
     wakeup_.signal();
   };
   return make_folder_log(std::move(options), std::move(listener));
@@ -305,8 +313,9 @@ void JobStore::on_end() {
 
 void JobStore::close(const View& view, bool has_job_ended) {
   if (!has_place_) return;
-  // If the folder no longer has this machine's history, others may be going on with theirs.
-  if (own_) return own_->close(view, roster_, has_job_ended && !(is_removed_ && is_in_folder_), is_in_folder_);
+  const bool may_others_go_on =
+      is_removed_ && is_in_folder_ && !has_forked_;  // With a keeper, or in a folder that is back.
+  if (own_) return own_->close(view, roster_, has_job_ended && !may_others_go_on, is_in_folder_);
   if (etcd_ && has_job_ended && !remove_run(*etcd_, run_, kRemovalLimit))
     spdlog::warn("etcd does not answer, so the keys under {} stay until you delete them", run_.prefix);
 }

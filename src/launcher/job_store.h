@@ -2,11 +2,13 @@
 
 #include <deque>
 #include <mutex>
+#include <thread>
 
 #include "base/sys/wakeup.h"
 #include "inspect/inquiry.h"
 #include "launcher/launcher.h"
 #include "launcher/own_store.h"
+#include "launcher/recall_link.h"
 #include "store/etcd_log.h"
 #include "store/folder_log.h"
 #include "store/movable_log.h"
@@ -82,6 +84,7 @@ class JobStore {
   std::string secret_;
   std::optional<EtcdAccess> etcd_;
   EtcdRun run_;
+  std::optional<RecallLink> recall_;  // If the store may be restored to an older state.
   std::optional<inspect::Respondent> respondent_;
   Roster roster_{plan_.nodes};
   Intent intent_ = Intent::stays;
@@ -92,7 +95,6 @@ class JobStore {
   std::atomic<std::uint64_t> received_ = 0;  // Events.
   LogDigest digest_{};                       // Of those. It is read only while no store runs.
   std::vector<Event> history_;               // Those themselves, for the folder. Likewise.
-  const std::shared_ptr<std::uint64_t> shared_up_to_ = std::make_shared<std::uint64_t>();  // See FolderLogOptions.
   Instant offered_at_, use_folder_at_;
   std::vector<Event> past_;  // What the job's own etcd has had.
   Endpoint keeper_;          // The last single one that this launcher knows of.
@@ -100,6 +102,7 @@ class JobStore {
   LauncherTethers tethers_;
   std::atomic<bool> is_keeper_there_ = false;    // Another machine's launcher, which is not known to have ended.
   std::atomic<bool> has_folder_failed_ = false;  // At its last use. It may still have the log.
+  std::atomic<bool> has_forked_ = false;         // Then the job must end for those who sleep, too.
   bool is_calling_keepers_ = false;
   std::deque<Event> unlanded_;
   bool is_given_up_ = false, is_removed_ = false;
@@ -109,11 +112,11 @@ class JobStore {
 
   std::mutex mutex_;
   News news_;
-  std::atomic<bool> is_alone_ = false;  // No other machine has a node, after all events that have been received.
   const Wakeup wakeup_;
 
   MovableLog* log_ = nullptr;  // Owned by the server.
   std::unique_ptr<LogServer> server_;
+  std::jthread recall_thread_;
 };
 
 }  // namespace ferry

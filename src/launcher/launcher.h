@@ -38,6 +38,7 @@ struct Plan {
   bool is_here(NodeId node) const { return raw(node) / nodes == machine; }
   Rank first_rank(NodeId node) const { return Rank{raw(node) * ranks_per_node}; }
   NodeId node_of(Rank rank) const { return NodeId{raw(rank) / ranks_per_node}; }
+  std::vector<std::uint32_t> nodes_of_ranks() const;
   std::uint32_t machine_of(Rank rank) const { return raw(node_of(rank)) / nodes; }
 };
 

@@ -21,7 +21,7 @@ constexpr Incarnation kNeverStarted{2};  // Those of agents are odd.
 AgentConfig common_config(const Plan& plan, const JobStore& store) {
   AgentConfig config{.job = plan.job, .secret = store.secret(), .machine = plan.machine, .store = store.endpoint()};
   config.listen.address = store.agents_address();
-  for (std::uint32_t rank = 0; rank < plan.all_ranks(); ++rank) config.node_of.push_back(raw(plan.node_of(Rank{rank})));
+  config.node_of = plan.nodes_of_ranks();
   return config;
 }
 
@@ -30,6 +30,12 @@ AgentConfig common_config(const Plan& plan, const JobStore& store) {
 std::string Plan::shape() const {
   return fmt::format("--nodes {} --ranks-per-node {}{} (ferry " VERSION ", protocol {})", nodes, ranks_per_node,
                      survive ? " --survive" : "", kProtocolVersion & 0xffff);
+}
+
+std::vector<std::uint32_t> Plan::nodes_of_ranks() const {
+  std::vector<std::uint32_t> all(all_ranks());
+  for (std::uint32_t rank = 0; rank < all.size(); ++rank) all[rank] = raw(node_of(Rank{rank}));
+  return all;
 }
 
 int launch(Plan plan) {

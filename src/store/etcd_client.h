@@ -70,9 +70,9 @@ class EtcdClient {
   Listing list(const std::string& prefix, std::int64_t from_revision = 0);
   std::int64_t put(const std::string& key, const std::string& value, std::int64_t lease);  // Returns the revision.
   // Does nothing if `key` exists, so a try that arrives late is harmless. With `after`, that key must exist, and
-  // any `marker` is set to `key` and `remark` in the same revision. Returns whether `key` exists now.
+  // any `marker` is set to `key` in the same revision. Returns whether `key` exists now.
   bool create(const std::string& key, const std::string& value, std::int64_t lease, const std::string& after = "",
-              const std::string& marker = "", const std::string& remark = "");
+              const std::string& marker = "");
   void erase(const std::string& key);
   std::int64_t grant_lease(std::chrono::seconds life, std::int64_t id = 0);
   void revoke_lease(std::int64_t lease);

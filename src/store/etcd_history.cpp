@@ -4,16 +4,10 @@
 #include <utility>
 
 namespace ferry {
-namespace {
-
-constexpr char kPutBack[] = " put back";  // Follows the batch's key in the head.
-
-}  // namespace
 
 bool EtcdHistory::Tip::may_lead_to(const Entry& head) const {
   if (head == compared_head && head.revision > written) return true;
-  const bool names_key = head.value == key || head.value == key + kPutBack;
-  return head.revision > known || (names_key && (key.empty() || head.revision == written));
+  return head.revision > known || (head.value == key && (key.empty() || head.revision == written));
 }
 
 EtcdHistory::Tip EtcdHistory::tip() const {
@@ -30,7 +24,6 @@ std::vector<EtcdHistory::Entry> EtcdHistory::extend(const std::vector<Entry>& en
   std::vector<Entry> fresh;
   for (const Entry& entry : entries) {
     has_seen_probe_ |= entry.key == probe_;
-    if (entry.key == run_.head()) is_being_put_back_ = entry.value.ends_with(kPutBack);
     if (entry.revision <= revision_ || keys_.contains(entry.key) || is_no_batch(entry)) continue;
     is_tampered_with_ = is_tampered_with_ || entry.is_rewritten || !seals_.take(entry.value);
     has_ended_ |= !is_tampered_with_ && EtcdSeals::events_of(entry.value).empty();
@@ -49,7 +42,6 @@ EtcdHistory::Finding EtcdHistory::compare(EtcdClient::Listing& news) {
     const auto head = std::ranges::find(news.entries, run_.head(), &Entry::key);
     const bool has_head = head != news.entries.end();
     compared_head_ = has_head ? *head : Entry{};
-    is_being_put_back_ = compared_head_.value.ends_with(kPutBack);
     std::erase_if(news.entries, [&](const Entry& entry) { return is_no_batch(entry); });
     return has_head;
   };
@@ -62,9 +54,9 @@ EtcdHistory::Finding EtcdHistory::compare(EtcdClient::Listing& news) {
 
   const auto [ours, theirs] = std::ranges::mismatch(batches_, news.entries, {}, &Entry::key, &Entry::key);
   if (ours != batches_.end() && theirs != news.entries.end()) return Finding::forked;
-  if (!batches_.empty())
-    for (const auto& [key, value] : run_.notes) etcd_.create(key, value, run_.lease);
-  if (ours != batches_.end()) return put_back(ours - batches_.begin()), Finding::put_back;
+  batches_left_ = ours - batches_.begin();
+  if (ours != batches_.end()) return Finding::lacking;
+  if (!batches_.empty()) put_back_notes();
   // Whoever put them back has given them other revisions.
   for (std::size_t i = 0; i < batches_.size(); ++i) batches_[i].revision = news.entries[i].revision;
   revision_ = batches_.empty() ? 0 : batches_.back().revision;
@@ -79,8 +71,8 @@ EtcdHistory::Finding EtcdHistory::without_head(std::int64_t store_revision) {
     if (error.kind != EtcdError::Kind::compacted) throw;
     return Finding::removed;
   }
-  create_with_lease(run_.head());
-  return Finding::put_back;
+  batches_left_.reset();
+  return Finding::lacking;
 }
 
 void EtcdHistory::create_with_lease(const std::string& key) try {
@@ -101,10 +93,16 @@ void EtcdHistory::put_back_head() {
   etcd_.create(run_.head(), "", run_.lease, std::exchange(probe_, ""));
 }
 
-void EtcdHistory::put_back(std::size_t first) {
-  for (std::size_t i = first; i < batches_.size(); ++i) {
+void EtcdHistory::put_back_notes() {
+  for (const auto& [key, value] : run_.notes) etcd_.create(key, value, run_.lease);
+}
+
+void EtcdHistory::put_back() {
+  if (!batches_left_) return create_with_lease(run_.head());
+  put_back_notes();
+  for (std::size_t i = *batches_left_; i < batches_.size(); ++i) {
     const std::string after = i == 0 ? run_.head() : batches_[i - 1].key;
-    if (!etcd_.create(batches_[i].key, batches_[i].value, run_.lease, after, run_.head(), kPutBack)) return;
+    if (!etcd_.create(batches_[i].key, batches_[i].value, run_.lease, after, run_.head())) return;
   }
 }
 

@@ -5,6 +5,7 @@
 // put back what they have side by side, and the order comes out the same.
 #pragma once
 
+#include <optional>
 #include <set>
 
 #include "store/etcd_log.h"
@@ -16,11 +17,11 @@ class EtcdHistory {
  public:
   using Entry = EtcdClient::Entry;
   enum class Finding {
-    intact,    // The store has all of this history, and perhaps more.
-    put_back,  // It had lost some, and must be asked again.
-    ending,    // The run's keys have been deleted, and a watch can still show its last events.
-    removed,   // They have been deleted, and those are gone.
-    forked,    // The store had lost some, and has gone on without them.
+    intact,   // The store has all of this history, and perhaps more.
+    lacking,  // It has lost some.
+    ending,   // The run's keys have been deleted, and a watch can still show its last events.
+    removed,  // They have been deleted, and those are gone.
+    forked,   // The store had lost some, and has gone on without them.
   };
   struct Tip {
     std::string key;              // Of the last batch, if any.
@@ -41,8 +42,6 @@ class EtcdHistory {
   bool is_tampered_with() const { return is_tampered_with_; }  // Then it grows no more.
 
   bool has_ended() const { return has_ended_; }  // It has the batch of end_run().
-  // The last head that it has seen came with a batch that was put back, and not with a new one.
-  bool is_being_put_back() const { return is_being_put_back_; }
   bool has(const std::string& key) const { return keys_.contains(key); }
 
   // Takes the entries, in the order of their revisions, and returns the batches among them that are new. What no
@@ -50,6 +49,7 @@ class EtcdHistory {
   std::vector<Entry> extend(const std::vector<Entry>& entries, std::int64_t up_to = 0);
   // Compares it with the store. If that is intact, `news` is for extend(). Throws EtcdError.
   Finding compare(EtcdClient::Listing& news);
+  void put_back();  // Some of what that has just found lacking. The store must then be compared again.
   // For keys that were deleted though the run had not ended. A probe is a key that is no batch. Once a watch has shown
   // it, this has all that came before, and the head may be put back. That fails if the probe has gone again.
   void send_probe();
@@ -60,7 +60,7 @@ class EtcdHistory {
   void create_with_lease(const std::string& key);
   bool is_no_batch(const Entry& entry) const;
   Finding without_head(std::int64_t store_revision);
-  void put_back(std::size_t first);
+  void put_back_notes();
 
   EtcdClient& etcd_;
   const EtcdRun& run_;
@@ -69,7 +69,8 @@ class EtcdHistory {
   std::set<std::string> keys_;  // Of those.
   std::int64_t revision_;
   Entry compared_head_{};
-  bool is_tampered_with_ = false, has_ended_ = false, is_being_put_back_ = false;
+  bool is_tampered_with_ = false, has_ended_ = false;
+  std::optional<std::size_t> batches_left_;  // In a store that lacks the rest. None if it lacks the head too.
   std::string probe_;
   bool has_seen_probe_ = false;
 };

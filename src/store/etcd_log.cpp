@@ -18,14 +18,9 @@ namespace {
 constexpr std::size_t kLargestBatch = 1024, kMostQuestions = 1024;
 constexpr auto kProbeEvery = 1s;  // A watch on a hung member looks just like a quiet job.
 constexpr auto kLongestLag = 2s;  // How long the watch may take to reach a revision that a read has shown.
-// A client cannot tell that etcd has lost what it never read. So if it has been away, or has seen a loss, it neither
-// confirms nor appends until the others have had the time to put back what they know.
-constexpr Duration kLongAbsence = 5s, kHoldAfterAbsence = 1500ms, kHoldAfterLoss = 3s;
-// To be away for less counts too if the watch has broken, as it does when etcd is started again.
-constexpr Duration kShortAbsence = 1s;
-// One that comes late does so too. A long log is put back batch by batch, and each of those renews the hold.
-constexpr Duration kHoldAfterBatch = 500ms;
-constexpr Duration kProbeInHold = kShortAbsence / 4;
+// No etcd goes back without breaking its connections, but after a long pause that may not show.
+constexpr Duration kLongAbsence = 5s;
+constexpr Duration kAskTrustEvery = 10ms;
 constexpr Duration kPause = 100ms, kWarnAfter = 5s;
 
 class EtcdLog final : public EventLog {
@@ -62,7 +57,7 @@ class EtcdLog final : public EventLog {
   void run(std::stop_token stop) {
     const std::stop_callback cancel(stop, [this] { etcd_.cancel(); });
     if (options_.may_go_back) {
-      etcd_.use_scouts();  // The others hold back only for so long.
+      etcd_.use_scouts();  // The others may be waiting for what this client knows.
       etcd_.send_only_once();
     }
     while (!stop.stop_requested() && !removed_) {
@@ -71,7 +66,6 @@ class EtcdLog final : public EventLog {
         undo_deletion();
         send_batch();
         read_head();
-        keep_in_touch();
         answer();
         etcd_.wait(time_to_spare());
       } catch (const EtcdError& error) {
@@ -91,8 +85,8 @@ class EtcdLog final : public EventLog {
       readings_.clear();
       etcd_.change_member();
     }
-    if (has_lost_watch() && !is_ending_) is_in_doubt_ = may_have_restarted_ = true;
-    if (!is_ending_ && (is_in_doubt_ || !held_.empty() || is_long_away())) compare();
+    if ((has_lost_watch() || is_long_away()) && !is_ending_) is_in_doubt_ = may_have_restarted_ = true;
+    if (!is_ending_ && (is_in_doubt_ || !held_.empty()) && Clock::now() >= next_comparison_) compare();
     if (etcd_.is_watching() || Clock::now() < next_watch_ || (is_in_doubt_ && !is_ending_)) return;
     next_watch_ = Clock::now() + kPause;
     is_watch_trusted_ = is_ending_;
@@ -139,23 +133,19 @@ class EtcdLog final : public EventLog {
   // Afterwards a watch is trusted only if it had spoken before, and so is on the store that was compared.
   void compare() {
     using Finding = EtcdHistory::Finding;
-    const bool was_away = is_long_away();
-    if (std::exchange(is_in_doubt_, true) || was_away) forget_store();
+    if (std::exchange(is_in_doubt_, true)) forget_store();
     EtcdClient::Listing news;
-    const EtcdHistory::Tip before = history_.tip();
+    const std::int64_t known = history_.revision();
     const Finding finding = history_.compare(news);
-    if (std::exchange(may_have_restarted_, false) && Clock::now() - last_contact_ > kShortAbsence)
-      hold(kHoldAfterAbsence);
+    if (std::exchange(may_have_restarted_, false) || has_lost_watch() || is_long_away())
+      options_.trust.on_contact(Duration::max());
     last_contact_ = Clock::now();
-    if (std::exchange(is_newcomer_, false)) hold(kHoldAfterLoss);
-    if (was_away) hold(kHoldAfterAbsence);
-    if (history_.tip().written != before.written) hold(kHoldAfterLoss);  // Another has put it back.
-    if (finding != Finding::intact || news.revision < before.known || !etcd_.is_watching()) forget_store();
-    if (finding == Finding::put_back) {
-      if (Clock::now() >= hold_until_ || was_away)
-        logger_->warn("etcd has lost part of the job's log; putting it back");
-      return hold(kHoldAfterLoss);
-    }
+    if (finding != Finding::intact || news.revision < known || !etcd_.is_watching()) forget_store();
+    const bool has_lost = finding == Finding::lacking || finding == Finding::forked;
+    if (!std::exchange(has_lost_, has_lost) && finding == Finding::lacking)
+      logger_->warn("etcd has lost part of the job's log; putting it back");
+    if (!options_.trust.may_act(has_lost) && has_lost) return void(next_comparison_ = Clock::now() + kPause);
+    if (finding == Finding::lacking) return history_.put_back();
     if (finding == Finding::forked) {
       logger_->error(
           "etcd has lost part of the job's log, and other machines have gone on without that; ending the job");
@@ -180,9 +170,8 @@ class EtcdLog final : public EventLog {
 
   bool is_long_away() const { return options_.may_go_back && Clock::now() - last_contact_ > kLongAbsence; }
   bool has_lost_watch() const { return options_.may_go_back && expects_watch_ && !etcd_.is_watching(); }
-  void hold(Duration time) { hold_until_ = std::max(hold_until_, Clock::now() + time); }
   bool is_in_step() const { return !is_in_doubt_ && !is_ending_ && !is_long_away() && !has_lost_watch(); }
-  bool may_act() const { return Clock::now() >= hold_until_ && is_in_step(); }
+  bool may_act() const { return is_in_step() && options_.trust.may_act(false); }
 
   void deliver(const std::vector<EtcdClient::Entry>& entries, std::int64_t up_to = 0) {
     std::vector<Event> events;
@@ -195,9 +184,7 @@ class EtcdLog final : public EventLog {
     if (history_.is_tampered_with() && !std::exchange(removed_, true))
       logger_->error("somebody has changed the job's log in etcd; ending the job");
     removed_ |= history_.has_ended();
-    if (events.empty()) return;
-    if (history_.is_being_put_back()) hold(kHoldAfterBatch);
-    listener_.on_events(events);
+    if (!events.empty()) listener_.on_events(events);
   }
 
   // A batch keeps its key and its contents until it has been read back, so it lands once and before the next.
@@ -236,7 +223,7 @@ class EtcdLog final : public EventLog {
   }
 
   void read_head() {
-    if (Clock::now() < next_read() || !(may_act() || is_ending_)) return;
+    if (Clock::now() < next_read() || !(is_in_step() || is_ending_)) return;
     std::deque<Instant> questions;
     {
       const std::lock_guard lock(mutex_);
@@ -261,16 +248,12 @@ class EtcdLog final : public EventLog {
     if (std::exchange(warned_, false)) logger_->warn("etcd answers again");
   }
 
-  // A hold must not pass for an absence, which would begin the next one. A cut during a hold still counts.
-  void keep_in_touch() {
-    if (Clock::now() >= hold_until_ || Clock::now() < last_contact_ + kProbeInHold || !is_in_step()) return;
-    etcd_.get(run_.head());
-    last_contact_ = Clock::now();
-  }
-
   void answer() {
-    for (; !readings_.empty() && readings_.front().revision <= history_.revision(); readings_.pop_front())
+    for (; !readings_.empty() && readings_.front().revision <= history_.revision(); readings_.pop_front()) {
+      if (!may_act() && readings_.size() == 1) return;  // A later answer says all that an earlier would.
+      if (!may_act()) continue;
       for (Instant asked : readings_.front().questions) listener_.on_confirmed(asked);
+    }
   }
 
   Instant next_read() {
@@ -279,13 +262,13 @@ class EtcdLog final : public EventLog {
   }
 
   Duration time_to_spare() {
-    if (removed_ || has_batch_landed_ || !held_.empty() || (is_in_doubt_ && !is_ending_)) return 0s;
+    if (is_in_doubt_ && !is_ending_) return std::max<Duration>(next_comparison_ - Clock::now(), 0s);
+    if (removed_ || has_batch_landed_ || !held_.empty()) return 0s;
+    if (is_in_step() && !may_act()) return kAskTrustEvery;
     if (is_ending_ && (history_.has_seen_probe() || Clock::now() >= next_probe_)) return 0s;
     Instant until = next_read();
     const std::lock_guard lock(mutex_);
     if ((batch_.empty() ? !unsent_.empty() : !is_batch_sent_) && !is_ending_) until = std::min(until, next_send_);
-    until = std::max(until, hold_until_);
-    if (Clock::now() < hold_until_ && is_in_step()) until = std::min(until, last_contact_ + kProbeInHold);
     if (!etcd_.is_watching()) until = std::min(until, next_watch_);
     return std::max<Duration>(until - Clock::now(), 0s);
   }
@@ -305,14 +288,15 @@ class EtcdLog final : public EventLog {
   EtcdHistory history_{etcd_, run_};     // What the listener has had.
   std::vector<EtcdClient::Entry> held_;  // From a watch that is not trusted yet.
   bool is_watch_trusted_ = false, expects_watch_ = false;
-  bool may_have_restarted_ = false;  // A request or the watch has failed since the last comparison.
-  bool is_in_doubt_ = true;          // The store must be compared with the history before anything else is done.
+  // A request or the watch has failed since the last comparison.
+  bool may_have_restarted_ = options_.comes_late && options_.may_go_back;
+  bool is_in_doubt_ = true;  // The store must be compared with the history before anything else is done.
   bool is_ending_ = false, removed_ = false, warned_ = false;
-  bool is_newcomer_ = options_.comes_late && options_.may_go_back;
+  bool has_lost_ = false;  // As of the last comparison.
   std::string batch_key_, batch_;
   bool is_batch_sent_ = false, has_batch_landed_ = false;
   std::deque<Reading> readings_;
-  Instant last_read_, next_watch_, hold_until_, last_contact_ = Clock::now();
+  Instant last_read_, next_watch_, next_comparison_, last_contact_ = Clock::now();
   Instant next_probe_, next_send_, refused_since_ = kNever;
   bool warned_of_refusal_ = false;
 

@@ -6,6 +6,7 @@
 
 #include "store/etcd_client.h"
 #include "store/event_log.h"
+#include "store/trust.h"
 
 namespace ferry {
 
@@ -33,7 +34,8 @@ struct EtcdLogOptions {
   // compacted them away. If all the keys are merely deleted, they are put back.
   std::function<void()> on_removed = [] {};
   bool may_go_back = true;  // False for an etcd whose members are never started again.
-  bool comes_late = false;  // The run began without this client, which cannot tell whether etcd has gone back since.
+  bool comes_late = false;  // The run began without this client, which has been away until now.
+  Trust trust;
 };
 
 std::unique_ptr<EventLog> make_etcd_log(EtcdLogOptions options, EventLog::Listener listener);

@@ -47,8 +47,8 @@ class FolderLog final : public EventLog {
         if (questions.size() > kMostQuestions) questions.clear();
         std::ranges::copy(std::exchange(asked_, {}), std::back_inserter(questions));
       }
-      bool is_current =
-          place_ == Place::folder && catch_up() && sure_at_ >= held_until_ && (write_all() || may_refuse_everybody());
+      bool is_current = place_ == Place::folder && catch_up() && options_.trust.may_act(false) &&
+                        (write_all() || may_refuse_everybody());
       if (place_ == Place::memory) is_current = is_closed_ || close_old_log();
       if (is_current && place_ == Place::memory && !unwritten_.empty())
         listener_.on_events(std::exchange(unwritten_, {}));
@@ -74,8 +74,19 @@ class FolderLog final : public EventLog {
     if (error != ENOENT) return on_trouble(error);
     if (places.lower_bound(next_) != places.end()) return on_trouble(EBADMSG);
     sure_at_ = began;
+    note_contact();
     return true;
   }
+
+  // After a call to the folder, which may have hung, and before what it gave is used.
+  void note_contact() {
+    const Instant now = Clock::now();
+    options_.trust.on_contact(contact_at_ ? now - *contact_at_ : Duration::max());
+    contact_at_ = now;
+  }
+
+  // Whether the other machines have heard what this one knows, and none knows more.
+  bool has_told_of_loss() { return note_contact(), options_.trust.may_act(true); }
 
   // Files that the listener has had in full do not matter.
   bool find_start(const std::set<std::uint64_t>& places) {
@@ -118,20 +129,21 @@ class FolderLog final : public EventLog {
     if (const int error = read_before_next(places, left))
       return error == ENOENT || error == EBADMSG ? on_removal() : on_trouble(error);
     if (left.is_closing() && places.contains(left.place)) return on_removal();
-    held_until_ = Clock::now() + options_.hold_after_loss;
     if (left.end() < next_ || next_ == 0) return put_back(left);
     take(left);
     return false;
   }
 
-  // `left` is the last batch that the folder still has. Only a log that no keeper can go on with alone is put back.
+  // `left` is the last batch that the folder still has.
   bool put_back(const LogBatch& left) {
-    if (!(is_keeper_in_doubt() || is_shared()) || next_ == 0 || history_.size() != next_) return on_removal();
-    if (extended({}, std::span(history_).first(left.end())) != left.digest) return end_with_folder();
+    if (next_ == 0 || history_.size() != next_) return on_removal();
+    if (extended({}, std::span(history_).first(left.end())) != left.digest) return on_fork();
     if (const int error = files_.find_call()) return error == ENOENT ? on_removal() : on_trouble(error);
-    // While this machine was away, others may have gone on without it, in files that are lost too.
-    if ((!last_ || is_away()) && !options_.is_alone()) return on_removal();
-    const LogBatch lost{left.end(), {history_.begin() + left.end(), history_.end()}, digest_, !is_shared()};
+    if (!has_told_of_loss()) return false;
+    const LogBatch lost{left.end(),
+                        {history_.begin() + left.end(), history_.end()},
+                        digest_,
+                        options_.is_keeper && !has_other_writers_};
     const int error = files_.add(lost);
     if (error == 0) {
       logger_->warn("the job's folder had lost {} events of its log, which have been put back", lost.events.size());
@@ -143,7 +155,6 @@ class FolderLog final : public EventLog {
   }
 
   bool is_away() const { return Clock::now() - sure_at_ >= kShortAbsence; }
-  bool is_shared() const { return next_ > 0 && *options_.shared_up_to == next_; }
   // The keeper's memory has the whole log only if nobody else can have added to it.
   bool is_keeper_in_doubt() const { return has_other_writers_ || (options_.is_keeper && is_away()); }
 
@@ -179,8 +190,8 @@ class FolderLog final : public EventLog {
     is_closed_ = batch.is_closing();
     if (is_closed_) return leave_folder("the folder has refused a write");
     const std::span news = std::span(batch.events).last(batch.end() - next_);
-    if (extended(digest_, news) != batch.digest) return end_with_folder();
-    if (is_shared() || !batch.is_keepers) *options_.shared_up_to = batch.end();
+    if (extended(digest_, news) != batch.digest) return on_fork();
+    note_contact();
     history_.insert(history_.end(), news.begin(), news.end());
     next_ = batch.end();
     digest_ = batch.digest;
@@ -210,6 +221,8 @@ class FolderLog final : public EventLog {
                     error == EBADMSG ? "a file is damaged or missing" : std::strerror(error));
   }
 
+  bool on_fork() { return has_told_of_loss() && end_with_folder(End::forked); }
+
   bool on_removal() { return is_keeper_in_doubt() ? end_with_folder() : leave_folder("its folder has been removed"); }
 
   // The folder may come back, in any older state, and must not be believed then. Returns whether nobody can go on
@@ -226,13 +239,14 @@ class FolderLog final : public EventLog {
     return is_closed_ = files_.close_at(error == 0 ? batch.end() : batch.place + 1) == 0;
   }
 
-  bool end_with_folder() {
+  bool end_with_folder(End end = End::removed) {
     place_ = Place::nowhere;
-    options_.on_end(End::removed);
+    options_.on_end(end);
     return false;
   }
 
   bool leave_folder(const char* reason) {
+    options_.trust.may_act(false);  // Nothing is to be put back any more.
     place_ = options_.is_keeper ? Place::memory : Place::nowhere;
     if (options_.is_keeper)
       logger_->warn("from now on this job cannot outlive this machine, which keeps its log: {}", reason);
@@ -254,7 +268,7 @@ class FolderLog final : public EventLog {
   std::vector<Event> unwritten_;
   std::optional<std::uint64_t> refused_at_;  // The place where the folder began to refuse those.
   Instant sure_at_ = options_.sure_at;
-  Instant held_until_{};            // Nothing is written or confirmed before a look that has begun after this.
+  std::optional<Instant> contact_at_ = options_.is_keeper ? std::optional(sure_at_) : std::nullopt;
   bool has_other_writers_ = false;  // Than a keeper.
   bool is_closed_ = false, has_warned_ = false;
 

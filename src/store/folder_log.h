@@ -5,8 +5,7 @@
 // may append side by side. Nobody hears of an event before its file is on the disk and has that name.
 // Each also has a digest of the log so far, so nobody goes on from a history that is not its own.
 //
-// A folder may come back in an older state. What it has lost is then put back as one batch, by a launcher that
-// has been in touch with it all along, or whose machine is the last.
+// A folder may come back in an older state. What it has lost is then put back as one batch (store/trust.h).
 //
 // A closing batch is the last. With it a keeper that cannot write says that the log goes on in its memory alone.
 #pragma once
@@ -17,6 +16,7 @@
 
 #include "store/event_log.h"
 #include "store/log_files.h"
+#include "store/trust.h"
 
 namespace ferry {
 
@@ -26,21 +26,18 @@ struct FolderLogOptions {
   LogDigest digest{};          // and these.
   std::vector<Event> past;     // If the log began in another store: all that it had there.
   std::vector<Event> history;  // The known events themselves. Without them nothing is put back.
-  // How far this machine has read a log that others than a keeper write. It is kept from one use to the next.
-  std::shared_ptr<std::uint64_t> shared_up_to = std::make_shared<std::uint64_t>();
   bool is_keeper = false;
   Instant sure_at = Clock::now();  // For a keeper: when nobody can have been doing without it yet.
   Duration look_every = 50ms;
-  // So long the others have to put back what they have. One that has just turned to the keeper returns within it.
-  Duration hold_after_loss = 10s;
+  Trust trust;
 
   std::function<bool()> is_keeper_there = [] { return false; };  // If not, a folder that fails is waited for.
-  std::function<bool()> is_alone = [] { return false; };  // No other machine has a node, so none can have gone on.
 
   enum class End {
     ask_keeper,  // The folder does not have the log. The keeper may.
     failing,     // The folder fails this machine, perhaps only for now. The keeper may do better.
-    removed,     // It has been removed or has gone back, perhaps with events that not everybody has had.
+    removed,     // It has been removed, perhaps with events that not everybody has had.
+    forked,      // It has gone back, and has taken other events in place of those.
   };
   std::function<void(End)> on_end = [](End) {};  // Nothing follows it.
 };

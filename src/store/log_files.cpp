@@ -4,7 +4,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <array>
 
 #include "base/data/checksum.h"
 #include "base/sys/fd.h"
@@ -80,12 +79,6 @@ int publish(const LogBatch& batch, const fs::path& path, int (*give_name)(const 
 }
 
 }  // namespace
-
-LogDigest extended(LogDigest digest, std::span<const Event> events) {
-  for (const Event& event : events)
-    digest = LogDigest{checksum_of(bytes_of(std::array{std::uint64_t(digest), checksum_of(bytes_of(event))}))};
-  return digest;
-}
 
 fs::path LogFiles::name_of(std::uint64_t place) const {
   return folder_ / (std::string(kPrefix) + std::to_string(place));

@@ -8,13 +8,9 @@
 #include <span>
 #include <vector>
 
-#include "core/view/event.h"
+#include "core/view/log_digest.h"
 
 namespace ferry {
-
-// Stands for all events of a log up to some place, so that two histories can be told apart.
-enum class LogDigest : std::uint64_t {};
-LogDigest extended(LogDigest digest, std::span<const Event> events);
 
 struct LogBatch {
   std::uint64_t place = 0;

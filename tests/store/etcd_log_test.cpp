@@ -43,7 +43,20 @@ class EtcdLog : public testing::Test {
   }
 
   void SetUp() override {
-    for (std::size_t member = 0; member < 3; ++member) clients.emplace_back(log_on(member));
+    for (std::size_t member = 0; member < 3; ++member)
+      clients.emplace_back(std::bind_front(&EtcdLog::launcher, this, member));
+  }
+  // One of three that each learn at once how much the others know.
+  std::unique_ptr<EventLog> launcher(std::size_t member, EventLog::Listener listener) {
+    listener.on_events = [=, this, pass_on = listener.on_events](std::span<const Event> events) {
+      known[member] += events.size();
+      pass_on(events);
+    };
+    EtcdLogOptions options{etcd.access(), run, member, 10ms, [this] { ++removals; }};
+    options.trust.may_act = [=, this](bool) {
+      return std::ranges::all_of(known, [&](const auto& other) { return other <= known[member]; });
+    };
+    return make_etcd_log(options, listener);
   }
 
   void restore_all() {
@@ -55,6 +68,7 @@ class EtcdLog : public testing::Test {
   EtcdCluster etcd;
   const EtcdRun run = meet(etcd.access(), {.job = "job", .limit = 1min}).run;
   std::atomic<int> removals = 0;
+  std::array<std::atomic<std::size_t>, 3> known{};
   std::deque<Recorder> clients;
   std::uint32_t written = 0;
 };
@@ -194,69 +208,94 @@ TEST(AnEtcdWithAnOldDisk, IsFoundInTimeThoughAnotherMemberHangs) {
   etcd.restore(0);
   std::this_thread::sleep_for(17s);
   etcd.start(0);
-  Recorder late([&](EventLog::Listener listener) {
-    return make_etcd_log({.access = etcd.access(), .run = run, .comes_late = true}, listener);
-  });
-  late->append(numbered(1, 0));
-  await("both events", [&] { return has_ended || client.size() == 2; });
+  EtcdClient reader(etcd.access(), 0);
+  const auto keys = [&]() -> std::size_t {
+    try {
+      return reader.list(run.log()).entries.size();
+    } catch (const EtcdError&) {
+      return 0;
+    }
+  };
+  await("etcd", [&] { return keys() > 0; });
+  const Instant back = Clock::now();
+  await("the batch", [&] { return has_ended || keys() == 2; });
+  EXPECT_LT(Clock::now() - back, 3s);
   EXPECT_FALSE(has_ended);
 }
 
-// The cut may end before any request has timed out. Then only a dead connection shows that something has happened.
-TEST(AnEtcdThatMayHaveRestarted, GetsNoEventUntilOthersCouldPutItsLogBack) {
-  EtcdCluster etcd(1);
-  const EtcdRun run = meet(etcd.access(), {.job = "job", .limit = 1min}).run;
-  Relay relay(etcd.access().urls[0]);
-  Recorder client([&](EventLog::Listener listener) { return make_etcd_log({{.urls = {relay.url()}}, run}, listener); });
-  client.confirm();
-  relay.cut();
-  client->append(numbered(0, 0));
-  std::this_thread::sleep_for(1300ms);
-  const Instant healed = Clock::now();
-  relay.heal();
-  EtcdClient reader(etcd.access(), 0);
-  await("the batch", [&] { return reader.list(run.log()).entries.size() == 2; });
-  EXPECT_GE((Clock::now() - healed) / 1ms, 1500);
-  client.await_size(1);
-}
-
-// A client that comes late begins with a hold of 3 s.
-class AHold : public testing::Test {
+// Each of its absences needs the answers of the others.
+class AnEtcdThatMayHaveRestarted : public testing::Test {
  protected:
+  AnEtcdThatMayHaveRestarted() {
+    trust.is_given = true;
+    client.confirm();
+    trust.forgiven = trust.absences.load();
+  }
+  std::size_t batches() const { return EtcdClient(etcd.access(), 0).list(run.log()).entries.size() - 1; }
+  void expect_to_wait_for_the_others(Instant since) {
+    await("its return", [&] { return trust.absences > trust.forgiven; });
+    for (const Instant until = Clock::now() + 2s; Clock::now() < until; std::this_thread::sleep_for(10ms))
+      client->confirm(Clock::now());
+    EXPECT_EQ(batches(), 0u);
+    EXPECT_FALSE(client.has_confirmation_since(since));
+    trust.forgiven = INT_MAX;
+    client.await_size(1);
+  }
+
   EtcdCluster etcd{1};
   const EtcdRun run = meet(etcd.access(), {.job = "job", .limit = 1min}).run;
   Relay relay{etcd.access().urls[0]};
+  ScriptedTrust trust;
   Recorder client{[this](EventLog::Listener listener) {
-    return make_etcd_log({.access = {.urls = {relay.url()}}, .run = run, .comes_late = true}, listener);
+    return make_etcd_log({.access = {.urls = {relay.url()}}, .run = run, .trust = trust.trust()}, listener);
   }};
 };
 
-TEST_F(AHold, EndsThoughTheWatchKeepsBreaking) {
-  client->append(numbered(0, 0));
-  for (int breaks = 0; breaks < 16 && client.size() == 0; ++breaks) {
-    std::this_thread::sleep_for(1250ms);
-    relay.hang_up();
-  }
-  EXPECT_EQ(client.size(), 1u);
-}
-
-TEST_F(AHold, DoesNotHideACut) {
-  await("a connection beside the watch", [&] { return relay.links() >= 2; });
-  std::this_thread::sleep_for(1s);
+// The cut may end before any request has timed out. Then only a dead connection shows that something has happened.
+TEST_F(AnEtcdThatMayHaveRestarted, GetsNoEventUntilOthersCouldPutItsLogBack) {
   relay.cut();
+  const Instant cut = Clock::now();
   client->append(numbered(0, 0));
-  std::this_thread::sleep_for(2300ms);
-  const Instant healed = Clock::now();
+  std::this_thread::sleep_for(1300ms);
   relay.heal();
-  EtcdClient reader(etcd.access(), 0);
-  await("the batch", [&] { return reader.list(run.log()).entries.size() == 2; });
-  EXPECT_GE((Clock::now() - healed) / 1ms, 1500);
+  expect_to_wait_for_the_others(cut);
 }
 
-// The log is never quiet for long, but nothing in it is being put back.
+TEST_F(AnEtcdThatMayHaveRestarted, HoweverShortTheBreakWas) {
+  relay.hang_up();
+  await("its return", [&] { return trust.absences > trust.forgiven; });
+  client->append(numbered(0, 0));
+  expect_to_wait_for_the_others(Clock::now());
+}
+
+TEST(AnEtcdWithAnOldDisk, GetsNothingBackUntilTheOthersHaveAnswered) {
+  EtcdCluster etcd(1);
+  const EtcdRun run = meet(etcd.access(), {.job = "job", .limit = 1min}).run;
+  ScriptedTrust trust;
+  trust.is_given = true;
+  Recorder client([&](EventLog::Listener listener) {
+    return make_etcd_log({.access = etcd.access(), .run = run, .trust = trust.trust()}, listener);
+  });
+  etcd.back_up(0);
+  client->append(numbered(0, 0));
+  client.await_size(1);
+  trust.is_given = false;
+  etcd.kill(0);
+  etcd.restore(0);
+  etcd.start(0);
+  await("it to keep asking", [&] { return trust.losses > 5; });
+  EtcdClient reader(etcd.access(), 0);
+  EXPECT_EQ(reader.list(run.log()).entries.size(), 1u);
+  trust.is_given = true;
+  await("the batch", [&] { return reader.list(run.log()).entries.size() == 2; });
+}
+
+// The log is never quiet for long.
 TEST_F(EtcdLog, NewsDoesNotHoldBackAClientThatComesLate) {
+  ScriptedTrust trust;
+  trust.is_given = true;
   Recorder late([&](EventLog::Listener listener) {
-    return make_etcd_log({.access = etcd.access(), .run = run, .comes_late = true}, listener);
+    return make_etcd_log({.access = etcd.access(), .run = run, .comes_late = true, .trust = trust.trust()}, listener);
   });
   const Instant start = Clock::now();
   for (; !late.has_confirmation_since(start) && Clock::now() < start + 20s; std::this_thread::sleep_for(20ms)) {
@@ -264,6 +303,7 @@ TEST_F(EtcdLog, NewsDoesNotHoldBackAClientThatComesLate) {
     late->confirm(Clock::now());
   }
   EXPECT_TRUE(late.has_confirmation_since(start));
+  EXPECT_GE(trust.absences, 1);
 }
 
 // Members 0 and 1 take a write. Then 0 forgets it, and makes a majority with 2, which never had it.

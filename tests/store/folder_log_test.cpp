@@ -51,10 +51,9 @@ class FolderLog : public testing::Test {
 
   LogFactory client(FolderLogOptions options) {
     options.folder = folder;
-    options.hold_after_loss = hold;
     if (options.digest == LogDigest{} && options.known <= past.size())
       options.digest = extended({}, std::span(past).first(options.known));
-    options.on_end = [this](End end) { ++(end == End::removed ? removals : referrals); };
+    options.on_end = [this](End end) { ++(end == End::removed || end == End::forked ? removals : referrals); };
     return [options](EventLog::Listener listener) { return make_folder_log(options, listener); };
   }
   void remove_folder() const { fs::rename(folder, scratch / "removed"); }
@@ -64,7 +63,7 @@ class FolderLog : public testing::Test {
     for (std::uint32_t i = 0; i < 3; ++i) keeper->append(numbered(0, i)), keeper.await_size(3 + i);
   }
   // Makes a log of five events, of which the folder keeps only the past. Returns what their writer knows,
-  // which has been away since, on the last machine.
+  // which has been away since.
   FolderLogOptions lose_three(bool is_keeper) {
     scratch.write("run/.call", "");
     Recorder(client({.past = past, .is_keeper = true})).confirm();
@@ -78,7 +77,6 @@ class FolderLog : public testing::Test {
     options.known = 5;
     options.digest = extended({}, options.history);
     options.sure_at = Clock::now() - 1min;
-    options.is_alone = [] { return true; };
     return options;
   }
   // In one step for those who look.
@@ -114,7 +112,6 @@ class FolderLog : public testing::Test {
   const Scratch scratch;
   const fs::path folder = scratch / "run";
   const std::vector<Event> past{numbered(9, 0), numbered(9, 1)};
-  Duration hold = 100ms;
   std::atomic<int> removals = 0, referrals = 0;
 };
 
@@ -216,6 +213,7 @@ TEST_F(FolderLog, OldFilesMayBePurged) {
   EXPECT_EQ(referrals, 0);
 }
 
+// It lacks the meeting's call, so the log is not put back.
 TEST_F(FolderLog, AnOlderStateIsClosedWhereItEnds) {
   Recorder keeper(client({.past = past, .is_keeper = true}));
   write_three(keeper);
@@ -248,24 +246,49 @@ TEST_F(FolderLog, OneWhoPutsBackLessWaitsForOneWhoHasMore) {
   FolderLogOptions less = more;
   less.history.resize(less.known = 3);
   less.digest = extended({}, less.history);
-  hold = 5s;
+  less.trust.may_act = [](bool has_lost) { return has_lost; };
   Recorder first(client(less));
   first->append(numbered(1, 0));
   await("the first to put back", [&] { return fs::exists(folder / ".log-2") || removals > 0; });
-  std::this_thread::sleep_for(200ms);  // Without the hold, it would write meanwhile.
+  std::this_thread::sleep_for(200ms);  // If it did not ask, it would write meanwhile.
   Recorder second(client(more));
-  await("their answers", [&] { return removals > 0 || second.size() > 0; });
-  EXPECT_EQ(removals, 0);
+  expect_to_go_on(second);
 }
 
-TEST_F(FolderLog, AJobThatMayHaveEndedIsNotRevived) {
+TEST_F(FolderLog, NothingIsPutBackUntilTheOthersHaveAnswered) {
   FolderLogOptions options = lose_three(true);
-  options.is_alone = [] { return false; };
-  expect_to_end(options);
+  ScriptedTrust trust;
+  options.trust = trust.trust();
+  Recorder keeper(client(options));
+  keeper->append(numbered(7, 0));
+  await("it to keep asking", [&] { return keeper->confirm(Clock::now()), trust.losses > 5; });
   EXPECT_FALSE(fs::exists(folder / ".log-2"));  // That would hide the loss from the next one who wakes.
+  EXPECT_FALSE(keeper.has_confirmation_since({}));
+  EXPECT_EQ(removals + referrals, 0);
+  trust.is_given = true;
+  keeper.await_size(1);
+  EXPECT_EQ(Recorder(client({})).confirm(), 6u);
 }
 
-TEST_F(FolderLog, NorIsOneThatIsBeingRemoved) {
+TEST_F(FolderLog, AnAbsenceIsToldBeforeAnyEventAndNothingIsDoneWithoutTrust) {
+  Recorder(client({.past = past, .is_keeper = true})).confirm();
+  ScriptedTrust trust;
+  Recorder other(client({.trust = trust.trust()}));
+  other.await_size(2);
+  EXPECT_EQ(trust.absences, 1);
+  other->append(numbered(1, 0));
+  error_of_opening = EIO;
+  std::this_thread::sleep_for(2 * ScriptedTrust::kAbsence);
+  const int before = trust.absences;
+  error_of_opening = 0;
+  await("its return", [&] { return other->confirm(Clock::now()), trust.absences > before; });
+  EXPECT_FALSE(fs::exists(folder / ".log-2"));
+  EXPECT_FALSE(other.has_confirmation_since({}));
+  trust.is_given = true;
+  other.await_size(3);
+}
+
+TEST_F(FolderLog, AJobThatIsBeingRemovedIsNotRevived) {
   const FolderLogOptions options = lose_three(true);
   fs::remove(folder / ".call");
   expect_to_end(options);

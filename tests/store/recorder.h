@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <atomic>
+#include <climits>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -9,6 +11,7 @@
 
 #include "store/child.h"
 #include "store/embedded.h"
+#include "store/trust.h"
 
 namespace ferry::test {
 
@@ -63,6 +66,18 @@ class Recorder {
   std::vector<Event> events_;
   std::map<Instant, std::size_t> seen_when_confirmed_;
   std::unique_ptr<EventLog> log_;
+};
+
+// Stands for the other launchers, which have not answered until the test says so.
+struct ScriptedTrust {
+  static constexpr Duration kAbsence = 500ms;
+  Trust trust() {
+    return {.on_contact = [this](Duration absence) { absences += absence >= kAbsence; },
+            .may_act = [this](bool has_lost) { return losses += has_lost, is_given && absences <= forgiven; }};
+  }
+  std::atomic<bool> is_given = false;
+  std::atomic<int> absences = 0, losses = 0;
+  std::atomic<int> forgiven = INT_MAX;  // So many absences.
 };
 
 // How far each writer has got. An event may come again, but never before its predecessor.

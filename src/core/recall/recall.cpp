@@ -1,0 +1,174 @@
+#include "core/recall/recall.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/debug/plant.h"
+
+namespace ferry {
+namespace {
+
+using Kind = Recall::Note::Kind;
+
+constexpr std::size_t kSmallJob = 8, kDeputies = 3;  // Machines.
+constexpr Duration kLongestRound = 100ms;
+
+}  // namespace
+
+Recall::Recall(const Terms& terms)
+    : terms_(terms),
+      view_(terms.node_of),
+      peers_(view_.layout().nodes() / terms.nodes_per_machine),
+      given_up_(view_.layout().nodes()),
+      round_(terms.first_round) {
+  peers_[terms.machine].endpoint = terms.endpoint;
+}
+
+void Recall::on_contact(Duration absence) {
+  if (absence >= terms_.lease / 2 && !planted(Bug::trust_after_absence)) doubt();
+}
+
+void Recall::on_events(std::span<const Event> events) {
+  for (const Event& event : events) {
+    if (view_.apply(event) && event.kind == EventKind::join) given_up_[raw(event.author)] = false;
+    if (event.kind == EventKind::launcher && peers_.at(event.machine).endpoint != event.endpoint)
+      peers_[event.machine] = {event.endpoint};
+    digests_.push_back(extended(digests_.back(), {&event, 1}));
+    withheld_.push_back(event);
+  }
+  for (const auto& [machine, claim] : std::exchange(ahead_, {})) hear(machine, claim);
+}
+
+void Recall::on_comparison(bool has_lost) {
+  if (!std::exchange(has_lost_, has_lost) && has_lost) doubt();
+}
+
+// Deputies get their lease and half as much again. Then this machine asks for itself.
+// The silent do not get a whole new lease, or a store that keeps hanging up would never be used.
+void Recall::doubt() {
+  const Duration lease = terms_.lease;
+  const std::vector<std::uint32_t> all = members();
+  const bool has_deputies = !has_lost_ && all.size() > kSmallJob && terms_.machine > all[kDeputies - 1];
+  const Duration most = has_deputies ? 5 * lease / 2 : lease;
+  own_ = Inquiry{round_ + 1, own_ ? std::clamp(own_->left, lease / 4, most) : most};
+  next_round_ = {};
+}
+
+void Recall::on_note(const Note& note) {
+  if (note.machine >= peers_.size()) return;
+  if (note.kind == Kind::question)
+    send(Kind::answer, note.from, note.round, differs(note.claim) ? note.claim.length : length());
+  if (note.kind == Kind::request) for_others_.insert_or_assign(note.machine, Inquiry{round_ + 1, terms_.lease, note});
+
+  Peer& peer = peers_[note.machine];
+  if (note.from != peer.endpoint) return;
+  std::fill_n(given_up_.begin() + std::ptrdiff_t(note.machine) * terms_.nodes_per_machine, terms_.nodes_per_machine,
+              false);
+  if (!is_member(note.machine)) return;  // What an expelled machine believes must not stop the others.
+  hear(note.machine, note.claim);
+  if (note.round > round_) return;
+  if (note.kind == Kind::answer) peer.answered = std::max(peer.answered, note.round);
+  if (note.kind == Kind::verdict && own_ && note.round == own_->round && !has_lost_) own_.reset();
+}
+
+void Recall::hear(std::uint32_t machine, const Claim& claim) {
+  has_forked_ |= differs(claim) && !planted(Bug::go_on_with_other_history);
+  if (claim.length > length() && claim.length > ahead_[machine].length) ahead_[machine] = claim;
+}
+
+void Recall::on_refusal(const Note& sent) {
+  for (Peer& peer : peers_)
+    if (peer.endpoint == sent.to && sent.kind == Kind::question) peer.refused = std::max(peer.refused, sent.round);
+}
+
+void Recall::give_up(NodeId node) {
+  if (raw(node) >= given_up_.size()) return;
+  given_up_[raw(node)] = true;
+  if (const std::uint32_t machine = raw(node) / terms_.nodes_per_machine; !is_member(machine)) ahead_.erase(machine);
+}
+
+Recall::Effects Recall::poll(Instant now) {
+  if (own_ || !for_others_.empty()) {
+    const Duration spacing = std::min(terms_.lease / 8, kLongestRound);
+    if (now >= next_round_) {
+      // A far longer round means that this launcher was paused, which is nobody's fault.
+      const Duration elapsed = std::min<Duration>(now - std::exchange(round_began_, now), 2 * spacing);
+      if (own_ && own_->round <= round_) own_->left -= elapsed;
+      for (auto& [machine, inquiry] : for_others_)
+        if (inquiry.round <= round_) inquiry.left -= elapsed;
+      ++round_;
+      next_round_ = now + spacing;
+    }
+    const std::vector<std::uint32_t> all = members();
+    if (own_ && is_complete(*own_, all) && (!has_lost_ || has_majority(*own_, all))) own_.reset();
+    std::erase_if(for_others_, [&](const auto& entry) {
+      const Inquiry& inquiry = entry.second;
+      if (!is_complete(inquiry, all)) return false;
+      // A deputy that hears few may be the one that is cut off.
+      if (ahead_.empty() && !has_forked_ && has_majority(inquiry, all))
+        send(Kind::verdict, inquiry.request.from, inquiry.request.round, length());
+      return ahead_.empty() || inquiry.left <= Duration{};
+    });
+    ask(all);
+  }
+  return {std::exchange(notes_, {}), may_act() ? std::exchange(withheld_, {}) : std::vector<Event>(),
+          own_ || !for_others_.empty() ? next_round_ : kNever};
+}
+
+void Recall::ask(const std::vector<std::uint32_t>& members) {
+  const bool has_deputies = own_ && own_->left > terms_.lease;
+  std::uint64_t wanted = own_ && !has_deputies ? own_->round : 0;
+  for (const auto& [machine, inquiry] : for_others_) wanted = std::max(wanted, std::min(inquiry.round, round_));
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    Peer& peer = peers_[members[i]];
+    if (is_self(members[i]) || peer.endpoint == Endpoint{}) continue;
+    if (has_deputies && i < kDeputies && std::exchange(peer.requested, own_->round) != own_->round)
+      send(Kind::request, peer.endpoint, own_->round, length());
+    if (peer.answered < wanted && std::exchange(peer.asked, round_) != round_)
+      send(Kind::question, peer.endpoint, round_, length());
+  }
+}
+
+bool Recall::is_complete(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const {
+  return inquiry.left <= Duration{} || std::ranges::all_of(members, [&](std::uint32_t machine) {
+           return is_self(machine) || std::max(peers_[machine].answered, peers_[machine].refused) >= inquiry.round;
+         });
+}
+
+bool Recall::has_majority(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const {
+  const std::size_t answers = std::ranges::count_if(
+      members, [&](std::uint32_t machine) { return is_self(machine) || peers_[machine].answered >= inquiry.round; });
+  return members.empty() || 2 * answers > members.size() || planted(Bug::put_back_without_majority);
+}
+
+bool Recall::may_act() const { return !own_ && (ahead_.empty() || planted(Bug::trust_shorter_log)) && !has_forked_; }
+
+std::vector<std::uint32_t> Recall::awaited() const {
+  std::vector<std::uint32_t> machines;
+  for (std::uint32_t machine = 0; machine < peers_.size(); ++machine)
+    if (ahead_.contains(machine) ||
+        (own_ && is_member(machine) && !is_self(machine) && peers_[machine].answered < own_->round))
+      machines.push_back(machine);
+  return machines;
+}
+
+void Recall::send(Kind kind, Endpoint to, std::uint64_t round, std::uint64_t length) {
+  notes_.push_back({kind, terms_.machine, terms_.endpoint, to, round, {length, digests_[length]}});
+}
+
+std::vector<std::uint32_t> Recall::members() const {
+  std::vector<std::uint32_t> machines;
+  for (std::uint32_t machine = 0; machine < peers_.size(); ++machine)
+    if (is_member(machine)) machines.push_back(machine);
+  return machines;
+}
+
+bool Recall::is_member(std::uint32_t machine) const {
+  for (std::uint32_t i = 0; i < terms_.nodes_per_machine; ++i) {
+    const std::uint32_t node = machine * terms_.nodes_per_machine + i;
+    if (view_.node(NodeId{node}).state != NodeState::failed && !given_up_[node]) return true;
+  }
+  return false;
+}
+
+}  // namespace ferry

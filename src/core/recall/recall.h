@@ -1,0 +1,105 @@
+// The store orders events, and the machines remember them. A store may be restored to an older state, and a launcher
+// cannot see that it lacks what the launcher has never read. So it asks the others (model/recall.pml).
+//
+// 1. After an absence, ask. Nothing is appended, confirmed or shown to the agents until every other machine has said
+//    how much of the log it knows, or has been silent for a lease, and the store has delivered the most that was named.
+// 2. After a loss, wait. More than half of the machines must answer, however long that takes. The longest log is put
+//    back.
+// 3. Logs that differ never both go on. Whoever finds that ends the job in the store, for those who sleep too.
+//
+// In a large job a launcher has a few others ask for it, so that an absence of all costs only a few notes for each.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "core/view/log_digest.h"
+#include "core/view/view.h"
+
+namespace ferry {
+
+class Recall {
+ public:
+  struct Claim {  // To know the log up to some place.
+    std::uint64_t length = 0;
+    LogDigest digest{};
+  };
+  // It may be lost, late or repeated. A request asks its receiver to ask everybody, and to give its verdict once it
+  // knows as much as any of them.
+  struct Note {
+    enum class Kind : std::uint32_t { question, answer, request, verdict } kind{};
+    std::uint32_t machine = 0;  // The sender's.
+    Endpoint from, to;
+    std::uint64_t round = 0;  // The asker's.
+    Claim claim;
+  };
+  struct Terms {
+    std::vector<std::uint32_t> node_of;
+    std::uint32_t nodes_per_machine = 1, machine = 0;
+    Endpoint endpoint;
+    Duration lease{};
+    std::uint64_t first_round = 0;  // Far from that of any earlier launcher.
+  };
+  struct Effects {
+    std::vector<Note> notes;
+    std::vector<Event> events;  // For the agents.
+    Instant next_poll = kNever;
+  };
+
+  explicit Recall(const Terms& terms);
+
+  // The store has just answered, for the first time in so long. This comes before the events that it gave.
+  void on_contact(Duration absence);
+  void on_events(std::span<const Event> events);
+  // Whether the store lacks events that it has delivered, or has others in their place.
+  void on_comparison(bool has_lost);
+  void on_note(const Note& note);
+  void on_refusal(const Note& sent);  // Nobody listens there, so nobody need wait.
+  void give_up(NodeId node);          // On the operator's word.
+  Effects poll(Instant now);          // After each of those.
+
+  // Whether to append and confirm, or after a loss to put the log back.
+  bool may_act() const;
+  bool withholds_events() const { return !withheld_.empty(); }
+  bool has_forked() const { return has_forked_; }  // Another machine of the job knows another history.
+  std::vector<std::uint32_t> awaited() const;      // The machines that have not answered, or that know more.
+
+ private:
+  struct Peer {
+    Endpoint endpoint;
+    std::uint64_t asked = 0, requested = 0, answered = 0, refused = 0;  // The latest rounds.
+  };
+  struct Inquiry {
+    std::uint64_t round;  // Only answers to this round or a later one count.
+    Duration left;
+    Note request{};  // If it is for another.
+  };
+
+  void doubt();
+  void hear(std::uint32_t machine, const Claim& claim);
+  void ask(const std::vector<std::uint32_t>& members);
+  bool is_complete(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const;
+  bool has_majority(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const;
+  void send(Note::Kind kind, Endpoint to, std::uint64_t round, std::uint64_t length);
+  std::vector<std::uint32_t> members() const;
+  bool is_member(std::uint32_t machine) const;
+  bool is_self(std::uint32_t machine) const { return peers_[machine].endpoint == terms_.endpoint; }
+  bool differs(const Claim& claim) const { return claim.length <= length() && digests_[claim.length] != claim.digest; }
+  std::uint64_t length() const { return digests_.size() - 1; }
+
+  const Terms terms_;
+  View view_;
+  std::vector<LogDigest> digests_{LogDigest{}};  // Of the first so many events.
+  std::vector<Event> withheld_;
+  std::vector<Peer> peers_;               // By machine.
+  std::vector<bool> given_up_;            // By node.
+  std::map<std::uint32_t, Claim> ahead_;  // By machine. Invariant: each is longer than this log.
+  std::optional<Inquiry> own_;
+  std::map<std::uint32_t, Inquiry> for_others_;
+  std::uint64_t round_;
+  Instant round_began_, next_round_;
+  bool has_lost_ = false, has_forked_ = false;
+  std::vector<Note> notes_;
+};
+
+}  // namespace ferry

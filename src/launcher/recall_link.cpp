@@ -1,0 +1,127 @@
+#include "launcher/recall_link.h"
+
+#include <fmt/ranges.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+namespace ferry {
+namespace {
+
+constexpr int kLeasesBeforeWarning = 4;
+
+}  // namespace
+
+RecallLink::RecallLink(const Plan& plan, const inspect::Contact& own, const Secret& secret)
+    : lease_(plan.settings.lease),
+      own_(own),
+      secret_(secret),
+      recall_({plan.nodes_of_ranks(), plan.nodes, plan.machine, own.endpoint, lease_,
+               load<std::uint64_t>(random_nonce().data()) / 2}) {}
+
+void RecallLink::listen(Listener listener) { listener_ = std::move(listener); }
+
+Trust RecallLink::trust() {
+  return {.on_contact =
+              [this](Duration absence) {
+                const std::lock_guard lock(mutex_);
+                recall_.on_contact(absence);
+                poll();
+              },
+          .may_act =
+              [this](bool has_lost) {
+                const std::lock_guard lock(mutex_);
+                recall_.on_comparison(has_lost);
+                poll();
+                return recall_.may_act();
+              }};
+}
+
+void RecallLink::on_events(std::span<const Event> events) {
+  const std::lock_guard lock(mutex_);
+  recall_.on_events(events);
+  poll();
+}
+
+bool RecallLink::has_passed_all_on() {
+  const std::lock_guard lock(mutex_);
+  poll();
+  return !recall_.withholds_events();
+}
+
+// These two may come when the listener has gone, so they leave the polling to run().
+void RecallLink::on_note(Bytes bytes) {
+  if (bytes.size() != sizeof(SignedNote)) return;
+  const auto [note, signature] = load<SignedNote>(bytes.data());
+  if (!secret_.verify(bytes_of(note), signature) || note.to != own_.endpoint) return;
+  const std::lock_guard lock(mutex_);
+  recall_.on_note(note);
+  wakeup_.signal();
+}
+
+void RecallLink::give_up(NodeId node) {
+  const std::lock_guard lock(mutex_);
+  recall_.give_up(node);
+  wakeup_.signal();
+}
+
+void RecallLink::poll() {
+  const Recall::Effects effects = recall_.poll(Clock::now());
+  unsent_.insert(unsent_.end(), effects.notes.begin(), effects.notes.end());
+  if (std::exchange(next_poll_, effects.next_poll) > effects.next_poll || !effects.notes.empty()) wakeup_.signal();
+  if (!effects.events.empty()) listener_.on_events(effects.events);
+  if (recall_.has_forked() && !std::exchange(has_forked_, true)) {
+    spdlog::error("the store of the job's log has gone back, and other machines have gone on with another history");
+    listener_.on_fork();
+  }
+  if (recall_.may_act()) waiting_since_ = kNever, has_warned_ = false;
+  if (recall_.may_act() || has_forked_) return;
+  waiting_since_ = std::min(waiting_since_, Clock::now());
+  if (Clock::now() - waiting_since_ > kLeasesBeforeWarning * lease_ && !std::exchange(has_warned_, true))
+    spdlog::warn(
+        "the store may lack part of the job's log, so this machine waits for what others know (machines {}); if they "
+        "are switched off for good, name their nodes to ferry drain --gone",
+        fmt::join(recall_.awaited(), ", "));
+}
+
+void RecallLink::run(const std::stop_token& stop) {
+  const std::stop_callback wake(stop, [this] { wakeup_.signal(); });
+  while (!stop.stop_requested()) {
+    std::vector<pollfd> sockets{{wakeup_.fd(), POLLIN}};
+    std::unique_lock lock(mutex_);
+    wakeup_.clear();
+    poll();
+    for (const Recall::Note& note : std::exchange(unsent_, {})) call(note);
+    calls_.remove_if([this](Call& call) { return advance(call); });
+    for (const Call& call : calls_) sockets.push_back({call.probe.socket(), POLLIN});
+    const Duration rest = std::clamp<Duration>(next_poll_ - Clock::now(), 0s, lease_);
+    lock.unlock();
+    ::poll(sockets.data(), sockets.size(), int(std::chrono::ceil<std::chrono::milliseconds>(rest).count()));
+  }
+}
+
+// A note replaces the last of its kind. A call that has had no answer is made again beside the first, since the kernel
+// tries again only after a second, and the link may also just be slow.
+void RecallLink::call(const Recall::Note& note) {
+  bool is_connected = false;
+  std::size_t tries = 0;
+  calls_.remove_if([&](Call& call) {
+    if (call.note.to != note.to || call.note.kind != note.kind) return false;
+    call.note = note;
+    is_connected |= call.probe.was_accepted();
+    return ++tries > 1 && !call.probe.was_accepted();
+  });
+  if (!is_connected) calls_.push_back({note});
+}
+
+// Returns whether the call has ended.
+bool RecallLink::advance(Call& call) {
+  if (!call.probe.is_unanswered() && !call.probe.is_held_open()) {
+    if (call.probe.was_reset()) recall_.on_refusal(call.note), wakeup_.signal();
+    return true;
+  }
+  const SignedNote sent{call.note, secret_.sign(bytes_of(call.note))};
+  return inspect::tell(call.probe.socket(), {.endpoint = call.note.to, .order_key = own_.order_key}, bytes_of(sent)) ||
+         Clock::now() - call.began > lease_;
+}
+
+}  // namespace ferry

@@ -1,0 +1,65 @@
+// The shell around a launcher's Recall. It stands between the store and the agents, and takes each note to the other
+// launcher's port for observers, in a call of its own. It never waits for the store.
+#pragma once
+
+#include <list>
+#include <mutex>
+#include <stop_token>
+
+#include "base/sys/wakeup.h"
+#include "core/recall/recall.h"
+#include "inspect/inquiry.h"
+#include "launcher/launcher.h"
+#include "net/probe.h"
+#include "store/trust.h"
+
+namespace ferry {
+
+// Any thread may call it.
+class RecallLink {
+ public:
+  struct Listener {
+    std::function<void(std::span<const Event>)> on_events;  // Once they can be believed.
+    std::function<void()> on_fork;
+  };
+  // The secret is that of this run alone.
+  RecallLink(const Plan& plan, const inspect::Contact& own, const Secret& secret);
+
+  void run(const std::stop_token& stop);  // In a thread that ends before the listener does.
+  void listen(Listener listener);         // Before that, and before any store runs.
+  Trust trust();
+  void on_events(std::span<const Event> events);
+  bool has_passed_all_on();  // If not, no confirmation may overtake them.
+  void on_note(Bytes bytes);
+  void give_up(NodeId node);
+
+ private:
+  struct SignedNote {
+    Recall::Note note;
+    Signature signature;
+  };
+  struct Call {
+    Recall::Note note;
+    Probe probe{note.to};
+    Instant began = Clock::now();
+  };
+
+  void poll();  // These three need the lock.
+  void call(const Recall::Note& note);
+  bool advance(Call& call);
+
+  const Duration lease_;
+  const inspect::Contact own_;
+  const Secret secret_;
+  const Wakeup wakeup_;
+  Listener listener_;
+
+  std::mutex mutex_;
+  Recall recall_;
+  std::list<Call> calls_;  // Oldest first.
+  std::vector<Recall::Note> unsent_;
+  Instant next_poll_ = kNever, waiting_since_ = kNever;
+  bool has_warned_ = false, has_forked_ = false;
+};
+
+}  // namespace ferry

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <functional>
+
+#include "base/time/clock.h"
+
+namespace ferry {
+
+// How a store that may be restored to an older state learns whether it can be believed (core/recall/recall.h).
+// The defaults are for one that never is.
+struct Trust {
+  // The store has just answered, for the first time in so long. This comes before the events that it gave.
+  std::function<void(Duration absence)> on_contact = [](Duration) {};
+  // Whether to append and confirm. Or, if the store `has_lost` events that it has delivered, whether to put them back.
+  // It is asked again and again, and never waits.
+  std::function<bool(bool has_lost)> may_act = [](bool) { return true; };
+};
+
+}  // namespace ferry

@@ -1,0 +1,71 @@
+// The launchers of a job, each with the shipped Recall, around a store that forgets: it can be restored to any older
+// state. Their agents are left out. What a launcher shows them, or confirms to them, is checked instead.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "core/recall/recall.h"
+#include "sim/config.h"
+#include "sim/world.h"
+
+namespace ferry::sim {
+
+class Launchers {
+ public:
+  class Launcher : public Actor {
+   public:
+    Launcher(Launchers& job, std::uint32_t machine, std::uint32_t port);
+    void append(Event event);
+    void crash(bool refuses_calls);
+
+    Recall recall;
+    std::vector<Event> log;  // What it has read.
+    std::size_t shown = 0;
+    Time confirmed_at{}, lacks_store_until{}, lacks_peers_until{};
+    Duration write_time{};  // From its look at the store until its event lands there.
+
+   private:
+    friend class Launchers;
+    void step() override;
+    void look();
+    void read();
+    void poll();
+
+    Launchers& job_;
+    const Endpoint endpoint_;
+    std::deque<Event> unwritten_;
+    std::vector<std::function<void()>> inbox_;
+    std::optional<Time> contact_at_;
+    Time look_at_{};
+    bool is_writing_ = false, refuses_calls_ = false;
+  };
+
+  Launchers(std::uint64_t seed, std::uint32_t machines);  // Returns once the job has started.
+
+  Launcher& operator[](std::uint32_t machine) { return *launchers_[machine]; }
+  Launcher& rejoin(std::uint32_t machine);  // It stands beside the launcher that the machine has.
+  void restore(std::size_t length, Duration outage);
+  void run_for(Duration time) { world.run_for(time); }
+  void pause(std::uint32_t machine, Duration time) { launchers_[machine]->pause_until(world.now() + time); }
+  bool is_confirmed(std::uint32_t machine) const { return world.now() - launchers_[machine]->confirmed_at < kLease; }
+  static Event death_of(std::uint32_t machine);
+
+  World world;
+  std::vector<Event> store;
+  std::vector<Event> history;  // The most that any agent has been shown.
+  std::size_t notes = 0, put_backs = 0;
+  std::size_t forks = 0;           // Whoever finds one removes the job from the store.
+  Duration latency = kLease / 64;  // The most that a note takes.
+
+ private:
+  Recall::Terms terms_of(std::uint32_t machine, std::uint32_t port);
+  void carry(Launcher& from, const Recall::Note& note);
+
+  const std::uint32_t machines_;
+  std::vector<std::unique_ptr<Launcher>> launchers_;  // Each listens at the port of its index.
+  Time down_until_{};
+  std::uint32_t appended_ = 0;
+};
+
+}  // namespace ferry::sim
