@@ -19,7 +19,6 @@ bool was_greeted(const Fd& socket) {
 }  // namespace
 
 void Farewells::on_event(const Event& event) {
-  if (event.kind != EventKind::launcher) return;
   endpoints_[event.machine] = event.endpoint;
   const Intent intent{event.status};
   if (intent != Intent::ended && intent != Intent::ended_without_survivors) return;

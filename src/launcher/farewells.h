@@ -15,7 +15,7 @@ class Farewells {
  public:
   explicit Farewells(const Plan& plan) : plan_(plan) {}
 
-  void on_event(const Event& event);
+  void on_event(const Event& event);  // An announcement.
   // When the job is over. From now on the other machines are awaited; with --survive, only if they may have a survivor.
   // If none has, all that are still there are awaited, since they need the log to learn that.
   void expect(const View& view);

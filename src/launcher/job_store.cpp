@@ -65,13 +65,16 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<b
   server_ = std::make_unique<LogServer>(listen, secret, [this](EventLog::Listener server) {
     auto backing = make_backing(std::move(server));
     log_ = backing.get();
-    return backing;
+    auto gate = std::make_unique<RepairGate>(std::move(backing));
+    gate_ = gate.get();
+    return gate;
   });
   if (recall_) recall_thread_ = std::jthread(std::bind_front(&RecallLink::run, &*recall_));
-  if (!plan.rejoin) take_place();
+  if (!plan.rejoin) take_place(0);
 }
 
-void JobStore::take_place() {
+void JobStore::take_place(std::uint32_t term) {
+  term_ = term;
   if (own_ && plan_.rejoin) own_->take_place();
   if (plan_.etcd) publish_contact(*etcd_, terms_, run_);
   has_place_ = true;
@@ -134,9 +137,8 @@ JobStore::News JobStore::take_news() {
     if (may_use_folder_ && own_->etcd()) past_.push_back(event);
     if (own_ && !is_given_up_ && MovableLog::is_move(event, moves())) follow(event);
     if (own_ && (event.kind == EventKind::promote || event.kind == EventKind::remirror)) own_->on_failover();
-    if (event.kind != EventKind::launcher || !respondent_) continue;
-    roster_.on_announcement(event);
-    respondent_->introduce(event.machine * plan_.nodes, event.endpoint);
+    if (event.kind == EventKind::launcher && respondent_ && roster_.on_announcement(event))
+      respondent_->introduce(event.machine * plan_.nodes, event.endpoint);
   }
   if (own_ && !is_given_up_) seek_log(news.has_left_folder);
   if (own_ && !is_given_up_ && own_->noted_moves() > announced_moves_) announce(intent_);
@@ -169,6 +171,8 @@ void JobStore::announce(Intent intent) {
   announced_seat_ = own_ ? own_->seat() : Seat::none;
   announced_moves_ = own_ ? own_->noted_moves() : 0;
   append({.kind = EventKind::launcher,
+          .incarnation = first_incarnation_of(term_),
+          .subject = plan_.first_node(),
           .epoch = announced_moves_,
           .status = raw(intent),
           .too_large = raw(announced_seat_),
@@ -177,6 +181,7 @@ void JobStore::announce(Intent intent) {
 }
 
 void JobStore::tend_etcd(const View& view) {
+  gate_->set_shut(own_ && own_->is_seeking_safer_store());
   if (!own_ || !own_->etcd() || is_given_up_ || !has_place_) return;
   own_->tend_etcd(roster_, view, tethers_, std::exchange(may_retire_, false));
   if (intent_ == Intent::leaves && own_->is_vote_needed()) announce(Intent::leaves_with_a_vote);

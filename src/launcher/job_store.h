@@ -9,6 +9,7 @@
 #include "launcher/launcher.h"
 #include "launcher/own_store.h"
 #include "launcher/recall_link.h"
+#include "launcher/repair_gate.h"
 #include "store/etcd_log.h"
 #include "store/folder_log.h"
 #include "store/movable_log.h"
@@ -43,8 +44,9 @@ class JobStore {
   const Roster& roster() const { return roster_; }
   // The roster, the meeting and observers know one launcher for each machine. One that rejoins tells them nothing
   // until it takes that place. Throws std::runtime_error.
-  void take_place();
+  void take_place(std::uint32_t term);
   bool has_place() const { return has_place_; }
+  std::uint32_t term() const { return term_; }  // See NodeInfo::term.
   void announce(Intent intent);
   void tend_etcd(const View& view);     // Called again and again, if the job runs its own.
   void tend_tethers(const View& view);  // Called again and again.
@@ -79,6 +81,7 @@ class JobStore {
   const Plan& plan_;
   MeetingTerms terms_;
   bool has_place_ = false;
+  std::uint32_t term_ = 0;
   std::uint32_t agents_address_;
   std::optional<OwnStore> own_;
   std::string secret_;
@@ -114,7 +117,8 @@ class JobStore {
   News news_;
   const Wakeup wakeup_;
 
-  MovableLog* log_ = nullptr;  // Owned by the server.
+  MovableLog* log_ = nullptr;  // These two are owned by the server.
+  RepairGate* gate_ = nullptr;
   std::unique_ptr<LogServer> server_;
   std::jthread recall_thread_;
 };

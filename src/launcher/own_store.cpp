@@ -25,6 +25,7 @@ using Json = nlohmann::json;
 constexpr Duration kLongestElection = 15s;  // With the time that a client takes to find a member that works.
 constexpr Duration kLookEvery = 1s;
 constexpr Duration kFailoverTime = 2s;  // So long after a failover, a member that is late is taken for its cause.
+constexpr int kLeasesToMove = 5;        // For a folder that is slow, and not served by the machine that has failed.
 
 // A member takes 140 MB for its logs and its database as it starts, and dies without the former.
 bool can_run_member(const std::filesystem::path& scratch) {
@@ -245,6 +246,11 @@ bool OwnStore::are_keepers_leaving(const Roster& roster, const View& view) const
   return is_keeper_leaving && seats < 3;
 }
 
+bool OwnStore::is_seeking_safer_store() const {
+  return etcd_ && (trial_.valid() || is_folder_safer_) &&
+         Clock::now() - beyond_doubt_at_ < kLeasesToMove * plan_.settings.lease;
+}
+
 void OwnStore::on_failover() { failing_over_until_ = Clock::now() + kFailoverTime; }
 
 void OwnStore::on_move(const Event& move, bool is_keeper) {
@@ -281,6 +287,7 @@ void OwnStore::tend_etcd(const Roster& roster, const View& view, const LauncherT
   if (trial_.valid() && trial_.wait_for(0s) == std::future_status::ready) is_folder_safer_ = trial_.get();
   const bool is_in_doubt = membership_->lacks_slack() || membership_->may_lack_slack() || is_removed(key_);
   is_folder_safer_ &= is_in_doubt;
+  if (!is_in_doubt) beyond_doubt_at_ = Clock::now();
   if (uses_folder_ && is_in_doubt && !trial_.valid() && Clock::now() - tried_at_ >= kLookEvery) {
     tried_at_ = Clock::now();
     trial_ = in_background(std::bind_front(can_still_keep_log_in, log_folder()));

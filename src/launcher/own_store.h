@@ -53,6 +53,8 @@ class OwnStore {
 
   // Whether etcd could not outlive another crash, or a single keeper is leaving.
   bool should_move(const Roster& roster, const View& view) const;
+  // The log may be about to leave an etcd that could not outlive another crash. It does not say so for long.
+  bool is_seeking_safer_store() const;
   void on_failover();
   void on_move(const Event& move, bool is_keeper);
   // Called again and again: a spare steps in for a missing member, and a machine that `may_retire` withdraws its own.
@@ -93,7 +95,7 @@ class OwnStore {
   std::set<std::uint32_t> ended_members_;  // Their machines, as of the last look.
   std::future<bool> trial_;                // Of the folder, which may be on the machine that etcd misses.
   bool is_folder_safer_ = false;
-  Instant looked_at_, tried_at_, failing_over_until_;
+  Instant looked_at_, tried_at_, failing_over_until_, beyond_doubt_at_;
   std::uint32_t moves_found_ = 0;
 
   Fate fate_ = Fate::dead;

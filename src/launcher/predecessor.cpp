@@ -1,17 +1,13 @@
 #include "launcher/predecessor.h"
 
-#include <utility>
-
 namespace ferry {
 namespace {
 
 constexpr std::uint32_t kNoChannel = kMaxLanes + 1;  // An agent proves itself to such a caller, and hangs up.
-constexpr Duration kTimeToConnect = 3s;              // The kernel tries three times.
-constexpr Duration kLongestStep = 200ms;             // So that a launcher that has been paused blames nobody.
 
 }  // namespace
 
-Predecessor::Fate Predecessor::call(const View& view, NodeId node, const Secret& secret, bool has_given_up) {
+Predecessor::Fate Predecessor::call(const View& view, NodeId node, const Secret& secret) {
   if (!view.is_live(node)) return Fate::unknown;
   const NodeInfo& agent = view.node(node);
   if (agent.incarnation != incarnation_) *this = {}, incarnation_ = agent.incarnation;
@@ -20,11 +16,8 @@ Predecessor::Fate Predecessor::call(const View& view, NodeId node, const Secret&
   const AgentName name{node, kNoChannel, incarnation_};
   if (!call_) call_ = {Probe(agent.endpoint), Handshake({.from = name, .to = name})};
   const Fate fate = listen(secret);
-  const Instant now = Clock::now();
-  silence_ += std::min<Duration>(now - std::exchange(listened_at_, now), kLongestStep);
-  is_gone_ =
-      fate == Fate::gone || (fate == Fate::unknown && has_given_up && silence_ > kTimeToConnect + view.rules().lease);
-  return is_gone_ ? Fate::gone : fate;
+  is_gone_ = fate == Fate::gone;
+  return fate;
 }
 
 // That a call is accepted proves nothing: the agent may be frozen, or another process may have its port.

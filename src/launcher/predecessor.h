@@ -1,5 +1,6 @@
 // The agent that a launcher with --rejoin finds in the place of one of its own. The operator has said that it is gone,
-// but perhaps long ago, or twice. So it is called first, and the order is refused if it answers.
+// but perhaps long ago, or twice. So it is called first, and the order is refused if it answers. If it is silent, that
+// may be this machine's fault, and it is for the other agents to expel it.
 #pragma once
 
 #include <optional>
@@ -14,8 +15,7 @@ class Predecessor {
  public:
   enum class Fate { unknown, alive, gone };
   // Asked again and again, about whichever agent the view has for the node. Says `gone` once for each.
-  // Silence counts only against one that the operator `has_given_up`.
-  Fate call(const View& view, NodeId node, const Secret& secret, bool has_given_up);
+  Fate call(const View& view, NodeId node, const Secret& secret);
 
  private:
   struct Call {
@@ -27,8 +27,6 @@ class Predecessor {
   Incarnation incarnation_{};  // The rest is about this agent.
   bool is_gone_ = false;
   std::optional<Call> call_;
-  Duration silence_{};
-  Instant listened_at_;
 };
 
 }  // namespace ferry

@@ -23,8 +23,11 @@ class Roster {
  public:
   explicit Roster(std::uint32_t nodes_per_machine) : nodes_(nodes_per_machine) {}
   // What was sent to an earlier keeper of the log may come again at any time, since that one passes it on too.
-  void on_announcement(const Event& event) {
-    if (event.epoch >= latest_[event.machine].epoch) latest_[event.machine] = event;
+  // So may the word of a launcher that has been replaced. Returns whether this is the latest.
+  bool on_announcement(const Event& event) {
+    Event& latest = latest_[event.machine];
+    if (std::pair(event.incarnation, event.epoch) < std::pair(latest.incarnation, latest.epoch)) return false;
+    return latest = event, true;
   }
 
   Intent intent(std::uint32_t machine, std::uint32_t after_moves = 0) const {

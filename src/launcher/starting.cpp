@@ -15,7 +15,6 @@ namespace {
 
 constexpr Duration kRetryDelay = 5s;     // After an agent could not be started again.
 constexpr Duration kLongestStep = 1s;    // A longer one means that this launcher was suspended.
-constexpr Duration kOrderLife = 5s;      // For --rejoin to read the log.
 constexpr Incarnation kNeverStarted{2};  // Those of agents are odd.
 
 AgentConfig common_config(const Plan& plan, const JobStore& store) {
@@ -93,22 +92,50 @@ void Supervisor::ask_for_place() {
                    .incarnation = load<Incarnation>(random_nonce().data()),
                    .subject = id,
                    .subject_incarnation = kNeverStarted});
-    to_replace_.try_emplace(id);
   }
   spdlog::info("looking for earlier agents of this machine");
 }
 
-// Only once none of the machine's nodes is live. So a machine that still has ranks has only one launcher.
-void Supervisor::take_place() try {
+// An agent joins only once the log has the end of the one before it. If that one's launcher has died too, it is for
+// --rejoin to report it. A claim is void until then, so a machine that still has ranks keeps its launcher.
+void Supervisor::seek_place() try {
   if (store_.has_place() || ending_) return;
-  if (!has_caught_up_ || store_.roster().is_live(plan_.machine, view_)) {
-    if (is_finished()) end_here(1, "the job has ended, so there is nothing to rejoin");
-    return;
+  if (is_finished()) return end_here(1, "the job has ended, so there is nothing to rejoin");
+  if (!store_.is_settled()) return;
+  const std::uint32_t term = view_.node(plan_.first_node()).term;
+  if (!rejoining_)
+    rejoining_ = {{.kind = EventKind::claim,
+                   .incarnation = load<Incarnation>(random_nonce().data()),
+                   .subject = plan_.first_node(),
+                   .epoch = term,
+                   .status = std::int32_t(plan_.nodes)}};
+  if (term != rejoining_->claim.epoch) {  // on_claim has seen whose claim that was.
+    store_.take_place(term);
+    return start_all();
   }
-  store_.take_place();
-  if (!is_finished()) start_all();
+  if (!store_.roster().is_live(plan_.machine, view_)) return store_.append(rejoining_->claim);
+  for (NodeId id = plan_.first_node(); plan_.is_here(id); id = NodeId{raw(id) + 1}) {
+    const Predecessor::Fate fate = rejoining_->predecessors[id].call(view_, id, secret_);
+    if (fate == Predecessor::Fate::alive)
+      return end_here(
+          1, fmt::format("node {} is still running, so machine {} cannot rejoin until its launcher has ended", raw(id),
+                         plan_.machine));
+    if (fate == Predecessor::Fate::gone)
+      store_.append(
+          {.kind = EventKind::agent_exited, .subject = id, .subject_incarnation = view_.node(id).incarnation});
+  }
 } catch (const std::exception& error) {
   abort_job(1, error.what(), {.rank = kNoRank});
+}
+
+// No node of this machine is live, and no agent that this launcher has started can join any more.
+void Supervisor::on_claim(const Event& claim) {
+  if (rejoining_ ? claim == rejoining_->claim : !store_.has_place()) return;
+  const std::string news = fmt::format("another launcher has rejoined as machine {}", plan_.machine);
+  if (!store_.has_place()) return end_here(1, news);
+  if (!std::exchange(is_replaced_, true)) spdlog::warn("{}; this one starts no more agents", news);
+  for (Node& node : nodes_)
+    if (!node.lost_at) node.lost_at = Clock::now(), node.signal(SIGKILL);
 }
 
 // Nothing is reaped meanwhile, so a node's process group exists even if its agent has died already.
@@ -132,7 +159,8 @@ void Supervisor::start_all() {
 
 Node& Supervisor::start_agent(NodeId id) {
   config_.node = raw(id);
-  config_.incarnation = load<std::uint64_t>(random_nonce().data()) | 1;
+  config_.incarnation = raw(first_incarnation_of(store_.term())) |
+                        load<std::uint64_t>(random_nonce().data()) >> (64 - kBitsBelowTerm) | 1;
   incarnations_.insert(Incarnation{config_.incarnation});
   config_.listen.port = plan_.settings.port ? plan_.settings.port + raw(id) - raw(plan_.first_node()) : 0;
   Node& node = nodes_.emplace_back(config_, agent_path_, no_input_.get(), janitor_);
@@ -143,10 +171,10 @@ Node& Supervisor::start_agent(NodeId id) {
 }
 
 void Supervisor::restart_agents() {
-  if (ending_ || warning_ || is_finished()) restarts_.clear();
+  if (ending_ || warning_ || is_replaced_ || is_finished()) restarts_.clear();
   bool restarted = false;
   for (const auto& [node, due] : std::exchange(restarts_, {})) {
-    if (is_taken_over(node) || Clock::now() < due) {
+    if (Clock::now() < due) {
       restarts_[node] = due;
       continue;
     }
@@ -162,45 +190,9 @@ void Supervisor::restart_agents() {
   if (restarted) write_pid_file();
 }
 
-bool Supervisor::is_taken_over(NodeId node) const {
-  return view_.is_live(node) && !incarnations_.contains(view_.node(node).incarnation);
-}
-
-// An agent joins only once the log has the end of the one before it. If that one's launcher has died too, it
-// is for --rejoin to report it.
-void Supervisor::check_places() {
-  has_caught_up_ |= store_.is_settled();
-  if (ending_ || is_finished() || (plan_.rejoin && !has_caught_up_)) return;
-  for (auto next = to_replace_.begin(); next != to_replace_.end();) {
-    const NodeId id = next->first;
-    const Incarnation holder = view_.node(id).incarnation;
-    using enum Predecessor::Fate;
-    const auto fate =
-        incarnations_.contains(holder) ? alive : next->second.call(view_, id, secret_, given_up_.contains(holder));
-    if (fate == alive && !store_.has_place())
-      return end_here(
-          1, fmt::format("node {} is still running, so machine {} cannot rejoin until its launcher has ended", raw(id),
-                         plan_.machine));
-    if (fate == gone) store_.append({.kind = EventKind::agent_exited, .subject = id, .subject_incarnation = holder});
-    next = fate == alive ? to_replace_.erase(next) : std::next(next);
-  }
-
-  const auto has_agent_for = [&](NodeId id) {
-    return std::ranges::any_of(nodes_, [&](const Node& node) { return node.id() == id && !node.lost_at; });
-  };
-  for (std::uint32_t i = 0; i < plan_.nodes; ++i) {
-    const NodeId id{raw(plan_.first_node()) + i};
-    if (!is_taken_over(id) || to_replace_.contains(id) || !(restarts_.contains(id) || has_agent_for(id)))
-      taken_over_.erase(id);
-    else if (taken_over_.insert(id).second)
-      spdlog::warn("another launcher has started an agent for node {}; this one stands by while that lives", raw(id));
-  }
-}
-
 // An agent's join may reach the log after the report of its death, which was then void.
 void Supervisor::on_join(const Event& join) {
   pid_file_is_stale_ |= plan_.is_here(join.author);
-  if (plan_.is_here(join.author) && Clock::now() - began_ < kOrderLife) given_up_.insert(join.incarnation);
   const auto runs = [&](const Node& node) { return node.incarnation() == join.incarnation && node.has_agent(); };
   if (incarnations_.contains(join.incarnation) && std::ranges::none_of(nodes_, runs) && !is_finished())
     store_.append({.kind = EventKind::agent_exited, .subject = join.author, .subject_incarnation = join.incarnation});
@@ -214,10 +206,14 @@ void Supervisor::check_arrivals() {
   if (pid_file_is_stale_ && (view_.started() || std::ranges::none_of(nodes_, is_joining))) write_pid_file();
   const Instant now = Clock::now();
   waited_ += std::min<Duration>(now - std::exchange(waited_until_, now), kLongestStep);
-  if (view_.started() || waited_ < plan_.start_timeout) return;
+  if ((view_.started() && store_.has_place()) || waited_ < plan_.start_timeout) return;
   if (plan_.rejoin)
-    return end_here(1, fmt::format("this machine could not rejoin the job within {:g} s (--start-timeout)",
-                                   plan_.start_timeout / 1.0s));
+    return end_here(
+        1, fmt::format("this machine could not rejoin the job within {:g} s (--start-timeout){}",
+                       plan_.start_timeout / 1.0s,
+                       rejoining_ && !store_.has_place()
+                           ? "; if its earlier nodes are switched off for good, name them to ferry drain --gone"
+                           : ""));
   NodeId absent{0};
   while (view_.node(absent).state != NodeState::absent) absent = NodeId{raw(absent) + 1};
   abort_job(1,

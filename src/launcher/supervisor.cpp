@@ -81,11 +81,10 @@ void Supervisor::step() {
   reap();
   check_arrivals();
   check_deserters();
-  check_places();
-  take_place();
+  seek_place();
   restart_agents();
-  // Empty agents would be started for ever, or those of another launcher waited for.
-  if ((plan_.restart_agents || !taken_over_.empty()) && plan_.machines > 1 && view_.started() && !is_finished() &&
+  // Empty agents would be started for ever.
+  if (plan_.restart_agents && plan_.machines > 1 && view_.started() && !is_finished() &&
       !(nodes_.empty() && restarts_.empty()) && std::ranges::none_of(nodes_, &Node::has_ranks))
     look_for_others();
   store_.offer_to_keep(view_);
@@ -152,7 +151,6 @@ void Supervisor::read_log() {
   const JobStore::News news = store_.take_news();
   for (const Event& event : news.events) {
     if (view_.apply(event)) on_event(event);
-    farewells_.on_event(event);
     if (view_.over() && !over_at_) {
       over_at_ = Clock::now();
       farewells_.expect(view_);
@@ -168,6 +166,12 @@ void Supervisor::read_log() {
 
 void Supervisor::on_event(const Event& event) {
   switch (event.kind) {
+    case EventKind::launcher:
+      farewells_.on_event(event);
+      break;
+    case EventKind::claim:
+      if (plan_.is_here(event.subject)) on_claim(event);
+      break;
     case EventKind::join:
       on_join(event);
       break;

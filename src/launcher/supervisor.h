@@ -26,12 +26,11 @@ class Supervisor {
 
   // starting.cpp
   void ask_for_place();
-  void take_place();
   void start_all();
   Node& start_agent(NodeId id);
   void restart_agents();
-  bool is_taken_over(NodeId node) const;
-  void check_places();
+  void seek_place();
+  void on_claim(const Event& claim);
   void on_join(const Event& join);
   void check_arrivals();
   void write_pid_file();
@@ -77,7 +76,6 @@ class Supervisor {
   const std::string agent_path_;
   Signals& signals_;
   Janitor& janitor_;
-  const Instant began_ = Clock::now();  // Before the wait for the store.
   JobStore store_;
   AgentConfig config_;
   const Secret secret_;
@@ -96,12 +94,13 @@ class Supervisor {
   };
   std::list<Remains> remains_;
   std::map<NodeId, Instant> restarts_;
-  std::set<Incarnation> incarnations_;        // Of all the agents that this launcher has started.
-  std::set<NodeId> taken_over_;               // These have another launcher's agent, and the user has been told.
-  std::map<NodeId, Predecessor> to_replace_;  // By --rejoin, until the node has an agent of ours or one that answers.
-  // The agents that --rejoin can have meant. One that the launcher reads of later may be younger than that order.
-  std::set<Incarnation> given_up_;
-  bool has_caught_up_ = false;  // With the log as it was when --rejoin asked for this machine's place.
+  std::set<Incarnation> incarnations_;  // Of all the agents that this launcher has started.
+  struct Rejoining {
+    Event claim;  // For the term that the log had when this launcher first caught up with it.
+    std::map<NodeId, Predecessor> predecessors;
+  };
+  std::optional<Rejoining> rejoining_;
+  bool is_replaced_ = false;  // Another launcher has claimed this machine since.
   std::map<NodeId, nlohmann::json> pid_records_;
   bool pid_file_is_stale_ = true;
 

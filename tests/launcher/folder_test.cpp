@@ -305,7 +305,16 @@ TEST_F(Folder, ALauncherThatIsKilledWhileItWaitsCanComeAgain) {
   expect_success_on({0, 2, 3});
 }
 
-TEST_F(Folder, OfTwoLaunchersForOneMachineTheOneWithoutAnAgentStandsBy) {
+// An agent that waits while the file `hold` exists, as in a pause or a cut.
+std::string agent_that_waits(const Scratch& scratch) {
+  const std::string script = scratch.write(
+      "agent", fmt::format("#!/bin/sh\n: >{}\nwhile test -e {}; do sleep 0.02; done\nexec {}\n", scratch / "started",
+                           scratch / "hold", (fs::path(FERRY_PROGRAM).parent_path() / "ferry-agent").string()));
+  fs::permissions(script, fs::perms::owner_all);
+  return "FERRY_AGENT=" + script;
+}
+
+TEST_F(Folder, OfTwoLaunchersForOneMachineTheEarlierGoes) {
   const std::string options = "--survive --restart-agents";
   start_all(options, kQuick);
   machines[2].signal(SIGSTOP);
@@ -314,76 +323,61 @@ TEST_F(Folder, OfTwoLaunchersForOneMachineTheOneWithoutAnAgentStandsBy) {
   start(2, options + " --rejoin", kQuick).node(0);
   machines[2].signal_node(0, SIGCONT);
   machines[2].signal(SIGCONT);
-  const auto both = [&] { return machines[2].output() + machines[3].output(); };
-  await("one to stand by", [&] { return both().find("another launcher") != std::string::npos; });
-  const auto starts = [&] {
-    const std::string said = both(), words = "starting an empty agent";
-    int count = 0;
-    for (std::size_t at = said.find(words); at != said.npos; at = said.find(words, at + 1)) ++count;
-    return count;
-  };
-  const int before = starts();
-  std::this_thread::sleep_for(2s);  // Twice the delay of a restart.
-  EXPECT_EQ(starts(), before);
-  expect_success_on({0, 1, 2, 3});
+  machines[2].expect_end(0, "another launcher has rejoined");
+  EXPECT_THAT(machines[2].output(), Not(HasSubstr("starting an empty agent")));
+  expect_success_on({0, 1, 3});
 }
 
 // The log, which outlives the others in the folder, has their nodes alive for ever.
-TEST_F(Folder, ALauncherThatStandsByDoesNotOutliveTheJob) {
+TEST_F(Folder, ALauncherThatWasReplacedDoesNotOutliveTheJob) {
   count = 2, has_etcd = true;
   const std::string options = "--survive --restart-agents";
   start_all(options, kQuick);
   machines[1].signal(SIGSTOP);
   machines[1].signal_node(0, SIGKILL);
   start(1, options + " --rejoin", kQuick).node(0);
-  machines[1].signal(SIGCONT);
-  machines[1].await_output("another launcher");
   for (int other : {0, 2}) machines[other].signal(SIGKILL);
+  machines[1].signal(SIGCONT);
   machines[1].expect_end(1, "what became of the job is not known");
 }
 
-// Two rejoin at once. The script holds up the agent of the first, whose launcher has already found the place free.
-TEST_F(Folder, ALauncherWhoseAgentWaitsToJoinDoesNotOutliveTheJob) {
+// The first has found the place free, and is then paused. Its agent is ready before that of the second.
+TEST_F(Folder, TwoRejoinsAtOnceGiveAMachineOneLauncher) {
   count = 2, has_etcd = true;
-  const Scratch scratch;
-  const std::string script = scratch.write(
-      "agent", fmt::format("#!/bin/sh\n: >{0}\nwhile test -e {0}; do sleep 0.02; done\nexec {1}\n", scratch / "hold",
-                           (fs::path(FERRY_PROGRAM).parent_path() / "ferry-agent").string()));
-  fs::permissions(script, fs::perms::owner_all);
+  const Scratch one, other;
+  for (const Scratch* scratch : {&one, &other}) scratch->write("hold", "");
   start_all("--survive", kQuick);
   machines[1].signal(SIGKILL);
   machines[0].await_output("node 1 has been expelled");
-  Launcher& late = start(1, "--survive --rejoin", kQuick + "FERRY_AGENT=" + script);
-  await("its agent", [&] { return fs::exists(scratch / "hold"); });
-  start(1, "--survive --rejoin", kQuick).node(0);
-  fs::remove(scratch / "hold");
-  late.await_output("another launcher");
-  for (int other : {0, 3}) machines[other].signal(SIGKILL);
-  late.expect_end(1, "what became of the job is not known");
+  Launcher& first = start(1, "--survive --rejoin", kQuick + agent_that_waits(one));
+  await("its agent", [&] { return fs::exists(one / "started"); });
+  first.signal(SIGSTOP);
+  Launcher& second = start(1, "--survive --rejoin", kQuick + agent_that_waits(other));
+  await("its agent", [&] { return fs::exists(other / "started"); });
+  fs::remove(one / "hold");
+  first.signal(SIGCONT);
+  first.expect_end(0, "another launcher has rejoined");
+  fs::remove(other / "hold");
+  second.node(0);
+  expect_success_on({0, 3});
 }
 
-// The script holds the agent up, as a pause or a cut would.
-TEST_F(Folder, ARestartedAgentThatComesLateWaitsWhileItsReplacementLives) {
+TEST_F(Folder, ARestartedAgentThatComesLateDoesNotDeposeItsReplacement) {
   const Scratch scratch;
-  const std::string script = scratch.write(
-      "agent", fmt::format("#!/bin/sh\nwhile test -e {}; do sleep 0.02; done\nexec {}\n", scratch / "hold",
-                           (fs::path(FERRY_PROGRAM).parent_path() / "ferry-agent").string()));
-  fs::permissions(script, fs::perms::owner_all);
   for (int machine : {0, 1}) start(machine);
-  Launcher& old = start(2, "--survive --restart-agents", "FERRY_AGENT=" + script);
+  Launcher& old = start(2, "--survive --restart-agents", agent_that_waits(scratch));
   await_ranks(old, 2, 2);
   scratch.write("hold", "");
   old.signal_node(0, SIGKILL);
   old.await_output("starting an empty agent");
+  old.signal(SIGSTOP);
   Launcher& replacement = start(2, "--survive --rejoin");
   replacement.node(0);
   fs::remove(scratch / "hold");
-  std::this_thread::sleep_for(2s);
-  ASSERT_THAT(replacement.output(), Not(HasSubstr("without this node")));
-
-  replacement.signal_agent(0, SIGKILL);
-  old.node(0);
-  expect_success_on({0, 1, 2});
+  old.signal(SIGCONT);
+  old.expect_end(0, "another launcher has rejoined");
+  EXPECT_THAT(replacement.output(), Not(HasSubstr("without this node")));
+  expect_success_on({0, 1, 3});
 }
 
 TEST_F(Folder, ARejoinIsVoidForAnAgentThatAnswers) {
@@ -396,8 +390,20 @@ TEST_F(Folder, ARejoinIsVoidForAnAgentThatAnswers) {
   machines[2].expect_end(0, "rank 2 is done");
 }
 
-TEST_F(Folder, ARejoinReplacesASilentAgentBeforeItIsExpelled) {
+TEST_F(Folder, ARejoinDoesNotTakeASilentAgentForDead) {
   start_all("--survive", "FERRY_EXPEL=600s");
+  machines[2].signal_node(0, SIGSTOP);
+  Launcher& again = start(2, "--survive --rejoin", "FERRY_LOG=info");
+  again.await_output("looking for earlier agents");
+  std::this_thread::sleep_for(6s);
+  machines[2].signal_node(0, SIGCONT);
+  again.expect_end(1, "node 2 is still running");
+  expect_success_on({0, 1, 2});
+  machines[2].expect_end(0, "rank 2 is done");
+}
+
+TEST_F(Folder, ARejoinReplacesASilentAgentOnceItIsExpelled) {
+  start_all("--survive", "FERRY_EXPEL=6s");
   machines[2].signal(SIGSTOP);
   machines[2].signal_node(0, SIGSTOP);
   start(2, "--survive --rejoin").node(0);
@@ -425,7 +431,7 @@ TEST_F(Folder, ARejoinThatWasHeldUpDoesNotReplaceASilentAgentThatCameMeanwhile) 
   late.signal(SIGCONT);
   std::this_thread::sleep_for(5s);  // Over 3 s and a lease.
   replacement.signal_node(0, SIGCONT);
-  late.signal(SIGINT);
+  if (late.is_running()) late.signal(SIGINT);
   late.wait();
   expect_success_on({0, 1, 4});
   const std::string said = machines[0].output();

@@ -495,7 +495,12 @@ TEST_F(Leaving, NorIfTheFolderIsThenRestored) {
   expect_success_on({1});
   fs::rename(shared / "backup", run);
   machines[0].signal(SIGCONT);
-  machines[0].expect_end(1, "it has ended without this machine");
+  machines[0].await_output("waits for what others know (machines 1)");
+  EXPECT_EQ(std::ranges::count_if(fs::directory_iterator(run),
+                                  [](const fs::path& file) { return file.filename().string().starts_with(".log-"); }),
+            1);
+  machines[0].signal(SIGINT);
+  machines[0].expect_end(130);
   fs::remove_all(run);
 }
 
@@ -529,12 +534,11 @@ TEST_F(Leaving, NorIfItSeesTheLossFirst) {
         [&] { return read_file(fmt::format("/proc/{}/stat", machines[1].pid())).find(") T ") != std::string::npos; });
   ASSERT_EQ(renameat2(AT_FDCWD, backup.c_str(), AT_FDCWD, run.c_str(), RENAME_EXCHANGE), 0);
   machines[0].signal(SIGCONT);
-  machines[0].expect_end(1, "it has ended without this machine");
-  EXPECT_THAT(machines[0].output(), Not(HasSubstr("have been put back")));
+  machines[0].await_output("waits for what others know (machines 1)");
   machines[1].signal(SIGCONT);
-  program.finish();
-  machines[1].wait();
-  fs::remove_all(run);
+  machines[0].await_output("node 0 has been expelled");
+  EXPECT_THAT(machines[0].output(), Not(HasSubstr("have been put back")));
+  expect_success_on({1});
 }
 
 TEST_F(Leaving, AKeeperThatHasLeftTheFolderYieldsToAMachineThatWentOnThere) {

@@ -5,6 +5,7 @@
 #include "launcher/rig.h"
 #include "memory/node/welcome.h"
 #include "store/etcd_cluster.h"
+#include "store/relay.h"
 
 namespace ferry::test {
 namespace {
@@ -159,6 +160,33 @@ TEST_F(Machines, OneThatRejoinsLetsTheOthersPutBackWhatEtcdHasLost) {
   for (int machine : {0, 1}) machines[machine].signal(SIGCONT);
   again.node(0);
   expect_success_on({0, 1, 3}, "ranks 4-5 did not survive");
+}
+
+// The backup has just what machine 0 knows. The others answer it, but do not reach etcd for a long time.
+TEST_F(Machines, OneThatWasExpelledDoesNotBelieveAnEtcdThatHasForgottenIt) {
+  Relay relay(etcd.access().urls[0]);
+  for (int machine = 0; machine < 3; ++machine)
+    machines.emplace_back(
+        fmt::format("--interface lo --secret-file {} --etcd {} --job job --machines 3 --machine {} --survive",
+                    secret_file, machine == 0 ? etcd.access().urls[0] : relay.url(), machine),
+        program.command(), "FERRY_LEASE=2s FERRY_EXPEL=4s");
+  for (int machine = 0; machine < 3; ++machine) await_ranks(machines[machine], machine, machine);
+  machines[0].signal(SIGSTOP);
+  machines[0].signal_node(0, SIGKILL);  // So that it has something to append.
+  etcd.back_up(0);
+  relay.hang_up();
+  etcd.kill(0);  // No news waits in its sockets.
+  etcd.start(0);
+  machines[1].await_output("node 0 has been expelled");
+  relay.cut();
+  etcd.kill(0);
+  etcd.restore(0);
+  etcd.start(0);
+  machines[0].signal(SIGCONT);
+  machines[0].await_output("waits for what others know (machines 1, 2)");
+  relay.heal();
+  machines[1].await_output("putting it back");
+  expect_success_on({1, 2}, "rank 0 did not survive");
 }
 
 TEST_F(MachinesWithThreeMembers, OutliveOneMemberAndWaitForAll) {

@@ -1,5 +1,5 @@
 # When a job's processes begin and end: proof of a node's death, agents that end with their job, and the wrong launcher.
-foreach(program late_rank stale_reader unlaunched_rank)
+foreach(program late_rank stale_reader unlaunched_rank word)
   add_executable(${program} ${program}.c)
   target_link_libraries(${program} PRIVATE ferry)
 endforeach()
@@ -29,6 +29,18 @@ foreach(story in_turn after_the_repair beside_a_cut beside_resets only_resets cr
   add_test(NAME lifetimes.power_cuts.${story}
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/power_cuts.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers> ${story})
   set_tests_properties(lifetimes.power_cuts.${story} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)
+endforeach()
+add_library(slow_syncs MODULE slow_syncs.c)
+if(NOT FERRY_SANITIZE)  # Their runtimes must be loaded first.
+  add_test(NAME lifetimes.power_cuts.slow_folder
+    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/power_cuts.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers> slow_folder)
+  set_tests_properties(lifetimes.power_cuts.slow_folder PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180
+    ENVIRONMENT SLOW_SYNCS=$<TARGET_FILE:slow_syncs>)
+endif()
+foreach(story outage expulsion short_pause gone rejoin)
+  add_test(NAME lifetimes.older_folder.${story}
+    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/older_folder.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:word> ${story})
+  set_tests_properties(lifetimes.older_folder.${story} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)
 endforeach()
 foreach(story cut killed early power idle)
   add_test(NAME lifetimes.last_holders.${story}

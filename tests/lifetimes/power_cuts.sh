@@ -2,6 +2,7 @@
 # power_cuts.sh FERRY RANK_PROGRAM STORY: three machines run etcd.
 #   in_turn        Two lose power in turn, within FERRY_EXPEL, and the first goes on.
 #   after_the_repair  The same, but the second goes as soon as all memory has two copies again.
+#   slow_folder    The same, while each sync in the folder takes three leases. $SLOW_SYNCS is the library for that.
 #   beside_a_cut   The first loses power while the second is cut off. The cut heals, and the other two go on.
 #   beside_resets  The same, but the cut is a firewall that answers with resets, as if the second had ended.
 #   only_resets    Machine 0 alone keeps the log, and such a firewall stands before it for over twice FERRY_EXPEL.
@@ -17,12 +18,12 @@ nft add chain ip cut input '{ type filter hook input priority 0; }'
 cd "$(mktemp -d)"
 trap 'kill -9 $(jobs -p) 2>/dev/null || true; cat output-*; rm -r "$PWD"' EXIT
 export FERRY_LEASE=2s FERRY_EXPEL=8s
-if [[ $3 = in_turn || $3 = after_the_repair ]]; then export FERRY_LOG=debug; else FERRY_EXPEL=25s; fi
+if [[ $3 = in_turn || $3 = after_the_repair || $3 = slow_folder ]]; then export FERRY_LOG=debug; else FERRY_EXPEL=25s; fi
 [ "$3" != crowded_resets ] || ulimit -n 1024
 [[ $3 != only_resets && $3 != crowded_resets ]] || export FERRY_KEEPERS=one FERRY_LEASE=1s FERRY_EXPEL=4s
 
 for machine in 0 1 2; do
-  "$1" run --meet-in "$PWD" --interface lo --port 70${machine}0 --job job --machines 3 --machine $machine --survive \
+  LD_PRELOAD=${SLOW_SYNCS-${LD_PRELOAD-}} "$1" run --meet-in "$PWD" --interface lo --port 70${machine}0 --job job --machines 3 --machine $machine --survive \
     -- "$2" "$PWD/finish" &>output-$machine &
   pids[machine]=$!
 done
@@ -36,10 +37,12 @@ cut_off() {
 cut_power() { cut_off "$1" && kill -9 "${pids[$1]}"; }
 
 for machine in 0 1 2; do await $machine "is on node"; done
-if [ "$3" = after_the_repair ]; then
+if [[ $3 = after_the_repair || $3 = slow_folder ]]; then
+  [ "$3" != slow_folder ] || touch slow
   cut_power 1
   await_repair
   cut_power 2
+  rm -f slow
   touch finish
   wait "${pids[0]}"
   exit

@@ -65,7 +65,7 @@ std::string describe(const Event& event) {
                                     "move",         "invite",    "handed_over", "repaired",  "decline", "offer",
                                     "agent_exited", "node_gone", "abort",       "deserted",  "rejoin",  "turn",
                                     "vacate",       "reoccupy",  "launcher",    "log_moves", "miss",    "present",
-                                    "retire",       "stand_in"};
+                                    "retire",       "stand_in",  "claim"};
   return fmt::format("{} by {}: rank {} epoch {} subject {}", kKinds[raw(event.kind)], describe(event.author),
                      raw(event.rank), event.epoch, describe(event.subject));
 }

@@ -13,7 +13,8 @@ constexpr std::uint32_t kAddress = 1;
 Launchers::Launchers(std::uint64_t seed, std::uint32_t machines)
     : world(seed, std::getenv("SIM_TRACE") != nullptr), machines_(machines) {
   for (std::uint32_t machine = 0; machine < machines; ++machine) {
-    store.push_back({.kind = EventKind::launcher, .endpoint = {kAddress, machine}, .machine = machine});
+    store.push_back(
+        {.kind = EventKind::launcher, .subject = NodeId{machine}, .endpoint = {kAddress, machine}, .machine = machine});
     store.push_back(
         {.kind = EventKind::join, .author = NodeId{machine}, .incarnation = Incarnation{1}, .machine = machine});
     rejoin(machine).contact_at_ = world.now();

@@ -170,6 +170,31 @@ TEST(AnAbsence, ThatKeepsComingBackDoesNotWaitAnewForTheDead) {
   EXPECT_GT(job.store.size(), before);
 }
 
+TEST(AMachine, HasOneLauncherWhateverOrderTwoRejoinsLandIn) {
+  const auto claim = [](std::uint32_t term) {
+    return Event{.kind = EventKind::claim, .subject = NodeId{0}, .epoch = term, .status = 2};
+  };
+  const auto join = [](std::uint32_t node, std::uint32_t term) {
+    return Event{.author = NodeId{node}, .incarnation = Incarnation{raw(first_incarnation_of(term)) | 1}};
+  };
+  const std::array events{claim(0), claim(0), join(0, 1), join(1, 1), claim(1), join(0, 2), join(1, 2)};
+  std::array order{0, 1, 2, 3, 4, 5, 6};
+  do {
+    View view(std::array{0u, 1u});
+    for (const std::uint32_t node : {0, 1}) view.apply(Launchers::death_of(node));
+    std::uint32_t first_claims = 0;
+    for (const int next : order) {
+      const Event& event = events[next];
+      if (event.kind == EventKind::join && view.is_live(event.author)) continue;  // An agent waits then.
+      if (event.kind == EventKind::join && term_of(event.incarnation) > view.node(event.author).term) continue;
+      first_claims += view.apply(event) && next < 2;
+      for (const NodeId node : {NodeId{0}, NodeId{1}})
+        ASSERT_TRUE(!view.is_live(node) || term_of(view.node(node).incarnation) == view.node(NodeId{0}).term);
+    }
+    ASSERT_EQ(first_claims, 1u);
+  } while (std::ranges::next_permutation(order).found);
+}
+
 class ALargeJob : public testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(WithADeadMachine, ALargeJob, testing::Bool());
 

@@ -30,8 +30,9 @@ void Recall::on_contact(Duration absence) {
 
 void Recall::on_events(std::span<const Event> events) {
   for (const Event& event : events) {
-    if (view_.apply(event) && event.kind == EventKind::join) given_up_[raw(event.author)] = false;
-    if (event.kind == EventKind::launcher && peers_.at(event.machine).endpoint != event.endpoint)
+    const bool is_effective = view_.apply(event);
+    if (is_effective && event.kind == EventKind::join) given_up_[raw(event.author)] = false;
+    if (is_effective && event.kind == EventKind::launcher && peers_.at(event.machine).endpoint != event.endpoint)
       peers_[event.machine] = {event.endpoint};
     digests_.push_back(extended(digests_.back(), {&event, 1}));
     withheld_.push_back(event);

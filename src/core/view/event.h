@@ -41,6 +41,7 @@ enum class EventKind : std::uint32_t {
   vacate,    // `subject` should neither serve nor mirror any shard, for the Vacancy in `status`.
   reoccupy,  // That reason no longer holds.
   // Appended by launchers for each other, and no part of the view.
+  // The first is void unless its `incarnation` is of the term of `subject`, the machine's first node.
   launcher,   // `machine` answers observers at `endpoint`, has seen `epoch` moves, and has an Intent and a Seat.
   log_moves,  // In its move number `epoch`, the log goes on in the memory of `machine`, at `endpoint`.
   // Appended by agents for each other, and no part of the view.
@@ -49,7 +50,16 @@ enum class EventKind : std::uint32_t {
   // Appended by agents, with Placement::handed_log as the epoch.
   retire,    // `subject`, the mirror that a move has replaced, has been released, or is silent. Its copy may go.
   stand_in,  // The author is that mirror and has not been released, and no other copy is left.
+  // Appended by a launcher that rejoins, with any `incarnation` that tells it from its rivals.
+  claim,  // It begins a term for the `status` nodes from `subject` on. Void unless all have failed, in term `epoch`.
 };
+
+// An agent's incarnation begins with the term of its launcher (NodeInfo::term).
+inline constexpr int kBitsBelowTerm = 44;
+inline Incarnation first_incarnation_of(std::uint32_t term) {
+  return Incarnation{std::uint64_t{term} << kBitsBelowTerm};
+}
+inline std::uint32_t term_of(Incarnation incarnation) { return raw(incarnation) >> kBitsBelowTerm; }
 
 // Why a node should hold no roles. Each is a bit, so that the end of one reason leaves the others.
 enum class Vacancy : std::int32_t {

@@ -76,7 +76,10 @@ bool View::apply(const Event& event) {
       break;
     case EventKind::abort:
       return event.epoch != kUnlessStarted || !started();
+    case EventKind::claim:
+      return claim(event);
     case EventKind::launcher:
+      return is_of_present_term(event.subject, event.incarnation);
     case EventKind::log_moves:
     case EventKind::miss:
     case EventKind::present:
@@ -86,10 +89,26 @@ bool View::apply(const Event& event) {
   return effective;
 }
 
+bool View::claim(const Event& event) {
+  if (raw(event.subject) + std::uint64_t(std::uint32_t(event.status)) > nodes_.size()) return false;
+  const std::span machine = std::span(nodes_).subspan(raw(event.subject), event.status);
+  const auto is_free = [&](const NodeInfo& info) {
+    return info.state == NodeState::failed && info.term == event.epoch;
+  };
+  if (!std::ranges::all_of(machine, is_free)) return false;
+  for (NodeInfo& info : machine) ++info.term;
+  return true;
+}
+
+// Agents without a launcher know of no terms, and stay in the first.
+bool View::is_of_present_term(NodeId id, Incarnation incarnation) const {
+  return raw(id) < nodes_.size() && (node(id).term == 0 || node(id).term == term_of(incarnation));
+}
+
 // `epoch` says how many agents of the node the author saw join before it, so that a join that is late or repeated
 // cannot depose an agent that has come meanwhile.
 bool View::join(const Event& event) {
-  if (raw(event.author) >= nodes_.size() || event.epoch != node(event.author).joins) return false;
+  if (!is_of_present_term(event.author, event.incarnation) || event.epoch != node(event.author).joins) return false;
   NodeInfo& info = nodes_[raw(event.author)];
   if (info.incarnation == event.incarnation) return false;
   const bool first = info.state == NodeState::absent;

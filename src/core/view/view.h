@@ -21,6 +21,8 @@ struct NodeInfo {
   bool done = false, deserted = false;
   bool gone = false;  // No process that trusted a lease of this node's original agent is left.
   std::uint32_t joins = 0;
+  // How many launchers have rejoined for its machine. Only the last of them counts, and only its agents can join.
+  std::uint32_t term = 0;
   Incarnation incarnation{}, first_incarnation{};  // The second is set when the original agent fails.
   Endpoint endpoint;
   std::uint64_t machine = 0;
@@ -88,6 +90,8 @@ class View {
 
  private:
   bool join(const Event& event);
+  bool claim(const Event& event);
+  bool is_of_present_term(NodeId id, Incarnation incarnation) const;
   bool expel(const Event& event);
   bool fail_node(NodeId id, Incarnation incarnation, bool gone);
   bool move_shard(const Event& event);
