@@ -1,0 +1,148 @@
+/* Three launchers around a store that is restored to an older state (src/core/recall). No agent may be shown an event
+ * in a place where others have had another, and none may be confirmed with less than others have been shown.
+ *
+ * A log is a number: its events are the digits in base 4, and each names its writer. Launchers are paused at any
+ * point, and a write lands at any time after it was allowed. An answer is heard as it is given: one that took longer
+ * would only name less than its sender knows by then, and what the store has lost was known before the question.
+ *
+ * Time is abstract. Any launcher may pass for silent at any moment, but for the assumption: the witness, which knows
+ * all that the store has lost, is heard. Or there is no witness, but each launcher can see the loss and
+ * more than half know what was lost.
+ *
+ * Each of the WITHOUT switches leaves out one safeguard. model/check demands an error for each, and none with them all.
+ */
+#define N 3
+#define NOBODY 3
+#define LONGEST 2
+#define EVERYBODY 7
+
+#define LENGTH(a) ((a > 0) + (a >= 4) + (a >= 16))
+#define BEGINS(a, b) (a == 0 || a == b || a == b >> 2 || a == b >> 4)
+#define DIFFER(a, b) (!BEGINS(a, b) && !BEGINS(b, a))
+
+typedef Launcher {
+  byte log;
+  byte ahead;    /* The longest that another has named. Of two that differ, one will differ from this log too. */
+  byte awaited;  /* A set of launchers. */
+  bool is_away, has_answer, has_lost, has_forked, is_writing
+};
+Launcher launcher[N];
+byte store, shown, witness = NOBODY;
+bool is_removed;
+
+#define ME launcher[i]
+#define OTHERS (EVERYBODY & ~(1 << i))
+
+#ifdef WITHOUT_A_MAJORITY
+#define HAS_MAJORITY true
+#else
+#define HAS_MAJORITY ME.has_answer /* With itself, that is two of three. */
+#endif
+#ifdef WITHOUT_WAITING_FOR_THE_LONGEST
+#define IS_BEHIND false
+#else
+#define IS_BEHIND (ME.ahead != 0)
+#endif
+#define MAY_ACT (ME.awaited == 0 && (!ME.has_lost || HAS_MAJORITY) && !IS_BEHIND && !ME.has_forked)
+
+inline doubt() { ME.awaited = OTHERS; ME.has_answer = false }
+
+inline hear(who, claim) {
+  if
+  :: DIFFER(who.log, claim) || DIFFER(who.ahead, claim) ->
+#ifndef WITHOUT_COMPARING_LOGS
+    who.has_forked = true;
+#endif
+    skip
+  :: else -> if :: claim > who.log && claim > who.ahead -> who.ahead = claim :: else fi
+  fi
+}
+
+inline deliver() {
+  assert(!DIFFER(ME.log, shown));
+  if :: BEGINS(shown, ME.log) -> shown = ME.log :: else fi
+}
+
+inline look() {
+#ifndef WITHOUT_ASKING_AFTER_AN_ABSENCE
+  if :: ME.is_away -> doubt() :: else fi;
+#endif
+  ME.is_away = false;
+  if
+  :: BEGINS(ME.log, store) ->
+    ME.log = store;
+    ME.has_lost = false;
+    ME.has_answer = false;
+    claim = ME.ahead;
+    ME.ahead = 0;
+    hear(ME, claim);
+    claim = 0
+  :: else ->
+    if :: !ME.has_lost -> doubt() :: else fi;
+    ME.has_lost = true
+  fi;
+#ifdef WITHOUT_WITHHOLDING_EVENTS
+  deliver();
+#endif
+  if
+  :: ME.has_forked || (MAY_ACT && DIFFER(ME.log, store)) -> is_removed = true
+  :: MAY_ACT && ME.has_lost && BEGINS(store, ME.log) -> store = ME.log
+  :: MAY_ACT && !ME.has_lost ->
+    deliver();
+    assert(ME.log == shown); /* It confirms. */
+    if :: LENGTH(ME.log) < LONGEST -> ME.is_writing = true :: skip fi
+  :: else
+  fi
+}
+
+inline ask(j) {
+  if
+  :: hear(launcher[j], ME.log);
+    hear(ME, launcher[j].log);
+    ME.has_answer = ME.has_lost
+  :: j != witness
+  fi;
+  ME.awaited = ME.awaited & ~(1 << j)
+}
+
+#define NEXT ((i + 1) % N)
+#define LAST ((i + 2) % N)
+#define IS_ASKED(j) (ME.awaited & 1 << j || (ME.has_lost && !ME.has_answer))
+
+active [N] proctype machine() {
+  byte i = _pid, claim;
+end:
+  do
+  :: atomic { !is_removed && !ME.is_writing -> look() }
+  :: atomic { IS_ASKED(NEXT) -> ask(NEXT) }
+  :: atomic { IS_ASKED(LAST) -> ask(LAST) }
+  :: atomic { MAY_ACT -> deliver() }
+  :: atomic {
+      ME.is_writing ->
+      ME.is_writing = false;
+      if :: LENGTH(store) == LENGTH(ME.log) -> store = 4 * store + i + 1 :: else fi
+    }
+  od
+}
+
+#define L(i) launcher[i]
+#define KNOWS_ALL(i) (BEGINS(L(0).log, L(i).log) && BEGINS(L(1).log, L(i).log) && BEGINS(L(2).log, L(i).log))
+#define SEES_LOSS(i) (LENGTH(L(i).log) > LENGTH(backup) && !L(i).is_writing)
+
+active proctype restore() {
+  byte backup;
+end:
+  atomic {
+    store > 0;
+    backup = store;
+    do :: backup > 0 -> backup = backup >> 2 :: break od;
+    if
+    :: KNOWS_ALL(0) -> witness = 0 /* The launchers are alike. */
+    :: SEES_LOSS(0) && SEES_LOSS(1) && SEES_LOSS(2) && KNOWS_ALL(0) + KNOWS_ALL(1) + KNOWS_ALL(2) > 1
+    :: backup = store; witness = 0 /* A mere outage. */
+    fi;
+    store = backup;
+    backup = 0;
+    L(0).is_away = true; L(1).is_away = true; L(2).is_away = true
+  }
+}
