@@ -10,7 +10,6 @@ from .history import NEVER, SECOND, TIMED_OUT, History, Violation, group
 
 SCHEDULING = 0.5 * SECOND
 PROMPT = 0.15 * SECOND + SCHEDULING
-HELD = 1.9 * SECOND  # After an outage of etcd a machine needs 0.4 s to notice its end, and then waits 1.5 s.
 
 
 def check(history: History):
@@ -47,17 +46,10 @@ def check_prompt(history: History):
         stalls = [stall for stall in history.notes["stall"] if history.node_of[stall["rank"]] not in fault.nodes]
         until = min(fault.struck + history.settings.lease, fault.healed) - PROMPT / 2
         allowed = _allowed(gets, fault)
-        back = _end_of_hold(history, fault)
         for get in (get for get in slow if allowed < get.end - get.start):
             if fault.struck < get.start < until and history.node_of[get.rank] not in fault.nodes:
                 if not any(get.start - SECOND < stall["t"] and stall["from"] < get.start + allowed for stall in stalls):
-                    rule = "sealed-prompt" if allowed < get.end - back else "sealed-after-outage"
-                    yield Violation(rule, "the other holder should have answered", (fault, get))
-
-
-def _end_of_hold(history: History, fault) -> float:
-    outages = (f for f in history.faults if f.kind == "lose_etcd" and f.start + SECOND < f.healed < fault.start)
-    return max((outage.healed + HELD for outage in outages), default=-NEVER)
+                    yield Violation("sealed-prompt", "the other holder should have answered", (fault, get))
 
 
 def _allowed(gets, fault) -> float:

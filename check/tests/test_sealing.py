@@ -72,15 +72,8 @@ class EitherCopy(Story):
         self.rank_notes(2, "stall", 5, **{"from": 3.2e9})
         self.breaks()
 
-    def test_its_time_counts_from_when_the_machines_use_etcd_again(self):
+    def test_an_outage_of_etcd_that_is_over_is_no_excuse(self):
         self.fault("store", 0.5, 1.9, kind="lose_etcd")
-        self.get(0, 4.4)
-        self.breaks("sealed-after-outage")
-        self.get(1, 4.5)
-        self.breaks("sealed-after-outage", "sealed-prompt")
-
-    def test_but_not_after_an_outage_that_they_do_not_wait_for(self):
-        self.fault("store", 1.2, 1.9, kind="lose_etcd")
         self.get(0, 4.4)
         self.breaks("sealed-prompt")
 

@@ -1,4 +1,4 @@
-# Open: etcd comes back old to nobody
+# Not promised: etcd comes back old to nobody
 
 **How it showed.** A machine is paused and expelled, and the other goes on, and then ends. Then the etcd of `--etcd` is restored from a
 backup. The paused machine wakes, finds itself a member, takes the other for crashed, and reads a value that was overwritten.
@@ -13,4 +13,8 @@ It could refuse to go on whenever etcd has restarted during its absence. That wo
 A second reviewer looked for a difference between the two stories, and found none. etcd's term, revision and leases are all on that disk, and the other
 machine's ports refuse in both. Whatever that machine could have left behind, it could leave only in etcd.
 
-**Test.** [`open.etcd_comes_back_old_to_nobody`](../../tests/open/etcd_comes_back_old_to_nobody.sh), which is expected to fail.
+[Asking the other launchers](../recall.md) changes nothing here. The other machine refuses the question in both stories. The paused machine sees no loss, since the
+backup has all that it knows, so no majority is demanded of it. To demand one after every absence would stop the survivor of any crash of one of two machines.
+
+**Test.** [`bounds.etcd_comes_back_old_to_nobody`](../../tests/bounds/etcd_comes_back_old_to_nobody.sh) asserts both what happens then, and that the machine
+learns of its expulsion if etcd keeps its disk.

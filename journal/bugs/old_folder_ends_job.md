@@ -1,4 +1,4 @@
-# Open: a folder that is away and comes back older ends the job
+# A folder that was away and came back older ended the job
 
 **How it showed.** A tester of the saves found it. The file server with the job's log was away for 3 s and returned with an older disk. A job of
 two healthy machines ended, with all fenced memory.
@@ -8,6 +8,9 @@ lost too. So it ends, unless its machine is the last with a node.
 
 **What was tried.** Such a launcher put the log back, and went on if the next machine's launcher accepted a call. That
 [gave wrong answers](put_back_makes_two_histories.md), which is worse, so it was undone. The other launcher would have to answer with what it
-knows, before anything is written. That has not been tried.
+knows, before anything is written.
 
-**Test.** [`open.old_folder_ends_job`](../../tests/open/old_folder_ends_job.sh), which is expected to fail.
+**How it ended.** It was mended by [asking the other launchers](../recall.md). A launcher that was away puts the log back once more than half of the
+machines have answered, and none knows more.
+
+**Test.** `lifetimes.older_folder.outage`.

@@ -29,6 +29,7 @@ struct FolderLogOptions {
   bool is_keeper = false;
   Instant sure_at = Clock::now();  // For a keeper: when nobody can have been doing without it yet.
   Duration look_every = 50ms;
+  Duration slow_look = 250ms;  // With the rest before it, a longer one may count as an absence.
   Trust trust;
 
   std::function<bool()> is_keeper_there = [] { return false; };  // If not, a folder that fails is waited for.

@@ -1,7 +1,7 @@
 #!/bin/sh
-# A machine is paused and expelled, and the other goes on, and then ends. Then the etcd of --etcd is restored from a backup. The paused machine wakes,
-# finds itself a member, takes the other for crashed, and reads a value that was overwritten.
-# No fix is known: it sees just what it would see if the other machine had crashed as the pause began, and in that case it must go on.
+# A machine is paused and expelled, and the other goes on, and then ends. Then the etcd of --etcd is restored from a backup. The paused
+# machine sees just what it would if the other had crashed as the pause began. So it must do as it would then: go on with its own copy.
+# If etcd comes back with its own disk instead, it must find that it has been expelled, and read nothing.
 work=$(mktemp -d) && cd "$work" || exit 2
 trap 'rm -rf "$work"' EXIT
 cat >stale.c <<'C'
@@ -30,10 +30,11 @@ int main(void) {
   ferry_finalize();
 }
 C
+# shellcheck disable=SC2046
 cc -O2 stale.c $(pkg-config --cflags --libs ferry) -o stale || exit 2
 cat >test.py <<'PY'
 import json, os, shutil, signal, subprocess, sys, time, traceback
-CONTROL = "CONTROL" in os.environ
+DISK = sys.argv[1]
 groups = []
 def text(name): return open(name).read() if os.path.exists(name) else ""
 def nodes_of(name): return [node["group"] for node in json.loads(text(f"pids{name}") or '{"nodes": []}')["nodes"]]
@@ -98,18 +99,19 @@ if not until(lambda: "has put 2" in text("log0"), 30): give_up("rank 0 did not g
 send(launchers[0].pid, signal.SIGKILL)
 send(etcd.pid, signal.SIGKILL)
 etcd.wait()
-start_etcd("disk" if CONTROL else "backup")
+start_etcd(DISK)
 time.sleep(1)
 sh("ip link set v1 up")
 for group in paused: send(group, signal.SIGCONT)
 open("go1", "w").close()
 until(lambda: "rank 1's barrier" in text("log1") or launchers[1].poll() is not None, 30)
 print(text("log0") + text("log1"), end="")
-if "got 1 with FERRY_OK" in text("log1"): finish(1, "Rank 1 has read 1 with FERRY_OK, long after rank 0 had put 2 and gone on without it.")
-finish(0, "Rank 1 has read no stale value.")
+if DISK == "disk": finish(int("with FERRY_ERR_EXPELLED" not in text("log1")), "Rank 1 was to learn of its expulsion.")
+has_gone_on = "got 1 with FERRY_OK" in text("log1") and "rank 1's barrier gave FERRY_ERR_RANKS_FAILED" in text("log1")
+finish(int(not has_gone_on), "Rank 1 was to go on with its own copy, and to learn that rank 0 has failed.")
 PY
-unshare -n true || exit 2
-timeout 115 unshare -n python3 test.py
-status=$?
-[ $status -le 1 ] || status=2
-exit $status
+command -v etcd >/dev/null && unshare -n true || exit 77
+for disk in disk backup; do
+  mkdir "with-$disk" && cp stale "with-$disk" || exit 2
+  (cd "with-$disk" && timeout 115 unshare -n python3 ../test.py $disk) || exit
+done

@@ -1,0 +1,77 @@
+# Launchers ask each other what they know
+
+## The problem
+
+The store of a job's log can come back with an old disk. Launchers met that with timers. With etcd they held back for 1.5 s after an absence, 3 s after a loss or a
+rejoin, and 0.5 s after each batch that was put back. With a folder they held back for 10 s, and ended if they had been away for 2 s, unless they were the last
+machine, or the keeper and only writer. Nobody asked anybody, and the simulator's log never forgot, so only real processes could show a mistake.
+
+68 pages of [bugs](bugs/README.md) are about where the log lives. Several of the last were caused by fixes: [a hold that renewed itself](bugs/hold_renews_itself.md),
+[one shorter than a retry](bugs/etcd_hold_is_shorter_than_retry.md), [a put-back that made two histories](bugs/put_back_makes_two_histories.md). Three open pages ended by saying that launchers
+would have to ask each other. A timer is too long whenever everybody is there, and too short whenever the one who knows cannot reach the store.
+
+## The rules
+
+They are in [docs/recovery.md](../docs/recovery.md#a-store-that-forgets), and `core/recall/recall.cpp` is all of them, without I/O. A store tells it two things, how long it
+has been out of touch and whether it lacks what it has delivered, and asks whether it may act (`store/trust.h`). The first draft had five rules. These parts of it changed.
+
+| The draft | What was built | Why |
+|---|---|---|
+| Ask whoever is not silent already | Ask every machine with a live node, for a whole lease | To a machine that was cut off, all the others are silent already. It would believe the store in the moment that the cut heals, which is [a bug that has been met](bugs/short_cut_forks_restored_etcd.md) |
+| An absence is half a lease | So it is for a folder. With etcd, any broken connection is one | No etcd is restored without breaking them, and it can be back in less than a second |
+| Adopt the longest log | Wait until the store has delivered it | Its holder puts it back anyway. etcd's batches have keys and seals, which would have to travel too. The price: if the holder dies between its answer and the put-back, the others wait for `ferry drain --gone` |
+| Carry the length on connections that exist | A call for each note, and three deputies in a job of over eight machines | Tethers lead to the keepers and to one neighbour, and what they had carried would be from before the restore. Only an answer from after it counts |
+| Logs that differ never both go on | Also: events are withheld from the agents, and a fork removes the job from the store | See below |
+| The store forgets no event while all who know it are away | It has also been down for half a lease | A folder that goes back between two looks of a launcher, to just what that knows, gives it no reason to ask. The others tell it as soon as they see the loss, and a fork ends the job, but there is a gap of one look |
+
+**A write that is under way.** Nothing can call it back, and it can take the place of a lost event. The first simulation of that failed: the two machines that found the fork ended,
+and a third woke up, heard from nobody, and went on with the wrong event. etcd's client had always removed the job in that case. Now the folder's does too.
+
+**Who is asked.** Claims of a machine without a live node are ignored. Otherwise an expelled keeper that has gone on in its memory would end the healthy job.
+
+**A doubt that keeps coming.** Behind a proxy that breaks the watch every 1.2 s, a new lease for a dead machine after each break would never end. So a question that is open
+keeps its time, but gets at least a quarter of a lease.
+
+## What it costs
+
+| | Before | After |
+|---|---|---|
+| A healthy job | | No note. One more thread, view and digest of each event in a launcher |
+| An outage of etcd, when all machines are there | 1.5 s | A few round trips |
+| A loss, when all are there | 3 s with etcd; 10 s, or the job, with a folder | A few round trips |
+| A power cut of the keeper, with the log in the folder | 2 s | 2 s and a lease. A keeper that is killed refuses the call, and costs nothing more |
+| A loss while half of the machines are away | The log is put back, or the job ends | The job waits for them, or for the operator |
+
+An election in the simulator, with 256 machines: 7,638 notes, or 5,351 if the first deputy is dead. If each asked all, it would be 130,560. Datagrams would have been cheaper than calls, but a job
+must work where UDP is blocked, and there everybody would pass for silent. Gossip of the longest length along a few links would be cheaper still, but it is right only if it has had the time to spread,
+which is a hold again.
+
+The code is longer, not shorter. The holds were about 70 lines. What is long in `store/` is finding a loss, reading past it and putting it back, and all of that is still needed. Only
+consensus among the launchers would remove it, and that was rejected: it would put our own Raft where etcd is.
+
+## How it was checked
+
+`model/recall.pml` has three launchers, logs of two events, any pause, writes that land late, and one restore: 543,698 states. Each of its five safeguards is missed within 40,000 states if it is left out. The
+first version of the model kept only the longest claim that a launcher had heard, and Spin found that two claims of the same length can differ. The code keeps one for each machine, and was right by luck.
+
+The simulator's store that forgets (`tests/sim/launchers.h`) runs the shipped `Recall` on 2 to 12 machines, with pauses, cuts, crashes and restores that stay within the assumption. 40,000 seeds passed in 18 s.
+It has no agents: it checks that all are shown the same events, and that none is confirmed with less than another has been shown, which is what their own simulation takes for granted.
+
+| Planted bug | Caught by |
+|---|---|
+| `trust_after_absence` | Seed 10, and two stories |
+| `trust_shorter_log` | Seed 10, and one story |
+| `put_back_without_majority` | Two stories. No seed can, since the majority matters only where the assumption fails |
+| `go_on_with_other_history` | The story of the write that was under way |
+
+## Repairs wait for the log
+
+Three members of etcd outlive one crash, and the log then moves to the folder. A fence that returned before the move promised more than was true. So a member's launcher holds back the event that ends a repair
+while it tries the folder, for at most five leases from its first doubt. The draft then wanted `FERRY_ERR_UNPROTECTED`. That was not built. If the folder is on the machine that has failed, the trial never ends, and every
+fence for the rest of the job would fail after one crash, which the job survives today. The fourth machine of four runs no member and holds nothing back, so a shard whose new mirror is there can serve before the move.
+Both fall under [the bound of two members that die together](bugs/two_members_die_together.md).
+
+## Rejoins
+
+[A machine is claimed by an event](bugs/two_rejoins_share_a_machine.md), and [a rejoin judges no silence](bugs/rejoin_takes_silent_agent_for_dead.md). The draft also asked that proofs of death be written once. `Neighbours`,
+`Farewells`, `Membership` and the keepers' fate still each call somebody. None of them lifts a lease.
