@@ -32,6 +32,9 @@ and a third woke up, heard from nobody, and went on with the wrong event. etcd's
 **A doubt that keeps coming.** Behind a proxy that breaks the watch every 1.2 s, a new lease for a dead machine after each break would never end. So a question that is open
 keeps its time, but gets at least a quarter of a lease.
 
+**A folder that is always slow.** If each look takes half a lease, each is an absence, and the answers to one question come during the next look, which asks anew. No test showed that stall; it was found
+by reading. After a slow look the answers are awaited first. To do so after every look would make the wait itself the next absence.
+
 ## What it costs
 
 | | Before | After |

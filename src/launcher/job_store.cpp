@@ -258,7 +258,8 @@ std::unique_ptr<EventLog> JobStore::open_folder(bool is_keeper, EventLog::Listen
   if (!past_.empty() && MovableLog::is_move(past_.back(), 0)) options.past = past_;
   if (offer_.epoch > 0) options.sure_at = offered_at_;
   if (!is_keeper) options.look_every = std::max<Duration>(options.look_every, kLookPerMachine * plan_.machines);
-  options.look_every = std::min(options.look_every, plan_.settings.lease / 4);  // A longer rest is an absence.
+  options.slow_look = plan_.settings.lease / 4;
+  options.look_every = std::min(options.look_every, options.slow_look);
   options.history = history_;
   options.trust = recall_->trust();
   options.is_keeper_there = [this] { return is_keeper_there_.load(); };

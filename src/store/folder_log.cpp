@@ -15,6 +15,7 @@ using End = FolderLogOptions::End;
 
 // A job cannot do without its keeper, end and remove its folder, in less than this.
 constexpr Duration kShortAbsence = 2s;
+constexpr int kSlowLooksToAsk = 12;
 constexpr std::size_t kMostQuestions = 64;
 
 class FolderLog final : public EventLog {
@@ -39,6 +40,7 @@ class FolderLog final : public EventLog {
   enum class Place { folder, memory, nowhere };
 
   void run(std::stop_token stop) {
+    stop_ = stop;
     std::vector<Instant> questions;
     do {
       {
@@ -47,8 +49,8 @@ class FolderLog final : public EventLog {
         if (questions.size() > kMostQuestions) questions.clear();
         std::ranges::copy(std::exchange(asked_, {}), std::back_inserter(questions));
       }
-      bool is_current = place_ == Place::folder && catch_up() && options_.trust.may_act(false) &&
-                        (write_all() || may_refuse_everybody());
+      bool is_current =
+          place_ == Place::folder && catch_up() && is_trusted(false) && (write_all() || may_refuse_everybody());
       if (place_ == Place::memory) is_current = is_closed_ || close_old_log();
       if (is_current && place_ == Place::memory && !unwritten_.empty())
         listener_.on_events(std::exchange(unwritten_, {}));
@@ -61,7 +63,7 @@ class FolderLog final : public EventLog {
 
   // Returns whether it has reached the end of the log.
   bool catch_up() {
-    const Instant began = Clock::now();
+    const Instant began = look_began_ = Clock::now();
     if (const int error = files_.refresh()) return error == ENOENT ? on_removal() : on_trouble(error);
     // Over a longer time, files may have been both added and removed. A gap must not pass for the end.
     std::set<std::uint64_t> places;
@@ -86,7 +88,16 @@ class FolderLog final : public EventLog {
   }
 
   // Whether the other machines have heard what this one knows, and none knows more.
-  bool has_told_of_loss() { return note_contact(), options_.trust.may_act(true); }
+  bool has_told_of_loss() { return note_contact(), is_trusted(true); }
+
+  // If every look is slow, each raises a new doubt. So the answers to this one are awaited before the next.
+  bool is_trusted(bool has_lost) {
+    const bool was_slow = Clock::now() - look_began_ >= options_.slow_look;
+    const Instant until = Clock::now() + (was_slow ? kSlowLooksToAsk * options_.slow_look : 0s);
+    for (; !options_.trust.may_act(has_lost); std::this_thread::sleep_for(2ms))
+      if (Clock::now() >= until || stop_.stop_requested()) return false;
+    return true;
+  }
 
   // Files that the listener has had in full do not matter.
   bool find_start(const std::set<std::uint64_t>& places) {
@@ -269,6 +280,8 @@ class FolderLog final : public EventLog {
   std::optional<std::uint64_t> refused_at_;  // The place where the folder began to refuse those.
   Instant sure_at_ = options_.sure_at;
   std::optional<Instant> contact_at_ = options_.is_keeper ? std::optional(sure_at_) : std::nullopt;
+  Instant look_began_;
+  std::stop_token stop_;
   bool has_other_writers_ = false;  // Than a keeper.
   bool is_closed_ = false, has_warned_ = false;
 

@@ -15,7 +15,7 @@
 namespace {
 std::atomic<bool> links_are_sent_twice = false, links_are_refused = false;
 std::atomic<int> error_of_opening = 0, error_of_creating = 0;
-std::atomic<int> failing_listings = 0, syncs = 0;
+std::atomic<int> failing_listings = 0, syncs = 0, milliseconds_to_open = 0;
 }  // namespace
 
 extern "C" int __wrap_link(const char* from, const char* to) {
@@ -25,6 +25,7 @@ extern "C" int __wrap_link(const char* from, const char* to) {
 }
 
 extern "C" int __wrap_open(const char* path, int flags, mode_t mode) {
+  usleep(1000 * milliseconds_to_open);
   const int error = flags & O_CREAT ? error_of_creating.load() : error_of_opening.load();
   return error ? (errno = error, -1) : openat(AT_FDCWD, path, flags, mode);
 }
@@ -47,7 +48,9 @@ using End = FolderLogOptions::End;
 class FolderLog : public testing::Test {
  protected:
   FolderLog() { fs::create_directory(folder); }
-  ~FolderLog() override { links_are_sent_twice = links_are_refused = false, error_of_opening = error_of_creating = 0; }
+  ~FolderLog() override {
+    links_are_sent_twice = links_are_refused = false, error_of_opening = error_of_creating = milliseconds_to_open = 0;
+  }
 
   LogFactory client(FolderLogOptions options) {
     options.folder = folder;
@@ -286,6 +289,19 @@ TEST_F(FolderLog, AnAbsenceIsToldBeforeAnyEventAndNothingIsDoneWithoutTrust) {
   EXPECT_FALSE(other.has_confirmation_since({}));
   trust.is_given = true;
   other.await_size(3);
+}
+
+// Each look counts as an absence, and a silent machine makes each question take longer than a look.
+TEST_F(FolderLog, ThatIsAlwaysSlowIsStillUsed) {
+  Recorder(client({.past = past, .is_keeper = true})).confirm();
+  milliseconds_to_open = 50;
+  Instant doubted_at;
+  Recorder other(client({.slow_look = 50ms,
+                         .trust = {[&](Duration absence) { doubted_at = absence >= 100ms ? Clock::now() : doubted_at; },
+                                   [&](bool) { return Clock::now() - doubted_at > 200ms; }}}));
+  other->append(numbered(1, 0));
+  other.await_size(3);
+  EXPECT_EQ(other.confirm(), 3u);
 }
 
 TEST_F(FolderLog, AJobThatIsBeingRemovedIsNotRevived) {
