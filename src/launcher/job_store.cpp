@@ -1,5 +1,6 @@
 #include "launcher/job_store.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <thread>
@@ -60,9 +61,9 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<b
                              }});
   }
   // Any machine of a job that keeps its own log may come to serve it to the others.
-  Endpoint listen = own_ ? port_after_agents(3) : Endpoint{kLoopback, 0};
-  if (own_ && !etcd_ && own_->is_kept_here()) listen = own_->embedded();
-  server_ = std::make_unique<LogServer>(listen, secret, [this](EventLog::Listener server) {
+  Fd listener = own_ ? own_->take_port() : Fd();
+  if (!listener) listener = listen_tcp(own_ ? port_after_agents(3) : Endpoint{kLoopback, 0});
+  server_ = std::make_unique<LogServer>(std::move(listener), secret, [this](EventLog::Listener server) {
     auto backing = make_backing(std::move(server));
     log_ = backing.get();
     auto gate = std::make_unique<RepairGate>(std::move(backing));
@@ -143,8 +144,20 @@ JobStore::News JobStore::take_news() {
   if (own_ && !is_given_up_) seek_log(news.has_left_folder);
   if (own_ && !is_given_up_ && own_->noted_moves() > announced_moves_) announce(intent_);
   if (news.removed) unlanded_.clear();
+  if (news.removed && !is_removed_ && has_forked_)
+    spdlog::error("the store of the job's log has gone back, and other machines have gone on with another history");
   is_removed_ = news.removed;
+  if (recall_) tell_of_recall();
   return news;
+}
+
+void JobStore::tell_of_recall() {
+  const std::vector<std::uint32_t> awaited = recall_->long_awaited();
+  if (std::exchange(has_told_of_wait_, !awaited.empty()) || awaited.empty()) return;
+  spdlog::warn(
+      "the store may lack part of the job's log, so this machine waits for what others know (machines {}); if they "
+      "are switched off for good, name their nodes to ferry drain --gone",
+      fmt::join(awaited, ", "));
 }
 
 // The folder has all that this machine has missed, with the moves. So does a later keeper.
@@ -319,8 +332,8 @@ void JobStore::on_end() {
 
 void JobStore::close(const View& view, bool has_job_ended) {
   if (!has_place_) return;
-  const bool may_others_go_on =
-      is_removed_ && is_in_folder_ && !has_forked_;  // With a keeper, or in a folder that is back.
+  // They may have a keeper, or a folder that is back.
+  const bool may_others_go_on = is_removed_ && is_in_folder_ && !has_forked_;
   if (own_) return own_->close(view, roster_, has_job_ended && !may_others_go_on, is_in_folder_);
   if (etcd_ && has_job_ended && !remove_run(*etcd_, run_, kRemovalLimit))
     spdlog::warn("etcd does not answer, so the keys under {} stay until you delete them", run_.prefix);

@@ -69,6 +69,7 @@ class JobStore {
  private:
   std::unique_ptr<MovableLog> make_backing(EventLog::Listener server);
   void follow(const Event& move);
+  void tell_of_recall();
   void go_on_in(const LogFactory& next);
   void seek_log(bool has_left_folder);
   // These three are for when no other store runs.
@@ -108,7 +109,7 @@ class JobStore {
   std::atomic<bool> has_forked_ = false;         // Then the job must end for those who sleep, too.
   bool is_calling_keepers_ = false;
   std::deque<Event> unlanded_;
-  bool is_given_up_ = false, is_removed_ = false;
+  bool is_given_up_ = false, is_removed_ = false, has_told_of_wait_ = false;
   Instant asked_at_;
   std::atomic<int> unanswered_ = 0;  // Questions to the log since its last answer.
   int stalls_ = 0;                   // Questions since it last took an event from here, while some were waiting.

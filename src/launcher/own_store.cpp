@@ -123,13 +123,15 @@ OwnStore::OwnStore(const Plan& plan, std::uint32_t address, const std::string& s
   {
     // Held until the last moment, so that nothing else is given these ports.
     const std::uint32_t first = plan.settings.port ? plan.settings.port + plan.nodes : 0;
-    const Fd port = listen_tcp({address, first}), peer_port = listen_tcp({address, first ? first + 1 : 0});
-    self.port = local_endpoint(port.get()).port;
+    port_ = listen_tcp({address, first});
+    const Fd peer_port = listen_tcp({address, first ? first + 1 : 0});
+    self.port = local_endpoint(port_.get()).port;
     self.peer_port = local_endpoint(peer_port.get()).port;
     const auto decides = [&](const auto& offers) { return decide(plan, offers, place_->path_of(meeting_.run())); };
     take_up(meeting_.meet(self, decides), scratch);
   }
   is_keeper_ = !etcd_ && is_among(keepers_, plan.machine);
+  if (!is_keeper_) port_ = {};
   if (etcd_ && self.has_etcd) membership_.emplace(self, keepers_, *etcd_, scratch, Membership::Arrival::first);
 }
 

@@ -27,7 +27,8 @@ class OwnStore {
 
   const std::string& secret() const { return secret_; }
   const std::optional<EtcdAccess>& etcd() const { return etcd_; }
-  Endpoint embedded() const;  // Where the keeper serves the log, if there is no etcd.
+  Endpoint embedded() const;                   // Where the keeper serves the log, if there is no etcd.
+  Fd take_port() { return std::move(port_); }  // The listener there, if this machine was chosen for that.
   std::uint32_t moves() const { return moves_; }
   std::uint32_t noted_moves() const;  // One less, while this machine is still noting the last in the folder.
   // Where a single keeper writes the log. Empty if it has it only in memory.
@@ -84,7 +85,7 @@ class OwnStore {
   Meeting meeting_;
   std::string secret_;
   std::vector<Keeper> keepers_, spares_;  // As they were at the start, or since the last move.
-  Fd scratch_lock_, certificate_, key_;
+  Fd port_, scratch_lock_, certificate_, key_;
   std::optional<EtcdAccess> etcd_;
   std::optional<Membership> membership_;
   bool is_keeper_ = false;  // Of the embedded store.

@@ -1,13 +1,11 @@
 #include "launcher/recall_link.h"
 
-#include <fmt/ranges.h>
 #include <poll.h>
-#include <spdlog/spdlog.h>
 
 namespace ferry {
 namespace {
 
-constexpr int kLeasesBeforeWarning = 4;
+constexpr int kLongWait = 4;  // Leases.
 
 }  // namespace
 
@@ -16,7 +14,7 @@ RecallLink::RecallLink(const Plan& plan, const inspect::Contact& own, const Secr
       own_(own),
       secret_(secret),
       recall_({plan.nodes_of_ranks(), plan.nodes, plan.machine, own.endpoint, lease_,
-               load<std::uint64_t>(random_nonce().data()) / 2}) {}
+               load<std::uint64_t>(random_nonce().data()) / 2, plan.rejoin}) {}
 
 void RecallLink::listen(Listener listener) { listener_ = std::move(listener); }
 
@@ -69,18 +67,14 @@ void RecallLink::poll() {
   unsent_.insert(unsent_.end(), effects.notes.begin(), effects.notes.end());
   if (std::exchange(next_poll_, effects.next_poll) > effects.next_poll || !effects.notes.empty()) wakeup_.signal();
   if (!effects.events.empty()) listener_.on_events(effects.events);
-  if (recall_.has_forked() && !std::exchange(has_forked_, true)) {
-    spdlog::error("the store of the job's log has gone back, and other machines have gone on with another history");
-    listener_.on_fork();
-  }
-  if (recall_.may_act()) waiting_since_ = kNever, has_warned_ = false;
-  if (recall_.may_act() || has_forked_) return;
-  waiting_since_ = std::min(waiting_since_, Clock::now());
-  if (Clock::now() - waiting_since_ > kLeasesBeforeWarning * lease_ && !std::exchange(has_warned_, true))
-    spdlog::warn(
-        "the store may lack part of the job's log, so this machine waits for what others know (machines {}); if they "
-        "are switched off for good, name their nodes to ferry drain --gone",
-        fmt::join(recall_.awaited(), ", "));
+  if (recall_.has_forked() && !std::exchange(has_forked_, true)) listener_.on_fork();
+  waiting_since_ = recall_.may_act() ? kNever : std::min(waiting_since_, Clock::now());
+}
+
+std::vector<std::uint32_t> RecallLink::long_awaited() {
+  const std::lock_guard lock(mutex_);
+  const bool is_long = waiting_since_ < Clock::now() - kLongWait * lease_ && !has_forked_;
+  return is_long ? recall_.awaited() : std::vector<std::uint32_t>();
 }
 
 void RecallLink::run(const std::stop_token& stop) {

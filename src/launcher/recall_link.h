@@ -1,5 +1,5 @@
 // The shell around a launcher's Recall. It stands between the store and the agents, and takes each note to the other
-// launcher's port for observers, in a call of its own. It never waits for the store.
+// launcher's port for observers, in a call of its own. It never waits, for the store or for output.
 #pragma once
 
 #include <list>
@@ -32,6 +32,7 @@ class RecallLink {
   bool has_passed_all_on();  // If not, no confirmation may overtake them.
   void on_note(Bytes bytes);
   void give_up(NodeId node);
+  std::vector<std::uint32_t> long_awaited();  // The machines, if the user should hear of that.
 
  private:
   struct SignedNote {
@@ -59,7 +60,7 @@ class RecallLink {
   std::list<Call> calls_;  // Oldest first.
   std::vector<Recall::Note> unsent_;
   Instant next_poll_ = kNever, waiting_since_ = kNever;
-  bool has_warned_ = false, has_forked_ = false;
+  bool has_forked_ = false;
 };
 
 }  // namespace ferry

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/job/endpoint.h"
+#include "base/sys/fd.h"
 #include "net/secret.h"
 #include "store/event_log.h"
 
@@ -22,6 +23,7 @@ std::unique_ptr<EventLog> connect_to_log(Endpoint server, const Secret& secret, 
 class LogServer {
  public:
   LogServer(Endpoint listen, const Secret& secret, const LogFactory& backing);
+  LogServer(Fd listener, const Secret& secret, const LogFactory& backing);
   ~LogServer();  // First hands its clients what they have not yet seen, without waiting for a stalled one.
   Endpoint endpoint() const;
 

@@ -48,8 +48,8 @@ struct Client {
 
 class LogServer::Loop {
  public:
-  Loop(Endpoint listen, const Secret& secret, const LogFactory& backing)
-      : secret_(secret), listener_(listen_tcp(listen)), endpoint_(local_endpoint(listener_.get())) {
+  Loop(Fd listener, const Secret& secret, const LogFactory& backing)
+      : secret_(secret), listener_(std::move(listener)), endpoint_(local_endpoint(listener_.get())) {
     watch(EPOLL_CTL_ADD, wakeup_.fd(), kWakeupKey, EPOLLIN);
     watch(EPOLL_CTL_ADD, listener_.get(), kListenerKey, EPOLLIN | EPOLLET);
     backing_ = backing({.on_events = [this](std::span<const Event> events) { post(events, 0); },
@@ -238,7 +238,9 @@ class LogServer::Loop {
 };
 
 LogServer::LogServer(Endpoint listen, const Secret& secret, const LogFactory& backing)
-    : loop_(std::make_unique<Loop>(listen, secret, backing)) {}
+    : LogServer(listen_tcp(listen), secret, backing) {}
+LogServer::LogServer(Fd listener, const Secret& secret, const LogFactory& backing)
+    : loop_(std::make_unique<Loop>(std::move(listener), secret, backing)) {}
 LogServer::~LogServer() = default;
 Endpoint LogServer::endpoint() const { return loop_->endpoint(); }
 

@@ -189,6 +189,20 @@ TEST_F(Machines, OneThatWasExpelledDoesNotBelieveAnEtcdThatHasForgottenIt) {
   expect_success_on({1, 2}, "rank 0 did not survive");
 }
 
+// Most of them have deputies. With this lease, nobody may have to wait for another.
+TEST_F(Machines, ManyGoOnAtOnceAfterARestartOfEtcd) {
+  constexpr int kMachines = 10;
+  for (int machine = 0; machine < kMachines; ++machine)
+    machines.emplace_back(
+        fmt::format("--interface lo --secret-file {} {} --job job --machines {} --machine {} --survive", secret_file,
+                    etcd.options(), kMachines, machine),
+        program.command(), "FERRY_LEASE=10min FERRY_EXPEL=1h");
+  for (int machine = 0; machine < kMachines; ++machine) await_ranks(machines[machine], machine, machine);
+  etcd.kill(0);
+  etcd.start(0);
+  expect_success_on({0, 1, 2, 3, 4, 5, 6, 7, 8, 9});
+}
+
 TEST_F(MachinesWithThreeMembers, OutliveOneMemberAndWaitForAll) {
   start_all("--survive");
   etcd.signal(0, SIGSTOP);

@@ -29,7 +29,7 @@ Launchers::Launcher& Launchers::rejoin(std::uint32_t machine) {
 Recall::Terms Launchers::terms_of(std::uint32_t machine, std::uint32_t port) {
   std::vector<std::uint32_t> node_of(machines_);
   std::iota(node_of.begin(), node_of.end(), 0);
-  return {node_of, 1, machine, {kAddress, port}, kLease, world.random.next() / 2};
+  return {node_of, 1, machine, {kAddress, port}, kLease, world.random.next() / 2, port >= machines_};
 }
 
 Event Launchers::death_of(std::uint32_t machine) {

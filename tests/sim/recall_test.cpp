@@ -170,6 +170,13 @@ TEST(AnAbsence, ThatKeepsComingBackDoesNotWaitAnewForTheDead) {
   EXPECT_GT(job.store.size(), before);
 }
 
+TEST(AnAbsence, DoesNotHoldUpTheStartOfAJob) {
+  Recall recall({.node_of = {0, 1}, .endpoint = {1, 1}, .lease = 1h});
+  recall.on_contact(kForever);
+  recall.poll(Instant{});
+  EXPECT_TRUE(recall.may_act());
+}
+
 TEST(AMachine, HasOneLauncherWhateverOrderTwoRejoinsLandIn) {
   const auto claim = [](std::uint32_t term) {
     return Event{.kind = EventKind::claim, .subject = NodeId{0}, .epoch = term, .status = 2};

@@ -130,9 +130,13 @@ void Recall::ask(const std::vector<std::uint32_t>& members) {
   }
 }
 
+// A machine that has not said where it answers is waited for only by a rejoiner, which may have yet to read that.
+// Otherwise the launchers of a job that is starting could wait for each other.
 bool Recall::is_complete(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const {
   return inquiry.left <= Duration{} || std::ranges::all_of(members, [&](std::uint32_t machine) {
-           return is_self(machine) || std::max(peers_[machine].answered, peers_[machine].refused) >= inquiry.round;
+           const Peer& peer = peers_[machine];
+           return is_self(machine) || std::max(peer.answered, peer.refused) >= inquiry.round ||
+                  (peer.endpoint == Endpoint{} && !terms_.rejoins);
          });
 }
 

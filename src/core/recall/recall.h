@@ -39,6 +39,7 @@ class Recall {
     Endpoint endpoint;
     Duration lease{};
     std::uint64_t first_round = 0;  // Far from that of any earlier launcher.
+    bool rejoins = false;
   };
   struct Effects {
     std::vector<Note> notes;
