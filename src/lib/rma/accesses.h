@@ -27,20 +27,32 @@ class Accesses {
   Status check_block(void* copy);
   // Whether the caller's side of the patch may be some of the very bytes that it names in the target.
   bool may_overlap(const Target& target, const Patch& patch);
-  // Calls write(const Patch&) with a source that the write itself cannot change. With `packed` that is a copy.
+  // Calls write(const Patch&) with a source that the write itself cannot change.
   template <class Issue>
-  [[gnu::noinline]] Status with_stable_source(Target target, Patch patch, Issue write, bool packed = false) {
-    if (!packed && !may_overlap(target, patch)) return write(patch);
+  [[gnu::noinline]] Status with_stable_source(Target target, Patch patch, Issue write) {
+    if (!may_overlap(target, patch)) return write(patch);
     const auto copy = std::make_unique_for_overwrite<std::byte[]>(patch.bytes());
-    patch.cut([next = copy.get()](const Piece& piece) mutable {
-      piece.gather(std::exchange(next, next + piece.bytes));
-      return true;
-    });
+    patch.pack_into(copy.get());
     return write(patch.packed_in(copy.get()));
   }
   bool is_writing(SegmentId segment);
   // Whether a read access is open that would be in place if this node served it. A block never is.
   bool may_read_in_place(SegmentId segment);
+
+  // A block that only reads bars no free, and its part may go at any moment of one. So while this exists, no such block
+  // of the segment looks at its part.
+  class Freeing {
+   public:
+    Freeing(Accesses& accesses, SegmentId segment);  // Waits for other threads' calls on the segment's accesses.
+    Freeing(const Freeing&) = delete;
+    ~Freeing() { tell_blocks(false); }
+
+   private:
+    void tell_blocks(bool is_being_freed);
+
+    Accesses& accesses_;
+    const SegmentId segment_;
+  };
 
   // ---- The rank's own transfers ----
 
@@ -97,6 +109,7 @@ class Accesses {
     ~Turn();
     Status await();                                   // Gives FERRY_ERR_UNREACHABLE if an earlier call is stuck.
     bool opens_any_of(const PartRange& range) const;  // It or an earlier one. This needs mutex_.
+    bool is_on(SegmentId segment) const;              // Likewise.
 
    private:
     Accesses& accesses_;
