@@ -31,6 +31,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [short-lease](short-lease.md) | Halving the default lease |
 | [busy-links](busy-links.md) | Why full links caused failovers, and pings as datagrams |
 | [view-store](view-store.md) | Agreeing through a log of events |
+| [recall](recall.md) | Launchers ask each other what they know |
 | [leaving](leaving.md) | Warnings, machines that leave, and moving the log |
 | [launcher](launcher.md) | Leaving no process behind |
 | [queued-messages](queued-messages.md) | Why no thread that others depend on prints for itself |

@@ -10,22 +10,16 @@ These are the [known issues](../../docs/known-issues.md).
 - [An atomic makes a store outlive its rank](atomic_keeps_dead_ranks_store.md)
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
 - [A dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
-- [Etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [A child in a new PID namespace crashes if it forks](fork_in_new_pid_namespace_crashes.md)
 - [A get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
 - [Gets wait if a rank fails while one node of two is paused](gets_wait_after_failure_in_pause.md)
 - [If both holders lose power, the job waits for an operator](last_holders_lose_power.md)
-- [The last machine goes on with a job that a rejoiner has ended](last_machine_revives_ended_job.md)
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
 - [A job without a launcher is let in though it will run out of descriptors](mpi_job_outgrows_descriptors.md)
-- [A folder that is away and comes back older ends the job](old_folder_ends_job.md)
-- [An older folder hides an expulsion](old_folder_hides_expulsion.md)
 - [Without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
 - [A read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
 - [A sealed get waits for etcd's election](sealed_get_waits_for_election.md)
-- [After a short pause, a machine puts back a log that lacks its own failover](short_pause_puts_back_too_little.md)
 - [Faults with only a short respite between them count as one](short_respite_joins_two_faults.md)
-- [A slow folder keeps the log in etcd until after the repair](slow_folder_keeps_log_in_etcd.md)
 - [A stranger can spoil the log in etcd](stranger_deletes_log_in_etcd.md)
 - [A stranger on the path changes data](stranger_on_path_changes_data.md)
 - [Stray call is misread](stray_call_is_misread.md)
@@ -40,6 +34,7 @@ These are the [known issues](../../docs/known-issues.md).
 Each page has the argument. Users find these under [what is not promised](../../docs/not-promised.md).
 
 - [Armci has one copy](armci_has_one_copy.md)
+- [Not promised: etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [Fence returns with one copy](fence_returns_with_one_copy.md)
 - [Not promised: an associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
 - [Holders that were wrongly given up go on answering their own ranks](given_up_holders_go_on.md)
@@ -202,6 +197,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Pages of 64 KiB aborted the agent](large_pages_abort_agent.md)
 - [A large ulimit -s ended the agents](large_stack_limit_ends_both_holders.md)
 - [The last of three machines gave itself up](last_machine_gives_itself_up.md)
+- [The last machine went on with a job that a rejoiner had ended](last_machine_revives_ended_job.md)
 - [A launcher gave 0 for a job in which nothing was alive](last_nodes_die_exit_0.md)
 - [A copy of a warning that was read late counted as a second one](late_copy_of_warning.md)
 - [A rank that woke late emptied a Zarr export](late_rank_empties_zarr.md)
@@ -272,6 +268,8 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [`np.add.at(np.asarray(a[...]), ...)` raised nothing](numpy_add_at_on_a_read.md)
 - [`np.add.at` on a kept `np.asarray(a)` was reported late](numpy_add_at_on_kept_copy.md)
 - [A success that was not etcd's crashed every launcher](odd_success_crashes_launchers.md)
+- [A folder that was away and came back older ended the job](old_folder_ends_job.md)
+- [An older folder hid an expulsion](old_folder_hides_expulsion.md)
 - [A folder that came back older took back a fenced write](old_folder_takes_back_fenced_write.md)
 - [An old shadow overwrote a segment that had been reused](old_shadow_overwrites_reused_segment.md)
 - [A slow link was cleared by what it had carried before it slowed](old_traffic_clears_slow_node.md)
@@ -365,6 +363,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A machine that failed to rejoin ended the running job](rejoin_aborts_running_job.md)
 - [A machine that rejoined before the job had started made it hang](rejoin_before_start_hangs.md)
 - [A rejoin gave a machine two launchers, and one ended the last copies](rejoin_splits_machine.md)
+- [A rejoin took an agent for dead that it could not reach for a few seconds](rejoin_takes_silent_agent_for_dead.md)
 - [A machine that rejoined an etcd with an old disk ended the job](rejoiner_forks_restored_etcd.md)
 - [A machine that rejoined waited for its old port, and did not say so](rejoiner_waits_for_its_port.md)
 - [A rank that locked again soon after unlocking starved those who waited](relocking_rank_starves_waiter.md)
@@ -405,11 +404,13 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A short cut at the job's end had a rank killed](short_cut_misses_end_of_job.md)
 - [A machine that was cut off during a move of the log never found it again](short_cut_misses_move_of_log.md)
 - [A short pause of a mirror ended its primary](short_pause_fills_receive_pool.md)
+- [After a short pause, a machine put back a log that lacked its own failover](short_pause_puts_back_too_little.md)
 - [A pause ended the README's loop if the timeout was short](short_timeout_ends_pool_loop.md)
 - [A new child's signal handler wrote to its parent's buffer](signal_in_new_child_writes_to_rank.md)
 - [The first SIGTERM counted as a second one if a SIGHUP had come before](sigterm_after_hang_up_counts_twice.md)
 - [A silent node kept the room of bounce buffers from repairs](silent_node_keeps_room_from_repairs.md)
 - [With a slow etcd, a crash was never failed over](slow_etcd_never_fails_over.md)
+- [A slow folder kept the log in etcd until after the repair](slow_folder_keeps_log_in_etcd.md)
 - [A slow link hid that it damaged every large message](slow_link_hides_damage.md)
 - [A slow mirror never shed](slow_mirror_never_sheds.md)
 - [A node on a slow link shed late, or not at all](slow_node_sheds_late.md)
@@ -459,6 +460,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Two machines lost their keeper (K3)](two_machines_lose_their_keeper.md)
 - [The last of three machines ended with its etcd](two_members_need_each_other.md)
 - [Machines with different protocols were not refused](two_protocols_pass_for_one_version.md)
+- [Two rejoins at once gave a machine two launchers](two_rejoins_share_a_machine.md)
 - [Importing ferry broke `np.add.at` for other libraries](ufunc_at_breaks_other_libraries.md)
 - [Ulimit v stops etcd](ulimit_v_stops_etcd.md)
 - [A machine said that no rank had survived, though the others' ranks had exited with 0](unfinalised_survivor_is_overlooked.md)
