@@ -1,0 +1,89 @@
+# CI's time
+
+**Problem.** `.ci/run` took 41 minutes on 32 cores. Five flavours were built and tested in turn. Each test was given four
+cores and each fault test eight, so four fault tests ran at a time, and they mostly sleep. The goal was 15 minutes, with
+no test dropped and no limit, seed or workload changed.
+
+All figures below were taken on 32 virtual AMD EPYC cores that other work kept at a load of 35 to 200. So they are CPU
+seconds where possible, and the times by the clock are those of a model.
+
+## Where the time goes
+
+`tests/schedule/measure.py` adopts a test's orphans, so the CPU time of killed launchers' children counts too.
+
+| | CPU seconds at first | Afterwards |
+|---|---|---|
+| Building: plain | 2,700 | the same |
+| Building: asan and tsan | 3,700 and 2,150 | an eighth less, by a sample |
+| Building: lean | about 900, a guess | the same |
+| Tests: plain and open, without the next two | 2,900 | the same |
+| `Bindings.Pip`, which builds ferry again | 1,160 | the same without ccache |
+| `fuzz`, of which 430 are its build | 580 | the same |
+| Tests: asan | 3,700 | the same |
+| Tests: tsan | about 9,300 | 5,600 |
+
+The first guess was that this is only a matter of scheduling. That was wrong. The sum was 27,000, or 14 minutes of 32 cores
+with not one idle. It is true of the plain fault tests: 457 of them took 910 s and 510 CPU seconds, and were given 7,300. But the
+twelve parts of `sim.scenarios` under ThreadSanitizer took 3,900, more than all plain tests together.
+
+## Each change
+
+The first four rows are from a model of ctest that was fed each test's measured time. Those times are long for the load, so it
+overstates the old way.
+
+| Change | Its gain by itself |
+|---|---|
+| Each test's true need of cores | The tests' 2,520 s fall to 800. |
+| The longest first | 2,520 s fall to 2,360. |
+| One pool for all flavours | 2,520 s fall to 2,505: alone it is worth nothing, since the cores were all reserved. |
+| Those three together | 528 s, where a perfect packing would take 517. Without the order it is 550, and by seconds alone 549, because wide tests starve until the end. So the order is by seconds times cores. |
+| LLVM's runtime of ThreadSanitizer | 3,700 CPU seconds, or 115 s. On equal samples, 10.2 fell to 5.6 in the simulator and 20.4 to 10.8 in a real job. |
+| GCC collects no garbage below 1 GB, in sanitized builds | 12% of nine files' time (108 and 111 against 96), so about 20 s. The largest compiler takes 1.1 GB in place of 0.74. |
+| pip's build finds the objects of `build/`, if there is ccache | Up to 1,000 CPU seconds, or 30 s. A trial on 26 files hit all. It misses where ccache has a `base_dir`. |
+| Two builds at a time, each with all cores | Not measured. It fills the cores that one leaves idle at its start and end. |
+| A network and a `/dev/shm` for each test | No time. It lets dozens run at once with fixed ports, and leaves no files behind. |
+
+The demo's build is the first part of the plain one, with the same flags, so nothing is compiled twice there. The demos
+run alone for some 15 s, since they must show that a new user's packages are enough.
+
+**The pool is ctest's.** `tests/schedule/plan.py` copies each build's list of tests into one folder, and gives each a cost and its
+share of two resources, cores in tenths and memory. A runner of our own could have reserved cores for a wide test that waits.
+But it would have had to judge tests as ctest does, and to take its options. `schedule_test.py` checks that no verdict changes. A
+wrapper that turned a signal into an exit status would have let a crash pass for an expected failure.
+
+**A test's need** is its CPU time over its time, and at least 0.3 cores. One core is kept spare, so on two cores at most three of the
+lightest tests run together, and every other test alone.
+
+**Tests that assert on time** get a core more than they use, and all others run at nice 5. Pinning them was rejected: an agent chooses its number of
+lanes by the cores that it may use, so that changes the workload. A class for idle work was rejected too, since
+`faults.Scheduling` skips itself there.
+
+**No test runs beside itself.** `ferry status` and `ferry drain` find jobs through `/proc`, in every namespace, and some tests
+name their job. Namespaces of processes would hide them, but names made of a process id in `/tmp` would then collide.
+
+**ThreadSanitizer.** 60 to 85% of those tests' time was in `libtsan`, of which GCC 12 has a copy from before LLVM rewrote it.
+The calls that the compiler inserts are the same, so `cmake/thread_sanitizer.cmake` only changes what is linked. The runtimes of clang
+14 and 22 were equally fast, and the first was a dependency already. The test `planted_race` shows that it still reports. Building
+with clang was the other way, but clang 14 cannot compile the tests' ranges. A build with clang 22 was begun, and given up once
+the runtime alone had done it.
+
+## What did not pay
+
+| Tried, on a few files | Result |
+|---|---|
+| Precompiled headers | 6 to 28% less for five files and 30% more for one, and 3 to 11 s to make each. No header stands out, and most of the time goes to templates. They also hide missing includes, and ccache must be loosened for them. |
+| `-Og` or `-O0` under AddressSanitizer | A third less for tests' bodies, but the linker may then take their slow copies of inline functions for the simulator. |
+| Calls in place of inline checks in large functions; `-g0`; no tracking of variables; huge pages for the compiler's heap | Each within the noise, which was 5 to 10%. |
+
+Still to be had: each of the 13 files of `src/cli` compiles all of CLI11, for up to 20 s, in five builds. And the simulator's scenarios
+have one thread, so ThreadSanitizer can find no race in their 2,400 CPU seconds.
+
+## A flake
+
+`launcher.Leaving.TwoMachinesOutliveTheirKeeper` failed once, alone in its network, with `cannot listen on 127.0.0.1:50933: Address
+already in use`. By reading, the keeper closed the socket with which it had chosen its port, and bound others to port 0 before it listened there again.
+
+## Current Python packages
+
+`scripts/test conda` is no default, because its result changes without a commit. Its first run, on NumPy 2.5 and Zarr 3.4, failed
+three cases in 33 tests.
