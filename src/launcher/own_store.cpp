@@ -25,6 +25,7 @@ using Json = nlohmann::json;
 constexpr Duration kLongestElection = 15s;  // With the time that a client takes to find a member that works.
 constexpr Duration kLookEvery = 1s;
 constexpr Duration kFailoverTime = 2s;  // So long after a failover, a member that is late is taken for its cause.
+constexpr int kLeasesToMove = 5;        // For a folder that is slow, and not served by the machine that has failed.
 
 // A member takes 140 MB for its logs and its database as it starts, and dies without the former.
 bool can_run_member(const std::filesystem::path& scratch) {
@@ -122,13 +123,15 @@ OwnStore::OwnStore(const Plan& plan, std::uint32_t address, const std::string& s
   {
     // Held until the last moment, so that nothing else is given these ports.
     const std::uint32_t first = plan.settings.port ? plan.settings.port + plan.nodes : 0;
-    const Fd port = listen_tcp({address, first}), peer_port = listen_tcp({address, first ? first + 1 : 0});
-    self.port = local_endpoint(port.get()).port;
+    port_ = listen_tcp({address, first});
+    const Fd peer_port = listen_tcp({address, first ? first + 1 : 0});
+    self.port = local_endpoint(port_.get()).port;
     self.peer_port = local_endpoint(peer_port.get()).port;
     const auto decides = [&](const auto& offers) { return decide(plan, offers, place_->path_of(meeting_.run())); };
     take_up(meeting_.meet(self, decides), scratch);
   }
   is_keeper_ = !etcd_ && is_among(keepers_, plan.machine);
+  if (!is_keeper_) port_ = {};
   if (etcd_ && self.has_etcd) membership_.emplace(self, keepers_, *etcd_, scratch, Membership::Arrival::first);
 }
 
@@ -245,6 +248,11 @@ bool OwnStore::are_keepers_leaving(const Roster& roster, const View& view) const
   return is_keeper_leaving && seats < 3;
 }
 
+bool OwnStore::is_seeking_safer_store() const {
+  return etcd_ && (trial_.valid() || is_folder_safer_) &&
+         Clock::now() - beyond_doubt_at_ < kLeasesToMove * plan_.settings.lease;
+}
+
 void OwnStore::on_failover() { failing_over_until_ = Clock::now() + kFailoverTime; }
 
 void OwnStore::on_move(const Event& move, bool is_keeper) {
@@ -281,6 +289,7 @@ void OwnStore::tend_etcd(const Roster& roster, const View& view, const LauncherT
   if (trial_.valid() && trial_.wait_for(0s) == std::future_status::ready) is_folder_safer_ = trial_.get();
   const bool is_in_doubt = membership_->lacks_slack() || membership_->may_lack_slack() || is_removed(key_);
   is_folder_safer_ &= is_in_doubt;
+  if (!is_in_doubt) beyond_doubt_at_ = Clock::now();
   if (uses_folder_ && is_in_doubt && !trial_.valid() && Clock::now() - tried_at_ >= kLookEvery) {
     tried_at_ = Clock::now();
     trial_ = in_background(std::bind_front(can_still_keep_log_in, log_folder()));

@@ -27,7 +27,8 @@ class OwnStore {
 
   const std::string& secret() const { return secret_; }
   const std::optional<EtcdAccess>& etcd() const { return etcd_; }
-  Endpoint embedded() const;  // Where the keeper serves the log, if there is no etcd.
+  Endpoint embedded() const;                   // Where the keeper serves the log, if there is no etcd.
+  Fd take_port() { return std::move(port_); }  // The listener there, if this machine was chosen for that.
   std::uint32_t moves() const { return moves_; }
   std::uint32_t noted_moves() const;  // One less, while this machine is still noting the last in the folder.
   // Where a single keeper writes the log. Empty if it has it only in memory.
@@ -53,6 +54,8 @@ class OwnStore {
 
   // Whether etcd could not outlive another crash, or a single keeper is leaving.
   bool should_move(const Roster& roster, const View& view) const;
+  // The log may be about to leave an etcd that could not outlive another crash. It does not say so for long.
+  bool is_seeking_safer_store() const;
   void on_failover();
   void on_move(const Event& move, bool is_keeper);
   // Called again and again: a spare steps in for a missing member, and a machine that `may_retire` withdraws its own.
@@ -82,7 +85,7 @@ class OwnStore {
   Meeting meeting_;
   std::string secret_;
   std::vector<Keeper> keepers_, spares_;  // As they were at the start, or since the last move.
-  Fd scratch_lock_, certificate_, key_;
+  Fd port_, scratch_lock_, certificate_, key_;
   std::optional<EtcdAccess> etcd_;
   std::optional<Membership> membership_;
   bool is_keeper_ = false;  // Of the embedded store.
@@ -93,7 +96,7 @@ class OwnStore {
   std::set<std::uint32_t> ended_members_;  // Their machines, as of the last look.
   std::future<bool> trial_;                // Of the folder, which may be on the machine that etcd misses.
   bool is_folder_safer_ = false;
-  Instant looked_at_, tried_at_, failing_over_until_;
+  Instant looked_at_, tried_at_, failing_over_until_, beyond_doubt_at_;
   std::uint32_t moves_found_ = 0;
 
   Fate fate_ = Fate::dead;
