@@ -92,7 +92,7 @@ STORMS = ["storm", "crash_in_storm", "power_off_in_storm", "kill_rank_in_storm",
 # A planted bug counts as caught only by wrong data. Each has the faults that its jobs repeat, or none to draw them.
 # The other plants need an order of events that only the simulator can arrange: see journal/independent-check.md.
 WRONG_DATA = {"exactly-once", "flushed", "order", "own-writes", "taken-back", "ticket", "swap", "mutex", "phase"}
-WRONG_DATA |= {"after-report", "sealed", "same-bits", "task-once", "save", "mixed"}
+WRONG_DATA |= {"after-report", "sealed", "same-bits", "task-once", "save", "mixed", "conflict"}
 PLANTS = {
     "no_duplicate_filter": [],
     "flush_without_mirror": [],
@@ -115,6 +115,7 @@ def summarise(verdicts: list[job.Verdict]) -> Counter:
     )
     print(f"{injected.total()} faults: {tally(injected)}")
     print(f"{statuses.total():,} calls: {tally(statuses)}")
+    print(f"judged: {tally(sum((verdict.covered for verdict in verdicts), Counter()))}")
     if known := sum((verdict.known for verdict in verdicts), Counter()):
         print(f"known issues: {tally(known)}")
     print(f"violations: {tally(broken)}", flush=True)
@@ -149,6 +150,7 @@ def run_jobs(options, build: Path, plans: list[dict], seeds: list[int] | None = 
 
 def drawn(options) -> list[dict]:
     plan = {"faults": min(options.faults, options.per_job), "script": options.first}
+    plan["watched_pools"] = options.watched_pools
     return [plan | {"large_machines": options.large_machines}] * max(1, math.ceil(options.faults / options.per_job))
 
 
@@ -164,6 +166,7 @@ def storm_run(options) -> bool:
     def plan(seed):
         on_machines = options.mode == "machines"
         changes = {"expel": 30, "restart_agents": True, "own_clocks": on_machines, "long_accesses": seed % 5 < 2}
+        changes |= {"blocks": True}
         changes |= {"bulk_mib": 48} if seed % 3 == 1 else {"nested_accesses": True}
         changes |= {"own_log": on_machines and seed % 3 == 2, "fullness": 0.9 * (seed % 6 == 3)}
         changes |= {"unmirrored": False} if changes["fullness"] else {}
@@ -245,6 +248,8 @@ def parse_arguments():
         sub.add_argument("--faults", type=int, default=count, help="at least this many in all")
         # As for `storms`, above.
         sub.add_argument("--large-machines", action="store_true", help="several nodes on each, struck together")
+        # Other jobs have few watched pools that end well. It is off because the load rests in those.
+        sub.add_argument("--watched-pools", action="store_true", help="watch all pools, and aim most faults at them")
         sub.add_argument("--per-job", type=int, default=12, help="faults in each job")
         sub.add_argument(
             "--first", nargs="+", default=[], choices=faults.BY_NAME, metavar="FAULT", help="begin each job with these"

@@ -7,7 +7,7 @@ from collections import Counter
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
-from .checker import History, judge
+from .checker import History, coverage, judge
 from .checker.history import Settings, group
 from .nemesis import faults
 from .nemesis.cluster import Cluster, Shape
@@ -28,6 +28,7 @@ class Plan:
     script: list[str] = field(default_factory=list)  # Those to inject first, by name.
     keep: bool = False
     large_machines: bool = False
+    watched_pools: bool = False
     changes: dict = field(default_factory=dict)  # To the shape that the seed gives.
 
 
@@ -38,6 +39,7 @@ class Verdict:
     broken: Counter  # Violations by rule.
     examples: str
     known: Counter  # Violations that are known issues, by rule.
+    covered: Counter
 
 
 def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
@@ -81,6 +83,7 @@ def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
         nested_accesses=not script and seed % 3 != 1,
         exact_partial_sums=bool(script) or seed % 4 != 2,
         relayed_store="trouble_with_slow_store" in script,
+        blocks=not script,
     )
 
 
@@ -90,6 +93,9 @@ def shape_of(plan: Plan) -> Shape:
         machines, nodes = random.Random(f"machines {plan.seed}").choice([(2, 3), (3, 2), (3, 3), (3, 4), (4, 2)])
         layout = {"machines": machines, "nodes_per_launcher": nodes, "ranks_per_node": 1}
         shape = replace(shape, **layout, large_machines=True, own_log=False, fullness=0, pace_us=20_000)
+    if plan.watched_pools:
+        load = {"watched_pools": True, "long_accesses": False, "wrapped": False, "timeout": min(shape.timeout, 2)}
+        shape = replace(shape, **load, unmirrored_input=shape.unmirrored and plan.seed % 4 == 0)
     return replace(shape, **plan.changes)
 
 
@@ -122,6 +128,7 @@ def verdict_on(history: History, processes: int = 1) -> Verdict:
         broken=Counter({rule: len(found) for rule, found in by_rule.items()}),
         examples="\n".join(str(violation) for found in by_rule.values() for violation in found[:EXAMPLES_PER_RULE]),
         known=known,
+        covered=coverage.count(history),
     )
 
 

@@ -4,7 +4,7 @@ from functools import partial
 from multiprocessing import get_context
 
 from . import atomics, cells, collectives, failures, groups, losses, moves, phases, pools, repairs, saves, sealing
-from . import accesses, confirmed, mixed, outages, takeover, waiting
+from . import accesses, confirmed, conflicts, mixed, outages, takeover, waiting
 from .history import History, Violation
 
 RULES = (
@@ -21,6 +21,7 @@ RULES = (
     atomics.check_mutexes,
     mixed.check,
     accesses.check,
+    conflicts.check,
     collectives.check,
     failures.check_statuses,
     failures.check_warnings_last,

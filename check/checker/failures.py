@@ -36,6 +36,8 @@ def check_statuses(history: History):
                 yield Violation("status", "there was room for it", (call,))
         elif call.status == "TASK" and (call.op == "tasks_next" or call.name == "tasks_end" or call.watched):
             pass  # The rule `task-error` asks for its reason.
+        elif call.status == "CONFLICT" and call.segment == "owned":
+            pass  # The rule `conflict` asks for its reason.
         elif call.status == "NOT_SAVED" and call.name == "save":
             pass  # The rule `failed-set` asks for its reason.
         elif call.status == "DISK" and call.op == "read_part" and saved_without(history, call):

@@ -10,9 +10,10 @@ from typing import Iterable, NamedTuple
 SECOND = 1_000_000_000
 NEVER = math.inf
 SLACK = 3 * SECOND  # For scheduling on a busy machine, and for what progress a call made before it stalled.
+GIVE_UP = 300 * SECOND  # For so much longer a watched task repeats its calls.
 
 DONE = {"OK", "UNPROTECTED", "INEXACT", "RANKS_FAILED"}
-REFUSED = {"ARGUMENT", "BOUNDS", "STATE", "NO_MEMORY", "UNREACHABLE"}
+REFUSED = {"ARGUMENT", "BOUNDS", "STATE", "NO_MEMORY", "UNREACHABLE", "CONFLICT"}  # The last is of a block.
 TIMED_OUT = {"UNREACHABLE", "TIMEOUT"}
 
 UNHEARD = {"silence", "hamper", "half"}  # The effects that cost a node its shards, and in the end its ranks.

@@ -3,10 +3,11 @@
 from collections import Counter
 from typing import NamedTuple
 
-from .history import DONE, NEVER, Call, History, Violation, group
+from .history import DONE, GIVE_UP, NEVER, TIMED_OUT, Call, History, Violation, group
 
 THREADS = 2  # The most that call ferry_tasks_next in one rank.
 TRIES = 3  # So often may a task be begun in vain.
+NEVER_MARK = {"collective", "group", "tasks_next", "give_back", "stop", "abandon", "resume"}
 
 
 class Run(NamedTuple):
@@ -17,8 +18,11 @@ class Run(NamedTuple):
 
 
 class Pool:
-    def __init__(self, history: History, begin: Call, calls: list[Call], ends: list[Call], notes: list[dict]):
-        self.begin, self.count = begin, begin.count
+    def __init__(self, history: History, begins: list[Call], calls: list[Call], ends: list[Call], notes: list[dict]):
+        self.begin = min(begins, key=lambda call: (call.status not in DONE, call.end))
+        self.begins = {call.rank: call for call in begins}  # Earlier attempts have timed out.
+        self.ends = {call.rank: call for call in reversed(ends)}  # First attempts.
+        self.count = self.begin.count
         self.nexts = [call for call in calls if call.op == "tasks_next"]
         self.stopped = any(call.op == "stop" for call in calls)
         ends = [end for end in ends if end.status in DONE | {"LOST", "TASK"}]
@@ -51,52 +55,69 @@ class Pool:
         return self.reports[0]["claimed"] if self.reports else None
 
 
-def check(history: History):
+def pools_of(history: History) -> dict[int, Pool]:
     collectives = group((c for c in history.of("collective") if c.pool), lambda call: (call.name, call.pool))
     calls = group(history.of("tasks_next", "give_back", "stop"), lambda call: call.pool)
     notes = group(history.notes["left"] + history.notes["pool_report"], lambda note: note["pool"])
+    return {
+        number: Pool(history, collectives["tasks_begin", number], made, collectives["tasks_end", number], notes[number])
+        for number, made in calls.items()
+    }
+
+
+def check(history: History):
     reads = group((read for read in history.of("pool_read") if read.status in DONE), lambda read: read.pool)
     of_tasks = group(history.of("task_get", "task_add"), lambda call: call.pool)
-    for number in calls:
-        begin = min(collectives["tasks_begin", number], key=lambda call: (call.status not in DONE, call.end))
-        pool = Pool(history, begin, calls[number], collectives["tasks_end", number], notes[number])
+    failures = (call for call in history.calls if call.status not in DONE | {None, "TASK", "EXPELLED", "CONFLICT"})
+    failures = [call for call in failures if call.op not in NEVER_MARK]
+    for number, pool in pools_of(history).items():
+        marks = _marks(pool, failures)
         yield from _check_answers(pool)
-        yield from _check_marks(history, pool, of_tasks[number])
+        yield from _check_marked_pool_fails(pool, marks)
+        yield from _check_failed_tasks(history, pool, marks, of_tasks[number])
         if pool.end is None or pool.end.status == "LOST":
             continue
         yield from _check_handouts(history, pool)
         yield from _check_last_answers(pool)
         if pool.end.status == "TASK":
-            yield from _check_error(history, pool)
+            yield from _check_error(history, pool, marks)
         else:
             yield from _check_sums(pool, reads[number])
             yield from _check_dismissals(history, pool)
             yield from _check_reports(history, pool)
 
 
-def _marks(history: History, pool: Pool) -> list[Call]:
-    """The calls of any thread that may have failed while a watched pool was open."""
+def _marks(pool: Pool, failures: list[Call]) -> list[Call]:
+    """Those that may have come while their own rank was in the loop of a watched pool."""
     if not pool.begin.watched:
         return []
-    begin, end = pool.begin.start - history.settings.skew, max(call.end for call in pool.nexts) + history.settings.skew
-    failed = (call for call in history.calls if call.status not in DONE | {None, "TASK"})
-    others = (call for call in failed if call.op not in ("collective", "group", "tasks_next"))
-    return [call for call in others if begin < call.end and call.start < end]
+    over = {rank: max(call.end for call in calls) for rank, calls in group(pool.nexts, lambda c: c.rank).items()}
+    over |= {rank: pool.ends[rank].end if rank in pool.ends else NEVER for rank in pool.left}
+    calls = (call for call in failures if call.rank in pool.begins)
+    return [call for call in calls if pool.begins[call.rank].start < call.end and call.start < over.get(call.rank, 0)]
 
 
-def _check_marks(history: History, pool: Pool, calls: list[Call]):
-    """In a watched pool, a task's failure fails the pool, and nothing else has an accumulate refused."""
-    calls = [call for call in calls if call.watched and call.status not in DONE | {None, "EXPELLED"}]
-    if not calls or pool.end is None:
+def _check_marked_pool_fails(pool: Pool, marks: list[Call]):
+    """A call of any thread, if it surely came in the loop. Those on owned memory are Python's, which mark nothing."""
+    if pool.end is None or pool.end.status not in DONE:
         return
-    marked = {call.rank for call in _marks(history, pool)}
+    for call in marks:
+        nexts = [other for other in pool.nexts if other.rank == call.rank]
+        last = [other.start for other in nexts if other in pool.dismissals] or [max(other.start for other in nexts)]
+        in_loop = call.watched or (pool.begins[call.rank].end < call.start and call.end < min(last))
+        if in_loop and call.rank not in pool.end.failed and call.segment != "owned":
+            yield Violation("task-error", "a call failed in a watched pool, which ended well", (call, pool.end))
+
+
+def _check_failed_tasks(history: History, pool: Pool, marks: list[Call], calls: list[Call]):
+    """A watched task's call is refused, or gives a timeout before FERRY_GIVE_UP, only after another has failed."""
     for call in calls:
-        if call.rank in pool.end.failed:
-            continue
-        if pool.end.status in DONE:
-            yield Violation("task-error", "a task's call failed, and its pool ended well", (call, pool.end))
-        elif call.rank not in marked:
-            yield Violation("task-error", "an accumulate was refused, but no call of its rank had failed", (call,))
+        if call.watched and call.status in TIMED_OUT | {"TASK"} and call.end - call.start < GIVE_UP:
+            if call.status == "TASK" and (pool.end is None or call.rank in pool.end.failed):
+                continue  # Another run may have passed it.
+            causes = (mark for mark in marks if mark.rank == call.rank and mark.start < call.end)
+            if not any(not c.watched or c.status not in TIMED_OUT or c.end - c.start >= GIVE_UP for c in causes):
+                yield Violation("task-error", "a task's call failed, but no other call of its rank had", (call,))
 
 
 def _check_answers(pool: Pool):
@@ -170,9 +191,9 @@ def _check_reports(history: History, pool: Pool):
             yield Violation("task-report", f"at most {most} tasks had to be repeated", (report, pool.end))
 
 
-def _check_error(history: History, pool: Pool):
+def _check_error(history: History, pool: Pool, marks: list[Call]):
     """The client's runs never differ. A rank that failed amid a claim may have had any task."""
-    if _marks(history, pool):
+    if marks:
         return
     last = {(call.rank, call.thread): call for call in sorted(pool.nexts, key=lambda call: call.start)}
     claiming = {call.rank for call in last.values() if call.status != "OK"} & pool.failed

@@ -18,6 +18,8 @@ def _delay(history: History, fault: Fault) -> float:
 def check(history: History):
     lone = filter(history.alone, history.faults)
     faults = [fault for fault in lone if fault.struck + _delay(history, fault) + SLACK < fault.healed < NEVER]
+    # While the load rests for a watched pool, nobody asks.
+    faults = [f for f in faults if not any(r["from"] < f.healed and f.struck < r["t"] for r in history.notes["rest"])]
     gets = [get for get in history.of("read") if get.segment in ("mirrored", "exact")]
     gets = group((get for get in gets if get.status in DONE or get.status == "LOST"), lambda get: get.target)
     # A write may have to wait for an earlier one to unmirrored memory.

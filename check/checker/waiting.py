@@ -1,12 +1,11 @@
 """The promises about time. A process is never blamed for time in which it did not run."""
 
 from .failures import maybe_gone
-from .history import DONE, HARMLESS, NEVER, SECOND, SLACK, TIMED_OUT, History, Violation, group
+from .history import DONE, GIVE_UP, HARMLESS, NEVER, SECOND, SLACK, TIMED_OUT, Call, History, Violation, group
 from .holds import KeptMutexes
 from .repairs import has_room
 
 MAY_WAIT_FOR_RANKS = {"collective", "group", "lock", "tasks_next"}
-GIVE_UP = 300 * SECOND  # For so much longer a watched task repeats its calls.
 
 
 def check_deadlines(history: History):
@@ -16,8 +15,10 @@ def check_deadlines(history: History):
         if call.steps:  # Its steps are recorded too.
             continue
         limit = (2 if call.waits or call.first else 1) * timeout + SLACK  # Those stand for more than one call.
-        limit += GIVE_UP if call.watched and call.op in ("task_add", "task_get") else 0
         end = call.end if call.end < NEVER else running.get(call.rank, 0)
+        if call.watched and call.op in ("task_add", "task_get"):
+            yield from _check_repeats(history, call, end, limit)
+            limit += GIVE_UP
         if limit < end - call.start and call.op not in MAY_WAIT_FOR_RANKS:
             if _time_stuck(history, call.rank, call.start, end) - _time_in_repair(history, call) > limit:
                 rule = "task-deadline" if call.op in ("task_add", "task_get") else "deadline"
@@ -26,6 +27,15 @@ def check_deadlines(history: History):
         if call.status in TIMED_OUT and history.knows_faults and not _explains_timeout(history, call):
             if not (call.op == "lock" and call.status == "UNREACHABLE" and kept.explain(call)):
                 yield Violation("needless-timeout", "the faults should have cost no more than a delay", (call,))
+
+
+def _check_repeats(history, call, end, limit):
+    """A call that has repeated itself has hidden timeouts. The last of them needs a reason, like any other."""
+    if limit < end - call.start and history.knows_faults:
+        if _time_stuck(history, call.rank, call.start, end) - _time_in_repair(history, call) > limit:
+            last = Call(call.rank, vars(call) | {"t": end - limit, "end": end})
+            if not _explains_timeout(history, last):
+                yield Violation("needless-timeout", "a task's call went on waiting without a fault", (call,))
 
 
 def _last_seen_running(history) -> dict[int, float]:

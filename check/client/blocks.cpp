@@ -81,7 +81,7 @@ Json Range::judge(std::span<const Word> words) const {
   return {{"seen", std::move(cells)}};
 }
 
-Memory::Memory(std::size_t bulk_bytes) {
+Memory::Memory(std::size_t bulk_bytes, bool has_owned) {
   const std::size_t ranks = ferry_size();
   for (Segment* segment : {&mirrored, &unmirrored}) {
     segment->bytes = static_cast<std::size_t>(Slot::count) * sizeof(Word);
@@ -114,6 +114,11 @@ Memory::Memory(std::size_t bulk_bytes) {
     const Update update = std::array{Update::put, Update::fill, Update::put, Update::put_exact}[i % 4];
     Segment* const segment = update == Update::put_exact ? &exact : &mirrored;
     blocks.push_back({"bulk-" + std::to_string(i), segment, update, kBulkWords, 1, true, 0});
+  }
+  if (has_owned) {
+    blocks.insert(blocks.end(), {{"small", &owned, Update::add_int64, 2 * ranks},
+                                 {"64KiB", &owned, Update::add_int64, 8192, 1, false, 5},
+                                 {kOwnedInPieces, &owned, Update::add_int64, 40'000, 1, false, 2}});
   }
   for (int tile = 0; tile < kTiles; ++tile)
     blocks.push_back({"tile-" + std::to_string(tile), &sealed, Update::put, 8192, 1, true});

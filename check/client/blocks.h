@@ -72,11 +72,12 @@ struct Range {
 // Single words at the start of the mirrored and the unmirrored segment.
 enum class Slot : std::size_t { counter, swapped, mutex, guarded, count };
 
+inline constexpr const char* kOwnedInPieces = "in-pieces";  // The other owned sums are put in one step.
 inline constexpr int kTiles = 16;  // The sealed segment begins with so many blocks whose cells are 64 KiB.
 
 struct Memory {
   // The bulk is memory that is full of data and changes slowly, so that repairs last.
-  explicit Memory(std::size_t bulk_bytes);
+  Memory(std::size_t bulk_bytes, bool has_owned);
   Memory(const Memory&) = delete;
   static ferry_address at(const Segment& segment, int rank, Slot slot) {
     return {segment.handle, rank, static_cast<std::size_t>(slot) * sizeof(Word)};
@@ -89,7 +90,9 @@ struct Memory {
   Segment exact{"exact", {.size = sizeof(ferry_alloc_options), .sums = FERRY_SUMS_EXACT}};
   Segment sealed{"sealed", {.size = sizeof(ferry_alloc_options)}};
   Segment mixed{"mixed", {.size = sizeof(ferry_alloc_options)}, 512 << 10};  // It has no blocks: see mixed.h.
+  Segment owned{"owned", {.size = sizeof(ferry_alloc_options)}};             // See owning.cpp.
   std::vector<Block> blocks;
+  mutable std::mutex owning;     // Held to use `owned`, since the rank's gets would show an open block's stores.
   mutable std::mutex resealing;  // Held from unsealing to sealing, and by another thread that reads that segment.
 };
 

@@ -5,6 +5,7 @@
 #include "chatter.h"
 #include "holder.h"
 #include "mixed.h"
+#include "rest.h"
 #include "still.h"
 
 namespace check {
@@ -64,6 +65,16 @@ void access_one(Worker& worker, const Blocks& blocks, const std::filesystem::pat
     if (!request.empty() && ferry_node_of(target) == ferry_node_of(ferry_rank()) && remove(request))
       std::this_thread::sleep_for(std::chrono::seconds(1));
   });
+}
+
+// In one block, or with accumulates, which those of other ranks must not cover up.
+void add_to_owned(Worker& worker, const Memory& memory, const Blocks& blocks) {
+  const std::lock_guard lock(memory.owning);
+  const Block& block = *pick(worker, blocks);
+  const int target = worker.one_in(2) ? hot_rank() : worker.any_rank();
+  if (!worker.one_in(5)) return worker.own(block, target, worker.one_in(5) ? FERRY_READ : FERRY_WRITE);
+  worker.write(block, target);
+  if (worker.one_in(2)) recorded("flush", {{"target", target}}, [&] { return ferry_flush(target); });
 }
 
 void write_rows(Worker& worker, const Block& rows) {
@@ -162,7 +173,10 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
   const auto watch = [&](std::size_t slowness, std::function<void(Worker&)> step) {  // It only reads.
     const std::uint64_t seed = mix(mix(options.seed) + ferry_rank()) + threads.size();
     threads.emplace_back([=, pace = slowness * options.pace_us](std::stop_token stop) {
-      for (Worker worker(seed); !stop.stop_requested(); worker.nap(pace)) step(worker);
+      for (Worker worker(seed); !stop.stop_requested(); worker.nap(pace)) {
+        const Step one;
+        step(worker);
+      }
     });
   };
   const auto repeat = [&](std::size_t slowness, std::function<void(Worker&)> step) {
@@ -172,8 +186,9 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
     });
   };
   const auto blocks = [&](bool unmirrored, auto wanted) {
-    return weighted(memory,
-                    [&](const Block& b) { return (b.segment == &memory.unmirrored) == unmirrored && wanted(b); });
+    return weighted(memory, [&](const Block& b) {
+      return b.segment != &memory.owned && (b.segment == &memory.unmirrored) == unmirrored && wanted(b);
+    });
   };
   // A file by which whoever injects the faults asks something of this rank.
   const auto request = [&](const char* what) {
@@ -201,15 +216,17 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
       w.one_in(2) ? access_one(w, direct) : use_counter(w, memory.unmirrored);
     });
   }
-  threads.emplace_back([&memory, &options](std::stop_token stop) {
-    for (Worker worker(mix(options.seed) ^ ferry_rank()); !stop.stop_requested(); worker.nap(50 * options.pace_us)) {
-      const LeaveToWrite leave;
-      keep_mutex(worker, memory.mirrored, std::chrono::milliseconds(options.keep_ms), stop);
-    }
-  });
-  repeat(0, [&block = memory.named("chatter"), versions = std::vector<Version>(ferry_size())](Worker& w) mutable {
-    chatter(w, block, versions);
-  });
+  if (!options.watched_pools) {  // The steps of these two are too long to wait for.
+    threads.emplace_back([&memory, &options](std::stop_token stop) {
+      for (Worker worker(mix(options.seed) ^ ferry_rank()); !stop.stop_requested(); worker.nap(50 * options.pace_us)) {
+        const LeaveToWrite leave;
+        keep_mutex(worker, memory.mirrored, std::chrono::milliseconds(options.keep_ms), stop);
+      }
+    });
+    repeat(0, [&block = memory.named("chatter"), versions = std::vector<Version>(ferry_size())](Worker& w) mutable {
+      chatter(w, block, versions);
+    });
+  }
   // One word that only a rank of another node writes. In a hushed rank its reader is the last to hear bad news.
   repeat(4, [&watched = memory.named("watched")](Worker& w) { write_watched(w, watched); });
   watch(2, [&watched = memory.named("watched"), hush = request("hush")](Worker& w) {
@@ -233,6 +250,7 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
   threads.emplace_back([&memory, &options](std::stop_token stop) {
     MixedLoad load(memory.mixed);
     for (Worker worker(mix(options.seed + 1) ^ ferry_rank()); !stop.stop_requested(); worker.nap(2 * options.pace_us)) {
+      const Step one;
       const LeaveToWrite leave;
       if (options.nested_accesses && worker.one_in(3))
         worker.one_in(4) ? load.race(worker) : load.nest(worker);
@@ -241,6 +259,10 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
     }
     load.compare_all();
   });
+  if (options.blocks) {
+    const Blocks owned = weighted(memory, [&](const Block& b) { return b.segment == &memory.owned; });
+    repeat(1, [&memory, owned](Worker& w) { add_to_owned(w, memory, owned); });
+  }
   return threads;
 }
 

@@ -20,6 +20,8 @@ struct Options {
   bool unmirrored_input = false;
   bool long_accesses = false;
   bool nested_accesses = false;
+  bool blocks = false;
+  bool watched_pools = false;
   bool monotonic = false;
 };
 

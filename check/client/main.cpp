@@ -47,7 +47,7 @@ void run(const Options& options) {
   const std::jthread watcher(watch_for_stalls);
 
   schedule_chatter(options.seed);
-  Memory memory(options.bulk_mib << 20);
+  Memory memory(options.bulk_mib << 20, options.blocks);
   Rounds rounds(memory, options);
   rounds.allocate();
   std::vector<std::jthread> load = start_load(memory, options);
@@ -83,6 +83,11 @@ int main(int argc, char** argv) {
   app.add_flag("--nested-accesses", options.nested_accesses, "Open accesses on the same bytes, and work under them");
   app.add_flag("!--no-unmirrored", options.unmirrored, "Use mirrored memory only");
   app.add_flag("--unmirrored-input", options.unmirrored_input, "Tasks read unmirrored memory, and so can time out");
+  // These two are off so that the fixed jobs of `scripts/check` keep their load. The second also rests the load in most
+  // pools, which hides what it would have shown meanwhile. journal/independent-check.md has what they catch.
+  app.add_flag("--blocks", options.blocks, "Add to shared sums in blocks that own their bytes, as Python's do");
+  app.add_flag("--watched-pools", options.watched_pools, "Have a pool in every round, and watch them all")
+      ->excludes("--long-accesses");
   // Orders calls without an allowance for skew; there is no gain to measure. It is off because real machines share no
   // such clock. Use it when all ranks are on one. journal/independent-check.md has the skew of real machines.
   app.add_flag("--monotonic", options.monotonic, "Record this machine's monotonic clock, not the time of day");

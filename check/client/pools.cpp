@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "rest.h"
+
 namespace check {
 namespace {
 
@@ -67,7 +69,7 @@ void Pools::add(const Sum& sum, std::int64_t task, Word term) const {
   };
   Json arguments = describe(sum);
   arguments["task"] = task;
-  arguments["watched"] = plot_ == Plot::watched;
+  arguments["watched"] = watched_;
   while (recorded("task_add", arguments, accumulate) == FERRY_ERR_UNREACHABLE) continue;
 }
 
@@ -82,20 +84,28 @@ void Pools::add_and_take_back(std::int64_t task) const {
 // False if a watched get has failed. It is not made again.
 bool Pools::get_input(Worker& worker, int thread, std::int64_t task) const {
   const int target = worker.any_rank();
-  const bool watched = plot_ == Plot::watched;
   const Json arguments = {{"segment", input_.name}, {"target", target}, {"pool", pool_},
-                          {"thread", thread},       {"task", task},     {"watched", watched}};
+                          {"thread", thread},       {"task", task},     {"watched", watched_}};
   Word word;
   const auto get = [&] { return ferry_get(&word, Memory::at(input_, target, Slot::swapped), sizeof word, nullptr); };
-  if (watched) return done(recorded("task_get", arguments, get));
+  if (watched_) return done(recorded("task_get", arguments, get));
   insist("task_get", arguments, get);
   return true;
+}
+
+void Pools::get_input_in_vain() const {
+  std::jthread([&] {
+    Word word;
+    const ferry_address end{input_.handle, ferry_rank(), input_.bytes};
+    recorded("get", {{"expect", "BOUNDS"}}, [&] { return ferry_get(&word, end, sizeof word, nullptr); });
+  }).join();
 }
 
 // A run that has missed its input goes on with wrong terms, as a program would that looks at no status.
 void Pools::run_task(Worker& worker, int thread, std::int64_t task, std::size_t steps, std::size_t pace_us) const {
   if (plot_ == Plot::long_task && task < kColumns && task % 2 == 0) add_and_take_back(task);
-  Word error = 0;
+  Word error = task == stray_task_;
+  if (error != 0) get_input_in_vain();
   for (const Sum& sum : std::span(sums_).first(steps)) {
     if (task % sum.every != sum.from) continue;
     if (error == 0 && worker.one_in(3) && !get_input(worker, thread, task)) error = 1;
@@ -181,17 +191,21 @@ void Pools::run_one(std::size_t pace_us) {
                              Plot::watched,  Plot::watched,    Plot::plain};
   plot_ = kPlots[std::min<std::uint64_t>(6, (dice >> 16) % 10)];
   const bool leaves = plot_ == Plot::one_leaves && static_cast<int>((dice >> 32) % ferry_size()) == ferry_rank();
+  watched_ = watches_all_ || plot_ == Plot::watched;
+  stray_task_ = watches_all_ && mix(dice) % 12 == 0 ? (mix(dice) >> 8) % (count + 1) : -1;
+  std::optional<Rest> rest;
+  if (watches_all_ && (mix(dice) >> 32) % 4 != 0) rest.emplace();
 
   ferry_tasks pool{};
   collective_("tasks_begin", [&](Json& results) {
-    results = {{"pool", pool_}, {"count", count}, {"watched", plot_ == Plot::watched}};
+    results = {{"pool", pool_}, {"count", count}, {"watched", watched_}};
     return ferry_tasks_begin(count, outputs_, 2, &pool);
   });
   if (pool.id == 0) {
     release();
     return;
   }
-  if (plot_ != Plot::watched) {
+  if (!watched_) {
     ferry_tasks_unwatch(pool);
     const double zero = 0;
     recorded("accumulate", {{"expect", "STATE"}}, [&] {  // This thread has no task yet.
@@ -203,6 +217,7 @@ void Pools::run_one(std::size_t pace_us) {
     if (!leaves) second = std::jthread([&] { work_in_new_threads(pool, pace_us); });
     work(pool, 0, 0, leaves, pace_us);
   }
+  rest.reset();  // The loop is over, so no failure may count any more.
   ferry_tasks_report report{.size = sizeof report};
   ferry_tasks_progress(pool, &report);
   note("pool_report", {{"pool", pool_}, {"claimed", report.claimed}, {"repeated", report.repeated}});

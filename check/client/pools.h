@@ -11,13 +11,14 @@ namespace check {
 
 class Pools {
  public:
-  Pools(std::uint64_t seed, const Segment& input, Collective collective)
-      : seed_(seed), input_(input), collective_(std::move(collective)) {}
+  Pools(std::uint64_t seed, const Segment& input, bool watches_all, Collective collective)
+      : seed_(seed), input_(input), watches_all_(watches_all), collective_(std::move(collective)) {}
   // Begins, runs tasks on two threads, ends, and reads what was gained.
   void run_one(std::size_t pace_us);
 
  private:
-  // Besides this, any run may be given back half done. In all plots but the last, the ranks are unwatched.
+  // Besides this, any run may be given back half done. In all plots but the last, the ranks are unwatched,
+  // unless all pools are watched.
   enum class Plot { plain, all_stop, one_leaves, hopeless, long_task, watched };
 
   struct Sum {
@@ -39,6 +40,7 @@ class Pools {
   void work_in_new_threads(ferry_tasks pool, std::size_t pace_us) const;
   void run_task(Worker& worker, int thread, std::int64_t task, std::size_t steps, std::size_t pace_us) const;
   bool get_input(Worker& worker, int thread, std::int64_t task) const;
+  void get_input_in_vain() const;
   void add_and_take_back(std::int64_t task) const;
   void add(const Sum& sum, std::int64_t task, Word term) const;
   void read(Sum& sum);
@@ -46,11 +48,14 @@ class Pools {
 
   const std::uint64_t seed_;  // The same on every rank.
   const Segment& input_;
+  const bool watches_all_;
   Collective collective_;
   ferry_segment outputs_[2]{};  // Of exact sums, and of serial ones.
   std::vector<Sum> sums_;
   std::int64_t pool_ = 0;
   Plot plot_ = Plot::plain;
+  bool watched_ = false;
+  std::int64_t stray_task_ = -1;  // It has a thread without a task get its input, which is refused.
 };
 
 }  // namespace check

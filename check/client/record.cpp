@@ -68,7 +68,7 @@ Call::Call(const char* op, Json arguments) : id_(next_id++) {
 
 ferry_status Call::returned(ferry_status status, Json results) const {
   results["return"] = id_;
-  results["status"] = short_name(status);
+  results.emplace("status", short_name(status));
   if (!done(status)) results["error"] = ferry_last_error();
   append(results);
   if (status != FERRY_ERR_EXPELLED) return status;

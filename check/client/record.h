@@ -29,7 +29,7 @@ inline thread_local bool under_access = false;
 class Call {
  public:
   Call(const char* op, Json arguments);
-  // Ends the process if the status says that the job went on without it.
+  // Ends the process if the status says that the job went on without it. A "status" among the results is kept.
   ferry_status returned(ferry_status status, Json results = Json::object()) const;
 
  private:

@@ -20,7 +20,7 @@ Rounds::Rounds(Memory& memory, const Options& options)
       options_(options),
       worker_(mix(options.seed) - ferry_rank()),
       phases_(worker_, std::bind_front(&Rounds::collective, this)),
-      pools_(options.seed, options.unmirrored_input ? memory.unmirrored : memory.mirrored,
+      pools_(options.seed, options.unmirrored_input ? memory.unmirrored : memory.mirrored, options.watched_pools,
              std::bind_front(&Rounds::collective, this)),
       saves_(options.saves, mix(options.seed) % 3 != 0, std::bind_front(&Rounds::collective, this)) {}
 
@@ -49,6 +49,8 @@ void Rounds::read_all(const std::function<bool(int)>& wanted) {
   const int survivors = ferry_size() - static_cast<int>(failed_.size());
   const auto place = ferry_rank() - std::ranges::count_if(failed_, [](int rank) { return rank < ferry_rank(); });
   for (const Block& block : memory_.blocks) {
+    std::unique_lock lock(memory_.owning, std::defer_lock);
+    if (block.segment == &memory_.owned) lock.lock();
     for (int target = 0; target < ferry_size(); ++target) {
       std::size_t bytes = 0;
       if (block.segment->handle.id != 0) ferry_segment_size(block.segment->handle, target, &bytes);
@@ -64,8 +66,9 @@ void Rounds::read_all(const std::function<bool(int)>& wanted) {
 
 void Rounds::allocate() {
   std::size_t exposed = 0;
-  for (Segment* segment : {&memory_.mirrored, &memory_.unmirrored, &memory_.exact, &memory_.sealed, &memory_.mixed}) {
-    if (segment == &memory_.unmirrored && !options_.unmirrored) continue;
+  for (Segment* segment :
+       {&memory_.mirrored, &memory_.unmirrored, &memory_.exact, &memory_.sealed, &memory_.mixed, &memory_.owned}) {
+    if (segment->bytes == 0 || (segment == &memory_.unmirrored && !options_.unmirrored)) continue;
     collective("alloc", [&](Json&) { return ferry_alloc(segment->bytes, &segment->options, &segment->handle); });
     exposed += segment->bytes;
   }
@@ -91,7 +94,7 @@ bool Rounds::run_one(bool want_to_stop) {
   ++round_;
   reseal();
   phases_.run_one(options_.pace_us);
-  if (round_ % 2 == 1) pools_.run_one(options_.pace_us);
+  if (round_ % 2 == 1 || options_.watched_pools) pools_.run_one(options_.pace_us);
   if (!options_.saves.empty() && round_ % 4 == 0) saves_.save();
   if (!options_.saves.empty() && round_ % 4 == 2) saves_.restore();
   use_scratch_segment();

@@ -23,6 +23,8 @@ class Worker {
   // Loads this rank's cell directly, and perhaps stores its next version, lingering before it ends the access.
   void access(
       const Block& block, int target, ferry_access mode, const std::function<void()>& linger = [] {});
+  // The same in a copy that owns its bytes, on a sum. It adds the next version, unless there is a conflict.
+  void own(const Block& block, int target, ferry_access mode);
 
   std::size_t below(std::size_t limit) { return random_() % limit; }
   bool one_in(std::size_t n) { return below(n) == 0; }

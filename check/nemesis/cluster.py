@@ -50,6 +50,8 @@ class Shape:
     exact_partial_sums: bool = True
     relayed_store: bool = False  # So that it can be slowed.
     own_clocks: bool = False  # Each machine has been up for another time, and one that rejoins has just booted.
+    blocks: bool = False  # That own their bytes, as Python's do.
+    watched_pools: bool = False  # All of them, and the other threads rest in most.
 
     @property
     def launchers(self) -> int:
@@ -115,6 +117,7 @@ class Cluster(ExitStack):
         command += ["--monotonic", "--seed", self.seed] + ["--long-accesses"] * shape.long_accesses
         command += ["--seconds", 3600, "--pace-us", shape.pace_us] + ["--no-unmirrored"] * (not shape.unmirrored)
         command += ["--nested-accesses"] * shape.nested_accesses + ["--unmirrored-input"] * shape.unmirrored_input
+        command += ["--blocks"] * shape.blocks + ["--watched-pools"] * shape.watched_pools
         command += ["--keep-ms", round(1000 * shape.timeout) + 5000, "--bulk-mib", shape.bulk_mib]
         settings = {
             f"FERRY_{name.upper()}": f"{round(1000 * getattr(shape, name))}ms" for name in ("lease", "timeout", "expel")

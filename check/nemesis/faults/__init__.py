@@ -138,6 +138,8 @@ WITH_BULK = {
     repairing.quiet_return: 5,
     drains.trouble_in_drain: 10,
 }
+WITH_WATCHED_POOLS = {aimed.pause_in_pool: 30, aimed.trouble_in_pool: 30, aimed.deaths_in_pool: 8}
+ON_MACHINES_WITH_WATCHED_POOLS = {aimed.cut_in_pool: 40}
 # A job with little memory has only faults that pass, one at a time, and then a crash.
 WITH_LITTLE_MEMORY = {
     passing.pause_node: 4,
@@ -162,7 +164,7 @@ BY_NAME = {
     fault.__name__: fault
     for faults in (ANYWHERE, ON_MACHINES, WITH_WRAPPED_RANKS, WITH_LONG_ACCESSES, WITH_BULK, WITH_LITTLE_MEMORY)
     for fault in faults
-} | {fault.__name__: fault for fault in NEVER_DRAWN}
+} | {fault.__name__: fault for fault in [*NEVER_DRAWN, *ON_MACHINES_WITH_WATCHED_POOLS]}
 
 
 def weights_for(shape: Shape) -> dict:
@@ -170,5 +172,7 @@ def weights_for(shape: Shape) -> dict:
         return WITH_LITTLE_MEMORY
     on_machines = WITH_OWN_LOG | ON_KEEPERS if shape.own_log else ON_MACHINES
     on_machines = on_machines | (ON_LARGE_MACHINES if shape.large_machines else {})
+    on_machines = on_machines | (ON_MACHINES_WITH_WATCHED_POOLS if shape.watched_pools else {})
     weights = ANYWHERE | (on_machines if shape.machines else {}) | (WITH_WRAPPED_RANKS if shape.wrapped else {})
+    weights |= WITH_WATCHED_POOLS if shape.watched_pools else {}
     return weights | (WITH_LONG_ACCESSES if shape.long_accesses else {}) | (WITH_BULK if shape.bulk_mib else {})

@@ -9,7 +9,7 @@ from rig.processes import wait_until
 
 from ..nemesis import Nemesis
 from .deaths import await_end_of, crash, kill_rank, outlast_expel, spare_nodes
-from .passing import any_length, any_node, paused, reset_connections, store_down
+from .passing import any_length, any_node, isolate_machine, paused, reset_connections, store_down
 from .repairing import SecondFault, pause_and_crash_other_holder, pause_and_return
 
 LONGEST_AIM = 10  # Seconds. After that the fault strikes anyway.
@@ -122,6 +122,13 @@ def trouble_in_pool(n: Nemesis):
 
 def deaths_in_pool(n: Nemesis):
     _trouble_in(n, "in_pool", "tasks_begin", 0.002, crashes=2)
+
+
+def cut_in_pool(n: Nemesis):
+    """The tasks on the machine that is cut off run on, and their calls time out."""
+    _await_all_in(n, "tasks_begin")
+    _await_accumulate(n, n.random.choice(n.survivors))
+    isolate_machine(n)
 
 
 def hold_up_failover(n: Nemesis):

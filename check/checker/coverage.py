@@ -1,0 +1,37 @@
+"""How much there was to judge on the paths that a run can miss without any rule noticing."""
+
+from collections import Counter
+
+from .history import DONE, HARMLESS, NEVER, Call, History, group
+from .pools import Pool, pools_of
+
+
+def count(history: History) -> Counter[str]:
+    counts: Counter[str] = Counter()
+    reads = group((read for read in history.of("pool_read") if read.status in DONE), lambda read: read.pool)
+    done = (call for call in history.of("task_get", "task_add") if call.status in DONE)
+    late_in = {c.pool for c in done if history.time_awake(c.rank, c.start, c.end) > history.settings.timeout}
+    for number, pool in pools_of(history).items():
+        if pool.begin.watched and pool.end is not None:
+            counts.update(_kinds_of(history, pool, bool(reads[number]), number in late_in))
+    for end in history.of("block_end"):
+        if end.version and end.status in DONE:
+            kind = "blocks with a conflict" if end.conflict else "blocks put"
+            counts.update([kind, f"{kind} in a fault"] if _in_fault(history, end, end) else [kind])
+    return counts
+
+
+def _kinds_of(history: History, pool: Pool, was_read: bool, was_late: bool) -> list[str]:
+    kinds = {
+        "watched pools that failed": pool.end.status not in DONE,
+        "watched pools summed": was_read,
+        "watched pools summed after a fault": was_read and _in_fault(history, pool.begin, pool.end),
+        "watched pools summed after a death": was_read and bool(pool.failed),
+        "watched pools summed after a call outlasted its timeout": was_read and was_late,
+    }
+    return [kind for kind, applies in kinds.items() if applies]
+
+
+def _in_fault(history: History, first: Call, last: Call) -> bool:
+    faults = (fault for fault in history.faults if fault.effect not in HARMLESS | {"restart"} and fault.healed < NEVER)
+    return any(fault.start < last.end and first.start < fault.healed for fault in faults)
