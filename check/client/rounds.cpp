@@ -94,7 +94,10 @@ bool Rounds::run_one(bool want_to_stop) {
   ++round_;
   reseal();
   phases_.run_one(options_.pace_us);
-  if (round_ % 2 == 1 || options_.watched_pools) pools_.run_one(options_.pace_us);
+  if (options_.watched_pools)
+    pools_.run_one(8 * options_.pace_us);  // So that they take most of the time, and faults strike in them.
+  else if (round_ % 2 == 1)
+    pools_.run_one(options_.pace_us);
   if (!options_.saves.empty() && round_ % 4 == 0) saves_.save();
   if (!options_.saves.empty() && round_ % 4 == 2) saves_.restore();
   use_scratch_segment();

@@ -67,12 +67,47 @@ class Pools(Story):
         self.watch()
         self.fault("hamper", 2, 4, nodes=[3])
         self.call(0, "task_add", 5, 6, "TASK", pool=1, task=0, watched=True)
-        for rank in RANKS:
-            self.next(rank, 8, -1, "TASK")
-        self.end("TASK")
+        self.fail_the_pool()
         self.breaks("task-error")
         self.call(0, "flush", 2.5, 4, "TIMEOUT", target=3)
         self.breaks()
+
+    def fail_the_pool(self):
+        for rank in RANKS:
+            self.next(rank, 8, -1, "TASK")
+        self.end("TASK")
+
+    def test_so_must_a_call_of_a_thread_without_a_task(self):
+        self.watch()
+        self.end()
+        self.call(0, "get", 9.5, 9.6, "BOUNDS", expect="BOUNDS")
+        self.breaks()
+        self.call(0, "get", 3, 3.1, "BOUNDS", expect="BOUNDS")
+        self.breaks("task-error")
+
+    def test_a_failure_after_its_own_ranks_loop_is_no_reason(self):
+        self.watch()
+        self.next(3, 8, -1, "TASK", end=9.9)
+        self.fail_the_pool()
+        self.call(0, "get", 9.5, 9.6, "BOUNDS", expect="BOUNDS")
+        self.breaks("task-error")
+
+    def test_a_watched_task_sits_out_timeouts_until_its_rank_is_marked(self):
+        self.watch()
+        self.fault("hamper", 2, 4, nodes=[3])
+        self.call(0, "task_get", 2.5, 4, "UNREACHABLE", pool=1, thread=0, task=0, watched=True)
+        self.fail_the_pool()
+        self.breaks("task-error")
+        self.call(0, "flush", 2.2, 3.7, "TIMEOUT", target=3)
+        self.breaks()
+
+    def test_but_only_while_a_fault_explains_them(self):
+        self.call(0, "task_get", 2.5, 60, pool=1, thread=0, task=0, watched=True)
+        self.fault("blackout", 2, 10, nodes=[*RANKS])
+        history = History(copy.deepcopy(self.records), self.faults, Settings())
+        self.assertEqual([violation.rule for violation in check_deadlines(history)], ["needless-timeout"])
+        self.fault("blackout", 11, 59, nodes=[*RANKS])
+        self.assertEqual([*check_deadlines(History(self.records, self.faults, Settings()))], [])
 
     def test_nothing_else_is_added(self):
         self.end(invalid=1)
