@@ -86,6 +86,8 @@ KNOWN_RUNS = [
     _large(3, 3, "choke_all_links", "lose_large_packets", "lose_all_large_packets"),
     _usual(*2 * ["echo_into_cut", "hold_packets", "kill_machine"], "pause_machine", **_flat(5, 2), own_clocks=True),
     _usual(*4 * ["restore_old_etcd"], **_flat(6, 1), own_clocks=True),
+    _usual(*4 * ["restore_old_folder"], "kill_machine", **_flat(5, 1), own_log=True, log_in_folder=True, blocks=True),
+    _large(2, 2, *3 * ["restore_old_folder"], own_log=True, log_in_folder=True, restart_agents=True, blocks=True),
 ]
 STORMS = ["storm", "crash_in_storm", "power_off_in_storm", "kill_rank_in_storm", "crash_in_storm", "crash_two_in_storm"]
 

@@ -11,7 +11,7 @@ def check(history: History) -> Iterator[Violation]:
     ends = (end for end in history.of("block_end") if end.status in DONE)
     for (block, target), found in group(ends, lambda end: (end.block, end.target)).items():
         gets, writes = (
-            [call for call in history.at(target, op) if (call.segment, call.block) == ("owned", block)]
+            [call for call in history.at(target, op) if str(call.segment) == "owned" and call.block == block]
             for op in ("read", "write")
         )
         yield from _check_reasons(history, [end for end in found if end.conflict], writes)

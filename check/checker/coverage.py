@@ -13,7 +13,7 @@ def count(history: History) -> Counter[str]:
     late_in = {c.pool for c in done if history.time_awake(c.rank, c.start, c.end) > history.settings.timeout}
     for number, pool in pools_of(history).items():
         if pool.begin.watched and pool.end is not None:
-            counts.update(_kinds_of(history, pool, bool(reads[number]), number in late_in))
+            counts.update(_kinds_of(history, pool, pool.end, bool(reads[number]), number in late_in))
     for end in history.of("block_end"):
         if end.version and end.status in DONE:
             kind = "blocks with a conflict" if end.conflict else "blocks put"
@@ -21,11 +21,11 @@ def count(history: History) -> Counter[str]:
     return counts
 
 
-def _kinds_of(history: History, pool: Pool, was_read: bool, was_late: bool) -> list[str]:
+def _kinds_of(history: History, pool: Pool, end: Call, was_read: bool, was_late: bool) -> list[str]:
     kinds = {
-        "watched pools that failed": pool.end.status not in DONE,
+        "watched pools that failed": str(end.status) not in DONE,
         "watched pools summed": was_read,
-        "watched pools summed after a fault": was_read and _in_fault(history, pool.begin, pool.end),
+        "watched pools summed after a fault": was_read and _in_fault(history, pool.begin, end),
         "watched pools summed after a death": was_read and bool(pool.failed),
         "watched pools summed after a call outlasted its timeout": was_read and was_late,
     }

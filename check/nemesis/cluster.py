@@ -18,6 +18,8 @@ from .processes import Process
 EXPOSED = 24 << 20  # By each rank, in a job with little memory.
 LONGEST_COMMAND = 60  # Seconds.
 WRAPPER = ["sh", "-c", 'timeout 3600 "$@"; true', "wrapper"]  # timeout starts a process group of its own.
+# It finds no etcd, and a folder's permissions hold for it.
+IN_FOLDER = ["setpriv", "--bounding-set", "-dac_override,-dac_read_search", "env", "PATH=/nowhere"]
 DEAFENER = ["env", "--ignore-signal=TERM"]
 
 
@@ -50,6 +52,7 @@ class Shape:
     exact_partial_sums: bool = True
     relayed_store: bool = False  # So that it can be slowed.
     own_clocks: bool = False  # Each machine has been up for another time, and one that rejoins has just booted.
+    log_in_folder: bool = False  # With own_log: the machines have no etcd.
     blocks: bool = False  # That own their bytes, as Python's do.
     watched_pools: bool = False  # All of them, and the other threads rest in most.
 
@@ -103,6 +106,7 @@ class Cluster(ExitStack):
         command = [self.build / "bin/ferry", "run", "--survive", "--pid-file", self._pid_file(machine)]
         command += ["--nodes", shape.nodes_per_launcher, "--ranks-per-node", shape.ranks_per_node]
         command += ["--restart-agents"] * shape.restart_agents + ["--rejoin"] * rejoin
+        command = IN_FOLDER * shape.log_in_folder + command
         if shape.own_clocks:
             shift = (1 if rejoin else 500 ** (machine % 4)) - int(time.clock_gettime(time.CLOCK_BOOTTIME))
             command = ["unshare", "--time", "--boottime", shift, *command]

@@ -159,7 +159,7 @@ NEVER_DRAWN = [lasting.cut_off_both_holders, lasting.black_out_for_long, outages
 NEVER_DRAWN += [operators.give_up_live_ranks]  # It breaks a promise: see RESULTS.md.
 NEVER_DRAWN += [storms.storm, storms.kill_rank_in_storm, storms.crash_in_storm]
 NEVER_DRAWN += [storms.crash_two_in_storm, storms.power_off_in_storm]
-NEVER_DRAWN += [stale.echo_into_cut, stale.hold_packets, stale.restore_old_etcd]
+NEVER_DRAWN += [stale.echo_into_cut, stale.hold_packets, stale.restore_old_etcd, stale.restore_old_folder]
 BY_NAME = {
     fault.__name__: fault
     for faults in (ANYWHERE, ON_MACHINES, WITH_WRAPPED_RANKS, WITH_LONG_ACCESSES, WITH_BULK, WITH_LITTLE_MEMORY)

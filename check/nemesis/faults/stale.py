@@ -1,11 +1,11 @@
-"""Old news: datagrams that come again, packets that come late, and an etcd that comes back with old disks."""
+"""Old news: datagrams that come again, packets that come late, and a store that comes back with old disks."""
 
 import time
 
 from ..nemesis import Nemesis
 from .deaths import kill_node, kill_rank
-from .operators import lose_log
-from .passing import any_length, between, cut_off, pause_node, shuffled_machines
+from .operators import RESTORING, lose_log
+from .passing import any_length, between, cut_off, isolate_machine, pause_machine, pause_node, shuffled_machines
 
 
 def echo_into_cut(n: Nemesis):
@@ -37,3 +37,23 @@ def restore_old_etcd(n: Nemesis):
     if n.random.random() < 0.5:
         n.await_recovery()
     lose_log(n, "restore_old_etcd", n.cluster.etcd.restart_from_backup)
+
+
+def restore_old_folder(n: Nemesis):
+    """The same for a log in the folder, which is down for a lease or more. A node or a machine may sleep through it."""
+    (folder,) = (path for path in (n.cluster.directory / "meeting").glob(".ferry-*/*") if path.is_dir())
+    backup = set(folder.iterdir())
+    n.random.choice([pause_node, isolate_machine, kill_rank, kill_node])(n)
+    if n.random.random() < 0.5:
+        n.await_recovery()
+    with n.fault("restore_old_folder", "store") as struck:
+        folder.chmod(0)
+        struck()
+        time.sleep(n.random.uniform(1, 3) * n.shape.lease)
+        for path in (lost := set(folder.iterdir()) - backup):
+            path.unlink(missing_ok=True)
+        n.log(note="restored", files_lost=len(lost))
+        folder.chmod(0o700)
+        if n.random.random() < 0.5:
+            n.random.choice([pause_node, pause_machine])(n)
+        time.sleep(RESTORING + n.shape.lease)
