@@ -13,8 +13,9 @@ Four bugs had one cause: a library or a guess gave a user's text a meaning that 
 | Specialise CLI11's conversion | That is in its `detail` namespace, which may change with any version. |
 | **One pass over all options, before parsing** | Chosen. It finds numbers by the name of their type, and rewrites each in its plain form. |
 
-`type_name` would hide an option from that pass, so numbers are renamed with `option_text`. The parser is in `apps/common`, because
-applications may include nothing from `src`, and the settings use the same one.
+`type_name` would hide an option from that pass, so numbers are renamed with `option_text`. The parser is in `common/decimal`, below both
+`src` and `apps`: applications may include nothing from `src`, and the settings use the same one. It was first in `apps/common`, which made the lowest
+layer depend on the highest. `tests/docs/layers.py` did not look for that, and does now.
 
 ## Variables
 
@@ -50,3 +51,9 @@ none. So the ancestors decide. Where they are hidden, the command counts as one 
 `to_zarr(a, "run#2.zarr")` wrote into the folder `run`, since Zarr 3 parses a `str` as a URL. Passing a `Path` mends that, but Zarr 2 turns it back
 into a `str`, and finds a chain of URLs in `run::2`. So both get a store. HDF5 gets an open file, and saves use only system calls; the test
 gives all three the same eleven odd names.
+
+## A second look
+
+A tester who had not read this page gave 12 spellings of a count and 28 settings: signs, blanks, a carriage return, commas, exponents, wide digits, hexadecimal,
+`nan`, empty values, and names near to and far from those of settings. Each gave the plain number, or a message with the option's name. Slurm's shells were checked
+only by reading. A command that has lost its ancestors, as in `(ferry run ... &)`, should be taken for one of a step's copies, and so wait for the others in vain.

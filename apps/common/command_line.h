@@ -5,13 +5,13 @@
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 
-#include "common/decimal_options.h"
+#include "decimal/options.h"
 
 namespace apps {
 
 // Parses a rank's arguments. On a mistake or --help the job ends, and only rank 0 prints.
 inline void parse_or_exit(CLI::App& app, int argc, char** argv) try {
-  require_decimals(app);
+  decimal::require_decimals(app);
   app.parse(argc, argv);
 } catch (const CLI::ParseError& error) {
   const bool joined = ferry_init() == FERRY_OK;

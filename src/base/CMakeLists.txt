@@ -1,8 +1,9 @@
 add_library(ferry_base STATIC config/other_launchers.cpp config/settings.cpp data/checksum.cpp sys/programs.cpp
   sys/queued_stderr.cpp)
-target_include_directories(ferry_base PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+target_include_directories(ferry_base PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include
+  ${PROJECT_SOURCE_DIR}/common)
 target_link_libraries(ferry_base PUBLIC Threads::Threads)
-target_include_directories(ferry_base PRIVATE ${xxhash_INCLUDE_DIRS} ${PROJECT_SOURCE_DIR}/apps)  # common/decimal.h
+target_include_directories(ferry_base PRIVATE ${xxhash_INCLUDE_DIRS})
 
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   set_source_files_properties(data/checksum.cpp PROPERTIES COMPILE_DEFINITIONS FERRY_WIDE_CHECKSUMS)

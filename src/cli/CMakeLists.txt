@@ -2,7 +2,7 @@ add_executable(ferry_cli main.cpp bench.cpp bench_calls.cpp bench_jobs.cpp drain
   metrics.cpp observer.cpp run.cpp status.cpp)
 set_target_properties(ferry_cli PROPERTIES OUTPUT_NAME ferry)
 target_compile_definitions(ferry_cli PRIVATE VERSION="${PROJECT_VERSION}")
-target_link_libraries(ferry_cli PRIVATE ferry_launcher apps_common CLI11::CLI11 nlohmann_json::nlohmann_json)
+target_link_libraries(ferry_cli PRIVATE ferry_launcher CLI11::CLI11 nlohmann_json::nlohmann_json)
 
 if(ncurses_FOUND)
   target_sources(ferry_cli PRIVATE top.cpp)

@@ -9,7 +9,7 @@
 #include "base/sys/standard_streams.h"
 #include "base/sys/thread_stacks.h"
 #include "cli/commands.h"
-#include "common/decimal_options.h"
+#include "decimal/options.h"
 
 namespace {
 
@@ -56,7 +56,7 @@ int run_command(int argc, char** argv) {
   std::map<std::string, Action> actions;
   for (const auto& command : kCommands)
     actions[command.name] = command.define(*app.add_subcommand(command.name, command.summary));
-  apps::require_decimals(app);
+  decimal::require_decimals(app);
 
   try {
     app.parse(argc, argv);

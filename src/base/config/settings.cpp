@@ -9,7 +9,7 @@
 #include <utility>
 #include <vector>
 
-#include "common/decimal.h"
+#include "decimal/parse.h"
 
 namespace ferry {
 namespace {
@@ -107,12 +107,12 @@ struct Unit {
 };
 
 std::uint64_t parse_quantity(std::string_view text, std::initializer_list<Unit> units, const char* expected) {
-  text = apps::without_blanks(text);
+  text = decimal::without_blanks(text);
   if (text == "0") return 0;
   const std::size_t digits_end = text.find_last_of("0123456789.") + 1;
-  const auto unit = std::ranges::find(units, apps::without_blanks(text.substr(digits_end)), &Unit::name);
+  const auto unit = std::ranges::find(units, decimal::without_blanks(text.substr(digits_end)), &Unit::name);
   if (digits_end == 0 || unit == units.end()) throw std::invalid_argument(std::string("expected ") + expected);
-  const double value = apps::parse_decimal<double>(text.substr(0, digits_end)) * unit->factor;
+  const double value = decimal::parse_decimal<double>(text.substr(0, digits_end)) * unit->factor;
   if (value < 0) throw std::invalid_argument("it is negative");
   if (value >= 0x1p63) throw std::invalid_argument("it is out of range");
   return static_cast<std::uint64_t>(value);
@@ -121,7 +121,7 @@ std::uint64_t parse_quantity(std::string_view text, std::initializer_list<Unit> 
 void parse(std::string_view text, Duration& value) { value = parse_duration(text); }
 void parse(std::string_view text, Size& value) { value = parse_size(text); }
 void parse(std::string_view text, std::string& value) { value = text; }
-void parse(std::string_view text, std::uint32_t& value) { value = apps::parse_decimal<std::uint32_t>(text); }
+void parse(std::string_view text, std::uint32_t& value) { value = decimal::parse_decimal<std::uint32_t>(text); }
 void parse(std::string_view text, bool& value) {
   value = text == "on" || text == "1";
   if (!value && text != "off" && text != "0") throw std::invalid_argument("expected on or off");

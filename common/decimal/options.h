@@ -6,9 +6,9 @@
 #include <CLI/CLI.hpp>
 #include <cstdint>
 
-#include "common/decimal.h"
+#include "decimal/parse.h"
 
-namespace apps {
+namespace decimal {
 
 // Runs before the option's own checks, and hands them the number in a form that CLI11 cannot misread.
 template <class Number>
@@ -36,4 +36,4 @@ inline void require_decimals(CLI::App& app) {
   for (CLI::App* command : app.get_subcommands([](CLI::App*) { return true; })) require_decimals(*command);
 }
 
-}  // namespace apps
+}  // namespace decimal

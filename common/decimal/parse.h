@@ -9,7 +9,7 @@
 #include <string_view>
 #include <type_traits>
 
-namespace apps {
+namespace decimal {
 
 inline std::string_view without_blanks(std::string_view text) {
   constexpr std::string_view kBlanks = " \t\r\n";
@@ -36,4 +36,4 @@ Number parse_decimal(std::string_view given) {
   return number;
 }
 
-}  // namespace apps
+}  // namespace decimal
