@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "base/config/other_launchers.h"
+#include "base/sys/background.h"
 #include "base/sys/programs.h"
 #include "launcher/limits.h"
 #include "launcher/supervisor.h"
@@ -220,9 +221,10 @@ void Supervisor::check_arrivals() {
             {.subject = absent, .epoch = kUnlessStarted});
 }
 
+// Its disk may hang, so a thread writes it, and what changes meanwhile is left for a later step.
 void Supervisor::write_pid_file() {
-  pid_file_is_stale_ = false;
-  if (plan_.pid_file.empty() || !store_.has_place()) return;
+  pid_file_is_stale_ = pid_file_write_.valid() && pid_file_write_.wait_for(0s) == std::future_status::timeout;
+  if (pid_file_is_stale_ || plan_.pid_file.empty() || !store_.has_place()) return;
   for (const Node& node : nodes_)
     if (view_.is_live(node.id(), node.incarnation()) && pid_records_[node.id()]["agent"] == node.group())
       pid_records_[node.id()]["port"] = view_.node(node.id()).endpoint.port;
@@ -232,11 +234,13 @@ void Supervisor::write_pid_file() {
   // Another user may be able to write to the folder, so the draft must be a new file, and never a link.
   const std::string draft = janitor_.pid_file_draft();
   const std::string text = nlohmann::json{{"launcher", janitor_.mark()}, {"nodes", records}}.dump() + '\n';
-  unlink(draft.c_str());
-  const Fd file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
-  if (!file || write(file.get(), text.data(), text.size()) != std::ssize(text) ||
-      std::rename(draft.c_str(), plan_.pid_file.c_str()) != 0)
-    spdlog::warn("cannot write {}: {}", plan_.pid_file, std::strerror(errno));
+  pid_file_write_ = in_background([draft, text, path = plan_.pid_file] {
+    unlink(draft.c_str());
+    const Fd file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+    if (!file || write(file.get(), text.data(), text.size()) != std::ssize(text) ||
+        std::rename(draft.c_str(), path.c_str()) != 0)
+      spdlog::warn("cannot write {}: {}", path, std::strerror(errno));
+  });
 }
 
 }  // namespace ferry

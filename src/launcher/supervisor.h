@@ -104,6 +104,7 @@ class Supervisor {
   bool has_caught_up_ = false;  // With the log as it was when --rejoin asked for this machine's place.
   std::map<NodeId, nlohmann::json> pid_records_;
   bool pid_file_is_stale_ = true;
+  std::future<void> pid_file_write_;  // Its end is waited for before the janitor removes the file.
 
   Duration waited_{};  // For the job to start.
   Instant waited_until_ = Clock::now();
