@@ -38,8 +38,12 @@ Three agents ran under `strace -f`, with `FERRY_LOG=debug`, through the failure 
   the kernel, and has no test.
 - **Names.** `ferry-agent` imports no resolver. It is given addresses as numbers.
 
-Two waits are left. The kernel may have to read the agent's own code back from a disk, or its memory from swap. And the launcher writes
-`--pid-file` on its main thread, so that file belongs on a local disk.
+One wait is left: the kernel may have to read the agent's own code back from a disk, or its memory from swap. The launcher also wrote
+`--pid-file` on its main thread, [which was mended](bugs/hung_pid_file_blocks_launcher.md).
+
+A tester who had not read this page ran jobs at `FERRY_LOG=debug` with standard error closed, all three streams closed, on `/dev/full`, and into a pipe without a
+reader. Each ended with the status that `6bee394d` gave. An agent killed by SIGSEGV, SIGABRT, SIGBUS or SIGKILL was reported by that name. Ranks inherit no blocked
+signal. In 40 runs of 40 on a crowded machine, a launcher's first line came before its rank's, and its last line after.
 
 ## Cost
 

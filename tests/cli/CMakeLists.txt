@@ -15,3 +15,10 @@ if(FERRY_SANITIZE MATCHES thread)
     target_sources(${program} PRIVATE ../support/no_sleep_at_exit.cpp)
   endforeach()
 endif()
+
+if(NOT FERRY_SANITIZE)  # Their libraries must be loaded first.
+  add_library(hung_rename MODULE hung_rename.c)
+  target_sources(cli_test PRIVATE hung_pid_file_test.cpp)
+  target_compile_definitions(cli_test PRIVATE HUNG_RENAME_LIBRARY="$<TARGET_FILE:hung_rename>")
+  add_dependencies(cli_test hung_rename)
+endif()
