@@ -24,14 +24,28 @@ auto open_save(const std::string& path, int flags) {
   return std::unique_ptr<const ferry_saved, void (*)(const ferry_saved*)>(saved, ferry_saved_close);
 }
 
+// A save of format 1 has no state. Its record is the first part of its one segment.
+std::string record_in(const ferry_saved& saved) {
+  std::string record(static_cast<const char*>(saved.state), saved.state_bytes);
+  for (int rank = 0; record.empty() && saved.segments == 1 && rank < saved.ranks; ++rank) {
+    std::size_t bytes = 0;
+    patient::require(ferry_saved_size(&saved, 0, rank, &bytes));
+    if (bytes != sizeof(Progress)) continue;
+    record.resize(bytes);
+    patient::require(ferry_saved_read(&saved, 0, rank, 0, record.data(), bytes));
+  }
+  if (record.size() < sizeof(Progress)) throw std::runtime_error("that save is not Halcyon's");
+  return record;
+}
+
 }  // namespace
 
 Checkpoint::Checkpoint(const Options& options) : options_(options) {
   if (options.save.empty()) return;
   const auto saved = open_save(options.save + "/progress", options.resume ? 0 : FERRY_SAVED_OPTIONAL);
   if (!saved) return;
-  if (saved->state_bytes < sizeof(Progress)) throw std::runtime_error("that save is not Halcyon's");
-  const Progress* const progress = static_cast<const Progress*>(saved->state);
+  const std::string record = record_in(*saved);
+  const auto* const progress = reinterpret_cast<const Progress*>(record.data());
   const bool has_input = progress->iterations_done != kInputNotSaved;
   if (!options.resume && !has_input) return;
   if (!options.resume) throw std::runtime_error(options.save + " has a checkpoint; add --resume, or remove it");
@@ -39,7 +53,7 @@ Checkpoint::Checkpoint(const Options& options) : options_(options) {
   if (!has_input) throw std::runtime_error("the saved job ended before its input was saved");
   if (saved->ranks != ferry_size()) throw std::runtime_error(fmt::format("the saved job had {} ranks", saved->ranks));
   const int* const failed = reinterpret_cast<const int*>(progress + 1);
-  holders_ = Survivors({failed, failed + (saved->state_bytes - sizeof(Progress)) / sizeof(int)});
+  holders_ = Survivors({failed, failed + (record.size() - sizeof(Progress)) / sizeof(int)});
   if (progress->seed != options.seed || progress->blocks != blocks_per_rank(options) * holders_.count())
     throw std::runtime_error("the saved job had another --seed or --mib-per-rank");
   blocks_ = progress->blocks;
