@@ -13,3 +13,9 @@ if(NOT FERRY_SANITIZE)
   set_tests_properties(saves.Python PROPERTIES LABELS unsanitized TIMEOUT 180
     ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1;PYTHONDONTWRITEBYTECODE=1")
 endif()
+
+foreach(format 1 2)
+  add_test(NAME saves.HalcyonResumes.${format} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/halcyon_test.sh
+    $<TARGET_FILE:ferry_cli> $<TARGET_FILE:halcyon> ${CMAKE_CURRENT_SOURCE_DIR}/halcyon-${format}.tar.xz)
+  set_tests_properties(saves.HalcyonResumes.${format} PROPERTIES TIMEOUT 180)
+endforeach()

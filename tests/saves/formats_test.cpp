@@ -86,6 +86,13 @@ TEST_P(Formats, WithADamagedManifestAreNeverTakenForNoSave) {
   }
 }
 
+TEST_P(Formats, WithNoiseForAManifestAreNeverTakenForNoSave) {
+  for (const std::string& noise : {std::string(48, '\xff'), std::string(40, 'k') + "\x9c\x02\xe1w\x17"}) {
+    std::ofstream(folder / manifest()) << noise;
+    open("long", FERRY_SAVED_OPTIONAL, FERRY_ERR_DISK);
+  }
+}
+
 TEST_P(Formats, OfALaterVersionAreNamed) {
   std::ofstream(folder / manifest()) << "frysav3 and whatever it may hold";
   for (const int flags : {0, int{FERRY_SAVED_ALONE}}) {

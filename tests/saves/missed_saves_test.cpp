@@ -42,6 +42,28 @@ TEST_P(MissedSaves, AreNotReplacedAfterSavesToTheBareMountPoint) {
   expect_refusal("point");
 }
 
+TEST_P(MissedSaves, AreNotReplacedByAJobThatWentOnFromAnEarlierOnesSaveToTheBareMountPoint) {
+  shell("cp -r " + folder / "square" + ' ' + folder / "point");
+  EXPECT_TRUE(open("point", 0));
+  mount();
+  expect_refusal("point");
+}
+
+TEST_P(MissedSaves, AreNotThoseThatAnotherJobHasMadeInTheFolderThatWasOpened) {
+  EXPECT_TRUE(open("square", 0));
+  fs::remove_all(folder / "square/save-1");
+  fs::rename(folder / "long/save-2", folder / "square/save-2");
+  EXPECT_EQ(save_state("square"), FERRY_OK);
+}
+
+// Some file systems give a folder another inode from time to time.
+TEST_P(MissedSaves, AreNotTheOneThatWasOpenedInWhateverFolderItIs) {
+  shell("cp -r " + folder / "long" + ' ' + folder / "point");
+  EXPECT_TRUE(open("point", 0));
+  mount();
+  EXPECT_EQ(save_state("point"), FERRY_OK);
+}
+
 TEST_P(MissedSaves, AreNotReplacedByAJobThatBeginsAfterTheLook) {
   EXPECT_EQ(ferry_finalize(), FERRY_OK);
   EXPECT_FALSE(open("point", FERRY_SAVED_OPTIONAL | FERRY_SAVED_ALONE));

@@ -36,7 +36,7 @@ def save(path: str | os.PathLike, /, **items: Any) -> None:
     """Collective. Writes the items under a folder that all machines share, in place of its last save. Whatever
     happens, the folder holds all of the old items or all of the new. If ranks have failed and no exception has said
     so, their work may be half done: the old items stay, and every rank gets NotSaved. So save in a loop.
-    Where load() has found no save, one that this job has not made is never replaced: every rank gets DiskError.
+    A save that load() has missed, as when its disk was not mounted, is never replaced: every rank gets DiskError.
 
     An item is a global array, a segment, or state that is the same on every rank: None, a number, a string, bytes or
     a NumPy array. Lists, tuples and dicts of all these will do too.

@@ -162,12 +162,12 @@ ferry_status ferry_saved_open(const char* path, int flags, const ferry_saved** h
       while ((saved->attempt = saved->folder.newest_save()) != 0) {
         try {
           saved->read_manifest();
-          return note_opened(saved->folder, saved->manifest.header.identity);
+          break;
         } catch (const std::system_error&) {
           if (saved->folder.newest_save() == saved->attempt) throw;  // Or else a job has just replaced it.
         }
       }
-      note_no_save(saved->folder);
+      note_found(saved->folder, saved->attempt);
     });
     return status != FERRY_OK ? status : hand_out(std::move(saved), flags, handle);
   });

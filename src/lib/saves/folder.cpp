@@ -65,6 +65,9 @@ bool leads_nowhere(const fs::path& path) {
   return false;
 }
 
+// A manifest has other bytes, and so has the noise or the erased block that damage may leave in its place.
+bool is_in_text(unsigned char byte) { return (byte >= ' ' && byte != 0xff) || (byte >= '\t' && byte <= '\r'); }
+
 // Of a name that is exactly the prefix and a number.
 std::optional<std::uint64_t> number_in(const fs::path& path, const std::string& prefix) {
   const std::string name = path.filename();
@@ -108,18 +111,17 @@ std::uint64_t SaveFolder::newest_save() const {
   for (;;) {
     const std::set<std::uint64_t> listed = numbers();
     std::uint64_t newest = 0;
-    bool is_of_format_1 = false;
     for (const std::uint64_t number : listed) {
       refresh(folder_of(number));
-      if (std::error_code error; fs::exists(manifest(number), error) || error || leads_nowhere(manifest(number)))
-        newest = number, is_of_format_1 = false;
-      else if (manifest_of_format_1(number))
-        newest = number, is_of_format_1 = true;
+      std::error_code error;
+      if (fs::exists(manifest(number), error) || error || leads_nowhere(manifest(number)) ||
+          manifest_of_format_1(number))
+        newest = number;
     }
     if (numbers() != listed) continue;
     // A program that is told that there is none begins from nothing. A save of format 1 outlasts those that replace it.
     for (const std::uint64_t number : listed)
-      if ((newest == 0 || is_of_format_1) && number > newest && has_lost_manifest(number))
+      if (number > newest && (newest == 0 || manifest_of_format_1(newest)) && has_lost_manifest(number))
         throw std::runtime_error("there is no finished save, since " + manifest(number).string() + " is missing");
     return newest;
   }
@@ -132,9 +134,9 @@ std::optional<fs::path> SaveFolder::manifest_of_format_1(std::uint64_t attempt) 
   if (!fs::is_regular_file(path, ignored) || fs::exists(manifest(attempt), ignored)) return std::nullopt;
   try {
     const File file = File::open(path);
-    std::string start(std::min<std::uint64_t>(file.size(), 32), '\0');
+    std::string start(std::min<std::uint64_t>(file.size(), 4 * KiB), '\0');
     file.read(0, std::as_writable_bytes(std::span(start)));
-    const bool is_text = start.find('\0') == start.npos;  // A header has zeros, even where its mark is damaged.
+    const bool is_text = std::ranges::all_of(start, is_in_text);
     if (is_text && !kManifestMark.starts_with(start.substr(0, kManifestMark.size()))) return std::nullopt;
   } catch (const std::system_error& error) {
     if (error.code() == std::errc::no_such_file_or_directory) return std::nullopt;

@@ -1,9 +1,11 @@
 #include "lib/saves/missed_saves.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
+#include <map>
 #include <mutex>
 #include <random>
-#include <set>
 
 namespace ferry {
 namespace {
@@ -17,10 +19,21 @@ std::uint64_t identity_from(std::uint64_t run, std::uint32_t chance) {
   return scramble(scramble(run) + chance) << 32 | chance;
 }
 
+struct Sight {
+  std::uint64_t identity = 0;  // Of the save, or its number if it has none. Both are 0 if there is no save.
+  ino_t folder = 0;            // Without its device, whose number may change whenever it is mounted.
+};
+
+Sight sight_of(const SaveFolder& folder, std::uint64_t attempt) {
+  struct stat about {};
+  if (attempt == 0) return {};
+  or_throw(stat(folder.path().c_str(), &about), "cannot look at " + folder.path().string());
+  return {folder.identity_of(attempt).value_or(attempt), about.st_ino};
+}
+
 struct Notes {
-  // As they were named: a link on the way may lead elsewhere once the disk is back.
-  std::set<fs::path> without_save;
-  std::set<std::uint64_t> runs;  // Of the jobs in which this process has saved.
+  std::map<fs::path, Sight> sights;  // By name: a link on the way may lead elsewhere once the disk is back.
+  std::set<std::uint64_t> runs;      // Of the jobs in which this process has saved.
 };
 
 // `use` must not wait for a disk. The notes are never destroyed, since a program may save in an exit handler.
@@ -32,27 +45,14 @@ auto with_notes(const auto& use) {
   return use();
 }
 
-bool is_own(std::uint64_t identity) {
-  const auto has_chosen = [=](std::uint64_t run) { return identity == identity_from(run, identity); };
-  return with_notes([&] { return std::ranges::any_of(notes->runs, has_chosen); });
-}
-
-// The names under which that folder was found without a save.
-std::set<fs::path> noted_names_of(const SaveFolder& folder) {
-  std::set<fs::path> names = with_notes([] { return notes->without_save; });
-  std::error_code ignored;
-  std::erase_if(names, [&](const fs::path& name) { return !fs::equivalent(name, folder.path(), ignored); });
-  return names;
-}
-
-bool holds_foreign_save(const SaveFolder& folder) try {
+// Nothing, if there is no save that could be replaced. What cannot be read may be one.
+std::optional<Sight> sight_of_newest(const SaveFolder& folder) try {
   const std::uint64_t newest = folder.newest_save();
   // A link that leads nowhere holds none, and no save removes what is behind it.
-  if (newest == 0 || !(fs::exists(folder.manifest(newest)) || folder.manifest_of_format_1(newest))) return false;
-  const std::optional<std::uint64_t> identity = folder.identity_of(newest);
-  return !identity || !is_own(*identity);
+  if (newest == 0 || !(fs::exists(folder.manifest(newest)) || folder.manifest_of_format_1(newest))) return {};
+  return sight_of(folder, newest);
 } catch (const std::runtime_error&) {
-  return true;  // What cannot be read may be one.
+  return sight_of(folder, UINT64_MAX);
 }
 
 }  // namespace
@@ -61,22 +61,31 @@ std::uint64_t choose_identity(const Attachment& attachment) {
   return identity_from(run_of(attachment), std::random_device()());
 }
 
-void note_no_save(const SaveFolder& folder) {
-  with_notes([&] { notes->without_save.insert(folder.path()); });
-}
-
-void note_opened(const SaveFolder& folder, std::uint64_t identity) {
-  if (is_own(identity)) return;
-  for (const fs::path& name : noted_names_of(folder)) with_notes([&] { notes->without_save.erase(name); });
+void note_found(const SaveFolder& folder, std::uint64_t attempt) {
+  const Sight sight = sight_of(folder, attempt);
+  with_notes([&] { notes->sights[folder.path()] = sight; });
 }
 
 void refuse_to_replace_missed_save(const Attachment& attachment, const SaveFolder& folder) {
-  with_notes([&] { notes->runs.insert(run_of(attachment)); });
-  if (with_notes([] { return notes->without_save.empty(); })) return;
-  if (holds_foreign_save(folder) && !noted_names_of(folder).empty())
-    throw std::runtime_error(folder.path().string() +
-                             " holds a save that this job has not made, and that was not there when it looked. Was its "
-                             "disk not mounted? It is kept: open it, move it away, or save elsewhere");
+  if (with_notes([&] { return notes->runs.insert(run_of(attachment)), notes->sights.empty(); })) return;
+  const std::optional<Sight> now = sight_of_newest(folder);
+  if (!now) return;
+  const auto has_chosen = [&](std::uint64_t run) { return now->identity == identity_from(run, now->identity); };
+  const auto has_seen = [&](const Sight& then) { return then.identity == now->identity || then.folder == now->folder; };
+  const auto is_known = [&] {
+    const auto named = notes->sights.find(folder.path());
+    return std::ranges::any_of(notes->runs, has_chosen) || (named != notes->sights.end() && has_seen(named->second));
+  };
+  if (with_notes(is_known)) return;
+
+  // Only now are other names followed, since there may be many, and their disks may hang.
+  auto sights = with_notes([] { return notes->sights; });
+  std::error_code ignored;
+  std::erase_if(sights, [&](const auto& named) { return !fs::equivalent(named.first, folder.path(), ignored); });
+  if (sights.empty() || std::ranges::any_of(sights, has_seen, [](const auto& named) { return named.second; })) return;
+  throw std::runtime_error(folder.path().string() +
+                           " holds a save that this job has not made, and that was not there when it looked. Was its "
+                           "disk not mounted? It is kept: open it, move it away, or save elsewhere");
 }
 
 }  // namespace ferry

@@ -1,8 +1,8 @@
-// A folder whose disk is not mounted looks like one without a save, and a program that hears of none begins from
-// nothing. If the disk comes back, that program must not replace the save which it never saw.
+// A folder whose disk is not mounted looks like one without a save, or shows what was saved to the bare mount point.
+// If the disk comes back, a program that has gone by that must not replace the save which it never saw.
 //
-// So a process remembers where it found none. There it replaces only saves of its own jobs, until it has opened
-// another. All of this may be called from any thread.
+// So a process remembers what it found under each name. Unless that was a save in the very same folder, it replaces
+// only that save and those of its own jobs there. All of this may be called from any thread.
 #pragma once
 
 #include "lib/node/attachment.h"
@@ -13,8 +13,8 @@ namespace ferry {
 // For a new save. It is random, and every rank of the job can tell that it is the job's.
 std::uint64_t choose_identity(const Attachment& attachment);
 
-void note_no_save(const SaveFolder& folder);
-void note_opened(const SaveFolder& folder, std::uint64_t identity);
+// The program goes by that save, or by there being none if `attempt` is 0.
+void note_found(const SaveFolder& folder, std::uint64_t attempt);
 
 // Throws a std::runtime_error if a save there would replace one that was missed.
 void refuse_to_replace_missed_save(const Attachment& attachment, const SaveFolder& folder);

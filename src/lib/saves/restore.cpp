@@ -39,7 +39,7 @@ bool is_lost(Rma& rma, const Target& part) {
 Status open_together(Steps& steps, Rounds& rounds, Saved& saved) {
   // A shared file system may show one machine a new folder later than another, so the highest that any sees counts.
   const auto look = [&] {
-    if ((saved.attempt = saved.folder.newest_save()) == 0) note_no_save(saved.folder);
+    if ((saved.attempt = saved.folder.newest_save()) == 0) note_found(saved.folder, 0);
   };
   if (const Status status = steps.together(look)) return status;
   if (const Status status = rounds.run(Combine::max, std::as_writable_bytes(std::span(&saved.attempt, 1))))
@@ -54,7 +54,7 @@ Status open_together(Steps& steps, Rounds& rounds, Saved& saved) {
   return steps.together([&] {
     if (highest != saved.manifest.header.identity)
       throw std::runtime_error("the folder holds another save than elsewhere");
-    note_opened(saved.folder, highest);
+    note_found(saved.folder, saved.attempt);
   });
 }
 
