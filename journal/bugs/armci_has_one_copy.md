@@ -22,3 +22,6 @@ could end the job.
 
 **How it ended.** The argument above was read again, and holds. The case is [not promised](../../docs/not-promised.md). The script that was
 expected to fail has gone, and [`bounds.armci_ends_the_job_at_a_loss`](../../tests/bounds/armci_ends_the_job_at_a_loss.sh) asserts what is documented.
+
+**A second look,** by a tester who wrote neither. The argument holds. The script would have passed a job that gave the message and then hung until its
+time was up, and no longer does.

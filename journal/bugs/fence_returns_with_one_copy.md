@@ -19,3 +19,5 @@ start that such a job has one copy (`AJob.OfOneNodeIsToldThatItCannotSurviveIt`)
 
 **How it ended.** The argument above was read again, and holds. The case is [not promised](../../docs/not-promised.md). The script that was
 expected to fail has gone, and `Crash.TheLastNodeCarriesOnUnprotected` asserts what is documented.
+
+**A second look,** by a tester who wrote neither. The argument holds, and the test asserts the status of a flush and a fence, and the data.

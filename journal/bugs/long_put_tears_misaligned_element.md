@@ -22,3 +22,8 @@ stalls there would hold up the others. It was not built.
 
 **How it ended.** The argument above was read again, and holds. The case is [not promised](../../docs/not-promised.md). The script that was
 expected to fail has gone, and [`bounds.long_put_keeps_aligned_elements`](../../tests/bounds/long_put_keeps_aligned_elements.sh) asserts what is documented.
+
+**A second look,** by a tester who wrote neither. The script can see a tear: moved by 4 bytes onto the cut, its double was torn by 6,241 of 479,153
+puts. It tries no long get. But the argument shows only that no other *cut* helps. Holding the stripes at a cut until the next piece has come is a
+fix, and so is gathering a row at its target before storing it. The first lets a stalled writer hold up others, and the second takes memory as long as
+the row. So this bound is a choice, and no proof.

@@ -27,3 +27,6 @@ with the setting off, and it passed. They did not try the setting during a repai
 
 **How it ended.** The argument above was read again, and holds. The case is [not promised](../../docs/not-promised.md). The script that was
 expected to fail has gone, and [`bounds.frozen_clock_is_not_trusted`](../../tests/bounds/frozen_clock_is_not_trusted.sh) asserts what is documented.
+
+**A second look,** by a tester who wrote neither. The argument holds. With the default in place of `FERRY_TRUST_CLOCK=off` the script gets the old
+word and fails, as it should.

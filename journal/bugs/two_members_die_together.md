@@ -39,3 +39,6 @@ ThreadSanitizer. It did fail when [the folder's syncs were slow](slow_folder_kee
 
 **How it ended.** The argument above was read again, and holds. The case is [not promised](../../docs/not-promised.md). The script that was
 expected to fail has gone, and [`bounds.two_members_die_together`](../../tests/bounds/two_members_die_together.sh) asserts what is documented.
+
+**A second look,** by a tester who wrote neither. The argument holds only given the choice that two members go on without the folder. So this is a
+trade, and a job without etcd has the other side of it. The script now demands the message of both survivors. It does not check five machines.

@@ -25,7 +25,8 @@ int main(int argc, char** argv) {
 END
 # shellcheck disable=SC2046  # Each flag is a word.
 mpicc.mpich test.c $(pkg-config --cflags --libs ferry-armci-mpich) -o test || exit 2
-FERRY_PORT=7000 FERRY_RANKS_PER_NODE=1 FERRY_EXPEL=2s timeout -s KILL 25 mpirun.mpich -n 2 ./test >log 2>&1
+FERRY_PORT=7000 FERRY_RANKS_PER_NODE=1 FERRY_EXPEL=2s timeout -k 5 25 mpirun.mpich -n 2 ./test >log 2>&1
 status=$?
 cat log
-((status != 0)) && grep -q 'rank 0 ends the job.*FERRY_ERR_LOST' log && ! grep -q 'the get gave' log
+# The last two are those of timeout: the job has not ended by itself.
+((status != 0 && status != 124 && status != 137)) && grep -q 'rank 0 ends the job.*FERRY_ERR_LOST' log && ! grep -q 'the get gave' log

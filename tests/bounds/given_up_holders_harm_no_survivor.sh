@@ -27,7 +27,7 @@ int main(void) {
   }
   if (ferry_rank() == 1) {
     await("lost");
-    ferry_put(word, &value, 8, NULL), ferry_fence(), dprintf(1, "has written\n");
+    if (ferry_put(word, &value, 8, NULL) == FERRY_OK && ferry_fence() == FERRY_OK) dprintf(1, "has written\n");
     while (ferry_get(&value, word, 8, NULL) != FERRY_ERR_EXPELLED) usleep(20000);
     fclose(fopen("expelled", "w"));
   }

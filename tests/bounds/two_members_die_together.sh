@@ -83,7 +83,7 @@ if not until(lambda: all("ready" in text(f"log{m}") for m in range(4)), 30): giv
 crash(0, launchers[0])
 crash(2, launchers[2])
 open("go", "w").close()
-has_said_why = until(lambda: "no member of etcd answers" in text("log1"), 40)
+has_said_why = until(lambda: all("no member of etcd answers" in text(f"log{m}") for m in (1, 3)), 40)
 said = lambda: text("log1") + text("log3")
 has_decided = until(lambda: any(words in said() for words in ("has read all", "the word of", "expelled")), 12)
 is_waiting = launchers[1].poll() is None and launchers[3].poll() is None
