@@ -9,26 +9,17 @@ These are the [known issues](../../docs/known-issues.md).
 
 - [An atomic makes a store outlive its rank](atomic_keeps_dead_ranks_store.md)
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
-- [The least bounce buffers of many ranks overfill a small machine](crowded_machine_overfills.md)
 - [A dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
-- [Etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [A child in a new PID namespace crashes if it forks](fork_in_new_pid_namespace_crashes.md)
-- [With almost no memory left, one paused mirror holds up transfers to healthy nodes](full_machine_blocks_healthy_nodes.md)
-- [A machine that stays out of memory can have its agents killed](full_machine_kills_agents.md)
 - [A get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
 - [Gets wait if a rank fails while one node of two is paused](gets_wait_after_failure_in_pause.md)
 - [If both holders lose power, the job waits for an operator](last_holders_lose_power.md)
-- [The last machine goes on with a job that a rejoiner has ended](last_machine_revives_ended_job.md)
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
 - [A job without a launcher is let in though it will run out of descriptors](mpi_job_outgrows_descriptors.md)
-- [A folder that is away and comes back older ends the job](old_folder_ends_job.md)
-- [An older folder hides an expulsion](old_folder_hides_expulsion.md)
 - [Without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
 - [A read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
 - [A sealed get waits for etcd's election](sealed_get_waits_for_election.md)
-- [After a short pause, a machine puts back a log that lacks its own failover](short_pause_puts_back_too_little.md)
 - [Faults with only a short respite between them count as one](short_respite_joins_two_faults.md)
-- [A slow folder keeps the log in etcd until after the repair](slow_folder_keeps_log_in_etcd.md)
 - [A stranger can spoil the log in etcd](stranger_deletes_log_in_etcd.md)
 - [A stranger on the path changes data](stranger_on_path_changes_data.md)
 - [Stray call is misread](stray_call_is_misread.md)
@@ -43,6 +34,7 @@ These are the [known issues](../../docs/known-issues.md).
 Each page has the argument. Users find these under [what is not promised](../../docs/not-promised.md).
 
 - [Armci has one copy](armci_has_one_copy.md)
+- [Not promised: etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [Fence returns with one copy](fence_returns_with_one_copy.md)
 - [Not promised: an associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
 - [Holders that were wrongly given up go on answering their own ranks](given_up_holders_go_on.md)
@@ -71,6 +63,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [libarmci ended the job at a negative stride](armci_negative_stride.md)
 - [An atomic under an access gave its new value for the old](atomic_under_access_gives_new_value.md)
 - [An outage of all links ended the README's loop](bad_links_end_pool_loop.md)
+- [A Python block that only read raised `BoundsError` if another thread was freeing its segment](block_ends_during_free.md)
 - [A Python block missed a store made in place, behind a flag](block_misses_store_in_place.md)
 - [Bounce buffers in use were counted twice](bounce_buffers_counted_twice.md)
 - [Bounce buffers overfilled a machine that segments had filled](bounce_buffers_overfill_machine.md)
@@ -86,10 +79,14 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An error in a comparison took one rank out of `fill_tiles` alone](comparison_error_leaves_ranks_behind.md)
 - [`a[0] += 1` went ahead in a compiled operator or subscript](compiled_iadd_in_an_operator.md)
 - [`a[0] += 1` lost updates in compiled code (K21)](compiled_iadd_loses_updates.md)
+- [An exact sum under a Python block with a conflict left its range with no warning](conflict_hides_inexact_sum.md)
+- [`Conflict` took the place of Ctrl-C, an exit or a loss](conflict_hides_worse_error.md)
+- [The limits of control groups were missed, or their cached files counted as used](control_groups_were_misread.md)
 - [A chunk of equal bytes passed for zeros](copy_takes_chunk_for_zeros.md)
 - [On a full machine, one paused mirror held up transfers to healthy nodes](cramped_buffers_block_healthy_nodes.md)
 - [The crash of the machine that kept the log ended the job (K3)](crash_of_machine_with_log.md)
 - [Machines that crashed in turn ended the job with its log](crashes_in_turn_cost_etcd.md)
+- [The least bounce buffers of many ranks overfilled a small machine](crowded_machine_overfills.md)
 - [One cut between two machines lost fenced data](cut_machine_loses_data.md)
 - [A short cut after the job's end made one launcher give 1](cut_machine_misses_last_words.md)
 - [A link to a disk that was away passed for a folder without a save](dangling_link_passes_for_no_save.md)
@@ -148,11 +145,14 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A pause stopped a Fortran pool](fortran_task_stops_in_pause.md)
 - [A Fortran put of transposed components moved another component](fortran_transposed_components.md)
 - [The transpose of a polymorphic argument's only component had the wrong elements](fortran_transposed_polymorphic.md)
+- [A free or a phase hid another rank's write from a Python block](free_or_phase_hides_conflict.md)
 - [A write access to a freed segment kept a node from being drained](freed_access_blocks_drain.md)
 - [A freed part stayed for ever](freed_part_stays_for_ever.md)
 - [With /dev/shm full, one crash ended the job](full_dev_shm_ends_members.md)
 - [A full etcd expelled healthy nodes](full_etcd_expels_healthy_nodes.md)
 - [A full link got healthy nodes expelled](full_link_expels_healthy_nodes.md)
+- [With almost no memory left, one paused mirror held up transfers to healthy nodes](full_machine_blocks_healthy_nodes.md)
+- [A machine that stayed out of memory had its agents killed before smaller processes](full_machine_kills_agents.md)
 - [A machine that was full for a moment left writes with one copy](full_machine_unprotects_at_once.md)
 - [A get passed an unconfirmed write to other bytes of its word](get_passes_write_to_its_word.md)
 - [A get from an odd offset tore a word that was being stored](get_tears_stored_word.md)
@@ -194,8 +194,10 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Killed job leaves etcd in memory](killed_job_leaves_etcd_in_memory.md)
 - [A job that was killed while it saved could leave no room for any later save](killed_save_fills_disk.md)
 - [At the limit on threads, one crash or one warning ended every launcher](lack_of_threads_ends_launchers.md)
+- [Pages of 64 KiB aborted the agent](large_pages_abort_agent.md)
 - [A large ulimit -s ended the agents](large_stack_limit_ends_both_holders.md)
 - [The last of three machines gave itself up](last_machine_gives_itself_up.md)
+- [The last machine went on with a job that a rejoiner had ended](last_machine_revives_ended_job.md)
 - [A launcher gave 0 for a job in which nothing was alive](last_nodes_die_exit_0.md)
 - [A copy of a warning that was read late counted as a second one](late_copy_of_warning.md)
 - [A rank that woke late emptied a Zarr export](late_rank_empties_zarr.md)
@@ -261,10 +263,13 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Nobody took over from one of two machines](no_failover_for_a_machine.md)
 - [A rank without heap left a collective alone (K19)](no_heap_between_rounds.md)
 - [A table of sizes, or a repair's gate, ended agents](no_room_for_tables_or_gates.md)
+- [Unsigned memory refused Python's integers](numpy2_refuses_int_for_unsigned.md)
 - [`np.add.at(np.asarray(a), ...)` changed nothing, and raised nothing (K24)](numpy_add_at.md)
 - [`np.add.at(np.asarray(a[...]), ...)` raised nothing](numpy_add_at_on_a_read.md)
 - [`np.add.at` on a kept `np.asarray(a)` was reported late](numpy_add_at_on_kept_copy.md)
 - [A success that was not etcd's crashed every launcher](odd_success_crashes_launchers.md)
+- [A folder that was away and came back older ended the job](old_folder_ends_job.md)
+- [An older folder hid an expulsion](old_folder_hides_expulsion.md)
 - [A folder that came back older took back a fenced write](old_folder_takes_back_fenced_write.md)
 - [An old shadow overwrote a segment that had been reused](old_shadow_overwrites_reused_segment.md)
 - [A slow link was cleared by what it had carried before it slowed](old_traffic_clears_slow_node.md)
@@ -348,6 +353,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Assigning to a view's shape garbled its transfers](python_view_shape_assigned.md)
 - [A rank died in a failing sync, and a power cut left no save](rank_dies_in_failed_sync.md)
 - [A rank joined another user's agent](rank_joins_strangers_agent.md)
+- [Ranks agreed on a number by how NumPy prints it](ranks_agree_on_printed_number.md)
 - [A read access showed the next segment's bytes](read_access_shows_next_segment.md)
 - [An open read access turned to zeros after a pause](read_access_turns_to_zeros.md)
 - [The README's example printed nothing if node 0 died](readme_example_prints_nothing.md)
@@ -357,6 +363,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A machine that failed to rejoin ended the running job](rejoin_aborts_running_job.md)
 - [A machine that rejoined before the job had started made it hang](rejoin_before_start_hangs.md)
 - [A rejoin gave a machine two launchers, and one ended the last copies](rejoin_splits_machine.md)
+- [A rejoin took an agent for dead that it could not reach for a few seconds](rejoin_takes_silent_agent_for_dead.md)
 - [A machine that rejoined an etcd with an old disk ended the job](rejoiner_forks_restored_etcd.md)
 - [A machine that rejoined waited for its old port, and did not say so](rejoiner_waits_for_its_port.md)
 - [A rank that locked again soon after unlocking starved those who waited](relocking_rank_starves_waiter.md)
@@ -397,11 +404,13 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A short cut at the job's end had a rank killed](short_cut_misses_end_of_job.md)
 - [A machine that was cut off during a move of the log never found it again](short_cut_misses_move_of_log.md)
 - [A short pause of a mirror ended its primary](short_pause_fills_receive_pool.md)
+- [After a short pause, a machine put back a log that lacked its own failover](short_pause_puts_back_too_little.md)
 - [A pause ended the README's loop if the timeout was short](short_timeout_ends_pool_loop.md)
 - [A new child's signal handler wrote to its parent's buffer](signal_in_new_child_writes_to_rank.md)
 - [The first SIGTERM counted as a second one if a SIGHUP had come before](sigterm_after_hang_up_counts_twice.md)
 - [A silent node kept the room of bounce buffers from repairs](silent_node_keeps_room_from_repairs.md)
 - [With a slow etcd, a crash was never failed over](slow_etcd_never_fails_over.md)
+- [A slow folder kept the log in etcd until after the repair](slow_folder_keeps_log_in_etcd.md)
 - [A slow link hid that it damaged every large message](slow_link_hides_damage.md)
 - [A slow mirror never shed](slow_mirror_never_sheds.md)
 - [A node on a slow link shed late, or not at all](slow_node_sheds_late.md)
@@ -451,6 +460,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Two machines lost their keeper (K3)](two_machines_lose_their_keeper.md)
 - [The last of three machines ended with its etcd](two_members_need_each_other.md)
 - [Machines with different protocols were not refused](two_protocols_pass_for_one_version.md)
+- [Two rejoins at once gave a machine two launchers](two_rejoins_share_a_machine.md)
 - [Importing ferry broke `np.add.at` for other libraries](ufunc_at_breaks_other_libraries.md)
 - [Ulimit v stops etcd](ulimit_v_stops_etcd.md)
 - [A machine said that no rank had survived, though the others' ranks had exited with 0](unfinalised_survivor_is_overlooked.md)
@@ -459,6 +469,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [NumPy called a view unequal while its node was paused](unreadable_view_is_called_unequal.md)
 - [A save whose last sync had failed replaced the earlier one](unsynced_manifest_replaces_save.md)
 - [A stride that is not used failed a pool](unused_stride_fails_pool.md)
+- [A remote view could not be compared with a sparse matrix](view_compares_by_ufunc.md)
 - [A speed test that measured nothing kept a mended node idle](void_test_keeps_node_shed.md)
 - [A wait for another thread's access could be followed by a whole timeout](wait_for_access_adds_timeout.md)
 - [A wait for buffers did not time out](wait_for_room_never_ends.md)
