@@ -243,6 +243,7 @@ void Supervisor::write_pid_file() {
         std::rename(draft.c_str(), path.c_str()) != 0)
       spdlog::warn("cannot write {}: {}", path, std::strerror(errno));
   });
+  pid_file_write_.wait_for(100ms);  // On a sound disk, the file is there before the job goes on.
 }
 
 }  // namespace ferry
