@@ -54,6 +54,6 @@ gives all three the same eleven odd names.
 
 ## A second look
 
-A tester who had not read this page gave 12 spellings of a count and 28 settings: signs, blanks, a carriage return, commas, exponents, wide digits, hexadecimal,
+A tester who had not read this page gave 12 spellings of a count and 27 settings: signs, blanks, a carriage return, commas, exponents, wide digits, hexadecimal,
 `nan`, empty values, and names near to and far from those of settings. Each gave the plain number, or a message with the option's name. Slurm's shells were checked
 only by reading. A command that has lost its ancestors, as in `(ferry run ... &)`, should be taken for one of a step's copies, and so wait for the others in vain.

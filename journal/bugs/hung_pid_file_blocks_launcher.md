@@ -4,7 +4,8 @@
 
 **Cause.** The launcher's one loop wrote the file.
 
-**Fix.** A thread writes it, one write at a time. What changes meanwhile is written by a later step. The launcher still waits for that disk once its job has ended,
+**Fix.** A thread writes it, one write at a time. The loop waits 100 ms for each, so that scripts find the file as early as before.
+What changes during a longer write is written by a later step. The launcher still waits for that disk once its job has ended,
 since it removes the file then.
 
 **Test.** `cli.HungPidFile.*`, with a preloaded `rename` that waits.
