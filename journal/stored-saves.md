@@ -63,3 +63,6 @@ dimensions, tiled unevenly, of records, strings, dates and the other byte order)
 Three limits remain. A folder of format 1 whose manifest has been deleted looks like an unfinished attempt, as it did to `d9f0e9b`. Only folders in which a
 process has looked are guarded: a program that looks in `a` and saves to `a` and `b` can replace `b`. Halcyon does so with its input, if the disk comes back
 between its first two saves. And a disk whose folder has the inode number of the one that it hides passes for it, if a save was opened there.
+
+Fortran read and restored the segment of format 1 too. Reading its options with format 2's code looked like a way to drop the second header, but their
+exponent has 32 bits there and 64 here.
