@@ -166,6 +166,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A group waited for a member whose call had been refused](group_waits_for_refused_member.md)
 - [Groups grew the agent](groups_grow_the_agent.md)
 - [Halcyon gave up a checkpoint before it had a new one](halcyon_drops_checkpoint_first.md)
+- [Halcyon refused its own checkpoint of format 1](halcyon_refuses_its_older_checkpoint.md)
 - [A resumed Halcyon stopped if a rank failed while it allocated](halcyon_resume_loses_a_rank_early.md)
 - [A resumed Halcyon said that its input was mirrored, and it was not](halcyon_resumes_unmirrored_input.md)
 - [Half-made copies filled a machine for good](half_copies_fill_machine.md)
@@ -184,6 +185,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A machine that held back from etcd took its own hold for an absence](hold_renews_itself.md)
 - [A test's two holders outlived their loss of power](holders_outlive_their_loss_of_power.md)
 - [A hot block flooded its link](hot_block_floods_its_link.md)
+- [A hung disk under `--pid-file` blocked the launcher](hung_pid_file_blocks_launcher.md)
 - [Idle callers push out a launcher's tether](idle_callers_push_out_tether.md)
 - [Idle connections to the log's port ended a job](idle_connections_end_mpi_job.md)
 - [Idle connections kill etcd](idle_connections_kill_etcd.md)
@@ -263,6 +265,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Nobody took over from one of two machines](no_failover_for_a_machine.md)
 - [A rank without heap left a collective alone (K19)](no_heap_between_rounds.md)
 - [A table of sizes, or a repair's gate, ended agents](no_room_for_tables_or_gates.md)
+- [Noise in place of a manifest of format 1 passed for no save](noise_for_a_manifest_passes_for_no_save.md)
 - [Unsigned memory refused Python's integers](numpy2_refuses_int_for_unsigned.md)
 - [`np.add.at(np.asarray(a), ...)` changed nothing, and raised nothing (K24)](numpy_add_at.md)
 - [`np.add.at(np.asarray(a[...]), ...)` raised nothing](numpy_add_at_on_a_read.md)
@@ -387,6 +390,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [The room for bounce buffers was kept from repairs and pools](room_for_buffers_refuses_repairs.md)
 - [A failed allocation in a save aborted its rank](save_aborts_on_failed_malloc.md)
 - [Another user could have a save overwrite, empty or copy a file](save_follows_symlink.md)
+- [A save on the bare mount point let the next job replace the real one](save_on_bare_mount_point_lifts_refusal.md)
 - [A save was confirmed with its parts in different folders](save_split_between_machines.md)
 - [A named pipe in a save's folder stalled the save](save_waits_for_named_pipe.md)
 - [Saves believed that a name was missing](saves_believe_a_missing_name.md)
