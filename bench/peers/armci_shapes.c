@@ -18,6 +18,8 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "number.h"
+
 enum { KIB = 1024, MIB = 1024 * KIB };
 
 static double seconds = 2;
@@ -233,9 +235,9 @@ int main(int argc, char** argv) {
   const char* mode = argv[1];
   for (int i = 2; i < argc; i += 2) {
     if (!strcmp(argv[i], "--seconds"))
-      seconds = atof(argv[i + 1]);
+      seconds = decimal_in(argv[i + 1]);
     else if (!strcmp(argv[i], "--seed"))
-      seed = atoi(argv[i + 1]);
+      seed = whole_in(argv[i + 1]);
     else if (!strcmp(argv[i], "--only"))
       only = argv[i + 1];
     else

@@ -67,8 +67,7 @@ def python_calls():
     verbs = "add sub mul truediv floordiv mod pow matmul and or xor".split()
     arithmetic = {f"__{side}{verb}__" for verb in verbs for side in ("", "r", "i")} | {"__neg__", "__abs__"}
     calls = set()
-    for name in ferry.__all__:
-        thing = getattr(ferry, name)
+    for name, thing in [*((name, getattr(ferry, name)) for name in ferry.__all__), ("Pool", ferry.pool.Pool)]:
         if not inspect.isclass(thing):
             calls |= {name} if callable(thing) else set()
         elif not issubclass(thing, BaseException):

@@ -163,10 +163,11 @@ void add_patterns() {
 }
 
 // Each task adds 1. One for which `counts` is false has been given back.
-void run_pool(Scene& s, auto&& counts) {
+void run_pool(Scene& s, auto&& counts, bool is_watched = true) {
   const std::int64_t one = 1;
   ferry_tasks pool;
   ok(ferry_tasks_begin(static_cast<std::int64_t>(s.count), &s.at.segment, 1, &pool));
+  if (!is_watched) ok(ferry_tasks_unwatch(pool));
   for (std::int64_t task = 0; ok(ferry_tasks_next(pool, &task)), task >= 0;)
     if (counts(pool, static_cast<std::size_t>(task)))
       ok(ferry_accumulate(s.at, &one, sizeof one, FERRY_INT64, nullptr, nullptr));
@@ -177,6 +178,10 @@ void add_pools() {
   for (const char* work : {"pool", "long pool"})
     row("ferry_tasks_begin ferry_tasks_next ferry_tasks_end", work,
         [](Scene& s) { run_pool(s, [](ferry_tasks, std::size_t) { return true; }); });
+  row("ferry_tasks_unwatch", "long pool", [](Scene& s) {
+    run_pool(
+        s, [](ferry_tasks, std::size_t) { return true; }, false);
+  });
   row("ferry_tasks_progress ferry_tasks_stop", "long pool", [](Scene& s) {
     run_pool(s, [&](ferry_tasks pool, std::size_t task) {
       s.expect(static_cast<std::size_t>(apps::patient::progress(pool).claimed) <= s.count);

@@ -77,7 +77,8 @@ contains
     call row('ferry_accumulate_begin ferry_accumulate_end', 'two barriers', phase)
     call row('ferry_alloc ferry_free ferry_segment_size', 'allocate', alloc)
     call row('ferry_tasks_begin ferry_tasks_next ferry_tasks_end', 'pool', plain_pool)
-    call row('ferry_tasks_progress ferry_tasks_stop ferry_tasks_give_back', 'long pool', steered_pool)
+    call row('ferry_tasks_progress ferry_tasks_stop ferry_tasks_give_back ferry_tasks_unwatch', 'long pool', &
+      steered_pool)
     call row('ferry_save', 'save', save, make_segment_to_save, read_save_back)
     call row('ferry_save_all', 'save', save_all, make_segment_to_save, read_save_back)
     call row('ferry_restore', 'restore', restore, make_save)
@@ -140,7 +141,7 @@ contains
     to = from
   end subroutine
 
-  ! Each task adds 1. If the pool is steered, rank 0 gives its first task back, and the last task stops its rank.
+  ! Each task adds 1. A steered pool is not watched, rank 0 gives its first task back, and the last task stops its rank.
   subroutine run_pool(s, is_steered)
     type(scene), intent(inout) :: s
     logical, intent(in) :: is_steered
@@ -148,6 +149,7 @@ contains
     type(ferry_tasks_report) :: report
     integer(c_int64_t) :: task
     call ferry_tasks_begin(s%count, [s%at%segment], pool)
+    if (is_steered) call ferry_tasks_unwatch(pool)
     call ferry_tasks_next(pool, task)
     if (is_steered .and. s%rank == 0 .and. task >= 0) then
       call ferry_tasks_give_back(pool)

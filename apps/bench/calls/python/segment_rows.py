@@ -183,10 +183,14 @@ def allocate(s: Any) -> Any:
     return last
 
 
-def run_pool(s: Any) -> Any:
+def run_pool(s: Any, is_watched: bool = True) -> Any:
     counter = s.counter[s.last]
-    for _ in ferry.tasks(s.count, outputs=[s.counter]):
+    pool = ferry.tasks(s.count, outputs=[s.counter])
+    if not is_watched:
+        pool.unwatch()
+    for _ in pool:
         counter.accumulate(1)
+    pool.close()
     return lambda: counter[0].get()
 
 
@@ -213,8 +217,9 @@ def add_rows(plan: Plan) -> None:
     call(plan, "Segment.accumulate_begin Segment.accumulate_end", "two barriers",
          lambda s: (s.segment.accumulate_begin(), s.segment.accumulate_end()), None)
     call(plan, "alloc Segment.free", "allocate", allocate, lambda s: 0, SIZES)
-    call(plan, "tasks", "pool", run_pool, lambda s: s.count)
+    call(plan, "tasks Pool.close", "pool", run_pool, lambda s: s.count)
     call(plan, "tasks", "long pool", run_pool, lambda s: s.count, LARGE)
+    call(plan, "Pool.unwatch", "long pool", lambda s: run_pool(s, False), lambda s: s.count, LARGE)
     call(plan, "buffer", "local buffer", lambda s: pass_through(s, ferry.buffer(s.count)), lambda s: s.source, SIZES)
     call(plan, "Segment.save", "save", save, lambda s: s.source, SIZES)
     call(plan, "restore", "restore", lambda s: own_part(ferry.restore(s.folder)), lambda s: s.source, SIZES, save)
