@@ -100,7 +100,8 @@ class Figures:
             settled = watched = min(self._last, at + took + _SETTLING) if took else self._last
             around = (max(self._first, at - 3), at), (settled, min(settled + 3, until))
             usual = max(self._rate(others, *span) or 0 for span in around)
-            row["work_lost_s"] = settled - at - _total(others, "operations", at, settled) / usual if usual else None
+            if usual and event.kind != "warn":  # Leaving takes too long for those rates to stand for it.
+                row["work_lost_s"] = settled - at - _total(others, "operations", at, settled) / usual
         elif event.kind == "arrive":
             for name, counter in ("joined_s", "nodes_up"), ("working_s", "operations"):
                 times = [_first([life], at, NEVER, counter) for life in named]

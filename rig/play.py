@@ -41,7 +41,8 @@ class Player:
         self._delay = self._footprints_at = self._census_at = 0.0
         self._census: Future[str] | None = None
         self._view_counted: set[tuple[int, int]] = set()
-        self._away: set[int] = set()  # Ranks whose shards have not been seen at home since their machine was lost.
+        self._away: set[int] = set()  # Ranks whose shards were not at home at the last census, or have been lost since.
+        self._failovers = 0  # At that census.
 
     def play(self, timeout: float) -> Record:
         self.record.loads.append(os.getloadavg()[0])
@@ -206,13 +207,14 @@ class Player:
 
     def _note_shards(self, status: str) -> None:
         try:
-            shards = json.loads(status)["shards"]
+            seen = json.loads(status)
         except json.JSONDecodeError:  # The machine or the job ended meanwhile.
             return
-        moved = {shard["rank"]: shard["home"] for shard in shards if shard["primary"] != shard["home"]}
+        moved = {shard["rank"] for shard in seen["shards"] if shard["primary"] != shard["home"]}
         ranks = self._job.setup.nodes * self._job.setup.ranks_per_node
         staying = {machine: life for machine, (life, _) in self._on.items() if life.lost == NEVER}
-        self._away = {rank for rank in self._away if rank in moved or rank // ranks not in staying}
-        for rank in moved.keys() - self._away:
+        for rank in moved - self._away if seen["failovers"] > self._failovers else ():  # Shards also move by plan.
             if rank // ranks in staying:
                 staying[rank // ranks].displaced.add(rank)
+        self._away = moved | {rank for rank in self._away if rank // ranks not in staying}
+        self._failovers = seen["failovers"]
