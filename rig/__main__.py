@@ -90,7 +90,7 @@ def _setup(options: argparse.Namespace) -> Setup:
         raise ValueError("--set takes NAME=VALUE")
     if not 576 <= options.mtu <= 65535:
         raise ValueError("--mtu takes 576 to 65535")
-    links = [Link(mbit, max(round(options.queue_ms * mbit * 125), 2 * options.mtu)) for mbit in speeds]
+    links = [Link.holding(options.queue_ms / 1e3, mbit, options.mtu) for mbit in speeds]
     setup = Setup(
         Path(),
         options.program or ["halcyon", "--seconds", "10"],

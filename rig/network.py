@@ -39,6 +39,12 @@ class Link:
     queue_bytes: int
     burst_kib: int = 256
 
+    @staticmethod
+    def holding(seconds: float, mbit: float, mtu: int) -> "Link":
+        """TCP hands over many packets as one, and only what exceeds a burst is split. So a burst must fit the queue."""
+        queue_bytes = max(round(seconds * mbit * 125e3), 4 * mtu)
+        return Link(mbit, queue_bytes, min(256, queue_bytes // 2048))
+
 
 class Namespace:
     """It has no name, and so vanishes with its last process."""

@@ -7,12 +7,11 @@ import subprocess
 import time
 from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import replace
 from itertools import product
 
 from .job import Job, Setup
 from .meter import INTERVAL, Meter
-from .network import End
+from .network import End, Link
 from .record import NEVER, Life, Record
 from .schedule import LOSSES, Event
 
@@ -171,9 +170,8 @@ class Player:
                 self._on[machine][0].isolated = event.kind == "isolate"
         elif event.kind == "link":
             for machine in event.machines:
-                old = self._links[machine]
-                queue = max(round(old.queue_bytes * event.value / old.mbit), 2 * job.setup.mtu)
-                self._links[machine] = replace(old, mbit=event.value, queue_bytes=queue)
+                first = job.setup.links[machine]
+                self._links[machine] = Link.holding(first.queue_bytes / first.mbit / 125e3, event.value, job.setup.mtu)
                 job.network.cap(machine, self._links[machine])
             for machine in on:
                 self._on[machine][0].speeds.append((now, event.value))

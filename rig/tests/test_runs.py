@@ -3,13 +3,14 @@
 import json
 import os
 import subprocess
+import sys
 import tempfile
 import unittest
 import uuid
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
-from rig.network import why_not
+from rig.network import Link, Network, why_not
 from rig.processes import wait_until
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -44,6 +45,21 @@ class Runs(unittest.TestCase):
         self.assertEqual([machine["lives"] for machine in run["machines"]], [1, 1, 1, 2])
         for machine in run["machines"]:
             self.assertTrue(0 < machine["out_%"] < 105, machine)
+
+    def test_a_queue_passes_packets_that_come_as_one_and_together_exceed_it(self):
+        send = """import socket
+s = socket.socket(type=socket.SOCK_DGRAM)
+s.setsockopt(socket.SOL_UDP, 103, 1400)  # UDP_SEGMENT
+s.sendto(bytes(60000), ("10.214.0.2", 9))"""
+        with tempfile.TemporaryDirectory() as out, closing(Network(2, Path(out, "log"))) as network:
+            network.cap(0, Link.holding(0.02, 10, 1500))
+            network.machines[0].ip("neighbour add 10.214.0.2 lladdr 02:00:00:00:00:02 dev eth0")
+            network.machines[0].run(sys.executable, "-c", send)
+
+            def sent():
+                return json.loads(network.machines[0].run("tc", "-s", "-j", "qdisc", "show", "dev", "eth0").stdout)
+
+            self.assertTrue(wait_until(lambda: sent()[0]["bytes"] > 20000, 10), sent())
 
     def test_a_warned_machine_leaves_without_a_failover(self):
         run = self.run_rig("--machines 4 --mbit 200 --at 1:warn:3 -- halcyon --mib-per-rank 1 --seconds 6")
