@@ -1,3 +1,107 @@
-# The rig
+# The rig, and `6bee394d` on it
 
-[The rig](../rig/README.md) grew from the network of the check and from `bench/slow-links`, which both stand on it.
+**The problem.** What a lost machine costs had been measured only on borrowed machines, one run at a time. One run in four there
+collapsed, and nothing smaller showed it ([links-at-scale](links-at-scale.md) has a like case). We had two half rigs: the check's
+network had faults and no lasting caps, and `bench/slow-links` had caps and no losses. Both stand on [the rig](../rig/README.md) now.
+
+It shows the collapse in a minute, on four machines. It also shows two costs that nobody had seen: shedding's tests take a third of the
+healthy rate on uneven links, and each survivor dials a silent machine a thousand times a second.
+
+## Choices
+
+| Question | Chosen | What lost, and why |
+|---|---|---|
+| What is a machine? | Its own network, processes, `/dev/shm` and boot id | The network alone, as before. ferry then counts all nodes as neighbours on one kernel, and chooses other numbers of lanes. A kill also needed a list of processes, where now the kernel ends them all. |
+| A power cut | The bridge's port goes down, then the processes die. An arrival gets a new namespace. | A firewall in each other machine takes a command for each, so a zone would not go at once. A namespace that is used again keeps the dead one's sockets. |
+| Where figures come from | `ferry metrics` and the kernel's counters, read inside each machine | `ferry status` calls every launcher over the links that are being measured, and waits up to 3 s for a silent one. It is asked only after the view has changed, for whose shards have moved. |
+| A starved machine | Its processes are stopped for part of each 200 ms | A control group would outlive a rig that is killed. Neither starves the kernel's own network work, as a host that takes a virtual machine's time does. |
+| Delay | None | The kernel that we had lacks netem. A relay in user space was not tried. So `--prefetch` has nothing to hide here. |
+
+**Two mistakes of ours.**
+
+- `faults.shedding.lossy` failed in 2 of 11 runs on the first version, and in 0 of 10 on the old one. That version had changed two things: each machine had its own boot id, so 3 lanes
+  in place of 1 on 8 cores, and the status came over the lossy link. `bench/slow-links` has both as they were again, and then old and new passed 20 of 20 by turns.
+  We did not find which mattered. The test is close to its limit in both: of its 12 s it needed up to 10.2.
+- A token bucket drops whole what TCP hands over as one piece, if that is larger than the queue and smaller than a burst. A link of 20 Mbit/s then carried 3, and a job of one node a machine seemed to hang.
+  A burst is now at most half of the queue. That changes only queues under 512 KiB, so none in the next section. Attempts with the old bucket are marked † below.
+
+## The figures of `6bee394d`
+
+Each is the median of three runs, with the worst in brackets. Every run was verified. The host was a virtual machine with 32 cores (AMD EPYC) that ran
+four rigs at once, each on 8 cores by `taskset`, and nothing else. They took 11 cores in all. Its load average was 32 to 95, and its own host kept its
+cores waiting for 5 to 31% of the time, most in the first of the three rounds. **Equal runs differ by up to a quarter,** so compare by turns, with `--build` twice.
+
+```sh
+EVEN="--mbit 500"
+UNEVEN="--mbit 300,400,450,500,500,550,600,700"   # The slowest has 0.6 of the average, as on real machines.
+rig() { taskset -c 0-7 scripts/rig --build "$BUILD" --repeat 3 "$@"; }
+```
+
+### Healthy
+
+```sh
+rig $UNEVEN --ranks-per-node 4 -- halcyon --mib-per-rank 32 --seconds 15 --prefetch 15 --full-precision   # and so on
+rig $UNEVEN --nodes 16 --ranks-per-node 1 -- halcyon --mib-per-rank 8 --seconds 15 --prefetch 15          # the last row
+```
+
+| Links | `--prefetch 15` | `--full-precision` | Operations/s | Share, % | KiB an operation | Longest stall, s |
+|---|---|---|--:|--:|--:|--:|
+| Even | yes | | 12,980 (12,920) | 81 (81) | 30 (31) | 0.64 (0.82) |
+| Even | | | 15,120 (13,250) | 91 (88) | 29 (31) | 0.59 (0.64) |
+| Even | yes | yes | 5,330 (4,420) | 77 (76) | 69 (84) | 0.94 (1.34) |
+| Even | | yes | 4,460 (4,450) | 81 (80) | 85 (88) | 0.80 (0.84) |
+| Uneven | yes | | 6,940 (6,520) | 70 (69) | 47 (52) | 1.15 (1.54) |
+| Uneven | | | 7,900 (7,830) | 77 (72) | 47 (47) | 0.88 (0.91) |
+| Uneven | yes | yes | 4,040 (3,920) | 71 (66) | 82 (84) | 1.11 (1.61) |
+| Uneven | | yes | 3,960 (3,730) | 74 (72) | 88 (95) | 1.37 (1.57) |
+| Uneven, 16 nodes a machine | yes | | 6,880 (6,480) | 70 (68) | 51 (51) | 3.59 (3.65) |
+
+None had a failover. On uneven links with one node a machine, the slowest link was 83 to 86% full and the fastest 49 to 67%.
+
+**A high share is not always work.** The same tasks took 47 KiB on uneven links and 30 on even ones. The difference is shedding's tests, which fill a suspect's
+link with probes. By turns, in the fifth row's job, on a busy machine with a load of 45 to 71:
+
+| | Operations/s | Share, % | KiB an operation |
+|---|--:|--:|--:|
+| As it is | 7,860 (7,670) | 71 (69) | 43 (45) |
+| `--set FERRY_SHED=off` | 11,480 (10,870) | 67 (63) | 27 (27) |
+
+So the tests cost 32% of the rate, and raise the share. They also explain much of the spread. Whether they swell the rows with `--full-precision` too was not tried;
+real machines sent 59 KiB there. These runs last 15 s, and the tests grow rarer with time. Their links are also a sixth as fast as the real ones, which showed 30 KiB.
+
+### Losses
+
+All but the first are on uneven links. The lease is 1 s, and 2 s with 16 nodes. Each machine holds 512 MiB of copies.
+
+```sh
+H="-- halcyon --prefetch 15 --mib-per-rank"
+rig $EVEN   --ranks-per-node 4            --at 10:cut:5                  $H 32 --seconds 45
+rig $UNEVEN --ranks-per-node 4            --at 10:cut:5                  $H 32 --seconds 45
+rig $UNEVEN --ranks-per-node 4            --at 20:cut:5                  $H 32 --seconds 52 --zipf 0
+rig $UNEVEN --ranks-per-node 1 --nodes 4  --at 10:cut:5                  $H 32 --seconds 45
+rig $UNEVEN --ranks-per-node 1 --nodes 16 --at 10:cut:5                  $H 8  --seconds 45
+rig $UNEVEN --ranks-per-node 4            --at 10:kill:5                 $H 32 --seconds 20
+rig $UNEVEN --ranks-per-node 4            --at 5:cut:5  --at 12:arrive:5 $H 32 --seconds 30
+rig $UNEVEN --ranks-per-node 4            --at 5:warn:5 --at 20:arrive:5 $H 32 --seconds 45
+```
+
+| | Stall, s | Floor, s | Work lost, s | Operations/s | Failovers | Dials | Most dials a second of one machine | TCP timeouts |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Silent, even links | 2.75 (2.75) | 2.23 | 2.4 (2.5) | 12,520 (10,900) | 8 | 7,330 (7,360) | 58 (119) | 1,450 (1,670) |
+| Silent | 3.66 (3.91) | 2.24 | 2.7 (2.9) | 8,210 (7,710) | 8 | 7,510 (7,700) | 126 (128) | 1,740 (1,830) |
+| Silent, with nine tenths of the output written, by estimate | 4.06 (4.22) | 2.24 | 3.0 (3.5) | 4,250 (4,190) | 8 | 9,660 (9,670) | 111 (112) | 2,320 (2,580) |
+| Silent, 4 nodes a machine | 3.75 (3.80) | 2.24 | 3.5 (3.6) | 8,170 (7,730) | 8 | 24,500 (24,600) | 167 (169) | 5,340 (5,470) |
+| Silent, 16 nodes a machine | 7.15 (7.39) | 3.24 | 4.1 (4.2) | 7,220 (7,100) | 32 | 195,000 (215,000) | 2,270 (2,390) | 46,800 (49,000) |
+| Killed | 3.69 (4.16) | 2.24 | 3.0 (3.3) | 3,100 (2,930) | 8 | 7,730 (15,400) | 130 (133) | 49 (56) |
+| Silent, and back after 7 s | 3.65 (3.68) | 2.24 | 2.9 (3.4) | 7,220 (6,940) | 8 | 4,960 (4,990) | 53 (96) | 631 (640) |
+| Warned, and back | 3.00 (6.23) | | | 6,960 (4,990) | 0 | 6,300 (6,460) | 115 (130) | 123 (126) |
+
+No healthy node was failed over or expelled.
+
+- **A killed machine is noticed no sooner than a silent one.** Its ranks counted as failed after 29.8 to 30.0 s, and the pool waited 20.8 to 20.9 s of that with nothing to do.
+- **A warned machine** was off after 13.6 s (18.0). Its link needs 4 s to send the 256 MiB that it serves. It stalled the others as long as a power cut does.
+- **A machine that comes back** has its node up after 0.9 s (1.0), and all shards are at home after 14.4 s (14.5). It runs no ranks. In two of the three runs with a
+  warning, 4 and 8 shards of other machines moved too, without a failover, and not all were at home at the end. Shedding is the likely cause.
+- **The dials** go on until the expulsion. They are the conductors' scouts, by reading: ten a second from each node to each silent node that it watches.
+- **Replacing every machine** ends the job with "no rank survived" when the last first machine goes (`--machines 4 --losses 4`, one run). `--machines 2..4` is refused.
+

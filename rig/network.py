@@ -72,6 +72,7 @@ class Network:
     def __init__(self, machines: int, log: Path, mtu: int = 1500) -> None:
         self._log, self._mtu, self.hub = log, mtu, Namespace(log)
         self._links: dict[int, Link] = {}
+        self._overflowed: Counter[int] = Counter()  # In queues that have been removed.
         self._tables: dict[End, dict[str, str]] = defaultdict(dict)  # The script that made each, by name.
         # A bridge would otherwise take the address of one of its ports.
         self.hub.ip("link set lo up", "link add name hub address 02:00:00:00:00:fa type bridge")
@@ -104,6 +105,7 @@ class Network:
         """As after a boot: the same address, link and faults, but no sockets, and counters at zero."""
         self.hub.ip(f"link delete port{machine}")
         self.machines[machine].close()
+        del self._overflowed[machine]
         self.machines[machine] = self._plug_in(machine)
         if machine in self._links:
             self.cap(machine, self._links[machine])
@@ -114,12 +116,15 @@ class Network:
         return [(self.machines[machine], INTERFACE), (self.hub, f"port{machine}")]
 
     def cap(self, machine: int, link: Link) -> None:
+        if machine in self._links and link.burst_kib < self._links[machine].burst_kib:
+            self.uncap(machine)  # What is queued and exceeds the new burst would block the link for ever.
         self._links[machine] = link
         bucket = f"tbf rate {link.mbit}mbit burst {link.burst_kib}kb limit {link.queue_bytes}"
         for namespace, device in self._sides(machine):
             namespace.run(*f"tc qdisc replace dev {device} root {bucket}".split())
 
     def uncap(self, machine: int) -> None:
+        self._overflowed[machine] = self.overflows(machine)
         del self._links[machine]
         for namespace, device in self._sides(machine):
             namespace.run("tc", "qdisc", "del", "dev", device, "root")
@@ -127,7 +132,7 @@ class Network:
     def overflows(self, machine: int) -> int:
         """The packets that its link's two queues have dropped."""
         shown = (side.run("tc", "-s", "-j", "qdisc", "show", "dev", device) for side, device in self._sides(machine))
-        return sum(json.loads(one.stdout)[0]["drops"] for one in shown)
+        return self._overflowed[machine] + sum(int(json.loads(one.stdout)[0]["drops"]) for one in shown)
 
     def add_rules(self, end: End, table: str, chains: str, replace: bool = False) -> None:
         script = f"table ip {table}\ndelete table ip {table}\n" * replace + f"table ip {table} {{ {chains}; }}\n"

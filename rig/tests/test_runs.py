@@ -61,6 +61,12 @@ s.sendto(bytes(60000), ("10.214.0.2", 9))"""
 
             self.assertTrue(wait_until(lambda: sent()[0]["bytes"] > 20000, 10), sent())
 
+    def test_a_full_link_that_is_slowed_goes_on_carrying(self):
+        run = self.run_rig("--machines 3 --mbit 200 --at 1:link=40:2 -- halcyon --mib-per-rank 2 --seconds 4")
+        sent = [sample["sent"] for sample in run["samples"] if sample["machine"] == 2 and sample["at"] > 2]
+        self.assertGreater(sent[-1] - sent[0], 1e6)
+        self.assertEqual(run["job"]["expelled"], 0)
+
     def test_a_warned_machine_leaves_without_a_failover(self):
         run = self.run_rig("--machines 4 --mbit 200 --at 1:warn:3 -- halcyon --mib-per-rank 1 --seconds 6")
         self.assertEqual(run["job"]["failovers"], 0)
