@@ -9,39 +9,22 @@ These are the [known issues](../../docs/known-issues.md).
 
 - [An atomic makes a store outlive its rank](atomic_keeps_dead_ranks_store.md)
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
-- [The least bounce buffers of many ranks overfill a small machine](crowded_machine_overfills.md)
 - [A dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
-- [Etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [A child in a new PID namespace crashes if it forks](fork_in_new_pid_namespace_crashes.md)
-- [An associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
-- [The transpose of a polymorphic argument's only component has the wrong elements](fortran_transposed_polymorphic.md)
-- [With almost no memory left, one paused mirror holds up transfers to healthy nodes](full_machine_blocks_healthy_nodes.md)
-- [A machine that stays out of memory can have its agents killed](full_machine_kills_agents.md)
 - [A get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
 - [Gets wait if a rank fails while one node of two is paused](gets_wait_after_failure_in_pause.md)
 - [If both holders lose power, the job waits for an operator](last_holders_lose_power.md)
-- [The last machine goes on with a job that a rejoiner has ended](last_machine_revives_ended_job.md)
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
 - [A job without a launcher is let in though it will run out of descriptors](mpi_job_outgrows_descriptors.md)
-- [A task's next call is taken for another try](next_call_is_taken_for_a_retry.md)
-- [A folder that is away and comes back older ends the job](old_folder_ends_job.md)
-- [An older folder hides an expulsion](old_folder_hides_expulsion.md)
-- [With FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
-- [A pause can have a task run again](pause_repeats_task.md)
-- [A Python block misses a write that was ordered outside ferry, if NumPy does not see the store](python_block_misses_write_behind_message.md)
 - [Without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
 - [A read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
 - [A sealed get waits for etcd's election](sealed_get_waits_for_election.md)
-- [After a short pause, a machine puts back a log that lacks its own failover](short_pause_puts_back_too_little.md)
 - [Faults with only a short respite between them count as one](short_respite_joins_two_faults.md)
-- [A slow folder keeps the log in etcd until after the repair](slow_folder_keeps_log_in_etcd.md)
 - [A stranger can spoil the log in etcd](stranger_deletes_log_in_etcd.md)
 - [A stranger on the path changes data](stranger_on_path_changes_data.md)
 - [Stray call is misread](stray_call_is_misread.md)
 - [A repair that soon sticks gives a call another whole timeout](stuck_repair_restarts_timeout.md)
 - [Tallies grow with the job](tallies_grow_with_the_job.md)
-- [A task's get has no timeout](task_get_waits_without_timeout.md)
-- [Tasks that pass over a refused unlock can wait for each other](task_waits_for_mutex_that_rerun_keeps.md)
 - [Third copy stops healthy memory](third_copy_stops_healthy_memory.md)
 - [A launcher that never reaches its etcd again waits for good](unreachable_etcd_is_waited_for.md)
 - [One answer gives a withheld get another whole timeout](withheld_get_gets_second_timeout.md)
@@ -51,9 +34,12 @@ These are the [known issues](../../docs/known-issues.md).
 Each page has the argument. Users find these under [what is not promised](../../docs/not-promised.md).
 
 - [Armci has one copy](armci_has_one_copy.md)
+- [Not promised: etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [Fence returns with one copy](fence_returns_with_one_copy.md)
+- [Not promised: an associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
 - [Holders that were wrongly given up go on answering their own ranks](given_up_holders_go_on.md)
 - [A long put can tear a misaligned element](long_put_tears_misaligned_element.md)
+- [Not promised: with FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
 - [A node whose clock had stood still answered a get with old bytes (K20)](stale_get_after_frozen_clock.md)
 - [Two of three members die together](two_members_die_together.md)
 
@@ -77,6 +63,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [libarmci ended the job at a negative stride](armci_negative_stride.md)
 - [An atomic under an access gave its new value for the old](atomic_under_access_gives_new_value.md)
 - [An outage of all links ended the README's loop](bad_links_end_pool_loop.md)
+- [A Python block that only read raised `BoundsError` if another thread was freeing its segment](block_ends_during_free.md)
 - [A Python block missed a store made in place, behind a flag](block_misses_store_in_place.md)
 - [Bounce buffers in use were counted twice](bounce_buffers_counted_twice.md)
 - [Bounce buffers overfilled a machine that segments had filled](bounce_buffers_overfill_machine.md)
@@ -92,10 +79,14 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An error in a comparison took one rank out of `fill_tiles` alone](comparison_error_leaves_ranks_behind.md)
 - [`a[0] += 1` went ahead in a compiled operator or subscript](compiled_iadd_in_an_operator.md)
 - [`a[0] += 1` lost updates in compiled code (K21)](compiled_iadd_loses_updates.md)
+- [An exact sum under a Python block with a conflict left its range with no warning](conflict_hides_inexact_sum.md)
+- [`Conflict` took the place of Ctrl-C, an exit or a loss](conflict_hides_worse_error.md)
+- [The limits of control groups were missed, or their cached files counted as used](control_groups_were_misread.md)
 - [A chunk of equal bytes passed for zeros](copy_takes_chunk_for_zeros.md)
 - [On a full machine, one paused mirror held up transfers to healthy nodes](cramped_buffers_block_healthy_nodes.md)
 - [The crash of the machine that kept the log ended the job (K3)](crash_of_machine_with_log.md)
 - [Machines that crashed in turn ended the job with its log](crashes_in_turn_cost_etcd.md)
+- [The least bounce buffers of many ranks overfilled a small machine](crowded_machine_overfills.md)
 - [One cut between two machines lost fenced data](cut_machine_loses_data.md)
 - [A short cut after the job's end made one launcher give 1](cut_machine_misses_last_words.md)
 - [A link to a disk that was away passed for a folder without a save](dangling_link_passes_for_no_save.md)
@@ -149,14 +140,19 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A forked child crashed under UCX](forked_child_crashes_under_ucx.md)
 - [Fortran gave a pointer that reached beyond its part](fortran_count_is_not_checked.md)
 - [A refused accumulate still stopped a Fortran pool](fortran_refused_accumulate_stops_task.md)
+- [A pool failed if a task was run again from a larger scratch array](fortran_rerun_from_larger_scratch.md)
 - [A Fortran section that ran backwards ended its rank when memory was short](fortran_section_ends_rank.md)
 - [A pause stopped a Fortran pool](fortran_task_stops_in_pause.md)
 - [A Fortran put of transposed components moved another component](fortran_transposed_components.md)
+- [The transpose of a polymorphic argument's only component had the wrong elements](fortran_transposed_polymorphic.md)
+- [A free or a phase hid another rank's write from a Python block](free_or_phase_hides_conflict.md)
 - [A write access to a freed segment kept a node from being drained](freed_access_blocks_drain.md)
 - [A freed part stayed for ever](freed_part_stays_for_ever.md)
 - [With /dev/shm full, one crash ended the job](full_dev_shm_ends_members.md)
 - [A full etcd expelled healthy nodes](full_etcd_expels_healthy_nodes.md)
 - [A full link got healthy nodes expelled](full_link_expels_healthy_nodes.md)
+- [With almost no memory left, one paused mirror held up transfers to healthy nodes](full_machine_blocks_healthy_nodes.md)
+- [A machine that stayed out of memory had its agents killed before smaller processes](full_machine_kills_agents.md)
 - [A machine that was full for a moment left writes with one copy](full_machine_unprotects_at_once.md)
 - [A get passed an unconfirmed write to other bytes of its word](get_passes_write_to_its_word.md)
 - [A get from an odd offset tore a word that was being stored](get_tears_stored_word.md)
@@ -198,8 +194,10 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Killed job leaves etcd in memory](killed_job_leaves_etcd_in_memory.md)
 - [A job that was killed while it saved could leave no room for any later save](killed_save_fills_disk.md)
 - [At the limit on threads, one crash or one warning ended every launcher](lack_of_threads_ends_launchers.md)
+- [Pages of 64 KiB aborted the agent](large_pages_abort_agent.md)
 - [A large ulimit -s ended the agents](large_stack_limit_ends_both_holders.md)
 - [The last of three machines gave itself up](last_machine_gives_itself_up.md)
+- [The last machine went on with a job that a rejoiner had ended](last_machine_revives_ended_job.md)
 - [A launcher gave 0 for a job in which nothing was alive](last_nodes_die_exit_0.md)
 - [A copy of a warning that was read late counted as a second one](late_copy_of_warning.md)
 - [A rank that woke late emptied a Zarr export](late_rank_empties_zarr.md)
@@ -220,6 +218,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A put within the node gave `FERRY_OK` before it was applied](local_put_returns_unapplied.md)
 - [Local stranger stalls agent](local_stranger_stalls_agent.md)
 - [A short pause ended a job in `local_tiles()`](local_tiles_gives_up.md)
+- [`local_tiles()` in a loop kept every copy of the tiles](local_tiles_keeps_every_copy.md)
 - [A lock after a failed allocation was not held](lock_after_failed_malloc_is_not_held.md)
 - [A lock that timed out took the mutex later](lock_taken_after_timeout.md)
 - [Python's `locked()` and Fortran's locks and pools waited without limit or message](locks_never_give_up.md)
@@ -260,13 +259,17 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Memory stopped answering for a mirror that lacked the store](new_mirror_without_store.md)
 - [A new partner made a sick node trust itself](new_partner_clears_sick_node.md)
 - [A new thread was told that it held a mutex](new_thread_told_it_holds_mutex.md)
+- [A task's next call was taken for another try](next_call_is_taken_for_a_retry.md)
 - [Nobody took over from one of two machines](no_failover_for_a_machine.md)
 - [A rank without heap left a collective alone (K19)](no_heap_between_rounds.md)
 - [A table of sizes, or a repair's gate, ended agents](no_room_for_tables_or_gates.md)
+- [Unsigned memory refused Python's integers](numpy2_refuses_int_for_unsigned.md)
 - [`np.add.at(np.asarray(a), ...)` changed nothing, and raised nothing (K24)](numpy_add_at.md)
 - [`np.add.at(np.asarray(a[...]), ...)` raised nothing](numpy_add_at_on_a_read.md)
 - [`np.add.at` on a kept `np.asarray(a)` was reported late](numpy_add_at_on_kept_copy.md)
 - [A success that was not etcd's crashed every launcher](odd_success_crashes_launchers.md)
+- [A folder that was away and came back older ended the job](old_folder_ends_job.md)
+- [An older folder hid an expulsion](old_folder_hides_expulsion.md)
 - [A folder that came back older took back a fenced write](old_folder_takes_back_fenced_write.md)
 - [An old shadow overwrote a segment that had been reused](old_shadow_overwrites_reused_segment.md)
 - [A slow link was cleared by what it had carried before it slowed](old_traffic_clears_slow_node.md)
@@ -287,6 +290,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A passing lack of room left writes with one copy](passing_lack_of_room_unprotects.md)
 - [A pause made the README's loop fail](pause_fails_call_of_task.md)
 - [A long pause of the log's keeper ended the job (K3)](pause_of_machine_with_log.md)
+- [A pause could have a task run again](pause_repeats_task.md)
 - [A write during a pause gave up the paused node's copy](pause_write_crash.md)
 - [Paused nodes blocked healthy targets](paused_nodes_block_healthy_targets.md)
 - [A phase that one rank began without heap lost sums](phase_begun_without_heap_loses_sums.md)
@@ -298,6 +302,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A refused epoll_ctl ended the agent](poller_without_watches.md)
 - [A pool took the room that the repair of a group's segment needed](pool_takes_room_of_group.md)
 - [A pool's tallies took the room that a repair needed](pool_takes_room_of_repair.md)
+- [A task's sum was wrong if it only logged an error, or read in another thread](pool_trusts_whoever_asks.md)
 - [What a program printed went into a save](printing_into_a_save.md)
 - [A test of packing failed now and then](probes_count_as_packed_data.md)
 - [A proxy's error crashed every launcher](proxys_error_crashes_launchers.md)
@@ -306,9 +311,11 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A Python block whose memory was lost went on giving its old values](python_block_hides_a_loss.md)
 - [A Python block got wrong values when its segment was freed](python_block_is_fetched_while_freed.md)
 - [`Generator.permuted(tile, out=tile)` raised `TypeError`](python_block_is_refused_by_permuted.md)
+- [A Python block dropped some of the other ranks' fenced sums](python_block_keeps_some_sums.md)
 - [Some methods of a Python block did nothing, or gave old values](python_block_methods_differ.md)
 - [A Python block missed another rank's write, and then its own store](python_block_misses_a_store.md)
 - [A Python block missed a write that only a flag had ordered](python_block_misses_write_behind_flag.md)
+- [A Python block missed a write that was ordered outside ferry](python_block_misses_write_behind_message.md)
 - [A block of `local_tiles()` undid other ranks' fenced writes](python_block_overwrites_others.md)
 - [A statement in a Python block raised `Unreachable` when it was half done](python_block_refuses_half_a_statement.md)
 - [A pause had a Python task run twice if it used a block](python_block_reruns_its_task.md)
@@ -341,10 +348,12 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [`local_tiles()` waited for memory that it did not need](python_tiles_wait_for_needless_memory.md)
 - [A Python get that had timed out landed later, or passed for a write's timeout](python_timed_out_get_lands_later.md)
 - [A timeout in reading a write's source passed for the write's own](python_timeout_of_source_drops_write.md)
+- [Two Python blocks of one rank lost each other's stores](python_two_blocks_lose_stores.md)
 - [A global array mixed the ranks' different records](python_unequal_records_are_mixed.md)
 - [Assigning to a view's shape garbled its transfers](python_view_shape_assigned.md)
 - [A rank died in a failing sync, and a power cut left no save](rank_dies_in_failed_sync.md)
 - [A rank joined another user's agent](rank_joins_strangers_agent.md)
+- [Ranks agreed on a number by how NumPy prints it](ranks_agree_on_printed_number.md)
 - [A read access showed the next segment's bytes](read_access_shows_next_segment.md)
 - [An open read access turned to zeros after a pause](read_access_turns_to_zeros.md)
 - [The README's example printed nothing if node 0 died](readme_example_prints_nothing.md)
@@ -354,6 +363,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A machine that failed to rejoin ended the running job](rejoin_aborts_running_job.md)
 - [A machine that rejoined before the job had started made it hang](rejoin_before_start_hangs.md)
 - [A rejoin gave a machine two launchers, and one ended the last copies](rejoin_splits_machine.md)
+- [A rejoin took an agent for dead that it could not reach for a few seconds](rejoin_takes_silent_agent_for_dead.md)
 - [A machine that rejoined an etcd with an old disk ended the job](rejoiner_forks_restored_etcd.md)
 - [A machine that rejoined waited for its old port, and did not say so](rejoiner_waits_for_its_port.md)
 - [A rank that locked again soon after unlocking starved those who waited](relocking_rank_starves_waiter.md)
@@ -394,11 +404,13 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A short cut at the job's end had a rank killed](short_cut_misses_end_of_job.md)
 - [A machine that was cut off during a move of the log never found it again](short_cut_misses_move_of_log.md)
 - [A short pause of a mirror ended its primary](short_pause_fills_receive_pool.md)
+- [After a short pause, a machine put back a log that lacked its own failover](short_pause_puts_back_too_little.md)
 - [A pause ended the README's loop if the timeout was short](short_timeout_ends_pool_loop.md)
 - [A new child's signal handler wrote to its parent's buffer](signal_in_new_child_writes_to_rank.md)
 - [The first SIGTERM counted as a second one if a SIGHUP had come before](sigterm_after_hang_up_counts_twice.md)
 - [A silent node kept the room of bounce buffers from repairs](silent_node_keeps_room_from_repairs.md)
 - [With a slow etcd, a crash was never failed over](slow_etcd_never_fails_over.md)
+- [A slow folder kept the log in etcd until after the repair](slow_folder_keeps_log_in_etcd.md)
 - [A slow link hid that it damaged every large message](slow_link_hides_damage.md)
 - [A slow mirror never shed](slow_mirror_never_sheds.md)
 - [A node on a slow link shed late, or not at all](slow_node_sheds_late.md)
@@ -427,6 +439,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A barrier of `libarmci` stopped MPI's progress](sync_stops_mpi_progress.md)
 - [A task passed over a get that found no room, and the pool ended well](task_adds_after_get_without_memory.md)
 - [A task added what it could not read](task_adds_what_it_could_not_read.md)
+- [A task's get had no timeout](task_get_waits_without_timeout.md)
 - [A task went on without its lock, and the pool ended well](task_goes_on_without_its_lock.md)
 - [A task went on without a mutex that lay in a spoilt block](task_goes_on_without_lock_in_lost_block.md)
 - [A task went on without a mutex that was lost, and the pool ended well](task_goes_on_without_lost_lock.md)
@@ -435,6 +448,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [On one node, a stopped rank got a task's other accumulates refused](task_refused_behind_stopped_rank.md)
 - [A task was refused for another target](task_refused_for_another_target.md)
 - [A pool ended well, with sums made of bytes that never came](task_uses_bytes_that_never_came.md)
+- [Tasks that passed over a refused unlock could wait for each other](task_waits_for_mutex_that_rerun_keeps.md)
 - [A task's accumulates had no timeout](task_waits_without_timeout.md)
 - [After a reset, a get could wait behind another rank's held writes again](throttle_stays_shut_behind_held_writes.md)
 - [A tight limit on data stalled the agents after a pause](tight_limit_stalls_agent.md)
@@ -446,6 +460,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Two machines lost their keeper (K3)](two_machines_lose_their_keeper.md)
 - [The last of three machines ended with its etcd](two_members_need_each_other.md)
 - [Machines with different protocols were not refused](two_protocols_pass_for_one_version.md)
+- [Two rejoins at once gave a machine two launchers](two_rejoins_share_a_machine.md)
 - [Importing ferry broke `np.add.at` for other libraries](ufunc_at_breaks_other_libraries.md)
 - [Ulimit v stops etcd](ulimit_v_stops_etcd.md)
 - [A machine said that no rank had survived, though the others' ranks had exited with 0](unfinalised_survivor_is_overlooked.md)
@@ -454,6 +469,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [NumPy called a view unequal while its node was paused](unreadable_view_is_called_unequal.md)
 - [A save whose last sync had failed replaced the earlier one](unsynced_manifest_replaces_save.md)
 - [A stride that is not used failed a pool](unused_stride_fails_pool.md)
+- [A remote view could not be compared with a sparse matrix](view_compares_by_ufunc.md)
 - [A speed test that measured nothing kept a mended node idle](void_test_keeps_node_shed.md)
 - [A wait for another thread's access could be followed by a whole timeout](wait_for_access_adds_timeout.md)
 - [A wait for buffers did not time out](wait_for_room_never_ends.md)

@@ -1,5 +1,6 @@
 #include "launcher/job_store.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <thread>
@@ -52,18 +53,29 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<b
     respondent_.emplace(port_after_agents(own_ ? 2 : 0), raw(plan.first_node()), plan.machines, secret);
   if (plan.etcd)
     run_.notes[contact_key(run_, plan.machine)] = nlohmann::json(respondent_->contact().for_looking()).dump();
+  if (plan.etcd || may_use_folder_) {
+    recall_.emplace(plan, respondent_->contact(), Secret(secret_, "notes of " + plan.job + run_.prefix));
+    respondent_->pass_on_to({.on_note = std::bind_front(&RecallLink::on_note, &*recall_),
+                             .on_order = [this](const inspect::DrainOrder& order) {
+                               if (order.what == order.give_up) recall_->give_up(NodeId{order.node});
+                             }});
+  }
   // Any machine of a job that keeps its own log may come to serve it to the others.
-  Endpoint listen = own_ ? port_after_agents(3) : Endpoint{kLoopback, 0};
-  if (own_ && !etcd_ && own_->is_kept_here()) listen = own_->embedded();
-  server_ = std::make_unique<LogServer>(listen, secret, [this](EventLog::Listener server) {
+  Fd listener = own_ ? own_->take_port() : Fd();
+  if (!listener) listener = listen_tcp(own_ ? port_after_agents(3) : Endpoint{kLoopback, 0});
+  server_ = std::make_unique<LogServer>(std::move(listener), secret, [this](EventLog::Listener server) {
     auto backing = make_backing(std::move(server));
     log_ = backing.get();
-    return backing;
+    auto gate = std::make_unique<RepairGate>(std::move(backing));
+    gate_ = gate.get();
+    return gate;
   });
-  if (!plan.rejoin) take_place();
+  if (recall_) recall_thread_ = std::jthread(std::bind_front(&RecallLink::run, &*recall_));
+  if (!plan.rejoin) take_place(0);
 }
 
-void JobStore::take_place() {
+void JobStore::take_place(std::uint32_t term) {
+  term_ = term;
   if (own_ && plan_.rejoin) own_->take_place();
   if (plan_.etcd) publish_contact(*etcd_, terms_, run_);
   has_place_ = true;
@@ -76,24 +88,25 @@ Endpoint JobStore::port_after_agents(std::uint32_t index) const {
 
 std::unique_ptr<MovableLog> JobStore::make_backing(EventLog::Listener server) {
   const auto on_events = [this, pass_on = server.on_events](std::span<const Event> events) {
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     news_.events.insert(news_.events.end(), events.begin(), events.end());
     received_ += events.size();
-    is_alone_ = false;
     digest_ = extended(digest_, events);
     if (may_use_folder_) history_.insert(history_.end(), events.begin(), events.end());
     wakeup_.signal();
-    pass_on(events);
+    lock.unlock();
+    recall_ ? recall_->on_events(events) : pass_on(events);
   };
   const auto on_confirmed = [this, pass_on = server.on_confirmed](Instant asked) {
     unanswered_ = 0;
-    pass_on(asked);
+    if (!recall_ || recall_->has_passed_all_on()) pass_on(asked);
   };
   const auto on_removed = [this] {
     const std::lock_guard lock(mutex_);
     news_.removed = true;
     wakeup_.signal();
   };
+  if (recall_) recall_->listen({server.on_events, [=, this] { has_forked_ = true, on_removed(); }});
   const auto first_store = [&](EventLog::Listener listener) {
     if (own_ && (own_->was_keeper() || own_->has_missed_move())) return open_folder(false, listener);
     if (!etcd_) return own_ && !own_->is_kept_here() ? connect_to_keeper(listener) : keep(listener);
@@ -103,7 +116,8 @@ std::unique_ptr<MovableLog> JobStore::make_backing(EventLog::Listener server) {
                           .confirm_spacing = std::min(plan_.settings.lease / 8, kWidestConfirmSpacing),
                           .on_removed = on_removed,
                           .may_go_back = !own_,
-                          .comes_late = plan_.rejoin},
+                          .comes_late = plan_.rejoin,
+                          .trust = own_ ? Trust{} : recall_->trust()},
                          listener);
   };
   return std::make_unique<MovableLog>(EventLog::Listener{on_events, on_confirmed}, first_store, moves());
@@ -124,15 +138,26 @@ JobStore::News JobStore::take_news() {
     if (may_use_folder_ && own_->etcd()) past_.push_back(event);
     if (own_ && !is_given_up_ && MovableLog::is_move(event, moves())) follow(event);
     if (own_ && (event.kind == EventKind::promote || event.kind == EventKind::remirror)) own_->on_failover();
-    if (event.kind != EventKind::launcher || !respondent_) continue;
-    roster_.on_announcement(event);
-    respondent_->introduce(event.machine * plan_.nodes, event.endpoint);
+    if (event.kind == EventKind::launcher && respondent_ && roster_.on_announcement(event))
+      respondent_->introduce(event.machine * plan_.nodes, event.endpoint);
   }
   if (own_ && !is_given_up_) seek_log(news.has_left_folder);
   if (own_ && !is_given_up_ && own_->noted_moves() > announced_moves_) announce(intent_);
   if (news.removed) unlanded_.clear();
+  if (news.removed && !is_removed_ && has_forked_)
+    spdlog::error("the store of the job's log has gone back, and other machines have gone on with another history");
   is_removed_ = news.removed;
+  if (recall_) tell_of_recall();
   return news;
+}
+
+void JobStore::tell_of_recall() {
+  const std::vector<std::uint32_t> awaited = recall_->long_awaited();
+  if (std::exchange(has_told_of_wait_, !awaited.empty()) || awaited.empty()) return;
+  spdlog::warn(
+      "the store may lack part of the job's log, so this machine waits for what others know (machines {}); if they "
+      "are switched off for good, name their nodes to ferry drain --gone",
+      fmt::join(awaited, ", "));
 }
 
 // The folder has all that this machine has missed, with the moves. So does a later keeper.
@@ -159,6 +184,8 @@ void JobStore::announce(Intent intent) {
   announced_seat_ = own_ ? own_->seat() : Seat::none;
   announced_moves_ = own_ ? own_->noted_moves() : 0;
   append({.kind = EventKind::launcher,
+          .incarnation = first_incarnation_of(term_),
+          .subject = plan_.first_node(),
           .epoch = announced_moves_,
           .status = raw(intent),
           .too_large = raw(announced_seat_),
@@ -167,6 +194,7 @@ void JobStore::announce(Intent intent) {
 }
 
 void JobStore::tend_etcd(const View& view) {
+  gate_->set_shut(own_ && own_->is_seeking_safer_store());
   if (!own_ || !own_->etcd() || is_given_up_ || !has_place_) return;
   own_->tend_etcd(roster_, view, tethers_, std::exchange(may_retire_, false));
   if (intent_ == Intent::leaves && own_->is_vote_needed()) announce(Intent::leaves_with_a_vote);
@@ -179,17 +207,13 @@ void JobStore::tend_tethers(const View& view) {
   std::map<std::uint32_t, Endpoint> wanted;
   for (const Keeper& keeper : own_ ? own_->keepers(roster_) : std::vector<Keeper>())
     if (keeper.machine != plan_.machine) wanted[keeper.machine] = roster_.endpoint(keeper.machine);
-  bool is_alone = true;
   for (std::uint32_t step = 1; step < plan_.machines; ++step) {
     const std::uint32_t machine = (plan_.machine + step) % plan_.machines;
     if (!roster_.is_live(machine, view)) continue;
     wanted[machine] = roster_.endpoint(machine);
-    is_alone = false;
     break;
   }
   tethers_.tend(wanted, respondent_->contact());
-  const std::lock_guard lock(mutex_);
-  is_alone_ = is_alone && news_.events.empty();
 }
 
 bool JobStore::is_tethered_to_others(const View& view) const {
@@ -236,6 +260,7 @@ void JobStore::go_on_in(const LogFactory& next) {
 
 std::unique_ptr<EventLog> JobStore::connect_to_keeper(EventLog::Listener listener) {
   is_in_folder_ = false;
+  if (recall_) recall_->trust().may_act(false);  // The keeper answers for the folder.
   return connect_to_log(keeper_, Secret(secret_, plan_.job), std::move(listener), received_);
 }
 
@@ -246,14 +271,16 @@ std::unique_ptr<EventLog> JobStore::open_folder(bool is_keeper, EventLog::Listen
   if (!past_.empty() && MovableLog::is_move(past_.back(), 0)) options.past = past_;
   if (offer_.epoch > 0) options.sure_at = offered_at_;
   if (!is_keeper) options.look_every = std::max<Duration>(options.look_every, kLookPerMachine * plan_.machines);
+  options.slow_look = plan_.settings.lease / 4;
+  options.look_every = std::min(options.look_every, options.slow_look);
   options.history = history_;
-  options.shared_up_to = shared_up_to_;
-  options.is_alone = [this] { return is_alone_.load(); };
+  options.trust = recall_->trust();
   options.is_keeper_there = [this] { return is_keeper_there_.load(); };
   options.on_end = [this](FolderLogOptions::End end) {
     const std::lock_guard lock(mutex_);
     has_folder_failed_ = end == FolderLogOptions::End::failing;
-    (end == FolderLogOptions::End::removed ? news_.removed : news_.has_left_folder) = true;
+    if (end == FolderLogOptions::End::forked) has_forked_ = true;
+    (end == FolderLogOptions::End::removed || has_forked_ ? news_.removed : news_.has_left_folder) = true;
     wakeup_.signal();
   };
   return make_folder_log(std::move(options), std::move(listener));
@@ -305,8 +332,9 @@ void JobStore::on_end() {
 
 void JobStore::close(const View& view, bool has_job_ended) {
   if (!has_place_) return;
-  // If the folder no longer has this machine's history, others may be going on with theirs.
-  if (own_) return own_->close(view, roster_, has_job_ended && !(is_removed_ && is_in_folder_), is_in_folder_);
+  // They may have a keeper, or a folder that is back.
+  const bool may_others_go_on = is_removed_ && is_in_folder_ && !has_forked_;
+  if (own_) return own_->close(view, roster_, has_job_ended && !may_others_go_on, is_in_folder_);
   if (etcd_ && has_job_ended && !remove_run(*etcd_, run_, kRemovalLimit))
     spdlog::warn("etcd does not answer, so the keys under {} stay until you delete them", run_.prefix);
 }

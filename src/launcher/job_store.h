@@ -2,11 +2,14 @@
 
 #include <deque>
 #include <mutex>
+#include <thread>
 
 #include "base/sys/wakeup.h"
 #include "inspect/inquiry.h"
 #include "launcher/launcher.h"
 #include "launcher/own_store.h"
+#include "launcher/recall_link.h"
+#include "launcher/repair_gate.h"
 #include "store/etcd_log.h"
 #include "store/folder_log.h"
 #include "store/movable_log.h"
@@ -41,8 +44,9 @@ class JobStore {
   const Roster& roster() const { return roster_; }
   // The roster, the meeting and observers know one launcher for each machine. One that rejoins tells them nothing
   // until it takes that place. Throws std::runtime_error.
-  void take_place();
+  void take_place(std::uint32_t term);
   bool has_place() const { return has_place_; }
+  std::uint32_t term() const { return term_; }  // See NodeInfo::term.
   void announce(Intent intent);
   void tend_etcd(const View& view);     // Called again and again, if the job runs its own.
   void tend_tethers(const View& view);  // Called again and again.
@@ -65,6 +69,7 @@ class JobStore {
  private:
   std::unique_ptr<MovableLog> make_backing(EventLog::Listener server);
   void follow(const Event& move);
+  void tell_of_recall();
   void go_on_in(const LogFactory& next);
   void seek_log(bool has_left_folder);
   // These three are for when no other store runs.
@@ -77,11 +82,13 @@ class JobStore {
   const Plan& plan_;
   MeetingTerms terms_;
   bool has_place_ = false;
+  std::uint32_t term_ = 0;
   std::uint32_t agents_address_;
   std::optional<OwnStore> own_;
   std::string secret_;
   std::optional<EtcdAccess> etcd_;
   EtcdRun run_;
+  std::optional<RecallLink> recall_;  // If the store may be restored to an older state.
   std::optional<inspect::Respondent> respondent_;
   Roster roster_{plan_.nodes};
   Intent intent_ = Intent::stays;
@@ -92,7 +99,6 @@ class JobStore {
   std::atomic<std::uint64_t> received_ = 0;  // Events.
   LogDigest digest_{};                       // Of those. It is read only while no store runs.
   std::vector<Event> history_;               // Those themselves, for the folder. Likewise.
-  const std::shared_ptr<std::uint64_t> shared_up_to_ = std::make_shared<std::uint64_t>();  // See FolderLogOptions.
   Instant offered_at_, use_folder_at_;
   std::vector<Event> past_;  // What the job's own etcd has had.
   Endpoint keeper_;          // The last single one that this launcher knows of.
@@ -100,20 +106,22 @@ class JobStore {
   LauncherTethers tethers_;
   std::atomic<bool> is_keeper_there_ = false;    // Another machine's launcher, which is not known to have ended.
   std::atomic<bool> has_folder_failed_ = false;  // At its last use. It may still have the log.
+  std::atomic<bool> has_forked_ = false;         // Then the job must end for those who sleep, too.
   bool is_calling_keepers_ = false;
   std::deque<Event> unlanded_;
-  bool is_given_up_ = false, is_removed_ = false;
+  bool is_given_up_ = false, is_removed_ = false, has_told_of_wait_ = false;
   Instant asked_at_;
   std::atomic<int> unanswered_ = 0;  // Questions to the log since its last answer.
   int stalls_ = 0;                   // Questions since it last took an event from here, while some were waiting.
 
   std::mutex mutex_;
   News news_;
-  std::atomic<bool> is_alone_ = false;  // No other machine has a node, after all events that have been received.
   const Wakeup wakeup_;
 
-  MovableLog* log_ = nullptr;  // Owned by the server.
+  MovableLog* log_ = nullptr;  // These two are owned by the server.
+  RepairGate* gate_ = nullptr;
   std::unique_ptr<LogServer> server_;
+  std::jthread recall_thread_;
 };
 
 }  // namespace ferry

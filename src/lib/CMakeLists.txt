@@ -7,12 +7,14 @@ add_library(ferry SHARED
   routes/cache.cpp routes/lane_connection.cpp routes/own_socket.cpp routes/shared_memory.cpp routes/via_agent.cpp
   rma/access.cpp rma/accesses.cpp rma/deferred_writes.cpp rma/flush.cpp rma/get.cpp rma/in_place_writes.cpp
   rma/mutexes.cpp rma/outcome.cpp rma/piece_writer.cpp rma/plain_writes.cpp rma/spill.cpp rma/under_accesses.cpp
-  rma/write.cpp
+  rma/block.cpp rma/write.cpp
   collectives/allocation.cpp collectives/passing_shortage.cpp collectives/rounds.cpp collectives/untold_sums.cpp
   partial_sums/fold.cpp partial_sums/range_shares.cpp partial_sums/redirect.cpp partial_sums/slots.cpp
-  saves/file.cpp saves/folder.cpp saves/format.cpp saves/restore.cpp saves/save.cpp saves/steps.cpp
-  tasks/attempt.cpp tasks/lapses.cpp tasks/ledger.cpp tasks/meeting.cpp tasks/oversights.cpp tasks/pool.cpp
-  api/collectives.cpp api/job.cpp api/memory.cpp api/saves.cpp api/segments.cpp api/tasks.cpp api/transfers.cpp)
+  saves/file.cpp saves/folder.cpp saves/format.cpp saves/missed_saves.cpp saves/restore.cpp saves/save.cpp
+  saves/steps.cpp
+  tasks/attempt.cpp tasks/canonical_patch.cpp tasks/ledger.cpp tasks/meeting.cpp tasks/pool.cpp
+  api/collectives.cpp api/job.cpp api/memory.cpp api/saves.cpp api/segments.cpp api/tasks.cpp api/transfers.cpp
+  api/watched.cpp)
 add_library(ferry::ferry ALIAS ferry)
 target_include_directories(ferry PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(ferry PRIVATE ferry_memory ferry_wire ferry_socket ${CMAKE_DL_LIBS})

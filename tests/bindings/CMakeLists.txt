@@ -30,6 +30,11 @@ if(TARGET ferry_fortran)
   add_test(NAME Bindings.FortranLostInput COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
     -- $<TARGET_FILE:fortran_lost_input_test>)
   set_tests_properties(Bindings.FortranLostInput PROPERTIES PASS_REGULAR_EXPRESSION "made up for.*made up for")
+  add_executable(fortran_rerun_test fortran_rerun_test.f90)
+  target_link_libraries(fortran_rerun_test PRIVATE ferry_fortran)
+  add_test(NAME Bindings.FortranRerun COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
+    -- $<TARGET_FILE:fortran_rerun_test>)
+  set_tests_properties(Bindings.FortranRerun PROPERTIES PASS_REGULAR_EXPRESSION "counted once.*counted once")
   add_executable(fortran_patience_test fortran_patience_test.f90)
   target_link_libraries(fortran_patience_test PRIVATE ferry_fortran)
   add_test(NAME Bindings.FortranGivesUp COMMAND env FERRY_TIMEOUT=300ms FERRY_GIVE_UP=1.5s
@@ -42,7 +47,7 @@ if(TARGET ferry_fortran)
   set_tests_properties(Bindings.FortranWithoutMemory PROPERTIES LABELS unsanitized)
   add_executable(fortran_pause_test fortran_pause_test.f90)
   target_link_libraries(fortran_pause_test PRIVATE ferry_fortran)
-  foreach(call accumulate vector flush fence next refused outage)
+  foreach(call accumulate vector flush fence next refused outage unwatched)
     add_test(NAME Bindings.FortranTaskInAPause.${call} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/fortran_pause_test.sh
       ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry $<TARGET_FILE:fortran_pause_test> ${call})
     set_tests_properties(Bindings.FortranTaskInAPause.${call} PROPERTIES TIMEOUT 120)
@@ -111,6 +116,24 @@ add_test(NAME Example.PrintsThroughACrash COMMAND sh -c [[export SCRATCH=$(mktem
   ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
   -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/example_crash_test.py ${PROJECT_SOURCE_DIR}/examples/power.py)
 set_tests_properties(Example.PrintsThroughACrash PROPERTIES PASS_REGULAR_EXPRESSION "eigenvalue is 2.44315162"
+  ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
+
+set(blocks ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/blocks_test.py)
+add_test(NAME Bindings.PythonBlocks COMMAND ${run} ${blocks} Ownership)
+add_test(NAME Bindings.PythonBlocksOnOneNode COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 1
+  --ranks-per-node 4 -- ${blocks} Ownership)
+foreach(fault crash pause)
+  add_test(NAME Bindings.PythonBlocksInA.${fault} COMMAND env FERRY_TIMEOUT=1min ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run
+    --nodes 4 --survive -- ${blocks} Failover.test_a_${fault})
+  set_tests_properties(Bindings.PythonBlocksInA.${fault} PROPERTIES PASS_REGULAR_EXPRESSION "every block counted once"
+    FAIL_REGULAR_EXPRESSION "Traceback" PROCESSORS 4)
+endforeach()
+add_test(NAME Bindings.PythonBlocksInALoss COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 --survive
+  -- ${blocks} LossAndConflict)
+set_tests_properties(Bindings.PythonBlocksInALoss PROPERTIES PASS_REGULAR_EXPRESSION "the loss came first"
+  FAIL_REGULAR_EXPRESSION "Traceback")
+set_tests_properties(Bindings.PythonBlocks Bindings.PythonBlocksOnOneNode Bindings.PythonBlocksInA.crash
+  Bindings.PythonBlocksInA.pause Bindings.PythonBlocksInALoss PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 
 add_test(NAME Bindings.PythonSaves COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/saves_test.py)

@@ -102,7 +102,6 @@ _PARAMETERS = {
     "init_with": [POINTER(Bootstrap)],
     "finalize": [],
     "fail": [],
-    "excuse_timeout": [],
     "rank": [],
     "size": [],
     "node_of": [c_int],
@@ -125,7 +124,7 @@ _PARAMETERS = {
     "tasks_stop": [Handle],
     "tasks_progress": [Handle, POINTER(TasksReport)],
     "tasks_end": [Handle],
-    "tasks_will_repeat": [],
+    "tasks_unwatch": [Handle],
     "seal": [Handle],
     "unseal": [Handle],
     "accumulate_begin": [Handle],
@@ -151,9 +150,8 @@ _PARAMETERS = {
     "barrier": [],
     "allreduce": [c_void_p, c_size_t, c_int, c_int],
     "rank_failed": [c_int],
-    "access_begin_copy": [Address, c_size_t, c_size_t, c_int, c_void_p],
-    "access_refresh": [c_void_p, c_int],
-    "access_refresh_part": [c_void_p, c_size_t, c_size_t],
+    "block_begin": [Address, c_size_t, c_int, c_void_p, POINTER(c_int)],
+    "block_check": [c_void_p],
     "map_again": [c_void_p, c_void_p, c_size_t],
     "access_end": [c_void_p],
     "pointer": [Address, _pointer],
@@ -161,7 +159,10 @@ _PARAMETERS = {
     "unlock": [Address],
     "node_counters": [POINTER(Counters)],
 }
+lib.ferry_unwatched.restype = c_void_p
 for _name, _parameters in _PARAMETERS.items():
+    if _twin := lib.ferry_unwatched(_name.encode()):  # This package raises every error, so no pool need watch its calls.
+        setattr(lib, "ferry_" + _name, ctypes.CFUNCTYPE(c_int)(_twin))
     getattr(lib, "ferry_" + _name).argtypes = _parameters
 lib.ferry_last_error.restype = c_char_p
 

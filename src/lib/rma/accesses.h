@@ -21,27 +21,38 @@ class Accesses {
  public:
   Accesses(const Attachment& attachment, Rma& rma) : attachment_(attachment), rma_(rma) {}
 
-  // With `room`, the access is a copy there, and puts back only the elements that it has changed.
   Status begin(const Target& target, std::size_t offset, std::size_t bytes, ferry_access mode, void** pointer,
-               void* room = nullptr, std::size_t element = 0);
+               int* conflict = nullptr);  // With `conflict` it is a Block, and its copy is at *pointer.
   Status end(void* pointer);
-  Status refresh(void* room, bool thorough, std::size_t from = 0, std::size_t to = SIZE_MAX);
+  Status check_block(void* copy);
   // Whether the caller's side of the patch may be some of the very bytes that it names in the target.
   bool may_overlap(const Target& target, const Patch& patch);
-  // Calls write(const Patch&) with a source that the write itself cannot change. With `packed` that is a copy.
+  // Calls write(const Patch&) with a source that the write itself cannot change.
   template <class Issue>
-  [[gnu::noinline]] Status with_stable_source(Target target, Patch patch, Issue write, bool packed = false) {
-    if (!packed && !may_overlap(target, patch)) return write(patch);
+  [[gnu::noinline]] Status with_stable_source(Target target, Patch patch, Issue write) {
+    if (!may_overlap(target, patch)) return write(patch);
     const auto copy = std::make_unique_for_overwrite<std::byte[]>(patch.bytes());
-    patch.cut([next = copy.get()](const Piece& piece) mutable {
-      piece.gather(std::exchange(next, next + piece.bytes));
-      return true;
-    });
+    patch.pack_into(copy.get());
     return write(patch.packed_in(copy.get()));
   }
   bool is_writing(SegmentId segment);
-  // Whether a read access is open that would be in place if this node served it. One in the caller's memory never is.
+  // Whether a read access is open that would be in place if this node served it. A block never is.
   bool may_read_in_place(SegmentId segment);
+
+  // A block that only reads bars no free, and its part may go at any moment of one. So while this exists, no such block
+  // of the segment looks at its part.
+  class Freeing {
+   public:
+    Freeing(Accesses& accesses, SegmentId segment);  // Waits for other threads' calls on the segment's accesses.
+    Freeing(const Freeing&) = delete;
+    ~Freeing() { tell_blocks(false); }
+
+   private:
+    void tell_blocks(bool is_being_freed);
+
+    Accesses& accesses_;
+    const SegmentId segment_;
+  };
 
   // ---- The rank's own transfers ----
 
@@ -98,6 +109,7 @@ class Accesses {
     ~Turn();
     Status await();                                   // Gives FERRY_ERR_UNREACHABLE if an earlier call is stuck.
     bool opens_any_of(const PartRange& range) const;  // It or an earlier one. This needs mutex_.
+    bool is_on(SegmentId segment) const;              // Likewise.
 
    private:
     Accesses& accesses_;
@@ -110,9 +122,11 @@ class Accesses {
   Status find_in_turn(void* pointer, std::optional<Turn>& turn, std::list<Access>::iterator& access);
 
   // These need a turn.
+  Status refuse_overlap(const Access& access, const void* block);
   bool open_in_place(Access& access);
   Status open_in_copy(Access& access);
   Status put_back(Access& access);
+  Status check_blocks(const PartRange& range);  // Each of the rank's own transfers begins with this.
   Status put_back_in_place(Access& access);  // Of mirrored memory.
   // For stores that all write accesses have already.
   Status put_stores(const Target& target, const PartRange& range, const std::byte* stores, const Access* ending);
