@@ -17,13 +17,15 @@ healthy rate on uneven links, and each survivor dials a silent machine a thousan
 | A starved machine | Its processes are stopped for part of each 200 ms | A control group would outlive a rig that is killed. Neither starves the kernel's own network work, as a host that takes a virtual machine's time does. |
 | Delay | None | The kernel that we had lacks netem. A relay in user space was not tried. So `--prefetch` has nothing to hide here. |
 
-**Two mistakes of ours.**
+**Our mistakes.**
 
 - `faults.shedding.lossy` failed in 2 of 11 runs on the first version, and in 0 of 10 on the old one. That version had changed two things: each machine had its own boot id, so 3 lanes
   in place of 1 on 8 cores, and the status came over the lossy link. `bench/slow-links` has both as they were again, and then old and new passed 20 of 20 by turns.
   We did not find which mattered. The test is close to its limit in both: of its 12 s it needed up to 10.2.
 - A token bucket drops whole what TCP hands over as one piece, if that is larger than the queue and smaller than a burst. A link of 20 Mbit/s then carried 3, and a job of one node a machine seemed to hang.
   A burst is now at most half of the queue. That changes only queues under 512 KiB, so none in the next section. Attempts with the old bucket are marked † below.
+- The fix for that made a link that was slowed stop for good, since a packet in its queue exceeded the new burst. That looked like a fine collapse, until the samples showed a link that carried nothing.
+  The queue is now emptied then, and those runs were thrown away. Both have a test.
 
 ## The figures of `6bee394d`
 
@@ -105,3 +107,73 @@ No healthy node was failed over or expelled.
 - **The dials** go on until the expulsion. They are the conductors' scouts, by reading: ten a second from each node to each silent node that it watches.
 - **Replacing every machine** ends the job with "no rank survived" when the last first machine goes (`--machines 4 --losses 4`, one run). `--machines 2..4` is refused.
 
+## The collapse
+
+**It shows, and it needs no lost machine.** One machine of many nodes has a link that is slow, and works. Its healthy nodes are expelled:
+
+```sh
+scripts/rig --machines 4 --nodes 16 --ranks-per-node 1 --set FERRY_EXPEL=10s --at 2:link=20:3 \
+    --expect 'expelled==0' -- halcyon --mib-per-rank 2 --seconds 20 --prefetch 15
+```
+
+That takes about a minute, and expelled all 16 in three runs of three. The smallest that we found has `--nodes 4` and `link=5`, but that link is too slow even without the cause below.
+These runs had 8 cores of a machine that was busy with other work, at loads of 45 to 265, and up to four ran at once. So trust the counts more than the times.
+
+### Every attempt
+
+First with the job of "Silent, 16 nodes a machine" above, for 40 s, with default settings. Machine 5 is cut at 5 s where it says so, and machine 6 is made worse at the same moment. One run each.
+
+| Cut | Besides | Stall, s | Failovers | Healthy nodes expelled | Dials | TCP timeouts | Aborts |
+|---|---|--:|--:|--:|--:|--:|--:|
+| yes | | 6.0 | 32 | 0 | 246,000 | 53,000 | 13,000 |
+| yes | `--queue-ms 2` † | 9.6 | 32 | 0 | 304,000 | 61,000 | 17,000 |
+| yes | `--cores 1` | 5.9 | 32 | 0 | 196,000 | 47,000 | 11,000 |
+| yes | `starve=55` | 9.5 | 32 | 0 | 321,000 | 64,000 | 18,000 |
+| yes | `starve=90` | 10.4 | 32 | 0 | 256,000 | 57,000 | 14,000 |
+| yes | `lose=10` | 10.6 | 32 | 0 | 312,000 | 64,000 | 17,000 |
+| yes | `link=100`, `--mtu 60000 --queue-ms 5` † | 52 | 32 | 0 | 206,000 | 50,000 | 12,000 |
+| yes | `link=50` † | 36 | 32 | 0 | 220,000 | 47,000 | 12,000 |
+| yes | `link=10` †. Unfinished after 130 s, waiting for last copies | 113 | **51** | 0 | 470,000 | 791,000 | 147,000 |
+| | `link=100` | 17 | 0 | 0 | 6,300 | 5,800 | 23 |
+| | `link=50` † | 44 | **32** | **16** | 38,000 | 217,000 | 27,000 |
+| | `link=50` | 46 | **32** | **16** | 38,000 | 195,000 | 27,000 |
+| | `link=50`, with probes of 64 bytes | 15 | 0 | 0 | 6,300 | 9,700 | 450 |
+
+We had guessed that the dials after a loss feed it. They never did harm by themselves, and nor did a starved or a lossy neighbour. We do not know why `link=50` collapsed without a cut and not with one.
+
+Then with the small job, taking one suspect out of a copy of `6bee394d` at a time. Each was one line. Three runs, unless fewer figures stand there.
+
+| | Healthy nodes expelled | Stall, s | TCP timeouts, thousands | Aborts |
+|---|---|---|---|---|
+| As it is | 16, 16, 16 | 29, 28, 33 | 54, 33, 41 | 6,200, 3,970, 5,660 |
+| The same † | 16, 15, 15, 15 | 36, 36, over 67, 42 | 37, 31, 35, 31 | 4,370, 4,280, 5,040, 4,360 |
+| **Probes of 64 bytes in place of 64 KiB** (`probe_filler`) | **0, 0, 0, and no failover** | 14, 20, 15 | 4.6, 5.0, 4.9 | 287, 345, 323 |
+| The same † | 0, 0, 0 | 15, 17, 15 | 3.8, 4.4, 4.3 | 380, 347, 325 |
+| No `TCP_USER_TIMEOUT` on links | 14, 14, 15 | 53, 48, 39 | 47, 37, 30 | 2,260, 1,300, 1,160 |
+| The same † | 14, 16, 14 | 51, 42, 54 | 29, 29, 29 | 1,600, 1,400, 1,230 |
+| No limit on TCP's back-off † | 16, 16, 16 | 36, 32, 34 | 29, 40, 27 | 4,250, 4,530, 4,210 |
+| `FERRY_SHED=off` | 15, 16, 16 | 36, 33, 32 | 30, 36, 32 | 3,830, 4,990, 4,180 |
+| `link=50` † | 0, 0, 0 | 14, 14, 18 | 4.4, 3.3, 3.4 | 242, 98, 111 |
+| 8 nodes, `link=10` | 7, 7, 8 | 42, 47, 48 | 13, 12, 12 | 1,630, 1,390, 1,560 |
+| The same †; and on 8 machines with `link=20` † | 7; 7 | 59; 42 | 12; 17 | 1,870; 2,570 |
+| 4 nodes, `link=5` | 4, 4 | 60, 23 | 4.4, 4.7 | 976, 1,070 |
+| The same † | 4, 4, 4, 4 | 19, 20, 20, 22 | 2.3, 3.3, 1.8, 2.2 | 624, 799, 464, 572 |
+| The same with probes of 64 bytes † | 4, 4, 5 | 12, 16, 31 | 0.9, 0.6, 0.9 | 62, 44, 80 |
+
+### What feeds it
+
+**The trials' probes.** That is measured: without their bytes there is no collapse, while aborts, back-off and shedding can each be taken out in vain. The rest is by reading, and agrees with the samples.
+
+1. On a slow link, answers are late. For each late peer a lane opens a trial, with a probe of at least 64 KiB, which comes back as an echo. Both pass flow control, and both ends do it.
+2. That is 128 KiB each way for each pair of *nodes*, all through one machine's link. With 16 nodes and 48 others it is 96 MiB, or 40 s of that link. The link stayed full both ways, and the machine's ranks did nothing.
+3. Connections that stand still for a lease and a half are aborted. Each new one begins with the probe again, so the trial's bytes are never done.
+4. After seven leases the paths count as blocked. In the job of 128 nodes, failovers began 20 s after the link was slowed. The slow machine's dials then rose from 80 to 400 a second, and its timeouts from 70 to 2,500.
+   The expulsions followed 30 s later.
+
+A round of probes would take the link 40 and 37 s in the two jobs of 16 nodes that collapsed, and 16 and 19 s in those that did not. On the real machines it is 480 MiB, or 2.4 s of the slowest link.
+So this is that collapse only if the sick machine's link had fallen to about a tenth. Its signs are the same: all the expelled are on one machine, with hundreds of thousands of timeouts there and tens of thousands of aborts.
+We had 77,000 and 9,700 on the slow machine. **Small probes are no fix,** since they would miss a path that loses only large packets. A bound on the probes' bytes for each machine would keep both.
+
+## Not run
+
+256 nodes on 16 machines, and anything on real machines. An hour of losses, zones and growth need ranks that come back, and a `ferry run` that knows them; the schedules for them have been tested only by themselves.
