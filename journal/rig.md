@@ -154,9 +154,10 @@ Then with the small job, taking one suspect out of a copy of `6bee394d` at a tim
 | No limit on TCP's back-off † | 16, 16, 16 | 36, 32, 34 | 29, 40, 27 | 4,250, 4,530, 4,210 |
 | `FERRY_SHED=off` | 15, 16, 16 | 36, 33, 32 | 30, 36, 32 | 3,830, 4,990, 4,180 |
 | `link=50` † | 0, 0, 0 | 14, 14, 18 | 4.4, 3.3, 3.4 | 242, 98, 111 |
+| One node of 16 ranks a machine | 0 | 22 | 0.2 | 9 |
 | 8 nodes, `link=10` | 7, 7, 8 | 42, 47, 48 | 13, 12, 12 | 1,630, 1,390, 1,560 |
 | The same †; and on 8 machines with `link=20` † | 7; 7 | 59; 42 | 12; 17 | 1,870; 2,570 |
-| 4 nodes, `link=5` | 4, 4 | 60, 23 | 4.4, 4.7 | 976, 1,070 |
+| 4 nodes, `link=5` | 4, 4, 4 | 60, 23, 48 | 4.4, 4.7, 5.0 | 976, 1,070, 1,220 |
 | The same † | 4, 4, 4, 4 | 19, 20, 20, 22 | 2.3, 3.3, 1.8, 2.2 | 624, 799, 464, 572 |
 | The same with probes of 64 bytes † | 4, 4, 5 | 12, 16, 31 | 0.9, 0.6, 0.9 | 62, 44, 80 |
 
@@ -171,8 +172,8 @@ Then with the small job, taking one suspect out of a copy of `6bee394d` at a tim
    The expulsions followed 30 s later.
 
 A round of probes would take the link 40 and 37 s in the two jobs of 16 nodes that collapsed, and 16 and 19 s in those that did not. On the real machines it is 480 MiB, or 2.4 s of the slowest link.
-So this is that collapse only if the sick machine's link had fallen to about a tenth. Its signs are the same: all the expelled are on one machine, with hundreds of thousands of timeouts there and tens of thousands of aborts.
-We had 77,000 and 9,700 on the slow machine. **Small probes are no fix,** since they would miss a path that loses only large packets. A bound on the probes' bytes for each machine would keep both.
+So this is that collapse only if the sick machine's link had fallen to about a tenth. Its signs are the same: all the expelled are on one machine, which has far more timeouts and aborts than the rest.
+The real one had 389,000 and 39,000, and ours 65,000 and 10,000. **Small probes are no fix,** since they would miss a path that loses only large packets. A bound on the probes' bytes for each machine would keep both.
 
 ## Not run
 
