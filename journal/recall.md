@@ -42,14 +42,15 @@ by reading. After a slow look the answers are awaited first. To do so after ever
 | A healthy job | | No note. One more thread, view and digest of each event in a launcher |
 | An outage of etcd, when all machines are there | 1.5 s | A few round trips |
 | A loss, when all are there | 3 s with etcd; 10 s, or the job, with a folder | A few round trips |
-| A power cut of the keeper, with the log in the folder | 2 s | 2 s and a lease. A keeper that is killed refuses the call, and costs nothing more |
+| A power cut of the keeper, with the log in the folder | 2.27 to 2.31 s until a get of its memory, in three runs | 3.10 to 3.16 s: a lease more. A keeper that is killed refuses the call, and is not waited for |
+| A power cut of the other of two machines | 0.97 to 0.99 s | 0.96 to 0.99 s |
 | A loss while half of the machines are away | The log is put back, or the job ends | The job waits for them, or for the operator |
 
 An election in the simulator, with 256 machines: 7,638 notes, or 5,351 if the first deputy is dead. If each asked all, it would be 130,560. Datagrams would have been cheaper than calls, but a job
 must work where UDP is blocked, and there everybody would pass for silent. Gossip of the longest length along a few links would be cheaper still, but it is right only if it has had the time to spread,
 which is a hold again.
 
-The code is longer, not shorter. The holds were about 70 lines. What is long in `store/` is finding a loss, reading past it and putting it back, and all of that is still needed. Only
+The code is longer by about 650 lines, where it was meant to be shorter. The holds were few lines. What is long in `store/` is finding a loss, reading past it and putting it back, and all of that is still needed. Only
 consensus among the launchers would remove it, and that was rejected: it would put our own Raft where etcd is.
 
 ## How it was checked
@@ -66,6 +67,9 @@ It has no agents: it checks that all are shown the same events, and that none is
 | `trust_shorter_log` | Seed 10, and one story |
 | `put_back_without_majority` | Two stories. No seed can, since the majority matters only where the assumption fails |
 | `go_on_with_other_history` | The story of the write that was under way |
+
+The history check ran 104 faults in jobs that began with a restored, a lost and an emptied etcd (seeds 3800 to 3808), and 175 drawn ones (3900 to 3910), with `sealed-prompt` as strict
+as it first was. It found no violation in 8.6 million calls. Nothing ran on a real NFS, and deputies ran as real processes only on ten machines.
 
 ## Repairs wait for the log
 
