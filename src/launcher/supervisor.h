@@ -103,6 +103,7 @@ class Supervisor {
   bool is_replaced_ = false;  // Another launcher has claimed this machine since.
   std::map<NodeId, nlohmann::json> pid_records_;
   bool pid_file_is_stale_ = true;
+  std::future<void> pid_file_write_;  // Its end is waited for before the janitor removes the file.
 
   Duration waited_{};  // For the job to start.
   Instant waited_until_ = Clock::now();
