@@ -95,7 +95,7 @@ def shape_of(plan: Plan) -> Shape:
         shape = replace(shape, **layout, large_machines=True, own_log=False, fullness=0, pace_us=20_000)
     if plan.watched_pools:
         load = {"watched_pools": True, "long_accesses": False, "wrapped": False, "timeout": min(shape.timeout, 2)}
-        shape = replace(shape, **load, unmirrored_input=shape.unmirrored and plan.seed % 4 == 0)
+        shape = replace(shape, **load, blocks=True, unmirrored_input=shape.unmirrored and plan.seed % 4 == 0)
     return replace(shape, **plan.changes)
 
 

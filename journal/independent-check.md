@@ -544,6 +544,164 @@ of 12 aimed or drawn faults, and some that were missed then had more.
 So wrong data showed 13 of the 22, and 12 of the 15 that were tried last time; `move_without_draining` had then shown only as a hang. The job with
 `sealed_get_before_cut_off` broke `sealed-prompt` once, by a get of 1.1 s as the overload began, which I do not count as a catch.
 
+## Before the release of 6bee394d
+
+This is what `check/RESULTS.md` said of those runs. That commit also has its verdict on each promise.
+
+**These runs miss much.** On 6 January 2027, testers who read the code found dozens of bugs that no run here had shown. Many gave wrong values, and many broke
+promises that the results called held. Most have been mended, and the rest were known issues then. [Their pages](bugs) say how each ended.
+
+### The runs of 6 January 2027
+
+| Commit | Seeds from | Jobs | Faults | Calls, in millions | Jobs with alarms | Alarms about data |
+|---|--:|--:|--:|--:|--:|--:|
+| 08e0bfba, before that day's fixes | 80000 | 97 | 5,724 | 23.7 | 11 | 0 |
+| 91620054, after some of them | 80000 | 33 | 2,077 | 8.4 | 1 | 0 |
+| 9ae90c04, after nearly all | 90000 | 30 | 1,860 | 7.6 | 0 | 0 |
+| 8a159968, after the last | 95000 | 7 | 476 | 1.4 | 2 | 0 |
+
+One tester ran the first two series, another the third, and a third tester the last. The machine was often overloaded. The jobs were `long`, with and without large machines, `storms`, and some of
+`known`. Two more clients ran under the same faults: one compares every kind of transfer with a model, byte for byte, and one is in Python. They were not kept, nor tried
+against planted bugs. About 165 small jobs on 08e0bfba tried the launcher, saves across jobs, Fortran, libarmci and the secret.
+
+In the first series, five jobs had calls far beyond their timeout, as in finding 2 below. Four had gets that waited, as in findings 3 and 5, and one a late expulsion.
+These causes were read from the records. One job showed a new bug: [a sealed get can wait for an election](bugs/sealed_get_waits_for_election.md).
+And in both series, with all links at 50 Mbit/s, collectives went on too slowly for `progress`. A round took 67 s.
+
+The third series was short, about eight minutes, and had only six of the 30 `known` scripts. It left out the one with slow links. In three jobs gets waited as in finding 3,
+which the check prints but excuses. The 58 scripts of that day's bugs were run on the same commit. Of those, 46 showed their bug to be gone, and six showed known issues.
+One showed that the last fix could crash a forked child, which 8a159968 was then written to mend. Five could not be set up: four wait for a behaviour of `--rejoin` that is gone,
+and one needs an old build.
+
+In the last series a fence and an unlock took 5.3 s during cuts, with a timeout of 2 s (95001), and the job with slow links was too slow again (95003). Their causes were not traced.
+
+### The runs of 5 January 2027
+
+The last of that day were all on 856b73e. Sixteen jobs ran at a time, on 32 cores. The last column counts
+the jobs that the check failed. Every one of those alarms was about time.
+
+| Run | Seeds | Jobs | Faults | Calls, in millions | Failed |
+|---|---|--:|--:|--:|--:|
+| `known` | all 30 | 30 | 221 | 5.9 | 0 |
+| `long` | the even ones of 62002 to 62034, but for the two with 16 machines | 15 | 190 | 4.7 | 0 |
+| `long --large-machines` | the odd ones of 63001 to 63033 | 17 | 280 | 4.3 | 0 |
+| `storms` | 61001 to 61035 | 35 | 7,200 | 18.4 | 10 |
+| All | | 97 | 7,891 | 33.2 | 10 |
+
+A storm's faults are short, and most last less than a lease or two. Time ran out while 61033 was being judged, so its record was judged afterwards.
+
+Earlier that day, 151 jobs with 7,002 faults ran on the commits from 0e1c49f to 80d9a39. Seeds below 61000 are theirs. They too raised alarms only
+about time. Before them, 625 jobs with 6,646 faults had been run on older commits. They found one loss of data, which 6ff7adc mended, and finding 1.
+
+Three programs that were not kept tried what the client lacks, on 0e1c49f. None found anything, and they were not run again.
+
+- **Saves across jobs.** 717 jobs saved again and again into one folder, which ran out of room and of inodes. Ranks and nodes were killed or paused,
+  and then the whole job was killed. The next, often on another number of nodes, restored a whole save that was no older than the last confirmed one.
+- **Sums of all six types,** serial, exact and relaxed, with scales and with rows and pieces that overlap, in phases, in pools and in neither. The ranks
+  forked, and took a signal every 3 ms. Two jobs ran in storms, with 305 faults.
+- **Global arrays in Python,** against NumPy, with products, pools and saves. Two jobs ran in storms, with 313 faults.
+
+### What broke
+
+No run gave a wrong value, lost mirrored memory to one crash, or failed a rank without a reason. Finding 1 would, and is left out of them.
+
+1. **Holders that were wrongly said to be gone still answer their own ranks** (`flushed`, `lost-is-final`, `confirmed`). It takes
+   `ferry drain --gone` for two machines that are only paused. Until the log reaches them, their gets give old values and their flushes `OK`.
+   It is [a known issue](bugs/given_up_holders_go_on.md). `known` and `long` kill those ranks, and judge the survivors.
+2. **A call can take several timeouts** (`deadline`, in nine storms). Such an alarm fails its job. The causes were read from the times in the records, and from the code.
+   - Its clock begins again at each [step of a repair](bugs/stuck_repair_restarts_timeout.md), which is a known issue. In 61001, 61012, 61017, 61018, 61024, 61027,
+     61030 and 61033 memory was at risk for most of the wait, while new faults held its repair up. Most of those calls succeeded. The longest took 12.3 s, with a timeout of 6 s.
+   - It begins again at an answer to an older request. That [has been mended for held writes](bugs/one_answer_restarts_timeout.md), which showed it in 52007, but
+     [not for a withheld get](bugs/withheld_get_gets_second_timeout.md). In 61017 two gets failed after about 12 s, a timeout after older ones had been answered.
+   - **A wait for another thread's access can be followed by a whole timeout.** It has [since been mended](bugs/wait_for_access_adds_timeout.md). In 61010 a machine had lost power, and a rank's
+     unmirrored writes to it were stuck. One thread's `ferry_access_end` waited behind those for 6 s, and another's accumulate to the same mirrored bytes waited for that
+     call. The accumulate was refused after 11.9 s, with a true status. The mirrored memory was answering others meanwhile, and `Accesses::Turn::await` takes that for progress.
+3. **Where writes wait for a silent node, gets wait too** (`held-gets`): behind [their rank's own write](bugs/get_waits_behind_own_held_write.md),
+   or one to their bytes. Under this load that is every reader of some parts. It showed in `known` 22 and 23, 62032, 63015 and 63025. In 51015 it outlasted the
+   pause of one of the last two nodes, which then could not reach the view store (`carry-on`).
+4. **A task's get has no timeout** (`task-get-deadline`, in `known` 18). That is [a known issue](bugs/task_get_waits_without_timeout.md) too.
+5. **On full nodes, one crash can stop memory for twice `FERRY_EXPEL`** (`needless-timeout`, in 53013 and 53019). A machine lost power in a storm, and its
+   memory gave no get for 60 s. Then all of it was there. It is [a known issue](bugs/dormant_copy_waits_for_expulsion.md), and the runs on 856b73e raised no such alarm.
+6. **If both holders lose power, the job waits for an operator** (`needless-timeout`, in 51028 and 52033). Calls failed until `--gone` was said. That is
+   [a known issue](bugs/last_holders_lose_power.md) too, and the runs on 856b73e raised no such alarm.
+
+### Other alarms
+
+- **An expulsion came late** in 61023 and 61024 (`needless-timeout`). A machine lost power in a storm, and was expelled after 38 s, where the rule allows
+  for `FERRY_EXPEL`, 30 s. Until then writes to full nodes timed out in the first job, and locks of a mutex that the machine held in the second. In both, the
+  survivors had last been cut from each other about 30 s before the expulsion. By reading, a node that has heard nobody then waits a whole
+  `FERRY_EXPEL` (`Hearing::poll`). [The model](../docs/model.md#when-something-fails) lets nodes that have just been cut off wait
+  up to twice `FERRY_EXPEL`, and the rule does not. It was left as it is.
+- **Earlier,** 42007 raised alarms about time on an overloaded machine, and passed in full with about one runnable thread for each core. The alarms of 51016 and 53008
+  were faults of the check, which have been mended with no change to a rule.
+
+### Planted bugs
+
+These were not run again. Each of the seven in `plants` was caught by wrong data, in the first jobs that ran with it. The first two were built by that command, at b051ea0.
+The others had its faults, but came from one build of 4b95d49 that could switch each on. The other eleven were not tried here; the simulator catches them.
+
+| Bug | Caught by, among others |
+|---|---|
+| `no_duplicate_filter` | `exactly-once`, `ticket`, `swap` |
+| `flush_without_mirror` | `exactly-once`, `flushed`, `taken-back`. Those jobs were starved of time, and showed it before their first fault |
+| `no_direct_lease_check` | `flushed`, `order`, `taken-back` |
+| `repair_without_filter` | `own-writes`, `task-once`, `mixed` |
+| `repair_without_receipts` | `task-once` |
+| `stale_bytes_kept` | `flushed`, `exactly-once` |
+| `move_without_draining` | `ticket`, `exactly-once` |
+
+## Blocks, watched pools and a folder that goes back
+
+**The problem.** Three new paths had next to no cover. No client made a block's conditional put. One pool in five was watched, but any
+thread's failure fails such a pool, and the load fails calls on purpose: it keeps a mutex until others' locks give up, and reads lost
+memory. So the watched pools that met a fault mostly ended with an error, which excuses every sum. And no fault restored the log's folder.
+
+**Blocks.** All ranks add to the same sums, in blocks and with accumulates, each to its own words with the telescoping identities. A block
+puts every rank's words, so the rules for cells judge it with no change: a missed conflict takes back another's word, and a put that is
+reported as a conflict is made again and doubles. The rule `conflict` adds that one is reported if, and only if, there was a write. About
+one block in five has a conflict.
+
+**Watched pools.** The choices were:
+
+| Option | Outcome |
+|---|---|
+| A timeout that is longer than any fault | Not tried. Nothing would fail, but no task's call would repeat itself either. |
+| Hold the other threads at each call | Not tried. One would stop with a mutex held, and other ranks' locks would fail. |
+| Let the load rest between its steps, in three pools of four | Chosen, for jobs of their own, since `carry-on` cannot judge a fault in which nobody asks. |
+
+With tasks of the usual length, 3 of 26 pools that were summed had met a fault, in two jobs of 18 faults. Tasks that take eight times as long
+made that 7 of 40 in 25 faults, and cuts that are aimed at a task 18 of 89 in 46.
+
+**What the first rules for watched pools let pass.** They came with the pools' change. For unwatched pools they were stricter than before: no late
+get and no repeated run was excused any more. For watched ones they were wider than the documents in four ways, which are closed:
+
+- A task's get that gave up at its first timeout counted as its own excuse. So a library that repeated nothing passed.
+- A task's call could take five minutes with no fault to explain it. Before, each of its timeouts had needed a reason, and the last does again.
+- Only a task's own failure had to fail the pool, and not that of another thread.
+- A failure excused the pool's error while any rank was in the loop, even if its own rank's loop was over.
+
+**Planted bugs.** They were built into one copy of the tree, and chosen by an environment variable.
+
+| Bug | Caught by |
+|---|---|
+| The primary compares nothing | 8,432 `exactly-once`, 5,414 `conflict`, 424 `flushed`, and others |
+| A refused put is not reported | 7,825 `exactly-once`, 5,459 `conflict`, 1,001 `flushed`, and others |
+| One put in 300 is reported as a conflict | 54 `exactly-once`, 31 `conflict`, 11 `refused` |
+| A block that only reads compares nothing | 47 `conflict` |
+| A task's call is not repeated | 14 `task-error` |
+| Only a thread with a task marks its rank | 152 `task-once`, 5 `task-error`, in the third job |
+| A rank is marked for nothing | 2 `task-error`, in the second job |
+| A task's accumulate stalls for 7 s | 1 `needless-timeout`, in the second job |
+
+The last two were first planted with an unseeded `rand()`, and never struck. The first job for the one before had no pool with a refused get, and the
+second only one that also had a hopeless task. So a short job can miss it.
+
+**A rejoin that was waited for in vain.** `check.machines` once failed so, at a load of 130, though the new agent served. The check knew agents by
+their process ids for good, so one that got a dead agent's id never counted as alive. With the id forced, that happened every time, and no longer
+does. It is not proved to have been the cause: the pid file had gone with the job, and even if the ids had gone round in those 74 s, only two of
+32,768 would do. Reading found no way for a running launcher to leave the file stale, but it does write it on its main thread. So the record of a
+stuck job now has its pid files, which will tell the two apart.
+
 ## Wrong guesses, and changes to the check
 
 - I expected `no_direct_lease_check` to need quiet phases in the load. It was caught without them.

@@ -156,7 +156,7 @@ WITH_LITTLE_MEMORY = {
 }
 # These take minutes, or need a job of their own.
 NEVER_DRAWN = [lasting.cut_off_both_holders, lasting.black_out_for_long, outages.trouble_with_slow_store]
-NEVER_DRAWN += [operators.give_up_live_ranks]  # It breaks a promise: see RESULTS.md.
+NEVER_DRAWN += [operators.give_up_live_ranks]  # What it shows is in docs/not-promised.md.
 NEVER_DRAWN += [storms.storm, storms.kill_rank_in_storm, storms.crash_in_storm]
 NEVER_DRAWN += [storms.crash_two_in_storm, storms.power_off_in_storm]
 NEVER_DRAWN += [stale.echo_into_cut, stale.hold_packets, stale.restore_old_etcd, stale.restore_old_folder]
