@@ -14,6 +14,7 @@ from . import _c, blocks, windows
 from ._c import lib
 from .attempts import Attempts
 from .errors import OK, RANKS_FAILED, TIMEOUT, UNREACHABLE, check
+from .patience import persist_in_a_pool
 from .request import run, run_get
 from .values import RemoteValues, converted, unmasked
 
@@ -137,10 +138,11 @@ class RemoteArray(RemoteValues):
 
     def lock(self) -> None:
         """Raises RanksFailed, with the mutex held, if it was taken over from a failed rank, and Unreachable, with
-        nothing taken, if one holder keeps it or its node is silent for FERRY_TIMEOUT. locked() waits through that."""
+        nothing taken, if one holder keeps it or its node is silent for FERRY_TIMEOUT. locked() waits through that,
+        and so does this while a pool is open."""
         locking = Attempts(lib.ferry_lock, self._word(8))
         try:
-            status = locking.repeat_while(None)
+            status = locking.repeat_while(None, *[UNREACHABLE] * bool(_c.open_pools))
         except BaseException:
             check(_give_back(locking, Attempts(lib.ferry_unlock, self._address)))
             raise
@@ -148,7 +150,7 @@ class RemoteArray(RemoteValues):
 
     def unlock(self) -> None:
         """Begins with a fence."""
-        check(lib.ferry_unlock(self._word(8)))
+        check(persist_in_a_pool(lib.ferry_unlock, self._word(8)))
 
     @contextlib.contextmanager
     def locked(self) -> Iterator[bool]:
