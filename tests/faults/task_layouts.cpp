@@ -1,4 +1,6 @@
 // Two runs of a task that add to the same bytes are the same, however each describes them.
+#include <sys/resource.h>
+
 #include <random>
 
 #include "faults/task_steps.h"
@@ -108,6 +110,34 @@ TEST_P(RunsOfATask, MayLayOutTheirTermsInAnyWay) {
     EXPECT_OK(patiently([&] { return ferry_get(found.data(), sums, 8 * kWords, nullptr); }));
     EXPECT_TRUE(found == expected);
   });
+}
+
+size_t most_bytes_resident() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return size_t(usage.ru_maxrss) * KiB;
+}
+
+// Neither the terms nor a second list are copied, whether or not the pieces ascend.
+TEST(AVectorOfATask, NeedsNoMoreMemoryThanItsListOfPieces) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the sanitizers keep what is freed";
+#endif
+  static constexpr size_t kPieces = 1'100'000, kPieceWords = 4;
+  Job job({2, 1});
+  const ferry_address sums = {job.allocate(16 * kPieceWords * kPieces), 1, 0};
+  begin(job, sums.segment);
+  job.on(0, [=] {
+    std::vector<int64_t> terms(kPieceWords * kPieces, 1);
+    std::vector<ferry_piece> pieces(kPieces);
+    for (size_t i = 0; i < kPieces; ++i)
+      pieces[kPieces - 1 - i] = {&terms[kPieceWords * i], 16 * kPieceWords * i + 8 * (i % 3), 8 * kPieceWords};
+    EXPECT_TRUE(next());
+    const size_t before = most_bytes_resident();
+    EXPECT_OK(ferry_accumulate_vector(sums, pieces.data(), kPieces, FERRY_INT64, nullptr, nullptr));
+    EXPECT_LT(most_bytes_resident() - before, 2 * kPieces * sizeof(ferry_piece));
+  });
+  expect_end(job, sums, 1);
 }
 
 TEST_P(RunsOfATask, DifferIfTheirBytesDo) {

@@ -23,15 +23,15 @@ ferry_shape sorted_by_stride(const ferry_shape& shape) {
   return sorted;
 }
 
-std::vector<ferry_piece> rows_of(const Patch& patch) {
-  std::vector<ferry_piece> rows;
-  patch.cut([&](const Piece& piece) {
-    piece.for_each_row([&](std::byte* local, std::uint64_t offset, std::size_t bytes) {
-      rows.push_back({local, offset, bytes});
-    });
-    return true;
-  });
-  return rows;
+bool touch(const ferry_piece& row, const ferry_piece& next) { return row.offset + row.bytes == next.offset; }
+
+// Joins those that follow each other on both sides.
+void append(std::vector<ferry_piece>& rows, const ferry_piece& row) {
+  if (!rows.empty() && touch(rows.back(), row) &&
+      static_cast<std::byte*>(rows.back().local) + rows.back().bytes == row.local)
+    rows.back().bytes += row.bytes;
+  else if (row.bytes > 0)
+    rows.push_back(row);
 }
 
 bool ascend(std::span<const ferry_piece> rows) {
@@ -41,7 +41,7 @@ bool ascend(std::span<const ferry_piece> rows) {
   return std::ranges::adjacent_find(rows, passes) == rows.end();
 }
 
-// Finds the shape whose rows these are, if there is one. They ascend, and lie end to end in the caller's memory.
+// Finds the shape whose rows these are, if there is one. They ascend, and their terms are to lie end to end.
 bool find_shape(std::span<const ferry_piece> rows, ferry_shape& shape) {
   const std::size_t bytes = rows[0].bytes;
   if (std::ranges::any_of(rows, [&](const ferry_piece& row) { return row.bytes != bytes; })) return false;
@@ -97,24 +97,50 @@ bool CanonicalPatch::take_nested_shape(const Patch& given) {
 }
 
 void CanonicalPatch::take_rows(const Patch& given) {
-  std::vector<ferry_piece> rows = rows_of(given);
-  if (!ascend(rows)) std::ranges::sort(rows, {}, &ferry_piece::offset);
-  const bool are_apart = ascend(rows);
-  if (!are_apart) rows = rows_of(given);
+  list_rows(given);
+  bool are_apart = ascend(rows_);
+  if (!are_apart) {
+    std::ranges::sort(rows_, {}, &ferry_piece::offset);
+    are_apart = ascend(rows_);
+    if (!are_apart) list_rows(given);
+  }
+  if (std::ranges::adjacent_find(rows_, touch) != rows_.end()) pack_rows(given.bytes());
+  if (are_apart && find_shape(rows_, shape_)) {
+    if (!packed_ && rows_.size() > 1) pack_rows(given.bytes());
+    take_shape(static_cast<std::byte*>(rows_[0].local), rows_[0].offset);
+  } else {
+    patch_ = Patch(0, rows_);
+  }
+}
 
-  packed_ = std::make_unique_for_overwrite<std::byte[]>(given.bytes());
+void CanonicalPatch::list_rows(const Patch& given) {
+  rows_.clear();
+  rows_.reserve(given.is_vector_ ? given.pieces_.size() : given.bytes() / given.shape_->count[0]);
+  if (given.is_vector_ && !given.is_packed_) {
+    for (const auto& [local, offset, bytes] : given.pieces_) append(rows_, {local, given.offset_ + offset, bytes});
+    return;
+  }
+  given.cut([&](const Piece& piece) {
+    piece.for_each_row([&](std::byte* local, std::uint64_t offset, std::size_t bytes) {
+      append(rows_, {local, offset, bytes});
+    });
+    return true;
+  });
+}
+
+// That joins all rows that touch.
+void CanonicalPatch::pack_rows(std::size_t bytes) {
+  packed_ = std::make_unique_for_overwrite<std::byte[]>(bytes);
   std::byte* next = packed_.get();
-  for (const ferry_piece& row : rows) {
-    if (!rows_.empty() && rows_.back().offset + rows_.back().bytes == row.offset)
-      rows_.back().bytes += row.bytes;
+  std::size_t kept = 0;
+  for (const ferry_piece row : rows_) {
+    if (kept > 0 && touch(rows_[kept - 1], row))
+      rows_[kept - 1].bytes += row.bytes;
     else
-      rows_.push_back({next, row.offset, row.bytes});
+      rows_[kept++] = {next, row.offset, row.bytes};
     std::memcpy(std::exchange(next, next + row.bytes), row.local, row.bytes);
   }
-  if (are_apart && find_shape(rows_, shape_))
-    take_shape(packed_.get(), rows_[0].offset);
-  else
-    patch_ = Patch(0, rows_);
+  rows_.resize(kept);
 }
 
 void CanonicalPatch::take_shape(const std::byte* local, std::size_t offset) {

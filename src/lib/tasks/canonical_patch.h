@@ -23,6 +23,8 @@ class CanonicalPatch {
  private:
   bool take_nested_shape(const Patch& given);
   void take_rows(const Patch& given);
+  void list_rows(const Patch& given);
+  void pack_rows(std::size_t bytes);
   void take_shape(const std::byte* local, std::size_t offset);
 
   Patch patch_{nullptr, 0, 0};  // It points into the rest.
