@@ -148,6 +148,14 @@ class Pools(unittest.TestCase):
         self.assertRaisesRegex(ferry.TaskError, "ferry_tasks_unwatch", run, compiled.ferry_flush)
         self.assertEqual(self.total[0], 2)
 
+    def test_a_stale_request_that_is_dropped_fails_no_pool(self):
+        for _ in ferry.tasks(1, outputs=[self.total]):
+            request = ferry.Request(None, returns=False)
+            request._handle.id = 2**40  # Like one that is left of an earlier job.
+            del request
+            self.total.accumulate(0, 1)
+        self.assertEqual(self.total[0], 1)
+
     def test_one_bar_shows_the_whole_job(self):
         bars = []
         for _ in ferry.tasks(300, progress=lambda total: bars.append(Bar(total)) or bars[0]):

@@ -572,6 +572,17 @@ class Silence(unittest.TestCase):
         pool.close()
         self.assertEqual(total[0], 2)
 
+    def test_a_task_waits_to_lock_and_to_unlock(self):
+        total, mutex = ferry.zeros(1), survival.collective(ferry.alloc, 1, np.int64, mirrored=False)
+        pool = ferry.tasks(1, outputs=[total])
+        for _ in pool if ferry.rank() == 0 else ():
+            for step in mutex[1].lock, mutex[1].unlock:
+                self.silence()
+                step()
+                total.accumulate(0, 1)
+        pool.close()
+        self.assertEqual(total[0], 2)
+
     def test_a_task_whose_block_waits_is_run_once(self):
         total, counter = ferry.zeros(1), survival.collective(ferry.alloc, 1, np.int64, mirrored=False)
         for silent_step in "beginning", "store":

@@ -51,12 +51,17 @@ struct Client {
     return FERRY_OK;
   }
   // Locates it, and checks that the segment's state allows the access.
-  Status find(const ferry_address& address, ferry_access access, Target& target, bool is_accumulate = false) const {
+  Status find(const ferry_address& address, ferry_access access, Target& target, bool is_accumulate = false) {
     if (const Status status = locate(address, target)) return status;
     const Segment& segment = *target.segment;
     if (access == FERRY_WRITE && segment.sealing != 0) return explain(FERRY_ERR_STATE, "the segment is sealed");
     if (segment.accumulating && !is_accumulate) return explain(FERRY_ERR_STATE, "the segment takes only accumulates");
-    return FERRY_OK;
+    return access == FERRY_WRITE && !segment.in_pool ? before_write() : FERRY_OK;
+  }
+  // What a marked rank writes may be made of bytes that never came, and other ranks' tasks may read it.
+  Status before_write() { return watch.failure() == FERRY_OK ? FERRY_OK : record_mark(); }
+  [[gnu::cold, gnu::noinline]] Status record_mark() {
+    return watch.record([this] { return pool->record_mark(); });
   }
 };
 

@@ -91,8 +91,8 @@ Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
     if (const Status status = begin_phase(client, rounds, *output)) return status;
   for (Segment* output : plan.outputs) output->in_pool = true;
   plan.failures = rounds.failures();
-  client.watch.begin();
   client.pool.emplace(client.attachment, client.rma, client.history, client.watch, std::move(plan), std::move(room));
+  client.watch.begin();
   return FERRY_OK;
 }
 

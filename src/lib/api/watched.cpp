@@ -91,6 +91,7 @@ void* ferry_unwatched(const char* name) {
   FERRY_TWIN(unlock);
   FERRY_TWIN(wait);
   FERRY_TWIN(test);
+  FERRY_TWIN(abandon);
   FERRY_TWIN(flush);
   FERRY_TWIN(fence);
   FERRY_TWIN(access_begin);

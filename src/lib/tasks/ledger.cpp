@@ -76,6 +76,17 @@ Status Ledger::store(std::uint64_t cell, Cell value, Resumable& pending) {
   return atomic(Verb::swap, offset_of_cell(cell), sizeof value, value.word(), pending);
 }
 
+Status Ledger::record_mark(std::uint64_t mark) try {
+  Resumable swap;
+  const Status status = atomic(Verb::swap, kMarkOffset, sizeof mark, std::int64_t(mark), swap);
+  rma_.requests.abandon(swap.request);
+  if (status == FERRY_OK || status == FERRY_ERR_LOST) return FERRY_OK;
+  if (status == FERRY_ERR_EXPELLED) return status;
+  return explain(FERRY_ERR_UNREACHABLE, "a call of this rank has failed, and its pool cannot be told of that yet");
+} catch (const std::bad_alloc&) {
+  return FERRY_ERR_UNREACHABLE;
+}
+
 Status Ledger::record_inexact() {
   const std::uint64_t yes = 1;
   return rma_.writer.put(host_, Patch(&yes, kInexactOffset, sizeof yes));
@@ -83,12 +94,12 @@ Status Ledger::record_inexact() {
 
 Status Ledger::read(Head& head) {
   struct {
-    std::uint64_t counter, extra_cells, inexact;
+    std::uint64_t counter, extra_cells, inexact, mark;
   } raw;
   const Status status =
       rma_.reader.get_between_rounds(host_, kCounterOffset, std::as_writable_bytes(std::span(&raw, 1)));
   if (status == FERRY_OK)
-    head = {raw.counter, raw.inexact != 0, std::min(attachment_.ranks() + raw.extra_cells, cells_)};
+    head = {raw.counter, raw.inexact != 0, raw.mark, std::min(attachment_.ranks() + raw.extra_cells, cells_)};
   return status;
 }
 

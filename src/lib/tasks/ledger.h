@@ -18,6 +18,7 @@ class Ledger {
   struct Head {
     std::uint64_t counter = 0;
     bool inexact = false;
+    std::uint64_t mark = 0;
     std::uint64_t cells = 0;  // That may be in use.
   };
 
@@ -42,7 +43,8 @@ class Ledger {
   Status read(Head& head);
   Status read(std::uint64_t first, std::span<Cell> cells);
 
-  // These two may be called again after FERRY_ERR_UNREACHABLE.
+  // These three may be called again after FERRY_ERR_UNREACHABLE.
+  Status record_mark(std::uint64_t mark);  // After FERRY_OK, no survey can miss it and find all well.
   Status record_inexact();  // It applies before this rank's next claim or store.
   // Only once nothing more can arrive from the task's earlier runs.
   Status gather(const Receipt& name, Gathering& gathering, Resumable& pending);

@@ -16,6 +16,7 @@ struct Meetings::Survey {
   std::uint64_t counter_lost = false;
   std::uint64_t counter = 0;
   std::uint64_t inexact = false;
+  std::uint64_t mark = 0;
   Cell hopeless;  // A task that will not be run again, if there is one.
   std::uint64_t listed = 0;
   HeldTask orphans[kOrphansAtOnce] = {};
@@ -34,9 +35,8 @@ Rank first_survivor(const Attachment& attachment, std::uint32_t failures) {
 // A healthy pool needs only the first round.
 Status Meetings::meet(Rounds& rounds, const Report& mine, std::span<const HeldTask>& share) {
   rounds.flags = (mine.stopped ? kSomeStopped : 0) | (mine.gave_back ? kSomeGaveBack : 0);
-  std::uint64_t highest[] = {mine.claimed, 0};
+  std::uint64_t highest[] = {mine.claimed, mark_of(raw(attachment_.rank()), mine.failure)};
   auto& [claimed, mark] = highest;
-  if (mine.failure != FERRY_OK) mark = std::uint64_t(mine.failure) << 32 | raw(attachment_.rank());
   if (const Status status = rounds.run(Combine::max, std::as_writable_bytes(std::span(highest)))) return status;
   if ((rounds.flags & kSomeGaveBack) != 0) {
     retaken_ = mine.retaken;
@@ -49,6 +49,7 @@ Status Meetings::meet(Rounds& rounds, const Report& mine, std::span<const HeldTa
       if (const Status status = take_survey(rounds, mine.willing, survey)) return status;
   }
   if (survey.inexact) rounds.warn(FERRY_ERR_INEXACT);
+  mark = std::max(mark, survey.mark);
   claimed_ = std::min(count_, std::max(claimed, survey.counter));
   const std::uint64_t volunteers = survey.listed > 0 ? volunteers_below(attachment_.ranks()) : 0;
   if (mark != 0 || volunteers == 0) {
@@ -106,6 +107,7 @@ Status Meetings::read_orphans(Survey& survey) {
   if (status == FERRY_ERR_EXPELLED) return status;
   survey.counter = head.counter;
   survey.inexact = head.inexact;
+  survey.mark = head.mark;
   if (status != FERRY_OK) survey = {.counter_lost = true};
   survey.taken = true;
   return FERRY_OK;

@@ -236,7 +236,7 @@ bool Pool::hire() {
   const bool retakes = may_claim() && given_back_.size() > (is_out_of_cells_ ? 0 : kMostGivenBack);
   if (retakes && (plan_.hidden->unmirrored || !given_back_.front().value.may_be_repeated())) stopped_ = true;
   if (meeting_ || is_marked() || (!may_claim() && share_.empty())) return false;
-  if (!earlier_inexact_sums_) earlier_inexact_sums_ = rma_.flusher.inexact_sums();
+  if (!std::exchange(has_hired_, true)) earlier_inexact_sums_ = rma_.flusher.inexact_sums();
 
   Worker& me = workers_.emplace_back(Worker{.has_exited = watch_for_exit()});
   current_worker = {era, &me};
@@ -292,6 +292,7 @@ Status Pool::meet(std::unique_lock<std::mutex>& lock) {
   claimed_ = std::max(claimed_, meetings_.claimed());
   repeated_ = meetings_.repeated();
   done_ = meetings_.verdict().has_value();
+  if (done_) watch_.stop_recording();
   return status;
 }
 
@@ -306,10 +307,11 @@ Status Pool::leave() {
 
 Status Pool::unwatch() {
   const std::lock_guard lock(mutex_);
-  if (own_cell_taken_ && watch_.is_on()) return explain(FERRY_ERR_STATE, "this rank has asked for a task already");
-  watch_.turn_off();
-  return FERRY_OK;
+  if (has_hired_ && watch_.is_on()) return explain(FERRY_ERR_STATE, "this rank has asked for a task already");
+  return watch_.turn_off() ? FERRY_OK : explain(FERRY_ERR_STATE, "this rank has written since a call of it failed");
 }
+
+Status Pool::record_mark() { return ledger_.record_mark(mark_of(raw(attachment_.rank()), watch_.failure())); }
 
 void Pool::stop() {
   const std::lock_guard lock(mutex_);

@@ -44,6 +44,7 @@ class Pool {
   Status accumulate(PartialSums* sums, const Write& write, const Patch& patch);
 
   Status unwatch();
+  Status record_mark();  // For Watch::record.
   void stop();
   ferry_tasks_report report();
 
@@ -102,7 +103,7 @@ class Pool {
   std::mutex mutex_;  // Guards all that follows.
   std::condition_variable changed_;
   std::list<Worker> workers_;  // But each belongs to its thread. The rank meets the others only when there is none.
-  bool own_cell_taken_ = false, is_out_of_cells_ = false;
+  bool has_hired_ = false, own_cell_taken_ = false, is_out_of_cells_ = false;
   std::list<HeldTask> given_back_;   // Since the last meeting.
   std::span<const HeldTask> share_;  // What a meeting has given this rank to run again.
   bool meeting_ = false, done_ = false, stopped_ = false, leaving_ = false, gave_back_ = false;
@@ -110,7 +111,7 @@ class Pool {
   std::uint64_t repeated_ = 0, retaken_ = 0;
   Duration waited_{};
   Status warning_ = FERRY_OK;
-  std::optional<std::uint64_t> earlier_inexact_sums_;  // Those of this rank before it took its first task.
+  std::uint64_t earlier_inexact_sums_ = 0;  // Those of this rank before it took its first task.
   bool inexact_ = false, inexact_is_recorded_ = false;
 };
 

@@ -2,11 +2,14 @@
 //
 // A pool's loop need not look at statuses, and one that does not goes on with bytes that never came. Nothing can tell
 // what it has made of them, or kept. So the failure marks the rank before the call returns, and a marked rank adds
-// nothing more. If it lives, the pool ends with an error. If it dies, all that it had added was right, and so the mark
-// need not outlive it. journal/errors-in-tasks.md has the reasoning.
+// nothing more. If it lives, the pool ends with an error. If it dies, all that it had added was right. So the mark need
+// outlive it only if something else does that it has written since: then it is recorded in the pool's ledger first.
+// journal/errors-in-tasks.md has the reasoning.
 #pragma once
 
 #include <atomic>
+#include <mutex>
+#include <shared_mutex>
 
 #include "lib/status.h"
 
@@ -14,8 +17,18 @@ namespace ferry {
 
 class Watch {
  public:
-  void begin() { failure_ = FERRY_OK, call_ = "", is_open_ = is_on_ = true; }
-  void turn_off() { is_on_ = false; }  // The program looks at every status itself, and so at earlier ones.
+  void begin() { failure_ = FERRY_OK, call_ = "a call", record_ = unwritten, is_open_ = is_on_ = true; }
+  // The program looks at every status itself, and so at earlier ones. It is too late once other ranks may hear of one.
+  bool turn_off() {
+    const std::lock_guard lock(recording_);
+    if (record_ != begun && record_ != written) is_on_ = false;
+    return !is_on_;
+  }
+  // The pool has its verdict. Once this returns, no thread is at its ledger for a record.
+  void stop_recording() {
+    const std::lock_guard lock(recording_);
+    record_ = needless;
+  }
   void end() { is_open_ = is_on_ = false; }
 
   bool is_pool_open() const { return is_open_; }
@@ -28,11 +41,31 @@ class Watch {
   Status failure() const { return is_on_ ? failure_.load() : FERRY_OK; }
   const char* failed_call() const { return call_; }
 
+  // Calls write(), unless the mark is on record or need not be.
+  template <class Write>
+  Status record(Write write) {
+    const std::shared_lock lock(recording_);
+    if (failure() == FERRY_OK || record_ >= written) return FERRY_OK;
+    record_ = begun;
+    const Status status = write();
+    if (status == FERRY_OK) record_ = written;
+    return status;
+  }
+
  private:
+  enum Record { unwritten, begun, written, needless };
+
   std::atomic<bool> is_open_ = false, is_on_ = false;
   std::atomic<Status> failure_ = FERRY_OK;
   std::atomic<const char*> call_ = "";
+  std::shared_mutex recording_;  // Shared, so that each thread has a timeout of its own.
+  std::atomic<Record> record_ = needless;
 };
+
+// What other ranks hear of a mark. It is 0 for none.
+constexpr std::uint64_t mark_of(std::uint32_t rank, Status failure) {
+  return failure == FERRY_OK ? 0 : std::uint64_t(failure) << 32 | rank;
+}
 
 // Ends every message about a mark.
 inline constexpr char kHowToUnwatch[] = "a program that looks at every status itself says so with ferry_tasks_unwatch";

@@ -1,0 +1,106 @@
+// What a marked rank writes may be made of bytes that never came, and outlives it. So then its mark must too.
+#include "faults/task_steps.h"
+
+namespace ferry::test::tasks {
+namespace {
+
+// Each leaves 7 where the task's input was meant to be kept for all ranks.
+constexpr int64_t kWrong = 7;
+void* stores;
+
+ferry_status put_wrong(ferry_address to) { return ferry_put(to, &kWrong, 8, nullptr); }
+ferry_status fill_wrong(ferry_address to) { return ferry_fill(to, 8, FERRY_INT64, &kWrong, nullptr); }
+ferry_status add_wrong(ferry_address to) { return add(to, kWrong); }
+ferry_status swap_wrong(ferry_address to) { return ferry_swap(to, FERRY_INT64, kWrong, nullptr, nullptr); }
+ferry_status store_wrong(ferry_address) {
+  *static_cast<int64_t*>(stores) = kWrong;
+  return ferry_access_end(stores);
+}
+constexpr std::array kWrites = {put_wrong, fill_wrong, add_wrong, swap_wrong, store_wrong};
+
+// Rank 2 has the only task, and rank 3 had its input.
+class AMarkedRank : public testing::TestWithParam<size_t> {
+ protected:
+  void SetUp() override {
+    job.crash_node(3);
+    job.on_all([] { EXPECT_STATUS(patiently(ferry_barrier), FERRY_ERR_RANKS_FAILED); });
+    begin(job, sum.segment);
+  }
+
+  Job job{{4, 1}};
+  const ferry_address sum = {job.allocate(8), 0, 0}, kept = {job.allocate(8), 1, 0};
+  const ferry_address input = {job.allocate(8, {.unmirrored = true}), 3, 0};
+};
+INSTANTIATE_TEST_SUITE_P(Write, AMarkedRank, testing::Range<size_t>(0, kWrites.size()));
+
+TEST_P(AMarkedRank, FailsItsPoolIfItWritesAndThenDies) {
+  job.on(2, [write = GetParam(), kept = kept, input = input] {
+    EXPECT_TRUE(next());
+    if (kWrites[write] == store_wrong) {
+      EXPECT_OK(ferry_access_begin(kept, 8, FERRY_WRITE, &stores));
+    }
+    int64_t word = 0;
+    EXPECT_STATUS(ferry_get(&word, input, 8, nullptr), FERRY_ERR_LOST);
+    EXPECT_OK(kWrites[write](kept));
+    flush(1);
+  });
+  job.crash_rank(2);
+  job.on_all([sum = sum, kept = kept] {
+    while (ask() == FERRY_OK && task >= 0) EXPECT_OK(add(sum, int64_t(get(kept))));
+  });
+  expect_failure(job, FERRY_ERR_LOST, FERRY_ERR_LOST);
+}
+
+// Nobody else could know that it was forgiven.
+TEST(AMarkedRankThatHasWritten, CannotBeUnwatched) {
+  Job job({2, 1});
+  const ferry_address sum = {job.allocate(8), 0, 0}, kept = {job.allocate(8), 0, 0};
+  begin(job, sum.segment, 0);
+  job.on(1, [=] {
+    EXPECT_STATUS(ferry_flush(2), FERRY_ERR_ARGUMENT);
+    EXPECT_OK(put_wrong(kept));
+    EXPECT_STATUS(ferry_tasks_unwatch(pool), FERRY_ERR_STATE);
+  });
+  expect_failure(job, FERRY_ERR_TASK, FERRY_ERR_ARGUMENT);
+}
+
+TEST(AMarkedRankThatCannotReachItsPool, WritesNothingUntilItCan) {
+  Job job({4, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_TIMEOUT=1s"}});
+  const ferry_address sum = {job.allocate(8), 0, 0}, kept = {job.allocate(8, {.unmirrored = true}), 2, 0};
+  begin(job, sum.segment);
+  job.on(2, [] { EXPECT_TRUE(next()); });
+  job.pause_node(0);
+  job.on(2, [=] {
+    EXPECT_STATUS(ferry_flush(4), FERRY_ERR_ARGUMENT);
+    expect_timeout(FERRY_ERR_UNREACHABLE, [=] { return put_wrong(kept); });
+    EXPECT_EQ(get(kept), 0u);
+  });
+  job.resume(0);
+  job.on(2, [=] {
+    EXPECT_OK(patiently([=] { return put_wrong(kept); }));
+    EXPECT_EQ(get(kept), uint64_t(kWrong));
+  });
+  expect_failure(job, FERRY_ERR_TASK, FERRY_ERR_ARGUMENT);
+}
+
+// It never claims a task, but is handed one that another rank has given back.
+TEST(ARankThatHasStopped, CannotBeUnwatchedInATaskEither) {
+  Job job({2, 1});
+  const ferry_address sum = {job.allocate(8), 0, 0};
+  begin(job, sum.segment);
+  job.on(0, [] { EXPECT_TRUE(next()); });
+  job.start(0, [] { EXPECT_STATUS(end(), FERRY_ERR_TASK); });
+  job.on(1, [=] {
+    EXPECT_OK(ferry_tasks_stop(pool));
+    EXPECT_TRUE(next());
+    EXPECT_STATUS(ferry_flush(2), FERRY_ERR_ARGUMENT);
+    EXPECT_STATUS(add(sum, 1), FERRY_ERR_TASK);
+    EXPECT_STATUS(ferry_tasks_unwatch(pool), FERRY_ERR_STATE);
+    EXPECT_STATUS(ask(), FERRY_ERR_TASK);
+    EXPECT_STATUS(end(), FERRY_ERR_TASK);
+  });
+  job.finish(0);
+}
+
+}  // namespace
+}  // namespace ferry::test::tasks
