@@ -284,11 +284,13 @@ int ferry_rank_failed(int rank); /* as of the last collective */
  * Nothing else that a task does is protected, so it should only read, compute and add to the outputs.
  *
  * The loop need not look at statuses. Either the sums are right, or ferry_tasks_end says that they are not:
- *  - In a thread that has a task, a call that times out repeats itself for FERRY_GIVE_UP, and one that lacks memory for
- *    FERRY_TIMEOUT. The pool's own calls repeat their timeouts too. Other threads' calls do not.
+ *  - In a thread that has a task, a call that times out repeats itself for FERRY_GIVE_UP, and a transfer, atomic, lock
+ *    or access that lacks memory for FERRY_TIMEOUT. The pool's own calls repeat their timeouts too. Other threads'
+ *    calls do not.
  *  - If a transfer, atomic, lock, unlock, wait, test, flush, fence, access, pointer, new buffer or read of a save fails
  *    all the same, in any thread, before the loop is over, the rank adds nothing more and takes no further task. The
  *    pool then ends on every rank with FERRY_ERR_LOST if that was the error, and with FERRY_ERR_TASK otherwise.
+ *    If the rank dies before it has written anything more through ferry's calls, the others finish its work instead.
  *
  * Any number of threads may call ferry_tasks_next at once, and each gets tasks of its own. One pool is open at a time,
  * and no rank may enter another collective between its first ferry_tasks_next and ferry_tasks_end. */

@@ -51,17 +51,25 @@ TEST_P(AMarkedRank, FailsItsPoolIfItWritesAndThenDies) {
   expect_failure(job, FERRY_ERR_LOST, FERRY_ERR_LOST);
 }
 
-// Nobody else could know that it was forgiven.
-TEST(AMarkedRankThatHasWritten, CannotBeUnwatched) {
-  Job job({2, 1});
-  const ferry_address sum = {job.allocate(8), 0, 0}, kept = {job.allocate(8), 0, 0};
-  begin(job, sum.segment, 0);
-  job.on(1, [=] {
-    EXPECT_STATUS(ferry_flush(2), FERRY_ERR_ARGUMENT);
-    EXPECT_OK(put_wrong(kept));
-    EXPECT_STATUS(ferry_tasks_unwatch(pool), FERRY_ERR_STATE);
-  });
-  expect_failure(job, FERRY_ERR_TASK, FERRY_ERR_ARGUMENT);
+// Other threads may fail and write before the pool's own gets to unwatch. Rank 1 is forgiven that, and rank 0 may be.
+TEST(AMarkedRankThatHasWritten, IsForgivenIfItIsUnwatchedThoughItThenDies) {
+  for (const bool are_both_forgiven : {true, false}) {
+    Job job({3, 1});
+    const ferry_address sum = {job.allocate(8), 2, 0}, kept = {job.allocate(8), 2, 0};
+    begin(job, sum.segment);
+    for (const int rank : {0, 1})
+      job.on(rank, [=] {
+        EXPECT_STATUS(ferry_flush(3), FERRY_ERR_ARGUMENT);
+        EXPECT_OK(put_wrong(kept));
+        EXPECT_OK(rank == 1 || are_both_forgiven ? ferry_tasks_unwatch(pool) : FERRY_OK);
+      });
+    for (const int rank : {0, 1}) job.crash_rank(rank);
+    job.on(2, [=] {
+      while (ask() == FERRY_OK && task >= 0) EXPECT_OK(add(sum, 5));
+      EXPECT_STATUS(end(), are_both_forgiven ? FERRY_ERR_RANKS_FAILED : FERRY_ERR_TASK);
+      EXPECT_EQ(get(sum), 5u);
+    });
+  }
 }
 
 TEST(AMarkedRankThatCannotReachItsPool, WritesNothingUntilItCan) {

@@ -259,6 +259,21 @@ TEST(TaskBehindAStoppedRank, LosesNoneOfTwoEqualAccumulates) {
   expect_end(job, sum, 1003, 0);
 }
 
+TEST(TaskBehindAStoppedRank, SitsItOutIfItsRankIsWatched) {
+  Job job({1, 2, {"FERRY_TIMEOUT=1s"}});
+  const ferry_address sum = {job.allocate(MiB), 0, 0};
+  job.on(1, [=] { stop_at_first_store(sum); });
+  begin(job, sum.segment, 2);
+  job.on_all([] { EXPECT_TRUE(next()); });
+  job.start(1, [=] { EXPECT_OK(add(sum, 1000)); });
+  job.await_paused(1);
+  sit_out_pause(job, 0, 0, [=] {
+    for (int call = 0; call < 3; ++call) EXPECT_OK(add(sum, 1));
+  });
+  job.finish(1);
+  expect_end(job, sum, 1003, 0);
+}
+
 // The second stuck accumulate dies with its rank. That a later one has counted must not vouch for it.
 TEST(TaskBehindAStoppedRank, AddsToOtherTargetsAndCountsOnceIfItsRankDies) {
   Job job({1, 3, {"FERRY_TIMEOUT=1s"}});

@@ -1,7 +1,7 @@
 // A pool's shared state: one rank's part of a hidden segment, in 8-byte words.
 //
-//   the counter | how many extra cells are taken | whether a sum was inexact | a rank's mark (watch.h)
-//   | a cell for each rank | extra cells, for ranks that hold several tasks at once
+//   the counter | how many extra cells are taken | whether a sum was inexact | a cell for each rank
+//   | extra cells, for ranks that hold several tasks at once | a mark for each rank (watch.h)
 //
 // A claim takes a task from the counter and writes it into the claimer's cell, in one step. A thread claims only after
 // a fence. So every task that has been handed out and may not have counted in full is in some cell.
@@ -28,7 +28,8 @@ struct Cell {
   std::int64_t word() const { return std::bit_cast<std::int64_t>(*this); }
 };
 
-inline constexpr std::uint64_t kCounterOffset = 0, kExtraCellsOffset = 8, kInexactOffset = 16, kMarkOffset = 24;
-constexpr std::uint64_t offset_of_cell(std::uint64_t cell) { return 32 + cell * sizeof(Cell); }
+inline constexpr std::uint64_t kCounterOffset = 0, kExtraCellsOffset = 8, kInexactOffset = 16;
+constexpr std::uint64_t offset_of_cell(std::uint64_t cell) { return 24 + cell * sizeof(Cell); }
+constexpr std::uint64_t offset_of_mark(std::uint64_t cells, std::uint32_t rank) { return offset_of_cell(cells + rank); }
 
 }  // namespace ferry

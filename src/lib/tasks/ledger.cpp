@@ -47,7 +47,7 @@ std::uint64_t Ledger::affordable_cells(const Attachment& attachment, std::span<c
 Ledger::Ledger(const Attachment& attachment, Rma& rma, const Segment& segment, Rank host, std::uint64_t cells)
     : attachment_(attachment),
       rma_(rma),
-      host_{&segment, shard_of(host, segment.unmirrored), offset_of_cell(cells)},
+      host_{&segment, shard_of(host, segment.unmirrored), offset_of_mark(cells, attachment.ranks())},
       cells_(cells) {
   attachment.memory().local_rank(attachment.local_rank()).unlogged_tasks.used = 0;
 }
@@ -76,9 +76,10 @@ Status Ledger::store(std::uint64_t cell, Cell value, Resumable& pending) {
   return atomic(Verb::swap, offset_of_cell(cell), sizeof value, value.word(), pending);
 }
 
-Status Ledger::record_mark(std::uint64_t mark) try {
+Status Ledger::record_mark(Status failure) try {
+  const std::uint32_t me = raw(attachment_.rank());
   Resumable swap;
-  const Status status = atomic(Verb::swap, kMarkOffset, sizeof mark, std::int64_t(mark), swap);
+  const Status status = atomic(Verb::swap, offset_of_mark(cells_, me), 8, std::int64_t(mark_of(me, failure)), swap);
   rma_.requests.abandon(swap.request);
   if (status == FERRY_OK || status == FERRY_ERR_LOST) return FERRY_OK;
   if (status == FERRY_ERR_EXPELLED) return status;
@@ -94,17 +95,29 @@ Status Ledger::record_inexact() {
 
 Status Ledger::read(Head& head) {
   struct {
-    std::uint64_t counter, extra_cells, inexact, mark;
+    std::uint64_t counter, extra_cells, inexact;
   } raw;
   const Status status =
       rma_.reader.get_between_rounds(host_, kCounterOffset, std::as_writable_bytes(std::span(&raw, 1)));
   if (status == FERRY_OK)
-    head = {raw.counter, raw.inexact != 0, raw.mark, std::min(attachment_.ranks() + raw.extra_cells, cells_)};
+    head = {raw.counter, raw.inexact != 0, std::min(attachment_.ranks() + raw.extra_cells, cells_)};
   return status;
 }
 
 Status Ledger::read(std::uint64_t first, std::span<Cell> cells) {
   return rma_.reader.get_between_rounds(host_, offset_of_cell(first), std::as_writable_bytes(cells));
+}
+
+Status Ledger::read_highest_mark(std::uint64_t& highest) {
+  constexpr std::uint32_t kMarksAtOnce = 512;
+  std::uint64_t marks[kMarksAtOnce];
+  for (std::uint32_t first = 0; first < attachment_.ranks(); first += kMarksAtOnce) {
+    const std::span some(marks, std::min(kMarksAtOnce, attachment_.ranks() - first));
+    const MutableBytes bytes = std::as_writable_bytes(some);
+    if (const Status status = rma_.reader.get_between_rounds(host_, offset_of_mark(cells_, first), bytes)) return status;
+    highest = std::max(highest, std::ranges::max(some));
+  }
+  return FERRY_OK;
 }
 
 // ---- Receipts ----

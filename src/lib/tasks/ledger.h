@@ -5,6 +5,7 @@
 
 #include "lib/tasks/attempt.h"
 #include "lib/tasks/cell.h"
+#include "lib/tasks/watch.h"
 
 namespace ferry {
 
@@ -18,7 +19,6 @@ class Ledger {
   struct Head {
     std::uint64_t counter = 0;
     bool inexact = false;
-    std::uint64_t mark = 0;
     std::uint64_t cells = 0;  // That may be in use.
   };
 
@@ -39,12 +39,13 @@ class Ledger {
   Status claim(std::uint64_t cell, Resumable& pending);
   Status store(std::uint64_t cell, Cell value, Resumable& pending);
 
-  // These two are for a meeting, as Reader::get_between_rounds.
+  // These three are for a meeting, as Reader::get_between_rounds.
   Status read(Head& head);
   Status read(std::uint64_t first, std::span<Cell> cells);
+  Status read_highest_mark(std::uint64_t& highest);
 
   // These three may be called again after FERRY_ERR_UNREACHABLE.
-  Status record_mark(std::uint64_t mark);  // After FERRY_OK, no survey can miss it and find all well.
+  Status record_mark(Status failure);  // Or erases it. After FERRY_OK, a survey finds that or the ledger lost.
   Status record_inexact();  // It applies before this rank's next claim or store.
   // Only once nothing more can arrive from the task's earlier runs.
   Status gather(const Receipt& name, Gathering& gathering, Resumable& pending);

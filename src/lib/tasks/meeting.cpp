@@ -104,10 +104,10 @@ Status Meetings::read_orphans(Survey& survey) {
         survey.orphans[survey.listed++] = {first + i, some[i]};
     }
   }
+  if (status == FERRY_OK) status = ledger_.read_highest_mark(survey.mark);
   if (status == FERRY_ERR_EXPELLED) return status;
   survey.counter = head.counter;
   survey.inexact = head.inexact;
-  survey.mark = head.mark;
   if (status != FERRY_OK) survey = {.counter_lost = true};
   survey.taken = true;
   return FERRY_OK;

@@ -308,10 +308,10 @@ Status Pool::leave() {
 Status Pool::unwatch() {
   const std::lock_guard lock(mutex_);
   if (has_hired_ && watch_.is_on()) return explain(FERRY_ERR_STATE, "this rank has asked for a task already");
-  return watch_.turn_off() ? FERRY_OK : explain(FERRY_ERR_STATE, "this rank has written since a call of it failed");
+  return watch_.turn_off([this] { return ledger_.record_mark(FERRY_OK); });
 }
 
-Status Pool::record_mark() { return ledger_.record_mark(mark_of(raw(attachment_.rank()), watch_.failure())); }
+Status Pool::record_mark() { return ledger_.record_mark(watch_.failure()); }
 
 void Pool::stop() {
   const std::lock_guard lock(mutex_);

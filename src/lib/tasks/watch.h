@@ -18,11 +18,16 @@ namespace ferry {
 class Watch {
  public:
   void begin() { failure_ = FERRY_OK, call_ = "a call", record_ = unwritten, is_open_ = is_on_ = true; }
-  // The program looks at every status itself, and so at earlier ones. It is too late once other ranks may hear of one.
-  bool turn_off() {
+  // The program looks at every status itself, and so at earlier ones. Calls erase() if one may be on record.
+  template <class Erase>
+  Status turn_off(Erase erase) {
     const std::lock_guard lock(recording_);
-    if (record_ != begun && record_ != written) is_on_ = false;
-    return !is_on_;
+    if (record_ == begun || record_ == written) {
+      record_ = begun;
+      if (const Status status = erase()) return status;
+    }
+    record_ = needless, is_on_ = false;
+    return FERRY_OK;
   }
   // The pool has its verdict. Once this returns, no thread is at its ledger for a record.
   void stop_recording() {

@@ -71,7 +71,7 @@ bool PoolUser::has_cause(ferry_status status) const {
     case FERRY_ERR_EXPELLED:
       return !cluster_.machines[raw(view.layout().home(process_.rank))].agents.front()->is_running();
     case FERRY_ERR_TASK:
-      return record_.marked != 0 || may_leave_tasks_undone();
+      return record_.was_marked_without_loss || may_leave_tasks_undone();
     default:
       return false;
   }
@@ -171,6 +171,7 @@ bool PoolUser::accumulate(std::int64_t task, Call body) {
     const ferry_status status = body();
     if (is_watched_ && (status == FERRY_ERR_NO_MEMORY || status == FERRY_ERR_LOST))
       record_.marked |= set_of(process_.rank);
+    record_.was_marked_without_loss |= is_watched_ && status == FERRY_ERR_NO_MEMORY;
     is_marked = is_watched_ && status == FERRY_ERR_TASK && std::strstr(ferry_last_error(), "unwatch") != nullptr;
     return is_marked ? FERRY_OK : status;
   };

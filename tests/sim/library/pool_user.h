@@ -20,6 +20,7 @@ struct PoolRecord {
   std::vector<std::uint32_t> begun, given_back;  // How often, by task.
   RankSet stopped = 0, left = 0;                 // Left: all its threads quit the loop before they were given -1.
   RankSet marked = 0;                            // An accumulate of theirs has failed while they were watched.
+  bool was_marked_without_loss = false;
   std::map<Rank, Ending> endings;
 };
 
