@@ -113,8 +113,9 @@ Status Ledger::read_highest_mark(std::uint64_t& highest) {
   std::uint64_t marks[kMarksAtOnce];
   for (std::uint32_t first = 0; first < attachment_.ranks(); first += kMarksAtOnce) {
     const std::span some(marks, std::min(kMarksAtOnce, attachment_.ranks() - first));
-    const MutableBytes bytes = std::as_writable_bytes(some);
-    if (const Status status = rma_.reader.get_between_rounds(host_, offset_of_mark(cells_, first), bytes)) return status;
+    const std::uint64_t offset = offset_of_mark(cells_, first);
+    if (const Status status = rma_.reader.get_between_rounds(host_, offset, std::as_writable_bytes(some)))
+      return status;
     highest = std::max(highest, std::ranges::max(some));
   }
   return FERRY_OK;
