@@ -192,7 +192,7 @@ The fixes as users saw them, by subject. [Each bug has a page](bugs/README.md).
   in `/dev/shm`.
 - `ferry` exits with 1 if it cannot write its own output.
 - Without a launcher, agents that have ranks wait for a silent node 0 without limit. One whose ranks have gone gives up a silent
-  node only [once `mpirun` has gone too](../docs/model.md#the-job-ends).
+  node only [once `mpirun` has gone too](../docs/faults.md#the-job-ends).
 - Without a launcher, a `FERRY_PORT` that is in use is tried for 10 s, so a program can initialise ferry again at once.
 - The first SIGTERM after a SIGHUP no longer ends a machine at once.
 - SIGHUP is never a second warning, and a copy of a warning counts once however late the launcher reads it. For that, a warned launcher
@@ -295,7 +295,7 @@ The fixes as users saw them, by subject. [Each bug has a page](bugs/README.md).
   gets, which used to fail. A `ferry_tasks_end` that is refused may be called again.
 - **A drain or a return never waits for the view store with service stopped,** whichever nodes lose the store, and whenever.
 - **Reading never costs a copy.** On full nodes, a get may wait for a paused node where it used to give up that node's copy
-  ([when](../docs/model.md#room-for-mirrors)). When that node returns, its copy stays whole even if a write was under way, or its
+  ([when](../docs/faults.md#room-for-mirrors)). When that node returns, its copy stays whole even if a write was under way, or its
   own ranks write at once.
 - A pool's bookkeeping has a fixed size for each thread, however long its tasks are, and is set aside on every node when the
   pool begins, so it never takes one beyond `FERRY_MEMORY`. Any number of tasks may be given back. In Python, threads can share

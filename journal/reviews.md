@@ -545,7 +545,7 @@ Nothing was found in these:
 
 Both cases lost fenced data by pauses and one crash, with nothing written and no rank failed. They were not rare among such faults. A new
 scenario pauses nodes of a nearly full job at random, and crashes a node as soon as it holds an only copy. It lost a shard in 692 of
-2,000 stories, and now in none (`NoPausesLetOneCrashLoseMemoryThatIsOnlyRead`). [The model](../docs/model.md#room-for-mirrors) no longer allows either.
+2,000 stories, and now in none (`NoPausesLetOneCrashLoseMemoryThatIsOnlyRead`). [The model](../docs/faults.md#room-for-mirrors) no longer allows either.
 
 - **A get from a merged copy forgot the old primary's.** The first holder is paused, then the second while it repairs, and the first again
   after the merge, or else its room is taken. The merged copy counted as ahead even if the merge had brought nothing. Now it does only if a

@@ -5,7 +5,7 @@ bounce buffers might take, a crash left memory with one copy. A pool could be re
 For 4,096 ranks on a machine of 125 GiB, that began with 45 GiB still free.
 
 **Cause.** [That room](bounce_buffers_overfill_machine.md) was subtracted in one place, for whoever asked. But
-[the model](../../docs/model.md#room-for-mirrors) promises new mirrors what the machine has free.
+[the model](../../docs/faults.md#room-for-mirrors) promises new mirrors what the machine has free.
 
 **Fix.** At first copies could take the room, except during a pause. A reviewer found that [a loss of power counts as one](silent_node_keeps_room_from_repairs.md).
 Now no such room is kept from anybody, and buffers stop growing instead.
