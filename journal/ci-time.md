@@ -67,6 +67,19 @@ The calls that the compiler inserts are the same, so `cmake/thread_sanitizer.cma
 with clang was the other way, but clang 14 cannot compile the tests' ranges. A build with clang 22 was begun, and given up once
 the runtime alone had done it.
 
+## Runs
+
+| Run | Result |
+|---|---|
+| All of `.ci/run`, with the plain build mostly in ccache, at a load of 100 to 270 of which it got 13 cores | 26 minutes and 20,600 CPU seconds. Of 3,205 tests, one failed on a call without a benchmark, and one part of `sim.scenarios` under ThreadSanitizer met its 300 s, with less than one core for its four processes. |
+| asan and tsan, planned for 19 cores | All 1,905 passed or skipped themselves, in 620 s. |
+| plain, open, lean and lint, planned for 16 cores | All 1,171 passed, in 375 s. |
+| The launcher's, store's, lifetimes' and inspection's tests and the linters, on two cores | All 328 passed, in 709 s. |
+
+Without ccache that makes about 25,000 CPU seconds, so the estimate for 32 quiet cores is 14 minutes. CI is bound by the
+processor: every 1,900 CPU seconds of new tests or code cost a minute. `costs.tsv` was measured under that load, which
+understates the cores of tests that compute.
+
 ## What did not pay
 
 | Tried, on a few files | Result |
