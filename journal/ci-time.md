@@ -76,7 +76,7 @@ the runtime alone had done it.
 | plain, open, lean and lint, planned for 16 cores | All 1,171 passed, in 375 s. |
 | The launcher's, store's, lifetimes' and inspection's tests and the linters, on two cores | All 328 passed, in 709 s. |
 
-Without ccache that makes about 25,000 CPU seconds, so the estimate for 32 quiet cores is 14 minutes. CI is bound by the
+Without ccache that makes about 23,500 CPU seconds, so the estimate for 32 quiet cores is 13 to 14 minutes. CI is bound by the
 processor: every 1,900 CPU seconds of new tests or code cost a minute. `costs.tsv` was measured under that load, which
 understates the cores of tests that compute.
 
@@ -95,6 +95,10 @@ have one thread, so ThreadSanitizer can find no race in their 2,400 CPU seconds.
 
 `launcher.Leaving.TwoMachinesOutliveTheirKeeper` failed once, alone in its network, with `cannot listen on 127.0.0.1:50933: Address
 already in use`. By reading, the keeper closed the socket with which it had chosen its port, and bound others to port 0 before it listened there again.
+It keeps that socket now.
+
+The whole run also left four janitors of the asan build asleep on a futex, at what looks like the address of AddressSanitizer's
+allocator. No test failed of it. The guess, which is not proven, is that another thread of the launcher held that lock at the fork.
 
 ## Current Python packages
 
