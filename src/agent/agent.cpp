@@ -228,6 +228,7 @@ int run_agent(AgentConfig config, const Settings& settings, Lifeline& lifeline, 
     config.store = store.emplace(Endpoint{config.listen.address}, secret, make_memory_log).endpoint();
   const View view(config.node_of);
   NodeFile file(NodeId{config.node}, view.layout(), settings);
+  if (config.has_ranks) file.take_least_memory();
   if (config.supervised) lifeline.hand_over(LivenessLock::lock(file.fd()));
   Agent agent(config, settings, secret, view, file, lifeline, std::move(rank_listener));
   return agent.run();

@@ -37,8 +37,9 @@ struct AgentConfig {
   Endpoint store;                      // Port 0: this agent hosts the store, on listen.address.
   // Under a launcher the agent ends with its lifeline. Otherwise that only means that no more ranks will come.
   bool supervised = true;
+  bool has_ranks = true;  // An agent that is started again has none.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, job, secret, node, incarnation, machine, node_of, listen, store,
-                                   supervised)
+                                   supervised, has_ranks)
 
 }  // namespace ferry

@@ -13,6 +13,7 @@
 #include "base/sys/queued_stderr.h"
 #include "base/sys/thread_stacks.h"
 #include "base/sys/time_slice.h"
+#include "memory/pages/pages.h"
 #include "memory/pages/process_limits.h"
 
 namespace ferry {
@@ -39,6 +40,7 @@ void ignore_warnings() {
 
 void prepare_process() {
   std::set_new_handler(Slack::on_failed_allocation);
+  make_last_victim();
   fix_size_of_thread_stacks();
   if (limit_on(kAddressSpace) != kNoLimit) grow_stack();
   rlimit files{};

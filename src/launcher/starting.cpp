@@ -9,6 +9,7 @@
 #include "launcher/limits.h"
 #include "launcher/supervisor.h"
 #include "memory/node/welcome.h"
+#include "memory/pages/pages.h"
 
 namespace ferry {
 namespace {
@@ -21,6 +22,7 @@ AgentConfig common_config(const Plan& plan, const JobStore& store) {
   AgentConfig config{.job = plan.job, .secret = store.secret(), .machine = plan.machine, .store = store.endpoint()};
   config.listen.address = store.agents_address();
   config.node_of = plan.nodes_of_ranks();
+  config.has_ranks = !plan.rejoin;
   return config;
 }
 
@@ -154,6 +156,8 @@ void Supervisor::start_all() {
     node.finish_starting();
     pid_records_[node.id()]["ranks"] = node.rank_pids();
   }
+  config_.has_ranks = false;
+  make_last_victim();  // Only here, since ranks would inherit it.
   write_pid_file();
 }
 
