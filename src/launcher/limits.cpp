@@ -74,7 +74,7 @@ void secure_limits(const Plan& plan) {
   require(std::max(in_cut, with_strangers(std::max(in_agent, in_launcher) + kSlack)), "file descriptors in one process",
           raise_to_hard_limit(RLIMIT_NOFILE), 0, "the hard limit on open files (ulimit -Hn)");
 
-  const std::uint64_t threads = plan.nodes * (plan.ranks_per_node + lanes + 2) + 4;
+  const std::uint64_t threads = plan.nodes * (plan.ranks_per_node + lanes + 3) + 5;
   const auto require_threads = [&](std::uint64_t limit, std::uint64_t used, std::string_view knob) {
     require(threads, "processes and threads on this machine", limit, used, knob);
   };
@@ -88,7 +88,7 @@ void secure_limits(const Plan& plan) {
   });
 
   // Each agent checks its own need too, but all do so at once.
-  NodeFile::require_least_memory(plan.nodes, plan.ranks_per_node, plan.all_nodes() > 1);
+  if (!plan.rejoin) NodeFile::require_least_memory(plan.nodes, plan.ranks_per_node, plan.all_nodes() > 1);
 
   // A node's memory takes a few mappings, since neighbours are joined. The rest is for the program's libraries, heap
   // and stacks.

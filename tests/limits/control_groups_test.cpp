@@ -86,5 +86,13 @@ TEST_F(ControlGroupFiles, BoundTheThreadsOfAJobInVersion1Too) {
   EXPECT_THAT(output_of(FERRY_PROGRAM " run --nodes 2 -- true"), HasSubstr("the tree/job/pids.max"));
 }
 
+TEST_F(ControlGroupFiles, AreAskedForAsManyThreadsAsAJobHas) {
+  const std::string job = "env FERRY_LANES=2 " FERRY_PROGRAM " run --nodes 3 -- " CROWDED_PROGRAM " threads";
+  show("/", "cgroup cgroup rw,pids", "8:pids:/job");
+  const int threads = std::stoi(output_of(job));
+  set("job/pids.max", std::to_string(threads - 1));
+  EXPECT_THAT(output_of(job), HasSubstr(fmt::format("needs about {} processes and threads", threads)));
+}
+
 }  // namespace
 }  // namespace ferry::test

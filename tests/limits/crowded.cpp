@@ -6,6 +6,7 @@
 #include <atomic>
 #include <chrono>
 #include <csignal>
+#include <iterator>
 #include <map>
 #include <optional>
 #include <thread>
@@ -36,6 +37,11 @@ std::vector<pid_t> find_agents(int nodes) {
   agents[me * nodes / ranks] = getpgrp();
   patiently([&] { return ferry_allreduce(agents.data(), nodes, FERRY_INT64, FERRY_MAX); });
   return {agents.begin(), agents.end()};
+}
+
+std::vector<pid_t> children_of(pid_t parent) {
+  std::ifstream list("/proc/" + std::to_string(parent) + "/task/" + std::to_string(parent) + "/children");
+  return {std::istream_iterator<pid_t>(list), {}};
 }
 
 // What those nodes' files take. A dead node's takes nothing.
@@ -177,6 +183,66 @@ void allocate_in_place_of_surplus() {
   OK(ferry_alloc(me == 0 ? 32 * MiB : 0, &kUnmirrored, &segment));
 }
 
+// The same, but nothing has recalled the surplus before, and the lanes are polling and not asleep.
+void allocate_beside_busy_lanes() {
+  const std::vector<pid_t> agents = find_agents(2);
+  borrow_surplus(16 * MiB);
+  std::optional<TrueUse> use;
+  if (me == 0) use.emplace(agents, others_that_leave(8 * MiB, agents));
+  OK(ferry_barrier());
+  ferry_segment segment;
+  OK(ferry_alloc(me == 0 ? 32 * MiB : 0, &kUnmirrored, &segment));
+}
+
+// An allocation that cannot fit recalls the cache, and the program never seals again.
+void read_after_a_refusal() {
+  ferry_segment sealed, too_large;
+  OK(ferry_alloc(32 * MiB, &kUnmirrored, &sealed));
+  OK(ferry_seal(sealed));
+  REQUIRE(ferry_alloc(1024 * MiB, &kUnmirrored, &too_large) == FERRY_ERR_NO_MEMORY);
+  std::vector<char> line(MiB / 16);
+  for (int i = 0; i < 2000; ++i) OK(ferry_get(line.data(), {sealed, 1 - me, 0}, line.size(), nullptr));
+  ferry_counters counters{.size = sizeof counters};
+  OK(ferry_node_counters(&counters));
+  REQUIRE(counters.cache_hits > 1000);
+}
+
+// The agent of node 1 is killed in a full group. The one that takes its place has no ranks, and so needs no buffers.
+void restart_an_agent_when_full() {
+  const std::vector<pid_t> agents = find_agents(2);
+  if (me != 0) return;
+  pretend_group_uses(1024 * MiB);
+  kill(agents[1], SIGKILL);
+  REQUIRE(comes_true([&] {
+    for (const pid_t child : children_of(getppid()))
+      if (getpgid(child) == child && !std::ranges::count(agents, child) && node_memory(std::to_string(child)) > 0)
+        return sleep(1), node_memory(std::to_string(child)) - 1 < 4 * MiB;
+    return false;
+  }));
+}
+
+// The job was started with 1000, since any process may go back down to 0.
+void compare_scores() {
+  const auto score = [](pid_t process) {
+    int value = 0;
+    REQUIRE(std::ifstream("/proc/" + std::to_string(process) + "/oom_score_adj") >> value);
+    return value;
+  };
+  REQUIRE(score(getpgrp()) == 1 && comes_true([&] { return score(getppid()) == 1; }));
+  OK(ferry_barrier());
+  OK(ferry_finalize());
+  REQUIRE(score(getpid()) == 1000);
+  std::puts("the scene is over");
+  std::exit(0);
+}
+
+void count_threads() {
+  OK(ferry_barrier());
+  std::size_t threads = kib_in_status(getppid(), "Threads:");
+  for (const pid_t child : children_of(getppid())) threads += kib_in_status(child, "Threads:");
+  if (me == 0) std::printf("%zu threads\n", threads);
+}
+
 // Four nodes have borrowed about 20 MiB each, and 8 MiB are spare. A copy of 72 MiB fits only if three give theirs
 // back.
 void repair_in_place_of_surplus() {
@@ -276,6 +342,11 @@ int main(int, char** argv) {
                                                  {"healthy", reach_healthy_nodes},
                                                  {"silence-and-crash", silence_and_crash_among_many_ranks},
                                                  {"allocation", allocate_in_place_of_surplus},
+                                                 {"busy-allocation", allocate_beside_busy_lanes},
+                                                 {"refusal", read_after_a_refusal},
+                                                 {"restart", restart_an_agent_when_full},
+                                                 {"scores", compare_scores},
+                                                 {"threads", count_threads},
                                                  {"repair", repair_in_place_of_surplus},
                                                  {"tides", work_through_tides},
                                                  {"small-when-full", shrink_agents_when_full},

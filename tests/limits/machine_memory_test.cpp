@@ -41,6 +41,16 @@ TEST_F(InAControlGroup, TheLeastBuffersOfManyRanksLeaveRoomForRepairs) {
 
 TEST_F(InAControlGroup, SurplusGivesWayToAnAllocation) { play(of(1024), "allocation", "--nodes 2 --ranks-per-node 4"); }
 
+TEST_F(InAControlGroup, SurplusGivesWayWhileLanesPoll) {
+  play(of(1024) + " env FERRY_SPIN=1s FERRY_LANES=1", "busy-allocation", "--nodes 2 --ranks-per-node 4");
+}
+
+TEST_F(InAControlGroup, TheCacheComesBackAfterARefusedAllocation) { play(of(1024), "refusal", "--nodes 2"); }
+
+TEST_F(InAControlGroup, ThatIsFullAnAgentWithoutRanksCanStart) {
+  play(of(1024) + " env FERRY_LEASE=4s", "restart", "--nodes 2 --ranks-per-node 4 --survive --restart-agents");
+}
+
 TEST_F(InAControlGroup, SurplusGivesWayToARepair) {
   play(of(1024) + " env FERRY_MIRROR_WIDTH=16 FERRY_LEASE=2s FERRY_EXPEL=5min", "repair",
        "--nodes 4 --ranks-per-node 8 --survive");
@@ -52,6 +62,11 @@ TEST_F(InAControlGroup, SurplusGivesWayToAnotherProgramUnderLoad) {
 
 TEST_F(InAControlGroup, ThatIsFullAnAgentMakesItselfSmall) {
   play(of(1024) + " env FERRY_LEASE=4s", "small-when-full", "--nodes 2");
+}
+
+TEST(AnAgent, AndItsLauncherLowerTheirScoresWhereTheyMay) {
+  if (std::system("choom -n 1000 -- choom -n 1 true") != 0) GTEST_SKIP() << "no score can be lowered";
+  play("choom -n 1000 --", "scores", "--nodes 2");
 }
 
 TEST(AnAgent, WhoseRanksWereKilledMakesItselfSmall) { play(kPatiently, "small-when-alone", "--nodes 3 --survive"); }

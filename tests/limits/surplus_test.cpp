@@ -4,6 +4,11 @@
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
+#include <deque>
+#include <random>
+#include <thread>
+
+#include "lib/node/op_pool.h"
 #include "memory/node/cache.h"
 #include "memory/node/node_file.h"
 
@@ -73,6 +78,50 @@ TEST_F(Surplus, NoReaderTakesADiscardedLineForData) {
   fill();
   EXPECT_FALSE(cache.read(key, [&](const std::byte*) { recall(); }));
   fill();  // It begins with misses, in the set that held the line.
+}
+
+// The parameter is FERRY_STAGING.
+class BuffersUnderRecalls : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  NodeFile file{NodeId{0}, Layout(kNodeOf), {.staging = Size{GetParam()}, .memory = Size{GiB}}};
+  const NodeMemory& memory = file.memory();
+  OpPool pool{memory, 0};
+  static constexpr OpUse kUses[] = {OpUse::ordinary, OpUse::get, OpUse::sealed_get};
+};
+INSTANTIATE_TEST_SUITE_P(Of, BuffersUnderRecalls, testing::Values(MiB, 8 * MiB, GiB));
+
+// A rank that is refused waits for one of its ops, so there must be one.
+TEST_P(BuffersUnderRecalls, AnEmptyPoolRefusesNothing) {
+  recall_surplus(memory);
+  for (const OpUse use : kUses)
+    for (std::size_t bytes = 1; bytes <= kMaxPayload; bytes *= 2) {
+      const std::optional<OpSlot> slot = pool.take(shard_of(Rank{0}, false), bytes, use, false);
+      ASSERT_TRUE(slot) << bytes;
+      pool.give_back(*slot);
+    }
+}
+
+TEST_P(BuffersUnderRecalls, KeepTheirBytes) {
+  const auto lane = [this](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(100us)) {
+      recall_surplus(memory);
+      while (file.heap().sweep()) continue;
+    }
+  };
+  const std::jthread one(lane), other(lane);
+  std::mt19937 random(1);
+  std::deque<std::pair<OpSlot, std::vector<std::byte>>> ops;
+  for (int step = 0; step < 20000; ++step) {
+    const std::vector<std::byte> data(kMaxPayload >> random() % 8, std::byte(step | 1));
+    const auto slot = pool.take(shard_of(Rank{0}, random() % 2 == 0), data.size(), kUses[random() % 3], false);
+    ASSERT_TRUE(slot || !ops.empty());
+    if (slot) std::ranges::copy(ops.emplace_back(*slot, data).second, pool.buffer(*slot));
+    for (const std::size_t left = random() % 16; ops.size() > left; ops.pop_front()) {
+      const auto& [oldest, bytes] = ops.front();
+      ASSERT_EQ(std::memcmp(pool.buffer(oldest), bytes.data(), bytes.size()), 0);
+      pool.give_back(oldest);
+    }
+  }
 }
 
 }  // namespace

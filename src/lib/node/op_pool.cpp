@@ -93,7 +93,9 @@ std::size_t OpPool::kept_for_the_idle(const OpSlot& slot, const Claim& claim, st
 bool OpPool::is_within_share(const OpSlot& slot, const Claim& claim, std::size_t whole, std::size_t free) const {
   const std::size_t for_others = std::max(claim.of_node + claim.of_shard, kept_for_the_idle(slot, claim, whole));
   const std::size_t for_sealed_gets = slot.use == OpUse::sealed_get ? 0 : whole / 16;
-  return weight(slot) + (slot.use == OpUse::undo ? 0 : for_others + for_sealed_gets) <= free;
+  // The least weight in a large pool can exceed all that is left of it when it is cramped.
+  const std::size_t need = std::min(weight(slot), whole / kLeastWords);
+  return need + (slot.use == OpUse::undo ? 0 : for_others + for_sealed_gets) <= free;
 }
 
 std::optional<OpSlot> OpPool::take(ShardId shard, std::size_t bytes, OpUse use, bool has_just_answered) {

@@ -28,15 +28,18 @@ Cache::Cache(const NodeMemory& memory, IsCurrent is_current)
       sets_(reinterpret_cast<Set*>(lines_ + most_sets_ * kWays * kLineBytes)) {}
 
 void Cache::grow() {
-  const std::uint64_t wanted = std::min(most_sets_, header_.exposed / 8 / kSetBytes);
+  header_.cache_sets_wanted = std::min(most_sets_, header_.exposed / 8 / kSetBytes);
+  while (grow_some()) continue;
+}
+
+// Blocks move to other sets as their number changes. Those left behind are merely not found.
+bool Cache::grow_some() {
+  const std::uint64_t wanted = header_.cache_sets_wanted;
   std::uint64_t sets = header_.cache_sets;
-  // Blocks move to other sets as their number changes. Those left behind are merely not found.
-  while (sets < wanted && may_borrow(memory_, (wanted - sets) * kSetBytes)) {
-    const std::uint64_t more = std::min(kSetsPerPage - sets % kSetsPerPage, wanted - sets);
-    if (!header_.cache_sets.compare_exchange_strong(sets, sets + more)) continue;
-    if (!map(sets) || !reserve_pages(lines_ + sets * kSetBytes, more * kSetBytes)) return;
-    sets += more;
-  }
+  if (sets >= wanted || !may_borrow(memory_, (wanted - sets) * kSetBytes)) return false;
+  const std::uint64_t more = std::min(kSetsPerPage - sets % kSetsPerPage, wanted - sets);
+  if (!header_.cache_sets.compare_exchange_strong(sets, sets + more)) return true;
+  return map(sets) && reserve_pages(lines_ + sets * kSetBytes, more * kSetBytes);
 }
 
 // Each line is emptied as if it were being filled, so no reader takes the zeros for data. One that a rank is filling
@@ -84,9 +87,11 @@ unsigned Cache::frequency(const Set& set, std::uint64_t hash) const {
 }
 
 // Every so many misses one set forgets half of what it has counted, so the cache follows a workload that moves on.
+// And a cache that was recalled takes a huge page back, since a program may never seal again.
 void Cache::age() {
   const std::uint64_t misses = header_.cache_clock.fetch_add(1, std::memory_order_relaxed);
   if (misses % kMissesPerAgeing != 0) return;
+  grow_some();
   const std::uint64_t set = misses / kMissesPerAgeing % std::max<std::uint64_t>(header_.cache_sets, 1);
   if (!map(set)) return;
   for (auto& counter : sets_[set].counters)

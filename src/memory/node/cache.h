@@ -38,7 +38,10 @@ class Cache {
   [[nodiscard]] bool read(const CacheKey& key, Copy copy) {
     const std::uint64_t hash = hash_of(key);
     Set* set = set_of(hash);
-    if (set == nullptr) return false;
+    if (set == nullptr) {
+      if (header_.cache_sets_wanted.load(std::memory_order_relaxed) > 0) age();
+      return false;
+    }
     count(*set, hash);
     for (int way = 0; way < kWays; ++way) {
       if (set->hashes[way].load(std::memory_order_relaxed) != hash) continue;
@@ -82,6 +85,7 @@ class Cache {
   static std::uint64_t hash_of(const CacheKey& key) {
     return scramble(scramble(raw(key.segment) + (key.rank << 40)) + key.start);
   }
+  bool grow_some();  // By a huge page, if it may. Returns whether to go on.
   // Null if the cache is empty, or if this process cannot map the set.
   Set* set_of(std::uint64_t hash) const;
   bool map(std::uint64_t set) const;

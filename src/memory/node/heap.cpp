@@ -89,11 +89,11 @@ bool Heap::can_spare(std::uint64_t bytes, std::uint64_t at_once) {
   if (spare_memory() < bytes) {
     recall_surplus(memory_);
     for (std::uint64_t freed = 0; freed < at_once + kCheckEvery && give_back_some(memory_);) freed += kHugePageBytes;
-  }
-  if (spare_with_surplus(memory_) < bytes) {
-    const std::lock_guard lock(mutex_);
-    if (shelf_.empty()) return false;
-    clear_shelf();
+    if (spare_with_surplus(memory_) < bytes) {
+      const std::lock_guard lock(mutex_);
+      if (shelf_.empty()) return false;
+      clear_shelf();
+    }
   }
   unchecked_ = 0;
   return true;

@@ -89,7 +89,6 @@ NodeFile::NodeFile(NodeId node, const Layout& layout, const Settings& settings)
       memory_(NodeMemory::format(map_fixed_part(window_, plan_.shape), plan_.shape, layout).through(window_)),
       heap_(memory_, plan_.limit) {
   memory_.header().agent_pid = getpid();
-  take_least_memory();
 }
 
 // It may take half of the slack, since nothing works without it.
@@ -103,7 +102,6 @@ void NodeFile::require_least_memory(std::uint32_t nodes, std::uint32_t ranks_eac
                              std::to_string(spare / MiB) + " MiB; free some memory, or start fewer ranks there");
 }
 
-// No rank runs before every node has done this.
 void NodeFile::take_least_memory() {
   const NodeShape& shape = plan_.shape;
   require_least_memory(1, shape.local_ranks, shape.nodes > 1);

@@ -10,11 +10,12 @@ namespace ferry {
 
 class NodeFile {
  public:
-  // Fits the file into ulimit -f and ulimit -v, and takes what its ranks need to make progress. Or throws, and
-  // names the limit.
+  // Fits the file into ulimit -f and ulimit -v, or throws and names the limit.
   NodeFile(NodeId node, const Layout& layout, const Settings& settings);
   // Throws unless this machine has what so many nodes need to make progress.
   static void require_least_memory(std::uint32_t nodes, std::uint32_t ranks_each, bool has_peers);
+  // Takes this node's part of that, or throws. It comes before the node joins, and so before any rank of the job runs.
+  void take_least_memory();
 
   int fd() const { return file_.get(); }
   const NodeMemory& memory() const { return memory_; }
@@ -38,7 +39,6 @@ class NodeFile {
     std::uint64_t room_for_queues;
   };
   static Plan plan(NodeId node, const Layout& layout, const Settings& settings);
-  void take_least_memory();
 
   Plan plan_;
   Fd file_;

@@ -135,7 +135,7 @@ int add_to_oom_score(int points) {
   const Fd file(open("/proc/self/oom_score_adj", O_RDWR | O_CLOEXEC));
   char text[16]{};
   if (!file || read(file.get(), text, sizeof text - 1) <= 0) return 0;
-  const int before = std::atoi(text), after = std::clamp(before + points, -kMost, kMost);
+  const int before = std::atoi(text), after = std::clamp(before + points, 1 - kMost, kMost);
   const int length = std::snprintf(text, sizeof text, "%d", after);
   return before != -kMost && write(file.get(), text, length) == length ? after - before : 0;
 }

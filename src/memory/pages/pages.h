@@ -24,7 +24,9 @@ std::uint64_t installed_memory();
 std::uint64_t slack_of_memory();
 
 // Adds to this process's oom_score_adj, as far as that goes, and returns what it has added. 1000 counts as much as all
-// the memory that there is. A process that must never be killed stays so.
+// the memory that there is. A process that must never be killed stays so, and no other becomes so.
 int add_to_oom_score(int points);
+// For an agent or its launcher, whose end is the crash of a node. Going below 0 takes CAP_SYS_RESOURCE.
+inline void make_last_victim() { add_to_oom_score(-999); }
 
 }  // namespace ferry
