@@ -109,7 +109,7 @@ TEST_P(BuffersUnderRecalls, KeepTheirBytes) {
     }
   };
   const std::jthread one(lane), other(lane);
-  std::mt19937 random(1);
+  std::mt19937 random(GetParam());
   std::deque<std::pair<OpSlot, std::vector<std::byte>>> ops;
   for (int step = 0; step < 20000; ++step) {
     const std::vector<std::byte> data(kMaxPayload >> random() % 8, std::byte(step | 1));
