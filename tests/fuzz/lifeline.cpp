@@ -122,7 +122,7 @@ class Launcher : Caller {
 
   Input& input_;
   EventLog* log_ = nullptr;
-  LogServer store_{{}, job_secret(), [this](EventLog::Listener listener) {
+  LogServer store_{Endpoint{}, job_secret(), [this](EventLog::Listener listener) {
                      auto log = make_memory_log(std::move(listener));
                      log_ = log.get();
                      return log;

@@ -70,7 +70,8 @@ class Backing final : public EventLog {
 
 void attack_server(Input& input) {
   Witness witness;
-  const LogServer server({}, job_secret(), [&](auto listener) { return std::make_unique<Backing>(witness, listener); });
+  const LogServer server(Endpoint{}, job_secret(),
+                         [&](auto listener) { return std::make_unique<Backing>(witness, listener); });
   for (int calls = 0; calls < 4 && input.remaining_bytes() > 0; ++calls) {
     Caller caller{dial_tcp(server.endpoint())};
     const bool signs = input.below(8) < 7;
