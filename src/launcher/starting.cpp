@@ -10,6 +10,7 @@
 #include "launcher/limits.h"
 #include "launcher/supervisor.h"
 #include "memory/node/welcome.h"
+#include "memory/pages/pages.h"
 
 namespace ferry {
 namespace {
@@ -22,6 +23,7 @@ AgentConfig common_config(const Plan& plan, const JobStore& store) {
   AgentConfig config{.job = plan.job, .secret = store.secret(), .machine = plan.machine, .store = store.endpoint()};
   config.listen.address = store.agents_address();
   config.node_of = plan.nodes_of_ranks();
+  config.has_ranks = !plan.rejoin;
   return config;
 }
 
@@ -155,6 +157,8 @@ void Supervisor::start_all() {
     node.finish_starting();
     pid_records_[node.id()]["ranks"] = node.rank_pids();
   }
+  config_.has_ranks = false;
+  make_last_victim();  // Only here, since ranks would inherit it.
   write_pid_file();
 }
 
