@@ -19,8 +19,9 @@ No sequence of calls shows whether a program has looked. So it must say.
    finishes no task. The mark travels in the first round of the next meeting, which then ends the pool with an error.
 3. `ferry_tasks_unwatch` turns both off for one rank and one pool.
 
-The mark is written nowhere. If its rank dies first, every term that it had added came before the failure, its task is still in its cell, and whatever
-it had kept has died with it. So the others finish with right sums. The old flag for missed input, its put and its fence are gone.
+If a marked rank dies first, every term that it had added came before the failure, its task is still in its cell, and whatever it had kept has died
+with it. So the others finish with right sums. At first the mark was therefore written nowhere. But [what the rank puts does not die with it](bugs/marked_rank_leaves_wrong_input.md),
+so its next write records the mark first.
 
 ## Options
 
@@ -66,3 +67,33 @@ a second, as median and range of five alternating runs of 3 s on an idle machine
 - In the simulator one rank in four is watched, and a pool in which a survivor was marked must not end well. Its first run took the refusals of a
   marked rank for "the task differs", since both are `FERRY_ERR_TASK`. The message tells them apart.
 - In the independent check one pool in five is watched, and its tasks add wrong terms after a failed get.
+
+## A review that tried to break it
+
+It began from the header and the code, without this page. It found these:
+
+- A marked rank's [wrong value outlived it](bugs/marked_rank_leaves_wrong_input.md) by a put, and reached a sum.
+- A rank that had stopped could [be unwatched in the middle of a task](bugs/unwatched_amid_a_task.md).
+- Python's [`lock()` and `unlock()` no longer sat out a pause](bugs/python_lock_in_a_task_raises_in_a_pause.md), and [a dropped request could mark its rank](bugs/python_abandon_marks_its_rank.md).
+- A vector [took three to four times the memory of its list](bugs/task_vector_is_copied_twice.md).
+- `ferry.h` said that every call of a task repeats a lack of memory. A new buffer and a pointer do not, and it now says which do.
+
+These held, on real processes of a machine with four times as many running threads as cores:
+
+| What was tried | Result |
+|---|---|
+| A watched C loop that looks at no status, on 2 to 4 nodes. Each task gets and adds 1 MiB, adds 1 MiB outside the outputs, makes two kinds of atomic, counts under a mutex by a put or an access, and adds a patch as a shape or as either of two vectors, at random | See the next four rows, of ten jobs each |
+| Four pauses of 0.3 to 2.5 s, with `FERRY_TIMEOUT=300ms` and two threads a rank | Right sums. Every repeated put, accumulate, atomic, lock and access took effect once |
+| One allocation fails, at a random place among a task's first 30 | The same |
+| A node is killed, half of the time while paused | Right sums, and `FERRY_ERR_RANKS_FAILED` on every survivor |
+| The same, and it had unmirrored input | `FERRY_ERR_LOST` on every survivor |
+| 400 pools in a row, with all, some or no ranks unwatched, while two further threads of each rank fail and write at random | One status on all ranks, right sums whenever it was good, and no refused write |
+| The guide's pool in C, and the examples, as they were at `6bee394d` | They run unchanged |
+| Halcyon's instructions for 4,000 tasks on one rank, by callgrind | 897.9 million, against 899.4 at `6bee394d` |
+| Its CPU time for an operation, on 2 × 2 ranks, in nine pairs of runs | Median 31.6 µs (27.0 to 33.5), against 29.5 (26.8 to 36.6). It was ahead in four pairs, so that is noise |
+
+By reading, a shape and the list of its rows always get one description, and the hash covers every row's offset, length and stride.
+
+**The tests that the new rule replaced** have the same faults, and demand as much. Two things were missing. No watched task sat behind a stopped rank,
+which `TaskBehindAStoppedRank.SitsItOutIfItsRankIsWatched` now does. And the simulator took a mark for lost memory as a cause of `FERRY_ERR_TASK`,
+though it must give `FERRY_ERR_LOST`.
