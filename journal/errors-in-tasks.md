@@ -90,7 +90,7 @@ These held, on real processes of a machine with four times as many running threa
 | 400 pools in a row, with all, some or no ranks unwatched, while two further threads of each rank fail and write at random | One status on all ranks, right sums whenever it was good, and no refused write |
 | The guide's pool in C, and the examples, as they were at `6bee394d` | They run unchanged |
 | Halcyon's instructions for 4,000 tasks on one rank, by callgrind | 897.9 million, against 899.4 at `6bee394d` |
-| Its CPU time for an operation, on 2 × 2 ranks, in nine pairs of runs | Median 31.6 µs (27.0 to 33.5), against 29.5 (26.8 to 36.6). It was ahead in four pairs, so that is noise |
+| Its CPU time for an operation, on 2 × 2 ranks, in nine pairs of runs | Median 31.6 µs (27.0 to 33.5), against 29.5 (26.8 to 36.6). It was ahead in five pairs, so that is noise |
 
 By reading, a shape and the list of its rows always get one description, and the hash covers every row's offset, length and stride.
 
