@@ -84,6 +84,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [The limits of control groups were missed, or their cached files counted as used](control_groups_were_misread.md)
 - [A chunk of equal bytes passed for zeros](copy_takes_chunk_for_zeros.md)
 - [On a full machine, one paused mirror held up transfers to healthy nodes](cramped_buffers_block_healthy_nodes.md)
+- [A large pool that was cramped refused its first op](cramped_large_pool_refuses_first_op.md)
 - [The crash of the machine that kept the log ended the job (K3)](crash_of_machine_with_log.md)
 - [Machines that crashed in turn ended the job with its log](crashes_in_turn_cost_etcd.md)
 - [The least bounce buffers of many ranks overfilled a small machine](crowded_machine_overfills.md)
@@ -99,6 +100,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Emptying /dev/shm ended the job](emptied_dev_shm_ends_job.md)
 - [A short pause expelled a warned machine whose ranks still ran](emptied_machine_expelled_in_pause.md)
 - [An empty agent expelled a node with ranks](empty_agent_expels_healthy_node.md)
+- [An agent without ranks was refused for want of their buffers](empty_agent_needs_ranks_memory.md)
 - [A round that nobody was in used up a group's news of a failure](empty_round_hides_failure.md)
 - [After a failover, an access that had ended still undid an atomic](ended_access_is_put_twice.md)
 - [The end of an access to unmirrored memory passed an earlier put](ended_access_passes_write.md)
@@ -242,6 +244,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Many paused nodes used up a rank's buffers](many_paused_nodes_use_up_buffers.md)
 - [Under ulimit -d, a pause stopped the healthy agents of nodes with many ranks](many_ranks_exhaust_agent.md)
 - [Many readers never finished](many_readers_never_finish.md)
+- [A pool ended well with a wrong sum, if a marked rank shared its bad value and then died](marked_rank_leaves_wrong_input.md)
 - [A masked array got past the check of a group](masked_group_leaves_ranks_behind.md)
 - [A masked reply made a healthy link look damaged](masked_reply_damages_its_twin.md)
 - [A member of a job's etcd sometimes could not listen](member_finds_its_port_taken.md)
@@ -303,6 +306,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Another user could have `--pid-file` overwrite a file](pid_file_follows_symlink.md)
 - [On a fresh Debian, `pip install .` and `scripts/test` failed for want of make](pip_needs_make.md)
 - [A refused epoll_ctl ended the agent](poller_without_watches.md)
+- [A lane that was polling missed a recall, and an allocation that would have fitted was refused](polling_lane_misses_recall.md)
 - [A pool took the room that the repair of a group's segment needed](pool_takes_room_of_group.md)
 - [A pool's tallies took the room that a repair needed](pool_takes_room_of_repair.md)
 - [A task's sum was wrong if it only logged an error, or read in another thread](pool_trusts_whoever_asks.md)
@@ -311,6 +315,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A proxy's error crashed every launcher](proxys_error_crashes_launchers.md)
 - [An expelled machine put back its own history, and went on](put_back_makes_two_histories.md)
 - [One expelled machine's put-back let another revive an ended job](put_back_revives_ended_job.md)
+- [A stale request that Python dropped failed the open pool](python_abandon_marks_its_rank.md)
 - [A Python block whose memory was lost went on giving its old values](python_block_hides_a_loss.md)
 - [A Python block got wrong values when its segment was freed](python_block_is_fetched_while_freed.md)
 - [`Generator.permuted(tile, out=tile)` raised `TypeError`](python_block_is_refused_by_permuted.md)
@@ -332,6 +337,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An interruption left a mutex held, or a write access open](python_interrupt_keeps_mutex.md)
 - [A Python read that was interrupted gave uninitialised memory](python_interrupt_leaves_holes.md)
 - [A `TaskError` that one rank heard late cut a collective in half](python_late_task_error_splits_collective.md)
+- [In a task, Python's lock() and unlock() raised during a pause](python_lock_in_a_task_raises_in_a_pause.md)
 - [The end of `local_tiles()` was taken for a collective of the program's](python_lost_argument_splits_block.md)
 - [A lost tile took one rank out of `local_tiles()` alone](python_lost_tile_leaves_ranks_behind.md)
 - [Python's global arrays and pools never timed out (K34)](python_never_times_out.md)
@@ -361,6 +367,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An open read access turned to zeros after a pause](read_access_turns_to_zeros.md)
 - [The README's example printed nothing if node 0 died](readme_example_prints_nothing.md)
 - [A refused access later undid another rank's stores](refused_access_undoes_others_stores.md)
+- [One refused allocation left a node without its cache](refused_allocation_ends_cache.md)
 - [A refused allocation kept the part of a rank that died in it](refused_allocation_keeps_room.md)
 - [A refused call hid a lost write from the next flush](refused_call_hides_lost_write.md)
 - [A machine that failed to rejoin ended the running job](rejoin_aborts_running_job.md)
@@ -452,8 +459,10 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [On one node, a stopped rank got a task's other accumulates refused](task_refused_behind_stopped_rank.md)
 - [A task was refused for another target](task_refused_for_another_target.md)
 - [A pool ended well, with sums made of bytes that never came](task_uses_bytes_that_never_came.md)
+- [A task's vector took three to four times the memory of its list](task_vector_is_copied_twice.md)
 - [Tasks that passed over a refused unlock could wait for each other](task_waits_for_mutex_that_rerun_keeps.md)
 - [A task's accumulates had no timeout](task_waits_without_timeout.md)
+- [The launcher asked for fewer threads than a job has](threads_were_undercounted.md)
 - [After a reset, a get could wait behind another rank's held writes again](throttle_stays_shut_behind_held_writes.md)
 - [A tight limit on data stalled the agents after a pause](tight_limit_stalls_agent.md)
 - [Without a launcher, a hard limit on processor time killed both holders](time_limit_kills_unlaunched_agents.md)
@@ -473,6 +482,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [NumPy called a view unequal while its node was paused](unreadable_view_is_called_unequal.md)
 - [A save whose last sync had failed replaced the earlier one](unsynced_manifest_replaces_save.md)
 - [A stride that is not used failed a pool](unused_stride_fails_pool.md)
+- [A rank that had stopped could be unwatched in the middle of a task](unwatched_amid_a_task.md)
 - [A remote view could not be compared with a sparse matrix](view_compares_by_ufunc.md)
 - [A speed test that measured nothing kept a mended node idle](void_test_keeps_node_shed.md)
 - [A wait for another thread's access could be followed by a whole timeout](wait_for_access_adds_timeout.md)
