@@ -34,8 +34,10 @@ def check_statuses(history: History):
             # The job fits as long as every node holds its own share.
             if not any(f.start < call.end and (f.effect in UNHEARD or history.destroys(f)) for f in history.faults):
                 yield Violation("status", "there was room for it", (call,))
-        elif call.status == "TASK" and (call.op == "tasks_next" or call.name == "tasks_end" or call.watched):
+        elif call.status == "TASK" and (call.op == "tasks_next" or call.name == "tasks_end"):
             pass  # The rule `task-error` asks for its reason.
+        elif call.status == "TASK" and call.op == "task_add" and call.watched:
+            pass  # Likewise.
         elif call.status == "CONFLICT" and call.segment == "owned":
             pass  # The rule `conflict` asks for its reason.
         elif call.status == "NOT_SAVED" and call.name == "save":

@@ -99,14 +99,18 @@ def _marks(pool: Pool, failures: list[Call]) -> list[Call]:
 
 def _check_marked_pool_fails(pool: Pool, marks: list[Call]):
     """A call of any thread, if it surely came in the loop. Those on owned memory are Python's, which mark nothing."""
-    if pool.end is None or pool.end.status not in DONE:
+    if pool.end is None or pool.end.status == "LOST":
         return
     for call in marks:
         nexts = [other for other in pool.nexts if other.rank == call.rank]
         last = [other.start for other in nexts if other in pool.dismissals] or [max(other.start for other in nexts)]
         in_loop = call.watched or (pool.begins[call.rank].end < call.start and call.end < min(last))
-        if in_loop and call.rank not in pool.end.failed and call.segment != "owned":
+        if not in_loop or call.rank in pool.end.failed or call.segment == "owned":
+            continue
+        if pool.end.status in DONE:
             yield Violation("task-error", "a call failed in a watched pool, which ended well", (call, pool.end))
+        elif all(mark.status == "LOST" for mark in marks if mark.rank == call.rank and mark.start < call.end):
+            yield Violation("task-error", "a loss marked a rank, and the end did not say so", (call, pool.end))
 
 
 def _check_failed_tasks(history: History, pool: Pool, marks: list[Call], calls: list[Call]):

@@ -85,6 +85,22 @@ class Pools(Story):
         self.call(0, "get", 3, 3.1, "BOUNDS", expect="BOUNDS")
         self.breaks("task-error")
 
+    def test_a_loss_that_marks_a_rank_is_the_pools_error(self):
+        self.watch()
+        self.fail_the_pool()
+        self.crash(3, 2)
+        self.call(0, "get", 3, 3.1, "LOST", segment="unmirrored", target=3)
+        self.breaks("task-error")
+        self.call(0, "get", 2.5, 2.6, "BOUNDS", expect="BOUNDS")
+        self.breaks()
+
+    def test_a_marked_rank_may_still_get(self):
+        self.watch()
+        self.fail_the_pool()
+        self.call(0, "get", 2.5, 2.6, "BOUNDS", expect="BOUNDS")
+        self.call(0, "task_get", 3, 3.1, "TASK", pool=1, thread=0, task=0, watched=True)
+        self.breaks("status")
+
     def test_a_failure_after_its_own_ranks_loop_is_no_reason(self):
         self.watch()
         self.next(3, 8, -1, "TASK", end=9.9)
