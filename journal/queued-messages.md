@@ -52,3 +52,9 @@ One thread in each agent and launcher, which sleeps, and 512 KiB of addresses. A
 ## Tests
 
 `cli.UnreadStderr.*` and `cli.QueuedStderr.*`.
+
+## The janitor's fork
+
+Four janitors of a build with AddressSanitizer outlived a whole run of the tests, asleep in what looked like its allocator's lock. The launcher forks its janitor right after it
+has started the writer, and that runtime, unlike glibc, does not guard its allocator across a fork. `queue_stderr` therefore returns only once the writer is running, after which
+it never allocates. The cause is inferred, and there is no test: it showed four times in some thousands of jobs, and only there.

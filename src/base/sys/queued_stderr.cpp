@@ -92,8 +92,15 @@ class LineQueue {
 LineQueue* queue = nullptr;  // Never destroyed, since its thread never ends.
 
 // The thread takes no signal that is meant for the process. And with SIGTTOU blocked, a terminal under `stty tostop`
-// takes its lines, and does not stop the process.
+// takes its lines, and does not stop the process. Once this returns the thread holds no lock of an allocator, so a
+// child that is forked may use the heap.
 void start_writer() {
+  static std::atomic<bool> has_started = false;
+  const auto run = [](void*) -> void* {
+    has_started = true;
+    has_started.notify_one();
+    queue->write_for_ever();
+  };
   sigset_t all, before;
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, &before);
@@ -102,11 +109,11 @@ void start_writer() {
   pthread_attr_setstacksize(&attributes, 256 * KiB);
   pthread_attr_setdetachstate(&attributes, PTHREAD_CREATE_DETACHED);
   pthread_t thread{};
-  const int error = pthread_create(
-      &thread, &attributes, [](void*) -> void* { queue->write_for_ever(); }, nullptr);
+  const int error = pthread_create(&thread, &attributes, run, nullptr);
   pthread_attr_destroy(&attributes);
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
   if (error != 0) throw std::system_error(error, std::generic_category(), "cannot start a thread");
+  has_started.wait(false);
 }
 
 void await_last_lines() { await_queued_stderr(kWaitAtExit); }
