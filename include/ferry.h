@@ -290,7 +290,8 @@ int ferry_rank_failed(int rank); /* as of the last collective */
  *  - If a transfer, atomic, lock, unlock, wait, test, flush, fence, access, pointer, new buffer or read of a save fails
  *    all the same, in any thread, before the loop is over, the rank adds nothing more and takes no further task. The
  *    pool then ends on every rank with FERRY_ERR_LOST if that was the error, and with FERRY_ERR_TASK otherwise.
- *    If the rank dies before it has written anything more through ferry's calls, the others finish its work instead.
+ *    If the rank is known to have died before then, and has written nothing more through ferry's calls, the others
+ *    finish its work instead.
  *
  * Any number of threads may call ferry_tasks_next at once, and each gets tasks of its own. One pool is open at a time,
  * and no rank may enter another collective between its first ferry_tasks_next and ferry_tasks_end. */

@@ -97,3 +97,10 @@ By reading, a shape and the list of its rows always get one description, and the
 **The tests that the new rule replaced** have the same faults, and demand as much. Two things were missing. No watched task sat behind a stopped rank,
 which `TaskBehindAStoppedRank.SitsItOutIfItsRankIsWatched` now does. And the simulator took a mark for lost memory as a cause of `FERRY_ERR_TASK`,
 though it must give `FERRY_ERR_LOST`.
+
+## A death that nobody has heard of yet
+
+`TaskWithLostInput.LeavesRightSumsIfItsRankThenDies` failed once in CI: the pool ended with `FERRY_ERR_LOST`, where the test wanted the survivors to finish it. The marked
+rank had entered the meeting before it was killed, and the first round ended with its mark before any agent had heard of its death. Pausing the store across the kill
+gave that outcome four times in four. No rule can avoid it, since a round cannot know that one who has arrived is dead, and it is an error and no wrong sum. So the test
+was wrong, and so was the sentence in the model. The survivors now first take over a mutex of that rank, which shows that its death is known, and all that the test demands is the same.

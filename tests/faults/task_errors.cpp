@@ -46,6 +46,7 @@ class TaskWithLostInput : public testing::Test {
 
   Job job{{4, 1}};
   const ferry_address sum = {job.allocate(8), 0, 0}, input = {job.allocate(8, {.unmirrored = true}), 3, 0};
+  const ferry_address mutex = {job.allocate(8), 0, 0};
 };
 
 TEST_F(TaskWithLostInput, AddsNothingMoreAndFailsItsPoolHoweverItRead) {
@@ -101,7 +102,8 @@ TEST_F(TaskWithLostInput, FailsItsPoolIfItWasReadAheadOfTheLoop) {
 // The first task is neither finished nor followed by another, and the term without its input is refused.
 TEST_F(TaskWithLostInput, LeavesRightSumsIfItsRankThenDies) {
   begin(job, sum.segment, 2);
-  job.on(2, [sum = sum, input = input] {
+  job.on(2, [sum = sum, input = input, mutex = mutex] {
+    EXPECT_OK(ferry_lock(mutex));
     EXPECT_TRUE(next());
     EXPECT_OK(add(sum, 100));
     EXPECT_STATUS(get_word(input), FERRY_ERR_LOST);
@@ -111,6 +113,8 @@ TEST_F(TaskWithLostInput, LeavesRightSumsIfItsRankThenDies) {
   job.start(2, [] { ask(); });
   std::this_thread::sleep_for(std::chrono::milliseconds(300));
   job.crash_rank(2);
+  // The rank has entered the meeting with its mark, and counts there until its death is known. A takeover shows that.
+  job.on(0, [mutex = mutex] { EXPECT_STATUS(ferry_lock(mutex), FERRY_ERR_RANKS_FAILED); });
   job.on_all([sum = sum] {
     while (next())
       for (const int64_t term : {100, 5}) EXPECT_OK(add(sum, term));
