@@ -74,7 +74,16 @@ TEST(Scheduling, OnlyAJobWithinOneMachineGetsALaneForEachRank) {
   EXPECT_EQ(default_lanes({.cores = 0, .ranks = 16, .links_are_cores = true}), 1u);
   EXPECT_EQ(default_lanes({.cores = 8, .ranks = 16}), 1u);
   EXPECT_EQ(default_lanes({.cores = 16, .ranks = 16}), 2u);
-  EXPECT_EQ(default_lanes({.cores = 128, .ranks = 128}), 4u);
+  EXPECT_EQ(default_lanes({.cores = 64, .ranks = 64}), 4u);
+}
+
+TEST(Scheduling, AWideNodeGetsMoreLanesIfItHasTheCores) {
+  EXPECT_EQ(default_lanes({.cores = 16, .ranks = 128, .links_are_cores = true}), 8u);
+  EXPECT_EQ(default_lanes({.cores = 8, .ranks = 64, .links_are_cores = true}), 4u);
+  EXPECT_EQ(default_lanes({.cores = 4, .ranks = 16, .links_are_cores = true}), 1u);
+  EXPECT_EQ(default_lanes({.cores = 2, .ranks = 128, .links_are_cores = true}), 1u);
+  EXPECT_EQ(default_lanes({.cores = 128, .ranks = 128}), 8u);
+  EXPECT_EQ(default_lanes({.cores = 176, .ranks = 176}), 8u);
 }
 
 // One wait, which takes that long if the thread sleeps.
