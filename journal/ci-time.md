@@ -75,10 +75,10 @@ the runtime alone had done it.
 | asan and tsan, planned for 19 cores | All 1,905 passed or skipped themselves, in 620 s. |
 | plain, open, lean and lint, planned for 16 cores | All 1,171 passed, in 375 s. |
 | The launcher's, store's, lifetimes' and inspection's tests and the linters, on two cores | All 328 passed, in 709 s. |
+| All of `.ci/run` in a fresh clone, without ccache, on a quiet machine | **798 s:** 63 for the demos and their build, 204 for the four builds, and 530 for 3,314 tests. [One test that raced](errors-in-tasks.md#a-death-that-nobody-has-heard-of-yet) failed. |
 
-Without ccache that makes about 23,500 CPU seconds, so the estimate for 32 quiet cores is 13 to 14 minutes. CI is bound by the
-processor: every 1,900 CPU seconds of new tests or code cost a minute. `costs.tsv` was measured under that load, which
-understates the cores of tests that compute.
+The estimate from 23,500 CPU seconds had been 13 to 14 minutes. CI is bound by the processor: every 1,900 CPU seconds of new tests or code
+cost a minute. `costs.tsv` is from that quiet run.
 
 ## What did not pay
 
