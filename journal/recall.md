@@ -82,3 +82,48 @@ Both fall under [the bound of two members that die together](bugs/two_members_di
 
 [A machine is claimed by an event](bugs/two_rejoins_share_a_machine.md), and [a rejoin judges no silence](bugs/rejoin_takes_silent_agent_for_dead.md). The draft also asked that proofs of death be written once. `Neighbours`,
 `Farewells`, `Membership` and the keepers' fate still each call somebody. None of them lifts a lease.
+
+## A second pair of eyes
+
+A tester who had not read this page ran some 55 stories on [the rig](rig.md), most of them on `6bee394d` too. A rank put and fenced a word after each fault, and read it at the end. They
+had 1 to 10 machines, with the log in the folder, in the job's own etcd, in an outside one and in one launcher. The faults were power cuts, kills, pauses, cuts and warnings; a restart of etcd; slow syncs and slow
+opens; a firewall before the launchers' ports; restores of both stores, before and after a crash; and rejoins at the same address and another, twice in turn, two at once, and beside a paused launcher.
+The host's load was about 150 on 32 cores, and most stories ran once, so a few tenths of a second mean nothing.
+
+**What held.** No story gave an old value, a lost write or two histories, and no single fault ended a job or stalled it for good. Two that restored the folder and then cut the keeper's power, and never finished
+on `6bee394d`, went on.
+
+**What did not.**
+
+- [A slow folder waited anew for the dead](bugs/slow_folder_waits_anew_for_the_dead.md), and a keeper for its deputies.
+- [A replaced keeper ignored its warning](bugs/replaced_keeper_ignores_warning.md).
+- [The fourth machine of four ended a repair early](bugs/spare_ends_repair_before_log_moves.md). The gap was known, and a job was lost through it at the first try.
+- [A rejoin believed a firewall](bugs/rejoin_believes_a_firewall.md). That was known too.
+
+| The first fence after the fault, at a lease of 1 s | `6bee394d` | As first built | After those fixes |
+|---|---|---|---|
+| Folder, 3 or 10 machines, the keeper loses power | 2.3 to 2.4 s | 3.1 to 3.3 s | @A |
+| The same on 10, behind a firewall before the launchers | 2.3 s | 4.1 s | @B |
+| Folder with syncs of 0.7 s, another machine loses power | 3.8 s | 8.2 s | @C |
+| The same, the keeper does | 7.9 s | 14.1 s | @D |
+| Folder with opens of 0.3 s, another machine loses power | 5.8 s | 16.4 to 18.5 s | @E |
+| Own etcd, a member loses power, and there is no election | 0.9 to 1.0 s | 0.9 to 1.0 s | @F |
+| The same with an election | 1.9 to 3.0 s | 2.8 to 4.1 s | @G |
+| Own etcd on 4 machines, syncs of 2.5 s, a member loses power | 1.2 s, and the log is not safe | 14 to 62 s, or 1.3 s on the spare | @H |
+| An outside etcd starts again, and a machine loses power | 2.2 s | 1.4 s | |
+| A rejoin with an outside etcd, until its agent is up | 3.3 s | 0.3 s | |
+
+The extra second after an election seems to be the lease again: a launcher whose client is still calling the dead member finds the log in the folder, and asks everybody. It could ask while it
+waits for the store, and so know the dead beforehand. But in a large job that is a flood at each hiccup, so it was not built. The row with slow syncs is the price of making repairs wait. The five leases bound only the trial.
+After the move each event of the failover takes two syncs, where it used to land in etcd first.
+
+**The bounds.**
+
+- *The assumption was too wide.* A launcher asks the machines that have a node in its own log, at the ports named there. One that slept through another's rejoin does not know the new launcher, and that one does not ask
+  the expelled. So a machine that has rejoined since the backup may be running, and know all, and still not be heard. The simulator shows an old confirmation then. To close that, launchers would have to keep
+  calling every machine that was ever expelled, for the rest of the job. The documents say whose word counts instead.
+- *A folder that is swapped with no outage.* Only an answer from the others can show that, and nothing prompts the question. To ask before every write would close the fork, and would add a lease to the first failover
+  of every job whose log is in the folder. The gap is one look of the launcher that knows more. It stays.
+- *A write that is under way.* It is narrower than it sounds. A batch is a draft first, which gets its name by a link. A restore takes the draft away, and the link then fails. So the writer must stand still between its look
+  and the making of its draft, or the backup must hold that draft. A second look at the clock after making the draft would close the first case but not the second, so the bound would stay as it is.
+- *The one who knows most dies before it has put the log back.* Its agents may have acted on what only it knew, so the others must wait for the operator's word.

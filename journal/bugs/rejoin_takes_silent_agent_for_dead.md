@@ -8,7 +8,7 @@ The agent might be paused, or out of reach of the new launcher alone. Its ranks 
 **Fix.** The launcher's has gone, with the 5 s of [an earlier fix](late_rejoin_deposes_younger_agent.md). A rejoin reports an agent's end only if its machine refuses the call.
 Otherwise it waits for the expulsion, for at most `--start-timeout`.
 
-**What remains.** A firewall that answers with resets can still pass for that machine. It takes the operator's word as well, by `--rejoin`. To make the report void for a last copy was
+**What remained,** until [a later fix](rejoin_believes_a_firewall.md). A firewall that answers with resets could still pass for that machine. It takes the operator's word as well, by `--rejoin`. To make the report void for a last copy was
 weighed. Then two holders that lose power and come back would always need `ferry drain --gone`, and that is far likelier.
 
 **Test.** `launcher.Folder.ARejoinDoesNotTakeASilentAgentForDead` and `ARejoinReplacesASilentAgentOnceItIsExpelled`.

@@ -53,8 +53,11 @@ void Membership::tend(std::vector<Candidate> candidates, const LauncherTethers& 
   if (step_.valid() && step_.wait_for(0s) == std::future_status::ready) take(step_.get());
   if (member_) member_->keep_room();
   if (seat() == Seat::member) strike_out_the_dead(candidates, tethers);
+  // One crash takes the slack of three members, and the repairs of their one spare must then wait like their own.
+  const bool is_lone_spare = seat() == Seat::spare && wanted_ == 3;
+  if (is_lone_spare) take_pulses(candidates, tethers);
   lacks_slack_ = seat() == Seat::member && is_slack_gone(candidates, Lateness::is_nothing);
-  may_lack_slack_ = seat() == Seat::member && is_slack_gone(candidates, Lateness::is_silence);
+  may_lack_slack_ = (seat() == Seat::member || is_lone_spare) && is_slack_gone(candidates, Lateness::is_silence);
   if (step_.valid() || Clock::now() < step_at_) return;
   if (seat() == Seat::none && may_have_predecessor_) become_spare();  // Until that one has given up the ports.
 

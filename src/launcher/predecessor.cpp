@@ -1,9 +1,18 @@
 #include "launcher/predecessor.h"
 
+#include "net/socket.h"
+
 namespace ferry {
 namespace {
 
 constexpr std::uint32_t kNoChannel = kMaxLanes + 1;  // An agent proves itself to such a caller, and hangs up.
+
+// Whether the address is this machine's, and nobody listens at the port.
+bool is_free_here(Endpoint endpoint) try {
+  return bool(listen_tcp(endpoint));
+} catch (const std::system_error&) {
+  return false;
+}
 
 }  // namespace
 
@@ -15,15 +24,16 @@ Predecessor::Fate Predecessor::call(const View& view, NodeId node, const Secret&
 
   const AgentName name{node, kNoChannel, incarnation_};
   if (!call_) call_ = {Probe(agent.endpoint), Handshake({.from = name, .to = name})};
-  const Fate fate = listen(secret);
+  const Fate fate = listen(agent.endpoint, secret);
   is_gone_ = fate == Fate::gone;
   return fate;
 }
 
 // That a call is accepted proves nothing: the agent may be frozen, or another process may have its port.
-Predecessor::Fate Predecessor::listen(const Secret& secret) {
+// Nor does a refusal alone, which may come from a firewall. The handshake then fails, and the call is made again.
+Predecessor::Fate Predecessor::listen(Endpoint agent, const Secret& secret) {
   if (call_->probe.is_unanswered()) return Fate::unknown;
-  if (call_->probe.was_reset()) return Fate::gone;
+  if (call_->probe.was_reset() && is_free_here(agent)) return Fate::gone;
   const Handshake::Step step = call_->handshake.advance(call_->probe.socket(), secret);
   if (step == Handshake::Step::failed) call_.reset();
   return step == Handshake::Step::done ? Fate::alive : Fate::unknown;

@@ -1,6 +1,6 @@
 // The agent that a launcher with --rejoin finds in the place of one of its own. The operator has said that it is gone,
-// but perhaps long ago, or twice. So it is called first, and the order is refused if it answers. If it is silent, that
-// may be this machine's fault, and it is for the other agents to expel it.
+// but perhaps long ago, or twice. So it is called first, and the order is refused if it answers. It has gone if it ran
+// on this very machine, and its port is free. In any other case it is for the other agents to expel it.
 #pragma once
 
 #include <optional>
@@ -22,7 +22,7 @@ class Predecessor {
     Probe probe;
     Handshake handshake;
   };
-  Fate listen(const Secret& secret);
+  Fate listen(Endpoint agent, const Secret& secret);
 
   Incarnation incarnation_{};  // The rest is about this agent.
   bool is_gone_ = false;

@@ -341,6 +341,18 @@ TEST_F(Folder, ALauncherThatWasReplacedDoesNotOutliveTheJob) {
   machines[1].expect_end(1, "what became of the job is not known");
 }
 
+TEST_F(Folder, AKeeperThatWasReplacedLeavesWhenItIsWarned) {
+  count = 2, has_etcd = true;
+  start_all();
+  machines[0].signal_node(0, SIGKILL);
+  machines[1].await_output("node 0 has died");
+  start(0, "--survive --rejoin").node(0);
+  machines[0].await_output("another launcher has rejoined");
+  machines[0].signal(SIGTERM);
+  machines[0].expect_end(128 + SIGTERM);
+  expect_success_on({1, 2});
+}
+
 // The first has found the place free, and is then paused. Its agent is ready before that of the second.
 TEST_F(Folder, TwoRejoinsAtOnceGiveAMachineOneLauncher) {
   count = 2, has_etcd = true;

@@ -25,7 +25,7 @@ if(curl_FOUND AND crypto_FOUND AND ssl_FOUND)
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/lost_etcd.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers>)
   set_tests_properties(lifetimes.lost_etcd PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)
 endif()
-foreach(story in_turn after_the_repair beside_a_cut beside_resets only_resets crowded_resets)
+foreach(story in_turn after_the_repair beside_a_cut beside_resets only_resets crowded_resets rejoin_behind_resets)
   add_test(NAME lifetimes.power_cuts.${story}
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/power_cuts.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers> ${story})
   set_tests_properties(lifetimes.power_cuts.${story} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)
@@ -34,8 +34,10 @@ add_library(slow_syncs MODULE slow_syncs.c)
 if(NOT FERRY_SANITIZE)  # Their runtimes must be loaded first.
   add_test(NAME lifetimes.power_cuts.slow_folder
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/power_cuts.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers> slow_folder)
-  set_tests_properties(lifetimes.power_cuts.slow_folder PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180
-    ENVIRONMENT SLOW_SYNCS=$<TARGET_FILE:slow_syncs>)
+  add_test(NAME lifetimes.power_cuts.fourth_machine
+    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/power_cuts.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:word> fourth_machine)
+  set_tests_properties(lifetimes.power_cuts.slow_folder lifetimes.power_cuts.fourth_machine
+    PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180 ENVIRONMENT SLOW_SYNCS=$<TARGET_FILE:slow_syncs>)
 endif()
 foreach(story outage expulsion short_pause gone rejoin)
   add_test(NAME lifetimes.older_folder.${story}

@@ -3,10 +3,12 @@
 #   in_turn        Two lose power in turn, within FERRY_EXPEL, and the first goes on.
 #   after_the_repair  The same, but the second goes as soon as all memory has two copies again.
 #   slow_folder    The same, while each sync in the folder takes three leases. $SLOW_SYNCS is the library for that.
+#   fourth_machine The same with a spare, whose repair ends first. The second goes after a fence. It runs word.c.
 #   beside_a_cut   The first loses power while the second is cut off. The cut heals, and the other two go on.
 #   beside_resets  The same, but the cut is a firewall that answers with resets, as if the second had ended.
 #   only_resets    Machine 0 alone keeps the log, and such a firewall stands before it for over twice FERRY_EXPEL.
 #   crowded_resets The same, while a stranger holds more idle calls to its launcher than that keeps.
+#   rejoin_behind_resets  Such a firewall refuses the calls of a --rejoin to an agent that is well, and stays so.
 set -eu
 if [ $# = 3 ]; then
   command -v etcd && unshare --map-root-user --net nft add table ip cut || exit 77
@@ -21,10 +23,12 @@ export FERRY_LEASE=2s FERRY_EXPEL=8s
 if [[ $3 = in_turn || $3 = after_the_repair || $3 = slow_folder ]]; then export FERRY_LOG=debug; else FERRY_EXPEL=25s; fi
 [ "$3" != crowded_resets ] || ulimit -n 1024
 [[ $3 != only_resets && $3 != crowded_resets ]] || export FERRY_KEEPERS=one FERRY_LEASE=1s FERRY_EXPEL=4s
+machines=3 argument=$PWD/finish
+[ "$3" != fourth_machine ] || machines=4 argument=1 FERRY_EXPEL=8s
 
-for machine in 0 1 2; do
-  LD_PRELOAD=${SLOW_SYNCS-${LD_PRELOAD-}} "$1" run --meet-in "$PWD" --interface lo --port 70${machine}0 --job job --machines 3 --machine $machine --survive \
-    -- "$2" "$PWD/finish" &>output-$machine &
+for ((machine = 0; machine < machines; ++machine)); do
+  LD_PRELOAD=${SLOW_SYNCS-${LD_PRELOAD-}} "$1" run --meet-in "$PWD" --interface lo --port 70${machine}0 --job job --machines $machines --machine $machine --survive \
+    -- "$2" "$argument" &>output-$machine &
   pids[machine]=$!
 done
 await() { timeout 60 sh -c "until grep -qs '$2' output-$1; do sleep 0.05; done"; }
@@ -36,7 +40,39 @@ cut_off() {
 }
 cut_power() { cut_off "$1" && kill -9 "${pids[$1]}"; }
 
+if [ "$3" = fourth_machine ]; then
+  touch go
+  for machine in 0 1 2 3; do await $machine ready; done
+  touch slow
+  (await '[023]' "taken over its log" && rm slow) &
+  cut_power 1
+  wait "${pids[1]}" || true
+  sleep 0.5 # Its agent has gone too.
+  echo put 2 >order-3
+  await 3 "the fence gave FERRY_OK"
+  cut_power 2
+  await 3 "node 2 has been expelled"
+  echo get >order-3
+  await 3 "the get gave FERRY_OK and 2"
+  for rank in 0 3; do echo end >order-$rank; done
+  wait
+  exit
+fi
 for machine in 0 1 2; do await $machine "is on node"; done
+if [ "$3" = rejoin_behind_resets ]; then
+  nft add rule ip cut input tcp dport 7020 tcp flags == syn counter reject with tcp reset
+  FERRY_LOG=info "$1" run --meet-in "$PWD" --interface lo --job job --machines 3 --machine 2 --survive --rejoin \
+    -- "$2" &>output-again &
+  await again "looking for earlier agents"
+  sleep 5
+  nft list chain ip cut input | grep -q 'packets [1-9]'
+  nft flush chain ip cut input
+  await again "node 2 is still running"
+  touch finish
+  for pid in "${pids[@]}"; do wait "$pid"; done
+  grep -q "rank 2 is done" output-2
+  exit
+fi
 if [[ $3 = after_the_repair || $3 = slow_folder ]]; then
   [ "$3" != slow_folder ] || touch slow
   cut_power 1

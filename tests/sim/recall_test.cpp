@@ -170,6 +170,42 @@ TEST(AnAbsence, ThatKeepsComingBackDoesNotWaitAnewForTheDead) {
   EXPECT_GT(job.store.size(), before);
 }
 
+// As when each write to a slow folder counts as one.
+TEST(AnAbsence, CostsLessThanALeaseIfTheDeadWereSilentTheLastTimeToo) {
+  Launchers job(1, 3);
+  job[0].crash(false);
+  for (const bool is_first : {true, false, false}) {
+    job[1].recall.on_contact(kForever);
+    job.run_for(3 * kLease / 4);
+    EXPECT_NE(job[1].recall.may_act(), is_first);
+    job.run_for(kLease);
+  }
+}
+
+TEST(AnAbsence, TakesNobodyForSilentWhomAMachineHasMissedWhileItWasCutOff) {
+  Launchers job(1, 3);
+  job[1].lacks_peers_until = job.world.now() + 2 * kLease;
+  job[1].recall.on_contact(kForever);
+  job.run_for(2 * kLease);
+  job.pause(0, 2 * kLease);
+  job[1].recall.on_contact(kForever);
+  job.run_for(3 * kLease / 4);
+  EXPECT_FALSE(job[1].recall.may_act());
+}
+
+// The others read the log from a keeper, which shows them nothing while it waits for them.
+TEST(AnAbsence, OfAKeeperIsNotProlongedByDeputiesThatKnowLess) {
+  constexpr std::uint32_t kMachines = 12, kKeeper = 5;
+  Launchers job(1, kMachines);
+  for (std::uint32_t machine = 0; machine < kMachines; ++machine)
+    if (machine != kKeeper) job[machine].lacks_store_until = job.world.now() + 10 * kLease;
+  job[kKeeper].append(kNews);
+  job.run_for(kLease);
+  job[kKeeper].recall.on_contact(kForever);
+  job.run_for(3 * kLease / 4);
+  EXPECT_TRUE(job[kKeeper].recall.may_act());
+}
+
 TEST(AnAbsence, DoesNotHoldUpTheStartOfAJob) {
   Recall recall({.node_of = {0, 1}, .endpoint = {1, 1}, .lease = 1h});
   recall.on_contact(kForever);

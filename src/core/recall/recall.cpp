@@ -51,18 +51,23 @@ void Recall::doubt() {
   const std::vector<std::uint32_t> all = members();
   const bool has_deputies = !has_lost_ && all.size() > kSmallJob && terms_.machine > all[kDeputies - 1];
   const Duration most = has_deputies ? 5 * lease / 2 : lease;
-  own_ = Inquiry{round_ + 1, own_ ? std::clamp(own_->left, lease / 4, most) : most};
+  own_ = begin(own_ ? std::clamp(own_->left, lease / 4, most) : most, {});
   next_round_ = {};
+}
+
+Recall::Inquiry Recall::begin(Duration time, const Note& request) const {
+  return {round_ + 1, time, std::min(time, terms_.lease) - terms_.lease / 4, request};
 }
 
 void Recall::on_note(const Note& note) {
   if (note.machine >= peers_.size()) return;
   if (note.kind == Kind::question)
     send(Kind::answer, note.from, note.round, differs(note.claim) ? note.claim.length : length());
-  if (note.kind == Kind::request) for_others_.insert_or_assign(note.machine, Inquiry{round_ + 1, terms_.lease, note});
+  if (note.kind == Kind::request) for_others_.insert_or_assign(note.machine, begin(terms_.lease, note));
 
   Peer& peer = peers_[note.machine];
   if (note.from != peer.endpoint) return;
+  peer.is_silent = false;
   std::fill_n(given_up_.begin() + std::ptrdiff_t(note.machine) * terms_.nodes_per_machine, terms_.nodes_per_machine,
               false);
   if (!is_member(note.machine)) return;  // What an expelled machine believes must not stop the others.
@@ -101,19 +106,34 @@ Recall::Effects Recall::poll(Instant now) {
       next_round_ = now + spacing;
     }
     const std::vector<std::uint32_t> all = members();
+    if (own_) mark_the_silent(*own_, all);
     if (own_ && is_complete(*own_, all) && (!has_lost_ || has_majority(*own_, all))) own_.reset();
     std::erase_if(for_others_, [&](const auto& entry) {
       const Inquiry& inquiry = entry.second;
+      mark_the_silent(inquiry, all);
       if (!is_complete(inquiry, all)) return false;
+      const bool knows_enough = knows_enough_for(inquiry.request);
       // A deputy that hears few may be the one that is cut off.
-      if (ahead_.empty() && !has_forked_ && has_majority(inquiry, all))
+      if (knows_enough && !has_forked_ && has_majority(inquiry, all))
         send(Kind::verdict, inquiry.request.from, inquiry.request.round, length());
-      return ahead_.empty() || inquiry.left <= Duration{};
+      return knows_enough || inquiry.left <= Duration{};
     });
     ask(all);
   }
   return {std::exchange(notes_, {}), may_act() ? std::exchange(withheld_, {}) : std::vector<Event>(),
           own_ || !for_others_.empty() ? next_round_ : kNever};
+}
+
+// The asker may know more than all the others, and be the keeper, which shows them nothing until it has a verdict.
+bool Recall::knows_enough_for(const Note& request) const {
+  const bool is_asker_ahead = peers_[request.machine].endpoint == request.from && ahead_.contains(request.machine);
+  return ahead_.size() == (is_asker_ahead ? 1 : 0);
+}
+
+// A machine that hears few may be the one that is cut off.
+void Recall::mark_the_silent(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) {
+  if (inquiry.left > Duration{} || !has_majority(inquiry, members)) return;
+  for (const std::uint32_t machine : members) peers_[machine].is_silent = peers_[machine].answered < inquiry.round;
 }
 
 void Recall::ask(const std::vector<std::uint32_t>& members) {
@@ -133,10 +153,11 @@ void Recall::ask(const std::vector<std::uint32_t>& members) {
 // A machine that has not said where it answers is waited for only by a rejoiner, which may have yet to read that.
 // Otherwise the launchers of a job that is starting could wait for each other.
 bool Recall::is_complete(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const {
+  const bool passes_over_the_silent = inquiry.left <= inquiry.left_for_the_silent && has_majority(inquiry, members);
   return inquiry.left <= Duration{} || std::ranges::all_of(members, [&](std::uint32_t machine) {
            const Peer& peer = peers_[machine];
            return is_self(machine) || std::max(peer.answered, peer.refused) >= inquiry.round ||
-                  (peer.endpoint == Endpoint{} && !terms_.rejoins);
+                  (peer.endpoint == Endpoint{} && !terms_.rejoins) || (peer.is_silent && passes_over_the_silent);
          });
 }
 

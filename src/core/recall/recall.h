@@ -3,6 +3,7 @@
 //
 // 1. After an absence, ask. Nothing is appended, confirmed or shown to the agents until every other machine has said
 //    how much of the log it knows, or has been silent for a lease, and the store has delivered the most that was named.
+//    Once most have answered, one that was silent the last time too has only a quarter of a lease.
 // 2. After a loss, wait. More than half of the machines must answer, however long that takes. The longest log is put
 //    back.
 // 3. Logs that differ never both go on. Whoever finds that ends the job in the store, for those who sleep too.
@@ -69,14 +70,19 @@ class Recall {
   struct Peer {
     Endpoint endpoint;
     std::uint64_t asked = 0, requested = 0, answered = 0, refused = 0;  // The latest rounds.
+    bool is_silent = false;  // It has left unanswered what most have answered, and has said nothing since.
   };
   struct Inquiry {
     std::uint64_t round;  // Only answers to this round or a later one count.
     Duration left;
+    Duration left_for_the_silent = {};  // When only so much is left, those who were silent before have had their time.
     Note request{};  // If it is for another.
   };
 
   void doubt();
+  Inquiry begin(Duration time, const Note& request) const;
+  void mark_the_silent(const Inquiry& inquiry, const std::vector<std::uint32_t>& members);
+  bool knows_enough_for(const Note& request) const;
   void hear(std::uint32_t machine, const Claim& claim);
   void ask(const std::vector<std::uint32_t>& members);
   bool is_complete(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const;
