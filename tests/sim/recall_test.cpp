@@ -136,6 +136,25 @@ TEST(AStoreThatForgets, IsNotBelievedByOneWhoRejoins) {
   EXPECT_EQ(job.world.violation(), "");
 }
 
+// This is outside the assumption (docs/clusters.md). Machine 0 does not know where to ask the only one who remembers.
+TEST(AStoreThatForgets, MisleadsOneWhoHasSleptThroughARejoin) {
+  Launchers job(1, 3);
+  job[2].crash(true);
+  job[1].append(Launchers::death_of(2));
+  job.run_for(2 * kLease);
+  const std::size_t backup = job.store.size();
+  job.pause(0, 10 * kLease);
+  Launchers::Launcher& again = job.rejoin(2);
+  again.append({.kind = EventKind::launcher, .subject = NodeId{2}, .endpoint = {1, 3}, .machine = 2});
+  again.append({.kind = EventKind::join, .author = NodeId{2}, .incarnation = Incarnation{3}, .epoch = 1, .machine = 2});
+  job.run_for(6 * kLease);
+  job[1].crash(true);
+  job.restore(backup, kLease);
+  again.lacks_store_until = job.world.now() + 20 * kLease;
+  job.run_for(15 * kLease);
+  EXPECT_TRUE(job.world.violation().starts_with("launcher 0 confirms")) << job.world.violation();
+}
+
 // Nothing can call a write back, so it takes the place of the event that was lost.
 TEST(AStoreThatForgets, AndTakesAWriteThatWasUnderWayLetsNoAgentSeeIt) {
   Launchers job(1, 3);
