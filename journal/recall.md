@@ -12,7 +12,7 @@ would have to ask each other. A timer is too long whenever everybody is there, a
 
 ## The rules
 
-They are in [docs/recovery.md](../docs/recovery.md#a-store-that-forgets), and `core/recall/recall.cpp` is all of them, without I/O. A store tells it two things, how long it
+They are in [docs/recovery.md](../docs/recovery.md#a-store-that-forgets), and `core/canvass/canvass.cpp` is all of them, without I/O. A store tells it two things, how long it
 has been out of touch and whether it lacks what it has delivered, and asks whether it may act (`store/trust.h`). The first draft had five rules. These parts of it changed.
 
 | The draft | What was built | Why |
@@ -55,10 +55,10 @@ consensus among the launchers would remove it, and that was rejected: it would p
 
 ## How it was checked
 
-`model/recall.pml` has three launchers, logs of two events, any pause, writes that land late, and one restore: 543,698 states. Each of its five safeguards is missed within 40,000 states if it is left out. The
+`model/canvass.pml` has three launchers, logs of two events, any pause, writes that land late, and one restore: 543,698 states. Each of its five safeguards is missed within 40,000 states if it is left out. The
 first version of the model kept only the longest claim that a launcher had heard, and Spin found that two claims of the same length can differ. The code keeps one for each machine, and was right by luck.
 
-The simulator's store that forgets (`tests/sim/launchers.h`) runs the shipped `Recall` on 2 to 12 machines, with pauses, cuts, crashes and restores that stay within the assumption. 40,000 seeds passed in 18 s.
+The simulator's store that forgets (`tests/sim/launchers.h`) runs the shipped `Canvass` on 2 to 12 machines, with pauses, cuts, crashes and restores that stay within the assumption. 40,000 seeds passed in 18 s.
 It has no agents: it checks that all are shown the same events, and that none is confirmed with less than another has been shown, which is what their own simulation takes for granted.
 
 | Planted bug | Caught by |

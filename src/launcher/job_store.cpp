@@ -54,10 +54,10 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<b
   if (plan.etcd)
     run_.notes[contact_key(run_, plan.machine)] = nlohmann::json(respondent_->contact().for_looking()).dump();
   if (plan.etcd || may_use_folder_) {
-    recall_.emplace(plan, respondent_->contact(), Secret(secret_, "notes of " + plan.job + run_.prefix));
-    respondent_->pass_on_to({.on_note = std::bind_front(&RecallLink::on_note, &*recall_),
+    canvass_.emplace(plan, respondent_->contact(), Secret(secret_, "notes of " + plan.job + run_.prefix));
+    respondent_->pass_on_to({.on_note = std::bind_front(&CanvassLink::on_note, &*canvass_),
                              .on_order = [this](const inspect::DrainOrder& order) {
-                               if (order.what == order.give_up) recall_->give_up(NodeId{order.node});
+                               if (order.what == order.give_up) canvass_->give_up(NodeId{order.node});
                              }});
   }
   // Any machine of a job that keeps its own log may come to serve it to the others.
@@ -70,7 +70,7 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<b
     gate_ = gate.get();
     return gate;
   });
-  if (recall_) recall_thread_ = std::jthread(std::bind_front(&RecallLink::run, &*recall_));
+  if (canvass_) canvass_thread_ = std::jthread(std::bind_front(&CanvassLink::run, &*canvass_));
   if (!plan.rejoin) take_place(0);
 }
 
@@ -95,18 +95,18 @@ std::unique_ptr<MovableLog> JobStore::make_backing(EventLog::Listener server) {
     if (may_use_folder_) history_.insert(history_.end(), events.begin(), events.end());
     wakeup_.signal();
     lock.unlock();
-    recall_ ? recall_->on_events(events) : pass_on(events);
+    canvass_ ? canvass_->on_events(events) : pass_on(events);
   };
   const auto on_confirmed = [this, pass_on = server.on_confirmed](Instant asked) {
     unanswered_ = 0;
-    if (!recall_ || recall_->has_passed_all_on()) pass_on(asked);
+    if (!canvass_ || canvass_->has_passed_all_on()) pass_on(asked);
   };
   const auto on_removed = [this] {
     const std::lock_guard lock(mutex_);
     news_.removed = true;
     wakeup_.signal();
   };
-  if (recall_) recall_->listen({server.on_events, [=, this] { has_forked_ = true, on_removed(); }});
+  if (canvass_) canvass_->listen({server.on_events, [=, this] { has_forked_ = true, on_removed(); }});
   const auto first_store = [&](EventLog::Listener listener) {
     if (own_ && (own_->was_keeper() || own_->has_missed_move())) return open_folder(false, listener);
     if (!etcd_) return own_ && !own_->is_kept_here() ? connect_to_keeper(listener) : keep(listener);
@@ -117,7 +117,7 @@ std::unique_ptr<MovableLog> JobStore::make_backing(EventLog::Listener server) {
                           .on_removed = on_removed,
                           .may_go_back = !own_,
                           .comes_late = plan_.rejoin,
-                          .trust = own_ ? Trust{} : recall_->trust()},
+                          .trust = own_ ? Trust{} : canvass_->trust()},
                          listener);
   };
   return std::make_unique<MovableLog>(EventLog::Listener{on_events, on_confirmed}, first_store, moves());
@@ -147,12 +147,12 @@ JobStore::News JobStore::take_news() {
   if (news.removed && !is_removed_ && has_forked_)
     spdlog::error("the store of the job's log has gone back, and other machines have gone on with another history");
   is_removed_ = news.removed;
-  if (recall_) tell_of_recall();
+  if (canvass_) tell_of_canvass();
   return news;
 }
 
-void JobStore::tell_of_recall() {
-  const std::vector<std::uint32_t> awaited = recall_->long_awaited();
+void JobStore::tell_of_canvass() {
+  const std::vector<std::uint32_t> awaited = canvass_->long_awaited();
   if (std::exchange(has_told_of_wait_, !awaited.empty()) || awaited.empty()) return;
   spdlog::warn(
       "the store may lack part of the job's log, so this machine waits for what others know (machines {}); if they "
@@ -260,7 +260,7 @@ void JobStore::go_on_in(const LogFactory& next) {
 
 std::unique_ptr<EventLog> JobStore::connect_to_keeper(EventLog::Listener listener) {
   is_in_folder_ = false;
-  if (recall_) recall_->trust().may_act(false);  // The keeper answers for the folder.
+  if (canvass_) canvass_->trust().may_act(false);  // The keeper answers for the folder.
   return connect_to_log(keeper_, Secret(secret_, plan_.job), std::move(listener), received_);
 }
 
@@ -274,7 +274,7 @@ std::unique_ptr<EventLog> JobStore::open_folder(bool is_keeper, EventLog::Listen
   options.slow_look = plan_.settings.lease / 4;
   options.look_every = std::min(options.look_every, options.slow_look);
   options.history = history_;
-  options.trust = recall_->trust();
+  options.trust = canvass_->trust();
   options.is_keeper_there = [this] { return is_keeper_there_.load(); };
   options.on_end = [this](FolderLogOptions::End end) {
     const std::lock_guard lock(mutex_);

@@ -6,9 +6,9 @@
 
 #include "base/sys/wakeup.h"
 #include "inspect/inquiry.h"
+#include "launcher/canvass_link.h"
 #include "launcher/launcher.h"
 #include "launcher/own_store.h"
-#include "launcher/recall_link.h"
 #include "launcher/repair_gate.h"
 #include "store/etcd_log.h"
 #include "store/folder_log.h"
@@ -69,7 +69,7 @@ class JobStore {
  private:
   std::unique_ptr<MovableLog> make_backing(EventLog::Listener server);
   void follow(const Event& move);
-  void tell_of_recall();
+  void tell_of_canvass();
   void go_on_in(const LogFactory& next);
   void seek_log(bool has_left_folder);
   // These three are for when no other store runs.
@@ -88,7 +88,7 @@ class JobStore {
   std::string secret_;
   std::optional<EtcdAccess> etcd_;
   EtcdRun run_;
-  std::optional<RecallLink> recall_;  // If the store may be restored to an older state.
+  std::optional<CanvassLink> canvass_;  // If the store may be restored to an older state.
   std::optional<inspect::Respondent> respondent_;
   Roster roster_{plan_.nodes};
   Intent intent_ = Intent::stays;
@@ -121,7 +121,7 @@ class JobStore {
   MovableLog* log_ = nullptr;  // These two are owned by the server.
   RepairGate* gate_ = nullptr;
   std::unique_ptr<LogServer> server_;
-  std::jthread recall_thread_;
+  std::jthread canvass_thread_;
 };
 
 }  // namespace ferry

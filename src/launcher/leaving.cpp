@@ -60,7 +60,7 @@ void Supervisor::pass_on(int signal) const {
 }
 
 // The machine goes only when its going is no failure to anybody: it has no rank, no copy and no part in the log.
-// A launcher that has been replaced cannot tell the log that it is leaving. If it is the keeper, the folder has the log.
+// A launcher that has been replaced cannot say in the log that it is leaving. If it keeps that, so does the folder.
 void Supervisor::leave_if_unneeded() {
   if (warning_ && is_replaced_ && !is_finished())
     return end_here(128 + warning_->signal, "this launcher has been replaced, so it leaves the job at once");

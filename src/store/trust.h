@@ -6,7 +6,7 @@
 
 namespace ferry {
 
-// How a store that may be restored to an older state learns whether it can be believed (core/recall/recall.h).
+// How a store that may be restored to an older state learns whether it can be believed (core/canvass/canvass.h).
 // The defaults are for one that never is.
 struct Trust {
   // The store has just answered, for the first time in so long. This comes before the events that it gave.

@@ -26,7 +26,7 @@ Launchers::Launcher& Launchers::rejoin(std::uint32_t machine) {
   return *launchers_.emplace_back(std::make_unique<Launcher>(*this, machine, launchers_.size()));
 }
 
-Recall::Terms Launchers::terms_of(std::uint32_t machine, std::uint32_t port) {
+Canvass::Terms Launchers::terms_of(std::uint32_t machine, std::uint32_t port) {
   std::vector<std::uint32_t> node_of(machines_);
   std::iota(node_of.begin(), node_of.end(), 0);
   return {node_of, 1, machine, {kAddress, port}, kLease, world.random.next() / 2, port >= machines_};
@@ -42,19 +42,19 @@ void Launchers::restore(std::size_t length, Duration outage) {
   down_until_ = std::max(down_until_, world.now() + outage);
 }
 
-void Launchers::carry(Launcher& from, const Recall::Note& note) {
+void Launchers::carry(Launcher& from, const Canvass::Note& note) {
   ++notes;
   world.after(world.random.up_to(latency), [this, &from, note] {
     Launcher& to = *launchers_[note.to.port];
     if (world.now() < std::max(from.lacks_peers_until, to.lacks_peers_until)) return;
-    if (to.refuses_calls_) from.inbox_.emplace_back([&from, note] { from.recall.on_refusal(note); });
-    if (!to.is_halted()) to.inbox_.emplace_back([&to, note] { to.recall.on_note(note); });
+    if (to.refuses_calls_) from.inbox_.emplace_back([&from, note] { from.canvass.on_refusal(note); });
+    if (!to.is_halted()) to.inbox_.emplace_back([&to, note] { to.canvass.on_note(note); });
     (to.refuses_calls_ ? from : to).wake_at(world.now());
   });
 }
 
 Launchers::Launcher::Launcher(Launchers& job, std::uint32_t machine, std::uint32_t port)
-    : recall(job.terms_of(machine, port)), job_(job), endpoint_{kAddress, port} {
+    : canvass(job.terms_of(machine, port)), job_(job), endpoint_{kAddress, port} {
   job.world.add(*this);
   wake_at(job.world.now());
 }
@@ -88,15 +88,15 @@ void Launchers::Launcher::look() {
   World& world = job_.world;
   std::vector<Event>& store = job_.store;
   if (job_.forks > 0) return crash(true);
-  recall.on_contact(contact_at_ ? world.now() - *contact_at_ : kForever);
+  canvass.on_contact(contact_at_ ? world.now() - *contact_at_ : kForever);
   contact_at_ = world.now();
   const auto [ours, theirs] = std::ranges::mismatch(log, store);
   const bool has_lost = ours != log.end();
   if (!has_lost) read();
-  recall.on_comparison(has_lost);
+  canvass.on_comparison(has_lost);
   poll();
-  if (recall.has_forked() || (recall.may_act() && has_lost && theirs != store.end())) ++job_.forks;
-  if (!recall.may_act() || job_.forks > 0) return;
+  if (canvass.has_forked() || (canvass.may_act() && has_lost && theirs != store.end())) ++job_.forks;
+  if (!canvass.may_act() || job_.forks > 0) return;
   if (has_lost) {
     world.trace("launcher {} puts back {} events", endpoint_.port, log.size() - store.size());
     store = log;
@@ -120,13 +120,13 @@ void Launchers::Launcher::look() {
 void Launchers::Launcher::read() {
   const std::span news = std::span(job_.store).subspan(log.size());
   log.insert(log.end(), news.begin(), news.end());
-  recall.on_events(news);
+  canvass.on_events(news);
 }
 
 void Launchers::Launcher::poll() {
   World& world = job_.world;
-  const Recall::Effects effects = recall.poll(Instant{world.now()});
-  for (const Recall::Note& note : effects.notes) job_.carry(*this, note);
+  const Canvass::Effects effects = canvass.poll(Instant{world.now()});
+  for (const Canvass::Note& note : effects.notes) job_.carry(*this, note);
   for (const Event& event : effects.events) {
     if (shown == job_.history.size()) job_.history.push_back(event);
     world.require(job_.history[shown] == event, "launcher {} shows its agents another event {} than others have",

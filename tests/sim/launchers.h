@@ -1,11 +1,11 @@
-// The launchers of a job, each with the shipped Recall, around a store that forgets: it can be restored to any older
+// The launchers of a job, each with the shipped Canvass, around a store that forgets: it can be restored to any older
 // state. Their agents are left out. What a launcher shows them, or confirms to them, is checked instead.
 #pragma once
 
 #include <deque>
 #include <memory>
 
-#include "core/recall/recall.h"
+#include "core/canvass/canvass.h"
 #include "sim/config.h"
 #include "sim/world.h"
 
@@ -19,7 +19,7 @@ class Launchers {
     void append(Event event);
     void crash(bool refuses_calls);
 
-    Recall recall;
+    Canvass canvass;
     std::vector<Event> log;  // What it has read.
     std::size_t shown = 0;
     Time confirmed_at{}, lacks_store_until{}, lacks_peers_until{};
@@ -59,8 +59,8 @@ class Launchers {
   Duration latency = kLease / 64;  // The most that a note takes.
 
  private:
-  Recall::Terms terms_of(std::uint32_t machine, std::uint32_t port);
-  void carry(Launcher& from, const Recall::Note& note);
+  Canvass::Terms terms_of(std::uint32_t machine, std::uint32_t port);
+  void carry(Launcher& from, const Canvass::Note& note);
 
   const std::uint32_t machines_;
   std::vector<std::unique_ptr<Launcher>> launchers_;  // Each listens at the port of its index.

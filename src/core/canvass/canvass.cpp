@@ -1,4 +1,4 @@
-#include "core/recall/recall.h"
+#include "core/canvass/canvass.h"
 
 #include <algorithm>
 #include <utility>
@@ -8,14 +8,14 @@
 namespace ferry {
 namespace {
 
-using Kind = Recall::Note::Kind;
+using Kind = Canvass::Note::Kind;
 
 constexpr std::size_t kSmallJob = 8, kDeputies = 3;  // Machines.
 constexpr Duration kLongestRound = 100ms;
 
 }  // namespace
 
-Recall::Recall(const Terms& terms)
+Canvass::Canvass(const Terms& terms)
     : terms_(terms),
       view_(terms.node_of),
       peers_(view_.layout().nodes() / terms.nodes_per_machine),
@@ -24,11 +24,11 @@ Recall::Recall(const Terms& terms)
   peers_[terms.machine].endpoint = terms.endpoint;
 }
 
-void Recall::on_contact(Duration absence) {
+void Canvass::on_contact(Duration absence) {
   if (absence >= terms_.lease / 2 && !planted(Bug::trust_after_absence)) doubt();
 }
 
-void Recall::on_events(std::span<const Event> events) {
+void Canvass::on_events(std::span<const Event> events) {
   for (const Event& event : events) {
     const bool is_effective = view_.apply(event);
     if (is_effective && event.kind == EventKind::join) given_up_[raw(event.author)] = false;
@@ -40,13 +40,13 @@ void Recall::on_events(std::span<const Event> events) {
   for (const auto& [machine, claim] : std::exchange(ahead_, {})) hear(machine, claim);
 }
 
-void Recall::on_comparison(bool has_lost) {
+void Canvass::on_comparison(bool has_lost) {
   if (!std::exchange(has_lost_, has_lost) && has_lost) doubt();
 }
 
 // Deputies get their lease and half as much again. Then this machine asks for itself.
 // The silent do not get a whole new lease, or a store that keeps hanging up would never be used.
-void Recall::doubt() {
+void Canvass::doubt() {
   const Duration lease = terms_.lease;
   const std::vector<std::uint32_t> all = members();
   const bool has_deputies = !has_lost_ && all.size() > kSmallJob && terms_.machine > all[kDeputies - 1];
@@ -55,11 +55,11 @@ void Recall::doubt() {
   next_round_ = {};
 }
 
-Recall::Inquiry Recall::begin(Duration time, const Note& request) const {
+Canvass::Inquiry Canvass::begin(Duration time, const Note& request) const {
   return {round_ + 1, time, std::min(time, terms_.lease) - terms_.lease / 4, request};
 }
 
-void Recall::on_note(const Note& note) {
+void Canvass::on_note(const Note& note) {
   if (note.machine >= peers_.size()) return;
   if (note.kind == Kind::question)
     send(Kind::answer, note.from, note.round, differs(note.claim) ? note.claim.length : length());
@@ -77,23 +77,23 @@ void Recall::on_note(const Note& note) {
   if (note.kind == Kind::verdict && own_ && note.round == own_->round && !has_lost_) own_.reset();
 }
 
-void Recall::hear(std::uint32_t machine, const Claim& claim) {
+void Canvass::hear(std::uint32_t machine, const Claim& claim) {
   has_forked_ |= differs(claim) && !planted(Bug::go_on_with_other_history);
   if (claim.length > length() && claim.length > ahead_[machine].length) ahead_[machine] = claim;
 }
 
-void Recall::on_refusal(const Note& sent) {
+void Canvass::on_refusal(const Note& sent) {
   for (Peer& peer : peers_)
     if (peer.endpoint == sent.to && sent.kind == Kind::question) peer.refused = std::max(peer.refused, sent.round);
 }
 
-void Recall::give_up(NodeId node) {
+void Canvass::give_up(NodeId node) {
   if (raw(node) >= given_up_.size()) return;
   given_up_[raw(node)] = true;
   if (const std::uint32_t machine = raw(node) / terms_.nodes_per_machine; !is_member(machine)) ahead_.erase(machine);
 }
 
-Recall::Effects Recall::poll(Instant now) {
+Canvass::Effects Canvass::poll(Instant now) {
   if (own_ || !for_others_.empty()) {
     const Duration spacing = std::min(terms_.lease / 8, kLongestRound);
     if (now >= next_round_) {
@@ -125,18 +125,18 @@ Recall::Effects Recall::poll(Instant now) {
 }
 
 // The asker may know more than all the others, and be the keeper, which shows them nothing until it has a verdict.
-bool Recall::knows_enough_for(const Note& request) const {
+bool Canvass::knows_enough_for(const Note& request) const {
   const bool is_asker_ahead = peers_[request.machine].endpoint == request.from && ahead_.contains(request.machine);
   return ahead_.size() == (is_asker_ahead ? 1 : 0);
 }
 
 // A machine that hears few may be the one that is cut off.
-void Recall::mark_the_silent(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) {
+void Canvass::mark_the_silent(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) {
   if (inquiry.left > Duration{} || !has_majority(inquiry, members)) return;
   for (const std::uint32_t machine : members) peers_[machine].is_silent = peers_[machine].answered < inquiry.round;
 }
 
-void Recall::ask(const std::vector<std::uint32_t>& members) {
+void Canvass::ask(const std::vector<std::uint32_t>& members) {
   const bool has_deputies = own_ && own_->left > terms_.lease;
   std::uint64_t wanted = own_ && !has_deputies ? own_->round : 0;
   for (const auto& [machine, inquiry] : for_others_) wanted = std::max(wanted, std::min(inquiry.round, round_));
@@ -152,7 +152,7 @@ void Recall::ask(const std::vector<std::uint32_t>& members) {
 
 // A machine that has not said where it answers is waited for only by a rejoiner, which may have yet to read that.
 // Otherwise the launchers of a job that is starting could wait for each other.
-bool Recall::is_complete(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const {
+bool Canvass::is_complete(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const {
   const bool passes_over_the_silent = inquiry.left <= inquiry.left_for_the_silent && has_majority(inquiry, members);
   return inquiry.left <= Duration{} || std::ranges::all_of(members, [&](std::uint32_t machine) {
            const Peer& peer = peers_[machine];
@@ -161,15 +161,15 @@ bool Recall::is_complete(const Inquiry& inquiry, const std::vector<std::uint32_t
          });
 }
 
-bool Recall::has_majority(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const {
+bool Canvass::has_majority(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const {
   const std::size_t answers = std::ranges::count_if(
       members, [&](std::uint32_t machine) { return is_self(machine) || peers_[machine].answered >= inquiry.round; });
   return members.empty() || 2 * answers > members.size() || planted(Bug::put_back_without_majority);
 }
 
-bool Recall::may_act() const { return !own_ && (ahead_.empty() || planted(Bug::trust_shorter_log)) && !has_forked_; }
+bool Canvass::may_act() const { return !own_ && (ahead_.empty() || planted(Bug::trust_shorter_log)) && !has_forked_; }
 
-std::vector<std::uint32_t> Recall::awaited() const {
+std::vector<std::uint32_t> Canvass::awaited() const {
   std::vector<std::uint32_t> machines;
   for (std::uint32_t machine = 0; machine < peers_.size(); ++machine)
     if (ahead_.contains(machine) ||
@@ -178,18 +178,18 @@ std::vector<std::uint32_t> Recall::awaited() const {
   return machines;
 }
 
-void Recall::send(Kind kind, Endpoint to, std::uint64_t round, std::uint64_t length) {
+void Canvass::send(Kind kind, Endpoint to, std::uint64_t round, std::uint64_t length) {
   notes_.push_back({kind, terms_.machine, terms_.endpoint, to, round, {length, digests_[length]}});
 }
 
-std::vector<std::uint32_t> Recall::members() const {
+std::vector<std::uint32_t> Canvass::members() const {
   std::vector<std::uint32_t> machines;
   for (std::uint32_t machine = 0; machine < peers_.size(); ++machine)
     if (is_member(machine)) machines.push_back(machine);
   return machines;
 }
 
-bool Recall::is_member(std::uint32_t machine) const {
+bool Canvass::is_member(std::uint32_t machine) const {
   for (std::uint32_t i = 0; i < terms_.nodes_per_machine; ++i) {
     const std::uint32_t node = machine * terms_.nodes_per_machine + i;
     if (view_.node(NodeId{node}).state != NodeState::failed && !given_up_[node]) return true;

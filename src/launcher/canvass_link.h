@@ -1,4 +1,4 @@
-// The shell around a launcher's Recall. It stands between the store and the agents, and takes each note to the other
+// The shell around a launcher's Canvass. It stands between the store and the agents, and takes each note to the other
 // launcher's port for observers, in a call of its own. It never waits, for the store or for output.
 #pragma once
 
@@ -7,7 +7,7 @@
 #include <stop_token>
 
 #include "base/sys/wakeup.h"
-#include "core/recall/recall.h"
+#include "core/canvass/canvass.h"
 #include "inspect/inquiry.h"
 #include "launcher/launcher.h"
 #include "net/probe.h"
@@ -16,14 +16,14 @@
 namespace ferry {
 
 // Any thread may call it.
-class RecallLink {
+class CanvassLink {
  public:
   struct Listener {
     std::function<void(std::span<const Event>)> on_events;  // Once they can be believed.
     std::function<void()> on_fork;
   };
   // The secret is that of this run alone.
-  RecallLink(const Plan& plan, const inspect::Contact& own, const Secret& secret);
+  CanvassLink(const Plan& plan, const inspect::Contact& own, const Secret& secret);
 
   void run(const std::stop_token& stop);  // In a thread that ends before the listener does.
   void listen(Listener listener);         // Before that, and before any store runs.
@@ -36,17 +36,17 @@ class RecallLink {
 
  private:
   struct SignedNote {
-    Recall::Note note;
+    Canvass::Note note;
     Signature signature;
   };
   struct Call {
-    Recall::Note note;
+    Canvass::Note note;
     Probe probe{note.to};
     Instant began = Clock::now();
   };
 
   void poll();  // These three need the lock.
-  void call(const Recall::Note& note);
+  void call(const Canvass::Note& note);
   bool advance(Call& call);
 
   const Duration lease_;
@@ -56,9 +56,9 @@ class RecallLink {
   Listener listener_;
 
   std::mutex mutex_;
-  Recall recall_;
+  Canvass canvass_;
   std::list<Call> calls_;  // Oldest first.
-  std::vector<Recall::Note> unsent_;
+  std::vector<Canvass::Note> unsent_;
   Instant next_poll_ = kNever, waiting_since_ = kNever;
   bool has_forked_ = false;
 };

@@ -1,4 +1,4 @@
-#include "launcher/recall_link.h"
+#include "launcher/canvass_link.h"
 
 #include <poll.h>
 
@@ -9,82 +9,82 @@ constexpr int kLongWait = 4;  // Leases.
 
 }  // namespace
 
-RecallLink::RecallLink(const Plan& plan, const inspect::Contact& own, const Secret& secret)
+CanvassLink::CanvassLink(const Plan& plan, const inspect::Contact& own, const Secret& secret)
     : lease_(plan.settings.lease),
       own_(own),
       secret_(secret),
-      recall_({plan.nodes_of_ranks(), plan.nodes, plan.machine, own.endpoint, lease_,
-               load<std::uint64_t>(random_nonce().data()) / 2, plan.rejoin}) {}
+      canvass_({plan.nodes_of_ranks(), plan.nodes, plan.machine, own.endpoint, lease_,
+                load<std::uint64_t>(random_nonce().data()) / 2, plan.rejoin}) {}
 
-void RecallLink::listen(Listener listener) { listener_ = std::move(listener); }
+void CanvassLink::listen(Listener listener) { listener_ = std::move(listener); }
 
-Trust RecallLink::trust() {
+Trust CanvassLink::trust() {
   return {.on_contact =
               [this](Duration absence) {
                 const std::lock_guard lock(mutex_);
-                recall_.on_contact(absence);
+                canvass_.on_contact(absence);
                 poll();
               },
           .may_act =
               [this](bool has_lost) {
                 const std::lock_guard lock(mutex_);
-                recall_.on_comparison(has_lost);
+                canvass_.on_comparison(has_lost);
                 poll();
-                return recall_.may_act();
+                return canvass_.may_act();
               }};
 }
 
-void RecallLink::on_events(std::span<const Event> events) {
+void CanvassLink::on_events(std::span<const Event> events) {
   const std::lock_guard lock(mutex_);
-  recall_.on_events(events);
+  canvass_.on_events(events);
   poll();
 }
 
-bool RecallLink::has_passed_all_on() {
+bool CanvassLink::has_passed_all_on() {
   const std::lock_guard lock(mutex_);
   poll();
-  return !recall_.withholds_events();
+  return !canvass_.withholds_events();
 }
 
 // These two may come when the listener has gone, so they leave the polling to run().
-void RecallLink::on_note(Bytes bytes) {
+void CanvassLink::on_note(Bytes bytes) {
   if (bytes.size() != sizeof(SignedNote)) return;
   const auto [note, signature] = load<SignedNote>(bytes.data());
   if (!secret_.verify(bytes_of(note), signature) || note.to != own_.endpoint) return;
   const std::lock_guard lock(mutex_);
-  recall_.on_note(note);
+  canvass_.on_note(note);
   wakeup_.signal();
 }
 
-void RecallLink::give_up(NodeId node) {
+void CanvassLink::give_up(NodeId node) {
   const std::lock_guard lock(mutex_);
-  recall_.give_up(node);
+  canvass_.give_up(node);
   wakeup_.signal();
 }
 
-void RecallLink::poll() {
-  const Recall::Effects effects = recall_.poll(Clock::now());
+void CanvassLink::poll() {
+  const Canvass::Effects effects = canvass_.poll(Clock::now());
   unsent_.insert(unsent_.end(), effects.notes.begin(), effects.notes.end());
   if (std::exchange(next_poll_, effects.next_poll) > effects.next_poll || !effects.notes.empty()) wakeup_.signal();
   if (!effects.events.empty()) listener_.on_events(effects.events);
-  if (recall_.has_forked() && !std::exchange(has_forked_, true)) listener_.on_fork();
-  waiting_since_ = recall_.may_act() ? kNever : std::min(waiting_since_, Clock::now());
+  if (canvass_.has_forked() && !std::exchange(has_forked_, true)) listener_.on_fork();
+  waiting_since_ = canvass_.may_act() ? kNever : std::min(waiting_since_, Clock::now());
 }
 
-std::vector<std::uint32_t> RecallLink::long_awaited() {
+std::vector<std::uint32_t> CanvassLink::long_awaited() {
   const std::lock_guard lock(mutex_);
   const bool is_long = waiting_since_ < Clock::now() - kLongWait * lease_ && !has_forked_;
-  return is_long ? recall_.awaited() : std::vector<std::uint32_t>();
+  return is_long ? canvass_.awaited() : std::vector<std::uint32_t>();
 }
 
-void RecallLink::run(const std::stop_token& stop) {
+void CanvassLink::run(const std::stop_token& stop) {
   const std::stop_callback wake(stop, [this] { wakeup_.signal(); });
   while (!stop.stop_requested()) {
     std::vector<pollfd> sockets{{wakeup_.fd(), POLLIN}};
     std::unique_lock lock(mutex_);
     wakeup_.clear();
     poll();
-    for (const Recall::Note& note : std::exchange(unsent_, {})) call(note);
+    for (const Canvass::Note& note : std::exchange(unsent_, {})) call(note);
     calls_.remove_if([this](Call& call) { return advance(call); });
     for (const Call& call : calls_) sockets.push_back({call.probe.socket(), POLLIN});
     const Duration rest = std::clamp<Duration>(next_poll_ - Clock::now(), 0s, lease_);
@@ -95,7 +95,7 @@ void RecallLink::run(const std::stop_token& stop) {
 
 // A note replaces the last of its kind. A call that has had no answer is made again beside the first, since the kernel
 // tries again only after a second, and the link may also just be slow.
-void RecallLink::call(const Recall::Note& note) {
+void CanvassLink::call(const Canvass::Note& note) {
   bool is_connected = false;
   std::size_t tries = 0;
   calls_.remove_if([&](Call& call) {
@@ -108,9 +108,9 @@ void RecallLink::call(const Recall::Note& note) {
 }
 
 // Returns whether the call has ended.
-bool RecallLink::advance(Call& call) {
+bool CanvassLink::advance(Call& call) {
   if (!call.probe.is_unanswered() && !call.probe.is_held_open()) {
-    if (call.probe.was_reset()) recall_.on_refusal(call.note), wakeup_.signal();
+    if (call.probe.was_reset()) canvass_.on_refusal(call.note), wakeup_.signal();
     return true;
   }
   const SignedNote sent{call.note, secret_.sign(bytes_of(call.note))};

@@ -1,4 +1,4 @@
-/* Three launchers around a store that is restored to an older state (src/core/recall). No agent may be shown an event
+/* Three launchers around a store that is restored to an older state (src/core/canvass). No agent may be shown an event
  * in a place where others have had another, and none may be confirmed with less than others have been shown.
  *
  * A log is a number: its events are the digits in base 4, and each names its writer. Launchers are paused at any

@@ -1,5 +1,5 @@
 // The store orders events, and the machines remember them. A store may be restored to an older state, and a launcher
-// cannot see that it lacks what the launcher has never read. So it asks the others (model/recall.pml).
+// cannot see that it lacks what the launcher has never read. So it asks the others (model/canvass.pml).
 //
 // 1. After an absence, ask. Nothing is appended, confirmed or shown to the agents until every other machine has said
 //    how much of the log it knows, or has been silent for a lease, and the store has delivered the most that was named.
@@ -19,7 +19,7 @@
 
 namespace ferry {
 
-class Recall {
+class Canvass {
  public:
   struct Claim {  // To know the log up to some place.
     std::uint64_t length = 0;
@@ -48,7 +48,7 @@ class Recall {
     Instant next_poll = kNever;
   };
 
-  explicit Recall(const Terms& terms);
+  explicit Canvass(const Terms& terms);
 
   // The store has just answered, for the first time in so long. This comes before the events that it gave.
   void on_contact(Duration absence);
@@ -76,7 +76,7 @@ class Recall {
     std::uint64_t round;  // Only answers to this round or a later one count.
     Duration left;
     Duration left_for_the_silent = {};  // When only so much is left, those who were silent before have had their time.
-    Note request{};  // If it is for another.
+    Note request{};                     // If it is for another.
   };
 
   void doubt();

@@ -1,4 +1,4 @@
-// A store that forgets, and launchers that ask each other what they know (core/recall/recall.h).
+// A store that forgets, and launchers that ask each other what they know (core/canvass/canvass.h).
 #include <gtest/gtest.h>
 
 #include "sim/launchers.h"
@@ -71,7 +71,7 @@ class RandomFaults {
 
 TEST(AStoreThatForgets, MisleadsNobodyWhileOneMachineRemembers) {
   constexpr std::array<std::uint32_t, 6> kSizes{2, 3, 2, 4, 5, 12};
-  const char* seeds = std::getenv("SIM_RECALL_SEEDS");
+  const char* seeds = std::getenv("SIM_CANVASS_SEEDS");
   const std::uint64_t last = seeds ? std::stoull(seeds) : 600;
   std::size_t put_backs = 0;
   for (std::uint64_t seed = 1; seed <= last; ++seed) {
@@ -101,7 +101,7 @@ TEST(AStoreThatForgets, GetsNothingBackFromAMinority) {
   job.pause(2, 100 * kLease);
   job.run_for(90 * kLease);
   EXPECT_EQ(job.put_backs, 0u);
-  EXPECT_EQ(job[0].recall.awaited(), (std::vector<std::uint32_t>{1, 2}));
+  EXPECT_EQ(job[0].canvass.awaited(), (std::vector<std::uint32_t>{1, 2}));
   job.run_for(20 * kLease);
   EXPECT_TRUE(job.is_confirmed(0) && job.is_confirmed(2));
   EXPECT_EQ(job.world.violation(), "");
@@ -115,7 +115,7 @@ TEST(AStoreThatForgets, UnlessTheOperatorHasGivenTheOthersUp) {
   job.restore(job.store.size() - 1, kLease);
   job.run_for(50 * kLease);
   EXPECT_FALSE(job.is_confirmed(0));
-  job[0].recall.give_up(NodeId{1});
+  job[0].canvass.give_up(NodeId{1});
   job.run_for(kLease);
   EXPECT_TRUE(job.is_confirmed(0));
   EXPECT_EQ(job.world.violation(), "");
@@ -185,7 +185,7 @@ TEST(AnAbsence, ThatKeepsComingBackDoesNotWaitAnewForTheDead) {
   job[0].crash(false);
   job[1].append(kNews);
   const std::size_t before = job.store.size();
-  for (int turn = 0; turn < 8; ++turn, job.run_for(3 * kLease / 4)) job[1].recall.on_contact(kForever);
+  for (int turn = 0; turn < 8; ++turn, job.run_for(3 * kLease / 4)) job[1].canvass.on_contact(kForever);
   EXPECT_GT(job.store.size(), before);
 }
 
@@ -194,9 +194,9 @@ TEST(AnAbsence, CostsLessThanALeaseIfTheDeadWereSilentTheLastTimeToo) {
   Launchers job(1, 3);
   job[0].crash(false);
   for (const bool is_first : {true, false, false}) {
-    job[1].recall.on_contact(kForever);
+    job[1].canvass.on_contact(kForever);
     job.run_for(3 * kLease / 4);
-    EXPECT_NE(job[1].recall.may_act(), is_first);
+    EXPECT_NE(job[1].canvass.may_act(), is_first);
     job.run_for(kLease);
   }
 }
@@ -204,12 +204,12 @@ TEST(AnAbsence, CostsLessThanALeaseIfTheDeadWereSilentTheLastTimeToo) {
 TEST(AnAbsence, TakesNobodyForSilentWhomAMachineHasMissedWhileItWasCutOff) {
   Launchers job(1, 3);
   job[1].lacks_peers_until = job.world.now() + 2 * kLease;
-  job[1].recall.on_contact(kForever);
+  job[1].canvass.on_contact(kForever);
   job.run_for(2 * kLease);
   job.pause(0, 2 * kLease);
-  job[1].recall.on_contact(kForever);
+  job[1].canvass.on_contact(kForever);
   job.run_for(3 * kLease / 4);
-  EXPECT_FALSE(job[1].recall.may_act());
+  EXPECT_FALSE(job[1].canvass.may_act());
 }
 
 // The others read the log from a keeper, which shows them nothing while it waits for them.
@@ -220,16 +220,16 @@ TEST(AnAbsence, OfAKeeperIsNotProlongedByDeputiesThatKnowLess) {
     if (machine != kKeeper) job[machine].lacks_store_until = job.world.now() + 10 * kLease;
   job[kKeeper].append(kNews);
   job.run_for(kLease);
-  job[kKeeper].recall.on_contact(kForever);
+  job[kKeeper].canvass.on_contact(kForever);
   job.run_for(3 * kLease / 4);
-  EXPECT_TRUE(job[kKeeper].recall.may_act());
+  EXPECT_TRUE(job[kKeeper].canvass.may_act());
 }
 
 TEST(AnAbsence, DoesNotHoldUpTheStartOfAJob) {
-  Recall recall({.node_of = {0, 1}, .endpoint = {1, 1}, .lease = 1h});
-  recall.on_contact(kForever);
-  recall.poll(Instant{});
-  EXPECT_TRUE(recall.may_act());
+  Canvass canvass({.node_of = {0, 1}, .endpoint = {1, 1}, .lease = 1h});
+  canvass.on_contact(kForever);
+  canvass.poll(Instant{});
+  EXPECT_TRUE(canvass.may_act());
 }
 
 TEST(AMachine, HasOneLauncherWhateverOrderTwoRejoinsLandIn) {
