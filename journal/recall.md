@@ -1,5 +1,7 @@
 # Launchers ask each other what they know
 
+In the code this is the **canvass**. It was first called the recall, but that word was taken.
+
 ## The problem
 
 The store of a job's log can come back with an old disk. Launchers met that with timers. With etcd they held back for 1.5 s after an absence, 3 s after a loss or a
@@ -90,8 +92,8 @@ had 1 to 10 machines, with the log in the folder, in the job's own etcd, in an o
 opens; a firewall before the launchers' ports; restores of both stores, before and after a crash; and rejoins at the same address and another, twice in turn, two at once, and beside a paused launcher.
 The host's load was about 150 on 32 cores, and most stories ran once, so a few tenths of a second mean nothing.
 
-**What held.** No story gave an old value, a lost write or two histories, and no single fault ended a job or stalled it for good. Two that restored the folder and then cut the keeper's power, and never finished
-on `6bee394d`, went on.
+**What held.** No story gave an old value, a lost write or two histories, and no single fault ended a job or stalled it for good. Two that restored the folder and then cut the keeper's power, and had not ended
+after 200 s on `6bee394d`, went on.
 
 **What did not.**
 
@@ -102,14 +104,14 @@ on `6bee394d`, went on.
 
 | The first fence after the fault, at a lease of 1 s | `6bee394d` | As first built | After those fixes |
 |---|---|---|---|
-| Folder, 3 or 10 machines, the keeper loses power | 2.3 to 2.4 s | 3.1 to 3.3 s | @A |
-| The same on 10, behind a firewall before the launchers | 2.3 s | 4.1 s | @B |
-| Folder with syncs of 0.7 s, another machine loses power | 3.8 s | 8.2 s | @C |
-| The same, the keeper does | 7.9 s | 14.1 s | @D |
-| Folder with opens of 0.3 s, another machine loses power | 5.8 s | 16.4 to 18.5 s | @E |
-| Own etcd, a member loses power, and there is no election | 0.9 to 1.0 s | 0.9 to 1.0 s | @F |
-| The same with an election | 1.9 to 3.0 s | 2.8 to 4.1 s | @G |
-| Own etcd on 4 machines, syncs of 2.5 s, a member loses power | 1.2 s, and the log is not safe | 14 to 62 s, or 1.3 s on the spare | @H |
+| Folder, 3 or 10 machines, the keeper loses power | 2.3 to 2.4 s | 3.1 to 3.3 s | 3.3 s |
+| The same on 10, behind a firewall before the launchers | 2.3 s | 4.1 s | 4.0 s |
+| Folder with syncs of 0.7 s, another machine loses power | 3.8 s | 8.2 s | 6.9 s |
+| The same, the keeper does | 7.9 s | 14.1 s | 11.6 s |
+| Folder with opens of 0.3 s, another machine loses power | 5.8 s | 16.4 to 18.5 s | 9.7 s |
+| Own etcd, a member loses power, and there is no election | 0.9 to 1.0 s | 0.9 to 1.0 s | Not run again |
+| The same with an election | 1.9 to 3.0 s | 2.8 to 4.1 s | Not run again |
+| Own etcd on 4 machines, syncs of 2.5 s, a member loses power | 1.2 s, and the log is not safe | 14 to 62 s, or 1.3 s on the spare | 13.7 s on the spare |
 | An outside etcd starts again, and a machine loses power | 2.2 s | 1.4 s | |
 | A rejoin with an outside etcd, until its agent is up | 3.3 s | 0.3 s | |
 
@@ -120,7 +122,7 @@ After the move each event of the failover takes two syncs, where it used to land
 **The bounds.**
 
 - *The assumption was too wide.* A launcher asks the machines that have a node in its own log, at the ports named there. One that slept through another's rejoin does not know the new launcher, and that one does not ask
-  the expelled. So a machine that has rejoined since the backup may be running, and know all, and still not be heard. The simulator shows an old confirmation then. To close that, launchers would have to keep
+  the expelled. So a machine that has rejoined since the backup may be running, and know all, and still not be heard. `AStoreThatForgets.MisleadsOneWhoHasSleptThroughARejoin` shows that. To close that, launchers would have to keep
   calling every machine that was ever expelled, for the rest of the job. The documents say whose word counts instead.
 - *A folder that is swapped with no outage.* Only an answer from the others can show that, and nothing prompts the question. To ask before every write would close the fork, and would add a lease to the first failover
   of every job whose log is in the folder. The gap is one look of the launcher that knows more. It stays.

@@ -8,8 +8,12 @@ namespace {
 constexpr std::uint32_t kNoChannel = kMaxLanes + 1;  // An agent proves itself to such a caller, and hangs up.
 
 // Whether the address is this machine's, and nobody listens at the port.
-bool is_free_here(Endpoint endpoint) try { return bool(listen_tcp(endpoint)); } catch (const std::system_error&) {
-  return false;
+bool is_free_here(Endpoint endpoint) {
+  try {
+    return bool(listen_tcp(endpoint));
+  } catch (const std::system_error&) {
+    return false;
+  }
 }
 
 }  // namespace
