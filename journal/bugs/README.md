@@ -372,6 +372,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A refused call hid a lost write from the next flush](refused_call_hides_lost_write.md)
 - [A machine that failed to rejoin ended the running job](rejoin_aborts_running_job.md)
 - [A machine that rejoined before the job had started made it hang](rejoin_before_start_hangs.md)
+- [A rejoin took a firewall's reset for the end of an agent](rejoin_believes_a_firewall.md)
 - [A rejoin gave a machine two launchers, and one ended the last copies](rejoin_splits_machine.md)
 - [A rejoin took an agent for dead that it could not reach for a few seconds](rejoin_takes_silent_agent_for_dead.md)
 - [A machine that rejoined an etcd with an old disk ended the job](rejoiner_forks_restored_etcd.md)
@@ -382,6 +383,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Repaired memory waited for the store](repaired_memory_waits_for_store.md)
 - [A repeat with another local stride failed its pool](repeat_with_other_local_stride.md)
 - [The second drain of drain, undo, drain was dropped while etcd was down](repeated_event_dropped_in_outage.md)
+- [A keeper that a rejoin had replaced did not leave when it was warned](replaced_keeper_ignores_warning.md)
 - [A replaced save stayed on the disk](replaced_save_stays_readable.md)
 - [A rank died after adding what it could not read, and the pool ended well](rerun_hides_missed_input.md)
 - [A firewall's resets and one crash ended the job](resets_cost_a_member_its_vote.md)
@@ -422,6 +424,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A silent node kept the room of bounce buffers from repairs](silent_node_keeps_room_from_repairs.md)
 - [With a slow etcd, a crash was never failed over](slow_etcd_never_fails_over.md)
 - [A slow folder kept the log in etcd until after the repair](slow_folder_keeps_log_in_etcd.md)
+- [Each use of a slow folder waited a lease for a machine that was dead](slow_folder_waits_anew_for_the_dead.md)
 - [A slow link hid that it damaged every large message](slow_link_hides_damage.md)
 - [A slow mirror never shed](slow_mirror_never_sheds.md)
 - [A node on a slow link shed late, or not at all](slow_node_sheds_late.md)
@@ -429,6 +432,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [With a slow store, a blackout expelled a healthy node](slow_store_hides_blackout.md)
 - [Small segments used up the slack of a machine with many nodes](small_segments_use_up_slack.md)
 - [A spare that was sent a snapshot had no room for its database](snapshot_takes_databases_room.md)
+- [The fourth machine of four ended a repair before the log was safe](spare_ends_repair_before_log_moves.md)
 - [A spoilt head in etcd stopped all confirmations](spoilt_head_stops_confirmations.md)
 - [A launcher that stood by for one node ended another's last copies](standby_rejoiner_takes_last_copy.md)
 - [A launcher that stood by spoke for a healthy machine](standby_speaks_for_machine.md)
