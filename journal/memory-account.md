@@ -73,3 +73,25 @@ So dropping page tables is lost in the noise, with huge pages. Small pages were 
 ## What is still outside
 
 The lanes' receive buffers and whatever `malloc` keeps are part of the queues. They are bounded by what was free when they grew, and are not recalled.
+
+## What a review tried
+
+| Attempt | Result |
+|---|---|
+| A preloaded thread in every agent raises the recall flag every 50 µs to 25 ms, under the tests of crashes, pauses, repairs, drains, direct gets, lent replies, packing, `mlockall`, Global Arrays and the history check | No wrong byte, loss or hang in 194 runs of tests, nor in 58 with ThreadSanitizer and 58 with AddressSanitizer. Two failed as they should: one expects hits of the cache, and one expects room for a get of 1 MiB from a paused node |
+| Three processes read and fill one cache, while a fourth recalls it, stops them and kills them | 13,912 recalls, 38 kills and 126,916 hits, none wrong |
+| Two lanes recall a pool whose ops are checked as they end | Held. It is `BuffersUnderRecalls.KeepTheirBytes` |
+| Fifteen tight limits, each with the old and the new version | All alike but one: 12 nodes in a group of 256 MiB are refused. They ask for 187 MiB, of which 168 are the agents' least queues |
+| 200 segments of 16 MiB made and freed, with room and near the slack | 2.0 to 4.1 s, against 2.9 to 4.6 before. The machine was overloaded, so that shows only that nothing collapses |
+
+Discarding is safe for the reason that reusing is: a buffer is the rank's again once its op is done, and a line is read under its version.
+What went wrong was coming back, and waking up: [the cache stayed empty](bugs/refused_allocation_ends_cache.md), [a polling lane missed the flag](bugs/polling_lane_misses_recall.md),
+[an empty agent was refused](bugs/empty_agent_needs_ranks_memory.md), and [a large pool refused its first op](bugs/cramped_large_pool_refuses_first_op.md).
+
+We guessed that a copy which never fits would stop all borrowing for good. It does not: an unprotected shard is not at risk, so the flag is cleared.
+
+These were left, and come from reading:
+
+- The start of 64 × 16 is slower because it takes 1.5 GiB in small pages, which is the rule itself. A machine with one node of 16 ranks takes 24 MiB.
+- An op that is done holds its buffer until its rank next calls the library. A rank that computes right after a put keeps its further buffers that long.
+- An allocation waits 200 ms for the surplus of other nodes of its machine, and a group's allocation does not recall that of nodes outside the group.
