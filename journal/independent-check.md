@@ -680,6 +680,9 @@ get and no repeated run was excused any more. For watched ones they were wider t
 - Only a task's own failure had to fail the pool, and not that of another thread.
 - A failure excused the pool's error while any rank was in the loop, even if its own rank's loop was over.
 
+A review of the pools found two more, which are closed too: a loss that marked a survivor could end as `FERRY_ERR_TASK`, and a task's get could be
+refused with that status. Only hand-made histories have broken those two rules.
+
 **Planted bugs.** They were built into one copy of the tree, and chosen by an environment variable.
 
 | Bug | Caught by |
