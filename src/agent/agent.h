@@ -4,7 +4,7 @@
 #include "agent/absences.h"
 #include "agent/config.h"
 #include "agent/exit_watch.h"
-#include "agent/lane_thread.h"
+#include "agent/lane_shell.h"
 #include "agent/lifeline.h"
 #include "agent/orphan_detector.h"
 #include "agent/rank_listener.h"
@@ -32,6 +32,7 @@ class Agent final : public Worker {
   void on_confirmed(Instant asked);
   void start_lanes(const std::shared_ptr<const View>& view);
   void let_ranks_in(Instant now);
+  void ring_lanes();
   void end_lanes(int status);
   void on_connection(Fd socket, const Hello& hello);
   void on_rank_exit(std::uint32_t local_rank);
@@ -63,7 +64,8 @@ class Agent final : public Worker {
   Tethers tethers_{name_.node, conductor_.view(), dialler_};
   ExitWatch exit_watch_{name_.node, conductor_.view(), dialler_};
   OrphanDetector orphan_detector_;
-  std::vector<std::unique_ptr<LaneThread>> lanes_;
+  std::vector<std::unique_ptr<LaneShell>> lanes_;
+  std::optional<ThreadPool> pool_;  // It runs the lanes, so it ends before them.
   std::vector<int> ranks_descriptors_;  // Until they are let in.
   std::uint64_t shown_version_ = 0;
   Instant leave_at_ = kNever;

@@ -61,15 +61,11 @@ class Worker : public Outbox, protected AgentTransport::Listener {
   bool sleep_until(Instant deadline, HasWork has_work) {
     inbox_.asleep = true;
     const Duration limit = has_work() ? Duration{} : deadline == kNever ? 1h : deadline - Clock::now();
-    return poller_.wait(limit, [this] {
-      inbox_.asleep.store(false, std::memory_order_relaxed);
-      busy_since_ = Clock::now();
-    });
+    return poller_.wait(limit, [this] { inbox_.asleep.store(false, std::memory_order_relaxed); });
   }
 
   const AgentName name_;
   Inbox& inbox_;
-  Instant busy_since_ = Clock::now();  // When the last wait ended, or the time since then was last counted.
   Poller poller_;
   const std::unique_ptr<AgentTransport> transport_;
 
