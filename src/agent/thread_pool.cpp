@@ -76,7 +76,7 @@ class ThreadPool::Thread {
       int keeper = number_;
       return slot.keeper.compare_exchange_strong(keeper, kHeld, std::memory_order_acquire);
     }
-    const Duration patience = (kept_.any() ? X("S", 60) : X("F", 20)) * 1us;
+    const Duration patience = (kept_.any() ? X("S", 200) : X("F", 60)) * 1us;
     if (slot.seen_at.load(std::memory_order_relaxed) >= now - patience) return false;
     int keeper = slot.keeper.load(std::memory_order_relaxed);
     return keeper >= 0 && slot.keeper.compare_exchange_strong(keeper, kHeld, std::memory_order_acquire);
