@@ -47,7 +47,7 @@ std::uint64_t Ledger::affordable_cells(const Attachment& attachment, std::span<c
 Ledger::Ledger(const Attachment& attachment, Rma& rma, const Segment& segment, Rank host, std::uint64_t cells)
     : attachment_(attachment),
       rma_(rma),
-      host_{&segment, shard_of(host, segment.unmirrored), offset_of_cell(cells)},
+      host_{&segment, shard_of(host, segment.unmirrored), offset_of_mark(cells, attachment.ranks())},
       cells_(cells) {
   attachment.memory().local_rank(attachment.local_rank()).unlogged_tasks.used = 0;
 }
@@ -76,6 +76,18 @@ Status Ledger::store(std::uint64_t cell, Cell value, Resumable& pending) {
   return atomic(Verb::swap, offset_of_cell(cell), sizeof value, value.word(), pending);
 }
 
+Status Ledger::record_mark(Status failure) try {
+  const std::uint32_t me = raw(attachment_.rank());
+  Resumable swap;
+  const Status status = atomic(Verb::swap, offset_of_mark(cells_, me), 8, std::int64_t(mark_of(me, failure)), swap);
+  rma_.requests.abandon(swap.request);
+  if (status == FERRY_OK || status == FERRY_ERR_LOST) return FERRY_OK;
+  if (status == FERRY_ERR_EXPELLED) return status;
+  return explain(FERRY_ERR_UNREACHABLE, "a call of this rank has failed, and its pool cannot be told of that yet");
+} catch (const std::bad_alloc&) {
+  return FERRY_ERR_UNREACHABLE;
+}
+
 Status Ledger::record_inexact() {
   const std::uint64_t yes = 1;
   return rma_.writer.put(host_, Patch(&yes, kInexactOffset, sizeof yes));
@@ -94,6 +106,19 @@ Status Ledger::read(Head& head) {
 
 Status Ledger::read(std::uint64_t first, std::span<Cell> cells) {
   return rma_.reader.get_between_rounds(host_, offset_of_cell(first), std::as_writable_bytes(cells));
+}
+
+Status Ledger::read_highest_mark(std::uint64_t& highest) {
+  constexpr std::uint32_t kMarksAtOnce = 512;
+  std::uint64_t marks[kMarksAtOnce];
+  for (std::uint32_t first = 0; first < attachment_.ranks(); first += kMarksAtOnce) {
+    const std::span some(marks, std::min(kMarksAtOnce, attachment_.ranks() - first));
+    const std::uint64_t offset = offset_of_mark(cells_, first);
+    if (const Status status = rma_.reader.get_between_rounds(host_, offset, std::as_writable_bytes(some)))
+      return status;
+    highest = std::max(highest, std::ranges::max(some));
+  }
+  return FERRY_OK;
 }
 
 // ---- Receipts ----
