@@ -91,7 +91,9 @@ int Agent::run() {
     conductor_.poll(now);
     if (!ranks_descriptors_.empty()) let_ranks_in(now);
     const bool has_chores = file_.share_machine(now) || file_.memory().header().is_recalled;
-    if (conductor_.take_roll_call() || has_chores) ring_lanes();
+    if (conductor_.take_roll_call() || has_chores)
+      for (const auto& lane : lanes_) lane->ring();
+    if (pool_) pool_->tidy(now);
     transport_->flush();
     acceptor_.tidy(now);
     dialler_.tidy(now);
@@ -187,12 +189,7 @@ void Agent::on_connection(Fd socket, const Hello& hello) {
 
 void Agent::on_rank_exit(std::uint32_t local_rank) {
   conductor_.on_rank_exit(local_rank);
-  ring_lanes();
-}
-
-void Agent::ring_lanes() {
   for (const auto& lane : lanes_) lane->ring();
-  if (pool_) pool_->wake_one();
 }
 
 void Agent::dial_for(Rank rank, DialRequest request) {

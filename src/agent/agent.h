@@ -32,7 +32,6 @@ class Agent final : public Worker {
   void on_confirmed(Instant asked);
   void start_lanes(const std::shared_ptr<const View>& view);
   void let_ranks_in(Instant now);
-  void ring_lanes();
   void end_lanes(int status);
   void on_connection(Fd socket, const Hello& hello);
   void on_rank_exit(std::uint32_t local_rank);

@@ -17,7 +17,7 @@ namespace ferry {
 namespace {
 
 constexpr std::size_t kCallTag = ThreadPool::kMostJobs, kEndTag = kCallTag + 1;
-constexpr Duration kRoughly = 4us;
+constexpr Duration kRoughly = 4us, kForsaken = 1ms;
 
 Fd make_bell() { return Fd(or_throw(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")); }
 
@@ -175,9 +175,12 @@ void ThreadPool::watch(int operation, int descriptor, std::uint32_t events, std:
 }
 
 void ThreadPool::call_sleeper() {
-  if (sleepers_.load(std::memory_order_relaxed) > 0 && !is_calling_.exchange(true)) wake_one();
+  if (sleepers_.load(std::memory_order_relaxed) > 0 && !is_calling_.exchange(true)) eventfd_write(call_bell_.get(), 1);
 }
 
-void ThreadPool::wake_one() const { eventfd_write(call_bell_.get(), 1); }
+void ThreadPool::tidy(Instant now) const {
+  const auto is_forsaken = [&](const Slot& slot) { return slot.seen_at.load() < now - kForsaken && slot.keeper >= 0; };
+  if (std::ranges::any_of(slots_, is_forsaken)) eventfd_write(call_bell_.get(), 1);
+}
 
 }  // namespace ferry

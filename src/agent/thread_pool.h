@@ -42,8 +42,8 @@ class ThreadPool {
   ThreadPool(const ThreadPool&) = delete;
   ~ThreadPool();
 
-  // Has a thread that sleeps look for lanes whose keepers are away. A keeper that is held up cannot ask for that.
-  void wake_one() const;
+  // Wakes a thread if a lane's keeper has long been away. A keeper that is held up cannot, so call this now and then.
+  void tidy(Instant now) const;
   // Asks the threads to end. Returns false if one has not in time, and then the destructor would wait for it.
   [[nodiscard]] bool stop(Duration patience);
 
