@@ -1,4 +1,5 @@
-// How many lanes each agent gets, unless the user says. journal/full-nodes.md has the measurements.
+// How many lanes each agent gets, unless the user says. journal/full-nodes.md and journal/engine.md have the
+// measurements.
 #pragma once
 
 #include <algorithm>
@@ -14,12 +15,13 @@ struct LaneFacts {
 
 // On a network, more lanes mean more connections that compete for one link. So lanes get the cores that ranks leave,
 // and at least a sixth. Within one machine a link is as fast as the cores that copy into it, and a rank that waits
-// leaves its core to a lane. So if each rank has a core, each gets a lane.
+// leaves its core to a lane. So each rank gets a lane, up to eight, if each lane has a core.
 //
 // Either way, one lane keeps up with only so many ranks. A wide node gets more, for up to half of its cores.
 constexpr std::uint32_t default_lanes(const LaneFacts& node) {
   constexpr std::uint32_t kMostOnANetwork = 4, kMostInAMachine = 8, kRanksOfALane = 16;
-  if (node.links_are_cores && node.ranks <= node.cores) return std::min(node.ranks, kMostInAMachine);
+  const std::uint32_t by_ranks = std::min(node.ranks, kMostInAMachine);
+  if (node.links_are_cores && by_ranks <= node.cores) return by_ranks;
   const std::uint32_t spare = node.cores - std::min(node.cores, node.ranks);
   const std::uint32_t by_cores = std::clamp(std::max(spare, node.cores / 6), 1u, std::min(kMostOnANetwork, node.ranks));
   return std::max(by_cores, std::min({node.ranks / kRanksOfALane, node.cores / 2, kMostInAMachine}));
