@@ -4,6 +4,8 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
+#include <algorithm>
+#include <bitset>
 #include <optional>
 #include <utility>
 
@@ -11,13 +13,17 @@
 #include "base/sys/time_slice.h"
 #include "base/time/spinner.h"
 
-#define X(name, otherwise) ([&] { static const long v = getenv("X" name) ? atol(getenv("X" name)) : (otherwise); return v; }())
-
 namespace ferry {
 namespace {
 
 constexpr std::size_t kCallTag = ThreadPool::kMostJobs, kEndTag = kCallTag + 1;
-constexpr Duration kRoughly = 4us, kForsaken = 1ms;
+
+// How long a lane must have gone unseen before...
+constexpr Duration kForIdleThread = 60us;   // a thread that keeps none takes it over;
+constexpr Duration kForSleeper = 100us;     // a thread that finds work in it, and keeps others, wakes a further one;
+constexpr Duration kForBusyThread = 200us;  // any thread takes it over;
+constexpr Duration kForConductor = 1ms;     // `tidy` wakes one.
+constexpr Duration kRoughly = 4us;
 
 Fd make_bell() { return Fd(or_throw(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")); }
 
@@ -31,7 +37,8 @@ class ThreadPool::Thread {
     pthread_setname_np(pthread_self(), fmt::format("ferry-lane-{}", number_).c_str());
     while (!pool_.is_ending_.load(std::memory_order_relaxed)) {
       if (!find_work())
-        spinner_.wait(pool_.spin_, pool_.round_trip_, pool_.spin_, [this] { return poll(); }, [this] { sleep(); });
+        spinner_.wait(
+            pool_.spin_, pool_.round_trip_, pool_.spin_, [this] { return poll(); }, [this] { sleep(); });
       if (!held_) continue;
       const std::size_t index = *std::exchange(held_, std::nullopt);
       pool_.slots_[index].job->work();
@@ -42,25 +49,20 @@ class ThreadPool::Thread {
  private:
   bool poll() {
     if (!std::exchange(is_polling_, true)) ask_for_short_slices(false);
-    if (X("P", 0) && pool_.slots_.size() > 1) take_parked(0);
-    if (find_work()) return true;
-    return X("K", 0) && took_;
+    if (kept_.count() < pool_.slots_.size()) take_parked(0);
+    return find_work();
   }
-  bool took_ = false;
 
   // Each lane has its turn before any has another. If this finds one with work, it holds it.
   bool find_work() {
     const Instant now = Clock::now();
-    took_ = false;
     for (std::size_t left = pool_.slots_.size(); left > 0; --left) {
       if (++cursor_ >= pool_.slots_.size()) cursor_ = 0;
       Slot& slot = pool_.slots_[cursor_];
       const Instant seen_at = slot.seen_at.load(std::memory_order_relaxed);
-      const bool was_mine = kept_[cursor_];
       if (!try_hold(cursor_, now)) continue;
-      took_ |= !was_mine;
       if (slot.job->look(now)) {
-        if (seen_at < now - X("C", 100) * 1us && (kept_.any() || X("A", 0))) pool_.call_sleeper();
+        if (seen_at < now - kForSleeper && kept_.any()) pool_.call_sleeper();
         held_ = cursor_;
         return true;
       }
@@ -76,7 +78,7 @@ class ThreadPool::Thread {
       int keeper = number_;
       return slot.keeper.compare_exchange_strong(keeper, kHeld, std::memory_order_acquire);
     }
-    const Duration patience = (kept_.any() ? X("S", 200) : X("F", 60)) * 1us;
+    const Duration patience = kept_.any() ? kForBusyThread : kForIdleThread;
     if (slot.seen_at.load(std::memory_order_relaxed) >= now - patience) return false;
     int keeper = slot.keeper.load(std::memory_order_relaxed);
     return keeper >= 0 && slot.keeper.compare_exchange_strong(keeper, kHeld, std::memory_order_acquire);
@@ -118,7 +120,8 @@ class ThreadPool::Thread {
     const std::size_t tag = event.data.u64;
     if (tag == kCallTag) pool_.is_calling_ = false;
     if (tag >= kMostJobs) return;
-    FERRY_CHECK(pool_.slots_[tag].keeper.exchange(kHeld, std::memory_order_acquire) == kParked);
+    const int keeper = pool_.slots_[tag].keeper.exchange(kHeld, std::memory_order_acquire);
+    FERRY_CHECK(keeper == kParked);
     keep(tag, Clock::now());
   }
 
@@ -146,7 +149,6 @@ ThreadPool::ThreadPool(const std::vector<Job*>& jobs, std::size_t threads, Durat
     slots_[index].job = jobs[index];
     watch(EPOLL_CTL_ADD, jobs[index]->descriptor(), EPOLLIN | EPOLLONESHOT, index);
   }
-  threads = X("T", threads);
   try {
     threads_.reserve(threads);
     for (int number = 0; std::cmp_less(number, threads); ++number)
@@ -161,7 +163,8 @@ ThreadPool::~ThreadPool() { ask_to_end(); }
 
 bool ThreadPool::stop(Duration patience) {
   ask_to_end();
-  return std::ranges::all_of(threads_, [&](const auto& end) { return end.wait_for(patience) == std::future_status::ready; });
+  return std::ranges::all_of(threads_,
+                             [&](const auto& end) { return end.wait_for(patience) == std::future_status::ready; });
 }
 
 void ThreadPool::ask_to_end() {
@@ -179,7 +182,9 @@ void ThreadPool::call_sleeper() {
 }
 
 void ThreadPool::tidy(Instant now) const {
-  const auto is_forsaken = [&](const Slot& slot) { return slot.seen_at.load() < now - kForsaken && slot.keeper >= 0; };
+  const auto is_forsaken = [&](const Slot& slot) {
+    return slot.seen_at.load() < now - kForConductor && slot.keeper >= 0;
+  };
   if (std::ranges::any_of(slots_, is_forsaken)) eventfd_write(call_bell_.get(), 1);
 }
 

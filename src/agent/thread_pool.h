@@ -10,9 +10,7 @@
 #pragma once
 
 #include <atomic>
-#include <bitset>
 #include <future>
-#include <thread>
 #include <vector>
 
 #include "base/sys/fd.h"

@@ -1,4 +1,4 @@
-// What every thread of the agent has: descriptors to wait on, a transport to its peers, and a doorbell. It is the
+// What the conductor and every lane have: descriptors to wait on, a transport to their peers, and a doorbell. It is the
 // core's Outbox.
 #pragma once
 
@@ -19,7 +19,7 @@ class Worker : public Outbox, protected AgentTransport::Listener {
   // These three may be called from any thread.
   int doorbell() const { return doorbell_.get(); }
   void ring() const { eventfd_write(doorbell_.get(), 1); }
-  // Runs the task on this worker's thread. Tasks keep their order.
+  // Runs the task in this worker's next turn. Tasks keep their order.
   void post(std::function<void()> task) {
     const std::lock_guard lock(mutex_);
     tasks_.push_back(std::move(task));

@@ -11,7 +11,7 @@
 
 namespace ferry {
 
-// One thread's set of descriptors. Level-triggered. One that the kernel has no room to watch, by
+// A set of descriptors, for one thread at a time. Level-triggered. One that the kernel has no room to watch, by
 // fs.epoll.max_user_watches or for want of memory, is offered again until it has, and is silent meanwhile.
 class Poller {
  public:

@@ -88,7 +88,8 @@ class StoppedThread {
     if (waitpid(thread, nullptr, __WALL | WNOHANG) != thread) return std::this_thread::yield();
     __ptrace_syscall_info call{};
     ptrace(PTRACE_GET_SYSCALL_INFO, thread, sizeof call, &call);
-    if (call.op == PTRACE_SYSCALL_INFO_ENTRY && is_wait(call.entry.nr) && std::cmp_equal(call.entry.args[0], descriptor))
+    if (call.op == PTRACE_SYSCALL_INFO_ENTRY && is_wait(call.entry.nr) &&
+        std::cmp_equal(call.entry.args[0], descriptor))
       thread_ = thread;
     else
       ptrace(PTRACE_SYSCALL, thread, 0, 0);
