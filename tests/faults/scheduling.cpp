@@ -80,7 +80,7 @@ TEST(Scheduling, OnlyAJobWithinOneMachineGetsALaneForEachRank) {
 TEST(Scheduling, AWideNodeGetsMoreLanesIfItHasTheCores) {
   EXPECT_EQ(default_lanes({.cores = 16, .ranks = 128, .links_are_cores = true}), 8u);
   EXPECT_EQ(default_lanes({.cores = 8, .ranks = 64, .links_are_cores = true}), 8u);
-  EXPECT_EQ(default_lanes({.cores = 8, .ranks = 16, .links_are_cores = true}), 8u);
+  EXPECT_EQ(default_lanes({.cores = 8, .ranks = 16, .links_are_cores = true}), 1u);
   EXPECT_EQ(default_lanes({.cores = 4, .ranks = 16, .links_are_cores = true}), 1u);
   EXPECT_EQ(default_lanes({.cores = 2, .ranks = 128, .links_are_cores = true}), 1u);
   EXPECT_EQ(default_lanes({.cores = 128, .ranks = 128}), 8u);

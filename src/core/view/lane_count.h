@@ -15,13 +15,14 @@ struct LaneFacts {
 
 // On a network, more lanes mean more connections that compete for one link. So lanes get the cores that ranks leave,
 // and at least a sixth. Within one machine a link is as fast as the cores that copy into it, and a rank that waits
-// leaves its core to a lane. So each rank gets a lane, up to eight, if each lane has a core.
+// leaves its core to a lane. So if each rank has a core, each gets a lane.
 //
-// Either way, one lane keeps up with only so many ranks. A wide node gets more, for up to half of its cores.
+// Either way, one lane keeps up with only so many ranks. A wide node gets more, for up to half of its cores, and
+// within one machine the most if each has a core.
 constexpr std::uint32_t default_lanes(const LaneFacts& node) {
   constexpr std::uint32_t kMostOnANetwork = 4, kMostInAMachine = 8, kRanksOfALane = 16;
-  const std::uint32_t by_ranks = std::min(node.ranks, kMostInAMachine);
-  if (node.links_are_cores && by_ranks <= node.cores) return by_ranks;
+  if (node.links_are_cores && node.ranks <= node.cores) return std::min(node.ranks, kMostInAMachine);
+  if (node.links_are_cores && node.ranks >= 2 * kRanksOfALane && node.cores >= kMostInAMachine) return kMostInAMachine;
   const std::uint32_t spare = node.cores - std::min(node.cores, node.ranks);
   const std::uint32_t by_cores = std::clamp(std::max(spare, node.cores / 6), 1u, std::min(kMostOnANetwork, node.ranks));
   return std::max(by_cores, std::min({node.ranks / kRanksOfALane, node.cores / 2, kMostInAMachine}));
