@@ -56,6 +56,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [spinning](spinning.md) | When to poll and when to sleep |
 | [polling-by-measure](polling-by-measure.md) | Polling only where measured waits and round trips are short |
 | [full-nodes](full-nodes.md) | Sharing cores when there is a rank on every one |
+| [engine](engine.md) | More lanes for wide nodes, and a pool of threads that was left out |
 | [lending](lending.md) | Sending payloads without copying them |
 | [loans](loans.md) | Who owns a buffer that was lent to the network |
 | [lending-replies](lending-replies.md) | Lending sealed replies again, from the one copy that a single thread writes |
