@@ -98,6 +98,7 @@ Before any pool goes in:
 
 - `scripts/check` sticks a lane by stopping one thread (`_lane_stuck`). In a pool that thread may hold none, and the check then waits
   for ever. It must stop them all. `tests/faults/stopped_threads.h`, in the pool's commit, stops one that holds a given lane.
+- `tests/faults/thread_pool.cpp` in that commit lacks `<algorithm>` and `faults/cluster.h`, and does not compile.
 - The pool takes a descriptor more for each lane and three for itself, which the launcher's count leaves to its margin.
 - It fails at the start if the kernel has no room for its watches, where a `Poller` tries again.
 - `docs/architecture.md`, `core/lane/lane.h`, `scripts/lint-exempt` and the help of `FERRY_LANES` name `LaneThread`, or call a lane a thread.
