@@ -93,7 +93,6 @@ int Agent::run() {
     const bool has_chores = file_.share_machine(now) || file_.memory().header().is_recalled;
     if (conductor_.take_roll_call() || has_chores)
       for (const auto& lane : lanes_) lane->ring();
-    if (pool_) pool_->tidy(now);
     transport_->flush();
     acceptor_.tidy(now);
     dialler_.tidy(now);
@@ -145,14 +144,11 @@ void Agent::on_confirmed(Instant asked) {
 
 void Agent::start_lanes(const std::shared_ptr<const View>& view) {
   std::vector<int> descriptors{file_.fd(), doorbell()};
-  std::vector<ThreadPool::Job*> jobs;
   for (std::uint32_t lane = 0; lane < view->rules().lanes; ++lane) {
-    const AgentName name{name_.node, lane, name_.incarnation};
-    lanes_.push_back(std::make_unique<LaneShell>(file_, secret_, name, *log_, view));
+    lanes_.push_back(std::make_unique<LaneThread>(file_, secret_, AgentName{name_.node, lane, name_.incarnation}, *log_,
+                                                  view, settings_.spin));
     descriptors.push_back(lanes_.back()->doorbell());
-    jobs.push_back(lanes_.back().get());
   }
-  pool_.emplace(jobs, jobs.size(), settings_.spin, file_.memory().header().round_trip);
   acceptor_.start(name_.node, name_.incarnation);
   if (view->node(name_.node).original) ranks_descriptors_ = std::move(descriptors);
   spdlog::info("serving with {} lanes on port {}", lanes_.size(), acceptor_.endpoint().port);
@@ -171,12 +167,12 @@ void Agent::let_ranks_in(Instant now) {
 
 // A lane that is stuck cannot be joined, and may wake at any time. So the process ends around it, as if it were killed.
 void Agent::end_lanes(int status) {
-  if (pool_ && !pool_->stop(2s)) {
+  for (const auto& lane : lanes_) {
+    if (lane->stop(2s)) continue;
     spdlog::warn("a lane is stuck, and the agent ends without it");
     file_.memory().header().expelled = true;
     std::quick_exit(status);
   }
-  pool_.reset();
   lanes_.clear();
 }
 

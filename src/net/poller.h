@@ -11,7 +11,7 @@
 
 namespace ferry {
 
-// A set of descriptors, for one thread at a time. Level-triggered. One that the kernel has no room to watch, by
+// One thread's set of descriptors. Level-triggered. One that the kernel has no room to watch, by
 // fs.epoll.max_user_watches or for want of memory, is offered again until it has, and is silent meanwhile.
 class Poller {
  public:
@@ -30,16 +30,12 @@ class Poller {
     fd = Fd();
   }
 
-  int descriptor() const { return epoll_.get(); }  // Readable while any of the others is ready.
-  // When `wait` is due even if that is not.
-  Instant next_try(Instant now) const { return unwatched_.empty() ? kNever : now + kRetry; }
-
   // Runs the handlers of what is ready, and returns whether anything was. `awake` is called before them.
   template <class Awake>
   bool wait(Duration limit, Awake awake) {
     if (!unwatched_.empty()) {
       std::erase_if(unwatched_, [this](auto& one) { return try_control(EPOLL_CTL_ADD, one.first, one.second); });
-      limit = std::min<Duration>(limit, kRetry);
+      limit = std::min<Duration>(limit, 10ms);
     }
     epoll_event ready[64];
     const int count = collect(ready, std::size(ready), std::max(limit, Duration{}));
@@ -49,8 +45,6 @@ class Poller {
   }
 
  private:
-  static constexpr Duration kRetry = 10ms;
-
   void control(int operation, int fd, Handler* handler, std::uint32_t events) {
     const epoll_event event{events, {.ptr = handler}};
     if (unwatched_.erase(fd) > 0) {

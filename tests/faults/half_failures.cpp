@@ -1,6 +1,7 @@
 // Nodes that answer pings and move no data. Node n starts out mirrored on node n + 1.
 #include <fmt/format.h>
 #include <sched.h>
+#include <sys/ptrace.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 
@@ -8,10 +9,8 @@
 #include <fstream>
 #include <thread>
 
-#include "base/time/clock.h"
 #include "faults/load.h"
 #include "faults/steps.h"
-#include "faults/stopped_threads.h"
 
 namespace ferry::test {
 namespace {
@@ -164,6 +163,33 @@ TEST_F(UnreachableNode, CostsTheOthersNoCore) {
   mend();
 }
 
+// Stops one thread of an agent, for as long as this lives.
+class StuckLane {
+ public:
+  StuckLane(pid_t agent, int lane) {
+    await("the lane to start", [&] {
+      for (const auto& task : std::filesystem::directory_iterator(fmt::format("/proc/{}/task", agent))) {
+        std::string name;
+        std::ifstream(task.path() / "comm") >> name;
+        if (name == fmt::format("ferry-lane-{}", lane)) thread_ = std::stoi(task.path().filename());
+      }
+      return thread_ != 0;
+    });
+    holds_ = ptrace(PTRACE_SEIZE, thread_, 0, 0) == 0 && ptrace(PTRACE_INTERRUPT, thread_, 0, 0) == 0 &&
+             waitpid(thread_, nullptr, __WALL) == thread_;
+  }
+  ~StuckLane() { ptrace(PTRACE_DETACH, thread_, 0, 0); }
+
+  bool holds() const { return holds_; }
+  void await_exit() const {
+    await("the agent to end", [this] { return waitpid(thread_, nullptr, __WALL | WNOHANG) == thread_; });
+  }
+
+ private:
+  pid_t thread_ = 0;
+  bool holds_ = false;
+};
+
 TEST(HalfFailure, AStuckLaneCostsItsNodeItsShardsUntilItRunsAgain) {
   Job job(ring(3, "10min"));
   Load load(job);
@@ -175,18 +201,6 @@ TEST(HalfFailure, AStuckLaneCostsItsNodeItsShardsUntilItRunsAgain) {
   load.stop();
   job.await_home({load.segment(), 1, 0}, 0);
   load.audit();
-}
-
-TEST(HalfFailure, AThreadThatStopsWithoutALaneCostsNothing) {
-  Job job(ring(3, "10min"));
-  job.on_all([] { EXPECT_OK(ferry_barrier()); });
-  const StoppedSleeper thread(job.agent(1));
-  if (!thread.holds()) GTEST_SKIP() << "this system does not allow ptrace";
-  Load load(job);
-  for (const Instant end = Clock::now() + 2s; Clock::now() < end;) job.await_rounds(30);
-  load.stop();
-  load.audit();
-  for (int rank = 0; rank < job.ranks(); ++rank) EXPECT_EQ(job.counter(rank, &ferry_counters::failovers), 0u);
 }
 
 TEST(HalfFailure, AnAgentWithAStuckLaneIsExpelledAndEnds) {

@@ -31,11 +31,8 @@ def _out_of_descriptors(n: Nemesis, kind: str, node: int):
 
 @contextmanager
 def _lane_stuck(n: Nemesis, kind: str, node: int):
-    """Any of these threads runs any lane, so only stopping all is sure to stick one."""
-    threads = n.cluster.agent(node).threads_named("lane")
-    with n.fault(kind, "half", nodes=[node]) as struck, ExitStack() as stopped:
-        for thread in threads:
-            stopped.enter_context(thread_stopped(thread))
+    lanes = n.cluster.agent(node).threads_named("lane")
+    with n.fault(kind, "half", nodes=[node]) as struck, thread_stopped(lanes[int(n.random.random() * len(lanes))]):
         struck()
         yield
 
