@@ -5,7 +5,7 @@ core may be computing. And a node of 64 or 128 ranks got one or two lanes, which
 
 **Outcome.** Wide nodes get more lanes, which gains 2.3 to 2.9 times. A pool in which any thread runs any lane was built, and passes
 its tests. It gains 1.2 to 1.4 times with 200 µs of work in each task, but loses elsewhere, so **it is not in the product**.
-`e6bebe30` has it, and `git revert 048fcac0` brings it back.
+`18368692` has it, and `git revert 71a7342e` brings it back.
 
 **How it was measured.** On 32-core EPYC virtual machines over loopback, by `bench/pool-trial`, which is in that commit. Each figure is
 one verified run of a second, in thousands of operations/s, and old and new took turns three times. Series A and E had quiet hosts. In B, C
@@ -68,8 +68,11 @@ The finished pool is 60/200, and takes parked lanes. In the one quiet pair of se
 216 and 229; with 200 µs 117 and 139; uniform 265 and 205; 16×16 192 and 198; 4×64 286 and 287; the agent at 64 KiB 111 and 75. Blocking
 gets and puts of 1, 16 and 256 KiB with a fixed partner were between 0.97 and 1.10 of the old. It was not run on [the rig](rig.md) for figures.
 
-Its own tests and those of half-failures, scheduling, idleness and `inspect` pass, also under ThreadSanitizer, and those of limits without it.
-Somebody else ran 217 fault tests on it, and Halcyon 16 times with kills, pauses and stopped threads, and found one fault, in the check.
+The tests of half-failures, scheduling, idleness and `inspect` pass with it, also under ThreadSanitizer, and those of limits without.
+Somebody else ran 217 tests on it, its own two under ThreadSanitizer, the history check, and Halcyon 21 times with kills, pauses and about
+1,200 stops of single threads. That found no fault in the agent, and two that the commit mends: a test lacked two includes, and the check
+stuck a lane by stopping one thread, which in a pool may hold none. Four idle agents took 1.3 to 2.2% of a core in all, against 1.2 to 1.7%.
+AddressSanitizer, clang and the linters were not run.
 
 ## Wrong guesses
 
@@ -96,8 +99,8 @@ No profile was taken, so the causes are inferred from the variants above.
 
 Before any pool goes in:
 
-- `scripts/check` sticks a lane by stopping one thread (`_lane_stuck`). In a pool that thread may hold none, and the check then waits
-  for ever. It must stop them all. `tests/faults/stopped_threads.h`, in the pool's commit, stops one that holds a given lane.
+- Its paragraph in `docs/data-path.md` says 60 to 200 µs. That holds only while another thread is awake; otherwise it is the conductor's
+  next turn. And a thread that stops just after it was handed a lane sticks that lane too.
 - The pool takes a descriptor more for each lane and three for itself, which the launcher's count leaves to its margin.
 - It fails at the start if the kernel has no room for its watches, where a `Poller` tries again.
-- `docs/architecture.md`, `core/lane/lane.h`, `scripts/lint-exempt` and the help of `FERRY_LANES` name `LaneThread`, or call a lane a thread.
+- `docs/architecture.md`, `docs/glossary.md`, `core/lane/lane.h`, `scripts/lint-exempt` and the help of `FERRY_LANES` name `LaneThread`, or call a lane a thread.
