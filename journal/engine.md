@@ -99,13 +99,8 @@ No profile was taken, so the causes are inferred from the variants above.
 
 Before any pool goes in:
 
-<<<<<<< HEAD
-- `scripts/check` sticks a lane by stopping one thread (`_lane_stuck`). In a pool that thread may hold none, and the check then waits
-  for ever. It must stop them all. `tests/faults/stopped_threads.h`, in the pool's commit, stops one that holds a given lane.
-=======
 - Its paragraph in `docs/data-path.md` says 60 to 200 µs. That holds only while another thread is awake; otherwise it is the conductor's
   next turn. And a thread that stops just after it was handed a lane sticks that lane too.
->>>>>>> 2c88e011bda7af80e97bb1cc78662eaa72f241bc
 - The pool takes a descriptor more for each lane and three for itself, which the launcher's count leaves to its margin.
 - It fails at the start if the kernel has no room for its watches, where a `Poller` tries again.
 - `docs/architecture.md`, `docs/glossary.md`, `core/lane/lane.h`, `scripts/lint-exempt` and the help of `FERRY_LANES` name `LaneThread`, or call a lane a thread.
