@@ -37,6 +37,8 @@ void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed)
   // An answer does not open a blocked path again. Otherwise shards would come home to a node that is as sick as before.
   const std::uint32_t still = is_blocked(node) && moved != kBytesHaveMoved ? open : open & ~moved;
   const Duration counted = liveness_.is_connected(node, now) ? elapsed : Duration{};
+  // This end's trials can pass well before the other end's, which may wait for a connection to time out.
+  const bool passes_at_last = open == 0 && std::ranges::max(path.stalled) >= lease();
   for (std::uint32_t lane = 0; lane < view_.rules().lanes; ++lane)
     path.stalled[lane] = (still >> lane & 1) != 0 ? path.stalled[lane] + counted : Duration{};
   liveness_.set_stalled(node, std::ranges::max(path.stalled) / sixteenth());
@@ -44,7 +46,7 @@ void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed)
   path.open_since = open == 0 ? kNever : std::min(path.open_since, now);
   path.still_since = still == 0 ? kNever : std::min(path.still_since, now);
   path.passed = !is_blocked(node) && (path.passed || open == 0);
-  if (path.was_blocked && !is_blocked(node)) mending_until_ = now + rest();
+  if (path.was_blocked && (passes_at_last || !is_blocked(node))) mending_until_ = now + rest();
   entry.blocked = path.was_blocked = is_blocked(node);
 
   // The fault may have begun just after the last trial, so the next one is only put off.

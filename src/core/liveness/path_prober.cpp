@@ -5,6 +5,7 @@ namespace {
 
 // A lease has four rounds.
 constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4, kFirstBurst = 4, kAfterDamage = 48;
+constexpr std::uint64_t kSlowAfter = 2, kFullFor = 8;
 constexpr std::uint32_t kProbesInRound = 4, kMostConnectionsLost = 12;
 constexpr std::uint64_t kLeastMovement = 4 * KiB;  // Far more than the empty probes of a few rounds.
 
@@ -22,7 +23,7 @@ void PathProber::answer_roll_call() {
   context_.inbox.answered_call = call;
   for (NodeId node{0}; raw(node) < context_.view->layout().nodes(); node = NodeId{raw(node) + 1}) {
     const NodeEntry& entry = context_.memory.entry(node);
-    if ((entry.on_trial & bit_) != 0 && !open_.contains(node)) open(node, entry.wanted_probe);
+    if ((entry.on_trial & bit_) != 0 && !open_.contains(node)) open(node, entry.wanted_probe, true);
   }
 }
 
@@ -42,17 +43,21 @@ void PathProber::on_round(const Survey& survey) {
     const bool answered = ahead < trial.ahead;
     trial.ahead = ahead;
     if (answered) context_.memory.entry(node).moved |= bit_;
-    if (have_bytes_moved(node, trial)) context_.memory.entry(node).moved = kBytesHaveMoved;
+    if (have_bytes_moved(node, trial)) {
+      context_.memory.entry(node).moved = kBytesHaveMoved;
+      on_progress(node, trial);
+    }
     std::atomic<std::uint32_t>& largest = context_.memory.entry(node).largest_probe;
     if (largest < trial.bytes) largest = trial.bytes;  // If another lane's store wins, this one is repeated.
     trial.resets_in_round = 0;
-    if (trial.lost)
-      send_probe(node, trial);
-    else
+    if (trial.sent_in)
       context_.send(node, wire::Probe{});
+    else
+      send_probe(node, trial);
   }
   for (const auto& [node, unanswered] : by_node)
-    if (unanswered.requests > 0 && !open_.contains(node) && !resting_.contains(node)) open(node, unanswered.largest);
+    if (unanswered.requests > 0 && !open_.contains(node) && !resting_.contains(node))
+      open(node, unanswered.largest, reset_in_[node] >= unanswered.oldest.round);
 }
 
 // Requests that now go to another node were not answered by this one.
@@ -71,7 +76,8 @@ void PathProber::on_probe(NodeId from, Bytes payload) {
 
 void PathProber::on_echo(NodeId from, Bytes payload) {
   const auto found = open_.find(from);
-  if (found == open_.end() || payload.size() < found->second.bytes) return;
+  if (found == open_.end() || (found->second.is_large && payload.size() < found->second.bytes)) return;
+  on_progress(from, found->second);
   resting_[from] = {context_.round + kRestAfterPassing};
   close(from);
 }
@@ -80,10 +86,12 @@ void PathProber::on_echo(NodeId from, Bytes payload) {
 // be taken for progress. Either of the two connections to a node ends with a reset, and they often time out together.
 // But a dial may fail at once, so a round has only a few of these probes, or the lane would spin.
 void PathProber::on_reset(NodeId node) {
+  reset_in_[node] = context_.round;
   const auto found = open_.find(node);
   if (found == open_.end()) return;
   Trial& trial = found->second;
-  trial.lost = true;
+  trial.is_large = true;
+  trial.sent_in.reset();
   // Otherwise it is the other node's connection that has ended.
   if (context_.outbox.bytes_moved(node) < kLeastMovement) {
     trial.connections_lost += std::exchange(trial.moved_bytes, 0) >= kLeastMovement;
@@ -92,11 +100,11 @@ void PathProber::on_reset(NodeId node) {
   if (++trial.resets_in_round <= kProbesInRound) send_probe(node, trial);
 }
 
-void PathProber::open(NodeId node, std::size_t largest_request) {
+void PathProber::open(NodeId node, std::size_t largest_request, bool is_large) {
   if (node == context_.self || !context_.view->is_live(node)) return close(node);
   context_.memory.entry(node).on_trial |= bit_;
   Trial& trial = open_[node];
-  trial = {context_.round, probe_filler(std::max(context_.limits.trial_bytes, largest_request)).size()};
+  trial = {context_.round, probe_filler(std::max(context_.limits.trial_bytes, largest_request)).size(), is_large};
   trial.moved_bytes = context_.outbox.bytes_moved(node);
   trial.damaged = context_.memory.entry(node).damaged;
   send_probe(node, trial);
@@ -111,9 +119,28 @@ bool PathProber::have_bytes_moved(NodeId node, Trial& trial) {
   return context_.round > trial.counts_bytes_from && trial.connections_lost < kMostConnectionsLost;
 }
 
+// What moves at once shows nothing: a path that loses large packets one way takes a whole probe the other way.
+void PathProber::on_progress(NodeId node, const Trial& trial) {
+  if (trial.sent_in && context_.round >= *trial.sent_in + kSlowAfter && context_.view->are_apart(node, context_.self))
+    full_until_[machine_of(node)] = context_.round + kFullFor;
+}
+
+bool PathProber::must_wait(NodeId node, const Trial& trial) const {
+  const auto full = full_until_.find(machine_of(node));
+  if (!trial.is_large || full == full_until_.end() || context_.round >= full->second) return false;
+  return std::ranges::any_of(open_, [&](const auto& entry) {
+    const auto& [other, its] = entry;
+    return its.is_large && machine_of(other) == full->first && std::tie(its.round, other) < std::tie(trial.round, node);
+  });
+}
+
 void PathProber::send_probe(NodeId node, Trial& trial) {
-  trial.lost = false;
-  context_.send(node, wire::Probe{}, Payload(probe_filler(trial.bytes)));
+  if (must_wait(node, trial)) {
+    context_.memory.entry(node).moved |= bit_;
+    return context_.send(node, wire::Probe{});
+  }
+  trial.sent_in = context_.round;
+  context_.send(node, wire::Probe{}, Payload(probe_filler(trial.is_large ? trial.bytes : 1)));
 }
 
 void PathProber::close(NodeId node) {

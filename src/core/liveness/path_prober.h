@@ -1,7 +1,7 @@
 // A lane's half of finding out whether data still moves between it and a peer. The conductor's half is path_monitor.h.
 //
 // A late answer proves nothing, since a request may be waiting for a stripe, a mirror or a lease. So the lane then
-// holds a trial: it sends a large probe, which the peer's lane echoes at once, whatever else it is waiting for. The
+// holds a trial: it sends a probe, which the peer's lane echoes at once, whatever else it is waiting for. The
 // trial stays open until an echo comes. On a slow link the probe queues behind earlier requests, so two things are
 // reported as movement meanwhile: answers to those requests, and bytes on the connection. Those speak for every lane,
 // since TCP can starve one connection on a full link for many seconds.
@@ -9,6 +9,13 @@
 // Each new connection may carry some bytes and small messages, and yet never a large one. But a full link, too, makes
 // connections time out. The difference is that its bytes keep coming. So those of a new connection's first lease do not
 // count, and after many connections none do. Nor do any for a while after a damaged message: no full link causes that.
+//
+// Probes must not fill the link that they try (journal/overload.md):
+//
+//  - A connection keeps its order, so the late requests and their replies try it themselves, and a probe of one byte
+//    behind them tells the result. It must be large only if a reset has lost them, or if the conductor asks for it.
+//  - A probe that is slow and yet gets on shows a full link, which all nodes of that machine share. While that lasts,
+//    only the oldest trial with the machine sends large probes. The others wait, and that is not standing still.
 #pragma once
 
 #include <functional>
@@ -41,21 +48,25 @@ class PathProber {
  private:
   struct Trial {
     std::uint64_t round;    // In which it was opened.
-    std::size_t bytes;      // Of its probe.
+    std::size_t bytes;      // Of a large probe.
+    bool is_large = false;  // Only the echo of such a one ends it.
     std::size_t ahead = 0;  // Earlier requests that were unanswered in the last round, or 0 if that is not known.
     std::uint64_t moved_bytes = 0;  // Outbox::bytes_moved, when that last rose by enough.
     std::uint32_t resets_in_round = 0;
-    std::uint32_t connections_lost = 0;   // Those that had carried more than small messages.
-    std::uint64_t counts_bytes_from = 0;  // A round.
-    std::uint64_t damaged = 0;            // NodeEntry::damaged, in the last round.
-    bool lost = false;
+    std::uint32_t connections_lost = 0;    // Those that had carried more than small messages.
+    std::uint64_t counts_bytes_from = 0;   // A round.
+    std::uint64_t damaged = 0;             // NodeEntry::damaged, in the last round.
+    std::optional<std::uint64_t> sent_in;  // The round in which its probe left, unless a reset has come since.
   };
   // A path that has passed is not tried again while its oldest requests are being answered. It is only full.
   struct Rest {
     std::uint64_t until;  // A round.
     Unanswered::Oldest oldest;
   };
-  void open(NodeId node, std::size_t largest_request);
+  void open(NodeId node, std::size_t largest_request, bool is_large);
+  std::uint64_t machine_of(NodeId node) const { return context_.view->node(node).machine; }
+  void on_progress(NodeId node, const Trial& trial);
+  bool must_wait(NodeId node, const Trial& trial) const;
   bool have_bytes_moved(NodeId node, Trial& trial);
   void send_probe(NodeId node, Trial& trial);
   void close(NodeId node);
@@ -64,6 +75,8 @@ class PathProber {
   const std::uint32_t bit_;  // This lane's, in NodeEntry::on_trial and NodeEntry::moved.
   std::map<NodeId, Trial> open_;
   std::map<NodeId, Rest> resting_;
+  std::map<NodeId, std::uint64_t> reset_in_;           // The last round in which a connection with that node ended.
+  std::map<std::uint64_t, std::uint64_t> full_until_;  // For each other machine, a round.
 };
 
 }  // namespace ferry
