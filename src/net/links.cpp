@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/debug/check.h"
@@ -150,18 +151,28 @@ void Links::dial(NodeId to) {
 
 // The kernel repeats an unanswered call only once a second, and would miss a link that is up for less. The first call
 // is kept all the same, since on a full link its answer takes longer than a scout is given.
+// The nodes of another machine share its link, so one scout at a time goes there, for each of them in turn.
 void Links::send_scouts(Instant now) {
   scout_at_ = kNever;
+  std::vector<Connection*> due;
   for (auto& [node, peer] : peers_) {
     Connection* connection = peer.dialled.get();
     if (connection == nullptr) continue;
-    if (now >= connection->scout_at && !settle_calls(*connection)) {
-      poller_.close(connection->scout);
-      connection->scout = dial_tcp(view_->node(node).endpoint);
+    if (now < connection->scout_at)
+      scout_at_ = std::min(scout_at_, connection->scout_at);
+    else if (!settle_calls(*connection))
+      due.push_back(connection);
+  }
+  std::ranges::sort(due, {}, &Connection::scout_at);
+  for (Connection* connection : due) {
+    poller_.close(connection->scout);
+    Scouting& machine = scouting_[connection->machine];
+    if (now >= machine.next_at || now < machine.up_until || !view_->are_apart(connection->node, self_.node)) {
+      connection->scout = dial_tcp(view_->node(connection->node).endpoint);
       if (connection->scout) watch(connection->scout, *connection);
-      connection->scout_at = now + kBetweenScouts;
+      connection->scout_at = machine.next_at = now + kBetweenScouts;
     }
-    scout_at_ = std::min(scout_at_, connection->scout_at);
+    scout_at_ = std::min(scout_at_, machine.next_at);
   }
 }
 
@@ -174,6 +185,10 @@ bool Links::settle_calls(Connection& connection) {
   }
   poller_.close(connection.scout);
   connection.scout_at = kNever;
+  // The link may be up for only a moment, in which all the machine's nodes must be reached.
+  const Instant now = Clock::now();
+  scouting_[connection.machine].up_until = now + kBetweenScouts;
+  scout_at_ = std::min(scout_at_, now);
   return true;
 }
 

@@ -55,6 +55,11 @@ class Links {
     Instant mask_until;
   };
 
+  struct Scouting {
+    Instant next_at;
+    Instant up_until;  // A call has just been answered, so no scout waits for its turn.
+  };
+
   std::unique_ptr<Connection> open(Fd socket, NodeId node, bool dialled);
   bool is_controlled(NodeId node) const;
   void watch(const Fd& socket, Connection& connection);
@@ -83,6 +88,7 @@ class Links {
   const View* view_ = nullptr;
   bool has_started_ = false;
   std::unordered_map<NodeId, Peer> peers_;
+  std::unordered_map<std::uint64_t, Scouting> scouting_;  // By machine.
   std::vector<Connection*> unflushed_;
   std::vector<std::unique_ptr<Connection>> dropped_;  // Until the next flush.
   std::size_t backlog_ = 0;                           // Of all send queues.
