@@ -21,7 +21,7 @@ constexpr std::size_t kReadBudget = 512 * KiB;  // For one connection in one tur
 constexpr std::size_t kSendAtOnce = 12 * KiB;   // From here on, a system call is cheaper than a copy.
 constexpr std::size_t kLightRun = 16;  // After so many small messages, a reply is unlikely to wait behind a large one.
 constexpr int kLeasesMasked = 2;       // And a second. What was lost has been sent again by then.
-constexpr Duration kBetweenScouts = 100ms;
+constexpr Duration kBetweenCalls = 100ms;
 constexpr std::size_t kPeerBacklog = 256 * KiB, kTotalBacklog = 64 * MiB;
 
 // A dialler that awaits a step of the handshake sends nothing, so only this tells it that the other end gave up
@@ -75,7 +75,7 @@ struct Links::Connection final : Decoder::Sink, Flow {
   bool is_controlled = false;  // By flow control: it is a lane's, and leads to another machine.
   Fd socket;
   Fd scout;  // A later call, while the first is unanswered. Whichever is answered first becomes the socket.
-  Instant scout_at = kNever;
+  Instant call_at = kNever;  // From then on it waits for its turn: to get a socket, or else a scout.
   Poller::Handler handler;
   State state = State::open;
   std::unique_ptr<Handshake> handshake;
@@ -85,6 +85,7 @@ struct Links::Connection final : Decoder::Sink, Flow {
   bool full = false;                         // Waiting for the socket to take more.
   std::size_t small_run = 0;                 // Messages sent since the last large one.
   std::optional<std::uint64_t> carried_for;  // The dial of the accepted connection whose replies this one has taken.
+  bool holds_echo = false;  // It must follow the replies before it, whose fate it tells, and so may not ride.
 
   bool is_writable() const { return state == State::open && !full; }
 };
@@ -138,41 +139,54 @@ void Links::watch(const Fd& socket, Connection& connection) {
 
 void Links::dial(NodeId to) {
   Peer& peer = peers_[to];
-  peer.dialled = open(dial_tcp(view_->node(to).endpoint), to, true);
-  peer.dialled->state = Connection::State::shaking_hands;
-  peer.dialled->handshake = std::make_unique<Handshake>(
-      Hello{.from = self_, .to = {to, self_.channel, peer.dialled->incarnation}, .dial = ++dials_});
-  if (!peer.dialled->socket) return drop(*peer.dialled);
-  keep_alive(peer.dialled->socket, true);
-  if (self_.channel != NodeHeader::kConductor) return;
-  peer.dialled->scout_at = Clock::now() + kBetweenScouts;
-  scout_at_ = std::min(scout_at_, peer.dialled->scout_at);
+  peer.dialled = open({}, to, true);
+  Connection& connection = *peer.dialled;
+  connection.state = Connection::State::shaking_hands;
+  connection.handshake = std::make_unique<Handshake>(
+      Hello{.from = self_, .to = {to, self_.channel, connection.incarnation}, .dial = ++dials_});
+  if (peer.unanswered != connection.incarnation || !view_->are_apart(to, self_.node))
+    return call(connection, Clock::now());
+  connection.call_at = Clock::now();
+  call_at_ = std::min(call_at_, connection.call_at);
 }
 
-// The kernel repeats an unanswered call only once a second, and would miss a link that is up for less. The first call
-// is kept all the same, since on a full link its answer takes longer than a scout is given.
-// The nodes of another machine share its link, so one scout at a time goes there, for each of them in turn.
-void Links::send_scouts(Instant now) {
-  scout_at_ = kNever;
+// The kernel repeats an unanswered call only once a second, and would miss a link that is up for less. So a conductor
+// sends scouts. The first call is kept all the same, since on a full link its answer takes longer than a scout is
+// given.
+void Links::call(Connection& connection, Instant now) {
+  const bool is_first = !connection.socket;
+  Fd& socket = is_first ? connection.socket : connection.scout;
+  socket = dial_tcp(view_->node(connection.node).endpoint);
+  if (is_first && !socket) return drop(connection);
+  if (is_first) keep_alive(socket, true);
+  if (socket) watch(socket, connection);
+  connection.call_at = self_.channel == NodeHeader::kConductor ? now + kBetweenCalls : kNever;
+  call_at_ = std::min(call_at_, connection.call_at);
+}
+
+// The nodes of another machine share its link, so while it does not answer they are called again in turn.
+void Links::call_again(Instant now) {
+  call_at_ = kNever;
   std::vector<Connection*> due;
   for (auto& [node, peer] : peers_) {
     Connection* connection = peer.dialled.get();
     if (connection == nullptr) continue;
-    if (now < connection->scout_at)
-      scout_at_ = std::min(scout_at_, connection->scout_at);
+    if (now < connection->call_at)
+      call_at_ = std::min(call_at_, connection->call_at);
     else if (!settle_calls(*connection))
       due.push_back(connection);
   }
-  std::ranges::sort(due, {}, &Connection::scout_at);
+  std::ranges::sort(due, {}, &Connection::call_at);
+  const auto answering = std::exchange(answering_, {});
   for (Connection* connection : due) {
     poller_.close(connection->scout);
-    Scouting& machine = scouting_[connection->machine];
-    if (now >= machine.next_at || now < machine.up_until || !view_->are_apart(connection->node, self_.node)) {
-      connection->scout = dial_tcp(view_->node(connection->node).endpoint);
-      if (connection->scout) watch(connection->scout, *connection);
-      connection->scout_at = machine.next_at = now + kBetweenScouts;
+    Instant& turn = next_turn_[connection->machine];
+    if (now >= turn || answering.contains(connection->machine) || !view_->are_apart(connection->node, self_.node)) {
+      turn = now + kBetweenCalls;
+      call(*connection, now);
+    } else {
+      call_at_ = std::min(call_at_, turn);
     }
-    scout_at_ = std::min(scout_at_, machine.next_at);
   }
 }
 
@@ -184,11 +198,7 @@ bool Links::settle_calls(Connection& connection) {
     keep_alive(connection.socket, true);
   }
   poller_.close(connection.scout);
-  connection.scout_at = kNever;
-  // The link may be up for only a moment, in which all the machine's nodes must be reached.
-  const Instant now = Clock::now();
-  scouting_[connection.machine].up_until = now + kBetweenScouts;
-  scout_at_ = std::min(scout_at_, now);
+  connection.call_at = kNever;
   return true;
 }
 
@@ -203,12 +213,13 @@ void Links::adopt(Fd socket, const Hello& hello) {
 
 void Links::drop(Connection& connection) {
   if (connection.state == Connection::State::dropped) return;
+  Peer& peer = peers_[connection.node];
+  if (connection.state == Connection::State::shaking_hands) peer.unanswered = connection.incarnation;
   connection.state = Connection::State::dropped;
   poller_.close(connection.socket);
   poller_.close(connection.scout);
   FERRY_CHECK(backlog_ >= connection.queue.size());
   backlog_ -= connection.queue.size();
-  Peer& peer = peers_[connection.node];
   peer.mask = 1 + masks_++ % UINT16_MAX;
   peer.mask_until = Clock::now() + kLeasesMasked * view_->rules().lease + 1s;
   std::unique_ptr<Connection>& owner = connection.dialled ? peer.dialled : peer.accepted;
@@ -237,6 +248,7 @@ void Links::put(NodeId to, const Message& message, Bytes bytes, const NodeFile* 
 void Links::write(Connection& connection, const Message& header, Bytes payload, const NodeFile* lender) {
   const bool writable = connection.is_writable();
   connection.small_run = payload.size() >= kSendAtOnce ? 0 : connection.small_run + 1;
+  connection.holds_echo |= header.is<wire::Echo>();
   const bool at_once = writable && payload.size() >= kSendAtOnce;
   connection.queue.append(bytes_of(header));
   if (!at_once) connection.queue.append(payload);
@@ -254,6 +266,7 @@ void Links::transmit(Connection& connection, Bytes tail, const NodeFile* lender)
   backlog_ += connection.queue.size();
   if (!alive) return drop(connection);
   const bool full = connection.queue.size() > 0;
+  connection.holds_echo &= full;
   if (connection.full == full) return;
   connection.full = full;
   poller_.change(connection.socket.get(), connection.handler, full ? EPOLLIN | EPOLLOUT : EPOLLIN);
@@ -281,14 +294,14 @@ bool Links::congested(NodeId node) {
 void Links::carry_replies(Connection& dialled) {
   Connection* accepted = peers_[dialled.node].accepted.get();
   if (self_.channel == NodeHeader::kConductor || dialled.small_run < kLightRun || dialled.queue.size() == 0) return;
-  if (accepted == nullptr || !accepted->is_writable() || accepted->queue.size() == 0) return;
+  if (accepted == nullptr || !accepted->is_writable() || accepted->queue.size() == 0 || accepted->holds_echo) return;
   dialled.queue.take(accepted->queue);
   dialled.carried_for = accepted->dial;
 }
 
 bool Links::flush() {
   const Instant now = Clock::now();
-  if (now >= scout_at_) send_scouts(now);
+  if (now >= call_at_) call_again(now);
   for (Connection* connection : unflushed_)
     if (connection->dialled && connection->is_writable()) carry_replies(*connection);
   flow_control_.poll(now);  // Only now, since a Grant must not ride: nothing would make up for its loss.
@@ -332,11 +345,17 @@ void Links::on_ready(Connection& connection, std::uint32_t events) {
 }
 
 void Links::shake_hands(Connection& connection) {
-  if (connection.scout_at != kNever) settle_calls(connection);
+  if (connection.call_at != kNever) settle_calls(connection);
   const Handshake::Step step = connection.handshake->advance(connection.socket.get(), secret_);
   if (step == Handshake::Step::failed) drop(connection);
   if (step != Handshake::Step::done) return;
   connection.handshake.reset();
+  peers_[connection.node].unanswered.reset();
+  // Its link may be up for only a moment, in which all the machine's nodes must be reached.
+  if (call_at_ != kNever) {
+    answering_.insert(connection.machine);
+    call_at_ = {};
+  }
   keep_alive(connection.socket, false);
   connection.state = Connection::State::open;
   transmit(connection);

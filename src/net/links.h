@@ -2,6 +2,8 @@
 // replies on that connection. Nothing here blocks, and every socket is always read. Between machines, a lane dials
 // when the job starts, and its bulk data goes through flow control (flow_control.h). All else is dialled on demand.
 //
+// A machine that does not answer is called again ten times a second at most, however many nodes it has.
+//
 // A lane's small replies may instead ride along with its own requests. So the end of either connection can lose
 // replies, and is reported as a reset; and when one that has carried replies ends, the one that they belong to is ended
 // as well, so that the node which asked hears of the loss.
@@ -9,6 +11,7 @@
 
 #include <memory>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "core/view/view.h"
@@ -44,7 +47,7 @@ class Links {
   PacketCounts packets(NodeId node);
   // Also reports resets, and returns whether there were any. Not to be called from a handler.
   bool flush();
-  Instant next_flush() const { return flow_control_.next_poll(); }
+  Instant next_flush() const { return std::min(flow_control_.next_poll(), call_at_); }
 
  private:
   struct Connection;
@@ -53,18 +56,15 @@ class Links {
     // For a while after a connection has ended, since what it carried may have been the cause.
     std::uint16_t mask = 0;
     Instant mask_until;
-  };
-
-  struct Scouting {
-    Instant next_at;
-    Instant up_until;  // A call has just been answered, so no scout waits for its turn.
+    std::optional<Incarnation> unanswered;  // The last dial to that agent has failed, so the next waits for its turn.
   };
 
   std::unique_ptr<Connection> open(Fd socket, NodeId node, bool dialled);
   bool is_controlled(NodeId node) const;
   void watch(const Fd& socket, Connection& connection);
   void dial(NodeId node);
-  void send_scouts(Instant now);
+  void call(Connection& connection, Instant now);
+  void call_again(Instant now);
   bool settle_calls(Connection& connection);
   void on_ready(Connection& connection, std::uint32_t events);
   void shake_hands(Connection& connection);
@@ -88,13 +88,14 @@ class Links {
   const View* view_ = nullptr;
   bool has_started_ = false;
   std::unordered_map<NodeId, Peer> peers_;
-  std::unordered_map<std::uint64_t, Scouting> scouting_;  // By machine.
   std::vector<Connection*> unflushed_;
   std::vector<std::unique_ptr<Connection>> dropped_;  // Until the next flush.
   std::size_t backlog_ = 0;                           // Of all send queues.
   std::uint32_t lanes_ = 1;                           // Of this agent. They share its room for backlogs.
   std::uint64_t dials_ = 0, masks_ = 0;
-  Instant scout_at_ = kNever;  // The earliest of any connection. Only a conductor sends scouts, as often as it ticks.
+  Instant call_at_ = kNever;  // When call_again is due. A conductor looks only as often as it ticks.
+  std::unordered_map<std::uint64_t, Instant> next_turn_;  // When each machine may be called again,
+  std::unordered_set<std::uint64_t> answering_;           // and those that have just answered, which need no turn.
   std::unique_ptr<std::byte[]> scratch_;
 };
 

@@ -49,7 +49,7 @@ void AgentThread::transmit(NodeId to, const Message& message, Bytes payload, Net
   if (!around_.world.violation().empty()) return;
   agent_.memory.header().inboxes[index_].bytes_sent += sizeof message + payload.size();
   const Handling needs = message.handling();
-  const bool may_ride = !message.is<wire::Pong>() && !message.is<wire::Echo>();  // A real echo is too large for that.
+  const bool may_ride = !message.is<wire::Pong>() && !message.is<wire::Echo>();  // As in net/links.cpp.
   if (needs.is_reply && !needs.is_datagram)
     return around_.network.reply(port, to, message, payload, handling, may_ride);
 

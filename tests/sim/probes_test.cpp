@@ -1,0 +1,86 @@
+// Probes must not fill the link that they try, and must still find a half-failure on a machine of many nodes.
+#include <ranges>
+
+#include "sim/machine_faults.h"
+#include "sim/scenario.h"
+
+namespace ferry::sim {
+namespace {
+
+using enum Order::What;
+using enum Cluster::Half;
+
+constexpr std::size_t kProbe = 200 * KiB;            // Far more than all else that is sent here.
+constexpr Duration kShardsMoveWithin = 13 * kLease;  // As the documents say.
+constexpr std::uint32_t kNodesEach = 4, kLastMachine = 2, kFirstThere = kLastMachine * kNodesEach;
+
+// Three machines. Rank r is on node r.
+class Probes : public Scenario {
+ protected:
+  void start_machines() {
+    Config config{.node_of = {}, .nodes_per_machine = kNodesEach, .trial_bytes = kProbe};
+    for (std::uint32_t node = 0; node < kFirstThere + kNodesEach; ++node) config.node_of.push_back(node);
+    start(config);
+  }
+  void read_last_machine(Rank reader) {
+    for (std::uint32_t rank = kFirstThere; rank < job->nodes(); ++rank) issue(reader, get, Rank{rank});
+  }
+  // By the lane of that node.
+  std::uint64_t probes_within(Duration time, NodeId node) {
+    const Counter& sent = job->agent(node).memory.header().inboxes[0].bytes_sent;
+    const std::uint64_t before = sent.get();
+    pass(time);
+    return (sent.get() - before) / kProbe;
+  }
+  void expect_shards_to_move(std::uint32_t first, std::uint32_t end) {
+    const auto has_moved = [this](std::uint32_t rank) { return raw(placement(Rank{rank}).primary) != rank; };
+    EXPECT_TRUE(job->run_until([&] { return std::ranges::all_of(std::views::iota(first, end), has_moved); },
+                               kShardsMoveWithin));
+    for (std::uint32_t rank = 0; rank < job->nodes(); ++rank)
+      EXPECT_EQ(has_moved(rank), rank >= first && rank < end) << "rank " << rank;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Probes, testing::Combine(testing::Range(1, 5), testing::Bool()));
+
+TEST_P(Probes, NoneIsLargeWhileTheConnectionLasts) {
+  segment.unmirrored = true;
+  start_machines();
+  issue(r0, accumulate);
+  run_to(r0, Point::half_applied);
+  issue(r4, get);
+  EXPECT_EQ(probes_within(20 * kLease, NodeId{4}), 0U);
+  EXPECT_FALSE(is_idle(r4));
+}
+
+// As on a full link: bytes keep coming, but each connection times out before a whole probe has passed.
+TEST_P(Probes, AFullMachineGetsOneAtATime) {
+  start_machines();
+  for (NodeId node{0}; raw(node) < job->nodes(); node = NodeId{raw(node) + 1})
+    job->agent(node).lanes[0].trickle = 64 * KiB;
+  MachineFaults(*job).half_fail(kLastMachine, loses_large, 14 * kLease, {});
+  read_last_machine(r0);
+  pass(4 * kLease);
+  // A connection lasts for a lease and a half, and either of a node's two ends with a reset.
+  EXPECT_LE(probes_within(9 * kLease, n0), 2U * 6);
+  EXPECT_EQ(job->view().failovers(), 0);
+}
+
+TEST_P(Probes, AMachineThatLosesLargePacketsLosesItsShardsInTime) {
+  start_machines();
+  const bool in = seed() % 3 != 0, out = seed() % 3 != 1;
+  MachineFaults(*job).half_fail(kLastMachine, loses_large, 20 * kLease, {.out = out, .in = in});
+  read_last_machine(r0);
+  for (std::uint32_t rank = kFirstThere; rank < job->nodes(); ++rank) issue(Rank{rank}, get, r0);
+  expect_shards_to_move(kFirstThere, job->nodes());
+}
+
+TEST_P(Probes, ItsNeighboursDoNotHideOneSickNode) {
+  start_machines();
+  const std::uint32_t sick = kFirstThere + seed() % kNodesEach;
+  job->half_fail(NodeId{sick}, loses_large, 20 * kLease, {});
+  read_last_machine(r0);
+  expect_shards_to_move(sick, sick + 1);
+}
+
+}  // namespace
+}  // namespace ferry::sim
