@@ -26,7 +26,7 @@ struct LinkSigns {
   std::uint32_t lag_us = 0;  // How long its mirrors have lately taken to acknowledge.
   Flag is_lossy;
   std::uint32_t your_lag_us = 0;  // How long the receiver has, if it is one of them.
-  std::uint32_t unused = 0;
+  Flag is_full;                   // See core/liveness/path_monitor.h.
 };
 
 struct Pong {
