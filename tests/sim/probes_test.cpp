@@ -22,6 +22,12 @@ class Probes : public Scenario {
     for (std::uint32_t node = 0; node < kFirstThere + kNodesEach; ++node) config.node_of.push_back(node);
     start(config);
   }
+  // Bytes keep coming, but each connection times out before a whole probe has passed.
+  void fill_last_link(Duration duration) {
+    for (NodeId node{0}; raw(node) < job->nodes(); node = NodeId{raw(node) + 1})
+      job->agent(node).lanes[0].trickle = 64 * KiB;
+    MachineFaults(*job).half_fail(kLastMachine, loses_large, duration, {});
+  }
   void read_last_machine(Rank reader) {
     for (std::uint32_t rank = kFirstThere; rank < job->nodes(); ++rank) issue(reader, get, Rank{rank});
   }
@@ -52,16 +58,23 @@ TEST_P(Probes, NoneIsLargeWhileTheConnectionLasts) {
   EXPECT_FALSE(is_idle(r4));
 }
 
-// As on a full link: bytes keep coming, but each connection times out before a whole probe has passed.
 TEST_P(Probes, AFullMachineGetsOneAtATime) {
   start_machines();
-  for (NodeId node{0}; raw(node) < job->nodes(); node = NodeId{raw(node) + 1})
-    job->agent(node).lanes[0].trickle = 64 * KiB;
-  MachineFaults(*job).half_fail(kLastMachine, loses_large, 14 * kLease, {});
+  fill_last_link(14 * kLease);
   read_last_machine(r0);
   pass(4 * kLease);
   // A connection lasts for a lease and a half, and either of a node's two ends with a reset.
   EXPECT_LE(probes_within(9 * kLease, n0), 2U * 6);
+  EXPECT_EQ(job->view().failovers(), 0);
+}
+
+TEST_P(Probes, AConnectionThatAFullLinkStarvesIsNoHalfFailure) {
+  start_machines();
+  fill_last_link(14 * kLease);
+  job->agent(n0).lanes[0].trickle = 0;
+  issue(r0, get, Rank{kFirstThere});
+  const NodeEntry& entry = job->agent(n0).memory.entry(NodeId{kFirstThere});
+  EXPECT_FALSE(job->run_until([&] { return entry.blocked.load(); }, kShardsMoveWithin));
   EXPECT_EQ(job->view().failovers(), 0);
 }
 
