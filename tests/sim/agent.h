@@ -39,6 +39,8 @@ class AgentThread : public Actor, public Outbox, protected Network::Receiver {
   Port port;
   std::optional<bool> link_is_full;  // Unless a story says, it is so for an eighth of the time.
 
+  std::map<NodeId, std::uint64_t> probe_bytes;  // That it has sent to each node.
+
   Instant now() override;
   void send(NodeId to, const Message& message, Bytes payload) override;
   void lend(NodeId to, const Message& message, Bytes payload) override;
