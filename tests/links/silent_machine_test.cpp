@@ -22,7 +22,7 @@ class SilentMachine : public testing::TestWithParam<std::uint32_t>, public Links
   static constexpr std::uint32_t kSilent = 16;
   static constexpr std::uint16_t kFirstPort = 7000;
 
-  static auto each_on_its_own_node() {
+  static std::array<std::uint32_t, 1 + kSilent> each_on_its_own_node() {
     std::array<std::uint32_t, 1 + kSilent> node_of{};
     std::iota(node_of.begin(), node_of.end(), 0);
     return node_of;

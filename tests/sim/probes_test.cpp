@@ -10,7 +10,7 @@ namespace {
 using enum Order::What;
 using enum Cluster::Half;
 
-constexpr std::size_t kProbe = 200 * KiB;            // Far more than all else that is sent here.
+constexpr std::size_t kProbe = 200 * KiB;
 constexpr Duration kShardsMoveWithin = 13 * kLease;  // As the documents say.
 constexpr std::uint32_t kNodesEach = 4, kLastMachine = 2, kFirstThere = kLastMachine * kNodesEach;
 
@@ -31,12 +31,14 @@ class Probes : public Scenario {
   void read_last_machine(Rank reader) {
     for (std::uint32_t rank = kFirstThere; rank < job->nodes(); ++rank) issue(reader, get, Rank{rank});
   }
-  // By the lane of that node.
-  std::uint64_t probes_within(Duration time, NodeId node) {
-    const Counter& sent = job->agent(node).memory.header().inboxes[0].bytes_sent;
-    const std::uint64_t before = sent.get();
+  // The large ones that the node's lane sends to that machine.
+  std::uint64_t probes_within(Duration time, NodeId from, std::uint32_t machine) {
+    auto& sent = job->agent(from).lanes[0].probe_bytes;
+    sent.clear();
     pass(time);
-    return (sent.get() - before) / kProbe;
+    std::uint64_t bytes = 0;
+    for (const NodeId node : MachineFaults(*job).nodes_of(machine)) bytes += sent[node];
+    return bytes / kProbe;
   }
   void expect_shards_to_move(std::uint32_t first, std::uint32_t end) {
     const auto has_moved = [this](std::uint32_t rank) { return raw(placement(Rank{rank}).primary) != rank; };
@@ -54,7 +56,7 @@ TEST_P(Probes, NoneIsLargeWhileTheConnectionLasts) {
   issue(r0, accumulate);
   run_to(r0, Point::half_applied);
   issue(r4, get);
-  EXPECT_EQ(probes_within(20 * kLease, NodeId{4}), 0U);
+  EXPECT_EQ(probes_within(20 * kLease, NodeId{4}, 0), 0U);
   EXPECT_FALSE(is_idle(r4));
 }
 
@@ -64,7 +66,7 @@ TEST_P(Probes, AFullMachineGetsOneAtATime) {
   read_last_machine(r0);
   pass(4 * kLease);
   // A connection lasts for a lease and a half, and either of a node's two ends with a reset.
-  EXPECT_LE(probes_within(9 * kLease, n0), 2U * 6);
+  EXPECT_LE(probes_within(9 * kLease, n0, kLastMachine), 2U * 6);
   EXPECT_EQ(job->view().failovers(), 0);
 }
 

@@ -5,7 +5,7 @@ namespace {
 
 // A lease has four rounds.
 constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4, kFirstBurst = 4, kAfterDamage = 48;
-constexpr std::uint64_t kSlowAfter = 2, kFullFor = 8;
+constexpr std::uint64_t kSlowAfter = 2, kFullFor = 16;  // The one probe that is left may starve for some leases.
 constexpr std::uint32_t kProbesInRound = 4, kMostConnectionsLost = 12;
 constexpr std::uint64_t kLeastMovement = 4 * KiB;  // Far more than the empty probes of a few rounds.
 
