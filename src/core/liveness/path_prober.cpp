@@ -5,7 +5,7 @@ namespace {
 
 // A lease has four rounds.
 constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4, kFirstBurst = 4, kAfterDamage = 48;
-constexpr std::uint64_t kSlowAfter = 2, kFullFor = 16;  // The one probe that is left may starve for some leases.
+constexpr std::uint64_t kSlowAfter = 2, kFullFor = 16;
 constexpr std::uint32_t kProbesInRound = 4, kMostConnectionsLost = 12;
 constexpr std::uint64_t kLeastMovement = 4 * KiB;  // Far more than the empty probes of a few rounds.
 
@@ -120,9 +120,11 @@ bool PathProber::have_bytes_moved(NodeId node, Trial& trial) {
 }
 
 // What moves at once shows nothing: a path that loses large packets one way takes a whole probe the other way.
+// A trial that waits tells of a full link only while its connections keep ending, or the wait would prolong itself.
 void PathProber::on_progress(NodeId node, const Trial& trial) {
-  if (trial.sent_in && context_.round >= *trial.sent_in + kSlowAfter && context_.view->are_apart(node, context_.self))
-    full_until_[machine_of(node)] = context_.round + kFullFor;
+  const std::uint64_t round = context_.round;
+  const bool is_slow = trial.sent_in ? round >= *trial.sent_in + kSlowAfter : round < reset_in_[node] + 2 * kFirstBurst;
+  if (is_slow && context_.view->are_apart(node, context_.self)) full_until_[machine_of(node)] = round + kFullFor;
 }
 
 bool PathProber::must_wait(NodeId node, const Trial& trial) const {
