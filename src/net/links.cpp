@@ -144,10 +144,10 @@ void Links::dial(NodeId to) {
   connection.state = Connection::State::shaking_hands;
   connection.handshake = std::make_unique<Handshake>(
       Hello{.from = self_, .to = {to, self_.channel, connection.incarnation}, .dial = ++dials_});
-  if (peer.unanswered != connection.incarnation || !view_->are_apart(to, self_.node))
-    return call(connection, Clock::now());
-  connection.call_at = Clock::now();
-  call_at_ = std::min(call_at_, connection.call_at);
+  const Instant now = Clock::now();
+  if (peer.unanswered != connection.incarnation || !view_->are_apart(to, self_.node)) return call(connection, now);
+  connection.call_at = now;
+  call_again(now);
 }
 
 // The kernel repeats an unanswered call only once a second, and would miss a link that is up for less. So a conductor
