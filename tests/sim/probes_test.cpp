@@ -22,11 +22,17 @@ class Probes : public Scenario {
     for (std::uint32_t node = 0; node < kFirstThere + kNodesEach; ++node) config.node_of.push_back(node);
     start(config);
   }
-  // Bytes keep coming, but each connection times out before a whole probe has passed.
-  void fill_last_link(Duration duration) {
-    for (NodeId node{0}; raw(node) < job->nodes(); node = NodeId{raw(node) + 1})
-      job->agent(node).lanes[0].trickle = 64 * KiB;
-    MachineFaults(*job).half_fail(kLastMachine, loses_large, duration, {});
+  // Every answer from another machine is late there. The delay grows by steps, so that nobody falls silent.
+  void crowd_links_of(std::uint32_t first, std::uint32_t end) {
+    for (const int sixteenths : {2, 4, 5}) {
+      for (NodeId one{first}; raw(one) < end; one = NodeId{raw(one) + 1})
+        for (NodeId other{0}; raw(other) < job->nodes(); other = NodeId{raw(other) + 1}) {
+          if (!job->view().are_apart(one, other)) continue;
+          job->network.slow_down(one, other, kLease * sixteenths / 16);
+          job->network.slow_down(other, one, kLease * sixteenths / 16);
+        }
+      pass(kLease);
+    }
   }
   void read_last_machine(Rank reader) {
     for (std::uint32_t rank = kFirstThere; rank < job->nodes(); ++rank) issue(reader, get, Rank{rank});
@@ -60,24 +66,25 @@ TEST_P(Probes, NoneIsLargeWhileTheConnectionLasts) {
   EXPECT_FALSE(is_idle(r4));
 }
 
-TEST_P(Probes, AFullMachineGetsOneAtATime) {
+TEST_P(Probes, APathThatAFullLinkStarvesGetsLongerButNotForEver) {
   start_machines();
-  fill_last_link(14 * kLease);
-  read_last_machine(r0);
-  pass(4 * kLease);
-  // A connection lasts for a lease and a half, and either of a node's two ends with a reset.
-  EXPECT_LE(probes_within(9 * kLease, n0, kLastMachine), 2U * 6);
+  crowd_links_of(kFirstThere, job->nodes());
+  job->half_fail(n1, loses_large, 36 * kLease, {.peer = NodeId{kFirstThere}});
+  issue(r1, get, Rank{kFirstThere});
+  const auto is_blocked = [this] { return job->agent(n1).memory.entry(NodeId{kFirstThere}).blocked.load(); };
+  EXPECT_FALSE(job->run_until(is_blocked, kShardsMoveWithin));
   EXPECT_EQ(job->view().failovers(), 0);
+  EXPECT_TRUE(job->run_until(is_blocked, 30 * kLease - kShardsMoveWithin));
 }
 
-TEST_P(Probes, AConnectionThatAFullLinkStarvesIsNoHalfFailure) {
+TEST_P(Probes, TheFullLinksOfOthersDoNotHideASickNode) {
   start_machines();
-  fill_last_link(14 * kLease);
-  job->agent(n0).lanes[0].trickle = 0;
+  crowd_links_of(0, job->nodes());
+  job->half_fail(NodeId{kFirstThere}, loses_large, 20 * kLease, {.out = seed() % 3 != 0, .in = seed() % 3 != 1});
   issue(r0, get, Rank{kFirstThere});
-  const NodeEntry& entry = job->agent(n0).memory.entry(NodeId{kFirstThere});
-  EXPECT_FALSE(job->run_until([&] { return entry.blocked.load(); }, kShardsMoveWithin));
-  EXPECT_EQ(job->view().failovers(), 0);
+  issue(Rank{kFirstThere}, get, r0);
+  EXPECT_TRUE(
+      job->run_until([&] { return raw(placement(Rank{kFirstThere}).primary) != kFirstThere; }, kShardsMoveWithin));
 }
 
 TEST_P(Probes, AMachineThatLosesLargePacketsLosesItsShardsInTime) {

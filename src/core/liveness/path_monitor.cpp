@@ -19,10 +19,11 @@ void PathMonitor::poll(Instant now, Duration elapsed) {
     return true;
   });
   for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1})
-    if (memory_.entry(node).on_trial != 0 && view_.is_live(node)) path(node);
+    if ((memory_.entry(node).on_trial != 0 || memory_.entry(node).has_echoed) && view_.is_live(node)) path(node);
   std::erase_if(crawled_at_, [&](const auto& entry) { return now >= entry.second + rest(); });
-  is_link_full_ = is_link_full();
-  liveness_.set_link_full(is_link_full_);
+  using enum wire::LinkState;
+  link_here_ = now >= works_until_ ? unproved : is_link_full() ? works_but_is_full : works;
+  liveness_.set_link_state(link_here_);
   examine_bytes_ = 1;
   for (auto& [node, path] : paths_) follow(node, path, now, elapsed);
 
@@ -41,8 +42,8 @@ void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed)
   const std::uint32_t still = is_blocked(node) && moved != kBytesHaveMoved ? open : open & ~moved;
   const bool gets_on = !is_blocked(node) && (open == 0 || moved == kBytesHaveMoved);
   if (gets_on && path.open_since <= now - lease() / 2 && view_.are_apart(node, self_)) crawled_at_[node] = now;
-  const bool is_crowded = view_.are_apart(node, self_) && (is_link_full_ || path.is_full_there);
-  const Duration counted = liveness_.is_connected(node, now) && !is_crowded ? elapsed : Duration{};
+  if (entry.has_echoed.exchange(false) && view_.are_apart(node, self_)) works_until_ = now + rest();
+  const Duration counted = liveness_.is_connected(node, now) ? elapsed / (is_crowded(node, path) ? 4 : 1) : Duration{};
   // This end's trials can pass well before the other end's, which may wait for a connection to time out.
   const bool passes_at_last = open == 0 && std::ranges::max(path.stalled) >= lease();
   for (std::uint32_t lane = 0; lane < view_.rules().lanes; ++lane)
@@ -77,6 +78,12 @@ bool PathMonitor::is_link_full() const {
          std::ranges::none_of(liveness_.partners(), is_elsewhere);
 }
 
+bool PathMonitor::is_crowded(NodeId node, const Path& path) const {
+  const auto [less, more] = std::minmax(link_here_, path.link_there);
+  return view_.are_apart(node, self_) && less != wire::LinkState::unproved &&
+         more == wire::LinkState::works_but_is_full;
+}
+
 void PathMonitor::on_ping(NodeId from, const wire::Ping& ping, Instant now) {
   const std::uint32_t wanted = std::min<std::uint32_t>(ping.wanted_probe_bytes, kMaxPayload);
   if (wanted != 0 || mostly_blocked_) ask_for_trials(from, wanted, now, rest());
@@ -86,7 +93,7 @@ void PathMonitor::on_ping(NodeId from, const wire::Ping& ping, Instant now) {
 void PathMonitor::on_pong(NodeId from, const wire::Pong& pong, Instant now) {
   if (pong.answers_repeat) return;
   take_report(from, pong.stalled, now);
-  if (paths_.contains(from)) path(from).is_full_there = pong.link.is_full;
+  if (paths_.contains(from)) path(from).link_there = pong.link.state;
 }
 
 // Not for repeats and their answers: those are datagrams, so they may be replays. Returns false if there is no news.

@@ -5,7 +5,6 @@ namespace {
 
 // A lease has four rounds.
 constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4, kFirstBurst = 4, kAfterDamage = 48;
-constexpr std::uint64_t kSlowAfter = 2, kFullFor = 16;
 constexpr std::uint32_t kProbesInRound = 4, kMostConnectionsLost = 12;
 constexpr std::uint64_t kLeastMovement = 4 * KiB;  // Far more than the empty probes of a few rounds.
 
@@ -43,17 +42,14 @@ void PathProber::on_round(const Survey& survey) {
     const bool answered = ahead < trial.ahead;
     trial.ahead = ahead;
     if (answered) context_.memory.entry(node).moved |= bit_;
-    if (have_bytes_moved(node, trial)) {
-      context_.memory.entry(node).moved = kBytesHaveMoved;
-      on_progress(node, trial);
-    }
+    if (have_bytes_moved(node, trial)) context_.memory.entry(node).moved = kBytesHaveMoved;
     std::atomic<std::uint32_t>& largest = context_.memory.entry(node).largest_probe;
     if (largest < trial.bytes) largest = trial.bytes;  // If another lane's store wins, this one is repeated.
     trial.resets_in_round = 0;
-    if (trial.sent_in)
-      context_.send(node, wire::Probe{});
-    else
+    if (trial.lost)
       send_probe(node, trial);
+    else
+      context_.send(node, wire::Probe{});
   }
   for (const auto& [node, unanswered] : by_node)
     if (unanswered.requests > 0 && !open_.contains(node) && !resting_.contains(node))
@@ -77,7 +73,7 @@ void PathProber::on_probe(NodeId from, Bytes payload) {
 void PathProber::on_echo(NodeId from, Bytes payload) {
   const auto found = open_.find(from);
   if (found == open_.end() || (found->second.is_large && payload.size() < found->second.bytes)) return;
-  on_progress(from, found->second);
+  if (found->second.is_large) context_.memory.entry(from).has_echoed = true;
   resting_[from] = {context_.round + kRestAfterPassing};
   close(from);
 }
@@ -90,8 +86,7 @@ void PathProber::on_reset(NodeId node) {
   const auto found = open_.find(node);
   if (found == open_.end()) return;
   Trial& trial = found->second;
-  trial.is_large = true;
-  trial.sent_in.reset();
+  trial.lost = trial.is_large = true;
   // Otherwise it is the other node's connection that has ended.
   if (context_.outbox.bytes_moved(node) < kLeastMovement) {
     trial.connections_lost += std::exchange(trial.moved_bytes, 0) >= kLeastMovement;
@@ -119,29 +114,8 @@ bool PathProber::have_bytes_moved(NodeId node, Trial& trial) {
   return context_.round > trial.counts_bytes_from && trial.connections_lost < kMostConnectionsLost;
 }
 
-// What moves at once shows nothing: a path that loses large packets one way takes a whole probe the other way.
-// A trial that waits tells of a full link only while its connections keep ending, or the wait would prolong itself.
-void PathProber::on_progress(NodeId node, const Trial& trial) {
-  const std::uint64_t round = context_.round;
-  const bool is_slow = trial.sent_in ? round >= *trial.sent_in + kSlowAfter : round < reset_in_[node] + 2 * kFirstBurst;
-  if (is_slow && context_.view->are_apart(node, context_.self)) full_until_[machine_of(node)] = round + kFullFor;
-}
-
-bool PathProber::must_wait(NodeId node, const Trial& trial) const {
-  const auto full = full_until_.find(machine_of(node));
-  if (!trial.is_large || full == full_until_.end() || context_.round >= full->second) return false;
-  return std::ranges::any_of(open_, [&](const auto& entry) {
-    const auto& [other, its] = entry;
-    return its.is_large && machine_of(other) == full->first && std::tie(its.round, other) < std::tie(trial.round, node);
-  });
-}
-
 void PathProber::send_probe(NodeId node, Trial& trial) {
-  if (must_wait(node, trial)) {
-    context_.memory.entry(node).moved |= bit_;
-    return context_.send(node, wire::Probe{});
-  }
-  trial.sent_in = context_.round;
+  trial.lost = false;
   context_.send(node, wire::Probe{}, Payload(probe_filler(trial.is_large ? trial.bytes : 1)));
 }
 

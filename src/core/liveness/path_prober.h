@@ -10,12 +10,9 @@
 // connections time out. The difference is that its bytes keep coming. So those of a new connection's first lease do not
 // count, and after many connections none do. Nor do any for a while after a damaged message: no full link causes that.
 //
-// Probes must not fill the link that they try (journal/overload.md):
-//
-//  - A connection keeps its order, so the late requests and their replies try it themselves, and a probe of one byte
-//    behind them tells the result. It must be large only if a reset has lost them, or if the conductor asks for it.
-//  - A probe that is slow and yet gets on shows a full link, which all nodes of that machine share. While that lasts,
-//    only the oldest trial with the machine sends large probes. The others wait, and that is not standing still.
+// Probes must not fill the link that they try. A connection keeps its order, so the late requests and their replies try
+// it themselves, and a probe of one byte behind them tells the result. It is large only if a reset has lost them, or if
+// the conductor asks for it.
 #pragma once
 
 #include <functional>
@@ -53,10 +50,10 @@ class PathProber {
     std::size_t ahead = 0;  // Earlier requests that were unanswered in the last round, or 0 if that is not known.
     std::uint64_t moved_bytes = 0;  // Outbox::bytes_moved, when that last rose by enough.
     std::uint32_t resets_in_round = 0;
-    std::uint32_t connections_lost = 0;    // Those that had carried more than small messages.
-    std::uint64_t counts_bytes_from = 0;   // A round.
-    std::uint64_t damaged = 0;             // NodeEntry::damaged, in the last round.
-    std::optional<std::uint64_t> sent_in;  // The round in which its probe left, unless a reset has come since.
+    std::uint32_t connections_lost = 0;   // Those that had carried more than small messages.
+    std::uint64_t counts_bytes_from = 0;  // A round.
+    std::uint64_t damaged = 0;            // NodeEntry::damaged, in the last round.
+    bool lost = false;
   };
   // A path that has passed is not tried again while its oldest requests are being answered. It is only full.
   struct Rest {
@@ -64,9 +61,6 @@ class PathProber {
     Unanswered::Oldest oldest;
   };
   void open(NodeId node, std::size_t largest_request, bool is_large);
-  std::uint64_t machine_of(NodeId node) const { return context_.view->node(node).machine; }
-  void on_progress(NodeId node, const Trial& trial);
-  bool must_wait(NodeId node, const Trial& trial) const;
   bool have_bytes_moved(NodeId node, Trial& trial);
   void send_probe(NodeId node, Trial& trial);
   void close(NodeId node);
@@ -75,8 +69,7 @@ class PathProber {
   const std::uint32_t bit_;  // This lane's, in NodeEntry::on_trial and NodeEntry::moved.
   std::map<NodeId, Trial> open_;
   std::map<NodeId, Rest> resting_;
-  std::map<NodeId, std::uint64_t> reset_in_;           // The last round in which a connection with that node ended.
-  std::map<std::uint64_t, std::uint64_t> full_until_;  // For each other machine, a round.
+  std::map<NodeId, std::uint64_t> reset_in_;  // The last round in which a connection with that node ended.
 };
 
 }  // namespace ferry
