@@ -14,7 +14,7 @@ void PathMonitor::poll(Instant now, Duration elapsed) {
     const bool at_rest =
         !path.is_in_question() && path.untried_bytes == 0 && now >= std::max(path.asked_at + rest(), examine_until_);
     if (view_.is_live(node, path.incarnation) && !at_rest) return false;
-    memory_.entry(node).blocked = false;
+    memory_.entry(node).blocked = memory_.entry(node).crowded = false;
     liveness_.set_stalled(node, 0);
     return true;
   });
@@ -43,7 +43,8 @@ void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed)
   const bool gets_on = !is_blocked(node) && (open == 0 || moved == kBytesHaveMoved);
   if (gets_on && path.open_since <= now - lease() / 2 && view_.are_apart(node, self_)) crawled_at_[node] = now;
   if (entry.has_echoed.exchange(false) && view_.are_apart(node, self_)) works_until_ = now + rest();
-  const Duration counted = liveness_.is_connected(node, now) ? elapsed / (is_crowded(node, path) ? 4 : 1) : Duration{};
+  entry.crowded = is_crowded(node, path);
+  const Duration counted = liveness_.is_connected(node, now) ? elapsed / (entry.crowded ? 4 : 1) : Duration{};
   // This end's trials can pass well before the other end's, which may wait for a connection to time out.
   const bool passes_at_last = open == 0 && std::ranges::max(path.stalled) >= lease();
   for (std::uint32_t lane = 0; lane < view_.rules().lanes; ++lane)

@@ -4,7 +4,7 @@ namespace ferry {
 namespace {
 
 // A lease has four rounds.
-constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4, kFirstBurst = 4, kAfterDamage = 48;
+constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4, kFirstBurst = 4, kAfterDamage = 48, kLongestWait = 64;
 constexpr std::uint32_t kProbesInRound = 4, kMostConnectionsLost = 12;
 constexpr std::uint64_t kLeastMovement = 4 * KiB;  // Far more than the empty probes of a few rounds.
 
@@ -114,8 +114,21 @@ bool PathProber::have_bytes_moved(NodeId node, Trial& trial) {
   return context_.round > trial.counts_bytes_from && trial.connections_lost < kMostConnectionsLost;
 }
 
+bool PathProber::must_wait(NodeId node, const Trial& trial) const {
+  const auto takes_turns = [this](NodeId one, const Trial& its) {
+    return its.is_large && context_.memory.entry(one).crowded;
+  };
+  if (!takes_turns(node, trial) || context_.round >= trial.round + kLongestWait) return false;
+  return std::ranges::any_of(open_, [&](const auto& entry) {
+    const auto& [other, its] = entry;
+    return takes_turns(other, its) && !context_.view->are_apart(other, node) &&
+           std::tie(its.round, other) < std::tie(trial.round, node);
+  });
+}
+
 void PathProber::send_probe(NodeId node, Trial& trial) {
-  trial.lost = false;
+  trial.lost = must_wait(node, trial);
+  if (trial.lost) return context_.send(node, wire::Probe{});
   context_.send(node, wire::Probe{}, Payload(probe_filler(trial.is_large ? trial.bytes : 1)));
 }
 
