@@ -20,16 +20,13 @@ struct Ping {
   bool is_valid(Bytes payload) const { return payload.empty(); }
 };
 
-// What a node's trials have lately shown of its link. See core/liveness/path_monitor.h.
-enum class LinkState : std::uint32_t { unproved, works, works_but_is_full };
-
 // What a node notices of its own link in passing. See core/conductor/shedding.h.
 struct LinkSigns {
   Flag is_busy;              // One of its lanes works most of the time, which explains lag to and from it.
   std::uint32_t lag_us = 0;  // How long its mirrors have lately taken to acknowledge.
   Flag is_lossy;
   std::uint32_t your_lag_us = 0;  // How long the receiver has, if it is one of them.
-  LinkState state = LinkState::unproved;
+  std::uint32_t unused = 0;
 };
 
 struct Pong {

@@ -66,17 +66,6 @@ TEST_P(Probes, NoneIsLargeWhileTheConnectionLasts) {
   EXPECT_FALSE(is_idle(r4));
 }
 
-TEST_P(Probes, APathThatAFullLinkStarvesGetsLongerButNotForEver) {
-  start_machines();
-  crowd_links_of(kFirstThere, job->nodes());
-  job->half_fail(n1, loses_large, 36 * kLease, {.peer = NodeId{kFirstThere}});
-  issue(r1, get, Rank{kFirstThere});
-  const auto is_blocked = [this] { return job->agent(n1).memory.entry(NodeId{kFirstThere}).blocked.load(); };
-  EXPECT_FALSE(job->run_until(is_blocked, kShardsMoveWithin));
-  EXPECT_EQ(job->view().failovers(), 0);
-  EXPECT_TRUE(job->run_until(is_blocked, 30 * kLease - kShardsMoveWithin));
-}
-
 TEST_P(Probes, TheFullLinksOfOthersDoNotHideASickNode) {
   start_machines();
   crowd_links_of(0, job->nodes());

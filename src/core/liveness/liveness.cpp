@@ -77,7 +77,6 @@ void Liveness::on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool
   // its repeats, which get through a one-way cut that stalls a connection, must hardly put it off at all.
   const bool grant = may_grant && silence(from, now) < (ping.is_repeat ? lease() / 4 : lease());
   if (grant) pinger.granted_at = now;
-  link_signs_.state = link_state_;
   const wire::Pong pong{.ping_sent_at = ping.sent_at,
                         .lease_from_view = pinger.must_have_seen,
                         .grants_lease = grant,

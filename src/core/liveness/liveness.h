@@ -30,7 +30,6 @@ class Liveness : ConductorPart {
   // What pings and pongs tell their receivers on behalf of PathMonitor.
   void set_stalled(NodeId node, std::uint32_t sixteenths) { peer(node).stalled = sixteenths; }
   void set_examining(std::uint32_t probe_bytes) { examining_ = probe_bytes; }
-  void set_link_state(wire::LinkState state) { link_state_ = state; }
   void set_link_signs(wire::LinkSigns signs) { link_signs_ = signs; }    // The same on behalf of Shedding.
   void set_events_known(std::uint32_t count) { events_known_ = count; }  // And of Gossip.
   // `lanes_version` is the newest view that every lane has acted on.
@@ -74,7 +73,6 @@ class Liveness : ConductorPart {
   std::map<NodeId, Peer> peers_;
   std::uint32_t examining_ = 0, events_known_ = 0;
   wire::LinkSigns link_signs_;
-  wire::LinkState link_state_{};
   Instant last_poll_ = kNever;
   Instant starting_until_;  // Until then, a partner that has never answered is not silent.
 };

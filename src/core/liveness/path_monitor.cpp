@@ -14,16 +14,12 @@ void PathMonitor::poll(Instant now, Duration elapsed) {
     const bool at_rest =
         !path.is_in_question() && path.untried_bytes == 0 && now >= std::max(path.asked_at + rest(), examine_until_);
     if (view_.is_live(node, path.incarnation) && !at_rest) return false;
-    memory_.entry(node).blocked = memory_.entry(node).crowded = false;
+    memory_.entry(node).blocked = false;
     liveness_.set_stalled(node, 0);
     return true;
   });
   for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1})
-    if ((memory_.entry(node).on_trial != 0 || memory_.entry(node).has_echoed) && view_.is_live(node)) path(node);
-  std::erase_if(crawled_at_, [&](const auto& entry) { return now >= entry.second + rest(); });
-  using enum wire::LinkState;
-  link_here_ = now >= works_until_ ? unproved : is_link_full() ? works_but_is_full : works;
-  liveness_.set_link_state(link_here_);
+    if (memory_.entry(node).on_trial != 0 && view_.is_live(node)) path(node);
   examine_bytes_ = 1;
   for (auto& [node, path] : paths_) follow(node, path, now, elapsed);
 
@@ -40,11 +36,7 @@ void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed)
   const std::uint32_t open = entry.on_trial, moved = entry.moved.exchange(0);
   // An answer does not open a blocked path again. Otherwise shards would come home to a node that is as sick as before.
   const std::uint32_t still = is_blocked(node) && moved != kBytesHaveMoved ? open : open & ~moved;
-  const bool gets_on = !is_blocked(node) && (open == 0 || moved == kBytesHaveMoved);
-  if (gets_on && path.open_since <= now - lease() / 2 && view_.are_apart(node, self_)) crawled_at_[node] = now;
-  if (entry.has_echoed.exchange(false) && view_.are_apart(node, self_)) works_until_ = now + rest();
-  entry.crowded = is_crowded(node, path);
-  const Duration counted = liveness_.is_connected(node, now) ? elapsed / (entry.crowded ? 4 : 1) : Duration{};
+  const Duration counted = liveness_.is_connected(node, now) ? elapsed : Duration{};
   // This end's trials can pass well before the other end's, which may wait for a connection to time out.
   const bool passes_at_last = open == 0 && std::ranges::max(path.stalled) >= lease();
   for (std::uint32_t lane = 0; lane < view_.rules().lanes; ++lane)
@@ -70,21 +62,6 @@ void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed)
     examine_bytes_ = std::max({examine_bytes_, entry.largest_probe.load(), path.reported_bytes});
 }
 
-// What crawls to one machine alone tells of that machine's link, unless there is no other.
-bool PathMonitor::is_link_full() const {
-  if (crawled_at_.size() < 2) return false;
-  const NodeId first = crawled_at_.begin()->first;
-  const auto is_elsewhere = [&](NodeId node) { return view_.are_apart(node, first) && view_.are_apart(node, self_); };
-  return std::ranges::any_of(crawled_at_, [&](const auto& entry) { return is_elsewhere(entry.first); }) ||
-         std::ranges::none_of(liveness_.partners(), is_elsewhere);
-}
-
-bool PathMonitor::is_crowded(NodeId node, const Path& path) const {
-  const auto [less, more] = std::minmax(link_here_, path.link_there);
-  return view_.are_apart(node, self_) && less != wire::LinkState::unproved &&
-         more == wire::LinkState::works_but_is_full;
-}
-
 void PathMonitor::on_ping(NodeId from, const wire::Ping& ping, Instant now) {
   const std::uint32_t wanted = std::min<std::uint32_t>(ping.wanted_probe_bytes, kMaxPayload);
   if (wanted != 0 || mostly_blocked_) ask_for_trials(from, wanted, now, rest());
@@ -92,9 +69,7 @@ void PathMonitor::on_ping(NodeId from, const wire::Ping& ping, Instant now) {
 }
 
 void PathMonitor::on_pong(NodeId from, const wire::Pong& pong, Instant now) {
-  if (pong.answers_repeat) return;
-  take_report(from, pong.stalled, now);
-  if (paths_.contains(from)) path(from).link_there = pong.link.state;
+  if (!pong.answers_repeat) take_report(from, pong.stalled, now);
 }
 
 // Not for repeats and their answers: those are datagrams, so they may be replays. Returns false if there is no news.

@@ -9,10 +9,6 @@
 // dials. Each tells the other how its trials stand. The sick node ends up cut off from all its partners, and the
 // healthy one from that node alone.
 //
-// A full link starves some connections for as long, and drops large packets first. It shows in that other paths crawl
-// on. That says nothing of the other end, which may be sick all the same. But a sick node gets no large probe echoed.
-// So if both ends do, and the link of one is full, the path between them gets four times as long (journal/overload.md).
-//
 // None of this is needed for safety, and a job in which every answer comes within a lease keeps no state here.
 #pragma once
 
@@ -62,7 +58,6 @@ class PathMonitor : ConductorPart {
     Duration reported{};                        // The longest stall at the other end,
     Instant reported_at;                        // and when we heard of it.
     std::uint32_t reported_bytes = 0;           // Of the probes with which the other end examines itself.
-    wire::LinkState link_there{};               // By its last pong.
     bool was_blocked = false;
     bool passed = false;  // Its trials have ended with echoes.
 
@@ -74,20 +69,15 @@ class PathMonitor : ConductorPart {
   Duration rest() const { return 4 * lease(); }  // Between the trials of examinations.
   Duration sixteenth() const { return lease() / 16; }
   void follow(NodeId node, Path& path, Instant now, Duration elapsed);
-  bool is_link_full() const;
-  bool is_crowded(NodeId node, const Path& path) const;
   bool take_report(NodeId from, std::uint32_t stalled, Instant now);
   bool ask_for_trials(NodeId node, std::uint32_t bytes, Instant now, Duration least_gap);
   void examine_self(Instant now) { examine_until_ = now + 2 * lease(); }
 
   Liveness& liveness_;
   std::map<NodeId, Path> paths_;
-  std::map<NodeId, Instant> crawled_at_;  // Nodes of other machines whose trial has lately got on, but slowly.
-  Instant works_until_;                   // A large probe has lately come back from another machine.
   Instant examine_until_, mending_until_;
   std::uint32_t examine_bytes_ = 1;  // The least in an examination's probes.
   bool new_trials_ = false, mostly_blocked_ = false;
-  wire::LinkState link_here_{};
 };
 
 }  // namespace ferry

@@ -4,7 +4,7 @@ namespace ferry {
 namespace {
 
 // A lease has four rounds.
-constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4, kFirstBurst = 4, kAfterDamage = 48, kLongestWait = 64;
+constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4, kFirstBurst = 4, kAfterDamage = 48;
 constexpr std::uint32_t kProbesInRound = 4, kMostConnectionsLost = 12;
 constexpr std::uint64_t kLeastMovement = 4 * KiB;  // Far more than the empty probes of a few rounds.
 
@@ -73,7 +73,6 @@ void PathProber::on_probe(NodeId from, Bytes payload) {
 void PathProber::on_echo(NodeId from, Bytes payload) {
   const auto found = open_.find(from);
   if (found == open_.end() || (found->second.is_large && payload.size() < found->second.bytes)) return;
-  if (found->second.is_large) context_.memory.entry(from).has_echoed = true;
   resting_[from] = {context_.round + kRestAfterPassing};
   close(from);
 }
@@ -114,21 +113,8 @@ bool PathProber::have_bytes_moved(NodeId node, Trial& trial) {
   return context_.round > trial.counts_bytes_from && trial.connections_lost < kMostConnectionsLost;
 }
 
-bool PathProber::must_wait(NodeId node, const Trial& trial) const {
-  const auto takes_turns = [this](NodeId one, const Trial& its) {
-    return its.is_large && context_.memory.entry(one).crowded;
-  };
-  if (!takes_turns(node, trial) || context_.round >= trial.round + kLongestWait) return false;
-  return std::ranges::any_of(open_, [&](const auto& entry) {
-    const auto& [other, its] = entry;
-    return takes_turns(other, its) && !context_.view->are_apart(other, node) &&
-           std::tie(its.round, other) < std::tie(trial.round, node);
-  });
-}
-
 void PathProber::send_probe(NodeId node, Trial& trial) {
-  trial.lost = must_wait(node, trial);
-  if (trial.lost) return context_.send(node, wire::Probe{});
+  trial.lost = false;
   context_.send(node, wire::Probe{}, Payload(probe_filler(trial.is_large ? trial.bytes : 1)));
 }
 

@@ -12,8 +12,7 @@
 //
 // Probes must not fill the link that they try. A connection keeps its order, so the late requests and their replies try
 // it themselves, and a probe of one byte behind them tells the result. It is large only if a reset has lost them, or if
-// the conductor asks for it. And of the paths to one machine that the conductor finds crowded, only the one with the
-// oldest trial gets a large probe. The others wait, but not for so long that they would count as blocked.
+// the conductor asks for it.
 #pragma once
 
 #include <functional>
@@ -54,7 +53,7 @@ class PathProber {
     std::uint32_t connections_lost = 0;   // Those that had carried more than small messages.
     std::uint64_t counts_bytes_from = 0;  // A round.
     std::uint64_t damaged = 0;            // NodeEntry::damaged, in the last round.
-    bool lost = false;                    // Or not sent yet.
+    bool lost = false;
   };
   // A path that has passed is not tried again while its oldest requests are being answered. It is only full.
   struct Rest {
@@ -63,7 +62,6 @@ class PathProber {
   };
   void open(NodeId node, std::size_t largest_request, bool is_large);
   bool have_bytes_moved(NodeId node, Trial& trial);
-  bool must_wait(NodeId node, const Trial& trial) const;
   void send_probe(NodeId node, Trial& trial);
   void close(NodeId node);
 

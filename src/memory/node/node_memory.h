@@ -96,8 +96,6 @@ struct NodeEntry {
   std::atomic<std::uint8_t> vacancies;  // As in NodeInfo, for observers.
   std::atomic<OperatorOrder> order;     // About that node, until this one's conductor has proposed it.
   std::atomic<bool> blocked;            // For observers: it answers pings, but no data moves between it and this node.
-  std::atomic<bool> crowded;            // As PathMonitor::is_crowded, for the lanes.
-  std::atomic<bool> has_echoed;         // A large probe. A lane sets this, and the conductor clears it.
   std::atomic<bool> silent;             // For observers: it has answered no ping of this node's for a lease.
   // A bit for each lane (core/liveness/path_prober.h). The conductor and the lane both set the first, and only the lane
   // clears it. The lane sets the second, and the conductor clears it.
