@@ -45,7 +45,7 @@ The rules that we tried:
 | Large job | Commit | Expelled | Failovers | Stall, s | TCP timeouts | Aborts |
 |---|---|--:|--:|--:|--:|--:|
 | None | `6bee394d` | 15 | 31 | 47 | 37,800 | 4,460 |
-| **Small** | `df4074a8` | 15 | 34 | 59 | 32,800 | 3,760 |
+| **Small** | `df4074a8` | 15; 15 | 34; 33 | 59; 53 | 32,800; 40,100 | 3,760; 4,370 |
 | Small, Turns † | `49cab754`, switched | 6 | 15 | 41 | 20,800 | 2,170 |
 | Pause † | the same | 0 | 0 | 41 | 17,500 | 2,670 |
 | Turns, Pause † | the same | 0 | 0 | 33 | 9,400 | 940 |
