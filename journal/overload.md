@@ -4,7 +4,7 @@
 survivor dials a silent machine over 2,000 times a second.
 
 **The result.** The dials fell to a tenth, and most trials cost one byte. The collapse [still shows](../tests/open/slow_link_expels_its_machine.sh)
-with 16 nodes a machine. One design ended it, but hid half-failures, and we do not trade that promise. This page has each design, and what to try next.
+with 16 nodes a machine, and in one run of three with 8. One design ended it, but hid half-failures, and we do not trade that promise. This page has each design, and what to try next.
 
 All figures are single runs on a shared machine of 32 cores, at loads of 50 to 170. Trust the counts more than the times.
 
@@ -59,7 +59,7 @@ The rules that we tried:
 | Small job | Expelled | Failovers | Stall, s | Dials |
 |---|--:|--:|--:|--:|
 | None | 7 | 15 | 40 | 4,270 |
-| **Small** | 0 | 0 | 7 | 1,030 |
+| **Small**; the last two runs are a reviewer's | 0; 0; 8 | 0 in the first | 7; 10; 45 | 1,030 in the first |
 | Small, Turns, Pause | 0 | 0 | 9 | 1,010 |
 | Small, Proof | 0 | 0 | 33 | 3,000 |
 | Small, Proof, and turns only on proved paths | 0; 0; 0 | 0; 0; 0 | 62; 21; 33 | 4,440; 2,850; 2,920 |
