@@ -22,7 +22,7 @@ void PathProber::answer_roll_call() {
   context_.inbox.answered_call = call;
   for (NodeId node{0}; raw(node) < context_.view->layout().nodes(); node = NodeId{raw(node) + 1}) {
     const NodeEntry& entry = context_.memory.entry(node);
-    if ((entry.on_trial & bit_) != 0 && !open_.contains(node)) open(node, entry.wanted_probe);
+    if ((entry.on_trial & bit_) != 0 && !open_.contains(node)) open(node, entry.wanted_probe, true);
   }
 }
 
@@ -52,7 +52,8 @@ void PathProber::on_round(const Survey& survey) {
       context_.send(node, wire::Probe{});
   }
   for (const auto& [node, unanswered] : by_node)
-    if (unanswered.requests > 0 && !open_.contains(node) && !resting_.contains(node)) open(node, unanswered.largest);
+    if (unanswered.requests > 0 && !open_.contains(node) && !resting_.contains(node))
+      open(node, unanswered.largest, reset_in_[node] >= unanswered.oldest.round);
 }
 
 // Requests that now go to another node were not answered by this one.
@@ -71,7 +72,7 @@ void PathProber::on_probe(NodeId from, Bytes payload) {
 
 void PathProber::on_echo(NodeId from, Bytes payload) {
   const auto found = open_.find(from);
-  if (found == open_.end() || payload.size() < found->second.bytes) return;
+  if (found == open_.end() || (found->second.is_large && payload.size() < found->second.bytes)) return;
   resting_[from] = {context_.round + kRestAfterPassing};
   close(from);
 }
@@ -80,10 +81,11 @@ void PathProber::on_echo(NodeId from, Bytes payload) {
 // be taken for progress. Either of the two connections to a node ends with a reset, and they often time out together.
 // But a dial may fail at once, so a round has only a few of these probes, or the lane would spin.
 void PathProber::on_reset(NodeId node) {
+  reset_in_[node] = context_.round;
   const auto found = open_.find(node);
   if (found == open_.end()) return;
   Trial& trial = found->second;
-  trial.lost = true;
+  trial.lost = trial.is_large = true;
   // Otherwise it is the other node's connection that has ended.
   if (context_.outbox.bytes_moved(node) < kLeastMovement) {
     trial.connections_lost += std::exchange(trial.moved_bytes, 0) >= kLeastMovement;
@@ -92,11 +94,11 @@ void PathProber::on_reset(NodeId node) {
   if (++trial.resets_in_round <= kProbesInRound) send_probe(node, trial);
 }
 
-void PathProber::open(NodeId node, std::size_t largest_request) {
+void PathProber::open(NodeId node, std::size_t largest_request, bool is_large) {
   if (node == context_.self || !context_.view->is_live(node)) return close(node);
   context_.memory.entry(node).on_trial |= bit_;
   Trial& trial = open_[node];
-  trial = {context_.round, probe_filler(std::max(context_.limits.trial_bytes, largest_request)).size()};
+  trial = {context_.round, probe_filler(std::max(context_.limits.trial_bytes, largest_request)).size(), is_large};
   trial.moved_bytes = context_.outbox.bytes_moved(node);
   trial.damaged = context_.memory.entry(node).damaged;
   send_probe(node, trial);
@@ -113,7 +115,7 @@ bool PathProber::have_bytes_moved(NodeId node, Trial& trial) {
 
 void PathProber::send_probe(NodeId node, Trial& trial) {
   trial.lost = false;
-  context_.send(node, wire::Probe{}, Payload(probe_filler(trial.bytes)));
+  context_.send(node, wire::Probe{}, Payload(probe_filler(trial.is_large ? trial.bytes : 1)));
 }
 
 void PathProber::close(NodeId node) {

@@ -1,7 +1,7 @@
 // A lane's half of finding out whether data still moves between it and a peer. The conductor's half is path_monitor.h.
 //
 // A late answer proves nothing, since a request may be waiting for a stripe, a mirror or a lease. So the lane then
-// holds a trial: it sends a large probe, which the peer's lane echoes at once, whatever else it is waiting for. The
+// holds a trial: it sends a probe, which the peer's lane echoes at once, whatever else it is waiting for. The
 // trial stays open until an echo comes. On a slow link the probe queues behind earlier requests, so two things are
 // reported as movement meanwhile: answers to those requests, and bytes on the connection. Those speak for every lane,
 // since TCP can starve one connection on a full link for many seconds.
@@ -9,6 +9,10 @@
 // Each new connection may carry some bytes and small messages, and yet never a large one. But a full link, too, makes
 // connections time out. The difference is that its bytes keep coming. So those of a new connection's first lease do not
 // count, and after many connections none do. Nor do any for a while after a damaged message: no full link causes that.
+//
+// Probes must not fill the link that they try. A connection keeps its order, so the late requests and their replies try
+// it themselves, and a probe of one byte behind them tells the result. It is large only if a reset has lost them, or if
+// the conductor asks for it.
 #pragma once
 
 #include <functional>
@@ -41,7 +45,8 @@ class PathProber {
  private:
   struct Trial {
     std::uint64_t round;    // In which it was opened.
-    std::size_t bytes;      // Of its probe.
+    std::size_t bytes;      // Of a large probe.
+    bool is_large = false;  // Only the echo of such a one ends it.
     std::size_t ahead = 0;  // Earlier requests that were unanswered in the last round, or 0 if that is not known.
     std::uint64_t moved_bytes = 0;  // Outbox::bytes_moved, when that last rose by enough.
     std::uint32_t resets_in_round = 0;
@@ -55,7 +60,7 @@ class PathProber {
     std::uint64_t until;  // A round.
     Unanswered::Oldest oldest;
   };
-  void open(NodeId node, std::size_t largest_request);
+  void open(NodeId node, std::size_t largest_request, bool is_large);
   bool have_bytes_moved(NodeId node, Trial& trial);
   void send_probe(NodeId node, Trial& trial);
   void close(NodeId node);
@@ -64,6 +69,7 @@ class PathProber {
   const std::uint32_t bit_;  // This lane's, in NodeEntry::on_trial and NodeEntry::moved.
   std::map<NodeId, Trial> open_;
   std::map<NodeId, Rest> resting_;
+  std::map<NodeId, std::uint64_t> reset_in_;  // The last round in which a connection with that node ended.
 };
 
 }  // namespace ferry
