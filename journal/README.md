@@ -30,6 +30,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [half-failures](half-failures.md) | Nodes that answer pings and move no data |
 | [short-lease](short-lease.md) | Halving the default lease |
 | [busy-links](busy-links.md) | Why full links caused failovers, and pings as datagrams |
+| [overload](overload.md) | Dials in turns, and the designs against the collapse of a slow machine, none of which is kept |
 | [view-store](view-store.md) | Agreeing through a log of events |
 | [recall](recall.md) | Launchers ask each other what they know |
 | [leaving](leaving.md) | Warnings, machines that leave, and moving the log |
