@@ -30,6 +30,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [half-failures](half-failures.md) | Nodes that answer pings and move no data |
 | [short-lease](short-lease.md) | Halving the default lease |
 | [busy-links](busy-links.md) | Why full links caused failovers, and pings as datagrams |
+| [overload](overload.md) | Dials in turns, and the designs against the collapse of a slow machine, none of which is kept |
 | [view-store](view-store.md) | Agreeing through a log of events |
 | [recall](recall.md) | Launchers ask each other what they know |
 | [leaving](leaving.md) | Warnings, machines that leave, and moving the log |
@@ -56,6 +57,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [spinning](spinning.md) | When to poll and when to sleep |
 | [polling-by-measure](polling-by-measure.md) | Polling only where measured waits and round trips are short |
 | [full-nodes](full-nodes.md) | Sharing cores when there is a rank on every one |
+| [engine](engine.md) | More lanes for wide nodes, and a pool of threads that was left out |
 | [lending](lending.md) | Sending payloads without copying them |
 | [loans](loans.md) | Who owns a buffer that was lent to the network |
 | [lending-replies](lending-replies.md) | Lending sealed replies again, from the one copy that a single thread writes |
