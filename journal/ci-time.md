@@ -76,6 +76,7 @@ the runtime alone had done it.
 | plain, open, lean and lint, planned for 16 cores | All 1,171 passed, in 375 s. |
 | The launcher's, store's, lifetimes' and inspection's tests and the linters, on two cores | All 328 passed, in 709 s. |
 | All of `.ci/run` in a fresh clone, without ccache, on a quiet machine | **798 s:** 63 for the demos and their build, 204 for the four builds, and 530 for 3,314 tests. [One test that raced](errors-in-tasks.md#a-death-that-nobody-has-heard-of-yet) failed. |
+| The same, with 3,325 tests | 844 s. [A test of shedding](bugs/speed_tests_hide_losses.md) failed. |
 
 The estimate from 23,500 CPU seconds had been 13 to 14 minutes. CI is bound by the processor: every 1,900 CPU seconds of new tests or code
 cost a minute. `costs.tsv` is from that quiet run.

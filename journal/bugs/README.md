@@ -433,6 +433,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Small segments used up the slack of a machine with many nodes](small_segments_use_up_slack.md)
 - [A spare that was sent a snapshot had no room for its database](snapshot_takes_databases_room.md)
 - [The fourth machine of four ended a repair before the log was safe](spare_ends_repair_before_log_moves.md)
+- [Speed tests in a row hid a lossy link](speed_tests_hide_losses.md)
 - [A spoilt head in etcd stopped all confirmations](spoilt_head_stops_confirmations.md)
 - [A launcher that stood by for one node ended another's last copies](standby_rejoiner_takes_last_copy.md)
 - [A launcher that stood by spoke for a healthy machine](standby_speaks_for_machine.md)

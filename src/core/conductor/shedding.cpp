@@ -128,6 +128,8 @@ bool Shedding::is_suspect(Instant now) const {
   // here or on one partner, that count goes first.
   const bool is_counting_losses = header.link.lossy_readings > 0 && !keeps_losing_packets();
   if ((is_counting_losses && losses_.readings < kReadingsForLosses) || lossy == 1) return false;
+  // Nor may tests follow each other so closely that the count never begins, unless the job has slowed far since.
+  if (test_.has_result_since(now - 8 * lease()) && job_rate_ * kSlowBy >= test_.rate()) return false;
   return !is_any_busy(now) && own_lag >= 2 * median(lags);
 }
 
