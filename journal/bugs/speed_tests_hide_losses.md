@@ -19,3 +19,6 @@ Losses, a series that has begun, and being outdone by the asker still are.
 
 **Cost.** A link of a sixth of the speed was shed after 2.9 to 4.0 s in six runs, against 2.3 to 4.1 with four leases. Fewer inquiries may win back some of
 [what they cost on uneven links](../overload.md#what-sheddings-tests-cost), which was not measured.
+
+**Review.** By reading, a slow link whose first test was lucky waits about nine leases for its next, where it waited two. And a job that uses under a third of its links is never held
+back, so tests in a row can still hide its losses.
