@@ -102,6 +102,7 @@ class View {
   bool set_vacancy(const Event& event);
   int fitness_to_lead(Rank rank, NodeId id) const;
   void arrived();
+  void place_shards();
 
   std::shared_ptr<const Layout> layout_;
   std::vector<NodeInfo> nodes_;

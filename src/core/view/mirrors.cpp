@@ -1,0 +1,82 @@
+// Which nodes should hold the copies of each shard, and which nodes fail together.
+#include <set>
+#include <utility>
+
+#include "base/data/bytes.h"
+#include "core/view/view.h"
+
+namespace ferry {
+
+void View::place_shards() {
+  // An agent that has been restarted already gets its copies by repair, like any later one.
+  const auto original = [this](NodeId id) { return node(id).original; };
+  for (std::uint32_t i = 0; i < layout_->ranks(); ++i) {
+    const NodeId home = layout_->home(Rank{i});
+    const NodeId primary = original(home) ? home : choose_mirror(Rank{i}, home, original);
+    if (primary != kNoNode)
+      placements_[i] = {1, PlacementState::serving, primary, choose_mirror(Rank{i}, primary, original)};
+    if (primary == home) buddies_[i] = placements_[i].mirror;
+  }
+}
+
+// Higher is better. A shard is best at home, where its rank reaches it through shared memory. It gets there by way of
+// the mirror's place, so it must meanwhile be led from another machine.
+int View::fitness_to_lead(Rank rank, NodeId id) const {
+  const NodeId home = layout_->home(rank);
+  if (placements_[raw(rank)].invited == home) return 2 * are_apart(id, home) + !is_vacating(id);
+  if (is_vacating(id)) return is_leaving(id) ? -1 : 0;
+  return id == home ? 2 : 1;
+}
+
+bool View::should_swap(Rank rank) const {
+  const Placement& shard = placements_[raw(rank)];
+  return shard.state == PlacementState::serving && shard.mirror != kNoNode && !shard.is_moving() &&
+         fitness_to_lead(rank, shard.mirror) > fitness_to_lead(rank, shard.primary);
+}
+
+bool View::is_astray(Rank rank) const {
+  const Placement& shard = placements_[raw(rank)];
+  if (shard.state == PlacementState::lost) return false;
+  if (!shard.serves() || shard.invited != kNoNode || shard.giver != kNoNode) return true;
+  if (shard.mirror == kNoNode) return false;
+  const auto awaits = [&](NodeId id) { return is_live(id) && !is_vacating(id) && !shard.needs(id); };
+  const NodeId home = layout().home(rank);
+  const bool awaits_buddy = shard.needs(home) && !is_vacating(home) && awaits(buddy(rank));
+  const NodeId other = shard.primary == home ? shard.mirror : shard.primary;
+  return awaits(home) || (awaits_buddy && (are_apart(buddy(rank), home) || !are_apart(other, home)));
+}
+
+std::size_t View::count_faults(std::span<const NodeId> nodes, NodeId hearer) const {
+  std::set<std::uint64_t> machines;
+  std::size_t neighbours = 0;
+  for (const NodeId id : nodes) are_apart(id, hearer) ? void(machines.insert(node(id).machine)) : void(++neighbours);
+  return machines.size() + neighbours;
+}
+
+NodeId View::choose_mirror(Rank rank, NodeId primary, const std::function<bool(NodeId)>& usable) const {
+  const std::uint32_t count = nodes_.size();
+  const std::uint32_t apart = count + 1 - 2 * packing_;  // Nodes that are sure to be on other machines.
+  const std::uint32_t width = std::clamp(apart, 1u, std::max(rules_.mirror_width, 1u));
+  // Buddies lie a machine apart where there are enough, since it is machines that have links.
+  const std::uint32_t stride = std::clamp(apart / width, 1u, packing_);
+  const std::uint32_t spread = layout_->local_rank(rank) % width * stride;
+  const std::uint32_t first = raw(layout_->home(rank)) + packing_ + spread;
+  // The shards that lose one mirror all had it as their first choice. Their second choices must differ, or one node
+  // would have to take in all their copies; and they lie beyond the nodes that repair the lost node's own shards.
+  const std::uint32_t leap = primary == layout_->home(rank) ? width * stride + 1 + spread : 0;
+  for (const bool must_be_apart : {true, false}) {
+    const auto is_fit = [&](NodeId id) {
+      return id != primary && is_live(id) && (!must_be_apart || are_apart(id, primary)) && usable(id);
+    };
+    for (const NodeId choice : {NodeId{first % count}, NodeId{(first + leap + 1) % count}})
+      if (is_fit(choice)) return choice;
+    // The rest is drawn by lot. If it went to the next fit node, the one behind a row that leaves would get it all.
+    std::vector<NodeId> fit;
+    for (std::uint32_t id = 0; id < count; ++id)
+      if (is_fit(NodeId{id})) fit.push_back(NodeId{id});
+    if (!fit.empty()) return fit[scramble(raw(rank)) % fit.size()];
+  }
+  return kNoNode;
+}
+
+}  // namespace ferry
