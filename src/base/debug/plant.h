@@ -25,6 +25,8 @@ enum class Bug {
   trust_shorter_log,
   put_back_without_majority,
   go_on_with_other_history,
+  newcomer_keeps_quiet,
+  trust_without_listening,
   reuse_lent_buffer,
   write_into_lent_page
 };
