@@ -55,7 +55,8 @@ Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& 
       datagrams_(poller_, secret, name_, acceptor_.endpoint(), conductor_.view(),
                  [this](NodeId from, const Message& message) { conductor_.on_message(from, message, {}); }),
       rank_listener_(poller_, std::move(rank_listener), file.memory(), view.layout(),
-                     std::bind_front(&Agent::on_rank_exit, this), std::bind_front(&Agent::dial_for, this)),
+                     std::bind_front(&Agent::ask_for_seat, this), std::bind_front(&Agent::on_rank_exit, this),
+                     std::bind_front(&Agent::dial_for, this)),
       orphan_detector_(name_.node, config.store, join_event().rules, conductor_.view(), *this, tethers_) {
   poller_.add(lifeline_.fd(), on_lifeline_);
   file.memory().header().clock_may_stop = !settings.trust_clock;
@@ -150,7 +151,7 @@ void Agent::start_lanes(const std::shared_ptr<const View>& view) {
     descriptors.push_back(lanes_.back()->doorbell());
   }
   acceptor_.start(name_.node, name_.incarnation);
-  if (view->node(name_.node).original) ranks_descriptors_ = std::move(descriptors);
+  ranks_descriptors_ = std::move(descriptors);
   spdlog::info("serving with {} lanes on port {}", lanes_.size(), acceptor_.endpoint().port);
 }
 
@@ -181,6 +182,16 @@ void Agent::on_connection(Fd socket, const Hello& hello) {
   if (hello.to.channel == ExitWatch::kChannel) return exit_watch_.adopt(std::move(socket));
   if (hello.to.channel == NodeHeader::kConductor) return transport_->adopt(std::move(socket), hello);
   if (hello.to.channel < lanes_.size()) lanes_[hello.to.channel]->adopt(std::move(socket), hello);
+}
+
+SeatAnswer Agent::ask_for_seat(std::uint32_t local_rank) try {
+  file_.take_least_memory();
+  const SeatAnswer answer = conductor_.ask_for_seat(local_rank);
+  if (answer == SeatAnswer::refused) spdlog::warn("refused a rank that came twice");
+  return answer;
+} catch (const std::runtime_error& error) {
+  spdlog::error("refused a rank: {}", error.what());
+  return SeatAnswer::refused;
 }
 
 void Agent::on_rank_exit(std::uint32_t local_rank) {
@@ -214,8 +225,8 @@ std::optional<int> Agent::exit_status(Instant now) {
     }
     return now >= leave_at_ ? std::optional(kExpelledStatus) : std::nullopt;
   }
-  if (conductor_.view().over()) return 0;
-  const bool ranks_have_gone = file_.memory().header().exits == file_.memory().shape().local_ranks;
+  if (conductor_.view().over()) return rank_listener_.send_away(), 0;
+  const bool ranks_have_gone = file_.memory().header().have_ranks_gone();
   const bool abandoned = config_.supervised ? lifeline_.is_cut() : orphan_detector_.has_job_ended(now, ranks_have_gone);
   return abandoned ? std::optional(1) : std::nullopt;
 }

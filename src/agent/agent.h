@@ -34,6 +34,7 @@ class Agent final : public Worker {
   void let_ranks_in(Instant now);
   void end_lanes(int status);
   void on_connection(Fd socket, const Hello& hello);
+  SeatAnswer ask_for_seat(std::uint32_t local_rank);
   void on_rank_exit(std::uint32_t local_rank);
   void dial_for(Rank rank, DialRequest request);
   void read_lifeline();

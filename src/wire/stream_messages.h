@@ -28,13 +28,22 @@ inline constexpr std::uint32_t kAnyEpoch = 0;
 
 namespace wire {
 
+// Each agent of a node numbers its writes above those of all earlier ones. So a filter takes none of its writes for a
+// repeat, and once it has one, takes every late write of theirs for a repeat.
+inline constexpr int kSequenceBits = 44;
+constexpr std::uint64_t sequence_before(std::uint32_t joins) { return std::uint64_t{joins - 1} << kSequenceBits; }
+// How far a filter that has `applied` has come, as the agent that gave out `sequence` counts.
+constexpr std::uint64_t reached_for(std::uint64_t sequence, std::uint64_t applied) {
+  return std::max(applied, sequence >> kSequenceBits << kSequenceBits);
+}
+
 // The payload is the action's.
 struct Write {
   ShardId shard{};
   std::uint32_t epoch = 0;
   std::uint32_t failures = 0;  // View::failures at the origin. Only a lane that has seen just as many serves it.
   std::uint32_t attempt = 0;   // Rises each time the stream goes back to an earlier write.
-  std::uint64_t sequence = 0;  // Its number in the stream, from 1.
+  std::uint64_t sequence = 0;  // Its number in the stream, above sequence_before.
   std::uint64_t acked = 0;     // The stream was confirmed this far when the write got its number.
   Action action;
 

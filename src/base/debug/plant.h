@@ -27,6 +27,11 @@ enum class Bug {
   go_on_with_other_history,
   newcomer_keeps_quiet,
   trust_without_listening,
+  arrive_while_admitting,
+  admit_in_any_roster,
+  count_newcomer_at_once,
+  reuse_seat_under_gets,
+  number_writes_afresh,
   reuse_lent_buffer,
   write_into_lent_page
 };

@@ -97,8 +97,7 @@ void Expulsions::judge(NodeId node, Absence& absence, Instant now, Duration limi
   const NodeInfo& info = view_.node(node);
   if (given_up_.contains(node)) return expel(node, kLastResort);
   // Such a node's silence is expected, so this one need not doubt its own hearing. And nothing is lost with it.
-  if (view_.is_leaving(node) && (info.done || !info.original) && view_.roles_of(node) == 0)
-    return expel(node, kSparesOnlyCopies);
+  if (view_.is_leaving(node) && !info.is_busy() && view_.roles_of(node) == 0) return expel(node, kSparesOnlyCopies);
 
   const Duration silence = liveness_.silence(node, now);
   if (silence < limit) return;
@@ -133,7 +132,7 @@ bool Expulsions::may_be_needed(NodeId node, Instant now) const {
 
 bool Expulsions::must_give_way(NodeId node, Instant now) const {
   if (!hearing_.is_beyond_doubt(now)) return true;
-  if (view_.node(node).original && !view_.node(self_).original) return true;  // This agent has no ranks to lose.
+  if (view_.node(node).has_ranks && !view_.node(self_).has_ranks) return true;  // This agent has no ranks to lose.
   // Of two machines that have lost touch, only one may go. A half-failure takes a while to silence each node.
   const auto lost = lost_to_.find(view_.node(node).machine);
   const Duration same_fault = view_.rules().expel + stall_limit(view_.rules());

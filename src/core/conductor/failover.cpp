@@ -114,7 +114,7 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
     if (!shard.may_take_over(self_) || was_out_of_touch(rank, shard.primary, now)) return;
     const NodeInfo& primary = view_.node(shard.primary);
     const bool orphaned = shard.state == PlacementState::orphaned;
-    const bool lease_is_unused = orphaned && primary.gone && primary.incarnation == primary.first_incarnation;
+    const bool lease_is_unused = orphaned && primary.gone;
     if ((orphaned || (trusted && liveness_.is_silent(shard.primary, now))) &&
         (lease_is_unused || liveness_.grant_has_lapsed(shard.primary, now)))
       propose(EventKind::promote, choose_mirror(rank, now));

@@ -51,7 +51,7 @@ void Holding::on_view(const Placement& placement, bool first_view, const std::fu
 
   if (relies_on(placement, self) && !replica_) {
     // Nothing has become durable without this node, so the empty copy that the job began with is still whole.
-    FERRY_CHECK(first_view && context_.view->node(self).original);
+    FERRY_CHECK(is_unmirrored(shard_) || (first_view && context_.view->node(self).original));
     begin_fresh_copy();
     if (!fresh_) throw std::runtime_error("no room for the copies that it begins with");  // It is still starting.
     install_fresh_copy();

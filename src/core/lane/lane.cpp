@@ -30,7 +30,8 @@ void Lane::on_view(std::shared_ptr<const View> view) {
       if (!is_involved) holdings_.erase(shard);
     }
   // Deposed primaries have handed their local writes to the streams by now.
-  for (auto& [shard, stream] : streams_) stream.on_view();
+  for (auto at = streams_.begin(); at != streams_.end();)
+    at = at->second.on_view() ? std::next(at) : streams_.erase(at);
   prober_.on_view();
   context_.inbox.view_version = context_.view->version();
 }
@@ -243,18 +244,25 @@ void Lane::clear_exited_ranks() {
   exits_seen_ = exits;
   if (exits == exits_cleared_) return;
   for (std::uint32_t local_rank = 0; local_rank < exits_.size(); ++local_rank) {
-    if (exits_[local_rank] == Exit::none && context_.memory.local_rank(local_rank).exited) {
-      exits_[local_rank] = Exit::delivering;
+    LocalRank& place = context_.memory.local_rank(local_rank);
+    Exit& exit = exits_[local_rank];
+    if (const std::uint32_t reuses = place.reuses; reuses != exit.reuses) exit = {.reuses = reuses};
+    if (exit.step == Exit::none && place.exited) {
+      exit.step = Exit::delivering;
       read_inbox();
       old_copies_.evict(local_rank);
       for (auto& [shard, holding] : holdings_) holding.evict(local_rank);
     }
-    if (exits_[local_rank] == Exit::delivering)
+    if (exit.step == Exit::delivering)
       for (auto& [shard, stream] : streams_) stream.drop_blocked_writes(local_rank);
-    if (exits_[local_rank] == Exit::delivering && !context_.has_unfinished_writes(local_rank)) {
-      exits_[local_rank] = Exit::cleared;
+    if (exit.step == Exit::delivering && !context_.has_unfinished_writes(local_rank)) {
+      exit.step = Exit::cleared;
+      ++place.lanes_cleared;
+    }
+    if (exit.step == Exit::cleared && !context_.has_unfinished(local_rank)) {
+      exit.step = Exit::done;
       ++exits_cleared_;
-      ++context_.memory.local_rank(local_rank).lanes_cleared;
+      ++place.lanes_done;
     }
   }
 }

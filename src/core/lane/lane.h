@@ -82,7 +82,10 @@ class Lane {
   OldCopies old_copies_{context_};
   std::map<ShardId, Holding> holdings_;
 
-  enum class Exit : std::uint8_t { none, delivering, cleared };
+  struct Exit {
+    enum Step : std::uint8_t { none, delivering, cleared, done } step = none;
+    std::uint32_t reuses = 0;  // As in LocalRank.
+  };
   std::vector<Exit> exits_;  // By local rank.
   std::uint32_t exits_seen_ = 0, exits_cleared_ = 0;
   Instant next_round_ = kNever;  // Of probing silent peers and freeing old copies.

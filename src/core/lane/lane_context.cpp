@@ -31,6 +31,7 @@ std::optional<Work> LaneContext::accept(Op& op) {
   work.payload = buffer.first(std::min(buffer.size(), work.action.payload_bytes()));
   if (is_get) work.landing = memory.checked_bytes(op.landing, work.action.bytes);
   ++unfinished_;
+  ++unfinished_of_[work.local_rank];
   unfinished_writes_[work.local_rank] += !is_get;
   inbox.bulk_writes += is_bulk_write(work.action);
   if (owns(work.shard) && is_well_formed(work.action, work.payload) && !(is_get && work.landing.empty())) return work;
@@ -51,6 +52,7 @@ Loan LaneContext::lend(NodeId to, const Message& message, const Payload& payload
 void LaneContext::finish(const Work& work, Result result) {
   FERRY_CHECK(unfinished_ > 0 && (work.action.verb == Verb::get || has_unfinished_writes(work.local_rank)));
   --unfinished_;
+  --unfinished_of_[work.local_rank];
   unfinished_writes_[work.local_rank] -= work.action.verb != Verb::get;
   inbox.bulk_writes -= is_bulk_write(work.action);
   if (work.op->finish(result)) outbox.wake(*work.op);

@@ -103,6 +103,7 @@ class LaneContext {
         self(memory.shape().node),
         lane(lane),
         limits(limits),
+        unfinished_of_(memory.shape().local_ranks),
         unfinished_writes_(memory.shape().local_ranks) {}
 
   const NodeMemory memory;
@@ -159,11 +160,12 @@ class LaneContext {
   std::optional<Work> accept(Op& op);
   void finish(const Work& work, Result result);
   bool has_unfinished() const { return unfinished_ > 0; }
+  bool has_unfinished(std::uint32_t local_rank) const { return unfinished_of_[local_rank] > 0; }
   bool has_unfinished_writes(std::uint32_t local_rank) const { return unfinished_writes_[local_rank] > 0; }
 
  private:
   std::size_t unfinished_ = 0;
-  std::vector<std::uint32_t> unfinished_writes_;
+  std::vector<std::uint32_t> unfinished_of_, unfinished_writes_;  // By local rank.
 };
 
 }  // namespace ferry

@@ -45,7 +45,10 @@ bool Stream::Request::carries(std::uint32_t local_rank) const {
 }
 
 Stream::Stream(LaneContext& context, ShardId shard)
-    : context_(context), shard_(shard), placement_(context.view->placement(shard)) {}
+    : context_(context), shard_(shard), placement_(context.view->placement(shard)) {
+  if (!planted(Bug::number_writes_afresh))
+    acked_ = numbered_ = wire::sequence_before(context.view->node(context.self).joins);
+}
 
 void Stream::submit(const Work& work) {
   FERRY_CHECK(work.shard == shard_);
@@ -262,14 +265,16 @@ void Stream::give_up() {
   resume_at_ = kNever;
 }
 
-void Stream::on_view() {
+bool Stream::on_view() {
   const Placement old = std::exchange(placement_, context_.view->placement(shard_));
   FERRY_CHECK(placement_.epoch >= old.epoch);
-  if (placement_.state == PlacementState::lost) return give_up();
-  if (placement_.epoch == old.epoch && placement_.serves() == old.serves()) return;
+  const bool has_begun_anew = is_unmirrored(shard_) && placement_.epoch != old.epoch;
+  if (placement_.state == PlacementState::lost || has_begun_anew) return give_up(), false;
+  if (placement_.epoch == old.epoch && placement_.serves() == old.serves()) return true;
   repair_steps_ = 0;
   if (!is_idle()) follow_repair();
   start_over();
+  return true;
 }
 
 void Stream::on_alarm(Instant now) {

@@ -35,7 +35,7 @@ class Stream {
   // A rank that has died must be reported even if its writes are blocked for good, so those are dropped.
   void drop_blocked_writes(std::uint32_t local_rank);
 
-  void on_view();
+  [[nodiscard]] bool on_view();  // False once the memory that it led to is gone. The stream is then of no further use.
   void on_data(NodeId from, const wire::Data& data, Bytes payload);
   void on_durable(NodeId from, const wire::Durable& durable, Bytes results);
   void on_retry(NodeId from, const wire::Retry& retry);
@@ -54,7 +54,7 @@ class Stream {
   std::uint64_t puts_finished() const { return puts_finished_; }
   // Whether a copy whose filter has reached `applied` holds every write submitted so far.
   bool is_covered_by(std::uint64_t applied) const {
-    return held_.empty() && ready_.empty() && returned_.empty() && applied == numbered_;
+    return held_.empty() && ready_.empty() && returned_.empty() && wire::reached_for(numbered_, applied) == numbered_;
   }
   // The node that has left this stream waiting since the last call, if any.
   NodeId take_silent_node();

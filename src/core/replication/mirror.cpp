@@ -81,7 +81,8 @@ bool Mirror::apply(const wire::LogTail& write, Bytes payload) {
   if (!is_node(write.origin) || role_ != Role::rejoiner) return false;
   const Progress& progress = replica_.filter()[write.origin];
   if (write.sequence > progress.applied)
-    return write.sequence == progress.applied + 1 && apply(wire::LogWrite(write), payload);
+    return write.sequence == wire::reached_for(write.sequence, progress.applied) + 1 &&
+           apply(wire::LogWrite(write), payload);
   const auto saved = std::ranges::lower_bound(progress.results, write.sequence, {}, &SavedResult::sequence);
   if (saved == progress.results.end() || saved->sequence != write.sequence || saved->result == write.result)
     return true;

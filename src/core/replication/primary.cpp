@@ -10,6 +10,11 @@ namespace {
 
 constexpr int kParkedPerTurn = 64;
 
+// An unmirrored shard that has begun anew lacks the segments that were lost with it.
+ferry_status status_of_missing(ShardId shard, const Placement& placement) {
+  return is_unmirrored(shard) && placement.epoch > 1 ? FERRY_ERR_LOST : FERRY_ERR_BOUNDS;
+}
+
 }  // namespace
 
 Primary::Primary(LaneContext& context, ShardId shard, const Placement& placement, Replica& replica, Tail& tail,
@@ -372,7 +377,8 @@ bool Primary::try_write(NodeId from, const wire::Write& write, Payload& payload)
     confirm(from, progress.durable);
     return true;
   }
-  if (write.sequence > progress.applied + 1 && !planted(Bug::repair_without_filter)) {
+  if (write.sequence > wire::reached_for(write.sequence, progress.applied) + 1 &&
+      !planted(Bug::repair_without_filter)) {
     context_.send(from, retry_of(write));
     return true;
   }
@@ -391,7 +397,8 @@ bool Primary::try_write(NodeId from, const wire::Write& write, Payload& payload)
     return true;
   }
   gate_.begin_write(stripes);
-  const Result result = execute(from, write.action, payload.bytes());
+  Result result = execute(from, write.action, payload.bytes());
+  if (result.status == FERRY_ERR_BOUNDS) result.status = status_of_missing(shard_, placement_);
   gate_.end_write(stripes);
   gate_.unlock(stripes);
   context_.inbox.requests_served += 1;
@@ -417,7 +424,7 @@ Result Primary::execute(NodeId from, const Action& action, Bytes payload) {
 
 bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
   const Action& action = get.action;
-  const bool overtook = get.after > 0 && get.after > replica_.filter()[from].applied;
+  const bool overtook = get.after > 0 && get.after > wire::reached_for(get.after, replica_.filter()[from].applied);
   if (overtook || context_.outbox.congested(from)) {
     context_.send(from, retry_of(get));
     return true;
@@ -438,7 +445,7 @@ bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
     return true;
   }
   const bool found = replica_.can_read(action, runs);
-  if (!found) reply.status = FERRY_ERR_BOUNDS;
+  if (!found) reply.status = status_of_missing(shard_, placement_);
   const bool stable = !found || (action.has(Action::sealed) && log_.durable() >= cut_off_index_);
   const StripeSet stripes = stable ? 0 : stripes_to_lock(action, runs);
   if (!stable && !lock(stripes)) return false;

@@ -240,7 +240,8 @@ Gate* Heap::allocate_gate() {
   if (spare_gates_.empty()) {
     lock.unlock();
     const Place place = allocate_metadata(sizeof(Gate));
-    return place == Place{} ? nullptr : memory_.at<Gate>(place);
+    lock.lock();
+    return place == Place{} ? nullptr : gates_.emplace_back(memory_.at<Gate>(place));
   }
   Gate* const gate = spare_gates_.back();
   spare_gates_.pop_back();
@@ -250,6 +251,11 @@ Gate* Heap::allocate_gate() {
 void Heap::release(Gate& gate) {
   const std::lock_guard lock(mutex_);
   spare_gates_.push_back(&gate);
+}
+
+void Heap::unlock_gates(Holder holder) {
+  const std::lock_guard lock(mutex_);
+  for (Gate* gate : gates_) gate->unlock(gate->held_by(holder));
 }
 
 }  // namespace ferry

@@ -57,6 +57,7 @@ class Heap {
   // A gate is only ever reused as a gate, and is not cleared, because a paused rank may still look at it.
   Gate* allocate_gate();  // Null if there is no room.
   void release(Gate& gate);
+  void unlock_gates(Holder holder);  // All that there are. That holder is gone, and was writing in none.
   std::uint64_t next_opening() { return ++openings_; }
 
  private:
@@ -87,7 +88,7 @@ class Heap {
   std::map<std::uint64_t, Block> shelf_;            // By ticket.
   std::atomic<std::uint64_t> shelved_ = 0;          // Its bytes. Invariant: the allowance covers them.
   std::uint64_t tickets_ = 0;
-  std::vector<Gate*> spare_gates_;
+  std::vector<Gate*> gates_, spare_gates_;
 };
 
 }  // namespace ferry
