@@ -27,7 +27,7 @@ void Absences::poll(Instant now) try {
   for (const auto& [rank, pid] : ranks_.processes())
     if (is_stopped(pid)) note(fmt::format("rank {} (pid {}) is stopped, and collectives wait for it", raw(rank), pid));
   for (const NodeId node : conductor_.silent_partners(now))
-    if (conductor_.view().node(node).original)
+    if (conductor_.view().node(node).has_ranks)
       note(fmt::format("node {} does not answer, and collectives wait for it", raw(node)));
   for (const NodeId node : conductor_.awaited_holders(now))
     note(fmt::format("node {0} is silent, and is waited for since it has the last copy of some memory; if it has gone "

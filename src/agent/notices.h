@@ -24,14 +24,17 @@ inline void post_view(const NodeMemory& memory, const View& view) {
   for (std::uint32_t node = 0; node < view.layout().nodes(); ++node) {
     const NodeInfo& info = view.node(NodeId{node});
     memory.entry(NodeId{node}).state.store(raw(info.state), std::memory_order_relaxed);
+    memory.entry(NodeId{node}).has_joined = info.joins > 0;
     if (info.vacancies != 0) memory.entry(NodeId{node}).roles = view.roles_of(NodeId{node});
     memory.entry(NodeId{node}).vacancies = info.vacancies;  // After the roles, which observers read only if it is set.
   }
   const NodeInfo& first = view.node(NodeId{0});
   memory.header().agent.run = raw(first.original ? first.incarnation : first.first_incarnation);
-  for (std::uint32_t rank = 0; view.started() && rank < view.layout().ranks(); ++rank)
+  for (std::uint32_t rank = 0; view.started() && rank < view.layout().ranks(); ++rank) {
+    memory.entry(Rank{rank}).is_admitted.store(view.failed_at(Rank{rank}) == 0, std::memory_order_relaxed);
     memory.entry(Rank{rank})
         .state.store(raw(view.placement(shard_of(Rank{rank}, false)).state), std::memory_order_relaxed);
+  }
   posted.set(view.version());
 }
 

@@ -55,7 +55,7 @@ std::map<NodeId, Endpoint> OrphanDetector::reasons_to_stay() const {
   std::map<NodeId, Endpoint> agents;
   for (std::uint32_t index = 1; index < view_.layout().nodes(); ++index) {
     const NodeInfo& node = view_.node(NodeId{index});
-    if (node.original && !node.done && !node.deserted) agents[NodeId{index}] = node.endpoint;
+    if (node.is_busy() && !node.deserted) agents[NodeId{index}] = node.endpoint;
   }
   return agents;
 }

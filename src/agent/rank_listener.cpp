@@ -18,14 +18,16 @@ constexpr std::uint32_t kMostTries = 5s / kRetryDelay;
 }  // namespace
 
 RankListener::RankListener(Poller& poller, Fd listener, const NodeMemory& memory, const Layout& layout,
-                           std::function<void(std::uint32_t)> on_exit, std::function<void(Rank, DialRequest)> on_dial)
+                           std::function<SeatAnswer(std::uint32_t)> ask, std::function<void(std::uint32_t)> on_exit,
+                           std::function<void(Rank, DialRequest)> on_dial)
     : poller_(poller),
       listener_(std::move(listener)),
       memory_(memory),
       layout_(layout),
+      ask_(std::move(ask)),
       on_exit_(std::move(on_exit)),
       on_dial_(std::move(on_dial)),
-      taken_(memory.shape().local_ranks) {
+      has_come_(memory.shape().local_ranks) {
   or_throw(fcntl(listener_.get(), F_SETFL, O_NONBLOCK), "the ranks' socket");
   poller_.add(listener_.get(), on_listener_);
 }
@@ -81,28 +83,36 @@ void RankListener::greet(RankProcess& client) {
   if (client.local_rank >= 0) {
     // A rank closes its socket only when it can no longer touch the memory: on finalising, exec or death.
     if (count <= 0) see_off(client);
-    if (count == sizeof(DialRequest))
+    if (count == sizeof(DialRequest) && client.is_in)
       on_dial_(layout_.ranks_on(memory_.shape().node)[client.local_rank], load<DialRequest>(&greeting));
     return;
   }
   const bool expected = count == sizeof greeting && greeting.version == kProtocolVersion && is_local(greeting.rank);
-  if (!expected || taken_[layout_.local_rank(Rank(greeting.rank))]) {
+  const auto has_seat = [&](const RankProcess& other) {
+    return other.socket && other.local_rank == layout_.local_rank(Rank(greeting.rank));
+  };
+  if (!expected || std::ranges::any_of(clients_, has_seat)) {
     if (count > 0)
       spdlog::warn("refused a rank that is not of this node, came twice, or uses another version of ferry");
     return see_off(client);
   }
   client.local_rank = layout_.local_rank(Rank(greeting.rank));
-  taken_[client.local_rank] = true;
-  if (!descriptors_.empty()) welcome(client);
+  has_come_[client.local_rank] = true;
+  ask_for(client);
 }
 
-void RankListener::open(std::vector<int> descriptors) {
-  descriptors_ = std::move(descriptors);
+void RankListener::open(std::vector<int> descriptors) { descriptors_ = std::move(descriptors); }
+
+void RankListener::send_away() const {
   for (const RankProcess& client : clients_)
-    if (client.socket && client.local_rank >= 0) welcome(client);
+    if (client.waits()) send_with_descriptors(client.socket.get(), bytes_of(Welcome{}), {});
 }
 
-void RankListener::welcome(const RankProcess& client) const {
+void RankListener::ask_for(RankProcess& client) {
+  const SeatAnswer answer = ask_(client.local_rank);
+  if (answer == SeatAnswer::refused) return see_off(client);
+  if (answer == SeatAnswer::wait || descriptors_.empty()) return;
+  client.is_in = true;
   const Welcome welcome{NodeMemory::bytes_needed(memory_.shape()), std::uint64_t(client.local_rank)};
   if (send_with_descriptors(client.socket.get(), bytes_of(welcome), descriptors_) >= 0 || errno == EPIPE) return;
   spdlog::error("cannot hand its memory to a rank: {}", std::strerror(errno));
@@ -120,7 +130,7 @@ void RankListener::answer(Rank rank, DialRequest request, const Fd& connection) 
 std::vector<std::pair<Rank, pid_t>> RankListener::processes() const {
   std::vector<std::pair<Rank, pid_t>> all;
   for (const RankProcess& client : clients_)
-    if (client.socket && client.local_rank >= 0)
+    if (client.socket && client.is_in)
       all.emplace_back(layout_.ranks_on(memory_.shape().node)[client.local_rank], client.pid);
   return all;
 }
@@ -133,8 +143,8 @@ void RankListener::see_off(RankProcess& client) {
 }
 
 void RankListener::report_exit(Rank rank) {
-  if (!is_local(raw(rank)) || taken_[layout_.local_rank(rank)]) return;
-  taken_[layout_.local_rank(rank)] = true;
+  if (!is_local(raw(rank)) || has_come_[layout_.local_rank(rank)]) return;
+  has_come_[layout_.local_rank(rank)] = true;
   on_exit_(layout_.local_rank(rank));
 }
 
@@ -155,6 +165,8 @@ void RankListener::tidy(Instant now) {
   }
   if (closing_ && resume_at_ == kNever) close_doors();
   if (now >= look_at_) look_for_processes(now);
+  for (RankProcess& client : clients_)
+    if (client.waits()) ask_for(client);
   clients_.remove_if([](const RankProcess& client) { return !client.socket; });
 }
 

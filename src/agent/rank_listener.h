@@ -4,6 +4,7 @@
 #include <list>
 #include <vector>
 
+#include "core/conductor/seats.h"
 #include "memory/node/node_memory.h"
 #include "memory/node/welcome.h"
 #include "net/poller.h"
@@ -12,11 +13,14 @@ namespace ferry {
 
 class RankListener {
  public:
+  // `ask` and `on_exit` are as in Seats.
   RankListener(Poller& poller, Fd listener, const NodeMemory& memory, const Layout& layout,
+               std::function<SeatAnswer(std::uint32_t local_rank)> ask,
                std::function<void(std::uint32_t local_rank)> on_exit, std::function<void(Rank, DialRequest)> on_dial);
 
   // Ranks wait until this is called, with the descriptors that Welcome lists.
   void open(std::vector<int> descriptors);
+  void send_away() const;  // Tells those who still wait that the job is over.
   // The launcher's word, which counts only for a rank that never came.
   void report_exit(Rank rank);
   void answer(Rank rank, DialRequest request, const Fd& connection) const;
@@ -31,14 +35,17 @@ class RankListener {
     Fd socket, process;  // A pidfd, where there are any: a child of the rank may keep the socket open.
     pid_t pid = 0;       // Looked for now and then, if there is no pidfd.
     std::int64_t local_rank = -1;
+    bool is_in = false;
     Poller::Handler on_socket, on_process;
+
+    bool waits() const { return socket && local_rank >= 0 && !is_in; }
   };
   bool admit();
   void wait_for_descriptors();
   void close_doors();
   void look_for_processes(Instant now);
   void greet(RankProcess& client);
-  void welcome(const RankProcess& client) const;
+  void ask_for(RankProcess& client);
   void see_off(RankProcess& client);
   bool is_local(std::uint64_t rank) const {
     return rank < layout_.ranks() && layout_.home(Rank(rank)) == memory_.shape().node;
@@ -48,11 +55,12 @@ class RankListener {
   Fd listener_;
   NodeMemory memory_;
   const Layout& layout_;
+  std::function<SeatAnswer(std::uint32_t)> ask_;
   std::function<void(std::uint32_t)> on_exit_;
   std::function<void(Rank, DialRequest)> on_dial_;
   Poller::Handler on_listener_ = [this](std::uint32_t) { admit(); };
   std::list<RankProcess> clients_;
-  std::vector<bool> taken_;  // By local rank. A rank is let in only once.
+  std::vector<bool> has_come_;  // By local rank: some process of it has greeted, or been reported as gone.
   bool closing_ = false;
   Instant resume_at_ = kNever;  // Until then the listener is not watched.
   Instant look_at_ = kNever;

@@ -6,12 +6,12 @@
 
 namespace ferry::wire {
 
-// One round of one team, as a node with some number of failures sees it.
+// One round of one team, as a node with some roster sees it.
 struct Round {
   std::uint64_t era = 0;  // 0 for the whole job's rounds.
   std::uint64_t team = 0;
-  std::uint64_t number = 0;    // From 1 in each era.
-  std::uint32_t failures = 0;  // View::failures at the sender. It tells which tree the message belongs to.
+  std::uint64_t number = 0;  // From 1 in each era.
+  std::uint32_t roster = 0;  // View::roster at the sender. It tells which tree the message belongs to.
   std::uint32_t unused = 0;
   std::uint64_t serial = 0;  // Counts the messages that the sender has sent for collectives.
   std::uint64_t heard = 0;   // The serial of the last that it has had from the receiver.

@@ -20,8 +20,8 @@ void spoil_outcomes(Board& board, MutableBytes received) {
     auto header = load<Message>(received.data());
     auto outcome = load<wire::Outcome>(header.body);
     if (header.header_checksum != header_checksum_of(header)) continue;
-    if (outcome.round.era != 0 || outcome.round.number != board.missed_round || outcome.round.failures != 0) continue;
-    outcome.round.failures = UINT32_MAX;
+    if (outcome.round.era != 0 || outcome.round.number != board.missed_round || outcome.round.roster != 0) continue;
+    outcome.round.roster = UINT32_MAX;
     std::ranges::copy(bytes_of(outcome), header.body);
     header.header_checksum = header_checksum_of(header);
     std::ranges::copy(bytes_of(header), received.begin());

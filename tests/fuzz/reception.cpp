@@ -38,11 +38,18 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   Poller poller;
   const Fd token(socket(AF_UNIX, SOCK_STREAM, 0)), none;
   const int descriptor = token.get();
-  std::array<bool, 2> left{}, welcomed{};
+  std::array<bool, 2> asked{}, left{}, welcomed{};
   std::vector<std::pair<Rank, DialRequest>> dials;
   RankListener reception(
       poller, std::move(listener), victim.memory, victim.view().layout(),
-      [&](std::uint32_t local_rank) { FERRY_CHECK(!std::exchange(left.at(local_rank), true)); },
+      [&](std::uint32_t local_rank) {
+        asked.at(local_rank) = true;
+        return left.at(local_rank) ? SeatAnswer::refused : SeatAnswer::come_in;
+      },
+      [&](std::uint32_t local_rank) {
+        FERRY_CHECK(std::exchange(asked.at(local_rank), false) || !left.at(local_rank));
+        left.at(local_rank) = true;
+      },
       [&](Rank rank, DialRequest request) {
         FERRY_CHECK(!left.at(raw(rank)));
         dials.emplace_back(rank, request);

@@ -29,7 +29,7 @@ TEST(RankListener, ClosesItsDoorsThoughStrangersKeepCalling) {
   Poller poller;
   int exits = 0;
   RankListener listener(poller, listen_for_ranks(random_name()), NodeMemory(reinterpret_cast<std::byte*>(header.get())),
-                        layout, [&](std::uint32_t) { ++exits; }, {});
+                        layout, {}, [&](std::uint32_t) { ++exits; }, {});
   callers_to_come = 100'000;
   listener.expect_no_more();
   listener.tidy(Clock::now());

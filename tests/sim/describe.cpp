@@ -50,7 +50,7 @@ static std::string describe_body(const Body& body) {
   if constexpr (std::is_same_v<Body, wire::Pong>)
     if (body.grants_lease) add("with a lease after view", body.lease_from_view);
   if constexpr (requires { body.round; })
-    text += fmt::format(" team {:x} round {} failures {}", body.round.team, body.round.number, body.round.failures);
+    text += fmt::format(" team {:x} round {} roster {}", body.round.team, body.round.number, body.round.roster);
   return text;
 }
 
@@ -61,11 +61,11 @@ std::string describe(const Message& message) {
 }
 
 std::string describe(const Event& event) {
-  constexpr const char* kKinds[] = {"join",         "expel",     "rank_failed", "node_done", "promote", "remirror",
-                                    "move",         "invite",    "handed_over", "repaired",  "decline", "offer",
-                                    "agent_exited", "node_gone", "abort",       "deserted",  "rejoin",  "turn",
-                                    "vacate",       "reoccupy",  "launcher",    "log_moves", "miss",    "present",
-                                    "retire",       "stand_in",  "claim"};
+  constexpr const char* kKinds[] = {
+      "join",        "expel",    "rank_failed", "node_done", "promote",      "remirror",   "move",  "invite",
+      "handed_over", "repaired", "decline",     "offer",     "agent_exited", "node_gone",  "abort", "deserted",
+      "rejoin",      "turn",     "vacate",      "reoccupy",  "launcher",     "log_moves",  "miss",  "present",
+      "retire",      "stand_in", "claim",       "pass_over", "ranks_wanted", "rank_waits", "admit"};
   return fmt::format("{} by {}: rank {} epoch {} subject {}", kKinds[raw(event.kind)], describe(event.author),
                      raw(event.rank), event.epoch, describe(event.subject));
 }

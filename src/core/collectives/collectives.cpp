@@ -1,6 +1,7 @@
 #include "core/collectives/collectives.h"
 
 #include "base/debug/check.h"
+#include "base/debug/plant.h"
 
 namespace ferry {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 constexpr std::size_t kFanOut = 8;
 constexpr std::size_t kLargeFrom = 96;   // With less, a message is not much larger than the pings that vouch for it.
 constexpr std::uint64_t kLastRound = 3;  // Of a series that closes.
+constexpr int kSerialBits = 44;          // Those above count the node's agents, so that its serials never go back.
 constexpr std::size_t kMostReporters = 4096;  // Beyond so many groups with failed members, one may report them again.
 
 std::uint32_t count_ranks(const std::vector<RankRun>& runs) {
@@ -22,16 +24,17 @@ void Collectives::enter(Op& op) {
   const MutableBytes payload = memory_.checked_bytes(op.payload, op.action.bytes);
   const auto call = payload.size() >= sizeof(CollectiveCall) ? load<CollectiveCall>(payload.data()) : CollectiveCall{};
   const std::size_t values_at = sizeof call + std::size_t{call.runs} * sizeof(RankRun);
-  if (call.runs == 0 || values_at > payload.size()) {
+  const auto refuse = [&] {
     if (op.finish({0, FERRY_ERR_ARGUMENT})) outbox_.wake(op);
-    return;
-  }
+  };
+  if (call.runs == 0 || values_at > payload.size()) return refuse();
   std::vector<RankRun> members = load_all<RankRun>(payload.subspan(sizeof call, values_at - sizeof call));
-  const Series id{count_ranks(members) == view_.layout().ranks() ? 0 : era_, call.team};
-  Team& team = teams_[id];
-  if (id.era == 0) whole_job_ = &team;
-  if (team.members.empty()) team.members = std::move(members);
+  const Series id = count_ranks(members) == view_.layout().ranks() ? kWholeJob : Series{era_, call.team};
   const std::uint32_t local_rank = memory_.local_rank_of(op);
+  const std::uint64_t came_after = view_.rank(view_.layout().ranks_on(self_)[local_rank]).admission.rounds;
+  if (id.era != 0 && came_after != 0 && came_after >= whole_job_.finished) return refuse();
+  Team& team = teams_[id];
+  if (team.members.empty()) team.members = std::move(members);
   if (const auto strayed = team.strayed.find(local_rank); strayed != team.strayed.end()) {
     strayed->second = &op;
     return;
@@ -68,9 +71,8 @@ Collectives::Team* Collectives::hear_of(NodeId from, const wire::Round& round, s
   const auto [at, is_new] = teams_.try_emplace(id);
   if (is_new) only_heard_of_.push_back(id);
   Team& team = at->second;
-  const bool is_of_this_series =
-      id.era == 0 || (round.failures == team.tree.failures && std::ranges::count(team.tree.children, from) > 0);
-  if (team.withheld && finished_there == team.finished && is_of_this_series) release_all(id, team);
+  const bool has_taken_part = round.roster == team.tree.roster && std::ranges::count(team.tree.children, from) > 0;
+  if (team.withheld && finished_there == team.finished && has_taken_part) release_all(id, team);
   return &team;
 }
 
@@ -100,8 +102,7 @@ void Collectives::on_arrive(NodeId from, const wire::Arrive& arrive, Bytes paylo
   const wire::Round& round = arrive.round;
   Team* team = hear_of(from, round, round.number - 1);
   if (team == nullptr || repeat_outcome(from, *team, round)) return;
-  if (round.number > team->finished)
-    team->arrivals[from] = {round.number, round.failures, Contribution::decode(payload)};
+  if (round.number > team->finished) team->arrivals[from] = {round.number, round.roster, Contribution::decode(payload)};
 }
 
 void Collectives::on_outcome(NodeId from, const wire::Outcome& outcome, Bytes payload) {
@@ -111,7 +112,7 @@ void Collectives::on_outcome(NodeId from, const wire::Outcome& outcome, Bytes pa
   if (team == nullptr || team->withheld || round.number != team->finished + 1 || !open_.contains(id)) return;
   // A node that has dropped out of the tree may hold an outcome that the others have since decided afresh.
   const Tree& tree = team->tree;
-  if (round.failures != view_.failures() || tree.failures != view_.failures()) return;
+  if (round.roster != view_.roster() || tree.roster != view_.roster()) return;
   if (from != tree.parent && std::ranges::count(tree.children, from) == 0) return;
   finish(id, *team, Contribution::decode(payload), from);
 }
@@ -121,10 +122,9 @@ void Collectives::on_query(NodeId from, const wire::Query& query, Bytes payload)
   const Series id{round.era, round.team};
   Team* team = hear_of(from, round, round.number - 1);
   if (team == nullptr || repeat_outcome(from, *team, round) || round.number != team->finished + 1) return;
-  const bool is_lost =
-      query.lacks_arrival && round.failures == team->tree.failures && round.heard >= team->arrive_serial;
+  const bool is_lost = query.lacks_arrival && round.roster == team->tree.roster && round.heard >= team->arrive_serial;
   if (is_lost && !jammed_.contains(from)) team->arrived = false;
-  open_for_query(id, *team, round.failures, payload);
+  open_for_query(id, *team, round.roster, payload);
 }
 
 // A header, the waiters, and the members.
@@ -140,7 +140,7 @@ std::vector<std::byte> Collectives::query_of(const Team& team) {
 
 // Somebody has waited long for a group. If its members here are in other rounds or have strayed, none of them will open
 // this one.
-void Collectives::open_for_query(Series id, Team& team, std::uint32_t failures, Bytes payload) {
+void Collectives::open_for_query(Series id, Team& team, std::uint32_t roster, Bytes payload) {
   if (id.era != era_ || payload.size() < sizeof(QueryHeader)) return;
   const auto [count, fewest_strays] = load<QueryHeader>(payload.data());
   if (open_.empty() && fewest_strays == kNobody) return;
@@ -149,7 +149,7 @@ void Collectives::open_for_query(Series id, Team& team, std::uint32_t failures, 
   if (team.members.empty()) team.members = load_all<RankRun>(payload.subspan(count * sizeof(Round)));
   if (team.members.empty()) return;
   open_.insert(id);
-  if (failures != view_.failures() || team.tree.failures != failures) return;
+  if (roster != view_.roster() || team.tree.roster != roster) return;
   if (!team.withheld) team.fewest_strays = std::min(team.fewest_strays, fewest_strays);
   for (std::uint64_t i = 0; i < count; ++i) team.waiters.insert(load<Round>(&payload[i * sizeof(Round)]));
 }
@@ -158,7 +158,7 @@ void Collectives::follow_waits(Series id, Team& team) {
   for (Series other_id : open_) {
     Team& other = teams_.at(other_id);
     if (other_id.era != era_ || other_id == id || other.withheld || other.closing) continue;
-    if (other.tree.failures != view_.failures()) continue;
+    if (other.tree.roster != view_.roster()) continue;
     for (std::uint32_t local_rank : team.tree.local_ranks) {
       const auto strayed = other.strayed.find(local_rank);
       const bool is_in_next_round = strayed != other.strayed.end() && strayed->second != nullptr;
@@ -185,28 +185,34 @@ void Collectives::count_strays(Series id, Team& team, Instant now) const {
 }
 
 bool Collectives::is_ending_era(std::uint32_t local_rank) const {
-  return whole_job_ != nullptr && !whole_job_->withheld && whole_job_->entered.contains(local_rank);
+  return !whole_job_.withheld && whole_job_.entered.contains(local_rank);
 }
 
 void Collectives::forget_past_eras() {
-  for (auto at = teams_.lower_bound({1, 0}); at != teams_.end() && at->first.era < era_; at = teams_.erase(at)) {
-    const auto& [id, team] = *at;
-    note_survivors(id.team, survivors_before(id, team), count_ranks(team.members));
-    open_.erase(id);
-  }
+  for (auto at = teams_.lower_bound({1, 0}); at != teams_.end() && at->first.era < era_; at = teams_.erase(at))
+    open_.erase(at->first);
 }
 
-void Collectives::note_survivors(std::uint64_t team, std::uint32_t survivors, std::uint32_t members) {
-  if (survivors >= members) return;
-  const auto next = std::next(survivors_.insert_or_assign(team, survivors).first);
-  if (survivors_.size() > kMostReporters) survivors_.erase(next == survivors_.end() ? survivors_.begin() : next);
+void Collectives::note_told(std::uint64_t team, std::uint32_t failures) {
+  const auto next = std::next(told_.insert_or_assign(team, failures).first);
+  if (told_.size() > kMostReporters) told_.erase(next == told_.end() ? told_.begin() : next);
 }
 
 // As of the team's last round.
-std::uint32_t Collectives::survivors_before(Series id, const Team& team) const {
-  if (team.finished > 0 && !team.closing) return team.outcome.tally.survivors;
-  const auto known = survivors_.find(id.team);
-  return known != survivors_.end() ? known->second : count_ranks(team.members);
+std::uint32_t Collectives::failures_told(Series id, const Team& team) const {
+  if (team.finished > 0 && !team.closing) return team.outcome.tally.failures;
+  const auto known = told_.find(id.team);
+  return known != told_.end() ? known->second : 0;
+}
+
+// The whole job hears of every process that has failed, since its work may be half done. A group hears whom it lacks.
+bool Collectives::has_failure_since(Series id, const Team& team, std::uint32_t failures) const {
+  if (failures == view_.failures()) return false;
+  for (const RankRun& run : team.members)
+    for (std::uint32_t i = run.first; i < view_.layout().ranks() && i - run.first < run.count; ++i)
+      if ((id.era == 0 ? view_.rank(Rank{i}).last_failure : view_.failed_before(Rank{i}, team.tree.as_of)) > failures)
+        return true;
+  return false;
 }
 
 void Collectives::poll(Instant now, bool settled) {
@@ -224,15 +230,25 @@ void Collectives::poll(Instant now, bool settled) {
   }
 }
 
+// The round of the whole job whose members the series' open round has. All since the last admission have the same.
+std::uint64_t Collectives::members_as_of(Series id) const {
+  const std::uint64_t round = whole_job_.finished + (id.era == 0 && !whole_job_.withheld);
+  return std::min(round, view_.last_admission().rounds + 1);
+}
+
+void Collectives::follow_roster(Series id, Team& team, Instant now) const {
+  if (team.tree.roster == view_.roster() && team.tree.as_of == members_as_of(id)) return;
+  team.tree = {.roster = view_.roster(), .as_of = members_as_of(id)};
+  plant_tree(team);
+  team.arrived = false;
+  team.waiters.clear();
+  team.deadlocked.clear();
+  team.fewest_strays = kNobody;
+  if (team.ask_at != kNever) team.ask_at = now;
+}
+
 void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
-  if (team.tree.failures != view_.failures()) {
-    plant_tree(team);
-    team.arrived = false;
-    team.waiters.clear();
-    team.deadlocked.clear();
-    team.fewest_strays = kNobody;
-    if (team.ask_at != kNever) team.ask_at = now;
-  }
+  follow_roster(id, team, now);
   const Tree& tree = team.tree;
   if (team.withheld && tree.children.empty()) return release_all(id, team);
   if (tree.local_ranks.empty()) {
@@ -249,13 +265,13 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
     return;
   }
   if (overdue && id.era != 0 && !team.closing) follow_waits(id, team), count_strays(id, team, now);
-  auto sum = settled && !team.arrived ? collect(id, team) : std::nullopt;
+  const bool holds_door = id.era == 0 && is_admitting() && !planted(Bug::arrive_while_admitting);
+  auto sum = settled && !team.arrived && !holds_door ? collect(id, team) : std::nullopt;
+  if (sum && id.era == 0) door_.reset();
   if (sum && tree.parent == kNoNode) {
     // A round that no survivor has entered tells nobody of a failure, so the next one must.
-    if (!sum->tally.attended) sum->tally.survivors = survivors_before(id, team);
-    if (sum->tally.survivors < survivors_before(id, team))
+    if (sum->tally.attended && has_failure_since(id, team, std::exchange(sum->tally.failures, view_.failures())))
       sum->tally.warning = std::max<std::uint32_t>(sum->tally.warning, FERRY_ERR_RANKS_FAILED);
-    sum->tally.failures = view_.failures();
     return finish(id, team, std::move(*sum), kNoNode);
   }
   if (sum) {
@@ -272,16 +288,15 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
 bool Collectives::has_arrived(const Team& team, NodeId child) const {
   const auto found = team.arrivals.find(child);
   return found != team.arrivals.end() && found->second.round == team.finished + 1 &&
-         found->second.failures == view_.failures();
+         found->second.roster == view_.roster();
 }
 
 void Collectives::plant_tree(Team& team) const {
   const Layout& layout = view_.layout();
-  team.tree = {.failures = view_.failures()};
   std::set<NodeId> homes;
   for (const RankRun& run : team.members)
     for (std::uint32_t i = run.first; i < layout.ranks() && i - run.first < run.count; ++i) {
-      if (view_.failed_at(Rank{i}) != 0) continue;
+      if (view_.failed_before(Rank{i}, team.tree.as_of) != 0) continue;
       homes.insert(layout.home(Rank{i}));
       if (layout.home(Rank{i}) == self_) team.tree.local_ranks.push_back(layout.local_rank(Rank{i}));
     }
@@ -306,13 +321,16 @@ std::optional<Contribution> Collectives::collect(Series id, const Team& team) co
   if (!std::ranges::all_of(team.tree.local_ranks, has_entered)) return std::nullopt;
   Contribution sum;
   for (std::uint32_t local_rank : team.tree.local_ranks) {
+    const Admission& admission = view_.rank(view_.layout().ranks_on(self_)[local_rank]).admission;
+    const std::uint32_t told = std::max(failures_told(id, team), admission.failures);
     if (!team.entered.contains(local_rank)) {
-      sum.add({.tally = {.refusal = FERRY_ERR_ARGUMENT, .survivors = 1}});
+      sum.add({.tally = {.refusal = FERRY_ERR_ARGUMENT, .survivors = 1, .failures = told}});
       continue;
     }
     const Entry& entry = team.entered.at(local_rank);
     Contribution one{entry.call.tally, {entry.values.begin(), entry.values.end()}};
     one.tally.survivors = 1;
+    one.tally.failures = told;
     one.tally.attended = true;
     if (one.tally.combine == Combine::sizes) one.values.resize(2 * sizeof(SizeStep));
     sum.add(one);
@@ -331,7 +349,9 @@ void Collectives::finish(Series id, Team& team, Contribution outcome, NodeId sou
   team.waiters.clear();
   team.deadlocked.clear();
   team.fewest_strays = kNobody;
-  if (id.era == 0) ++era_;
+  const Tally& tally = team.outcome.tally;
+  if (id.era == 0) begin_era();
+  if (id.era != 0 && tally.attended && tally.survivors < count_ranks(team.members)) note_told(id.team, tally.failures);
   stamp_ = std::max<std::uint64_t>(stamp_, team.outcome.tally.stamp);
   const std::vector<std::byte> encoded = team.outcome.encode();
   team.outcome_serials = {{source, UINT64_MAX}};
@@ -344,7 +364,6 @@ void Collectives::finish(Series id, Team& team, Contribution outcome, NodeId sou
     return;
   }
   team.closing = id.era != 0 && team.finished == 1 && team.outcome.tally.closes;
-  if (team.closing) note_survivors(id.team, team.outcome.tally.survivors, count_ranks(team.members));
   // Asking about the next round tells the root that this one has arrived.
   if (source == team.tree.root) send<wire::Query>(source, id, team.finished + 1);
   team.withheld = source == kNoNode && !team.tree.children.empty();
@@ -414,10 +433,11 @@ void Collectives::keep_table(CollectiveCall& call, Bytes steps) {
 template <class Body>
 std::uint64_t Collectives::send(NodeId to, Series id, std::uint64_t round, Bytes payload, Body body) {
   if (payload.size() >= kLargeFrom) large_receivers_[to] = std::max(large_receivers_[to], payload.size());
+  last_serial_ = std::max(last_serial_, std::uint64_t{view_.node(self_).joins - 1} << kSerialBits);
   body.round = {.era = id.era,
                 .team = id.team,
                 .number = round,
-                .failures = view_.failures(),
+                .roster = view_.roster(),
                 .serial = ++last_serial_,
                 .heard = heard_[to]};
   outbox_.send(to, body, payload);

@@ -1,9 +1,14 @@
 // Collectives that all survivors finish alike, whoever fails meanwhile.
 //
 // The nodes of a team's surviving ranks form a tree. Contributions go up, and the root's outcome comes down. Each
-// failure makes a new tree, and messages count only between nodes that have seen the same failures. So in any one
+// failure or admission makes a new roster and tree, and messages count only between nodes with the same. So in any one
 // tree, either some node finished the round earlier, and then never arrives, and its outcome spreads to those who ask;
 // or none did, and the root decides afresh. Never both.
+//
+// A round of the whole job may leave a door open. The next round's root then admits new processes of vacant ranks by an
+// event that names the round, provided that it has never arrived in it, and does not arrive until the roster has
+// changed. The event is void in any other roster. So no tree without the newcomers can have decided that round. Earlier
+// rounds do not count them, and nor do groups until it has finished.
 //
 // The root holds its own ranks back until another node has the outcome. So no single failure takes back an outcome that
 // a rank has acted on, even if that rank has failed since.
@@ -42,7 +47,9 @@ namespace ferry {
 
 class Collectives : ConductorPart {
  public:
-  Collectives(const ConductorPart& part, Heap& heap) : ConductorPart(part), heap_(heap) {}
+  Collectives(const ConductorPart& part, Heap& heap) : ConductorPart(part), heap_(heap) {
+    whole_job_.members = {{0, view_.layout().ranks()}};
+  }
 
   void enter(Op& op);
   void on_arrive(NodeId from, const wire::Arrive& arrive, Bytes payload);
@@ -50,6 +57,11 @@ class Collectives : ConductorPart {
   void on_outcome(NodeId from, const wire::Outcome& outcome, Bytes payload);
   // This node arrives only once the view's failures are `settled`: nothing that the failed do can matter here any more.
   void poll(Instant now, bool settled);
+  void mind_door(Instant now, bool store_is_up);  // Before each poll.
+  // Lets the ranks see so many failures, in RankEntry::failed_at.
+  void show_failures(std::uint32_t failures);
+  bool has_finished(std::uint64_t rounds) const;  // Of the whole job, and has released their ranks.
+  void forget(std::uint32_t local_rank);          // Its process has failed, and another is to use its ops.
   void add_partners(std::set<NodeId>& partners) const;
   // Those that have been sent much more than a ping, since the last call, and the most that each was sent.
   std::map<NodeId, std::size_t> take_large_receivers() { return std::exchange(large_receivers_, {}); }
@@ -63,6 +75,7 @@ class Collectives : ConductorPart {
     std::uint64_t team;
     auto operator<=>(const Series&) const = default;
   };
+  static constexpr Series kWholeJob{0, 0};
   struct Round {  // Of a group, in this era.
     std::uint64_t team, number;
     auto operator<=>(const Round&) const = default;
@@ -76,7 +89,7 @@ class Collectives : ConductorPart {
   };
   struct Arrival {
     std::uint64_t round;
-    std::uint32_t failures;
+    std::uint32_t roster;
     Contribution contribution;
   };
   struct QueryHeader {
@@ -88,7 +101,8 @@ class Collectives : ConductorPart {
     bool dense;
   };
   struct Tree {
-    std::uint32_t failures = UINT32_MAX;
+    std::uint32_t roster = UINT32_MAX;
+    std::uint64_t as_of = 0;  // As members_as_of.
     NodeId root = kNoNode, parent = kNoNode;
     std::vector<NodeId> children;
     std::vector<std::uint32_t> local_ranks;  // Of this node's surviving members.
@@ -116,13 +130,19 @@ class Collectives : ConductorPart {
   void forget_if_blank(Series id);
   bool repeat_outcome(NodeId to, Team& team, const wire::Round& round);
   bool has_arrived(const Team& team, NodeId child) const;
-  void open_for_query(Series id, Team& team, std::uint32_t failures, Bytes payload);
+  void open_for_query(Series id, Team& team, std::uint32_t roster, Bytes payload);
   void follow_waits(Series id, Team& team);
   void count_strays(Series id, Team& team, Instant now) const;
   static std::vector<std::byte> query_of(const Team& team);
+  void begin_era();
   void forget_past_eras();
-  std::uint32_t survivors_before(Series id, const Team& team) const;
-  void note_survivors(std::uint64_t team, std::uint32_t survivors, std::uint32_t members);
+  void skip_to_newcomers();
+  std::uint32_t failures_told(Series id, const Team& team) const;
+  bool has_failure_since(Series id, const Team& team, std::uint32_t failures) const;
+  void note_told(std::uint64_t team, std::uint32_t failures);
+  std::uint64_t members_as_of(Series id) const;
+  bool is_admitting() const { return admitting_in_ == view_.roster(); }
+  void follow_roster(Series id, Team& team, Instant now) const;
   bool is_ending_era(std::uint32_t local_rank) const;
   void plant_tree(Team& team) const;
   void advance(Series id, Team& team, Instant now, bool settled);
@@ -143,9 +163,13 @@ class Collectives : ConductorPart {
   std::vector<Series> only_heard_of_;  // Since the last poll. It may have been a last word about a closed series.
   std::uint64_t era_ = 1;
   std::uint64_t stamp_ = 0;  // The highest of any round that has finished here.
-  const Team* whole_job_ = nullptr;
-  // By team, the survivors of groups that have reported a failure, so that no later series reports it again.
-  std::map<std::uint64_t, std::uint32_t> survivors_;
+  Team& whole_job_ = teams_[kWholeJob];
+  std::optional<Door> door_;                   // Until this node first arrives in the whole job's next round.
+  std::optional<std::uint32_t> admitting_in_;  // The roster of the last admission that it has proposed.
+  bool has_asked_for_ranks_ = false;
+  std::uint32_t shown_failures_ = 0;
+  // By team, the failures that groups with failed members have been told of, so that no later series reports them.
+  std::map<std::uint64_t, std::uint32_t> told_;
   std::map<SegmentId, Table> tables_;
   std::vector<Place> rooms_;  // For the longest table each: one for every open round that may need it.
   std::map<NodeId, std::size_t> large_receivers_;

@@ -49,6 +49,7 @@ void Contribution::add(const Contribution& other) {
     return;
   }
   tally.survivors += other.tally.survivors;
+  tally.failures = std::min(tally.failures, other.tally.failures);
   tally.flags |= other.tally.flags;
   tally.view = std::max(tally.view, other.tally.view);
   tally.stamp = std::max<std::uint64_t>(tally.stamp, other.tally.stamp);

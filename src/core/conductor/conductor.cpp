@@ -7,12 +7,7 @@
 namespace ferry {
 
 Conductor::Conductor(const NodeMemory& memory, Heap& heap, Outbox& outbox, View view, const Event& join)
-    : memory_(memory),
-      outbox_(outbox),
-      view_(std::move(view)),
-      join_(join),
-      heap_(heap),
-      reported_(memory.shape().local_ranks) {
+    : memory_(memory), outbox_(outbox), view_(std::move(view)), join_(join), heap_(heap) {
   outbox_.propose(join_);
 }
 
@@ -25,19 +20,21 @@ void Conductor::apply(std::span<const Event> events) {
   const Instant now = outbox_.now();
   for (const Event& event : events) {
     const NodeId concerned = event.kind == EventKind::join ? event.author : event.subject;
-    const bool had_ranks = view_.is_live(concerned) && view_.node(concerned).original;
+    const bool had_ranks = view_.is_live(concerned) && view_.node(concerned).has_ranks;
+    const Incarnation agent = had_ranks ? view_.node(concerned).incarnation : Incarnation{};
     const std::uint64_t moves_decided = view_.moves_decided();
-    const std::uint32_t failures = view_.failures();
+    const std::uint32_t roster = view_.roster();
     const bool is_effective = view_.apply(event);
     const bool ends_repair = is_effective && (event.kind == EventKind::repaired || event.kind == EventKind::rejoin);
-    gossip_.record(event, ends_repair || view_.moves_decided() != moves_decided || view_.failures() != failures);
+    gossip_.record(event, ends_repair || view_.moves_decided() != moves_decided || view_.roster() != roster);
+    if (had_ranks && !view_.node(concerned).has_ranks) lingering_[{concerned, agent}] = now + view_.rules().lease;
+    if (event.kind == EventKind::node_gone) lingering_.erase({concerned, event.subject_incarnation});
     if (is_in_job()) expulsions_.on_event(event, is_effective);
     if (!is_effective) continue;
     if ((event.kind == EventKind::move || ends_repair) && published_version_ != 0) {
       const Placement shard = view_.placement(shard_of(event.rank, false));
       if (shard.needs(self_)) gossip_.announce(shard.primary == self_ ? shard.mirror : shard.primary);
     }
-    if (had_ranks && !view_.node(concerned).original) lingering_[concerned] = now + view_.rules().lease;
     if (event.kind == EventKind::decline && event.status != kOutOfTouch) {
       failover_.on_lack_of_room(event.rank);
       room_offers_.on_decline(event);
@@ -102,10 +99,6 @@ void Conductor::handle(NodeId from, const wire::Pong& pong, Bytes) {
   if (view_.is_live(from) && liveness_.is_connected(from, now)) outbox_.watch_for_exit(from);
 }
 
-void Conductor::on_rank_exit(std::uint32_t local_rank) {
-  if (!memory_.local_rank(local_rank).exited.exchange(true)) ++memory_.header().exits;
-}
-
 void Conductor::poll(Instant now) {
   const Duration lease = is_in_job() ? view_.rules().lease : join_.rules.lease;
   if (now >= confirm_at_) {
@@ -147,9 +140,10 @@ void Conductor::poll(Instant now) {
   Inbox& inbox = memory_.header().inboxes[NodeHeader::kConductor];
   memory_.for_each_op(inbox.ops.take(), [this](Op& op) { collectives_.enter(op); });
   const bool lanes_are_current = lanes_at >= view_.version();
+  collectives_.mind_door(now, store_is_up(now));
   collectives_.poll(now, lanes_are_current && settle_failures(now));
   // Lanes do not call back, so their progress is polled while it is awaited.
-  if (!report_exits() || !lanes_are_current)
+  if (!seats_.poll(lanes_are_current) || !lanes_are_current)
     next_poll_ = std::min(next_poll_, now + std::min<Duration>(2ms, lease / 16));
 }
 
@@ -208,10 +202,7 @@ void Conductor::publish_view() {
   NodeHeader& header = memory_.header();
   if (published_version_ == 0) {
     header.lanes = view_.rules().lanes;
-    std::uint32_t nodes_here = 1;
-    for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1})
-      nodes_here += node != self_ && view_.node(node).kernel == join_.kernel;
-    header.cores = join_.cores / nodes_here;
+    seats_.on_start();
     confirm_at_ = {};
   }
   published_version_ = view_.version();
@@ -227,7 +218,8 @@ void Conductor::publish_view() {
     for (const bool unmirrored : {false, true})
       entry.epoch[unmirrored].store(view_.placement(shard_of(Rank{rank}, unmirrored)).epoch, std::memory_order_relaxed);
     entry.lost[false].store(shard.state == PlacementState::lost, std::memory_order_relaxed);
-    entry.lost[true].store(!view_.node(entry.home).original, std::memory_order_relaxed);
+    entry.node_failed_at.store(view_.node(entry.home).failed_at, std::memory_order_relaxed);
+    entry.lost[true].store(!view_.node(entry.home).has_ranks, std::memory_order_release);
     const bool unprotected = shard.is_unprotected() && view_.layout().nodes() > 1;
     entry.unprotected.store(unprotected, std::memory_order_relaxed);
     entry.awaits_second_copy.store(shard.awaits_second_copy(), std::memory_order_relaxed);
@@ -237,13 +229,16 @@ void Conductor::publish_view() {
     astray += view_.is_astray(Rank{rank});
     at_risk += shard.is_being_repaired() || shard.holds_writes || shard.state == PlacementState::orphaned;
   }
-  std::size_t ranks_on_machine = 0;
+  std::size_t ranks_on_machine = 0, nodes_here = 0;
   for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1}) {
     const NodeInfo& info = view_.node(node);
     memory_.entry(node).same_machine = info.kernel == join_.kernel;
-    if (info.original && info.machine == join_.machine) ranks_on_machine += view_.layout().ranks_on(node).size();
+    nodes_here += info.kernel == join_.kernel;
+    if (info.has_ranks && info.machine == join_.machine) ranks_on_machine += view_.layout().ranks_on(node).size();
   }
   header.ranks_on_machine.set(ranks_on_machine);
+  if (const std::uint32_t cores = join_.cores / std::max<std::size_t>(nodes_here, 1); cores != header.cores)
+    header.cores = cores;
   header.unprotected = any_unprotected;
   header.shards_at_risk.set(at_risk);
   header.shards_astray.set(astray);
@@ -257,28 +252,15 @@ void Conductor::publish_view() {
 bool Conductor::settle_failures(Instant now) {
   if (published_failures_ != view_.failures()) {
     published_failures_ = view_.failures();
-    for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank)
-      memory_.entry(Rank{rank}).failed_at = view_.failed_at(Rank{rank});
+    for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank) {
+      RankEntry& entry = memory_.entry(Rank{rank});
+      entry.last_failure = view_.rank(Rank{rank}).last_failure;
+      entry.ended = view_.rank(Rank{rank}).ended();
+    }
+    collectives_.show_failures(published_failures_);
   }
-  std::erase_if(lingering_, [&](const auto& entry) { return now >= entry.second || view_.node(entry.first).gone; });
+  std::erase_if(lingering_, [&](const auto& entry) { return now >= entry.second; });
   return lingering_.empty();
-}
-
-// Returns false while the lanes are still delivering for a rank that has exited.
-bool Conductor::report_exits() {
-  if (done_ || memory_.header().exits == 0 || !view_.node(self_).original) return true;
-  bool up_to_date = true;
-  for (std::uint32_t index = 0; index < reported_.size(); ++index) {
-    const LocalRank& local_rank = memory_.local_rank(index);
-    if (reported_[index] || !local_rank.exited) continue;
-    reported_[index] = local_rank.finalised || local_rank.lanes_cleared == view_.rules().lanes;
-    up_to_date &= reported_[index];
-    if (reported_[index] && !local_rank.finalised)
-      outbox_.propose({.kind = EventKind::rank_failed, .rank = view_.layout().ranks_on(self_)[index]});
-  }
-  done_ = std::ranges::count(reported_, false) == 0;
-  if (done_) outbox_.propose({.kind = EventKind::node_done});
-  return up_to_date;
 }
 
 }  // namespace ferry

@@ -8,6 +8,7 @@
 #include "core/conductor/failover.h"
 #include "core/conductor/gossip.h"
 #include "core/conductor/room.h"
+#include "core/conductor/seats.h"
 #include "core/conductor/shedding.h"
 #include "core/liveness/store_monitor.h"
 
@@ -24,8 +25,9 @@ class Conductor {
   void on_events(std::span<const Event> events);
   void on_confirmed(Instant asked);
   void on_message(NodeId from, const Message& message, Bytes payload);
+  SeatAnswer ask_for_seat(std::uint32_t local_rank) { return seats_.ask(local_rank, confirmed_at_); }  // As Seats::ask.
   // The process is gone. The shell then wakes every lane.
-  void on_rank_exit(std::uint32_t local_rank);
+  void on_rank_exit(std::uint32_t local_rank) { seats_.on_exit(local_rank); }
   // A connection could not be made or accepted for want of a descriptor.
   void on_descriptor_refused() { watchdog_.on_descriptor_refused(outbox_.now()); }
 
@@ -68,7 +70,6 @@ class Conductor {
   void take_orders();
   void publish_view();
   bool settle_failures(Instant now);
-  bool report_exits();
 
   NodeMemory memory_;
   Outbox& outbox_;
@@ -87,17 +88,17 @@ class Conductor {
   RoomOffers room_offers_{part_, heap_};
   Shedding shedding_{part_, heap_, watchdog_};
   Collectives collectives_{part_, heap_};
+  Seats seats_{part_, heap_, collectives_};
   Gossip gossip_{outbox_};
 
   std::size_t events_from_store_ = 0;
-  bool joined_ = false, done_ = false;
+  bool joined_ = false;
   Instant confirmed_at_, answered_at_, confirm_at_, tick_at_, next_poll_, watched_at_;
   std::array<Duration, 2> answer_times_{}, answer_gaps_{};  // Of the store's last two answers, and before them.
   std::uint64_t published_version_ = 0;
   std::uint32_t published_failures_ = 0;
-  // Failed nodes whose ranks may still be reading their cache, and until when.
-  std::map<NodeId, Instant> lingering_;
-  std::vector<bool> reported_;  // By local rank.
+  // Failed agents whose ranks may still be reading their cache, and until when.
+  std::map<std::pair<NodeId, Incarnation>, Instant> lingering_;
 };
 
 }  // namespace ferry

@@ -9,6 +9,7 @@
 #include "base/job/endpoint.h"
 #include "base/job/ids.h"
 #include "base/time/clock.h"
+#include "memory/ops/door.h"
 
 namespace ferry {
 
@@ -17,8 +18,8 @@ enum class EventKind : std::uint32_t {
   join,         // The author has started. It waits with this until any earlier agent of its node has failed.
   expel,        // `subject` has been silent for too long. Void if it holds the last copy of a shard, or if
                 // `epoch` is not the author's NodeInfo::neighbours_expelled.
-  rank_failed,  // `rank` exited without finalising, and its node has delivered all that it wrote.
-  node_done,    // Every rank of the author has gone. The job is over once every live node has said so.
+  rank_failed,  // Incarnation `epoch` of `rank` exited without finalising, and all that it wrote is delivered.
+  node_done,    // Every rank of the author has gone. Void unless `epoch` is its NodeInfo::newcomers.
   promote,      // The author takes over the shard of `rank`, and `subject` (or nobody) becomes its mirror.
   remirror,     // The author, its primary, makes `subject` (or nobody) the mirror.
   move,         // The author, its primary, swaps roles with the mirror. Or, if `status` names a transfer, that third
@@ -52,6 +53,12 @@ enum class EventKind : std::uint32_t {
   stand_in,  // The author is that mirror and has not been released, and no other copy is left.
   // Appended by a launcher that rejoins, with any `incarnation` that tells it from its rivals.
   claim,  // It begins a term for the `status` nodes from `subject` on. Void unless all have failed, in term `epoch`.
+  // Appended by launchers.
+  pass_over,  // The job starts without those of the `status` nodes from `subject` on that have not joined.
+  // Appended by agents, for ranks that come back.
+  ranks_wanted,  // The program has opened a door, so vacant ranks should get new processes.
+  rank_waits,    // The vacant `rank` has a process that follows its incarnation `epoch`, and is not yet in the job.
+  admit,         // All that wait are in the job. See admit_event.
 };
 
 // An agent's incarnation begins with the term of its launcher (NodeInfo::term).
@@ -94,6 +101,8 @@ inline constexpr std::int32_t kMachineIsFull = 5;
 inline constexpr std::int32_t kSparesOnlyCopies = 2;
 // Marks one that may take a last copy, since its subject is known to be dead.
 inline constexpr std::int32_t kLastResort = 3;
+// Marks an agent_exited that is void if some shard needs the subject's copy.
+inline constexpr std::int32_t kUnlessNeeded = 1;
 
 struct Event {
   EventKind kind{};
@@ -115,5 +124,17 @@ struct Event {
   bool operator==(const Event& other) const { return __builtin_memcmp(this, &other, sizeof other) == 0; }
 };
 static_assert(std::has_unique_object_representations_v<Event>, "events are stored as their bytes");
+
+// The newcomers count from the round of the whole job that follows so many. Void unless View::roster is still that.
+inline Event admit_event(std::uint32_t roster, std::uint64_t rounds, Door door) {
+  return {.kind = EventKind::admit,
+          .subject_incarnation = Incarnation{raw(door.segment)},
+          .epoch = roster,
+          .too_large = rounds,
+          .machine = door.word};
+}
+inline Admission admission_in(const Event& admit) {
+  return {.rounds = admit.too_large, .door = {SegmentId{raw(admit.subject_incarnation)}, admit.machine}};
+}
 
 }  // namespace ferry

@@ -19,7 +19,7 @@ View::View(std::span<const std::uint32_t> node_of)
       nodes_(layout_->nodes()),
       placements_(layout_->ranks()),
       buddies_(layout_->ranks(), kNoNode),
-      failed_at_(layout_->ranks()),
+      ranks_(layout_->ranks()),
       absent_(layout_->nodes()) {}
 
 bool View::apply(const Event& event) {
@@ -35,14 +35,24 @@ bool View::apply(const Event& event) {
       break;
     case EventKind::agent_exited:
     case EventKind::node_gone:
+      if (event.status == kUnlessNeeded && roles_of(event.subject) > 0) return false;
       effective = fail_node(event.subject, event.subject_incarnation, event.kind == EventKind::node_gone);
       break;
     case EventKind::rank_failed:
-      effective = authorised && names_rank && failed_at(event.rank) == 0;
-      if (effective) failed_at_[raw(event.rank)] = ++failures_;
+      effective = authorised && names_rank && end_process(event);
+      break;
+    case EventKind::ranks_wanted:
+      return authorised && !std::exchange(wants_ranks_, true);
+    case EventKind::rank_waits:
+      return authorised && names_rank && let_wait(event);
+    case EventKind::admit:
+      effective = authorised && admit(event);
+      break;
+    case EventKind::pass_over:
+      effective = pass_over(event);
       break;
     case EventKind::node_done:
-      effective = authorised && node(event.author).original && !node(event.author).done;
+      effective = authorised && node(event.author).is_busy() && event.epoch == node(event.author).newcomers;
       if (effective) nodes_[raw(event.author)].done = true, --busy_;
       return effective;
     case EventKind::deserted:
@@ -113,6 +123,7 @@ bool View::join(const Event& event) {
   const bool first = info.state == NodeState::absent;
   if (info.state == NodeState::live) fail_node(event.author, info.incarnation, false);
   info.state = NodeState::live;
+  info.gone = false;
   info.incarnation = event.incarnation;
   info.endpoint = event.endpoint;
   info.machine = event.machine;
@@ -146,22 +157,20 @@ bool View::fail_node(NodeId id, Incarnation incarnation, bool gone) {
   NodeInfo& info = nodes_[raw(id)];
   const NodeState was = info.state;
   if (was != NodeState::absent && info.incarnation != incarnation) return false;
-  const bool news = gone && !info.gone && (info.original || incarnation == info.first_incarnation);
-  if (news) info.gone = true;
+  if (was == NodeState::live)
+    info.has_old_orphans = std::ranges::any_of(placements_, [id](const Placement& shard) {
+      return shard.state == PlacementState::orphaned && shard.primary == id;
+    });
+  const bool news = gone && !info.has_old_orphans && !std::exchange(info.gone, true);
   if (was == NodeState::failed) return news;
 
+  busy_ -= info.is_busy();
   info.state = NodeState::failed;
   info.vacancies &= ~raw(Vacancy::leaving);
   info.incarnation = incarnation;
   for (NodeInfo& other : nodes_) other.second_tries = 0;
-  if (info.original) {
-    info.original = false;
-    info.first_incarnation = incarnation;
-    busy_ -= was == NodeState::live && !info.done;
-    ++failures_;
-    for (Rank rank : layout_->ranks_on(id))
-      if (failed_at(rank) == 0) failed_at_[raw(rank)] = failures_;
-  }
+  if (std::exchange(info.original, false)) info.first_incarnation = incarnation;
+  end_processes_on(id);
   if (was == NodeState::absent)
     arrived();
   else if (started())
@@ -301,7 +310,7 @@ void View::arrived() {
   FERRY_CHECK(absent_ > 0);
   if (--absent_ > 0) return;
   std::map<std::uint64_t, std::uint32_t> nodes_per_machine;
-  for (const NodeInfo& info : nodes_) packing_ = std::max(packing_, ++nodes_per_machine[info.machine]);
+  for (const NodeInfo& info : nodes_) packing_ = std::max(packing_, nodes_per_machine[info.machine] += info.joins > 0);
   // A link that many nodes share is so full that it can pass for silent for over a second (journal/short-lease.md).
   if (rules_.lease_is_default && nodes_per_machine.size() > 1 && packing_ > 4)
     rules_.lease = std::max(rules_.lease, std::min(2 * rules_.lease, rules_.expel / 2));
@@ -309,10 +318,11 @@ void View::arrived() {
 
   const NodeInfo& first = *std::ranges::max_element(nodes_, {}, &NodeInfo::joins);
   const std::uint32_t neighbours = std::ranges::count(nodes_, first.kernel, &NodeInfo::kernel);
+  const std::uint32_t joined = nodes_.size() - std::ranges::count(nodes_, 0U, &NodeInfo::joins);
   if (rules_.lanes == 0)
     rules_.lanes = default_lanes({.cores = first.cores / neighbours,
                                   .ranks = layout_->ranks() / layout_->nodes(),
-                                  .links_are_cores = neighbours > 1 && neighbours == nodes_.size()});
+                                  .links_are_cores = neighbours > 1 && neighbours == joined});
   rules_.lanes = std::min(rules_.lanes, kMaxLanes);
   place_shards();
 }
@@ -320,7 +330,9 @@ void View::arrived() {
 Placement View::placement(ShardId shard) const {
   if (!is_unmirrored(shard)) return placements_[raw(owner_of(shard))];
   const NodeId home = layout_->home(owner_of(shard));
-  return node(home).original ? Placement{1, PlacementState::serving, home} : Placement{2, PlacementState::lost};
+  const std::uint32_t epoch = 2 * node(home).agents_with_ranks;
+  return node(home).has_ranks ? Placement{epoch - 1, PlacementState::serving, home}
+                              : Placement{epoch, PlacementState::lost};
 }
 
 bool View::may_fit_beside(NodeId primary, std::uint64_t bytes) const {

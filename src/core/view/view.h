@@ -17,9 +17,13 @@ inline constexpr std::uint64_t kNeverDeclined = UINT64_MAX;
 
 struct NodeInfo {
   NodeState state = NodeState::absent;
-  bool original = true;  // The agent that the node's ranks were started with has not failed.
+  bool original = true;   // Its agent is the one that the job began with, and so began with whole, empty copies.
+  bool has_ranks = true;  // That, or ranks have been admitted on its agent. Their unmirrored memory lasts as long.
   bool done = false, deserted = false;
-  bool gone = false;  // No process that trusted a lease of this node's original agent is left.
+  bool gone = false;             // It has failed, and no process is left that trusted a lease for its orphaned shards.
+  bool has_old_orphans = false;  // Some of those are an earlier agent's than the last that failed.
+  std::uint32_t agents_with_ranks = 1, newcomers = 0;  // So far.
+  std::uint32_t failed_at = 0;                         // View::failures when it last failed with ranks, or 0.
   std::uint32_t joins = 0;
   // How many launchers have rejoined for its machine. Only the last of them counts, and only its agents can join.
   std::uint32_t term = 0;
@@ -33,6 +37,22 @@ struct NodeInfo {
   std::uint32_t second_tries = 0;  // How often a copy that failed despite room has set that, since a node last failed.
   std::uint32_t vacancies = 0;     // The set of reasons why it should neither serve nor mirror, each a Vacancy.
   std::uint32_t neighbours_expelled = 0;  // How many nodes of its machine other machines have expelled.
+
+  bool is_busy() const { return state == NodeState::live && has_ranks && !done; }
+};
+
+struct RankInfo {
+  std::uint32_t incarnation = 0;  // Of its latest process.
+  bool waits = false;             // That process runs, and has not been admitted.
+  // Each is the View::failures that first included the end of a process, or 0.
+  std::uint32_t failed_at = 0;          // Of the last that was in the job. A rank that never started has one too.
+  std::uint32_t earlier_failed_at = 0;  // Of the last that an earlier round counted than that one's first.
+  std::uint32_t last_failure = 0;       // Of the last that was in the job and has ended.
+  std::uint32_t admitted_in = 0;        // The View::roster that first included the last to be in the job.
+  Admission admission;                  // Of that process.
+
+  // How many of its incarnations have ended.
+  std::uint32_t ended() const { return incarnation + (failed_at != 0 && !waits); }
 };
 
 class View {
@@ -78,9 +98,16 @@ class View {
   // How many faults it takes to silence those nodes for `hearer`. One does for all of another machine.
   std::size_t count_faults(std::span<const NodeId> nodes, NodeId hearer) const;
 
-  // Counts the events by which ranks failed. failed_at is the count that first included the rank, or 0.
-  std::uint32_t failures() const { return failures_; }
-  std::uint32_t failed_at(Rank rank) const { return failed_at_[raw(rank)]; }
+  const RankInfo& rank(Rank id) const { return ranks_[raw(id)]; }
+  std::uint32_t failures() const { return failures_; }              // Counts the events by which ranks failed.
+  std::uint32_t roster() const { return failures_ + admissions_; }  // And those by which any came or went.
+  std::uint32_t failed_at(Rank id) const { return rank(id).failed_at; }
+  // The same as that round of the whole job has it, which knows of no process that was admitted for a later one.
+  std::uint32_t failed_before(Rank id, std::uint64_t round) const;
+  bool is_vacant(Rank id) const { return failed_at(id) != 0 && !rank(id).waits; }
+  bool wants_ranks() const { return wants_ranks_; }
+  bool has_waiting_ranks() const { return waiting_ranks_ > 0; }
+  const Admission& last_admission() const { return last_admission_; }
   std::uint64_t failovers() const { return failovers_; }
   // Counts the events that made a move, or ended an invitation and so any move to that node.
   std::uint64_t moves_decided() const { return moves_decided_; }
@@ -94,6 +121,12 @@ class View {
   bool is_of_present_term(NodeId id, Incarnation incarnation) const;
   bool expel(const Event& event);
   bool fail_node(NodeId id, Incarnation incarnation, bool gone);
+  bool end_process(const Event& event);
+  void end_processes_on(NodeId id);
+  void fail_rank(Rank id);
+  bool let_wait(const Event& event);
+  bool admit(const Event& event);
+  bool pass_over(const Event& event);
   bool move_shard(const Event& event);
   void note_lack_of_room(const Event& decline);
   bool end_handover(const Event& event);
@@ -108,13 +141,14 @@ class View {
   std::vector<NodeInfo> nodes_;
   std::vector<Placement> placements_;  // Of each rank's mirrored shard.
   std::vector<NodeId> buddies_;
-  std::vector<std::uint32_t> failed_at_;
+  std::vector<RankInfo> ranks_;
+  Admission last_admission_;
   JobRules rules_;
-  bool has_rules_ = false;
+  bool has_rules_ = false, wants_ranks_ = false;
   std::uint64_t version_ = 0, failovers_ = 0, moves_decided_ = 0;
-  std::uint32_t failures_ = 0;
+  std::uint32_t failures_ = 0, admissions_ = 0, waiting_ranks_ = 0;
   std::uint32_t absent_;
-  std::uint32_t busy_ = 0;     // Live, original nodes that are not done.
+  std::uint32_t busy_ = 0;     // As NodeInfo::is_busy.
   std::uint32_t packing_ = 1;  // Nodes this far apart are on different machines.
 };
 

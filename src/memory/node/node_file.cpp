@@ -103,6 +103,7 @@ void NodeFile::require_least_memory(std::uint32_t nodes, std::uint32_t ranks_eac
 }
 
 void NodeFile::take_least_memory() {
+  if (has_least_memory_) return;
   const NodeShape& shape = plan_.shape;
   require_least_memory(1, shape.local_ranks, shape.nodes > 1);
   const auto take = [this](const void* start, std::uint64_t bytes) {
@@ -114,6 +115,7 @@ void NodeFile::take_least_memory() {
     take(memory_.ops(rank), kOpsPerRank * sizeof(Op));
     take(&memory_.local_rank(rank).logged_write, sizeof(LoggedWrite));
   }
+  has_least_memory_ = true;
 }
 
 // The queues get half of what is free, the slack included.
@@ -121,7 +123,7 @@ void NodeFile::take_least_memory() {
 // A kernel without memory kills the largest process, after the ranks (lib/node/attachment.cpp). So an agent makes
 // itself small when its last rank has gone, and for as long as half of the slack is.
 bool NodeFile::share_machine(Instant now) {
-  const bool is_alone = memory_.header().exits.load(std::memory_order_relaxed) == plan_.shape.local_ranks;
+  const bool is_alone = memory_.header().have_ranks_gone();
   const bool was_just_left = is_alone && !is_alone_ && !is_alone_.exchange(true);
   if (was_just_left) window_.begin_to_shed();
   if (Instant due = share_again_at_; now < due || !share_again_at_.compare_exchange_strong(due, now + 250ms))

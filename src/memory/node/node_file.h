@@ -14,7 +14,8 @@ class NodeFile {
   NodeFile(NodeId node, const Layout& layout, const Settings& settings);
   // Throws unless this machine has what so many nodes need to make progress.
   static void require_least_memory(std::uint32_t nodes, std::uint32_t ranks_each, bool has_peers);
-  // Takes this node's part of that, or throws. It comes before the node joins, and so before any rank of the job runs.
+  // Takes this node's part of that, or throws. If it starts with ranks, that is before it joins; or else when one
+  // calls.
   void take_least_memory();
 
   int fd() const { return file_.get(); }
@@ -46,6 +47,7 @@ class NodeFile {
   NodeMemory memory_;
   Heap heap_;
   const std::uint64_t slack_ = slack_of_memory();
+  bool has_least_memory_ = false;
   std::atomic<bool> is_alone_ = false;
   std::atomic<Instant> share_again_at_{};
   std::atomic<std::uint64_t> share_of_machine_ = UINT64_MAX;

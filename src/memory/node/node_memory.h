@@ -13,6 +13,7 @@
 #include "memory/node/extra_buffers.h"
 #include "memory/node/loan.h"
 #include "memory/node/welcome.h"
+#include "memory/ops/door.h"
 #include "memory/ops/stray_calls.h"
 #include "memory/pages/window.h"
 #include "memory/shard/gate.h"
@@ -49,6 +50,9 @@ struct alignas(64) LocalRank {
   std::atomic<bool> exited;
   LendablePage first_staging_page;
   std::atomic<std::uint32_t> lanes_cleared;  // After it exited: lanes that have delivered all its writes.
+  std::atomic<std::uint32_t> lanes_done;     // And that have finished its gets too.
+  std::atomic<std::uint32_t> reuses;         // Rises once `exited` and those two are cleared, for another process.
+  Admission admission;                       // Written before the Welcome.
   StrayCalls stray_calls;
   std::atomic<std::uint64_t> cache_hits, cache_misses;
   Exposure exposure[2];                      // Indexed by is_unmirrored. For observers.
@@ -68,10 +72,15 @@ struct alignas(64) LocalRank {
 
 struct RankEntry {
   NodeId home;
-  std::atomic<std::uint32_t> failed_at;      // As View::failed_at, once every lane has cut the rank off.
+  // As View::failed_before the whole job's last round here, once every lane has cut the rank off. So a newcomer has
+  // failed until its first round has finished.
+  std::atomic<std::uint32_t> failed_at;
+  std::atomic<std::uint32_t> ended, last_failure;  // As in RankInfo, from the same moment, and whatever the round.
+  std::atomic<std::uint32_t> node_failed_at;       // As NodeInfo::failed_at, of its home. Set before `lost`.
   std::atomic<NodeId> primary, mirror;       // Of its mirrored shard: for messages and estimates, never for safety.
   std::atomic<NodeId> standby;               // Likewise, as Placement::standby.
   std::atomic<std::uint8_t> state;           // A PlacementState, for observers.
+  std::atomic<bool> is_admitted;             // For observers: it has a process in the job, counted yet or not.
   std::atomic<bool> unprotected;             // As Placement::is_unprotected, in a job of several nodes.
   std::atomic<bool> awaits_second_copy;      // As in Placement.
   std::atomic<bool> awaits_holder;           // Its writes wait for a takeover, a repair or a silent node.
@@ -93,6 +102,7 @@ struct NodeEntry {
   std::atomic<std::uint32_t> roles;    // For observers, while it is vacating: as View::roles_of.
   std::atomic<bool> same_machine;
   std::atomic<std::uint8_t> state;      // A NodeState, for observers.
+  std::atomic<bool> has_joined;         // For observers: it has or had an agent.
   std::atomic<std::uint8_t> vacancies;  // As in NodeInfo, for observers.
   std::atomic<OperatorOrder> order;     // About that node, until this one's conductor has proposed it.
   std::atomic<bool> blocked;            // For observers: it answers pings, but no data moves between it and this node.
@@ -145,12 +155,12 @@ struct NodeHeader {
   std::int32_t agent_pid;
   bool clock_may_stop;  // A lease then proves nothing: the node may have been frozen for longer than it seems.
   std::atomic<bool> expelled;
-  std::atomic<bool> short_of_memory;     // The agent is living on its slack (agent/slack.h).
-  std::atomic<bool> unprotected;         // Some RankEntry says so.
-  std::atomic<std::uint32_t> exits;      // Local ranks that have `exited` set.
-  std::atomic<std::uint32_t> failures;   // As View::failures, before any rank can learn of one.
-  std::atomic<Instant> in_job_until;     // Until then, no collective will complete without this node.
-  std::atomic<std::uint32_t> roll_call;  // Counts the times that the conductor has asked the lanes to answer.
+  std::atomic<bool> short_of_memory;         // The agent is living on its slack (agent/slack.h).
+  std::atomic<bool> unprotected;             // Some RankEntry says so.
+  std::atomic<std::uint32_t> exits, reuses;  // How often a local rank's `exited` has been set, and cleared.
+  std::atomic<std::uint32_t> failures;       // As View::failures, before any rank can learn of one.
+  std::atomic<Instant> in_job_until;         // Until then, no collective will complete without this node.
+  std::atomic<std::uint32_t> roll_call;      // Counts the times that the conductor has asked the lanes to answer.
   LinkGauge link;
   bool keeps_roles;          // However slow it is.
   Counter allowance;         // What FERRY_MEMORY still lets the node take.
@@ -168,6 +178,7 @@ struct NodeHeader {
   alignas(64) std::atomic<std::uint32_t> sightings[4096];  // Of blocks, by ranks that look for hot ones. Only hints.
   Inbox inboxes[kMaxLanes + 1];
 
+  bool have_ranks_gone() const { return exits - reuses == shape.local_ranks; }
   // Whether every segment that a rank here holds for sealed still is.
   bool may_trust_seals(Instant now) const {
     return now < in_job_until.load() || planted(Bug::sealed_get_without_membership);

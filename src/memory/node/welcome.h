@@ -8,15 +8,15 @@
 namespace ferry {
 
 // Changes whenever shared memory or the wire format does.
-inline constexpr std::uint64_t kProtocolVersion = 0x6665727279'001a;
+inline constexpr std::uint64_t kProtocolVersion = 0x6665727279'0020;
 
 struct Greeting {
   std::uint64_t version = kProtocolVersion;
   std::uint64_t rank;
 };
 
-// Sent once the job has started, with the node's memory file, the conductor's doorbell and each lane's.
-// A rank that is refused has its socket closed instead.
+// Sent once the rank is in the job, with the node's memory file, the conductor's doorbell and each lane's.
+// A rank that is refused has its socket closed instead. One that waits until the job is over gets all zeros.
 struct Welcome {
   std::uint64_t memory_bytes;
   std::uint64_t local_rank;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/time/clock.h"
+#include "memory/ops/door.h"
 #include "memory/ops/op.h"
 
 namespace ferry {
@@ -26,6 +27,7 @@ enum class Combine : std::uint32_t {
   max,
   bitwise_or,
   sizes,  // The values are room for kInlineSteps steps, of which the caller has filled the first two.
+  door,   // The value is a Door, the same on all ranks. It is open until the whole job's next round.
 };
 
 // What is reduced besides the values.
@@ -37,7 +39,7 @@ struct Tally {
   std::uint32_t warning = FERRY_OK;  // The worst that a fence met.
   std::uint64_t flags = 0;           // Or-ed together.
   std::uint32_t survivors = 0;
-  std::uint32_t failures = 0;      // View::failures when it was decided.
+  std::uint32_t failures = 0;      // View::failures when it was decided. Before, the fewest that a member knows of.
   std::uint64_t view = 0;          // The newest View::version that any node had seen when it arrived.
   std::uint64_t stamp : 62 = 0;    // Above that of every round that any of the team's nodes had finished.
   std::uint64_t closes : 1 = 0;    // Some node cannot afford to remember the group.

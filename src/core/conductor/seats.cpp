@@ -1,0 +1,95 @@
+#include "core/conductor/seats.h"
+
+#include "base/debug/plant.h"
+#include "memory/node/surplus.h"
+
+namespace ferry {
+
+void Seats::on_start() {
+  if (!view_.node(self_).original) return;
+  for (Seat& seat : seats_) seat.state = Seat::waiting;
+}
+
+// Whoever started a second process may have read more of the log than this node had then.
+SeatAnswer Seats::ask(std::uint32_t local_rank, Instant view_is_as_of) {
+  Seat& seat = seats_[local_rank];
+  const LocalRank& place = memory_.local_rank(local_rank);
+  seat.called_at = std::min(seat.called_at, outbox_.now());
+  if (!place.exited) return seat.state == Seat::taken ? SeatAnswer::come_in : SeatAnswer::wait;
+  const bool is_unwanted = !view_.wants_ranks() && view_is_as_of > seat.called_at;
+  return place.finalised || is_unwanted ? SeatAnswer::refused : SeatAnswer::wait;
+}
+
+void Seats::on_exit(std::uint32_t local_rank) {
+  seats_[local_rank].called_at = kNever;
+  if (!memory_.local_rank(local_rank).exited.exchange(true)) ++memory_.header().exits;
+}
+
+bool Seats::poll(bool lanes_are_current) {
+  bool is_up_to_date = true, has_ranks = false;
+  for (std::uint32_t index = 0; index < seats_.size(); ++index) {
+    Seat& seat = seats_[index];
+    if (seat.state == Seat::empty) {
+      is_up_to_date &= see_in(index);
+    } else if (memory_.local_rank(index).exited) {
+      is_up_to_date &= see_out(index);
+    } else if (seat.state == Seat::waiting && is_admitted(index) && lanes_are_current) {
+      const Admission& admission = view_.rank(rank_of(index)).admission;
+      memory_.local_rank(index).admission = admission;
+      if (collectives_.has_finished(admission.rounds)) seat.state = Seat::taken;
+    }
+    has_ranks |= is_admitted(index);
+  }
+  const NodeInfo& self = view_.node(self_);
+  if (!has_ranks && self.is_busy() && std::exchange(done_after_, self.newcomers) != self.newcomers)
+    outbox_.propose({.kind = EventKind::node_done, .epoch = self.newcomers});
+  return is_up_to_date;
+}
+
+bool Seats::is_admitted(std::uint32_t local_rank) const {
+  return seats_[local_rank].state != Seat::empty && view_.failed_at(rank_of(local_rank)) == 0;
+}
+
+bool Seats::see_in(std::uint32_t local_rank) {
+  Seat& seat = seats_[local_rank];
+  const Rank rank = rank_of(local_rank);
+  if (seat.called_at == kNever || !view_.is_vacant(rank) || !view_.wants_ranks()) return true;
+  if (const LocalRank& place = memory_.local_rank(local_rank); place.exited) {
+    if (place.lanes_done < view_.rules().lanes && !planted(Bug::reuse_seat_under_gets)) return false;
+    clear(local_rank);
+  }
+  outbox_.propose({.kind = EventKind::rank_waits, .rank = rank, .epoch = view_.rank(rank).incarnation});
+  seat.state = Seat::waiting;
+  seat.incarnation = view_.rank(rank).incarnation + 1;
+  return true;
+}
+
+bool Seats::see_out(std::uint32_t local_rank) {
+  Seat& seat = seats_[local_rank];
+  const Rank rank = rank_of(local_rank);
+  if (const LocalRank& place = memory_.local_rank(local_rank); !place.finalised) {
+    if (place.lanes_cleared < view_.rules().lanes) return false;
+    if (view_.rank(rank).incarnation != seat.incarnation) return true;
+    outbox_.propose({.kind = EventKind::rank_failed, .rank = rank, .epoch = seat.incarnation});
+  }
+  seat.state = Seat::empty;
+  return true;
+}
+
+// The lanes have evicted the last process from their copies. It may also have died in a gate that had no copy.
+void Seats::clear(std::uint32_t local_rank) {
+  LocalRank& place = memory_.local_rank(local_rank);
+  collectives_.forget(local_rank);
+  heap_.unlock_gates(holder_in(local_rank));
+  for (auto& hold : place.holds) hold = 0;
+  place.logged_write.ticket += place.logged_write.ticket % 2;
+  place.stray_calls.forget_on_entering(0, true);
+  if (place.extra_buffers.state.exchange(ExtraBuffers::being_discarded) != ExtraBuffers::being_discarded)
+    discard_extra_buffers(memory_, local_rank);
+  place.lanes_cleared = place.lanes_done = 0;
+  place.exited = false;
+  ++place.reuses;
+  ++memory_.header().reuses;
+}
+
+}  // namespace ferry
