@@ -240,6 +240,7 @@ void Conductor::publish_view() {
   std::size_t ranks_on_machine = 0;
   for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1}) {
     const NodeInfo& info = view_.node(node);
+    memory_.entry(node).stay = view_.is_live(node) && !view_.is_leaving(node) ? info.joins : 0;
     memory_.entry(node).same_machine = info.kernel == join_.kernel;
     if (info.original && info.machine == join_.machine) ranks_on_machine += view_.layout().ranks_on(node).size();
   }

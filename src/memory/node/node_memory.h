@@ -91,6 +91,7 @@ struct NodeEntry {
   std::atomic<Instant> lease;          // Until then, that node will not take over any shard from this one.
   std::atomic<std::uint64_t> damaged;  // Messages from that node that failed their checksum here.
   std::atomic<std::uint32_t> roles;    // For observers, while it is vacating: as View::roles_of.
+  std::atomic<std::uint32_t> stay;     // As NodeInfo::joins, but 0 while it has failed or is leaving.
   std::atomic<bool> same_machine;
   std::atomic<std::uint8_t> state;      // A NodeState, for observers.
   std::atomic<std::uint8_t> vacancies;  // As in NodeInfo, for observers.
