@@ -77,7 +77,8 @@ Event Agent::join_event() const {
       .machine = config_.machine,
       .kernel = kernel_id(),
       .cores = usable_cores(),
-      .rules = {settings_.lanes, settings_.mirror_width, settings_.lease, settings_.expel, !settings_.lease_was_given}};
+      .rules = {settings_.lanes, settings_.mirror_width, settings_.lease, settings_.expel, !settings_.lease_was_given},
+      .zone = config_.zone.empty() ? Zone{} : Zone::named(config_.zone)};
 }
 
 int Agent::run() {

@@ -38,8 +38,9 @@ struct AgentConfig {
   // Under a launcher the agent ends with its lifeline. Otherwise that only means that no more ranks will come.
   bool supervised = true;
   bool has_ranks = true;  // An agent that is started again has none.
+  std::string zone;       // Empty in a job without zones.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, job, secret, node, incarnation, machine, node_of, listen, store,
-                                   supervised, has_ranks)
+                                   supervised, has_ranks, zone)
 
 }  // namespace ferry

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "base/config/other_launchers.h"
+#include "base/job/zone.h"
 #include "cli/commands.h"
 #include "cli/etcd_options.h"
 #include "launcher/launcher.h"
@@ -16,7 +17,7 @@ struct Options {
   EtcdOptions etcd;
   std::string secret_file, start_timeout = "2min";
   std::optional<std::uint32_t> machine, machines, port;
-  std::optional<std::string> interface;
+  std::optional<std::string> interface, zone;
 };
 
 void require(bool condition, const std::string& complaint) {
@@ -70,6 +71,7 @@ int run(Options options) {
   plan.settings = Settings::from_environment();
   plan.settings.interface = options.interface.value_or(plan.settings.interface);
   plan.settings.port = options.port.value_or(plan.settings.port);
+  if (options.zone) plan.zone = Zone::named(*options.zone).name();
   try {
     plan.start_timeout = parse_duration(options.start_timeout);
   } catch (const std::invalid_argument& error) {
@@ -104,6 +106,9 @@ void define_machines(CLI::App& command, Options& options, CLI::Option* survive) 
   command.add_option("--machines", options.machines, "How many there are (default: from Slurm)")
       ->option_text("M")
       ->check(CLI::Range(1u, kMaxRanks));
+  // Lets the job outlive a whole zone. It is off because only the user knows which machines fail together. Give it
+  // whenever they are in three or more racks or zones. See journal/zones.md.
+  add("--zone", options.zone, "NAME", "This machine's rack, zone or power feed; mirrors go to other ones");
   etcd->needs(add("--secret-file", options.secret_file, "FILE", "Holds the same secret on every machine")->needs(etcd));
   add("--interface", options.interface, "IF",
       "The agents' interface or IPv4 address (default: the way to etcd, or the default route)");

@@ -26,6 +26,7 @@ struct Plan {
   std::optional<std::string> meet_in;
   std::string job;  // Made up by the launcher for a job on one machine.
   std::uint32_t machine = 0, machines = 1;
+  std::string zone;  // As Zone::name gives it. Either all machines have one, or none.
   bool rejoin = false;
 
   bool meets_others() const { return etcd || meet_in; }

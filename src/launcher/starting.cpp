@@ -22,6 +22,7 @@ constexpr Incarnation kNeverStarted{2};  // Those of agents are odd.
 AgentConfig common_config(const Plan& plan, const JobStore& store) {
   AgentConfig config{.job = plan.job, .secret = store.secret(), .machine = plan.machine, .store = store.endpoint()};
   config.listen.address = store.agents_address();
+  config.zone = plan.zone;
   config.node_of = plan.nodes_of_ranks();
   config.has_ranks = !plan.rejoin;
   return config;
@@ -30,8 +31,8 @@ AgentConfig common_config(const Plan& plan, const JobStore& store) {
 }  // namespace
 
 std::string Plan::shape() const {
-  return fmt::format("--nodes {} --ranks-per-node {}{} (ferry " VERSION ", protocol {})", nodes, ranks_per_node,
-                     survive ? " --survive" : "", kProtocolVersion & 0xffff);
+  return fmt::format("--nodes {} --ranks-per-node {}{}{} (ferry " VERSION ", protocol {})", nodes, ranks_per_node,
+                     survive ? " --survive" : "", zone.empty() ? "" : " and a --zone", kProtocolVersion & 0xffff);
 }
 
 std::vector<std::uint32_t> Plan::nodes_of_ranks() const {

@@ -8,6 +8,7 @@
 
 #include "base/job/endpoint.h"
 #include "base/job/ids.h"
+#include "base/job/zone.h"
 #include "base/time/clock.h"
 
 namespace ferry {
@@ -111,6 +112,7 @@ struct Event {
   std::uint32_t kernel = 0;   // Nodes with equal values share cores and memory, even if they pass for machines.
   std::uint32_t cores = 0;
   JobRules rules;
+  Zone zone;
 
   bool operator==(const Event& other) const { return __builtin_memcmp(this, &other, sizeof other) == 0; }
 };

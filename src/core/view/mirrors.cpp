@@ -7,6 +7,8 @@
 
 namespace ferry {
 
+void View::set_zone(NodeId id, const Zone& zone) { nodes_[raw(id)].zone = zone; }
+
 void View::place_shards() {
   // An agent that has been restarted already gets its copies by repair, like any later one.
   const auto original = [this](NodeId id) { return node(id).original; };

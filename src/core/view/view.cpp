@@ -116,6 +116,7 @@ bool View::join(const Event& event) {
   info.incarnation = event.incarnation;
   info.endpoint = event.endpoint;
   info.machine = event.machine;
+  set_zone(event.author, event.zone);
   info.kernel = event.kernel;
   info.cores = event.cores;
   info.too_large = kNeverDeclined;

@@ -26,6 +26,7 @@ struct NodeInfo {
   Incarnation incarnation{}, first_incarnation{};  // The second is set when the original agent fails.
   Endpoint endpoint;
   std::uint64_t machine = 0;
+  Zone zone;
   std::uint32_t kernel = 0, cores = 0;
   std::uint64_t too_large = kNeverDeclined;  // It has said that it has no room for a copy of this many bytes.
   // What it lacked then may soon be back, and its next offer will tell. Nobody takes it for full meanwhile.
@@ -103,6 +104,8 @@ class View {
   int fitness_to_lead(Rank rank, NodeId id) const;
   void arrived();
   void place_shards();
+  void choose_buddies();
+  void set_zone(NodeId id, const Zone& zone);
 
   std::shared_ptr<const Layout> layout_;
   std::vector<NodeInfo> nodes_;
