@@ -17,23 +17,18 @@ constexpr Duration kLookPerMachine = 2ms;   // So that the folder's server is as
 constexpr Duration kFolderAgainAfter = 5s;  // It may have shown this machine an old state.
 constexpr Duration kEtcdRestart = 15s;
 
-// The way to etcd is the best guess at the way to the other machines, unless etcd is on this one.
-std::uint32_t address_for_agents(const std::string& towards_etcd) {
-  const bool is_usable = !towards_etcd.starts_with("127.") && towards_etcd.find(':') == towards_etcd.npos;
-  return interface_address(is_usable ? towards_etcd : "");
-}
-
 }  // namespace
 
-JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<bool()> is_interrupted)
+JobStore::JobStore(const Plan& plan, const std::string& scratch, const MeetingTerms& terms)
     : plan_(plan),
+      terms_(terms),
       agents_address_(plan.meets_others() ? interface_address(plan.settings.interface) : kLoopback),
       secret_(plan.etcd ? plan.secret : Secret::random_text()),
       etcd_(plan.etcd) {
-  terms_ = {plan.job, plan.machine, plan.machines, plan.shape(), "", plan.start_timeout, [this, is_interrupted] {
-              if (own_ && own_->member()) own_->member()->check();
-              return is_interrupted();
-            }};
+  terms_.is_interrupted = [this, is_interrupted = terms.is_interrupted] {
+    if (own_ && own_->member()) own_->member()->check();
+    return is_interrupted();
+  };
   if (plan.meet_in) {
     own_.emplace(plan, agents_address_, scratch, terms_);
     secret_ = own_->secret();

@@ -22,7 +22,7 @@ namespace ferry {
 class JobStore {
  public:
   // First waits for the other machines, if there are any. It may make the folder `scratch`.
-  JobStore(const Plan& plan, const std::string& scratch, std::function<bool()> is_interrupted);
+  JobStore(const Plan& plan, const std::string& scratch, const MeetingTerms& terms);
 
   Endpoint endpoint() const { return server_->endpoint(); }
   std::uint32_t agents_address() const { return agents_address_; }

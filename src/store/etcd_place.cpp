@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "net/socket.h"
 #include "store/etcd_history.h"
 
 namespace ferry {
@@ -143,6 +144,11 @@ Admission find_running_job(const EtcdAccess& access, const MeetingTerms& terms) 
   Meeting meeting(place, terms);
   const std::int64_t revision = meeting.rejoin();
   return {place.describe(meeting.run(), revision), place.local_address()};
+}
+
+std::uint32_t address_for_agents(const std::string& towards_etcd) {
+  const bool is_usable = !towards_etcd.starts_with("127.") && towards_etcd.find(':') == towards_etcd.npos;
+  return interface_address(is_usable ? towards_etcd : "");
 }
 
 std::string contact_key(const EtcdRun& run, std::uint32_t machine) {

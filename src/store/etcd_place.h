@@ -23,6 +23,9 @@ Admission meet(const EtcdAccess& access, const MeetingTerms& terms);
 Admission find_running_job(const EtcdAccess& access, const MeetingTerms& terms);
 void publish_contact(const EtcdAccess& access, const MeetingTerms& terms, const EtcdRun& run);  // From its notes.
 
+// The way to etcd is the best guess at the way to the other machines, unless etcd is on this one.
+std::uint32_t address_for_agents(const std::string& towards_etcd);
+
 std::string contact_key(const EtcdRun& run, std::uint32_t machine);
 
 // The published texts, by the names of their jobs; only of `job`, unless it is empty. Throws EtcdError.

@@ -27,6 +27,6 @@ std::uint64_t slack_of_memory();
 // the memory that there is. A process that must never be killed stays so, and no other becomes so.
 int add_to_oom_score(int points);
 // For an agent or its launcher, whose end is the crash of a node. Going below 0 takes CAP_SYS_RESOURCE.
-inline void make_last_victim() { add_to_oom_score(-999); }
+inline int make_last_victim() { return add_to_oom_score(-999); }
 
 }  // namespace ferry
