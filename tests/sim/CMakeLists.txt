@@ -3,7 +3,7 @@ add_library(sim_rig OBJECT
   agent.cpp audit.cpp cluster.cpp describe.cpp model.cpp network.cpp pages.cpp process.cpp process_collectives.cpp
   process_transfers.cpp store.cpp world.cpp)
 target_sources(sim_rig PRIVATE last_copies.cpp mixer.cpp process_mixing.cpp word_history.cpp)
-target_sources(sim_rig PRIVATE machine_faults.cpp)
+target_sources(sim_rig PRIVATE machine_faults.cpp returns.cpp)
 target_include_directories(sim_rig PUBLIC ..)
 target_link_libraries(sim_rig PUBLIC ferry_core ferry_socket fmt::fmt)
 
@@ -41,6 +41,7 @@ endif()
 add_test(NAME sim.seeds COMMAND ferry-sim --seeds ${seeds} -j 4)
 add_test(NAME sim.mixed COMMAND ferry-sim --seeds ${mixed_seeds} -j 4 --mixed)
 add_test(NAME sim.machines COMMAND ferry-sim --seeds ${mixed_seeds} -j 4 --machines)
+add_test(NAME sim.returns COMMAND ferry-sim --seeds ${mixed_seeds} -j 4 --returns)
 add_test(NAME sim.seeds_without_datagrams COMMAND ferry-sim --seeds ${seeds} -j 4 --no-datagrams)
 # A seed of the whole library takes five times as long. ThreadSanitizer knows nothing of its fibers.
 if(NOT FERRY_SANITIZE)

@@ -176,7 +176,9 @@ void ConductorThread::step() {
   }
   const Time arrival = around_.network.receive(port, *this);
   if (around_.network.take_refusal(agent_.node)) conductor_->on_descriptor_refused();
+  ask_for_seats();
   conductor_->poll(now());
+  ask_for_seats();
   if (conductor_->take_roll_call())
     for (LaneThread& lane : agent_.lanes) lane.ring();
   if (conductor_->is_in_job() && std::exchange(offered_version_, view().version()) != view().version()) {
@@ -185,6 +187,15 @@ void ConductorThread::step() {
   }
   sleep_until(arrival, conductor_->next_poll());
   if (conductor_->is_expelled()) around_.on_expelled(agent_);
+}
+
+void ConductorThread::ask_for_seats() {
+  std::erase_if(callers, [this](const auto& caller) {
+    const SeatAnswer answer = conductor_->ask_for_seat(caller.first);
+    around_.world.require(answer != SeatAnswer::refused, "n{} refused a new process", raw(agent_.node));
+    if (answer == SeatAnswer::come_in) caller.second();
+    return answer != SeatAnswer::wait;
+  });
 }
 
 void ConductorThread::on_packet(const Port& from, const Packet& packet) {

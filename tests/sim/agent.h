@@ -30,6 +30,7 @@ struct Surroundings {
   WordHistory words{world};
   std::uint64_t longest_turn = 0;  // Of a lane, in units of work.
   std::function<void(Agent&)> on_expelled;
+  std::uint32_t failures_at_start = 0;    // If it started without some nodes.
   bool has_been_short_of_memory = false;  // Some lane has run on a machine that was full.
 };
 
@@ -87,12 +88,14 @@ class ConductorThread : public AgentThread {
  public:
   explicit ConductorThread(Agent& agent);
   void report_exit(std::uint32_t local_rank);
+  std::map<std::uint32_t, std::function<void()>> callers;  // By local rank: what a new process does once it is in.
   Store::Client log;
 
  private:
   void step() override;
   void on_packet(const Port& from, const Packet& packet) override;
   void on_reset(NodeId) override {}
+  void ask_for_seats();
   const View& view() const override { return conductor_->view(); }
 
   std::optional<Conductor> conductor_;

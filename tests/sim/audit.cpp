@@ -21,8 +21,15 @@ void Cluster::on_expelled_agent(Agent& agent) {
 
 void Cluster::on_view_change(const Event& event, const View& before) {
   world.on_moment(Moment::view_changed);
-  if (event.kind == EventKind::rank_failed)
+  if (event.kind == EventKind::rank_failed && event.epoch == process(event.rank).admission.incarnation)
     world.require(process(event.rank).is_halted(), "rank {} was declared failed while it ran", raw(event.rank));
+  if (event.kind == EventKind::pass_over) failures_at_start = view().failures();
+  for (Rank rank{0}; raw(rank) < ranks(); rank = Rank{raw(rank) + 1})
+    if (before.failed_at(rank) == 0 && view().failed_at(rank) != 0)
+      ends[{rank, before.rank(rank).incarnation}] = view().failures();
+  world.require(view().over() || !before.over(), "a job that was over goes on");
+  for (const Process& process : processes)
+    world.require(!view().over() || process.is_halted() || has_failed(process), "the job ended under a rank");
   if (!view().started()) return;
   for (std::uint32_t rank = 0; rank < holders_.size(); ++rank) {
     const ShardId shard = shard_of(Rank{rank}, false);
@@ -62,14 +69,19 @@ void Cluster::check_holders(Rank rank, const Placement& placement) {
 }
 
 void Cluster::check_outcome(const Process& process, RankSet team, const Outcome& outcome) {
-  const std::size_t round = process.outcomes.at(team).size();
+  const std::size_t round = process.rounds_entered.at(team);
+  const RankSet everybody = set_of(Rank{ranks()}) - 1;
+  RankSet entered = 0;
   for (Process& member : processes) {
-    if (!(team & set_of(member.rank))) continue;
-    if (outcome.present & set_of(member.rank))
-      world.require(member.rounds_entered[team] >= round, "a collective did not wait for rank {}", raw(member.rank));
-    else
-      world.require(view().failed_at(member.rank) != 0, "a collective left out rank {}", raw(member.rank));
+    const bool came_later = member.admission.rounds >= std::max<std::size_t>(process.rounds_entered.at(everybody), 1);
+    if (!(team & set_of(member.rank)) || came_later) continue;
+    const bool has_entered = member.rounds_entered[team] >= round;
+    if (has_entered) entered |= set_of(member.rank);
+    world.require(has_failed(member) || (has_entered && (outcome.present & set_of(member.rank))),
+                  "a collective left out rank {}", raw(member.rank));
   }
+  world.require((outcome.present & ~entered) == 0, "a collective did not wait for ranks {:x}",
+                outcome.present & ~entered);
 }
 
 // A shard does not move while a write access to it is open.
@@ -92,7 +104,7 @@ bool Cluster::has_room(NodeId node, Rank rank) {
   // A third copy stays while a stalled rank keeps its move from ending. It must make way only for a missing mirror.
   const bool has_mirror = view().placement(shard).mirror != kNoNode;
   std::uint64_t taken = copy->bytes();
-  for (std::uint32_t index = 0; index < 2 * processes.size(); ++index) {
+  for (std::uint32_t index = 0; index < 2 * ranks(); ++index) {
     const Placement other = view().placement(ShardId{index});
     const Replica* held = agent(node).lanes[lane_of(ShardId{index}, config.rules.lanes)].lane->copy_of(ShardId{index});
     const bool stays = has_mirror && other.invited == node && is_kept_in_place(owner_of(ShardId{index}));
@@ -138,7 +150,7 @@ std::string Cluster::what_is_unsettled() {
     if (!process.is_halted() && (stalled_ & set_of(process.rank)) && process.claim) claims.push_back(*process.claim);
   for (Process& process : processes) {
     const bool excused = (stalled_ & set_of(process.rank)) || (stalled_ != 0 && process.waits_only_for_ranks(claims));
-    if (!process.is_halted() && (!(process.is_idle() || excused) || view().failed_at(process.rank) != 0))
+    if (!process.is_halted() && (!(process.is_idle() || excused) || has_failed(process)))
       return fmt::format("rank {} waits for {}", raw(process.rank), process.what_it_waits_for());
   }
   if (running == 0) return "";
@@ -150,8 +162,10 @@ std::string Cluster::what_is_unsettled() {
     for (std::uint32_t lane = 0; lane < config.rules.lanes; ++lane)
       if (agent.memory.header().inboxes[lane].view_version != view().version()) return "a lane has an old view";
   }
+  for (Rank rank{0}; raw(rank) < ranks(); rank = Rank{raw(rank) + 1})
+    if (view().failed_at(rank) == 0 && has_failed(process(rank))) return "a rank that was admitted has not come in";
   for (const Process& process : processes) {
-    if (process.is_halted() && view().failed_at(process.rank) == 0) return "a dead rank has not been reported";
+    if (process.is_halted() && !has_failed(process)) return "a dead rank has not been reported";
     const Placement shard = view().placement(shard_of(process.rank, false));
     if (shard.state != PlacementState::lost && !is_at_rest(process.rank))
       return fmt::format("s{} is {}", raw(process.rank), describe(shard));
@@ -189,7 +203,7 @@ void Cluster::finish() {
   if (!world.violation().empty()) return;
 
   RankSet survivors = 0;
-  for (const Process& process : processes) survivors |= process.is_halted() ? 0 : set_of(process.rank);
+  for (const Process& process : processes) survivors |= process.is_halted() ? 0 : set_of(process.writer);
   audit_collectives(survivors);
   audit_copies(survivors);
   on_audit(survivors);
@@ -198,18 +212,24 @@ void Cluster::finish() {
 }
 
 void Cluster::audit_collectives(RankSet survivors) {
-  std::map<RankSet, const std::vector<Outcome>*> first;
-  for (const Process& process : processes)
-    if (survivors & set_of(process.rank))
-      for (const auto& [team, outcomes] : process.outcomes)
-        world.require(*first.try_emplace(team, &outcomes).first->second == outcomes,
-                      "rank {} disagrees about a collective of team {:x}", raw(process.rank), team);
+  std::map<RankSet, std::size_t> rounds;
+  std::map<std::pair<RankSet, std::size_t>, Outcome> first;
+  for (const Process& process : processes) {
+    if (!(survivors & set_of(process.writer))) continue;
+    for (const auto& [team, outcomes] : process.outcomes) {
+      const std::size_t last = process.rounds_entered.at(team);
+      bool agrees = rounds.try_emplace(team, last).first->second == last;
+      for (std::size_t round = last - outcomes.size(); const Outcome& outcome : outcomes)
+        agrees &= first.try_emplace({team, ++round}, outcome).first->second == outcome;
+      world.require(agrees, "rank {} disagrees about a collective of team {:x}", raw(process.rank), team);
+    }
+  }
 }
 
 void Cluster::audit_copies(RankSet survivors) {
   if (survivors == 0) return;
-  const Process& witness = process(Rank(std::countr_zero(survivors)));
-  for (std::uint32_t index = 0; index < 2 * processes.size(); ++index) {
+  const Process& witness = processes[std::countr_zero(survivors)];
+  for (std::uint32_t index = 0; index < 2 * ranks(); ++index) {
     const ShardId shard{index};
     const Placement placement = view().placement(shard);
     if (placement.state == PlacementState::lost) continue;
@@ -230,6 +250,7 @@ void Cluster::audit_copies(RankSet survivors) {
     for (const auto& [id, allocation] : witness.allocations()) {
       const Segment& segment = allocation.segment;
       if (segment.unmirrored != is_unmirrored(shard) || !(allocation.holders & set_of(owner_of(shard)))) continue;
+      if (segment.unmirrored && view().node(placement.primary).failed_at > allocation.failures) continue;
       const std::byte* base = primary->find(id, segment.bytes());
       world.require(base != nullptr, "{} has lost a segment", describe(shard));
       if (base == nullptr) continue;
@@ -242,7 +263,7 @@ void Cluster::audit_copies(RankSet survivors) {
 void Cluster::audit_room_for_tallies() {
   for (const Machine& machine : machines)
     for (const auto& agent : machine.agents)
-      for (std::uint32_t rank = 0; rank < processes.size() && agent->is_running(); ++rank) {
+      for (std::uint32_t rank = 0; rank < ranks() && agent->is_running(); ++rank) {
         const ShardId shard = shard_of(Rank{rank}, false);
         const Replica* copy = agent->lanes[lane_of(shard, config.rules.lanes)].lane->copy_of(shard);
         if (copy == nullptr || copy->receipts().size() == 0) continue;

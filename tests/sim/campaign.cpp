@@ -6,6 +6,7 @@
 #include "sim/nemesis.h"
 #include "sim/one_crash.h"
 #include "sim/repair_faults.h"
+#include "sim/returns.h"
 
 namespace ferry::sim {
 namespace {
@@ -70,14 +71,31 @@ class Programs {
     }
   }
 
+  // Every other round or so has a door. Ranks skip the transfers of segments that are not there at the time.
+  void write(Returns& returns, Duration length) {
+    const std::uint32_t rounds = random_.between(4, 24);
+    returns.give_work = [=, this](Process& process) {
+      if (!random_.one_in(3)) add_transfers(process, length / rounds, 2);
+    };
+    give_round_ = [&](const Order& round) {
+      Returns::Step step{round.team == 0 ? round : Order{Order::allreduce}};
+      while (random_.one_in(3)) step.groups.push_back(random_.between(1, std::min(6u, (1u << cluster_.ranks()) - 2)));
+      returns.add(step);
+    };
+    for (std::uint32_t slot = 1; slot <= 2; ++slot) allocate(segments_.emplace_back(Segment{SegmentId{slot}}));
+    for (std::uint32_t round = 0; round < rounds; ++round)
+      round == 0 || random_.one_in(2) ? give_round_({Order::door}) : add_collective();
+    give_round_({Order::allreduce});
+  }
+
  private:
-  Rank any_rank() { return Rank{random_.below(cluster_.processes.size())}; }
+  Rank any_rank() { return Rank{random_.below(cluster_.ranks())}; }
   Segment& any_segment() { return segments_[random_.one_in(2) ? 0 : random_.below(segments_.size())]; }
 
   void allocate(Segment& segment) {
     const bool straddles = cluster_.config.limits.image_bytes >= 64 * KiB && random_.one_in(8);
     segment = {SegmentId{raw(segment.id) + kSegmentSlots}, random_.one_in(5), straddles ? 64 * KiB - 64 : 0};
-    cluster_.give_all({Order::alloc, segment});
+    give_round_({Order::alloc, segment});
   }
 
   void add_transfers(Process& process, Duration length, std::uint32_t bursts) {
@@ -116,7 +134,7 @@ class Programs {
   // A few groups meet again and again, so that a series begins while the last is still being closed.
   void add_groups() {
     RankSet teams[3];
-    for (RankSet& team : teams) team = random_.between(1, (1u << cluster_.processes.size()) - 1);
+    for (RankSet& team : teams) team = random_.between(1, (1u << cluster_.ranks()) - 1);
     for (int round = 0; round < 12; ++round) {
       cluster_.give_all({.what = Order::allreduce, .team = teams[random_.one_in(2) ? 0 : random_.below(3)]});
       if (random_.one_in(3))
@@ -126,26 +144,27 @@ class Programs {
 
   void add_collective() {
     Segment& segment = any_segment();
-    if (sealed_.erase(segment.id) != 0) return cluster_.give_all({Order::unseal, segment});
+    if (sealed_.erase(segment.id) != 0) return give_round_({Order::unseal, segment});
     switch (random_.below(5)) {
       case 0:
-        return cluster_.give_all({Order::allreduce});
+        return give_round_({Order::allreduce});
       case 1:
         for (int groups = 0; groups < 3; ++groups)
-          cluster_.give_all({.what = Order::allreduce, .team = set_of(any_rank()) | set_of(any_rank()) | set_of(hot_)});
+          give_round_({.what = Order::allreduce, .team = set_of(any_rank()) | set_of(any_rank()) | set_of(hot_)});
         return;
       case 2:
-        cluster_.give_all({Order::free, segment});
+        give_round_({Order::free, segment});
         return allocate(segment);
       default:
         sealed_.insert(segment.id);
-        return cluster_.give_all({Order::seal, segment});
+        return give_round_({Order::seal, segment});
     }
   }
 
   Cluster& cluster_;
   Random& random_;
   const Rank hot_;
+  std::function<void(const Order&)> give_round_ = [this](const Order& order) { cluster_.give_all(order); };
   std::vector<Segment> segments_;
   std::set<SegmentId> sealed_;
 };
@@ -166,6 +185,12 @@ void require_contained(Cluster& cluster, NodeId victim, NodeId peer = kNoNode) {
   }
 }
 
+bool has_outlived_first_nodes(const Cluster& cluster) {
+  const auto is_left = [&](const Process& process) { return cluster.end_of(process) == UINT32_MAX; };
+  const auto is_first = [&](const Process& process) { return cluster.view().node(process.agent().node).original; };
+  return std::ranges::any_of(cluster.processes, is_left) && std::ranges::none_of(cluster.processes, is_first);
+}
+
 void add_up(Cluster& cluster, Coverage& total) {
   ++total.runs;
   total.steps += cluster.world.steps();
@@ -176,6 +201,8 @@ void add_up(Cluster& cluster, Coverage& total) {
   total.words_undecided += cluster.words.words_undecided;
   total.longest_turn = std::max(total.longest_turn, cluster.longest_turn);
   total.failovers += cluster.view().failovers();
+  total.newcomers += cluster.processes.size() - cluster.ranks();
+  total.outlived += has_outlived_first_nodes(cluster);
   total.failures += cluster.view().failures();
   for (const Process& process : cluster.processes) {
     total.mixed_in_repairs += process.mixed_in_repairs;
@@ -187,7 +214,8 @@ void add_up(Cluster& cluster, Coverage& total) {
     total.tasks_repeated += process.tasks_repeated;
     total.tasks_given_back += process.tasks_given_back;
     for (const auto& [team, outcomes] : process.outcomes) total.collectives += outcomes.size();
-    total.lost_shards += cluster.view().placement(shard_of(process.rank, false)).state == PlacementState::lost;
+    total.lost_shards += process.writer == process.rank &&
+                         cluster.view().placement(shard_of(process.rank, false)).state == PlacementState::lost;
   }
   for (const Machine& machine : cluster.machines)
     for (const Inbox& inbox : machine.agents.front()->memory.header().inboxes) {
@@ -280,6 +308,36 @@ std::string run_machines_seed(std::uint64_t seed, bool datagrams, bool tracing, 
   Programs programs(cluster, random);
   programs.write(length);
   run_with_machine_fault(cluster, length);
+  add_up(cluster, coverage);
+  return cluster.world.violation();
+}
+
+std::string run_returns_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage) {
+  Random random(~seed);
+  Config drawn = draw_config(random, datagrams);
+  drawn.ranks_return = true;
+  drawn.closes_groups = random.one_in(4);
+  if (random.one_in(16)) drawn.node_of = {0, 0, 0};
+  Cluster cluster(drawn, seed, tracing);
+  cluster.world.trace("ranks on nodes {}; expel {} ms", fmt::join(drawn.node_of, " "), drawn.rules.expel / 1ms);
+  if (cluster.nodes() > 1 && random.one_in(3)) cluster.leave_vacant(NodeId{random.between(1, cluster.nodes() - 1)});
+  const Duration length = random.between(8, 24) * kLease;
+  Returns returns(cluster);
+  Programs programs(cluster, random);
+  programs.write(returns, length);
+  returns.keep_filling(length);
+  Nemesis nemesis(cluster, length);
+  returns.on_newcomer = [&](Process& process) {
+    if (cluster.world.now() < length) nemesis.watch(process);
+  };
+  if (random.one_in(2))  // Every node is replaced in turn.
+    for (std::uint32_t node = 0; node < cluster.nodes(); ++node)
+      cluster.world.after(length * (node + 2) / (cluster.nodes() + 2),
+                          [&, node] { cluster.crash(NodeId{node}, true); });
+  for (std::uint32_t deaths = random.below(6); deaths > 0; --deaths)
+    cluster.world.after(random.up_to(length), [&] { cluster.kill(Rank{random.below(cluster.ranks())}); });
+  cluster.world.run_for(length);
+  cluster.finish();
   add_up(cluster, coverage);
   return cluster.world.violation();
 }

@@ -10,6 +10,7 @@ namespace ferry::sim {
 struct Coverage {
   std::uint64_t runs, steps, writes, reads, direct_writes, direct_reads, cache_hits, merges, retries, collectives;
   std::uint64_t failovers, failures, lost_shards;
+  std::uint64_t newcomers, outlived;  // The second counts jobs that finished without any of their first agents.
   std::uint64_t pools_checked, tasks_repeated, tasks_given_back;
   std::uint64_t mixed, mixed_in_repairs, mixed_in_moves, words_judged, words_undecided;
   std::uint64_t longest_turn;  // The most, and not a sum.
@@ -22,5 +23,7 @@ std::string run_seed(std::uint64_t seed, bool datagrams, bool pools, bool tracin
 std::string run_mixed_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage);
 // One fault of a whole machine, or of the whole network (machine_faults.h).
 std::string run_machines_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage);
+// Any faults, in a job whose ranks come back (returns.h), and which may start without some nodes.
+std::string run_returns_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage);
 
 }  // namespace ferry::sim

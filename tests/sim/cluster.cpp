@@ -4,7 +4,7 @@
 namespace ferry::sim {
 
 Cluster::Cluster(const Config& config, std::uint64_t seed, bool tracing)
-    : Surroundings{config, World(seed, tracing)}, holders_(config.node_of.size()) {
+    : Surroundings{config, World(seed, tracing)}, latest_(config.node_of.size()), holders_(config.node_of.size()) {
   const Layout& layout = view().layout();
   memory_is_short = false;
   on_expelled = [this](Agent& agent) { on_expelled_agent(agent); };
@@ -20,18 +20,35 @@ Cluster::Cluster(const Config& config, std::uint64_t seed, bool tracing)
                              1 + config.drift * world.random.one_of({-1, -1, 0, 1, 1})};
     launchers_.emplace_back(store, node, nullptr);
     restart(node);
-    agent(node).on_done = [this, node, memory = agent(node).memory](Op& op) {
-      Process& issuer = process(view().layout().ranks_on(node)[memory.local_rank_of(op)]);
-      issuer.program ? issuer.program->wake(&op.state) : issuer.on_done();
-    };
   }
-  for (std::uint32_t rank = 0; rank < layout.ranks(); ++rank) {
-    const NodeId home = layout.home(Rank{rank});
-    Process& process = processes.emplace_back(agent(home), Rank{rank}, model);
-    process.on_outcome = [this, &process](RankSet team, const Outcome& outcome) {
-      check_outcome(process, team, outcome);
-    };
+  for (std::uint32_t rank = 0; rank < layout.ranks(); ++rank) add_process(agent(layout.home(Rank{rank})), Rank{rank});
+}
+
+Process& Cluster::add_process(Agent& agent, Rank rank) {
+  Process& process = processes.emplace_back(agent, rank, Rank(processes.size()), model);
+  latest_[raw(rank)] = &process;
+  process.on_outcome = [this, &process](RankSet team, const Outcome& outcome) {
+    check_outcome(process, team, outcome);
+  };
+  agent.on_done = [&process, others = agent.on_done](Op& op) {
+    if (process.agent().memory.local_rank_of(op) != process.local_rank) return others(op);
+    process.program ? process.program->wake(&op.state) : process.on_done();
+  };
+  return process;
+}
+
+std::uint32_t Cluster::end_of(const Process& process) const {
+  const auto found = ends.find({process.rank, process.admission.incarnation});
+  return found == ends.end() ? UINT32_MAX : found->second;
+}
+
+void Cluster::leave_vacant(NodeId first) {
+  for (NodeId node = first; raw(node) < nodes(); node = NodeId{raw(node) + 1}) {
+    agent(node).end(Agent::End::power_cut);
+    agent(node).conductor.log.halt();
+    for (const Rank rank : view().layout().ranks_on(node)) process(rank).halt();
   }
+  launchers_[0].append({.kind = EventKind::pass_over, .subject = first, .status = int(nodes() - raw(first))});
 }
 
 // A lane may finish ops or send as it closes, so all close while everything else is still there.
@@ -96,11 +113,11 @@ void Cluster::half_fail(NodeId node, Half how, Duration duration, Reach reach) {
   world.after(duration, [=] { set(false); });
 }
 
-void Cluster::kill(Rank rank) {
-  if (process(rank).is_halted()) return;
-  world.trace("FAULT: rank {} is gone", raw(rank));
-  process(rank).halt();
-  machines[raw(view().layout().home(rank))].agents.front()->conductor.report_exit(process(rank).local_rank);
+void Cluster::kill(Process& process) {
+  if (process.is_halted()) return;
+  world.trace("FAULT: rank {} is gone", raw(process.rank));
+  process.halt();
+  process.agent().conductor.report_exit(process.local_rank);
 }
 
 void Cluster::stall(Rank rank) {
@@ -114,7 +131,7 @@ void Cluster::end_stalls() {
   for (Process& process : processes) {
     if (!(stalled_ & set_of(process.rank))) continue;
     world.trace("the stall of rank {} ends", raw(process.rank));
-    if (world.random.one_in(4)) kill(process.rank);
+    if (world.random.one_in(4)) kill(process);
     process.resume();
   }
   stalled_ = 0;
@@ -163,9 +180,10 @@ void Cluster::give_up(NodeId node) {
 void Cluster::end_agent(Agent& agent, Agent::End how, Duration lingering) {
   agent.end(how);
   announce(agent, EventKind::agent_exited);
-  if (&agent != agent.machine().agents.front().get()) return;
+  if (&agent != agent.machine().agents.front().get() && !config.ranks_return) return;
   world.after(lingering, [this, &agent] {
-    for (Rank rank : view().layout().ranks_on(agent.node)) kill(rank);
+    for (Process& process : processes)
+      if (&process.agent() == &agent) kill(process);
     announce(agent, EventKind::node_gone);
   });
 }

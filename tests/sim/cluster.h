@@ -15,7 +15,11 @@ class Cluster : public Surroundings {
   const View& view() const { return store.view(); }
   std::uint32_t nodes() const { return machines.size(); }
   Agent& agent(NodeId node) { return *machines[raw(node)].agents.back(); }
-  Process& process(Rank rank) { return processes[raw(rank)]; }
+  std::uint32_t ranks() const { return latest_.size(); }
+  Process& process(Rank rank) { return *latest_[raw(rank)]; }
+  Process& add_process(Agent& agent, Rank rank);
+  std::uint32_t end_of(const Process& process) const;  // As in `ends`, or UINT32_MAX while it is in the job.
+  void leave_vacant(NodeId first);                     // At once: the job starts without that node and all later ones.
   void give_all(const Order& order);
   // Looks now and then. Returns false if it did not happen in time. The scripted sleeps of tasks do not count.
   bool run_until(const std::function<bool()>& happened, Duration limit = 200 * kLease);
@@ -35,7 +39,8 @@ class Cluster : public Surroundings {
   };
   static constexpr Duration kForGood = 10000 * kLease;
   void half_fail(NodeId node, Half how, Duration duration, Reach reach);
-  void kill(Rank rank);
+  void kill(Rank rank) { kill(process(rank)); }
+  void kill(Process& process);
   void stall(Rank rank);  // Outlasts the healing: all that does not need the rank must finish without it.
   // Its ranks go on for `lingering`. The launcher reports both ends.
   void kill_agent(NodeId node, Duration lingering);
@@ -55,7 +60,9 @@ class Cluster : public Surroundings {
 
   bool has_operator = true;  // Who gives up the last holders of a shard, long after they have lost power.
   Model model{world, config.exact_sums};
-  std::deque<Process> processes;
+  std::deque<Process> processes;  // The first of each rank, and then the newcomers.
+  // By rank and incarnation, for those that were in the job: the View::failures that first included its end.
+  std::map<std::pair<Rank, std::uint32_t>, std::uint32_t> ends;
   std::function<void(const Placement&)> on_placement = [](const Placement&) {};  // It has just changed.
   std::function<void(RankSet survivors)> on_audit = [](RankSet) {};
   void audit_room_for_tallies();  // It holds at every moment, in every copy.
@@ -80,6 +87,9 @@ class Cluster : public Surroundings {
   void wind_up();
   bool has_unnoticed_death();
 
+  bool has_failed(const Process& process) const { return end_of(process) != UINT32_MAX; }
+
+  std::vector<Process*> latest_;  // By rank.
   RankSet stalled_ = 0;
   LastCopies last_copies_{*this};
   std::deque<Store::Client> launchers_;

@@ -35,6 +35,7 @@ struct Config {
   bool mixes = false;                        // The bytes before a segment's Words take mixed operations, and no others.
   std::size_t staging_per_op = 1 * KiB;
   std::uint64_t most_work = UINT64_MAX;  // In one turn of a lane. See work_meter.h.
+  bool ranks_return = false;             // See returns.h.
   bool may_expel_the_living = true;
   bool datagrams = true;  // None pass within one machine, or where UDP is blocked.
 };

@@ -31,7 +31,7 @@ struct Board {
 
 struct Campaign {
   std::uint64_t last, most_failures;
-  bool datagrams, pools, mixed, machines;
+  bool datagrams, pools, mixed, machines, returns;
   Board& board;
 
   void report(std::uint64_t seed, const std::string& violation) const {
@@ -44,9 +44,10 @@ struct Campaign {
     if (const pid_t pid = fork(); pid != 0) return void(worker.pid = pid);
     while (board.failures < most_failures && (worker.seed = board.next_seed++) <= last) {
       alarm(kSecondsPerSeed);
-      const std::string violation = machines ? run_machines_seed(worker.seed, datagrams, false, worker.coverage)
-                                    : mixed  ? run_mixed_seed(worker.seed, datagrams, false, worker.coverage)
-                                             : run_seed(worker.seed, datagrams, pools, false, worker.coverage);
+      const std::string violation = returns    ? run_returns_seed(worker.seed, datagrams, false, worker.coverage)
+                                    : machines ? run_machines_seed(worker.seed, datagrams, false, worker.coverage)
+                                    : mixed    ? run_mixed_seed(worker.seed, datagrams, false, worker.coverage)
+                                               : run_seed(worker.seed, datagrams, pools, false, worker.coverage);
       if (!violation.empty()) report(worker.seed, violation);
     }
     std::exit(0);
@@ -83,6 +84,9 @@ void print_totals(const Board& board, Duration elapsed) {
   std::uint64_t longest_turn = 0;
   for (const Board::Worker& worker : board.workers) longest_turn = std::max(longest_turn, worker.coverage.longest_turn);
   fmt::print("the longest turn of a lane took {} units of work\n", longest_turn);
+  if (total(&Coverage::newcomers) != 0)
+    fmt::print("{} newcomers, {} jobs outlived all their first nodes\n", total(&Coverage::newcomers),
+               total(&Coverage::outlived));
   if (total(&Coverage::mixed) != 0)
     fmt::print("{} mixed operations ({} in repairs, {} in moves) met in {} words, {} of them undecided\n",
                total(&Coverage::mixed), total(&Coverage::mixed_in_repairs), total(&Coverage::mixed_in_moves),
@@ -99,24 +103,26 @@ int main(int argc, char** argv) {
   std::uint64_t seed = 0, most_failures = 1, first = 0, last = 0;
   std::string seeds = "1..1000";
   unsigned jobs = 1;
-  bool datagrams = true, pools = false, mixed = false, machines = false;
+  bool datagrams = true, pools = false, mixed = false, machines = false, returns = false;
   const auto* replay = app.add_option("--seed", seed, "Replay one seed, with a trace");
   app.add_option("--seeds", seeds, "Run the seeds FIRST..LAST")->capture_default_str();
   app.add_option("-j,--jobs", jobs, "Processes to run them in")->check(CLI::Range(1u, kMostJobs));
   app.add_option("--failures", most_failures, "Stop after this many failing seeds")->capture_default_str();
-  // Each of these four flags reaches code that the plain mode does not; what each adds was not measured, except that 63
+  // Each of these five flags reaches code that the plain mode does not; what each adds was not measured, except that 63
   // of 600 seeds of --machines showed the bug in journal/bugs/cut_machine_loses_data.md. They are off because a flag
   // changes what a seed means. Run each after a change to the protocol. See journal/simulator.md, and
-  // journal/task-pools.md and journal/mixed-loads.md for their modes.
+  // journal/task-pools.md, journal/mixed-loads.md and journal/coming-back.md for their modes.
   app.add_flag("!--no-datagrams", datagrams, "Let no datagram pass, as within one machine");
   app.add_flag("--pools", pools, "Have the ranks run pools of tasks");
   app.add_flag("--mixed", mixed,
                "Mix all verbs, types and shapes on the same words, in long repairs and on full nodes");
   app.add_flag("--machines", machines, "Strike a whole machine of several nodes, or the whole network");
+  app.add_flag("--returns", returns, "Start new processes for vacant ranks, and some jobs without all nodes");
   CLI11_PARSE(app, argc, argv);
 
   if (*replay) {
     Coverage coverage{};
+    if (returns) return run_returns_seed(seed, datagrams, true, coverage).empty() ? 0 : 1;
     if (machines) return run_machines_seed(seed, datagrams, true, coverage).empty() ? 0 : 1;
     if (mixed) return run_mixed_seed(seed, datagrams, true, coverage).empty() ? 0 : 1;
     return run_seed(seed, datagrams, pools, true, coverage).empty() ? 0 : 1;
@@ -127,7 +133,7 @@ int main(int argc, char** argv) {
   void* shared = mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   Board& board = *new (shared) Board{first};
   const Instant start = Clock::now();
-  Campaign{last, most_failures, datagrams, pools, mixed, machines, board}.run(jobs);
+  Campaign{last, most_failures, datagrams, pools, mixed, machines, returns, board}.run(jobs);
   print_totals(board, Clock::now() - start);
   return board.failures == 0 ? 0 : 1;
 }

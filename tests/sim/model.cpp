@@ -139,7 +139,7 @@ void Model::confirm_swap(Write& write, const Read& read) {
 }
 
 void Model::audit(Part part, const Words& words, RankSet survivors) {
-  for (std::uint32_t rank = 0; rank < kMostRanks; ++rank)
+  for (std::uint32_t rank = 0; rank < 8 * sizeof survivors; ++rank)
     if (survivors & set_of(Rank{rank})) end_read(begin_read(Rank{rank}, part, ~survivors), words);
 }
 

@@ -66,10 +66,14 @@ Nemesis::Nemesis(Cluster& cluster, Duration length)
     awaited_.reset();
     world_.after(random_.any_scale_up_to(4 * cluster_.config.latency), [this] { strike(any_node()); });
   };
-  for (Process& process : cluster.processes)
-    process.on_point = [this, &process](Point point) {
-      point == Point::rare_code ? on_rare_code(process) : on_point(process);
-    };
+  for (Process& process : cluster.processes) watch(process);
+}
+
+void Nemesis::watch(Process& process) {
+  deaths_left_ += process.writer != process.rank;
+  process.on_point = [this, &process](Point point) {
+    point == Point::rare_code ? on_rare_code(process) : on_point(process);
+  };
 }
 
 void Nemesis::arm() {
@@ -102,7 +106,7 @@ void Nemesis::on_point(Process& process) {
     --deaths_left_;
     const Duration delay =
         random_.one_of({Duration{1}, random_.up_to(duration), duration + cluster_.config.reaction / 2});
-    world_.after(delay, [this, &process] { cluster_.kill(process.rank); });
+    world_.after(delay, [this, &process] { cluster_.kill(process); });
   }
 }
 
@@ -118,7 +122,7 @@ void Nemesis::on_rare_code(Process& process) {
 }
 
 void Nemesis::inject(Fault fault, NodeId node) {
-  const Rank rank{random_.below(cluster_.processes.size())};
+  const Rank rank{random_.below(cluster_.ranks())};
   const Duration duration = any_duration();
   if (fault >= Fault::kill_rank && deaths_left_ == 0) return;
   deaths_left_ -= fault >= Fault::kill_rank;

@@ -19,6 +19,7 @@ HalfFailure schedule_half_failure(Cluster& cluster, Duration length);
 class Nemesis {
  public:
   Nemesis(Cluster& cluster, Duration length);
+  void watch(Process& process);  // Each newcomer earns the job another death.
 
  private:
   enum class Fault {

@@ -38,6 +38,7 @@ struct Order {
     // `which` operations that a Mixer draws, on the target's part of a mirrored segment that is never sealed.
     mixed,
     chase,  // Thinks for `duration`, but sends a few of those to any shard that it finds being copied.
+    door,   // An allreduce after which newcomers are admitted.
   };
   enum class Mix { anything, scattered_atomics, fill };
 

@@ -8,14 +8,15 @@ namespace {
 
 constexpr const char* kOrders[] = {"accumulate", "fetch_add", "swap",   "compare_swap", "put",       "get",
                                    "access",     "stray",     "think",  "fence",        "allreduce", "alloc",
-                                   "free",       "seal",      "unseal", "mixed",        "chase"};
+                                   "free",       "seal",      "unseal", "mixed",        "chase",     "door"};
 constexpr const char* kPoints[] = {"found the gate", "locked",      "logged", "half applied", "applied",
                                    "begun reading",  "half copied", "copied", "a hold",       "stored"};
 
 }  // namespace
 
-Process::Process(Agent& agent, Rank rank, Model& model)
+Process::Process(Agent& agent, Rank rank, Rank writer, Model& model)
     : rank(rank),
+      writer(writer),
       local_rank(agent.around.store.view().layout().local_rank(rank)),
       agent_(agent),
       world_(agent.around.world),
@@ -85,6 +86,7 @@ Process::Pause Process::reach(Point point) {
 
 Task Process::run() {
   while (memory_.header().lanes == 0) co_await sleep(kLease / 16);
+  if (writer == rank) admission.failures = agent_.around.failures_at_start;
   for (;;) {
     reap();
     if (program_.empty() || free_slot() == nullptr) {
@@ -101,7 +103,8 @@ Task Process::execute(Order order) {
   Allocation* const allocation = found == allocations_.end() ? nullptr : &found->second;
   if (order.what <= Order::stray) {
     if (allocation == nullptr || !(allocation->holders & set_of(order.target))) co_return;
-    if (allocation->sealing != 0) order.what = Order::get;
+    const bool lacks_word = raw(writer) >= kMostRanks && (order.what == Order::put || order.what == Order::access);
+    if (allocation->sealing != 0 || lacks_word) order.what = Order::get;
     world_.trace("rank {} issues {} on {} of segment {}", raw(rank), kOrders[order.what],
                  describe(order.segment.part(order.target).shard), raw(order.segment.id));
   }
@@ -118,6 +121,10 @@ Task Process::execute(Order order) {
   if (order.what == Order::fence) co_await fence();
   if (order.what == Order::allreduce)
     co_await agree(order.team != 0 ? order.team : everybody_, 0, FERRY_OK, order.padding);
+  if (order.what == Order::door) {
+    records[rounds_entered[everybody_] + 1] = allocations_;
+    co_await agree(everybody_, 0, FERRY_OK, 0, Combine::door);
+  }
   if (order.what == Order::alloc) co_await allocate(order.segment);
   if (order.what == Order::free) co_await release(order.segment);
   if (order.what == Order::seal || order.what == Order::unseal) {
@@ -183,6 +190,16 @@ void Process::reap() {
     if (slot.busy && slot.op->is_done()) complete(slot);
 }
 
+bool Process::is_lost(const Op& op) const {
+  const View& truth = agent_.around.store.view();
+  if (truth.placement(op.shard).state == PlacementState::lost) return true;
+  const auto found = allocations_.find(op.action.segment);
+  const bool is_current = found != allocations_.end() && truth.rank(rank).ended() <= admission.incarnation;
+  const std::uint32_t lost_at = truth.node(truth.layout().home(owner_of(op.shard))).failed_at;
+  return is_unmirrored(op.shard) &&
+         (is_current ? lost_at > found->second.failures : truth.placement(op.shard).epoch > 1);
+}
+
 void Process::complete(Slot& slot) {
   slot.busy = slot.relayed_write = false;
   const Op& op = *slot.op;
@@ -194,8 +211,7 @@ void Process::complete(Slot& slot) {
                  op.result.value);
 
   if (status == FERRY_ERR_LOST) {
-    world_.require(truth.placement(op.shard).state == PlacementState::lost, "rank {} was told that a shard is lost",
-                   raw(rank));
+    world_.require(is_lost(op), "rank {} was told that a shard is lost", raw(rank));
   } else if (slot.stray) {
     world_.require(status == FERRY_ERR_BOUNDS, "a write to a freed segment gave status {}", status);
   } else if (slot.mixed != nullptr && (status == FERRY_OK || status == FERRY_ERR_UNPROTECTED ||
@@ -203,7 +219,7 @@ void Process::complete(Slot& slot) {
     end_mixed(slot);
   } else if (status != FERRY_OK && status != FERRY_ERR_UNPROTECTED) {
     // The survivors may have freed the segment of a rank that has not yet heard of its own failure.
-    const bool excused = status == FERRY_ERR_BOUNDS ? truth.failed_at(rank) != 0
+    const bool excused = status == FERRY_ERR_BOUNDS ? truth.rank(rank).ended() > admission.incarnation
                                                     : status == FERRY_ERR_NO_MEMORY && op.action.verb >= Verb::define;
     world_.require(excused, "rank {} got status {}", raw(rank), status);
   } else if (slot.write != nullptr) {

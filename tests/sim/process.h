@@ -34,7 +34,8 @@ class Process : public Actor {
     ~Program() = default;
   };
 
-  Process(Agent& agent, Rank rank, Model& model);
+  Process(Agent& agent, Rank rank, Rank writer, Model& model);
+  Agent& agent() const { return agent_; }
   Program* program = nullptr;
 
   void give(const Order& order);
@@ -52,7 +53,9 @@ class Process : public Actor {
   bool waits_only_for_ranks(const std::vector<Claim>& claims) const;
 
   const Rank rank;
+  const Rank writer;  // Its name in the model, which is its rank unless it is a newcomer.
   const std::uint32_t local_rank;
+  RankAdmission admission;
   std::function<void(Point)> on_point = [](Point) {};
   std::map<RankSet, std::vector<Outcome>> outcomes;  // By team, in order.
   std::map<RankSet, std::size_t> rounds_entered;
@@ -64,10 +67,14 @@ class Process : public Actor {
   struct Allocation {
     Segment segment;
     RankSet holders;
+    std::uint32_t failures = 0;
     std::uint64_t sealing = 0;  // 0 while it is not sealed.
     Seal seal;
   };
   const std::map<SegmentId, Allocation>& allocations() const { return allocations_; }
+  std::map<std::uint64_t, std::map<SegmentId, Allocation>> records;  // Those with which it entered each door's round.
+  void adopt(const std::map<SegmentId, Allocation>& record) { allocations_ = record; }
+  void note_ended(RankSet writers) { reported_ |= writers; }
 
  private:
   // An op of this local rank, and what it stands for.
@@ -99,6 +106,7 @@ class Process : public Actor {
   void relay(Slot& slot);
   void reap();
   void complete(Slot& slot);
+  bool is_lost(const Op& op) const;
   bool is_fenced() const { return std::ranges::none_of(slots_, &Slot::busy); }
   Instant now() const { return agent_.machine().watch.read(world_.now()); }
 
@@ -122,7 +130,8 @@ class Process : public Actor {
   void end_mixed(const Slot& slot);
 
   // process_collectives.cpp
-  Task agree(RankSet team, RankSet holders, std::uint32_t refusal, std::size_t padding = 0);
+  Task agree(RankSet team, RankSet holders, std::uint32_t refusal, std::size_t padding = 0,
+             Combine combine = Combine::bitwise_or);
   Task allocate(Segment segment);
   Task release(Segment segment);
   Task manage(Segment segment, Verb verb, ferry_status& status);

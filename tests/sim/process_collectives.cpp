@@ -5,7 +5,7 @@
 namespace ferry::sim {
 
 // Ors together who is present, and who holds a part of the segment being allocated.
-Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal, std::size_t padding) {
+Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal, std::size_t padding, Combine combine) {
   co_await fence();
   std::vector<RankRun> runs;
   for (std::uint32_t member = 0; member < kMostRanks; ++member)
@@ -13,10 +13,9 @@ Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal, std::s
   const std::size_t round = ++rounds_entered[team];
   if (team == everybody_) rounds_of_era_.clear();
   const std::uint64_t era = rounds_entered[everybody_] + 1;
-  const CollectiveCall call{
-      .tally = {.signature = round, .combine = Combine::bitwise_or, .type = FERRY_INT64, .refusal = refusal},
-      .team = team,
-      .runs = std::uint32_t(runs.size())};
+  const CollectiveCall call{.tally = {.signature = round, .combine = combine, .type = FERRY_INT64, .refusal = refusal},
+                            .team = team,
+                            .runs = std::uint32_t(runs.size())};
   const std::array<RankSet, 2> values{set_of(rank), holders};
   const std::size_t values_at = sizeof call + runs.size() * sizeof(RankRun);
 
@@ -43,9 +42,12 @@ Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal, std::s
                         answer.tally.seal(),
                         answer.tally.stamp};
   world_.trace("rank {} leaves round {} of team {:x} with {:x}", raw(rank), round, team, present);
+  RankSet missing = 0;
   for (std::uint32_t other = 0; other < memory_.shape().ranks; ++other)
     if (const std::uint32_t at = memory_.entry(Rank{other}).failed_at; at != 0 && at <= outcome.failures)
-      reported_ |= set_of(Rank{other}) & team;
+      missing |= set_of(Rank{other}) & team;
+  const bool ranks_return = agent_.around.config.ranks_return;  // Then Returns judges the whole job's warnings.
+  if (!ranks_return) reported_ |= missing;
 
   const RankSet before = outcomes[team].empty() ? team : outcomes[team].back().present;
   const bool closes = answer.tally.closes;
@@ -56,10 +58,15 @@ Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal, std::s
                                                   : (era << 32) + ++rounds_of_era_[team];
   world_.require(outcomes[team].empty() || outcomes[team].back().stamp < outcome.stamp, "a stamp came twice");
   world_.require(answer.round == number && answer.tally.signature == round, "rank {} is in the wrong round", raw(rank));
-  world_.require((present & reported_) == 0 || team != everybody_, "a failed rank took part in a collective");
-  world_.require((team & ~present & ~reported_) == 0, "rank {} was not told who is missing", raw(rank));
+  world_.require((present & reported_) == 0 || team != everybody_ || ranks_return,
+                 "a failed rank took part in a collective");
+  world_.require((team & ~present) == missing, "rank {} was not told who is missing", raw(rank));
   world_.require(int(answer.tally.survivors) == std::popcount(present), "survivors were miscounted");
-  world_.require((outcome.warning == FERRY_ERR_RANKS_FAILED) == (present != before),
+  const bool warns = outcome.warning == FERRY_ERR_RANKS_FAILED;
+  const bool has_shrunk = !outcomes[team].empty() && (before & ~present) != 0;
+  world_.require(!ranks_return ? warns == (present != before)
+                 : warns       ? team == everybody_ || missing != 0
+                               : !has_shrunk,
                  "rank {} got warning {} as {:x} became {:x}", raw(rank), outcome.warning, before, present);
   outcomes[team].push_back(outcome);
   on_outcome(team, outcome);

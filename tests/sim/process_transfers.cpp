@@ -28,7 +28,7 @@ Task Process::write(Order order) {
   constexpr Write::Kind kKinds[] = {Write::accumulate, Write::fetch_add, Write::swap, Write::swap, Write::put};
   const Part part = order.segment.part(order.target);
   const std::uint64_t likely = model_.last_swap(part);
-  Write* const write = model_.issue(kKinds[order.what], rank, part, order.which);
+  Write* const write = model_.issue(kKinds[order.what], writer, part, order.which);
   if (write == nullptr) co_return;
   if (order.what == Order::compare_swap) write->expected = likely;
   co_await send(prepare(order, *write), order.relayed);
@@ -139,7 +139,7 @@ void Process::stray(const Order& order) {
 // ---- Gets ----
 
 Task Process::get(Order order, std::uint64_t sealing, Seal seal) {
-  const Read read = model_.begin_read(rank, order.segment.part(order.target), reported_);
+  const Read read = model_.begin_read(writer, order.segment.part(order.target), reported_);
   const LocalPath path(memory_, read.part.shard, order.segment.id, order.segment.bytes(), local_rank);
   const MirrorPath mirror(memory_, read.part.shard, order.segment.id, order.segment.bytes(), seal);
   const GetRoute route = route_of_get({.sealed = sealing != 0,
@@ -216,7 +216,7 @@ Task Process::access(Order order) {
   // No two ranks may store into the same bytes, so of the notes it holds only its own. It also holds all the words that
   // others write through the log, so that its death has those fetched back while they are in use.
   LocalRank& self = memory_.local_rank(local_rank);
-  const std::uint64_t notes = order.segment.start + kFirstNote * kWord, own = notes + raw(rank) * kWord;
+  const std::uint64_t notes = order.segment.start + kFirstNote * kWord, own = notes + raw(writer) * kWord;
   const ByteRange ranges[] = {{part.segment, order.segment.start, notes}, {part.segment, own, own + kWord}};
   for (int i : {0, 1}) {
     self.holds[i] = raw(memory_.place_of(&path.gate())) | LocalRank::kHoldForWriting;
@@ -225,7 +225,7 @@ Task Process::access(Order order) {
   if (path.is_open()) {
     co_await reach(Point::holding);
     co_await sleep(order.duration);
-    const Write& write = *model_.issue(Write::note, rank, part, 0);
+    const Write& write = *model_.issue(Write::note, writer, part, 0);
     std::byte* const note = path.base() + order.segment.start + write.word * kWord;
     std::memcpy(note, &write.id, kWord);
     co_await reach(Point::stored);

@@ -321,7 +321,7 @@ std::optional<Contribution> Collectives::collect(Series id, const Team& team) co
   if (!std::ranges::all_of(team.tree.local_ranks, has_entered)) return std::nullopt;
   Contribution sum;
   for (std::uint32_t local_rank : team.tree.local_ranks) {
-    const Admission& admission = view_.rank(view_.layout().ranks_on(self_)[local_rank]).admission;
+    const RankAdmission& admission = view_.rank(view_.layout().ranks_on(self_)[local_rank]).admission;
     const std::uint32_t told = std::max(failures_told(id, team), admission.failures);
     if (!team.entered.contains(local_rank)) {
       sum.add({.tally = {.refusal = FERRY_ERR_ARGUMENT, .survivors = 1, .failures = told}});

@@ -28,9 +28,9 @@ void Collectives::begin_era() {
 
 // A node that only newcomers keep in the job has no part in the rounds before theirs.
 void Collectives::skip_to_newcomers() {
-  const Admission* earliest = nullptr;
+  const RankAdmission* earliest = nullptr;
   for (const Rank rank : view_.layout().ranks_on(self_)) {
-    const Admission& admission = view_.rank(rank).admission;
+    const RankAdmission& admission = view_.rank(rank).admission;
     if (view_.failed_at(rank) == 0 && (earliest == nullptr || admission.rounds < earliest->rounds))
       earliest = &admission;
   }

@@ -68,7 +68,7 @@ void Contribution::add(const Contribution& other) {
   } else if (!same_form || values.size() % size_of(type) != 0) {
     tally.refusal = std::max<std::uint32_t>(tally.refusal, FERRY_ERR_ARGUMENT);
     tally.signature = 0;
-  } else if (tally.combine == Combine::bitwise_or) {
+  } else if (tally.combine == Combine::bitwise_or || tally.combine == Combine::door) {
     std::ranges::transform(values, other.values, values.begin(), std::bit_or{});
   } else if (tally.combine >= Combine::sum && tally.combine <= Combine::max) {
     const auto reduction = static_cast<ferry_reduction>(raw(tally.combine) - raw(Combine::sum));

@@ -34,7 +34,7 @@ bool Seats::poll(bool lanes_are_current) {
     } else if (memory_.local_rank(index).exited) {
       is_up_to_date &= see_out(index);
     } else if (seat.state == Seat::waiting && is_admitted(index) && lanes_are_current) {
-      const Admission& admission = view_.rank(rank_of(index)).admission;
+      const RankAdmission& admission = view_.rank(rank_of(index)).admission;
       memory_.local_rank(index).admission = admission;
       if (collectives_.has_finished(admission.rounds)) seat.state = Seat::taken;
     }

@@ -135,7 +135,7 @@ inline Event admit_event(std::uint32_t roster, std::uint64_t rounds, Door door) 
           .too_large = rounds,
           .machine = door.word};
 }
-inline Admission admission_in(const Event& admit) {
+inline RankAdmission admission_in(const Event& admit) {
   return {.rounds = admit.too_large, .door = {SegmentId{raw(admit.subject_incarnation)}, admit.machine}};
 }
 

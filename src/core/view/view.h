@@ -50,7 +50,7 @@ struct RankInfo {
   std::uint32_t earlier_failed_at = 0;  // Of the last that an earlier round counted than that one's first.
   std::uint32_t last_failure = 0;       // Of the last that was in the job and has ended.
   std::uint32_t admitted_in = 0;        // The View::roster that first included the last to be in the job.
-  Admission admission;                  // Of that process.
+  RankAdmission admission;              // Of that process.
 
   // How many of its incarnations have ended.
   std::uint32_t ended() const { return incarnation + (failed_at != 0 && !waits); }
@@ -108,7 +108,7 @@ class View {
   bool is_vacant(Rank id) const { return failed_at(id) != 0 && !rank(id).waits; }
   bool wants_ranks() const { return wants_ranks_; }
   bool has_waiting_ranks() const { return waiting_ranks_ > 0; }
-  const Admission& last_admission() const { return last_admission_; }
+  const RankAdmission& last_admission() const { return last_admission_; }
   std::uint64_t failovers() const { return failovers_; }
   // Counts the events that made a move, or ended an invitation and so any move to that node.
   std::uint64_t moves_decided() const { return moves_decided_; }
@@ -145,7 +145,7 @@ class View {
   std::vector<Placement> placements_;  // Of each rank's mirrored shard.
   std::vector<NodeId> buddies_;
   std::vector<RankInfo> ranks_;
-  Admission last_admission_;
+  RankAdmission last_admission_;
   JobRules rules_;
   bool has_rules_ = false, wants_ranks_ = false;
   std::uint64_t version_ = 0, failovers_ = 0, moves_decided_ = 0;

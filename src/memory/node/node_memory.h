@@ -52,7 +52,7 @@ struct alignas(64) LocalRank {
   std::atomic<std::uint32_t> lanes_cleared;  // After it exited: lanes that have delivered all its writes.
   std::atomic<std::uint32_t> lanes_done;     // And that have finished its gets too.
   std::atomic<std::uint32_t> reuses;         // Rises once `exited` and those two are cleared, for another process.
-  Admission admission;                       // Written before the Welcome.
+  RankAdmission admission;                   // Written before the Welcome.
   StrayCalls stray_calls;
   std::atomic<std::uint64_t> cache_hits, cache_misses;
   Exposure exposure[2];                      // Indexed by is_unmirrored. For observers.

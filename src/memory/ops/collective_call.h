@@ -27,7 +27,7 @@ enum class Combine : std::uint32_t {
   max,
   bitwise_or,
   sizes,  // The values are room for kInlineSteps steps, of which the caller has filled the first two.
-  door,   // The value is a Door, the same on all ranks. It is open until the whole job's next round.
+  door,   // As bitwise_or, of one Door. That is then open until the whole job's next round.
 };
 
 // What is reduced besides the values.

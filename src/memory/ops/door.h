@@ -14,7 +14,7 @@ struct Door {
 };
 
 // Where a rank's process begins.
-struct Admission {
+struct RankAdmission {
   std::uint32_t incarnation = 0;  // 0 for the process that the job began with, which has no door and no rounds.
   std::uint32_t failures = 0;     // As View::failures. None of these is news to it.
   std::uint64_t rounds = 0;       // That the whole job has finished. The next one counts this process.
