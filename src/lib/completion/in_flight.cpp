@@ -144,7 +144,8 @@ void InFlight::finish(PendingOp& pending) {
   if (pending.is_diverted()) --diverted_writes_;
   if (pending.is_write()) {
     const auto note = [&](Status met) {
-      if (met != FERRY_ERR_INEXACT || !pending.is_range_checked) write_errors_.add(pending.destination, met);
+      if (met == FERRY_ERR_INEXACT && pending.is_range_checked) return write_errors_.waive_inexact_sum();
+      write_errors_.add(pending.destination, met);
     };
     if (pending.kind != PendingOp::Kind::control) note(status);
     if (result.value == PendingOp::kAppliedHere) note(pending.local_warning);

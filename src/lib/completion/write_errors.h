@@ -40,6 +40,9 @@ class WriteErrors {
     }
   }
 
+  // For a target's warning that does not count (Write::is_range_checked), unless a block drops its stores.
+  void waive_inexact_sum() noexcept { ++waived_sums_; }
+
   // Gives the worst for one target, or for all, and takes them out. An inexact sum stays until it is the worst.
   Status take(std::optional<Rank> target, const Attachment& attachment, Taken& taken) {
     const auto is_covered = [target](ShardId shard) { return !target || owner_of(shard) == *target; };
@@ -62,9 +65,10 @@ class WriteErrors {
     publish();
   }
 
-  // Only these two need no lock.
+  // Only these three need no lock.
   bool is_empty() const { return is_empty_; }
   std::uint64_t inexact_sums() const { return inexact_sums_; }  // So far.
+  std::uint64_t waived_sums() const { return waived_sums_; }    // Likewise.
 
  private:
   void publish() { is_empty_.store(met_.empty() && overflow_.worst == FERRY_OK, std::memory_order_release); }
@@ -78,7 +82,7 @@ class WriteErrors {
   Met met_;
   Overflow overflow_;
   std::atomic<bool> is_empty_ = true;
-  std::atomic<std::uint64_t> inexact_sums_ = 0;
+  std::atomic<std::uint64_t> inexact_sums_ = 0, waived_sums_ = 0;
 };
 
 }  // namespace ferry

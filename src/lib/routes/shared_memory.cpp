@@ -48,7 +48,9 @@ std::optional<Status> SharedMemoryRoute::write(LocalPath& path, const Write& wri
     applied = apply_for_task(write.shard, piece.describe(write.model), &piece, apply_rows);
   path.end_write();
 
-  if (!in_range && !write.is_range_checked) {
+  if (!in_range && write.is_range_checked) {
+    in_flight_.write_errors().waive_inexact_sum();
+  } else if (!in_range) {
     const Lock lock = in_flight_.lock();
     in_flight_.write_errors().add(write.destination, FERRY_ERR_INEXACT);
   }
