@@ -8,7 +8,6 @@ sum, and after a conflict it is the target's value that stays.
 
 **Fix.** The target's warning is dropped only where the block has stores and no conflict is known. Each such sum looks for a conflict first.
 
-**Still possible.** A sum among the block's stores, and a conflict that comes only after it. If the stores are then not put, and the sum is out of range without
-them, only `Conflict` is raised.
+That left out [a conflict that comes only after the sum](later_conflict_hides_inexact_sum.md).
 
 **Test.** `test_a_conflict_hides_no_inexact_sum`, in `Bindings.PythonBlocks`.

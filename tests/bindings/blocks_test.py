@@ -259,6 +259,40 @@ class Ownership(unittest.TestCase):
                 with contextlib.suppress(ferry.Inexact):
                     ferry.barrier()
 
+    def test_a_sum_among_stores_that_are_not_put_is_judged_without_them(self):
+        large = 3 * 2.0**51  # Two of these are out of range.
+        for mirrored, step, term, has_conflict in itertools.product((True, False), (0, 1), (large, 2), (True, False)):
+            with ferry.alloc(2, sums="exact", quantum=1, mirrored=mirrored) as segment:
+                mine, theirs = segment[(self.me + step) % 4], segment[(self.next + step) % 4]
+                mine[0] = large + 1
+                with self.conflict() if has_conflict else contextlib.nullcontext(), mine.access(write=True) as array:
+                    array[0] = 0
+                    message()
+                    if has_conflict:
+                        theirs[1] = 1  # The sum looks only at its own element, so the end finds this.
+                    message()
+                    mine[0].accumulate(term)
+                    if has_conflict:
+                        mine[1].get()  # The end then puts nothing, and the sum may still be on its way.
+                if has_conflict and term == large:
+                    self.assertRaises(ferry.Inexact, ferry.fence)
+                ferry.barrier()
+                self.assertEqual(mine[0].get(), (large + 1) * has_conflict + term)
+
+    def test_all_ranks_hear_of_an_inexact_sum_that_a_later_conflict_leaves_in_a_tile(self):
+        large = 3 * 2.0**51
+        with ferry.zeros(8, sums="exact", quantum=1) as a:
+            a.fill(large + 1)
+            with self.conflict(), a.local_tiles(write=True) as [(_, tile)]:
+                tile[...] = 0
+                if self.me == 0:
+                    a.accumulate(0, large)
+                ferry.barrier()
+                if self.me == 3:
+                    a[1] = 5
+            self.assertRaises(ferry.Inexact, ferry.barrier)
+            self.assertEqual(a.get(0), 2 * large)
+
     def test_tiles_that_were_cleared_and_added_to_raise_whatever_they_held(self):
         with ferry.array([0.0, 5, 0, 5] * 2) as a:
             with self.conflict(), a.local_tiles(write=True) as [(_, tile)]:

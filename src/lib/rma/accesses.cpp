@@ -232,11 +232,21 @@ Status Accesses::put_back(Access& access) {
     share_stores(open_, access.range);
     lock.unlock();
     const Status status =
-        access.block ? access.block->end(attachment_) : put_stores(access.target, access.range, access.start, &access);
+        access.block ? end_block(access) : put_stores(access.target, access.range, access.start, &access);
     if (status != FERRY_ERR_NO_MEMORY) return status;
   } catch (const std::bad_alloc&) {
   }
   return explain_if_possible(FERRY_ERR_UNREACHABLE, [] { return "there is no memory left to end the access with"; });
+}
+
+Status Accesses::end_block(Access& access) {
+  Block& block = *access.block;
+  const ShardId shard = access.range.shard;
+  const Status status = block.end(attachment_);
+  if (status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_NO_MEMORY || !block.has_overruled_in_vain()) return status;
+  if (const Status waited = await_applied(shard, true)) return refuse_if_timed_out(waited, attachment_, shard);
+  block.restore_warnings();
+  return status;
 }
 
 // ---- Questions ----

@@ -126,6 +126,7 @@ class Accesses {
   bool open_in_place(Access& access);
   Status open_in_copy(Access& access);
   Status put_back(Access& access);
+  Status end_block(Access& access);
   Status check_blocks(const PartRange& range);  // Each of the rank's own transfers begins with this.
   Status put_back_in_place(Access& access);  // Of mirrored memory.
   // For stores that all write accesses have already.

@@ -17,7 +17,8 @@ Block::Block(Rma& rma, const Target& target, const PartRange& range, const std::
       range_(range),
       copy_(copy),
       expected_(copy, copy + (writes ? range.size() : 0)),
-      conflict_(conflict) {}
+      conflict_(conflict),
+      earlier_waived_sums_(rma.in_flight.write_errors().waived_sums()) {}
 
 // A block that only reads bars neither a free nor a phase. In a phase this may or may not find the sums.
 Status Block::check(const PartRange& some) {
@@ -36,6 +37,17 @@ Status Block::check(const PartRange& some) {
 }
 
 bool Block::has_stores(const PartRange& some) { return !are_equal(copied(some), expected(some)); }
+
+bool Block::overrules_target(const PartRange& sum) {
+  if (has_conflict() || !has_stores(sum)) return false;
+  has_overruled_ = true;
+  return true;
+}
+
+void Block::restore_warnings() {
+  if (rma_.in_flight.write_errors().waived_sums() != earlier_waived_sums_)
+    rma_.flusher.report_later(range_.shard, FERRY_ERR_INEXACT);
+}
 
 Status Block::put_early(const PartRange& element) {
   if (element.begin < owned_from_ || !has_stores(element)) return FERRY_OK;

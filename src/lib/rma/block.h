@@ -21,7 +21,13 @@ class Block {
   bool has_conflict() const { return std::atomic_ref(conflict_).load() != 0; }
   // Only of a block that writes. One that reads expects its copy. The rank's own writes must be applied here too.
   std::byte* expected_at(std::uint64_t offset) { return &expected_[offset - range_.begin]; }
-  bool has_stores(const PartRange& some);
+
+  // Comes before an exact sum. Says whether the copy decides if that leaves its range, since the target lacks stores.
+  bool overrules_target(const PartRange& sum);
+  // After the end: whether the target's outcome of such a sum may stay after all, since not all stores were put.
+  bool has_overruled_in_vain() const { return has_overruled_ && (has_conflict() || owned_from_ < range_.end); }
+  // Then, once those sums are done, this gives the next flush any warning that was waived while the block was open.
+  void restore_warnings();
 
   // Only of a block that reads. While it is set, nothing is compared.
   void set_being_freed(bool is_being_freed) { is_being_freed_ = is_being_freed; }
@@ -39,6 +45,7 @@ class Block {
     RequestId request{};
     std::int64_t was_refused = 0;
   };
+  bool has_stores(const PartRange& some);
   Status put(const PartRange& piece);
   Bytes copied(const PartRange& some) const { return {copy_ + (some.begin - range_.begin), some.size()}; }
   Bytes expected(const PartRange& some) {
@@ -53,7 +60,8 @@ class Block {
   std::vector<std::byte> expected_;
   int& conflict_;
   std::uint64_t owned_from_ = range_.begin;  // The end has dealt with the bytes before, so others may write them.
-  std::atomic<bool> is_being_freed_ = false;
+  const std::uint64_t earlier_waived_sums_;
+  std::atomic<bool> is_being_freed_ = false, has_overruled_ = false;
   std::mutex puts_mutex_;
   std::list<Put> puts_;  // Under way.
 };

@@ -91,7 +91,7 @@ bool has_the_true_sum(const Outcome& outcome, const Action& write) {
   const bool is_exact_sum = write.verb == Verb::accumulate && write.has(Action::exact) && write.type >= FERRY_FLOAT;
   if (!is_exact_sum || !outcome.access->writes() || !outcome.access->copy) return false;
   Block* block = outcome.access->block.get();
-  return block == nullptr || (!block->has_conflict() && block->has_stores(outcome.span));
+  return block == nullptr || block->overrules_target(outcome.span);
 }
 
 bool is_accepted(Status status) { return status == FERRY_OK || status == FERRY_ERR_TIMEOUT; }
