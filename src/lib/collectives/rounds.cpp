@@ -135,7 +135,9 @@ Status Rounds::run(CollectiveCall call, MutableBytes values) {
   if (is_world()) history_.world_round = call.round, history_.told_before = history_.entered;
   const auto refusal = Status(call.tally.refusal);
   if (call.tally.signature != signature)
-    return explain(FERRY_ERR_ARGUMENT, "the ranks made different collective calls, or passed different arguments");
+    return explain(FERRY_ERR_ARGUMENT,
+                   "the ranks made different collective calls, or passed different arguments, or began a phase or a "
+                   "pool with different values of FERRY_PHASE_NODES");
   if (refusal != FERRY_OK && refusal != own_refusal) explain(refusal, "another rank could not go ahead");
   return refusal;
 }
