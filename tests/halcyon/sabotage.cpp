@@ -2,6 +2,7 @@
 //
 // SABOTAGE="RANK CALL N ACTION": at that rank's Nth call of ferry_CALL,
 //   kill-rank, kill-node  dies before making the call;
+//   mount FOLDER          puts FOLDER.disk in the place of FOLDER before making the call;
 //   lose, double, nudge   (accumulate) drops it, repeats it, or changes one element;
 //   time-out              (accumulate) refuses it once, and then accepts it with FERRY_ERR_TIMEOUT;
 //   shorten               (tasks_begin) makes a pool of one task;
@@ -14,6 +15,7 @@
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
+#include <filesystem>
 #include <sstream>
 #include <string>
 #include <string_view>
@@ -22,9 +24,9 @@
 namespace {
 
 struct Plan {
-  Plan() { std::istringstream(std::getenv("SABOTAGE")) >> rank >> call >> countdown >> action; }
+  Plan() { std::istringstream(std::getenv("SABOTAGE")) >> rank >> call >> countdown >> action >> folder; }
   int rank = -1, countdown = 0;
-  std::string call, action;
+  std::string call, action, folder;
 } plan;
 
 std::string_view action_for(std::string_view call) {
@@ -33,6 +35,10 @@ std::string_view action_for(std::string_view call) {
   std::fflush(stdout);
   if (plan.action == "kill-rank") kill(getpid(), SIGKILL);
   if (plan.action == "kill-node") kill(0, SIGKILL);  // A node is a process group.
+  if (plan.action == "mount") {
+    std::filesystem::rename(plan.folder, plan.folder + ".bare");
+    std::filesystem::rename(plan.folder + ".disk", plan.folder);
+  }
   return plan.action;
 }
 
