@@ -43,11 +43,19 @@ std::string record_in(const ferry_saved& saved) {
 Checkpoint::Checkpoint(const Options& options) : options_(options) {
   if (options.save.empty()) return;
   const auto saved = open_save(options.save + "/progress", options.resume ? 0 : FERRY_SAVED_OPTIONAL);
-  if (!saved) return;
+  // ferry keeps a save that a disk brings when it is mounted late, but only in a folder where the job has looked.
+  const auto look_for_input = [&] { return open_save(options.save + "/input", FERRY_SAVED_OPTIONAL) != nullptr; };
+  if (!saved) {
+    if (look_for_input()) throw std::runtime_error(options.save + "/input is a save without a progress; move it away");
+    return;
+  }
   const std::string record = record_in(*saved);
   const auto* const progress = reinterpret_cast<const Progress*>(record.data());
   const bool has_input = progress->iterations_done != kInputNotSaved;
-  if (!options.resume && !has_input) return;
+  if (!options.resume && !has_input) {
+    look_for_input();  // What is there belongs to no checkpoint, and is replaced.
+    return;
+  }
   if (!options.resume) throw std::runtime_error(options.save + " has a checkpoint; add --resume, or remove it");
 
   if (!has_input) throw std::runtime_error("the saved job ended before its input was saved");

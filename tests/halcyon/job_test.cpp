@@ -100,12 +100,48 @@ TEST(HalcyonCheckpoint, IsNotOverwrittenByAJobThatDoesNotResume) {
   std::filesystem::remove_all(folder);
 }
 
+// Before each of a new job's first three saves. The bare mount point is empty, or has what a killed job has left.
+TEST(HalcyonCheckpoint, IsKeptIfItsDiskIsMountedLate) {
+  char folder[] = "/tmp/halcyon-XXXXXX";
+  const std::string point = fmt::format("{}/point", mkdtemp(folder)), save = "--save " + point;
+  expect_verified(run(save + " --iterations 1"));
+  int iterations = 1;
+  for (const auto& [call, has_remains] :
+       {std::pair{"save_all 1", false}, {"save 1", false}, {"save 1", true}, {"save_all 2", false}}) {
+    SCOPED_TRACE(fmt::format("{} {}", call, has_remains));
+    std::filesystem::rename(point, point + ".disk");
+    std::filesystem::create_directory(point);
+    if (has_remains) run(save, "-1 save 1 kill-rank");
+    const Outcome other = run(save + " --seed 2 2>&1", fmt::format("0 {} mount {}", call, point));
+    EXPECT_THAT(other.output, HasSubstr("holds a save that this job has not made"));
+    expect_verified(run(fmt::format("{} --resume --iterations {}", save, ++iterations)));
+    std::filesystem::remove_all(point + ".bare");
+  }
+  std::filesystem::remove_all(folder);
+}
+
+TEST(HalcyonCheckpoint, ReplacesAnInputOnlyIfItsProgressDisownsIt) {
+  char folder[] = "/tmp/halcyon-XXXXXX";
+  const std::string options = fmt::format("--save {} --iterations 1", mkdtemp(folder));
+  EXPECT_NE(run(options, "-1 save_all 2 kill-rank").exit_code, 0);
+  expect_verified(run(options));
+  std::filesystem::remove_all(fmt::format("{}/progress", folder));
+  EXPECT_THAT(run(options + " 2>&1").output, HasSubstr("input is a save without a progress"));
+  std::filesystem::remove_all(folder);
+}
+
 TEST(HalcyonCheckpoint, IsMirroredAsTheJobThatResumesAsks) {
   char folder[] = "/tmp/halcyon-XXXXXX";
   const std::string save = fmt::format("--save {} ", mkdtemp(folder));
   expect_verified(run(save + "--no-mirror --iterations 1"));
   expect_verified(run(save + "--resume --no-cache --iterations 2", "0 accumulate 5 kill-node", "--survive"));
   std::filesystem::remove_all(folder);
+}
+
+TEST(HalcyonSettings, ThatDifferBetweenRanksAreNamed) {
+  const Outcome outcome = run("2>&1", "", R"(-- sh -c 'FERRY_PHASE_NODES=$((2 + $$ % 999999)) exec "$@"')");
+  EXPECT_NE(outcome.exit_code, 0);
+  EXPECT_THAT(outcome.output, HasSubstr("different values of FERRY_PHASE_NODES"));
 }
 
 using HalcyonOptions = testing::TestWithParam<const char*>;
