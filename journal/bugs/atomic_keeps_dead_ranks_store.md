@@ -1,4 +1,4 @@
-# Open: an atomic makes a store outlive its rank
+# Bound: an atomic makes a store outlive its rank
 
 **How it showed.** A rank stores 40 through a write access, adds 2 to that word with an atomic, and dies in the access. The word is then 42,
 though a dead rank's stores are to be undone. The same may happen after an accumulate. Other stores of the access are undone.
@@ -14,7 +14,16 @@ The other one needs an access in place. But there were two objections:
 - No write access to mirrored memory would be in place, and each would take as much memory again. In place, the store has overwritten the
   value that the mirror holds, so the rank cannot work out the 2. Nor can it send the term, which a repair that copies the 42 would count twice.
 
-**Test.** [`open.atomic_keeps_dead_ranks_store`](../../tests/open/atomic_keeps_dead_ranks_store.sh), which is expected to fail.
+**Verdict.** The model has said since before `6bee394d` that such a store stays. The script demanded what was never promised.
+
+- For an atomic, 42 is the only right answer. The word began as 0, and a fetch-add of 2 gave 40. Every serial order of that has the store
+  before the atomic, and ends with 42. With 2, a failure would take back what was seen. The only ways out are an atomic that does not see
+  its rank's store, which was a bug, or one that is refused, which breaks programs that follow the model.
+- For an accumulate, 42 and 2 both come from serial orders, and the term counts once in each. So this half is a trade, and not beyond any fix.
+  Always 2 costs the second objection above: a copy of every write access to mirrored memory, to serve a rank that dies in one.
+
+**Test.** [`bounds.atomic_keeps_dead_ranks_store`](../../tests/bounds/atomic_keeps_dead_ranks_store.sh), in place and in a copy. It asserts the old value
+40 and the 42, that a later store to that word is undone, that a fenced accumulate counts once, and that the store beside them is undone.
 
 **Attack.** A reviewer who did not write it ran the script and its control. This page had called a fix impossible, since another rank may have
 read 42. But no other rank may use the bytes of an open access, so the reviewer rewrote the argument.
