@@ -7,7 +7,6 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 
 These are the [known issues](../../docs/known-issues.md).
 
-- [An atomic makes a store outlive its rank](atomic_keeps_dead_ranks_store.md)
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
 - [A dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
 - [A child in a new PID namespace crashes if it forks](fork_in_new_pid_namespace_crashes.md)
@@ -34,6 +33,7 @@ These are the [known issues](../../docs/known-issues.md).
 Each page has the argument. Users find these under [what is not promised](../../docs/not-promised.md).
 
 - [Armci has one copy](armci_has_one_copy.md)
+- [An atomic makes a store outlive its rank](atomic_keeps_dead_ranks_store.md)
 - [Not promised: etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [Fence returns with one copy](fence_returns_with_one_copy.md)
 - [Not promised: an associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
@@ -169,6 +169,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Groups grew the agent](groups_grow_the_agent.md)
 - [Halcyon gave up a checkpoint before it had a new one](halcyon_drops_checkpoint_first.md)
 - [Halcyon refused its own checkpoint of format 1](halcyon_refuses_its_older_checkpoint.md)
+- [Halcyon replaced the input of a checkpoint whose disk was mounted late](halcyon_replaces_missed_input.md)
 - [A resumed Halcyon stopped if a rank failed while it allocated](halcyon_resume_loses_a_rank_early.md)
 - [A resumed Halcyon said that its input was mirrored, and it was not](halcyon_resumes_unmirrored_input.md)
 - [Half-made copies filled a machine for good](half_copies_fill_machine.md)
@@ -208,6 +209,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A rejoin that was held up deposed an agent that came after it](late_rejoin_deposes_younger_agent.md)
 - [A failed holder's put landed after its mutex had been taken over](late_write_after_mutex_takeover.md)
 - [A rank that took no mutex could see a failed holder's write land after the takeover](late_write_seen_without_the_mutex.md)
+- [A conflict after an exact sum hid that it had left its range](later_conflict_hides_inexact_sum.md)
 - [A failed malloc or a limit's signal ended the launcher, and all its nodes with it](launcher_dies_of_a_limit.md)
 - [A launcher that stands by outlives its job](launcher_stands_by_for_ever.md)
 - [Launchers waited for ever for a dead etcd](launchers_wait_for_dead_etcd.md)
