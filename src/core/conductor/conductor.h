@@ -89,7 +89,7 @@ class Conductor {
   Shedding shedding_{part_, heap_, watchdog_};
   Collectives collectives_{part_, heap_};
   Seats seats_{part_, heap_, collectives_};
-  Gossip gossip_{outbox_};
+  Gossip gossip_{outbox_, view_.layout().ranks()};
 
   std::size_t events_from_store_ = 0;
   bool joined_ = false;

@@ -7,10 +7,12 @@
 // Every agent has a prefix of the same log, so it does not matter who delivers an event first. Each ping says how long
 // its sender's prefix is. The two holders of a shard do not wait for a ping, but tell each other at once. Nor
 // does a node that has news and no store: it tells all its partners.
+//
+// Only the latest events are kept: enough to move every shard twice. A node that is further behind needs the store.
 #pragma once
 
+#include <deque>
 #include <span>
-#include <vector>
 
 #include "core/outbox.h"
 
@@ -18,20 +20,21 @@ namespace ferry {
 
 class Gossip {
  public:
-  explicit Gossip(Outbox& outbox) : outbox_(outbox) {}
+  Gossip(Outbox& outbox, std::size_t shards) : outbox_(outbox), most_kept_(1024 + 8 * shards) {}
 
   // Those of the events that are news, if they follow on from what is known. `first` is their position in the log.
   std::span<const Event> news_in(std::span<const Event> events, std::size_t first) const;
   void record(const Event& event, bool is_move);
-  std::uint32_t known() const { return log_.size(); }
+  std::uint32_t known() const { return forgotten_ + log_.size(); }
 
   void announce(NodeId to) { outbox_.send(to, wire::Rumour{.first = known(), .last_move = last_move_}, {}); }
   void help(NodeId node, std::uint32_t known_there);
 
  private:
   Outbox& outbox_;
-  std::vector<Event> log_;
-  std::uint32_t last_move_ = 0;
+  const std::size_t most_kept_;
+  std::deque<Event> log_;
+  std::uint32_t forgotten_ = 0, last_move_ = 0;
 };
 
 }  // namespace ferry
