@@ -6,8 +6,11 @@
  * would only name less than its sender knows by then, and what the store has lost was known before the question.
  *
  * Time is abstract. Any launcher may pass for silent at any moment, but for the assumption: the witness, which knows
- * all that the store has lost, is heard. Or there is no witness, but each launcher can see the loss and
+ * all that the store has lost, is heard. Or there is no witness and no newcomer, but each launcher can see the loss and
  * more than half know what was lost.
+ *
+ * Launcher 0 may be a newcomer. Then its first event is its arrival, and only those ask it whose log has that. It
+ * introduces itself to the others at any time. By the assumption a witness does so before they have finished listening.
  *
  * Each of the WITHOUT switches leaves out one safeguard. model/check demands an error for each, and none with them all.
  */
@@ -24,14 +27,15 @@ typedef Launcher {
   byte log;
   byte ahead;    /* The longest that another has named. Of two that differ, one will differ from this log too. */
   byte awaited;  /* A set of launchers. */
-  bool is_away, has_answer, has_lost, has_forked, is_writing
+  bool is_away, is_listening, has_answer, has_lost, has_forked, is_writing
 };
 Launcher launcher[N];
 byte store, shown, witness = NOBODY;
-bool is_removed;
+bool is_removed, has_newcomer;
 
 #define ME launcher[i]
-#define OTHERS (EVERYBODY & ~(1 << i))
+#define HAS_ARRIVAL(a) (!has_newcomer || (a & 3) == 1 || (a >> 2) == 1)
+#define OTHERS (EVERYBODY & ~(1 << i) & ~(HAS_ARRIVAL(ME.log) -> 0 : 1))
 
 #ifdef WITHOUT_A_MAJORITY
 #define HAS_MAJORITY true
@@ -43,9 +47,15 @@ bool is_removed;
 #else
 #define IS_BEHIND (ME.ahead != 0)
 #endif
-#define MAY_ACT (ME.awaited == 0 && (!ME.has_lost || HAS_MAJORITY) && !IS_BEHIND && !ME.has_forked)
+#define MAY_ACT (ME.awaited == 0 && !ME.is_listening && (!ME.has_lost || HAS_MAJORITY) && !IS_BEHIND && !ME.has_forked)
 
-inline doubt() { ME.awaited = OTHERS; ME.has_answer = false }
+inline doubt() {
+  ME.awaited = OTHERS;
+#ifndef WITHOUT_LISTENING
+  ME.is_listening = has_newcomer && i != 0; /* Otherwise there is nothing to hear. */
+#endif
+  ME.has_answer = false
+}
 
 inline hear(who, claim) {
   if
@@ -70,6 +80,7 @@ inline look() {
   ME.is_away = false;
   if
   :: BEGINS(ME.log, store) ->
+    if :: ME.is_listening || ME.awaited != 0 -> ME.awaited = ME.awaited | (!HAS_ARRIVAL(ME.log) && HAS_ARRIVAL(store)) :: else fi;
     ME.log = store;
     ME.has_lost = false;
     ME.has_answer = false;
@@ -97,7 +108,7 @@ inline look() {
 
 inline ask(j) {
   if
-  :: hear(launcher[j], ME.log);
+  :: if :: i != 0 || HAS_ARRIVAL(launcher[j].log) -> hear(launcher[j], ME.log) :: else fi;
     hear(ME, launcher[j].log);
     ME.has_answer = ME.has_lost
   :: j != witness
@@ -105,17 +116,26 @@ inline ask(j) {
   ME.awaited = ME.awaited & ~(1 << j)
 }
 
+inline be_told() {
+#ifndef WITHOUT_INTRODUCTIONS
+  if :: !HAS_ARRIVAL(ME.log) -> hear(ME, launcher[0].log) :: else fi;
+#endif
+  skip
+}
+
 #define NEXT ((i + 1) % N)
 #define LAST ((i + 2) % N)
-#define IS_ASKED(j) (ME.awaited & 1 << j || (ME.has_lost && !ME.has_answer))
+#define IS_ASKED(j) (ME.awaited & 1 << j || (ME.has_lost && !ME.has_answer && OTHERS & 1 << j))
 
-active [N] proctype machine() {
-  byte i = _pid, claim;
+proctype machine(byte i) {
+  byte claim;
 end:
   do
   :: atomic { !is_removed && !ME.is_writing -> look() }
   :: atomic { IS_ASKED(NEXT) -> ask(NEXT) }
   :: atomic { IS_ASKED(LAST) -> ask(LAST) }
+  :: atomic { i != 0 && !HAS_ARRIVAL(ME.log) -> be_told() }
+  :: atomic { ME.is_listening -> if :: be_told() :: witness != 0 fi; ME.is_listening = false }
   :: atomic { MAY_ACT -> deliver() }
   :: atomic {
       ME.is_writing ->
@@ -137,12 +157,20 @@ end:
     backup = store;
     do :: backup > 0 -> backup = backup >> 2 :: break od;
     if
-    :: KNOWS_ALL(0) -> witness = 0 /* The launchers are alike. */
-    :: SEES_LOSS(0) && SEES_LOSS(1) && SEES_LOSS(2) && KNOWS_ALL(0) + KNOWS_ALL(1) + KNOWS_ALL(2) > 1
+    :: KNOWS_ALL(0) -> witness = 0
+    :: has_newcomer && KNOWS_ALL(1) -> witness = 1 /* The rest are alike. */
+    :: !has_newcomer && SEES_LOSS(0) && SEES_LOSS(1) && SEES_LOSS(2) && KNOWS_ALL(0) + KNOWS_ALL(1) + KNOWS_ALL(2) > 1
     :: backup = store; witness = 0 /* A mere outage. */
     fi;
     store = backup;
     backup = 0;
     L(0).is_away = true; L(1).is_away = true; L(2).is_away = true
+  }
+}
+
+init {
+  atomic {
+    if :: has_newcomer = true :: skip fi;
+    run machine(0); run machine(1); run machine(2)
   }
 }

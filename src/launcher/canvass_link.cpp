@@ -40,10 +40,16 @@ void CanvassLink::on_events(std::span<const Event> events) {
   poll();
 }
 
-bool CanvassLink::has_passed_all_on() {
+bool CanvassLink::on_confirmation() {
   const std::lock_guard lock(mutex_);
+  canvass_.on_confirmation(Clock::now());
   poll();
   return !canvass_.withholds_events();
+}
+
+bool CanvassLink::wants_confirmation() {
+  const std::lock_guard lock(mutex_);
+  return canvass_.wants_confirmation(Clock::now());
 }
 
 // These two may come when the listener has gone, so they leave the polling to run().

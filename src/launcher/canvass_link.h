@@ -29,7 +29,8 @@ class CanvassLink {
   void listen(Listener listener);         // Before that, and before any store runs.
   Trust trust();
   void on_events(std::span<const Event> events);
-  bool has_passed_all_on();  // If not, no confirmation may overtake them.
+  bool on_confirmation();  // Returns whether to pass it on, which must not overtake events.
+  bool wants_confirmation();
   void on_note(Bytes bytes);
   void give_up(NodeId node);
   std::vector<std::uint32_t> long_awaited();  // The machines, if the user should hear of that.

@@ -99,7 +99,7 @@ std::unique_ptr<MovableLog> JobStore::make_backing(EventLog::Listener server) {
   };
   const auto on_confirmed = [this, pass_on = server.on_confirmed](Instant asked) {
     unanswered_ = 0;
-    if (!canvass_ || canvass_->has_passed_all_on()) pass_on(asked);
+    if (!canvass_ || canvass_->on_confirmation()) pass_on(asked);
   };
   const auto on_removed = [this] {
     const std::lock_guard lock(mutex_);
@@ -148,6 +148,7 @@ JobStore::News JobStore::take_news() {
     spdlog::error("the store of the job's log has gone back, and other machines have gone on with another history");
   is_removed_ = news.removed;
   if (canvass_) tell_of_canvass();
+  if (canvass_ && canvass_->wants_confirmation()) log_->confirm(Instant{});
   return news;
 }
 

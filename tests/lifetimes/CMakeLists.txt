@@ -39,7 +39,7 @@ if(NOT FERRY_SANITIZE)  # Their runtimes must be loaded first.
   set_tests_properties(lifetimes.power_cuts.slow_folder lifetimes.power_cuts.fourth_machine
     PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180 ENVIRONMENT SLOW_SYNCS=$<TARGET_FILE:slow_syncs>)
 endif()
-foreach(story outage expulsion short_pause gone rejoin)
+foreach(story outage expulsion short_pause gone rejoin sleeper)
   add_test(NAME lifetimes.older_folder.${story}
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/older_folder.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:word> ${story})
   set_tests_properties(lifetimes.older_folder.${story} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180)

@@ -7,6 +7,8 @@
 #                as the folder goes back. It must not put back what it knows, and read its old copy.
 #   gone         One of two machines crashes as the folder goes back. The other waits for the operator's word.
 #   rejoin       The last machine is paused. A --rejoin must not end the job that it then goes on with.
+#   sleeper      One of three machines is paused through a --rejoin, and expelled. When it wakes, only the new launcher can
+#                tell it what the folder has lost, and cannot put that back yet. It must not read its old copy.
 set -eu
 if [ $# = 3 ]; then
   unshare --map-root-user -npf --mount-proc true || exit 77
@@ -140,6 +142,35 @@ case $3 in
     signal CONT 0
     echo get >order-0
     await 30 0 "the get gave FERRY_OK and 1"
+    ;;
+  sleeper)
+    export FERRY_EXPEL=3s
+    privileged=0
+    start_all 3
+    back_up
+    kill -KILL -- "$(processes_of 2 | tail -n 1)"
+    wait "${launchers[2]}" || true
+    echo put 1 >order-1
+    await 30 1 "put 1, and the fence gave FERRY_OK"
+    rm -r backup && back_up
+    signal STOP 0
+    start 3 2 --machines 3 --rejoin
+    for value in 2 3 4 5; do
+      echo put $value >order-1
+      await 60 1 "put $value, and the fence gave FERRY_OK"
+    done
+    await 60 3 "node 0 has been expelled"
+    chmod 0 "$run"
+    signal STOP 1
+    sleep 3
+    go_back
+    signal CONT 0
+    echo get >order-0
+    await 60 0 "the get gave|waits for what others know \(machines 2\)"
+    never 1 0 "the get gave"
+    chmod 700 "$run"
+    signal CONT 1
+    await 60 0 "the get gave FERRY_ERR_EXPELLED"
     ;;
   *) exit 2 ;;
 esac

@@ -56,7 +56,7 @@ target_sources(sim_scenarios PRIVATE default_lease_test.cpp shedding_test.cpp wo
 target_link_libraries(sim_scenarios PRIVATE sim_rig GTest::gtest_main)
 target_sources(sim_scenarios PRIVATE background_repair_test.cpp blame_test.cpp half_failures_test.cpp lending_test.cpp)
 target_sources(sim_scenarios PRIVATE get_window_test.cpp news_of_failures_test.cpp sealed_gets_test.cpp)
-target_sources(sim_scenarios PRIVATE launchers.cpp overload_test.cpp probes_test.cpp canvass_test.cpp)
+target_sources(sim_scenarios PRIVATE launchers.cpp overload_test.cpp probes_test.cpp canvass_test.cpp introductions_test.cpp)
 target_sources(sim_scenarios PRIVATE conditional_puts_test.cpp)
 target_sources(sim_scenarios PRIVATE holders_test.cpp moves_test.cpp refill_test.cpp)
 target_sources(sim_scenarios PRIVATE blocks_test.cpp frozen_clocks_test.cpp placements_test.cpp)

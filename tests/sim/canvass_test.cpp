@@ -136,8 +136,8 @@ TEST(AStoreThatForgets, IsNotBelievedByOneWhoRejoins) {
   EXPECT_EQ(job.world.violation(), "");
 }
 
-// This is outside the assumption (docs/clusters.md). Machine 0 does not know where to ask the only one who remembers.
-TEST(AStoreThatForgets, MisleadsOneWhoHasSleptThroughARejoin) {
+// Machine 0 does not know where to ask the only one who remembers.
+TEST(AStoreThatForgets, DoesNotMisleadOneWhoHasSleptThroughARejoin) {
   Launchers job(1, 3);
   job[2].crash(true);
   job[1].append(Launchers::death_of(2));
@@ -152,7 +152,11 @@ TEST(AStoreThatForgets, MisleadsOneWhoHasSleptThroughARejoin) {
   job.restore(backup, kLease);
   again.lacks_store_until = job.world.now() + 20 * kLease;
   job.run_for(15 * kLease);
-  EXPECT_TRUE(job.world.violation().starts_with("launcher 0 confirms")) << job.world.violation();
+  EXPECT_EQ(job[0].canvass.awaited(), std::vector<std::uint32_t>{2});
+  job.run_for(10 * kLease);
+  EXPECT_TRUE(job.is_confirmed(0));
+  EXPECT_EQ(job[0].shown, backup + 2);
+  EXPECT_EQ(job.world.violation(), "");
 }
 
 // Nothing can call a write back, so it takes the place of the event that was lost.

@@ -106,6 +106,7 @@ void Launchers::Launcher::look() {
   world.require(shown >= job_.history.size(), "launcher {} confirms a log of {} events, but agents have acted on {}",
                 endpoint_.port, shown, job_.history.size());
   confirmed_at = world.now();
+  canvass.on_confirmation(Instant{confirmed_at});
   if (unwritten_.empty()) return;
   const auto land = [this, &store, place = log.size()] {
     is_writing_ = false;

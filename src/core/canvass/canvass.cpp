@@ -12,6 +12,7 @@ using Kind = Canvass::Note::Kind;
 
 constexpr std::size_t kSmallJob = 8, kDeputies = 3;  // Machines.
 constexpr Duration kLongestRound = 100ms;
+constexpr Duration kLongestListening = 1s;  // With a long lease too, a store that often hangs up must be used.
 
 }  // namespace
 
@@ -30,12 +31,18 @@ void Canvass::on_contact(Duration absence) {
 
 void Canvass::on_events(std::span<const Event> events) {
   for (const Event& event : events) {
+    const bool was_asked = is_asked();
     const bool is_effective = view_.apply(event);
     if (is_effective && event.kind == EventKind::join) given_up_[raw(event.author)] = false;
-    if (is_effective && event.kind == EventKind::launcher && peers_.at(event.machine).endpoint != event.endpoint)
-      peers_[event.machine] = {event.endpoint};
+    if (is_effective && event.kind == EventKind::launcher && peers_.at(event.machine).endpoint != event.endpoint) {
+      introductions_.on_replacement(std::exchange(peers_[event.machine], {event.endpoint}).endpoint);
+      if (!is_self(event.machine)) introductions_.on_launcher(event.endpoint);
+    }
+    if (is_effective && event.kind == EventKind::expel)
+      introductions_.on_expulsion(peers_[raw(event.subject) / terms_.nodes_per_machine].endpoint);
     digests_.push_back(extended(digests_.back(), {&event, 1}));
     withheld_.push_back(event);
+    if (!was_asked || !is_asked()) introductions_.arrive_at(length());
   }
   for (const auto& [machine, claim] : std::exchange(ahead_, {})) hear(machine, claim);
 }
@@ -55,8 +62,11 @@ void Canvass::doubt() {
   next_round_ = {};
 }
 
+// Nobody knows where to tell a launcher that has read nothing yet.
 Canvass::Inquiry Canvass::begin(Duration time, const Note& request) const {
-  return {round_ + 1, time, std::min(time, terms_.lease) - terms_.lease / 4, request};
+  const bool listens = length() > 0 && !planted(Bug::trust_without_listening);
+  const Duration listening = listens ? std::min(terms_.lease / 4, kLongestListening) : Duration{};
+  return {round_ + 1, time, time - listening, std::min(time, terms_.lease) - terms_.lease / 4, request};
 }
 
 void Canvass::on_note(const Note& note) {
@@ -64,6 +74,9 @@ void Canvass::on_note(const Note& note) {
   if (note.kind == Kind::question)
     send(Kind::answer, note.from, note.round, differs(note.claim) ? note.claim.length : length());
   if (note.kind == Kind::request) for_others_.insert_or_assign(note.machine, begin(terms_.lease, note));
+  if (note.kind == Kind::nod) return introductions_.on_nod(note.from, note.claim.length);
+  if (note.kind == Kind::introduction)
+    return length() < note.round ? hear(note.machine, note.claim) : send(Kind::nod, note.from, 0, length());
 
   Peer& peer = peers_[note.machine];
   if (note.from != peer.endpoint) return;
@@ -95,15 +108,14 @@ void Canvass::give_up(NodeId node) {
 
 Canvass::Effects Canvass::poll(Instant now) {
   if (own_ || !for_others_.empty()) {
-    const Duration spacing = std::min(terms_.lease / 8, kLongestRound);
     if (now >= next_round_) {
       // A far longer round means that this launcher was paused, which is nobody's fault.
-      const Duration elapsed = std::min<Duration>(now - std::exchange(round_began_, now), 2 * spacing);
+      const Duration elapsed = std::min<Duration>(now - std::exchange(round_began_, now), 2 * spacing());
       if (own_ && own_->round <= round_) own_->left -= elapsed;
       for (auto& [machine, inquiry] : for_others_)
         if (inquiry.round <= round_) inquiry.left -= elapsed;
       ++round_;
-      next_round_ = now + spacing;
+      next_round_ = now + spacing();
     }
     const std::vector<std::uint32_t> all = members();
     if (own_) mark_the_silent(*own_, all);
@@ -120,9 +132,27 @@ Canvass::Effects Canvass::poll(Instant now) {
     });
     ask(all);
   }
+  const Instant next_introduction = introduce(now);
   return {std::exchange(notes_, {}), may_act() ? std::exchange(withheld_, {}) : std::vector<Event>(),
-          own_ || !for_others_.empty() ? next_round_ : kNever};
+          std::min(next_introduction, own_ || !for_others_.empty() ? next_round_ : kNever)};
 }
+
+// The store may be back for others while it is away for this launcher. It cannot slow down, since a cut may heal at any
+// moment, and the machine behind it listens only for so long.
+Instant Canvass::introduce(Instant now) {
+  const std::vector<Endpoint> owed = introductions_.owed();
+  if (owed.empty() || planted(Bug::newcomer_keeps_quiet)) return kNever;
+  const Instant due = std::max(introduced_at_ + spacing(), has_lost_ ? now : confirmed_at_ + terms_.lease / 2);
+  if (now < due) return due;
+  for (const Endpoint to : owed) send(Kind::introduction, to, introductions_.arrival(), length());
+  introduced_at_ = now;
+  return now + spacing();
+}
+
+// Live agents ask for enough of them.
+bool Canvass::wants_confirmation(Instant now) const { return !is_asked() && now >= confirmed_at_ + terms_.lease / 8; }
+
+Duration Canvass::spacing() const { return std::min(terms_.lease / 8, kLongestRound); }
 
 // The asker may know more than all the others, and be the keeper, which shows them nothing until it has a verdict.
 bool Canvass::knows_enough_for(const Note& request) const {
@@ -153,6 +183,7 @@ void Canvass::ask(const std::vector<std::uint32_t>& members) {
 // A machine that has not said where it answers is waited for only by a rejoiner, which may have yet to read that.
 // Otherwise the launchers of a job that is starting could wait for each other.
 bool Canvass::is_complete(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const {
+  if (inquiry.left > inquiry.left_after_listening) return false;
   const bool passes_over_the_silent = inquiry.left <= inquiry.left_for_the_silent && has_majority(inquiry, members);
   return inquiry.left <= Duration{} || std::ranges::all_of(members, [&](std::uint32_t machine) {
            const Peer& peer = peers_[machine];

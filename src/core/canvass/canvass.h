@@ -7,6 +7,9 @@
 // 2. After a loss, wait. More than half of the machines must answer, however long that takes. The longest log is put
 //    back.
 // 3. Logs that differ never both go on. Whoever finds that ends the job in the store, for those who sleep too.
+// 4. Who would not be asked, tells. A launcher that has come since the start is unknown to one that has slept. So while
+//    the store confirms nothing to it, it introduces itself in each round to all who may lack its arrival, until they
+//    nod. Whoever asks also listens for a quarter of a lease, however soon the answers come.
 //
 // In a large job a launcher has a few others ask for it, so that an absence of all costs only a few notes for each.
 #pragma once
@@ -14,6 +17,7 @@
 #include <map>
 #include <optional>
 
+#include "core/canvass/introductions.h"
 #include "core/view/log_digest.h"
 #include "core/view/view.h"
 
@@ -28,10 +32,10 @@ class Canvass {
   // It may be lost, late or repeated. A request asks its receiver to ask everybody, and to give its verdict once it
   // knows as much as any of them.
   struct Note {
-    enum class Kind : std::uint32_t { question, answer, request, verdict } kind{};
+    enum class Kind : std::uint32_t { question, answer, request, verdict, introduction, nod } kind{};
     std::uint32_t machine = 0;  // The sender's.
     Endpoint from, to;
-    std::uint64_t round = 0;  // The asker's.
+    std::uint64_t round = 0;  // The asker's. In an introduction, Introductions::arrival.
     Claim claim;
   };
   struct Terms {
@@ -55,6 +59,7 @@ class Canvass {
   void on_events(std::span<const Event> events);
   // Whether the store lacks events that it has delivered, or has others in their place.
   void on_comparison(bool has_lost);
+  void on_confirmation(Instant now) { confirmed_at_ = now; }  // The store has all of this log, and no more.
   void on_note(const Note& note);
   void on_refusal(const Note& sent);  // Nobody listens there, so nobody need wait.
   void give_up(NodeId node);          // On the operator's word.
@@ -62,6 +67,7 @@ class Canvass {
 
   // Whether to append and confirm, or after a loss to put the log back.
   bool may_act() const;
+  bool wants_confirmation(Instant now) const;  // Without one it would soon begin to introduce itself.
   bool withholds_events() const { return !withheld_.empty(); }
   bool has_forked() const { return has_forked_; }  // Another machine of the job knows another history.
   std::vector<std::uint32_t> awaited() const;      // The machines that have not answered, or that know more.
@@ -75,6 +81,7 @@ class Canvass {
   struct Inquiry {
     std::uint64_t round;  // Only answers to this round or a later one count.
     Duration left;
+    Duration left_after_listening;
     Duration left_for_the_silent = {};  // When only so much is left, those who were silent before have had their time.
     Note request{};                     // If it is for another.
   };
@@ -84,6 +91,7 @@ class Canvass {
   void mark_the_silent(const Inquiry& inquiry, const std::vector<std::uint32_t>& members);
   bool knows_enough_for(const Note& request) const;
   void hear(std::uint32_t machine, const Claim& claim);
+  Instant introduce(Instant now);  // Returns when to do so next.
   void ask(const std::vector<std::uint32_t>& members);
   bool is_complete(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const;
   bool has_majority(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const;
@@ -91,6 +99,8 @@ class Canvass {
   std::vector<std::uint32_t> members() const;
   bool is_member(std::uint32_t machine) const;
   bool is_self(std::uint32_t machine) const { return peers_[machine].endpoint == terms_.endpoint; }
+  bool is_asked() const { return is_self(terms_.machine) && is_member(terms_.machine); }  // By all who have this log.
+  Duration spacing() const;                                                               // Of rounds.
   bool differs(const Claim& claim) const { return claim.length <= length() && digests_[claim.length] != claim.digest; }
   std::uint64_t length() const { return digests_.size() - 1; }
 
@@ -105,6 +115,8 @@ class Canvass {
   std::map<std::uint32_t, Inquiry> for_others_;
   std::uint64_t round_;
   Instant round_began_, next_round_;
+  Introductions introductions_;
+  Instant confirmed_at_, introduced_at_;
   bool has_lost_ = false, has_forked_ = false;
   std::vector<Note> notes_;
 };
