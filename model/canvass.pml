@@ -6,7 +6,7 @@
  * would only name less than its sender knows by then, and what the store has lost was known before the question.
  *
  * Time is abstract. Any launcher may pass for silent at any moment, but for the assumption: the witness, which knows
- * all that the store has lost, is heard. Or there is no witness and no newcomer, but each launcher can see the loss and
+ * all that the store has lost, is heard. Or there is no witness, but each launcher can see the loss and
  * more than half know what was lost.
  *
  * Launcher 0 may be a newcomer. Then its first event is its arrival, and only those ask it whose log has that. It
@@ -80,7 +80,10 @@ inline look() {
   ME.is_away = false;
   if
   :: BEGINS(ME.log, store) ->
-    if :: ME.is_listening || ME.awaited != 0 -> ME.awaited = ME.awaited | (!HAS_ARRIVAL(ME.log) && HAS_ARRIVAL(store)) :: else fi;
+    if /* One who is still asking also asks whom it has just read of. */
+    :: (ME.is_listening || ME.awaited != 0) && !HAS_ARRIVAL(ME.log) && HAS_ARRIVAL(store) -> ME.awaited = ME.awaited | 1
+    :: else
+    fi;
     ME.log = store;
     ME.has_lost = false;
     ME.has_answer = false;
@@ -159,7 +162,7 @@ end:
     if
     :: KNOWS_ALL(0) -> witness = 0
     :: has_newcomer && KNOWS_ALL(1) -> witness = 1 /* The rest are alike. */
-    :: !has_newcomer && SEES_LOSS(0) && SEES_LOSS(1) && SEES_LOSS(2) && KNOWS_ALL(0) + KNOWS_ALL(1) + KNOWS_ALL(2) > 1
+    :: SEES_LOSS(0) && SEES_LOSS(1) && SEES_LOSS(2) && KNOWS_ALL(0) + KNOWS_ALL(1) + KNOWS_ALL(2) > 1
     :: backup = store; witness = 0 /* A mere outage. */
     fi;
     store = backup;

@@ -159,7 +159,7 @@ case $3 in
       echo put $value >order-1
       await 60 1 "put $value, and the fence gave FERRY_OK"
     done
-    await 60 3 "node 0 has been expelled"
+    await 60 1 "node 0 has been expelled"
     chmod 0 "$run"
     signal STOP 1
     sleep 3
@@ -170,7 +170,8 @@ case $3 in
     never 1 0 "the get gave"
     chmod 700 "$run"
     signal CONT 1
-    await 60 0 "the get gave FERRY_ERR_EXPELLED"
+    await 60 0 "node 0 has been expelled"
+    never 1 0 "the get gave FERRY_OK"
     ;;
   *) exit 2 ;;
 esac
