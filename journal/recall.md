@@ -122,8 +122,8 @@ After the move each event of the failover takes two syncs, where it used to land
 **The bounds.**
 
 - *The assumption was too wide.* A launcher asks the machines that have a node in its own log, at the ports named there. One that slept through another's rejoin does not know the new launcher, and that one does not ask
-  the expelled. So a machine that has rejoined since the backup may be running, and know all, and still not be heard. `AStoreThatForgets.MisleadsOneWhoHasSleptThroughARejoin` shows that. To close that, launchers would have to keep
-  calling every machine that was ever expelled, for the rest of the job. The documents say whose word counts instead.
+  the expelled. So a machine that had rejoined since the backup could be running, and know all, and still not be heard. At first the documents said whose word counts, since a fix seemed to need
+  calls to every expelled machine for the rest of the job. It needs them only while the store is away: [a newcomer introduces itself](introductions.md). That adds a quarter of a lease to the waits of a few round trips above.
 - *A folder that is swapped with no outage.* Only an answer from the others can show that, and nothing prompts the question. To ask before every write would close the fork, and would add a lease to the first failover
   of every job whose log is in the folder. The gap is one look of the launcher that knows more. It stays.
 - *A write that is under way.* It is narrower than it sounds. A batch is a draft first, which gets its name by a link. A restore takes the draft away, and the link then fails. So the writer must stand still between its look
