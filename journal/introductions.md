@@ -66,6 +66,7 @@ machines add nothing. **One that was expelled is never forgotten,** so this list
 
 The second was in the first draft by mistake, and that seed found it. The draft also kept calling its own predecessor, which the story that counts notes found.
 
+The same story with an etcd of `--etcd` ran once by hand: the rank read 2 before the fix, and waited after it.
 Two versions of the story on real processes showed no old value without the fix. With a long `FERRY_EXPEL` the misled sleeper only waits for its silent partners. It reads its old copy once it has expelled them.
 
 ## What is left
