@@ -190,7 +190,7 @@ std::string json(const Charter& charter, const Placement& placement, std::uint64
   out.imbue(std::locale::classic());
   out << R"({"job":")" << charter.job << R"(","secret":")" << charter.secret << R"(","node":)" << placement.node
       << R"(,"incarnation":)" << (random_word() | 1) << R"(,"machine":)" << machine << R"(,"listen":)" << json(listen)
-      << R"(,"store":)" << json(store) << R"(,"supervised":false,"has_ranks":true,"node_of":)";
+      << R"(,"store":)" << json(store) << R"(,"supervised":false,"has_ranks":true,"zone":"","node_of":)";
   char separator = '[';
   for (std::uint32_t node : placement.node_of) out << std::exchange(separator, ',') << node;
   out << "]}";
