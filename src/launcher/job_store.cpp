@@ -66,7 +66,7 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, std::function<b
   server_ = std::make_unique<LogServer>(std::move(listener), secret, [this](EventLog::Listener server) {
     auto backing = make_backing(std::move(server));
     log_ = backing.get();
-    auto gate = std::make_unique<RepairGate>(std::move(backing));
+    auto gate = std::make_unique<RepairGate>(std::move(backing), own_ && own_->etcd());
     gate_ = gate.get();
     return gate;
   });
@@ -137,7 +137,7 @@ JobStore::News JobStore::take_news() {
     if (!unlanded_.empty() && unlanded_.front() == event) unlanded_.pop_front();
     if (may_use_folder_ && own_->etcd()) past_.push_back(event);
     if (own_ && !is_given_up_ && MovableLog::is_move(event, moves())) follow(event);
-    if (own_ && (event.kind == EventKind::promote || event.kind == EventKind::remirror)) own_->on_failover();
+    gate_->on_event(event);
     if (event.kind == EventKind::launcher && respondent_ && roster_.on_announcement(event))
       respondent_->introduce(event.machine * plan_.nodes, event.endpoint);
   }
@@ -194,9 +194,10 @@ void JobStore::announce(Intent intent) {
 }
 
 void JobStore::tend_etcd(const View& view) {
-  gate_->set_shut(own_ && own_->is_seeking_safer_store());
+  gate_->tend(view, own_ && own_->etcd());
   if (!own_ || !own_->etcd() || is_given_up_ || !has_place_) return;
   own_->tend_etcd(roster_, view, tethers_, std::exchange(may_retire_, false));
+  if (const std::optional<Event> word = own_->vouch(*gate_, roster_, view)) append(*word);
   if (intent_ == Intent::leaves && own_->is_vote_needed()) announce(Intent::leaves_with_a_vote);
   if (own_->seat() != announced_seat_) announce(intent_);
 }

@@ -52,23 +52,23 @@ Seat Membership::seat() const { return seat_ == Seat::member && !is_running() ? 
 void Membership::tend(std::vector<Candidate> candidates, const LauncherTethers& tethers, bool may_retire) {
   if (step_.valid() && step_.wait_for(0s) == std::future_status::ready) take(step_.get());
   if (member_) member_->keep_room();
-  if (seat() == Seat::member) strike_out_the_dead(candidates, tethers);
-  // One crash takes the slack of three members, and the repairs of their one spare must then wait like their own.
-  const bool is_lone_spare = seat() == Seat::spare && wanted_ == 3;
-  if (is_lone_spare) take_pulses(candidates, tethers);
+  std::size_t spares = 0, place = kMostInLine;
+  for (const Candidate& one : candidates) {
+    if (one.stays_as(Seat::spare) && one.keeper.machine == self_.machine) place = spares;
+    spares += one.stays_as(Seat::spare);
+  }
+  seat() == Seat::member || place < kMostInLine ? strike_out_the_dead(candidates, tethers) : pulses_.clear();
   lacks_slack_ = seat() == Seat::member && is_slack_gone(candidates, Lateness::is_nothing);
-  may_lack_slack_ = (seat() == Seat::member || is_lone_spare) && is_slack_gone(candidates, Lateness::is_silence);
-  if (step_.valid() || Clock::now() < step_at_) return;
+  may_lack_slack_ = seat() == Seat::member && is_slack_gone(candidates, Lateness::is_silence);
+  if (step_.valid()) return;
+  if (Clock::now() - stepped_at_ < (seat() == Seat::spare && is_listed_ ? kPromoteEvery : kCallEvery)) return;
   if (seat() == Seat::none && may_have_predecessor_) become_spare();  // Until that one has given up the ports.
 
   std::vector<Keeper> members;
-  std::size_t spares = 0, place = kMostInLine;
   bool is_member_leaving = false;
   for (const Candidate& one : candidates) {
     if (one.stays_as(Seat::member)) members.push_back(one.keeper);
     is_member_leaving |= one.seat == Seat::member && one.is_leaving && one.is_live;
-    if (one.stays_as(Seat::spare) && one.keeper.machine == self_.machine) place = spares;
-    spares += one.stays_as(Seat::spare);
   }
   const bool steps_in = seat() == Seat::spare && (is_listed_ || (members.size() < wanted_ && place < kMostInLine));
   const bool withdraws = seat() == Seat::member && may_retire && !is_vote_needed_;
@@ -76,12 +76,12 @@ void Membership::tend(std::vector<Candidate> candidates, const LauncherTethers& 
   const bool is_unaided = seat() == Seat::member && spares == 0 && !is_member_leaving && !members.empty();
   const bool tidies =
       is_unaided && members.front().machine == self_.machine && voters_ > std::max<std::size_t>(members.size(), 3);
-  voters_ = std::max(voters_, members.size());
+  voters_ = std::max(voters_.load(), members.size());
   if (!steps_in && !withdraws && !tidies) {
     streak_ = {};
     return;
   }
-  step_at_ = Clock::now() + (steps_in && is_listed_ ? kPromoteEvery : kCallEvery);
+  stepped_at_ = Clock::now();
   step_ = in_background([=, this, is_running = is_running()] {
     try {
       RollCall call(access_, candidates);
@@ -109,7 +109,8 @@ void Membership::take_pulses(const std::vector<Candidate>& candidates, const Lau
     if (one.seat != Seat::member || machine == self_.machine) continue;
     const auto last = before.find(machine);
     if (last == before.end() || last->second.probe.was_accepted()) {
-      pulses_.emplace(machine, Pulse{Probe(one.launcher)});
+      const Instant accepted_at = last == before.end() ? Instant{} : last->second.called_at;
+      pulses_.emplace(machine, Pulse{.probe = Probe(one.launcher), .accepted_at = accepted_at});
       continue;
     }
     Pulse& pulse = pulses_.emplace(machine, std::move(last->second)).first->second;
@@ -153,6 +154,12 @@ bool Membership::is_slack_gone(const std::vector<Candidate>& candidates, Latenes
   }
   if (silent > 0) return answering == (answering + silent) / 2 + 1;
   return answering == 2 && (spares == 0 || std::ranges::any_of(pulses_, is_silent));
+}
+
+bool Membership::has_slack_since(Instant since) const {
+  const std::size_t others = std::ranges::count_if(
+      pulses_, [=](const auto& entry) { return entry.second.accepted_at >= since && !entry.second.was_refused; });
+  return 1 + others > std::max<std::size_t>(voters_, 3) / 2 + 1;
 }
 
 void Membership::take(Next next) {

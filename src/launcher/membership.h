@@ -9,6 +9,7 @@
 // A member that is only silent keeps its vote. If one more crash would then end etcd, the log should move out of it.
 #pragma once
 
+#include <atomic>
 #include <future>
 
 #include "base/sys/fd.h"
@@ -35,6 +36,8 @@ class Membership {
   bool lacks_slack() const { return lacks_slack_; }
   // The same, if members that are only late with an answer count as silent.
   bool may_lack_slack() const { return may_lack_slack_; }
+  // More than a majority of the votes have accepted a call since then. One that is paused will be back, and counts.
+  bool has_slack_since(Instant since) const;
   EtcdMember* member() { return member_ ? &*member_ : nullptr; }
 
   // Called again and again. It never waits.
@@ -66,7 +69,7 @@ class Membership {
   std::vector<Fd> ports_;  // Held for this machine's member.
   std::optional<EtcdMember> member_;
   bool is_vote_needed_ = false, lacks_slack_ = false, may_lack_slack_ = false;
-  Instant step_at_, probed_at_;
+  Instant stepped_at_, probed_at_;
   struct Pulse {  // Of another member's launcher.
     Probe probe;
     Instant called_at = Clock::now();
@@ -74,6 +77,7 @@ class Membership {
     bool is_late = false;      // A call has had no answer of any kind.
     bool was_refused = false;
     bool was_reset = false;  // The present call.
+    Instant accepted_at;     // When the call before it was made, if that was accepted.
   };
   std::map<std::uint32_t, Pulse> pulses_;  // By machine.
 
@@ -84,7 +88,7 @@ class Membership {
     std::uint32_t calls = 0;
     Instant since;
   } streak_;
-  std::size_t voters_;  // At most.
+  std::atomic<std::size_t> voters_;  // At most. This one may be read meanwhile.
   bool may_have_predecessor_;
   std::vector<RollCall::Member> peers_;
   std::string started_id_;

@@ -24,8 +24,8 @@ using Json = nlohmann::json;
 
 constexpr Duration kLongestElection = 15s;  // With the time that a client takes to find a member that works.
 constexpr Duration kLookEvery = 1s;
-constexpr Duration kFailoverTime = 2s;  // So long after a failover, a member that is late is taken for its cause.
-constexpr int kLeasesToMove = 5;        // For a folder that is slow, and not served by the machine that has failed.
+constexpr Duration kLongestStepIn = 10s;  // Repairs wait so long for a spare, and the log then moves instead.
+constexpr int kLeasesToMove = 5;          // For a folder that is slow, and not served by the machine that has failed.
 
 // A member takes 140 MB for its logs and its database as it starts, and dies without the former.
 bool can_run_member(const std::filesystem::path& scratch) {
@@ -228,8 +228,8 @@ std::vector<Candidate> OwnStore::candidates(const Roster& roster, const View& vi
 // Once a repair has finished, the memory could outlive another crash. So the log moves as soon as the failover begins.
 // A member whose files have been removed ends itself within 30 s, and what has removed them may do so on every machine.
 bool OwnStore::should_move(const Roster& roster, const View& view) const {
-  const bool is_failing_over = Clock::now() < failing_over_until_;
-  return (etcd_ && is_folder_safer_ && (is_failing_over || membership_->lacks_slack() || is_removed(key_))) ||
+  const bool is_failing_over = awaited_since_ != kNever;
+  return (etcd_ && is_folder_safer_ == true && (is_failing_over || membership_->lacks_slack() || is_removed(key_))) ||
          are_keepers_leaving(roster, view);
 }
 
@@ -248,12 +248,21 @@ bool OwnStore::are_keepers_leaving(const Roster& roster, const View& view) const
   return is_keeper_leaving && seats < 3;
 }
 
-bool OwnStore::is_seeking_safer_store() const {
-  return etcd_ && (trial_.valid() || is_folder_safer_) &&
-         Clock::now() - beyond_doubt_at_ < kLeasesToMove * plan_.settings.lease;
-}
+std::optional<Event> OwnStore::vouch(const RepairGate& gate, const Roster& roster, const View& view) {
+  if (seat() != Seat::member) return awaited_since_ = kNever, std::nullopt;
+  const Instant now = Clock::now();
+  if (std::exchange(failovers_, gate.failovers()) != gate.failovers())
+    failed_over_at_ = now, awaited_since_ = std::min(awaited_since_, now);
+  if (!gate.awaits_word()) awaited_since_ = kNever;
+  if (awaited_since_ == kNever) return {};
 
-void OwnStore::on_failover() { failing_over_until_ = Clock::now() + kFailoverTime; }
+  // A machine that is failed over has been silent for most of a lease, so no new calls are needed as a rule.
+  const bool is_safe = membership_->has_slack_since(failed_over_at_ - view.rules().lease / 2) && !is_removed(key_);
+  const Duration patience = uses_folder_ && is_folder_safer_ != false ? kLeasesToMove * plan_.settings.lease : 0s;
+  if (!is_safe && doubted_since_ > now - patience && roster.has_anybody_staying(view)) return {};
+  awaited_since_ = kNever;
+  return Event{.kind = EventKind::vouch, .epoch = failovers_, .machine = plan_.machine};
+}
 
 void OwnStore::on_move(const Event& move, bool is_keeper) {
   const std::string address = address_text(move.endpoint.address);
@@ -284,12 +293,14 @@ std::uint32_t OwnStore::noted_moves() const {
 }
 
 void OwnStore::tend_etcd(const Roster& roster, const View& view, const LauncherTethers& tethers, bool may_retire) {
-  if (!etcd_ || !membership_ || !view.started() || view.over() || are_keepers_leaving(roster, view)) return;
+  if (!etcd_ || !membership_ || !view.started() || view.over()) return;
+  doubted_since_ = std::min(doubted_since_, Clock::now());
+  if (are_keepers_leaving(roster, view)) return;
   membership_->tend(candidates(roster, view), tethers, may_retire);
   if (trial_.valid() && trial_.wait_for(0s) == std::future_status::ready) is_folder_safer_ = trial_.get();
-  const bool is_in_doubt = membership_->lacks_slack() || membership_->may_lack_slack() || is_removed(key_);
-  is_folder_safer_ &= is_in_doubt;
-  if (!is_in_doubt) beyond_doubt_at_ = Clock::now();
+  const bool is_in_doubt = membership_->lacks_slack() || membership_->may_lack_slack() || is_removed(key_) ||
+                           awaited_since_ < Clock::now() - kLongestStepIn;
+  if (!is_in_doubt) doubted_since_ = kNever, is_folder_safer_.reset();
   if (uses_folder_ && is_in_doubt && !trial_.valid() && Clock::now() - tried_at_ >= kLookEvery) {
     tried_at_ = Clock::now();
     trial_ = in_background(std::bind_front(can_still_keep_log_in, log_folder()));

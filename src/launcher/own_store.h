@@ -11,6 +11,7 @@
 #include "core/view/view.h"
 #include "launcher/launcher.h"
 #include "launcher/membership.h"
+#include "launcher/repair_gate.h"
 #include "launcher/roster.h"
 #include "launcher/tethers.h"
 #include "net/probe.h"
@@ -54,9 +55,9 @@ class OwnStore {
 
   // Whether etcd could not outlive another crash, or a single keeper is leaving.
   bool should_move(const Roster& roster, const View& view) const;
-  // The log may be about to leave an etcd that could not outlive another crash. It does not say so for long.
-  bool is_seeking_safer_store() const;
-  void on_failover();
+  // Asked again and again. A member lets repairs end if etcd could outlive another crash, or if no safer store can be
+  // had.
+  std::optional<Event> vouch(const RepairGate& gate, const Roster& roster, const View& view);
   void on_move(const Event& move, bool is_keeper);
   // Called again and again: a spare steps in for a missing member, and a machine that `may_retire` withdraws its own.
   void tend_etcd(const Roster& roster, const View& view, const LauncherTethers& tethers, bool may_retire);
@@ -95,8 +96,11 @@ class OwnStore {
   std::future<Sight> look_;
   std::set<std::uint32_t> ended_members_;  // Their machines, as of the last look.
   std::future<bool> trial_;                // Of the folder, which may be on the machine that etcd misses.
-  bool is_folder_safer_ = false;
-  Instant looked_at_, tried_at_, failing_over_until_, beyond_doubt_at_;
+  std::optional<bool> is_folder_safer_;    // What that has shown, while etcd is in doubt.
+  Instant looked_at_, tried_at_, doubted_since_ = kNever;
+  std::uint32_t failovers_ = 0;  // As RepairGate counts them.
+  // When this machine saw the last of them, and the first for which neither it nor another has vouched.
+  Instant failed_over_at_, awaited_since_ = kNever;
   std::uint32_t moves_found_ = 0;
 
   Fate fate_ = Fate::dead;

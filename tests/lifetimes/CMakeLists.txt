@@ -34,9 +34,13 @@ add_library(slow_syncs MODULE slow_syncs.c)
 if(NOT FERRY_SANITIZE)  # Their runtimes must be loaded first.
   add_test(NAME lifetimes.power_cuts.slow_folder
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/power_cuts.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:barriers> slow_folder)
-  add_test(NAME lifetimes.power_cuts.fourth_machine
-    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/power_cuts.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:word> fourth_machine)
-  set_tests_properties(lifetimes.power_cuts.slow_folder lifetimes.power_cuts.fourth_machine
+  set(stories fourth_machine without_etcd spare_steps_in sixth_machine)
+  foreach(story ${stories})
+    add_test(NAME lifetimes.power_cuts.${story}
+      COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/power_cuts.sh $<TARGET_FILE:ferry_cli> $<TARGET_FILE:word> ${story})
+  endforeach()
+  list(TRANSFORM stories PREPEND lifetimes.power_cuts.)
+  set_tests_properties(lifetimes.power_cuts.slow_folder ${stories}
     PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 180 ENVIRONMENT SLOW_SYNCS=$<TARGET_FILE:slow_syncs>)
 endif()
 foreach(story outage expulsion short_pause gone rejoin)

@@ -4,6 +4,9 @@
 #   after_the_repair  The same, but the second goes as soon as all memory has two copies again.
 #   slow_folder    The same, while each sync in the folder takes three leases. $SLOW_SYNCS is the library for that.
 #   fourth_machine The same with a spare, whose repair ends first. The second goes after a fence. It runs word.c.
+#   without_etcd   The same, but the fourth machine has no etcd.
+#   spare_steps_in The same with a spare, but the first is killed, so that the spare replaces it and the log stays.
+#   sixth_machine  The same with a spare beside five members. Two of them go at once, and a third after the fence.
 #   beside_a_cut   The first loses power while the second is cut off. The cut heals, and the other two go on.
 #   beside_resets  The same, but the cut is a firewall that answers with resets, as if the second had ended.
 #   only_resets    Machine 0 alone keeps the log, and such a firewall stands before it for over twice FERRY_EXPEL.
@@ -24,10 +27,15 @@ if [[ $3 = in_turn || $3 = after_the_repair || $3 = slow_folder ]]; then export 
 [ "$3" != crowded_resets ] || ulimit -n 1024
 [[ $3 != only_resets && $3 != crowded_resets ]] || export FERRY_KEEPERS=one FERRY_LEASE=1s FERRY_EXPEL=4s
 machines=3 argument=$PWD/finish
-[ "$3" != fourth_machine ] || machines=4 argument=1 FERRY_EXPEL=8s
+case $3 in # The word's new mirror is on the last machine.
+  fourth_machine | without_etcd | spare_steps_in) machines=4 argument=1 FERRY_EXPEL=8s first=1 next=2 others='0 3' ;;
+  sixth_machine) machines=6 argument=3 FERRY_EXPEL=8s first='0 4' next=3 others='1 2 5' ;;
+esac
+last=$((machines - 1))
 
 for ((machine = 0; machine < machines; ++machine)); do
-  LD_PRELOAD=${SLOW_SYNCS-${LD_PRELOAD-}} "$1" run --meet-in "$PWD" --interface lo --port 70${machine}0 --job job --machines $machines --machine $machine --survive \
+  [[ $3 = without_etcd && $machine = "$last" ]] && path=/nowhere || path=$PATH
+  PATH=$path LD_PRELOAD=${SLOW_SYNCS-${LD_PRELOAD-}} "$1" run --meet-in "$PWD" --interface lo --port 70${machine}0 --job job --machines $machines --machine $machine --survive \
     -- "$2" "$argument" &>output-$machine &
   pids[machine]=$!
 done
@@ -40,21 +48,25 @@ cut_off() {
 }
 cut_power() { cut_off "$1" && kill -9 "${pids[$1]}"; }
 
-if [ "$3" = fourth_machine ]; then
+if [ -v next ]; then
   touch go
-  for machine in 0 1 2 3; do await $machine ready; done
+  for machine in "${!pids[@]}"; do await "$machine" ready; done
   touch slow
-  (await '[023]' "taken over its log" && rm slow) &
-  cut_power 1
-  wait "${pids[1]}" || true
+  if [ "$3" = spare_steps_in ]; then
+    kill -9 "${pids[first]}"
+  else
+    (await '?' "taken over its log" && rm slow) &
+    for machine in $first; do cut_power "$machine"; done
+  fi
+  for machine in $first; do wait "${pids[machine]}" || true; done
   sleep 0.5 # Its agent has gone too.
-  echo put 2 >order-3
-  await 3 "the fence gave FERRY_OK"
-  cut_power 2
-  await 3 "node 2 has been expelled"
-  echo get >order-3
-  await 3 "the get gave FERRY_OK and 2"
-  for rank in 0 3; do echo end >order-$rank; done
+  echo put 2 >order-$last
+  await $last "the fence gave FERRY_OK"
+  cut_power $next
+  await $last "node $next has been expelled"
+  echo get >order-$last
+  await $last "the get gave FERRY_OK and 2"
+  for rank in $others; do echo end >"order-$rank"; done
   wait
   exit
 fi

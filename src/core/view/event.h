@@ -45,6 +45,7 @@ enum class EventKind : std::uint32_t {
   // The first is void unless its `incarnation` is of the term of `subject`, the machine's first node.
   launcher,   // `machine` answers observers at `endpoint`, has seen `epoch` moves, and has an Intent and a Seat.
   log_moves,  // In its move number `epoch`, the log goes on in the memory of `machine`, at `endpoint`.
+  vouch,      // A member of the job's etcd lets the repairs of the first `epoch` failovers end (launcher/repair_gate.h).
   // Appended by agents for each other, and no part of the view.
   miss,     // The author has long heard nothing of `subject`, but may not expel it.
   present,  // The answer to that.

@@ -80,6 +80,7 @@ bool View::apply(const Event& event) {
     case EventKind::launcher:
       return is_of_present_term(event.subject, event.incarnation);
     case EventKind::log_moves:
+    case EventKind::vouch:
     case EventKind::miss:
     case EventKind::present:
       return false;
