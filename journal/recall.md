@@ -75,10 +75,10 @@ as it first was. It found no violation in 8.6 million calls. Nothing ran on a re
 
 ## Repairs wait for the log
 
-Three members of etcd outlive one crash, and the log then moves to the folder. A fence that returned before the move promised more than was true. So a member's launcher holds back the event that ends a repair
-while it tries the folder, for at most five leases from its first doubt. The draft then wanted `FERRY_ERR_UNPROTECTED`. That was not built. If the folder is on the machine that has failed, the trial never ends, and every
-fence for the rest of the job would fail after one crash, which the job survives today. The fourth machine of four runs no member and holds nothing back, so a shard whose new mirror is there can serve before the move.
-Both fall under [the bound of two members that die together](bugs/two_members_die_together.md).
+Three members of etcd outlive one crash, and the log then moves to the folder. A fence that returned before the move promised more than was true. So [every launcher](bugs/spare_ends_repair_before_log_moves.md) holds back the event that ends a repair
+while the members try the folder, for at most five leases from their first doubt. The draft then wanted `FERRY_ERR_UNPROTECTED`. That was not built. If the folder is on the machine that has failed, the trial never ends, and every
+fence for the rest of the job would fail after one crash, which the job survives today.
+That falls under [the bound of two members that die together](bugs/two_members_die_together.md).
 
 ## Rejoins
 
