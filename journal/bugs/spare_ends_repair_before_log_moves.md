@@ -31,3 +31,11 @@ The first three spares call the members, so that one begins to step in 0.4 s aft
 **Test.** `lifetimes.power_cuts.fourth_machine`, `without_etcd`, `spare_steps_in` and `sixth_machine`. The last three hung before the fix, and each passed ten runs of ten with it.
 
 **Cost.** Up to five more events for each batch of failovers, which are appended while the copies are made. Where one of three members is killed and a spare steps in, repairs wait for that.
+On the rig at 200 Mbit/s, on a busy host, Halcyon's longest stall was, as the median and the worst of three runs by turns:
+
+| | Before | After |
+|---|--:|--:|
+| A spare of 8 machines loses power | 1.53 s, 1.58 s | 1.12 s, 1.14 s |
+| A member of 4 machines is killed | 1.23 s, 3.09 s | 1.36 s, 2.52 s |
+
+Nothing here explains a gain, so these show only that no cost stands out of the noise.
