@@ -33,6 +33,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [overload](overload.md) | Dials in turns, and the designs against the collapse of a slow machine, none of which is kept |
 | [view-store](view-store.md) | Agreeing through a log of events |
 | [recall](recall.md) | Launchers ask each other what they know |
+| [introductions](introductions.md) | A launcher that nobody would ask introduces itself |
 | [leaving](leaving.md) | Warnings, machines that leave, and moving the log |
 | [launcher](launcher.md) | Leaving no process behind |
 | [queued-messages](queued-messages.md) | Why no thread that others depend on prints for itself |
