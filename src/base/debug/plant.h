@@ -15,6 +15,7 @@ enum class Bug {
   repair_without_receipts,
   merge_without_receipts,
   window_without_fence,
+  task_blamed_for_lost_node,
   claim_without_mirror,
   join_without_tail,
   serve_past_a_failure,

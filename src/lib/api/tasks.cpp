@@ -41,7 +41,7 @@ Status create_segment(Client& client, Rounds& rounds, SegmentKind kind, Pool::Pl
   const std::uint64_t room = kind.has_tallies ? plan.cells * kTallyRoom : 0;
   for (;;) {
     plan.host = first_survivor(client.attachment, rounds.failures());
-    kind.backed = plan.host == client.attachment.rank() ? offset_of_mark(plan.cells, client.attachment.ranks()) : 0;
+    kind.backed = plan.host == client.attachment.rank() ? ledger_bytes(plan.cells, client.attachment.ranks()) : 0;
     if (const Status status = create(client, client.world, rounds, kind, kind.backed + room, plan.hidden))
       return status;
     const bool lacks_parts = room > 0 && rounds.survivors() < client.attachment.ranks();

@@ -47,10 +47,8 @@ std::uint64_t Ledger::affordable_cells(const Attachment& attachment, std::span<c
 Ledger::Ledger(const Attachment& attachment, Rma& rma, const Segment& segment, Rank host, std::uint64_t cells)
     : attachment_(attachment),
       rma_(rma),
-      host_{&segment, shard_of(host, segment.unmirrored), offset_of_mark(cells, attachment.ranks())},
-      cells_(cells) {
-  attachment.memory().local_rank(attachment.local_rank()).unlogged_tasks.used = 0;
-}
+      host_{&segment, shard_of(host, segment.unmirrored), ledger_bytes(cells, attachment.ranks())},
+      cells_(cells) {}
 
 // ---- The counter and the cells ----
 
@@ -93,6 +91,10 @@ Status Ledger::record_inexact() {
   return rma_.writer.put(host_, Patch(&yes, kInexactOffset, sizeof yes));
 }
 
+Status Ledger::record_runners(std::uint64_t cell, const Runners& runners) {
+  return rma_.writer.put(host_, Patch(&runners, offset_of_runners(cells_, attachment_.ranks(), cell), sizeof runners));
+}
+
 Status Ledger::read(Head& head) {
   struct {
     std::uint64_t counter, extra_cells, inexact;
@@ -104,8 +106,19 @@ Status Ledger::read(Head& head) {
   return status;
 }
 
-Status Ledger::read(std::uint64_t first, std::span<Cell> cells) {
-  return rma_.reader.get_between_rounds(host_, offset_of_cell(first), std::as_writable_bytes(cells));
+Status Ledger::read(std::uint64_t first, std::span<HeldTask> cells) {
+  Cell values[kCellsAtOnce];
+  Runners runners[kCellsAtOnce];
+  const auto get = [&](std::uint64_t offset, auto* into) {
+    return rma_.reader.get_between_rounds(host_, offset, std::as_writable_bytes(std::span(into, cells.size())));
+  };
+  if (const Status status = get(offset_of_cell(first), values)) return status;
+  if (const Status status = get(offset_of_runners(cells_, attachment_.ranks(), first), runners)) return status;
+  for (std::uint32_t i = 0, cell = first; i < cells.size(); ++i, ++cell) {
+    const bool is_untouched = cell < attachment_.ranks() && runners[i] == Runners();
+    cells[i] = {cell, is_untouched ? Runners::at_first(Rank{cell}) : runners[i], values[i]};
+  }
+  return FERRY_OK;
 }
 
 Status Ledger::read_highest_mark(std::uint64_t& highest) {

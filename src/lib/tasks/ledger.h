@@ -39,18 +39,30 @@ class Ledger {
   Status claim(std::uint64_t cell, Resumable& pending);
   Status store(std::uint64_t cell, Cell value, Resumable& pending);
 
-  // These three are for a meeting, as Reader::get_between_rounds.
+  // These wait for as long as it takes, and need no heap.
   Status read(Head& head);
-  Status read(std::uint64_t first, std::span<Cell> cells);
   Status read_highest_mark(std::uint64_t& highest);
+  Status for_each_cell(const Head& head, auto visit) {
+    HeldTask cells[kCellsAtOnce];
+    for (std::uint64_t first = 0; first < head.cells; first += kCellsAtOnce) {
+      const std::span some(cells, std::min(kCellsAtOnce, head.cells - first));
+      if (const Status status = read(first, some)) return status;
+      std::ranges::for_each(some, visit);
+    }
+    return FERRY_OK;
+  }
 
-  // These three may be called again after FERRY_ERR_UNREACHABLE.
+  // These may be called again after FERRY_ERR_UNREACHABLE.
   Status record_mark(Status failure);  // Or erases it. After FERRY_OK, a survey finds that or the ledger lost.
-  Status record_inexact();  // It applies before this rank's next claim or store.
+  // These two apply before this rank's next claim or store.
+  Status record_inexact();
+  Status record_runners(std::uint64_t cell, const Runners& runners);
   // Only once nothing more can arrive from the task's earlier runs.
   Status gather(const Receipt& name, Gathering& gathering, Resumable& pending);
 
  private:
+  static constexpr std::uint64_t kCellsAtOnce = 256;
+  Status read(std::uint64_t first, std::span<HeldTask> cells);
   Status atomic(Verb verb, std::uint64_t offset, std::uint32_t bytes, std::int64_t value, Resumable& pending);
 
   const Attachment& attachment_;

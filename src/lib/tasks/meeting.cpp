@@ -6,7 +6,7 @@ namespace ferry {
 namespace {
 
 constexpr std::uint64_t kSomeStopped = 1, kSomeGaveBack = 2;  // Flags of the rounds.
-constexpr std::size_t kOrphansAtOnce = 256, kCellsAtOnce = 512;
+constexpr std::size_t kOrphansAtOnce = 256;
 
 }  // namespace
 
@@ -92,18 +92,15 @@ std::uint64_t Meetings::volunteers_below(std::uint32_t rank) const {
 Status Meetings::read_orphans(Survey& survey) {
   Ledger::Head head;
   Status status = ledger_.read(head);
-  Cell cells[kCellsAtOnce];
-  for (std::uint64_t first = 0; first < head.cells && status == FERRY_OK; first += kCellsAtOnce) {
-    const std::span some(cells, std::min(kCellsAtOnce, head.cells - first));
-    status = ledger_.read(first, some);
-    for (std::size_t i = 0; i < some.size() && status == FERRY_OK; ++i) {
-      if (!some[i].holds_task(count_)) continue;
-      if (!can_repeat_ || !some[i].may_be_repeated())
-        survey.hopeless = some[i];
-      else if (survey.listed < kOrphansAtOnce)
-        survey.orphans[survey.listed++] = {first + i, some[i]};
-    }
-  }
+  bool has_waited = false;
+  const auto consider = [&](const HeldTask& held) {
+    if (!held.value.holds_task(count_)) return;
+    if (!can_repeat_ || held.value.fails_pool() || held.runners.condemn(attachment_, has_waited))
+      survey.hopeless = held.value;
+    else if (survey.listed < kOrphansAtOnce)
+      survey.orphans[survey.listed++] = held;
+  };
+  if (status == FERRY_OK) status = ledger_.for_each_cell(head, consider);
   if (status == FERRY_OK) status = ledger_.read_highest_mark(survey.mark);
   if (status == FERRY_ERR_EXPELLED) return status;
   survey.counter = head.counter;

@@ -9,12 +9,6 @@
 
 namespace ferry {
 
-// A task in its cell.
-struct HeldTask {
-  std::uint64_t cell;
-  Cell value;
-};
-
 class Meetings {
  public:
   // What one rank brings.

@@ -50,6 +50,7 @@ Pool::Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, W
       ledger_(attachment, rma, *plan_.hidden, plan_.host, plan_.cells),
       meetings_(attachment, ledger_, plan_.count, plan_.failures_before_claims, !plan_.hidden->unmirrored,
                 std::move(room)) {
+  attachment.memory().local_rank(attachment.local_rank()).unlogged_tasks.used = 0;
   ++era;
 }
 
@@ -100,12 +101,12 @@ Status Pool::advance(Worker& me) try {
       return enrol(me);
     case Worker::claiming:
       return claim(me);
+    case Worker::judging:
+      return judge(me);
     case Worker::gathering:
       return gather(me);
     case Worker::adopting:
-      if (const Status status = ledger_.store(me.held.cell, me.held.value, me.pending)) return status;
-      me.step = Worker::running;
-      return FERRY_OK;
+      return adopt(me);
     case Worker::running:
       return finish(me);
     case Worker::releasing:
@@ -132,6 +133,10 @@ Status Pool::enrol(Worker& me) {
 
 // The claim is durable when it returns, so no receipt of the new task can replace one that may yet be needed.
 Status Pool::claim(Worker& me) {
+  if (const Runners alone = Runners::only(attachment_); me.held.runners != alone) {
+    if (const Status status = ledger_.record_runners(me.held.cell, alone)) return status;
+    me.held.runners = alone;
+  }
   {
     const Metered metered(CallKind::atomic);
     if (const Status status = ledger_.claim(me.held.cell, me.pending)) return status;
@@ -148,6 +153,16 @@ Status Pool::claim(Worker& me) {
   return FERRY_OK;
 }
 
+// The refusal goes on record, since this rank stops because of it, and a meeting might judge more kindly.
+Status Pool::judge(Worker& me) {
+  bool has_waited = false;
+  me.held.value.condemned = plan_.hidden->unmirrored || me.held.runners.condemn(attachment_, has_waited);
+  me.step = me.held.value.condemned ? Worker::releasing : Worker::gathering;
+  const std::lock_guard lock(mutex_);
+  if (me.step == Worker::gathering) ++retaken_, ++repeated_;
+  return FERRY_OK;
+}
+
 // If this rank gave the task back, some of its writes may still be on their way.
 Status Pool::gather(Worker& me) {
   if (const Status status = rma_.flusher.settle()) return status;
@@ -158,8 +173,16 @@ Status Pool::gather(Worker& me) {
     inexact_ = true;
   }
   start_attempt(me, std::move(me.receipts.counted));
-  ++me.held.value.repeats;
+  me.held.runners = me.held.runners.joined_by(attachment_);
   me.step = Worker::adopting;
+  return FERRY_OK;
+}
+
+// The store changes nothing, but returns only once the runners are durable.
+Status Pool::adopt(Worker& me) {
+  if (const Status status = ledger_.record_runners(me.held.cell, me.held.runners)) return status;
+  if (const Status status = ledger_.store(me.held.cell, me.held.value, me.pending)) return status;
+  me.step = Worker::running;
   return FERRY_OK;
 }
 
@@ -187,17 +210,17 @@ Status Pool::finish(Worker& me) {
     lock.lock();
     inexact_is_recorded_ = true;
   }
-  me.step = may_claim() && me.attempt->matches_earlier_runs() ? Worker::claiming : Worker::releasing;
+  me.held.value.differs = !me.attempt->matches_earlier_runs();
+  me.step = may_claim() && !me.held.value.differs ? Worker::claiming : Worker::releasing;
   return FERRY_OK;
 }
 
-// A task that differed stays in its cell, marked, so that the verdict does not depend on this rank's survival.
+// A task that fails the pool stays in its cell, marked, so that the verdict does not depend on this rank's survival.
 Status Pool::release(Worker& me) {
-  me.held.value.differs = !me.attempt->matches_earlier_runs();
-  if (const Status status = ledger_.store(me.held.cell, me.held.value.differs ? me.held.value : Cell{}, me.pending))
-    return status;
+  const bool has_failed = me.held.value.fails_pool();
+  if (const Status status = ledger_.store(me.held.cell, has_failed ? me.held.value : Cell{}, me.pending)) return status;
   const std::lock_guard lock(mutex_);
-  stopped_ |= me.held.value.differs;  // The pool has failed, and each further task might use up a cell.
+  stopped_ |= has_failed;  // Each further task might use up a cell.
   retire(me);
   return FERRY_OK;
 }
@@ -234,7 +257,6 @@ bool Pool::hire() {
   for (auto at = workers_.begin(); at != workers_.end();)
     if (Worker& other = *at++; *other.has_exited) give_back(other);
   const bool retakes = may_claim() && given_back_.size() > (is_out_of_cells_ ? 0 : kMostGivenBack);
-  if (retakes && (plan_.hidden->unmirrored || !given_back_.front().value.may_be_repeated())) stopped_ = true;
   if (meeting_ || is_marked() || (!may_claim() && share_.empty())) return false;
   if (!std::exchange(has_hired_, true)) earlier_inexact_sums_ = rma_.flusher.inexact_sums();
 
@@ -247,10 +269,9 @@ bool Pool::hire() {
   } else if (retakes) {
     me.held = given_back_.front();
     given_back_.pop_front();
-    me.step = Worker::gathering;
-    ++retaken_, ++repeated_;
+    me.step = Worker::judging;
   } else if (!std::exchange(own_cell_taken_, true)) {
-    me.held.cell = raw(attachment_.rank());
+    me.held = {raw(attachment_.rank()), Runners::at_first(attachment_.rank())};
     me.step = Worker::claiming;
   }
   return true;

@@ -62,8 +62,9 @@ class Pool {
     enum Step {
       enrolling,  // It is getting an extra cell.
       claiming,
+      judging,    // Whether a task that its own rank left unfinished may be run again.
       gathering,  // The receipts of a task that was left unfinished.
-      adopting,   // It counts the repeat in the task's cell, before the task can kill it.
+      adopting,   // It joins the task's runners, before the task can kill it.
       running,    // The caller has the task.
       releasing,  // It clears the cell of a task that no claim will replace.
     };
@@ -80,7 +81,9 @@ class Pool {
   Status advance(Worker& me);
   Status enrol(Worker& me);
   Status claim(Worker& me);
+  Status judge(Worker& me);
   Status gather(Worker& me);
+  Status adopt(Worker& me);
   Status finish(Worker& me);
   Status release(Worker& me);
   void start_attempt(Worker& me, Counted counted);

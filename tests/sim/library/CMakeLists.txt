@@ -12,5 +12,15 @@ target_link_libraries(ferry_simulated PRIVATE ${libraries})
 target_compile_definitions(ferry_simulated PRIVATE FERRY_INSTALLED_PROGRAMS="")
 target_link_options(ferry_simulated PRIVATE -Wl,--version-script=${PROJECT_SOURCE_DIR}/src/lib/exports.map)
 
-target_sources(ferry-sim PRIVATE fiber.cpp pool_load.cpp pool_script.cpp pool_user.cpp threads.cpp variables.cpp)
-target_link_libraries(ferry-sim PRIVATE ferry_simulated)
+add_library(sim_library OBJECT fiber.cpp pool_script.cpp pool_user.cpp threads.cpp variables.cpp)
+target_link_libraries(sim_library PUBLIC sim_rig ferry_simulated)
+
+# ThreadSanitizer knows nothing of fibers.
+if(NOT FERRY_SANITIZE MATCHES thread)
+  add_executable(sim_pool_stories pool_stories_test.cpp)
+  target_link_libraries(sim_pool_stories PRIVATE sim_library sim_rig GTest::gtest_main)
+  add_test(NAME sim.pool_stories COMMAND sim_pool_stories --gtest_brief=1)
+endif()
+
+target_sources(ferry-sim PRIVATE pool_load.cpp)
+target_link_libraries(ferry-sim PRIVATE sim_library)

@@ -44,6 +44,7 @@ PoolLoad::PoolLoad(Cluster& cluster, std::uint64_t seed, Duration length) : clus
       random.one_of({"FERRY_MERGE=on", "FERRY_MERGE=on", "FERRY_MERGE=off"}),
       random.one_of({"FERRY_PACK=auto", "FERRY_PACK=on"}),
       "FERRY_SPIN=0",
+      "FERRY_LEASE=40ms",
       "FERRY_LOG=error",
       "FERRY_PHASE_EXACT=on"};
   for (Process& process : cluster.processes)

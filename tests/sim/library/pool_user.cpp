@@ -146,6 +146,7 @@ void PoolUser::work() {
     if (task >= std::ssize(script_.tasks)) return;
     if (!threads_.is_run_over()) world_.trace("rank {} begins task {}", rank_, task);
     process_.tasks_repeated += record_.begun[task]++ > 0;
+    record_.runner[task] = process_.rank;
 
     if (random.one_in(script_.stop_odds)) {
       record_.stopped |= set_of(process_.rank);

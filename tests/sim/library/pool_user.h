@@ -21,6 +21,7 @@ struct PoolRecord {
   RankSet stopped = 0, left = 0;                 // Left: all its threads quit the loop before they were given -1.
   RankSet marked = 0;                            // An accumulate of theirs has failed while they were watched.
   bool was_marked_without_loss = false;
+  std::map<std::int64_t, Rank> runner;  // The latest of each task.
   std::map<Rank, Ending> endings;
 };
 
