@@ -54,7 +54,7 @@ active proctype Task() {
        push(n, STAY(n))
      }
      if
-     :: atomic { kills++; kills_on[n] = kills_on[n] + !warned[n] }
+     :: atomic { kills++; kills_on[n] = kills_on[n] + (!warned[n] && stay[0] == joins[n]) }
      :: atomic { warned[n] = true; kills_on[n] = 0 }
      fi;
      atomic {
