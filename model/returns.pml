@@ -91,8 +91,8 @@ end:
        :: HAS(late[ME.roster], n) && ME.finished == 0 -> ME.finished = 1; ME.arrived_in = 0; ME.door = 1
        :: else
        fi }
-  :: d_step { TAKES_PART && ME.door && LOWEST(TREE) == BIT(n) && waiting != 0 && !ME.proposed &&
-              ME.admitting_in != ME.roster -> ME.admitting_in = ME.roster; ME.proposed = 1 }
+  :: d_step { TAKES_PART && ME.door && waiting != 0 && !ME.proposed && ME.admitting_in != ME.roster ->
+       ME.admitting_in = ME.roster; ME.proposed = 1 }
   :: d_step { ME.proposed -> ME.proposed = 0;
        if
        :: IS_VALID && alive[newest] != 0 -> next_roster(alive[newest] | waiting, late[newest] | waiting); waiting = 0

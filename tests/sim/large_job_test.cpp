@@ -100,13 +100,26 @@ TEST(LargeJob, NoShardFailsOverTwiceWhenAMachineOfManyNodesFallsSilent) {
 // Nothing that is sent arrives.
 struct Void final : Outbox {
   Instant time{1h};
+  std::vector<std::byte> last_payload;
   Instant now() override { return time; }
-  void send(NodeId, const Message&, Bytes) override {}
+  void send(NodeId, const Message&, Bytes payload) override { last_payload.assign(payload.begin(), payload.end()); }
   bool congested(NodeId) override { return false; }
   void wake(Op&) override {}
   void propose(Event) override {}
   void confirm(Instant) override {}
 };
+
+TEST(LargeJob, GossipKeepsOnlyTheLatestEventsOfALongLog) {
+  constexpr std::uint32_t kEvents = 100'000;
+  Void world;
+  Gossip gossip(world, kNodes);
+  for (std::uint32_t position = 0; position < kEvents; ++position) gossip.record({.epoch = position}, true);
+  EXPECT_EQ(gossip.known(), kEvents);
+  gossip.help(NodeId{1}, kEvents / 2);
+  EXPECT_TRUE(world.last_payload.empty());
+  gossip.help(NodeId{1}, kEvents - 8 * kNodes);
+  EXPECT_EQ(load_all<Event>(world.last_payload).at(0).epoch, kEvents - 8 * kNodes);
+}
 
 TEST(LargeJob, OnlyAPartnerThatHasNeverAnsweredGetsTimeToStart) {
   constexpr NodeId kEarly{1}, kLate{2};

@@ -92,10 +92,19 @@ TEST_P(Returning, ARoundWaitsForAnAdmissionThatIsSlowToLand) {
   run_round(Order::allreduce);
   returns->start(r3);
   pass(kLease);
-  job->store.cut_off(n0, kLease / 2);
+  for (const NodeId node : {n0, n2}) job->store.cut_off(node, kLease / 2);
   returns->add({{Order::door}});
   run_round(Order::allreduce);
   EXPECT_EQ(last_outcome(r0).present, kAll);
+}
+
+TEST_P(Returning, ANewcomerGetsInWhileTheRootIsSilent) {
+  begin();
+  run_round(Order::door);
+  job->pause(n0, kLong);
+  job->kill(r3);
+  bring_back(r3);
+  complete(r3, Order::accumulate, r4);
 }
 
 TEST_P(Returning, ANodeWhoseOnlyRankComesBackKeepsTheJobGoing) {

@@ -304,6 +304,7 @@ void Collectives::plant_tree(Team& team) const {
   const std::vector<NodeId> nodes(homes.begin(), homes.end());
   const std::size_t me = std::ranges::find(nodes, self_) - nodes.begin();
   team.tree.root = nodes[0];
+  team.tree.minds_door = self_ == nodes.front() || self_ == nodes.back();
   if (me > 0) team.tree.parent = nodes[(me - 1) / kFanOut];
   for (std::size_t child = me * kFanOut + 1; child <= (me + 1) * kFanOut && child < nodes.size(); ++child)
     team.tree.children.push_back(nodes[child]);

@@ -5,10 +5,10 @@
 // tree, either some node finished the round earlier, and then never arrives, and its outcome spreads to those who ask;
 // or none did, and the root decides afresh. Never both.
 //
-// A round of the whole job may leave a door open. The next round's root then admits new processes of vacant ranks by an
-// event that names the round, provided that it has never arrived in it, and does not arrive until the roster has
-// changed. The event is void in any other roster. So no tree without the newcomers can have decided that round. Earlier
-// rounds do not count them, and nor do groups until it has finished.
+// A round of the whole job may leave a door open. A node that has never arrived in the next round may then admit new
+// processes of vacant ranks, by an event that names that round. It does not arrive until the roster has changed, and
+// the event is void in any other roster. So no tree without the newcomers can have decided the round. Earlier rounds
+// do not count them, and nor do groups until it has finished.
 //
 // The root holds its own ranks back until another node has the outcome. So no single failure takes back an outcome that
 // a rank has acted on, even if that rank has failed since.
@@ -104,6 +104,7 @@ class Collectives : ConductorPart {
     std::uint32_t roster = UINT32_MAX;
     std::uint64_t as_of = 0;  // As members_as_of.
     NodeId root = kNoNode, parent = kNoNode;
+    bool minds_door = false;  // This node is the first or the last, which seldom fall silent together.
     std::vector<NodeId> children;
     std::vector<std::uint32_t> local_ranks;  // Of this node's surviving members.
   };

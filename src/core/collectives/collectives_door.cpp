@@ -9,7 +9,7 @@ void Collectives::mind_door(Instant now, bool store_is_up) {
   const bool has_news = view_.has_waiting_ranks() || (!view_.wants_ranks() && !has_asked_for_ranks_);
   if (!door_ || !has_news || !store_is_up || whole_job_.withheld || is_admitting()) return;
   follow_roster(kWholeJob, whole_job_, now);
-  if (whole_job_.tree.root != self_) return;
+  if (!whole_job_.tree.minds_door) return;
   if (!view_.wants_ranks() && !std::exchange(has_asked_for_ranks_, true))
     outbox_.propose({.kind = EventKind::ranks_wanted});
   if (!view_.has_waiting_ranks()) return;
