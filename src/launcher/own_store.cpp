@@ -10,6 +10,7 @@
 
 #include "base/sys/background.h"
 #include "base/sys/files.h"
+#include "launcher/keeper_calls.h"
 #include "launcher/scratch.h"
 #include "net/secret.h"
 #include "net/socket.h"
@@ -108,8 +109,13 @@ OwnStore::OwnStore(const Plan& plan, std::uint32_t address, const std::string& s
     : plan_(plan), place_(make_folder_place(*plan.meet_in, plan.job)), meeting_(*place_, terms) {
   if (plan.rejoin) {
     take_up(meeting_.rejoin(), scratch);
-    has_missed_move_ = etcd_ && uses_folder_ && has_log(log_folder());
+    const std::vector<Keeper> answering = keepers_that_answer(keepers_, spares_, plan.settings.lease / 4);
+    has_missed_move_ = (etcd_ || answering.empty()) && uses_folder_ && has_log(log_folder());
     if (has_missed_move_) etcd_.reset();
+    for (std::size_t i = 0; etcd_ && i < answering.size(); ++i) {  // To its clients, the others are spares.
+      std::swap(etcd_->urls[i], *std::ranges::find(etcd_->urls, etcd_url(answering[i], answering[i].port)));
+      etcd_->spares = etcd_->urls.size() - i - 1;
+    }
     if (was_keeper() && !uses_folder_) throw std::runtime_error(kHasGoneWithIt);
     // Its ports are the same as before, since the others call no new ones.
     for (const auto* some : {&keepers_, &spares_})

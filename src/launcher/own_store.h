@@ -35,7 +35,7 @@ class OwnStore {
   // Where a single keeper writes the log. Empty if it has it only in memory.
   std::string log_folder() const { return uses_folder_ ? place_->path_of(meeting_.run()) : ""; }
   bool was_keeper() const { return plan_.rejoin && !etcd_ && keepers_.front().machine == plan_.machine; }
-  bool has_missed_move() const { return has_missed_move_; }  // It rejoins, and the keeper never noted its move.
+  bool has_missed_move() const { return has_missed_move_; }  // It rejoins, and finds no keeper of the folder.
   std::vector<Keeper> keepers(const Roster& roster) const;   // As they are now.
   bool is_kept_here() const { return etcd_ ? membership_ && membership_->is_needed() : is_keeper_; }
 
