@@ -22,6 +22,8 @@ enum class Bug {
   stale_bytes_kept,
   move_without_draining,
   alone_without_lease,
+  repair_ignores_zones,
+  way_home_ignores_zones,
   trust_after_absence,
   trust_shorter_log,
   put_back_without_majority,

@@ -5,9 +5,9 @@
 namespace ferry {
 
 void Moves::on_view() {
-  has_other_machines_ = false;
+  widest_ = Distance::node;
   for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1})
-    has_other_machines_ |= view_.is_live(node) && view_.are_apart(node, self_);
+    if (view_.is_live(node)) widest_ = std::max(widest_, distance(view_, node, self_));
 }
 
 void Moves::consider(Rank rank, const Placement& shard, Instant now) {
@@ -21,8 +21,8 @@ void Moves::consider(Rank rank, const Placement& shard, Instant now) {
     node = buddy;
   else if (view_.is_vacating(shard.mirror))
     node = choose_replacement(rank, shard.mirror, now);
-  else if (!view_.are_apart(shard.mirror, self_))
-    node = choose_apart(rank, now);
+  else if (distance(view_, shard.mirror, self_) < widest_)
+    node = choose_farther(rank, shard.mirror, now);
   if (node == kNoNode || is_room_needed(node)) return;
 
   Attempt& attempt = attempts_[rank];
@@ -37,7 +37,7 @@ void Moves::consider(Rank rank, const Placement& shard, Instant now) {
 
 void Moves::review(Rank rank, const Placement& shard, Instant now) {
   const bool has_purpose = shard.invited == view_.layout().home(rank) || shard.invited == view_.buddy(rank) ||
-                           view_.is_vacating(shard.mirror) || !view_.are_apart(shard.mirror, self_);
+                           view_.is_vacating(shard.mirror) || !protects_as_well(shard.mirror, shard.invited);
   const bool is_in_the_way = view_.node(shard.invited).may_regain_room && is_room_needed(shard.invited);
   const bool is_fit = view_.may_relieve(shard.invited, shard.mirror) && !liveness_.is_silent(shard.invited, now);
   if (has_purpose && !is_in_the_way && is_fit) return;
@@ -70,24 +70,26 @@ bool Moves::is_ready(NodeId node, Rank rank, Instant now) const {
   return view_.is_live(node) && !view_.is_vacating(node) && liveness_.is_steady(node, now) && can_take(node, rank, now);
 }
 
+// A mirror that is about to vanish is better off in this zone than nowhere.
 NodeId Moves::choose_replacement(Rank rank, NodeId mirror, Instant now) const {
-  const auto will_do = [&](NodeId node) {
-    return protects_as_well(node, mirror) && view_.may_relieve(node, mirror) && can_take(node, rank, now);
-  };
-  const NodeId best =
-      view_.choose_mirror(rank, self_, [&](NodeId node) { return !view_.is_vacating(node) && will_do(node); });
-  return best != kNoNode || !view_.is_leaving(mirror) ? best : view_.choose_mirror(rank, self_, will_do);
+  const NodeId best = view_.choose_mirror(rank, self_, [&](NodeId node) {
+    return !view_.is_vacating(node) && protects_as_well(node, mirror) && can_take(node, rank, now);
+  });
+  if (best != kNoNode || !view_.is_leaving(mirror)) return best;
+  return view_.choose_mirror(rank, self_, [&](NodeId node) {
+    return (view_.are_apart(node, self_) || protects_as_well(node, mirror)) && view_.may_relieve(node, mirror) &&
+           can_take(node, rank, now);
+  });
 }
 
-NodeId Moves::choose_apart(Rank rank, Instant now) const {
-  if (!has_other_machines_) return kNoNode;
+NodeId Moves::choose_farther(Rank rank, NodeId mirror, Instant now) const {
   return view_.choose_mirror(rank, self_, [&](NodeId node) {
-    return view_.are_apart(node, self_) && !view_.is_vacating(node) && can_take(node, rank, now);
+    return !protects_as_well(mirror, node) && !view_.is_vacating(node) && can_take(node, rank, now);
   });
 }
 
 bool Moves::protects_as_well(NodeId node, NodeId mirror) const {
-  return view_.are_apart(node, self_) || !view_.are_apart(mirror, self_);
+  return distance(view_, node, self_) >= distance(view_, mirror, self_);
 }
 
 // Moving is optional, and protection is not. So a node's room goes first to any shard that it could protect.

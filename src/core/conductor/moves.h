@@ -1,5 +1,5 @@
 // Decides on the moves that nothing forces: a shard or its mirror goes back to where it began, or leaves a node that
-// is vacating, or a mirror leaves its primary's machine.
+// is vacating, or a mirror leaves its primary's machine or zone.
 //
 // The primary invites a node and makes a third copy there, while the mirror follows the log as ever. So a move that
 // fails costs nothing. When that copy is whole, it replaces the mirror. A primary that should leave swaps roles with
@@ -9,6 +9,7 @@
 #include <map>
 
 #include "core/liveness/liveness.h"
+#include "core/view/zones.h"
 
 namespace ferry {
 
@@ -42,14 +43,14 @@ class Moves : ConductorPart {
   };
 
   bool is_ready(NodeId node, Rank rank, Instant now) const;
-  NodeId choose_apart(Rank rank, Instant now) const;
+  NodeId choose_farther(Rank rank, NodeId mirror, Instant now) const;
   bool protects_as_well(NodeId node, NodeId mirror) const;
   bool is_room_needed(NodeId node) const;
 
   const Liveness& liveness_;
   const SoleHolders& sole_holders_;
   std::map<Rank, Attempt> attempts_;
-  bool has_other_machines_ = false;
+  Distance widest_ = Distance::node;  // From this node to a live one.
 };
 
 }  // namespace ferry

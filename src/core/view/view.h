@@ -37,7 +37,7 @@ struct NodeInfo {
   bool may_regain_room = false;
   std::uint32_t second_tries = 0;  // How often a copy that failed despite room has set that, since a node last failed.
   std::uint32_t vacancies = 0;     // The set of reasons why it should neither serve nor mirror, each a Vacancy.
-  std::uint32_t neighbours_expelled = 0;  // How many nodes of its machine other machines have expelled.
+  std::uint32_t neighbours_expelled = 0;  // How many nodes of its machine or zone other ones have expelled.
 
   bool is_busy() const { return state == NodeState::live && has_ranks && !done; }
 };
@@ -153,6 +153,7 @@ class View {
   std::uint32_t absent_;
   std::uint32_t busy_ = 0;     // As NodeInfo::is_busy.
   std::uint32_t packing_ = 1;  // Nodes this far apart are on different machines.
+  std::vector<std::uint32_t> turns_;  // By rank, in a job that began with zones: see choose_buddies.
 };
 
 }  // namespace ferry
