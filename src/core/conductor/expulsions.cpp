@@ -7,9 +7,10 @@ void Expulsions::on_event(const Event& event, bool took_effect) {
   if (is_own && event.kind == EventKind::expel) accused_.erase(event.subject);
   if (!view_.is_live(event.author, event.incarnation)) return;
 
-  if (took_effect && event.kind == EventKind::expel && view_.are_apart(event.author, event.subject)) {
-    if (!view_.are_apart(event.subject, self_)) lost_to_[view_.node(event.author).machine] = outbox_.now();
-    if (!view_.are_apart(event.author, self_)) lost_to_.erase(view_.node(event.subject).machine);
+  if (took_effect && event.kind == EventKind::expel) {
+    const NodeId winner = event.author, loser = event.subject;
+    if (sides_with(view_, self_, loser, winner)) lost_to_[fault_domain(view_, winner, self_)] = outbox_.now();
+    if (sides_with(view_, self_, winner, loser)) lost_to_.erase(fault_domain(view_, loser, self_));
   }
   if (const auto found = absent_.find(event.author); found != absent_.end()) {
     found->second.unseen = {};
@@ -134,7 +135,7 @@ bool Expulsions::must_give_way(NodeId node, Instant now) const {
   if (!hearing_.is_beyond_doubt(now)) return true;
   if (view_.node(node).has_ranks && !view_.node(self_).has_ranks) return true;  // This agent has no ranks to lose.
   // Of two machines that have lost touch, only one may go. A half-failure takes a while to silence each node.
-  const auto lost = lost_to_.find(view_.node(node).machine);
+  const auto lost = lost_to_.find(fault_domain(view_, node, self_));
   const Duration same_fault = view_.rules().expel + stall_limit(view_.rules());
   return lost != lost_to_.end() && now - liveness_.silence(node, now) < lost->second + same_fault;
 }

@@ -12,6 +12,7 @@
 #include <set>
 
 #include "core/liveness/hearing.h"
+#include "core/view/zones.h"
 
 namespace ferry {
 
@@ -52,7 +53,7 @@ class Expulsions : ConductorPart {
   std::map<NodeId, Incarnation> given_up_;
   std::set<NodeId> accused_;          // Their expulsion is on its way to the log.
   std::set<NodeId> fellows_;          // Those who share a shard with a node that has long been silent.
-  std::map<std::uint64_t, Instant> lost_to_;  // When each other machine last expelled a node of this one.
+  std::map<FaultDomain, Instant> lost_to_;  // When each other machine or zone last expelled a node of this one.
   Instant look_for_fellows_at_;
 };
 

@@ -66,6 +66,7 @@ void Failover::add_partners(std::set<NodeId>& partners) const {
     const NodeId node{(raw(self_) + step) % nodes};
     if (view_.is_live(node) && machines.insert(view_.node(node).machine).second) partners.insert(node);
   }
+  add_witnesses_of_zones(view_, self_, partners);
 }
 
 bool Failover::may_grant(NodeId node) const {
@@ -154,18 +155,17 @@ NodeId Failover::choose_mirror(Rank rank, Instant now) const {
   const NodeId old = shard.dormant && shard.previous != self_ ? shard.previous : kNoNode;
   if (old != kNoNode && !liveness_.is_silent(old, now) && is_able(old)) return old;
   const auto is_usable = [&](NodeId node) { return node != old && is_able(node) && moves_.can_take(node, rank, now); };
-  // A machine's nodes fall silent together, and we watch only some. Choosing another of them would cost a second lease.
-  std::set<std::uint64_t> suspects;
-  for (const NodeId node : liveness_.watched())
-    if (liveness_.is_silent(node, now)) suspects.insert(view_.node(node).machine);
-  NodeId any = view_.choose_mirror(
-      rank, self_, [&](NodeId node) { return is_usable(node) && !suspects.contains(view_.node(node).machine); });
-  if (any == kNoNode || !view_.are_apart(any, self_)) any = view_.choose_mirror(rank, self_, is_usable);
+  Echoes echoes;
+  for (const NodeId node : liveness_.watched()) {
+    if (liveness_.is_silent(node, now)) echoes.silent.push_back(node);
+    if (liveness_.is_connected(node, now)) echoes.answering.push_back(node);
+  }
+  const NodeId any = choose_mirror_by(echoes, view_, rank, self_, is_usable);
   if (any == kNoNode) return kNoNode;
   // A whole new mirror releases the other holder's copy. One that fails together with this node is no exchange for it.
   const NodeId other = !shard.led_by(self_) ? shard.primary : shard.dormant ? shard.previous : shard.successor();
   const bool is_in_job = view_.is_live(other) && shard.state != PlacementState::orphaned;
-  if (is_in_job && view_.are_apart(other, self_) && !view_.are_apart(any, self_)) return kNoNode;
+  if (is_in_job && distance(view_, any, self_) < distance(view_, other, self_)) return kNoNode;
   if (!view_.is_vacating(any)) return any;
   const NodeId instead = moves_.choose_replacement(rank, any, now);
   return instead != kNoNode ? instead : any;

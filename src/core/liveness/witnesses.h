@@ -3,13 +3,14 @@
 // Nodes that fail together are one witness, so each other machine counts once. The node's own machine is heard without
 // any link, and counts only if a single other one is left: it then tells a fault of the node from one of the link.
 // On one machine, and for a lone node that faces one machine, each partner counts by itself.
+// Where the other machines are in several zones, all of this goes for zones instead.
 #pragma once
 
 #include <algorithm>
 #include <map>
 #include <vector>
 
-#include "core/view/view.h"
+#include "core/view/zones.h"
 
 namespace ferry {
 
@@ -20,7 +21,13 @@ class Witnesses {
     for (const NodeId node : partners) machines[view.node(node).machine].push_back(node);
     const std::uint64_t own = view.node(self).machine;
     if (machines.size() - machines.contains(own) > 1) machines.erase(own);
-    if (machines.size() > 1)
+    std::map<Zone, std::vector<NodeId>> zones;
+    for (const NodeId node : partners)
+      if (view.are_apart(node, self)) zones[view.node(node).zone].push_back(node);
+    if (zones.size() > 2) zones.erase(view.node(self).zone);
+    if (zones.size() > 1)
+      for (auto& [zone, nodes] : zones) witnesses_.push_back(std::move(nodes));
+    else if (machines.size() > 1)
       for (auto& [machine, nodes] : machines) witnesses_.push_back(std::move(nodes));
     else
       for (const NodeId node : partners) witnesses_.push_back({node});

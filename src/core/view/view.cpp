@@ -6,6 +6,7 @@
 #include "base/data/bytes.h"
 #include "base/debug/check.h"
 #include "core/view/lane_count.h"
+#include "core/view/zones.h"
 
 namespace ferry {
 namespace {
@@ -147,10 +148,10 @@ bool View::expel(const Event& event) {
   if (!is_live(id, event.subject_incarnation)) return false;
   if (event.status != kLastResort && is_last_holder(id)) return false;
   if (event.status == kSparesOnlyCopies && holds_only_copy(id)) return false;
-  // Two machines that have lost touch must not expel each other's nodes in turn. The second learns that it has lost.
+  // Two machines or zones that have lost touch must not expel each other's nodes in turn. The second has lost.
   if (event.epoch != node(event.author).neighbours_expelled) return false;
-  if (are_apart(id, event.author))
-    for (NodeInfo& info : nodes_) info.neighbours_expelled += info.machine == node(id).machine;
+  for (std::uint32_t other = 0; other < nodes_.size(); ++other)
+    nodes_[other].neighbours_expelled += sides_with(*this, NodeId{other}, id, event.author);
   return fail_node(id, event.subject_incarnation, false);
 }
 
