@@ -152,13 +152,16 @@ void LaneThread::on_packet(const Port& from, const Packet& packet) {
 ConductorThread::ConductorThread(Agent& agent)
     : AgentThread(agent, NodeHeader::kConductor), log(around_.store, agent.node, this) {
   const Config& config = around_.config;
+  Zone zone{{around_.machines[raw(agent.node)].moved_to}};
+  if (zone == Zone{} && !config.zones.empty()) zone = {{config.zones[raw(agent.node) / config.nodes_per_machine]}};
   conductor_.emplace(agent.memory, agent.heap, *this, View(config.node_of),
                      Event{.kind = EventKind::join,
                            .author = agent.node,
                            .incarnation = agent.incarnation,
                            .machine = raw(agent.node) / config.nodes_per_machine,
                            .cores = 1,
-                           .rules = config.rules});
+                           .rules = config.rules,
+                           .zone = zone});
   ring();
 }
 

@@ -19,6 +19,7 @@ struct Machine {
   Watch watch;
   Time full_until{};                           // No memory can be reserved.
   std::vector<std::unique_ptr<Agent>> agents;  // The dead stay, since their ranks may still look at their memory.
+  char moved_to = 0;                           // The zone of its next agent, if not that of the Config.
 };
 
 struct Surroundings {

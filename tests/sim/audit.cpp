@@ -129,15 +129,13 @@ bool Cluster::is_at_rest(Rank rank) {
     return node != shard.mirror && has_room(node, rank) && !view().is_vacating(node);
   };
   const auto could_mirror = [&](NodeId node) {
-    return could_come(node) &&
-           (view().are_apart(node, shard.primary) || !view().are_apart(shard.mirror, shard.primary));
+    return could_come(node) && !sides_with(view(), node, shard.primary, shard.mirror);
   };
   if (could_come(home) || (shard.primary == home && could_mirror(view().buddy(rank)))) return false;
   for (NodeId node{0}; raw(node) < nodes() && view().is_vacating(shard.mirror); node = NodeId{raw(node) + 1})
     if (could_mirror(node)) return false;
-  for (NodeId node{0}; raw(node) < nodes() && !view().are_apart(shard.mirror, shard.primary);
-       node = NodeId{raw(node) + 1})
-    if (could_come(node) && view().are_apart(node, shard.primary)) return false;
+  for (NodeId node{0}; raw(node) < nodes(); node = NodeId{raw(node) + 1})
+    if (sides_with(view(), shard.mirror, shard.primary, node) && could_come(node)) return false;
   return true;
 }
 

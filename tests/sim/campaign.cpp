@@ -1,5 +1,7 @@
 #include "sim/campaign.h"
 
+#include <numeric>
+
 #include "sim/library/pool_load.h"
 #include "sim/machine_faults.h"
 #include "sim/mixed_campaign.h"
@@ -308,6 +310,33 @@ std::string run_machines_seed(std::uint64_t seed, bool datagrams, bool tracing, 
   Programs programs(cluster, random);
   programs.write(length);
   run_with_machine_fault(cluster, length);
+  add_up(cluster, coverage);
+  return cluster.world.violation();
+}
+
+std::string run_zones_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage) {
+  Random random(~seed);
+  Config drawn = draw_config(random, datagrams);
+  drawn.zones = random.one_of({"abab", "aabbb", "abca", "abcabc", "aaaabc", "aabbbcc", "abcdab", "abcabcabc"});
+  drawn.nodes_per_machine = random.between(1, std::min<std::size_t>(2, kMostRanks / drawn.zones.size()));
+  drawn.node_of.resize(drawn.zones.size() * drawn.nodes_per_machine);
+  std::iota(drawn.node_of.begin(), drawn.node_of.end(), 0);
+  drawn.rules.expel = random.between(2, 8) * kLease;
+  drawn.may_expel_the_living = true;
+  Cluster cluster(drawn, seed, tracing);
+  cluster.world.trace("zones {}, {} nodes each; expel {} ms", drawn.zones, drawn.nodes_per_machine,
+                      drawn.rules.expel / 1ms);
+  const Duration length = random.between(12, 24) * kLease;
+  Programs programs(cluster, random);
+  programs.write(length);
+  if (random.one_in(5)) {
+    Nemesis nemesis(cluster, length);
+    cluster.world.run_for(length);
+    cluster.finish();
+  } else {
+    unsettle_zones(cluster);
+    run_with_machine_fault(cluster, length / 4);
+  }
   add_up(cluster, coverage);
   return cluster.world.violation();
 }

@@ -23,6 +23,8 @@ std::string run_seed(std::uint64_t seed, bool datagrams, bool pools, bool tracin
 std::string run_mixed_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage);
 // One fault of a whole machine, or of the whole network (machine_faults.h).
 std::string run_machines_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage);
+// The same for a whole zone, or any faults in a job with zones.
+std::string run_zones_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage);
 // Any faults, in a job whose ranks come back (returns.h), and which may start without some nodes.
 std::string run_returns_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage);
 

@@ -14,6 +14,7 @@ inline constexpr Duration kLease = 40ms;
 struct Config {
   std::vector<std::uint32_t> node_of{0, 1, 2};
   std::uint32_t nodes_per_machine = 1;
+  std::string zones;  // A letter for each machine, if the job names zones.
   JobRules rules{.lanes = 1, .mirror_width = 16, .lease = kLease, .expel = 24 * kLease};
   LaneLimits limits;
   std::size_t trial_bytes = 2 * KiB;  // In place of that of the limits.

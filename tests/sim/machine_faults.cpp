@@ -1,6 +1,20 @@
 #include "sim/machine_faults.h"
 
+#include "core/view/zones.h"
+
 namespace ferry::sim {
+
+std::uint32_t MachineFaults::count() const {
+  std::uint32_t last = 0;
+  for (NodeId node{0}; raw(node) < cluster_.nodes(); node = NodeId{raw(node) + 1})
+    last = std::max(last, machine_of(node));
+  return last + 1;
+}
+
+std::uint32_t MachineFaults::machine_of(NodeId node) const {
+  if (cluster_.config.zones.empty()) return raw(node) / cluster_.config.nodes_per_machine;
+  return cluster_.view().node(node).zone.letters[0] - 'a';
+}
 
 std::vector<NodeId> MachineFaults::nodes_of(std::uint32_t machine) const {
   std::vector<NodeId> nodes;
@@ -46,10 +60,10 @@ void MachineFaults::black_out(Duration duration, Duration spread, std::optional<
   }
 }
 
-std::set<std::uint32_t> MachineFaults::with_failed_ranks() const {
+std::set<std::uint32_t> MachineFaults::with_failed_ranks(std::uint32_t after_failures) const {
   std::set<std::uint32_t> machines;
   for (const Process& process : cluster_.processes)
-    if (cluster_.view().failed_at(process.rank) != 0)
+    if (cluster_.view().failed_at(process.rank) > after_failures)
       machines.insert(machine_of(cluster_.view().layout().home(process.rank)));
   return machines;
 }
@@ -65,6 +79,7 @@ void run_with_machine_fault(Cluster& cluster, Duration length) {
   MachineFaults machines(cluster);
   World& world = cluster.world;
   Random& random = world.random;
+  const std::uint32_t earlier_failures = cluster.view().failures();
   const Kind kind = Kind(random.below(blackout + 1));
   const std::uint32_t victim = random.below(machines.count());
   const std::uint32_t peer =
@@ -94,7 +109,7 @@ void run_with_machine_fault(Cluster& cluster, Duration length) {
   world.run_for(2 * kLease);
   cluster.finish();
 
-  const std::set<std::uint32_t> failed = machines.with_failed_ranks();
+  const std::set<std::uint32_t> failed = machines.with_failed_ranks(earlier_failures);
   world.require(!machines.has_lost_data(), "one fault of a machine lost mirrored memory");
   world.require(kind != blackout || failed.empty(), "a blackout made ranks fail");
   world.require(failed.size() <= 1, "one fault made ranks of {} machines fail", failed.size());
@@ -102,6 +117,39 @@ void run_with_machine_fault(Cluster& cluster, Duration length) {
   for (const std::uint32_t machine : failed)
     world.require(machine == victim || machine == peer || machines.count() == 2,
                   "ranks of machine {} failed for another's fault", machine);
+}
+
+void unsettle_zones(Cluster& cluster) {
+  World& world = cluster.world;
+  const View& view = cluster.view();
+  cluster.run_until([&] { return view.started(); });
+  world.run_for(kLease);
+  enum Kind { nothing, drains, replaces };
+  const Kind kind = world.random.one_of({nothing, drains, replaces, replaces});
+  const char zone = 'a' + world.random.below(MachineFaults(cluster).count());
+  const auto for_first_machine = [&](const auto& act) {
+    for (std::uint32_t node = 0; node < cluster.config.nodes_per_machine; ++node) act(NodeId{node});
+  };
+  if (kind == drains) for_first_machine([&](NodeId node) { cluster.drain(node, true); });
+  if (kind == replaces) {
+    for_first_machine([&](NodeId node) { cluster.crash(node, true), cluster.machines[raw(node)].moved_to = zone; });
+    world.run_for(kLease / 2 + world.random.up_to(2 * kLease));
+    for_first_machine([&](NodeId node) { cluster.restart(node); });
+  }
+  const auto is_in_two_zones = [&view](const Placement& shard) {
+    return shard.serves() && shard.mirror != kNoNode && distance(view, shard.primary, shard.mirror) == Distance::zone;
+  };
+  world.require(cluster.run_until([&] {
+    return std::ranges::all_of(cluster.processes, is_in_two_zones,
+                               [&](const Process& process) { return view.placement(shard_of(process.rank, false)); });
+  }),
+                "some shard does not get copies in two zones");
+  cluster.on_placement = [=, &cluster, &view](const Placement& shard) {
+    if (!shard.serves() || shard.mirror == kNoNode || is_in_two_zones(shard)) return;
+    for (NodeId node{0}; raw(node) < cluster.nodes(); node = NodeId{raw(node) + 1})
+      if (!view.is_live(node)) return;
+    cluster.world.require(false, "both copies of a shard are in one zone");
+  };
 }
 
 }  // namespace ferry::sim

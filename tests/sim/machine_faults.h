@@ -5,13 +5,13 @@
 
 namespace ferry::sim {
 
-// Machine m has the nodes from m * nodes_per_machine on.
+// Machine m has the nodes from m * nodes_per_machine on. In a job with zones, all of this goes for zone m instead.
 class MachineFaults {
  public:
   explicit MachineFaults(Cluster& cluster) : cluster_(cluster) {}
 
-  std::uint32_t count() const { return machine_of(NodeId{cluster_.nodes() - 1}) + 1; }
-  std::uint32_t machine_of(NodeId node) const { return raw(node) / cluster_.config.nodes_per_machine; }
+  std::uint32_t count() const;
+  std::uint32_t machine_of(NodeId node) const;
   std::vector<NodeId> nodes_of(std::uint32_t machine) const;
 
   void crash(std::uint32_t machine);  // A loss of power: nobody is told.
@@ -24,7 +24,7 @@ class MachineFaults {
   // Every link is down, and comes back up to `spread` late. The store is on `store_at`, or else cut off from all.
   void black_out(Duration duration, Duration spread, std::optional<std::uint32_t> store_at = {});
 
-  std::set<std::uint32_t> with_failed_ranks() const;
+  std::set<std::uint32_t> with_failed_ranks(std::uint32_t after_failures = 0) const;
   bool has_lost_data() const;  // Any mirrored memory.
 
  private:
@@ -34,5 +34,9 @@ class MachineFaults {
 // For a random job: one fault of one machine, or one blackout, of any length. Runs it to the end of the job, and
 // demands that it costs no mirrored memory, and no other machine its ranks.
 void run_with_machine_fault(Cluster& cluster, Duration length);
+
+// Drains the first machine, or replaces it by one in any zone, or neither. Returns once every shard has copies in two
+// zones, and demands from then on that no move or repair brings them into one while no node has failed.
+void unsettle_zones(Cluster& cluster);
 
 }  // namespace ferry::sim
