@@ -18,22 +18,28 @@ std::string obstacle_to_draining(const Snapshot& job, std::uint32_t node) {
     return found != job.view.vacating.end() && (found->second.reasons & raw(Vacancy::leaving)) != 0;
   };
   Ranks staying, unseen;
-  std::set<std::string> hosts, staying_hosts;
+  std::set<std::string> hosts, staying_hosts, zones, staying_zones;
   for (std::uint32_t id = 0; id < job.view.nodes; ++id) {
     const Health health = health_of(job, id);
     if (health == Health::joining) return "the job has not started yet";
     if (health == Health::unseen) unseen.insert(id);
     if (health != Health::up) continue;
     hosts.insert(job.nodes.at(id).host);
+    zones.insert(job.nodes.at(id).machine.zone);
     if (id == node || (is_leaving(node) ? is_leaving(id) : job.view.vacating.contains(id))) continue;
     staying.insert(id);
+    staying_zones.insert(job.nodes.at(id).machine.zone);
     staying_hosts.insert(job.nodes.at(id).host);
   }
   if (!unseen.empty()) return fmt::format("no word of their room has come from {}", named("node", unseen));
   if (staying.size() < 2) return "two other nodes are needed to hold the two copies of each shard";
   if (hosts.size() > 1 && staying_hosts.size() < 2) return "both copies of each shard would be on one machine";
-  const std::uint64_t lacking = bytes_without_room(job, staying);
-  return lacking == 0 ? "" : fmt::format("the other nodes have no room for {} of it", volume_of(lacking));
+  const bool keeps_zones_apart = zones.size() > 1 && !is_leaving(node);
+  if (keeps_zones_apart && staying_zones.size() < 2) return "both copies of each shard would be in one zone";
+  const std::uint64_t lacking = bytes_without_room(job, staying, keeps_zones_apart);
+  if (lacking == 0) return "";
+  return fmt::format("the other nodes have no room for {} of it{}", volume_of(lacking),
+                     keeps_zones_apart ? ", with each shard in two zones" : "");
 }
 
 void deliver(const DrainOrder& order, const Snapshot& seen_here) {

@@ -12,11 +12,14 @@ namespace {
 // Who holds which copy, and what room is left.
 class Holdings {
  public:
+  explicit Holdings(bool keeps_zones_apart = false) : keeps_zones_apart_(keeps_zones_apart) {}
+
   void add(std::uint32_t id, const NodeReport& report) {
     const auto host = hosts_.try_emplace(report.host, hosts_.size()).first;
     spare_.resize(hosts_.size());
     spare_[host->second] = report.spare_bytes;
-    nodes_[id] = {host->second, report.allowance_bytes};
+    nodes_[id] = {host->second, zones_.try_emplace(report.machine.zone, zones_.size()).first->second,
+                  report.allowance_bytes};
     for (const auto& [rank, bytes] : report.copies) {
       Shard& shard = shards_[rank];
       shard.bytes = std::max(shard.bytes, bytes);
@@ -64,7 +67,7 @@ class Holdings {
 
  private:
   struct Node {
-    std::size_t host;
+    std::size_t host, zone;
     std::uint64_t allowance;
   };
   struct Shard {
@@ -89,13 +92,15 @@ class Holdings {
     std::uint64_t most = 0;
     for (const auto& [id, node] : nodes_) {
       if (id == holder || (best != kNobody && room_of(node) <= most)) continue;
+      if (keeps_zones_apart_ && holder != kNobody && node.zone == nodes_.at(holder).zone) continue;
       best = id;
       most = room_of(node);
     }
     return best;
   }
 
-  std::map<std::string, std::size_t> hosts_;
+  bool keeps_zones_apart_;
+  std::map<std::string, std::size_t> hosts_, zones_;
   std::vector<std::uint64_t> spare_;  // By host. Its nodes share it.
   std::map<std::uint32_t, Node> nodes_;
   std::map<std::uint32_t, Shard> shards_;
@@ -139,8 +144,8 @@ std::optional<Headroom> headroom_of(const Snapshot& job) {
   return headroom;
 }
 
-std::uint64_t bytes_without_room(const Snapshot& job, const Ranks& staying) {
-  Holdings holdings;
+std::uint64_t bytes_without_room(const Snapshot& job, const Ranks& staying, bool keeps_zones_apart) {
+  Holdings holdings(keeps_zones_apart);
   std::uint64_t moving = 0;  // Third copies have taken their room already, though nobody reports them as held.
   for (const auto& [id, report] : job.nodes) {
     if (staying.contains(id)) holdings.add(id, report);

@@ -23,6 +23,7 @@ std::optional<Headroom> headroom_of(const Snapshot& job);
 std::string describe(const Headroom& headroom);
 
 // What would lack a mirror if only these nodes, two or more that have all reported, held the job's copies.
-std::uint64_t bytes_without_room(const Snapshot& job, const Ranks& staying);
+// To keep the two copies of each shard in different zones, they must be in several.
+std::uint64_t bytes_without_room(const Snapshot& job, const Ranks& staying, bool keeps_zones_apart = false);
 
 }  // namespace ferry::inspect

@@ -95,6 +95,14 @@ struct RepairReport {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RepairReport, sent_bytes, total_bytes)
 
+struct MachineReport {
+  std::uint32_t number = kNobody;  // Unless its launcher has said (inspect/plaque.h).
+  std::string zone;
+  bool has_vote = false;
+  std::uint32_t votes = 0;  // The log needs most of so many. 0 if it is on none of the job's machines.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineReport, number, zone, has_vote, votes)
+
 struct NodeReport {
   enum class Agent { running, stopped, stalled, expelled };
 
@@ -118,11 +126,12 @@ struct NodeReport {
   std::vector<Block> hot;
   std::map<std::uint32_t, std::uint64_t> damaged;  // Messages that failed their checksum here, by the sending node.
   std::uint64_t damaged_log_records = 0;
+  MachineReport machine;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, host, pid, agent, age, silent, ailment, stuck_lane, no_data_with,
                                    silent_nodes, held_by_silent, ranks, waiters, held_stripes, repairs, copies,
                                    allowance_bytes, spare_bytes, counts, mirror_backlog, hot, damaged,
-                                   damaged_log_records)
+                                   damaged_log_records, machine)
 
 struct ShardReport {
   std::uint32_t home = 0, primary = kNobody, mirror = kNobody;

@@ -5,6 +5,7 @@
 #include "inspect/copies.h"
 #include "inspect/diagnosis.h"
 #include "inspect/headroom.h"
+#include "inspect/outlook.h"
 #include "inspect/words.h"
 #include "net/socket.h"
 
@@ -183,6 +184,16 @@ Lines room_lines(const Snapshot& job) {
   return headroom ? Lines{describe(*headroom)} : Lines{};
 }
 
+Lines outlook_lines(const Snapshot& job) {
+  const auto outlook = outlook_of(job);
+  return outlook ? describe(*outlook) : Lines{};
+}
+
+Json outlook_json(const Snapshot& job) {
+  const auto outlook = outlook_of(job);
+  return outlook ? Json(nlohmann::json(*outlook)) : Json();
+}
+
 Json room_json(const Snapshot& job) {
   const auto headroom = headroom_of(job);
   if (!headroom) return {};
@@ -209,8 +220,8 @@ std::string status_text(const Snapshot& job, double least_wait) {
   std::string text = headline(job) + "\n\n";
   for (auto [title, lines] :
        {std::pair("Nodes", node_lines(job)), std::pair("Ranks", rank_lines(job)), std::pair("Copies", copy_lines(job)),
-        std::pair("Shards", shard_lines(job)), std::pair("Room", room_lines(job)), std::pair("Links", link_lines(job)),
-        std::pair("Waiting", waits)})
+        std::pair("Shards", shard_lines(job)), std::pair("Room", room_lines(job)),
+        std::pair("Outlives", outlook_lines(job)), std::pair("Links", link_lines(job)), std::pair("Waiting", waits)})
     for (const std::string& line : lines) text += fmt::format("{:9}{}\n", std::exchange(title, ""), line);
   return text;
 }
@@ -263,6 +274,7 @@ Json status_json(const Snapshot& job, double least_wait) {
           {"unprotected_ranks", copies_of(job).unprotected_ranks},
           {"shards", shards},
           {"room", room_json(job)},
+          {"outlives", outlook_json(job)},
           {"held_stripes", held_stripes},
           {"damaged_links", damaged_links(job)},
           {"waits", waits}};

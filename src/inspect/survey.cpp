@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "inspect/node_reader.h"
+#include "inspect/plaque.h"
 #include "inspect/processes.h"
 #include "net/socket.h"
 
@@ -53,6 +54,7 @@ Survey survey(const Selection& selection) {
     Snapshot& whole = jobs[{part.job, part.fingerprint}];
     if (whole.nodes.empty() || agent.view_version.get() > whole.view.version) part.view = read_view(memory);
     (part.nodes[raw(memory.shape().node)] = read_node(memory, process.stopped)).host = host_name();
+    part.nodes.begin()->second.machine = Plaque::of(process.parent);
     whole.merge(std::move(part));
   }
   for (auto& [name, job] : jobs) found.jobs.push_back(std::move(job));
