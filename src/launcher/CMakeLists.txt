@@ -4,3 +4,4 @@ add_library(ferry_launcher STATIC
   starting.cpp supervisor.cpp tethers.cpp)
 target_compile_definitions(ferry_launcher PRIVATE VERSION="${PROJECT_VERSION}")
 target_link_libraries(ferry_launcher PUBLIC ferry_core ferry_store ferry_etcd ferry_inspect spdlog::spdlog fmt::fmt)
+target_sources(ferry_launcher PRIVATE zoning.cpp)

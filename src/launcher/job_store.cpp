@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "launcher/zoning.h"
 #include "net/socket.h"
 #include "store/etcd_place.h"
 
@@ -46,6 +47,7 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, const MeetingTe
   }
   if (plan.meets_others())
     respondent_.emplace(port_after_agents(own_ ? 2 : 0), raw(plan.first_node()), plan.machines, secret);
+  if (plan.survive && plan.machines > 1) plaque_.emplace();
   if (plan.etcd)
     run_.notes[contact_key(run_, plan.machine)] = nlohmann::json(respondent_->contact().for_looking()).dump();
   if (plan.etcd || may_use_folder_) {
@@ -189,7 +191,16 @@ void JobStore::announce(Intent intent) {
           .machine = plan_.machine});
 }
 
+void JobStore::tell_of_machine(const View& view) {
+  const std::uint32_t votes = own_ ? own_->votes() : 0;
+  if (plaque_) plaque_->show({plan_.machine, plan_.zone, votes > 0 && own_->has_vote(), votes});
+  if (plan_.machine != 0 || plan_.rejoin || !view.started() || std::exchange(has_judged_zones_, true)) return;
+  if (const std::string doubt = doubt_about_zones(view); !doubt.empty()) spdlog::warn("{}", doubt);
+  if (!plan_.zone.empty() && !plan_.survive) spdlog::warn("without --survive, this job outlives no zone");
+}
+
 void JobStore::tend_etcd(const View& view) {
+  tell_of_machine(view);
   gate_->tend(view, own_ && own_->etcd());
   if (!own_ || !own_->etcd() || is_given_up_ || !has_place_) return;
   own_->tend_etcd(roster_, view, tethers_, std::exchange(may_retire_, false));

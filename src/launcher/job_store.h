@@ -6,6 +6,7 @@
 
 #include "base/sys/wakeup.h"
 #include "inspect/inquiry.h"
+#include "inspect/plaque.h"
 #include "launcher/canvass_link.h"
 #include "launcher/launcher.h"
 #include "launcher/own_store.h"
@@ -70,6 +71,7 @@ class JobStore {
   std::unique_ptr<MovableLog> make_backing(EventLog::Listener server);
   void follow(const Event& move);
   void tell_of_canvass();
+  void tell_of_machine(const View& view);
   void go_on_in(const LogFactory& next);
   void seek_log(bool has_left_folder);
   // These three are for when no other store runs.
@@ -90,6 +92,8 @@ class JobStore {
   EtcdRun run_;
   std::optional<CanvassLink> canvass_;  // If the store may be restored to an older state.
   std::optional<inspect::Respondent> respondent_;
+  std::optional<inspect::Plaque> plaque_;
+  bool has_judged_zones_ = false;
   Roster roster_{plan_.nodes};
   Intent intent_ = Intent::stays;
   std::uint32_t announced_moves_ = 0;

@@ -11,7 +11,8 @@ struct Keeper {
   std::string host, address;
   std::uint32_t port = 0, peer_port = 0;  // The second is for etcd's members among themselves.
   bool has_etcd = false;
+  std::string zone;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Keeper, machine, host, address, port, peer_port, has_etcd)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Keeper, machine, host, address, port, peer_port, has_etcd, zone)
 
 }  // namespace ferry

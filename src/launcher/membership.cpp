@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/sys/background.h"
+#include "launcher/zoning.h"
 #include "net/socket.h"
 
 namespace ferry {
@@ -13,6 +14,13 @@ constexpr Duration kTurn = 5s;              // A spare waits this long for each 
 constexpr Duration kWaitForSpare = 20s;     // A machine that is leaving has not much longer.
 constexpr Duration kLongestLearning = 30s;  // After that, a learner is only in the way.
 constexpr std::size_t kMostInLine = 3, kMostStarts = 3, kCallsToBeSure = 3;
+
+std::vector<Keeper> staying_as(Seat seat, const std::vector<Candidate>& candidates) {
+  std::vector<Keeper> machines;
+  for (const Candidate& one : candidates)
+    if (one.stays_as(seat)) machines.push_back(one.keeper);
+  return machines;
+}
 
 }  // namespace
 
@@ -52,24 +60,25 @@ Seat Membership::seat() const { return seat_ == Seat::member && !is_running() ? 
 void Membership::tend(std::vector<Candidate> candidates, const LauncherTethers& tethers, bool may_retire) {
   if (step_.valid() && step_.wait_for(0s) == std::future_status::ready) take(step_.get());
   if (member_) member_->keep_room();
-  std::size_t spares = 0, place = kMostInLine;
-  for (const Candidate& one : candidates) {
-    if (one.stays_as(Seat::spare) && one.keeper.machine == self_.machine) place = spares;
-    spares += one.stays_as(Seat::spare);
-  }
-  seat() == Seat::member || place < kMostInLine ? strike_out_the_dead(candidates, tethers) : pulses_.clear();
-  lacks_slack_ = seat() == Seat::member && is_slack_gone(candidates, Lateness::is_nothing);
+  // Besides the members, only the first few spares call them. Their order depends on who has died.
+  std::vector<Keeper> line =
+      line_up(staying_as(Seat::member, candidates), staying_as(Seat::spare, candidates), kMostInLine);
+  const bool is_in_line = std::ranges::count(line, self_.machine, &Keeper::machine) > 0;
+  seat() == Seat::member || is_in_line ? strike_out_the_dead(candidates, tethers) : pulses_.clear();
+  const std::vector<Keeper> members = staying_as(Seat::member, candidates);
+  line = line_up(members, line, kMostInLine);
+  const std::size_t spares = line.size();
+  const std::size_t place =
+      is_in_line ? std::ranges::find(line, self_.machine, &Keeper::machine) - line.begin() : kMostInLine;
+  lacks_slack_ =
+      seat() == Seat::member && (is_slack_gone(candidates, Lateness::is_nothing) || needs_a_zone(candidates, line));
   may_lack_slack_ = seat() == Seat::member && is_slack_gone(candidates, Lateness::is_silence);
   if (step_.valid()) return;
   if (Clock::now() - stepped_at_ < (seat() == Seat::spare && is_listed_ ? kPromoteEvery : kCallEvery)) return;
   if (seat() == Seat::none && may_have_predecessor_) become_spare();  // Until that one has given up the ports.
 
-  std::vector<Keeper> members;
-  bool is_member_leaving = false;
-  for (const Candidate& one : candidates) {
-    if (one.stays_as(Seat::member)) members.push_back(one.keeper);
-    is_member_leaving |= one.seat == Seat::member && one.is_leaving && one.is_live;
-  }
+  const bool is_member_leaving = std::ranges::any_of(
+      candidates, [](const Candidate& one) { return one.seat == Seat::member && one.is_leaving && one.is_live; });
   const bool steps_in = seat() == Seat::spare && (is_listed_ || (members.size() < wanted_ && place < kMostInLine));
   const bool withdraws = seat() == Seat::member && may_retire && !is_vote_needed_;
   // Spares and those that leave remove the votes of the dead. If there are neither, the members do.
@@ -100,7 +109,8 @@ void Membership::tend(std::vector<Candidate> candidates, const LauncherTethers& 
   });
 }
 
-// A call that is not accepted at once is left open for longer, since the link may be slow.
+// A call that is not accepted at once is left open for longer, since the link may be slow. It is repeated too, since a
+// full link drops some.
 void Membership::take_pulses(const std::vector<Candidate>& candidates, const LauncherTethers& tethers) {
   if (Clock::now() - probed_at_ < kPulseEvery) return;
   std::map<std::uint32_t, Pulse> before = std::exchange(pulses_, {});
@@ -108,19 +118,21 @@ void Membership::take_pulses(const std::vector<Candidate>& candidates, const Lau
     const std::uint32_t machine = one.keeper.machine;
     if (one.seat != Seat::member || machine == self_.machine) continue;
     const auto last = before.find(machine);
-    if (last == before.end() || last->second.probe.was_accepted()) {
+    if (last == before.end() || last->second.was_accepted()) {
       const Instant accepted_at = last == before.end() ? Instant{} : last->second.called_at;
       pulses_.emplace(machine, Pulse{.probe = Probe(one.launcher), .accepted_at = accepted_at});
       continue;
     }
     Pulse& pulse = pulses_.emplace(machine, std::move(last->second)).first->second;
-    pulse.is_late = pulse.probe.is_unanswered();
+    const bool is_unanswered = pulse.probe.is_unanswered();
+    pulse.is_late = is_unanswered && (pulse.is_late || pulse.repeat);
     pulse.was_reset |= pulse.probe.was_reset();
     const bool is_missed = Clock::now() - pulse.called_at >= kCallEvery;
     if (pulse.was_reset || is_missed) pulse.was_refused = pulse.was_reset && !tethers.holds(machine);
     if (is_missed) pulse = {Probe(one.launcher), Clock::now(), pulse.misses + 1, pulse.is_late, pulse.was_refused};
     // A call that the launcher's end has broken off shows no reset.
-    if (!pulse.is_late && !pulse.was_reset && pulse.misses == 0) pulse.probe = Probe(one.launcher);
+    if (!is_unanswered && !pulse.was_reset && pulse.misses == 0) pulse.probe = Probe(one.launcher);
+    if (is_unanswered && pulse.misses == 0) pulse.repeat.emplace(one.launcher);
   }
   probed_at_ = Clock::now();
 }
@@ -160,6 +172,13 @@ bool Membership::has_slack_since(Instant since) const {
   const std::size_t others = std::ranges::count_if(
       pulses_, [=](const auto& entry) { return entry.second.accepted_at >= since && !entry.second.was_refused; });
   return 1 + others > std::max<std::size_t>(voters_, 3) / 2 + 1;
+}
+
+bool Membership::needs_a_zone(const std::vector<Candidate>& candidates, const std::vector<Keeper>& line) const {
+  std::vector<Keeper> members = staying_as(Seat::member, candidates);
+  for (const Keeper& spare : line)
+    if (members.size() < wanted_) members.push_back(spare);
+  return are_in_several_zones(members) && !outlive_any_zone(members);
 }
 
 void Membership::take(Next next) {

@@ -32,12 +32,13 @@ class Membership {
   bool is_needed() const { return step_.valid() || is_running(); }
   // This machine is leaving, and too few members would stay to outlive a crash.
   bool is_vote_needed() const { return is_vote_needed_; }
-  // The members that answer are just a majority, and no spare is about to change that.
+  // The members that answer are just a majority, or need some zone for one, and no spare is about to change that.
   bool lacks_slack() const { return lacks_slack_; }
   // The same, if members that are only late with an answer count as silent.
   bool may_lack_slack() const { return may_lack_slack_; }
   // More than a majority of the votes have accepted a call since then. One that is paused will be back, and counts.
   bool has_slack_since(Instant since) const;
+  std::size_t most_votes() const { return voters_; }
   EtcdMember* member() { return member_ ? &*member_ : nullptr; }
 
   // Called again and again. It never waits.
@@ -51,6 +52,7 @@ class Membership {
   void strike_out_the_dead(std::vector<Candidate>& candidates, const LauncherTethers& tethers);
   void take_pulses(const std::vector<Candidate>& candidates, const LauncherTethers& tethers);
   bool is_slack_gone(const std::vector<Candidate>& candidates, Lateness lateness) const;
+  bool needs_a_zone(const std::vector<Candidate>& candidates, const std::vector<Keeper>& line) const;
   void take(Next next);
   void start_learner();
 
@@ -78,6 +80,8 @@ class Membership {
     bool was_refused = false;
     bool was_reset = false;  // The present call.
     Instant accepted_at;     // When the call before it was made, if that was accepted.
+    std::optional<Probe> repeat;
+    bool was_accepted() const { return probe.was_accepted() || (repeat && repeat->was_accepted()); }
   };
   std::map<std::uint32_t, Pulse> pulses_;  // By machine.
 

@@ -12,6 +12,7 @@
 #include "base/sys/files.h"
 #include "launcher/keeper_calls.h"
 #include "launcher/scratch.h"
+#include "launcher/zoning.h"
 #include "net/secret.h"
 #include "net/socket.h"
 #include "store/certificate.h"
@@ -44,22 +45,16 @@ bool is_among(const std::vector<Keeper>& keepers, std::uint32_t machine) {
   return std::ranges::count(keepers, machine, &Keeper::machine) > 0;
 }
 
-// etcd needs a majority of its members, so fewer than three would outlive no more than the embedded store does. They
-// are spread out, because machines with neighbouring numbers tend to share a rack.
-std::vector<Keeper> choose_members(const std::vector<Json>& offers) {
-  std::vector<Keeper> able, members;
-  for (const Json& offer : offers)
-    if (offer.get<Keeper>().has_etcd) able.push_back(offer.get<Keeper>());
-  const std::size_t count = able.size() >= 5 ? 5 : able.size() >= 3 ? 3 : 0;
-  for (std::size_t i = 0; i < count; ++i) members.push_back(able[i * able.size() / count]);
-  return members;
-}
-
 // A job that ends at the first death has no use for etcd, nor for a log in its folder.
 Json decide(const Plan& plan, const std::vector<Json>& offers, const std::string& folder) {
   const bool outlives_keeper = plan.survive && plan.machines > 1 && plan.settings.keepers == "etcd";
-  const std::vector<Keeper> members = outlives_keeper ? choose_members(offers) : std::vector<Keeper>();
   const bool uses_folder = outlives_keeper && can_keep_log_in(folder);
+  const auto all = Json(offers).get<std::vector<Keeper>>();
+  std::vector<Keeper> able = all;
+  std::erase_if(able, [&](const Keeper& one) { return !outlives_keeper || !one.has_etcd; });
+  std::vector<Keeper> members = choose_members(able);
+  // The folder outlives any zone, and decides between two.
+  if (uses_folder && are_in_several_zones(all) && !outlive_any_zone(members)) members.clear();
   Json decision = {{"secret", Secret::random_text()}, {"uses_folder", uses_folder}};
   if (members.empty()) {
     const std::string first = names_of({offers.front().get<Keeper>()});
@@ -78,10 +73,9 @@ Json decide(const Plan& plan, const std::vector<Json>& offers, const std::string
   }
   std::set<std::string> addresses;
   decision["keepers"] = members;
-  for (const Json& offer : offers) {
-    const auto machine = offer.get<Keeper>();
-    if (machine.has_etcd) addresses.insert(machine.address);
-    if (machine.has_etcd && !is_among(members, machine.machine)) decision["spares"].push_back(offer);
+  for (const Keeper& machine : able) {
+    addresses.insert(machine.address);
+    if (!is_among(members, machine.machine)) decision["spares"].push_back(machine);
   }
   const Certificate made = make_certificate({addresses.begin(), addresses.end()});
   decision["certificate"] = made.certificate;
@@ -126,6 +120,7 @@ OwnStore::OwnStore(const Plan& plan, std::uint32_t address, const std::string& s
   }
   Keeper self{plan.machine, host_name(), address_text(address)};
   self.has_etcd = can_run_member(scratch);
+  self.zone = plan.zone;
   {
     // Held until the last moment, so that nothing else is given these ports.
     const std::uint32_t first = plan.settings.port ? plan.settings.port + plan.nodes : 0;
@@ -228,6 +223,7 @@ std::vector<Candidate> OwnStore::candidates(const Roster& roster, const View& vi
     for (const Keeper& one : *some)
       all.push_back({one, roster.seat(one.machine), roster.is_leaving(one.machine), roster.is_live(one.machine, view),
                      roster.endpoint(one.machine)});
+  for (Candidate& one : all) one.keeper.zone = view.node(NodeId{one.keeper.machine * plan_.nodes}).zone.name();
   return all;
 }
 
@@ -268,6 +264,11 @@ std::optional<Event> OwnStore::vouch(const RepairGate& gate, const Roster& roste
   if (!is_safe && doubted_since_ > now - patience && roster.has_anybody_staying(view)) return {};
   awaited_since_ = kNever;
   return Event{.kind = EventKind::vouch, .epoch = failovers_, .machine = plan_.machine};
+}
+
+std::uint32_t OwnStore::votes() const {
+  if (!etcd_) return uses_folder_ ? 0 : 1;
+  return seat() == Seat::member ? membership_->most_votes() : keepers_.size();
 }
 
 void OwnStore::on_move(const Event& move, bool is_keeper) {

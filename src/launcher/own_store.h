@@ -1,6 +1,6 @@
 // The store of a job that was given no etcd. Its machines meet in a folder, and choose keepers of the log from among
 // themselves: three or five that each run a member of etcd, or else machine 0 with the embedded store. When etcd could
-// not outlive another crash, or keepers leave, the log moves to the embedded store of a machine that stays.
+// not outlive another crash or a zone, or keepers leave, the log moves to the embedded store of a machine that stays.
 //
 // Such a single keeper writes the log to the folder, where the others go on with it whenever that keeper is silent.
 #pragma once
@@ -62,6 +62,8 @@ class OwnStore {
   // Called again and again: a spare steps in for a missing member, and a machine that `may_retire` withdraws its own.
   void tend_etcd(const Roster& roster, const View& view, const LauncherTethers& tethers, bool may_retire);
   Seat seat() const { return etcd_ && membership_ ? membership_->seat() : Seat::none; }
+  std::uint32_t votes() const;  // The log needs most of so many keepers. 0 if the folder has it.
+  bool has_vote() const { return etcd_ ? seat() == Seat::member : is_keeper_; }
   bool is_vote_needed() const { return etcd_ && membership_ && membership_->is_vote_needed(); }
 
   EtcdMember* member() { return membership_ ? membership_->member() : nullptr; }
