@@ -47,6 +47,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--cores", type=count, default=0, help="give each machine so many cores; otherwise they share all")
     add("--zones", type=count, default=1, help="machine I is in zone zJ, where J is I modulo this (1)")
     add("--etcd", action="store_true", help="keep the log in an etcd outside the machines")
+    add("--new-addresses", action="store_true", help="a machine has another address after each boot, as in a cloud")
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="in the job's environment")
     add("--pass", action="append", default=[], dest="options", metavar="OPTION", help="as in --pass=--zone={zone}")
     add = parser.add_argument_group("the links").add_argument
@@ -96,6 +97,7 @@ def _setup(options: argparse.Namespace) -> Setup:
         options.program or ["halcyon", "--seconds", "10"],
         [links[machine % len(links)] for machine in range(int(machines[2]))],
         int(machines[1] or 0),
+        new_addresses=options.new_addresses,
         settings=dict(setting.split("=", 1) for setting in options.set),
         **{name: getattr(options, name) for name in "nodes ranks_per_node mtu zones cores etcd options".split()},
     )

@@ -142,6 +142,9 @@ class Figures:
             for suffix, start in ("early", self._first + quarter), ("late", self._last - quarter):
                 seen = [one[column] for life in self._lives for one in life.footprints if 0 <= one[0] - start < quarter]
                 row[f"{name}_{suffix}"] = mean(seen) if seen else None
+        joins = [took for event in self.events if isinstance(took := event.get("working_s"), float)]
+        if some := len(joins) // 4:
+            row |= {"working_s_early": mean(joins[slice(some, 2 * some)]), "working_s_late": mean(joins[-some:])}
         return row
 
     def _job(self) -> Row:

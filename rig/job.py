@@ -27,6 +27,7 @@ class Setup:
     cores: int = 0  # Of each machine. With 0, they all share all.
     one_kernel: bool = False  # ferry sees that they share cores and memory, and takes fewer threads.
     etcd: bool = False  # An operator's own, in place of the job's.
+    new_addresses: bool = False  # For each boot of a machine, as in a cloud.
     settings: dict[str, str] = field(default_factory=dict)
     options: list[str] = field(default_factory=list)  # More for `ferry run`, in which {zone} is the machine's.
 
@@ -72,13 +73,13 @@ class Job(ExitStack):
         self.boot(self.setup.starters)
 
     def boot(self, machines: Iterable[int]) -> None:
-        """Those that have run before must be off. They come with --rejoin."""
+        """Those that have run before must be off. They come with --rejoin, unless the job may grow."""
         machines = list(machines)
         for machine in machines:
             command = self._command(machine)
             if machine in self.machines:
                 self.machines[machine].close()
-                self.network.renew(machine)
+                self.network.renew(machine, self._boots % 256 * self.setup.new_addresses)
             self._boots += 1
             files, network = self.folder / f"boot-{self._boots}", self.network.machines[machine]
             name, env = f"machine{machine}", self.setup.environment()
@@ -96,7 +97,7 @@ class Job(ExitStack):
         count = f"{setup.first_machines}..{len(setup.links)}" if setup.first_machines else len(setup.links)
         command += [self.ferry, "run", "--survive", "--job", self.name, "--machine", machine, "--machines", count]
         command += ["--nodes", setup.nodes, "--ranks-per-node", setup.ranks_per_node, "--interface", INTERFACE]
-        command += self._store + ["--rejoin"] * (machine in self.machines)
+        command += self._store + ["--rejoin"] * (machine in self.machines and not setup.first_machines)
         command += [option.replace("{zone}", setup.zone_of(machine)) for option in setup.options]
         return [*command, "--", *setup.program]
 

@@ -15,6 +15,7 @@ from .processes import spawn, wait_until
 INTERFACE = "eth0"
 STORE_ADDRESS = "10.214.0.250"
 MOST_MACHINES = 249
+_SOURCE = "ip saddr & 255.255.0.255 =="  # The first address of the machine that sent a packet.
 
 End = int | str  # A machine, or "store".
 Paths = Collection[tuple[End, End]]  # Each is from its first end to its second.
@@ -76,7 +77,7 @@ class Network:
         self._tables: dict[End, dict[str, str]] = defaultdict(dict)  # The script that made each, by name.
         # A bridge would otherwise take the address of one of its ports.
         self.hub.ip("link set lo up", "link add name hub address 02:00:00:00:00:fa type bridge")
-        self.hub.ip(f"address add {STORE_ADDRESS}/24 dev hub", "link set hub type bridge ageing_time 100000000")
+        self.hub.ip(f"address add {STORE_ADDRESS}/16 dev hub", "link set hub type bridge ageing_time 100000000")
         self.machines = [self._plug_in(machine) for machine in range(machines)]
         self.hub.ip("link set hub up")
 
@@ -84,7 +85,7 @@ class Network:
     def address(end: End) -> str:
         return STORE_ADDRESS if isinstance(end, str) else f"10.214.0.{end + 1}"
 
-    def _plug_in(self, machine: int) -> Namespace:
+    def _plug_in(self, machine: int, subnet: int = 0) -> Namespace:
         namespace, port, mtu = Namespace(self._log), f"port{machine}", f"mtu {self._mtu}"
         peer = f"name {INTERFACE} {mtu} address 02:00:00:00:00:{machine + 1:02x} netns {namespace.pid}"
         self.hub.ip(
@@ -92,21 +93,23 @@ class Network:
             f"link set {port} master hub up",
             f"link set {port} type bridge_slave flood off",  # Or all links would carry what is sent to the dead.
         )
-        namespace.ip(
-            "link set lo up", f"address add {self.address(machine)}/24 dev {INTERFACE}", f"link set {INTERFACE} up"
-        )
+        address = self.address(machine).replace(".0.", f".{subnet}.")
+        namespace.ip("link set lo up", f"address add {address}/16 dev {INTERFACE}", f"link set {INTERFACE} up")
         return namespace
 
     def unplug(self, machines: Iterable[int]) -> None:
         """All at once. Nothing tells the others."""
         self.hub.ip(*(f"link set port{machine} down" for machine in machines))
 
-    def renew(self, machine: int) -> None:
-        """As after a boot: the same address, link and faults, but no sockets, and counters at zero."""
+    def renew(self, machine: int, subnet: int = 0) -> None:
+        """As after a boot: the same link and faults, but no sockets, and counters at zero.
+
+        `subnet` is the third number of its address.
+        """
         self.hub.ip(f"link delete port{machine}")
         self.machines[machine].close()
         del self._overflowed[machine]
-        self.machines[machine] = self._plug_in(machine)
+        self.machines[machine] = self._plug_in(machine, subnet)
         if machine in self._links:
             self.cap(machine, self._links[machine])
         for script in self._tables[machine].values():
@@ -141,7 +144,7 @@ class Network:
 
     def lose(self, machine: int, percent: float) -> None:
         """Of what it sends to the others. They drop it on arrival, since TCP knows of a drop on its own machine."""
-        rule = f"ip saddr {self.address(machine)} numgen random mod 1000 < {round(percent * 10)} drop; "
+        rule = f"{_SOURCE} {self.address(machine)} numgen random mod 1000 < {round(percent * 10)} drop; "
         for other in set(range(len(self.machines))) - {machine}:
             self.add_rules(other, f"loss{machine}", input_chain(rule if percent else ""), replace=True)
 
@@ -155,7 +158,7 @@ class Network:
         spare = "tcp flags & rst == rst accept; " * resets
         for end in {to for _, to in links}:
             sources = ", ".join(self.address(a) for a, to in links if to == end)
-            rules = "".join(f"ip saddr {{ {sources} }} {test} goto lose; " for test in only)
+            rules = "".join(f"{_SOURCE} {{ {sources} }} {test} goto lose; " for test in only)
             lose = f"chain lose {{ meta l4proto tcp counter; meta l4proto udp counter; {spare}{reject}drop; }}"
             self.add_rules(end, name, f"{lose}; {input_chain(rules)}")
 

@@ -5,6 +5,7 @@
 #include "base/config/other_launchers.h"
 #include "cli/commands.h"
 #include "cli/etcd_options.h"
+#include "decimal/parse.h"
 #include "launcher/launcher.h"
 
 namespace ferry::cli {
@@ -15,8 +16,8 @@ struct Options {
   Plan plan;
   EtcdOptions etcd;
   std::string secret_file, start_timeout = "2min";
-  std::optional<std::uint32_t> machine, machines, port;
-  std::optional<std::string> interface;
+  std::optional<std::uint32_t> machine, port;
+  std::optional<std::string> machines, interface;
 };
 
 void require(bool condition, const std::string& complaint) {
@@ -31,18 +32,34 @@ std::optional<std::uint32_t> from_slurm(std::initializer_list<const char*> names
   return {};
 }
 
+// "16" or "8..16".
+void count_machines(const std::string& text, Plan& plan) try {
+  const std::size_t dots = text.find("..");
+  const auto least = decimal::parse_decimal<std::uint32_t>(text.substr(0, dots));
+  plan.machines = dots == text.npos ? least : decimal::parse_decimal<std::uint32_t>(text.substr(dots + 2));
+  plan.least_machines = dots == text.npos ? 0 : least;
+  require(least >= 1 && least <= plan.machines && plan.machines <= kMaxRanks,
+          fmt::format("expected a number from 1 to {}, or the least and the most, as in 8..16", kMaxRanks));
+} catch (const std::invalid_argument& error) {
+  throw std::invalid_argument(fmt::format("--machines {}: {}", text, error.what()));
+}
+
 void place_machine(Options& options) {
   Plan& plan = options.plan;
+  const auto of_slurm = from_slurm({"SLURM_STEP_NUM_NODES", "SLURM_JOB_NUM_NODES", "SLURM_NNODES"});
+  plan.machines = of_slurm.value_or(0);
+  if (options.machines) count_machines(*options.machines, plan);
   if (const auto job = from_slurm({"SLURM_JOB_ID"}); job && plan.job.empty())
     plan.job = fmt::format("slurm-{}.{}", *job, from_slurm({"SLURM_STEP_ID"}).value_or(0));
   if (!options.machine && from_slurm({"SLURM_LOCALID"}) > 0u)
     refuse_to_be_one_of_several(plan.settings, "For one job, start one on each machine, with srun --ntasks-per-node=1");
-  if (!options.machine) options.machine = from_slurm({"SLURM_NODEID"});
-  if (!options.machines) options.machines = from_slurm({"SLURM_STEP_NUM_NODES", "SLURM_JOB_NUM_NODES", "SLURM_NNODES"});
-  require(!plan.job.empty() && options.machine && options.machines,
+  // A job that grows may span several of Slurm's, which each count their machines from 0.
+  if (!options.machine && !plan.may_grow()) options.machine = from_slurm({"SLURM_NODEID"});
+  require(!plan.job.empty() && (options.machine || plan.may_grow()) && plan.machines > 0,
           "outside Slurm, a job on several machines needs --job, --machine and --machines, with or without --etcd");
-  plan.machine = *options.machine;
-  plan.machines = *options.machines;
+  plan.machine = options.machine.value_or(0);
+  plan.has_number = options.machine.has_value();
+  require(plan.survive || !plan.may_grow(), "a job that may grow (--machines LEAST..MOST) needs --survive");
   require(plan.machine < plan.machines,
           fmt::format("--machine counts from 0, so it must be less than --machines {}", plan.machines));
   require(std::ranges::all_of(plan.job, [](char c) { return c > ' ' && c <= '~' && c != '/'; }),
@@ -77,7 +94,7 @@ int run(Options options) {
   }
   choose_meeting_place(options);
   if (plan.meets_others()) place_machine(options);
-  const std::uint32_t ports = plan.nodes + (plan.meet_in ? 4 : plan.etcd ? 1 : 0);
+  const std::uint32_t ports = plan.ports();
   require(plan.rejoin || !plan.program.empty(), "which program? For example: ferry run --nodes 2 -- halcyon");
   require(1.0 * plan.machines * plan.nodes * plan.ranks_per_node <= kMaxRanks,
           fmt::format("a job has at most {} ranks", kMaxRanks));
@@ -101,19 +118,17 @@ void define_machines(CLI::App& command, Options& options, CLI::Option* survive) 
   command.add_option("--machine", options.machine, "This machine's number, from 0 (default: from Slurm)")
       ->option_text("I")
       ->check(CLI::Range(0u, kMaxRanks - 1));
-  command.add_option("--machines", options.machines, "How many there are (default: from Slurm)")
-      ->option_text("M")
-      ->check(CLI::Range(1u, kMaxRanks));
+  command.add_option("--machines", options.machines, "How many there are (default: from Slurm); with 8..16, the job starts on 8 and may grow")
+      ->option_text("M");
   etcd->needs(add("--secret-file", options.secret_file, "FILE", "Holds the same secret on every machine")->needs(etcd));
   add("--interface", options.interface, "IF",
       "The agents' interface or IPv4 address (default: the way to etcd, or the default route)");
   command.add_option("--port", options.port, "The first agent's port; the others take the next ones")
       ->option_text("P")
       ->check(CLI::Range(0, 65535));
-  // Gives the job back a machine's room for mirrors; the gain was not measured. It is off because it starts no ranks,
-  // and needs a job that is running. Use it when a crashed machine is back. See
-  // journal/bugs/crashes_in_turn_cost_etcd.md.
-  command.add_flag("--rejoin", options.plan.rejoin, "Start only empty agents, for a machine whose launcher has died")
+  // Gives the job back a machine's memory, and its ranks if the program admits newcomers. It is off because it needs a
+  // job that is running. Use it for a machine that replaces another. See journal/machines-that-come-and-go.md.
+  command.add_flag("--rejoin", options.plan.rejoin, "Take the place of a machine that has gone, in a running job")
       ->needs(survive);
   options.etcd.define_credentials(command);
 }

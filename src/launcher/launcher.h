@@ -27,8 +27,14 @@ struct Plan {
   std::string job;  // Made up by the launcher for a job on one machine.
   std::uint32_t machine = 0, machines = 1;
   bool rejoin = false;
+  // A job that may grow starts with so many machines. Each finds out by itself whether it rejoins, and which number is
+  // free, unless it `has_number`.
+  std::uint32_t least_machines = 0;
+  bool has_number = true;
 
   bool meets_others() const { return etcd || meet_in; }
+  bool may_grow() const { return least_machines > 0; }
+  std::uint32_t ports() const { return nodes + (meet_in ? 4 : etcd ? 1 : 0) + may_grow(); }
   std::string shape() const;  // What else the machines must agree on, in words for the user.
 
   // Nodes are numbered machine by machine, and ranks node by node.

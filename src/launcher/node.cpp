@@ -33,13 +33,14 @@ pid_t Node::start_rank(Rank rank, Command command) {
   command.group = group_;
   const pid_t pid = spawn(command);
   processes_[pid] = {rank};
-  rank_pids_.push_back(pid);
+  has_had_ranks_ = true;
   return pid;
 }
 
-std::optional<Rank> Node::on_exit(pid_t pid) {
+std::optional<Rank> Node::on_exit(pid_t pid, Exit exit) {
   const std::optional<Rank> rank = processes_.extract(pid).mapped().rank;
   receive_liveness_lock();
+  if (rank && !exit.by_signal()) quitters_.insert(*rank);
   if (rank)
     unsent_ += nlohmann::json{{"exited", raw(*rank)}}.dump() + '\n';
   else

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "agent/config.h"
 #include "core/view/event.h"
@@ -11,7 +12,7 @@
 
 namespace ferry {
 
-// The processes of one incarnation of a node, which are one process group: an agent and, the first time, its ranks.
+// The processes of one incarnation of a node, which are one process group: an agent and its ranks.
 class Node {
  public:
   Node(const AgentConfig& config, const std::string& agent_path, int input, Janitor& janitor);
@@ -25,14 +26,16 @@ class Node {
   Event event(EventKind kind) const { return {.kind = kind, .subject = id_, .subject_incarnation = incarnation_}; }
 
   // What waitpid has reported. on_exit returns the rank, or nothing for the agent.
-  std::optional<Rank> on_exit(pid_t pid);
+  std::optional<Rank> on_exit(pid_t pid, Exit exit);
   void on_stop(pid_t pid, bool stopped) { processes_.at(pid).stopped = stopped; }
 
   bool has_agent() const { return processes_.contains(group_); }
-  bool has_ranks() const { return processes_.size() > (has_agent() ? 1 : 0); }
+  std::size_t ranks() const { return processes_.size() - (has_agent() ? 1 : 0); }
+  bool has_ranks() const { return ranks() > 0; }
   bool has_rank(Rank rank) const;
   bool is_stopped() const;  // In any part.
-  const std::vector<pid_t>& rank_pids() const { return rank_pids_; }
+  bool has_quit(Rank rank) const { return quitters_.contains(rank); }  // It has exited, and not by a signal.
+  bool has_had_ranks() const { return has_had_ranks_; }
 
   void signal(int number) const;  // The agent ignores those that warn.
   void terminate() const;
@@ -62,7 +65,8 @@ class Node {
   std::optional<LivenessLock> liveness_lock_;
   pid_t group_;
   std::map<pid_t, Process> processes_;  // Those not yet reaped.
-  std::vector<pid_t> rank_pids_;
+  bool has_had_ranks_ = false;
+  std::set<Rank> quitters_;
 };
 
 }  // namespace ferry

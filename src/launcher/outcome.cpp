@@ -26,8 +26,8 @@ bool Outcome::survived_elsewhere(Rank rank, const View& view) const {
 bool Outcome::survived(Rank rank, const View& view) const {
   const auto ending = exits_.find(rank);
   if (ending == exits_.end()) return !plan_.is_here(plan_.node_of(rank)) && survived_elsewhere(rank, view);
-  const auto death = deaths_.find(plan_.node_of(rank));
-  return !ending->second.exit.by_signal() && !expelled_.contains(plan_.node_of(rank)) &&
+  const auto death = deaths_.find(ending->second.agent);
+  return !ending->second.exit.by_signal() && !expelled_.contains(ending->second.agent) &&
          (death == deaths_.end() || ending->second.at + kNoticeTime < death->second);
 }
 
@@ -52,6 +52,9 @@ int Outcome::conclude(const View& view, int status_without_survivors) const {
     spdlog::error("no rank survived");
     return status_without_survivors;
   }
+  std::erase_if(lost, [&](std::uint32_t i) {  // Those that were never started.
+    return view.failed_at(Rank{i}) != 0 && view.rank(Rank{i}).last_failure == 0;
+  });
   if (!lost.empty()) spdlog::warn("{} did not survive", inspect::named("rank", lost));
   if (!first_failure) return 0;
   spdlog::error("{} failed", inspect::named("rank", failed));

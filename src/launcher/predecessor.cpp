@@ -28,7 +28,12 @@ Predecessor::Fate Predecessor::call(const View& view, NodeId node, const Secret&
   if (!call_) call_ = {Probe(agent.endpoint), Handshake({.from = name, .to = name})};
   const Fate fate = listen(agent.endpoint, secret);
   is_gone_ = fate == Fate::gone;
-  return fate;
+  // A node that has been drained has no roles however well it is.
+  const bool is_failed_over = view.roles_of(node) == 0 && (!view.is_vacating(node) || view.is_leaving(node));
+  const bool is_silent = !(call_ && call_->probe.was_accepted()) && Clock::now() - called_at_ >= view.rules().lease / 4;
+  if (fate != Fate::unknown || !view.wants_ranks() || !is_failed_over || !is_silent) return fate;
+  called_at_ = Clock::now();
+  return Fate::dispensable;
 }
 
 // That a call is accepted proves nothing: the agent may be frozen, or another process may have its port.

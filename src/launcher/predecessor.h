@@ -1,6 +1,8 @@
 // The agent that a launcher with --rejoin finds in the place of one of its own. The operator has said that it is gone,
 // but perhaps long ago, or twice. So it is called first, and the order is refused if it answers. It has gone if it ran
-// on this very machine, and its port is free. In any other case it is for the other agents to expel it.
+// on this very machine, and its port is free. If the program wants ranks, it is also replaced once the others have
+// failed over all its shards and repaired them, since its ranks are all that is lost then. In any other case it is for
+// the other agents to expel it.
 #pragma once
 
 #include <optional>
@@ -13,7 +15,7 @@ namespace ferry {
 
 class Predecessor {
  public:
-  enum class Fate { unknown, alive, gone };
+  enum class Fate { unknown, alive, gone, dispensable };
   // Asked again and again, about whichever agent the view has for the node. Says `gone` once for each.
   Fate call(const View& view, NodeId node, const Secret& secret);
 
@@ -26,6 +28,7 @@ class Predecessor {
 
   Incarnation incarnation_{};  // The rest is about this agent.
   bool is_gone_ = false;
+  Instant called_at_ = Clock::now();  // For the first time, or since it was last found dispensable.
   std::optional<Call> call_;
 };
 

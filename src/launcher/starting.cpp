@@ -18,6 +18,7 @@ namespace {
 constexpr Duration kRetryDelay = 5s;     // After an agent could not be started again.
 constexpr Duration kLongestStep = 1s;    // A longer one means that this launcher was suspended.
 constexpr Incarnation kNeverStarted{2};  // Those of agents are odd.
+constexpr char kNothingToRejoin[] = "the job has ended, so there is nothing to rejoin";
 
 AgentConfig common_config(const Plan& plan, const JobStore& store) {
   AgentConfig config{.job = plan.job, .secret = store.secret(), .machine = plan.machine, .store = store.endpoint()};
@@ -45,7 +46,7 @@ int launch(Plan plan) {
     refuse_to_be_one_of_several(
         plan.settings,
         "For one job, start one copy on each machine: with srun --ntasks-per-node=1, or else with --meet-in or --etcd");
-  const Command rank_command{.path = plan.rejoin ? "" : find_program(plan.program.at(0)), .arguments = plan.program};
+  const Command rank_command{.path = plan.program.empty() ? "" : find_program(plan.program[0]), .arguments = plan.program};
   if (!plan.rejoin && rank_command.path.empty()) {
     spdlog::error("cannot run {}: there is no such executable program", plan.program[0]);
     return 127;
@@ -61,23 +62,32 @@ int launch(Plan plan) {
   Signals signals;
   Janitor janitor(plan.pid_file);
   try {
-    return Supervisor(plan, rank_command, agent_path, signals, janitor).run();
+    Entrance entrance(plan, [&] { return signals.stop_request() != 0; });
+    for (;; plan.rejoin = true) {
+      try {
+        return Supervisor(plan, entrance, rank_command, agent_path, signals, janitor).run();
+      } catch (const Meeting::Missed&) {
+        continue;
+      } catch (const std::runtime_error&) {
+        if (entrance.has_job_gone()) throw std::runtime_error(kNothingToRejoin);
+        throw;
+      }
+    }
   } catch (const std::exception& error) {
     spdlog::error("{}", error.what());
     return signals.stop_request() ? 128 + signals.stop_request() : 1;
   }
 }
 
-Supervisor::Supervisor(const Plan& plan, Command rank_command, std::string agent_path, Signals& signals,
+Supervisor::Supervisor(const Plan& plan, Entrance& entrance, Command rank_command, std::string agent_path, Signals& signals,
                        Janitor& janitor)
     : plan_(plan),
+      entrance_(entrance),
       rank_command_(std::move(rank_command)),
       agent_path_(std::move(agent_path)),
       signals_(signals),
       janitor_(janitor),
-      store_(plan, janitor.scratch(),
-             {plan.job, plan.machine, plan.machines, plan.shape(), "", plan.start_timeout,
-              [&] { return signals.stop_request() != 0; }}),
+      store_(plan, janitor.scratch(), entrance.terms()),
       config_(common_config(plan, store_)),
       secret_(store_.secret(), plan.job),
       view_(config_.node_of),
@@ -105,8 +115,12 @@ void Supervisor::ask_for_place() {
 // --rejoin to report it. A claim is void until then, so a machine that still has ranks keeps its launcher.
 void Supervisor::seek_place() try {
   if (store_.has_place() || ending_) return;
-  if (is_finished()) return end_here(1, "the job has ended, so there is nothing to rejoin");
+  if (entrance_.has_job_gone()) store_.on_end();
+  if (is_finished() || entrance_.has_job_gone()) return end_here(1, kNothingToRejoin);
   if (!store_.is_settled()) return;
+  if (!rejoining_ && view_.wants_ranks() && !plan_.program.empty())
+    if (const std::string objection = entrance_.objection_to_program(); !objection.empty())
+      return end_here(1, objection + "; it goes on without this machine");
   const std::uint32_t term = view_.node(plan_.first_node()).term;
   if (!rejoining_)
     rejoining_ = {{.kind = EventKind::claim,
@@ -125,9 +139,11 @@ void Supervisor::seek_place() try {
       return end_here(
           1, fmt::format("node {} is still running, so machine {} cannot rejoin until its launcher has ended", raw(id),
                          plan_.machine));
-    if (fate == Predecessor::Fate::gone)
-      store_.append(
-          {.kind = EventKind::agent_exited, .subject = id, .subject_incarnation = view_.node(id).incarnation});
+    if (fate != Predecessor::Fate::unknown)
+      store_.append({.kind = EventKind::agent_exited,
+                     .subject = id,
+                     .subject_incarnation = view_.node(id).incarnation,
+                     .status = fate == Predecessor::Fate::gone ? 0 : kUnlessNeeded});
   }
 } catch (const std::exception& error) {
   abort_job(1, error.what(), {.rank = kNoRank});
@@ -145,6 +161,7 @@ void Supervisor::on_claim(const Event& claim) {
 
 // Nothing is reaped meanwhile, so a node's process group exists even if its agent has died already.
 void Supervisor::start_all() {
+  entrance_.on_place();
   for (std::uint32_t i = 0; i < plan_.nodes && !signals_.stop_request(); ++i) {
     const NodeId id{raw(plan_.first_node()) + i};
     Node& node = start_agent(id);
@@ -152,16 +169,36 @@ void Supervisor::start_all() {
       const Rank rank{raw(plan_.first_rank(node.id())) + local_rank};
       const Fd input = rank == Rank{0} ? forward_standard_input() : Fd();
       if (input) input_pipe_ = pipe_at(fmt::format("/proc/self/fd/{}", input.get()));
-      Command command = rank_command_;
-      command.descriptors = {{(input ? input : no_input_).get(), STDIN_FILENO}};
-      owners_[node.start_rank(rank, std::move(command))] = &node;
+      rank_starts_.allow(rank, Clock::now());
+      start_rank(node, rank, input ? input : no_input_);
     }
     node.finish_starting();
-    pid_records_[node.id()]["ranks"] = node.rank_pids();
   }
   config_.has_ranks = false;
-  make_last_victim();  // Only here, since ranks would inherit it.
+  oom_points_ = make_last_victim();  // Only here, since ranks would inherit it.
   write_pid_file();
+}
+
+pid_t Supervisor::start_rank(Node& node, Rank rank, const Fd& input) {
+  Command command = rank_command_;
+  command.descriptors = {{input.get(), STDIN_FILENO}};
+  const pid_t pid = node.start_rank(rank, std::move(command));
+  owners_[pid] = &node;
+  pid_records_[node.id()]["ranks"][view_.layout().local_rank(rank)] = pid;
+  return pid;
+}
+
+// One event for each row of them.
+void Supervisor::pass_over_absent_machines() {
+  const std::set<std::uint32_t>& founders = entrance_.founders().machines;
+  for (const std::uint32_t founder : founders) {
+    const auto next = founders.upper_bound(founder);
+    const std::uint32_t absent = (next == founders.end() ? plan_.machines : *next) - founder - 1;
+    if (absent > 0)
+      store_.append({.kind = EventKind::pass_over,
+                     .subject = NodeId{(founder + 1) * plan_.nodes},
+                     .status = std::int32_t(absent * plan_.nodes)});
+  }
 }
 
 Node& Supervisor::start_agent(NodeId id) {
@@ -173,7 +210,7 @@ Node& Supervisor::start_agent(NodeId id) {
   Node& node = nodes_.emplace_back(config_, agent_path_, no_input_.get(), janitor_);
   owners_[node.group()] = &node;
   pid_records_[id] = {
-      {"node", raw(id)}, {"group", node.group()}, {"agent", node.group()}, {"port", 0}, {"ranks", node.rank_pids()}};
+      {"node", raw(id)}, {"group", node.group()}, {"agent", node.group()}, {"port", 0}, {"ranks", nlohmann::json::array()}};
   return node;
 }
 

@@ -35,6 +35,7 @@ void on_failed_allocation() {
 
 int Supervisor::run() {
   try {
+    if (plan_.machine == 0 || plan_.rejoin) pass_over_absent_machines();
     plan_.rejoin ? ask_for_place() : start_all();
   } catch (const std::exception& error) {
     abort_job(1, error.what(), {.rank = kNoRank});
@@ -62,6 +63,12 @@ bool Supervisor::has_work() {
   return !look_for_others() || store_.is_needed_by_others(view_);
 }
 
+bool Supervisor::has_admitted_ranks() const {
+  std::size_t processes = 0;
+  for (const Node& node : nodes_) processes += node.ranks();
+  return processes > newcomers_.size();
+}
+
 // Returns whether another machine answers just now.
 bool Supervisor::look_for_others() {
   const Neighbours::Verdict verdict = neighbours_.look(view_, store_.is_tethered_to_others(view_));
@@ -85,13 +92,14 @@ void Supervisor::step() {
   restart_agents();
   // Empty agents would be started for ever.
   if (plan_.restart_agents && plan_.machines > 1 && view_.started() && !is_finished() &&
-      !(nodes_.empty() && restarts_.empty()) && std::ranges::none_of(nodes_, &Node::has_ranks))
+      !(nodes_.empty() && restarts_.empty()) && !has_admitted_ranks())
     look_for_others();
   store_.offer_to_keep(view_);
   leave_if_unneeded();
   store_.tend_etcd(view_);
   store_.tend_tethers(view_);
   tend_nodes();
+  tend_newcomers();
   janitor_.forget_empty_groups();
   report_gone_nodes();
 }
@@ -110,7 +118,7 @@ void Supervisor::reap() {
     }
     owners_.erase(owner);
     read_log();  // The process may have acted on an event, which is then the cause.
-    if (const auto rank = node.on_exit(pid))
+    if (const auto rank = node.on_exit(pid, {status}))
       on_rank_exit(node, *rank, {status});
     else
       on_agent_exit(node, {status});
@@ -118,8 +126,9 @@ void Supervisor::reap() {
 }
 
 void Supervisor::on_rank_exit(const Node& node, Rank rank, Exit exit) {
-  outcome_.on_rank_exit(rank, exit, Clock::now());
-  if (ending_ || node.lost_at || exit.code() == 0) return;
+  const bool was_in_job = newcomers_.erase(rank) == 0;
+  if (was_in_job) outcome_.on_rank_exit(rank, node.incarnation(), exit, Clock::now());
+  if (ending_ || node.lost_at || exit.code() == 0 || (!was_in_job && (warning_ || is_finished()))) return;
   std::string cause = name_of(rank) + ' ' + exit.text();
   if (plan_.survive)
     return spdlog::log(warning_ && exit.code() == 128 + SIGTERM ? spdlog::level::info : spdlog::level::warn, "{}",
@@ -138,10 +147,10 @@ void Supervisor::on_agent_exit(Node& node, Exit exit) {
       expelled ? "been expelled: it lost touch with the job for too long" : "died: its agent " + exit.text());
   if (!plan_.survive) return abort_job(exit.by_signal() ? exit.code() : 1, cause, {.subject = node.id()});
 
-  if (is_news) spdlog::warn("{}{}", cause, node.rank_pids().empty() ? "" : "; going on without " + ranks_of(node.id()));
+  if (is_news) spdlog::warn("{}{}", cause, node.has_had_ranks() ? "; going on without " + ranks_of(node.id()) : "");
   if (!node.lost_at) node.lost_at = Clock::now();
-  outcome_.on_agent_death(node.id(), Clock::now());
-  if (expelled && !node.rank_pids().empty()) outcome_.on_expulsion(node.id());
+  outcome_.on_agent_death(node.incarnation(), Clock::now());
+  if (expelled) outcome_.on_expulsion(node.incarnation());
   store_.append(node.event(EventKind::agent_exited));
   if (lock) remains_.push_back({node.event(EventKind::node_gone), std::move(*lock)});
   if (plan_.restart_agents) restarts_[node.id()] = Clock::now() + kRestartDelay;
@@ -175,11 +184,14 @@ void Supervisor::on_event(const Event& event) {
     case EventKind::join:
       on_join(event);
       break;
+    case EventKind::admit:
+      on_admission();
+      break;
     case EventKind::expel:
       on_expel(event);
       break;
     case EventKind::agent_exited:
-      if (!plan_.is_here(event.subject) && !ending_)
+      if (!plan_.is_here(event.subject) && tells_news())
         spdlog::warn("node {} has {}", raw(event.subject),
                      store_.roster().was_warned(raw(event.subject) / plan_.nodes) ? "left" : "died");
       break;
@@ -205,13 +217,13 @@ void Supervisor::on_event(const Event& event) {
 }
 
 void Supervisor::on_expel(const Event& event) {
-  bool is_news = !ending_;
+  bool is_news = tells_news();
   for (Node& node : nodes_) {
     if (node.incarnation() != event.subject_incarnation) continue;
     is_news &= !node.lost_at;
     if (!node.lost_at) node.lost_at = Clock::now();
   }
-  if (view_.node(event.subject).first_incarnation == event.subject_incarnation) outcome_.on_expulsion(event.subject);
+  if (incarnations_.contains(event.subject_incarnation)) outcome_.on_expulsion(event.subject_incarnation);
   const bool was_leaving = store_.roster().was_warned(raw(event.subject) / plan_.nodes);
   const std::string cause = fmt::format(
       "node {} has been expelled: it was {}", raw(event.subject),
@@ -320,10 +332,10 @@ void Supervisor::settle() {
   store_.close(view_, aborted_ || (over_at_ && farewells_.are_complete()));
 }
 
-// A machine that rejoins has no ranks. The job has done without it, and can do so again.
+// The job has done without a machine that has had no ranks in it, and can do so again.
 void Supervisor::abort_job(int status, const std::string& cause, Event event, Duration grace) {
   if (ending_) return;
-  if (plan_.rejoin) return end_here(status, cause + "; the job goes on without this machine");
+  if (!has_had_ranks_) return end_here(status, cause + "; the job goes on without this machine");
   end_here(status, cause + "; ending the job", grace, blames_rank(event));
   aborted_ |= event.epoch != kUnlessStarted;
   event.kind = EventKind::abort;

@@ -5,11 +5,13 @@
 #include <unordered_map>
 
 #include "core/view/view.h"
+#include "launcher/entrance.h"
 #include "launcher/job_store.h"
 #include "launcher/neighbours.h"
 #include "launcher/node.h"
 #include "launcher/outcome.h"
 #include "launcher/predecessor.h"
+#include "launcher/rank_starts.h"
 #include "launcher/signals.h"
 
 namespace ferry {
@@ -18,7 +20,7 @@ namespace ferry {
 // happen to them. It runs until they are all gone.
 class Supervisor {
  public:
-  Supervisor(const Plan& plan, Command rank_command, std::string agent_path, Signals& signals, Janitor& janitor);
+  Supervisor(const Plan& plan, Entrance& entrance, Command rank_command, std::string agent_path, Signals& signals, Janitor& janitor);
   int run();
 
  private:
@@ -28,12 +30,20 @@ class Supervisor {
   void ask_for_place();
   void start_all();
   Node& start_agent(NodeId id);
+  pid_t start_rank(Node& node, Rank rank, const Fd& input);
+  void pass_over_absent_machines();
   void restart_agents();
   void seek_place();
   void on_claim(const Event& claim);
   void on_join(const Event& join);
   void check_arrivals();
   void write_pid_file();
+
+  // newcomers.cpp
+  bool lacks_process(const Node& node, Rank rank) const;
+  void tend_newcomers();
+  void start_newcomer(Node& node, Rank rank);
+  void on_admission();
 
   // leaving.cpp
   void on_signal(int signal, bool follows_sigterm);  // Whether it was read after the time for a SIGTERM's copies.
@@ -56,6 +66,7 @@ class Supervisor {
   void report_gone_nodes();
   bool should_kill(const Node& node) const;
   bool has_work();
+  bool has_admitted_ranks() const;
   bool look_for_others();
   void take_leave();
   void settle();
@@ -68,10 +79,12 @@ class Supervisor {
   void abort_job(int status, const std::string& cause, Event event, Duration grace = 0s);
   void end_here(int status, const std::string& message, Duration grace = 0s, bool awaits_filters = false);
   bool is_finished() const { return over_at_ || aborted_; }
+  bool tells_news() const { return store_.has_place() && !ending_; }  // Until then it reads the job's history.
   std::string name_of(Rank rank) const;
   std::string ranks_of(NodeId node) const;
 
   const Plan& plan_;
+  Entrance& entrance_;
   const Command rank_command_;
   const std::string agent_path_;
   Signals& signals_;
@@ -94,6 +107,10 @@ class Supervisor {
   };
   std::list<Remains> remains_;
   std::map<NodeId, Instant> restarts_;
+  RankStarts rank_starts_;
+  std::map<Rank, pid_t> newcomers_;  // Those not yet admitted, nor reaped.
+  bool has_had_ranks_ = !plan_.rejoin;
+  int oom_points_ = 0;  // What this process has added to its score.
   std::set<Incarnation> incarnations_;  // Of all the agents that this launcher has started.
   struct Rejoining {
     Event claim;  // For the term that the log had when this launcher first caught up with it.

@@ -71,10 +71,23 @@ class EtcdPlace final : public MeetingPlace {
     return tickets;
   }
 
-  void remove_answer(const std::string& run, const std::string& ticket) override try {
-    etcd_.erase(answers_of(run) + ticket);
-  } catch (const EtcdError& error) {
-    spdlog::debug("{}", error.what());  // If it had not started, the others miss this machine's nodes, and say so.
+  bool add_badge(const std::string& name, const std::string& text) override {
+    insist([&] { return etcd_.create(badge_prefix() + name, text, 0); });
+    const auto entry = get(badge_prefix() + name);
+    return entry && entry->value == text;
+  }
+
+  std::map<std::string, std::string> badges() override {
+    std::map<std::string, std::string> texts;
+    for (const auto& entry : insist([&] { return etcd_.list(badge_prefix()); }).entries)
+      texts[entry.key.substr(badge_prefix().size())] = entry.value;
+    return texts;
+  }
+
+  void remove_badge(const std::string& name) override { try_to_erase(badge_prefix() + name); }
+  // If that fails and the job had not started, the others miss this machine's nodes, and say so.
+  void remove_answer(const std::string& run, const std::string& ticket) override {
+    try_to_erase(answers_of(run) + ticket);
   }
 
   void remove_run(const std::string& name) override {
@@ -94,10 +107,16 @@ class EtcdPlace final : public MeetingPlace {
       if (const auto entry = get(key); entry && decode(*entry).run == name) run.notes[key] = entry->value;
     return run;
   }
-  std::string local_address() const { return etcd_.local_address(); }
+  std::string local_address() const override { return etcd_.local_address(); }
 
  private:
   std::string answers_of(const std::string& run) const { return run_named(job_, run).prefix + "machines/"; }
+
+  std::string badge_prefix() const { return kRoot + job_ + "/badges/"; }
+
+  void try_to_erase(const std::string& key) try { etcd_.erase(key); } catch (const EtcdError& error) {
+    spdlog::debug("{}", error.what());
+  }
 
   std::optional<EtcdClient::Entry> get(const std::string& key) {
     const auto entries = insist([&] { return etcd_.get(key); }).entries;
@@ -127,6 +146,10 @@ class EtcdPlace final : public MeetingPlace {
 };
 
 }  // namespace
+
+std::unique_ptr<MeetingPlace> make_etcd_place(const EtcdAccess& access, const MeetingTerms& terms) {
+  return std::make_unique<EtcdPlace>(access, terms);
+}
 
 // The decision is the revision at which the run's log begins.
 Admission meet(const EtcdAccess& access, const MeetingTerms& terms) {

@@ -4,6 +4,7 @@
 //   /ferry/JOB/RUN/decision                   apart, because a try at writing the call may land after it
 //   /ferry/JOB/RUN/machines/MACHINE-TICKET    an answer
 //   /ferry/JOB/RUN/contacts/MACHINE           for observers
+//   /ferry/JOB/badges/BADGE                   of a launcher, in a job that may grow
 #pragma once
 
 #include <map>
@@ -17,6 +18,8 @@ struct Admission {
   EtcdRun run;
   std::string local_address;  // From which this machine reached etcd.
 };
+
+std::unique_ptr<MeetingPlace> make_etcd_place(const EtcdAccess& access, const MeetingTerms& terms);
 
 // These three throw std::runtime_error with a message for the user.
 Admission meet(const EtcdAccess& access, const MeetingTerms& terms);

@@ -18,7 +18,7 @@ constexpr int kMostTries = 100;
 class FolderPlace final : public MeetingPlace {
  public:
   FolderPlace(const std::string& parent, const std::string& job)
-      : parent_(parent), path_(parent + "/.ferry-" + std::to_string(geteuid())), prefix_("job-" + job + '.') {
+      : parent_(parent), path_(parent + "/.ferry-" + std::to_string(geteuid())), prefix_("job-" + job + '.'), badge_prefix_("badge-" + job + '.') {
     if (mkdir(path_.c_str(), S_IRWXU) != 0 && errno != EEXIST)
       or_throw(-1, "the machines cannot meet in " + parent + " (--meet-in)");
     folder_ = Fd(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
@@ -73,6 +73,25 @@ class FolderPlace final : public MeetingPlace {
     return names;
   }
 
+  bool add_badge(const std::string& name, const std::string& text) override try {
+    fill(root() / (badge_prefix_ + name), O_EXCL, text, "cannot write " + path_ + '/' + badge_prefix_ + name);
+    return true;
+  } catch (const std::system_error& error) {
+    if (error.code().value() != EEXIST) throw;
+    return false;
+  }
+
+  // One with another dot is of a job with a longer name.
+  std::map<std::string, std::string> badges() override {
+    std::map<std::string, std::string> texts;
+    for (const std::string& file : list_folder(root()))
+      if (file.starts_with(badge_prefix_) && file.find('.', badge_prefix_.size()) == file.npos)
+        texts[file.substr(badge_prefix_.size())] = contents_of(root() / file).value_or("");
+    return texts;
+  }
+
+  void remove_badge(const std::string& name) override { unlink((root() / (badge_prefix_ + name)).c_str()); }
+
   void remove_answer(const std::string& run, const std::string& ticket) override {
     unlink((folder_of(run) / ticket).c_str());
   }
@@ -116,13 +135,16 @@ class FolderPlace final : public MeetingPlace {
     return {};
   }
 
+  static void fill(const fs::path& path, int flag, std::string_view rest, const std::string& failure) {
+    const Fd file(or_throw(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | flag, S_IRUSR | S_IWUSR), failure));
+    while (!rest.empty()) rest.remove_prefix(or_throw(::write(file.get(), rest.data(), rest.size()), failure));
+  }
+
   // A reader sees the old contents or the new, never a part.
   void write(const std::string& run, const std::string& name, const std::string& contents) const {
     const std::string failure = "cannot write " + path_ + '/' + prefix_ + run + '/' + name;
     const fs::path target = folder_of(run) / name, draft = folder_of(run) / ('.' + name);
-    const Fd file(or_throw(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR), failure));
-    for (std::string_view rest = contents; !rest.empty();)
-      rest.remove_prefix(or_throw(::write(file.get(), rest.data(), rest.size()), failure));
+    fill(draft, O_TRUNC, contents, failure);
     or_throw(rename(draft.c_str(), target.c_str()), failure);  // NFS sends the contents first.
   }
 
@@ -133,7 +155,7 @@ class FolderPlace final : public MeetingPlace {
     return contents_of(folder_of(run) / name);
   }
 
-  const std::string parent_, path_, prefix_;
+  const std::string parent_, path_, prefix_, badge_prefix_;
   Fd folder_;
 };
 

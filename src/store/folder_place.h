@@ -5,6 +5,7 @@
 //   .ferry-UID/job-NAME.RUN/MACHINE-TICKET    an answer, which stays until that launcher needs the job's store no more
 //   .ferry-UID/job-NAME.RUN/.log-PLACE        a part of the log, if that is kept here (folder_log.h)
 //   .ferry-UID/job-NAME.RUN/.ended-MACHINE    that launcher runs no member of etcd any more, and misses the log
+//   .ferry-UID/badge-NAME.BADGE               of a launcher, in a job that may grow
 #pragma once
 
 #include <memory>

@@ -12,10 +12,37 @@ namespace ferry {
 namespace {
 
 constexpr Duration kPollEvery = 100ms, kSayWaitingAfter = 10s, kSeeOffLimit = 10s;
+constexpr Duration kSameBatch = 1s;  // A job that may grow does not start while machines follow each other so closely.
 
 std::uint32_t machine_of(const std::string& ticket) { return std::atoi(ticket.c_str()); }
+std::string ticket_of(std::uint32_t machine, const std::string& name) { return fmt::format("{}-{}", machine, name); }
 
 }  // namespace
+
+std::string MeetingTerms::whole_shape() const {
+  return fmt::format("--machines {}{} {}", least > 0 ? fmt::format("{}..", least) : "", machines, shape);
+}
+
+std::string MeetingTerms::objection_to_shape(std::uint32_t other, const std::string& its_shape) const {
+  if (its_shape == whole_shape()) return "";
+  return fmt::format("the machines disagree: machine {} has {}, but machine {} has {}", machine, whole_shape(), other,
+                     its_shape);
+}
+
+bool MeetingPlace::Call::has_ticket(std::uint32_t machine, const std::string& name) const {
+  return tickets.contains(ticket_of(machine, name));
+}
+
+void to_json(nlohmann::json& json, const MeetingPlace::Call& call) {
+  json = {{"run", call.run},         {"shape", call.shape},       {"proof", call.proof},         {"tickets", call.tickets},
+          {"refusal", call.refusal}, {"decision", call.decision}, {"signature", call.signature}, {"programs", call.programs}};
+}
+
+// Of another version's call, it needs only enough to say that the versions differ.
+void from_json(const nlohmann::json& json, MeetingPlace::Call& call) {
+  call = {json.at("run"),     json.at("shape"),    json.at("proof"),     json.at("tickets"),
+          json.at("refusal"), json.at("decision"), json.at("signature"), json.value("programs", call.programs)};
+}
 
 void StartWait::pause(const std::function<std::string()>& for_whom) {
   if (is_interrupted_()) throw std::runtime_error("interrupted while waiting for the job to start");
@@ -27,8 +54,8 @@ void StartWait::pause(const std::function<std::string()>& for_whom) {
 Meeting::Meeting(MeetingPlace& place, MeetingTerms terms)
     : place_(place),
       terms_(std::move(terms)),
-      shape_(fmt::format("--machines {} {}", terms_.machines, terms_.shape)),
-      ticket_(fmt::format("{}-{}", terms_.machine, random_name())) {}
+      shape_(terms_.whole_shape()),
+      ticket_(ticket_of(terms_.machine, terms_.name.empty() ? random_name() : terms_.name)) {}
 
 Meeting::Json Meeting::meet(const Json& offer, const Decide& decide) {
   return terms_.machine == 0 ? host(offer, decide) : attend(offer);
@@ -47,7 +74,7 @@ Meeting::Json Meeting::host(const Json& offer, const Decide& decide) try {
   }
   call.signature = signature_of(call);
   place_.write_call(call);
-  if (call.refusal.empty()) return call.decision;
+  if (call.refusal.empty()) return decision_in(call);
   leave();
   see_off([](std::uint32_t) { return true; });
   throw std::runtime_error(call.refusal);
@@ -61,18 +88,22 @@ Meeting::Json Meeting::host(const Json& offer, const Decide& decide) try {
 std::vector<Meeting::Json> Meeting::gather(Call& call) {
   std::map<std::string, std::optional<std::string>> texts;  // By ticket.
   std::map<std::uint32_t, Json> offers;
-  for (;; offers.clear(), call.tickets.clear()) {
+  const std::size_t most = is_second() ? terms_.founders->machines.size() : terms_.machines;
+  const std::size_t least = is_second() || terms_.least == 0 ? most : terms_.least;
+  for (Instant last_came;; offers.clear(), call.tickets.clear(), call.programs.clear()) {
     for (const std::string& ticket : place_.tickets(run_)) {
-      if (!texts[ticket]) texts[ticket] = place_.read_answer(run_, ticket);
+      if (!texts[ticket]) texts[ticket] = place_.read_answer(run_, ticket), last_came = Clock::now();
       if (!texts[ticket]) continue;
       const Json answer = Json::parse(*texts[ticket]);
       const std::uint32_t machine = machine_of(ticket);
       call.tickets.insert(ticket);
+      call.programs.insert(answer.value("program", ""));
       if (call.refusal.empty()) call.refusal = objection_to(machine, answer.at("shape"), answer.value("proof", ""));
       if (!offers.emplace(machine, answer.at("offer")).second)
         call.refusal = fmt::format("two launchers were both given --machine {}", machine);
     }
-    if (offers.size() == terms_.machines || !call.refusal.empty()) break;
+    if (offers.size() == most || !call.refusal.empty()) break;
+    if (offers.size() >= least && (Clock::now() - last_came >= kSameBatch || wait_.is_late())) break;
     if (const std::string absent = wait_.is_late() ? absentees() : ""; !absent.empty()) {
       call.refusal = never_came(absent);
       break;
@@ -91,6 +122,7 @@ Meeting::Json Meeting::attend(const Json& offer) {
       if (!call->refusal.empty()) throw std::runtime_error(call->refusal);
       return decision_in(*call);
     }
+    if (terms_.least > 0 && call && !call->decision.is_null() && call->run != terms_.past_run) throw Missed();
     const bool is_open = call && call->tickets.empty();
     // An earlier launcher of this machine may have been killed. If it is alive it answers again, and there are two.
     if (is_open && call->run != run_) remove_earlier_answers(call->run);
@@ -105,7 +137,9 @@ Meeting::Json Meeting::attend(const Json& offer) {
 }
 
 Meeting::Json Meeting::rejoin() {
-  const std::optional<Call> call = place_.read_decided_call();
+  std::optional<Call> call = place_.read_decided_call();
+  for (; !call && terms_.least > 0 && is_second() && !wait_.is_late(); call = place_.read_decided_call())
+    wait_.pause([] { return "the machines that have begun the job"; });
   if (!call)
     throw std::runtime_error(fmt::format("no job named {} is running, so there is nothing to rejoin", terms_.job));
   if (const std::string objection = objection_to(0, call->shape, call->proof); !objection.empty())
@@ -133,7 +167,7 @@ Meeting::Json Meeting::decision() const try {
 void Meeting::answer(const std::string& run, const Json& offer) {
   leave();
   run_ = run;
-  place_.write_answer(run_, ticket_, Json{{"shape", shape_}, {"proof", terms_.proof}, {"offer", offer}}.dump());
+  place_.write_answer(run_, ticket_, Json{{"shape", shape_}, {"proof", terms_.proof}, {"program", terms_.program}, {"offer", offer}}.dump());
 }
 
 void Meeting::remove_earlier_answers(const std::string& run) {
@@ -144,12 +178,16 @@ void Meeting::remove_earlier_answers(const std::string& run) {
 // It covers the tickets, so the decision of an earlier run cannot be passed off as that of this one.
 std::string Meeting::signature_of(const Call& call) const {
   if (terms_.signing_key.empty()) return "";
-  return Secret(terms_.signing_key, call.run).derive(Json::array({call.shape, call.tickets, call.decision}).dump());
+  return Secret(terms_.signing_key, call.run).derive(Json::array({call.shape, call.tickets, call.decision, call.programs}).dump());
 }
 
 Meeting::Json Meeting::decision_in(const Call& call) const {
   if (call.signature != signature_of(call))
     throw std::runtime_error("somebody without the job's secret has changed its meeting");
+  if (terms_.founders && !is_second()) {
+    terms_.founders->programs = call.programs;
+    for (const std::string& ticket : call.tickets) terms_.founders->machines.insert(machine_of(ticket));
+  }
   return call.decision;
 }
 
@@ -175,9 +213,7 @@ void Meeting::remove() const {
 }
 
 std::string Meeting::objection_to(std::uint32_t machine, const std::string& shape, const std::string& proof) const {
-  if (shape != shape_)
-    return fmt::format("the machines disagree: machine {} has {}, but machine {} has {}", terms_.machine, shape_,
-                       machine, shape);
+  if (shape != shape_) return terms_.objection_to_shape(machine, shape);
   if (proof != terms_.proof)
     return fmt::format("machines {} and {} have different secret files", terms_.machine, machine);
   return "";
@@ -186,7 +222,10 @@ std::string Meeting::objection_to(std::uint32_t machine, const std::string& shap
 std::string Meeting::absentees() const {
   std::set<std::uint32_t> absent;
   for (std::uint32_t machine = 0; machine < terms_.machines; ++machine) absent.insert(machine);
+  if (is_second()) absent = terms_.founders->machines;
   for (const std::string& ticket : place_.tickets(run_)) absent.erase(machine_of(ticket));
+  if (const std::size_t there = terms_.machines - absent.size(); terms_.least > 0 && !is_second())
+    return there < terms_.least ? fmt::format("{} of the first {} machines", terms_.least - there, terms_.least) : "";
   if (absent.empty()) return "";
   return fmt::format("machine{} {}", absent.size() > 1 ? "s" : "", fmt::join(absent, ", "));
 }
@@ -194,7 +233,7 @@ std::string Meeting::absentees() const {
 std::string Meeting::never_came(const std::string& who) const {
   return fmt::format("{} of job {} did not turn up within {:g} s (--start-timeout).{}{}", who, terms_.job,
                      terms_.limit / 1.0s, place_.advice(),
-                     place_.read_decided_call() ? " If the job is running already, use --rejoin." : "");
+                     terms_.least == 0 && place_.read_decided_call() ? " If the job is running already, use --rejoin." : "");
 }
 
 }  // namespace ferry

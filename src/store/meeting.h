@@ -8,10 +8,13 @@
 // That job may still be running, and machine 0 may have been started without --rejoin by mistake. So the earlier
 // decision stays until every machine has come to the new meeting.
 //
+// A job that may grow starts without some of its machines. Those rejoin it.
+//
 // Everything here throws std::runtime_error with a message for the user.
 #pragma once
 
 #include <functional>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <set>
@@ -19,6 +22,12 @@
 #include "base/time/clock.h"
 
 namespace ferry {
+
+// The machines that a job began with, and what they ran.
+struct Founders {
+  std::set<std::uint32_t> machines;
+  std::set<std::string> programs;
+};
 
 struct MeetingTerms {
   std::string job;
@@ -28,6 +37,15 @@ struct MeetingTerms {
   Duration limit;
   std::function<bool()> is_interrupted = [] { return false; };
   std::string signing_key;  // From that secret too, but never written down.
+  std::uint32_t least = 0;  // If the job may grow, the machines that it needs to start.
+  std::string program;
+  std::string name;      // Of this launcher alone, for its ticket. If there is none, one is made up.
+  std::string past_run;  // It has a decision, and yet no launcher.
+  // Filled in by the first meeting of these machines. If they meet again, in their own etcd, it says who will come.
+  Founders* founders = nullptr;
+
+  std::string whole_shape() const;
+  std::string objection_to_shape(std::uint32_t other, const std::string& its_shape) const;  // If any.
 };
 
 // A machine's wait for the job to start.
@@ -52,7 +70,10 @@ class MeetingPlace {
     std::string refusal;            // Why the job does not start.
     nlohmann::json decision;
     std::string signature;  // Of a decision, where strangers may be able to write.
-    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Call, run, shape, proof, tickets, refusal, decision, signature)
+    std::set<std::string> programs;
+    bool has_ticket(std::uint32_t machine, const std::string& name) const;
+    friend void to_json(nlohmann::json& json, const Call& call);
+    friend void from_json(const nlohmann::json& json, Call& call);
   };
 
   virtual ~MeetingPlace() = default;
@@ -63,10 +84,15 @@ class MeetingPlace {
   virtual void write_answer(const std::string& run, const std::string& ticket, const std::string& text) = 0;
   virtual std::optional<std::string> read_answer(const std::string& run, const std::string& ticket) = 0;
   virtual std::vector<std::string> tickets(const std::string& run) = 0;
-  // These two do what they can, and do not throw.
+  // Badges belong to no run (launcher/badge.h).
+  virtual bool add_badge(const std::string& name, const std::string& text) = 0;  // False if it finds another there.
+  virtual std::map<std::string, std::string> badges() = 0;  // A text is empty while it is being written.
+  // These three do what they can, and do not throw.
+  virtual void remove_badge(const std::string& name) = 0;
   virtual void remove_answer(const std::string& run, const std::string& ticket) = 0;
   virtual void remove_run(const std::string& run) = 0;
   virtual std::string path_of(const std::string& /*run*/) const { return ""; }  // If the place is a folder.
+  virtual std::string local_address() const { return ""; }  // From which this machine reaches it, if it is etcd.
   virtual std::string advice() const { return ""; }  // Follows a sentence that says who has not come.
 };
 
@@ -82,6 +108,7 @@ class Meeting {
   struct Refusal : std::runtime_error {
     using runtime_error::runtime_error;
   };
+  struct Missed : std::exception {};  // A job that may grow has started without this machine.
   using Decide = std::function<Json(const std::vector<Json>& offers)>;
   Json meet(const Json& offer, const Decide& decide);
   Json rejoin();                            // What was decided for the job that is running.
@@ -108,6 +135,7 @@ class Meeting {
   Json decision_in(const Call& call) const;
   std::string objection_to(std::uint32_t machine, const std::string& shape, const std::string& proof) const;
   std::string absentees() const;
+  bool is_second() const { return terms_.founders && !terms_.founders->machines.empty(); }
   std::string never_came(const std::string& who) const;
 
   MeetingPlace& place_;

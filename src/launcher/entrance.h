@@ -1,0 +1,34 @@
+// A launcher's way into its job: the terms on which it meets the others, and what it learns of them there.
+#pragma once
+
+#include "launcher/badge.h"
+
+namespace ferry {
+
+class Entrance {
+ public:
+  // In a job that may grow, this settles the plan's `machine` and `rejoin`. Throws std::runtime_error.
+  Entrance(Plan& plan, const std::function<bool()>& is_interrupted);
+  ~Entrance();
+  Entrance(const Entrance&) = delete;
+  Entrance& operator=(const Entrance&) = delete;
+
+  const MeetingTerms& terms() const { return terms_; }
+  const Founders& founders() const { return founders_; }  // After the meeting.
+  std::string objection_to_program() const;               // As it is on the disk now. Empty if it is the job's.
+
+  // Asked again and again until on_place, since a job takes its store with it. The meeting place may hang.
+  bool has_job_gone();
+  void on_place();
+
+ private:
+  const Plan& plan_;
+  Founders founders_;
+  MeetingTerms terms_;
+  std::unique_ptr<MeetingPlace> place_;
+  std::optional<Badge> badge_;
+  Instant looked_at_ = Clock::now();
+  bool insists_ = true, has_job_gone_ = false, has_place_ = false;
+};
+
+}  // namespace ferry

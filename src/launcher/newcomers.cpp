@@ -1,0 +1,59 @@
+// The supervisor's part in ranks that come back. Once the program has asked for them, every vacant rank of a node that
+// has an agent gets a process. That is a newcomer, and is nothing to the job until the log has admitted it.
+#include <spdlog/spdlog.h>
+
+#include "inspect/words.h"
+#include "launcher/supervisor.h"
+#include "memory/pages/pages.h"
+
+namespace ferry {
+
+// A process that has exited of its own accord has had its say.
+bool Supervisor::lacks_process(const Node& node, Rank rank) const {
+  return view_.is_vacant(rank) && !rank_starts_.is_given_up(rank) && !outcome_.survived(rank, view_) &&
+         !node.has_quit(rank) && std::ranges::none_of(nodes_, [rank](const Node& any) { return any.has_rank(rank); });
+}
+
+void Supervisor::tend_newcomers() {
+  const bool is_open = !ending_ && !warning_ && !is_finished();
+  for (const auto& [rank, pid] : newcomers_)
+    if (!is_open || owners_.at(pid)->lost_at) kill(pid, SIGKILL);
+  if (!is_open || !view_.wants_ranks() || plan_.program.empty()) return;
+
+  std::vector<std::pair<Node*, Rank>> vacancies;
+  for (Node& node : nodes_)
+    for (const Rank rank : view_.layout().ranks_on(node.id()))
+      if (node.has_agent() && !node.lost_at && lacks_process(node, rank)) vacancies.emplace_back(&node, rank);
+  if (vacancies.empty()) return;
+  if (const std::string objection = entrance_.objection_to_program(); !objection.empty()) {
+    inspect::Ranks ranks;
+    for (const auto& [node, rank] : vacancies) rank_starts_.give_up(rank), ranks.insert(raw(rank));
+    return spdlog::error("not starting {}: {}", inspect::named("rank", ranks), objection);
+  }
+  add_to_oom_score(-oom_points_);  // Ranks would inherit them.
+  for (const auto& [node, rank] : vacancies) start_newcomer(*node, rank);
+  add_to_oom_score(oom_points_);
+  write_pid_file();
+}
+
+void Supervisor::start_newcomer(Node& node, Rank rank) try {
+  if (!rank_starts_.allow(rank, Clock::now()))
+    return spdlog::error("{} has been started again {} times in {} minutes, and is given up", name_of(rank),
+                         RankStarts::kMostRestarts, RankStarts::kPeriod / 1min);
+  newcomers_.emplace(rank, start_rank(node, rank, no_input_));
+} catch (const std::system_error& error) {
+  rank_starts_.give_up(rank);
+  spdlog::error("{}; the job goes on without {}", error.what(), name_of(rank));
+}
+
+void Supervisor::on_admission() {
+  inspect::Ranks admitted;
+  std::erase_if(newcomers_, [&](const auto& newcomer) {
+    return view_.failed_at(newcomer.first) == 0 && admitted.insert(raw(newcomer.first)).second;
+  });
+  if (admitted.empty()) return;
+  has_had_ranks_ = true;
+  spdlog::warn("{} {} joined the job", inspect::named("rank", admitted), admitted.size() == 1 ? "has" : "have");
+}
+
+}  // namespace ferry

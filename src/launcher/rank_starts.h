@@ -1,0 +1,35 @@
+// How often a launcher starts a process for one rank, so that a program which always crashes is given up.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "base/job/ids.h"
+#include "base/time/clock.h"
+
+namespace ferry {
+
+class RankStarts {
+ public:
+  static constexpr std::size_t kMostRestarts = 3;
+  static constexpr Duration kPeriod = 10min;
+
+  bool is_given_up(Rank rank) const { return given_up_.contains(rank); }
+  void give_up(Rank rank) { given_up_.insert(rank); }
+
+  // Counts a start, or else gives the rank up and returns false.
+  bool allow(Rank rank, Instant now) {
+    std::deque<Instant>& recent = starts_[rank];
+    while (!recent.empty() && now - recent.front() >= kPeriod) recent.pop_front();
+    if (recent.size() > kMostRestarts) give_up(rank);
+    if (!is_given_up(rank)) recent.push_back(now);
+    return !is_given_up(rank);
+  }
+
+ private:
+  std::map<Rank, std::deque<Instant>> starts_;
+  std::set<Rank> given_up_;
+};
+
+}  // namespace ferry
