@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "base/config/other_launchers.h"
+#include "base/job/zone.h"
 #include "cli/commands.h"
 #include "cli/etcd_options.h"
 #include "decimal/parse.h"
@@ -17,7 +18,7 @@ struct Options {
   EtcdOptions etcd;
   std::string secret_file, start_timeout = "2min";
   std::optional<std::uint32_t> machine, port;
-  std::optional<std::string> machines, interface;
+  std::optional<std::string> machines, interface, zone;
 };
 
 void require(bool condition, const std::string& complaint) {
@@ -87,6 +88,7 @@ int run(Options options) {
   plan.settings = Settings::from_environment();
   plan.settings.interface = options.interface.value_or(plan.settings.interface);
   plan.settings.port = options.port.value_or(plan.settings.port);
+  if (options.zone) plan.zone = Zone::named(*options.zone).name();
   try {
     plan.start_timeout = parse_duration(options.start_timeout);
   } catch (const std::invalid_argument& error) {
@@ -120,6 +122,9 @@ void define_machines(CLI::App& command, Options& options, CLI::Option* survive) 
       ->check(CLI::Range(0u, kMaxRanks - 1));
   command.add_option("--machines", options.machines, "How many there are (default: from Slurm); with 8..16, the job starts on 8 and may grow")
       ->option_text("M");
+  // Lets the job outlive a whole zone. It is off because only the user knows which machines fail together. Give it
+  // whenever they are in three or more racks or zones. See journal/zones.md.
+  add("--zone", options.zone, "NAME", "This machine's rack, zone or power feed; mirrors go to other ones");
   etcd->needs(add("--secret-file", options.secret_file, "FILE", "Holds the same secret on every machine")->needs(etcd));
   add("--interface", options.interface, "IF",
       "The agents' interface or IPv4 address (default: the way to etcd, or the default route)");
@@ -150,11 +155,11 @@ Action define_run(CLI::App& command) {
   // not measured. It is off because a program that does not expect failed ranks would go on without their work. Turn it
   // on for one that does, or that takes its work from a pool. See journal/failover.md and journal/task-pools.md.
   auto* survive = command.add_flag("--survive", plan.survive, "Carry on when ranks or nodes die");
-  // Gives the job back a dead agent's room for mirrors; the gain was not measured. It is off because it needs
-  // --survive, and brings back no ranks. Turn it on for long jobs, and on few or full nodes, where a crash leaves no
+  // Gives the job back a dead agent's room for mirrors, and its ranks if the program admits newcomers; the gain was not
+  // measured. It is off because it needs --survive, and an agent that has died may only die again. Turn it on for long jobs, and on few or full nodes, where a crash leaves no
   // room for a second copy. It has no journal entry of its own; journal/bugs/fence_returns_with_one_copy.md has that
   // lack of room.
-  command.add_flag("--restart-agents", plan.restart_agents, "Start an agent that dies again, empty")->needs(survive);
+  command.add_flag("--restart-agents", plan.restart_agents, "Start a node again if its agent dies")->needs(survive);
   // Lets a script find the job's processes; there is no gain to measure. It is off because it needs a path. Set it to
   // signal or watch a node. See journal/bugs/pid_file_follows_symlink.md.
   command.add_option("--pid-file", plan.pid_file, "Keep the job's process ids and ports here, as JSON, while it runs")
