@@ -57,7 +57,7 @@ bool await(Observer& observer, const std::function<bool(const Snapshot&)>& is_do
 }
 
 int give_up(Observer& observer, const Snapshot& job, std::uint32_t node) {
-  const auto has_failed = [&](const Snapshot& now) { return health_of(now, node) == inspect::Health::failed; };
+  const auto has_failed = [&](const Snapshot& now) { return health_of(now, node) >= inspect::Health::failed; };
   if (job.nodes.contains(node) && !has_failed(job))
     throw std::runtime_error(fmt::format("node {} has not gone: its agent is still there", node));
   observer.order({node, DrainOrder::give_up, healthy_node(job)}, job);

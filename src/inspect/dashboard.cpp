@@ -35,6 +35,7 @@ std::string flow(double per_second) { return per_second > 0 ? volume_of(per_seco
 std::string delay(double seconds) { return seconds > 0 ? time_of(seconds) : "-"; }
 std::string share(double part, double whole) { return whole > 0 ? fmt::format("{:.0f}%", 100 * part / whole) : "-"; }
 Tone tone_of(Health health) {
+  if (health == Health::vacant) return Tone::faint;
   return health == Health::up ? Tone::plain : health <= Health::joining ? Tone::warning : Tone::alarm;
 }
 
@@ -104,6 +105,10 @@ class Dashboard {
     Line line{{"nodes ", Tone::faint}};
     for (const auto& [health, count] : nodes)
       line.push_back({fmt::format(" {} {} ", count, kHealthNames[raw(health)]), tone_of(health)});
+    const ViewReport& view = job_.view;
+    line.push_back({"  ranks ", Tone::faint});
+    line.push_back({fmt::format(" {}/{} ", view.ranks - view.failed_ranks.size(), view.ranks),
+                    view.dead_ranks().empty() ? Tone::plain : Tone::alarm});
     const Copies copies = copies_of(job_);
     if (copies.unmirrored > 0 || !copies.unmirrored_lost.empty()) {
       line.push_back({"  unmirrored ", Tone::faint});
@@ -222,7 +227,7 @@ class Dashboard {
     std::vector<std::pair<std::pair<bool, double>, const Activity*>> sorted;
     for (const Activity& node : nodes_) {
       const std::array keys{node.cpu(), node.all.count / node.seconds, node.p99(), 0.0};
-      sorted.push_back({{node.health > Health::unseen, keys[raw(frame_.order)]}, &node});
+      sorted.push_back({{node.health > Health::unseen && node.health != Health::vacant, keys[raw(frame_.order)]}, &node});
     }
     std::ranges::stable_sort(sorted, std::greater(), [](const auto& entry) { return entry.first; });
     rows = std::min(rows, sorted.size());

@@ -139,6 +139,7 @@ class Detective {
 }  // namespace
 
 Health health_of(const Snapshot& job, std::uint32_t node) {
+  if (job.view.vacant_nodes.contains(node)) return Health::vacant;
   if (job.view.failed_nodes.contains(node)) return Health::failed;
   const auto report = job.nodes.find(node);
   const auto agent = report != job.nodes.end() ? report->second.agent : NodeReport::Agent::running;

@@ -208,14 +208,17 @@ ViewReport read_view(const NodeMemory& memory) {
   for (std::uint32_t node = 0; node < view.nodes; ++node) {
     const NodeState state{memory.entry(NodeId{node}).state.load()};
     if (state != NodeState::live) (state == NodeState::absent ? view.absent_nodes : view.failed_nodes).insert(node);
+    if (state == NodeState::failed && !memory.entry(NodeId{node}).has_joined) view.vacant_nodes.insert(node);
     if (const std::uint32_t reasons = memory.entry(NodeId{node}).vacancies)
       view.vacating[node] = {reasons, memory.entry(NodeId{node}).roles};
   }
   if (header.lanes == 0) return view;  // Nothing has been placed yet.
   for (std::uint32_t rank = 0; rank < view.ranks; ++rank) {
     const RankEntry& entry = memory.entry(Rank{rank});
-    if (entry.failed_at != 0) view.failed_ranks.insert(rank);
-    if (entry.lost[true]) view.ranks_of_lost_nodes.insert(rank);
+    const bool has_failed = entry.failed_at != 0 && !entry.is_admitted;
+    if (has_failed) view.failed_ranks.insert(rank);
+    if (has_failed && entry.last_failure == 0) view.vacant_ranks.insert(rank);
+    if (entry.lost[true] && !view.vacant_ranks.contains(rank)) view.ranks_of_lost_nodes.insert(rank);
     const ShardReport shard{raw(entry.home), raw(entry.primary.load()), raw(entry.mirror.load()),
                             PlacementState{entry.state.load()}};
     if (shard.state != PlacementState::serving || shard.primary != shard.home || shard.mirror == kNobody)

@@ -95,8 +95,13 @@ std::string prometheus_text(std::span<const Snapshot> jobs) {
     const std::string of_job = fmt::format(R"(ferry_job="{}")", escaped(job.job));  // Prometheus sets "job" itself.
     const ViewReport view = view_in_use(job);
     out.counter("failovers_total", "Times that a shard lost its primary or its mirror.", of_job, view.failovers);
-    out.gauge("failed_nodes", "Nodes that are out of the job.", of_job, job.view.failed_nodes.size());
-    out.gauge("failed_ranks", "Ranks that have failed.", of_job, job.view.failed_ranks.size());
+    out.gauge("failed_nodes", "Nodes that are out of the job.", of_job,
+              job.view.failed_nodes.size() - job.view.vacant_nodes.size());
+    out.gauge("failed_ranks", "Ranks that have failed.", of_job, job.view.dead_ranks().size());
+    out.gauge("live_nodes", "Nodes that are in the job.", of_job,
+              job.view.nodes - job.view.failed_nodes.size() - job.view.absent_nodes.size());
+    out.gauge("live_ranks", "Ranks that have a process in the job.", of_job,
+              job.view.ranks - job.view.failed_ranks.size());
     std::array<std::size_t, kShardStateNames.size()> shards{};
     for (const auto& [rank, shard] : view.shards) ++shards[raw(state_of(shard))];
     for (std::size_t state = 0; state < shards.size(); ++state)

@@ -69,6 +69,12 @@ std::vector<Block> hottest(const std::vector<Block>& blocks, std::size_t most) {
   return sorted;
 }
 
+Ranks ViewReport::dead_ranks() const {
+  Ranks dead = failed_ranks;
+  for (const std::uint32_t rank : vacant_ranks) dead.erase(rank);
+  return dead;
+}
+
 void Snapshot::merge(Snapshot other) {
   job = other.job;
   fingerprint = other.fingerprint;

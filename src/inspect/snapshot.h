@@ -141,12 +141,15 @@ struct ViewReport {
   std::uint64_t version = 0, failovers = 0;
   std::uint32_t nodes = 0, ranks = 0;
   Ranks absent_nodes, failed_nodes, failed_ranks;
+  Ranks vacant_nodes, vacant_ranks;                  // Those of the failed that have never been in the job.
   Ranks ranks_of_lost_nodes;                         // Their unmirrored memory is gone.
   std::map<std::uint32_t, ShardReport> shards;       // By rank: those that are not serving at home with a mirror.
   std::map<std::uint32_t, VacatingReport> vacating;  // By node.
+
+  Ranks dead_ranks() const;  // The failed that are not vacant.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ViewReport, version, failovers, nodes, ranks, absent_nodes, failed_nodes,
-                                   failed_ranks, ranks_of_lost_nodes, shards, vacating)
+                                   failed_ranks, vacant_nodes, vacant_ranks, ranks_of_lost_nodes, shards, vacating)
 
 struct Snapshot {
   std::string job;

@@ -76,8 +76,9 @@ Lines rank_lines(const Snapshot& job) {
       if (!job.view.failed_ranks.contains(rank.rank)) groups[rank.state].insert(rank.rank);
   for (const auto& [state, ranks] : groups)
     lines.push_back(fmt::format("{} {}: {}", ranks.size(), kRankStateNames.at(raw(state)), list_of(ranks)));
-  if (const Ranks& failed = job.view.failed_ranks; !failed.empty())
-    lines.push_back(fmt::format("{} failed: {}", failed.size(), list_of(failed)));
+  for (const auto& [state, ranks] :
+       {std::pair("failed", job.view.dead_ranks()), std::pair("vacant", job.view.vacant_ranks)})
+    if (!ranks.empty()) lines.push_back(fmt::format("{} {}: {}", ranks.size(), state, list_of(ranks)));
   for (const auto& [id, node] : job.nodes)
     for (const HeldStripes& held : node.held_stripes)
       lines.push_back(fmt::format("rank {} is stopped while it holds {} of rank {}'s memory", held.holder,
@@ -157,7 +158,7 @@ Json damaged_links(const Snapshot& job) {
 
 Lines copy_lines(const Snapshot& job) {
   const Copies copies = copies_of(job);
-  const char* scope = job.nodes.size() < job.view.nodes ? " on the nodes seen" : "";
+  const char* scope = job.nodes.size() + job.view.vacant_nodes.size() < job.view.nodes ? " on the nodes seen" : "";
   Lines lines;
   for (const auto& [bytes, verdict] : {std::pair(copies.mirrored, "mirrored, and has two copies"),
                                        std::pair(copies.unprotected, "unprotected, and has one copy"),
@@ -258,7 +259,8 @@ Json status_json(const Snapshot& job, double least_wait) {
           {"failovers", view.failovers},
           {"nodes", nodes},
           {"ranks", ranks},
-          {"failed_ranks", job.view.failed_ranks},
+          {"failed_ranks", job.view.dead_ranks()},
+          {"vacant_ranks", job.view.vacant_ranks},
           {"copies", copies_json(job)},
           {"unprotected_ranks", copies_of(job).unprotected_ranks},
           {"shards", shards},
