@@ -213,10 +213,13 @@ class Dashboard {
       if (first % (width * step) == 0) lines.push_back({{fmt::format("{:>5}  ", first), Tone::faint}});
       const auto group = std::span(nodes_).subspan(first, std::min(step, nodes_.size() - first));
       const Activity& worst =
-          *std::ranges::max_element(group, {}, [](const Activity& node) { return std::pair(node.health, node.cpu()); });
+          *std::ranges::max_element(group, {}, [](const Activity& node) {
+            return std::tuple(node.health != Health::vacant, node.health, node.cpu());
+          });
       const char* bar = (frame_.unicode ? kBars : kDigits)[std::min(7.0, 8 * worst.cpu() / most)];
       lines.back().push_back({worst.health == Health::up       ? bar
                               : worst.health == Health::unseen ? "?"
+                              : worst.health == Health::vacant ? "."
                                                                : "!",
                               tone_of(worst.health)});
     }
