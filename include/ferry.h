@@ -268,7 +268,8 @@ ferry_status ferry_barrier(void);
  * and one NaN makes either NaN. It works on a copy. If any rank has no room for that, all get FERRY_ERR_NO_MEMORY and
  * keep their values. */
 ferry_status ferry_allreduce(void* values, size_t count, ferry_type type, ferry_reduction reduction);
-int ferry_rank_failed(int rank); /* as of the last collective */
+/* Whether the last collective went without that rank. A newcomer that joins a pool is first counted at the pool's end. */
+int ferry_rank_failed(int rank);
 
 /* ---- Tasks that count exactly once, whoever fails ----
  *
@@ -404,6 +405,40 @@ ferry_status ferry_saved_size(const ferry_saved* saved, int index, int rank, siz
 ferry_status ferry_saved_options(const ferry_saved* saved, int index, ferry_alloc_options* options);
 ferry_status ferry_saved_read(const ferry_saved* saved, int index, int rank, size_t offset, void* into, size_t bytes);
 void ferry_saved_close(const ferry_saved* saved); /* It may be NULL. */
+
+/* ---- Ranks that come back ----
+ *
+ *     ferry_catch_up(path, &saved);
+ *     if (saved) { ferry_saved_restore(saved, 0, &a); memcpy(&step, saved->state, sizeof step); }
+ *     else ferry_alloc(bytes, NULL, &a);
+ *     ferry_saved_close(saved);
+ *     for (; step < steps; ++step) {
+ *       ferry_admit(&a, 1, &step, sizeof step);
+ *       a pool, barriers, ferry_save_all, or anything else;
+ *     }
+ *
+ * Once a program has called ferry_admit, `ferry run` starts it again for a rank that has failed, or whose machine comes
+ * late. Such a newcomer waits in ferry_init until there is a way in, or exits there with 0 if the job ends first. It
+ * has the rank's number and its memory, but no mutex, access, request or buffer of the earlier process.
+ * docs/coming-back.md has examples. */
+
+/* Call it before any other collective. A newcomer gets the job's latest entry point in the form of a save:
+ * ferry_saved_restore then gives it the very segments that the others use, sealed or in a phase as they are, and is not
+ * collective; ferry_saved_read is refused. For other ranks this is ferry_saved_open with FERRY_SAVED_OPTIONAL. If `path`
+ * is NULL, they get NULL at once. */
+ferry_status ferry_catch_up(const char* path, const ferry_saved** saved);
+/* Collective, and a barrier: an entry point. It names all that a newcomer needs to go on from here, as ferry_save_all
+ * does, and lets in those that wait. Members of a group name its segment in one position, where other ranks pass their
+ * own group's, or the id 0. If the next collective is ferry_tasks_begin, and no rank writes before it, newcomers also
+ * join that pool while it lasts; until its end, other collectives then give FERRY_ERR_STATE.
+ * It lets nobody in if it has to report ranks that failed before the call, so that ferry_rank_failed still names them.
+ *
+ * A newcomer must come here with the segments and state that it was given. On the way it may read, and its barriers
+ * return at once, as does a seal or a phase that changes nothing. Any write or other collective gives it
+ * FERRY_ERR_STATE, and other arguments FERRY_ERR_ARGUMENT. It has then failed, and the job goes on without it. */
+ferry_status ferry_admit(const ferry_segment* segments, int count, const void* state, size_t state_bytes);
+/* Whether the caller is a newcomer that has not passed ferry_admit yet, and should skip what the others did before. */
+int ferry_is_newcomer(void);
 
 /* ---- Direct access ---- */
 

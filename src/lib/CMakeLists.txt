@@ -10,11 +10,12 @@ add_library(ferry SHARED
   rma/block.cpp rma/write.cpp
   collectives/allocation.cpp collectives/passing_shortage.cpp collectives/rounds.cpp collectives/untold_sums.cpp
   partial_sums/fold.cpp partial_sums/range_shares.cpp partial_sums/redirect.cpp partial_sums/slots.cpp
+  entry/entrance.cpp entry/group_records.cpp entry/record.cpp entry/segment_record.cpp
   saves/file.cpp saves/folder.cpp saves/format.cpp saves/missed_saves.cpp saves/restore.cpp saves/save.cpp
   saves/steps.cpp
   tasks/attempt.cpp tasks/canonical_patch.cpp tasks/ledger.cpp tasks/meeting.cpp tasks/pool.cpp
   api/collectives.cpp api/job.cpp api/memory.cpp api/saves.cpp api/segments.cpp api/tasks.cpp api/transfers.cpp
-  api/watched.cpp)
+  api/entry.cpp api/watched.cpp)
 add_library(ferry::ferry ALIAS ferry)
 target_include_directories(ferry PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(ferry PRIVATE ferry_memory ferry_wire ferry_socket ${CMAKE_DL_LIBS})

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lib/collectives/rounds.h"
+#include "lib/entry/entrance.h"
 #include "lib/node/meters.h"
 #include "lib/rma/accesses.h"
 #include "lib/rma/mutexes.h"
@@ -29,6 +30,7 @@ struct Client {
     std::uint64_t team;
   };
   std::array<Freed, 256> freed{};  // The segments of groups that were freed last, so that a stale handle tells whose.
+  Entrance entrance{attachment, rma, segments, history};
   Watch watch;
   std::optional<Pool> pool;
 
@@ -55,8 +57,16 @@ struct Client {
     if (const Status status = locate(address, target)) return status;
     const Segment& segment = *target.segment;
     if (access == FERRY_WRITE && segment.sealing != 0) return explain(FERRY_ERR_STATE, "the segment is sealed");
-    if (segment.accumulating && !is_accumulate) return explain(FERRY_ERR_STATE, "the segment takes only accumulates");
+    if (segment.accumulating && !is_accumulate) return refuse_in_phase();
+    if (access == FERRY_WRITE && entrance.minds_writes()) [[unlikely]] {
+      if (const Status status = entrance.before_write()) return status;
+    }
     return access == FERRY_WRITE && !segment.in_pool ? before_write() : FERRY_OK;
+  }
+  // The others may have read it before their pool began, so a newcomer must not go on without.
+  [[gnu::cold, gnu::noinline]] Status refuse_in_phase() {
+    const Status status = explain(FERRY_ERR_STATE, "the segment takes only accumulates");
+    return entrance.is_behind() ? entrance.turn_away(status) : status;
   }
   // What a marked rank writes may be made of bytes that never came, and other ranks' tasks may read it.
   Status before_write() { return watch.failure() == FERRY_OK ? FERRY_OK : record_mark(); }

@@ -28,6 +28,7 @@ using namespace ferry;
 
 ferry_status ferry_barrier() {
   return in_job(__func__, [](Client& client) {
+    if (client.entrance.is_before_entry()) return FERRY_OK;  // The others have passed it.
     return collective(client, client.world, signature_of("barrier"), [](Rounds& rounds) { return rounds.run(); });
   });
 }

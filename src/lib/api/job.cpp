@@ -159,6 +159,10 @@ int ferry_rank_failed(int rank) {
       rank, [=](Client& client) { return client.attachment.has_failed(Rank(rank), client.history.failures); }, 0);
 }
 
+int ferry_is_newcomer() {
+  return ask([](Client& client) { return client.entrance.is_before_entry(); }, 0);
+}
+
 ferry_status ferry_node_counters(ferry_counters* counters) {
   return in_job(__func__, [&](Client& client) {
     if (const Status status = require(counters && counters->size >= sizeof(size_t), "counters->size is not set"))

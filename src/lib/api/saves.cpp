@@ -1,4 +1,6 @@
 // The C interface: saving segments, and reading saves.
+#include "lib/api/saves.h"
+
 #include <cmath>
 
 #include "base/data/checksum.h"
@@ -14,8 +16,9 @@ namespace {
 
 struct OpenSave : ferry_saved, Saved {
   explicit OpenSave(const char* path) : ferry_saved{}, Saved{SaveFolder(path)} {}
+  std::optional<std::vector<SegmentId>> live;  // If it stands for the running job: the segments themselves.
 };
-const Saved& opened(const ferry_saved* saved) { return *static_cast<const OpenSave*>(saved); }
+const OpenSave& opened(const ferry_saved* saved) { return *static_cast<const OpenSave*>(saved); }
 
 Status check_path(const char* path) { return require(path != nullptr && *path != 0, "the path is empty"); }
 std::uint64_t hash_of(const char* path) { return std::hash<std::string_view>{}(path ? path : ""); }
@@ -61,7 +64,7 @@ Status save(Client& client, const char* path, const ferry_segment* handles, int 
       if (segment) refuse_while_writing(client, rounds, *segment);
       segments.push_back(segment);
     }
-    rounds.flags = client.history.news.is_refusal_due(client.attachment, team, client.world, client.history.failures);
+    rounds.flags = client.history.news.is_refusal_due(client.attachment, team, client.world);
     if (const Status status = rounds.run()) return status;
     // The loss is reported as the call's warning. That tells of no failed ranks, so a refusal stays due.
     if (rounds.warning() == FERRY_ERR_LOST) return FERRY_OK;
@@ -105,7 +108,7 @@ Status with_save(Client& client, const char* call, const char* path, int flags, 
 }
 
 Status hand_out(std::unique_ptr<OpenSave> saved, int flags, const ferry_saved** handle) {
-  if (saved->attempt == 0) return flags & FERRY_SAVED_OPTIONAL ? FERRY_OK : missing(saved->folder.path().c_str());
+  if (saved->attempt == 0 && !saved->live) return flags & FERRY_SAVED_OPTIONAL ? FERRY_OK : missing(saved->folder.path().c_str());
   const Manifest& manifest = saved->manifest;
   static_cast<ferry_saved&>(*saved) = {int(manifest.header.ranks), int(manifest.header.segments), manifest.state.data(),
                                        manifest.state.size()};
@@ -113,7 +116,43 @@ Status hand_out(std::unique_ptr<OpenSave> saved, int flags, const ferry_saved** 
   return FERRY_OK;
 }
 
+Status take_live(const ferry_saved* saved, int index, ferry_segment* segment) {
+  const Status status = std::max(check_part(saved, index, 0), require(segment, "the pointer to the segment is null"));
+  if (status == FERRY_OK) *segment = {raw(opened(saved).live->at(index))};
+  return status;
+}
+
+Status check_opening(int flags, const ferry_saved** handle) {
+  return std::max(require(handle, "the pointer to the save is null"),
+                  require((flags & ~(FERRY_SAVED_ALONE | FERRY_SAVED_OPTIONAL)) == 0, "a flag is unknown"));
+}
+
 }  // namespace
+
+Status open_save(Client& client, const char* path, int flags, const ferry_saved** handle) {
+  const auto use = [&](Rounds&, std::unique_ptr<OpenSave> saved) { return hand_out(std::move(saved), flags, handle); };
+  return with_save(client, "open", path, flags, check_opening(flags, handle), use);
+}
+
+const ferry_saved* open_luggage(Client& client) {
+  const auto& [named, state] = client.entrance.luggage();
+  auto saved = std::make_unique<OpenSave>("/");
+  saved->live = named;
+  Manifest& manifest = saved->manifest;
+  manifest.header = {.ranks = client.attachment.ranks(), .segments = std::uint32_t(named.size())};
+  manifest.state = state;
+  const Segment none;
+  for (const SegmentId id : named) {
+    const Segment& segment = id == SegmentId{} ? none : *client.segments.find(id);
+    manifest.options.push_back({segment.unmirrored, segment.sums, segment.quantum_exponent});
+    for (std::uint32_t rank = 0; rank < manifest.header.ranks; ++rank)
+      manifest.sizes.push_back(segment.sizes.of(Rank{rank}));
+  }
+  const ferry_saved* handle = nullptr;
+  hand_out(std::move(saved), 0, &handle);
+  return handle;
+}
+
 }  // namespace ferry
 
 using namespace ferry;
@@ -148,15 +187,10 @@ ferry_status ferry_restore(const char* path, ferry_segment* segment) {
 
 ferry_status ferry_saved_open(const char* path, int flags, const ferry_saved** handle) {
   if (handle) *handle = nullptr;
-  const auto check = [&] {
-    return std::max(require(handle, "the pointer to the save is null"),
-                    require((flags & ~(FERRY_SAVED_ALONE | FERRY_SAVED_OPTIONAL)) == 0, "a flag is unknown"));
-  };
-  const auto use = [&](Rounds&, std::unique_ptr<OpenSave> saved) { return hand_out(std::move(saved), flags, handle); };
   if ((flags & FERRY_SAVED_ALONE) == 0)
-    return in_job(__func__, [&](Client& client) { return with_save(client, "open", path, flags, check(), use); });
+    return in_job(__func__, [&](Client& client) { return open_save(client, path, flags, handle); });
   return guarded(__func__, [&] {
-    if (const Status status = std::max(check_path(path), check())) return status;
+    if (const Status status = std::max(check_path(path), check_opening(flags, handle))) return status;
     auto saved = std::make_unique<OpenSave>(path);
     const Status status = alone([&] {
       while ((saved->attempt = saved->folder.newest_save()) != 0) {
@@ -178,6 +212,7 @@ void ferry_saved_close(const ferry_saved* saved) { delete static_cast<const Open
 ferry_status ferry_saved_restore(const ferry_saved* saved, int index, ferry_segment* segment) {
   if (segment) *segment = {};
   return in_job(__func__, [&](Client& client) {
+    if (saved && opened(saved).live) return take_live(saved, index, segment);
     const std::uint64_t identity = saved ? opened(saved).manifest.header.identity : 0;
     return collective(client, client.world, signature_of("restore one", identity, index), [&](Rounds& rounds) {
       rounds.refuse(std::max(check_part(saved, index, 0), require(segment, "the pointer to the segment is null")));
@@ -211,6 +246,7 @@ ferry_status ferry_saved_read(const ferry_saved* saved, int index, int rank, siz
   const Status outcome = guarded(__func__, [&] {
     if (const Status status = std::max(check_part(saved, index, rank), require(into || !bytes, "the buffer is null")))
       return status;
+    if (opened(saved).live) return explain(FERRY_ERR_STATE, "that is the running job: use ferry_saved_restore and ferry_get");
     const std::uint64_t size = opened(saved).manifest.size(index, Rank(rank));
     if (offset > size || bytes > size - offset)
       return explain(FERRY_ERR_BOUNDS, "the saved part has " + std::to_string(size) + " bytes");

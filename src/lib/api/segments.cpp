@@ -122,6 +122,7 @@ void refuse_while_in_pool(Rounds& rounds, const Segment& segment) {
 Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
   Segment* segment;
   if (const Status status = find_together(client, handle, segment)) return status;
+  if (client.entrance.is_before_entry() && sealed == (segment->sealing != 0)) return FERRY_OK;
   // A sealed get takes no lock. If it outlived the seal, it could show an unmirrored write.
   if (!sealed && segment->sealing != 0) {
     if (const Status status = client.rma.requests.wait_for_gets(segment->id, Timeout::usual(client.attachment)))
@@ -142,6 +143,7 @@ Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
 Status set_accumulating(Client& client, ferry_segment handle, bool begin) {
   Segment* segment;
   if (const Status status = find_together(client, handle, segment)) return status;
+  if (client.entrance.is_before_entry() && begin == segment->accumulating) return FERRY_OK;
   const std::uint64_t signature = signature_of("phase", handle.id, begin, client.attachment.settings().phase_nodes);
   return collective(client, segment->team, signature, [&](Rounds& rounds) {
     refuse_while_in_pool(rounds, *segment);

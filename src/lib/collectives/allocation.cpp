@@ -130,18 +130,11 @@ Status Allocation::destroy(SegmentId id, const Segment& segment) {
   std::uint32_t failures;
   do {
     failures = rounds_.failures();
-    if (is_first_survivor(segment.team)) drop_parts_of_failed(id, segment);
+    if (rounds_.first_survivor_of(segment.team) == attachment_.rank()) drop_parts_of_failed(id, segment);
     if (rma_.flusher.settle() == FERRY_ERR_EXPELLED) return FERRY_ERR_EXPELLED;
     if (const Status status = rounds_.run()) return status;
   } while (failures != rounds_.failures());
   return FERRY_OK;
-}
-
-bool Allocation::is_first_survivor(const Team& team) const {
-  for (const RankRun& run : team.runs)
-    for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank)
-      if (!attachment_.has_failed(Rank{rank}, rounds_.failures())) return Rank{rank} == attachment_.rank();
-  return false;
 }
 
 void Allocation::drop_parts_of_failed(SegmentId id, const Segment& segment) {

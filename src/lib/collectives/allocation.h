@@ -18,7 +18,6 @@ class Allocation {
 
  private:
   Status admit(const Segment& segment) const;
-  bool is_first_survivor(const Team& team) const;
   void drop_parts_of_failed(SegmentId id, const Segment& segment);
   void drop(SegmentId id, const Segment& segment, Rank rank);
 

@@ -27,13 +27,13 @@ class FailureNews {
   }
 
   // Whether the team's next save must be refused. It does not matter which status has hidden a failure.
-  bool is_refusal_due(const Attachment& attachment, const Team& team, const Team& world, std::uint32_t failures) const {
+  bool is_refusal_due(const Attachment& attachment, const Team& team, const Team& world) const {
     const Heard heard = heard_by(team);
     if (refusals_asked_ > std::max(heard.refusals, heard_by(world).refusals)) return true;
+    const std::uint32_t known = std::max(heard.failures, attachment.admission().failures);
     for (const RankRun& run : team.runs)
       for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank)
-        if (attachment.has_failed(Rank{rank}, failures) && !attachment.has_failed(Rank{rank}, heard.failures))
-          return true;
+        if (attachment.has_failed_since(Rank{rank}, known)) return true;
     return false;
   }
 

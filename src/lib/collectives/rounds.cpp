@@ -56,6 +56,13 @@ void Rounds::keep_warning() {
   if (warning_ != FERRY_ERR_RANKS_FAILED || !history_.news.owe_report(team_)) history_.unreported_warning = warning_;
 }
 
+Rank Rounds::first_survivor_of(const Team& team) const {
+  for (const RankRun& run : team.runs)
+    for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank)
+      if (!attachment_.has_failed(Rank{rank}, failures())) return Rank{rank};
+  return attachment_.rank();  // It has been expelled, so nothing that it does counts.
+}
+
 Status Rounds::fence(Status* found) {
   Status status;
   do status = rma_.flusher.flush(std::nullopt, false);

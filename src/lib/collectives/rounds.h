@@ -61,6 +61,8 @@ class Rounds {
   // afresh. Once this has returned, every rank that survives has the same outcomes of all earlier rounds. So it must
   // come before any write that would be wrong under another outcome. It may itself report further failures.
   Status confirm() { return run(); }
+  // The next round matches the first of a Rounds that has this signature.
+  void begin_anew(std::uint64_t signature) { signature_ = signature, rounds_run_ = 0; }
   // `sizes.own` must have room for most_steps().
   Status gather_sizes(SegmentId segment, std::uint64_t mine, Sizes& sizes);
   Status release_sizes(SegmentId segment);
@@ -70,6 +72,9 @@ class Rounds {
   std::size_t most_steps() const { return std::max<std::size_t>(kInlineSteps, attachment_.ranks() + 2); }
   std::uint32_t survivors() const { return last_.tally.survivors; }
   std::uint32_t failures() const { return last_.tally.failures; }
+  // The lowest that the last round has counted, of a team that this rank is in.
+  Rank first_survivor_of(const Team& team) const;
+  Rank first_survivor() const { return first_survivor_of(team_); }
   std::uint64_t number() const { return last_.round; }
   Seal seal() const { return last_.tally.seal(); }
   Status warning() const { return warning_; }
@@ -77,7 +82,7 @@ class Rounds {
 
  private:
   std::size_t header_bytes() const { return sizeof(CollectiveCall) + team_.runs.size() * sizeof(RankRun); }
-  bool is_world() const { return team_.runs.size() == 1 && team_.runs[0].count == attachment_.ranks(); }
+  bool is_world() const { return team_.is_all_of(attachment_.ranks()); }
   void keep_warning();
   Status run(CollectiveCall call, MutableBytes values);
   void read_table(SegmentId segment, Sizes& sizes) const;
@@ -86,7 +91,7 @@ class Rounds {
   Rma& rma_;
   CollectiveHistory& history_;
   const Team& team_;
-  const std::uint64_t signature_;
+  std::uint64_t signature_;
   std::uint64_t rounds_run_ = 0;
   Status refusal_ = FERRY_OK, warning_ = FERRY_OK;
   bool inexact_ = false, inexact_first_ = false;

@@ -30,7 +30,7 @@ bool has_left_range(ShardId shard, const Receipt& question, Rma& rma) {
 bool have_failed_ranks_left_range(std::uint32_t failures, std::uint64_t era, const Attachment& attachment, Rma& rma) {
   Receipt question{.task = era, .inexact = true};
   for (std::uint32_t rank = 0; rank < attachment.ranks(); ++rank)
-    if (attachment.memory().entry(Rank{rank}).failed_at > failures) question.check |= writer_bit(Rank{rank});
+    if (attachment.has_failed_since(Rank{rank}, failures)) question.check |= writer_bit(Rank{rank});
   for (const bool unmirrored : {false, true}) {
     if (!takes_exact_sums(rma.segments, unmirrored)) continue;
     for (std::uint32_t i = 0; i < attachment.ranks(); ++i) {

@@ -17,6 +17,7 @@ Welcome await_welcome(int socket, std::vector<Fd>& descriptors) {
   const auto welcome = receive_with_descriptors<Welcome>(socket, descriptors);
   if (!welcome)
     throw std::runtime_error("this node's agent has ended or refused this rank; a rank can join its job only once");
+  if (welcome->memory_bytes == 0) _exit(0);  // A newcomer that the job has ended without. It has nothing left to do.
   if (descriptors.size() < 3) throw std::runtime_error("too many open files; raise ulimit -n");
   return *welcome;
 }

@@ -17,7 +17,7 @@ namespace ferry {
 
 class Attachment {
  public:
-  // Returns once every agent of the job has started. Throws std::runtime_error.
+  // Returns once every agent of the job has started, and a newcomer has been admitted. Throws std::runtime_error.
   Attachment(std::shared_ptr<Ticket> ticket, const Settings& settings);
   ~Attachment();
 
@@ -27,6 +27,11 @@ class Attachment {
   Rank rank() const { return rank_; }
   std::uint32_t ranks() const { return memory_->shape().ranks; }
   std::uint32_t local_rank() const { return local_rank_; }
+  const Admission& admission() const { return memory_->local_rank(local_rank_).admission; }
+  std::uint32_t incarnation() const { return admission().incarnation; }  // 0 for a process of the first day.
+  // Before the job's first door. Until then, no rank has had any other incarnation.
+  void expect_newcomers() { expects_newcomers_ = true; }
+  bool expects_newcomers() const { return expects_newcomers_; }
 
   std::uint32_t channel_of(ShardId shard) const { return lane_of(shard, memory_->header().lanes); }
   void submit(Op& op, std::uint32_t channel) const;
@@ -44,10 +49,14 @@ class Attachment {
   // Costs a system call, but also notices an agent that was killed.
   bool has_lost_agent() const;
   bool is_lost(ShardId shard) const { return memory_->entry(owner_of(shard)).lost[is_unmirrored(shard)]; }
-  // Whether the rank is among the first so many failures.
+  // Whether the last round did not count the rank, given that round's count of failures.
   bool has_failed(Rank rank, std::uint32_t failures) const {
     const std::uint32_t failed_at = memory_->entry(rank).failed_at;
     return failed_at != 0 && failed_at <= failures;
+  }
+  // Whether some process of the rank has failed after the first so many failures, even if another has its place.
+  bool has_failed_since(Rank rank, std::uint32_t failures) const {
+    return memory_->entry(rank).last_failure > failures;
   }
   // The shard's primary and its mirror, as last published: for messages and estimates, never for safety.
   std::array<NodeId, 2> holders_of(ShardId shard) const {
@@ -64,7 +73,7 @@ class Attachment {
   Rank rank_;
   std::uint32_t local_rank_ = 0;
   int added_oom_score_ = 0;
-  std::atomic<bool> gave_up_ = false;
+  std::atomic<bool> gave_up_ = false, expects_newcomers_ = false;
   std::shared_ptr<Ticket> ticket_;
   std::optional<Window> window_;
   std::optional<NodeMemory> memory_;

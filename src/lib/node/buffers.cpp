@@ -1,5 +1,6 @@
 #include "lib/node/buffers.h"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -37,6 +38,8 @@ Buffers::Buffers(const Attachment& attachment)
       window_(file_, raw(place_), bytes_, AddressRange::Access::write),
       free_(0, bytes_),
       shared_(window_.base(), bytes_) {
+  // Those that an earlier process of this rank has left.
+  if (attachment.incarnation() != 0) fallocate(file_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, raw(place_), bytes_);
   const std::lock_guard lock(left_over().mutex);
   left_over().of_job = this;
 }

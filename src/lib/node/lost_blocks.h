@@ -10,7 +10,15 @@ namespace ferry {
 
 class LostBlocks {
  public:
+  using Block = std::pair<Rank, std::uint64_t>;
+
+  LostBlocks() = default;
+  LostBlocks(std::vector<Block> sorted, bool all)
+      : listed_(std::move(sorted)), any_(all || !listed_.empty()), all_(all) {}
+
   explicit operator bool() const { return any_; }
+  const std::vector<Block>& listed() const { return listed_; }
+  bool are_all() const { return all_; }
 
   // For the beginning of a phase, since its end cannot be refused. Throws std::bad_alloc.
   void make_room() { listed_.reserve(listed_.size() + kRoom); }
@@ -41,7 +49,6 @@ class LostBlocks {
   }
 
  private:
-  using Block = std::pair<Rank, std::uint64_t>;
   static constexpr std::size_t kRoom = 4096;
   std::vector<Block> listed_;  // Sorted.
   bool any_ = false, all_ = false;

@@ -36,6 +36,9 @@ OpPool::OpPool(const NodeMemory& memory, std::uint32_t local_rank)
       by_node_(memory.shape().ops_per_rank),
       by_mirror_(memory.shape().ops_per_rank) {
   for (std::uint32_t index = memory.shape().ops_per_rank; index-- > 0;) free_ops_.push_back(index);
+  // An earlier process of this rank may have died with them. Its ops are all done.
+  holds_extras_ = extra_.state == ExtraBuffers::in_use || extra_.state == ExtraBuffers::recalled;
+  let_go_of_extras();
 }
 
 // Lending from a huge page is cheaper, but only a rank that moves bulk data should pay for one. Pages can be gathered

@@ -19,6 +19,8 @@ struct Team {
 
   explicit Team(std::vector<RankRun> sorted = {}) : runs(std::move(sorted)) { find_id(); }
 
+  bool is_all_of(std::uint32_t ranks) const { return runs.size() == 1 && runs[0].count == ranks; }
+
   // Takes ranks in any order, and gives false if one is repeated. It needs no heap if `runs` has room for half the job.
   bool assign(std::span<const int> ranks) {
     runs.clear();
@@ -118,6 +120,9 @@ class SegmentTable {
     for (std::uint32_t slot = 0; slot < kSegmentSlots; ++slot)
       if (is_used(slot) && test(*slots_[slot].load())) return true;
     return false;
+  }
+  void for_each(auto visit) const {
+    any_of([&](const Segment& segment) { return visit(segment), false; });
   }
   Segment& entry(std::uint32_t slot) {
     if (slots_[slot] == nullptr) slots_[slot] = new Segment;

@@ -17,14 +17,16 @@ void for_each_touched(const std::byte* data, std::size_t bytes, Bits blank, Visi
   }
 }
 
-// Where this rank stands among those that were not among the first `failures` to fail, and how many they are.
-std::pair<std::uint64_t, std::uint64_t> place_among_survivors(const Attachment& attachment, const PartialPlan& plan,
+// Where this rank stands among those that the last round has counted, node by node, and how many they are.
+std::pair<std::uint64_t, std::uint64_t> place_among_survivors(const Attachment& attachment, const Team& team,
                                                               std::uint32_t failures) {
+  const auto order_of = [&](Rank rank) { return std::pair(attachment.memory().entry(rank).home, rank); };
   std::uint64_t place = 0, survivors = 0;
-  for (const Hosts& hosts : plan.nodes)
-    for (const Rank rank : hosts) {
-      if (rank == attachment.rank()) place = survivors;
-      survivors += !attachment.has_failed(rank, failures);
+  for (const RankRun& run : team.runs)
+    for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank) {
+      if (attachment.has_failed(Rank{rank}, failures)) continue;
+      place += order_of(Rank{rank}) < order_of(attachment.rank());
+      ++survivors;
     }
   return {place, survivors};
 }
@@ -76,7 +78,7 @@ Status Fold::repeat(void (Fold::*step)(const Block&)) {
   std::uint32_t failures;
   do {
     failures = rounds_.failures();
-    const auto [place, survivors] = place_among_survivors(attachment_, sums_.plan(), failures);
+    const auto [place, survivors] = place_among_survivors(attachment_, segment_.team, failures);
     for (std::uint32_t set = 0; set < sets; ++set)
       if (set * survivors / sets == place) take_step(step, set);
     if (expelled_) return FERRY_ERR_EXPELLED;

@@ -42,8 +42,9 @@ std::uint64_t most_quanta(const Write& write, std::span<const Rows> rows, std::u
 }
 
 template <class T>
-bool spend_of(std::atomic<std::uint64_t>& spent, std::uint32_t ranks, const Write& write, std::span<const Rows> rows) {
-  const std::uint64_t share = (std::uint64_t{1} << (std::numeric_limits<T>::digits - 1)) / ranks;
+bool spend_of(std::atomic<std::uint64_t>& spent, double shares, const Write& write, std::span<const Rows> rows) {
+  const std::uint64_t half = std::uint64_t{1} << (std::numeric_limits<T>::digits - 1);
+  const std::uint64_t share = shares < double(half) ? half / std::uint64_t(shares) : 0;
   const std::uint64_t quanta = most_quanta<T>(write, rows, share);
   for (std::uint64_t before = spent; before + quanta < share;)
     if (spent.compare_exchange_weak(before, before + quanta)) return true;
@@ -55,8 +56,8 @@ bool spend_of(std::atomic<std::uint64_t>& spent, std::uint32_t ranks, const Writ
 bool RangeShares::spend(std::size_t slot, const Write& write, std::span<const Rows> rows) {
   const auto type = ferry_type(write.model.type);
   if (!write.model.has(Action::exact) || type < FERRY_FLOAT) return true;
-  return alignment_of(type) == sizeof(float) ? spend_of<float>(spent_[slot], ranks_, write, rows)
-                                             : spend_of<double>(spent_[slot], ranks_, write, rows);
+  return alignment_of(type) == sizeof(float) ? spend_of<float>(spent_[slot], shares_, write, rows)
+                                             : spend_of<double>(spent_[slot], shares_, write, rows);
 }
 
 }  // namespace ferry

@@ -57,12 +57,24 @@ PartialPlan::PartialPlan(const Attachment& attachment, const Segment& segment, s
     bytes = SetPlace::kHeadBytes + (sets + hosts.size() - 1 - local_rank) / hosts.size() * SetPlace::kBytes;
 }
 
+PartialPlan::PartialPlan(const Attachment& attachment, std::span<const Rank> all_hosts, std::uint32_t sets,
+                         std::uint32_t failures)
+    : failures(failures), sets(sets) {
+  const auto home_of = [&](Rank rank) { return attachment.memory().entry(rank).home; };
+  for (const Rank host : all_hosts) {
+    if (nodes.empty() || home_of(nodes.back().front()) != home_of(host)) nodes.emplace_back();
+    nodes.back().push_back(host);
+    if (home_of(host) == home_of(attachment.rank())) hosts.push_back(host);
+  }
+  lateness = attachment.admission().failures - failures + 1;
+}
+
 PartialSums::PartialSums(const Attachment& attachment, Rma& rma, PartialPlan plan)
     : attachment_(attachment),
       rma_(rma),
       plan_(std::move(plan)),
       known_(plan_.sets),
-      shares_(plan_.sets * kWays, attachment.ranks()) {
+      shares_(plan_.sets * kWays, attachment.ranks(), plan_.lateness) {
   fold_room_.slots.reserve(plan_.nodes.size() * kWays);
 }
 
@@ -74,6 +86,7 @@ bool PartialSums::may_hold(ferry_type type) const {
 }
 
 PartialSums::Found PartialSums::find(Rank target, std::uint64_t block, ferry_type type, bool may_wait) {
+  if (plan_.hosts.empty()) return {};
   if (attachment_.memory().entry(target).home == attachment_.memory().shape().node) return {};
   if (scratch_->sizes.of(target) == 0) return {};  // The block could not be marked.
   if (type >= FERRY_COMPLEX_FLOAT) type = type == FERRY_COMPLEX_FLOAT ? FERRY_FLOAT : FERRY_DOUBLE;

@@ -9,12 +9,16 @@ namespace ferry {
 // Every rank of a team computes the same `sets` from the same `failures`.
 struct PartialPlan {
   PartialPlan(const Attachment& attachment, const Segment& segment, std::uint32_t failures);
+  // A newcomer's. It uses the sets of its node, if that had ranks when the phase began.
+  PartialPlan(const Attachment& attachment, std::span<const Rank> all_hosts, std::uint32_t sets,
+              std::uint32_t failures);
 
   std::uint32_t failures;
   std::vector<Hosts> nodes;
   std::uint32_t sets = 0;   // On each node.
   Hosts hosts;              // On this rank's node.
   std::uint64_t bytes = 0;  // This rank's part of the hidden segment.
+  std::uint32_t lateness = 0;  // As in RangeShares.
 };
 
 class PartialSums {

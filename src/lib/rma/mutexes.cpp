@@ -64,7 +64,7 @@ Status Mutexes::acquire(const Target& target, std::size_t offset, MutexWord mine
     });
     if (!is_done(status)) return status;
     const MutexWord found = MutexWord::read(old, attachment_.ranks());
-    const bool is_copy = !found.was_locked_in(segment);
+    const bool is_copy = this->is_copy(found, segment);
     if (old == expected && old == 0) return status;
     if (old == expected)
       return explain_if_possible(FERRY_ERR_RANKS_FAILED, [&] {
@@ -76,7 +76,7 @@ Status Mutexes::acquire(const Target& target, std::size_t offset, MutexWord mine
     if (!found.is_locked() || (!is_copy && raw(found.rank()) >= attachment_.ranks()))
       return explain(FERRY_ERR_ARGUMENT, "that word is not a mutex");
     if (is_copy) continue;
-    if (attachment_.memory().entry(found.rank()).failed_at != 0) {
+    if (attachment_.memory().entry(found.rank()).ended > found.incarnation(segment)) {
       if (const Status unheard = await_cut_off(found.rank())) return unheard;
       continue;
     }
@@ -101,6 +101,13 @@ Status Mutexes::acquire(const Target& target, std::size_t offset, MutexWord mine
   return FERRY_ERR_NO_MEMORY;
 }
 
+// This node may not have heard of the holder's last few predecessors yet. Each of those took a launch and a death.
+bool Mutexes::is_copy(MutexWord word, SegmentId segment) const {
+  constexpr std::uint32_t kMostUnheardOf = 64;
+  if (!attachment_.expects_newcomers() || raw(word.rank()) >= attachment_.ranks()) return word.incarnation(segment) != 0;
+  return word.incarnation(segment) > attachment_.memory().entry(word.rank()).ended + kMostUnheardOf;
+}
+
 // Undoing puts back what was there, so that whoever comes next is still told of a holder that failed.
 Status Mutexes::attempt(const Target& target, std::size_t offset, AtomicOperands operands, std::int64_t& old) {
   const Action action = swap_at(target, offset);
@@ -118,8 +125,8 @@ Status Mutexes::attempt(const Target& target, std::size_t offset, AtomicOperands
 // may still be on their way, and a primary applies them until it has heard of that. It has by the time that it answers
 // this node, so every shard is asked something. One that is lost applies nothing.
 Status Mutexes::await_cut_off(Rank failed) {
-  if (!attachment_.is_lost(shard_of(failed, true)) || attachment_.has_failed(failed, cut_off_)) return FERRY_OK;
-  const std::uint32_t failures = attachment_.memory().entry(failed).failed_at;
+  const std::uint32_t failures = attachment_.memory().entry(failed).node_failed_at;
+  if (failures <= cut_off_) return FERRY_OK;
   for (std::uint32_t rank = 0; rank < attachment_.ranks(); ++rank)
     for (const bool unmirrored : {false, true}) {
       const ShardId shard = shard_of(Rank{rank}, unmirrored);

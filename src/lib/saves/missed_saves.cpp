@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <map>
 #include <mutex>
 #include <random>
 
@@ -19,11 +18,6 @@ std::uint64_t identity_from(std::uint64_t run, std::uint32_t chance) {
   return scramble(scramble(run) + chance) << 32 | chance;
 }
 
-struct Sight {
-  std::uint64_t identity = 0;  // Of the save, or its number if it has none. Both are 0 if there is no save.
-  ino_t folder = 0;            // Without its device, whose number may change whenever it is mounted.
-};
-
 Sight sight_of(const SaveFolder& folder, std::uint64_t attempt) {
   struct stat about {};
   if (attempt == 0) return {};
@@ -32,7 +26,7 @@ Sight sight_of(const SaveFolder& folder, std::uint64_t attempt) {
 }
 
 struct Notes {
-  std::map<fs::path, Sight> sights;  // By name: a link on the way may lead elsewhere once the disk is back.
+  Sights sights;
   std::set<std::uint64_t> runs;      // Of the jobs in which this process has saved.
 };
 
@@ -66,6 +60,14 @@ void note_found(const SaveFolder& folder, std::uint64_t attempt) {
   with_notes([&] { notes->sights[folder.path()] = sight; });
 }
 
+Sights all_found() {
+  return with_notes([] { return notes->sights; });
+}
+
+void note_found(Sights sights) {
+  with_notes([&] { sights.merge(notes->sights), notes->sights = std::move(sights); });
+}
+
 void refuse_to_replace_missed_save(const Attachment& attachment, const SaveFolder& folder) {
   if (with_notes([&] { return notes->runs.insert(run_of(attachment)), notes->sights.empty(); })) return;
   const std::optional<Sight> now = sight_of_newest(folder);
@@ -79,7 +81,7 @@ void refuse_to_replace_missed_save(const Attachment& attachment, const SaveFolde
   if (with_notes(is_known)) return;
 
   // Only now are other names followed, since there may be many, and their disks may hang.
-  auto sights = with_notes([] { return notes->sights; });
+  Sights sights = all_found();
   std::error_code ignored;
   std::erase_if(sights, [&](const auto& named) { return !fs::equivalent(named.first, folder.path(), ignored); });
   if (sights.empty() || std::ranges::any_of(sights, has_seen, [](const auto& named) { return named.second; })) return;

@@ -1,0 +1,98 @@
+// The C interface: ranks that come back.
+#include "base/data/checksum.h"
+#include "lib/api/collective.h"
+#include "lib/api/saves.h"
+#include "lib/api/segments.h"
+
+namespace ferry {
+namespace {
+
+// The node may still count what an earlier process of the rank had exposed. Hidden segments are backed only in part.
+void expose_adopted(Client& client) {
+  const NodeMemory& memory = client.attachment.memory();
+  for (Exposure& earlier : memory.local_rank(client.attachment.local_rank()).exposure)
+    memory.header().exposed -= earlier.bytes.exchange(0);
+  bool has_sealed = false;
+  client.segments.for_each([&](const Segment& segment) {
+    if (segment.backed == kMaxSegmentBytes && segment.sizes.of(client.attachment.rank()) > 0) expose(client, segment);
+    has_sealed |= segment.sealing != 0;
+  });
+  if (has_sealed && memory.shape().nodes > 1) client.rma.routes.cache.grow();
+}
+
+struct EntryCall {
+  EntryCall(Client& client, const ferry_segment* segments, int count, const void* own, std::size_t own_bytes)
+      : refusal(require(count >= 0 && (segments != nullptr || count == 0) && (own != nullptr || own_bytes == 0),
+                        "a pointer is null, or the count is negative")) {
+    if (refusal != FERRY_OK) return;
+    handles = {segments, std::size_t(count)};
+    state = {static_cast<const std::byte*>(own), own_bytes};
+    signature = signature_of("admit", count, checksum_of(state));
+    for (const ferry_segment handle : handles) {
+      Segment* segment = nullptr;
+      if (handle.id != 0) refusal = std::max(refusal, client.find(handle, segment));
+      const bool is_of_job = segment != nullptr && segment->team.id == client.world.id;
+      signature = scramble(signature + (is_of_job ? handle.id : 0));
+    }
+  }
+
+  Entrance::Luggage pack() const {
+    Entrance::Luggage luggage{.state = {state.begin(), state.end()}};
+    for (const ferry_segment handle : handles) luggage.named.push_back(SegmentId{handle.id});
+    return luggage;
+  }
+
+  Status refusal;
+  std::span<const ferry_segment> handles;
+  Bytes state;
+  std::uint64_t signature = 0;
+};
+
+Status admit(Client& client, Rounds& rounds, const EntryCall& call) {
+  Entrance& entrance = client.entrance;
+  rounds.refuse(call.refusal);
+  if (client.pool) rounds.refuse(explain(FERRY_ERR_STATE, "a pool is open; call this just before ferry_tasks_begin"));
+  if (!entrance.has_caught_up())
+    rounds.refuse(explain(FERRY_ERR_STATE, "a newcomer could never get here: call ferry_catch_up after ferry_init"));
+  if (const Status status = entrance.agree(rounds, call.pack())) return status;
+  if (!entrance.has_memory()) {
+    Segment* hidden = nullptr;
+    if (const Status status = create(client, client.world, rounds, {.backed = 0}, 0, hidden)) return status;
+    entrance.keep_record_in(*hidden);
+  }
+  return entrance.let_in(rounds);
+}
+
+Status enter(Client& client, const EntryCall& call) {
+  if (call.refusal != FERRY_OK) return client.entrance.turn_away(call.refusal);
+  const Patience patience;
+  return note_if_told(client, client.world, client.entrance.enter(call.pack(), client.world));
+}
+
+}  // namespace
+}  // namespace ferry
+
+using namespace ferry;
+
+ferry_status ferry_catch_up(const char* path, const ferry_saved** saved) {
+  if (saved != nullptr) *saved = nullptr;
+  return in_job(__func__, [&](Client& client) {
+    if (const Status status = client.entrance.catch_up()) return status;
+    const bool is_newcomer = client.entrance.is_before_entry();
+    if (!is_newcomer && path != nullptr) return open_save(client, path, FERRY_SAVED_OPTIONAL, saved);
+    if (saved == nullptr) return explain(FERRY_ERR_ARGUMENT, "the pointer to the save is null");
+    if (!is_newcomer) return FERRY_OK;
+    expose_adopted(client);
+    *saved = open_luggage(client);
+    return FERRY_OK;
+  });
+}
+
+ferry_status ferry_admit(const ferry_segment* segments, int count, const void* state, size_t state_bytes) {
+  return in_job(__func__, [&](Client& client) {
+    const EntryCall call(client, segments, count, state, state_bytes);
+    if (client.entrance.is_before_entry()) return enter(client, call);
+    return collective(client, client.world, call.signature,
+                      [&](Rounds& rounds) { return admit(client, rounds, call); });
+  });
+}

@@ -1,0 +1,213 @@
+#include "lib/entry/entrance.h"
+
+#include "lib/entry/group_records.h"
+
+namespace ferry {
+namespace {
+
+constexpr std::uint64_t kWelcomeSignature = scramble(0x646f6f72);
+constexpr std::uint64_t kSomeHaveGroups = 1, kWritten = 2, kSomeHaveMovedOn = 4;  // Flags of the rounds.
+
+// A Door's word.
+struct Signpost {
+  std::uint64_t host : 21, stage : 8;
+  std::uint64_t eras : 35;  // Since the record was written.
+};
+
+Signpost signpost_of(const Attachment& attachment) { return std::bit_cast<Signpost>(attachment.admission().door.word); }
+
+}  // namespace
+
+Entrance::Entrance(Attachment& attachment, Rma& rma, SegmentTable& segments, CollectiveHistory& history)
+    : attachment_(attachment),
+      rma_(rma),
+      segments_(segments),
+      history_(history),
+      memory_(attachment, rma),
+      stage_(attachment.incarnation() == 0 ? Stage::at_work : Stage::before_entry),
+      door_round_(attachment.admission().rounds) {
+  history.world_round = attachment.admission().rounds;
+  history.failures = attachment.admission().failures;
+}
+
+// ---- Every rank ----
+
+// A program that a newcomer could not follow is refused on the first day, and not when a machine has gone.
+Status Entrance::catch_up() {
+  if (is_before_entry() && !has_caught_up_) {
+    if (const Status status = take_over_record()) return status;
+  } else if (has_memory() ? !is_before_entry() : has_met_ && !has_caught_up_) {
+    return explain(FERRY_ERR_STATE, "it must come before every other collective, which a newcomer could not make");
+  }
+  has_caught_up_ = true;
+  return FERRY_OK;
+}
+
+Status Entrance::before_collective(const Team& team) {
+  if (is_before_entry())
+    return turn_away(explain(FERRY_ERR_STATE,
+                             "the others made this call before this rank came. Name the segments that it needs in "
+                             "ferry_admit, and skip the call while ferry_is_newcomer()"));
+  if (is_behind()) return turn_away(explain(FERRY_ERR_STATE, "the others went from ferry_admit to ferry_tasks_begin"));
+  if (pool_has_door_ && history_.world_round == door_round_)
+    return explain(FERRY_ERR_STATE, "newcomers may join the open pool, so no other collective can come before its end");
+  has_met_ = true;
+  if (!team.is_all_of(attachment_.ranks())) stage_ = Stage::at_work;
+  return FERRY_OK;
+}
+
+Status Entrance::before_write() {
+  if (is_behind())
+    return turn_away(explain(FERRY_ERR_STATE,
+                             "a newcomer may not write before it has reached the others, whose work it could undo. "
+                             "Skip the call while ferry_is_newcomer()"));
+  stage_ = Stage::at_work;
+  return FERRY_OK;
+}
+
+// ---- Those that are in the job ----
+
+Status Entrance::agree(Rounds& rounds, Luggage luggage) {
+  const auto is_of_group = [&](const Segment& segment) { return !segment.team.is_all_of(attachment_.ranks()); };
+  rounds.flags = segments_.any_of(is_of_group) ? kSomeHaveGroups : 0;
+  if (const Status status = rounds.run()) return status;
+  std::vector<SegmentRecord> groups;
+  if (rounds.flags == kSomeHaveGroups) {
+    if (const Status status = gather_group_records(attachment_, segments_, rounds, luggage.named, groups))
+      return status;
+    std::vector<SegmentId> mine = luggage.named;
+    const auto is_of_job = [&](SegmentId id) { return id != SegmentId{} && !is_of_group(*segments_.find(id)); };
+    std::ranges::replace_if(mine, is_of_job, SegmentId{});
+    if (mine != named_for(attachment_.rank(), groups, mine.size()))
+      rounds.refuse(explain(FERRY_ERR_ARGUMENT, "the members of a group must name its segment in the same position"));
+    if (const Status status = rounds.run()) return status;
+  }
+  groups_ = std::move(groups);
+  luggage_ = std::move(luggage);
+  return FERRY_OK;
+}
+
+// The first door also tells the launchers that the program wants ranks back. After that, a job that lacks none needs
+// none. A program that has yet to hear of a failure must still find that rank failed, to finish its work.
+Status Entrance::let_in(Rounds& rounds) {
+  const bool has_bad_news = rounds.warning() >= FERRY_ERR_RANKS_FAILED;
+  if (!has_bad_news && (door_round_ == 0 || rounds.survivors() < attachment_.ranks())) {
+    bool is_published = false;
+    if (const Status status = publish(rounds, {}, is_published)) return status;
+    if (!is_published) return explain(FERRY_ERR_NO_MEMORY, "there is no room for the state in mirrored memory");
+    if (const Status status = open_door(rounds, 0)) return status;
+    rounds.begin_anew(kWelcomeSignature);
+    if (const Status status = rounds.run()) return status;
+  }
+  entry_era_ = history_.entered;
+  stage_ = Stage::after_entry;
+  return FERRY_OK;
+}
+
+Status Entrance::open_pool(Rounds& rounds, Bytes plan) {
+  pool_has_door_ = false;
+  if (history_.entered != entry_era_ + 1) return FERRY_OK;
+  if (const Status status = publish(rounds, plan, pool_has_door_)) return status;
+  stage_ = Stage::at_work;
+  return pool_has_door_ ? open_door(rounds, 0) : FERRY_OK;
+}
+
+Status Entrance::confirm_and_reopen(Rounds& rounds, std::uint8_t stage) {
+  return pool_has_door_ ? open_door(rounds, stage) : rounds.confirm();
+}
+
+// One rank writes. If it fails, the next does, by when nothing more of the first can land.
+Status Entrance::publish(Rounds& rounds, Bytes pool, bool& is_published) {
+  const bool has_moved_on = !pool.empty() && stage_ != Stage::after_entry;
+  record_era_ = history_.entered;
+  do {
+    memory_.move_to(rounds.first_survivor());
+    bool has_written = false;
+    try {
+      has_written = memory_.host() == attachment_.rank() && memory_.write(rounds, make_record(pool));
+    } catch (const std::bad_alloc&) {
+      has_written = false;
+    }
+    rounds.flags = (has_written ? kWritten : 0) | (has_moved_on ? kSomeHaveMovedOn : 0);
+    if (const Status status = rounds.run()) return status;
+  } while (rounds.flags == 0 && memory_.host() != rounds.first_survivor());
+  is_published = rounds.flags == kWritten;
+  return FERRY_OK;
+}
+
+Record Entrance::make_record(Bytes pool) const {
+  Record record{.entered = history_.entered,
+                .told_before = history_.told_before,
+                .named = luggage_.named.size(),
+                .state = luggage_.state,
+                .pool = {pool.begin(), pool.end()},
+                .sights = all_found(),
+                .segments = groups_};
+  segments_.for_each([&](const Segment& segment) {
+    if (segment.team.is_all_of(attachment_.ranks())) record.segments.emplace_back(segment, luggage_.named);
+  });
+  return record;
+}
+
+Status Entrance::open_door(Rounds& rounds, std::uint8_t stage) {
+  const Signpost signpost{raw(memory_.host()), stage, history_.entered - record_era_};
+  Door door{memory_.segment(), std::bit_cast<std::uint64_t>(signpost)};
+  attachment_.expect_newcomers();
+  const Status status = rounds.run(Combine::door, std::as_writable_bytes(std::span(&door, 1)));
+  if (status == FERRY_OK) door_round_ = history_.world_round;
+  return status;
+}
+
+// ---- Newcomers ----
+
+Status Entrance::take_over_record() try {
+  const Signpost signpost = signpost_of(attachment_);
+  memory_.keep_in(attachment_.admission().door.segment);
+  Record record;
+  if (const Status status = memory_.read(Rank(signpost.host), record))
+    return turn_away(explain(status, "the record of the job's segments and state"));
+  adopt(record.segments, attachment_, rma_, segments_);
+  luggage_ = {named_for(attachment_.rank(), record.segments, record.named), std::move(record.state)};
+  for (SegmentRecord& segment : record.segments)
+    if (!Team(segment.members).is_all_of(attachment_.ranks())) groups_.push_back(std::move(segment));
+  note_found(std::move(record.sights));
+  pool_to_join_ = std::move(record.pool);
+  pool_has_door_ = !pool_to_join_.empty();
+
+  // At an entry point the others have made their opening fence already.
+  record_era_ = record.entered;
+  history_.era = history_.entered = pool_has_door_ ? record.entered + signpost.eras : record.entered - 1;
+  history_.told_before = std::min(record.told_before, history_.entered);
+  attachment_.expect_newcomers();
+  return FERRY_OK;
+} catch (const std::bad_alloc&) {
+  return turn_away(explain(FERRY_ERR_NO_MEMORY, "no heap is left"));
+}
+
+Status Entrance::enter(const Luggage& luggage, const Team& world) {
+  if (!has_caught_up_ || luggage != luggage_)
+    return turn_away(
+        explain(FERRY_ERR_ARGUMENT, "a newcomer must pass the very segments and state that ferry_catch_up gave it"));
+  if (pool_has_door_) {
+    stage_ = Stage::before_pool;
+    return FERRY_OK;
+  }
+  Rounds rounds(attachment_, rma_, history_, world, kWelcomeSignature);
+  if (const Status status = rounds.begin()) return status;
+  const Status status = rounds.run();
+  entry_era_ = history_.entered;
+  stage_ = Stage::after_entry;
+  return rounds.conclude(status);
+}
+
+std::optional<Entrance::OpenPool> Entrance::pool_to_join() const {
+  if (stage_ != Stage::before_pool) return std::nullopt;
+  return OpenPool{pool_to_join_, std::uint8_t(signpost_of(attachment_).stage)};
+}
+
+Status Entrance::turn_away(Status status) {
+  attachment_.fail();
+  return elaborate(status, "the job goes on without this rank");
+}
+
+}  // namespace ferry

@@ -1,0 +1,103 @@
+// How a process that takes the place of a failed rank, a newcomer, gets into the program.
+//
+// A round of the whole job may leave a door open. Whoever comes through it is counted in exactly the next round, so the
+// others wait for it there, and nothing that the record says can change under it. There are two kinds:
+//
+//   an entry point:   record | a round with a door | the newcomers' first round
+//   the pool after:   record | a round with a door | tasks, for as long as they last | a meeting
+//
+// Until it has reached the others, a newcomer runs code that they ran long ago. So it may change nothing. If it tries,
+// or arrives with other arguments, it is turned away: it fails alone, and the others go on.
+// journal/entry-points.md has the reasoning.
+#pragma once
+
+#include "lib/entry/record.h"
+
+namespace ferry {
+
+// It belongs to the thread that makes collectives, but for the calls that say otherwise.
+class Entrance {
+ public:
+  // What the program passes on.
+  struct Luggage {
+    std::vector<SegmentId> named;
+    std::vector<std::byte> state;
+    bool operator==(const Luggage&) const = default;
+  };
+  struct OpenPool {
+    Bytes plan;
+    std::uint8_t stage;  // 0 at its first door.
+  };
+
+  Entrance(Attachment& attachment, Rma& rma, SegmentTable& segments, CollectiveHistory& history);
+
+  // ---- Every rank ----
+
+  // A newcomer reads the record, and takes over the segments.
+  Status catch_up();
+  bool has_caught_up() const { return has_caught_up_; }
+  const Luggage& luggage() const { return luggage_; }
+  // Unless this gives FERRY_OK, the collective must not be entered. A pool's meetings do not ask.
+  Status before_collective(const Team& team);
+  // For any thread: if the first is true, a write of the program's must pass the second.
+  bool minds_writes() const { return stage_.load(std::memory_order_relaxed) != Stage::at_work; }
+  [[gnu::cold]] Status before_write();
+
+  // ---- Those that are in the job ----
+
+  bool has_memory() const { return memory_.segment() != SegmentId{}; }
+  void keep_record_in(const Segment& segment) { memory_.keep_in(segment.id); }
+  // The first round of an entry point, which all may refuse, and then its others. They throw only before a round.
+  Status agree(Rounds& rounds, Luggage luggage);
+  Status let_in(Rounds& rounds);
+
+  // The last step of a pool's beginning. It has rounds only if the collective before was an entry point.
+  // Neither of these throws or is refused. Where memory is short, the door stays shut.
+  Status open_pool(Rounds& rounds, Bytes plan);
+  // As Rounds::confirm, but it opens the pool's door again, if that had one.
+  Status confirm_and_reopen(Rounds& rounds, std::uint8_t stage);
+
+  // ---- Newcomers ----
+
+  // For any thread: whether it has yet to pass the entry point, and whether it has yet to reach the others.
+  bool is_before_entry() const { return stage_ == Stage::before_entry; }
+  bool is_behind() const { return stage_ <= Stage::before_pool; }
+  Status enter(const Luggage& luggage, const Team& world);
+  std::optional<OpenPool> pool_to_join() const;
+  void note_pool_joined() { stage_ = Stage::at_work; }
+  // For any thread. Makes this rank fail, and passes on the status, which has been explained.
+  [[gnu::cold]] Status turn_away(Status status);
+
+ private:
+  enum class Stage : std::uint8_t {
+    before_entry,
+    before_pool,
+    after_entry,  // And it has changed nothing since, so a newcomer could do as it has done.
+    at_work,
+  };
+
+  Status take_over_record();
+  Status publish(Rounds& rounds, Bytes pool, bool& is_published);
+  Record make_record(Bytes pool) const;
+  Status open_door(Rounds& rounds, std::uint8_t stage);
+
+  Attachment& attachment_;
+  Rma& rma_;
+  SegmentTable& segments_;
+  CollectiveHistory& history_;
+  RecordMemory memory_;
+  std::atomic<Stage> stage_;
+  bool has_caught_up_ = false, has_met_ = false;
+
+  // Of the last entry point.
+  Luggage luggage_;
+  std::vector<SegmentRecord> groups_;
+  std::uint64_t entry_era_ = 0;
+
+  std::uint64_t record_era_ = 0;  // Record::entered, of the last one.
+  std::uint64_t door_round_ = 0;  // The last round that had a door.
+  bool pool_has_door_ = false;
+  std::vector<std::byte> pool_to_join_;
+};
+
+}  // namespace ferry

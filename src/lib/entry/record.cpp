@@ -1,0 +1,86 @@
+#include "lib/entry/record.h"
+
+#include "lib/collectives/allocation.h"
+
+namespace ferry {
+namespace {
+
+using Length = std::uint64_t;  // It comes first, and counts the bytes after it.
+
+std::vector<std::byte> encode(const Record& record) {
+  FieldWriter out;
+  out.add(Length{});
+  out.add(record.entered);
+  out.add(record.told_before);
+  out.add(record.named);
+  out.add_list(record.state);
+  out.add_list(record.pool);
+  out.add(std::uint64_t{record.sights.size()});
+  for (const auto& [path, sight] : record.sights) out.add_list(path.native()), out.add(sight);
+  for (const SegmentRecord& segment : record.segments) segment.write(out);
+  std::ranges::copy(bytes_of(Length{out.bytes.size() - sizeof(Length)}), out.bytes.begin());
+  return std::move(out.bytes);
+}
+
+Record decode(Bytes bytes) {
+  FieldReader in(bytes);
+  Record record{.entered = in.take<std::uint64_t>(),
+                .told_before = in.take<std::uint64_t>(),
+                .named = in.take<std::uint64_t>(),
+                .state = in.take_list<std::byte>(),
+                .pool = in.take_list<std::byte>()};
+  for (auto count = in.take<std::uint64_t>(); count > 0; --count) {
+    const std::vector<char> path = in.take_list<char>();
+    record.sights.emplace(std::string(path.begin(), path.end()), in.take<Sight>());
+  }
+  while (!in.is_at_end()) record.segments.emplace_back(in);
+  return record;
+}
+
+}  // namespace
+
+void RecordMemory::move_to(Rank host) {
+  if (host == host_) return;
+  if (host == attachment_.rank())
+    rma_.routes.via_agent.send_control(shard_of(host_, false), {.segment = segment(), .verb = Verb::drop}, {});
+  attachment_.memory().give_back(segment());
+  host_ = host;
+  room_ = 0;
+}
+
+bool RecordMemory::write(Rounds& rounds, const Record& record) {
+  std::vector<std::byte> bytes = encode(record);
+  const Target to = part(bytes.size());
+  if (bytes.size() > room_) {
+    attachment_.memory().give_back(segment());
+    room_ = 0;
+    const std::uint64_t room = round_up(bytes.size() + bytes.size() / 4, kPageBytes);
+    if (Allocation(attachment_, rma_, rounds).reserve(segment(), segment_, to.shard, room, room) != FERRY_OK)
+      return false;
+    room_ = room;
+  }
+  Status status = FERRY_ERR_UNREACHABLE;
+  while (status == FERRY_ERR_UNREACHABLE) status = rma_.writer.put(to, Patch(bytes.data(), 0, bytes.size()));
+  const bool is_accepted = is_done(status) || status == FERRY_ERR_TIMEOUT;
+  return is_accepted && rounds.fence() == FERRY_OK && !attachment_.is_lost(to.shard);
+}
+
+Status RecordMemory::read(Rank host, Record& record) {
+  host_ = host;
+  Length length = 0;
+  if (const Status status = get(0, std::as_writable_bytes(std::span(&length, 1)))) return status;
+  std::vector<std::byte> bytes(length);
+  if (const Status status = get(sizeof length, bytes)) return status;
+  attachment_.memory().give_back(segment());
+  record = decode(bytes);
+  return FERRY_OK;
+}
+
+Status RecordMemory::get(std::uint64_t offset, MutableBytes into) {
+  Status status = FERRY_ERR_UNREACHABLE;
+  while (status == FERRY_ERR_UNREACHABLE)
+    status = rma_.reader.get(part(offset + into.size()), Patch(into.data(), offset, into.size()), nullptr);
+  return status;
+}
+
+}  // namespace ferry

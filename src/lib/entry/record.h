@@ -1,0 +1,47 @@
+// What a newcomer is told, and where that lies: in one rank's part of a hidden, mirrored segment. So it outlives every
+// process that has written or read it.
+#pragma once
+
+#include "lib/collectives/rounds.h"
+#include "lib/entry/segment_record.h"
+#include "lib/saves/missed_saves.h"
+
+namespace ferry {
+
+struct Record {
+  std::uint64_t entered = 0, told_before = 0;  // As in CollectiveHistory.
+  std::uint64_t named = 0;                     // How many segments the program has named.
+  std::vector<std::byte> state;                // The program's.
+  std::vector<std::byte> pool;                 // The plan of the pool that is open, if there is one.
+  Sights sights;
+  std::vector<SegmentRecord> segments;
+};
+
+// The segment is made without parts. Only the rank that last wrote the record, its host, has one.
+class RecordMemory {
+ public:
+  RecordMemory(const Attachment& attachment, Rma& rma) : attachment_(attachment), rma_(rma) {}
+
+  void keep_in(SegmentId segment) { segment_.id = segment; }
+  SegmentId segment() const { return segment_.id; }
+  Rank host() const { return host_; }
+
+  // Every rank must hear of it. The new host frees the part of the old.
+  void move_to(Rank host);
+  // For the host. Gives whether the record is durable. What its fence finds becomes a warning of the rounds.
+  bool write(Rounds& rounds, const Record& record);
+  // For a newcomer. It waits for as long as it takes. Both throw std::bad_alloc.
+  Status read(Rank host, Record& record);
+
+ private:
+  Target part(std::uint64_t bytes) const { return {&segment_, shard_of(host_, false), bytes}; }
+  Status get(std::uint64_t offset, MutableBytes into);
+
+  const Attachment& attachment_;
+  Rma& rma_;
+  Segment segment_;
+  Rank host_{};
+  std::uint64_t room_ = 0;  // In the part that this process has made.
+};
+
+}  // namespace ferry

@@ -1,0 +1,40 @@
+// All that a rank knows about one segment, in a form that a newcomer can take over.
+#pragma once
+
+#include "lib/entry/fields.h"
+#include "lib/rma/rma.h"
+
+namespace ferry {
+
+// All of these may throw std::bad_alloc.
+struct SegmentRecord {
+  // `named` are the segments that the program has passed to ferry_admit.
+  SegmentRecord(const Segment& segment, std::span<const SegmentId> named);
+  explicit SegmentRecord(FieldReader& from);
+  void write(FieldWriter& to) const;
+
+  bool is_for(Rank rank) const;
+
+  struct Facts {
+    SegmentId id;
+    SegmentKind kind;
+    std::uint64_t sealing;
+    Seal seal;
+    bool accumulating, in_pool, has_lost_all;
+    SegmentId scratch;  // That of its partial sums, if it has any. The rest is as in their PartialPlan.
+    std::uint32_t failures, sets;
+  } facts;
+  std::vector<RankRun> members;
+  std::vector<SizeStep> sizes;
+  std::vector<LostBlocks::Block> lost;
+  std::vector<Rank> hosts;               // Of its partial sums.
+  std::vector<std::uint32_t> positions;  // Where it is among the named.
+};
+
+// The named segments, as that rank has them. Where it has none, the id is 0.
+std::vector<SegmentId> named_for(Rank rank, std::span<const SegmentRecord> records, std::size_t count);
+
+// Enters into a newcomer's table those that are for its rank.
+void adopt(std::span<const SegmentRecord> records, const Attachment& attachment, Rma& rma, SegmentTable& segments);
+
+}  // namespace ferry
