@@ -2,7 +2,8 @@
 
     ferry run --nodes 3 --ranks-per-node 2 --survive -- python3 hartree_fock.py [BASIS]
 
-Kill a node while it runs, and the energy stays the same, although nothing here deals with failure. Psi4 supplies the
+Kill a node while it runs, and the energy stays the same, although nothing here deals with failure. Ranks that are started
+again join the pool that is open, which takes only the lines with catch_up, admit and is_newcomer. Psi4 supplies the
 integrals and an energy to compare with; `psi4 --psiapi-path` shows how to let Python find it.
 """
 import itertools
@@ -17,13 +18,13 @@ WATER = "O\nH 1 0.96\nH 1 0.96 2 104.5\nsymmetry c1"
 QUANTUM = 2.0**-44  # Sums are exact at this resolution, so their bits do not depend on who adds what, or when.
 
 
-def two_electron_integrals(integrals, basis):
-    """All (pq|rs), sealed. A task computes those of one pair of shells."""
+def add_integrals(eri, integrals, basis):
+    """Fills in all (pq|rs), and seals them. A task computes those of one pair of shells."""
     shells = [slice(shell.function_index, shell.function_index + shell.nfunction)
               for shell in map(basis.shell, range(basis.nshell()))]
     pairs = list(itertools.product(range(len(shells)), repeat=2))
     n = basis.nbf()
-    eri = ferry.zeros((n, n, n, n), tile=(4, 4, n, n))
+    ferry.admit(eri=eri)
     for task in ferry.tasks(len(pairs), outputs=[eri]):
         p, q = pairs[task]
         block = np.empty((basis.shell(p).nfunction, basis.shell(q).nfunction, n, n))
@@ -32,21 +33,18 @@ def two_electron_integrals(integrals, basis):
             part[...] = np.asarray(integrals.ao_eri_shell(p, q, r, s)).reshape(part.shape)
         eri.accumulate((shells[p], shells[q]), block)
     eri.seal()
-    return eri
 
 
-def fock_matrix(core, eri, density):
-    """core + 2 J - K. A task reads one tile of integrals, which adds to a block of J and to some rows of K."""
+def add_repulsion(total, eri, density):
+    """Adds 2 J - K. A task reads one tile of integrals, which adds to a block of J and to some rows of K."""
     edge = eri.tile[0]
-    rows = [slice(start, start + edge) for start in range(0, len(core), edge)]
+    rows = [slice(start, start + edge) for start in range(0, len(density), edge)]
     pairs = list(itertools.product(rows, repeat=2))
-    with ferry.zeros(core.shape, sums="exact", quantum=QUANTUM) as repulsion:
-        for task in ferry.tasks(len(pairs), outputs=[repulsion]):
-            p, q = pairs[task]
-            block = eri[p, q]
-            repulsion.accumulate((p, q), 2 * np.einsum("pqrs,rs->pq", block, density))
-            repulsion.accumulate(p, -np.einsum("pqrs,qs->pr", block, density[q]))
-        return core + np.asarray(repulsion)
+    for task in ferry.tasks(len(pairs), outputs=[total]):
+        p, q = pairs[task]
+        block = eri[p, q]
+        total.accumulate((p, q), 2 * np.einsum("pqrs,rs->pq", block, density))
+        total.accumulate(p, -np.einsum("pqrs,qs->pr", block, density[q]))
 
 
 def density_of(fock, overlap, occupied):
@@ -62,17 +60,23 @@ def hartree_fock(molecule, basis):
     core = np.array(integrals.ao_kinetic()) + np.array(integrals.ao_potential())
     occupied = round(sum(map(molecule.Z, range(molecule.natom())))) // 2
 
-    with two_electron_integrals(integrals, basis) as eri:
-        fock, previous = core, math.inf
-        for iteration in range(1, 200):
-            density = density_of(fock, overlap, occupied)
-            fock = fock_matrix(core, eri, density)
-            energy = molecule.nuclear_repulsion_energy() + np.sum(density * (core + fock))
+    n = basis.nbf()
+    state = ferry.catch_up() or {"eri": ferry.zeros((n, n, n, n), tile=(4, 4, n, n))}
+    with state["eri"] as eri:
+        if "iteration" not in state:
+            add_integrals(eri, integrals, basis)
+        repulsion = state.get("repulsion", np.zeros((n, n)))
+        for iteration in range(state.get("iteration", 1), 200):
+            density = density_of(core + repulsion, overlap, occupied)
+            with state["total"] if ferry.is_newcomer() else ferry.zeros((n, n), sums="exact", quantum=QUANTUM) as total:
+                ferry.admit(eri=eri, total=total, repulsion=repulsion, iteration=iteration)
+                add_repulsion(total, eri, density)
+                previous, repulsion = repulsion, np.array(total)
+            energy = molecule.nuclear_repulsion_energy() + np.sum(density * (2 * core + repulsion))
             if ferry.rank() == 0:
                 print(f"iteration {iteration:2}: {energy:.10f}", flush=True)
-            if ferry.agree(abs(energy - previous) < 1e-11):
+            if ferry.agree(np.abs(repulsion - previous).max() < 1e-6):
                 return energy
-            previous = energy
     raise RuntimeError("the iterations do not converge")
 
 

@@ -15,44 +15,46 @@ std::uint64_t blocks_per_rank(const Options& options) {
   return std::llround(options.mib_per_rank * 0x1p20 / kBlockBytes);
 }
 
+Arrays::Arrays(Layout layout) : layout_(std::move(layout)), scratch_(patient::buffer(kBlockLength)) {}
+
 // A rank that fails before the allocations have ended holds no blocks. If their number is given, the others need more.
-Arrays::Arrays(const Options& options, std::optional<std::uint64_t> blocks) : scratch_(patient::buffer(kBlockLength)) {
+Arrays::Arrays(const Options& options, std::optional<std::uint64_t> blocks) : Arrays(Layout{}) {
   for (;;) {
-    blocks_per_rank_ = blocks ? (*blocks + holders_.count() - 1) / holders_.count() : blocks_per_rank(options);
-    input_ = patient::alloc(blocks_per_rank_ * kBlockBytes, {.unmirrored = options.no_mirror});
-    output_ =
-        patient::alloc(blocks_per_rank_ * kBlockBytes, {.unmirrored = options.no_mirror,
+    layout_.blocks_per_rank = blocks ? (*blocks + layout_.holders.count() - 1) / layout_.holders.count() : blocks_per_rank(options);
+    layout_.input = patient::alloc(layout_.blocks_per_rank * kBlockBytes, {.unmirrored = options.no_mirror});
+    layout_.output =
+        patient::alloc(layout_.blocks_per_rank * kBlockBytes, {.unmirrored = options.no_mirror,
                                                         .sums = FERRY_SUMS_EXACT,
                                                         .quantum = options.full_precision ? kFineQuantum : kQuantum});
-    words_ = patient::alloc(sizeof(std::int64_t), {.unmirrored = options.no_mirror});
-    holders_ = Survivors();
-    blocks_ = blocks.value_or(blocks_per_rank_ * holders_.count());
-    if (blocks_ <= blocks_per_rank_ * holders_.count()) return;
-    for (const ferry_segment segment : {input_, output_, words_})
+    layout_.words = patient::alloc(sizeof(std::int64_t), {.unmirrored = options.no_mirror});
+    layout_.holders = Survivors();
+    layout_.blocks = blocks.value_or(layout_.blocks_per_rank * layout_.holders.count());
+    if (layout_.blocks <= layout_.blocks_per_rank * layout_.holders.count()) return;
+    for (const ferry_segment segment : {layout_.input, layout_.output, layout_.words})
       patient::collective([&] { return ferry_free(segment); });
   }
 }
 
 ferry_address Arrays::address(ferry_segment segment, Block block) const {
   const auto number = static_cast<std::uint64_t>(block);
-  return {segment, holders_.rank_at(number / blocks_per_rank_), number % blocks_per_rank_ * kBlockBytes};
+  return {segment, layout_.holders.rank_at(number / layout_.blocks_per_rank), number % layout_.blocks_per_rank * kBlockBytes};
 }
 
 // Each survivor looks after its own blocks, and those of failed ranks are dealt out among all survivors.
 void Arrays::for_my_blocks(const std::function<void(Block)>& visit) const {
   const auto visit_at = [&](int rank, std::uint64_t i) {
-    if (const std::uint64_t number = holders_.index_of(rank) * blocks_per_rank_ + i; number < blocks_)
+    if (const std::uint64_t number = layout_.holders.index_of(rank) * layout_.blocks_per_rank + i; number < layout_.blocks)
       visit(Block{number});
   };
-  if (holders_.contains(ferry_rank()))
-    for (std::uint64_t i = 0; i < blocks_per_rank_; ++i) visit_at(ferry_rank(), i);
+  if (layout_.holders.contains(ferry_rank()))
+    for (std::uint64_t i = 0; i < layout_.blocks_per_rank; ++i) visit_at(ferry_rank(), i);
 
   const Survivors survivors;
   std::uint64_t i = survivors.index_of(ferry_rank());
   for (int rank : survivors.failed()) {
-    if (!holders_.contains(rank)) continue;
-    for (; i < blocks_per_rank_; i += survivors.count()) visit_at(rank, i);
-    i -= blocks_per_rank_;
+    if (!layout_.holders.contains(rank)) continue;
+    for (; i < layout_.blocks_per_rank; i += survivors.count()) visit_at(rank, i);
+    i -= layout_.blocks_per_rank;
   }
 }
 
@@ -66,28 +68,28 @@ void Arrays::fill_input(const std::function<void(Block, std::span<double>)>& fil
 }
 
 void Arrays::save_input(const std::string& path) const {
-  patient::save([&] { return ferry_save(input_, path.c_str()); });
+  patient::save([&] { return ferry_save(layout_.input, path.c_str()); });
 }
 
 void Arrays::seal_input() {
-  patient::collective([&] { return ferry_seal(input_); });
+  patient::collective([&] { return ferry_seal(layout_.input); });
 }
 
 ferry_tasks Arrays::begin_pool(std::int64_t claims) {
   ferry_tasks pool;
-  patient::collective([&] { return ferry_tasks_begin(claims, &output_, 1, &pool); });
+  patient::collective([&] { return ferry_tasks_begin(claims, &layout_.output, 1, &pool); });
   patient::require(ferry_tasks_unwatch(pool));  // Every call goes through common/patient.h, which sees its status.
   return pool;
 }
 
 // A part is cleared by its own rank. Those of failed ranks are dealt out among the survivors.
 void Arrays::clear_output() {
-  const auto clear_part_of = [&](int rank) { patient::clear({output_, rank, 0}, blocks_per_rank_ * kBlockBytes); };
+  const auto clear_part_of = [&](int rank) { patient::clear({layout_.output, rank, 0}, layout_.blocks_per_rank * kBlockBytes); };
   do {
     clear_part_of(ferry_rank());
     const Survivors survivors;
     for (int rank : survivors.failed())
-      if (holders_.contains(rank) && survivors.rank_at(rank % survivors.count()) == ferry_rank()) clear_part_of(rank);
+      if (layout_.holders.contains(rank) && survivors.rank_at(rank % survivors.count()) == ferry_rank()) clear_part_of(rank);
   } while (!patient::barrier());
 }
 

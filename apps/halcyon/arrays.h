@@ -20,6 +20,13 @@ std::uint64_t blocks_per_rank(const Options& options);  // Of a job that does no
 // and is simply done again if a rank fails in the middle of it.
 class Arrays {
  public:
+  struct Layout {
+    std::uint64_t blocks_per_rank = 0, blocks = 0;
+    ferry_segment input{}, output{}, words{};
+    Survivors holders;  // Taken after the allocations: a rank that failed before they ended holds no blocks.
+  };
+
+  explicit Arrays(Layout layout);  // A newcomer's.
   // These are collective.
   Arrays(const Options& options, std::optional<std::uint64_t> blocks);  // A job that resumes has as many as before.
   void fill_input(const std::function<void(Block, std::span<double>)>& fill);
@@ -29,19 +36,18 @@ class Arrays {
   void clear_output();
   std::int64_t count_wrong(const Problem& problem);  // All of them, if the check itself is in doubt.
 
-  const Survivors& holders() const { return holders_; }
-  std::uint64_t blocks() const { return blocks_; }
-  ferry_address input(Block block) const { return address(input_, block); }
-  ferry_address output(Block block) const { return address(output_, block); }
-  ferry_address reported() const { return {words_, holders_.rank_at(0), 0}; }
+  const Layout& layout() const { return layout_; }
+  const Survivors& holders() const { return layout_.holders; }
+  std::uint64_t blocks() const { return layout_.blocks; }
+  ferry_address input(Block block) const { return address(layout_.input, block); }
+  ferry_address output(Block block) const { return address(layout_.output, block); }
+  ferry_address reported() const { return {layout_.words, layout_.holders.rank_at(0), 0}; }
 
  private:
   ferry_address address(ferry_segment segment, Block block) const;
   void for_my_blocks(const std::function<void(Block)>& visit) const;
 
-  std::uint64_t blocks_per_rank_, blocks_;
-  ferry_segment input_, output_, words_;
-  Survivors holders_;  // Taken after the allocations: a rank that failed before they ended holds no blocks.
+  Layout layout_;
   std::span<double> scratch_;
 };
 

@@ -16,6 +16,10 @@ class Checkpoint {
  public:
   // Throws if the folder has no checkpoint for a job that resumes, or has one that another job would overwrite.
   explicit Checkpoint(const Options& options);
+  // A newcomer's, which is not collective.
+  Checkpoint(const Options& options, std::uint64_t blocks, Survivors holders)
+      : options_(options), blocks_(blocks), holders_(std::move(holders)) {}
+  const Survivors& holders() const { return holders_; }
 
   // Of the job that is resumed.
   std::optional<std::uint64_t> blocks() const { return blocks_; }

@@ -1,5 +1,6 @@
 // Halcyon: ranks claim tasks from a shared counter; each task multiplies two blocks of one distributed array and adds
-// the product into a block of another. Every element of the result is checked, and the job survives lost nodes.
+// the product into a block of another. Every element of the result is checked. The job survives lost nodes, and takes
+// in the ranks of new ones.
 //
 // Read this file for the shape of a job that survives, worker.cpp for the traffic, and common/patient.h for what to do
 // with each status.
@@ -14,6 +15,7 @@
 #include "common/patient.h"
 #include "halcyon/arrays.h"
 #include "halcyon/checkpoint.h"
+#include "halcyon/entry_point.h"
 #include "halcyon/meter.h"
 #include "halcyon/options.h"
 #include "halcyon/problem.h"
@@ -38,6 +40,15 @@ void trace(const Options& options, std::string_view phase) {
              node.agent_cpu_ns / 1'000'000);
 }
 
+std::int64_t ns_since(apps::Clock::time_point start) { return (apps::Clock::now() - start).count(); }
+
+// Collective.
+bool holds_anywhere(bool condition) {
+  std::int64_t any = condition;
+  patient::allreduce({&any, 1}, FERRY_MAX);
+  return any != 0;
+}
+
 // If the leader fails before it has printed the line, the next one does. Printing and noting that it has been done
 // cannot be one step: a crash in the round trip between them repeats the line, which is better than losing it.
 void print_once(const Arrays& arrays, const std::string& line) {
@@ -50,82 +61,130 @@ void print_once(const Arrays& arrays, const std::string& line) {
   } while (!patient::barrier());
 }
 
-// Returns whether every element was right.
+class Job {
+ public:
+  // A newcomer has an entry point, and skips all that came before it.
+  Job(const Options& options, std::optional<EntryPoint> entry)
+      : options_(options),
+        entry_(std::move(entry)),
+        checkpoint_(entry_ ? Checkpoint(options, entry_->layout().blocks, entry_->saved_holders()) : Checkpoint(options)),
+        arrays_(entry_ ? Arrays(entry_->layout()) : Arrays(options, checkpoint_.blocks())),
+        worker_(options, arrays_, meter_),
+        shape_{options.seed,          arrays_.blocks(), options.tasks,
+               options.gets_per_task, options.zipf,     options.full_precision},
+        standing_(entry_ ? entry_->standing() : Standing{checkpoint_.iterations_done(), checkpoint_.iterations_done()}) {}
+
+  // Returns whether every element was right.
+  bool run() {
+    if (!ferry_is_newcomer()) prepare_input();
+    if (standing_.iteration >= options_.iterations) {
+      say("the saved job has done {} iterations already", standing_.iteration);
+      return true;
+    }
+    bool is_right = true;
+    while (is_right && standing_.iteration < options_.iterations) is_right = iterate();
+    report(is_right);
+    return is_right;
+  }
+
+ private:
+  void prepare_input() {
+    say("{} ranks {} {} blocks of 64 KiB, {}", Survivors().count(), options_.resume ? "restore" : "fill",
+        arrays_.blocks(), options_.no_mirror ? "unmirrored" : "mirrored");
+    trace(options_, "fill");
+    if (options_.resume) checkpoint_.restore_input(arrays_);
+    if (!options_.resume) arrays_.fill_input(std::bind_front(&Problem::fill_input, Problem(shape_, 0)));
+    if (!options_.resume && !options_.save.empty()) checkpoint_.save_input(arrays_);
+    if (!options_.no_cache) arrays_.seal_input();
+  }
+
+  // The first iteration has fresh zeros, but clears them all the same, so that it is timed like any other.
+  void prepare_iteration() {
+    const auto start = apps::Clock::now();
+    arrays_.clear_output();
+    standing_.clearing += ns_since(start);
+    standing_.iterating += ns_since(start);
+    say("iteration {} of {}: {}{} tasks", standing_.iteration + 1, options_.iterations,
+        options_.seconds > 0 ? "up to " : "", options_.tasks);
+    entry_.emplace(standing_, arrays_.layout(), checkpoint_.holders());
+  }
+
+  bool iterate() {
+    Problem problem(shape_, standing_.iteration);
+    const bool is_late = ferry_is_newcomer();
+    if (!is_late) prepare_iteration();
+    if (!options_.no_mirror) entry_->admit();  // Without mirrors, no loss can be made up for.
+
+    // The pool sees to it that each claim counts exactly once, so a failure needs no code here.
+    meter_.start();
+    const auto start = apps::Clock::now() - (is_late ? entry_->age() : apps::Duration{});
+    const ferry_tasks pool = arrays_.begin_pool((options_.tasks + kTasksPerClaim - 1) / kTasksPerClaim);
+    trace(options_, "work");
+    const auto deadline = options_.seconds > 0
+                              ? (is_late ? start : apps::Clock::now()) + apps::from_seconds(options_.seconds)
+                              : apps::Clock::time_point::max();
+    worker_.run(problem, pool, deadline);
+    const bool is_time_up = apps::Clock::now() >= deadline;
+    const ferry_tasks_report report = end_pool(pool);
+    meter_.stop();
+    standing_.working += ns_since(start);
+    standing_.iterating += ns_since(start);
+
+    // Every task must be in the sums, unless one of our clocks stopped the pool. Then the library says how many are,
+    // and the elements show whether that is true.
+    trace(options_, "check");
+    const std::int64_t done = options_.seconds > 0 && holds_anywhere(is_time_up)
+                                  ? std::min<std::int64_t>(report.claimed * kTasksPerClaim, options_.tasks)
+                                  : options_.tasks;
+    problem.stop_after(done);
+    standing_.tasks_done += done;
+    ++standing_.iteration;
+    if (arrays_.count_wrong(problem) != 0) return false;
+    if (!options_.save.empty()) checkpoint_.save_progress(standing_.iteration);
+    return true;
+  }
+
+  ferry_tasks_report end_pool(ferry_tasks pool) {
+    const ferry_tasks_report report = patient::progress(pool);
+    trace(options_, "fold");
+    const auto start = apps::Clock::now();
+    const bool whole = patient::collective([&] { return ferry_tasks_end(pool); });
+    standing_.folding += ns_since(start);
+    standing_.redone += report.repeated * kTasksPerClaim;
+    if (!whole) {
+      say("ranks have failed; the {} survivors ran {} claims again", Survivors().count(), report.repeated);
+      meter_.record_expulsion_wait(std::chrono::nanoseconds(report.waited_ns));
+    }
+    return report;
+  }
+
+  // Tasks that had to be redone take time, and are counted once.
+  void report(bool is_right) {
+    trace(options_, "end");
+    const int iterations = standing_.iteration - standing_.first_iteration;
+    const double operations = static_cast<double>(standing_.tasks_done) * (options_.gets_per_task + 1);
+    print_once(arrays_, fmt::format("{} iteration_seconds={:.3f} clear_ms={:.0f} fold_ms={:.0f} redone={} verified={}",
+                                    meter_.summarise(operations, standing_.working),
+                                    standing_.iterating / 1e9 / iterations, standing_.clearing / 1e6 / iterations,
+                                    standing_.folding / 1e6, standing_.redone, is_right ? "yes" : "no"));
+  }
+
+  const Options& options_;
+  std::optional<EntryPoint> entry_;
+  Meter meter_;
+  Checkpoint checkpoint_;
+  Arrays arrays_;
+  Worker worker_;
+  const Problem::Shape shape_;
+  Standing standing_;
+};
+
 bool run(Options options) {
   if (options.tasks == 0)
     options.tasks = 2048 * std::max(ferry_size(), 256) * std::ceil(std::max(options.seconds, 1.0));
   patient::accepts_inexact_sums = options.full_precision;
   trace(options, "allocate");
-  Meter meter;
-  Checkpoint checkpoint(options);
-  Arrays arrays(options, checkpoint.blocks());
-  Worker worker(options, arrays, meter);
-
-  say("{} ranks {} {} blocks of 64 KiB, {}", Survivors().count(), options.resume ? "restore" : "fill", arrays.blocks(),
-      options.no_mirror ? "unmirrored" : "mirrored");
-  trace(options, "fill");
-  if (options.resume) checkpoint.restore_input(arrays);
-  const int first_iteration = checkpoint.iterations_done();
-  if (first_iteration >= options.iterations) {
-    say("the saved job has done {} iterations already", first_iteration);
-    return true;
-  }
-  const Problem::Shape shape{options.seed,          arrays.blocks(), options.tasks,
-                             options.gets_per_task, options.zipf,    options.full_precision};
-  if (!options.resume) arrays.fill_input(std::bind_front(&Problem::fill_input, Problem(shape, 0)));
-  if (!options.resume && !options.save.empty()) checkpoint.save_input(arrays);
-  if (!options.no_cache) arrays.seal_input();
-
-  int iteration = first_iteration;
-  apps::Duration folding{}, clearing{}, iterating{};
-  std::int64_t wrong = 0, tasks_done = 0, redone = 0;
-  for (; iteration < options.iterations && wrong == 0; ++iteration) {
-    Problem problem(shape, iteration);
-    // The first iteration has fresh zeros, but clears them all the same, so that it is timed like any other.
-    const auto iteration_start = apps::Clock::now();
-    arrays.clear_output();
-    clearing += apps::Clock::now() - iteration_start;
-    say("iteration {} of {}: {}{} tasks", iteration + 1, options.iterations, options.seconds > 0 ? "up to " : "",
-        options.tasks);
-
-    // The pool sees to it that each claim counts exactly once, so a failure needs no code here.
-    meter.start();
-    const ferry_tasks pool = arrays.begin_pool((options.tasks + kTasksPerClaim - 1) / kTasksPerClaim);
-    trace(options, "work");
-    const bool is_time_up = worker.run(problem, pool);
-    const ferry_tasks_report report = patient::progress(pool);
-    trace(options, "fold");
-    const auto fold_start = apps::Clock::now();
-    const bool whole = patient::collective([&] { return ferry_tasks_end(pool); });
-    folding += apps::Clock::now() - fold_start;
-    meter.stop();
-    iterating += apps::Clock::now() - iteration_start;
-    if (!whole) {
-      say("ranks have failed; the {} survivors ran {} claims again", Survivors().count(), report.repeated);
-      meter.record_expulsion_wait(std::chrono::nanoseconds(report.waited_ns));
-    }
-    redone += report.repeated * kTasksPerClaim;
-
-    // Every task must be in the sums, unless our own clock stopped the pool. Then the library says how many are, and
-    // the elements show whether that is true.
-    trace(options, "check");
-    const std::int64_t done =
-        is_time_up ? std::min<std::int64_t>(report.claimed * kTasksPerClaim, options.tasks) : options.tasks;
-    problem.stop_after(done);
-    tasks_done += done;
-    wrong = arrays.count_wrong(problem);
-    if (wrong == 0 && !options.save.empty()) checkpoint.save_progress(iteration + 1);
-  }
-
-  // Tasks that had to be redone take time, and are counted once.
-  trace(options, "end");
-  const int iterations = iteration - first_iteration;
-  const double operations = static_cast<double>(tasks_done) * (options.gets_per_task + 1);
-  print_once(arrays, fmt::format("{} iteration_seconds={:.3f} clear_ms={:.0f} fold_ms={:.0f} redone={} verified={}",
-                                 meter.summarise(operations), apps::in_seconds(iterating) / iterations,
-                                 1e3 * apps::in_seconds(clearing) / iterations, 1e3 * apps::in_seconds(folding), redone,
-                                 wrong == 0 ? "yes" : "no"));
-  return wrong == 0;
+  return Job(options, EntryPoint::catch_up()).run();
 }
 
 }  // namespace

@@ -50,7 +50,6 @@ void Meter::stop() { add_readings(+1); }
 void Meter::add_readings(int sign) {
   const ferry_counters node = patient::node_counters();
   const auto add = [&](std::int64_t& total, std::int64_t reading) { total += sign * reading; };
-  add(totals_.wall_ns, Clock::now().time_since_epoch().count());
   add(totals_.rank_cpu_ns, apps::process_cpu().count());
   add(totals_.agent_cpu_ns, node.agent_cpu_ns);
   add(totals_.cache_hits, node.cache_hits);
@@ -60,7 +59,7 @@ void Meter::add_readings(int sign) {
   add(totals_.received, node.bytes_received);
 }
 
-std::string Meter::summarise(double operations) {
+std::string Meter::summarise(double operations, std::int64_t own_wall_ns) {
   watcher_ = {};
 
   const std::int64_t once = patient::leads_node();  // What belongs to the node counts once.
@@ -70,7 +69,7 @@ std::string Meter::summarise(double operations) {
                          once * totals_.merges,
                          once * totals_.sent,
                          once};
-  std::int64_t maxima[] = {totals_.wall_ns,
+  std::int64_t maxima[] = {own_wall_ns,
                            longest_stall_.count(),
                            longest_get_.count(),
                            expulsion_wait_.count(),

@@ -37,11 +37,11 @@ class Meter {
   void record_expulsion_wait(apps::Duration wait) { expulsion_wait_ = std::max(expulsion_wait_, wait); }
 
   // Collective, and the meter's last call. Returns the whole job's figures as key=value pairs.
-  std::string summarise(double operations);
+  std::string summarise(double operations, std::int64_t own_wall_ns);
 
  private:
   struct Totals {
-    std::int64_t wall_ns, rank_cpu_ns, agent_cpu_ns, cache_hits, cache_misses, merges, sent, received;
+    std::int64_t rank_cpu_ns, agent_cpu_ns, cache_hits, cache_misses, merges, sent, received;
   };
   static constexpr std::chrono::milliseconds kSuspicious{10};
 

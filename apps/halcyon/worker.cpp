@@ -49,20 +49,15 @@ Worker::Worker(const Options& options, const Arrays& arrays, Meter& meter)
     trays_[i] = {memory.subspan(i * length, length), std::vector<ferry_request>(options.gets_per_task)};
 }
 
-bool Worker::run(const Problem& problem, ferry_tasks pool) {
+void Worker::run(const Problem& problem, ferry_tasks pool, Clock::time_point deadline) {
   Progress progress(options_.tasks);
-  const auto deadline =
-      options_.seconds > 0 ? Clock::now() + apps::from_seconds(options_.seconds) : Clock::time_point::max();
-  bool is_time_up = false;
   for (std::int64_t claim; next_claim(pool, claim);) {
     const std::uint64_t first = claim * kTasksPerClaim;
     progress.show(first);
     run_claimed(problem, first, std::min(first + kTasksPerClaim, options_.tasks));
     meter_.time(Wait::fence, patient::fence);  // The next claim would begin with it, but here it can be timed apart.
-    is_time_up = Clock::now() >= deadline;
-    if (is_time_up) patient::require(ferry_tasks_stop(pool));
+    if (Clock::now() >= deadline) patient::require(ferry_tasks_stop(pool));
   }
-  return is_time_up;
 }
 
 // With nothing left to claim, the call goes on to wait for the other ranks. That part is no stall.

@@ -41,7 +41,7 @@ module ferry
     ferry_wait, ferry_test, ferry_abandon, ferry_resume, ferry_flush, ferry_fence, ferry_barrier, ferry_rank_failed, &
     ferry_lock, ferry_unlock, ferry_node_counters
   use ferry_saves, only: ferry_saved, ferry_save_all, ferry_saved_open, ferry_saved_restore, ferry_saved_size, &
-    ferry_saved_close
+    ferry_saved_close, ferry_catch_up, ferry_admit, ferry_is_newcomer
   use ferry_of_int32
   use ferry_of_int64
   use ferry_of_float

@@ -1,4 +1,4 @@
-! Saves of several segments and some state. ferry_saved_read is with the other calls on arrays.
+! Saves of several segments and some state, and entry points. ferry_saved_read is with the other calls on arrays.
 !
 ! State is bytes: pass transfer(progress, [0_int8]), and take it back with transfer(saved%state, progress).
 ! A saved segment is named by its position in the array that was saved, from 1.
@@ -45,6 +45,21 @@ module ferry_saves
       integer(c_int), value :: index, rank
       integer(c_size_t), intent(out) :: bytes
     end function
+    integer(c_int) function c_catch_up(path, saved) bind(c, name='ferry_catch_up')
+      import
+      character(kind=c_char), intent(in), optional :: path(*)
+      type(c_ptr), intent(out) :: saved
+    end function
+    integer(c_int) function c_admit(segments, count, state, state_bytes) bind(c, name='ferry_admit')
+      import
+      type(ferry_segment), intent(in) :: segments(*)
+      integer(c_int), value :: count
+      integer(c_int8_t), intent(in) :: state(*)
+      integer(c_size_t), value :: state_bytes
+    end function
+    integer(c_int) function c_is_newcomer() bind(c, name='ferry_is_newcomer')
+      import
+    end function
     subroutine c_saved_close(saved) bind(c, name='ferry_saved_close')
       import
       type(c_ptr), value :: saved
@@ -70,12 +85,50 @@ contains
     integer, intent(out), optional :: stat
     integer(c_int), parameter :: FERRY_SAVED_OPTIONAL = 1, FERRY_SAVED_ALONE = 2
     integer(c_int) :: flags
-    type(c_saved), pointer :: opened
-    integer(c_int8_t), pointer :: state(:)
     flags = merge(FERRY_SAVED_OPTIONAL, 0, present(found))
     if (present(alone)) flags = flags + merge(FERRY_SAVED_ALONE, 0, alone)
     call report(c_saved_open(trim(path)//c_null_char, flags, saved%handle), stat)
     if (present(found)) found = c_associated(saved%handle)
+    call describe(saved)
+  end subroutine
+
+  ! `found` says whether there is anything to go on from: the running job for a newcomer, or else a save in `path`.
+  subroutine ferry_catch_up(saved, found, path, stat)
+    type(ferry_saved), intent(out) :: saved
+    logical, intent(out) :: found
+    character(*), intent(in), optional :: path
+    integer, intent(out), optional :: stat
+    if (present(path)) then
+      call report(c_catch_up(trim(path)//c_null_char, saved%handle), stat)
+    else
+      call report(c_catch_up(saved=saved%handle), stat)
+    end if
+    found = c_associated(saved%handle)
+    call describe(saved)
+  end subroutine
+
+  ! Without `stat` it goes on if ranks have failed, as the calls of a pool do, and lets their newcomers in.
+  subroutine ferry_admit(segments, state, stat)
+    type(ferry_segment), intent(in) :: segments(:)
+    integer(c_int8_t), intent(in) :: state(:)
+    integer, intent(out), optional :: stat
+    integer(c_int) :: status
+    do
+      call insist_without(stat)
+      status = c_admit(segments, size(segments), state, size(state, kind=c_size_t))
+      call report_of_pool(status, stat)
+      if (status /= FERRY_ERR_RANKS_FAILED .or. present(stat)) return
+    end do
+  end subroutine
+
+  logical function ferry_is_newcomer()
+    ferry_is_newcomer = c_is_newcomer() /= 0
+  end function
+
+  subroutine describe(saved)
+    type(ferry_saved), intent(inout) :: saved
+    type(c_saved), pointer :: opened
+    integer(c_int8_t), pointer :: state(:)
     allocate (saved%state(0))
     if (.not. c_associated(saved%handle)) return
     call c_f_pointer(saved%handle, opened)

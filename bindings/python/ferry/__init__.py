@@ -12,6 +12,7 @@ ferry.h says what each call guarantees.
 
 from ._library import VERSION as __version__
 from .datasets import from_dataset, to_hdf5, to_zarr
+from .entry import admit, catch_up, is_newcomer
 from .errors import (ArgumentError, BoundsError, Conflict, DiskError, Error, Expelled, GaveUp, Inexact, Lost,
                      NoMemory, NotSaved, RanksFailed, StateError, TaskError, Timeout, Unprotected, Unreachable)
 from .global_array import GlobalArray, array, zeros
@@ -32,4 +33,4 @@ __all__ = ["ArgumentError", "BoundsError", "DiskError", "Error", "Expelled", "Gl
            "failed_ranks", "fence", "finalize", "flush", "init", "load", "node_counters", "node_of", "rank", "restore",
            "session", "size", "tasks", "zeros"]
 __all__ += ["GaveUp", "NotSaved", "SavedArray", "SavedSegment", "from_dataset", "open_save", "save", "to_hdf5",
-            "to_zarr", "Conflict"]
+            "to_zarr", "Conflict", "admit", "catch_up", "is_newcomer"]

@@ -112,6 +112,9 @@ _PARAMETERS = {
     "restore": [c_char_p, _handle],
     "save_all": [_handle, c_int, c_char_p, c_size_t, c_char_p],
     "refuse_next_save": [],
+    "admit": [_handle, c_int, c_char_p, c_size_t],
+    "catch_up": [c_char_p, POINTER(POINTER(Saved))],
+    "is_newcomer": [],
     "saved_open": [c_char_p, c_int, POINTER(POINTER(Saved))],
     "saved_restore": [POINTER(Saved), c_int, _handle],
     "saved_size": [POINTER(Saved), c_int, c_int, POINTER(c_size_t)],
@@ -203,7 +206,7 @@ def _passing_on_unheard_status(call):
 
 
 COLLECTIVES = ("finalize", "alloc", "alloc_group", "free", "seal", "unseal", "accumulate_begin", "accumulate_end", "save",
-               "save_all", "restore", "tasks_begin", "barrier", "allreduce")
+               "save_all", "restore", "tasks_begin", "barrier", "allreduce", "admit")
 for _name in {*COLLECTIVES, "flush", "fence", "tasks_end", "saved_open", "saved_restore"} - {"finalize"}:
     setattr(lib, "ferry_" + _name, _passing_on_unheard_status(getattr(lib, "ferry_" + _name)))
 for _name in COLLECTIVES:

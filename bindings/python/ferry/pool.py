@@ -50,7 +50,7 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
                 postpone(Inexact(Inexact.__doc__))
         raise
     pool = Pool(handle)
-    if progress is not None and job.rank() == survival.survivors()[0]:
+    if progress is not None and job.rank() in survival.survivors()[:1]:
         pool._bar = progress(total=count)
     return pool
 

@@ -65,7 +65,7 @@ def load(path: str | os.PathLike, *, missing_ok: bool = False) -> Any:
         return made[-1]
 
     try:
-        return _contents(path, saved, bring_back)
+        return contents_of(path, saved, bring_back)
     except (ArgumentError, DiskError, NoMemory):  # Every rank gets these.
         for item in made:
             survival.collective(item.free)
@@ -75,18 +75,23 @@ def load(path: str | os.PathLike, *, missing_ok: bool = False) -> Any:
 def open_save(path: str | os.PathLike) -> Any:
     """Needs no job, and is not collective. What load() would give, but with a SavedArray for each global array, which
     reads from the disk only what is indexed, and a SavedSegment for each segment."""
-    return _contents(path, OpenSave.open(path, optional=False, alone=True), lambda stored: stored)
+    return contents_of(path, OpenSave.open(path, optional=False, alone=True), lambda stored: stored)
 
 
 def write(path: str | os.PathLike, contents: Any) -> None:
+    handles, state = described(contents)
+    arguments = handles, len(handles), state, len(state), _c.path(path)
+    survival.collective(lambda: check(lib.ferry_save_all(*arguments)))
+
+
+def described(contents: Any) -> tuple[Any, bytes]:
+    """The segments and the state, as the library takes them."""
     stored: list = []
     with job.reading_arguments():
         tree = _encode(contents, stored)
     state = MARK + json.dumps([list(map(_describe, stored)), tree]).encode()
     segments = [getattr(item, "_segment", item) for item in stored]
-    handles = (_c.Handle * len(segments))(*(segment._handle for segment in segments))
-    arguments = handles, len(handles), state, len(state), _c.path(path)
-    survival.collective(lambda: check(lib.ferry_save_all(*arguments)))
+    return (_c.Handle * len(segments))(*(segment._handle for segment in segments)), state
 
 
 def _load_array(stored: SavedArray) -> GlobalArray:
@@ -102,7 +107,7 @@ def _describe(item: GlobalArray | Segment) -> dict:
     return {"dtype": dtype, "shape": item.shape, "tile": item.tile, "owners": list(item._owners)}
 
 
-def _contents(path: Any, saved: OpenSave, use: Callable) -> Any:
+def contents_of(path: Any, saved: OpenSave, use: Callable) -> Any:
     if bytes(saved.state[:len(MARK)]) != MARK:
         if (array := labelled_array(saved)) is not None:
             return use(array)

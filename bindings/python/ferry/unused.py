@@ -22,6 +22,16 @@ def forget(segment):
     _watched.pop((job.jobs_joined, segment._handle.id), None)
 
 
+def watched_ids():
+    return [key[1] for key in _watched if key[0] == job.jobs_joined]
+
+
+def watch_as_others_do(ids, segments):
+    """For a newcomer, which can reach only those among `segments`, by id."""
+    for segment_id in ids:
+        _watched[job.jobs_joined, segment_id] = weakref.ref(segments[segment_id]) if segment_id in segments else lambda: None
+
+
 def free_them():
     """Collective."""
     keys = [key for key in _watched if key[0] == job.jobs_joined]

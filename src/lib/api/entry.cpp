@@ -3,6 +3,7 @@
 #include "lib/api/collective.h"
 #include "lib/api/saves.h"
 #include "lib/api/segments.h"
+#include "lib/api/watched.h"
 
 namespace ferry {
 namespace {
@@ -14,7 +15,7 @@ void expose_adopted(Client& client) {
     memory.header().exposed -= earlier.bytes.exchange(0);
   bool has_sealed = false;
   client.segments.for_each([&](const Segment& segment) {
-    if (segment.backed == kMaxSegmentBytes && segment.sizes.of(client.attachment.rank()) > 0) expose(client, segment);
+    if (segment.backed == kMaxSegmentBytes) expose(client, segment);
     has_sealed |= segment.sealing != 0;
   });
   if (has_sealed && memory.shape().nodes > 1) client.rma.routes.cache.grow();
@@ -89,7 +90,7 @@ ferry_status ferry_catch_up(const char* path, const ferry_saved** saved) {
 }
 
 ferry_status ferry_admit(const ferry_segment* segments, int count, const void* state, size_t state_bytes) {
-  return in_job(__func__, [&](Client& client) {
+  return outlasting_timeouts(__func__, [&](Client& client) {
     const EntryCall call(client, segments, count, state, state_bytes);
     if (client.entrance.is_before_entry()) return enter(client, call);
     return collective(client, client.world, call.signature,

@@ -50,6 +50,8 @@ Meters::Meters(const NodeMemory& memory, std::uint32_t local_rank) {
   node_memory = &memory;
   rank_stats = &memory.rank_stats(local_rank);
   rank_stats->pid = getpid();
+  // An earlier process of this rank may have died in a wait.
+  for (ThreadStats& thread : std::span(rank_stats->threads, rank_stats->threads_used)) thread.wait.since = Instant{};
   taken.reset();
   ++generation_;
 }
