@@ -18,9 +18,9 @@ class Worker {
  public:
   Worker(const Options& options, const Arrays& arrays, Meter& meter);
 
-  // A task of the pool is one claim of kTasksPerClaim. Returns once every claim that any rank made has counted,
-  // and says whether this rank stopped claiming because its time was up.
-  bool run(const Problem& problem, ferry_tasks pool);
+  // A task of the pool is one claim of kTasksPerClaim. Returns once every claim that any rank made has counted.
+  // This rank makes none after the deadline.
+  void run(const Problem& problem, ferry_tasks pool, apps::Clock::time_point deadline);
 
  private:
   // Where one task's input blocks arrive.

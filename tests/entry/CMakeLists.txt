@@ -1,0 +1,38 @@
+set(run ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --survive --restart-agents)
+set(check ${CMAKE_CURRENT_SOURCE_DIR}/run_story.sh)
+
+add_executable(entry_stories stories.cpp)
+target_link_libraries(entry_stories PRIVATE ferry)
+function(add_story story variant nodes ranks_per_node right)
+  add_test(NAME Entry.${story}.${variant} COMMAND ${check} ${right} ${run} --nodes ${nodes}
+    --ranks-per-node ${ranks_per_node} -- $<TARGET_FILE:entry_stories> ${story} ${variant})
+endfunction()
+
+add_story(steps rank 2 2 4)
+add_story(pool rank 2 2 4)
+add_story(pool one_node 1 2 2)
+add_story(write_before_pool rank 2 1 2)
+add_story(groups rank 5 1 5)
+foreach(death rank node)
+  add_story(mutexes ${death} 3 1 3)
+  add_story(unmirrored ${death} 3 1 3)
+endforeach()
+foreach(mistake write collective state)
+  add_story(mistake ${mistake} 1 3 2)
+endforeach()
+add_story(first_day unprepared 1 2 2)
+add_story(first_day arguments 1 3 3)
+add_test(NAME Entry.missed_save COMMAND ${check} 4 sh -c [["$@" elsewhere && "$@" rank]] sh
+  ${run} --nodes 2 -- $<TARGET_FILE:entry_stories> missed_save)
+
+if(TARGET ferry_fortran)
+  add_executable(entry_fortran_story story.f90)
+  target_link_libraries(entry_fortran_story PRIVATE ferry_fortran)
+  add_test(NAME Entry.Fortran COMMAND ${check} 3 ${run} --nodes 3 -- $<TARGET_FILE:entry_fortran_story>)
+endif()
+
+find_program(PYTHON python3 HINTS /usr/bin REQUIRED)
+add_test(NAME Entry.Python COMMAND ${check} 6 sh -c [["$@" && "$@"]] sh
+  ${run} --nodes 3 -- ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/story.py)
+set_tests_properties(Entry.Python PROPERTIES LABELS unsanitized
+  ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1")
