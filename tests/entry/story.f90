@@ -19,8 +19,8 @@ program story
     first = transfer(saved%state, first)
     call ferry_saved_close(saved)
   else
-    call ferry_alloc(8, total)
-    call ferry_alloc(8, flag)
+    call ferry_alloc(8_int64, total)
+    call ferry_alloc(8_int64, flag)
   end if
 
   do step = first, 3

@@ -206,8 +206,9 @@ void expect_zeros_and_free(Scene& s, ferry_segment segment) {
 }
 
 void add_collectives() {
-  row("ferry_init ferry_finalize", "start", nullptr);
+  row("ferry_init ferry_catch_up ferry_finalize", "start", nullptr);
   row("ferry_barrier", "barrier", [](Scene&) { ok(ferry_barrier()); });
+  row("ferry_admit", "barrier", [](Scene& s) { ok(ferry_admit(&s.at.segment, 1, &s.step, sizeof s.step)); });
   row("ferry_allreduce", "allreduce",
       [](Scene& s) { ok(ferry_allreduce(s.summands(), s.count, FERRY_DOUBLE, FERRY_SUM)); });
   row("ferry_seal ferry_unseal", "two barriers",
@@ -265,6 +266,7 @@ void add_questions() {
   row("ferry_size", "ask", [](Scene& s) { s.expect(ferry_size() == s.ranks); });
   row("ferry_node_of", "ask", [](Scene& s) { s.expect(ferry_node_of(s.target) == s.target / s.ranks_per_node); });
   row("ferry_rank_failed", "ask", [](Scene& s) { s.expect(ferry_rank_failed(s.target) == 0); });
+  row("ferry_is_newcomer", "ask", [](Scene& s) { s.expect(ferry_is_newcomer() == 0); });
   row("ferry_status_name", "ask", [](Scene& s) { s.expect(ferry_status_name(FERRY_OK)[6] == 'O'); });
   row("ferry_last_error", "ask", [](Scene& s) { s.expect(ferry_last_error() != nullptr); });
   row("ferry_node_counters", "ask", [](Scene& s) { s.expect(apps::patient::node_counters().agent_cpu_ns > 0); });
@@ -276,7 +278,10 @@ void add_questions() {
 
 }  // namespace
 
-void join_job() { ok(ferry_init()); }
+void join_job() {
+  const ferry_saved* none = nullptr;
+  ok(ferry_init()), ok(ferry_catch_up(nullptr, &none));
+}
 void leave_job() { ok(ferry_finalize()); }
 
 void add_rows() {

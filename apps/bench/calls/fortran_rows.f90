@@ -45,7 +45,7 @@ module fortran_rows
 contains
 
   subroutine add_rows() bind(c)
-    call row('ferry_init ferry_finalize', 'start')
+    call row('ferry_init ferry_catch_up ferry_finalize', 'start')
     call row('ferry_get', 'get', get)
     call row('ferry_put ferry_flush', 'put', put)
     call row('ferry_accumulate ferry_fence', 'accumulate', accumulate)
@@ -72,6 +72,7 @@ contains
     call row('ferry_compare_swap', 'atomic', compare_swap)
     call row('ferry_lock ferry_unlock', 'locked increment', locked_increment)
     call row('ferry_barrier', 'barrier', barrier)
+    call row('ferry_admit', 'barrier', admit)
     call row('ferry_allreduce', 'allreduce', allreduce)
     call row('ferry_seal ferry_unseal', 'two barriers', seal)
     call row('ferry_accumulate_begin ferry_accumulate_end', 'two barriers', phase)
@@ -84,7 +85,7 @@ contains
     call row('ferry_restore', 'restore', restore, make_save)
     call row('ferry_saved_open ferry_saved_restore ferry_saved_close', 'restore', saved_restore, make_save)
     call row('ferry_saved_read ferry_saved_size', 'read a save', saved_read, make_save)
-    call row('ferry_rank ferry_size ferry_node_of ferry_rank_failed ferry_at', 'ask', ask_about_ranks)
+    call row('ferry_rank ferry_size ferry_node_of ferry_rank_failed ferry_is_newcomer ferry_at', 'ask', ask_about_ranks)
     call row('ferry_status_name ferry_last_error', 'ask', ask_for_words)
     call row('ferry_node_counters', 'ask', ask_for_counters)
   end subroutine
@@ -107,7 +108,10 @@ contains
   end function
 
   subroutine join_job() bind(c)
+    type(ferry_saved) :: none
+    logical :: found
     call ferry_init()
+    call ferry_catch_up(none, found)
   end subroutine
 
   subroutine leave_job() bind(c)
@@ -340,6 +344,11 @@ contains
     call ferry_unlock(ferry_at(s%at%segment, s%target, 8))
   end subroutine
 
+  subroutine admit(s) bind(c, name='')
+    type(scene), intent(inout) :: s
+    call ferry_admit([s%at%segment], transfer(s%step, [0_c_int8_t]))
+  end subroutine
+
   subroutine barrier(s) bind(c, name='')
     type(scene), intent(inout) :: s
     call ferry_barrier()
@@ -436,6 +445,7 @@ contains
     call expect(s, last%rank == s%target)
     call expect(s, ferry_node_of(ferry_rank()) == 0)
     call expect(s, .not. ferry_rank_failed(s%target))
+    call expect(s, .not. ferry_is_newcomer())
   end subroutine
 
   subroutine ask_for_words(s) bind(c, name='')

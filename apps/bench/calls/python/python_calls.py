@@ -51,6 +51,7 @@ def show(line: dict[str, Any]) -> None:
 def run(plan: Plan) -> None:
     began = time.perf_counter()
     ferry.init()
+    ferry.catch_up()
     joining, prints, is_whole = time.perf_counter() - began, ferry.rank() == 0, ferry.size() == plan["ranks"]
     for number in plan["cases"]:
         if CASES[number].prepare and (result := measure(CASES[number], number, plan)) and prints:

@@ -208,8 +208,9 @@ def add_rows(plan: Plan) -> None:
     """An action whose answer takes time to fetch returns a function that does so."""
     add_transfers(plan)
     against = {"interface": "MPI", "place": "all"}
-    CASES.append(Case("Python", "init finalize", "start", "all", "small", "", against, None))
+    CASES.append(Case("Python", "init catch_up finalize", "start", "all", "small", "", against, None))
     call(plan, "barrier", "barrier", lambda s: ferry.barrier(), None)
+    call(plan, "admit", "barrier", lambda s: ferry.admit(segment=s.segment, step=1), None)
     call(plan, "allreduce", "allreduce", lambda s: ferry.allreduce(s.source), lambda s: s.source * plan["ranks"], SIZES)
     call(plan, "agree", "allreduce a word", lambda s: ferry.agree(True))
     call(plan, "Segment.seal Segment.unseal", "two barriers",
@@ -229,5 +230,6 @@ def add_rows(plan: Plan) -> None:
     call(plan, "size", "ask", lambda s: ferry.size(), lambda s: plan["ranks"])
     call(plan, "node_of", "ask", lambda s: ferry.node_of(plan["ranks_per_node"]), lambda s: 1)
     call(plan, "failed_ranks", "ask", lambda s: ferry.failed_ranks(), lambda s: [])
+    call(plan, "is_newcomer", "ask", lambda s: ferry.is_newcomer(), lambda s: False)
     call(plan, "node_counters", "ask", lambda s: ferry.node_counters()["agent_cpu_ns"] > 0)
     call(plan, "Segment.__getitem__", "ask", lambda s: s.segment[s.last].rank, lambda s: s.last)
