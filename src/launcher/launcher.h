@@ -28,8 +28,14 @@ struct Plan {
   std::uint32_t machine = 0, machines = 1;
   std::string zone;  // As Zone::name gives it. Either all machines have one, or none.
   bool rejoin = false;
+  // A job that may grow starts with so many machines. Each finds out by itself whether it rejoins, and which number is
+  // free, unless it `has_number`.
+  std::uint32_t least_machines = 0;
+  bool has_number = true;
 
   bool meets_others() const { return etcd || meet_in; }
+  bool may_grow() const { return least_machines > 0; }
+  std::uint32_t ports() const { return nodes + (meet_in ? 4 : etcd ? 1 : 0) + may_grow(); }
   std::string shape() const;  // What else the machines must agree on, in words for the user.
 
   // Nodes are numbered machine by machine, and ranks node by node.
