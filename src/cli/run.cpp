@@ -120,7 +120,9 @@ void define_machines(CLI::App& command, Options& options, CLI::Option* survive) 
   command.add_option("--machine", options.machine, "This machine's number, from 0 (default: from Slurm)")
       ->option_text("I")
       ->check(CLI::Range(0u, kMaxRanks - 1));
-  command.add_option("--machines", options.machines, "How many there are (default: from Slurm); with 8..16, the job starts on 8 and may grow")
+  command
+      .add_option("--machines", options.machines,
+                  "How many there are (default: from Slurm); with 8..16, the job starts on 8 and may grow")
       ->option_text("M");
   // Lets the job outlive a whole zone. It is off because only the user knows which machines fail together. Give it
   // whenever they are in three or more racks or zones. See journal/zones.md.
@@ -156,9 +158,9 @@ Action define_run(CLI::App& command) {
   // on for one that does, or that takes its work from a pool. See journal/failover.md and journal/task-pools.md.
   auto* survive = command.add_flag("--survive", plan.survive, "Carry on when ranks or nodes die");
   // Gives the job back a dead agent's room for mirrors, and its ranks if the program admits newcomers; the gain was not
-  // measured. It is off because it needs --survive, and an agent that has died may only die again. Turn it on for long jobs, and on few or full nodes, where a crash leaves no
-  // room for a second copy. It has no journal entry of its own; journal/bugs/fence_returns_with_one_copy.md has that
-  // lack of room.
+  // measured. It is off because it needs --survive, and an agent that has died may only die again. Turn it on for long
+  // jobs, and on few or full nodes, where a crash leaves no room for a second copy. It has no journal entry of its own;
+  // journal/bugs/fence_returns_with_one_copy.md has that lack of room.
   command.add_flag("--restart-agents", plan.restart_agents, "Start a node again if its agent dies")->needs(survive);
   // Lets a script find the job's processes; there is no gain to measure. It is off because it needs a path. Set it to
   // signal or watch a node. See journal/bugs/pid_file_follows_symlink.md.

@@ -212,10 +212,9 @@ class Dashboard {
     for (std::size_t first = 0; first < nodes_.size(); first += step) {
       if (first % (width * step) == 0) lines.push_back({{fmt::format("{:>5}  ", first), Tone::faint}});
       const auto group = std::span(nodes_).subspan(first, std::min(step, nodes_.size() - first));
-      const Activity& worst =
-          *std::ranges::max_element(group, {}, [](const Activity& node) {
-            return std::tuple(node.health != Health::vacant, node.health, node.cpu());
-          });
+      const Activity& worst = *std::ranges::max_element(group, {}, [](const Activity& node) {
+        return std::tuple(node.health != Health::vacant, node.health, node.cpu());
+      });
       const char* bar = (frame_.unicode ? kBars : kDigits)[std::min(7.0, 8 * worst.cpu() / most)];
       lines.back().push_back({worst.health == Health::up       ? bar
                               : worst.health == Health::unseen ? "?"
@@ -230,7 +229,8 @@ class Dashboard {
     std::vector<std::pair<std::pair<bool, double>, const Activity*>> sorted;
     for (const Activity& node : nodes_) {
       const std::array keys{node.cpu(), node.all.count / node.seconds, node.p99(), 0.0};
-      sorted.push_back({{node.health > Health::unseen && node.health != Health::vacant, keys[raw(frame_.order)]}, &node});
+      sorted.push_back(
+          {{node.health > Health::unseen && node.health != Health::vacant, keys[raw(frame_.order)]}, &node});
     }
     std::ranges::stable_sort(sorted, std::greater(), [](const auto& entry) { return entry.first; });
     rows = std::min(rows, sorted.size());

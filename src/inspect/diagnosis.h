@@ -10,8 +10,8 @@ namespace ferry::inspect {
 // Unseen: in the job, but on a machine that was not asked or did not answer. Silent: nor does it answer its partners.
 // Vacant: its machine has not come to the job.
 enum class Health { up, unseen, joining, half_failed, stopped, stalled, silent, failed, vacant };
-inline constexpr std::array kHealthNames{"up",      "unseen",  "joining", "half-failed",
-                                         "stopped", "stalled", "silent",  "failed", "vacant"};
+inline constexpr std::array kHealthNames{"up",      "unseen", "joining", "half-failed", "stopped",
+                                         "stalled", "silent", "failed",  "vacant"};
 Health health_of(const Snapshot& job, std::uint32_t node);
 std::string ailment_of(const NodeReport& node);  // Why it is half-failed: "its lane 1 is stuck".
 

@@ -76,7 +76,7 @@ void Supervisor::leave_if_unneeded() {
                      .subject = node.id(),
                      .status = raw(Vacancy::leaving)});
     has_roles |= !view_.is_leaving(node.id()) || view_.roles_of(node.id()) > 0;
-    has_ranks |= view_.node(node.id()).original && !view_.node(node.id()).done;  // Their last writes are under way.
+    has_ranks |= view_.node(node.id()).is_busy();  // Their last writes are under way.
   }
   if (has_roles) return check_room();
   // A move stands still while it waits for the log, so etcd is not disturbed until the moves are over.

@@ -33,7 +33,7 @@ class Node {
   std::size_t ranks() const { return processes_.size() - (has_agent() ? 1 : 0); }
   bool has_ranks() const { return ranks() > 0; }
   bool has_rank(Rank rank) const;
-  bool is_stopped() const;  // In any part.
+  bool is_stopped() const;                                             // In any part.
   bool has_quit(Rank rank) const { return quitters_.contains(rank); }  // It has exited, and not by a signal.
   bool has_had_ranks() const { return has_had_ranks_; }
 

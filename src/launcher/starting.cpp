@@ -47,7 +47,8 @@ int launch(Plan plan) {
     refuse_to_be_one_of_several(
         plan.settings,
         "For one job, start one copy on each machine: with srun --ntasks-per-node=1, or else with --meet-in or --etcd");
-  const Command rank_command{.path = plan.program.empty() ? "" : find_program(plan.program[0]), .arguments = plan.program};
+  const Command rank_command{.path = plan.program.empty() ? "" : find_program(plan.program[0]),
+                             .arguments = plan.program};
   if (!plan.rejoin && rank_command.path.empty()) {
     spdlog::error("cannot run {}: there is no such executable program", plan.program[0]);
     return 127;
@@ -80,8 +81,8 @@ int launch(Plan plan) {
   }
 }
 
-Supervisor::Supervisor(const Plan& plan, Entrance& entrance, Command rank_command, std::string agent_path, Signals& signals,
-                       Janitor& janitor)
+Supervisor::Supervisor(const Plan& plan, Entrance& entrance, Command rank_command, std::string agent_path,
+                       Signals& signals, Janitor& janitor)
     : plan_(plan),
       entrance_(entrance),
       rank_command_(std::move(rank_command)),
@@ -210,8 +211,11 @@ Node& Supervisor::start_agent(NodeId id) {
   config_.listen.port = plan_.settings.port ? plan_.settings.port + raw(id) - raw(plan_.first_node()) : 0;
   Node& node = nodes_.emplace_back(config_, agent_path_, no_input_.get(), janitor_);
   owners_[node.group()] = &node;
-  pid_records_[id] = {
-      {"node", raw(id)}, {"group", node.group()}, {"agent", node.group()}, {"port", 0}, {"ranks", nlohmann::json::array()}};
+  pid_records_[id] = {{"node", raw(id)},
+                      {"group", node.group()},
+                      {"agent", node.group()},
+                      {"port", 0},
+                      {"ranks", nlohmann::json::array()}};
   return node;
 }
 

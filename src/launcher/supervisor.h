@@ -20,7 +20,8 @@ namespace ferry {
 // happen to them. It runs until they are all gone.
 class Supervisor {
  public:
-  Supervisor(const Plan& plan, Entrance& entrance, Command rank_command, std::string agent_path, Signals& signals, Janitor& janitor);
+  Supervisor(const Plan& plan, Entrance& entrance, Command rank_command, std::string agent_path, Signals& signals,
+             Janitor& janitor);
   int run();
 
  private:
@@ -110,7 +111,7 @@ class Supervisor {
   RankStarts rank_starts_;
   std::map<Rank, pid_t> newcomers_;  // Those not yet admitted, nor reaped.
   bool has_had_ranks_ = !plan_.rejoin;
-  int oom_points_ = 0;  // What this process has added to its score.
+  int oom_points_ = 0;                  // What this process has added to its score.
   std::set<Incarnation> incarnations_;  // Of all the agents that this launcher has started.
   struct Rejoining {
     Event claim;  // For the term that the log had when this launcher first caught up with it.

@@ -18,7 +18,10 @@ constexpr int kMostTries = 100;
 class FolderPlace final : public MeetingPlace {
  public:
   FolderPlace(const std::string& parent, const std::string& job)
-      : parent_(parent), path_(parent + "/.ferry-" + std::to_string(geteuid())), prefix_("job-" + job + '.'), badge_prefix_("badge-" + job + '.') {
+      : parent_(parent),
+        path_(parent + "/.ferry-" + std::to_string(geteuid())),
+        prefix_("job-" + job + '.'),
+        badge_prefix_("badge-" + job + '.') {
     if (mkdir(path_.c_str(), S_IRWXU) != 0 && errno != EEXIST)
       or_throw(-1, "the machines cannot meet in " + parent + " (--meet-in)");
     folder_ = Fd(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));

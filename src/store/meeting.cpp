@@ -34,8 +34,14 @@ bool MeetingPlace::Call::has_ticket(std::uint32_t machine, const std::string& na
 }
 
 void to_json(nlohmann::json& json, const MeetingPlace::Call& call) {
-  json = {{"run", call.run},         {"shape", call.shape},       {"proof", call.proof},         {"tickets", call.tickets},
-          {"refusal", call.refusal}, {"decision", call.decision}, {"signature", call.signature}, {"programs", call.programs}};
+  json = {{"run", call.run},
+          {"shape", call.shape},
+          {"proof", call.proof},
+          {"tickets", call.tickets},
+          {"refusal", call.refusal},
+          {"decision", call.decision},
+          {"signature", call.signature},
+          {"programs", call.programs}};
 }
 
 // Of another version's call, it needs only enough to say that the versions differ.
@@ -167,7 +173,9 @@ Meeting::Json Meeting::decision() const try {
 void Meeting::answer(const std::string& run, const Json& offer) {
   leave();
   run_ = run;
-  place_.write_answer(run_, ticket_, Json{{"shape", shape_}, {"proof", terms_.proof}, {"program", terms_.program}, {"offer", offer}}.dump());
+  place_.write_answer(
+      run_, ticket_,
+      Json{{"shape", shape_}, {"proof", terms_.proof}, {"program", terms_.program}, {"offer", offer}}.dump());
 }
 
 void Meeting::remove_earlier_answers(const std::string& run) {
@@ -178,7 +186,8 @@ void Meeting::remove_earlier_answers(const std::string& run) {
 // It covers the tickets, so the decision of an earlier run cannot be passed off as that of this one.
 std::string Meeting::signature_of(const Call& call) const {
   if (terms_.signing_key.empty()) return "";
-  return Secret(terms_.signing_key, call.run).derive(Json::array({call.shape, call.tickets, call.decision, call.programs}).dump());
+  return Secret(terms_.signing_key, call.run)
+      .derive(Json::array({call.shape, call.tickets, call.decision, call.programs}).dump());
 }
 
 Meeting::Json Meeting::decision_in(const Call& call) const {
@@ -231,9 +240,10 @@ std::string Meeting::absentees() const {
 }
 
 std::string Meeting::never_came(const std::string& who) const {
-  return fmt::format("{} of job {} did not turn up within {:g} s (--start-timeout).{}{}", who, terms_.job,
-                     terms_.limit / 1.0s, place_.advice(),
-                     terms_.least == 0 && place_.read_decided_call() ? " If the job is running already, use --rejoin." : "");
+  return fmt::format(
+      "{} of job {} did not turn up within {:g} s (--start-timeout).{}{}", who, terms_.job, terms_.limit / 1.0s,
+      place_.advice(),
+      terms_.least == 0 && place_.read_decided_call() ? " If the job is running already, use --rejoin." : "");
 }
 
 }  // namespace ferry

@@ -93,7 +93,7 @@ class MeetingPlace {
   virtual void remove_run(const std::string& run) = 0;
   virtual std::string path_of(const std::string& /*run*/) const { return ""; }  // If the place is a folder.
   virtual std::string local_address() const { return ""; }  // From which this machine reaches it, if it is etcd.
-  virtual std::string advice() const { return ""; }  // Follows a sentence that says who has not come.
+  virtual std::string advice() const { return ""; }         // Follows a sentence that says who has not come.
 };
 
 class Meeting {

@@ -108,7 +108,8 @@ TEST_F(Newcomers, AJobThatHasLostAllItsMachinesStartsAgainByTheSameCommand) {
 TEST_F(Newcomers, AJobThatIsPausedKeepsItsName) {
   launch("--machines 1..2").await_output(" works");
   machines[0].signal(SIGSTOP);
-  await("the pause", [&] { return read_file(fmt::format("/proc/{}/stat", machines[0].pid())).find(") T") != std::string::npos; });
+  await("the pause",
+        [&] { return read_file(fmt::format("/proc/{}/stat", machines[0].pid())).find(") T") != std::string::npos; });
   launch("--machines 1..2", "FERRY_LOG=info").await_output("this is machine 1");
   machines[0].signal(SIGCONT);
   machines[1].await_output("rank 1 has joined the job");
