@@ -1,6 +1,7 @@
 // Plain structs, and lists of them, one after the other. Only processes of one build ever read each other's.
 #pragma once
 
+#include <algorithm>
 #include <ranges>
 
 #include "base/data/bytes.h"
@@ -15,7 +16,10 @@ struct FieldWriter {
     add(std::uint64_t{all.size()});
     append(all);
   }
-  void append(Bytes more) { bytes.insert(bytes.end(), more.begin(), more.end()); }
+  void append(Bytes more) {
+    bytes.resize(bytes.size() + more.size());
+    std::ranges::copy(more, MutableBytes(bytes).last(more.size()).begin());
+  }
 
   std::vector<std::byte> bytes;
 };
