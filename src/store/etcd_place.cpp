@@ -129,7 +129,7 @@ class EtcdPlace final : public MeetingPlace {
 }  // namespace
 
 // The decision is the revision at which the run's log begins.
-Admission meet(const EtcdAccess& access, const MeetingTerms& terms) {
+MetRun meet(const EtcdAccess& access, const MeetingTerms& terms) {
   EtcdPlace place(access, terms);
   Meeting meeting(place, terms);
   const std::int64_t revision = meeting.meet(nullptr, [&](const auto&) {
@@ -139,7 +139,7 @@ Admission meet(const EtcdAccess& access, const MeetingTerms& terms) {
   return {place.describe(meeting.run(), revision), place.local_address()};
 }
 
-Admission find_running_job(const EtcdAccess& access, const MeetingTerms& terms) {
+MetRun find_running_job(const EtcdAccess& access, const MeetingTerms& terms) {
   EtcdPlace place(access, terms);
   Meeting meeting(place, terms);
   const std::int64_t revision = meeting.rejoin();

@@ -13,14 +13,14 @@
 
 namespace ferry {
 
-struct Admission {
+struct MetRun {
   EtcdRun run;
   std::string local_address;  // From which this machine reached etcd.
 };
 
 // These three throw std::runtime_error with a message for the user.
-Admission meet(const EtcdAccess& access, const MeetingTerms& terms);
-Admission find_running_job(const EtcdAccess& access, const MeetingTerms& terms);
+MetRun meet(const EtcdAccess& access, const MeetingTerms& terms);
+MetRun find_running_job(const EtcdAccess& access, const MeetingTerms& terms);
 void publish_contact(const EtcdAccess& access, const MeetingTerms& terms, const EtcdRun& run);  // From its notes.
 
 // The way to etcd is the best guess at the way to the other machines, unless etcd is on this one.
