@@ -10,7 +10,11 @@ namespace ferry {
 
 class LostBlocks {
  public:
-  using Block = std::pair<Rank, std::uint64_t>;
+  struct Block {
+    Rank rank;
+    std::uint64_t number;
+    auto operator<=>(const Block&) const = default;
+  };
 
   LostBlocks() = default;
   LostBlocks(std::vector<Block> sorted, bool all)
