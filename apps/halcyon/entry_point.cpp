@@ -51,6 +51,10 @@ EntryPoint::EntryPoint(const Standing& standing, Arrays::Layout layout, Survivor
            layout_.holders.failed().size()};
 }
 
+std::chrono::nanoseconds EntryPoint::age() const {
+  return std::max(time_of_day() - std::chrono::nanoseconds(head_.made_at), {});
+}
+
 // No work is under way, so ranks that have failed leave none.
 void EntryPoint::admit() const {
   std::vector<std::byte> state;
