@@ -168,22 +168,22 @@ TEST(Halcyon, NoticesAPoolThatEndsEarly) {
 }
 
 TEST(Halcyon, NoticesAReductionThatLosesTheRanksVerdicts) {
-  EXPECT_THAT(run("", "-1 allreduce 1 zero").output, HasSubstr("verified=no"));
+  EXPECT_THAT(run("", "-1 allreduce 2 zero").output, HasSubstr("verified=no"));
 }
 
 TEST(Halcyon, RepeatsARefusedAccumulateAndNotAnAcceptedOne) { expect_verified(run("", "1 accumulate 3 time-out")); }
 
 // With two iterations a rank's barriers end: the filling, the two clearings, the printing.
-// Its reductions are the two checks and then the figures.
+// Its reductions are the times and the check of each iteration, and then the figures.
 using HalcyonCrash = testing::TestWithParam<const char*>;
 TEST_P(HalcyonCrash, IsSurvived) { expect_verified(run("--iterations 2", GetParam(), "--survive")); }
 INSTANTIATE_TEST_SUITE_P(, HalcyonCrash,
                          testing::Values("0 alloc 1 kill-node", "3 alloc 2 kill-node", "0 alloc 3 kill-rank",
                                          "0 put 5 kill-node", "0 seal 1 kill-node", "0 accumulate 5 kill-node",
-                                         "3 accumulate 5 kill-rank", "0 allreduce 1 kill-node", "0 fill 1 kill-node",
-                                         "0 fill 2 kill-node", "0 allreduce 3 kill-node", "0 allreduce 6 kill-rank",
+                                         "3 accumulate 5 kill-rank", "0 allreduce 2 kill-node", "0 fill 1 kill-node",
+                                         "0 fill 2 kill-node", "0 allreduce 5 kill-node", "0 allreduce 8 kill-rank",
                                          "0 tasks_next 1 kill-node", "0 tasks_end 2 kill-node", "0 barrier 4 kill-node",
-                                         "0 finalize 1 kill-node"),
+                                         "0 finalize 1 kill-node", "0 admit 1 kill-node", "0 admit 2 kill-rank"),
                          name_of);
 
 TEST(Halcyon, NoticesALostAccumulateInATimedRun) {

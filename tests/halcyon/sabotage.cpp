@@ -7,7 +7,7 @@
 //   time-out              (accumulate) refuses it once, and then accepts it with FERRY_ERR_TIMEOUT;
 //   shorten               (tasks_begin) makes a pool of one task;
 //   zero                  (allreduce) gives zeros.
-// A RANK of -1 means every rank.
+// A RANK of -1 means every rank. Newcomers are spared.
 #include <ferry.h>
 #include <signal.h>
 #include <unistd.h>
@@ -28,6 +28,8 @@ struct Plan {
   int rank = -1, countdown = 0;
   std::string call, action, folder;
 } plan;
+
+ferry_segment last_segment;  // It has a word on each rank, of which Halcyon uses the first.
 
 std::string_view action_for(std::string_view call) {
   if (call != plan.call || (plan.rank != -1 && ferry_rank() != plan.rank) || --plan.countdown != 0) return "";
@@ -51,7 +53,6 @@ std::string_view action_for(std::string_view call) {
     return __real_ferry_##call arguments;                  \
   }
 
-WRAP(alloc, (size_t bytes, const ferry_alloc_options* options, ferry_segment* segment), (bytes, options, segment))
 WRAP(put, (ferry_address to, const void* from, size_t bytes, ferry_request* request), (to, from, bytes, request))
 WRAP(fill, (ferry_address to, size_t bytes, ferry_type type, const void* value, ferry_request* request),
      (to, bytes, type, value, request))
@@ -62,6 +63,21 @@ WRAP(save, (ferry_segment segment, const char* path), (segment, path))
 WRAP(save_all, (const ferry_segment* segments, int count, const void* state, size_t bytes, const char* path),
      (segments, count, state, bytes, path))
 WRAP(finalize, (), ())
+
+extern "C" decltype(ferry_alloc) __real_ferry_alloc;
+extern "C" ferry_status __wrap_ferry_alloc(size_t bytes, const ferry_alloc_options* options, ferry_segment* segment) {
+  action_for("alloc");
+  const ferry_status status = __real_ferry_alloc(bytes, options, segment);
+  last_segment = *segment;
+  return status;
+}
+
+extern "C" decltype(ferry_admit) __real_ferry_admit;
+extern "C" ferry_status __wrap_ferry_admit(const ferry_segment* segments, int count, const void* state, size_t bytes) {
+  if (ferry_is_newcomer()) plan.call.clear();
+  action_for("admit");
+  return __real_ferry_admit(segments, count, state, bytes);
+}
 
 extern "C" decltype(ferry_allreduce) __real_ferry_allreduce;
 extern "C" ferry_status __wrap_ferry_allreduce(void* values, size_t count, ferry_type type, ferry_reduction how) {
@@ -100,8 +116,10 @@ extern "C" ferry_status __wrap_ferry_tasks_next(ferry_tasks pool, int64_t* task)
   static bool first = true;
   action_for("tasks_next");
   if (!std::exchange(first, false) || plan.call != "accumulate") return __real_ferry_tasks_next(pool, task);
-  if (ferry_rank() != plan.rank) __real_ferry_barrier();
+  const ferry_address flag{last_segment, ferry_size() - 1, 0};
+  int64_t has_claimed = ferry_rank() == plan.rank;
+  while (!has_claimed && ferry_get(&has_claimed, flag, sizeof has_claimed, nullptr) != FERRY_ERR_EXPELLED) usleep(100);
   const ferry_status status = __real_ferry_tasks_next(pool, task);
-  if (ferry_rank() == plan.rank) __real_ferry_barrier();
+  if (ferry_rank() == plan.rank) __real_ferry_put(flag, &has_claimed, sizeof has_claimed, nullptr), ferry_fence();
   return status;
 }

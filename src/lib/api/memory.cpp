@@ -80,6 +80,8 @@ ferry_status ferry_pointer(ferry_address at, void** pointer) {
                          client.attachment.local_rank());
     if (!path && client.attachment.is_expelled())
       return FERRY_ERR_EXPELLED;  // Nothing else closes an unmirrored shard.
+    if (std::byte first{}; !path && client.rma.reader.get(target, Patch(&first, 0, 1), nullptr) == FERRY_ERR_LOST)
+      return explain(FERRY_ERR_LOST, "that part went with this node's earlier agent");
     if (!path) return explain(FERRY_ERR_NO_MEMORY, why_mapping_failed());
     *pointer = path.base() + at.offset;
     return FERRY_OK;
