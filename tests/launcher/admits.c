@@ -41,7 +41,8 @@ static void run_pool(ferry_segment counts) {
     may_crash_at("task");
     if (!has_worked++) printf("rank %d of %d works as %d\n", ferry_rank(), ferry_size(), getpid());
     usleep(10000);
-    const ferry_address count = {counts, (int)(task % ferry_size()), 0};
+    const int owner = (int)(task % ferry_size());
+    const ferry_address count = {counts, (counts, owner) > 0 ? owner : 0, 0};
     succeeded(ferry_accumulate(count, &one, sizeof one, FERRY_INT64, NULL, NULL));
   }
   PATIENTLY(ferry_tasks_end(pool));
@@ -68,6 +69,7 @@ int main(int argc, char** argv) {
   }
   const int rank = ferry_rank();
   for (int owner = 0; owner < ferry_size(); ++owner) {
+    if ((counts, owner) == 0) continue; /* Its machine came late. */
     int64_t count;
     PATIENTLY(ferry_get(&count, (ferry_address){counts, owner, 0}, sizeof count, NULL));
     sum += count;
