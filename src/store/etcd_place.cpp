@@ -152,7 +152,7 @@ std::unique_ptr<MeetingPlace> make_etcd_place(const EtcdAccess& access, const Me
 }
 
 // The decision is the revision at which the run's log begins.
-MetRun meet(const EtcdAccess& access, const MeetingTerms& terms) {
+Admission meet(const EtcdAccess& access, const MeetingTerms& terms) {
   EtcdPlace place(access, terms);
   Meeting meeting(place, terms);
   const std::int64_t revision = meeting.meet(nullptr, [&](const auto&) {
@@ -162,7 +162,7 @@ MetRun meet(const EtcdAccess& access, const MeetingTerms& terms) {
   return {place.describe(meeting.run(), revision), place.local_address()};
 }
 
-MetRun find_running_job(const EtcdAccess& access, const MeetingTerms& terms) {
+Admission find_running_job(const EtcdAccess& access, const MeetingTerms& terms) {
   EtcdPlace place(access, terms);
   Meeting meeting(place, terms);
   const std::int64_t revision = meeting.rejoin();

@@ -14,7 +14,7 @@
 
 namespace ferry {
 
-struct MetRun {
+struct Admission {
   EtcdRun run;
   std::string local_address;  // From which this machine reached etcd.
 };
@@ -22,8 +22,8 @@ struct MetRun {
 std::unique_ptr<MeetingPlace> make_etcd_place(const EtcdAccess& access, const MeetingTerms& terms);
 
 // These three throw std::runtime_error with a message for the user.
-MetRun meet(const EtcdAccess& access, const MeetingTerms& terms);
-MetRun find_running_job(const EtcdAccess& access, const MeetingTerms& terms);
+Admission meet(const EtcdAccess& access, const MeetingTerms& terms);
+Admission find_running_job(const EtcdAccess& access, const MeetingTerms& terms);
 void publish_contact(const EtcdAccess& access, const MeetingTerms& terms, const EtcdRun& run);  // From its notes.
 
 // The way to etcd is the best guess at the way to the other machines, unless etcd is on this one.

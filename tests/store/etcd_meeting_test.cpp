@@ -20,13 +20,13 @@ class EtcdMeeting : public testing::Test {
   static MeetingTerms machine(std::uint32_t number, std::uint32_t machines = 2) {
     return {"job", number, machines, "--nodes 2", Secret("open sesame", "job").derive("proof"), 1min};
   }
-  MetRun meet(const MeetingTerms& terms) const { return ferry::meet(etcd.access(), terms); }
-  std::future<MetRun> arrive(const MeetingTerms& terms) const {
+  Admission meet(const MeetingTerms& terms) const { return ferry::meet(etcd.access(), terms); }
+  std::future<Admission> arrive(const MeetingTerms& terms) const {
     return std::async(std::launch::async, &EtcdMeeting::meet, this, terms);
   }
 
   void expect_refusal(const std::vector<MeetingTerms>& meetings, const std::string& message) {
-    std::vector<std::future<MetRun>> attempts;
+    std::vector<std::future<Admission>> attempts;
     for (const MeetingTerms& meeting : meetings) attempts.push_back(arrive(meeting));
     for (auto& attempt : attempts)
       EXPECT_THAT([result = attempt.share()] { result.get(); }, ThrowsMessage<std::runtime_error>(HasSubstr(message)));
@@ -37,7 +37,7 @@ class EtcdMeeting : public testing::Test {
 };
 
 TEST_F(EtcdMeeting, MachinesShareARunAndKeepTheSecretOut) {
-  std::vector<std::future<MetRun>> others;
+  std::vector<std::future<Admission>> others;
   for (std::uint32_t i = 1; i < 16; ++i) others.push_back(arrive(machine(i, 16)));
   const EtcdRun run = meet(machine(0, 16)).run;
   for (auto& other : others) EXPECT_EQ(other.get().run.prefix, run.prefix);
