@@ -31,7 +31,7 @@ static void may_crash_at(const char* place) {
   if (wanted && strcmp(wanted, place) == 0) raise(SIGKILL);
 }
 
-static void run_pool(ferry_segment counts) {
+static void run_pool(ferry_segment counts, int64_t owners) {
   static int has_worked;
   const int64_t one = 1;
   ferry_tasks pool;
@@ -41,8 +41,7 @@ static void run_pool(ferry_segment counts) {
     may_crash_at("task");
     if (!has_worked++) printf("rank %d of %d works as %d\n", ferry_rank(), ferry_size(), getpid());
     usleep(10000);
-    const int owner = (int)(task % ferry_size());
-    const ferry_address count = {counts, (counts, owner) > 0 ? owner : 0, 0};
+    const ferry_address count = {counts, (int)(task % owners), 0};
     succeeded(ferry_accumulate(count, &one, sizeof one, FERRY_INT64, NULL, NULL));
   }
   PATIENTLY(ferry_tasks_end(pool));
@@ -55,27 +54,30 @@ int main(int argc, char** argv) {
   succeeded(ferry_init());
   const ferry_saved* saved;
   ferry_segment counts;
-  int64_t step = 0, sum = 0;
+  struct State {
+    int64_t step, owners; /* Ranks whose machines come late have no parts. */
+  } state = {0, 0};
+  int64_t sum = 0;
   PATIENTLY(ferry_catch_up(NULL, &saved));
-  if (saved) step = *(const int64_t*)saved->state;
   PATIENTLY(saved ? ferry_saved_restore(saved, 0, &counts) : ferry_alloc(sizeof sum, NULL, &counts));
+  if (saved) state = *(const struct State*)saved->state;
+  while (!saved && state.owners < ferry_size() && !ferry_rank_failed((int)state.owners)) ++state.owners;
   ferry_saved_close(saved);
 
-  for (int64_t done = 0; !done; ++step) {
-    PATIENTLY(ferry_admit(&counts, 1, &step, sizeof step));
-    run_pool(counts);
+  for (int64_t done = 0; !done; ++state.step) {
+    PATIENTLY(ferry_admit(&counts, 1, &state, sizeof state));
+    run_pool(counts, state.owners);
     done = access(argv[1], F_OK) == 0;
     while (!PATIENTLY(ferry_allreduce(&done, 1, FERRY_INT64, FERRY_MAX))) continue;
   }
   const int rank = ferry_rank();
-  for (int owner = 0; owner < ferry_size(); ++owner) {
-    if ((counts, owner) == 0) continue; /* Its machine came late. */
+  for (int owner = 0; owner < state.owners; ++owner) {
     int64_t count;
     PATIENTLY(ferry_get(&count, (ferry_address){counts, owner, 0}, sizeof count, NULL));
     sum += count;
   }
   PATIENTLY(ferry_finalize());
-  printf("rank %d finds the sum %s\n", rank, sum == step * kTasks ? "right" : "wrong");
+  printf("rank %d finds the sum %s\n", rank, sum == state.step * kTasks ? "right" : "wrong");
   const char* status = getenv("STATUS");
-  return sum != step * kTasks ? 8 : status ? (int)strtol(status, NULL, 10) : 0;
+  return sum != state.step * kTasks ? 8 : status ? (int)strtol(status, NULL, 10) : 0;
 }
