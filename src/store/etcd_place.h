@@ -4,6 +4,7 @@
 //   /ferry/JOB/RUN/decision                   apart, because a try at writing the call may land after it
 //   /ferry/JOB/RUN/machines/MACHINE-TICKET    an answer
 //   /ferry/JOB/RUN/contacts/MACHINE           for observers
+//   /ferry/JOB/badges/BADGE                   of a launcher, in a job that may grow
 #pragma once
 
 #include <map>
@@ -13,14 +14,16 @@
 
 namespace ferry {
 
-struct Admission {
+struct MetRun {
   EtcdRun run;
   std::string local_address;  // From which this machine reached etcd.
 };
 
+std::unique_ptr<MeetingPlace> make_etcd_place(const EtcdAccess& access, const MeetingTerms& terms);
+
 // These three throw std::runtime_error with a message for the user.
-Admission meet(const EtcdAccess& access, const MeetingTerms& terms);
-Admission find_running_job(const EtcdAccess& access, const MeetingTerms& terms);
+MetRun meet(const EtcdAccess& access, const MeetingTerms& terms);
+MetRun find_running_job(const EtcdAccess& access, const MeetingTerms& terms);
 void publish_contact(const EtcdAccess& access, const MeetingTerms& terms, const EtcdRun& run);  // From its notes.
 
 // The way to etcd is the best guess at the way to the other machines, unless etcd is on this one.
