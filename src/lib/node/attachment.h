@@ -27,7 +27,7 @@ class Attachment {
   Rank rank() const { return rank_; }
   std::uint32_t ranks() const { return memory_->shape().ranks; }
   std::uint32_t local_rank() const { return local_rank_; }
-  const Admission& admission() const { return memory_->local_rank(local_rank_).admission; }
+  const RankAdmission& admission() const { return memory_->local_rank(local_rank_).admission; }
   std::uint32_t incarnation() const { return admission().incarnation; }  // 0 for a process of the first day.
   // Before the job's first door. Until then, no rank has had any other incarnation.
   void expect_newcomers() { expects_newcomers_ = true; }
