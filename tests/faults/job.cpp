@@ -61,6 +61,7 @@ int Job::serve() {
   if (join() != FERRY_OK) return std::fprintf(stderr, "%s\n", ferry_last_error()), 1;
   const std::string directory = std::getenv(kDirectoryVariable);
   board = Board::map(directory);
+  std::filesystem::remove(directory + "/" + std::to_string(ferry_rank()));  // That of an earlier process.
   const int listener = open_socket(directory, ferry_rank(), bind);
   listen(listener, 1);
   const int test = accept(listener, nullptr, nullptr);
@@ -83,9 +84,8 @@ int Job::serve() {
 }
 
 Job::Job(Shape shape) : Cluster(std::move(shape), {std::filesystem::read_symlink("/proc/self/exe"), "--be-a-rank"}) {
-  sockets_.resize(ranks());
-  for (int rank = 0; rank < ranks(); ++rank)
-    await("a rank to start", [&] { return (sockets_[rank] = open_socket(directory(), rank, connect)) >= 0; });
+  sockets_.resize(ranks(), -1);
+  for (int rank = 0; rank < ranks(); ++rank) await_newcomer(rank);
 }
 
 Job::~Job() {
@@ -133,6 +133,12 @@ std::vector<int> Job::survivors() const {
   for (int rank = 0; rank < ranks(); ++rank)
     if (!was_killed(rank) && sockets_[rank] >= 0) survivors.push_back(rank);
   return survivors;
+}
+
+void Job::await_newcomer(int rank) {
+  dismiss(rank);
+  await("a rank to start", [&] { return (sockets_[rank] = open_socket(directory(), rank, connect)) >= 0; });
+  note_return(rank);
 }
 
 void Job::dismiss(int rank) {

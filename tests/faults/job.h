@@ -44,6 +44,7 @@ class Job : public Cluster {
 
   std::vector<int> survivors() const;
   uint32_t dead_ranks() const;  // The others, one bit for each.
+  void await_newcomer(int rank);  // Until a new process of it has come through ferry_init.
   void dismiss(int rank);       // The rank exits without ferry_finalize.
 
   ferry_segment allocate(size_t bytes, ferry_alloc_options options = {});

@@ -16,6 +16,8 @@ enum class Bug {
   merge_without_receipts,
   window_without_fence,
   task_blamed_for_lost_node,
+  newcomer_claims_over_task,
+  newcomer_inherits_dealt_task,
   claim_without_mirror,
   join_without_tail,
   serve_past_a_failure,

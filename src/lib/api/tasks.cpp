@@ -40,13 +40,13 @@ Status make_room_for_the_failed(Client& client, Rounds& rounds, const Pool::Plan
 Status create_segment(Client& client, Rounds& rounds, SegmentKind kind, Pool::Plan& plan) {
   const std::uint64_t room = kind.has_tallies ? plan.cells * kTallyRoom : 0;
   for (;;) {
-    plan.host = first_survivor(client.attachment, rounds.failures());
+    plan.host = rounds.first_survivor();
     kind.backed = plan.host == client.attachment.rank() ? ledger_bytes(plan.cells, client.attachment.ranks()) : 0;
     if (const Status status = create(client, client.world, rounds, kind, kind.backed + room, plan.hidden))
       return status;
     const bool lacks_parts = room > 0 && rounds.survivors() < client.attachment.ranks();
     const Status refusal = lacks_parts ? make_room_for_the_failed(client, rounds, plan, room) : FERRY_OK;
-    if (refusal == FERRY_OK && plan.host == first_survivor(client.attachment, rounds.failures())) return FERRY_OK;
+    if (refusal == FERRY_OK && plan.host == rounds.first_survivor()) return FERRY_OK;
     if (const Status status = destroy(client, rounds, *plan.hidden)) return status;
     if (refusal != FERRY_OK) return refusal;
   }
@@ -54,7 +54,7 @@ Status create_segment(Client& client, Rounds& rounds, SegmentKind kind, Pool::Pl
 
 // The cells were only offered: a node with no rank left has had no say, and a repair may have begun since.
 Status create_segment_that_fits(Client& client, Rounds& rounds, SegmentKind kind, Pool::Plan& plan) {
-  const std::uint64_t fewest = client.attachment.ranks();
+  const std::uint32_t fewest = client.attachment.ranks();
   for (;; plan.cells = std::max(fewest, plan.cells / 4)) {
     const Status refusal = create_segment(client, rounds, kind, plan);
     if (refusal != FERRY_ERR_NO_MEMORY) return refusal;
@@ -62,6 +62,12 @@ Status create_segment_that_fits(Client& client, Rounds& rounds, SegmentKind kind
     if (const Status status = rounds.fence()) return status;  // After the next round, all parts of that try are gone.
     if (const Status status = rounds.run()) return status;
   }
+}
+
+void enter_pool(Client& client, Pool::Plan plan, Meetings::Room room) {
+  client.pool.emplace(client.attachment, client.rma, client.history, client.entrance, client.watch, std::move(plan),
+                      std::move(room));
+  client.watch.begin();
 }
 
 // Only what comes before the first round needs the heap. So the pool's meetings and its end are never refused for that.
@@ -79,8 +85,9 @@ Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
     if (const Status status = rounds.run(Combine::max, some)) return status;
     rest = rest.subspan(some.size());
   }
-  plan.cells = Ledger::affordable_cells(client.attachment, shard_bytes);
-  if (const Status status = rounds.run(Combine::min, std::as_writable_bytes(std::span(&plan.cells, 1)))) return status;
+  std::uint64_t cells = Ledger::affordable_cells(client.attachment, shard_bytes);
+  if (const Status status = rounds.run(Combine::min, std::as_writable_bytes(std::span(&cells, 1)))) return status;
+  plan.cells = cells;
   if (const Status status = create_segment_that_fits(client, rounds, kind, plan)) return status;
   // The last round may be decided afresh, and then counts ranks as failed that have already claimed tasks.
   plan.failures_before_claims = rounds.failures();
@@ -91,9 +98,22 @@ Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
     if (const Status status = begin_phase(client, rounds, *output)) return status;
   for (Segment* output : plan.outputs) output->in_pool = true;
   plan.failures = rounds.failures();
-  client.pool.emplace(client.attachment, client.rma, client.history, client.watch, std::move(plan), std::move(room));
-  client.watch.begin();
+  plan.id = plan.hidden->id;
+  if (const Status status = client.entrance.open_pool(rounds, bytes_of<Pool::Terms>(plan))) return status;
+  enter_pool(client, std::move(plan), std::move(room));
   return FERRY_OK;
+}
+
+// For a newcomer. It takes no round.
+Status join_pool(Client& client, Entrance::OpenPool open, Pool::Plan plan) try {
+  const auto terms = load<Pool::Terms>(open.plan.data());
+  if (terms.signature != plan.signature)
+    return explain(FERRY_ERR_ARGUMENT, "the open pool has another count, other outputs or another FERRY_PHASE_NODES");
+  enter_pool(client, {terms, std::move(plan.outputs), client.segments.find(terms.id)}, Meetings::Room(client.attachment));
+  client.entrance.note_pool_joined();
+  return client.pool->succeed_predecessor(open.stage != 0);
+} catch (const std::bad_alloc&) {
+  return explain(FERRY_ERR_NO_MEMORY, "no heap is left");
 }
 
 void warn_of_lost_parts(Client& client, Rounds& rounds, const Segment& output) {
@@ -115,8 +135,7 @@ Status end_pool(Client& client, Rounds& rounds) {
     if (const Status status = end_phase(client, rounds, *output)) return status;
   // A node counts as a failure even if all its ranks had failed before.
   for (int rank = 0; rank < ferry_size() && client.history.failures != plan.failures; ++rank)
-    if (ferry_rank_failed(rank) && client.attachment.memory().entry(Rank(rank)).failed_at > plan.failures)
-      rounds.warn(FERRY_ERR_RANKS_FAILED);
+    if (client.attachment.has_failed_since(Rank(rank), plan.failures)) rounds.warn(FERRY_ERR_RANKS_FAILED);
   for (const Segment* output : plan.outputs) warn_of_lost_parts(client, rounds, *output);
   if (const Status status = destroy(client, rounds, *plan.hidden)) return status;
   for (Segment* output : plan.outputs) output->in_pool = false;
@@ -127,21 +146,11 @@ Status end_pool(Client& client, Rounds& rounds) {
   return FERRY_OK;
 }
 
-// The usual loop ends at the first error of a pool's own calls, and leaves its tasks undone.
-template <class Body>
-Status outlasting_timeouts(const char* call, Body body) {
-  Repeats repeats(Repeats::always);
-  Status status;
-  do status = in_job(call, body);
-  while ((status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_TIMEOUT) && repeats.go_on(status));
-  return status;
-}
-
 // Runs body(Client&, Pool&).
 template <class Body>
 Status with_pool(const char* call, ferry_tasks handle, Body body) {
   return outlasting_timeouts(call, [&](Client& client) {
-    const bool is_open = client.pool && raw(client.pool->plan().hidden->id.load()) == handle.id;
+    const bool is_open = client.pool && raw(client.pool->plan().id) == handle.id;
     if (const Status status = require(is_open, "the pool has ended, or never began")) return status;
     return body(client, *client.pool);
   });
@@ -154,19 +163,27 @@ using namespace ferry;
 
 ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int output_count, ferry_tasks* pool) {
   return outlasting_timeouts(__func__, [&](Client& client) {
-    Pool::Plan plan{.count = std::uint64_t(count)};
     Status refusal = require(count >= 0 && count <= kMostTasks, "a pool has 0 to 2^55 tasks");
     if (refusal == FERRY_OK) refusal = require(pool, "the pointer to the pool is null");
     if (refusal == FERRY_OK) refusal = check_outputs(client, outputs, output_count);
     const std::span handles(outputs, refusal == FERRY_OK ? output_count : 0);
     std::uint64_t signature = signature_of("tasks", count, client.attachment.settings().phase_nodes);
     for_each_output(handles, [&](SegmentId id) { signature = scramble(signature + raw(id)); });
+    const auto with_plan = [&](auto enter) {
+      Pool::Plan plan{{.count = std::uint64_t(count), .signature = signature}};
+      for_each_output(handles, [&](SegmentId id) { plan.outputs.push_back(client.segments.find(id)); });
+      const Status status = enter(std::move(plan));
+      if (status == FERRY_OK) pool->id = raw(client.pool->plan().id);
+      return status;
+    };
+    if (const auto open = client.entrance.pool_to_join()) {
+      if (refusal == FERRY_OK)
+        refusal = with_plan([&](Pool::Plan plan) { return join_pool(client, *open, std::move(plan)); });
+      return refusal == FERRY_OK ? FERRY_OK : client.entrance.turn_away(refusal);  // Or the others would wait for it.
+    }
     return collective(client, client.world, signature, [&](Rounds& rounds) {
       rounds.refuse(refusal);
-      for_each_output(handles, [&](SegmentId id) { plan.outputs.push_back(client.segments.find(id)); });
-      const Status status = begin_pool(client, rounds, std::move(plan));
-      if (status == FERRY_OK) pool->id = raw(client.pool->plan().hidden->id.load());
-      return status;
+      return with_plan([&](Pool::Plan plan) { return begin_pool(client, rounds, std::move(plan)); });
     });
   });
 }

@@ -60,4 +60,14 @@ Status await_watched(const char* call, Await await) {
   return watched(call, status);
 }
 
+// The usual loop ends at the first error of a pool's own calls, and leaves its tasks undone.
+template <class Body>
+Status outlasting_timeouts(const char* call, Body body) {
+  Repeats repeats(Repeats::always);
+  Status status;
+  do status = in_job(call, body);
+  while ((status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_TIMEOUT) && repeats.go_on(status));
+  return status;
+}
+
 }  // namespace ferry

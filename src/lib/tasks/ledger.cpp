@@ -134,6 +134,11 @@ Status Ledger::read_highest_mark(std::uint64_t& highest) {
   return FERRY_OK;
 }
 
+Status Ledger::read_own_mark(std::uint64_t& mark) {
+  const std::uint64_t offset = offset_of_mark(cells_, raw(attachment_.rank()));
+  return rma_.reader.get_between_rounds(host_, offset, std::as_writable_bytes(std::span(&mark, 1)));
+}
+
 // ---- Receipts ----
 
 // A part that went to a partial sum has its receipt there, so any shard may hold some. One that is lost has neither

@@ -42,6 +42,7 @@ class Ledger {
   // These wait for as long as it takes, and need no heap.
   Status read(Head& head);
   Status read_highest_mark(std::uint64_t& highest);
+  Status read_own_mark(std::uint64_t& mark);
   Status for_each_cell(const Head& head, auto visit) {
     HeldTask cells[kCellsAtOnce];
     for (std::uint64_t first = 0; first < head.cells; first += kCellsAtOnce) {

@@ -27,17 +27,13 @@ Meetings::Room::Room(const Attachment& attachment) : words(sizeof(Survey) / 8 + 
   share.reserve(kOrphansAtOnce);
 }
 
-Rank first_survivor(const Attachment& attachment, std::uint32_t failures) {
-  for (std::uint32_t rank = 0;; ++rank)
-    if (!attachment.has_failed(Rank{rank}, failures)) return Rank{rank};
-}
-
 // A healthy pool needs only the first round.
 Status Meetings::meet(Rounds& rounds, const Report& mine, std::span<const HeldTask>& share) {
   rounds.flags = (mine.stopped ? kSomeStopped : 0) | (mine.gave_back ? kSomeGaveBack : 0);
-  std::uint64_t highest[] = {mine.claimed, mark_of(raw(attachment_.rank()), mine.failure)};
-  auto& [claimed, mark] = highest;
+  std::uint64_t highest[] = {mine.claimed, mark_of(raw(attachment_.rank()), mine.failure), shared_out_};
+  auto& [claimed, mark, shared_out] = highest;
   if (const Status status = rounds.run(Combine::max, std::as_writable_bytes(std::span(highest)))) return status;
+  shared_out_ = shared_out;
   if ((rounds.flags & kSomeGaveBack) != 0) {
     retaken_ = mine.retaken;
     if (const Status status = rounds.run(Combine::sum, std::as_writable_bytes(std::span(&retaken_, 1)))) return status;
@@ -57,7 +53,7 @@ Status Meetings::meet(Rounds& rounds, const Report& mine, std::span<const HeldTa
     return FERRY_OK;
   }
   // A survey that was decided afresh would still list a task that has since counted.
-  if (const Status status = rounds.confirm()) return status;
+  if (const Status status = entrance_.confirm_and_reopen(rounds, 1)) return status;
   shared_out_ += survey.listed;
   const std::uint64_t my_place = volunteers_below(raw(attachment_.rank()));
   room_.share.clear();
@@ -69,7 +65,7 @@ Status Meetings::meet(Rounds& rounds, const Report& mine, std::span<const HeldTa
 
 Status Meetings::take_survey(Rounds& rounds, bool willing, Survey& survey) {
   survey = {};
-  if (first_survivor(attachment_, rounds.failures()) == attachment_.rank()) {
+  if (rounds.first_survivor() == attachment_.rank()) {
     if (const Status status = read_orphans(survey)) return status;
   }
   const std::span words = room_.words;

@@ -1,9 +1,9 @@
 // The collective in which ranks that have run out of tasks learn whether the pool is done, or else share out what is
 // left. Nobody runs a task meanwhile, and failed ranks are cut off. So every task that is still in a cell is an orphan,
-// and its receipts are final.
+// and its receipts are final. A newcomer's first round is the first of a meeting, which brings it into step.
 #pragma once
 
-#include "lib/collectives/rounds.h"
+#include "lib/entry/entrance.h"
 #include "lib/tasks/ledger.h"
 #include "lib/tasks/watch.h"
 
@@ -15,7 +15,7 @@ class Meetings {
   struct Report {
     bool willing;    // It is still in the loop, and would run orphans.
     bool stopped;    // It has asked for no new tasks.
-    bool gave_back;  // It may have left a task in a cell.
+    bool gave_back;  // It, or the process that it replaces, may have left a task in a cell.
     Status failure;  // That has marked it, if any.
     const char* failed_call;
     std::uint64_t claimed;
@@ -34,9 +34,10 @@ class Meetings {
   };
 
   // `failures` counts those from before the first claim. Without `can_repeat`, outputs keep no receipts.
-  Meetings(const Attachment& attachment, Ledger& ledger, std::uint64_t count, std::uint32_t failures, bool can_repeat,
-           Room room)
+  Meetings(const Attachment& attachment, Entrance& entrance, Ledger& ledger, std::uint64_t count,
+           std::uint32_t failures, bool can_repeat, Room room)
       : attachment_(attachment),
+        entrance_(entrance),
         ledger_(ledger),
         count_(count),
         can_repeat_(can_repeat),
@@ -60,6 +61,7 @@ class Meetings {
   Verdict judge(const Survey& survey, bool any_stopped) const;
 
   const Attachment& attachment_;
+  Entrance& entrance_;
   Ledger& ledger_;
   const std::uint64_t count_;
   const bool can_repeat_;
@@ -68,8 +70,5 @@ class Meetings {
   std::uint64_t claimed_ = 0, shared_out_ = 0, retaken_ = 0;
   std::optional<Verdict> verdict_;
 };
-
-// The lowest rank that is not among the first `failures` to fail.
-Rank first_survivor(const Attachment& attachment, std::uint32_t failures);
 
 }  // namespace ferry

@@ -40,18 +40,41 @@ std::shared_ptr<const std::atomic<bool>> watch_for_exit() {
 
 }  // namespace
 
-Pool::Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, Watch& watch, Plan plan,
-           Meetings::Room room)
+Pool::Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, Entrance& entrance, Watch& watch,
+           Plan plan, Meetings::Room room)
     : attachment_(attachment),
       rma_(rma),
       history_(history),
       watch_(watch),
       plan_(std::move(plan)),
       ledger_(attachment, rma, *plan_.hidden, plan_.host, plan_.cells),
-      meetings_(attachment, ledger_, plan_.count, plan_.failures_before_claims, !plan_.hidden->unmirrored,
+      meetings_(attachment, entrance, ledger_, plan_.count, plan_.failures_before_claims, !plan_.hidden->unmirrored,
                 std::move(room)) {
-  attachment.memory().local_rank(attachment.local_rank()).unlogged_tasks.used = 0;
+  UnloggedTasks& unlogged = attachment.memory().local_rank(attachment.local_rank()).unlogged_tasks;
+  unlogged.writing = false;  // An earlier process may have died just after its last mark.
+  if (!entrance.pool_to_join()) unlogged.used = 0;
   ++era;
+}
+
+// Ranks meet only once no task is left to claim, or all have stopped. A ledger that is lost ends the pool, and so does
+// a mark, which this process must therefore neither replace nor erase.
+Status Pool::succeed_predecessor(bool has_met) {
+  own_cell_taken_ = gave_back_ = true;
+  std::uint64_t mark = 0;
+  Ledger::Head head;
+  Status status = ledger_.read_own_mark(mark);
+  if (status == FERRY_OK) status = ledger_.read(head);
+  const auto inherit = [&](const HeldTask& held) {
+    if (!held.runners.is_latest(attachment_.rank())) return;
+    stopped_ |= held.value.fails_pool();
+    const bool is_unfinished = held.value.holds_task(plan_.count) && !planted(Bug::newcomer_claims_over_task);
+    (is_unfinished ? inherited_ : spare_).push_back(held);
+  };
+  stopped_ = mark != 0 || (has_met && !planted(Bug::newcomer_inherits_dealt_task));
+  if (status == FERRY_OK && !stopped_) status = ledger_.for_each_cell(head, inherit);
+  if (mark != 0) watch_.stop_recording();
+  stopped_ |= status != FERRY_OK;
+  return status == FERRY_ERR_LOST ? FERRY_OK : status;
 }
 
 Pool::Worker* Pool::find_worker() {
@@ -211,7 +234,7 @@ Status Pool::finish(Worker& me) {
     inexact_is_recorded_ = true;
   }
   me.held.value.differs = !me.attempt->matches_earlier_runs();
-  me.step = may_claim() && !me.held.value.differs ? Worker::claiming : Worker::releasing;
+  me.step = may_claim() && !me.held.value.differs && inherited_.empty() ? Worker::claiming : Worker::releasing;
   return FERRY_OK;
 }
 
@@ -221,6 +244,7 @@ Status Pool::release(Worker& me) {
   if (const Status status = ledger_.store(me.held.cell, has_failed ? me.held.value : Cell{}, me.pending)) return status;
   const std::lock_guard lock(mutex_);
   stopped_ |= has_failed;  // Each further task might use up a cell.
+  if (may_claim()) spare_.push_back(me.held);
   retire(me);
   return FERRY_OK;
 }
@@ -256,20 +280,26 @@ void Pool::retire(Worker& me) {
 bool Pool::hire() {
   for (auto at = workers_.begin(); at != workers_.end();)
     if (Worker& other = *at++; *other.has_exited) give_back(other);
-  const bool retakes = may_claim() && given_back_.size() > (is_out_of_cells_ ? 0 : kMostGivenBack);
   if (meeting_ || is_marked() || (!may_claim() && share_.empty())) return false;
   if (!std::exchange(has_hired_, true)) earlier_inexact_sums_ = rma_.flusher.inexact_sums();
 
   Worker& me = workers_.emplace_back(Worker{.has_exited = watch_for_exit()});
   current_worker = {era, &me};
+  const auto take = [&me](std::list<HeldTask>& from, Worker::Step step) {
+    me.held = from.front();
+    from.pop_front();
+    me.step = step;
+  };
   if (!share_.empty()) {
     me.held = share_.front();
     share_ = share_.subspan(1);
     me.step = Worker::gathering;
-  } else if (retakes) {
-    me.held = given_back_.front();
-    given_back_.pop_front();
-    me.step = Worker::judging;
+  } else if (!inherited_.empty()) {
+    take(inherited_, Worker::judging);
+  } else if (given_back_.size() > (is_out_of_cells_ ? 0 : kMostGivenBack)) {
+    take(given_back_, Worker::judging);
+  } else if (!spare_.empty()) {
+    take(spare_, Worker::claiming);
   } else if (!std::exchange(own_cell_taken_, true)) {
     me.held = {raw(attachment_.rank()), Runners::at_first(attachment_.rank())};
     me.step = Worker::claiming;

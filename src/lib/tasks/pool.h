@@ -7,6 +7,8 @@
 //  3. Ranks that find the counter exhausted meet (meeting.h). They share out the tasks in doubt, gather their receipts,
 //     run them again without the parts that have one, and meet again.
 //  4. A rank whose call has failed does no more work, and the next meeting ends the pool with an error (watch.h).
+//  5. Until a meeting shares them out, cells stay with their rank. So a newcomer inherits those of the process that it
+//     replaces: it runs their tasks again, and then claims with them (journal/joining-a-pool.md).
 //
 // journal/task-pools.md has the reasoning.
 #pragma once
@@ -21,19 +23,25 @@ namespace ferry {
 
 class Pool {
  public:
-  struct Plan {
-    std::uint64_t count;
-    std::vector<Segment*> outputs;
-    Segment* hidden;  // The counter and the cells, in the part of `host`. It is unmirrored if any output is.
+  // What a newcomer is told.
+  struct Terms {
+    std::uint64_t count, signature;  // The latter is that of ferry_tasks_begin.
+    SegmentId id;                    // Of the hidden segment.
+    std::uint32_t cells;
     Rank host;
-    std::uint64_t cells;
     std::uint32_t failures;                // As of the collective that began the pool.
     std::uint32_t failures_before_claims;  // No rank among these can have claimed a task.
   };
+  struct Plan : Terms {
+    std::vector<Segment*> outputs;
+    Segment* hidden;  // The counter and the cells, in the part of `host`. It is unmirrored if any output is.
+  };
 
   // It follows the last round of the collective that begins the pool, so it needs no heap.
-  Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, Watch& watch, Plan plan,
+  Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, Entrance& entrance, Watch& watch, Plan plan,
        Meetings::Room room);
+  // For a newcomer, before any other call. Throws std::bad_alloc.
+  Status succeed_predecessor(bool has_met);
 
   const Plan& plan() const { return plan_; }
 
@@ -108,6 +116,8 @@ class Pool {
   std::list<Worker> workers_;  // But each belongs to its thread. The rank meets the others only when there is none.
   bool has_hired_ = false, own_cell_taken_ = false, is_out_of_cells_ = false;
   std::list<HeldTask> given_back_;   // Since the last meeting.
+  std::list<HeldTask> inherited_;    // What this rank's earlier processes left unfinished.
+  std::list<HeldTask> spare_;        // Cells of this rank that hold no task.
   std::span<const HeldTask> share_;  // What a meeting has given this rank to run again.
   bool meeting_ = false, done_ = false, stopped_ = false, leaving_ = false, gave_back_ = false;
   std::uint64_t claimed_ = 0;  // Tasks that this rank knows to have been handed out.

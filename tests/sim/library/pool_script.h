@@ -51,6 +51,7 @@ struct PoolScript {
   std::vector<std::vector<Term>> tasks;
   std::optional<Overflow> overflow;
   std::vector<std::uint32_t> threads;  // By rank.
+  bool admits = false;                 // Newcomers may join it.
   // One task in so many is given back, or makes its thread leave the loop, or makes its rank stop.
   std::uint32_t give_back_odds, leaving_odds, stop_odds;
 };

@@ -14,7 +14,9 @@ class PoolStory : public Scenario {
 
   // Each task adds to every rank, and thinks before each term.
   void prepare(std::vector<std::uint32_t> node_of, std::size_t tasks, Duration thinking) {
-    build({.node_of = std::move(node_of), .library_ops = 1024});
+    Config config{.node_of = std::move(node_of), .library_ops = 1024};
+    config.ranks_return = true;
+    build(config);
     const std::uint32_t ranks = job->processes.size();
     Random random(seed());
     PoolScript script(random, ranks, kLease, false);
@@ -39,6 +41,34 @@ class PoolStory : public Scenario {
   }
   void launch_all() {
     for (Process& process : job->processes) launch(process);
+  }
+
+  // As a launcher would, for every rank that is vacant.
+  void replace_the_dead() {
+    const View& view = job->view();
+    for (Rank rank{0}; raw(rank) < job->ranks() && !view.over(); rank = Rank{raw(rank) + 1}) {
+      if (!view.is_vacant(rank) || !job->process(rank).is_halted()) continue;
+      job->restart(view.layout().home(rank));
+      Agent& agent = job->agent(view.layout().home(rank));
+      agent.conductor.callers.try_emplace(view.layout().local_rank(rank), [this, &agent, rank] {
+        Process& process = job->add_process(agent, rank);
+        process.admission = agent.memory.local_rank(process.local_rank).admission;
+        launch(process);
+      });
+      agent.conductor.ring();
+    }
+  }
+  // Until every rank is back and every shard has two copies, or the pool is over.
+  void await_full_strength() {
+    const auto is_whole = [this](const Process& first) {
+      const Placement shard = placement(first.rank);
+      return !job->process(first.rank).is_halted() && shard.serves() && shard.primary != kNoNode &&
+             (shard.mirror != kNoNode || job->nodes() == 1);
+    };
+    EXPECT_TRUE(job->run_until([&] {
+      replace_the_dead();
+      return !record->endings.empty() || std::ranges::all_of(job->processes, is_whole);
+    }));
   }
 
   // Gives the rank that is running it.
@@ -77,6 +107,43 @@ TEST_P(PoolStory, ATaskThatKillsThreeRanksEndsThePool) {
   for (std::uint32_t run = 1; run <= 3; ++run) job->kill(await_run(0, run));
   expect_ending(FERRY_ERR_TASK);
   EXPECT_EQ(record->begun[0], 3);
+}
+
+TEST_P(PoolStory, ATaskThatKillsEachNewcomerEndsThePool) {
+  prepare({0, 0, 1, 1, 2}, 40, kLease);
+  record->script.admits = true;
+  launch_all();
+  for (std::uint32_t run = 1; run <= 3; ++run) job->kill(await_run(0, run)), await_full_strength();
+  expect_ending(FERRY_ERR_TASK);
+  EXPECT_EQ(record->begun[0], 3);
+}
+
+// SIM_POOL_SEEDS lengthens it.
+using PoolCampaign = PoolStory;
+int campaign_seeds() { return std::getenv("SIM_POOL_SEEDS") ? std::stoi(std::getenv("SIM_POOL_SEEDS")) : 40; }
+INSTANTIATE_TEST_SUITE_P(, PoolCampaign, testing::Combine(testing::Range(0, campaign_seeds()), testing::Values(true)));
+
+// Faults follow each other at any distance, so they meet newcomers as they join, and meetings, and repeats.
+TEST_P(PoolCampaign, RanksAndNodesAreReplacedAgainAndAgain) {
+  Random random(seed() + 1);
+  const std::vector<std::uint32_t> shapes[] = {{0, 0, 0}, {0, 1, 2}, {0, 0, 1, 1, 2}, {0, 1, 2, 3}};
+  prepare(shapes[random.below(4)], random.one_of({3, 10, 60}), random.one_of<Duration>({kLease / 8, kLease}));
+  record->script.admits = true;
+  record->script.give_back_odds = random.one_of({0, 0, 12});
+  record->script.stop_odds = random.one_of({0, 0, 0, 8});
+  for (std::uint32_t& threads : record->script.threads) threads = random.between(1, 3);
+  launch_all();
+  await_run(0, 1);
+  while (record->endings.empty() && job->processes.size() < 40 && !HasFailure()) {
+    const Rank victim{random.below(job->ranks())};
+    job->nodes() > 1 && random.one_in(2) ? job->crash(job->view().layout().home(victim), true) : job->kill(victim);
+    pass(random.any_scale_up_to(4 * kLease));
+    await_full_strength();
+    pass(random.any_scale_up_to(4 * kLease));
+  }
+  job->finish();
+  ASSERT_FALSE(record->endings.empty());
+  for (const auto& [rank, ending] : record->endings) EXPECT_EQ(ending.status, record->endings.begin()->second.status);
 }
 
 }  // namespace

@@ -69,7 +69,7 @@ bool PoolUser::has_cause(ferry_status status) const {
     case FERRY_ERR_LOST:
       return std::ranges::any_of(cluster_.processes, has_lost_memory);
     case FERRY_ERR_EXPELLED:
-      return !cluster_.machines[raw(view.layout().home(process_.rank))].agents.front()->is_running();
+      return !process_.agent().is_running();
     case FERRY_ERR_TASK:
       return record_.was_marked_without_loss || may_leave_tasks_undone();
     default:
@@ -78,24 +78,25 @@ bool PoolUser::has_cause(ferry_status status) const {
 }
 
 // The job has gone on without this rank, and may have freed what it still uses.
-bool PoolUser::is_out() const { return threads_.is_run_over() || cluster_.view().failed_at(process_.rank) != 0; }
+bool PoolUser::is_out() const { return threads_.is_run_over() || has_failed(process_); }
 
 // A rank that fails may have been handed a task that its program never saw, and each may have held the same one.
 bool PoolUser::may_leave_tasks_undone() const {
   const auto failed = std::ranges::count_if(
-      cluster_.processes, [this](const Process& some) { return cluster_.view().failed_at(some.rank) != 0; });
+      cluster_.processes, [this](const Process& some) { return has_failed(some); });
   const std::uint32_t allowed = script_.has_unmirrored_output() ? 1 : kMostAttempts;
   if (std::ranges::any_of(record_.given_back, [&](std::uint32_t times) { return times + failed >= allowed; }))
     return true;
   return std::ranges::all_of(cluster_.processes, [this](const Process& some) {
-    return cluster_.view().failed_at(some.rank) != 0 || (record_.left & set_of(some.rank));
+    return has_failed(some) || (record_.left & set_of(some.writer));
   });
 }
 
 // ---- The program ----
 
 bool PoolUser::run() {
-  for (const PoolScript::Output& output : script_.outputs) {
+  if (script_.admits && !catch_up()) return false;
+  for (const PoolScript::Output& output : std::span(script_.outputs).subspan(outputs_.size())) {
     ferry_segment segment;
     const std::size_t bytes = output.start + sizeof(PoolScript::Row) + (script_.overflow ? sizeof(double) : 0);
     if (collective("ferry_alloc", [&] { return ferry_alloc(bytes, &output.options, &segment); }) != FERRY_OK) break;
@@ -107,7 +108,18 @@ bool PoolUser::run() {
   return !expelled_;
 }
 
+bool PoolUser::catch_up() {
+  const ferry_saved* saved = nullptr;
+  if (call("ferry_catch_up", [&] { return ferry_catch_up(nullptr, &saved); }) != FERRY_OK) return false;
+  for (int index = 0; saved != nullptr && index < std::ssize(script_.outputs); ++index)
+    call("ferry_saved_restore", [&] { return ferry_saved_restore(saved, index, &outputs_.emplace_back()); });
+  ferry_saved_close(saved);
+  return true;
+}
+
 void PoolUser::run_pool() {
+  if (script_.admits)
+    collective("ferry_admit", [this] { return ferry_admit(outputs_.data(), outputs_.size(), nullptr, 0); });
   const auto begin = [this] {
     return ferry_tasks_begin(script_.tasks.size(), outputs_.data(), outputs_.size(), &pool_);
   };
@@ -116,7 +128,7 @@ void PoolUser::run_pool() {
   is_watched_ = int(rank_) % 4 == 3;  // The others get their timeouts, so that the program's repeats are tried too.
   if (!is_watched_) ferry_tasks_unwatch(pool_);
   threads_.run_together(std::vector<std::function<void()>>(script_.threads[rank_], [this] { work(); }));
-  if (!stayed_) record_.left |= set_of(process_.rank);
+  if (!stayed_) record_.left |= set_of(process_.writer);
 
   PoolRecord::Ending ending;
   ferry_tasks_report report{.size = sizeof report};

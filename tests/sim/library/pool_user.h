@@ -41,6 +41,7 @@ class PoolUser {
  private:
   enum class Retry { after_refusal, after_any_timeout };
 
+  bool catch_up();
   void run_pool();
   void work();
   bool run_task(std::int64_t task, std::size_t terms);
@@ -59,6 +60,7 @@ class PoolUser {
   template <class Call>
   ferry_status collective(const char* name, Call body);
   bool has_cause(ferry_status status) const;
+  bool has_failed(const Process& process) const { return cluster_.end_of(process) != UINT32_MAX; }
   bool is_out() const;
   bool has_part(std::uint32_t output, std::uint32_t target) const;
 
