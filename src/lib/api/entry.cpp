@@ -90,7 +90,7 @@ ferry_status ferry_catch_up(const char* path, const ferry_saved** saved) {
 }
 
 ferry_status ferry_admit(const ferry_segment* segments, int count, const void* state, size_t state_bytes) {
-  return in_job(__func__, [&](Client& client) {
+  return outlasting_timeouts(__func__, [&](Client& client) {
     const EntryCall call(client, segments, count, state, state_bytes);
     if (client.entrance.is_before_entry()) return enter(client, call);
     return collective(client, client.world, call.signature,
