@@ -268,7 +268,8 @@ ferry_status ferry_barrier(void);
  * and one NaN makes either NaN. It works on a copy. If any rank has no room for that, all get FERRY_ERR_NO_MEMORY and
  * keep their values. */
 ferry_status ferry_allreduce(void* values, size_t count, ferry_type type, ferry_reduction reduction);
-/* Whether the last collective went without that rank. A newcomer that joins a pool is first counted at the pool's end. */
+/* Whether the last collective went without that rank. A newcomer that joins a pool is first counted at the pool's end.
+ */
 int ferry_rank_failed(int rank);
 
 /* ---- Tasks that count exactly once, whoever fails ----
@@ -424,8 +425,8 @@ void ferry_saved_close(const ferry_saved* saved); /* It may be NULL. */
 
 /* Call it before any other collective. A newcomer gets the job's latest entry point in the form of a save:
  * ferry_saved_restore then gives it the very segments that the others use, sealed or in a phase as they are, and is not
- * collective; ferry_saved_read is refused. For other ranks this is ferry_saved_open with FERRY_SAVED_OPTIONAL. If `path`
- * is NULL, they get NULL at once. */
+ * collective; ferry_saved_read is refused. For other ranks this is ferry_saved_open with FERRY_SAVED_OPTIONAL. If
+ * `path` is NULL, they get NULL at once. */
 ferry_status ferry_catch_up(const char* path, const ferry_saved** saved);
 /* Collective, and a barrier: an entry point. It names all that a newcomer needs to go on from here, as ferry_save_all
  * does, and lets in those that wait. Members of a group name its segment in one position, where other ranks pass their

@@ -20,12 +20,13 @@ Arrays::Arrays(Layout layout) : layout_(std::move(layout)), scratch_(patient::bu
 // A rank that fails before the allocations have ended holds no blocks. If their number is given, the others need more.
 Arrays::Arrays(const Options& options, std::optional<std::uint64_t> blocks) : Arrays(Layout{}) {
   for (;;) {
-    layout_.blocks_per_rank = blocks ? (*blocks + layout_.holders.count() - 1) / layout_.holders.count() : blocks_per_rank(options);
+    layout_.blocks_per_rank =
+        blocks ? (*blocks + layout_.holders.count() - 1) / layout_.holders.count() : blocks_per_rank(options);
     layout_.input = patient::alloc(layout_.blocks_per_rank * kBlockBytes, {.unmirrored = options.no_mirror});
-    layout_.output =
-        patient::alloc(layout_.blocks_per_rank * kBlockBytes, {.unmirrored = options.no_mirror,
-                                                        .sums = FERRY_SUMS_EXACT,
-                                                        .quantum = options.full_precision ? kFineQuantum : kQuantum});
+    layout_.output = patient::alloc(layout_.blocks_per_rank * kBlockBytes,
+                                    {.unmirrored = options.no_mirror,
+                                     .sums = FERRY_SUMS_EXACT,
+                                     .quantum = options.full_precision ? kFineQuantum : kQuantum});
     layout_.words = patient::alloc(sizeof(std::int64_t), {.unmirrored = options.no_mirror});
     layout_.holders = Survivors();
     layout_.blocks = blocks.value_or(layout_.blocks_per_rank * layout_.holders.count());
@@ -37,13 +38,15 @@ Arrays::Arrays(const Options& options, std::optional<std::uint64_t> blocks) : Ar
 
 ferry_address Arrays::address(ferry_segment segment, Block block) const {
   const auto number = static_cast<std::uint64_t>(block);
-  return {segment, layout_.holders.rank_at(number / layout_.blocks_per_rank), number % layout_.blocks_per_rank * kBlockBytes};
+  return {segment, layout_.holders.rank_at(number / layout_.blocks_per_rank),
+          number % layout_.blocks_per_rank * kBlockBytes};
 }
 
 // Each survivor looks after its own blocks, and those of failed ranks are dealt out among all survivors.
 void Arrays::for_my_blocks(const std::function<void(Block)>& visit) const {
   const auto visit_at = [&](int rank, std::uint64_t i) {
-    if (const std::uint64_t number = layout_.holders.index_of(rank) * layout_.blocks_per_rank + i; number < layout_.blocks)
+    if (const std::uint64_t number = layout_.holders.index_of(rank) * layout_.blocks_per_rank + i;
+        number < layout_.blocks)
       visit(Block{number});
   };
   if (layout_.holders.contains(ferry_rank()))
@@ -84,12 +87,15 @@ ferry_tasks Arrays::begin_pool(std::int64_t claims) {
 
 // A part is cleared by its own rank. Those of failed ranks are dealt out among the survivors.
 void Arrays::clear_output() {
-  const auto clear_part_of = [&](int rank) { patient::clear({layout_.output, rank, 0}, layout_.blocks_per_rank * kBlockBytes); };
+  const auto clear_part_of = [&](int rank) {
+    patient::clear({layout_.output, rank, 0}, layout_.blocks_per_rank * kBlockBytes);
+  };
   do {
-    clear_part_of(ferry_rank());
+    if (layout_.holders.contains(ferry_rank())) clear_part_of(ferry_rank());
     const Survivors survivors;
     for (int rank : survivors.failed())
-      if (layout_.holders.contains(rank) && survivors.rank_at(rank % survivors.count()) == ferry_rank()) clear_part_of(rank);
+      if (layout_.holders.contains(rank) && survivors.rank_at(rank % survivors.count()) == ferry_rank())
+        clear_part_of(rank);
   } while (!patient::barrier());
 }
 

@@ -31,7 +31,7 @@ std::optional<EntryPoint> EntryPoint::catch_up() {
   layout.holders = Survivors({ranks.begin(), middle});
   layout.blocks = entry.head_.blocks;
   layout.blocks_per_rank = entry.head_.blocks_per_rank;
-  for (int index = 0; ferry_segment* segment : {&layout.input, &layout.output, &layout.words})
+  for (int index = 0; ferry_segment * segment : {&layout.input, &layout.output, &layout.words})
     patient::require(ferry_saved_restore(saved, index++, segment));
   ferry_saved_close(saved);
   return entry;

@@ -67,12 +67,14 @@ class Job {
   Job(const Options& options, std::optional<EntryPoint> entry)
       : options_(options),
         entry_(std::move(entry)),
-        checkpoint_(entry_ ? Checkpoint(options, entry_->layout().blocks, entry_->saved_holders()) : Checkpoint(options)),
+        checkpoint_(entry_ ? Checkpoint(options, entry_->layout().blocks, entry_->saved_holders())
+                           : Checkpoint(options)),
         arrays_(entry_ ? Arrays(entry_->layout()) : Arrays(options, checkpoint_.blocks())),
         worker_(options, arrays_, meter_),
         shape_{options.seed,          arrays_.blocks(), options.tasks,
                options.gets_per_task, options.zipf,     options.full_precision},
-        standing_(entry_ ? entry_->standing() : Standing{checkpoint_.iterations_done(), checkpoint_.iterations_done()}) {}
+        standing_(entry_ ? entry_->standing()
+                         : Standing{checkpoint_.iterations_done(), checkpoint_.iterations_done()}) {}
 
   // Returns whether every element was right.
   bool run() {

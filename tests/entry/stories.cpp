@@ -44,7 +44,9 @@ std::int64_t word_at(ferry_address at) {
   return word;
 }
 void put_word(ferry_address at, std::int64_t word) { ok(ferry_put(at, &word, sizeof word, nullptr)); }
-void add(ferry_address at, double term) { ok(ferry_accumulate(at, &term, sizeof term, FERRY_DOUBLE, nullptr, nullptr)); }
+void add(ferry_address at, double term) {
+  ok(ferry_accumulate(at, &term, sizeof term, FERRY_DOUBLE, nullptr, nullptr));
+}
 double sum_at(ferry_address at) {
   double sum = -1;
   ok(ferry_get(&sum, at, sizeof sum, nullptr));
@@ -221,7 +223,7 @@ void unmirrored() {
   expect(sum_at({later, 1, 0}) == ferry_size());
 }
 
-// The newcomer makes a mistake, which fails it and harms nobody.
+// The newcomer makes a mistake, which fails it. That holds nobody up, though its process stays.
 void mistake() {
   Program program;
   ferry_segment& data = program.segments[0];
@@ -232,6 +234,7 @@ void mistake() {
     if (variant == "state") ++program.step, expect(program.admit() == FERRY_ERR_ARGUMENT);
     expect(std::strstr(ferry_last_error(), "the job goes on without this rank") != nullptr);
     expect(program.admit() == FERRY_ERR_EXPELLED);
+    while (!std::filesystem::exists("gone-on")) nap();
     std::exit(3);
   }
   data = allocate();
@@ -240,6 +243,7 @@ void mistake() {
   if (ferry_rank() == 1) die();
   for (int deaths = 0; deaths < 2; nap()) deaths += have_ranks_failed(program.admit()) ? 1 : 0;
   expect(ferry_rank_failed(1) != 0 && word_at({data, 1, 0}) == 5);
+  std::filesystem::create_directory("gone-on");
 }
 
 // What could only go wrong once a machine has gone is refused on the first day.

@@ -89,6 +89,15 @@ TEST(HalcyonCheckpoint, ResumesThoughARankHadFailedBeforeItGotBlocks) {
   std::filesystem::remove_all(folder);
 }
 
+// The first newcomer holds no blocks, like one whose machine has come late.
+TEST(HalcyonCheckpoint, IsSavedByNewcomersThatVerifyAndReportAlone) {
+  char folder[] = "/tmp/halcyon-XXXXXX";
+  const std::string save = fmt::format("--save {} ", mkdtemp(folder));
+  expect_verified(run(save + "--iterations 2", "3 alloc 1 kill-rank then-all", "--survive"));
+  expect_verified(run(save + "--resume --iterations 3"));
+  std::filesystem::remove_all(folder);
+}
+
 TEST(HalcyonCheckpoint, IsNotOverwrittenByAJobThatDoesNotResume) {
   char folder[] = "/tmp/halcyon-XXXXXX";
   const std::string save = fmt::format("--save {} ", mkdtemp(folder));

@@ -2,6 +2,7 @@
 //
 // SABOTAGE="RANK CALL N ACTION": at that rank's Nth call of ferry_CALL,
 //   kill-rank, kill-node  dies before making the call;
+//   kill-rank then-all    the same, and once its successor is in the pool, all the other ranks die too;
 //   mount FOLDER          puts FOLDER.disk in the place of FOLDER before making the call;
 //   lose, double, nudge   (accumulate) drops it, repeats it, or changes one element;
 //   time-out              (accumulate) refuses it once, and then accepts it with FERRY_ERR_TIMEOUT;
@@ -74,7 +75,7 @@ extern "C" ferry_status __wrap_ferry_alloc(size_t bytes, const ferry_alloc_optio
 
 extern "C" decltype(ferry_admit) __real_ferry_admit;
 extern "C" ferry_status __wrap_ferry_admit(const ferry_segment* segments, int count, const void* state, size_t bytes) {
-  if (ferry_is_newcomer()) plan.call.clear();
+  if (ferry_is_newcomer()) plan.call.clear(), last_segment = segments[count - 1];
   action_for("admit");
   return __real_ferry_admit(segments, count, state, bytes);
 }
@@ -115,11 +116,15 @@ extern "C" decltype(ferry_tasks_next) __real_ferry_tasks_next;
 extern "C" ferry_status __wrap_ferry_tasks_next(ferry_tasks pool, int64_t* task) {
   static bool first = true;
   action_for("tasks_next");
-  if (!std::exchange(first, false) || plan.call != "accumulate") return __real_ferry_tasks_next(pool, task);
+  const bool all_die = plan.folder == "then-all";
+  if (!std::exchange(first, false) || (plan.call != "accumulate" && !all_die))
+    return __real_ferry_tasks_next(pool, task);
+  const bool leads = all_die ? plan.call.empty() : ferry_rank() == plan.rank;
   const ferry_address flag{last_segment, ferry_size() - 1, 0};
-  int64_t has_claimed = ferry_rank() == plan.rank;
+  int64_t has_claimed = leads;
   while (!has_claimed && ferry_get(&has_claimed, flag, sizeof has_claimed, nullptr) != FERRY_ERR_EXPELLED) usleep(100);
   const ferry_status status = __real_ferry_tasks_next(pool, task);
-  if (ferry_rank() == plan.rank) __real_ferry_put(flag, &has_claimed, sizeof has_claimed, nullptr), ferry_fence();
+  if (leads) __real_ferry_put(flag, &has_claimed, sizeof has_claimed, nullptr), ferry_fence();
+  if (!leads && all_die) kill(getpid(), SIGKILL);
   return status;
 }

@@ -6,15 +6,17 @@ those warnings until its end. What it cannot raise then is postponed: the next f
 
 import functools
 import warnings
+from typing import Callable, TypeVar, cast
 
 from ._c import COLLECTIVES, lib, on_unheard_status
 from .errors import (OK, RANKS_FAILED, UNPROTECTED, Inexact, Lost, NotSaved, RanksFailed, TaskError, Unprotected,
                      class_of, held, status_of, with_message)
 
+Call = TypeVar("Call", bound=Callable)
 _postponed: dict = {}  # By class: what the library has reported, and the program has not heard of.
 
 
-def after_the_work(call):
+def after_the_work(call: Call) -> Call:
     """Decorates a call of several steps. Only the outermost raises."""
     @functools.wraps(call)
     def whole(*arguments, **options):
@@ -38,7 +40,7 @@ def after_the_work(call):
         if Unprotected in met:
             warnings.warn(met[Unprotected], stacklevel=2)
         return result
-    return whole
+    return cast(Call, whole)
 
 
 def hold(warning):

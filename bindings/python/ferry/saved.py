@@ -49,6 +49,7 @@ class SavedArray(NoValue):
     _advice = "read it first, with a[...] or np.asarray(a)"
     __iter__ = NoValue._refuse
     size: int
+    dtype: np.dtype
 
     def __init__(self, saved: OpenSave, index: int, dtype: np.dtype, tiling: Tiling, owners: Sequence[int],
                  start: int = 0) -> None:

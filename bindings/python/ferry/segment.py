@@ -25,6 +25,7 @@ class Segment(NoValue):
 
     _advice = "segment[rank] is that rank's array"
     __array_function__ = NoValue._refuse
+    _handle: _c.Handle
 
     def __init__(self, shape, dtype):
         vars(self).update(_handle=_c.Handle(), _shape=shape, dtype=dtype)

@@ -108,7 +108,8 @@ Status with_save(Client& client, const char* call, const char* path, int flags, 
 }
 
 Status hand_out(std::unique_ptr<OpenSave> saved, int flags, const ferry_saved** handle) {
-  if (saved->attempt == 0 && !saved->live) return flags & FERRY_SAVED_OPTIONAL ? FERRY_OK : missing(saved->folder.path().c_str());
+  if (saved->attempt == 0 && !saved->live)
+    return flags & FERRY_SAVED_OPTIONAL ? FERRY_OK : missing(saved->folder.path().c_str());
   const Manifest& manifest = saved->manifest;
   static_cast<ferry_saved&>(*saved) = {int(manifest.header.ranks), int(manifest.header.segments), manifest.state.data(),
                                        manifest.state.size()};
@@ -246,7 +247,8 @@ ferry_status ferry_saved_read(const ferry_saved* saved, int index, int rank, siz
   const Status outcome = guarded(__func__, [&] {
     if (const Status status = std::max(check_part(saved, index, rank), require(into || !bytes, "the buffer is null")))
       return status;
-    if (opened(saved).live) return explain(FERRY_ERR_STATE, "that is the running job: use ferry_saved_restore and ferry_get");
+    if (opened(saved).live)
+      return explain(FERRY_ERR_STATE, "that is the running job: use ferry_saved_restore and ferry_get");
     const std::uint64_t size = opened(saved).manifest.size(index, Rank(rank));
     if (offset > size || bytes > size - offset)
       return explain(FERRY_ERR_BOUNDS, "the saved part has " + std::to_string(size) + " bytes");

@@ -206,7 +206,7 @@ std::optional<Entrance::OpenPool> Entrance::pool_to_join() const {
 }
 
 Status Entrance::turn_away(Status status) {
-  attachment_.fail();
+  attachment_.hang_up();
   return elaborate(status, "the job goes on without this rank");
 }
 

@@ -61,7 +61,12 @@ std::optional<DialRequest> Attachment::take_dialled(Fd& connection) const {
 
 Attachment::~Attachment() {
   if (added_oom_score_ != 0) add_to_oom_score(-added_oom_score_);
-  if (gave_up_) shutdown(ticket_->socket.get(), SHUT_RDWR);  // A child of the rank may keep the socket open.
+  if (gave_up_) hang_up();  // A child of the rank may keep the socket open.
+}
+
+void Attachment::hang_up() {
+  fail();
+  shutdown(ticket_->socket.get(), SHUT_RDWR);
 }
 
 bool Attachment::has_lost_agent() const {

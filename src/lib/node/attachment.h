@@ -43,6 +43,7 @@ class Attachment {
 
   // From now on this rank alone counts as expelled. The agent hears of it when the attachment ends.
   void fail() { gave_up_ = true; }
+  void hang_up();  // The same, but the agent hears at once. No thread may be writing.
   bool is_expelled() const {
     return memory_->header().expelled.load(std::memory_order_relaxed) || gave_up_.load(std::memory_order_relaxed);
   }

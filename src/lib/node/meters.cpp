@@ -23,7 +23,8 @@ const NodeMemory* node_memory;  // These two are null outside a job.
 RankStats* rank_stats;
 std::bitset<RankStats::kThreads> taken;
 
-// What a thread needs only when it samples or sleeps. At its end, its ThreadStats go to the next thread, counts and all.
+// What a thread needs only when it samples or sleeps. At its end, its ThreadStats go to the next thread, counts and
+// all.
 struct ThreadState {
   const RankStats* book = nullptr;
   std::uint32_t thread_stats = 0;

@@ -24,7 +24,7 @@ class RangeShares {
   bool spend(std::size_t slot, const Write& write, std::span<const Rows> rows);
 
  private:
-  const double shares_;  // How many like this one make half the range.
+  const double shares_;                            // How many like this one make half the range.
   std::vector<std::atomic<std::uint64_t>> spent_;  // In quanta.
 };
 

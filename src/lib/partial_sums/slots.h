@@ -15,9 +15,9 @@ struct PartialPlan {
 
   std::uint32_t failures;
   std::vector<Hosts> nodes;
-  std::uint32_t sets = 0;   // On each node.
-  Hosts hosts;              // On this rank's node.
-  std::uint64_t bytes = 0;  // This rank's part of the hidden segment.
+  std::uint32_t sets = 0;      // On each node.
+  Hosts hosts;                 // On this rank's node.
+  std::uint64_t bytes = 0;     // This rank's part of the hidden segment.
   std::uint32_t lateness = 0;  // As in RangeShares.
 };
 

@@ -16,7 +16,8 @@ class MutexWord {
   explicit MutexWord(std::int64_t value) : bits_(value) {}
   // Segments' ids are never reused, and every job counts them from a start of its own.
   MutexWord(SegmentId segment, std::uint32_t seat, Rank rank, std::uint32_t incarnation = 0)
-      : bits_(kMark << kMarkAt | (tag_of(segment) + incarnation) % kTags << kTagAt | std::uint64_t{seat} << kSeatAt | raw(rank)) {}
+      : bits_(kMark << kMarkAt | (tag_of(segment) + incarnation) % kTags << kTagAt | std::uint64_t{seat} << kSeatAt |
+              raw(rank)) {}
 
   std::int64_t value() const { return std::int64_t(bits_); }
   bool is_locked() const { return bits_ >> kMarkAt == kMark; }

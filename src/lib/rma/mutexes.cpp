@@ -104,7 +104,8 @@ Status Mutexes::acquire(const Target& target, std::size_t offset, MutexWord mine
 // This node may not have heard of the holder's last few predecessors yet. Each of those took a launch and a death.
 bool Mutexes::is_copy(MutexWord word, SegmentId segment) const {
   constexpr std::uint32_t kMostUnheardOf = 64;
-  if (!attachment_.expects_newcomers() || raw(word.rank()) >= attachment_.ranks()) return word.incarnation(segment) != 0;
+  if (!attachment_.expects_newcomers() || raw(word.rank()) >= attachment_.ranks())
+    return word.incarnation(segment) != 0;
   return word.incarnation(segment) > attachment_.memory().entry(word.rank()).ended + kMostUnheardOf;
 }
 

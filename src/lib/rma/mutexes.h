@@ -39,7 +39,9 @@ class Mutexes {
   Status release(const Target& target, std::size_t offset, MutexWord mine, Resumable& swap);
   Status await_cut_off(Rank failed);
   Status ask(ShardId shard);
-  MutexWord word_of(const Key& key) const { return {std::get<0>(key), std::get<3>(key), attachment_.rank(), attachment_.incarnation()}; }
+  MutexWord word_of(const Key& key) const {
+    return {std::get<0>(key), std::get<3>(key), attachment_.rank(), attachment_.incarnation()};
+  }
   bool is_copy(MutexWord word, SegmentId segment) const;
 
   const Attachment& attachment_;

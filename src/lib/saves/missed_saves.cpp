@@ -27,7 +27,7 @@ Sight sight_of(const SaveFolder& folder, std::uint64_t attempt) {
 
 struct Notes {
   Sights sights;
-  std::set<std::uint64_t> runs;      // Of the jobs in which this process has saved.
+  std::set<std::uint64_t> runs;  // Of the jobs in which this process has saved.
 };
 
 // `use` must not wait for a disk. The notes are never destroyed, since a program may save in an exit handler.
