@@ -16,6 +16,15 @@ bool is_free_here(Endpoint endpoint) {
   }
 }
 
+// A node that has been drained has no roles, however well it is.
+bool can_do_without(const View& view, NodeId node) {
+  if (!view.wants_ranks() || view.roles_of(node) > 0 || (view.is_vacating(node) && !view.is_leaving(node)))
+    return false;
+  for (NodeId other{0}; raw(other) < view.layout().nodes(); other = NodeId{raw(other) + 1})
+    if (view.node(other).is_busy() && view.are_apart(other, node)) return true;
+  return false;
+}
+
 }  // namespace
 
 Predecessor::Fate Predecessor::call(const View& view, NodeId node, const Secret& secret) {
@@ -28,10 +37,8 @@ Predecessor::Fate Predecessor::call(const View& view, NodeId node, const Secret&
   if (!call_) call_ = {Probe(agent.endpoint), Handshake({.from = name, .to = name})};
   const Fate fate = listen(agent.endpoint, secret);
   is_gone_ = fate == Fate::gone;
-  // A node that has been drained has no roles however well it is.
-  const bool is_failed_over = view.roles_of(node) == 0 && (!view.is_vacating(node) || view.is_leaving(node));
   const bool is_silent = !(call_ && call_->probe.was_accepted()) && Clock::now() - called_at_ >= view.rules().lease / 4;
-  if (fate != Fate::unknown || !view.wants_ranks() || !is_failed_over || !is_silent) return fate;
+  if (fate != Fate::unknown || !is_silent || !can_do_without(view, node)) return fate;
   called_at_ = Clock::now();
   return Fate::dispensable;
 }
