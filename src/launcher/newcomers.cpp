@@ -25,7 +25,7 @@ void Supervisor::tend_newcomers() {
     for (const Rank rank : view_.layout().ranks_on(node.id()))
       if (node.has_agent() && !node.lost_at && lacks_process(node, rank)) vacancies.emplace_back(&node, rank);
   if (vacancies.empty()) return;
-  if (const std::string objection = entrance_.objection_to_program(); !objection.empty()) {
+  if (const std::string objection = arrival_.objection_to_program(); !objection.empty()) {
     inspect::Ranks ranks;
     for (const auto& [node, rank] : vacancies) rank_starts_.give_up(rank), ranks.insert(raw(rank));
     return spdlog::error("not starting {}: {}", inspect::named("rank", ranks), objection);

@@ -64,14 +64,14 @@ int launch(Plan plan) {
   Signals signals;
   Janitor janitor(plan.pid_file);
   try {
-    Entrance entrance(plan, [&] { return signals.stop_request() != 0; });
+    Arrival arrival(plan, [&] { return signals.stop_request() != 0; });
     for (;; plan.rejoin = true) {
       try {
-        return Supervisor(plan, entrance, rank_command, agent_path, signals, janitor).run();
+        return Supervisor(plan, arrival, rank_command, agent_path, signals, janitor).run();
       } catch (const Meeting::Missed&) {
         continue;
       } catch (const std::runtime_error&) {
-        if (entrance.has_job_gone()) throw std::runtime_error(kNothingToRejoin);
+        if (arrival.has_job_gone()) throw std::runtime_error(kNothingToRejoin);
         throw;
       }
     }
@@ -81,15 +81,15 @@ int launch(Plan plan) {
   }
 }
 
-Supervisor::Supervisor(const Plan& plan, Entrance& entrance, Command rank_command, std::string agent_path,
+Supervisor::Supervisor(const Plan& plan, Arrival& arrival, Command rank_command, std::string agent_path,
                        Signals& signals, Janitor& janitor)
     : plan_(plan),
-      entrance_(entrance),
+      arrival_(arrival),
       rank_command_(std::move(rank_command)),
       agent_path_(std::move(agent_path)),
       signals_(signals),
       janitor_(janitor),
-      store_(plan, janitor.scratch(), entrance.terms()),
+      store_(plan, janitor.scratch(), arrival.terms()),
       config_(common_config(plan, store_)),
       secret_(store_.secret(), plan.job),
       view_(config_.node_of),
@@ -117,11 +117,11 @@ void Supervisor::ask_for_place() {
 // --rejoin to report it. A claim is void until then, so a machine that still has ranks keeps its launcher.
 void Supervisor::seek_place() try {
   if (store_.has_place() || ending_) return;
-  if (entrance_.has_job_gone()) store_.on_end();
-  if (is_finished() || entrance_.has_job_gone()) return end_here(1, kNothingToRejoin);
+  if (arrival_.has_job_gone()) store_.on_end();
+  if (is_finished() || arrival_.has_job_gone()) return end_here(1, kNothingToRejoin);
   if (!store_.is_settled()) return;
   if (!rejoining_ && view_.wants_ranks() && !plan_.program.empty())
-    if (const std::string objection = entrance_.objection_to_program(); !objection.empty())
+    if (const std::string objection = arrival_.objection_to_program(); !objection.empty())
       return end_here(1, objection + "; it goes on without this machine");
   const std::uint32_t term = view_.node(plan_.first_node()).term;
   if (!rejoining_)
@@ -163,7 +163,7 @@ void Supervisor::on_claim(const Event& claim) {
 
 // Nothing is reaped meanwhile, so a node's process group exists even if its agent has died already.
 void Supervisor::start_all() {
-  entrance_.on_place();
+  arrival_.on_place();
   for (std::uint32_t i = 0; i < plan_.nodes && !signals_.stop_request(); ++i) {
     const NodeId id{raw(plan_.first_node()) + i};
     Node& node = start_agent(id);
@@ -192,7 +192,7 @@ pid_t Supervisor::start_rank(Node& node, Rank rank, const Fd& input) {
 
 // One event for each row of them.
 void Supervisor::pass_over_absent_machines() {
-  const std::set<std::uint32_t>& founders = entrance_.founders().machines;
+  const std::set<std::uint32_t>& founders = arrival_.founders().machines;
   for (const std::uint32_t founder : founders) {
     const auto next = founders.upper_bound(founder);
     const std::uint32_t absent = (next == founders.end() ? plan_.machines : *next) - founder - 1;

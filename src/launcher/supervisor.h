@@ -5,7 +5,7 @@
 #include <unordered_map>
 
 #include "core/view/view.h"
-#include "launcher/entrance.h"
+#include "launcher/arrival.h"
 #include "launcher/job_store.h"
 #include "launcher/neighbours.h"
 #include "launcher/node.h"
@@ -20,7 +20,7 @@ namespace ferry {
 // happen to them. It runs until they are all gone.
 class Supervisor {
  public:
-  Supervisor(const Plan& plan, Entrance& entrance, Command rank_command, std::string agent_path, Signals& signals,
+  Supervisor(const Plan& plan, Arrival& arrival, Command rank_command, std::string agent_path, Signals& signals,
              Janitor& janitor);
   int run();
 
@@ -85,7 +85,7 @@ class Supervisor {
   std::string ranks_of(NodeId node) const;
 
   const Plan& plan_;
-  Entrance& entrance_;
+  Arrival& arrival_;
   const Command rank_command_;
   const std::string agent_path_;
   Signals& signals_;

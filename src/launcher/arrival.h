@@ -5,13 +5,13 @@
 
 namespace ferry {
 
-class Entrance {
+class Arrival {
  public:
   // In a job that may grow, this settles the plan's `machine` and `rejoin`. Throws std::runtime_error.
-  Entrance(Plan& plan, const std::function<bool()>& is_interrupted);
-  ~Entrance();
-  Entrance(const Entrance&) = delete;
-  Entrance& operator=(const Entrance&) = delete;
+  Arrival(Plan& plan, const std::function<bool()>& is_interrupted);
+  ~Arrival();
+  Arrival(const Arrival&) = delete;
+  Arrival& operator=(const Arrival&) = delete;
 
   const MeetingTerms& terms() const { return terms_; }
   const Founders& founders() const { return founders_; }  // After the meeting.

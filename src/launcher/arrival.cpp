@@ -1,4 +1,4 @@
-#include "launcher/entrance.h"
+#include "launcher/arrival.h"
 
 #include <spdlog/spdlog.h>
 
@@ -14,7 +14,7 @@ constexpr Duration kLookEvery = 2s;
 
 }  // namespace
 
-Entrance::Entrance(Plan& plan, const std::function<bool()>& is_interrupted)
+Arrival::Arrival(Plan& plan, const std::function<bool()>& is_interrupted)
     : plan_(plan),
       terms_{.job = plan.job,
              .machine = plan.machine,
@@ -41,7 +41,7 @@ Entrance::Entrance(Plan& plan, const std::function<bool()>& is_interrupted)
 }
 
 // Machines that have died have left their badges.
-Entrance::~Entrance() {
+Arrival::~Arrival() {
   try {
     if (badge_ && has_place_ && !place_->read_call()) badge_->remove_all();
   } catch (const std::runtime_error& error) {
@@ -49,12 +49,12 @@ Entrance::~Entrance() {
   }
 }
 
-std::string Entrance::objection_to_program() const {
+std::string Arrival::objection_to_program() const {
   return difference_from(founders_.programs, fingerprint_of(plan_.program));
 }
 
 // An etcd of the user's outlives the job, and tells of its end.
-bool Entrance::has_job_gone() {
+bool Arrival::has_job_gone() {
   if (!plan_.rejoin || !plan_.meet_in || has_place_ || founders_.machines.empty()) return false;
   if (!has_job_gone_ && Clock::now() - looked_at_ >= kLookEvery) {
     has_job_gone_ = !place_->read_decided_call();
@@ -63,7 +63,7 @@ bool Entrance::has_job_gone() {
   return has_job_gone_;
 }
 
-void Entrance::on_place() {
+void Arrival::on_place() {
   has_place_ = true;
   if (badge_) badge_->on_place();
 }
