@@ -2,7 +2,8 @@
  *
  * Three ranks run TASKS tasks of two parts, and up to two ranks fail, at any step. One shard takes all sums; it is as
  * durable as failover.pml shows, but may be copied to a new holder at any time. What a failed rank has sent may still
- * arrive, in part or whole, until a meeting has cut it off.
+ * arrive, in part or whole, until a meeting has cut it off. One of the failed may come back, at any moment between two
+ * meetings, and may be the next to fail.
  *
  * Each of the WITHOUT switches leaves out one safeguard. model/check demands an error for each, and none with them all.
  */
@@ -24,7 +25,7 @@ byte receipt_due[RANKS] = NONE; /* Only if receipts travel apart. */
 bool dead[RANKS], waiting[RANKS];
 byte deaths;
 byte share[RANKS] = NONE; /* The cell of the orphan that a meeting has dealt to a rank. */
-bool over;
+bool over, has_met, has_returned;
 
 #define FENCED(r) (len(sent[r]) == 0 && receipt_due[r] == NONE)
 #define HAS_PART(c, number) (tally_task[c] == cell[c] && (tally_parts[c] >> number & 1))
@@ -38,6 +39,11 @@ inline record(receipt) {
   tally_parts[receipt / 4] = tally_parts[receipt / 4] | 1 << receipt % 2
 }
 
+inline cut_off(r) {
+  do :: len(sent[r]) > 0 -> sent[r]?_ :: else -> break od;
+  receipt_due[r] = NONE
+}
+
 inline run_task(c) {
   if :: !skips[0] -> sent[me]!4 * c + PART(task, 0) :: else fi;
   if :: !skips[1] -> sent[me]!4 * c + PART(task, 1) :: else fi;
@@ -47,12 +53,31 @@ inline run_task(c) {
   skips[0] = false; skips[1] = false
 }
 
+inline run_again(c) {
+  task = cell[c];
+  skips[0] = HAS_PART(c, 0);
+  skips[1] = HAS_PART(c, 1);
+  run_task(c)
+}
+
 active [RANKS] proctype Rank() {
   byte me = _pid, task;
   bool skips[2];
+start:
+  skip;
   {
+    if
+#if defined(WITHOUT_HEEDING_EARLIER_MEETINGS)
+    :: cell[me] != NONE -> run_again(me)
+#elif !defined(WITHOUT_INHERITING)
+    :: cell[me] != NONE && !has_met -> run_again(me)
+#endif
+    :: else
+    fi;
     do
+    :: has_met -> break
     :: atomic {
+         !has_met;
          task = (counter < TASKS -> counter : NONE);
          counter = (counter < TASKS -> counter + 1 : counter);
 #ifdef WITHOUT_CELL_IN_THE_CLAIM
@@ -69,14 +94,21 @@ active [RANKS] proctype Rank() {
        :: over -> break
        :: !over && share[me] == NONE
        :: !over && share[me] != NONE ->
-          task = cell[share[me]];
-          skips[0] = HAS_PART(share[me], 0);
-          skips[1] = HAS_PART(share[me], 1);
-          run_task(share[me]);
+          run_again(share[me]);
           atomic { cell[share[me]] = NONE; share[me] = NONE }
        fi
     od
-  } unless { dead[me] }
+  } unless { dead[me] };
+end:
+  atomic {
+    dead[me] && !over && !has_returned;
+#ifndef WITHOUT_CUT_OFF_BEFORE_A_NEWCOMER
+    cut_off(me);
+#endif
+    has_returned = true; dead[me] = false; waiting[me] = false;
+    task = 0; skips[0] = false; skips[1] = false
+  }
+  goto start
 }
 
 active proctype Shard() {
@@ -122,10 +154,10 @@ end:
   :: atomic {
        !over && HAS_ARRIVED(0) && HAS_ARRIVED(1) && HAS_ARRIVED(2) ->
        orphan = NONE;
+       has_met = true;
        for (r : 0 .. RANKS - 1) {
 #ifndef WITHOUT_CUT_OFF
-         do :: len(sent[r]) > 0 -> sent[r]?_ :: else -> break od;
-         receipt_due[r] = NONE;
+         cut_off(r);
 #endif
          if :: cell[r] != NONE -> orphan = r :: else fi;
          waiting[r] = false;

@@ -8,13 +8,13 @@
 namespace ferry::test::tasks {
 namespace {
 
-ferry_segment output;
+ferry_segment sums;
 
 // Each task adds to every rank, and the terms of no two tasks cancel.
 int64_t term_of(int64_t some) { return (some + 1) * (some + 1); }
 void run(int64_t some, int targets = kMostRanks) {
   ++board->claims[some];
-  for (int rank = 0; rank < std::min(targets, ferry_size()); ++rank) EXPECT_OK(add({output, rank, 0}, term_of(some)));
+  for (int rank = 0; rank < std::min(targets, ferry_size()); ++rank) EXPECT_OK(add({sums, rank, 0}, term_of(some)));
 }
 void take(int64_t expected) { ASSERT_TRUE(next() && task == expected) << task; }
 void work() {
@@ -37,10 +37,10 @@ class OpenPool : public Job {
   static ferry_status enter(int64_t count) {
     const ferry_saved* saved = nullptr;
     EXPECT_OK(ferry_catch_up(nullptr, &saved));
-    EXPECT_OK(saved ? ferry_saved_restore(saved, 0, &output) : ferry_alloc(8, nullptr, &output));
+    EXPECT_OK(saved ? ferry_saved_restore(saved, 0, &sums) : ferry_alloc(8, nullptr, &sums));
     ferry_saved_close(saved);
-    EXPECT_OK(ferry_admit(&output, 1, nullptr, 0));
-    return ferry_tasks_begin(count, &output, 1, &pool);
+    EXPECT_OK(ferry_admit(&sums, 1, nullptr, 0));
+    return ferry_tasks_begin(count, &sums, 1, &pool);
   }
   void let_in(int rank) {
     await_newcomer(rank);
@@ -55,7 +55,7 @@ class OpenPool : public Job {
       for (int64_t each = progress().claimed; each-- > 0;) sum += term_of(each);
       EXPECT_PRED1(is_done, end());
       EXPECT_EQ(failed_ranks(), 0);
-      EXPECT_EQ(get({output, ferry_rank(), 0}), sum);
+      EXPECT_EQ(get({sums, ferry_rank(), 0}), sum);
     });
   }
   void finish_with(int repeats) {
@@ -134,7 +134,7 @@ TEST(Newcomers, LeaveATaskThatIsBeingRunAgainUntilAMeetingGivesItToThem) {
     EXPECT_PRED1(is_done, end());
   });
   job.finish(0);
-  job.on_all([] { EXPECT_EQ(get({output, ferry_rank(), 0}), 1); });
+  job.on_all([] { EXPECT_EQ(get({sums, ferry_rank(), 0}), 1); });
 }
 
 // Each process has more than half of the pool's 64 cells in hand when it dies.
@@ -174,7 +174,7 @@ TEST(Newcomers, WithAnotherPoolAreTurnedAwayAndHarmNothing) {
   job.on_all([] {
     work();
     EXPECT_STATUS(end(), FERRY_ERR_RANKS_FAILED);
-    EXPECT_EQ(get({output, 1, 0}), 385);
+    EXPECT_EQ(get({sums, 1, 0}), 385);
   });
 }
 
