@@ -17,7 +17,7 @@ Only the last of these was built. The others were weighed on paper.
 | The same, after waiting a second for the news | Every crash of a rank would then delay the end of its pool. |
 | **Keep who ran it, and judge them all anew each time** | 12 bytes for each cell: three runs, each a rank and which agent its node had. An excused run makes room for the next. Only a verdict waits for the news, for a lease but at most a second, and that pool is about to fail anyway. |
 
-The latest runner also says whose a cell is, which a rank that comes back needs. A rank's own cell on a first-day node needs no
+The latest runner also says whose a cell is, which [a newcomer](joining-a-pool.md) needs. A rank's own cell on a first-day node needs no
 write for it, so a healthy pool of single-threaded ranks sends nothing more than it did.
 
 **A trap on the way.** A rank that had given a task back three times used to stop by itself, and leave the verdict to the meeting. If its

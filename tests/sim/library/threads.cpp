@@ -64,6 +64,8 @@ void Threads::run_together(const std::vector<std::function<void()>>& bodies) {
 void Threads::expel() {
   is_run_over_ = true;
   agent_.memory.header().expelled = true;
+  for (Op& op : std::span(agent_.memory.ops(process_.local_rank), agent_.memory.shape().ops_per_rank))
+    op.result = {0, FERRY_ERR_EXPELLED};  // A later process of the rank may have used it.
   for (Thread& thread : threads_) thread.due = time();
   for (int steps = 0; !threads_.empty(); ++steps) {
     FERRY_CHECK(next_thread().due != kForever && steps < 1'000'000);
