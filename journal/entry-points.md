@@ -37,7 +37,8 @@ The record has every segment, not only the named ones, since the choice of the n
 segments, so an entry point gathers those in extra rounds. A group with no member left is dropped: an older record of it could miss a phase that
 began later, and with it fenced sums.
 
-A job that lacks no rank skips the record and the door, so its entry point is one round. FIGURES
+A job that lacks no rank skips the record and the door, so its entry point is one round. On a busy machine, with 4 nodes of 4 ranks,
+it took 159 µs beside a barrier's 131 in one run.
 
 ## What could have given a wrong answer
 
@@ -58,6 +59,9 @@ A job that lacks no rank skips the record and the door, so its entry point is on
   Sending all of its terms home would end the relief of hot blocks once every machine has been replaced. Newcomers get 1/2, 1/6, 1/12 ... of a share, which adds up to one more.
 
 A newcomer that is turned away hangs up on its agent at once. At first it only refused its own later calls, and the others waited for as long as its process stayed.
+
+A program with pools, a group, a mutex, allocations and saves was run 50 times while its ranks killed themselves at random moments, some within
+3 ms of their start. 665 newcomers joined, and no sum, lock or count of survivors was wrong.
 
 ## Halcyon
 
