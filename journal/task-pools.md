@@ -165,7 +165,7 @@ are of finished tasks, and could be dropped: on the word of a rank that has read
 finished task to each shard that it wrote. We built neither. All tasks in hand may write to one shard, and nobody knows beforehand to which. So
 as long as no write can be refused, every shard needs room for all of them, and a sweep would lower the real memory but not what is set aside.
 It would save 7 MiB a node beside Halcyon's 16 GiB, and bring back the kind of mechanism that once counted a task twice. A fixed table needs
-more: a full shard would have to move a tally into its task's cell, durably, while the write waits.
+more: a full shard would have to move a tally into its task's cell, durably, while the write waits. [That was built later](room-for-tallies.md).
 
 ## How it is checked
 

@@ -1,4 +1,7 @@
-# Open: tallies grow with the job
+# Tallies grew with the job
+
+**How it ended.** The new protocol that this page ends with was built after all: [a copy has a fixed number of places](../room-for-tallies.md),
+and moves other tallies to an archive. Its test is `Room.APoolTakesNoMoreOfANodeInALargerJob`. The rest is as it was written before that.
 
 **How it showed.** K43. Each node holds a tally for every rank of the job that adds to it in a pool, and sets room aside for them. So over
 the job that memory grows as the square of the ranks. The script compares the room on one node, in jobs of 2 and of 8 nodes.
@@ -27,7 +30,7 @@ not lower the room that is set aside. [The pools' page](../task-pools.md#room-fo
 To set aside the largest room in every job would satisfy the script, and help nobody.
 
 **Test.** `LargeJob.ACopyHasTalliesOnlyForTheCellsThatWriteToIt`, in `sim.scenarios`.
-[`open.tallies_grow_with_the_job`](../../tests/open/tallies_grow_with_the_job.sh) shows the third part, and is expected to fail.
+A script among the open bugs showed the third part.
 
 **Cost.** A full table takes 4.4 bytes more for each cell, which uses up the slack in the 64 that are set aside. One of 4,096 took 257 KiB of
 heap, and the largest 61 bytes a cell. With 6 writers of 4,096 it took 3 KiB. Each write of a task looks its cell up in a small map.

@@ -25,6 +25,11 @@ gtest_discover_tests(faults_test TEST_PREFIX faults. DISCOVERY_MODE PRE_TEST NO_
 add_test(NAME faults.exact_partial_sums
          COMMAND faults_test --gtest_filter=*PoolOfShapes*/3:*InexactSums*/3:InexactPool.WarnsThoughTheRankDiesAfterItsLoop)
 set_tests_properties(faults.exact_partial_sums PROPERTIES TIMEOUT 600 PROCESSORS 2 ENVIRONMENT FERRY_PHASE_EXACT=on)
+# Pools once more, with nearly all tallies on their way to archives.
+add_test(NAME faults.pools_with_visitors
+         COMMAND faults_test --gtest_filter=PoolOnNodes.*Die*:Pool.ReceiptsSurvive*:Pool.Threads*:Newcomer.*Load*)
+set_tests_properties(faults.pools_with_visitors PROPERTIES TIMEOUT 600 PROCESSORS 2
+                     ENVIRONMENT "FERRY_TALLIES=2;FERRY_LANES=1")
 
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 add_test(NAME faults.stalled_connections COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/stalled_connections.py

@@ -192,6 +192,24 @@ void expect_room_to_be_set_aside(bool crashes_first) {
 TEST(Room, ACopyThatIsMadeDuringAPoolHasRoomForItsReceipts) { expect_room_to_be_set_aside(false); }
 TEST(Room, TheShardOfAFailedRankHasRoomForItsReceipts) { expect_room_to_be_set_aside(true); }
 
+TEST(Room, APoolTakesNoMoreOfANodeInALargerJob) {
+  const auto taken = [](int nodes) {
+    Job job({nodes, 1, {"FERRY_MEMORY=16MiB", "FERRY_PHASE_NODES=99"}});
+    const ferry_segment output = job.allocate(8);
+    job.start_all([=] {
+      const size_t before = room_of(0);
+      EXPECT_OK(ferry_tasks_begin(0, &output, 1, &pool));
+      const size_t during = room_of(0);
+      EXPECT_OK(ferry_tasks_end(pool));
+      return before - during;
+    });
+    int64_t bytes = 0;
+    for (const int rank : job.survivors()) bytes = job.finish(rank);
+    return bytes;
+  };
+  EXPECT_LE(taken(8), 2 * taken(2) + int64_t(64 * KiB));
+}
+
 // Node 1 has no rank left that could say how full it is.
 TEST(Room, APoolMakesDoWithLessIfItsRoomIsRefused) {
   Job job({3, 1, {"FERRY_MEMORY=4MiB"}});

@@ -47,6 +47,7 @@ add_test(NAME sim.seeds_without_datagrams COMMAND ferry-sim --seeds ${seeds} -j 
 if(NOT FERRY_SANITIZE)
   add_test(NAME sim.pools COMMAND ferry-sim --seeds 1..2000 -j 4 --pools)
   add_test(NAME sim.inexact_pools COMMAND ferry-sim --seeds 1000000..1000300 -j 4 --pools)
+  add_test(NAME sim.pools_with_visitors COMMAND ferry-sim --seeds 2000000..2000300 -j 4 --pools)
 elseif(NOT FERRY_SANITIZE MATCHES thread)
   add_test(NAME sim.pools COMMAND ferry-sim --seeds 1..200 -j 4 --pools)
 endif()

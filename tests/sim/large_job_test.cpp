@@ -45,6 +45,23 @@ TEST(LargeJob, ACopyHasTalliesOnlyForTheCellsThatWriteToIt) {
   }
 }
 
+TEST(LargeJob, TheRoomForTalliesDoesNotGrowWithTheJobAndIsEnoughForEveryArchive) {
+  for (const std::uint32_t lanes : {1, 3, 4})
+    for (const std::uint32_t ranks : {256, 1000, 4096, 16384, 65536}) {
+      const TallyPlan::Job job{ranks, lanes};
+      const TallyPlan plan = TallyPlan::within(UINT32_MAX, ranks + 65536, 1536, job);
+      EXPECT_LE(plan.room(job), ranks < 4096 ? 3456 : 2400);
+      std::map<ShardId, std::uint32_t> archived;
+      for (std::uint32_t lane = 0; lane < lanes; ++lane)
+        for (std::uint32_t cell = plan.resident; cell < plan.cells; cell += plan.group_cells()) {
+          const ShardId archive = plan.archive_of(cell, lane, job);
+          ASSERT_TRUE(lane_of(archive, lanes) == lane && raw(owner_of(archive)) < ranks);
+          ASSERT_LE(plan.resident + plan.shared_places() + (archived[archive] += plan.group_cells()), plan.room(job));
+        }
+      EXPECT_LE(TallyPlan::within(512, 2 * ranks, 1536, job).room(job), 512);
+    }
+}
+
 TEST(LargeJob, RepairsAfterALossGoToDifferentNodes) {
   constexpr NodeId kLost{250};
   const View view = started_job();

@@ -38,7 +38,7 @@ Status make_room_for_the_failed(Client& client, Rounds& rounds, const Pool::Plan
 // Each part is the room for its shard's tallies (core/replication/receipts.h), and the host's begins with the counter
 // and the cells. If the host fails meanwhile, the next survivor takes its place.
 Status create_segment(Client& client, Rounds& rounds, SegmentKind kind, Pool::Plan& plan) {
-  const std::uint64_t room = kind.has_tallies ? plan.cells * kTallyRoom : 0;
+  const std::uint64_t room = kind.tallies.room(Ledger::job_of(client.attachment)) * kTallyRoom;
   for (;;) {
     plan.host = rounds.first_survivor();
     kind.backed = plan.host == client.attachment.rank() ? ledger_bytes(plan.cells, client.attachment.ranks()) : 0;
@@ -52,13 +52,21 @@ Status create_segment(Client& client, Rounds& rounds, SegmentKind kind, Pool::Pl
   }
 }
 
-// The cells were only offered: a node with no rank left has had no say, and a repair may have begun since.
-Status create_segment_that_fits(Client& client, Rounds& rounds, SegmentKind kind, Pool::Plan& plan) {
-  const std::uint32_t fewest = client.attachment.ranks();
-  for (;; plan.cells = std::max(fewest, plan.cells / 4)) {
+struct Offer {
+  std::uint64_t tallies;   // That a copy may have room for.
+  std::uint64_t resident;  // As FERRY_TALLIES, or 0 for a pool that needs none.
+};
+
+// It was only an offer: a node with no rank left has had no say, and a repair may have begun since.
+Status create_segment_that_fits(Client& client, Rounds& rounds, SegmentKind kind, Offer offer, Pool::Plan& plan) {
+  const TallyPlan::Job job = Ledger::job_of(client.attachment);
+  const std::uint32_t fewest = std::min(job.ranks, Ledger::kLeastSharedRoom);
+  for (std::uint32_t room = offer.tallies;; room = std::max(fewest, room / 4)) {
+    plan.cells = room < Ledger::kLeastSharedRoom ? room : std::max(room, 2 * job.ranks);
+    if (offer.resident > 0) kind.tallies = TallyPlan::within(room, plan.cells, offer.resident, job);
     const Status refusal = create_segment(client, rounds, kind, plan);
     if (refusal != FERRY_ERR_NO_MEMORY) return refusal;
-    if (plan.cells == fewest) return elaborate(refusal, "that was for the pool's counter and receipts");
+    if (room == fewest) return elaborate(refusal, "that was for the pool's counter and receipts");
     if (const Status status = rounds.fence()) return status;  // After the next round, all parts of that try are gone.
     if (const Status status = rounds.run()) return status;
   }
@@ -76,19 +84,19 @@ Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
   if (client.pool) rounds.refuse(explain(FERRY_ERR_STATE, "another pool is open"));
   for (const Segment* output : plan.outputs) refuse_unless_phase_can_begin(client, rounds, *output);
   SegmentKind kind{.unmirrored = std::ranges::any_of(plan.outputs, &Segment::unmirrored), .sums = FERRY_SUMS_SERIAL};
-  kind.has_tallies = !kind.unmirrored && !plan.outputs.empty();
-  std::vector<std::uint64_t> shard_bytes(kind.has_tallies ? client.attachment.ranks() : 0);
+  const bool has_tallies = !kind.unmirrored && !plan.outputs.empty();
+  std::vector<std::uint64_t> shard_bytes(has_tallies ? client.attachment.ranks() : 0);
   if (const Status status = rounds.run()) return status;  // After it, all ranks agree on `kind`.
-  if (kind.has_tallies) Ledger::measure_shards(client.attachment, client.segments, shard_bytes);
+  if (has_tallies) Ledger::measure_shards(client.attachment, client.segments, shard_bytes);
   for (MutableBytes rest = std::as_writable_bytes(std::span(shard_bytes)); !rest.empty();) {
     const MutableBytes some = rest.first(std::min(rest.size(), rounds.room()));
     if (const Status status = rounds.run(Combine::max, some)) return status;
     rest = rest.subspan(some.size());
   }
-  std::uint64_t cells = Ledger::affordable_cells(client.attachment, shard_bytes);
-  if (const Status status = rounds.run(Combine::min, std::as_writable_bytes(std::span(&cells, 1)))) return status;
-  plan.cells = cells;
-  if (const Status status = create_segment_that_fits(client, rounds, kind, plan)) return status;
+  Offer offer{Ledger::affordable_tallies(client.attachment, shard_bytes),
+              has_tallies ? client.attachment.settings().tallies : 0};
+  if (const Status status = rounds.run(Combine::min, std::as_writable_bytes(std::span(&offer, 1)))) return status;
+  if (const Status status = create_segment_that_fits(client, rounds, kind, offer, plan)) return status;
   // The last round may be decided afresh, and then counts ranks as failed that have already claimed tasks.
   plan.failures_before_claims = rounds.failures();
   if (plan.outputs.empty()) {  // Otherwise the rounds of a phase confirm the counter.
@@ -109,7 +117,8 @@ Status join_pool(Client& client, Entrance::OpenPool open, Pool::Plan plan) try {
   const auto terms = load<Pool::Terms>(open.plan.data());
   if (terms.signature != plan.signature)
     return explain(FERRY_ERR_ARGUMENT, "the open pool has another count, other outputs or another FERRY_PHASE_NODES");
-  enter_pool(client, {terms, std::move(plan.outputs), client.segments.find(terms.id)}, Meetings::Room(client.attachment));
+  enter_pool(client, {terms, std::move(plan.outputs), client.segments.find(terms.id)},
+             Meetings::Room(client.attachment));
   client.entrance.note_pool_joined();
   return client.pool->succeed_predecessor(open.stage != 0);
 } catch (const std::bad_alloc&) {

@@ -52,7 +52,7 @@ bool Counted::has(std::uint32_t part, Rank home) const {
   if (part < window_) return true;
   if (const auto marked = marked_ends_.find(home); marked != marked_ends_.end() && part < marked->second) return true;
   if (part - window_ < kWindowParts) return in_window_[part - window_];
-  const auto end = ends_.find(home);
+  const auto end = ends_.find(ends_.contains(kAnyHome) ? kAnyHome : home);
   return end != ends_.end() && part < end->second;
 }
 
@@ -63,8 +63,12 @@ bool Counted::differs_at(const Receipt& piece) const {
 
 // ---- Attempt ----
 
-Attempt::Attempt(Rma& rma, std::optional<Receipt> name, Counted counted)
-    : rma_(rma), has_receipts_(name), counted_(std::move(counted)), last_(name.value_or(Receipt{})) {
+Attempt::Attempt(Rma& rma, std::optional<Receipt> name, bool is_visitor, Counted counted)
+    : rma_(rma),
+      has_receipts_(name),
+      is_visitor_(is_visitor),
+      counted_(std::move(counted)),
+      last_(name.value_or(Receipt{})) {
   last_.window = counted_.window();
 }
 
@@ -78,6 +82,10 @@ Status Attempt::accumulate(PartialSums* sums, const Write& write, const Patch& g
   if (has_receipts_) {
     const std::uint64_t reach = last_.end() + most_parts(patch);
     if (reach > UINT32_MAX) return explain(FERRY_ERR_BOUNDS, "one task cannot make four billion accumulates");
+    if (is_visitor_ && last_.end() > std::uint64_t{last_.window} + kWindowParts &&
+        !planted(Bug::visitor_leaves_window)) {
+      if (const Status status = move_window()) return status;
+    }
     // To move the window would erase the bits of parts that a later run has yet to come to. So that run diverts
     // nothing.
     if (!counted_.is_empty()) sums = nullptr;
@@ -112,6 +120,14 @@ Status Attempt::defer(Write& write, const Patch& patch) try {
   return whole.status();
 } catch (const std::bad_alloc&) {
   return FERRY_ERR_UNREACHABLE;
+}
+
+// Every run with this window has had to move it by here. So none has left a later part, whose bit would be erased.
+Status Attempt::move_window() {
+  const Status status = rma_.flusher.settle();
+  if (status == FERRY_ERR_TIMEOUT) return explain(FERRY_ERR_UNREACHABLE, "the task's earlier writes are stuck");
+  if (status == FERRY_OK) last_.window = last_.end();
+  return status;
 }
 
 // Parts beyond the window go to their homes, which costs only speed. So a silent node must not hold the task up here.

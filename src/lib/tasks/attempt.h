@@ -13,6 +13,7 @@ namespace ferry {
 // What earlier runs of a task have added.
 class Counted {
  public:
+  static constexpr Rank kAnyHome{UINT32_MAX};  // For the tallies of a visitor.
   void add(Rank rank, const TaskTally& tally);
   void add_mark(Rank home, std::uint32_t end, std::uint32_t check);  // See memory/shard/unlogged_tasks.h.
 
@@ -36,7 +37,7 @@ class Counted {
 class Attempt {
  public:
   // `name` has the task and its cell, if there are to be receipts.
-  Attempt(Rma& rma, std::optional<Receipt> name, Counted counted = {});
+  Attempt(Rma& rma, std::optional<Receipt> name, bool is_visitor, Counted counted);
 
   // As Writer::write. `sums` may be null. Gives FERRY_ERR_TASK once the task is seen to differ from an earlier run.
   // A call that times out is accepted if at all possible, as ferry.h promises.
@@ -48,12 +49,13 @@ class Attempt {
  private:
   Status issue(PartialSums* sums, Write& write, const Patch& patch);
   Status defer(Write& write, const Patch& patch);
+  Status move_window();
   void try_to_move_window();
   Status accumulate_by_pieces(PiecewiseWrite& whole, PartialSums* sums, Write& write, const Patch& patch);
   bool add_what_is_missing(PiecewiseWrite& out, const Write& write, const Piece& piece);
 
   Rma& rma_;
-  const bool has_receipts_;
+  const bool has_receipts_, is_visitor_;
   const Counted counted_;
   Receipt last_;                // Of the latest piece, but with the present window.
   std::uint64_t next_try_ = 0;  // The window stays where it is until this part.

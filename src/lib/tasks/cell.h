@@ -19,14 +19,15 @@ namespace ferry {
 inline constexpr std::int64_t kMostTasks = std::int64_t{1} << 55;
 
 struct Cell {
-  std::uint64_t task_after : 62 = 0;  // The task plus one, which is what a claim stores. 0 if there is none.
+  std::uint64_t task_after : 61 = 0;  // The task plus one, which is what a claim stores. 0 if there is none.
+  std::uint64_t lost : 1 = 0;         // Some of its tallies may have been in an archive that is lost.
   std::uint64_t condemned : 1 = 0;    // A rank has refused to run it again.
   std::uint64_t differs : 1 = 0;      // A repeat did not write as an earlier run had.
 
   std::uint64_t task() const { return task_after - 1; }
   // A claim that finds the pool empty leaves a number beyond its end.
   bool holds_task(std::uint64_t count) const { return task_after != 0 && task_after <= count; }
-  bool fails_pool() const { return condemned || differs; }
+  bool fails_pool() const { return lost || condemned || differs; }
   std::int64_t word() const { return std::bit_cast<std::int64_t>(*this); }
 };
 

@@ -29,9 +29,9 @@ void Ledger::measure_shards(const Attachment& attachment, SegmentTable& segments
       bytes[raw(attachment.rank())] += round_up(segments.entry(slot).sizes.of(attachment.rank()), kPageBytes);
 }
 
-// Tallies get only a sixteenth of what the node has left, and none that a repair would need; but at least two cells for
-// each rank. This is only an offer: the allocation that follows decides whether it fits.
-std::uint64_t Ledger::affordable_cells(const Attachment& attachment, std::span<const std::uint64_t> shard_bytes) {
+// Tallies get only a sixteenth of what the node has left, and none that a repair would need; but at least enough for
+// two cells a rank. This is only an offer: the allocation that follows decides whether it fits.
+std::uint64_t Ledger::affordable_tallies(const Attachment& attachment, std::span<const std::uint64_t> shard_bytes) {
   const std::uint64_t ranks = attachment.ranks(), most = ranks + std::min<std::uint64_t>(1024 * ranks, 65536);
   if (shard_bytes.empty()) return most;
   const NodeMemory& memory = attachment.memory();
@@ -40,7 +40,8 @@ std::uint64_t Ledger::affordable_cells(const Attachment& attachment, std::span<c
   std::uint64_t growth = left / 16 / held;
   for (const std::uint64_t bytes : shard_bytes)
     growth = std::min(growth, growth_that_spares_repairs(bytes, held, left));
-  const std::uint64_t for_each_copy = std::max(growth, 2 * ranks * kTallyRoom);
+  const std::uint64_t for_each_copy =
+      std::max(growth, std::min<std::uint64_t>(2 * ranks, kLeastSharedRoom) * kTallyRoom);
   return std::min(most, round_up(for_each_copy, kPageBytes) / kTallyRoom);
 }
 
@@ -143,24 +144,31 @@ Status Ledger::read_own_mark(std::uint64_t& mark) {
 
 // A part that went to a partial sum has its receipt there, so any shard may hold some. One that is lost has neither
 // receipts nor the terms that they stood for, and the end of the pool reports that.
+// A tally leaves its shard only once its archive has it. So the archives are read again, when all shards have answered.
 // Gets that time out are resumed. If more joined them at every try, they could crowd each other out for ever.
 Status Ledger::gather(const Receipt& name, Gathering& gathering, Resumable& pending) {
   constexpr std::uint32_t kShardsAtOnce = 128;
+  const TallyPlan& plan = host_.segment->tallies;
+  const TallyPlan::Job job = job_of(attachment_);
+  const std::uint32_t archives = plan.is_visitor(name.cell) ? std::min(job.lanes, job.ranks) : 0;
   auto& [first, tallies, counted] = gathering;
-  for (; first < attachment_.ranks(); first += kShardsAtOnce) {
+  for (; first < job.ranks + archives; first += tallies.size()) {
+    const bool reads_archives = first == job.ranks;
     Status status = FERRY_OK;
     if (pending.request == RequestId::none) {
-      tallies.assign(std::min(kShardsAtOnce, attachment_.ranks() - first), {});
+      tallies.assign(reads_archives ? archives : std::min(kShardsAtOnce, job.ranks - first), {});
       pending.request = rma_.requests.open();
-      for (std::uint32_t i = 0; i < tallies.size() && status == FERRY_OK; ++i)
-        status =
-            rma_.routes.via_agent.send_for_tally(shard_of(Rank{first + i}, false), name, tallies[i], pending.request);
+      for (std::uint32_t i = 0; i < tallies.size() && status == FERRY_OK; ++i) {
+        const ShardId shard = reads_archives ? plan.archive_of(name.cell, i, job) : shard_of(Rank{first + i}, false);
+        status = rma_.routes.via_agent.send_for_tally(shard, name, tallies[i], pending.request);
+      }
     }
     if (status == FERRY_OK) status = rma_.requests.wait(pending.request, Timeout::usual(attachment_));
     if (status == FERRY_ERR_TIMEOUT) return explain(FERRY_ERR_UNREACHABLE, "a task's receipts cannot be read yet");
     rma_.requests.abandon(std::exchange(pending.request, {}));
-    if (status != FERRY_OK && status != FERRY_ERR_LOST) return status;
-    for (std::uint32_t i = 0; i < tallies.size(); ++i) counted.add(Rank{first + i}, tallies[i]);
+    if (status != FERRY_OK && (status != FERRY_ERR_LOST || reads_archives)) return status;
+    for (std::uint32_t i = 0; i < tallies.size(); ++i)
+      counted.add(archives > 0 ? Counted::kAnyHome : Rank{first + i}, tallies[i]);
   }
   const NodeMemory& memory = attachment_.memory();
   for (std::uint32_t writer = 0; memory.shape().nodes == 1 && writer < memory.shape().local_ranks; ++writer)

@@ -12,7 +12,7 @@ namespace ferry {
 class Ledger {
  public:
   struct Gathering {
-    std::uint32_t first = 0;  // The rank whose tally will be tallies[0]. Those of lower ranks are in `counted`.
+    std::uint32_t first = 0;  // How many shards' tallies are in `counted`. Those of the next will be in `tallies`.
     std::vector<TaskTally> tallies;
     Counted counted;
   };
@@ -22,11 +22,15 @@ class Ledger {
     std::uint64_t cells = 0;  // That may be in use.
   };
 
+  // With room for fewer tallies than this, a pool has no visitors.
+  static constexpr std::uint32_t kLeastSharedRoom = 512;
+  static TallyPlan::Job job_of(const Attachment& rank) { return {rank.ranks(), rank.memory().header().lanes}; }
+
   // What this rank knows of the size of each rank's mirrored shard. The largest that any rank says is the size.
   static void measure_shards(const Attachment& attachment, SegmentTable& segments, std::span<std::uint64_t> bytes);
-  // How many cells this rank's node would let a pool have. The pool takes the least that any rank says.
+  // How many tallies this rank's node would let each copy have room for. The pool takes the least that any rank says.
   // One without tallies has no `shard_bytes`.
-  static std::uint64_t affordable_cells(const Attachment& attachment, std::span<const std::uint64_t> shard_bytes);
+  static std::uint64_t affordable_tallies(const Attachment& attachment, std::span<const std::uint64_t> shard_bytes);
   Ledger(const Attachment& attachment, Rma& rma, const Segment& segment, Rank host, std::uint64_t cells);
 
   // How receipts name a task, so that none is taken for one of an earlier pool.
@@ -58,7 +62,7 @@ class Ledger {
   // These two apply before this rank's next claim or store.
   Status record_inexact();
   Status record_runners(std::uint64_t cell, const Runners& runners);
-  // Only once nothing more can arrive from the task's earlier runs.
+  // Only once nothing more can arrive from the task's earlier runs. Gives FERRY_ERR_LOST if an archive is.
   Status gather(const Receipt& name, Gathering& gathering, Resumable& pending);
 
  private:

@@ -125,6 +125,7 @@ Meetings::Verdict Meetings::judge(const Survey& survey, bool any_stopped) const 
   };
   if (survey.counter_lost) return {FERRY_ERR_LOST, "the pool's counter"};
   if (const Cell cell = survey.hopeless; cell.holds_task(count_)) {
+    if (cell.lost) return {FERRY_ERR_LOST, "the receipts of a task that was left unfinished"};
     if (cell.differs) return blame(cell.task(), "did not make the same accumulates when it was run again");
     if (!can_repeat_) return blame(cell.task(), "was left unfinished, and cannot be run again on an unmirrored output");
     static_assert(kMostAttempts == 3);

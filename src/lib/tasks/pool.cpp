@@ -190,8 +190,14 @@ Status Pool::judge(Worker& me) {
 Status Pool::gather(Worker& me) {
   if (const Status status = rma_.flusher.settle()) return status;
   const Receipt name = ledger_.name_of(me.held.cell, me.held.value.task());
-  if (const Status status = ledger_.gather(name, me.receipts, me.pending)) return status;
-  if (plan_.hidden->has_tallies && me.receipts.counted.is_inexact()) {  // Otherwise that was in an earlier pool.
+  const Status status = ledger_.gather(name, me.receipts, me.pending);
+  if (status == FERRY_ERR_LOST) {
+    me.held.value.lost = true;
+    me.step = Worker::releasing;
+    return FERRY_OK;
+  }
+  if (status != FERRY_OK) return status;
+  if (plan_.hidden->has_tallies() && me.receipts.counted.is_inexact()) {  // Otherwise that was in an earlier pool.
     const std::lock_guard lock(mutex_);
     inexact_ = true;
   }
@@ -212,7 +218,7 @@ Status Pool::adopt(Worker& me) {
 void Pool::start_attempt(Worker& me, Counted counted) {
   std::optional<Receipt> name;  // With an unmirrored output no other thread ever runs the task, so it needs none.
   if (!plan_.hidden->unmirrored) name = ledger_.name_of(me.held.cell, me.held.value.task());
-  me.attempt.emplace(rma_, name, std::move(counted));
+  me.attempt.emplace(rma_, name, plan_.hidden->tallies.is_visitor(me.held.cell), std::move(counted));
 }
 
 // A loop ends on any status but FERRY_OK, so warnings are kept for the end of the pool. Once a task has left its cell

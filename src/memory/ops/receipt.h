@@ -4,6 +4,9 @@
 // one for any other piece. A rank's writes to one shard apply in order, so if every part went to its home, one number
 // would say which of them a shard has. But a part of a hot block may be diverted to a partial sum, and no later run
 // can tell whether it was. So only the parts in a window may be diverted, and each of those has a bit.
+//
+// The tallies of a visitor (tally_plan.h) get merged, and then do not say which shard they are from. So its task moves
+// the window as soon as one call has gone beyond it. All parts beyond a window then have the same home.
 #pragma once
 
 #include <bitset>
@@ -53,18 +56,28 @@ struct TaskTally {
   std::uint32_t window = 0;
   std::uint32_t end = 0;  // Beyond the window, the shard has each part below this whose home it is.
   std::uint32_t check = 0;
-  std::uint32_t inexact = 0;  // Only in the answer to a get: what the gate remembers.
+  std::uint32_t cell : 31 = 0;
+  std::uint32_t inexact : 1 = 0;  // Only in the answer to a get: what the gate remembers.
   std::bitset<kWindowParts> in_window;
 
   // A cell gets another task only once the last has counted in full. So that one's tally is of no more use.
   void add(const Receipt& receipt) {
-    if (receipt.task != task || receipt.window > window) *this = {receipt.task, receipt.window};
+    if (receipt.task != task || receipt.window > window)
+      *this = {.task = receipt.task, .window = receipt.window, .cell = cell};
     for (std::uint32_t part = receipt.first; part != receipt.end(); ++part)
       if (part - window < kWindowParts) in_window.set(part - window);
     if (receipt.end() > end) end = receipt.end(), check = receipt.check;
   }
+  // In any order, and any number of times. A cell's tasks rise, and a window covers all that earlier ones say.
+  void merge(const TaskTally& other) {
+    const auto later = other.task != task ? std::int64_t(other.task - task) : std::int64_t{other.window} - window;
+    if (other.end == 0 || (later < 0 && end != 0)) return;
+    if (later != 0 || end == 0) *this = other;
+    in_window |= other.in_window;
+    if (other.end > end) end = other.end, check = other.check;
+  }
 };
-// What is set aside for one, which leaves some slack for the allocator.
+// What is set aside for one, with its row in a table.
 inline constexpr std::uint64_t kTallyRoom = 64;
 static_assert(sizeof(TaskTally) < kTallyRoom);
 

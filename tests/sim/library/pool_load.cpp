@@ -6,6 +6,7 @@ namespace ferry::sim {
 namespace {
 
 constexpr std::uint64_t kFirstSeedWithOverflows = 1'000'000;
+constexpr std::uint64_t kFirstSeedWithVisitors = 2'000'000;  // As in memory/ops/tally_plan.h.
 
 // One job in five has a large pool. Most of those have few ranks, so that some tasks are left when a long one ends.
 bool has_large_pool(std::uint64_t seed) { return Random(seed + 1).one_in(5); }
@@ -43,6 +44,7 @@ PoolLoad::PoolLoad(Cluster& cluster, std::uint64_t seed, Duration length) : clus
       random.one_of({"FERRY_PHASE_NODES=2", "FERRY_PHASE_NODES=100"}),
       random.one_of({"FERRY_MERGE=on", "FERRY_MERGE=on", "FERRY_MERGE=off"}),
       random.one_of({"FERRY_PACK=auto", "FERRY_PACK=on"}),
+      seed >= kFirstSeedWithVisitors ? fmt::format("FERRY_TALLIES={}", random.between(1, 6)) : "FERRY_TALLIES=1536",
       "FERRY_SPIN=0",
       "FERRY_LEASE=40ms",
       "FERRY_LOG=error",

@@ -33,7 +33,8 @@ class PoolStory : public Scenario {
   }
   void launch(Process& process) {
     const std::size_t index = ranks_.size();
-    const std::vector<std::string> settings{"FERRY_SPIN=0", "FERRY_LOG=error", "FERRY_LEASE=40ms"};
+    const std::vector<std::string> settings{"FERRY_SPIN=0", "FERRY_LOG=error", "FERRY_LEASE=40ms",
+                                            fmt::format("FERRY_TALLIES={}", resident_cells)};
     ranks_.emplace_back(job->agent(job->view().layout().home(process.rank)), process, settings, [=, this, &process] {
       bool is_owed_warning = false;
       PoolUser(*job, process, ranks_[index], *record, is_owed_warning).run();
@@ -84,6 +85,7 @@ class PoolStory : public Scenario {
   void TearDown() override { EXPECT_EQ(job->world.violation(), ""); }
 
   std::optional<PoolRecord> record;
+  int resident_cells = 1536;
 
  private:
   std::deque<Threads> ranks_;
@@ -118,6 +120,44 @@ TEST_P(PoolStory, ATaskThatKillsEachNewcomerEndsThePool) {
   EXPECT_EQ(record->begun[0], 3);
 }
 
+// 24 tasks are in hand at once, and each adds to every shard. A local rank may go beyond the places with each thread.
+TEST_P(PoolStory, ACopyHasOnlyAFewTalliesHoweverManyTasksAddToIt) {
+  prepare({0, 1, 2, 3, 4, 5, 6, 7}, 100, kLease / 8);
+  record->script.threads.assign(8, 3);
+  resident_cells = 8;
+  launch_all();
+  std::size_t most = 0;
+  const auto is_half_done = [&] {
+    for (const Process& process : job->processes)
+      if (const auto& lane = process.agent().lanes[0].lane; lane && lane->copy_of(shard_of(process.rank, false)))
+        most = std::max(most, lane->copy_of(shard_of(process.rank, false))->receipts().size());
+    return record->begun[50] > 0;
+  };
+  EXPECT_TRUE(job->run_until(is_half_done));
+  EXPECT_GE(most, 8 + 4);
+  EXPECT_LE(most, 8 + 4 + 3);
+  job->crash(NodeId(seed() % 8), true);
+  expect_ending(FERRY_OK);
+}
+
+// Rank 2 hears nothing of the task for a while, and the others get parts that lie far beyond those which it lacks.
+TEST_P(PoolStory, AVisitorsLongTaskCountsOnceThoughOneTargetLagged) {
+  prepare({0, 1, 2, 3}, 4, {});
+  for (std::vector<PoolScript::Term>& terms : record->script.tasks) {
+    terms.assign(700, {0, 0, 1, false, {}});
+    terms[300] = {0, 2, 1, false, 2 * kLease};
+    terms.back().thinking = 10 * kLease;
+  }
+  resident_cells = 2;
+  launch_all();
+  await_run(3, 1);
+  pass(kLease);
+  job->cut(NodeId{3}, n2, kLong);
+  pass(8 * kLease);
+  job->crash(NodeId{3}, true);
+  expect_ending(FERRY_OK);
+}
+
 // SIM_POOL_SEEDS lengthens it.
 using PoolCampaign = PoolStory;
 int campaign_seeds() { return std::getenv("SIM_POOL_SEEDS") ? std::stoi(std::getenv("SIM_POOL_SEEDS")) : 40; }
@@ -132,6 +172,7 @@ TEST_P(PoolCampaign, RanksAndNodesAreReplacedAgainAndAgain) {
   record->script.give_back_odds = random.one_of({0, 0, 12});
   record->script.stop_odds = random.one_of({0, 0, 0, 8});
   for (std::uint32_t& threads : record->script.threads) threads = random.between(1, 3);
+  resident_cells = random.one_of({1, 4, 1536});
   launch_all();
   await_run(0, 1);
   while (record->endings.empty() && job->processes.size() < 40 && !HasFailure()) {
