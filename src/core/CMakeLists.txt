@@ -9,7 +9,7 @@ add_library(ferry_core STATIC
   liveness/liveness.cpp liveness/path_monitor.cpp liveness/path_prober.cpp liveness/store_monitor.cpp liveness/watchdog.cpp
   replication/block_set.cpp replication/mirror.cpp replication/old_copies.cpp replication/primary.cpp
   replication/repair.cpp replication/replica.cpp replication/replica_filling.cpp replication/replica_ranks.cpp
-  replication/receipts.cpp replication/shadow.cpp
+  replication/archiver.cpp replication/receipts.cpp replication/shadow.cpp
   lane/get_window.cpp lane/sealed_gets.cpp replication/lender.cpp replication/sealed_copy.cpp
   replication/partial_copy.cpp replication/tail_bytes.cpp
   canvass/canvass.cpp view/mirrors.cpp view/placement.cpp view/view.cpp)

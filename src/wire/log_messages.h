@@ -21,7 +21,7 @@ struct LogPosition {
 struct LogWrite {
   LogPosition at;
   NodeId origin{};
-  std::uint32_t unused = 0;
+  std::uint32_t dropped_tally = 0;        // Unless 0, the cell that has given up its place for this write.
   std::uint64_t sequence = 0, acked = 0;  // As in the origin's Write.
   Result result;
   Action action;

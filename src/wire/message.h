@@ -18,6 +18,7 @@
 #include "wire/log_messages.h"
 #include "wire/payload.h"
 #include "wire/stream_messages.h"
+#include "wire/tally_messages.h"
 
 namespace ferry {
 namespace wire {
@@ -47,7 +48,8 @@ using Bodies = BodyList<
     LogHandOver, Logged, LogRetry,
     Ping, Pong, Probe, Echo, AskSpeed, Speed, Rumour,
     Arrive, Query, Outcome,
-    Want, Grant>;
+    Want, Grant,
+    Archive, Archived>;
 // clang-format on
 
 template <class Body>

@@ -267,7 +267,11 @@ void Cluster::audit_room_for_tallies() {
         const ShardId shard = shard_of(Rank{rank}, false);
         const Replica* copy = agent->lanes[lane_of(shard, config.rules.lanes)].lane->copy_of(shard);
         if (copy == nullptr || copy->receipts().size() == 0) continue;
-        world.require(copy->find(copy->receipts().pool(), copy->receipts().cells() * kTallyRoom) != nullptr,
+        const Receipts& receipts = copy->receipts();
+        const std::uint32_t room = receipts.plan().room({view().layout().ranks(), config.rules.lanes});
+        const bool is_as_planned = receipts.cells() <= receipts.plan().cells &&
+                                   receipts.size() + receipts.tallies(Receipts::archived).size() <= room;
+        world.require(is_as_planned && copy->find(receipts.pool(), room * kTallyRoom) != nullptr,
                       "a copy of {} has tallies for which no room is set aside", describe(shard));
       }
 }

@@ -63,6 +63,8 @@ const SettingDefinition kDefinitions[] = {
      "Whether exact floats collect in partial sums. Only for sums that stay within half their range."},
     {"FERRY_PHASE_NODES", &Settings::phase_nodes, "2", "2..1000000",
      "From how many nodes on an accumulate-only phase collects hot blocks on each node."},
+    {"FERRY_TALLIES", &Settings::tallies, "1536", "1..1000000",
+     "How many of a pool's tasks in hand have room for a tally in every copy. All others share half as much."},
     // `one` needs neither etcd nor a folder that outlives every machine; no gain in speed was measured. It is off
     // because the job then ends with machine 0. Choose it if that machine serves the shared folder anyway, and there is
     // no --etcd. See journal/bugs/crash_of_machine_with_log.md.

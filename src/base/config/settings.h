@@ -18,7 +18,7 @@ enum class Switch { off, on, automatic };
 struct Settings {
   Duration timeout, lease, expel, spin, give_up;
   Size staging, cache, memory;
-  std::uint32_t lanes, direct_gets, mirror_width, ranks_per_node, port, phase_nodes;
+  std::uint32_t lanes, direct_gets, mirror_width, ranks_per_node, port, phase_nodes, tallies;
   bool lease_was_given;
   bool shed;
   bool trust_clock;

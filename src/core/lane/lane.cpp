@@ -125,6 +125,15 @@ void Lane::handle(NodeId from, const wire::RepairSteps& news, Payload&) {
   if (Stream* stream = find_stream(news.shard)) stream->on_repair_steps(from, news);
 }
 
+void Lane::handle(NodeId from, const wire::Archive& request, Payload& payload) {
+  if (Holding* mine = holding(request.shard); mine && mine->primary())
+    mine->primary()->on_archive(from, request, payload.bytes());
+}
+
+void Lane::handle(NodeId, const wire::Archived& answer, Payload&) {
+  if (Holding* mine = holding(answer.shard); mine && mine->primary()) mine->primary()->archiver().on_archived(answer);
+}
+
 template <wire::IsLogEntry Entry>
 void Lane::handle(NodeId from, const Entry& entry, Payload& payload) {
   if (!context_.owns(entry.at.shard)) return;
@@ -297,14 +306,15 @@ std::map<NodeId, Unanswered> Lane::survey(const std::function<std::uint64_t(Node
   for (const auto& [shard, stream] : streams_) add(stream);
   for_each_log(add);
   for (const auto& [shard, holding] : holdings_)
-    if (holding.primary()) add(holding.primary()->refetch());
+    if (holding.primary()) add(holding.primary()->refetch()), holding.primary()->archiver().for_each_parcel(add);
   return by_node;
 }
 
 bool Lane::awaits_peers() const {
   bool awaits = context_.has_unfinished();
   for_each_log([&](const ReplicationLog& log) { awaits |= log.weight() > 0; });
-  for (const auto& [shard, holding] : holdings_) awaits |= holding.primary() && holding.replica()->is_damaged();
+  for (const auto& [shard, holding] : holdings_)
+    awaits |= holding.primary() && (holding.replica()->is_damaged() || holding.primary()->archiver().awaits_peers());
   return awaits;
 }
 

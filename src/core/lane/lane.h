@@ -45,6 +45,8 @@ class Lane {
   void handle(NodeId from, const wire::Retry& retry, Payload& payload);
   void handle(NodeId from, const wire::AskRepair& ask, Payload&);
   void handle(NodeId from, const wire::RepairSteps& news, Payload&);
+  void handle(NodeId from, const wire::Archive& request, Payload& payload);
+  void handle(NodeId from, const wire::Archived& answer, Payload&);
   template <wire::IsLogEntry Entry>
   void handle(NodeId from, const Entry& entry, Payload& payload);
   void handle(NodeId from, const wire::Logged& logged, Payload& payload);

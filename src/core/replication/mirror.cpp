@@ -59,6 +59,7 @@ bool Mirror::apply(const wire::LogWrite& write, Bytes payload) {
   if (!is_node(write.origin)) return false;
   const bool differs =
       !is_refusal(write.result.status) && is_refusal(replica_.execute(write.action, payload, write.result).status);
+  if (write.dropped_tally != 0) replica_.receipts().drop(write.dropped_tally);
   if (!differs)
     replica_.record(write.origin, write.sequence, write.acked, write.result);
   else if (role_ == Role::third_copy || !refuse_allocation(write))

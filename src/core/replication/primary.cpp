@@ -34,6 +34,7 @@ Primary::Primary(LaneContext& context, ShardId shard, const Placement& placement
 // ---- The life of an epoch ----
 
 bool Primary::poll() {
+  archive_at_ = kNever;
   if (state_ == State::starting) start();
   if (state_ == State::waiting && repair_) repair_->advance();
   if (state_ == State::waiting && placement_.serves()) release_old_mirror();
@@ -42,6 +43,7 @@ bool Primary::poll() {
 
   bool worked = has_local_writes();
   take_local_log();
+  if (archiver_.is_full()) close_local_log();
   mark_cut_off();
   if (bar_at_ != kNever && context_.outbox.now() >= bar_at_) bar_gate();
   for (int left = kParkedPerTurn; left > 0 && !parked_.empty(); --left, parked_.pop_front(), worked = true) {
@@ -57,6 +59,7 @@ bool Primary::poll() {
   }
   settle_held_acks();
   send_confirmations();
+  archive_at_ = must_withhold_writes() ? kNever : archiver_.advance();
   poll_at_ = kNever;
   follow_invitation();
   if (replica_.is_damaged()) mend();
@@ -158,7 +161,7 @@ bool Primary::must_withhold_all() const {
 // Nor is anybody shown a write that a dormant copy may lack. Gets of its bytes wait: that copy may yet be the last.
 bool Primary::must_withhold(const Request& request) const {
   const auto* get = std::get_if<wire::Get>(&request.message);
-  if (get == nullptr) return placement_.holds_writes || must_withhold();
+  if (get == nullptr) return must_withhold_writes();
   return must_withhold_all() || (placement_.dormant && tail_bytes_.affects(get->action, request.payload.bytes()));
 }
 
@@ -274,9 +277,9 @@ void Primary::open_to_ranks() {
   const std::uint64_t opening = gate_.opening.load(std::memory_order_relaxed);
   const bool closed = opening == 0 || (opening & Gate::kBarred) != 0;
   if (!closed && !(ranks_log_writes() && gate_.log.is_closed())) return;
-  if (barred_ || log_.durable() < uncounted_index_ || must_withhold() || placement_.holds_writes) return;
+  if (barred_ || log_.durable() < uncounted_index_ || must_withhold_writes()) return;
   if (!own_.is_covered_by(replica_.filter()[context_.self].applied)) return;
-  if (ranks_log_writes() && !third_copy_ && !own_.is_full()) gate_.log.open();
+  if (ranks_log_writes() && !third_copy_ && !own_.is_full() && !archiver_.is_full()) gate_.log.open();
   if (closed) gate_.opening = context_.heap.next_opening();
 }
 
@@ -322,6 +325,15 @@ void Primary::on_request(Request request) {
   if (parked_.empty() && try_request(request)) return;
   waiting_weight_ += weight_of(request.payload.bytes().size());
   parked_.push_back({request.from, request.message, std::move(request.payload).keep()});
+}
+
+void Primary::on_archive(NodeId from, const wire::Archive& request, Bytes tallies) {
+  if (state_ != State::serving || is_handing_over() || must_withhold_writes()) return;
+  const std::optional<wire::LogImage> entry = archiver_.take(request, tallies);
+  if (!entry) return;
+  if (third_copy_) third_copy_->log.append(*entry, Payload(tallies));
+  if (is_logged()) log_.append(*entry, Payload(tallies));
+  archiver_.answer_when_durable(from, request.answer);
 }
 
 void Primary::refuse(const Request& request) {
@@ -382,6 +394,7 @@ bool Primary::try_write(NodeId from, const wire::Write& write, Payload& payload)
     context_.send(from, retry_of(write));
     return true;
   }
+  if (archiver_.must_refuse(write.action)) return context_.send(from, retry_of(write)), true;
   if (const std::int64_t reason = reason_to_put_off(from, write.sequence, write.acked, write.action, payload.bytes())) {
     replica_.filter()[from].put_off = write.sequence;
     commit(from, write, {0, reason}, {}, 0);
@@ -500,8 +513,12 @@ bool Primary::is_durable(StripeSet stripes) const {
 
 void Primary::commit(NodeId origin, const wire::Write& write, Result result, Payload payload, StripeSet stripes) {
   replica_.record(origin, write.sequence, write.acked, result);
-  const wire::LogWrite entry{
-      .origin = origin, .sequence = write.sequence, .acked = write.acked, .result = result, .action = write.action};
+  const wire::LogWrite entry{.origin = origin,
+                             .dropped_tally = archiver_.on_write(write.action, state_ != State::stopped),
+                             .sequence = write.sequence,
+                             .acked = write.acked,
+                             .result = result,
+                             .action = write.action};
   if (state_ == State::stopped) {
     // Its stream sends it to whoever serves next.
     if (is_logged()) tail_.push_back({entry, Payload(payload.bytes()).keep()});

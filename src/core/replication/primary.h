@@ -14,6 +14,7 @@
 #include <optional>
 
 #include "core/lane/stream.h"
+#include "core/replication/archiver.h"
 #include "core/replication/refetch.h"
 #include "core/replication/repair.h"
 #include "core/replication/tail_bytes.h"
@@ -38,6 +39,7 @@ class Primary {
   void hand_over();  // The view has made the move that this primary proposed.
   bool has_handed_over() { return move_.step == Move::Step::ended && takers_log().weight() == 0; }
   void on_request(Request request);
+  void on_archive(NodeId from, const wire::Archive& request, Bytes tallies);
   void on_logged(NodeId from, const wire::Logged& logged, Bytes listed);
   template <class Visit>
   void for_each_log(Visit visit) {
@@ -56,9 +58,10 @@ class Primary {
   // Does what has become possible, and returns whether there was anything.
   bool poll();
   bool has_local_writes() const { return gate_.log.has_ops(); }
-  Instant next_poll() const { return std::min(retry_lock_at_, poll_at_); }
+  Instant next_poll() const { return std::min({retry_lock_at_, poll_at_, archive_at_}); }
   std::uint64_t repair_steps() const { return repair_ ? log_.durable() : 0; }
   Refetch& refetch() { return refetch_; }
+  Archiver& archiver() { return archiver_; }
 
  private:
   enum class State { starting, waiting, serving, stopped };
@@ -77,6 +80,7 @@ class Primary {
   void propose(EventKind kind, std::uint32_t epoch, std::int32_t status = 0);
   bool must_withhold() const { return must_withhold_all() || (placement_.dormant && !tail_.empty()); }
   bool must_withhold_all() const;
+  bool must_withhold_writes() const { return placement_.holds_writes || must_withhold(); }
   bool must_withhold(const Request& request) const;
   void mend();
   void follow_invitation();
@@ -141,6 +145,7 @@ class Primary {
   std::optional<ReplicationLog> release_;  // To the retiring mirror.
   std::uint32_t last_transfer_ = 0;        // Each invitation is tried once.
   Refetch refetch_{context_, shard_, placement_, replica_};
+  Archiver archiver_{context_, shard_, placement_.epoch, replica_.receipts(), log_};
   std::deque<Request> parked_;
   std::deque<HeldReply> held_;
   std::size_t waiting_weight_ = 0;  // Of parked_ and held_.
@@ -185,7 +190,7 @@ class Primary {
   std::deque<HeldAck> held_acks_;
   Instant wants_move_since_ = kNever;
   Backoff move_backoff_{20us, 20ms};
-  Instant poll_at_ = kNever;
+  Instant poll_at_ = kNever, archive_at_ = kNever;
 };
 
 }  // namespace ferry

@@ -49,7 +49,7 @@ Result Replica::execute(const Action& action, Bytes payload, Result elsewhere) {
   if (action.verb == Verb::define) {
     const ferry_status status = define(action.segment, action.offset);
     if (status == FERRY_OK) quanta_[action.segment] = {action.quantum_exponent, action.has(Action::exact)};
-    if (status == FERRY_OK && action.has(Action::receipts)) receipts_.reset(action.segment);
+    if (status == FERRY_OK && action.has(Action::receipts)) receipts_.reset(action);
     return {0, status};
   }
   if (action.verb == Verb::drop) drop(action.segment);

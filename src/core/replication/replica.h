@@ -31,6 +31,7 @@ class Replica {
 
   Gate& gate() const { return gate_; }
   std::unordered_map<NodeId, Progress>& filter() { return filter_; }
+  Receipts& receipts() { return receipts_; }
   const Receipts& receipts() const { return receipts_; }
   const std::map<SegmentId, std::uint64_t>& segments() const { return segments_; }  // With their sizes.
 

@@ -93,7 +93,7 @@ Status Allocation::reserve(SegmentId id, const Segment& segment, ShardId shard, 
                            std::uint64_t backed) {
   if (bytes == 0) return FERRY_OK;
   Action define{.segment = id, .offset = bytes, .verb = Verb::define};
-  if (segment.has_tallies) define.flags = Action::receipts;
+  if (segment.has_tallies()) define.flags = Action::receipts, segment.tallies.put_in(define.receipt);
   if (segment.sums == FERRY_SUMS_EXACT && attachment_.settings().pack != Switch::off) {
     define.flags = Action::exact;
     define.quantum_exponent = segment.quantum_exponent;

@@ -9,6 +9,7 @@
 
 #include "lib/node/lost_blocks.h"
 #include "memory/ops/collective_call.h"
+#include "memory/ops/tally_plan.h"
 
 namespace ferry {
 
@@ -76,7 +77,10 @@ struct SegmentKind {
   ferry_sums sums{};
   int quantum_exponent = 0;
   std::uint64_t backed = kMaxSegmentBytes;  // Only so much of this rank's part gets memory at first.
-  bool has_tallies = false;                 // It is a pool's own, and each part is the room for its shard's tallies.
+  // If this has cells, the segment is a pool's own, and each part is the room for its shard's tallies.
+  TallyPlan tallies;
+
+  bool has_tallies() const { return tallies.cells > 0; }
 };
 
 struct Segment : SegmentKind {

@@ -26,7 +26,7 @@ enum class Verb : std::uint8_t {
   compare_swap,
   define,   // Gives the segment `offset` bytes of address space. If it is `exact`, its images are packed.
   reserve,  // Backs a range of it with memory.
-  tallies,  // In a repair. It names a pool's segment, and has a TaskTally for each cell from its receipt's on.
+  tallies,  // Only in a log. It names a pool's segment, and has TaskTallies for the table that `offset` names.
   drop,
 };
 constexpr bool is_atomic(Verb verb) { return verb >= Verb::fetch_add && verb <= Verb::compare_swap; }
