@@ -180,7 +180,7 @@ void Agent::end_lanes(int status) {
 
 void Agent::on_connection(Fd socket, const Hello& hello) {
   if (hello.to.channel == Tethers::kChannel) return tethers_.adopt(hello.from.node, std::move(socket));
-  if (hello.to.channel == ExitWatch::kChannel) return exit_watch_.adopt(std::move(socket));
+  if (hello.to.channel == ExitWatch::kChannel) return exit_watch_.adopt(hello.from.node, std::move(socket));
   if (hello.to.channel == NodeHeader::kConductor) return transport_->adopt(std::move(socket), hello);
   if (hello.to.channel < lanes_.size()) lanes_[hello.to.channel]->adopt(std::move(socket), hello);
 }

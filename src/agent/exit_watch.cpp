@@ -1,6 +1,7 @@
 #include "agent/exit_watch.h"
 
 #include <poll.h>
+#include <sys/socket.h>
 
 namespace ferry {
 namespace {
@@ -37,9 +38,11 @@ bool ExitWatch::has_exited(NodeId node) const {
          news_of(found->second.socket) == POLLRDHUP;
 }
 
-void ExitWatch::adopt(Fd socket) {
-  std::erase_if(adopted_, [](const Fd& old) { return news_of(old) != 0; });
-  adopted_.push_back(std::move(socket));
+// The earlier one is reset, since to close it in good order would say that this agent has ended.
+void ExitWatch::adopt(NodeId node, Fd socket) {
+  const Fd earlier = std::exchange(adopted_[node], std::move(socket));
+  const linger reset{.l_onoff = 1};
+  if (earlier) setsockopt(earlier.get(), SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
 }
 
 }  // namespace ferry

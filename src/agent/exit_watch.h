@@ -5,7 +5,6 @@
 #pragma once
 
 #include <map>
-#include <vector>
 
 #include "core/view/view.h"
 #include "net/dialler.h"
@@ -21,8 +20,8 @@ class ExitWatch {
   void watch(NodeId node, Instant now);  // It has just answered.
   bool has_dialled(NodeId node) const;   // With success or without.
   bool has_exited(NodeId node) const;
-  // The other end of another agent's watch. It stays open for as long as that end does.
-  void adopt(Fd socket);
+  // The other end of another agent's watch. It stays open until that node has another.
+  void adopt(NodeId node, Fd socket);
 
  private:
   struct Line {
@@ -35,7 +34,7 @@ class ExitWatch {
   const View& view_;
   Dialler& dialler_;
   std::map<NodeId, Line> lines_;
-  std::vector<Fd> adopted_;
+  std::map<NodeId, Fd> adopted_;
 };
 
 }  // namespace ferry

@@ -28,7 +28,7 @@ struct Question {
   Nonce nonce;
   Endpoint to;
   enum class Kind : std::uint32_t { look, order, stay, note } kind;
-  DrainOrder order;
+  DrainOrder order;  // To stay, it names the caller's first node.
 };
 
 using Kind = Question::Kind;
@@ -57,10 +57,17 @@ struct Caller {
   Fd socket;
   const Nonce nonce = random_nonce();
   const Instant overdue = Clock::now() + kAskWithin;
+  std::uint32_t first_node = 0;  // If it stays.
 };
 
+// A machine that loses power closes nothing. Two may stay for each, since a launcher that was replaced may be alive.
+void drop_third_newest(std::list<Caller>& staying, std::uint32_t first_node) {
+  if (std::ranges::count(staying, first_node, &Caller::first_node) > 2)
+    staying.erase(std::ranges::find(staying, first_node, &Caller::first_node));
+}
+
 // Waits for nobody who has not signed. Returns whether the caller may stay.
-bool answer(const Caller& caller, const Contact& self, const Respondent::Listener& listener) try {
+bool answer(Caller& caller, const Contact& self, const Respondent::Listener& listener) try {
   const int socket = caller.socket.get();
   SignedQuestion asked;
   if (recv(socket, &asked, sizeof asked, 0) != sizeof asked) return false;
@@ -69,6 +76,7 @@ bool answer(const Caller& caller, const Contact& self, const Respondent::Listene
   if (question.nonce != caller.nonce || question.to != self.endpoint ||
       !secret.verify(bytes_of(question), asked.signature))
     return false;
+  caller.first_node = question.order.node;
   if (question.kind == Kind::stay) return true;
   if (question.kind == Kind::note) {
     std::array<std::byte, 256> note;
@@ -129,8 +137,8 @@ bool is_complete(const Snapshot& job) {
   return !job.nodes.empty();
 }
 
-bool ask_once_greeted(int socket, const Contact& contact, Kind kind, Bytes note) {
-  SignedQuestion asked{{.to = contact.endpoint, .kind = kind}};
+bool ask_once_greeted(int socket, const Contact& contact, Kind kind, Bytes note, std::uint32_t from = 0) {
+  SignedQuestion asked{{.to = contact.endpoint, .kind = kind, .order = {from}}};
   if (recv(socket, &asked.question.nonce, sizeof(Nonce), MSG_PEEK) != sizeof(Nonce)) return false;
   recv(socket, &asked.question.nonce, sizeof(Nonce), 0);  // With unread bytes, closing would reset the call.
   asked.signature = secret_of(contact, kind).sign(bytes_of(asked.question));
@@ -175,10 +183,12 @@ void Respondent::run(std::stop_token stop) {
     for (auto next = callers.begin(); next != callers.end(); ++ready) {
       const auto caller = next++;
       if (ready->revents == 0) continue;
-      if (const std::lock_guard lock(mutex_); answer(*caller, contact_, passes_on_to_))
+      if (const std::lock_guard lock(mutex_); answer(*caller, contact_, passes_on_to_)) {
         staying.splice(staying.end(), callers, caller);
-      else
+        drop_third_newest(staying, caller->first_node);
+      } else {
         callers.erase(caller);
+      }
     }
     if (Fd accepted = accept_tcp(listener_.get())) callers.emplace_back(std::move(accepted));
     while (!callers.empty() && (callers.size() > most_callers_ || Clock::now() > callers.front().overdue))
@@ -186,7 +196,9 @@ void Respondent::run(std::stop_token stop) {
   }
 }
 
-bool ask_to_stay(int socket, const Contact& contact) { return ask_once_greeted(socket, contact, Kind::stay, {}); }
+bool ask_to_stay(int socket, const Contact& contact, std::uint32_t from) {
+  return ask_once_greeted(socket, contact, Kind::stay, {}, from);
+}
 
 bool tell(int socket, const Contact& contact, Bytes note) {
   return ask_once_greeted(socket, contact, Kind::note, note);

@@ -52,8 +52,9 @@ class Respondent {
   std::jthread thread_;
 };
 
-// Has a launcher keep an idle call for as long as it lives. Returns false until its greeting has come.
-bool ask_to_stay(int socket, const Contact& contact);
+// Has a launcher keep an idle call until two later ones have come from the machine with that first node.
+// Returns false until its greeting has come.
+bool ask_to_stay(int socket, const Contact& contact, std::uint32_t from);
 // Hands a launcher a note that fits in a small packet. Returns false until its greeting has come.
 bool tell(int socket, const Contact& contact, Bytes note);
 

@@ -13,7 +13,7 @@ void LauncherTethers::tend(const std::map<std::uint32_t, Endpoint>& wanted, cons
     if (!tether.call.is_held_open() && Clock::now() - tether.called_at >= kCallEvery) tether = {to, Probe(to)};
     if (!tether.has_asked_to_stay && tether.call.is_held_open())
       tether.has_asked_to_stay =
-          inspect::ask_to_stay(tether.call.socket(), {.endpoint = to, .order_key = own.order_key});
+          inspect::ask_to_stay(tether.call.socket(), {.endpoint = to, .order_key = own.order_key}, own.first_node);
   }
 }
 
