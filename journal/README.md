@@ -34,6 +34,8 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [view-store](view-store.md) | Agreeing through a log of events |
 | [recall](recall.md) | Launchers ask each other what they know |
 | [introductions](introductions.md) | A launcher that nobody would ask introduces itself |
+| [coming-back](coming-back.md) | How a new process takes a vacant rank: a member admits it, and holds its own arrival back |
+| [preempted-tasks](preempted-tasks.md) | Which unfinished runs count against their task |
 | [leaving](leaving.md) | Warnings, machines that leave, and moving the log |
 | [launcher](launcher.md) | Leaving no process behind |
 | [queued-messages](queued-messages.md) | Why no thread that others depend on prints for itself |
