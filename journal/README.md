@@ -35,6 +35,9 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [recall](recall.md) | Launchers ask each other what they know |
 | [introductions](introductions.md) | A launcher that nobody would ask introduces itself |
 | [coming-back](coming-back.md) | How a new process takes a vacant rank: a member admits it, and holds its own arrival back |
+| [entry-points](entry-points.md) | Two calls in the form of a save and its opening |
+| [joining-a-pool](joining-a-pool.md) | How a newcomer joins an open pool |
+| [room-for-tallies](room-for-tallies.md) | Room for tallies that does not grow with the job |
 | [preempted-tasks](preempted-tasks.md) | Which unfinished runs count against their task |
 | [leaving](leaving.md) | Warnings, machines that leave, and moving the log |
 | [launcher](launcher.md) | Leaving no process behind |

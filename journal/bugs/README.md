@@ -23,7 +23,6 @@ These are the [known issues](../../docs/known-issues.md).
 - [A stranger on the path changes data](stranger_on_path_changes_data.md)
 - [Stray call is misread](stray_call_is_misread.md)
 - [A repair that soon sticks gives a call another whole timeout](stuck_repair_restarts_timeout.md)
-- [Tallies grow with the job](tallies_grow_with_the_job.md)
 - [Third copy stops healthy memory](third_copy_stops_healthy_memory.md)
 - [A launcher that never reaches its etcd again waits for good](unreachable_etcd_is_waited_for.md)
 - [One answer gives a withheld get another whole timeout](withheld_get_gets_second_timeout.md)
@@ -455,6 +454,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [The survivor of two nodes gave up while the store was away](survivor_gives_up_without_store.md)
 - [A job that was suspended for an hour lost its log](suspended_for_an_hour.md)
 - [A barrier of `libarmci` stopped MPI's progress](sync_stops_mpi_progress.md)
+- [Tallies grew with the job](tallies_grow_with_the_job.md)
 - [A task passed over a get that found no room, and the pool ended well](task_adds_after_get_without_memory.md)
 - [A task added what it could not read](task_adds_what_it_could_not_read.md)
 - [A task's get had no timeout](task_get_waits_without_timeout.md)
