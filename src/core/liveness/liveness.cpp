@@ -1,5 +1,7 @@
 #include "core/liveness/liveness.h"
 
+#include <utility>
+
 namespace ferry {
 
 // What was granted to an earlier agent of the node still binds us, since its ranks may be alive. What it granted is
@@ -66,7 +68,8 @@ void Liveness::ping(NodeId node, Instant now, bool repeat) {
                         .stalled = peer(node).stalled,
                         .is_repeat = repeat,
                         .wanted_probe_bytes = examining_,
-                        .events_known = events_known_};
+                        .events_known = events_known_,
+                        .crawls = !repeat && std::exchange(peer(node).crawls, false)};
   outbox_.send(node, ping, {});
 }
 
@@ -84,6 +87,7 @@ void Liveness::on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool
                         .follows_log = follows_log,
                         .store_is_silent = !store_is_up,
                         .stalled = pinger.stalled,
+                        .is_crowded = is_crowded_,
                         .link = link_signs_};
   outbox_.send(from, pong, {});
 }

@@ -23,6 +23,7 @@ void PathMonitor::poll(Instant now, Duration elapsed) {
   examine_bytes_ = 1;
   for (auto& [node, path] : paths_) follow(node, path, now, elapsed);
 
+  liveness_.set_crowded(now < crowded_until_);
   liveness_.set_examining(now < examine_until_ ? examine_bytes_ : 0);
   mostly_blocked_ = false;
   if (now >= examine_until_) return;
@@ -41,7 +42,12 @@ void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed)
   const bool passes_at_last = open == 0 && std::ranges::max(path.stalled) >= lease();
   for (std::uint32_t lane = 0; lane < view_.rules().lanes; ++lane)
     path.stalled[lane] = (still >> lane & 1) != 0 ? path.stalled[lane] + counted : Duration{};
-  liveness_.set_stalled(node, std::ranges::max(path.stalled) / sixteenth());
+  Instant& crawled_at = crawled_at_[view_.node(node).machine];
+  if (moved == kBytesHaveMoved && view_.are_apart(node, self_)) crawled_at = now, liveness_.set_crawling(node);
+  const Duration longest = std::ranges::max(path.stalled);
+  const Duration since_excuse = path.was_blocked ? longest : now - std::min(crawled_at, path.crowded_at);
+  path.unexplained = std::clamp(since_excuse, longest / kPatienceInCrowd, longest);
+  liveness_.set_stalled(node, path.unexplained / sixteenth());
   if (now - path.reported_at >= rest()) path.reported = {};
   path.open_since = open == 0 ? kNever : std::min(path.open_since, now);
   path.still_since = still == 0 ? kNever : std::min(path.still_since, now);
@@ -65,11 +71,12 @@ void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed)
 void PathMonitor::on_ping(NodeId from, const wire::Ping& ping, Instant now) {
   const std::uint32_t wanted = std::min<std::uint32_t>(ping.wanted_probe_bytes, kMaxPayload);
   if (wanted != 0 || mostly_blocked_) ask_for_trials(from, wanted, now, rest());
+  if (ping.crawls) crowded_until_ = now + lease() / 2;
   if (!ping.is_repeat && take_report(from, ping.stalled, now)) path(from).reported_bytes = wanted;
 }
 
 void PathMonitor::on_pong(NodeId from, const wire::Pong& pong, Instant now) {
-  if (!pong.answers_repeat) take_report(from, pong.stalled, now);
+  if (!pong.answers_repeat && take_report(from, pong.stalled, now) && pong.is_crowded) path(from).crowded_at = now;
 }
 
 // Not for repeats and their answers: those are datagrams, so they may be replays. Returns false if there is no news.
@@ -115,7 +122,7 @@ std::set<NodeId> PathMonitor::jammed(Instant now) const {
 
 Duration PathMonitor::stalled_for(NodeId node) const {
   const auto found = paths_.find(node);
-  return found == paths_.end() ? Duration{} : std::max(found->second.reported, std::ranges::max(found->second.stalled));
+  return found == paths_.end() ? Duration{} : std::max(found->second.reported, found->second.unexplained);
 }
 
 // Whoever chose this node as a mirror just now must not have to wait out a stall of its own.

@@ -21,6 +21,7 @@ namespace ferry {
 
 // Far longer than TCP stands still on a full link (journal/short-lease.md).
 constexpr Duration stall_limit(const JobRules& rules) { return 7 * rules.lease; }
+inline constexpr int kPatienceInCrowd = 8;
 
 class PathMonitor : ConductorPart {
  public:
@@ -58,6 +59,8 @@ class PathMonitor : ConductorPart {
     Duration reported{};                        // The longest stall at the other end,
     Instant reported_at;                        // and when we heard of it.
     std::uint32_t reported_bytes = 0;           // Of the probes with which the other end examines itself.
+    Instant crowded_at;                         // When the peer last said that somebody's trial with it crawls.
+    Duration unexplained{};                     // How much of the longest stall counts.
     bool was_blocked = false;
     bool passed = false;  // Its trials have ended with echoes.
 
@@ -75,7 +78,8 @@ class PathMonitor : ConductorPart {
 
   Liveness& liveness_;
   std::map<NodeId, Path> paths_;
-  Instant examine_until_, mending_until_;
+  std::map<std::uint64_t, Instant> crawled_at_;  // When a trial with some node of each other machine last moved bytes.
+  Instant examine_until_, mending_until_, crowded_until_;
   std::uint32_t examine_bytes_ = 1;  // The least in an examination's probes.
   bool new_trials_ = false, mostly_blocked_ = false;
 };
