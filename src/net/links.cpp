@@ -132,6 +132,7 @@ std::unique_ptr<Links::Connection> Links::open(Fd socket, NodeId node, bool dial
 void Links::watch(const Fd& socket, Connection& connection) {
   // After a long cut, TCP's own back-off would keep the connection silent for as long again. A new one is quicker.
   const unsigned patience_ms = std::max<Duration>(view_->rules().lease * 3 / 2, 1s) / 1ms;
+  if (!getenv("OVU") || !connection.is_controlled)  // TMP
   setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience_ms, sizeof patience_ms);
   limit_back_off(socket);
   poller_.add(socket.get(), connection.handler);

@@ -53,6 +53,7 @@ void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed)
   path.still_since = still == 0 ? kNever : std::min(path.still_since, now);
   path.passed = !is_blocked(node) && (path.passed || open == 0);
   if (path.was_blocked && (passes_at_last || !is_blocked(node))) mending_until_ = now + rest();
+  if (getenv("OVD") && (now-Instant{})/125ms % 32 == 0) fprintf(stderr, "DBG %d %d->%d open %d raw %.1f un %.1f crawl %.1f crowd %.1f sil %.1f conn %d exam %d\n", int((now-Instant{})/4s%1000), raw(self_), raw(node), open, longest/1ms*.001, path.unexplained/1ms*.001, std::min(99.,(now-crawled_at)/1ms*.001), std::min(99.,(now-path.crowded_at)/1ms*.001), liveness_.silence(node,now)/1ms*.001, liveness_.is_connected(node,now), now<examine_until_);  // TMP
   entry.blocked = path.was_blocked = is_blocked(node);
 
   // The fault may have begun just after the last trial, so the next one is only put off.
@@ -76,7 +77,9 @@ void PathMonitor::on_ping(NodeId from, const wire::Ping& ping, Instant now) {
 }
 
 void PathMonitor::on_pong(NodeId from, const wire::Pong& pong, Instant now) {
-  if (!pong.answers_repeat && take_report(from, pong.stalled, now) && pong.is_crowded) path(from).crowded_at = now;
+  if (!pong.answers_repeat) take_report(from, pong.stalled, now);
+  if (const auto found = paths_.find(from); found != paths_.end() && pong.is_crowded)
+    found->second.crowded_at = std::clamp(pong.ping_sent_at, found->second.crowded_at, now);
 }
 
 // Not for repeats and their answers: those are datagrams, so they may be replays. Returns false if there is no news.

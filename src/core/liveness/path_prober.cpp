@@ -4,7 +4,7 @@ namespace ferry {
 namespace {
 
 // A lease has four rounds.
-constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4, kFirstBurst = 4, kAfterDamage = 48;
+constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4, kFirstBurst = 4, kAfterDamage = 48, kCrawlRemembered = 12;
 constexpr std::uint32_t kProbesInRound = 4, kMostConnectionsLost = 12;
 constexpr std::uint64_t kLeastMovement = 4 * KiB;  // Far more than the empty probes of a few rounds.
 
@@ -42,11 +42,16 @@ void PathProber::on_round(const Survey& survey) {
     const bool answered = ahead < trial.ahead;
     trial.ahead = ahead;
     if (answered) context_.memory.entry(node).moved |= bit_;
-    if (have_bytes_moved(node, trial)) context_.memory.entry(node).moved = kBytesHaveMoved;
+    if (have_bytes_moved(node, trial)) {
+      context_.memory.entry(node).moved = kBytesHaveMoved;
+      crawls_until_[context_.view->node(node).machine] = round + kCrawlRemembered;
+    }
+    // Its requests have tried the path while it waited for its turn.
+    if (trial.waits && answered && ahead == 0) trial.is_large = false;
     std::atomic<std::uint32_t>& largest = context_.memory.entry(node).largest_probe;
     if (largest < trial.bytes) largest = trial.bytes;  // If another lane's store wins, this one is repeated.
     trial.resets_in_round = 0;
-    if (trial.lost)
+    if (trial.lost || trial.waits)
       send_probe(node, trial);
     else
       context_.send(node, wire::Probe{});
@@ -113,8 +118,19 @@ bool PathProber::have_bytes_moved(NodeId node, Trial& trial) {
   return context_.round > trial.counts_bytes_from && trial.connections_lost < kMostConnectionsLost;
 }
 
+bool PathProber::has_turn(NodeId node) {
+  if (!getenv("OVT")) return true;  // TMP
+  if (context_.round >= crawls_until_[context_.view->node(node).machine]) return true;
+  return std::ranges::none_of(open_, [&](const auto& entry) {
+    const auto& [other, trial] = entry;
+    return other != node && !context_.view->are_apart(other, node) && trial.is_large && !trial.waits;
+  });
+}
+
 void PathProber::send_probe(NodeId node, Trial& trial) {
   trial.lost = false;
+  trial.waits = trial.is_large && !has_turn(node);
+  if (trial.waits) return context_.send(node, wire::Probe{});
   context_.send(node, wire::Probe{}, Payload(probe_filler(trial.is_large ? trial.bytes : 1)));
 }
 

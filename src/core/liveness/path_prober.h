@@ -54,6 +54,7 @@ class PathProber {
     std::uint64_t counts_bytes_from = 0;  // A round.
     std::uint64_t damaged = 0;            // NodeEntry::damaged, in the last round.
     bool lost = false;
+    bool waits = false;  // For its turn to send a large probe.
   };
   // A path that has passed is not tried again while its oldest requests are being answered. It is only full.
   struct Rest {
@@ -62,6 +63,7 @@ class PathProber {
   };
   void open(NodeId node, std::size_t largest_request, bool is_large);
   bool have_bytes_moved(NodeId node, Trial& trial);
+  bool has_turn(NodeId node);
   void send_probe(NodeId node, Trial& trial);
   void close(NodeId node);
 
@@ -69,6 +71,7 @@ class PathProber {
   const std::uint32_t bit_;  // This lane's, in NodeEntry::on_trial and NodeEntry::moved.
   std::map<NodeId, Trial> open_;
   std::map<NodeId, Rest> resting_;
+  std::map<std::uint64_t, std::uint64_t> crawls_until_;  // A round, for each machine.
   std::map<NodeId, std::uint64_t> reset_in_;  // The last round in which a connection with that node ended.
 };
 
