@@ -2,7 +2,7 @@ add_library(ferry_core STATIC
   collectives/collectives.cpp collectives/contribution.cpp
   conductor/conductor.cpp conductor/failover.cpp conductor/gossip.cpp
   conductor/moves.cpp conductor/room.cpp
-  conductor/expulsions.cpp liveness/hearing.cpp
+  conductor/expulsions.cpp liveness/crowding.cpp liveness/hearing.cpp
   conductor/shedding.cpp lane/link_meter.cpp
   lane/holding.cpp lane/lane.cpp lane/lane_context.cpp lane/stream.cpp lane/stream_blocked.cpp lane/stream_repeats.cpp
   liveness/liveness.cpp liveness/path_monitor.cpp liveness/path_prober.cpp liveness/store_monitor.cpp liveness/watchdog.cpp

@@ -7,6 +7,12 @@
 
 namespace ferry::wire {
 
+// See core/liveness/crowding.h. In a ping, this is about the sender's trial with the receiver. In a pong it is about
+// trials with the sender: whether any carries, and whether one from the receiver's machine crawls.
+struct TrialSigns {
+  Flag carries, crawls;
+};
+
 // Asks for a sign of life, and for a lease.
 struct Ping {
   Instant sent_at;            // By the sender's clock.
@@ -15,8 +21,7 @@ struct Ping {
   // Unless 0, the sender is examining itself, and wants the path to it tried with at least this many bytes.
   std::uint32_t wanted_probe_bytes = 0;
   std::uint32_t events_known = 0;  // See Rumour.
-  Flag crawls;                     // The sender's trial of this path has just moved bytes.
-  std::uint32_t unused = 0;
+  TrialSigns trials;
 
   Handling handling() const { return {.is_datagram = is_repeat}; }
   bool is_valid(Bytes payload) const { return payload.empty(); }
@@ -39,8 +44,7 @@ struct Pong {
   Flag follows_log;           // The sender's lanes are keeping up with the event log.
   Flag store_is_silent;       // The store does not answer the sender.
   std::uint32_t stalled = 0;  // As in Ping.
-  Flag is_crowded;            // A ping from another machine has just said that its trial with the sender crawls.
-  std::uint32_t unused = 0;
+  TrialSigns trials;
   LinkSigns link;
 
   Handling handling() const { return {.is_reply = true, .is_datagram = answers_repeat}; }

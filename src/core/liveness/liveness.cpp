@@ -1,7 +1,5 @@
 #include "core/liveness/liveness.h"
 
-#include <utility>
-
 namespace ferry {
 
 // What was granted to an earlier agent of the node still binds us, since its ranks may be alive. What it granted is
@@ -67,9 +65,9 @@ void Liveness::ping(NodeId node, Instant now, bool repeat) {
   const wire::Ping ping{.sent_at = now,
                         .stalled = peer(node).stalled,
                         .is_repeat = repeat,
-                        .wanted_probe_bytes = examining_,
+                        .wanted_probe_bytes = crowding_.spares(node, now) ? 0 : examining_,
                         .events_known = events_known_,
-                        .crawls = !repeat && std::exchange(peer(node).crawls, false)};
+                        .trials = repeat ? wire::TrialSigns{} : crowding_.take_signs_for_ping(node)};
   outbox_.send(node, ping, {});
 }
 
@@ -87,7 +85,7 @@ void Liveness::on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool
                         .follows_log = follows_log,
                         .store_is_silent = !store_is_up,
                         .stalled = pinger.stalled,
-                        .is_crowded = is_crowded_,
+                        .trials = crowding_.signs_for_pong(from, now),
                         .link = link_signs_};
   outbox_.send(from, pong, {});
 }

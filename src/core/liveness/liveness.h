@@ -11,7 +11,7 @@
 #include <map>
 #include <set>
 
-#include "core/conductor_part.h"
+#include "core/liveness/crowding.h"
 #include "core/liveness/witnesses.h"
 
 namespace ferry {
@@ -29,9 +29,8 @@ class Liveness : ConductorPart {
   void set_partners(const std::set<NodeId>& partners, Instant now, const std::set<NodeId>& others = {});
   // What pings and pongs tell their receivers on behalf of PathMonitor.
   void set_stalled(NodeId node, std::uint32_t sixteenths) { peer(node).stalled = sixteenths; }
-  void set_crawling(NodeId node) { peer(node).crawls = true; }  // For the next ping.
-  void set_crowded(bool is_crowded) { is_crowded_ = is_crowded; }
   void set_examining(std::uint32_t probe_bytes) { examining_ = probe_bytes; }
+  Crowding& crowding() { return crowding_; }
   void set_link_signs(wire::LinkSigns signs) { link_signs_ = signs; }    // The same on behalf of Shedding.
   void set_events_known(std::uint32_t count) { events_known_ = count; }  // And of Gossip.
   // `lanes_version` is the newest view that every lane has acted on.
@@ -56,7 +55,7 @@ class Liveness : ConductorPart {
  private:
   struct Peer {
     Incarnation incarnation;
-    bool watched = false, partner = false, follows_log = false, lacks_store = false, crawls = false;
+    bool watched = false, partner = false, follows_log = false, lacks_store = false;
     std::uint32_t stalled = 0;
     Instant heard_at, steady_from = kNever, ping_at, granted_at;
     Instant repeat_at;
@@ -73,9 +72,9 @@ class Liveness : ConductorPart {
   Duration overdue_after() const { return lease() * 3 / 8; }
 
   std::map<NodeId, Peer> peers_;
+  Crowding crowding_{*this};
   std::uint32_t examining_ = 0, events_known_ = 0;
   wire::LinkSigns link_signs_;
-  bool is_crowded_ = false;
   Instant last_poll_ = kNever;
   Instant starting_until_;  // Until then, a partner that has never answered is not silent.
 };

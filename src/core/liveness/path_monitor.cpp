@@ -23,11 +23,11 @@ void PathMonitor::poll(Instant now, Duration elapsed) {
   examine_bytes_ = 1;
   for (auto& [node, path] : paths_) follow(node, path, now, elapsed);
 
-  liveness_.set_crowded(now < crowded_until_);
   liveness_.set_examining(now < examine_until_ ? examine_bytes_ : 0);
   mostly_blocked_ = false;
   if (now >= examine_until_) return;
-  for (NodeId node : liveness_.partners()) ask_for_trials(node, examine_bytes_, now, rest());
+  for (NodeId node : liveness_.partners())
+    if (!liveness_.crowding().spares(node, now)) ask_for_trials(node, examine_bytes_, now, rest());
   const Witnesses witnesses = liveness_.witnesses();
   mostly_blocked_ = witnesses.are_several() && witnesses.most([this](NodeId node) { return is_blocked(node); });
 }
@@ -42,18 +42,18 @@ void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed)
   const bool passes_at_last = open == 0 && std::ranges::max(path.stalled) >= lease();
   for (std::uint32_t lane = 0; lane < view_.rules().lanes; ++lane)
     path.stalled[lane] = (still >> lane & 1) != 0 ? path.stalled[lane] + counted : Duration{};
-  Instant& crawled_at = crawled_at_[view_.node(node).machine];
-  if (moved == kBytesHaveMoved && view_.are_apart(node, self_)) crawled_at = now, liveness_.set_crawling(node);
+  Crowding& crowding = liveness_.crowding();
+  if ((moved & kLargeEcho) != 0) crowding.on_carried(node, moved == kBytesHaveMoved, now);
   const Duration longest = std::ranges::max(path.stalled);
-  const Duration since_excuse = path.was_blocked ? longest : now - std::min(crawled_at, path.crowded_at);
-  path.unexplained = std::clamp(since_excuse, longest / kPatienceInCrowd, longest);
-  liveness_.set_stalled(node, path.unexplained / sixteenth());
+  path.unexcused =
+      path.was_blocked ? longest : std::clamp(now - crowding.excused_until(node), longest / kMostExcused, longest);
+  liveness_.set_stalled(node, path.unexcused / sixteenth());
+  if (getenv("OVD") && (now-Instant{})/125ms % 32 == 0) fprintf(stderr, "DBG %d %d->%d open %d raw %.1f un %.1f crawl %.1f crowd %.1f sil %.1f conn %d exam %d\n", int((now-Instant{})/4s%1000), raw(self_), raw(node), open, longest/1ms*.001, path.unexcused/1ms*.001, 1.*!crowding.spares(node,now), 0., liveness_.silence(node,now)/1ms*.001, path.asked_at==path.open_since, now<examine_until_);  // TMP
   if (now - path.reported_at >= rest()) path.reported = {};
   path.open_since = open == 0 ? kNever : std::min(path.open_since, now);
   path.still_since = still == 0 ? kNever : std::min(path.still_since, now);
   path.passed = !is_blocked(node) && (path.passed || open == 0);
   if (path.was_blocked && (passes_at_last || !is_blocked(node))) mending_until_ = now + rest();
-  if (getenv("OVD") && (now-Instant{})/125ms % 32 == 0) fprintf(stderr, "DBG %d %d->%d open %d raw %.1f un %.1f crawl %.1f crowd %.1f sil %.1f conn %d exam %d\n", int((now-Instant{})/4s%1000), raw(self_), raw(node), open, longest/1ms*.001, path.unexplained/1ms*.001, std::min(99.,(now-crawled_at)/1ms*.001), std::min(99.,(now-path.crowded_at)/1ms*.001), liveness_.silence(node,now)/1ms*.001, liveness_.is_connected(node,now), now<examine_until_);  // TMP
   entry.blocked = path.was_blocked = is_blocked(node);
 
   // The fault may have begun just after the last trial, so the next one is only put off.
@@ -70,16 +70,15 @@ void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed)
 }
 
 void PathMonitor::on_ping(NodeId from, const wire::Ping& ping, Instant now) {
+  liveness_.crowding().on_ping(from, ping, now);
   const std::uint32_t wanted = std::min<std::uint32_t>(ping.wanted_probe_bytes, kMaxPayload);
   if (wanted != 0 || mostly_blocked_) ask_for_trials(from, wanted, now, rest());
-  if (ping.crawls) crowded_until_ = now + lease() / 2;
   if (!ping.is_repeat && take_report(from, ping.stalled, now)) path(from).reported_bytes = wanted;
 }
 
 void PathMonitor::on_pong(NodeId from, const wire::Pong& pong, Instant now) {
+  liveness_.crowding().on_pong(from, pong, now);
   if (!pong.answers_repeat) take_report(from, pong.stalled, now);
-  if (const auto found = paths_.find(from); found != paths_.end() && pong.is_crowded)
-    found->second.crowded_at = std::clamp(pong.ping_sent_at, found->second.crowded_at, now);
 }
 
 // Not for repeats and their answers: those are datagrams, so they may be replays. Returns false if there is no news.
@@ -125,7 +124,7 @@ std::set<NodeId> PathMonitor::jammed(Instant now) const {
 
 Duration PathMonitor::stalled_for(NodeId node) const {
   const auto found = paths_.find(node);
-  return found == paths_.end() ? Duration{} : std::max(found->second.reported, found->second.unexplained);
+  return found == paths_.end() ? Duration{} : std::max(found->second.reported, found->second.unexcused);
 }
 
 // Whoever chose this node as a mirror just now must not have to wait out a stall of its own.

@@ -21,7 +21,8 @@ namespace ferry {
 
 // Far longer than TCP stands still on a full link (journal/short-lease.md).
 constexpr Duration stall_limit(const JobRules& rules) { return 7 * rules.lease; }
-inline constexpr int kPatienceInCrowd = 8;
+// However full the link, a trial stands still for only so many times that. A fault may concern just two nodes.
+inline constexpr int kMostExcused = 8;
 
 class PathMonitor : ConductorPart {
  public:
@@ -51,6 +52,7 @@ class PathMonitor : ConductorPart {
   struct Path {
     Incarnation incarnation;
     std::array<Duration, kMaxLanes> stalled{};  // By lane.
+    Duration unexcused{};                       // As much of the longest as counts.
     Instant open_since = kNever;                // Some lane has had a trial open since then.
     Instant still_since = kNever;               // Some lane's has stood still since then.
     Instant asked_at;                           // When the conductor last asked for trials.
@@ -59,8 +61,6 @@ class PathMonitor : ConductorPart {
     Duration reported{};                        // The longest stall at the other end,
     Instant reported_at;                        // and when we heard of it.
     std::uint32_t reported_bytes = 0;           // Of the probes with which the other end examines itself.
-    Instant crowded_at;                         // When the peer last said that somebody's trial with it crawls.
-    Duration unexplained{};                     // How much of the longest stall counts.
     bool was_blocked = false;
     bool passed = false;  // Its trials have ended with echoes.
 
@@ -78,8 +78,7 @@ class PathMonitor : ConductorPart {
 
   Liveness& liveness_;
   std::map<NodeId, Path> paths_;
-  std::map<std::uint64_t, Instant> crawled_at_;  // When a trial with some node of each other machine last moved bytes.
-  Instant examine_until_, mending_until_, crowded_until_;
+  Instant examine_until_, mending_until_;
   std::uint32_t examine_bytes_ = 1;  // The least in an examination's probes.
   bool new_trials_ = false, mostly_blocked_ = false;
 };

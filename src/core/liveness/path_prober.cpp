@@ -78,6 +78,7 @@ void PathProber::on_probe(NodeId from, Bytes payload) {
 void PathProber::on_echo(NodeId from, Bytes payload) {
   const auto found = open_.find(from);
   if (found == open_.end() || (found->second.is_large && payload.size() < found->second.bytes)) return;
+  if (found->second.is_large) context_.memory.entry(from).moved |= kLargeEcho;
   resting_[from] = {context_.round + kRestAfterPassing};
   close(from);
 }

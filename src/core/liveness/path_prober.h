@@ -22,7 +22,9 @@
 
 namespace ferry {
 
-inline constexpr std::uint32_t kBytesHaveMoved = UINT32_MAX;  // In NodeEntry::moved, where it has every lane's bit.
+// In NodeEntry::moved. The first has every lane's bit and that of the second, which is no lane's.
+inline constexpr std::uint32_t kBytesHaveMoved = UINT32_MAX, kLargeEcho = 1u << kMaxLanes;
+static_assert(kMaxLanes < 31);
 
 // A payload for a probe. It lasts for ever.
 Bytes probe_filler(std::size_t bytes);

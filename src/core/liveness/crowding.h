@@ -1,0 +1,50 @@
+// Tells a trial that a full link starves from one that meets a half-failure.
+//
+// Neither moves a byte, so the trial itself cannot tell. But a half-failure belongs to one end, or to the link between
+// the two machines, and the other trials show whether those work. A trial *carries* if a large probe comes back or its
+// bytes keep coming (path_prober.h), and in the second case it *crawls*. So one that stands still is excused up to the
+// last moment by which all of this had been seen anew:
+//
+//  - Some trial from this machine to that one crawls. So the link between them is full, and works.
+//  - Some trial of this node's carries, and some trial with that node, each to or from any other machine.
+//
+// A sick node or link is never vouched for, however busy the others are. What a node dials and what it accepts are kept
+// apart, since a fault may spare either.
+#pragma once
+
+#include <map>
+
+#include "core/conductor_part.h"
+
+namespace ferry {
+
+class Crowding : ConductorPart {
+ public:
+  explicit Crowding(const ConductorPart& part) : ConductorPart(part) {}
+
+  void on_carried(NodeId to, bool crawls, Instant now);  // A trial of this node's.
+  wire::TrialSigns take_signs_for_ping(NodeId to);
+  void on_ping(NodeId from, const wire::Ping& ping, Instant now);
+  wire::TrialSigns signs_for_pong(NodeId to, Instant now) const;
+  void on_pong(NodeId from, const wire::Pong& pong, Instant now);
+
+  Instant excused_until(NodeId node) const;
+  // Whether an examination has nothing to learn from that node that is worth the room on a full link.
+  bool spares(NodeId node, Instant now) const;
+
+ private:
+  struct Machine {
+    Instant crawled_to, crawled_from;  // When a trial to it last crawled, and one from it to this node.
+  };
+  struct Peer {
+    wire::TrialSigns untold;
+    Instant reached_at;  // When somebody's trial with it last carried.
+  };
+  Machine machine_of(NodeId node) const;
+
+  std::map<std::uint64_t, Machine> machines_;
+  std::map<NodeId, Peer> peers_;
+  Instant carried_at_, reached_at_;  // The last trial of this node's that carried, and the last with it.
+};
+
+}  // namespace ferry
