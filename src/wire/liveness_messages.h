@@ -22,6 +22,8 @@ struct Ping {
   std::uint32_t wanted_probe_bytes = 0;
   std::uint32_t events_known = 0;  // See Rumour.
   TrialSigns trials;
+  Flag is_reached;  // As `carries` in a pong, of which a blocked path has none.
+  std::uint32_t unused = 0;
 
   Handling handling() const { return {.is_datagram = is_repeat}; }
   bool is_valid(Bytes payload) const { return payload.empty(); }

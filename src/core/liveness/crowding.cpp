@@ -21,20 +21,22 @@ void Crowding::on_carried(NodeId to, bool crawls, Instant now) {
   if (crawls) machines_[view_.node(to).machine].crawled_to = now;
 }
 
-wire::TrialSigns Crowding::take_signs_for_ping(NodeId to) {
-  const auto found = peers_.find(to);
+wire::TrialSigns Crowding::take_news_for(NodeId node) {
+  const auto found = peers_.find(node);
   return found == peers_.end() ? wire::TrialSigns{} : std::exchange(found->second.untold, {});
 }
 
 void Crowding::on_ping(NodeId from, const wire::Ping& ping, Instant now) {
+  if (ping.is_repeat) return;  // It may be a replay.
+  if (ping.is_reached) peers_[from].reached_at = now;
   if (ping.trials.carries) reached_at_ = now;
   if (ping.trials.crawls) machines_[view_.node(from).machine].crawled_from = now;
 }
 
 // For the time of two pings, so that all who watch this node hear of it.
-wire::TrialSigns Crowding::signs_for_pong(NodeId to, Instant now) const {
+wire::TrialSigns Crowding::incoming(NodeId asker, Instant now) const {
   return {.carries = is_within(lease() / 2, reached_at_, now),
-          .crawls = is_within(lease() / 2, machine_of(to).crawled_from, now)};
+          .crawls = is_within(lease() / 2, machine_of(asker).crawled_from, now)};
 }
 
 // It counts from the time of its ping, so a late or replayed one proves nothing new.

@@ -23,16 +23,17 @@ class Crowding : ConductorPart {
   explicit Crowding(const ConductorPart& part) : ConductorPart(part) {}
 
   void on_carried(NodeId to, bool crawls, Instant now);  // A trial of this node's.
-  wire::TrialSigns take_signs_for_ping(NodeId to);
+  bool has_news_for(NodeId node) const { return peers_.contains(node) && peers_.at(node).untold.carries; }
+  wire::TrialSigns take_news_for(NodeId node);
+  wire::TrialSigns incoming(NodeId asker, Instant now) const;
   void on_ping(NodeId from, const wire::Ping& ping, Instant now);
-  wire::TrialSigns signs_for_pong(NodeId to, Instant now) const;
   void on_pong(NodeId from, const wire::Pong& pong, Instant now);
 
   Instant excused_until(NodeId node) const;
   // Whether an examination has nothing to learn from that node that is worth the room on a full link.
   bool spares(NodeId node, Instant now) const;
 
- private:
+ public:  // TMP
   struct Machine {
     Instant crawled_to, crawled_from;  // When a trial to it last crawled, and one from it to this node.
   };

@@ -67,7 +67,8 @@ void Liveness::ping(NodeId node, Instant now, bool repeat) {
                         .is_repeat = repeat,
                         .wanted_probe_bytes = crowding_.spares(node, now) ? 0 : examining_,
                         .events_known = events_known_,
-                        .trials = repeat ? wire::TrialSigns{} : crowding_.take_signs_for_ping(node)};
+                        .trials = repeat ? wire::TrialSigns{} : crowding_.take_news_for(node),
+                        .is_reached = crowding_.incoming(node, now).carries};
   outbox_.send(node, ping, {});
 }
 
@@ -85,7 +86,7 @@ void Liveness::on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool
                         .follows_log = follows_log,
                         .store_is_silent = !store_is_up,
                         .stalled = pinger.stalled,
-                        .trials = crowding_.signs_for_pong(from, now),
+                        .trials = crowding_.incoming(from, now),
                         .link = link_signs_};
   outbox_.send(from, pong, {});
 }

@@ -12,7 +12,7 @@ void PathMonitor::poll(Instant now, Duration elapsed) {
   std::erase_if(paths_, [&](const auto& entry) {
     const auto& [node, path] = entry;
     const bool at_rest =
-        !path.is_in_question() && path.untried_bytes == 0 && now >= std::max(path.asked_at + rest(), examine_until_);
+        !path.is_in_question() && !liveness_.crowding().has_news_for(node) && path.untried_bytes == 0 && now >= std::max(path.asked_at + rest(), examine_until_);
     if (view_.is_live(node, path.incarnation) && !at_rest) return false;
     memory_.entry(node).blocked = false;
     liveness_.set_stalled(node, 0);
@@ -45,10 +45,11 @@ void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed)
   Crowding& crowding = liveness_.crowding();
   if ((moved & kLargeEcho) != 0) crowding.on_carried(node, moved == kBytesHaveMoved, now);
   const Duration longest = std::ranges::max(path.stalled);
-  path.unexcused =
-      path.was_blocked ? longest : std::clamp(now - crowding.excused_until(node), longest / kMostExcused, longest);
+  path.unexcused = std::clamp(now - crowding.excused_until(node), longest / kMostExcused, longest);
   liveness_.set_stalled(node, path.unexcused / sixteenth());
   if (getenv("OVD") && (now-Instant{})/125ms % 32 == 0) fprintf(stderr, "DBG %d %d->%d open %d raw %.1f un %.1f crawl %.1f crowd %.1f sil %.1f conn %d exam %d\n", int((now-Instant{})/4s%1000), raw(self_), raw(node), open, longest/1ms*.001, path.unexcused/1ms*.001, 1.*!crowding.spares(node,now), 0., liveness_.silence(node,now)/1ms*.001, path.asked_at==path.open_since, now<examine_until_);  // TMP
+  auto ag=[&](Instant t){return std::min(99.,(now-t)/1ms*.001);};  // TMP
+  if (getenv("OVD") && path.unexcused > 9500ms && (now-Instant{})/125ms % 16 == 0) fprintf(stderr, "WHY %d->%d un %.1f crawled %.1f carried %.1f reached %.1f\n", raw(self_), raw(node), path.unexcused/1ms*.001, ag(crowding.machine_of(node).crawled_to), ag(crowding.carried_at_), ag(crowding.peers_[node].reached_at));  // TMP
   if (now - path.reported_at >= rest()) path.reported = {};
   path.open_since = open == 0 ? kNever : std::min(path.open_since, now);
   path.still_since = still == 0 ? kNever : std::min(path.still_since, now);
@@ -111,7 +112,7 @@ bool PathMonitor::ask_for_trials(NodeId node, std::uint32_t bytes, Instant now, 
 std::set<NodeId> PathMonitor::on_trial() const {
   std::set<NodeId> nodes;
   for (const auto& [node, path] : paths_)
-    if (path.is_in_question()) nodes.insert(node);
+    if (path.is_in_question() || liveness_.crowding().has_news_for(node)) nodes.insert(node);
   return nodes;
 }
 

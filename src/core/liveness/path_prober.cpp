@@ -42,10 +42,7 @@ void PathProber::on_round(const Survey& survey) {
     const bool answered = ahead < trial.ahead;
     trial.ahead = ahead;
     if (answered) context_.memory.entry(node).moved |= bit_;
-    if (have_bytes_moved(node, trial)) {
-      context_.memory.entry(node).moved = kBytesHaveMoved;
-      crawls_until_[context_.view->node(node).machine] = round + kCrawlRemembered;
-    }
+    look_for_crawl(node, trial);
     // Its requests have tried the path while it waited for its turn.
     if (trial.waits && answered && ahead == 0) trial.is_large = false;
     std::atomic<std::uint32_t>& largest = context_.memory.entry(node).largest_probe;
@@ -78,6 +75,7 @@ void PathProber::on_probe(NodeId from, Bytes payload) {
 void PathProber::on_echo(NodeId from, Bytes payload) {
   const auto found = open_.find(from);
   if (found == open_.end() || (found->second.is_large && payload.size() < found->second.bytes)) return;
+  if (context_.round > found->second.round + 1) look_for_crawl(from, found->second);
   if (found->second.is_large) context_.memory.entry(from).moved |= kLargeEcho;
   resting_[from] = {context_.round + kRestAfterPassing};
   close(from);
@@ -117,6 +115,12 @@ bool PathProber::have_bytes_moved(NodeId node, Trial& trial) {
   if (bytes < trial.moved_bytes + kLeastMovement) return false;
   trial.moved_bytes = bytes;
   return context_.round > trial.counts_bytes_from && trial.connections_lost < kMostConnectionsLost;
+}
+
+void PathProber::look_for_crawl(NodeId node, Trial& trial) {
+  if (!have_bytes_moved(node, trial)) return;
+  context_.memory.entry(node).moved = kBytesHaveMoved;
+  crawls_until_[context_.view->node(node).machine] = context_.round + kCrawlRemembered;
 }
 
 bool PathProber::has_turn(NodeId node) {

@@ -65,6 +65,7 @@ class PathProber {
   };
   void open(NodeId node, std::size_t largest_request, bool is_large);
   bool have_bytes_moved(NodeId node, Trial& trial);
+  void look_for_crawl(NodeId node, Trial& trial);
   bool has_turn(NodeId node);
   void send_probe(NodeId node, Trial& trial);
   void close(NodeId node);
