@@ -35,9 +35,9 @@ void keep_alive(const Fd& socket, int on) {
 
 // TCP doubles its wait each time that a packet is lost again, up to two minutes. On an older kernel, only
 // TCP_USER_TIMEOUT ends that.
-void limit_back_off(const Fd& socket) {
+bool limit_back_off(const Fd& socket) {
   const int most_ms = 1000;  // The kernel allows no less.
-  setsockopt(socket.get(), IPPROTO_TCP, newer_linux::kTcpRtoMaxMs, &most_ms, sizeof most_ms);
+  return setsockopt(socket.get(), IPPROTO_TCP, newer_linux::kTcpRtoMaxMs, &most_ms, sizeof most_ms) == 0;
 }
 
 // BBR keeps a connection to the small share of the link that it has had so far, and takes seconds to find out that the
@@ -131,10 +131,11 @@ std::unique_ptr<Links::Connection> Links::open(Fd socket, NodeId node, bool dial
 
 void Links::watch(const Fd& socket, Connection& connection) {
   // After a long cut, TCP's own back-off would keep the connection silent for as long again. A new one is quicker.
-  const unsigned patience_ms = std::max<Duration>(view_->rules().lease * 3 / 2, 1s) / 1ms;
-  if (!getenv("OVU") || !connection.is_controlled)  // TMP
+  // But it sends all again, which on a full link ends others. So where the back-off is limited, it gets more time.
+  const bool follows_reset = connection.is_controlled && Clock::now() < peers_[connection.node].mask_until;
+  const Duration patience = view_->rules().lease * (limit_back_off(socket) && follows_reset ? 8 : 3) / 2;
+  const unsigned patience_ms = std::max<Duration>(patience, 1s) / 1ms;
   setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience_ms, sizeof patience_ms);
-  limit_back_off(socket);
   poller_.add(socket.get(), connection.handler);
 }
 
