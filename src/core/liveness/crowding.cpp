@@ -53,10 +53,8 @@ Instant Crowding::excused_until(NodeId node) const {
 }
 
 bool Crowding::spares(NodeId node, Instant now) const {
-  if (getenv("OVN")) return false;  // TMP
   return is_within(kLeasesFull * lease(), machine_of(node).crawled_to, now) &&
-         (getenv("OVA") ||  // TMP
-         is_within(kLeasesProved * lease(), std::min(carried_at_, reached_at_), now));
+         is_within(kLeasesProved * lease(), std::min(carried_at_, reached_at_), now);
 }
 
 Crowding::Machine Crowding::machine_of(NodeId node) const {

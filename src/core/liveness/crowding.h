@@ -33,7 +33,7 @@ class Crowding : ConductorPart {
   // Whether an examination has nothing to learn from that node that is worth the room on a full link.
   bool spares(NodeId node, Instant now) const;
 
- public:  // TMP
+ private:
   struct Machine {
     Instant crawled_to, crawled_from;  // When a trial to it last crawled, and one from it to this node.
   };

@@ -47,9 +47,6 @@ void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed)
   const Duration longest = std::ranges::max(path.stalled);
   path.unexcused = std::clamp(now - crowding.excused_until(node), longest / kMostExcused, longest);
   liveness_.set_stalled(node, path.unexcused / sixteenth());
-  if (getenv("OVD") && (now-Instant{})/125ms % 32 == 0) fprintf(stderr, "DBG %d %d->%d open %d raw %.1f un %.1f crawl %.1f crowd %.1f sil %.1f conn %d exam %d\n", int((now-Instant{})/4s%1000), raw(self_), raw(node), open, longest/1ms*.001, path.unexcused/1ms*.001, 1.*!crowding.spares(node,now), 0., liveness_.silence(node,now)/1ms*.001, path.asked_at==path.open_since, now<examine_until_);  // TMP
-  auto ag=[&](Instant t){return std::min(99.,(now-t)/1ms*.001);};  // TMP
-  if (getenv("OVD") && path.unexcused > 9500ms && (now-Instant{})/125ms % 16 == 0) fprintf(stderr, "WHY %d->%d un %.1f crawled %.1f carried %.1f reached %.1f\n", raw(self_), raw(node), path.unexcused/1ms*.001, ag(crowding.machine_of(node).crawled_to), ag(crowding.carried_at_), ag(crowding.peers_[node].reached_at));  // TMP
   if (now - path.reported_at >= rest()) path.reported = {};
   path.open_since = open == 0 ? kNever : std::min(path.open_since, now);
   path.still_since = still == 0 ? kNever : std::min(path.still_since, now);

@@ -4,7 +4,7 @@ namespace ferry {
 namespace {
 
 // A lease has four rounds.
-constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4, kFirstBurst = 4, kAfterDamage = 48, kCrawlRemembered = 12;
+constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4, kFirstBurst = 4, kAfterDamage = 48, kLately = 12;
 constexpr std::uint32_t kProbesInRound = 4, kMostConnectionsLost = 12;
 constexpr std::uint64_t kLeastMovement = 4 * KiB;  // Far more than the empty probes of a few rounds.
 
@@ -37,25 +37,24 @@ void PathProber::on_round(const Survey& survey) {
     if (before.requests > 0 && before != rest.oldest) rest.until = round + kRestAfterPassing;
   }
   std::erase_if(resting_, [round](const auto& entry) { return round >= entry.second.until; });
+  std::erase_if(moved_in_, [round](const auto& entry) { return round >= entry.second + kLately; });
   for (auto& [node, trial] : open_) {
     const std::size_t ahead = by_node[node].requests;
     const bool answered = ahead < trial.ahead;
     trial.ahead = ahead;
     if (answered) context_.memory.entry(node).moved |= bit_;
-    look_for_crawl(node, trial);
-    // Its requests have tried the path while it waited for its turn.
-    if (trial.waits && answered && ahead == 0) trial.is_large = false;
+    report_bytes(node, trial);
     std::atomic<std::uint32_t>& largest = context_.memory.entry(node).largest_probe;
     if (largest < trial.bytes) largest = trial.bytes;  // If another lane's store wins, this one is repeated.
     trial.resets_in_round = 0;
-    if (trial.lost || trial.waits)
+    if (trial.lost)
       send_probe(node, trial);
     else
       context_.send(node, wire::Probe{});
   }
   for (const auto& [node, unanswered] : by_node)
     if (unanswered.requests > 0 && !open_.contains(node) && !resting_.contains(node))
-      open(node, unanswered.largest, reset_in_[node] >= unanswered.oldest.round);
+      open(node, unanswered.largest, reset_in_[node] >= unanswered.oldest.round && !do_neighbours_crawl(node));
 }
 
 // Requests that now go to another node were not answered by this one.
@@ -75,13 +74,13 @@ void PathProber::on_probe(NodeId from, Bytes payload) {
 void PathProber::on_echo(NodeId from, Bytes payload) {
   const auto found = open_.find(from);
   if (found == open_.end() || (found->second.is_large && payload.size() < found->second.bytes)) return;
-  if (context_.round > found->second.round + 1) look_for_crawl(from, found->second);
+  if (context_.round > found->second.round + 1) report_bytes(from, found->second);  // They took over a round.
   if (found->second.is_large) context_.memory.entry(from).moved |= kLargeEcho;
   resting_[from] = {context_.round + kRestAfterPassing};
   close(from);
 }
 
-// The probe goes first on the new connection, ahead of all that is sent again. A small request that got past it would
+// A large probe goes first on the new connection, ahead of all that is sent again. A small request that passed it would
 // be taken for progress. Either of the two connections to a node ends with a reset, and they often time out together.
 // But a dial may fail at once, so a round has only a few of these probes, or the lane would spin.
 void PathProber::on_reset(NodeId node) {
@@ -89,13 +88,14 @@ void PathProber::on_reset(NodeId node) {
   const auto found = open_.find(node);
   if (found == open_.end()) return;
   Trial& trial = found->second;
-  trial.lost = trial.is_large = true;
+  trial.lost = true;
+  trial.is_large |= !do_neighbours_crawl(node);
   // Otherwise it is the other node's connection that has ended.
   if (context_.outbox.bytes_moved(node) < kLeastMovement) {
     trial.connections_lost += std::exchange(trial.moved_bytes, 0) >= kLeastMovement;
     trial.counts_bytes_from = std::max(trial.counts_bytes_from, context_.round + kFirstBurst);
   }
-  if (++trial.resets_in_round <= kProbesInRound) send_probe(node, trial);
+  if (trial.is_large && ++trial.resets_in_round <= kProbesInRound) send_probe(node, trial);
 }
 
 void PathProber::open(NodeId node, std::size_t largest_request, bool is_large) {
@@ -117,25 +117,20 @@ bool PathProber::have_bytes_moved(NodeId node, Trial& trial) {
   return context_.round > trial.counts_bytes_from && trial.connections_lost < kMostConnectionsLost;
 }
 
-void PathProber::look_for_crawl(NodeId node, Trial& trial) {
+void PathProber::report_bytes(NodeId node, Trial& trial) {
   if (!have_bytes_moved(node, trial)) return;
   context_.memory.entry(node).moved = kBytesHaveMoved;
-  crawls_until_[context_.view->node(node).machine] = context_.round + kCrawlRemembered;
+  moved_in_[node] = context_.round;
 }
 
-bool PathProber::has_turn(NodeId node) {
-  if (!getenv("OVT")) return true;  // TMP
-  if (context_.round >= crawls_until_[context_.view->node(node).machine]) return true;
-  return std::ranges::none_of(open_, [&](const auto& entry) {
-    const auto& [other, trial] = entry;
-    return other != node && !context_.view->are_apart(other, node) && trial.is_large && !trial.waits;
-  });
+bool PathProber::do_neighbours_crawl(NodeId node) const {
+  return context_.view->are_apart(node, context_.self) && std::ranges::any_of(moved_in_, [&](const auto& entry) {
+           return entry.first != node && !context_.view->are_apart(entry.first, node);
+         });
 }
 
 void PathProber::send_probe(NodeId node, Trial& trial) {
   trial.lost = false;
-  trial.waits = trial.is_large && !has_turn(node);
-  if (trial.waits) return context_.send(node, wire::Probe{});
   context_.send(node, wire::Probe{}, Payload(probe_filler(trial.is_large ? trial.bytes : 1)));
 }
 

@@ -11,8 +11,8 @@
 // count, and after many connections none do. Nor do any for a while after a damaged message: no full link causes that.
 //
 // Probes must not fill the link that they try. A connection keeps its order, so the late requests and their replies try
-// it themselves, and a probe of one byte behind them tells the result. It is large only if a reset has lost them, or if
-// the conductor asks for it.
+// it themselves, and a probe of one byte behind them tells the result. It is large only if the conductor asks for it,
+// or if a reset has lost them which no full link explains: no trial with another node of that machine has lately moved.
 #pragma once
 
 #include <functional>
@@ -56,7 +56,6 @@ class PathProber {
     std::uint64_t counts_bytes_from = 0;  // A round.
     std::uint64_t damaged = 0;            // NodeEntry::damaged, in the last round.
     bool lost = false;
-    bool waits = false;  // For its turn to send a large probe.
   };
   // A path that has passed is not tried again while its oldest requests are being answered. It is only full.
   struct Rest {
@@ -65,8 +64,8 @@ class PathProber {
   };
   void open(NodeId node, std::size_t largest_request, bool is_large);
   bool have_bytes_moved(NodeId node, Trial& trial);
-  void look_for_crawl(NodeId node, Trial& trial);
-  bool has_turn(NodeId node);
+  void report_bytes(NodeId node, Trial& trial);
+  bool do_neighbours_crawl(NodeId node) const;
   void send_probe(NodeId node, Trial& trial);
   void close(NodeId node);
 
@@ -74,8 +73,8 @@ class PathProber {
   const std::uint32_t bit_;  // This lane's, in NodeEntry::on_trial and NodeEntry::moved.
   std::map<NodeId, Trial> open_;
   std::map<NodeId, Rest> resting_;
-  std::map<std::uint64_t, std::uint64_t> crawls_until_;  // A round, for each machine.
   std::map<NodeId, std::uint64_t> reset_in_;  // The last round in which a connection with that node ended.
+  std::map<NodeId, std::uint64_t> moved_in_;  // The same for bytes that moved in a trial, if that was lately.
 };
 
 }  // namespace ferry
