@@ -75,10 +75,10 @@ as it first was. It found no violation in 8.6 million calls. Nothing ran on a re
 
 ## Repairs wait for the log
 
-Three members of etcd outlive one crash, and the log then moves to the folder. A fence that returned before the move promised more than was true. So a member's launcher holds back the event that ends a repair
-while it tries the folder, for at most five leases from its first doubt. The draft then wanted `FERRY_ERR_UNPROTECTED`. That was not built. If the folder is on the machine that has failed, the trial never ends, and every
-fence for the rest of the job would fail after one crash, which the job survives today. The fourth machine of four runs no member and holds nothing back, so a shard whose new mirror is there can serve before the move.
-Both fall under [the bound of two members that die together](bugs/two_members_die_together.md).
+Three members of etcd outlive one crash, and the log then moves to the folder. A fence that returned before the move promised more than was true. So [every launcher](bugs/spare_ends_repair_before_log_moves.md) holds back the event that ends a repair
+while the members try the folder, for at most five leases from their first doubt. The draft then wanted `FERRY_ERR_UNPROTECTED`. That was not built. If the folder is on the machine that has failed, the trial never ends, and every
+fence for the rest of the job would fail after one crash, which the job survives today.
+That falls under [the bound of two members that die together](bugs/two_members_die_together.md).
 
 ## Rejoins
 
@@ -122,8 +122,8 @@ After the move each event of the failover takes two syncs, where it used to land
 **The bounds.**
 
 - *The assumption was too wide.* A launcher asks the machines that have a node in its own log, at the ports named there. One that slept through another's rejoin does not know the new launcher, and that one does not ask
-  the expelled. So a machine that has rejoined since the backup may be running, and know all, and still not be heard. `AStoreThatForgets.MisleadsOneWhoHasSleptThroughARejoin` shows that. To close that, launchers would have to keep
-  calling every machine that was ever expelled, for the rest of the job. The documents say whose word counts instead.
+  the expelled. So a machine that had rejoined since the backup could be running, and know all, and still not be heard. At first the documents said whose word counts, since a fix seemed to need
+  calls to every expelled machine for the rest of the job. It needs them only while the store is away: [a newcomer introduces itself](introductions.md). That adds a quarter of a lease to the waits of a few round trips above.
 - *A folder that is swapped with no outage.* Only an answer from the others can show that, and nothing prompts the question. To ask before every write would close the fork, and would add a lease to the first failover
   of every job whose log is in the folder. The gap is one look of the launcher that knows more. It stays.
 - *A write that is under way.* It is narrower than it sounds. A batch is a draft first, which gets its name by a link. A restore takes the draft away, and the link then fails. So the writer must stand still between its look
