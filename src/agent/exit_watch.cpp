@@ -21,20 +21,28 @@ void ExitWatch::watch(NodeId node, Instant now) {
   if (now < line.look_at) return;
   line.look_at = now + view_.rules().lease;
   if (line.socket && line.incarnation == info.incarnation && news_of(line.socket) == 0) return;
+  dial(node, line);
+}
+
+void ExitWatch::dial(NodeId node, Line& line) {
+  const NodeInfo& info = view_.node(node);
   line.look_at = kNever;
   dialler_.dial(info.endpoint, {self_, kChannel, view_.node(self_).incarnation}, {node, kChannel, info.incarnation},
                 Rank{}, [this, &line, incarnation = info.incarnation](Fd socket) {
                   line.look_at = Clock::now() + (socket ? view_.rules().lease : view_.rules().expel);
+                  line.failed_after_close = !socket && news_of(line.socket) == POLLRDHUP;
                   if (socket) line.incarnation = incarnation, line.socket = std::move(socket);
                 });
 }
 
 bool ExitWatch::has_dialled(NodeId node) const { return lines_.contains(node) && lines_.at(node).look_at != kNever; }
 
-bool ExitWatch::has_exited(NodeId node) const {
+bool ExitWatch::has_exited(NodeId node) {
   const auto found = lines_.find(node);
-  return found != lines_.end() && found->second.incarnation == view_.node(node).incarnation &&
-         news_of(found->second.socket) == POLLRDHUP;
+  if (found == lines_.end() || found->second.incarnation != view_.node(node).incarnation) return false;
+  Line& line = found->second;
+  if (!line.failed_after_close && line.look_at != kNever && news_of(line.socket) == POLLRDHUP) dial(node, line);
+  return line.failed_after_close;
 }
 
 void ExitWatch::adopt(Fd socket) {

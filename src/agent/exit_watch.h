@@ -2,6 +2,7 @@
 //
 // It keeps an idle connection to that agent, whose kernel closes it in good order when the process ends. Nothing else
 // does: a cut, a pause or a loss of power leaves it open, and a firewall can forge only a reset.
+// A proxy may close what is idle, though, so a new call must fail as well.
 #pragma once
 
 #include <map>
@@ -20,7 +21,7 @@ class ExitWatch {
 
   void watch(NodeId node, Instant now);  // It has just answered.
   bool has_dialled(NodeId node) const;   // With success or without.
-  bool has_exited(NodeId node) const;
+  bool has_exited(NodeId node);         // Asked again and again.
   // The other end of another agent's watch. It stays open for as long as that end does.
   void adopt(Fd socket);
 
@@ -29,7 +30,9 @@ class ExitWatch {
     Incarnation incarnation{};
     Fd socket;
     Instant look_at;  // kNever during a dial.
+    bool failed_after_close = false;
   };
+  void dial(NodeId node, Line& line);
 
   const NodeId self_;
   const View& view_;

@@ -213,9 +213,11 @@ void Supervisor::on_expel(const Event& event) {
   }
   if (view_.node(event.subject).first_incarnation == event.subject_incarnation) outcome_.on_expulsion(event.subject);
   const bool was_leaving = store_.roster().was_warned(raw(event.subject) / plan_.nodes);
-  const std::string cause = fmt::format(
+  std::string cause = fmt::format(
       "node {} has been expelled: it was {}", raw(event.subject),
       was_leaving ? "leaving, and fell silent" : fmt::format("silent for {:g} s", view_.rules().expel / 1.0s));
+  if (event.status == kHasExited)
+    cause = fmt::format("node {} has been expelled: its agent has ended", raw(event.subject));
   if (!plan_.survive) return abort_job(1, cause, {.subject = event.subject});
   if (is_news) spdlog::warn("{}; going on without {}", cause, ranks_of(event.subject));
 }

@@ -96,6 +96,8 @@ inline constexpr std::int32_t kMachineIsFull = 5;
 inline constexpr std::int32_t kSparesOnlyCopies = 2;
 // Marks one that may take a last copy, since its subject is known to be dead.
 inline constexpr std::int32_t kLastResort = 3;
+// Marks one whose subject has been seen to exit. It is void once the job is over, since all agents then do.
+inline constexpr std::int32_t kHasExited = 4;
 
 struct Event {
   EventKind kind{};

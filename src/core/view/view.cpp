@@ -135,6 +135,7 @@ bool View::expel(const Event& event) {
   const NodeId id = event.subject;
   if (!is_live(id, event.subject_incarnation)) return false;
   if (event.status != kLastResort && is_last_holder(id)) return false;
+  if (event.status == kHasExited && over()) return false;
   if (event.status == kSparesOnlyCopies && holds_only_copy(id)) return false;
   // Two machines that have lost touch must not expel each other's nodes in turn. The second learns that it has lost.
   if (event.epoch != node(event.author).neighbours_expelled) return false;
