@@ -40,12 +40,14 @@ class AgentThread : public Actor, public Outbox, protected Network::Receiver {
   std::optional<bool> link_is_full;  // Unless a story says, it is so for an eighth of the time.
 
   std::map<NodeId, std::uint64_t> probe_bytes;  // That it has sent to each node.
+  std::set<NodeId> seen_to_exit;                // Nobody is, unless a story says so.
 
   Instant now() override;
   void send(NodeId to, const Message& message, Bytes payload) override;
   void lend(NodeId to, const Message& message, Bytes payload) override;
   bool congested(NodeId node) override;
   bool is_link_full() override { return link_is_full.value_or(around_.world.now() % 8ms < 1ms); }
+  bool has_exited(NodeId node) override { return seen_to_exit.contains(node); }
   void wake(Op& op) override;
   void propose(Event event) override;
   void confirm(Instant asked) override;
@@ -69,8 +71,11 @@ class LaneThread : public AgentThread {
   ReceivePool pool;
   std::optional<Lane> lane;
   std::uint64_t trickle = 0;  // Bytes that each of its connections seems to carry in a lease, whatever arrives.
+  std::set<NodeId> dry;       // But for those to these nodes.
 
-  std::uint64_t bytes_moved(NodeId node) override { return trickle * (around_.world.now() - reset_at_[node]) / kLease; }
+  std::uint64_t bytes_moved(NodeId node) override {
+    return dry.contains(node) ? 0 : trickle * (around_.world.now() - reset_at_[node]) / kLease;
+  }
 
  private:
   void step() override;
