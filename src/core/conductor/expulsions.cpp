@@ -1,6 +1,12 @@
 #include "core/conductor/expulsions.h"
 
 namespace ferry {
+namespace {
+
+// A launcher that outlives its agent knows why that has ended, so it gets this long to be the first to say so.
+constexpr Duration kTimeToReport = 250ms;
+
+}  // namespace
 
 void Expulsions::on_event(const Event& event, bool took_effect) {
   const bool is_own = event.author == self_;
@@ -67,10 +73,22 @@ void Expulsions::poll(Instant now, Duration elapsed, bool store_is_up, Duration 
   // Nothing is proposed unless the store is answering: it would land much too late.
   if (!store_is_up) return;
   if (watchdog_.is_hopeless(1 + kExpelsInDoubt) && !has_last_copies(now)) expel(self_, 0);
+  expel_exited(now);
   for (auto& [node, absence] : absent_) {
     if (absence.question != Absence::asking) absence.unseen += elapsed;
     judge(node, absence, now, view_.rules().expel + store_lag);
   }
+}
+
+void Expulsions::expel_exited(Instant now) {
+  const auto known = std::exchange(exited_at_, {});
+  for (const NodeId node : liveness_.watched()) {
+    const Duration silence = liveness_.silence(node, now);
+    if (view_.is_live(node) && silence >= std::min(kTimeToReport, lease()) && outbox_.has_exited(node))
+      exited_at_[node] = known.contains(node) ? known.at(node) : now;
+  }
+  for (const auto& [node, since] : exited_at_)
+    if (now - since >= kTimeToReport && hearing_.is_trusted() && !view_.is_last_holder(node)) expel(node, kHasExited);
 }
 
 void Expulsions::give_up(NodeId node) {

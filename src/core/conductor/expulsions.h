@@ -4,6 +4,9 @@
 // well be on this side, or because that node has more to lose. It is then asked for in the log. If it answers there, it
 // stays, and in turn watches the node that asked. It goes only once the log has not heard of it for far longer either.
 //
+// A node whose agent has been seen to exit (agent/exit_watch.h) goes at once. That lifts none of its leases, since its
+// ranks may still run.
+//
 // No length of silence expels the last holders of a shard, since nothing tells a cut from a loss of power. They go only
 // when their end is known: from their launcher, their kernel, a new agent in their place, or the job's operator.
 #pragma once
@@ -36,6 +39,7 @@ class Expulsions : ConductorPart {
     Instant spared_until;  // When one of the last holders returns, the others may be about to.
   };
 
+  void expel_exited(Instant now);
   void judge(NodeId node, Absence& absence, Instant now, Duration limit);
   bool has_last_copies(Instant now) const;
   bool may_be_needed(NodeId node, Instant now) const;
@@ -50,6 +54,7 @@ class Expulsions : ConductorPart {
   std::map<NodeId, Absence> absent_;  // The silent.
   std::map<NodeId, Instant> askers_;  // Those who have asked for this node, and until when they are watched for that.
   std::map<NodeId, Incarnation> given_up_;
+  std::map<NodeId, Instant> exited_at_;
   std::set<NodeId> accused_;          // Their expulsion is on its way to the log.
   std::set<NodeId> fellows_;          // Those who share a shard with a node that has long been silent.
   std::map<std::uint64_t, Instant> lost_to_;  // When each other machine last expelled a node of this one.
