@@ -93,5 +93,18 @@ TEST_P(FullLinks, DoNotHideAFaultBetweenTwoMachines) {
   EXPECT_TRUE(work_until([&] { return is_blocked(); }, kLeasesToMove - 1));
 }
 
+// Its replies are held up for good, and the connection never ends.
+TEST_P(FullLinks, TheBytesOfEmptyProbesAreNoMovement) {
+  start();
+  job->agent(n1).lanes[0].pause_until(job->world.now() + kLong);
+  lane(n0).trickle = 8 * sizeof(Message);
+  issue(r0, Order::get, r2);
+  pass(2 * kLease);
+  job->agent(n0).conductor.pause_until(job->world.now() + 8 * kLease);  // It would clear the report.
+  pass(7 * kLease);
+  EXPECT_NE(job->agent(n0).memory.entry(n1).on_trial, 0U);
+  EXPECT_EQ(job->agent(n0).memory.entry(n1).moved, 0U);
+}
+
 }  // namespace
 }  // namespace ferry::sim

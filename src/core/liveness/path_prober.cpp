@@ -4,9 +4,10 @@ namespace ferry {
 namespace {
 
 // A lease has four rounds.
-constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4, kFirstBurst = 4, kAfterDamage = 48, kLately = 12;
+constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4, kFirstBurst = 4, kAfterDamage = 48;
 constexpr std::uint32_t kProbesInRound = 4, kMostConnectionsLost = 12;
-constexpr std::uint64_t kLeastMovement = 4 * KiB;  // Far more than the empty probes of a few rounds.
+constexpr std::uint64_t kLeastMovement = 4 * KiB;
+constexpr std::uint64_t kIdleRound = 3 * sizeof(Message);  // So much may be only the empty probes.
 
 }  // namespace
 
@@ -37,13 +38,12 @@ void PathProber::on_round(const Survey& survey) {
     if (before.requests > 0 && before != rest.oldest) rest.until = round + kRestAfterPassing;
   }
   std::erase_if(resting_, [round](const auto& entry) { return round >= entry.second.until; });
-  std::erase_if(moved_in_, [round](const auto& entry) { return round >= entry.second + kLately; });
   for (auto& [node, trial] : open_) {
     const std::size_t ahead = by_node[node].requests;
     const bool answered = ahead < trial.ahead;
     trial.ahead = ahead;
     if (answered) context_.memory.entry(node).moved |= bit_;
-    report_bytes(node, trial);
+    if (have_bytes_moved(node, trial)) context_.memory.entry(node).moved = kBytesHaveMoved;
     std::atomic<std::uint32_t>& largest = context_.memory.entry(node).largest_probe;
     if (largest < trial.bytes) largest = trial.bytes;  // If another lane's store wins, this one is repeated.
     trial.resets_in_round = 0;
@@ -54,7 +54,7 @@ void PathProber::on_round(const Survey& survey) {
   }
   for (const auto& [node, unanswered] : by_node)
     if (unanswered.requests > 0 && !open_.contains(node) && !resting_.contains(node))
-      open(node, unanswered.largest, reset_in_[node] >= unanswered.oldest.round && !do_neighbours_crawl(node));
+      open(node, unanswered.largest, reset_in_[node] >= unanswered.oldest.round);
 }
 
 // Requests that now go to another node were not answered by this one.
@@ -74,13 +74,15 @@ void PathProber::on_probe(NodeId from, Bytes payload) {
 void PathProber::on_echo(NodeId from, Bytes payload) {
   const auto found = open_.find(from);
   if (found == open_.end() || (found->second.is_large && payload.size() < found->second.bytes)) return;
-  if (context_.round > found->second.round + 1) report_bytes(from, found->second);  // They took over a round.
-  if (found->second.is_large) context_.memory.entry(from).moved |= kLargeEcho;
+  Trial& trial = found->second;
+  std::atomic<std::uint32_t>& moved = context_.memory.entry(from).moved;
+  if (context_.round > trial.round + 1 && have_bytes_moved(from, trial)) moved = kBytesHaveMoved;  // For over a round.
+  if (trial.is_large) moved |= kLargeEcho;
   resting_[from] = {context_.round + kRestAfterPassing};
   close(from);
 }
 
-// A large probe goes first on the new connection, ahead of all that is sent again. A small request that passed it would
+// The probe goes first on the new connection, ahead of all that is sent again. A small request that got past it would
 // be taken for progress. Either of the two connections to a node ends with a reset, and they often time out together.
 // But a dial may fail at once, so a round has only a few of these probes, or the lane would spin.
 void PathProber::on_reset(NodeId node) {
@@ -88,14 +90,14 @@ void PathProber::on_reset(NodeId node) {
   const auto found = open_.find(node);
   if (found == open_.end()) return;
   Trial& trial = found->second;
-  trial.lost = true;
-  trial.is_large |= !do_neighbours_crawl(node);
+  trial.lost = trial.is_large = true;
   // Otherwise it is the other node's connection that has ended.
   if (context_.outbox.bytes_moved(node) < kLeastMovement) {
     trial.connections_lost += std::exchange(trial.moved_bytes, 0) >= kLeastMovement;
+    trial.seen_bytes = 0;
     trial.counts_bytes_from = std::max(trial.counts_bytes_from, context_.round + kFirstBurst);
   }
-  if (trial.is_large && ++trial.resets_in_round <= kProbesInRound) send_probe(node, trial);
+  if (++trial.resets_in_round <= kProbesInRound) send_probe(node, trial);
 }
 
 void PathProber::open(NodeId node, std::size_t largest_request, bool is_large) {
@@ -103,7 +105,7 @@ void PathProber::open(NodeId node, std::size_t largest_request, bool is_large) {
   context_.memory.entry(node).on_trial |= bit_;
   Trial& trial = open_[node];
   trial = {context_.round, probe_filler(std::max(context_.limits.trial_bytes, largest_request)).size(), is_large};
-  trial.moved_bytes = context_.outbox.bytes_moved(node);
+  trial.moved_bytes = trial.seen_bytes = context_.outbox.bytes_moved(node);
   trial.damaged = context_.memory.entry(node).damaged;
   send_probe(node, trial);
 }
@@ -112,21 +114,11 @@ bool PathProber::have_bytes_moved(NodeId node, Trial& trial) {
   const std::uint64_t damaged = context_.memory.entry(node).damaged;
   if (std::exchange(trial.damaged, damaged) != damaged) trial.counts_bytes_from = context_.round + kAfterDamage;
   const std::uint64_t bytes = context_.outbox.bytes_moved(node);
+  const std::uint64_t added = bytes - std::exchange(trial.seen_bytes, bytes);
+  if (added <= kIdleRound) trial.moved_bytes += added;
   if (bytes < trial.moved_bytes + kLeastMovement) return false;
   trial.moved_bytes = bytes;
   return context_.round > trial.counts_bytes_from && trial.connections_lost < kMostConnectionsLost;
-}
-
-void PathProber::report_bytes(NodeId node, Trial& trial) {
-  if (!have_bytes_moved(node, trial)) return;
-  context_.memory.entry(node).moved = kBytesHaveMoved;
-  moved_in_[node] = context_.round;
-}
-
-bool PathProber::do_neighbours_crawl(NodeId node) const {
-  return context_.view->are_apart(node, context_.self) && std::ranges::any_of(moved_in_, [&](const auto& entry) {
-           return entry.first != node && !context_.view->are_apart(entry.first, node);
-         });
 }
 
 void PathProber::send_probe(NodeId node, Trial& trial) {

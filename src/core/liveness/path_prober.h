@@ -11,8 +11,8 @@
 // count, and after many connections none do. Nor do any for a while after a damaged message: no full link causes that.
 //
 // Probes must not fill the link that they try. A connection keeps its order, so the late requests and their replies try
-// it themselves, and a probe of one byte behind them tells the result. It is large only if the conductor asks for it,
-// or if a reset has lost them which no full link explains: no trial with another node of that machine has lately moved.
+// it themselves, and a probe of one byte behind them tells the result. It is large only if a reset has lost them, or if
+// the conductor asks for it.
 #pragma once
 
 #include <functional>
@@ -50,7 +50,8 @@ class PathProber {
     std::size_t bytes;      // Of a large probe.
     bool is_large = false;  // Only the echo of such a one ends it.
     std::size_t ahead = 0;  // Earlier requests that were unanswered in the last round, or 0 if that is not known.
-    std::uint64_t moved_bytes = 0;  // Outbox::bytes_moved, when that last rose by enough.
+    std::uint64_t moved_bytes = 0;  // Outbox::bytes_moved, when that last rose by enough, and what has not counted since.
+    std::uint64_t seen_bytes = 0;   // The same, at the last look.
     std::uint32_t resets_in_round = 0;
     std::uint32_t connections_lost = 0;   // Those that had carried more than small messages.
     std::uint64_t counts_bytes_from = 0;  // A round.
@@ -64,8 +65,6 @@ class PathProber {
   };
   void open(NodeId node, std::size_t largest_request, bool is_large);
   bool have_bytes_moved(NodeId node, Trial& trial);
-  void report_bytes(NodeId node, Trial& trial);
-  bool do_neighbours_crawl(NodeId node) const;
   void send_probe(NodeId node, Trial& trial);
   void close(NodeId node);
 
@@ -74,7 +73,6 @@ class PathProber {
   std::map<NodeId, Trial> open_;
   std::map<NodeId, Rest> resting_;
   std::map<NodeId, std::uint64_t> reset_in_;  // The last round in which a connection with that node ended.
-  std::map<NodeId, std::uint64_t> moved_in_;  // The same for bytes that moved in a trial, if that was lately.
 };
 
 }  // namespace ferry
