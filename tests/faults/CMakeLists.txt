@@ -45,7 +45,8 @@ add_shedding_test(lossy slow --worse-loss=10 --mtu=9000 --seconds=12)
 
 # Jobs on the rig, judged by what it counts.
 function(add_rig_test name)
-  add_test(NAME faults.${name} COMMAND ${PROJECT_SOURCE_DIR}/scripts/rig --build ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} ${ARGN})
+  add_test(NAME faults.${name}
+           COMMAND ${PROJECT_SOURCE_DIR}/scripts/rig --build ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} ${ARGN})
   set_tests_properties(faults.${name} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 PROCESSORS 2 LABELS unsanitized)
 endfunction()
 add_rig_test(full_link_expels_nobody --machines 4 --nodes 16 --ranks-per-node 1 --set FERRY_EXPEL=10s --at 2:link=20:3

@@ -11,8 +11,8 @@ PathMonitor::Path& PathMonitor::path(NodeId node) {
 void PathMonitor::poll(Instant now, Duration elapsed) {
   std::erase_if(paths_, [&](const auto& entry) {
     const auto& [node, path] = entry;
-    const bool at_rest =
-        !path.is_in_question() && !liveness_.crowding().has_news_for(node) && path.untried_bytes == 0 && now >= std::max(path.asked_at + rest(), examine_until_);
+    const bool at_rest = !path.is_in_question() && !liveness_.crowding().has_news_for(node) &&
+                         path.untried_bytes == 0 && now >= std::max(path.asked_at + rest(), examine_until_);
     if (view_.is_live(node, path.incarnation) && !at_rest) return false;
     memory_.entry(node).blocked = false;
     liveness_.set_stalled(node, 0);

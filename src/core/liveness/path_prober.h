@@ -50,7 +50,7 @@ class PathProber {
     std::size_t bytes;      // Of a large probe.
     bool is_large = false;  // Only the echo of such a one ends it.
     std::size_t ahead = 0;  // Earlier requests that were unanswered in the last round, or 0 if that is not known.
-    std::uint64_t moved_bytes = 0;  // Outbox::bytes_moved, when that last rose by enough, and what has not counted since.
+    std::uint64_t moved_bytes = 0;  // Outbox::bytes_moved, when that last rose by enough, plus idle rounds since.
     std::uint64_t seen_bytes = 0;   // The same, at the last look.
     std::uint32_t resets_in_round = 0;
     std::uint32_t connections_lost = 0;   // Those that had carried more than small messages.
