@@ -7,6 +7,12 @@
 
 namespace ferry::wire {
 
+// See core/liveness/crowding.h. In a ping, this is about the sender's trial with the receiver. In a pong it is about
+// trials with the sender: whether any carries, and whether one from the receiver's machine crawls.
+struct TrialSigns {
+  Flag carries, crawls;
+};
+
 // Asks for a sign of life, and for a lease.
 struct Ping {
   Instant sent_at;            // By the sender's clock.
@@ -15,6 +21,9 @@ struct Ping {
   // Unless 0, the sender is examining itself, and wants the path to it tried with at least this many bytes.
   std::uint32_t wanted_probe_bytes = 0;
   std::uint32_t events_known = 0;  // See Rumour.
+  TrialSigns trials;
+  Flag is_reached;  // As `carries` in a pong, of which a blocked path has none.
+  std::uint32_t unused = 0;
 
   Handling handling() const { return {.is_datagram = is_repeat}; }
   bool is_valid(Bytes payload) const { return payload.empty(); }
@@ -37,6 +46,7 @@ struct Pong {
   Flag follows_log;           // The sender's lanes are keeping up with the event log.
   Flag store_is_silent;       // The store does not answer the sender.
   std::uint32_t stalled = 0;  // As in Ping.
+  TrialSigns trials;
   LinkSigns link;
 
   Handling handling() const { return {.is_reply = true, .is_datagram = answers_repeat}; }
