@@ -1,6 +1,7 @@
 #include "agent/exit_watch.h"
 
 #include <poll.h>
+#include <sys/socket.h>
 
 namespace ferry {
 namespace {
@@ -21,25 +22,35 @@ void ExitWatch::watch(NodeId node, Instant now) {
   if (now < line.look_at) return;
   line.look_at = now + view_.rules().lease;
   if (line.socket && line.incarnation == info.incarnation && news_of(line.socket) == 0) return;
+  dial(node, line);
+}
+
+void ExitWatch::dial(NodeId node, Line& line) {
+  const NodeInfo& info = view_.node(node);
   line.look_at = kNever;
   dialler_.dial(info.endpoint, {self_, kChannel, view_.node(self_).incarnation}, {node, kChannel, info.incarnation},
                 Rank{}, [this, &line, incarnation = info.incarnation](Fd socket) {
                   line.look_at = Clock::now() + (socket ? view_.rules().lease : view_.rules().expel);
+                  line.failed_after_close = !socket && news_of(line.socket) == POLLRDHUP;
                   if (socket) line.incarnation = incarnation, line.socket = std::move(socket);
                 });
 }
 
 bool ExitWatch::has_dialled(NodeId node) const { return lines_.contains(node) && lines_.at(node).look_at != kNever; }
 
-bool ExitWatch::has_exited(NodeId node) const {
+bool ExitWatch::has_exited(NodeId node) {
   const auto found = lines_.find(node);
-  return found != lines_.end() && found->second.incarnation == view_.node(node).incarnation &&
-         news_of(found->second.socket) == POLLRDHUP;
+  if (found == lines_.end() || found->second.incarnation != view_.node(node).incarnation) return false;
+  Line& line = found->second;
+  if (!line.failed_after_close && line.look_at != kNever && news_of(line.socket) == POLLRDHUP) dial(node, line);
+  return line.failed_after_close;
 }
 
-void ExitWatch::adopt(Fd socket) {
-  std::erase_if(adopted_, [](const Fd& old) { return news_of(old) != 0; });
-  adopted_.push_back(std::move(socket));
+// The earlier one is reset, since to close it in good order would say that this agent has ended.
+void ExitWatch::adopt(NodeId node, Fd socket) {
+  const Fd earlier = std::exchange(adopted_[node], std::move(socket));
+  const linger reset{.l_onoff = 1};
+  if (earlier) setsockopt(earlier.get(), SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
 }
 
 }  // namespace ferry

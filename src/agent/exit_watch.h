@@ -2,10 +2,10 @@
 //
 // It keeps an idle connection to that agent, whose kernel closes it in good order when the process ends. Nothing else
 // does: a cut, a pause or a loss of power leaves it open, and a firewall can forge only a reset.
+// A proxy may close what is idle, though, so a new call must fail as well.
 #pragma once
 
 #include <map>
-#include <vector>
 
 #include "core/view/view.h"
 #include "net/dialler.h"
@@ -20,22 +20,24 @@ class ExitWatch {
 
   void watch(NodeId node, Instant now);  // It has just answered.
   bool has_dialled(NodeId node) const;   // With success or without.
-  bool has_exited(NodeId node) const;
-  // The other end of another agent's watch. It stays open for as long as that end does.
-  void adopt(Fd socket);
+  bool has_exited(NodeId node);          // Asked again and again.
+  // The other end of another agent's watch. It stays open until that node has another.
+  void adopt(NodeId node, Fd socket);
 
  private:
   struct Line {
     Incarnation incarnation{};
     Fd socket;
     Instant look_at;  // kNever during a dial.
+    bool failed_after_close = false;
   };
+  void dial(NodeId node, Line& line);
 
   const NodeId self_;
   const View& view_;
   Dialler& dialler_;
   std::map<NodeId, Line> lines_;
-  std::vector<Fd> adopted_;
+  std::map<NodeId, Fd> adopted_;
 };
 
 }  // namespace ferry

@@ -6,7 +6,8 @@ namespace {
 // A lease has four rounds.
 constexpr std::uint64_t kLateAfter = 4, kRestAfterPassing = 4, kFirstBurst = 4, kAfterDamage = 48;
 constexpr std::uint32_t kProbesInRound = 4, kMostConnectionsLost = 12;
-constexpr std::uint64_t kLeastMovement = 4 * KiB;  // Far more than the empty probes of a few rounds.
+constexpr std::uint64_t kLeastMovement = 4 * KiB;
+constexpr std::uint64_t kIdleRound = 3 * sizeof(Message);  // So much may be only the empty probes.
 
 }  // namespace
 
@@ -73,6 +74,10 @@ void PathProber::on_probe(NodeId from, Bytes payload) {
 void PathProber::on_echo(NodeId from, Bytes payload) {
   const auto found = open_.find(from);
   if (found == open_.end() || (found->second.is_large && payload.size() < found->second.bytes)) return;
+  Trial& trial = found->second;
+  std::atomic<std::uint32_t>& moved = context_.memory.entry(from).moved;
+  if (context_.round > trial.round + 1 && have_bytes_moved(from, trial)) moved = kBytesHaveMoved;  // For over a round.
+  if (trial.is_large) moved |= kLargeEcho;
   resting_[from] = {context_.round + kRestAfterPassing};
   close(from);
 }
@@ -89,6 +94,7 @@ void PathProber::on_reset(NodeId node) {
   // Otherwise it is the other node's connection that has ended.
   if (context_.outbox.bytes_moved(node) < kLeastMovement) {
     trial.connections_lost += std::exchange(trial.moved_bytes, 0) >= kLeastMovement;
+    trial.seen_bytes = 0;
     trial.counts_bytes_from = std::max(trial.counts_bytes_from, context_.round + kFirstBurst);
   }
   if (++trial.resets_in_round <= kProbesInRound) send_probe(node, trial);
@@ -99,7 +105,7 @@ void PathProber::open(NodeId node, std::size_t largest_request, bool is_large) {
   context_.memory.entry(node).on_trial |= bit_;
   Trial& trial = open_[node];
   trial = {context_.round, probe_filler(std::max(context_.limits.trial_bytes, largest_request)).size(), is_large};
-  trial.moved_bytes = context_.outbox.bytes_moved(node);
+  trial.moved_bytes = trial.seen_bytes = context_.outbox.bytes_moved(node);
   trial.damaged = context_.memory.entry(node).damaged;
   send_probe(node, trial);
 }
@@ -108,6 +114,8 @@ bool PathProber::have_bytes_moved(NodeId node, Trial& trial) {
   const std::uint64_t damaged = context_.memory.entry(node).damaged;
   if (std::exchange(trial.damaged, damaged) != damaged) trial.counts_bytes_from = context_.round + kAfterDamage;
   const std::uint64_t bytes = context_.outbox.bytes_moved(node);
+  const std::uint64_t added = bytes - std::exchange(trial.seen_bytes, bytes);
+  if (added <= kIdleRound) trial.moved_bytes += added;
   if (bytes < trial.moved_bytes + kLeastMovement) return false;
   trial.moved_bytes = bytes;
   return context_.round > trial.counts_bytes_from && trial.connections_lost < kMostConnectionsLost;
