@@ -105,8 +105,16 @@ int Agent::run() {
     }
     const Instant look_at = conductor_.is_expelled() ? leave_at_ : orphan_detector_.next_poll();
     const Instant due = std::min({conductor_.next_poll(), rank_listener_.next_poll(), absences_.next_poll(), look_at});
-    sleep_until(due, [this] { return conductor_.is_in_job() && inbox_.ops.has_ops(); });
+    sleep_until(due);
   }
+}
+
+// A rank pushes and then reads `asleep`; we set it and then look for work. One of us sees the other.
+void Agent::sleep_until(Instant due) {
+  inbox_.asleep = 1;
+  const bool has_work = conductor_.is_in_job() && inbox_.ops.has_ops();
+  const Duration limit = has_work ? Duration{} : due == kNever ? 1h : due - Clock::now();
+  poller_.wait(limit, [this] { inbox_.asleep.store(0, std::memory_order_relaxed); });
 }
 
 void Agent::send(NodeId to, const Message& message, Bytes payload) {
@@ -145,11 +153,15 @@ void Agent::on_confirmed(Instant asked) {
 
 void Agent::start_lanes(const std::shared_ptr<const View>& view) {
   std::vector<int> descriptors{file_.fd(), doorbell()};
+  std::vector<Crew::Job*> jobs;
   for (std::uint32_t lane = 0; lane < view->rules().lanes; ++lane) {
-    lanes_.push_back(std::make_unique<LaneThread>(file_, secret_, AgentName{name_.node, lane, name_.incarnation}, *log_,
-                                                  view, settings_.spin));
+    lanes_.push_back(
+        std::make_unique<LaneShell>(file_, secret_, AgentName{name_.node, lane, name_.incarnation}, *log_, view));
     descriptors.push_back(lanes_.back()->doorbell());
+    jobs.push_back(lanes_.back().get());
   }
+  crew_.emplace(jobs, Crew::Options{settings_.spin, file_.memory().shape().local_ranks <= file_.memory().header().cores, int(raw(name_.node) * 8)},
+                file_.memory().header().pace);
   acceptor_.start(name_.node, name_.incarnation);
   if (view->node(name_.node).original) ranks_descriptors_ = std::move(descriptors);
   spdlog::info("serving with {} lanes on port {}", lanes_.size(), acceptor_.endpoint().port);
@@ -168,12 +180,12 @@ void Agent::let_ranks_in(Instant now) {
 
 // A lane that is stuck cannot be joined, and may wake at any time. So the process ends around it, as if it were killed.
 void Agent::end_lanes(int status) {
-  for (const auto& lane : lanes_) {
-    if (lane->stop(2s)) continue;
+  if (crew_ && !crew_->stop(2s)) {
     spdlog::warn("a lane is stuck, and the agent ends without it");
     file_.memory().header().expelled = true;
     std::quick_exit(status);
   }
+  crew_.reset();
   lanes_.clear();
 }
 

@@ -4,7 +4,7 @@
 #include "agent/absences.h"
 #include "agent/config.h"
 #include "agent/exit_watch.h"
-#include "agent/lane_thread.h"
+#include "agent/lane_shell.h"
 #include "agent/lifeline.h"
 #include "agent/orphan_detector.h"
 #include "agent/rank_listener.h"
@@ -27,6 +27,7 @@ class Agent final : public Worker {
 
  private:
   Event join_event() const;
+  void sleep_until(Instant due);
   void on_events(const std::vector<Event>& events);
   void show_view();
   void on_confirmed(Instant asked);
@@ -63,7 +64,8 @@ class Agent final : public Worker {
   Tethers tethers_{name_.node, conductor_.view(), dialler_};
   ExitWatch exit_watch_{name_.node, conductor_.view(), dialler_};
   OrphanDetector orphan_detector_;
-  std::vector<std::unique_ptr<LaneThread>> lanes_;
+  std::vector<std::unique_ptr<LaneShell>> lanes_;
+  std::optional<Crew> crew_;
   std::vector<int> ranks_descriptors_;  // Until they are let in.
   std::uint64_t shown_version_ = 0;
   Instant leave_at_ = kNever;

@@ -1,4 +1,4 @@
-// What every thread of the agent has: descriptors to wait on, a transport to its peers, and a doorbell. It is the
+// What the conductor and each lane have: descriptors to wait on, a transport to their peers, and a doorbell. It is the
 // core's Outbox.
 #pragma once
 
@@ -19,7 +19,7 @@ class Worker : public Outbox, protected AgentTransport::Listener {
   // These three may be called from any thread.
   int doorbell() const { return doorbell_.get(); }
   void ring() const { eventfd_write(doorbell_.get(), 1); }
-  // Runs the task on this worker's thread. Tasks keep their order.
+  // Runs the task in this worker's next turn. Tasks keep their order.
   void post(std::function<void()> task) {
     const std::lock_guard lock(mutex_);
     tasks_.push_back(std::move(task));
@@ -56,20 +56,8 @@ class Worker : public Outbox, protected AgentTransport::Listener {
   }
   virtual EventLog& event_log() = 0;
 
-  // A rank pushes and then reads `asleep`; we set it and then look for work. One of us sees the other.
-  template <class HasWork>
-  bool sleep_until(Instant deadline, HasWork has_work) {
-    inbox_.asleep = true;
-    const Duration limit = has_work() ? Duration{} : deadline == kNever ? 1h : deadline - Clock::now();
-    return poller_.wait(limit, [this] {
-      inbox_.asleep.store(false, std::memory_order_relaxed);
-      busy_since_ = Clock::now();
-    });
-  }
-
   const AgentName name_;
   Inbox& inbox_;
-  Instant busy_since_ = Clock::now();  // When the last wait ended, or the time since then was last counted.
   Poller poller_;
   const std::unique_ptr<AgentTransport> transport_;
 

@@ -30,12 +30,16 @@ class Poller {
     fd = Fd();
   }
 
+  // For a thread that sleeps elsewhere: `wait` is due when the first is readable, and at the second.
+  int descriptor() const { return epoll_.get(); }
+  Instant next_offer() const { return unwatched_.empty() ? kNever : Clock::now() + kBetweenOffers; }
+
   // Runs the handlers of what is ready, and returns whether anything was. `awake` is called before them.
   template <class Awake>
   bool wait(Duration limit, Awake awake) {
     if (!unwatched_.empty()) {
       std::erase_if(unwatched_, [this](auto& one) { return try_control(EPOLL_CTL_ADD, one.first, one.second); });
-      limit = std::min<Duration>(limit, 10ms);
+      limit = std::min(limit, kBetweenOffers);
     }
     epoll_event ready[64];
     const int count = collect(ready, std::size(ready), std::max(limit, Duration{}));
@@ -45,6 +49,8 @@ class Poller {
   }
 
  private:
+  static constexpr Duration kBetweenOffers = 10ms;
+
   void control(int operation, int fd, Handler* handler, std::uint32_t events) {
     const epoll_event event{events, {.ptr = handler}};
     if (unwatched_.erase(fd) > 0) {

@@ -6,7 +6,9 @@
 
 #include <algorithm>
 
+#include <atomic>
 #include "base/time/clock.h"
+#include "base/x.h"
 
 namespace ferry {
 
@@ -15,6 +17,12 @@ inline void relax_cpu() {
   __builtin_ia32_pause();
 #endif
 }
+
+struct alignas(64) Pace {
+  std::atomic<Duration> round_trip;  // The least that it takes to the farthest partner.
+  std::atomic<Duration> usual_wait;
+  std::atomic<Instant> waited_at;
+};
 
 // Belongs to one thread.
 class Spinner {
@@ -30,6 +38,12 @@ class Spinner {
     const bool pays = std::max(usual_wait_, 2 * round_trip) < spin / 3 && began >= resume_at_;
     if (!pays || !poll(began, began + std::min(spin, limit), ready)) sleep();
     usual_wait_ += (std::min(Clock::now() - began, 2 * spin) - usual_wait_) / 16;
+  }
+
+  template <class Ready, class Sleep>
+  void wait(Duration spin, Pace& pace, Duration limit, Ready ready, Sleep sleep) {
+    if (const Instant now = Clock::now(); now - pace.waited_at.load() > 500us) pace.waited_at = now, pace.usual_wait = usual_wait_;
+    wait(spin * XS("RSPIN", 1), XS("RPOLL", 1) ? pace.round_trip.load() : 1s, limit, ready, sleep);
   }
 
  private:
@@ -48,6 +62,7 @@ class Spinner {
         return true;
       }
       const Instant before = Clock::now();
+      for (int i = 0; i < XS("PAUSE", 0); ++i) relax_cpu();
       sched_yield();
       now = Clock::now();
       if (now - before < kTimeSlice) continue;

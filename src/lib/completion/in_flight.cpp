@@ -182,10 +182,11 @@ void InFlight::sleep_on(Lock& lock, const PendingOp& pending, Duration limit) {
   Op& op = *pending.op;
   if (pending.transport != nullptr && pending.transport->wait(lock, op, limit)) return;
   thread_local Spinner spinner;
+  if (static bool once = true; XS("PIN", 0) == 2 && std::exchange(once, false)) x_pin(raw(attachment_.rank()));
   const ShardId shard = op.shard;
   lock.unlock();
   const auto is_done = [&] { return op.is_done(); };
-  spinner.wait(attachment_.settings().spin, attachment_.memory().header().round_trip, limit, is_done, [&] {
+  spinner.wait(attachment_.settings().spin, attachment_.memory().header().pace, limit, is_done, [&] {
     Meters::sleeping_on(op, shard);
     std::uint32_t state = Op::pending;
     if (op.state.compare_exchange_strong(state, Op::watched) || state == Op::watched)

@@ -1,31 +1,28 @@
 // The shell around one Lane.
 #pragma once
 
-#include <future>
-#include <thread>
-
+#include "agent/crew.h"
 #include "agent/worker.h"
 #include "core/lane/lane.h"
 
 namespace ferry {
 
-class LaneThread final : public Worker {
+class LaneShell final : public Worker, public Crew::Job {
  public:
-  LaneThread(NodeFile& file, const Secret& secret, AgentName name, EventLog& log, std::shared_ptr<const View> view,
-             Duration spin);
-  ~LaneThread() override;
-
-  // Asks the thread to end. Returns false if it has not in time, and then the destructor would wait for it.
-  [[nodiscard]] bool stop(Duration patience);
+  LaneShell(NodeFile& file, const Secret& secret, AgentName name, EventLog& log, std::shared_ptr<const View> view);
 
   // From any thread.
   void show(std::shared_ptr<const View> view);
   void adopt(Fd socket, const Hello& hello);
 
  private:
-  void run();
+  bool take_turn(Instant now) override;
+  Instant next_turn() const override { return lane_.has_work() ? Instant{} : due_; }
+  int descriptor() const override { return poller_.descriptor(); }
+  void count_sleeper(bool is_asleep) override { is_asleep ? ++inbox_.asleep : --inbox_.asleep; }
+  Duration busy_time() const override { return Duration(inbox_.busy_ns.get()); }
+
   void fit_queues(Instant now);
-  Instant count_busy_time();  // Returns the time.
   EventLog& event_log() override { return log_; }
   void on_message(NodeId from, const Message& message, Payload payload) override {
     inbox_.bytes_received += sizeof message + payload.bytes().size();
@@ -37,12 +34,8 @@ class LaneThread final : public Worker {
   NodeFile& file_;
   std::uint64_t room_for_queues_ = 0;  // That the lane's limits are for.
   EventLog& log_;
-  const Duration spin_;
-  const std::atomic<Duration>& round_trip_;
   Lane lane_;
-  bool stopping_ = false;
-  std::future<void> ended_;
-  std::thread thread_;
+  Instant due_{};
 };
 
 }  // namespace ferry
