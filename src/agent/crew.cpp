@@ -104,8 +104,10 @@ void Crew::run(Seat& self) {
   };
   if (XS("LONGSLICE", 0)) ask_for_short_slices(false);
   Spinner spinner;
+  bool has_worked = false;
   while (!is_stopping_) {
-    if (take_turns(self, false)) continue;
+    if (take_turns(self, false)) { has_worked = true; continue; }
+    if (std::exchange(has_worked, false) && XS("DOZE", 0) && (!may_poll_ || XS("ALLDOZE", 0))) { std::this_thread::sleep_for(XS("DOZE", 0) * 1us); continue; }
     const bool polls = may_poll_ && self.keeper == &self && (XS("LPOLL", 1) == 1 || (XS("LPOLL", 1) == 2 && self.index == 0));
     spinner.wait(polls ? options_.spin : Duration{}, pace_.round_trip, XS("LSPIN", 1000000) * 1us, finds_work, [&] {
       if (std::exchange(is_polling, false) && !XS("LONGSLICE", 0)) ask_for_short_slices();
