@@ -118,7 +118,10 @@ void Crew::run(Seat& self) {
 
 bool Crew::take_turns(Seat& self, bool stands_in) {
   Instant now = Clock::now();
-  if (now - self.present_at.load() > kRest / 2) self.present_at = now;
+  if (const Duration absent = now - self.present_at.load(); absent > kRest / 2) {
+    self.present_at = now;
+    if (absent > kStopped / 2 && self.keeper != &self) self.keeper.load()->wake();
+  }
   review(now);
   bool has_worked = false;
   for (const auto& seat : seats_)
@@ -204,7 +207,7 @@ void Crew::review(Instant now) {
     if (spreads) { assign(seat, seat); continue; }
     if (from == i ? jobs[i] > 1 : carried[from] < XS("HI", 90) / 100.) continue;
     std::size_t to = 0;
-    while (to < seats_.size() && (to == i || seats_[to]->keeper != seats_[to].get() || carried[to] + seat.load > XS("LO", 60) / 100.)) ++to;
+    while (to < seats_.size() && (to == i || seats_[to]->keeper != seats_[to].get() || now - seats_[to]->seen_at.load() > kRest || carried[to] + seat.load > XS("LO", 60) / 100.)) ++to;
     if (to == seats_.size()) to = i;
     carried[from] -= seat.load, --jobs[from];
     carried[to] += seat.load, ++jobs[to];
