@@ -160,7 +160,7 @@ void Agent::start_lanes(const std::shared_ptr<const View>& view) {
     descriptors.push_back(lanes_.back()->doorbell());
     jobs.push_back(lanes_.back().get());
   }
-  crew_.emplace(jobs, Crew::Options{settings_.spin, file_.memory().shape().local_ranks <= file_.memory().header().cores, int(raw(name_.node) * 8)},
+  crew_.emplace(jobs, Crew::Options{settings_.spin, file_.memory().shape().local_ranks <= file_.memory().header().cores, 100ms, int(raw(name_.node) * 8)},
                 file_.memory().header().pace);
   acceptor_.start(name_.node, name_.incarnation);
   if (view->node(name_.node).original) ranks_descriptors_ = std::move(descriptors);

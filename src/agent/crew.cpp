@@ -2,87 +2,83 @@
 
 #include <fmt/format.h>
 #include <sys/eventfd.h>
-#include <sys/select.h>
 
 #include <algorithm>
+#include <bitset>
+#include <thread>
 #include <utility>
 
+#include "base/sys/fd.h"
 #include "base/sys/time_slice.h"
-#include "base/x.h"
+#include "base/time/spinner.h"
 
 namespace ferry {
 namespace {
 
-constexpr Duration kRest = 10ms, kStopped = 100ms;
-
-class ReadSet {
- public:
-  void clear() { std::ranges::fill(words_, 0); }
-  void add(int fd) {
-    if (fd / 64u >= words_.size()) words_.resize(fd / 64 + 1);
-    words_[fd / 64] |= 1ul << fd % 64;
-  }
-  bool has(int fd) const { return words_[fd / 64] >> fd % 64 & 1; }
-  bool wait(Duration limit) {
-    const timespec timeout{limit / 1s, (limit % 1s).count()};
-    return pselect(words_.size() * 64, reinterpret_cast<fd_set*>(words_.data()), nullptr, nullptr, &timeout, nullptr) > 0;
-  }
- private:
-  std::vector<unsigned long> words_;
-};
+#define kNeglected (XS("STEAL", 40) * 1us)
+constexpr Duration kRest = 10ms;  // Then a resting thread takes its job back, if that has had no turn.
+constexpr Duration kBetweenReviews = 2ms, kMemory = 8ms;
+constexpr double kIdle = 0.05;  // Of a core. Below that, to wake from each rest would cost more than it saves.
 
 }  // namespace
 
-// A job and its own thread.
+// A job, and its own thread.
 struct Crew::Seat {
-  enum class Hold : std::uint8_t { free, held, awaited };
+  enum class Hold : std::uint8_t { free, held, awaited };  // Awaited: held, and the runner sleeps until it is not.
 
   Seat(Job& job, std::size_t index) : job(job), index(index) {}
 
   void wake() const { eventfd_write(bell.get(), 1); }
+  void give_to(Seat& thread) {
+    if (runner == &thread) return;
+    runner.exchange(&thread)->wake();
+    thread.wake();
+  }
+
   bool try_hold() {
     Hold was = hold.load(std::memory_order_relaxed);
     return was == Hold::free && hold.compare_exchange_strong(was, Hold::held);
   }
   bool hold_or_await() {
-    Hold was = hold;
-    while (!hold.compare_exchange_weak(was, was == Hold::free ? Hold::held : Hold::awaited)) {}
-    return was == Hold::free;
+    for (Hold was = hold;;)
+      if (hold.compare_exchange_weak(was, was == Hold::free ? Hold::held : Hold::awaited)) return was == Hold::free;
   }
-  void let_go(bool wakes_keeper = false) {
-    if (hold.exchange(Hold::free) == Hold::awaited || wakes_keeper) keeper.load()->wake();
+  void let_go(bool wakes_runner = false) {
+    if (hold.exchange(Hold::free) == Hold::awaited || wakes_runner) runner.load()->wake();
   }
-  bool is_open_to(const Seat& thread, Instant now) const { return &thread == this || now - present_at.load() < kStopped; }
 
   Job& job;
   const std::size_t index;
-  const Fd bell{or_throw(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")};
-  std::atomic<Seat*> keeper = this;
-  std::atomic<Instant> present_at = Clock::now();
+  const Fd bell{or_throw(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")};  // Wakes the thread.
+  std::atomic<Instant> present_at = Clock::now();                               // When the thread last ran, roughly.
+  std::atomic<Seat*> runner = this;
+  Duration busy_before{};  // At the last review.
 
-  alignas(64) std::atomic<Instant> seen_at = Clock::now();
-  std::atomic<Seat*> seen_by = this;
+  alignas(64) std::atomic<Instant> seen_at = Clock::now();  // The end of the job's last turn, roughly,
+  std::atomic<Seat*> seen_by = this;                        // and who took it.
 
-  alignas(64) std::atomic<Hold> hold = Hold::free;
-  Instant alarm{};  // When the keeper will wake, or the past if it is awake.
-
-  alignas(64) Duration busy_before{};
-  double load = 0;
-  ReadSet watched;
+  alignas(64) std::atomic<Hold> hold = Hold::free;  // Guards the job, and the alarm:
+  Instant alarm{};                                  // when the runner will wake, or the past if it is awake.
 };
 
-Crew::Crew(const std::vector<Job*>& jobs, const Options& options, const Pace& pace) : options_(options), pace_(pace) {
-  for (Job* job : jobs) seats_.push_back(std::make_unique<Seat>(*job, seats_.size()));
+Crew::Crew(const std::vector<Job*>& jobs, const Options& options, const Pace& pace)
+    : options_(options), pace_(pace), rota_(jobs.size()) {
+  int highest_fd = 0;
+  for (Job* job : jobs) {
+    seats_.push_back(std::make_unique<Seat>(*job, seats_.size()));
+    highest_fd = std::max({highest_fd, job->descriptor(), seats_.back()->bell.get()});
+  }
   threads_.reserve(jobs.size());
   try {
-    for (const auto& seat : seats_) threads_.push_back(std::async(std::launch::async, [this, &seat]() noexcept { run(*seat); }));
+    for (const auto& seat : seats_) {
+      auto life = [this, &seat, watched = ReadSet(highest_fd)]() mutable noexcept { run(*seat, watched); };
+      threads_.push_back(std::async(std::launch::async, std::move(life)));
+    }
   } catch (...) {
     ask_to_stop();
     throw;
   }
 }
-
-Crew::~Crew() { ask_to_stop(); }
 
 void Crew::ask_to_stop() {
   is_stopping_ = true;
@@ -91,128 +87,131 @@ void Crew::ask_to_stop() {
 
 bool Crew::stop(Duration patience) {
   ask_to_stop();
-  return std::ranges::all_of(threads_, [&](const auto& thread) { return thread.wait_for(patience) == std::future_status::ready; });
+  const auto ends = [&](const auto& thread) { return thread.wait_for(patience) == std::future_status::ready; };
+  return std::ranges::all_of(threads_, ends);
 }
 
-void Crew::run(Seat& self) {
+void Crew::run(Seat& self, ReadSet& watched) {
   pthread_setname_np(pthread_self(), fmt::format("ferry-lane-{}", self.index).c_str());
   if (XS("PIN", 0)) x_pin(options_.first_core + self.index);
   bool is_polling = false;  // It has polled since it last slept, and has the slice that ranks have.
   const auto finds_work = [&] {
     if (!std::exchange(is_polling, true)) ask_for_short_slices(false);
-    return take_turns(self, XS("STEAL", 40) > 0) || is_stopping_;
+    return run_own_jobs(self) || stand_in(self) || is_stopping_ || !may_poll_;
   };
-  if (XS("LONGSLICE", 0)) ask_for_short_slices(false);
   Spinner spinner;
   bool has_worked = false;
   while (!is_stopping_) {
-    if (take_turns(self, false)) { has_worked = true; continue; }
+    if (run_own_jobs(self)) { has_worked = true; continue; }
     if (std::exchange(has_worked, false) && XS("DOZE", 0) && (!may_poll_ || XS("ALLDOZE", 0))) { std::this_thread::sleep_for(XS("DOZE", 0) * 1us); continue; }
-    const bool polls = may_poll_ && self.keeper == &self && (XS("LPOLL", 1) == 1 || (XS("LPOLL", 1) == 2 && self.index == 0));
-    spinner.wait(polls ? options_.spin : Duration{}, pace_.round_trip, XS("LSPIN", 1000000) * 1us, finds_work, [&] {
-      if (std::exchange(is_polling, false) && !XS("LONGSLICE", 0)) ask_for_short_slices();
-      sleep(self);
+    const Duration spin = may_poll_ && self.runner == &self ? options_.spin : Duration{};
+    spinner.wait(spin, pace_.round_trip, XS("LSPIN", 1000000) * 1us, finds_work, [&] {
+      if (std::exchange(is_polling, false)) ask_for_short_slices();
+      sleep(self, watched);
     });
   }
 }
 
-bool Crew::take_turns(Seat& self, bool stands_in) {
+void Crew::show_presence(Seat& self, Instant now) const {
+  const Duration absence = now - self.present_at.load();
+  if (absence < kRest / 2) return;
+  self.present_at = now;
+  const Seat* runner = self.runner;
+  if (absence > options_.stopped_after / 2 && runner != &self) runner->wake();  // It may have given the job up.
+}
+
+bool Crew::may_run(const Seat& self, const Seat& seat, Instant now) const {
+  return &seat == &self || now - seat.present_at.load() < options_.stopped_after;
+}
+
+bool Crew::run_own_jobs(Seat& self) {
   Instant now = Clock::now();
-  if (const Duration absent = now - self.present_at.load(); absent > kRest / 2) {
-    self.present_at = now;
-    if (absent > kStopped / 2 && self.keeper != &self) self.keeper.load()->wake();
-  }
+  show_presence(self, now);
   review(now);
   bool has_worked = false;
   for (const auto& seat : seats_)
-    if (seat->keeper == &self && take_turn(self, *seat, now)) has_worked = true, now = Clock::now();
-  if (has_worked || !stands_in) return has_worked;
+    if (seat->runner == &self) has_worked |= take_turn(self, *seat, now);
+  return has_worked;
+}
+
+bool Crew::stand_in(Seat& self) {
+  if (!XS("STEAL", 40)) return false;
+  Instant now = Clock::now();
   for (std::size_t step = 1; step < seats_.size(); ++step) {
     Seat& seat = *seats_[(self.index + step) % seats_.size()];
-    if (seat.keeper == &self) continue;
-    const bool is_neglected = (XS("STICKY", 1) && seat.seen_by == &self) || now - seat.seen_at.load() > XS("STEAL", 40) * 1us;
-    if (is_neglected && take_turn(self, seat, now)) return true;
+    if (seat.runner == &self) continue;
+    if (((XS("STICKY", 1) && seat.seen_by == &self) || now - seat.seen_at.load() > kNeglected) && take_turn(self, seat, now)) return true;
   }
   return false;
 }
 
-bool Crew::take_turn(Seat& self, Seat& seat, Instant now) {
-  if (!seat.is_open_to(self, now) || !seat.try_hold()) return false;
-  const bool keeps = seat.keeper == &self;
+bool Crew::take_turn(Seat& self, Seat& seat, Instant& now) {
+  if (!may_run(self, seat, now) || !seat.try_hold()) return false;
+  const bool is_runner = seat.runner == &self;
   const bool has_worked = seat.job.take_turn(now);
+  // Most turns ask for one more, which is not worth waking the runner for.
+  if (has_worked && !is_runner && seat.job.next_turn() <= now) seat.job.take_turn(Clock::now());
   if (has_worked) now = Clock::now();
-  if (keeps) seat.alarm = {};
-  if (!keeps && has_worked && seat.job.next_turn() <= now) seat.job.take_turn(now), now = Clock::now();
   if (now - seat.seen_at.load() > 4us) seat.seen_at.store(now, std::memory_order_relaxed);
   if (seat.seen_by != &self) seat.seen_by = &self;
-  const bool is_due_sooner = has_worked && seat.alarm > now && seat.job.next_turn() < seat.alarm;
-  if (is_due_sooner) seat.alarm = {};
-  seat.let_go(is_due_sooner);
+  const bool would_oversleep = has_worked && !is_runner && seat.alarm > now && seat.job.next_turn() < seat.alarm;
+  if (is_runner || would_oversleep) seat.alarm = {};
+  seat.let_go(would_oversleep);
   return has_worked;
 }
 
-void Crew::sleep(Seat& self) {
+// A rank hands work over and then looks for sleepers; this counts itself and then looks for work. One sees the other.
+void Crew::sleep(Seat& self, ReadSet& watched) {
   const Instant now = Clock::now();
-  const bool rests = self.keeper != &self;
+  const bool rests = self.runner != &self;
   Instant due = now + (rests ? kRest : Duration(1h));
-  std::uint64_t counted = 0;
-  self.watched.clear();
-  self.watched.add(self.bell.get());
+  std::bitset<64> counted;
+  watched.clear();
+  watched.add(self.bell.get());
   for (const auto& seat : seats_) {
-    if (seat->keeper != &self || !seat->is_open_to(self, now) || !seat->hold_or_await()) continue;
+    if (seat->runner != &self || !may_run(self, *seat, now) || !seat->hold_or_await()) continue;
     seat->job.count_sleeper(true);
-    counted |= 1u << seat->index;
+    counted.set(seat->index);
+    watched.add(seat->job.descriptor());
     seat->alarm = seat->job.next_turn();
     due = std::min(due, seat->alarm);
-    self.watched.add(seat->job.descriptor());
     seat->let_go();
   }
-  if (eventfd_t rings = 0; due > now && self.watched.wait(due - now) && self.watched.has(self.bell.get()))
-    eventfd_read(self.bell.get(), &rings);
+  if (due > now) {
+    watched.wait(due - now);
+    if (eventfd_t rings = 0; watched.has(self.bell.get())) eventfd_read(self.bell.get(), &rings);
+  }
   for (const auto& seat : seats_)
-    if (counted >> seat->index & 1) seat->job.count_sleeper(false);
-  if (rests && Clock::now() - self.seen_at.load() > kRest) assign(self, self);
-}
-
-void Crew::assign(Seat& seat, Seat& keeper) {
-  const Seat* before = seat.keeper.exchange(&keeper);
-  if (before == &keeper) return;
-  keeper.wake();
-  before->wake();
+    if (counted[seat->index]) seat->job.count_sleeper(false);
+  if (rests && Clock::now() - self.seen_at.load() > kRest) self.give_to(self);
 }
 
 void Crew::review(Instant now) {
-  if (now - reviewed_at_.load() < 2ms) return;
+  if (now - reviewed_at_.load() < kBetweenReviews) return;
   const std::unique_lock lock(reviewing_, std::try_to_lock);
-  if (!lock || now - reviewed_at_.load() < 2ms) return;
-  const Duration elapsed = now - reviewed_at_.exchange(now);
-  const double weight = std::min(1.0, 1.0 * elapsed / (XS("TAU", 8) * 1ms));
-  const bool ranks_wait = now - pace_.waited_at.load() < 20ms;
-  ranks_wait_ += std::chrono::duration_cast<Duration>(((ranks_wait ? pace_.usual_wait.load() : Duration{}) - ranks_wait_) * weight);
-  may_poll_ = ranks_wait_ < XS("LONG", 700) * 1us;
+  if (!lock || now - reviewed_at_.load() < kBetweenReviews) return;
+  const std::chrono::duration<double> elapsed = now - reviewed_at_.exchange(now);
+  const double weight = std::min(1.0, elapsed / kMemory);
 
-  double carried[64] = {}, total = 0;
-  int jobs[64] = {};
+  // Polling saves a request a few wake-ups. A rank that waits long, for a link or for a core, gains nothing by that.
+  const std::optional<Duration> wait = pace_.usual_wait(now);
+  const Duration sample = std::clamp(wait.value_or(Duration{}), Duration{}, 2 * options_.spin);
+  wait_of_ranks_ += std::chrono::duration_cast<Duration>((sample - wait_of_ranks_) * weight);
+  may_poll_ = wait_of_ranks_ < options_.spin * XS("LONG", 66) / 100;
+
+  double total = 0;
   for (const auto& seat : seats_) {
+    RotaEntry& entry = rota_[seat->index];
     const Duration busy = seat->job.busy_time();
-    seat->load += (1.0 * (busy - std::exchange(seat->busy_before, busy)) / elapsed - seat->load) * weight;
-    carried[seat->keeper.load()->index] += seat->load;
-    ++jobs[seat->keeper.load()->index];
-    total += seat->load;
+    entry.load += ((busy - std::exchange(seat->busy_before, busy)) / elapsed - entry.load) * weight;
+    entry.runner = seat->runner.load()->index;
+    entry.is_attended = now - seat->seen_at.load() < kRest;
+    total += entry.load;
   }
-  const bool spreads = total < 0.05 || !XS("LO", 60) || (XS("SPREAD", 1) && options_.ranks_have_cores && ranks_wait && may_poll_);
-  for (std::size_t i = seats_.size(); i-- > 0;) {
-    Seat& seat = *seats_[i];
-    const std::size_t from = seat.keeper.load()->index;
-    if (spreads) { assign(seat, seat); continue; }
-    if (from == i ? jobs[i] > 1 : carried[from] < XS("HI", 90) / 100.) continue;
-    std::size_t to = 0;
-    while (to < seats_.size() && (to == i || seats_[to]->keeper != seats_[to].get() || now - seats_[to]->seen_at.load() > kRest || carried[to] + seat.load > XS("LO", 60) / 100.)) ++to;
-    if (to == seats_.size()) to = i;
-    carried[from] -= seat.load, --jobs[from];
-    carried[to] += seat.load, ++jobs[to];
-    assign(seat, *seats_[to]);
-  }
+  revise_rota(rota_);
+  // Nobody knows which rank will wait next, so there should be a thread that polls beside each.
+  const bool all_poll = XS("SPREAD", 1) && options_.ranks_have_cores && wait && may_poll_;
+  for (const auto& seat : seats_) seat->give_to(all_poll || total < kIdle ? *seat : *seats_[rota_[seat->index].runner]);
 }
 
 }  // namespace ferry

@@ -1,21 +1,21 @@
 // The threads that run an agent's lanes. journal/crew.md has the measurements.
 //
-// Each lane has a thread of its own, but any thread may take its turns, one at a time:
-// - Its keeper watches it, awake or asleep. Lanes with little to do share a keeper, and their own threads rest.
-// - A thread that polls stands in for a keeper that has lost its core.
+// Each lane has a thread of its own, but any thread may take its turns, one at a time.
+// - Its runner watches it, awake or asleep. Lanes with little to do share a runner, and their threads rest (rota.h).
+// - A thread that polls stands in for a runner that sleeps, or has lost its core.
 //
 // Nobody runs a lane whose own thread has stopped. It would be served now and then, and so never be found stuck.
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <future>
+#include <memory>
 #include <mutex>
-#include <thread>
 #include <vector>
 
-#include "base/sys/fd.h"
-#include "base/time/spinner.h"
+#include "agent/rota.h"
+#include "base/sys/read_set.h"
+#include "base/time/pace.h"
 
 namespace ferry {
 
@@ -27,9 +27,9 @@ class Crew {
     virtual bool take_turn(Instant now) = 0;  // Returns false if there was nothing to do.
     virtual Instant next_turn() const = 0;    // When one is due, even if the descriptor stays silent.
 
-    virtual int descriptor() const = 0;  // Readable while a turn is due, if somebody is counted as asleep.
+    virtual int descriptor() const = 0;  // It becomes readable when work arrives while a sleeper is counted.
     virtual void count_sleeper(bool is_asleep) = 0;
-    virtual Duration busy_time() const = 0;
+    virtual Duration busy_time() const = 0;  // Of all its turns.
 
    protected:
     ~Job() = default;
@@ -37,12 +37,13 @@ class Crew {
 
   struct Options {
     Duration spin{};
-    bool ranks_have_cores = false;
+    bool ranks_have_cores = false;   // Each has one, which it leaves to these threads while it waits.
+    Duration stopped_after = 100ms;  // A thread that has not run for so long may have stopped.
     int first_core = 0;
   };
 
   Crew(const std::vector<Job*>& jobs, const Options& options, const Pace& pace);
-  ~Crew();
+  ~Crew() { ask_to_stop(); }
 
   // Asks the threads to end. Returns false if one has not in time, and then the destructor would wait for it.
   [[nodiscard]] bool stop(Duration patience);
@@ -50,23 +51,28 @@ class Crew {
  private:
   struct Seat;
 
-  void run(Seat& self);
-  bool take_turns(Seat& self, bool stands_in);
-  bool take_turn(Seat& self, Seat& seat, Instant now);
-  void sleep(Seat& self);
+  void run(Seat& self, ReadSet& watched);
+  void show_presence(Seat& self, Instant now) const;
+  bool may_run(const Seat& self, const Seat& seat, Instant now) const;
+  bool run_own_jobs(Seat& self);
+  bool stand_in(Seat& self);
+  bool take_turn(Seat& self, Seat& seat, Instant& now);
+  void sleep(Seat& self, ReadSet& watched);
   void review(Instant now);
-  void assign(Seat& seat, Seat& keeper);
   void ask_to_stop();
 
   const Options options_;
   const Pace& pace_;
   std::vector<std::unique_ptr<Seat>> seats_;
   std::atomic<bool> is_stopping_ = false;
-  std::atomic<Instant> reviewed_at_ = Clock::now();
   std::atomic<bool> may_poll_ = true;
-  std::mutex reviewing_;
-  Duration ranks_wait_{};
-  std::vector<std::future<void>> threads_;
+  std::atomic<Instant> reviewed_at_ = Clock::now();
+
+  std::mutex reviewing_;  // Guards the next two. Nobody waits for it.
+  std::vector<RotaEntry> rota_;
+  Duration wait_of_ranks_{};
+
+  std::vector<std::future<void>> threads_;  // Last, since it waits for them.
 };
 
 }  // namespace ferry

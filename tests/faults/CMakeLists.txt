@@ -11,7 +11,7 @@ add_library(failing_heap MODULE failing_heap.cpp)
 
 file(GLOB scenarios CONFIGURE_DEPENDS *.cpp)
 list(FILTER scenarios EXCLUDE REGEX "/(failing_heap|resets|missed_outcomes).cpp$")
-add_executable(faults_test ${scenarios})
+add_executable(faults_test ${scenarios} ${PROJECT_SOURCE_DIR}/src/agent/crew.cpp)
 target_include_directories(faults_test PRIVATE .. ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(faults_test PRIVATE BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}"
                            WITHOUT_DESCRIPTORS="${without_descriptors}" RESETS_LIBRARY="$<TARGET_FILE:resets>")

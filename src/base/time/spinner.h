@@ -6,8 +6,7 @@
 
 #include <algorithm>
 
-#include <atomic>
-#include "base/time/clock.h"
+#include "base/time/pace.h"
 #include "base/x.h"
 
 namespace ferry {
@@ -17,12 +16,6 @@ inline void relax_cpu() {
   __builtin_ia32_pause();
 #endif
 }
-
-struct alignas(64) Pace {
-  std::atomic<Duration> round_trip;  // The least that it takes to the farthest partner.
-  std::atomic<Duration> usual_wait;
-  std::atomic<Instant> waited_at;
-};
 
 // Belongs to one thread.
 class Spinner {
@@ -40,9 +33,10 @@ class Spinner {
     usual_wait_ += (std::min(Clock::now() - began, 2 * spin) - usual_wait_) / 16;
   }
 
+  // The same for a rank that waits for a transfer, which tells its agent how long that usually takes.
   template <class Ready, class Sleep>
   void wait(Duration spin, Pace& pace, Duration limit, Ready ready, Sleep sleep) {
-    if (const Instant now = Clock::now(); now - pace.waited_at.load() > 500us) pace.waited_at = now, pace.usual_wait = usual_wait_;
+    pace.note_wait(usual_wait_, Clock::now());
     wait(spin * XS("RSPIN", 1), XS("RPOLL", 1) ? pace.round_trip.load() : 1s, limit, ready, sleep);
   }
 

@@ -10,7 +10,7 @@
 
 #include "base/job/layout.h"
 #include "base/time/clock.h"
-#include "base/time/spinner.h"
+#include "base/time/pace.h"
 #include "memory/node/extra_buffers.h"
 #include "memory/node/loan.h"
 #include "memory/node/welcome.h"
