@@ -80,6 +80,8 @@ Crew::Crew(const std::vector<Job*>& jobs, const Options& options, const Pace& pa
   }
 }
 
+Crew::~Crew() { ask_to_stop(); }
+
 void Crew::ask_to_stop() {
   is_stopping_ = true;
   for (const auto& seat : seats_) seat->wake();

@@ -43,7 +43,7 @@ class Crew {
   };
 
   Crew(const std::vector<Job*>& jobs, const Options& options, const Pace& pace);
-  ~Crew() { ask_to_stop(); }
+  ~Crew();
 
   // Asks the threads to end. Returns false if one has not in time, and then the destructor would wait for it.
   [[nodiscard]] bool stop(Duration patience);
