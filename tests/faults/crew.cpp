@@ -12,6 +12,7 @@
 #include <set>
 #include <thread>
 
+#include "base/sys/fd.h"
 #include "faults/cluster.h"
 
 namespace ferry::test {
