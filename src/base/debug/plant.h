@@ -16,6 +16,11 @@ enum class Bug {
   merge_without_receipts,
   window_without_fence,
   task_blamed_for_lost_node,
+  newcomer_claims_over_task,
+  newcomer_inherits_dealt_task,
+  changed_tally_is_dropped,
+  archive_before_mirror,
+  visitor_leaves_window,
   claim_without_mirror,
   join_without_tail,
   serve_past_a_failure,
@@ -28,6 +33,11 @@ enum class Bug {
   go_on_with_other_history,
   newcomer_keeps_quiet,
   trust_without_listening,
+  arrive_while_admitting,
+  admit_in_any_roster,
+  count_newcomer_at_once,
+  reuse_seat_under_gets,
+  number_writes_afresh,
   reuse_lent_buffer,
   write_into_lent_page
 };

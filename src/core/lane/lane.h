@@ -45,6 +45,8 @@ class Lane {
   void handle(NodeId from, const wire::Retry& retry, Payload& payload);
   void handle(NodeId from, const wire::AskRepair& ask, Payload&);
   void handle(NodeId from, const wire::RepairSteps& news, Payload&);
+  void handle(NodeId from, const wire::Archive& request, Payload& payload);
+  void handle(NodeId from, const wire::Archived& answer, Payload&);
   template <wire::IsLogEntry Entry>
   void handle(NodeId from, const Entry& entry, Payload& payload);
   void handle(NodeId from, const wire::Logged& logged, Payload& payload);
@@ -82,7 +84,10 @@ class Lane {
   OldCopies old_copies_{context_};
   std::map<ShardId, Holding> holdings_;
 
-  enum class Exit : std::uint8_t { none, delivering, cleared };
+  struct Exit {
+    enum Step : std::uint8_t { none, delivering, cleared, done } step = none;
+    std::uint32_t reuses = 0;  // As in LocalRank.
+  };
   std::vector<Exit> exits_;  // By local rank.
   std::uint32_t exits_seen_ = 0, exits_cleared_ = 0;
   Instant next_round_ = kNever;  // Of probing silent peers and freeing old copies.

@@ -59,6 +59,7 @@ bool Mirror::apply(const wire::LogWrite& write, Bytes payload) {
   if (!is_node(write.origin)) return false;
   const bool differs =
       !is_refusal(write.result.status) && is_refusal(replica_.execute(write.action, payload, write.result).status);
+  if (write.dropped_tally != 0) replica_.receipts().drop(write.dropped_tally);
   if (!differs)
     replica_.record(write.origin, write.sequence, write.acked, write.result);
   else if (role_ == Role::third_copy || !refuse_allocation(write))
@@ -81,7 +82,8 @@ bool Mirror::apply(const wire::LogTail& write, Bytes payload) {
   if (!is_node(write.origin) || role_ != Role::rejoiner) return false;
   const Progress& progress = replica_.filter()[write.origin];
   if (write.sequence > progress.applied)
-    return write.sequence == progress.applied + 1 && apply(wire::LogWrite(write), payload);
+    return write.sequence == wire::reached_for(write.sequence, progress.applied) + 1 &&
+           apply(wire::LogWrite(write), payload);
   const auto saved = std::ranges::lower_bound(progress.results, write.sequence, {}, &SavedResult::sequence);
   if (saved == progress.results.end() || saved->sequence != write.sequence || saved->result == write.result)
     return true;

@@ -9,6 +9,7 @@
 
 #include "lib/node/lost_blocks.h"
 #include "memory/ops/collective_call.h"
+#include "memory/ops/tally_plan.h"
 
 namespace ferry {
 
@@ -18,6 +19,8 @@ struct Team {
   std::uint64_t id = 0;
 
   explicit Team(std::vector<RankRun> sorted = {}) : runs(std::move(sorted)) { find_id(); }
+
+  bool is_all_of(std::uint32_t ranks) const { return runs.size() == 1 && runs[0].count == ranks; }
 
   // Takes ranks in any order, and gives false if one is repeated. It needs no heap if `runs` has room for half the job.
   bool assign(std::span<const int> ranks) {
@@ -74,7 +77,10 @@ struct SegmentKind {
   ferry_sums sums{};
   int quantum_exponent = 0;
   std::uint64_t backed = kMaxSegmentBytes;  // Only so much of this rank's part gets memory at first.
-  bool has_tallies = false;                 // It is a pool's own, and each part is the room for its shard's tallies.
+  // If this has cells, the segment is a pool's own, and each part is the room for its shard's tallies.
+  TallyPlan tallies;
+
+  bool has_tallies() const { return tallies.cells > 0; }
 };
 
 struct Segment : SegmentKind {
@@ -118,6 +124,9 @@ class SegmentTable {
     for (std::uint32_t slot = 0; slot < kSegmentSlots; ++slot)
       if (is_used(slot) && test(*slots_[slot].load())) return true;
     return false;
+  }
+  void for_each(auto visit) const {
+    any_of([&](const Segment& segment) { return visit(segment), false; });
   }
   Segment& entry(std::uint32_t slot) {
     if (slots_[slot] == nullptr) slots_[slot] = new Segment;
