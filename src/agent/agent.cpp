@@ -161,8 +161,9 @@ void Agent::start_lanes(const std::shared_ptr<const View>& view) {
     descriptors.push_back(lanes_.back()->doorbell());
     jobs.push_back(lanes_.back().get());
   }
-  crew_.emplace(jobs, Crew::Options{settings_.spin, file_.memory().shape().local_ranks <= file_.memory().header().cores, 100ms, int(raw(name_.node) * 8)},
-                file_.memory().header().pace);
+  NodeHeader& header = file_.memory().header();
+  header.pace.ranks_have_cores = header.shape.local_ranks <= header.cores;
+  crew_.emplace(jobs, Crew::Options{.spin = settings_.spin, .cores = header.cores}, header.pace);
   acceptor_.start(name_.node, name_.incarnation);
   ranks_descriptors_ = std::move(descriptors);
   spdlog::info("serving with {} lanes on port {}", lanes_.size(), acceptor_.endpoint().port);

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <bitset>
-#include <thread>
 #include <utility>
 
 #include "base/sys/fd.h"
@@ -15,8 +14,8 @@
 namespace ferry {
 namespace {
 
-#define kNeglected (XS("STEAL", 40) * 1us)
-constexpr Duration kRest = 10ms;  // Then a resting thread takes its job back, if that has had no turn.
+constexpr Duration kNeglected = 40us;  // A job that has had no turn for so long gets a stand-in.
+constexpr Duration kRest = 10ms;       // A thread whose job is with another looks so often whether that is held up.
 constexpr Duration kBetweenReviews = 2ms, kMemory = 8ms;
 constexpr double kIdle = 0.05;  // Of a core. Below that, to wake from each rest would cost more than it saves.
 
@@ -50,9 +49,11 @@ struct Crew::Seat {
   Job& job;
   const std::size_t index;
   const Fd bell{or_throw(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")};  // Wakes the thread.
-  std::atomic<Instant> present_at = Clock::now();                               // When the thread last ran, roughly.
+  std::atomic<Instant> present_at = Clock::now();                              // When the thread last ran, roughly.
   std::atomic<Seat*> runner = this;
   Duration busy_before{};  // At the last review.
+
+  alignas(64) std::atomic<bool> is_in_turn = false;  // The thread is, of whichever job.
 
   alignas(64) std::atomic<Instant> seen_at = Clock::now();  // The end of the job's last turn, roughly,
   std::atomic<Seat*> seen_by = this;                        // and who took it.
@@ -95,19 +96,16 @@ bool Crew::stop(Duration patience) {
 
 void Crew::run(Seat& self, ReadSet& watched) {
   pthread_setname_np(pthread_self(), fmt::format("ferry-lane-{}", self.index).c_str());
-  if (XS("PIN", 0)) x_pin(options_.first_core + self.index);
   bool is_polling = false;  // It has polled since it last slept, and has the slice that ranks have.
   const auto finds_work = [&] {
     if (!std::exchange(is_polling, true)) ask_for_short_slices(false);
     return run_own_jobs(self) || stand_in(self) || is_stopping_ || !may_poll_;
   };
   Spinner spinner;
-  bool has_worked = false;
   while (!is_stopping_) {
-    if (run_own_jobs(self)) { has_worked = true; continue; }
-    if (std::exchange(has_worked, false) && XS("DOZE", 0) && (!may_poll_ || XS("ALLDOZE", 0))) { std::this_thread::sleep_for(XS("DOZE", 0) * 1us); continue; }
+    if (run_own_jobs(self)) continue;
     const Duration spin = may_poll_ && self.runner == &self ? options_.spin : Duration{};
-    spinner.wait(spin, pace_.round_trip, XS("LSPIN", 1000000) * 1us, finds_work, [&] {
+    spinner.wait(spin, pace_.round_trip, spin, finds_work, [&] {
       if (std::exchange(is_polling, false)) ask_for_short_slices();
       sleep(self, watched);
     });
@@ -123,7 +121,7 @@ void Crew::show_presence(Seat& self, Instant now) const {
 }
 
 bool Crew::may_run(const Seat& self, const Seat& seat, Instant now) const {
-  return &seat == &self || now - seat.present_at.load() < options_.stopped_after;
+  return &seat == &self || now - seat.present_at.load() < options_.stopped_after || seat.is_in_turn;
 }
 
 bool Crew::run_own_jobs(Seat& self) {
@@ -137,12 +135,11 @@ bool Crew::run_own_jobs(Seat& self) {
 }
 
 bool Crew::stand_in(Seat& self) {
-  if (!XS("STEAL", 40)) return false;
   Instant now = Clock::now();
   for (std::size_t step = 1; step < seats_.size(); ++step) {
     Seat& seat = *seats_[(self.index + step) % seats_.size()];
     if (seat.runner == &self) continue;
-    if (((XS("STICKY", 1) && seat.seen_by == &self) || now - seat.seen_at.load() > kNeglected) && take_turn(self, seat, now)) return true;
+    if ((seat.seen_by == &self || now - seat.seen_at.load() > kNeglected) && take_turn(self, seat, now)) return true;
   }
   return false;
 }
@@ -150,9 +147,11 @@ bool Crew::stand_in(Seat& self) {
 bool Crew::take_turn(Seat& self, Seat& seat, Instant& now) {
   if (!may_run(self, seat, now) || !seat.try_hold()) return false;
   const bool is_runner = seat.runner == &self;
+  self.is_in_turn.store(true, std::memory_order_relaxed);
   const bool has_worked = seat.job.take_turn(now);
   // Most turns ask for one more, which is not worth waking the runner for.
   if (has_worked && !is_runner && seat.job.next_turn() <= now) seat.job.take_turn(Clock::now());
+  self.is_in_turn.store(false, std::memory_order_relaxed);
   if (has_worked) now = Clock::now();
   if (now - seat.seen_at.load() > 4us) seat.seen_at.store(now, std::memory_order_relaxed);
   if (seat.seen_by != &self) seat.seen_by = &self;
@@ -165,8 +164,7 @@ bool Crew::take_turn(Seat& self, Seat& seat, Instant& now) {
 // A rank hands work over and then looks for sleepers; this counts itself and then looks for work. One sees the other.
 void Crew::sleep(Seat& self, ReadSet& watched) {
   const Instant now = Clock::now();
-  const bool rests = self.runner != &self;
-  Instant due = now + (rests ? kRest : Duration(1h));
+  Instant due = now + 1h;
   std::bitset<64> counted;
   watched.clear();
   watched.add(self.bell.get());
@@ -179,13 +177,13 @@ void Crew::sleep(Seat& self, ReadSet& watched) {
     due = std::min(due, seat->alarm);
     seat->let_go();
   }
+  if (!counted[self.index]) due = std::min(due, now + kRest);
   if (due > now) {
     watched.wait(due - now);
     if (eventfd_t rings = 0; watched.has(self.bell.get())) eventfd_read(self.bell.get(), &rings);
   }
   for (const auto& seat : seats_)
     if (counted[seat->index]) seat->job.count_sleeper(false);
-  if (rests && Clock::now() - self.seen_at.load() > kRest) self.give_to(self);
 }
 
 void Crew::review(Instant now) {
@@ -197,9 +195,9 @@ void Crew::review(Instant now) {
 
   // Polling saves a request a few wake-ups. A rank that waits long, for a link or for a core, gains nothing by that.
   const std::optional<Duration> wait = pace_.usual_wait(now);
-  const Duration sample = std::clamp(wait.value_or(Duration{}), Duration{}, 2 * options_.spin);
+  const Duration sample = std::clamp(wait.value_or(Duration{}), Duration{}, Spinner::kLongestWait * options_.spin);
   wait_of_ranks_ += std::chrono::duration_cast<Duration>((sample - wait_of_ranks_) * weight);
-  may_poll_ = wait_of_ranks_ < options_.spin * XS("LONG", 66) / 100;
+  may_poll_ = wait_of_ranks_ < options_.spin * 3 / 2;
 
   double total = 0;
   for (const auto& seat : seats_) {
@@ -208,12 +206,17 @@ void Crew::review(Instant now) {
     entry.load += ((busy - std::exchange(seat->busy_before, busy)) / elapsed - entry.load) * weight;
     entry.runner = seat->runner.load()->index;
     entry.is_attended = now - seat->seen_at.load() < kRest;
+    entry.is_held_up = now - seat->present_at.load() > kRest && seat->is_in_turn;
     total += entry.load;
   }
-  revise_rota(rota_);
-  // Nobody knows which rank will wait next, so there should be a thread that polls beside each.
-  const bool all_poll = XS("SPREAD", 1) && options_.ranks_have_cores && wait && may_poll_;
-  for (const auto& seat : seats_) seat->give_to(all_poll || total < kIdle ? *seat : *seats_[rota_[seat->index].runner]);
+  // A rank that waits leaves its core, and nobody knows which will. So each core should have a thread that polls.
+  const bool all_poll = wait && may_poll_ && seats_.size() <= options_.cores;
+  if (all_poll || total < kIdle)
+    for (const auto& seat : seats_) rota_[seat->index].runner = seat->index;
+  else
+    share_threads(rota_);
+  relieve_threads(rota_);
+  for (const auto& seat : seats_) seat->give_to(*seats_[rota_[seat->index].runner]);
 }
 
 }  // namespace ferry

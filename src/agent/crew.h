@@ -4,7 +4,8 @@
 // - Its runner watches it, awake or asleep. Lanes with little to do share a runner, and their threads rest (rota.h).
 // - A thread that polls stands in for a runner that sleeps, or has lost its core.
 //
-// Nobody runs a lane whose own thread has stopped. It would be served now and then, and so never be found stuck.
+// A thread that stops in a turn leaves that lane stuck. One that stops elsewhere leaves its own, which nobody else then
+// runs: served only now and then, it would be slow for ever, and never be found stuck.
 #pragma once
 
 #include <atomic>
@@ -37,9 +38,8 @@ class Crew {
 
   struct Options {
     Duration spin{};
-    bool ranks_have_cores = false;   // Each has one, which it leaves to these threads while it waits.
+    std::size_t cores = 0;           // The node's share of its machine's.
     Duration stopped_after = 100ms;  // A thread that has not run for so long may have stopped.
-    int first_core = 0;
   };
 
   Crew(const std::vector<Job*>& jobs, const Options& options, const Pace& pace);

@@ -1,5 +1,4 @@
 #include "net/socket.h"
-#include "base/x.h"
 
 #include <arpa/inet.h>
 #include <ifaddrs.h>
@@ -38,7 +37,6 @@ Fd listen_with(Endpoint at, std::initializer_list<int> options) {
   const std::string what = "cannot listen on " + to_string(at);
   Fd fd(or_throw(socket(AF_INET, SOCK_STREAM | kSocketFlags, 0), what));
   for (const int option : options) enable(fd.get(), SOL_SOCKET, option);
-  if (XS("RENO", 0)) setsockopt(fd.get(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
   const sockaddr_in address = address_of(at);
   or_throw(bind(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), what);
   or_throw(listen(fd.get(), 65535), what);
@@ -82,7 +80,6 @@ Fd dial_tcp(Endpoint to) {
     return {};
   }
   enable(fd.get(), IPPROTO_TCP, TCP_NODELAY);
-  if (XS("RENO", 0)) setsockopt(fd.get(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
   const sockaddr_in address = address_of(to);
   if (connect(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) < 0 && errno != EINPROGRESS)
     return {};

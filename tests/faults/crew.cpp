@@ -200,7 +200,7 @@ TEST(Crew, NobodyStandsInForAThreadThatHasStopped) {
 // A thread that polled would not sleep before the test has given up.
 TEST(Crew, NobodyPollsWhileRanksWaitLong) {
   Shift shift(1, {.spin = 1h});
-  shift.pace.note_wait(2h, Clock::now() + 1h);
+  shift.pace.note_wait(8h, Clock::now() + 1h);
   CountingJob& job = shift.jobs[0];
   for (int round = 0; round < 5; ++round) {
     std::this_thread::sleep_for(10ms);

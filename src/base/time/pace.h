@@ -24,6 +24,7 @@ class alignas(64) Pace {
   }
 
   std::atomic<Duration> round_trip;  // The least that it takes to the farthest partner.
+  bool ranks_have_cores = false;     // Each has one. It is set before they attach.
 
  private:
   std::atomic<Duration> usual_wait_;

@@ -182,7 +182,6 @@ void InFlight::sleep_on(Lock& lock, const PendingOp& pending, Duration limit) {
   Op& op = *pending.op;
   if (pending.transport != nullptr && pending.transport->wait(lock, op, limit)) return;
   thread_local Spinner spinner;
-  if (static bool once = true; XS("PIN", 0) == 2 && std::exchange(once, false)) x_pin(raw(attachment_.rank()));
   const ShardId shard = op.shard;
   const bool is_transfer = pending.kind != PendingOp::Kind::collective;
   lock.unlock();
