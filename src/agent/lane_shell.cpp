@@ -12,7 +12,7 @@ LaneShell::LaneShell(NodeFile& file, const Secret& secret, AgentName name, Event
   lane_.on_view(std::move(view));
 }
 
-void LaneShell::show(std::shared_ptr<const View> view) {
+void LaneShell::show(const std::shared_ptr<const View>& view) {
   post([this, view] {
     transport_->on_view(*view);
     lane_.on_view(view);

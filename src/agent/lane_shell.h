@@ -12,7 +12,7 @@ class LaneShell final : public Worker, public Crew::Job {
   LaneShell(NodeFile& file, const Secret& secret, AgentName name, EventLog& log, std::shared_ptr<const View> view);
 
   // From any thread.
-  void show(std::shared_ptr<const View> view);
+  void show(const std::shared_ptr<const View>& view);
   void adopt(Fd socket, const Hello& hello);
 
  private:
