@@ -15,7 +15,7 @@ LaneThread::LaneThread(NodeFile& file, const Secret& secret, AgentName name, Eve
       file_(file),
       log_(log),
       spin_(spin),
-      round_trip_(file.memory().header().round_trip),
+      round_trip_(file.memory().header().pace.round_trip),
       lane_(file.memory(), file.heap(), *this, name.channel) {
   fit_queues(Clock::now());
   transport_->on_view(*view);

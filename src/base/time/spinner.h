@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "base/time/clock.h"
+#include "base/time/pace.h"
 
 namespace ferry {
 
@@ -19,6 +19,8 @@ inline void relax_cpu() {
 // Belongs to one thread.
 class Spinner {
  public:
+  static constexpr int kLongestWait = 8;  // Times `spin`. No wait counts for more in what a rank tells its agent.
+
   // Polls `ready` for up to `spin`, within the caller's `limit`, and calls `sleep` unless it came true.
   //
   // Polling saves a few wake-ups, which is nothing beside a long wait. So a thread whose waits have lately been long
@@ -26,16 +28,33 @@ class Spinner {
   // waits for two round trips anyway.
   template <class Ready, class Sleep>
   void wait(Duration spin, Duration round_trip, Duration limit, Ready ready, Sleep sleep) {
-    const Instant began = Clock::now();
-    const bool pays = std::max(usual_wait_, 2 * round_trip) < spin / 3 && began >= resume_at_;
-    if (!pays || !poll(began, began + std::min(spin, limit), ready)) sleep();
-    usual_wait_ += (std::min(Clock::now() - began, 2 * spin) - usual_wait_) / 16;
+    poll_or_sleep(std::max(usual_wait_, 2 * round_trip) < spin / 3, spin, limit, ready, sleep);
+  }
+
+  // The same for a rank that waits for a transfer. It tells its agent how long that usually takes. With a core of its
+  // own it polls beside longer waits too, since it takes that core from nobody.
+  template <class Ready, class Sleep>
+  void wait(Duration spin, Pace& pace, Duration limit, Ready ready, Sleep sleep) {
+    const bool pays = 2 * pace.round_trip.load() < spin / 3 && usual_wait_ < (pace.ranks_have_cores ? spin : spin / 3);
+    const Instant ended = poll_or_sleep(pays, spin, limit, ready, sleep);
+    pace.note_wait(mean_wait_, ended);
   }
 
  private:
   static constexpr Duration kTimeSlice =
       1ms;  // Longer than a turn of a lane, and shorter than the kernel's usual slice.
   static constexpr Duration kShortestPause = 200us, kLongestPause = 500ms;
+
+  // Returns when the wait ended.
+  template <class Ready, class Sleep>
+  Instant poll_or_sleep(bool polling_pays, Duration spin, Duration limit, Ready ready, Sleep sleep) {
+    const Instant began = Clock::now();
+    if (!polling_pays || began < resume_at_ || !poll(began, began + std::min(spin, limit), ready)) sleep();
+    const Instant ended = Clock::now();
+    usual_wait_ += (std::min(ended - began, 2 * spin) - usual_wait_) / 16;
+    mean_wait_ += (std::min(ended - began, kLongestWait * spin) - mean_wait_) / 16;
+    return ended;
+  }
 
   // A yield costs far less than a wake-up, so threads that hand work to each other can share a core this way. If one
   // takes long, the core has gone to a thread that computes. Only a thread that wakes can take it back at once, so
@@ -58,7 +77,7 @@ class Spinner {
     return false;
   }
 
-  Duration usual_wait_{};
+  Duration usual_wait_{}, mean_wait_{};  // A few long waits hardly move the first.
   Instant resume_at_;
   Duration pause_ = kShortestPause;
 };

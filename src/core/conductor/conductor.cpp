@@ -126,7 +126,7 @@ void Conductor::poll(Instant now) {
     liveness_.set_partners(partners, now, others);
     Duration round_trip{};
     for (NodeId node : liveness_.watched()) round_trip = std::max(round_trip, outbox_.packets(node).least_round_trip);
-    memory_.header().round_trip = round_trip;
+    memory_.header().pace.round_trip = round_trip;
   }
   liveness_.set_events_known(gossip_.known());
   liveness_.poll(now, lanes_at);

@@ -183,14 +183,20 @@ void InFlight::sleep_on(Lock& lock, const PendingOp& pending, Duration limit) {
   if (pending.transport != nullptr && pending.transport->wait(lock, op, limit)) return;
   thread_local Spinner spinner;
   const ShardId shard = op.shard;
+  const bool is_transfer = pending.kind != PendingOp::Kind::collective;
   lock.unlock();
   const auto is_done = [&] { return op.is_done(); };
-  spinner.wait(attachment_.settings().spin, attachment_.memory().header().round_trip, limit, is_done, [&] {
+  const auto sleep = [&] {
     Meters::sleeping_on(op, shard);
     std::uint32_t state = Op::pending;
     if (op.state.compare_exchange_strong(state, Op::watched) || state == Op::watched)
       sleep_while(op.state, Op::watched, limit);
-  });
+  };
+  Pace& pace = attachment_.memory().header().pace;
+  if (is_transfer)
+    spinner.wait(attachment_.settings().spin, pace, limit, is_done, sleep);
+  else
+    spinner.wait(attachment_.settings().spin, pace.round_trip, limit, is_done, sleep);
   lock.lock();
 }
 

@@ -166,7 +166,7 @@ void LaneConnection::sleep(Lock& lock, Duration limit) {
   const auto is_ready = [&] { return poll(&socket, 1, 0) > 0; };
   watched_ = true;
   lock.unlock();
-  spinner.wait(attachment_.settings().spin, attachment_.memory().header().round_trip, limit, is_ready, [&] {
+  spinner.wait(attachment_.settings().spin, attachment_.memory().header().pace, limit, is_ready, [&] {
     const timespec timeout{limit / 1s, (limit % 1s).count()};
     ppoll(&socket, 1, &timeout, nullptr);
   });

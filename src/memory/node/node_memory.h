@@ -10,6 +10,7 @@
 
 #include "base/job/layout.h"
 #include "base/time/clock.h"
+#include "base/time/pace.h"
 #include "memory/node/extra_buffers.h"
 #include "memory/node/loan.h"
 #include "memory/node/welcome.h"
@@ -25,7 +26,7 @@ namespace ferry {
 // The door to one thread of the agent.
 struct Inbox {
   alignas(64) OpStack ops;
-  std::atomic<bool> asleep;  // Whoever pushes and then finds this set must ring the thread's doorbell.
+  std::atomic<std::uint8_t> asleep;  // Counts threads. Whoever pushes and then finds any must ring the doorbell.
   alignas(64) std::atomic<std::uint64_t> view_version;  // The thread has acted on every view up to this.
   std::atomic<std::uint32_t> answered_call;             // The last NodeHeader::roll_call that the lane has seen.
   Counter requests_served, bytes_sent, bytes_received, merges, retries;
@@ -152,7 +153,7 @@ struct NodeHeader {
   alignas(64) NodeShape shape;
   std::uint32_t lanes;
   std::uint32_t cores;               // This node's share of its machine's, which may be less than one.
-  std::atomic<Duration> round_trip;  // The least that it takes to the farthest partner. It decides who polls.
+  Pace pace;
   std::int32_t agent_pid;
   bool clock_may_stop;  // A lease then proves nothing: the node may have been frozen for longer than it seems.
   std::atomic<bool> expelled;

@@ -1,0 +1,34 @@
+// How long a node's requests take, which decides who polls (spinner.h). It lies in the node's memory.
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "base/time/clock.h"
+
+namespace ferry {
+
+// Only a hint: whatever a rank leaves here, it costs no more than time.
+class alignas(64) Pace {
+ public:
+  // A rank waits for a transfer. Most calls change nothing, so that the cache line stays shared.
+  void note_wait(Duration usual_wait, Instant now) {
+    if (noted_at_.load(std::memory_order_relaxed) > now - 500us) return;
+    noted_at_.store(now, std::memory_order_relaxed);
+    usual_wait_.store(usual_wait, std::memory_order_relaxed);
+  }
+  // That of some rank which has lately waited.
+  std::optional<Duration> usual_wait(Instant now) const {
+    if (noted_at_.load(std::memory_order_relaxed) < now - 20ms) return std::nullopt;
+    return usual_wait_.load(std::memory_order_relaxed);
+  }
+
+  std::atomic<Duration> round_trip;  // The least that it takes to the farthest partner.
+  bool ranks_have_cores = false;     // Each has one. It is set before they attach.
+
+ private:
+  std::atomic<Duration> usual_wait_;
+  std::atomic<Instant> noted_at_;
+};
+
+}  // namespace ferry
