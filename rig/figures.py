@@ -135,12 +135,14 @@ class Figures:
         }
 
     def _growth(self) -> Row:
-        """Of the average machine, from the second quarter of the work to the last."""
+        """From the second quarter of the work to the last. Young machines would hide what the old ones keep."""
         quarter = (self._last - self._first) / 4
+        lasting = [life for life in self._lives if life.lost == NEVER and life.booted < self._first + quarter]
+        lives = lasting or self._lives
         row: Row = {}
         for name, column in ("private_mib", 1), ("descriptors", 2):
             for suffix, start in ("early", self._first + quarter), ("late", self._last - quarter):
-                seen = [one[column] for life in self._lives for one in life.footprints if 0 <= one[0] - start < quarter]
+                seen = [one[column] for life in lives for one in life.footprints if 0 <= one[0] - start < quarter]
                 row[f"{name}_{suffix}"] = mean(seen) if seen else None
         joins = [took for event in self.events if isinstance(took := event.get("working_s"), float)]
         if some := len(joins) // 4:

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import unittest
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -56,7 +57,8 @@ class Replacements(unittest.TestCase):
     def test_a_job_grows_and_the_machines_that_stay_keep_nothing_of_those_that_go(self):
         job = self.start(first_machines=3, etcd=True)
         seen = status_of(job, 0)
-        self.assertEqual((seen["vacant_ranks"], seen["failed_ranks"], seen["nodes"][3]["state"]), ([6, 7], [], "vacant"))
+        self.assertEqual((seen["vacant_ranks"], seen["failed_ranks"]), ([6, 7], []))
+        self.assertEqual(seen["nodes"][3]["state"], "vacant")
         self.assertIn("ranks  6/8", job.ask(0, "top", "--once"))
         job.boot([3])
         self.await_work(job, 3)
@@ -66,4 +68,11 @@ class Replacements(unittest.TestCase):
         for loss in range(4):
             self.replace(job, 3, is_warned=loss % 2 == 1)
         self.assertTrue(wait_until(lambda: job.machines[0].footprint()[1] < descriptors + 4, 60), descriptors)
+
+        def calls_of_the_dead():
+            present = job.machines[3].ask("hostname", "-I").strip()
+            calls = job.machines[0].ask("ss", "-Htn", "state", "established", f"not dst {present}")
+            return re.findall(r"10\.214\.\d+\.4:", calls)
+
+        self.assertTrue(wait_until(lambda: len(calls_of_the_dead()) <= 1, 60), calls_of_the_dead())
         self.expect_success(job)

@@ -12,7 +12,7 @@ export PATH=$PWD/build/bin:$PATH PYTHONPATH=$PWD/build/python
 await() { timeout 120 bash -c "until $1; do sleep 0.1; done"; }
 
 # The program repeats its first step, which adds nothing, while the file `hold` is there.
-sed -i 's/state\["step"\] += 1/print("working", flush=True); state["step"] += not is_held()/
+sed -i 's/sleep(0.02)/sleep(0.002)/; s/state\["step"\] += 1/print("working", flush=True); state["step"] += not is_held()/
   2a def is_held(): return ferry.survival.collective(ferry.allreduce, int(pathlib.Path("hold").exists()), "max")' steps.py
 
 machines=()
