@@ -40,10 +40,10 @@ Arrival::Arrival(Plan& plan, const std::function<bool()>& is_interrupted)
   terms_.is_interrupted = [=, this] { return is_interrupted() || has_job_gone(); };
 }
 
-// Machines that have died have left their badges.
+// A job that has ended leaves nothing, but the next may be gathering already.
 Arrival::~Arrival() {
   try {
-    if (badge_ && has_place_ && !place_->read_call()) badge_->remove_all();
+    if (badge_ && has_place_ && !place_->read_call()) badge_->remove_those_of_the_dead();
   } catch (const std::runtime_error& error) {
     spdlog::debug("{}", error.what());
   }

@@ -141,8 +141,12 @@ void Badge::on_place() {
   for (const std::string& badge : std::exchange(earlier_badges_, {})) place_.remove_badge(badge);
 }
 
-void Badge::remove_all() {
-  for (const auto& [badge, text] : place_.badges()) place_.remove_badge(badge);
+void Badge::remove_those_of_the_dead() {
+  call_holders(read_badges(place_, plan_.settings.lease));
+  while (does_anybody_say(Answer::awaited)) std::this_thread::sleep_for(5ms);
+  for (Holder& holder : holders_)
+    if (holder.call.answer() == Answer::gone || holder.call.answer() == Answer::silent)
+      place_.remove_badge(holder.badge);
 }
 
 }  // namespace ferry

@@ -25,7 +25,7 @@ class Badge {
   const std::string& past_run() const { return past_run_; }  // See MeetingTerms.
 
   void on_place();  // In the job, so that those who had this number before have lost theirs.
-  void remove_all();
+  void remove_those_of_the_dead();
 
  private:
   struct Holder {

@@ -117,8 +117,10 @@ void Supervisor::ask_for_place() {
 // --rejoin to report it. A claim is void until then, so a machine that still has ranks keeps its launcher.
 void Supervisor::seek_place() try {
   if (store_.has_place() || ending_) return;
-  if (arrival_.has_job_gone()) store_.on_end();
-  if (is_finished() || arrival_.has_job_gone()) return end_here(1, kNothingToRejoin);
+  if (is_finished() || arrival_.has_job_gone()) {
+    store_.on_end();
+    return end_here(1, kNothingToRejoin);
+  }
   if (!store_.is_settled()) return;
   if (!rejoining_ && view_.wants_ranks() && !plan_.program.empty())
     if (const std::string objection = arrival_.objection_to_program(); !objection.empty())
