@@ -90,7 +90,7 @@ s.sendto(bytes(60000), ("10.214.0.2", 9))"""
                     words = b"\0".join(commands_with(mark))
                 finally:
                     rig.kill()
-            self.assertEqual(Path(out, "machine1").read_text().split()[:3], ["10.214.0.0/24", "dev", "eth0"])
+            self.assertEqual(Path(out, "machine1").read_text().split()[:3], ["10.214.0.0/16", "dev", "eth0"])
             self.assertEqual(len(Path(out, "machine1").read_text().splitlines()), 1)
         folder = Path(words.decode().split("--meet-in\0")[1].split("\0")[0])
         self.assertTrue(wait_until(lambda: not folder.exists() and not list(commands_with(mark)), 30))
