@@ -47,7 +47,7 @@ its call, that was drained, or that has the job's last ranks.
   single keeper it waited 2 s before it looked in the folder. Four of 16 joins took 3.7 to 8.0 s. It now calls all keepers at once; the worst of the next 28 took 2.1 s.
 - **Each power cut leaked descriptors** on the machines that stayed: an exit watch in each partner's agent, and a tether in one launcher. Both are idle on purpose, so TCP never
   ends them. Only the latest of each node or machine are kept. The average over all machines hid this, since most are young; the rig now counts those that last.
-- **The last launcher of a job removed all badges,** even those of the next job, whose machines then took number 0 twice. It removes those of the dead.
+- **The last launcher of a job removed all badges,** even those of the next job. One late machine of 80 had its meeting removed, as by a second machine 0. It removes those of the dead.
 
 ## Figures
 
