@@ -24,8 +24,7 @@ def add_integrals(eri, integrals, basis):
               for shell in map(basis.shell, range(basis.nshell()))]
     pairs = list(itertools.product(range(len(shells)), repeat=2))
     n = basis.nbf()
-    ferry.admit(eri=eri)
-    for task in ferry.tasks(len(pairs), outputs=[eri]):
+    for task in ferry.tasks(len(pairs), outputs=[eri], admit={"eri": eri}):
         p, q = pairs[task]
         block = np.empty((basis.shell(p).nfunction, basis.shell(q).nfunction, n, n))
         for r, s in pairs:
@@ -35,12 +34,12 @@ def add_integrals(eri, integrals, basis):
     eri.seal()
 
 
-def add_repulsion(total, eri, density):
+def add_repulsion(total, eri, density, **state):
     """Adds 2 J - K. A task reads one tile of integrals, which adds to a block of J and to some rows of K."""
     edge = eri.tile[0]
     rows = [slice(start, start + edge) for start in range(0, len(density), edge)]
     pairs = list(itertools.product(rows, repeat=2))
-    for task in ferry.tasks(len(pairs), outputs=[total]):
+    for task in ferry.tasks(len(pairs), outputs=[total], admit={"eri": eri, "total": total, **state}):
         p, q = pairs[task]
         block = eri[p, q]
         total.accumulate((p, q), 2 * np.einsum("pqrs,rs->pq", block, density))
@@ -69,8 +68,7 @@ def hartree_fock(molecule, basis):
         for iteration in range(state.get("iteration", 1), 200):
             density = density_of(core + repulsion, overlap, occupied)
             with state["total"] if ferry.is_newcomer() else ferry.zeros((n, n), sums="exact", quantum=QUANTUM) as total:
-                ferry.admit(eri=eri, total=total, repulsion=repulsion, iteration=iteration)
-                add_repulsion(total, eri, density)
+                add_repulsion(total, eri, density, repulsion=repulsion, iteration=iteration)
                 previous, repulsion = repulsion, np.array(total)
             energy = molecule.nuclear_repulsion_energy() + np.sum(density * (2 * core + repulsion))
             if ferry.rank() == 0:

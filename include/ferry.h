@@ -426,13 +426,15 @@ void ferry_saved_close(const ferry_saved* saved); /* It may be NULL. */
 /* Call it before any other collective. A newcomer gets the job's latest entry point in the form of a save:
  * ferry_saved_restore then gives it the very segments that the others use, sealed or in a phase as they are, and is not
  * collective; ferry_saved_read is refused. For other ranks this is ferry_saved_open with FERRY_SAVED_OPTIONAL. If
- * `path` is NULL, they get NULL at once. */
+ * `path` is NULL, they get NULL at once. Without this call, collectives give FERRY_ERR_STATE in a job that has begun
+ * on fewer machines than its most. */
 ferry_status ferry_catch_up(const char* path, const ferry_saved** saved);
 /* Collective, and a barrier: an entry point. It names all that a newcomer needs to go on from here, as ferry_save_all
  * does, and lets in those that wait. Members of a group name its segment in one position, where other ranks pass their
  * own group's, or the id 0. If the next collective is ferry_tasks_begin, and no rank writes before it, newcomers also
  * join that pool while it lasts; until its end, other collectives then give FERRY_ERR_STATE.
  * It lets nobody in if it has to report ranks that failed before the call, so that ferry_rank_failed still names them.
+ * The job's first entry point also reports the ranks whose machines have yet to come.
  *
  * A newcomer must come here with the segments and state that it was given. On the way it may read, and its barriers
  * return at once, as does a seal or a phase that changes nothing. Any write or other collective gives it

@@ -107,18 +107,19 @@ contains
     call describe(saved)
   end subroutine
 
-  ! Without `stat` it goes on if ranks have failed, as the calls of a pool do, and lets their newcomers in.
-  subroutine ferry_admit(segments, state, stat)
+  ! With `failed`, it is no error that ranks have failed: that says whether any have.
+  subroutine ferry_admit(segments, state, failed, stat)
     type(ferry_segment), intent(in) :: segments(:)
     integer(c_int8_t), intent(in) :: state(:)
+    logical, intent(out), optional :: failed
     integer, intent(out), optional :: stat
     integer(c_int) :: status
-    do
-      call insist_without(stat)
-      status = c_admit(segments, size(segments), state, size(state, kind=c_size_t))
-      call report_of_pool(status, stat)
-      if (status /= FERRY_ERR_RANKS_FAILED .or. present(stat)) return
-    end do
+    status = c_admit(segments, size(segments), state, size(state, kind=c_size_t))
+    if (present(failed)) then
+      failed = status == FERRY_ERR_RANKS_FAILED
+      if (failed) status = FERRY_OK
+    end if
+    call report(status, stat)
   end subroutine
 
   logical function ferry_is_newcomer()

@@ -30,10 +30,18 @@ if(TARGET ferry_fortran)
   add_executable(entry_fortran_story story.f90)
   target_link_libraries(entry_fortran_story PRIVATE ferry_fortran)
   add_test(NAME Entry.Fortran COMMAND ${check} 3 ${run} --nodes 3 -- $<TARGET_FILE:entry_fortran_story>)
+  add_executable(entry_fortran_shares shares.f90)
+  target_link_libraries(entry_fortran_shares PRIVATE ferry_fortran)
+  add_test(NAME Entry.FortranShares COMMAND ${check} 1 sh -c [[! "$@" 2>errors && grep ERR_RANKS_FAILED errors]] sh
+    ${run} --ranks-per-node 3 -- $<TARGET_FILE:entry_fortran_shares>)
 endif()
 
 find_program(PYTHON python3 HINTS /usr/bin REQUIRED)
 add_test(NAME Entry.Python COMMAND ${check} 6 sh -c [["$@" && "$@"]] sh
   ${run} --nodes 3 -- ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/story.py)
-set_tests_properties(Entry.Python PROPERTIES LABELS unsanitized
+set(shares ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/shares.py)
+add_test(NAME Entry.PythonShares COMMAND ${check} 3 ${run} --ranks-per-node 3 -- ${shares} death)
+add_test(NAME Entry.ShortStart COMMAND ${check} 2 sh -c [["$@" short && "$@" unprepared]] sh
+  env FERRY_KEEPERS=one ${run} --job short --meet-in . --interface lo --machines 1..2 -- ${shares})
+set_tests_properties(Entry.Python Entry.PythonShares Entry.ShortStart PROPERTIES LABELS unsanitized
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1")

@@ -9,8 +9,9 @@ import numpy as np
 TASKS = 30
 
 
-def work(total, at_work, is_first):
-    for task in ferry.tasks(TASKS, outputs=[total]):
+def work(state, is_first):
+    total, at_work = state["total"], state["at_work"]
+    for task in ferry.tasks(TASKS, outputs=[total], admit=state):
         total.accumulate(0, 1.1)
         at_work[ferry.rank()] = 1 if is_first else 2
         ferry.fence()
@@ -32,8 +33,7 @@ with ferry.session():
     table, total = state["table"], state["total"]
     table.seal()
     while state["step"] < 2:
-        ferry.admit(**state)
-        work(total, state["at_work"], is_first)
+        work(state, is_first)
         assert ferry.failed_ranks() == [] and not ferry.is_newcomer()
         assert table.tile == (2, 3) and (table + table).sum() == 35 * 34
         state["step"] += 1

@@ -6,33 +6,26 @@ import ctypes
 import os
 from typing import Any
 
-from . import _c, saves, survival, unused
+from . import _c, job, saves, unused
 from ._c import lib
-from .errors import RANKS_FAILED, check
+from .errors import check
 from .global_array import GlobalArray
-from .late_warnings import after_the_work
+from .patience import persist
 from .saved import OpenSave, SavedArray, SavedSegment
 from .segment import Segment, layout
 
 
-@after_the_work
 def admit(**items: Any) -> None:
-    """Collective. Names all that a newcomer needs to go on from here, as save() does, and lets in those that wait. If
-    tasks() comes next, newcomers also join that pool for as long as it lasts.
+    """Collective. Names all that a newcomer needs to go on from here, as save() does, and lets in those that wait.
+    Before a pool, pass the items to tasks() instead.
 
     A newcomer must come here with the items that catch_up() gave it. On the way it may read, and seal what is sealed.
     Any write or other collective raises StateError, so skip those while is_newcomer().
 
-    This does not raise RanksFailed. Work that the program shares out by itself must end with a barrier(), which does.
+    Like barrier(), this raises RanksFailed. Ranks that failed before the call are then still among failed_ranks().
     """
     handles, state = saves.described({"items": items, "watched": unused.watched_ids()})
-
-    def has_met_failures() -> bool:
-        status = lib.ferry_admit(handles, len(handles), state, len(state))
-        return bool(check(status, status == RANKS_FAILED))
-
-    while survival.collective(has_met_failures):  # The library may then have let nobody in.
-        pass
+    check(persist(lib.ferry_admit, handles, len(handles), state, len(state)))
 
 
 def catch_up(path: str | os.PathLike[str] | None = None) -> Any:
@@ -40,6 +33,7 @@ def catch_up(path: str | os.PathLike[str] | None = None) -> Any:
     arrays that the others use. Other ranks get load(path, missing_ok=True), or None if there is no `path`."""
     pointer = ctypes.POINTER(_c.Saved)()
     check(lib.ferry_catch_up(None, pointer))
+    job.has_caught_up = True
     if not pointer:
         return None if path is None else saves.load(path, missing_ok=True)
     segments: dict[int, Segment] = {}

@@ -17,14 +17,16 @@ from .patience import persist, persist_in_a_pool
 from .values import unmasked
 
 jobs_joined = 0
+has_caught_up = False  # In this job. Ranks that are at work may then lack their parts of a segment.
 
 
 def init(comm: Any = None) -> None:
     """Joins the job that `ferry run` started, or makes one of the processes of an mpi4py communicator."""
-    global jobs_joined
+    global jobs_joined, has_caught_up
     failing.leave()
     check(lib.ferry_init() if comm is None else _init_with(comm))
     jobs_joined += 1
+    has_caught_up = False
 
 
 def _init_with(comm):

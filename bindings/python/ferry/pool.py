@@ -5,9 +5,9 @@ from __future__ import annotations
 import contextlib
 import ctypes
 import threading
-from typing import Callable, Iterator, Sequence
+from typing import Any, Callable, Iterator, Mapping, Sequence
 
-from . import _c, job, survival
+from . import _c, entry, job, survival
 from ._c import lib
 from .errors import OK, Error, Inexact, Lost, RanksFailed, StateError, TaskError, check, class_of
 from .global_array import GlobalArray
@@ -16,7 +16,8 @@ from .patience import persist
 from .segment import Segment
 
 
-def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: Callable | None = None) -> Pool:
+def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: Callable | None = None, *,
+          admit: Mapping[str, Any] | None = None) -> Pool:
     """Collective. Shares out the numbers below `count`: `for task in ferry.tasks(count, outputs=[a]):`.
 
     What a failed rank left unfinished is given to another, and each accumulate into the outputs still counts once. For
@@ -30,11 +31,18 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
 
     With `progress=tqdm`, one rank shows how many tasks the whole job has begun. Anything else will do that takes
     `total=`, and gives an object with `update(steps)` and `close()`.
+
+    With the items of an entry point in `admit`, newcomers join the pool for as long as it lasts: see ferry.admit().
     """
     segments = [output._segment if isinstance(output, GlobalArray) else output for output in outputs]
     handles = (_c.Handle * len(segments))(*(segment._handle for segment in segments))
     with job.reading_arguments():
         count = _c.integer(count, ctypes.c_int64)
+    try:
+        if admit is not None:
+            survival.collective(lambda: entry.admit(**admit))
+    except Inexact as warning:
+        postpone(warning)
     handle = _c.Handle()
     try:
         survival.collective(lambda: check(lib.ferry_tasks_begin(count, handles, len(handles), handle)))

@@ -59,7 +59,7 @@ class RemoteArray(RemoteValues):
                 shape.append(len(chosen))
                 strides.append(chosen.step * stride)
         address = _c.Address(self._address.segment, self.rank, offset)
-        return RemoteArray(address, self.dtype, tuple(shape), tuple(strides))
+        return type(self)(address, self.dtype, tuple(shape), tuple(strides))
 
     def __setitem__(self, index: Any, values: ArrayLike) -> None:
         if isinstance(values, RemoteArray) and not values.shape:

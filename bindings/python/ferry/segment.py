@@ -15,6 +15,7 @@ from numpy.typing import DTypeLike
 from . import _c, blocks, job
 from ._c import lib
 from .errors import check
+from .missing_part import MissingPart
 from .read_only import Collective
 from .remote import RemoteArray, strides_of
 from .values import NoValue, RemoteValues
@@ -39,7 +40,8 @@ class Segment(NoValue):
             if nbytes.value % strides[0]:
                 raise ValueError(f"rank {rank}'s {nbytes.value} bytes are not rows of {self.dtype} {shape[1:]}")
             shape = (nbytes.value // strides[0], *shape[1:])
-        return RemoteArray(_c.Address(self._handle, rank, 0), self.dtype, shape, strides)
+        kind = MissingPart if job.has_caught_up and not nbytes.value else RemoteArray
+        return kind(_c.Address(self._handle, rank, 0), self.dtype, shape, strides)
 
     def __iter__(self) -> Iterator[RemoteArray]:
         return (self[rank] for rank in range(lib.ferry_size() or 1))  # Outside a job the first one raises.

@@ -51,6 +51,10 @@ Status Entrance::before_collective(const Team& team) {
   if (is_behind()) return turn_away(explain(FERRY_ERR_STATE, "the others went from ferry_admit to ferry_tasks_begin"));
   if (pool_has_door_ && history_.world_round == door_round_)
     return explain(FERRY_ERR_STATE, "newcomers may join the open pool, so no other collective can come before its end");
+  if (began_short() && !has_caught_up_)
+    return explain(FERRY_ERR_STATE,
+                   "the job has begun without some of its ranks, and this program has not called ferry_catch_up. "
+                   "Give --machines one number");
   has_met_ = true;
   if (!team.is_all_of(attachment_.ranks())) stage_ = Stage::at_work;
   return FERRY_OK;
@@ -91,6 +95,7 @@ Status Entrance::agree(Rounds& rounds, Luggage luggage) {
 // none. A program that has yet to hear of a failure must still find that rank failed, to finish its work.
 Status Entrance::let_in(Rounds& rounds) {
   const bool has_bad_news = rounds.warning() >= FERRY_ERR_RANKS_FAILED;
+  if (entry_era_ == 0 && began_short()) rounds.warn(FERRY_ERR_RANKS_FAILED);  // Or it might give those ranks work.
   if (!has_bad_news && (door_round_ == 0 || rounds.survivors() < attachment_.ranks())) {
     bool is_published = false;
     if (const Status status = publish(rounds, {}, is_published)) return status;

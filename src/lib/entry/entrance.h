@@ -76,6 +76,7 @@ class Entrance {
     at_work,
   };
 
+  bool began_short() const { return attachment_.incarnation() == 0 && attachment_.admission().failures != 0; }
   Status take_over_record();
   Status publish(Rounds& rounds, Bytes pool, bool& is_published);
   Record make_record(Bytes pool) const;

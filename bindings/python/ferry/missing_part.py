@@ -1,0 +1,29 @@
+"""The part of a rank that was away when its segment was made."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from .errors import BoundsError
+from .remote import RemoteArray
+
+
+class MissingPart(RemoteArray):
+    """It is empty. NumPy would broadcast a number or a row to none of its elements, and so drop it in silence."""
+
+    def put(self, values: ArrayLike, *, wait: bool = True) -> Any:
+        return super().put(self._nothing(values), wait=wait)
+
+    def accumulate(self, values: ArrayLike, scale: complex | None = None, *, wait: bool = True) -> Any:
+        return super().accumulate(self._nothing(values), scale, wait=wait)
+
+    def fill(self, value: ArrayLike, *, wait: bool = True) -> Any:
+        return super().put(value, wait=wait)
+
+    def _nothing(self, values: ArrayLike) -> ArrayLike:
+        if np.size(values):
+            raise BoundsError(f"rank {self.rank} has no part in this segment, as when it was away at alloc()")
+        return values

@@ -1,0 +1,13 @@
+# A Python sum into a newcomer's missing part vanished
+
+**How it showed.** `energy = ferry.alloc(1)` is made while a rank is away. Its newcomer calls `energy[ferry.rank()].accumulate(x)`, which
+returned, and added nothing anywhere. C gives `FERRY_ERR_BOUNDS`.
+
+**Cause.** The part has size 0, so its view has the shape `(0,)`, and NumPy broadcasts a number to that.
+
+**Fix.** Once a program has called `catch_up`, an empty part raises `BoundsError` for a put or an accumulate of any value. Reading it, filling
+it and putting an empty array lose nothing, and work. Other programs keep NumPy's rule, since they may loop over the parts of failed ranks.
+A list of who was away would spare parts that are empty on purpose, but groups have different lists, and an entry point's state must be the
+same on every rank.
+
+**Test.** `Entry.PythonShares`.
