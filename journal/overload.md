@@ -1,10 +1,10 @@
-# No failure may feed on itself: dials are bounded, the collapse is not mended
+# No failure may feed on itself
 
 **The problem.** [The rig](rig.md#the-collapse) showed two things. One slow link gets the healthy nodes of its machine expelled. And each
 survivor dials a silent machine over 2,000 times a second.
 
-**The result.** The dials fell to a tenth, and most trials cost one byte. The collapse [still shows](../tests/open/slow_link_expels_its_machine.sh)
-with 16 nodes a machine, and in one run of three with 8. One design ended it, but hid half-failures, and we do not trade that promise. This page has each design, and what to try next.
+**The result.** The dials fell to a tenth, and most trials cost one byte. The collapse ended with [the second attempt](#judging-by-machine), which lets a machine's
+other trials excuse one that starves. The first found only a design that hid half-failures, and we do not trade that promise. This page has each design.
 
 All figures are single runs on a shared machine of 32 cores, at loads of 50 to 170. Trust the counts more than the times.
 
@@ -32,7 +32,7 @@ for that machine go at once, so a link that is up for a moment should still reac
 The turns do not grow rarer, since a flapping link must be heard however long it has flapped. The bound is for each thread, so it still grows with the nodes of the
 *calling* machine. Our first version made a second dial wait for the next flush even if its turn was free, which `LinksAtTheStart` caught.
 
-## The collapse
+## The collapse: the first attempt
 
 The rules that we tried:
 
@@ -86,21 +86,69 @@ by reading for one that spares the sick node's own dials, or only the largest me
 **A race that Small uncovered.** With its timing, `Half.ANodeThatRecoversLateBlamesNobody` failed under one seed. A node whose own trial had just passed expelled a peer whose trial still
 waited for a connection to time out. A trial that passes on a blocked path now holds expulsions back, as the opening of that path does.
 
+## Judging by machine
+
+A starved connection cannot be told from a sick one by looking at it. But a half-failure belongs to one of the two nodes, or to the link between their machines. So a trial
+that stands still is excused up to the last moment at which all three were seen to work, and the link to be full (`core/liveness/crowding.h`). The proof is what trials measured
+already: bytes that keep coming, and large echoes. It travels in pings and pongs. An excuse is a moment and not a span, so the seven leases begin with the last proof.
+
+Each row adds to the one before, unless it says otherwise. *Slower* is the large job with `link=10` for 40 s, which leaves each node 0.6 Mbit/s.
+
+| | Commit | Large: expelled, failovers | Stall, s | Timeouts | Slower: expelled, failovers | Stall, s | Timeouts, aborts |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Small | `ecee67b3` | 16, 33 | 36 | 34,200 | | | |
+| Both ends must have a trial that crawls | `b6ff2f7b` | 14, 34 | over 146 | 71,800 | | | |
+| Turns | `e5bec4ae` | 1, 2 | over 42 | 11,500 | | | |
+| In place of Turns: an echo from any machine proves an end, and a proved node spares a full link its examinations | `dac17792` | 0, 0 | 24 | 6,300 | 3, 6 | over 96 | 45,200, 5,420 |
+| Turns again | the same, switched | 0, 0 | 24 | 6,900 | 1, 2 | over 94 | 20,700, 2,290 |
+| No sign is lost when a trial ends or a path is blocked | `45926df2` | | | | 0, 1 | over 94 | 29,900, 3,480 |
+| Lanes never give up a connection | the same, switched | | | | 0, 0 | 73 | 25,100, 670 |
+| In place of that and Turns: a connection after a reset gets 4 leases, and its probe stays small if neighbours crawl | `12de6df1` | 0, 0 | 19; 43 | 5,200 | 0, 0 | 62 | 11,700, 800 |
+| **Chosen:** its probe is large as ever | | 0, 0 in 12 runs | 20 to 54 | 4,800 to 6,000 | 0, 1 | 76 | 16,800, 940 |
+
+**Our first wrong guess** was that crawling alone would do. A trace showed that a healthy node has only about three trials with the slow machine, so it often had no proof at all.
+It also showed every node examining itself without a break, and as many trials open after 40 s as after 8. The examinations kept each other going. Sparing them is what lets the link drain.
+
+**Small probes after a reset hid a sick machine for good.** The simulator passed, and namespaces did not. An open trial sends an empty probe of 152 bytes in each round. On a connection
+whose replies are jammed, those add up to 4 KiB in under seven leases. So each trial crawled, which kept its neighbours' probes small, which kept them crawling. Rounds with so few bytes
+are left out now. But small requests could do the same, so the large probe goes first again, though the slower job did better without.
+
+Seconds until the first failover, with a lease of 1 s, where 13 are promised. Four machines at 20 Mbit/s; one loses packets over 1,500 bytes. On busy links each rank reads
+1 MiB after another from every other, in a thread for each. One run each, with `ecee67b3` in brackets. The row for Halcyon is of the design before the last.
+
+| Nodes a machine | Links | Both ways | Inward | Outward | Only between two machines |
+|--:|---|--:|--:|--:|--:|
+| 1 | Idle | 9.0 | 10.4 (9.3) | 10.3 | 9.3 |
+| 1 | Busy | 8.2 | 11.4 | 11.7 (9.3) | 8.5 |
+| 4 | Idle | 9.5 | 10.3 | 10.4 | 9.3 |
+| 4 | Busy | 8.5 (7.9) | 9.2 | 8.6 | 8.8 (5.5) |
+| 1; 4 | Halcyon | 8.3; 8.6 | 9.3; 9.1 | 9.1; 8.0 | 8.9; 8.8 |
+
+**What it costs.** A fault of one way is found one or two leases later, probably because connections live longer; that was not tried by itself. A fault between just two *nodes*,
+whose neighbours crawl on the same link, is exactly what starvation looks like. It is found after 56 leases. In the slower job a healthy connection stood still for over 43.
+
+**Tests.** `FullLinks` in the simulator, and `faults.full_link_expels_nobody`, which is the large job.
+
 ## What is left
 
-1. **Take the proof from data.** A node works if it has lately received a large message whole, and some peer says in a pong that it has received one from it. That costs no probe.
-2. **Excuse only the odd one.** Count time slowly only toward a node that works and is full while none of its partners on other machines is. Then the healthy end needs no proof, and holds no
-   examination. A sick node cannot claim to work, and where all links are busy nobody is excused. A node that is slow beside one that is sick needs thought.
-3. With that, take Turns back from `0b11a309`. Large probes are still sent for each pair of nodes, and so are resets.
-4. Pings have their own thread, connections and datagrams, but share the link's queue with data, and their thread accepts all calls. `SO_PRIORITY` was not tried; the rig's queue would ignore it.
+1. Below about 1 Mbit/s for each node, a node can go seven leases without any proof, and lose a shard.
+2. A machine of one node has no neighbours to vouch for its link. With hundreds of peers its connections could starve too. Excusing it for crawling toward *other* machines would hide a fault between two.
+3. Resets and large probes are still for each pair of nodes. They are rarer, and not bounded for a machine.
+4. Pings have their own thread, connections and datagrams, but share the link's queue with data. [A priority was of no use](busy-links.md#options) on real machines. By reading, a flood
+   of dials holds them up for one pass over the ready sockets.
 
-Not tried: a starved machine, cold memory, a flapping machine of many nodes on the rig, real machines.
+Not tried: a starved machine beyond [the rig's runs](rig.md#every-attempt), cold memory, a flapping machine of many nodes on the rig, real machines.
 
 ## What shedding's tests cost
 
-This is by reading alone. An inquiry has four nodes saturate their links for three quarters of a lease, and each probe comes back as an echo. That is up to 375 MB at 500 Mbit/s, so
-five of them explain the third of all bytes that [the rig](rig.md#healthy) found in 15 s. On uneven links the slowest few always lag, so they are always suspect. Only `usual_until_` spares
-them, and that lasts 4 leases at first, then 8, for each node by itself.
+An inquiry has four nodes saturate their links for three quarters of a lease, and each probe comes back as an echo. On uneven links the slowest few always lag, so they were always suspect.
+Each was spared only by its own last inquiry, for 4 leases at first, then 8. That took a third of the rate on [the rig](rig.md#healthy).
 
-But a link that carries over a third of the usual rate cannot be shed, whatever a test shows. So let `usual_rate_` never expire for clearing a node, and pass it on in pongs, where
-`LinkSigns` has a word free. A healthy job would then hold about one inquiry in all. The price is that a first measurement that came out too low hides a slow link, unless the highest is kept.
+But a link that carries over a third of the usual rate cannot be shed, whatever a test shows. So pongs pass on the best that any inquiry has found usual, and that spares all such nodes.
+A measurement that came out too low would hide a slow link, so it is believed for 64 leases, and for twice as long after each further inquiry. On links of 240 Mbit/s, inquiries found 180 to 259.
+
+@SHED@
+
+**Lossy links.** A test used to wipe the count of packets, and now only leaves its own rounds out. And three lossy readings begin an inquiry at once, where it waited another lease. In 16 runs
+each of `faults.shedding.lossy`, by turns at loads of up to 180, the median fell from 4.0 to 3.4 s. **The tail did not shrink:** the slowest three took 6.0, 6.1 and 6.7 s before, and 5.4, 5.9 and 7.1 after.
+Traces show that the losses nearly stop the job, so a reading's 128 packets can take over a second. A reading could end after a few losses instead, but a full link's bursts might then shed it. That was not tried.

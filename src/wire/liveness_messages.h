@@ -35,7 +35,7 @@ struct LinkSigns {
   std::uint32_t lag_us = 0;  // How long its mirrors have lately taken to acknowledge.
   Flag is_lossy;
   std::uint32_t your_lag_us = 0;  // How long the receiver has, if it is one of them.
-  std::uint32_t unused = 0;
+  std::uint32_t usual_kib_s = 0;  // The most that any inquiry in the job has found usual, as far as it knows.
 };
 
 struct Pong {

@@ -264,6 +264,25 @@ TEST_P(Shedding, NothingMovesForALittleOverAFactorOfTwo) {
   EXPECT_NE(job->agent(n1).memory.header().link.saturate_until.load(), Instant{});
 }
 
+// The slowest link is full of the job's own traffic, and then another is.
+TEST_P(Shedding, OneInquirySparesAllLinksThatAreFastEnough) {
+  start_six();
+  set_delays(kDelay * 5 / 2);
+  work_until_first_test(0);
+  work_for(2);
+  for (const NodeId slowest : {n1, n0}) {
+    set_delays(kDelay * 5 / 2, kDelay, slowest);
+    NodeHeader& header = job->agent(slowest).memory.header();
+    const Instant last_test = header.link.saturate_until;
+    for (int step = 0; step < 8 * 20; ++step, work_for(0.125))
+      for (NodeId node{0}; raw(node) < kNodes; node = NodeId{raw(node) + 1})
+        job->agent(node).memory.header().inboxes[0].bytes_received += 768 * KiB;
+    EXPECT_EQ(header.link.saturate_until.load(), last_test);
+  }
+  set_delays(6 * kDelay);
+  EXPECT_EQ(work_for(7), 1);
+}
+
 TEST_P(Shedding, NothingMovesWhenTheOthersLackRoom) {
   start_six(std::vector<std::uint64_t>(kNodes, 4 * kPageBytes));
   ASSERT_EQ(job->process(r0).allocations().size(), 1u);

@@ -16,6 +16,7 @@ constexpr std::uint64_t kSlowBy = 3, kRecoveredWithin = 2;
 constexpr std::uint64_t kBrokenBy = 100;
 constexpr std::uint32_t kVerdictsToShed = 4, kVerdictsToReturn = 3, kLossyReadings = 3, kBadResultsToRest = 3;
 constexpr int kLeastLeasesShed = 8, kLongestRestInLeases = 64, kLongestRestAtWork = 16, kMostInquiriesInVain = 4;
+constexpr int kLeasesBelieved = 64;
 
 // Of an even number, the lower.
 template <class Value>
@@ -35,7 +36,8 @@ void Shedding::poll(Instant now) {
   if (inquiry_ && (inquiry_->awaited.empty() || now >= inquiry_->began + 4 * lease())) end_inquiry(now);
   if (now < traffic_.at + lease() / 4) return;
   take_readings(now);
-  suspicion_ = std::clamp(suspicion_ + (is_suspect(now) ? 1 : -1), 0, kSuspectReadings);
+  const int weight = keeps_losing_packets() ? kSuspectReadings : 1;  // That has taken several readings already.
+  suspicion_ = std::clamp(suspicion_ + (is_suspect(now) ? weight : -1), 0, kSuspectReadings);
   if (was_outdone(now)) suspicion_ = kSuspectReadings;
   const bool has_grounds = is_shed() || is_in_series() || suspicion_ == kSuspectReadings;
   // Lag shows sooner than loss does, so the rest after an inquiry into the first must not put off one into the second.
@@ -50,7 +52,13 @@ wire::LinkSigns Shedding::signs_for(NodeId partner, Instant now) const {
   const auto in_us = [](Duration lag) { return std::uint32_t(std::min<Duration>(lag, 1h) / 1us); };
   const bool may_be_at_fault = test_.rate() > 0 ? 2 * job_rate_ >= test_.rate() : suspicion_ > 0;
   const Duration its_lag = may_be_at_fault ? Duration{} : lag_toward(partner, now).value_or(Duration{});
-  return {is_busy_, in_us(lag_but_for(partner, now)), is_lossy(), in_us(its_lag)};
+  return {is_busy_, in_us(lag_but_for(partner, now)), is_lossy(), in_us(its_lag), std::uint32_t(best_usual_rate_ / KiB)};
+}
+
+void Shedding::on_partner_signs(NodeId from, wire::LinkSigns signs, Instant now) {
+  partners_[from] = {signs, now};
+  if (best_usual_rate_ == 0 && signs.usual_kib_s > 0) usual_until_ = now + kLeasesBelieved * lease();
+  best_usual_rate_ = std::max(best_usual_rate_, std::uint64_t{signs.usual_kib_s} * KiB);
 }
 
 std::optional<Duration> Shedding::lag_toward(NodeId mirror, Instant now) const {
@@ -114,7 +122,7 @@ bool Shedding::is_suspect(Instant now) const {
   if (header.keeps_roles || own_lag < lease() / 200) return false;
   // Repairs make healthy nodes lag. But a link can be so slow that it keeps causing them.
   if (header.shards_at_risk.get() > 0 && own_lag < lease() / 2) return false;
-  if (now < usual_until_ && !is_far_slower(job_rate_) && !keeps_losing_packets()) return false;
+  if (now < usual_until_ && job_rate_ * kSlowBy >= best_usual_rate_ && !keeps_losing_packets()) return false;
   std::vector<Duration> lags;
   std::size_t lossy = 0;
   for (const auto& [node, partner] : partners_) {
@@ -210,7 +218,8 @@ void Shedding::end_inquiry(Instant now) {
   if (inquiry.references.size() < kLeastReferences || !test_.has_result_since(inquiry.began)) return pass_over(now);
   for (const wire::Speed& reference : inquiry.references) reference_rates_.push_back(reference.rate);
   usual_rate_ = median(reference_rates_);
-  usual_until_ = now + 4 * rest_in_leases_ * lease();
+  best_usual_rate_ = std::max(best_usual_rate_, usual_rate_);
+  usual_until_ = now + kLeasesBelieved * rest_in_leases_ * lease();
   if (is_shed())
     judge_while_shed(inquiry, now);
   else

@@ -8,6 +8,10 @@
 // inquiry measures what this link can carry, and what those of three other nodes can, its references. The same test
 // serves a node that has shed its load, which cannot look healthy by being idle.
 //
+// Tests stop the job, and a link that carries a third of what is usual cannot be shed. So nodes pass on what inquiries
+// have found usual, and one whose own traffic reaches a third of the best holds none. That may have been measured at a
+// bad time, so it is checked, ever more rarely.
+//
 // One test is a noisy sample. So four must be far below the median of all that the references measured meanwhile. A
 // better one among them clears the link only if it lifts their mean above that limit, since what TCP held back during
 // one test can all arrive during the next.
@@ -38,7 +42,7 @@ class Shedding : ConductorPart {
       : ConductorPart(part), heap_(heap), watchdog_(watchdog) {}
 
   wire::LinkSigns signs_for(NodeId partner, Instant now) const;
-  void on_partner_signs(NodeId from, wire::LinkSigns signs, Instant now) { partners_[from] = {signs, now}; }
+  void on_partner_signs(NodeId from, wire::LinkSigns signs, Instant now);
 
   void on_ask_speed(NodeId from, Instant now);
   void on_speed(NodeId from, const wire::Speed& speed);
@@ -118,7 +122,8 @@ class Shedding : ConductorPart {
   std::uint32_t bad_results_ = 0;        // While shed, since the last rest.
   int times_shed_ = 0;                   // Each doubles the least time for which this node stays so.
   bool shed_for_losses_ = true;          // The last time. A restarted agent cannot know, and assumes so.
-  std::uint64_t usual_rate_ = 0;         // Of the last references, and until when that is believed.
+  std::uint64_t usual_rate_ = 0;         // Of the last references.
+  std::uint64_t best_usual_rate_ = 0;    // Of any inquiry in the job, and until when that spares this node its own.
   Instant usual_until_;
   std::vector<std::uint64_t> own_rates_, reference_rates_;  // From all tests since the first bad one.
 };

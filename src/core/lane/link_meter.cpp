@@ -10,8 +10,8 @@ namespace {
 
 constexpr std::size_t kPeers = 8;
 constexpr std::size_t kProbesInFlight = 16;
-constexpr std::uint64_t kPacketsPerVerdict = 128;
-constexpr std::uint64_t kLossyFromOneIn = 200;
+constexpr std::int64_t kPacketsPerVerdict = 128;
+constexpr std::int64_t kLossyFromOneIn = 200;
 
 }  // namespace
 
@@ -33,27 +33,31 @@ void LinkMeter::on_echo(NodeId from, Bytes payload) {
 }
 
 // A link that is being saturated drops packets however good it is, and they are sent again for a while afterwards.
+// Those rounds are left out, but what was counted before them is kept, or frequent tests would allow no reading.
 // Every lane counts its own connections, and their readings make one series.
 void LinkMeter::on_round(Instant now) {
   const bool is_disturbed = now < saturating_until_ + context_.view->rules().lease;
-  const bool starts_over = std::exchange(was_disturbed_, is_disturbed) || is_disturbed;
+  const bool is_left_out = std::exchange(was_disturbed_, is_disturbed) || is_disturbed;
   const std::vector<NodeId> peers = sample_of_others(*context_.view, context_.self, kPeers);
-  std::map<NodeId, PacketCounts> counts;
+  const auto earlier = std::exchange(totals_, {});
   std::size_t busy = 0, lossy = 0;
   for (NodeId node : peers) {
-    const PacketCounts total = counts[node] = context_.outbox.packets(node);
-    PacketCounts& before = counted_[node];
-    if (starts_over || total.sent < before.sent) before = total;  // The latter is a new connection.
-    const std::uint64_t sent = total.sent - before.sent;
+    const PacketCounts total = totals_[node] = context_.outbox.packets(node);
+    const PacketCounts before = earlier.contains(node) ? earlier.at(node) : PacketCounts{};
+    auto& [sent, lost] = counted_[node];
+    if (!is_left_out && total.sent >= before.sent) {  // Otherwise it is a new connection.
+      sent += std::int64_t(total.sent - before.sent);
+      lost += std::int64_t(total.lost) - std::int64_t(before.lost);
+    }
     // This lane sees only its share of the packets. That share can show losses, but it takes more to show their
     // absence.
-    const bool has_losses = total.lost > before.lost && (total.lost - before.lost) * kLossyFromOneIn >= sent;
+    const bool has_losses = lost > 0 && lost * kLossyFromOneIn >= sent;
     if (has_losses ? sent * context_.view->rules().lanes < kPacketsPerVerdict : sent < kLossyFromOneIn) continue;
     ++busy;
     lossy += has_losses;
   }
   if (busy < 2 || 2 * busy < peers.size()) return;
-  counted_ = std::move(counts);
+  counted_.clear();
   const bool is_lossy = lossy >= 2 && 2 * lossy > busy;
   gauge_.lossy = is_lossy;
   if (is_lossy)

@@ -26,7 +26,11 @@ class LinkMeter {
   LinkGauge& gauge_;
   Instant saturating_until_;
   bool was_disturbed_ = false;              // By saturating it, since the last round.
-  std::map<NodeId, PacketCounts> counted_;  // Up to the last reading.
+  std::map<NodeId, PacketCounts> totals_;   // In the last round.
+  struct Count {
+    std::int64_t sent = 0, lost = 0;  // A loss is taken back if the packet turns out to have been only late.
+  };
+  std::map<NodeId, Count> counted_;  // Since the last reading.
 };
 
 }  // namespace ferry
