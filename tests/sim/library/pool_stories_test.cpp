@@ -14,7 +14,9 @@ class PoolStory : public Scenario {
 
   // Each task adds to every rank, and thinks before each term.
   void prepare(std::vector<std::uint32_t> node_of, std::size_t tasks, Duration thinking) {
-    build({.node_of = std::move(node_of), .library_ops = 1024});
+    Config config{.node_of = std::move(node_of), .library_ops = 1024};
+    config.ranks_return = true;
+    build(config);
     const std::uint32_t ranks = job->processes.size();
     Random random(seed());
     PoolScript script(random, ranks, kLease, false);
@@ -31,7 +33,8 @@ class PoolStory : public Scenario {
   }
   void launch(Process& process) {
     const std::size_t index = ranks_.size();
-    const std::vector<std::string> settings{"FERRY_SPIN=0", "FERRY_LOG=error", "FERRY_LEASE=40ms"};
+    const std::vector<std::string> settings{"FERRY_SPIN=0", "FERRY_LOG=error", "FERRY_LEASE=40ms",
+                                            fmt::format("FERRY_TALLIES={}", resident_cells)};
     ranks_.emplace_back(job->agent(job->view().layout().home(process.rank)), process, settings, [=, this, &process] {
       bool is_owed_warning = false;
       PoolUser(*job, process, ranks_[index], *record, is_owed_warning).run();
@@ -39,6 +42,34 @@ class PoolStory : public Scenario {
   }
   void launch_all() {
     for (Process& process : job->processes) launch(process);
+  }
+
+  // As a launcher would, for every rank that is vacant.
+  void replace_the_dead() {
+    const View& view = job->view();
+    for (Rank rank{0}; raw(rank) < job->ranks() && !view.over(); rank = Rank{raw(rank) + 1}) {
+      if (!view.is_vacant(rank) || !job->process(rank).is_halted()) continue;
+      job->restart(view.layout().home(rank));
+      Agent& agent = job->agent(view.layout().home(rank));
+      agent.conductor.callers.try_emplace(view.layout().local_rank(rank), [this, &agent, rank] {
+        Process& process = job->add_process(agent, rank);
+        process.admission = agent.memory.local_rank(process.local_rank).admission;
+        launch(process);
+      });
+      agent.conductor.ring();
+    }
+  }
+  // Until every rank is back and every shard has two copies, or the pool is over.
+  void await_full_strength() {
+    const auto is_whole = [this](const Process& first) {
+      const Placement shard = placement(first.rank);
+      return !job->process(first.rank).is_halted() && shard.serves() && shard.primary != kNoNode &&
+             (shard.mirror != kNoNode || job->nodes() == 1);
+    };
+    EXPECT_TRUE(job->run_until([&] {
+      replace_the_dead();
+      return !record->endings.empty() || std::ranges::all_of(job->processes, is_whole);
+    }));
   }
 
   // Gives the rank that is running it.
@@ -54,6 +85,7 @@ class PoolStory : public Scenario {
   void TearDown() override { EXPECT_EQ(job->world.violation(), ""); }
 
   std::optional<PoolRecord> record;
+  int resident_cells = 1536;
 
  private:
   std::deque<Threads> ranks_;
@@ -77,6 +109,82 @@ TEST_P(PoolStory, ATaskThatKillsThreeRanksEndsThePool) {
   for (std::uint32_t run = 1; run <= 3; ++run) job->kill(await_run(0, run));
   expect_ending(FERRY_ERR_TASK);
   EXPECT_EQ(record->begun[0], 3);
+}
+
+TEST_P(PoolStory, ATaskThatKillsEachNewcomerEndsThePool) {
+  prepare({0, 0, 1, 1, 2}, 40, kLease);
+  record->script.admits = true;
+  launch_all();
+  for (std::uint32_t run = 1; run <= 3; ++run) job->kill(await_run(0, run)), await_full_strength();
+  expect_ending(FERRY_ERR_TASK);
+  EXPECT_EQ(record->begun[0], 3);
+}
+
+// 24 tasks are in hand at once, and each adds to every shard. A local rank may go beyond the places with each thread.
+TEST_P(PoolStory, ACopyHasOnlyAFewTalliesHoweverManyTasksAddToIt) {
+  prepare({0, 1, 2, 3, 4, 5, 6, 7}, 100, kLease / 8);
+  record->script.threads.assign(8, 3);
+  resident_cells = 8;
+  launch_all();
+  std::size_t most = 0;
+  const auto is_half_done = [&] {
+    for (const Process& process : job->processes)
+      if (const auto& lane = process.agent().lanes[0].lane; lane && lane->copy_of(shard_of(process.rank, false)))
+        most = std::max(most, lane->copy_of(shard_of(process.rank, false))->receipts().size());
+    return record->begun[50] > 0;
+  };
+  EXPECT_TRUE(job->run_until(is_half_done));
+  EXPECT_GE(most, 8 + 4);
+  EXPECT_LE(most, 8 + 4 + 3);
+  job->crash(NodeId(seed() % 8), true);
+  expect_ending(FERRY_OK);
+}
+
+// Rank 2 hears nothing of the task for a while, and the others get parts that lie far beyond those which it lacks.
+TEST_P(PoolStory, AVisitorsLongTaskCountsOnceThoughOneTargetLagged) {
+  prepare({0, 1, 2, 3}, 4, {});
+  for (std::vector<PoolScript::Term>& terms : record->script.tasks) {
+    terms.assign(700, {0, 0, 1, false, {}});
+    terms[300] = {0, 2, 1, false, 2 * kLease};
+    terms.back().thinking = 10 * kLease;
+  }
+  resident_cells = 2;
+  launch_all();
+  await_run(3, 1);
+  pass(kLease);
+  job->cut(NodeId{3}, n2, kLong);
+  pass(8 * kLease);
+  job->crash(NodeId{3}, true);
+  expect_ending(FERRY_OK);
+}
+
+// SIM_POOL_SEEDS lengthens it.
+using PoolCampaign = PoolStory;
+int campaign_seeds() { return std::getenv("SIM_POOL_SEEDS") ? std::stoi(std::getenv("SIM_POOL_SEEDS")) : 40; }
+INSTANTIATE_TEST_SUITE_P(, PoolCampaign, testing::Combine(testing::Range(0, campaign_seeds()), testing::Values(true)));
+
+// Faults follow each other at any distance, so they meet newcomers as they join, and meetings, and repeats.
+TEST_P(PoolCampaign, RanksAndNodesAreReplacedAgainAndAgain) {
+  Random random(seed() + 1);
+  const std::vector<std::uint32_t> shapes[] = {{0, 0, 0}, {0, 1, 2}, {0, 0, 1, 1, 2}, {0, 1, 2, 3}};
+  prepare(shapes[random.below(4)], random.one_of({3, 10, 60}), random.one_of<Duration>({kLease / 8, kLease}));
+  record->script.admits = true;
+  record->script.give_back_odds = random.one_of({0, 0, 12});
+  record->script.stop_odds = random.one_of({0, 0, 0, 8});
+  for (std::uint32_t& threads : record->script.threads) threads = random.between(1, 3);
+  resident_cells = random.one_of({1, 4, 1536});
+  launch_all();
+  await_run(0, 1);
+  while (record->endings.empty() && job->processes.size() < 40 && !HasFailure()) {
+    const Rank victim{random.below(job->ranks())};
+    job->nodes() > 1 && random.one_in(2) ? job->crash(job->view().layout().home(victim), true) : job->kill(victim);
+    pass(random.any_scale_up_to(4 * kLease));
+    await_full_strength();
+    pass(random.any_scale_up_to(4 * kLease));
+  }
+  job->finish();
+  ASSERT_FALSE(record->endings.empty());
+  for (const auto& [rank, ending] : record->endings) EXPECT_EQ(ending.status, record->endings.begin()->second.status);
 }
 
 }  // namespace
