@@ -147,7 +147,11 @@ Each was spared only by its own last inquiry, for 4 leases at first, then 8. Tha
 But a link that carries over a third of the usual rate cannot be shed, whatever a test shows. So pongs pass on the best that any inquiry has found usual, and that spares all such nodes.
 A measurement that came out too low would hide a slow link, so it is believed for 64 leases, and for twice as long after each further inquiry. On links of 240 Mbit/s, inquiries found 180 to 259.
 
-@SHED@
+| The rig's uneven job, by turns | Operations/s | KiB an operation |
+|---|---|---|
+| `ecee67b3`, whose pause after a test had won back half | 9,960; 9,730; 10,040 | 31.7; 33.3; 31.8 |
+| With the usual rate passed on | 11,610; 10,970; 11,490 | 27.0; 27.2; 27.3 |
+| `FERRY_SHED=off` | 11,760 | 27.1 |
 
 **Lossy links.** A test used to wipe the count of packets, and now only leaves its own rounds out. And three lossy readings begin an inquiry at once, where it waited another lease. In 16 runs
 each of `faults.shedding.lossy`, by turns at loads of up to 180, the median fell from 4.0 to 3.4 s. **The tail did not shrink:** the slowest three took 6.0, 6.1 and 6.7 s before, and 5.4, 5.9 and 7.1 after.

@@ -268,15 +268,17 @@ TEST_P(Shedding, NothingMovesForALittleOverAFactorOfTwo) {
 TEST_P(Shedding, OneInquirySparesAllLinksThatAreFastEnough) {
   start_six();
   set_delays(kDelay * 5 / 2);
-  work_until_first_test(0);
-  work_for(2);
+  const auto work_hard_for = [this](int leases) {
+    for (int step = 0; step < 8 * leases; ++step, work_for(0.125))
+      for (NodeId node{0}; raw(node) < kNodes; node = NodeId{raw(node) + 1})
+        job->agent(node).memory.header().inboxes[0].bytes_received += 768 * KiB;
+  };
+  work_hard_for(6);
   for (const NodeId slowest : {n1, n0}) {
     set_delays(kDelay * 5 / 2, kDelay, slowest);
     NodeHeader& header = job->agent(slowest).memory.header();
     const Instant last_test = header.link.saturate_until;
-    for (int step = 0; step < 8 * 20; ++step, work_for(0.125))
-      for (NodeId node{0}; raw(node) < kNodes; node = NodeId{raw(node) + 1})
-        job->agent(node).memory.header().inboxes[0].bytes_received += 768 * KiB;
+    work_hard_for(20);
     EXPECT_EQ(header.link.saturate_until.load(), last_test);
   }
   set_delays(6 * kDelay);
