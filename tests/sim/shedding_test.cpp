@@ -271,7 +271,7 @@ TEST_P(Shedding, OneInquirySparesAllLinksThatAreFastEnough) {
   const auto work_hard_for = [this](int leases) {
     for (int step = 0; step < 8 * leases; ++step, work_for(0.125))
       for (NodeId node{0}; raw(node) < kNodes; node = NodeId{raw(node) + 1})
-        job->agent(node).memory.header().inboxes[0].bytes_received += 768 * KiB;
+        job->agent(node).memory.header().inboxes[0].bytes_received += 2 * MiB;  // About half of what tests find.
   };
   work_hard_for(6);
   for (const NodeId slowest : {n1, n0}) {

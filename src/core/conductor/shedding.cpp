@@ -52,7 +52,8 @@ wire::LinkSigns Shedding::signs_for(NodeId partner, Instant now) const {
   const auto in_us = [](Duration lag) { return std::uint32_t(std::min<Duration>(lag, 1h) / 1us); };
   const bool may_be_at_fault = test_.rate() > 0 ? 2 * job_rate_ >= test_.rate() : suspicion_ > 0;
   const Duration its_lag = may_be_at_fault ? Duration{} : lag_toward(partner, now).value_or(Duration{});
-  return {is_busy_, in_us(lag_but_for(partner, now)), is_lossy(), in_us(its_lag), std::uint32_t(best_usual_rate_ / KiB)};
+  return {is_busy_, in_us(lag_but_for(partner, now)), is_lossy(), in_us(its_lag),
+          std::uint32_t(best_usual_rate_ / KiB)};
 }
 
 void Shedding::on_partner_signs(NodeId from, wire::LinkSigns signs, Instant now) {
