@@ -32,7 +32,9 @@ auto is_write_to(ShardId shard) {
 Status PieceWriter::write(const Write& write, const Piece& piece) {
   const Action action = piece.describe(write.model);
   Lock lock = in_flight_.lock();
-  if (const Status status = wait_for_other_shards(lock, write.shard, write.destination)) return status;
+  if (!write.passes_other_shards) {
+    if (const Status status = wait_for_other_shards(lock, write.shard, write.destination)) return status;
+  }
   if (is_long_fill(action)) {
     if (const Status status = wait_for_long_fills(lock, write.shard)) return status;
   }
@@ -73,9 +75,11 @@ Status PieceWriter::put_if_expected(const Write& put, const Piece& piece, std::i
 }
 
 Status PieceWriter::atomic(ShardId shard, const Action& action, AtomicOperands operands, std::int64_t* old,
-                           RequestId& request) {
+                           RequestId& request, bool passes_other_shards) {
   Lock lock = in_flight_.lock();
-  if (const Status status = wait_for_other_shards(lock, shard, shard)) return status;
+  if (!passes_other_shards) {
+    if (const Status status = wait_for_other_shards(lock, shard, shard)) return status;
+  }
   LocalPath path = routes_.shared_memory.path_to(shard, action.segment, action.offset + action.bytes);
   if (needs_no_op(path, shard, action)) {
     lock.unlock();

@@ -29,8 +29,9 @@ class PieceWriter {
   Status write(const Write& write, const Piece& piece);
   // For an Action::conditional put, which only the primary's lane carries out. Its answer comes as an old value does.
   Status put_if_expected(const Write& put, const Piece& piece, std::int64_t* was_refused, RequestId& request);
-  // Sets `request` if the old value is still to come.
-  Status atomic(ShardId shard, const Action& action, AtomicOperands operands, std::int64_t* old, RequestId& request);
+  // Sets `request` if the old value is still to come. The last is as in Write.
+  Status atomic(ShardId shard, const Action& action, AtomicOperands operands, std::int64_t* old, RequestId& request,
+                bool passes_other_shards);
   // Sends an atomic behind one that is in flight, whose old value nobody wants. It needs no heap, and waits only if the
   // rank has no op left at all. Gives FERRY_OK or FERRY_ERR_EXPELLED.
   Status undo(ShardId shard, const Action& action, AtomicOperands operands);

@@ -33,7 +33,7 @@ Status Writer::fill(const Target& target, std::uint64_t offset, std::uint64_t by
 Status Writer::atomic(const Target& target, const Action& action, AtomicOperands operands, std::int64_t* old,
                       RequestId& request) {
   if (const Status status = admit(target.shard)) return status;
-  return pieces_.atomic(target.shard, action, operands, old, request);
+  return pieces_.atomic(target.shard, action, operands, old, request, target.segment->has_tallies());
 }
 
 // ---- PiecewiseWrite ----
