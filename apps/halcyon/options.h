@@ -19,11 +19,12 @@ struct Options {
   int gets_per_task = 2;
   double compute_us = 0;
   int prefetch = 0;
+  int run_ahead = 0;
   Hot hot = Hot::phase;
   bool no_mirror = false;
   bool no_cache = false;
   bool full_precision = false;  // Contributions fill all 53 bits, so sums round and nothing can be packed.
-  std::string save;  // A folder, or empty.
+  std::string save;             // A folder, or empty.
   bool resume = false;
   bool trace = false;
 };

@@ -148,6 +148,11 @@ module ferry_c_interface
       import
       type(ferry_tasks), value :: pool
     end function
+    integer(c_int) function c_tasks_run_ahead(pool, depth) bind(c, name='ferry_tasks_run_ahead')
+      import
+      type(ferry_tasks), value :: pool
+      integer(c_int), value :: depth
+    end function
     integer(c_int) function c_tasks_give_back(pool) bind(c, name='ferry_tasks_give_back')
       import
       type(ferry_tasks), value :: pool

@@ -198,6 +198,13 @@ contains
     call report(c_tasks_unwatch(pool), stat)
   end subroutine
 
+  subroutine ferry_tasks_run_ahead(pool, depth, stat)
+    type(ferry_tasks), intent(in) :: pool
+    integer, intent(in) :: depth
+    integer, intent(out), optional :: stat
+    call report(c_tasks_run_ahead(pool, depth), stat)
+  end subroutine
+
   subroutine ferry_tasks_give_back(pool, stat)
     type(ferry_tasks), intent(in) :: pool
     integer, intent(out), optional :: stat

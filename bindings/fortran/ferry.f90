@@ -36,7 +36,7 @@ module ferry
     ferry_node_of, ferry_alloc, ferry_free, ferry_seal, ferry_unseal, ferry_segment_size, ferry_at, &
     ferry_accumulate_begin, ferry_accumulate_end, ferry_save, ferry_restore, &
     ferry_tasks, ferry_tasks_report, ferry_tasks_begin, ferry_tasks_next, ferry_tasks_end, ferry_tasks_give_back, &
-    ferry_tasks_stop, ferry_tasks_progress, ferry_tasks_unwatch, &
+    ferry_tasks_stop, ferry_tasks_progress, ferry_tasks_unwatch, ferry_tasks_run_ahead, &
     ferry_put_vector, ferry_get_vector, ferry_fetch_add, ferry_swap, ferry_compare_swap, &
     ferry_wait, ferry_test, ferry_abandon, ferry_resume, ferry_flush, ferry_fence, ferry_barrier, ferry_rank_failed, &
     ferry_lock, ferry_unlock, ferry_node_counters

@@ -189,6 +189,9 @@ void add_pools() {
       return true;
     });
   });
+  row("ferry_tasks_run_ahead", "long pool", [](Scene& s) {
+    run_pool(s, [](ferry_tasks pool, std::size_t) { return ok(ferry_tasks_run_ahead(pool, 16)), true; });
+  });
   row("ferry_tasks_give_back", "long pool", [](Scene& s) {
     bool gives_back = s.rank == 0;
     run_pool(s, [&](ferry_tasks pool, std::size_t) {

@@ -78,7 +78,8 @@ contains
     call row('ferry_accumulate_begin ferry_accumulate_end', 'two barriers', phase)
     call row('ferry_alloc ferry_free ferry_segment_size', 'allocate', alloc)
     call row('ferry_tasks_begin ferry_tasks_next ferry_tasks_end', 'pool', plain_pool)
-    call row('ferry_tasks_progress ferry_tasks_stop ferry_tasks_give_back ferry_tasks_unwatch', 'long pool', &
+    call row('ferry_tasks_progress ferry_tasks_stop ferry_tasks_give_back ferry_tasks_unwatch '// &
+             'ferry_tasks_run_ahead', 'long pool', &
       steered_pool)
     call row('ferry_save', 'save', save, make_segment_to_save, read_save_back)
     call row('ferry_save_all', 'save', save_all, make_segment_to_save, read_save_back)
@@ -154,6 +155,7 @@ contains
     integer(c_int64_t) :: task
     call ferry_tasks_begin(s%count, [s%at%segment], pool)
     if (is_steered) call ferry_tasks_unwatch(pool)
+    if (is_steered) call ferry_tasks_run_ahead(pool, 16)
     call ferry_tasks_next(pool, task)
     if (is_steered .and. s%rank == 0 .and. task >= 0) then
       call ferry_tasks_give_back(pool)

@@ -128,6 +128,7 @@ _PARAMETERS = {
     "tasks_progress": [Handle, POINTER(TasksReport)],
     "tasks_end": [Handle],
     "tasks_unwatch": [Handle],
+    "tasks_run_ahead": [Handle, c_int],
     "seal": [Handle],
     "unseal": [Handle],
     "accumulate_begin": [Handle],

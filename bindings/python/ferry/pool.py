@@ -152,6 +152,12 @@ class Pool:
         Without it, any failure of such a call fails the pool. This package's own calls raise, and never do."""
         check(lib.ferry_tasks_unwatch(self._handle))
 
+    def run_ahead(self, depth: int) -> Pool:
+        """Lets each thread go on while the writes of so many of its tasks are under way: see ferry_tasks_run_ahead in
+        ferry.h. Gives the pool, as in `for task in ferry.tasks(count, [a]).run_ahead(64):`."""
+        check(lib.ferry_tasks_run_ahead(self._handle, _c.integer(depth, ctypes.c_int)))
+        return self
+
     def close(self) -> None:
         """Collective. Ends the pool, unless it has ended."""
         self._close()

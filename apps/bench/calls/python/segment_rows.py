@@ -183,11 +183,13 @@ def allocate(s: Any) -> Any:
     return last
 
 
-def run_pool(s: Any, is_watched: bool = True) -> Any:
+def run_pool(s: Any, is_watched: bool = True, depth: int = 0) -> Any:
     counter = s.counter[s.last]
     pool = ferry.tasks(s.count, outputs=[s.counter])
     if not is_watched:
         pool.unwatch()
+    if depth:
+        pool.run_ahead(depth)
     for _ in pool:
         counter.accumulate(1)
     pool.close()
@@ -221,6 +223,7 @@ def add_rows(plan: Plan) -> None:
     call(plan, "tasks Pool.close", "pool", run_pool, lambda s: s.count)
     call(plan, "tasks", "long pool", run_pool, lambda s: s.count, LARGE)
     call(plan, "Pool.unwatch", "long pool", lambda s: run_pool(s, False), lambda s: s.count, LARGE)
+    call(plan, "Pool.run_ahead", "long pool", lambda s: run_pool(s, depth=16), lambda s: s.count, LARGE)
     call(plan, "buffer", "local buffer", lambda s: pass_through(s, ferry.buffer(s.count)), lambda s: s.source, SIZES)
     call(plan, "Segment.save", "save", save, lambda s: s.source, SIZES)
     call(plan, "restore", "restore", lambda s: own_part(ferry.restore(s.folder)), lambda s: s.source, SIZES, save)
