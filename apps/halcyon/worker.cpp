@@ -51,11 +51,13 @@ Worker::Worker(const Options& options, const Arrays& arrays, Meter& meter)
 
 void Worker::run(const Problem& problem, ferry_tasks pool, Clock::time_point deadline) {
   Progress progress(options_.tasks);
+  patient::require(ferry_tasks_run_ahead(pool, options_.run_ahead));
   for (std::int64_t claim; next_claim(pool, claim);) {
     const std::uint64_t first = claim * kTasksPerClaim;
     progress.show(first);
     run_claimed(problem, first, std::min(first + kTasksPerClaim, options_.tasks));
-    meter_.time(Wait::fence, patient::fence);  // The next claim would begin with it, but here it can be timed apart.
+    // The next claim would begin with it, but here it can be timed apart.
+    if (options_.run_ahead == 0) meter_.time(Wait::fence, patient::fence);
     if (Clock::now() >= deadline) patient::require(ferry_tasks_stop(pool));
   }
 }

@@ -13,7 +13,8 @@ add_library(ferry SHARED
   entry/entrance.cpp entry/group_records.cpp entry/record.cpp entry/segment_record.cpp
   saves/file.cpp saves/folder.cpp saves/format.cpp saves/missed_saves.cpp saves/restore.cpp saves/save.cpp
   saves/steps.cpp
-  tasks/attempt.cpp tasks/canonical_patch.cpp tasks/ledger.cpp tasks/meeting.cpp tasks/pool.cpp
+  tasks/attempt.cpp tasks/backlog.cpp tasks/canonical_patch.cpp tasks/ledger.cpp tasks/meeting.cpp
+  tasks/open_tasks.cpp tasks/pool.cpp tasks/pool_ahead.cpp
   api/collectives.cpp api/job.cpp api/memory.cpp api/saves.cpp api/segments.cpp api/tasks.cpp api/transfers.cpp
   api/entry.cpp api/watched.cpp)
 add_library(ferry::ferry ALIAS ferry)

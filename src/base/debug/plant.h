@@ -21,6 +21,8 @@ enum class Bug {
   changed_tally_is_dropped,
   archive_before_mirror,
   visitor_leaves_window,
+  open_task_loses_cell,
+  piece_passes_backlog,
   claim_without_mirror,
   join_without_tail,
   serve_past_a_failure,

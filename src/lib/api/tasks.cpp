@@ -209,6 +209,14 @@ ferry_status ferry_tasks_unwatch(ferry_tasks pool) {
   return with_pool(__func__, pool, [](Client&, Pool& open) { return open.unwatch(); });
 }
 
+ferry_status ferry_tasks_run_ahead(ferry_tasks pool, int depth) {
+  return with_pool(__func__, pool, [depth](Client&, Pool& open) {
+    if (const Status status = require(depth >= 0 && depth <= 1024, "the depth is 0 to 1024 tasks")) return status;
+    open.run_ahead(depth);
+    return FERRY_OK;
+  });
+}
+
 ferry_status ferry_tasks_give_back(ferry_tasks pool) {
   return with_pool(__func__, pool, [](Client&, Pool& open) { return open.give_back(); });
 }

@@ -92,12 +92,36 @@ Status Attempt::accumulate(PartialSums* sums, const Write& write, const Patch& g
     if (sums != nullptr && reach - last_.window > kWindowParts) try_to_move_window();
   }
 
+  if (must_hold(write.destination)) {
+    if (hold(sums, numbered, patch)) return FERRY_OK;
+    if (const Status status = backlog_->issue(rma_, write.destination)) return status;
+  }
   Status status = issue(sums, numbered, patch);
   if (status == FERRY_ERR_UNREACHABLE) status = defer(numbered, patch);
   if (differs_) return FERRY_ERR_TASK;
   if (status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_NO_MEMORY) return status;
   if (has_receipts_) last_ = numbered.model.receipt;
   return status;
+}
+
+bool Attempt::must_hold(ShardId shard) const {
+  return backlog_ != nullptr &&
+         (laggards_->has(shard) || (backlog_->has(shard) && !planted(Bug::piece_passes_backlog)));
+}
+
+// All of the call, or none.
+bool Attempt::hold(PartialSums* sums, Write& write, const Patch& patch) {
+  Backlog call = backlog_->another();
+  Receipt& receipt = write.model.receipt = last_;
+  bool has_room = true;
+  patch.cut([&](const Piece& piece) {
+    receipt = receipt_after(receipt, write, piece);
+    return has_room = call.hold(write, piece, receipt.is_in_window() ? sums : nullptr);
+  });
+  if (!has_room) return false;
+  backlog_->append(call);
+  last_ = receipt;
+  return true;
 }
 
 // These leave the receipt of the last piece in `write`.
@@ -124,7 +148,8 @@ Status Attempt::defer(Write& write, const Patch& patch) try {
 
 // Every run with this window has had to move it by here. So none has left a later part, whose bit would be erased.
 Status Attempt::move_window() {
-  const Status status = rma_.flusher.settle();
+  Status status = backlog_ != nullptr ? backlog_->issue_all_but(rma_, nullptr) : FERRY_OK;
+  if (status == FERRY_OK) status = rma_.flusher.settle();
   if (status == FERRY_ERR_TIMEOUT) return explain(FERRY_ERR_UNREACHABLE, "the task's earlier writes are stuck");
   if (status == FERRY_OK) last_.window = last_.end();
   return status;
@@ -133,7 +158,7 @@ Status Attempt::move_window() {
 // Parts beyond the window go to their homes, which costs only speed. So a silent node must not hold the task up here.
 // Tries in vain grow ever rarer.
 void Attempt::try_to_move_window() {
-  if (last_.end() < next_try_) return;
+  if (last_.end() < next_try_ || (backlog_ != nullptr && !backlog_->is_empty())) return;
   if (planted(Bug::window_without_fence) || rma_.flusher.settle_soon())
     last_.window = last_.end();
   else
@@ -147,9 +172,8 @@ Status Attempt::accumulate_by_pieces(PiecewiseWrite& whole, PartialSums* sums, W
     receipt = receipt_after(receipt, write, piece);
     differs_ = differs_ || counted_.differs_at(receipt);
     if (differs_ || !going) return !differs_;
-    const bool in_window = receipt.end() - receipt.window <= kWindowParts;
-    going = sums != nullptr && in_window ? add_in_phase(whole, *sums, write, piece)
-                                         : add_what_is_missing(whole, write, piece);
+    going = sums != nullptr && receipt.is_in_window() ? add_in_phase(whole, *sums, write, piece)
+                                                      : add_what_is_missing(whole, write, piece);
     return true;
   });
   return whole.status();

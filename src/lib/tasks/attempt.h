@@ -5,8 +5,8 @@
 
 #include <map>
 
-#include "lib/partial_sums/redirect.h"
 #include "lib/rma/rma.h"
+#include "lib/tasks/backlog.h"
 
 namespace ferry {
 
@@ -39,6 +39,9 @@ class Attempt {
   // `name` has the task and its cell, if there are to be receipts.
   Attempt(Rma& rma, std::optional<Receipt> name, bool is_visitor, Counted counted);
 
+  // From now on, pieces for those shards go to the backlog, as far as that has room.
+  void hold_back(Backlog& backlog, const Laggards& laggards) { backlog_ = &backlog, laggards_ = &laggards; }
+
   // As Writer::write. `sums` may be null. Gives FERRY_ERR_TASK once the task is seen to differ from an earlier run.
   // A call that times out is accepted if at all possible, as ferry.h promises.
   Status accumulate(PartialSums* sums, const Write& write, const Patch& patch);
@@ -49,6 +52,8 @@ class Attempt {
  private:
   Status issue(PartialSums* sums, Write& write, const Patch& patch);
   Status defer(Write& write, const Patch& patch);
+  bool must_hold(ShardId shard) const;
+  bool hold(PartialSums* sums, Write& write, const Patch& patch);
   Status move_window();
   void try_to_move_window();
   Status accumulate_by_pieces(PiecewiseWrite& whole, PartialSums* sums, Write& write, const Patch& patch);
@@ -57,6 +62,8 @@ class Attempt {
   Rma& rma_;
   const bool has_receipts_, is_visitor_;
   const Counted counted_;
+  Backlog* backlog_ = nullptr;
+  const Laggards* laggards_ = nullptr;
   Receipt last_;                // Of the latest piece, but with the present window.
   std::uint64_t next_try_ = 0;  // The window stays where it is until this part.
   bool differs_ = false;

@@ -87,13 +87,17 @@ Status Ledger::record_mark(Status failure) try {
   return FERRY_ERR_UNREACHABLE;
 }
 
-Status Ledger::record_inexact() {
-  const std::uint64_t yes = 1;
-  return rma_.writer.put(host_, Patch(&yes, kInexactOffset, sizeof yes));
+Status Ledger::put(std::uint64_t offset, Bytes bytes) {
+  const Write put{.shard = host_.shard, .model = describe_put(*host_.segment), .passes_other_shards = true};
+  return rma_.writer.write(put, Patch(bytes.data(), offset, bytes.size()));
 }
 
+Status Ledger::record_inexact() { return put(kInexactOffset, bytes_of(std::uint64_t{1})); }
+
+Status Ledger::clear(std::uint64_t cell) { return put(offset_of_cell(cell), bytes_of(Cell{})); }
+
 Status Ledger::record_runners(std::uint64_t cell, const Runners& runners) {
-  return rma_.writer.put(host_, Patch(&runners, offset_of_runners(cells_, attachment_.ranks(), cell), sizeof runners));
+  return put(offset_of_runners(cells_, attachment_.ranks(), cell), bytes_of(runners));
 }
 
 Status Ledger::read(Head& head) {

@@ -59,8 +59,9 @@ class Ledger {
 
   // These may be called again after FERRY_ERR_UNREACHABLE.
   Status record_mark(Status failure);  // Or erases it. After FERRY_OK, a survey finds that or the ledger lost.
-  // These two apply before this rank's next claim or store.
+  // These three apply before this rank's next claim or store.
   Status record_inexact();
+  Status clear(std::uint64_t cell);
   Status record_runners(std::uint64_t cell, const Runners& runners);
   // Only once nothing more can arrive from the task's earlier runs. Gives FERRY_ERR_LOST if an archive is.
   Status gather(const Receipt& name, Gathering& gathering, Resumable& pending);
@@ -68,6 +69,7 @@ class Ledger {
  private:
   static constexpr std::uint64_t kCellsAtOnce = 256;
   Status read(std::uint64_t first, std::span<HeldTask> cells);
+  Status put(std::uint64_t offset, Bytes bytes);
   Status atomic(Verb verb, std::uint64_t offset, std::uint32_t bytes, std::int64_t value, Resumable& pending);
 
   const Attachment& attachment_;

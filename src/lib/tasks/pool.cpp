@@ -132,6 +132,8 @@ Status Pool::advance(Worker& me) try {
       return adopt(me);
     case Worker::running:
       return finish(me);
+    case Worker::ahead:
+      return find_cell(me);
     case Worker::releasing:
       return release(me);
   }
@@ -140,16 +142,17 @@ Status Pool::advance(Worker& me) try {
   return FERRY_ERR_NO_MEMORY;
 }
 
-// Once the pool is out of cells, those of the tasks that this rank has given back must do.
+// Once the pool is out of cells, those of the tasks that this rank has given back or left open must do.
 Status Pool::enrol(Worker& me) {
   if (const Status status = ledger_.take_extra_cell(me.pending)) {
     const std::lock_guard lock(mutex_);
-    if (status != FERRY_ERR_NO_MEMORY || given_back_.empty()) return status;
+    if (status != FERRY_ERR_NO_MEMORY || (given_back_.empty() && me.open.is_empty())) return status;
     is_out_of_cells_ = true;
-    retire(me);
+    me.step = Worker::ahead;
+    if (me.open.is_empty()) retire(me);
     return FERRY_OK;
   }
-  me.held.cell = me.pending.old;
+  me.held = {std::uint32_t(me.pending.old)};
   me.step = Worker::claiming;
   return FERRY_OK;
 }
@@ -169,6 +172,8 @@ Status Pool::claim(Worker& me) {
   claimed_ = std::max(claimed_, std::min<std::uint64_t>(me.held.value.task_after, plan_.count));
   if (me.held.value.holds_task(plan_.count)) {
     start_attempt(me, {});
+    me.may_run_ahead = depth_ > 0;
+    if (me.may_run_ahead && !plan_.hidden->unmirrored) me.attempt->hold_back(me.backlog, me.open.laggards());
     me.step = Worker::running;
   } else {
     retire(me);
@@ -221,24 +226,32 @@ void Pool::start_attempt(Worker& me, Counted counted) {
   me.attempt.emplace(rma_, name, plan_.hidden->tallies.is_visitor(me.held.cell), std::move(counted));
 }
 
-// A loop ends on any status but FERRY_OK, so warnings are kept for the end of the pool. Once a task has left its cell
-// nobody runs it again, so its inexact sum must be on record by then, even if another fence has taken the warning.
+// Once a task has left its cell nobody runs it again, so its inexact sum must be on record by then, even if another
+// fence has taken the warning.
+Status Pool::keep_warnings(Status fenced) {
+  std::unique_lock lock(mutex_);
+  warning_ = std::max(warning_, fenced);
+  inexact_ |= fenced == FERRY_ERR_INEXACT || rma_.flusher.inexact_sums() != earlier_inexact_sums_;
+  if (!inexact_ || inexact_is_recorded_) return FERRY_OK;
+  lock.unlock();
+  if (const Status status = ledger_.record_inexact()) return status;
+  lock.lock();
+  inexact_is_recorded_ = true;
+  return FERRY_OK;
+}
+
+// A loop ends on any status but FERRY_OK, so warnings are kept for the end of the pool.
 Status Pool::finish(Worker& me) {
+  if (leave_open(me)) return FERRY_OK;
+  if (const Status status = me.backlog.issue_all_but(rma_, nullptr)) return status;
   Status fenced;
   {
     const Metered metered(CallKind::flush);
     fenced = rma_.flusher.flush(std::nullopt, false);
   }
   if (fenced == FERRY_ERR_TIMEOUT || fenced == FERRY_ERR_EXPELLED) return fenced;
-  std::unique_lock lock(mutex_);
-  warning_ = std::max(warning_, fenced);
-  inexact_ |= fenced == FERRY_ERR_INEXACT || rma_.flusher.inexact_sums() != earlier_inexact_sums_;
-  if (inexact_ && !inexact_is_recorded_) {
-    lock.unlock();
-    if (const Status status = ledger_.record_inexact()) return status;
-    lock.lock();
-    inexact_is_recorded_ = true;
-  }
+  if (const Status status = keep_warnings(fenced)) return status;
+  const std::lock_guard lock(mutex_);
   me.held.value.differs = !me.attempt->matches_earlier_runs();
   me.step = may_claim() && !me.held.value.differs && inherited_.empty() ? Worker::claiming : Worker::releasing;
   return FERRY_OK;
@@ -275,6 +288,7 @@ void Pool::give_back(Worker& me) {
 }
 
 void Pool::retire(Worker& me) {
+  left_open_.take_over(me.open);
   workers_.remove_if([&me](const Worker& worker) { return &worker == &me; });
   current_worker = {};
   changed_.notify_all();
@@ -289,23 +303,22 @@ bool Pool::hire() {
   if (meeting_ || is_marked() || (!may_claim() && share_.empty())) return false;
   if (!std::exchange(has_hired_, true)) earlier_inexact_sums_ = rma_.flusher.inexact_sums();
 
-  Worker& me = workers_.emplace_back(Worker{.has_exited = watch_for_exit()});
+  Worker& me = workers_.emplace_back(
+      Worker{.open{attachment_, rma_}, .backlog = Backlog(budget_), .has_exited = watch_for_exit()});
   current_worker = {era, &me};
-  const auto take = [&me](std::list<HeldTask>& from, Worker::Step step) {
-    me.held = from.front();
-    from.pop_front();
-    me.step = step;
-  };
   if (!share_.empty()) {
     me.held = share_.front();
     share_ = share_.subspan(1);
     me.step = Worker::gathering;
   } else if (!inherited_.empty()) {
-    take(inherited_, Worker::judging);
+    me.take(inherited_, Worker::judging);
   } else if (given_back_.size() > (is_out_of_cells_ ? 0 : kMostGivenBack)) {
-    take(given_back_, Worker::judging);
+    me.take(given_back_, Worker::judging);
   } else if (!spare_.empty()) {
-    take(spare_, Worker::claiming);
+    me.take(spare_, Worker::claiming);
+  } else if (!left_open_.is_empty()) {
+    me.open.take_over(left_open_);
+    me.step = Worker::ahead;
   } else if (!std::exchange(own_cell_taken_, true)) {
     me.held = {raw(attachment_.rank()), Runners::at_first(attachment_.rank())};
     me.step = Worker::claiming;
@@ -331,11 +344,12 @@ Status Pool::meet(std::unique_lock<std::mutex>& lock) {
                               claimed_,  retaken_};
   given_back_.clear();
   Rounds rounds(attachment_, rma_, history_, plan_.hidden->team, kMeetingSignature);
-  if (inexact_) rounds.warn(FERRY_ERR_INEXACT);  // This rank may fail before the end, with no survey to come.
   std::span<const HeldTask> share;
   meeting_ = true;
   lock.unlock();
-  Status status = rounds.begin();
+  Status status = close_all(left_open_);
+  if (inexact_) rounds.warn(FERRY_ERR_INEXACT);  // This rank may fail before the end, with no survey to come.
+  if (status == FERRY_OK) status = rounds.begin();
   const Instant entered = Clock::now();
   if (status == FERRY_OK) status = meetings_.meet(rounds, mine, share);
   const Duration waited = Clock::now() - entered;

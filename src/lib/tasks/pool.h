@@ -9,6 +9,7 @@
 //  4. A rank whose call has failed does no more work, and the next meeting ends the pool with an error (watch.h).
 //  5. Until a meeting shares them out, cells stay with their rank. So a newcomer inherits those of the process that it
 //     replaces: it runs their tasks again, and then claims with them (journal/joining-a-pool.md).
+//  6. A thread that runs ahead does not fence. It leaves its task open, and claims with another cell (open_tasks.h).
 //
 // journal/task-pools.md has the reasoning.
 #pragma once
@@ -18,6 +19,7 @@
 
 #include "lib/tasks/attempt.h"
 #include "lib/tasks/meeting.h"
+#include "lib/tasks/open_tasks.h"
 
 namespace ferry {
 
@@ -52,6 +54,7 @@ class Pool {
   Status accumulate(PartialSums* sums, const Write& write, const Patch& patch);
 
   Status unwatch();
+  void run_ahead(std::uint32_t depth) { depth_ = depth; }
   Status record_mark();  // For Watch::record.
   void stop();
   ferry_tasks_report report();
@@ -74,14 +77,20 @@ class Pool {
       gathering,  // The receipts of a task that was left unfinished.
       adopting,   // It joins the task's runners, before the task can kill it.
       running,    // The caller has the task.
+      ahead,      // Its last task is open, and it needs a cell for the next.
       releasing,  // It clears the cell of a task that no claim will replace.
     };
     Step step = enrolling;
     HeldTask held{};
+    OpenTasks open;
+    Backlog backlog;
+    bool may_run_ahead = false;  // Of its task. A repeat never does, so a task is blamed at most once for a later one.
     std::optional<Attempt> attempt;
     Resumable pending;
     Ledger::Gathering receipts;
     std::shared_ptr<const std::atomic<bool>> has_exited;  // Its thread.
+
+    void take(std::list<HeldTask>& from, Step next) { held = from.front(), step = next, from.pop_front(); }
   };
 
   static Worker* find_worker();
@@ -95,6 +104,12 @@ class Pool {
   Status finish(Worker& me);
   Status release(Worker& me);
   void start_attempt(Worker& me, Counted counted);
+  Status keep_warnings(Status fenced);
+  // These are in pool_ahead.cpp.
+  bool leave_open(Worker& me);
+  Status find_cell(Worker& me);
+  Status clear_cells(OpenTasks& tasks, std::size_t kept);
+  Status close_all(OpenTasks& tasks);
   // These four need the mutex.
   void give_back(Worker& me);
   void retire(Worker& me);
@@ -111,14 +126,18 @@ class Pool {
   Ledger ledger_;
   Meetings meetings_;  // For the thread that has set `meeting_`.
 
+  std::atomic<std::uint32_t> depth_ = 0;
+  Backlog::Budget budget_{attachment_};
+
   std::mutex mutex_;  // Guards all that follows.
   std::condition_variable changed_;
   std::list<Worker> workers_;  // But each belongs to its thread. The rank meets the others only when there is none.
   bool has_hired_ = false, own_cell_taken_ = false, is_out_of_cells_ = false;
-  std::list<HeldTask> given_back_;   // Since the last meeting.
-  std::list<HeldTask> inherited_;    // What this rank's earlier processes left unfinished.
-  std::list<HeldTask> spare_;        // Cells of this rank that hold no task.
-  std::span<const HeldTask> share_;  // What a meeting has given this rank to run again.
+  std::list<HeldTask> given_back_;          // Since the last meeting.
+  std::list<HeldTask> inherited_;           // What this rank's earlier processes left unfinished.
+  std::list<HeldTask> spare_;               // Cells of this rank that hold no task.
+  std::span<const HeldTask> share_;         // What a meeting has given this rank to run again.
+  OpenTasks left_open_{attachment_, rma_};  // By workers that have gone. It is the meeting's, while there is one.
   bool meeting_ = false, done_ = false, stopped_ = false, leaving_ = false, gave_back_ = false;
   std::uint64_t claimed_ = 0;  // Tasks that this rank knows to have been handed out.
   std::uint64_t repeated_ = 0, retaken_ = 0;

@@ -32,6 +32,7 @@ struct Receipt {
 
   bool is_empty() const { return parts == 0; }
   std::uint32_t end() const { return first + parts; }
+  bool is_in_window() const { return end() - window <= kWindowParts; }
   // Whether one receipt can stand for both, so that their writes may be merged.
   bool is_followed_by(const Receipt& next) const {
     return task == next.task && window == next.window && end() == next.first && parts + next.parts < 1 << 11;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::uint64_t kFirstSeedWithOverflows = 1'000'000;
 constexpr std::uint64_t kFirstSeedWithVisitors = 2'000'000;  // As in memory/ops/tally_plan.h.
+constexpr std::uint64_t kFirstSeedRunningAhead = 3'000'000;
 
 // One job in five has a large pool. Most of those have few ranks, so that some tasks are left when a long one ends.
 bool has_large_pool(std::uint64_t seed) { return Random(seed + 1).one_in(5); }
@@ -36,6 +37,7 @@ PoolLoad::PoolLoad(Cluster& cluster, std::uint64_t seed, Duration length) : clus
   for (int pool = 0; pool < pools; ++pool) {
     PoolScript script(random, cluster.processes.size(), length / pools, has_large_pool(seed));
     if (seed >= kFirstSeedWithOverflows && !random.one_in(4)) script.add_overflow(random, length / pools);
+    if (seed >= kFirstSeedRunningAhead) script.depth = random.one_of({1, 3, 64});
     const std::vector<std::uint32_t> never(script.tasks.size());
     pools_.push_back({.script = script, .begun = never, .given_back = never});
   }

@@ -52,6 +52,7 @@ struct PoolScript {
   std::optional<Overflow> overflow;
   std::vector<std::uint32_t> threads;  // By rank.
   bool admits = false;                 // Newcomers may join it.
+  int depth = 0;                       // As in ferry_tasks_run_ahead.
   // One task in so many is given back, or makes its thread leave the loop, or makes its rank stop.
   std::uint32_t give_back_odds, leaving_odds, stop_odds;
 };

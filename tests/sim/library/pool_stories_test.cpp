@@ -173,6 +173,7 @@ TEST_P(PoolCampaign, RanksAndNodesAreReplacedAgainAndAgain) {
   record->script.stop_odds = random.one_of({0, 0, 0, 8});
   for (std::uint32_t& threads : record->script.threads) threads = random.between(1, 3);
   resident_cells = random.one_of({1, 4, 1536});
+  record->script.depth = random.one_of({0, 2, 16});
   launch_all();
   await_run(0, 1);
   while (record->endings.empty() && job->processes.size() < 40 && !HasFailure()) {

@@ -82,8 +82,8 @@ bool PoolUser::is_out() const { return threads_.is_run_over() || has_failed(proc
 
 // A rank that fails may have been handed a task that its program never saw, and each may have held the same one.
 bool PoolUser::may_leave_tasks_undone() const {
-  const auto failed = std::ranges::count_if(
-      cluster_.processes, [this](const Process& some) { return has_failed(some); });
+  const auto failed =
+      std::ranges::count_if(cluster_.processes, [this](const Process& some) { return has_failed(some); });
   const std::uint32_t allowed = script_.has_unmirrored_output() ? 1 : kMostAttempts;
   if (std::ranges::any_of(record_.given_back, [&](std::uint32_t times) { return times + failed >= allowed; }))
     return true;
@@ -127,6 +127,7 @@ void PoolUser::run_pool() {
   if (pool_.id == 0) return;
   is_watched_ = int(rank_) % 4 == 3;  // The others get their timeouts, so that the program's repeats are tried too.
   if (!is_watched_) ferry_tasks_unwatch(pool_);
+  if (script_.depth > 0) ferry_tasks_run_ahead(pool_, script_.depth);
   threads_.run_together(std::vector<std::function<void()>>(script_.threads[rank_], [this] { work(); }));
   if (!stayed_) record_.left |= set_of(process_.writer);
 
