@@ -23,7 +23,7 @@ struct Write {
   bool is_range_checked = false;     // The rank has done that for an exact sum, so the target's warning does not count.
   bool is_in_place = false;          // It ends an access in place, so it is Action::stored if it goes by the agent.
   bool passes_other_shards = false;  // It need not follow what went to the same target by another shard.
-  bool seeks_no_slot = false;  // It goes to a partial sum only if its rank knows of one, since finding one may wait.
+  bool is_in_haste = false;          // It waits only briefly for a partial sum to be found.
 
   bool is_fill() const { return model.has(Action::fill); }
 };

@@ -10,6 +10,7 @@ constexpr std::uint64_t kFewestSets = 64;
 constexpr std::uint32_t kHotAt = 3, kMostSightings = 7;
 constexpr std::uint32_t kFirstFew = 16;                          // Of a rank's accumulates in a phase.
 constexpr Duration kLookAgainAfter = 2ms, kLongestWait = 500ms;  // For a slot that another rank is taking.
+constexpr Duration kWaitInHaste = 50ms;
 
 }  // namespace
 
@@ -85,7 +86,8 @@ bool PartialSums::may_hold(ferry_type type) const {
   return has_range ? attachment_.settings().phase_exact : scratch_->sums_in_any_order(type);
 }
 
-PartialSums::Found PartialSums::find(Rank target, std::uint64_t block, ferry_type type, bool may_wait) {
+PartialSums::Found PartialSums::find(Rank target, std::uint64_t block, ferry_type type, bool may_wait,
+                                     bool is_in_haste) {
   if (plan_.hosts.empty()) return {};
   if (attachment_.memory().entry(target).home == attachment_.memory().shape().node) return {};
   if (scratch_->sizes.of(target) == 0) return {};  // The block could not be marked.
@@ -95,7 +97,7 @@ PartialSums::Found PartialSums::find(Rank target, std::uint64_t block, ferry_typ
   const bool hot = is_hot(scramble(scramble(key.word()) + raw(scratch_->id.load())));
   bool timed_out = false;
   if (hot && !known_way(set, key) && !is_full(set) && may_wait && !stalled_) {
-    const Status status = await_slot(set, key);
+    const Status status = await_slot(set, key, is_in_haste);
     timed_out = status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_TIMEOUT;
     if (timed_out) stalled_ = true;
   }
@@ -138,43 +140,78 @@ bool PartialSums::is_full(std::uint32_t set) const {
 
 // A phase begins with all ranks adding into the hottest blocks at once. If all but the taker sent theirs home
 // meanwhile, that node would hold up every fence. But a taker may have died, so only one wait is ever in vain.
-Status PartialSums::await_slot(std::uint32_t set, SlotKey key) {
-  const Duration patience = std::min(kLongestWait, attachment_.settings().timeout / 8);
+Status PartialSums::await_slot(std::uint32_t set, SlotKey key, bool is_in_haste) {
+  const Duration patience = std::min(is_in_haste ? kWaitInHaste : kLongestWait, attachment_.settings().timeout / 8);
   for (const Instant end = Clock::now() + patience;; std::this_thread::sleep_for(kLookAgainAfter)) {
     bool is_being_taken = false;
-    const Status status = look_or_take(set, key, is_being_taken);
+    const Status status = look_or_take(set, key, is_in_haste, is_being_taken);
     if (status != FERRY_OK || !is_being_taken || known_way(set, key) || has_waited_in_vain_) return status;
     if (Clock::now() >= end) has_waited_in_vain_ = true;
   }
 }
 
 // Whatever goes wrong here, the block simply goes on without a slot.
-Status PartialSums::look_or_take(std::uint32_t set, SlotKey key, bool& is_being_taken) {
+Status PartialSums::look_or_take(std::uint32_t set, SlotKey key, bool is_in_haste, bool& is_being_taken) {
   const std::unique_lock only_thread(taking_, std::try_to_lock);
   const SetPlace place = place_of(*scratch_, plan_.hosts, set);
-  SetKeys keys;
   if (!only_thread || !place.exists()) return FERRY_OK;
-  if (const Status status = rma_.reader.get(place.host, Patch(&keys, place.keys(), sizeof keys), nullptr))
-    return status;
-  for (std::uint32_t way = 0; way < kWays; ++way)
+  const auto is_under_way = [this](RequestId id) { return id != RequestId::none && !rma_.requests.is_complete(id); };
+  if (std::ranges::any_of(search_.requests, is_under_way)) return FERRY_OK;
+  if (search_.step == Search::over) {
+    search_ = {.set = set, .key = key};
+    const Patch keys(&search_.keys, place.keys(), sizeof search_.keys);
+    if (const Status status = rma_.reader.get(place.host, keys, search_.requests.data())) return status;
+    search_.step = Search::looking;
+  }
+  const Status status = go_on_searching(is_in_haste, is_being_taken);
+  if (status != FERRY_OK) drop_search();
+  return status;
+}
+
+Status PartialSums::go_on_searching(bool is_in_haste, bool& is_being_taken) try {
+  while (search_.step != Search::over) {
+    const Timeout timeout = is_in_haste ? Timeout(kWaitInHaste) : Timeout::usual(attachment_);
+    for (RequestId& request : search_.requests) {
+      const Status status = request != RequestId::none ? rma_.requests.wait(request, timeout) : FERRY_OK;
+      if (status == FERRY_ERR_TIMEOUT) return is_in_haste ? FERRY_OK : status;
+      request = RequestId::none;
+      if (!is_done(status)) return status;
+    }
+    if (const Status status = take_next_step(is_being_taken); !is_done(status)) return status;
+  }
+  return FERRY_OK;
+} catch (const std::bad_alloc&) {
+  return FERRY_ERR_NO_MEMORY;
+}
+
+void PartialSums::drop_search() {
+  for (const RequestId request : std::exchange(search_.requests, {})) rma_.requests.abandon(request);
+  search_.step = Search::over;
+}
+
+Status PartialSums::take_next_step(bool& is_being_taken) {
+  auto& [step, set, way, key, keys, old, requests] = search_;
+  const SetPlace place = place_of(*scratch_, plan_.hosts, set);
+  const Search::Step finished = std::exchange(step, Search::over);
+  if (finished == Search::taking) return old == 0 ? mark(key) : FERRY_OK;
+  if (finished == Search::marking) {
+    if (const Status status = prepare(place, way, key)) return status;
+    known_[set][way] = key.word();
+    return FERRY_OK;
+  }
+  for (way = 0; way < kWays; ++way)
     if (keys[way].state == SlotKey::ready) known_[set][way] = keys[way].word();
-  for (std::uint32_t way = 0; way < kWays; ++way) {
+  for (way = 0; way < kWays; ++way) {
     const bool is_free = keys[way].state == SlotKey::free;
     if (!is_free && (keys[way].address() != key.address() || keys[way].type != key.type)) continue;
     is_being_taken = true;
-    if (!is_free) break;
-    bool won = false;
-    if (const Status status = take(place, way, key, won); !won) return status;
-    if (const Status status = mark(key); !is_done(status)) return status;
-    if (const Status status = prepare(place, way, key)) return status;
-    known_[set][way] = key.word();
-    break;
+    return is_free ? take(place, way, key) : FERRY_OK;
   }
   return FERRY_OK;
 }
 
 // An attempt that times out, or whose rank dies, wastes its slot and does no other harm.
-Status PartialSums::take(const SetPlace& place, std::uint32_t way, SlotKey key, bool& won) {
+Status PartialSums::take(const SetPlace& place, std::uint32_t way, SlotKey key) {
   key.state = SlotKey::taken;
   const Action reserve{
       .segment = scratch_->id, .offset = place.sum(way), .bytes = 2 * kBlockBytes, .verb = Verb::reserve};
@@ -183,23 +220,15 @@ Status PartialSums::take(const SetPlace& place, std::uint32_t way, SlotKey key, 
                     .bytes = sizeof key,
                     .verb = Verb::compare_swap,
                     .type = FERRY_INT64};
+  auto& [swapping, reserving] = search_.requests;
+  search_.step = Search::taking;
+  search_.old = -1;
+  reserving = rma_.requests.open();
   const Timeout timeout = Timeout::usual(attachment_);
-  const RequestId reserving = rma_.requests.open();
-  std::int64_t old = -1;
-  RequestId swapping{};
-  Status status = rma_.routes.via_agent.send_control(place.host.shard, reserve, reserving, timeout);
-  try {
-    if (status == FERRY_OK)
-      status = rma_.writer.atomic(place.host, swap, {.value = std::int64_t(key.word()), .expected = 0}, &old, swapping);
-  } catch (const std::bad_alloc&) {
-    status = FERRY_ERR_NO_MEMORY;
-  }
-  for (const RequestId request : {swapping, reserving}) {
-    if (request != RequestId::none && is_done(status)) status = rma_.requests.wait(request, timeout);
-    rma_.requests.abandon(request);
-  }
-  won = is_done(status) && old == 0;
-  return status;
+  if (const Status status = rma_.routes.via_agent.send_control(place.host.shard, reserve, reserving, timeout))
+    return status;
+  return rma_.writer.atomic(place.host, swap, {.value = std::int64_t(key.word()), .expected = 0}, &search_.old,
+                            swapping);
 }
 
 // Only a slot that has been won is counted, or the block would seem to have lost one.
@@ -209,12 +238,10 @@ Status PartialSums::mark(SlotKey key) {
                      .bytes = sizeof(Mark),
                      .verb = Verb::fetch_add,
                      .type = FERRY_INT32};
-  RequestId request{};
-  std::int64_t old;  // Asked for only so that no flush waits for the block's home on account of this.
-  Status status = rma_.writer.atomic(marks_of(*scratch_, Rank(key.rank)), count, {.value = 1}, &old, request);
-  if (request != RequestId::none && is_done(status)) status = rma_.requests.wait(request, Timeout::usual(attachment_));
-  rma_.requests.abandon(request);
-  return status;
+  search_.step = Search::marking;
+  // The old value is asked for only so that no flush waits for the block's home on account of this.
+  return rma_.writer.atomic(marks_of(*scratch_, Rank(key.rank)), count, {.value = 1}, &search_.old, search_.requests[0],
+                            true);
 }
 
 // Nothing is waited for: these writes and this rank's accumulates apply in order, and other ranks see the key only

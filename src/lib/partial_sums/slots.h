@@ -46,7 +46,9 @@ class PartialSums {
   bool may_hold(ferry_type type) const;
   // Counts an accumulate into the block, and gives the slot that it should go to instead, if any.
   // Looking for a new slot is done with ordinary gets and writes. It may take a whole timeout, and so needs `may_wait`.
-  Found find(Rank target, std::uint64_t block, ferry_type type, bool may_wait);
+  // In haste, a search that meets a silent shard is left for a later call to finish, and no other begins meanwhile.
+  Found find(Rank target, std::uint64_t block, ferry_type type, bool may_wait, bool is_in_haste);
+  void drop_search();  // Before the fold, if any call was in haste.
   // Whether the rows may go to that slot, as RangeShares::spend.
   bool admit(const Slot& slot, const Write& write, std::span<const Rows> rows) {
     return shares_.spend(slot.number, write, rows);
@@ -58,12 +60,25 @@ class PartialSums {
   bool is_used() const { return used_; }  // By this rank.
 
  private:
+  // For the slot of one block. Its requests write into it.
+  struct Search {
+    enum Step : std::uint8_t { looking, taking, marking, over };
+    Step step = over;
+    std::uint32_t set = 0, way = 0;
+    SlotKey key{};
+    SetKeys keys{};
+    std::int64_t old = 0;
+    std::array<RequestId, 2> requests{};
+  };
+
   bool is_hot(std::uint64_t hash);
   std::optional<std::uint32_t> known_way(std::uint32_t set, SlotKey key) const;
   bool is_full(std::uint32_t set) const;
-  Status await_slot(std::uint32_t set, SlotKey key);
-  Status look_or_take(std::uint32_t set, SlotKey key, bool& is_being_taken);
-  Status take(const SetPlace& place, std::uint32_t way, SlotKey key, bool& won);
+  Status await_slot(std::uint32_t set, SlotKey key, bool is_in_haste);
+  Status look_or_take(std::uint32_t set, SlotKey key, bool is_in_haste, bool& is_being_taken);
+  Status go_on_searching(bool is_in_haste, bool& is_being_taken);
+  Status take_next_step(bool& is_being_taken);
+  Status take(const SetPlace& place, std::uint32_t way, SlotKey key);
   Status mark(SlotKey key);
   Status prepare(const SetPlace& place, std::uint32_t way, SlotKey key);
 
@@ -75,6 +90,7 @@ class PartialSums {
   std::vector<std::array<std::atomic<std::uint64_t>, kWays>> known_;  // The ready keys that this rank has seen.
   RangeShares shares_;
   std::mutex taking_;
+  Search search_;                                  // Guarded by that.
   std::atomic<std::uint32_t> sightings_made_ = 0;  // It stops at the first few.
   std::atomic<bool> used_ = false, has_waited_in_vain_ = false;
   std::atomic<bool> stalled_ = false;  // Finding a slot has timed out, so this phase looks for no more.

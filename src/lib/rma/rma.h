@@ -29,7 +29,8 @@ struct Rma {
   // Makes the atomic, or resumes the one that `call` holds, and waits for its old value.
   Status atomic(const Target& target, const Action& action, AtomicOperands operands, Resumable& call, Timeout timeout) {
     if (call.request == RequestId::none) {
-      const Status status = writer.atomic(target, action, operands, &call.old, call.request);
+      const Status status =
+          writer.atomic(target, action, operands, &call.old, call.request, target.segment->has_tallies());
       if (call.request == RequestId::none) return status;
     }
     const Status status = requests.wait(call.request, timeout);

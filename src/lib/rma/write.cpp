@@ -31,9 +31,9 @@ Status Writer::fill(const Target& target, std::uint64_t offset, std::uint64_t by
 }
 
 Status Writer::atomic(const Target& target, const Action& action, AtomicOperands operands, std::int64_t* old,
-                      RequestId& request) {
+                      RequestId& request, bool passes_other_shards) {
   if (const Status status = admit(target.shard)) return status;
-  return pieces_.atomic(target.shard, action, operands, old, request, target.segment->has_tallies());
+  return pieces_.atomic(target.shard, action, operands, old, request, passes_other_shards);
 }
 
 // ---- PiecewiseWrite ----
