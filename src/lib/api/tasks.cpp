@@ -140,8 +140,10 @@ Status end_pool(Client& client, Rounds& rounds) {
   rounds.put_inexact_first();
   rounds.warn(client.pool->warning());
   if (client.pool->is_inexact()) rounds.warn(FERRY_ERR_INEXACT);
-  for (Segment* output : plan.outputs)
+  for (Segment* output : plan.outputs) {
+    if (output->partial_sums) output->partial_sums->drop_search();
     if (const Status status = end_phase(client, rounds, *output)) return status;
+  }
   // A node counts as a failure even if all its ranks had failed before.
   for (int rank = 0; rank < ferry_size() && client.history.failures != plan.failures; ++rank)
     if (client.attachment.has_failed_since(Rank(rank), plan.failures)) rounds.warn(FERRY_ERR_RANKS_FAILED);

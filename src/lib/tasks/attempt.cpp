@@ -79,7 +79,7 @@ Status Attempt::accumulate(PartialSums* sums, const Write& write, const Patch& g
   std::optional<CanonicalPatch> canonical;
   const Patch& patch = has_receipts_ && !given.is_one_row() ? canonical.emplace(given).patch() : given;
   Write numbered = write;
-  if (backlog_ != nullptr) numbered.passes_other_shards = true, numbered.seeks_no_slot = laggards_->may_hide_others();
+  if (backlog_ != nullptr) numbered.passes_other_shards = numbered.is_in_haste = true;
   if (has_receipts_) {
     const std::uint64_t reach = last_.end() + most_parts(patch);
     if (reach > UINT32_MAX) return explain(FERRY_ERR_BOUNDS, "one task cannot make four billion accumulates");

@@ -10,16 +10,11 @@ constexpr std::uint64_t kStagingsInBudget = 4;
 }  // namespace
 
 // A write that is stuck in a partial sum counts for its target, whose next might go the same way.
-// Shards that lag for long without a failover are only busy, and then partial sums are what they need.
 void Laggards::renew(std::span<PendingOp* const> ops, std::uint64_t serial) {
   shards_.clear();
   for (const PendingOp* pending : ops)
     if (pending->is_write() && pending->serial <= serial) shards_.push_back(pending->destination);
   std::ranges::sort(shards_);
-  const Instant now = Clock::now();
-  if (shards_.empty()) none_at_ = now;
-  may_hide_others_ = (!shards_.empty() && now - none_at_ < 2 * attachment_.settings().lease) ||
-                     attachment_.memory().header().shards_at_risk.get() != 0;
 }
 
 bool Laggards::has(ShardId shard) const {
@@ -47,10 +42,9 @@ bool Backlog::hold(const Write& write, const Piece& piece, PartialSums* sums) tr
 }
 
 // The call was accepted long ago, so a loss is for a fence to report.
-Status Backlog::issue(Rma& rma, ShardId shard, bool seeks_no_slot) try {
+Status Backlog::issue(Rma& rma, ShardId shard) try {
   for (auto at = entries_.lower_bound(shard); at != entries_.end() && at->first == shard; at = entries_.erase(at)) {
-    Entry& entry = at->second;
-    entry.write.seeks_no_slot = seeks_no_slot;
+    const Entry& entry = at->second;
     const Piece piece(entry.rows, entry.data.size());
     const Patch as_large(nullptr, 0, piece.bytes + piece.rows.size_bytes());
     PiecewiseWrite out(rma.writer, shard, as_large);
@@ -71,7 +65,7 @@ Status Backlog::issue_all_but(Rma& rma, const Laggards* laggards) {
     const ShardId shard = at->first;
     at = entries_.upper_bound(shard);
     if (laggards != nullptr && laggards->has(shard)) continue;
-    if (const Status status = issue(rma, shard, laggards != nullptr && laggards->may_hide_others())) return status;
+    if (const Status status = issue(rma, shard)) return status;
   }
   return FERRY_OK;
 }

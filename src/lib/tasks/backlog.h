@@ -18,14 +18,10 @@ class Laggards {
   // Those with a write that is unfinished, and no later than that op.
   void renew(std::span<PendingOp* const> ops, std::uint64_t serial);
   bool has(ShardId shard) const;
-  // A node may just have fallen silent, with shards that this rank has not written since.
-  bool may_hide_others() const { return may_hide_others_; }
 
  private:
   const Attachment& attachment_;
   std::vector<ShardId> shards_;
-  Instant none_at_;
-  bool may_hide_others_ = false;
 };
 
 class Backlog {
@@ -48,7 +44,7 @@ class Backlog {
   bool hold(const Write& write, const Piece& piece, PartialSums* sums);
 
   // Each shard's pieces keep their order. After FERRY_ERR_UNREACHABLE or FERRY_ERR_NO_MEMORY, the rest are still here.
-  Status issue(Rma& rma, ShardId shard, bool seeks_no_slot = false);
+  Status issue(Rma& rma, ShardId shard);
   Status issue_all_but(Rma& rma, const Laggards* laggards);
 
  private:
