@@ -309,7 +309,7 @@ typedef struct ferry_tasks {
 ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int output_count, ferry_tasks* pool);
 /* For a program that looks at every status itself, in all threads. In this pool the rank's calls then give their
  * statuses after FERRY_TIMEOUT, and a failure does nothing to the pool. An accumulate into an output that times out is
- * accepted, unless there is no memory to keep it. This is not collective, and must come before the rank's first
+ * accepted, unless it gives FERRY_ERR_UNREACHABLE. This is not collective, and must come before the rank's first
  * ferry_tasks_next. It is off by default because an error that is passed over then makes wrong sums. Call
  * it if tasks make up for lost input or a lack of memory, or if other threads go on after their errors. See
  * journal/errors-in-tasks.md. */
@@ -326,8 +326,8 @@ ferry_status ferry_tasks_run_ahead(ferry_tasks pool, int depth);
  * FERRY_ERR_UNREACHABLE, call it again: no task is skipped. With any status but FERRY_OK, *task is -1.
  * After any other error the thread holds no task, and the others go on without it. FERRY_ERR_NO_MEMORY says that there
  * is no room for one more thread to hold a task.
- * FERRY_ERR_TASK comes in place of the final -1, on every rank, if a task differed or was begun 3 times in vain,
- * or a call failed. So does FERRY_ERR_LOST. */
+ * FERRY_ERR_TASK comes in place of the final -1, on every rank, if a task differed or was begun 3 times in vain
+ * on nodes that were neither warned nor lost, or a call failed. So does FERRY_ERR_LOST. */
 ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task);
 /* Collective, and a barrier. Ends the pool and its phases, so that the sums are visible; unless it times out, and must
  * be called again. FERRY_ERR_RANKS_FAILED says that ranks failed since the pool began, and the sums are complete all

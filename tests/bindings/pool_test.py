@@ -40,6 +40,13 @@ class Pools(unittest.TestCase):
             pass
         return pool
 
+    def test_threads_that_run_ahead_count_each_task_once(self):
+        pool = ferry.tasks(500, outputs=[self.total]).run_ahead(4)
+        with self.assertRaisesRegex(ferry.Error, "0 to 1024"):
+            pool.run_ahead(1025)
+        in_threads(3, lambda: [self.total.accumulate(0, task) for task in pool])
+        self.assertEqual(self.total[0], sum(range(500)))
+
     def test_an_accumulate_after_the_loop_was_left_is_no_part_of_its_task(self):
         for leaves_by_raising in False, True:
             pool = self.pool_in_which_rank_1_starts(100)

@@ -161,6 +161,29 @@ TEST(Newcomers, UseTheCellsOfTheirPredecessorsThreads) {
   job.finish_with(3 * kThreads);
 }
 
+// Each process has a call fail and then writes, which puts a mark on record. The second takes its own back.
+TEST(Newcomers, KeepTheMarkOfTheirPredecessor) {
+  Job job({2, 1, {}, true});
+  const auto fail_and_write = [] {
+    static ferry_segment both[2];
+    const ferry_saved* saved = nullptr;
+    EXPECT_OK(ferry_catch_up(nullptr, &saved));
+    for (const int i : {0, 1})
+      EXPECT_OK(saved ? ferry_saved_restore(saved, i, &both[i]) : ferry_alloc(8, nullptr, &both[i]));
+    ferry_saved_close(saved);
+    EXPECT_OK(ferry_admit(both, 2, nullptr, 0));
+    EXPECT_OK(ferry_tasks_begin(0, both, 1, &pool));
+    EXPECT_STATUS(ferry_get(&task, {both[1], 0, 8}, 8, nullptr), FERRY_ERR_BOUNDS);
+    EXPECT_OK(ferry_put({both[1], 0, 0}, &task, 8, nullptr));
+  };
+  job.on_all(fail_and_write);
+  job.crash_rank(1);
+  job.await_newcomer(1);
+  job.on(1, fail_and_write);
+  job.on(1, [] { EXPECT_OK(ferry_tasks_unwatch(pool)); });
+  expect_failure(job, FERRY_ERR_TASK, FERRY_ERR_BOUNDS);
+}
+
 TEST(Newcomers, WithAnotherPoolAreTurnedAwayAndHarmNothing) {
   OpenPool job(3, 1, 10);
   job.on(1, [] { next(), run(task, 2); });
@@ -183,6 +206,7 @@ TEST_P(Newcomer, AndItsPredecessorDieUnderLoad) {
   constexpr int64_t kCount = 1 << 24;
   OpenPool job(GetParam(), 6 / GetParam(), kCount);
   const auto go_on = [] {
+    EXPECT_OK(ferry_tasks_run_ahead(pool, ferry_rank() % 2 * 8));
     while (next()) {
       run(task);
       ++board->rounds[ferry_rank()];

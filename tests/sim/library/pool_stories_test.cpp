@@ -158,6 +158,24 @@ TEST_P(PoolStory, AVisitorsLongTaskCountsOnceThoughOneTargetLagged) {
   expect_ending(FERRY_OK);
 }
 
+// Rank 2 is in repair for some of a long task's parts, and serves again for the rest.
+TEST_P(PoolStory, PartsThatWereHeldBackAreNotTakenForAdded) {
+  prepare({0, 1, 2, 3}, 4, {});
+  record->script.depth = 1;
+  for (std::vector<PoolScript::Term>& terms : record->script.tasks) {
+    terms.assign(300, {0, 0, 1, false, {}});
+    terms.resize(700, {0, 2, 1, false, kLease / 100});
+    terms.back().thinking = 10 * kLease;
+  }
+  launch_all();
+  await_run(3, 1);
+  pass(kLease);
+  job->crash(n2, true);
+  pass(6 * kLease);
+  job->kill(r1);
+  expect_ending(FERRY_OK);
+}
+
 // SIM_POOL_SEEDS lengthens it.
 using PoolCampaign = PoolStory;
 int campaign_seeds() { return std::getenv("SIM_POOL_SEEDS") ? std::stoi(std::getenv("SIM_POOL_SEEDS")) : 40; }
