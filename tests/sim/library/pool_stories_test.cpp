@@ -2,6 +2,10 @@
 #include "sim/library/pool_user.h"
 #include "sim/scenario.h"
 
+// A process keeps its notes of saves until it ends (lib/saves/missed_saves.cpp), and a simulated one ends before we do.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
+extern "C" [[gnu::visibility("default")]] const char* __lsan_default_suppressions() { return "leak:with_notes\n"; }
+
 namespace ferry::sim {
 namespace {
 
