@@ -38,16 +38,17 @@ scripts/rig --mbit 500 --ranks-per-node 4 --set FERRY_EXPEL=9s --set FERRY_SHED=
 ```
 
 Eight machines, each with 512 MiB of copies. Medians of three runs, with the worst in brackets; first with fences, then running ahead. Each pair ran side by
-side, on a host of 32 cores whose load was 43 to 67. All were verified.
+side, but the second by turns, on a host of 32 cores whose load was 21 to 67. All were verified.
 
 | | Work lost, s | Longest stall, s | Repaired after, s | Healthy operations/s |
 |---|--:|--:|--:|--:|
 | Zipf | 2.47 (2.53) → **1.24 (1.25)** | 2.8 → 1.6 | 2.8 → 4.5 | 14,700 → 16,000 |
+| Zipf, 2 ranks of 64 MiB, `--compute-us 6000` | 3.39 (3.41) → **1.09 (1.18)** | 3.6 → 1.5 | 3.6 → 4.6 | 7,410 → 7,540 |
 | Uniform | 2.45 (2.48) → 2.47 (2.51) | 2.7 → 1.0 | 2.7 → 8.5 | 7,920 → 8,420 |
 | Zipf, uneven links | 2.97 (3.20) → 3.09 (3.28) | 3.4 → 2.5 (6.9) | 3.4 → 9.1 | 11,900 → 12,600 |
 | Zipf, the counter's machine is lost | 3.65 (4.29) → 2.84 (3.24) | 4.4 → 3.2 | 2.8 → 2.9 (6.3) | 15,100 → 16,100 |
 
-**The goal was 1.5 s, and only the first row meets it.** The healthy rate is 6 to 9% higher in all.
+**The goal was 1.5 s, and only the first two rows meet it.** The healthy rate is 6 to 9% higher where links are the limit.
 
 - Halcyon fills its links, and the lost copies take all seven of them for 1.23 s. So no rank that goes on can win that back. What it can win is the lease.
 - **Repairs take up to three times as long,** because the job no longer leaves them the links. For that long some memory has one copy.

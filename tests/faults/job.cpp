@@ -65,6 +65,7 @@ int Job::serve() {
   const int listener = open_socket(directory, ferry_rank(), bind);
   listen(listener, 1);
   const int test = accept(listener, nullptr, nullptr);
+  close(listener);  // Or the test could take this process for its successor, while its last threads die.
 
   for (Command command; recv(test, &command, sizeof command, 0) == sizeof command;) {
     Reply reply = {};
