@@ -30,7 +30,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [half-failures](half-failures.md) | Nodes that answer pings and move no data |
 | [short-lease](short-lease.md) | Halving the default lease |
 | [busy-links](busy-links.md) | Why full links caused failovers, and pings as datagrams |
-| [overload](overload.md) | Dials in turns, and the designs against the collapse of a slow machine, none of which is kept |
+| [overload](overload.md) | Dials in turns; telling a full link from a half-failure; what shedding's tests cost |
 | [view-store](view-store.md) | Agreeing through a log of events |
 | [recall](recall.md) | Launchers ask each other what they know |
 | [introductions](introductions.md) | A launcher that nobody would ask introduces itself |
@@ -38,6 +38,10 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [entry-points](entry-points.md) | Two calls in the form of a save and its opening |
 | [joining-a-pool](joining-a-pool.md) | How a newcomer joins an open pool |
 | [room-for-tallies](room-for-tallies.md) | Room for tallies that does not grow with the job |
+| [running-ahead](running-ahead.md) | Pools that run ahead of their fences |
+| [machines-that-come-and-go](machines-that-come-and-go.md) | How launchers start ranks again and find their numbers; what replacements cost |
+| [zones](zones.md) | Mirrors and keepers across zones, and why a node keeps 16 buddies |
+| [killed-machine](killed-machine.md) | What proves that an agent has ended |
 | [preempted-tasks](preempted-tasks.md) | Which unfinished runs count against their task |
 | [leaving](leaving.md) | Warnings, machines that leave, and moving the log |
 | [launcher](launcher.md) | Leaving no process behind |

@@ -49,6 +49,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A get that was given up wiped the data of another](abandoned_get_wipes_buffer.md)
 - [An access lost another thread's write](access_loses_other_threads_write.md)
 - [An access undid another thread's lock or unlock](access_undoes_other_threads_lock.md)
+- [An entry point in Python or Fortran hid a death](admit_hides_a_death.md)
 - [An agent's queues ignored how little its machine had to spare](agent_memory_is_not_counted.md)
 - [A paused mirror used up the memory of its primary (K38)](agent_without_memory_exits.md)
 - [Without a launcher, an agent whose ranks ended during a long cut ended too](agent_without_ranks_ends_in_cut.md)
@@ -419,6 +420,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A machine that was cut off during a move of the log never found it again](short_cut_misses_move_of_log.md)
 - [A short pause of a mirror ended its primary](short_pause_fills_receive_pool.md)
 - [After a short pause, a machine put back a log that lacked its own failover](short_pause_puts_back_too_little.md)
+- [A job that began without some ranks never said so](short_start_skips_work.md)
 - [A pause ended the README's loop if the timeout was short](short_timeout_ends_pool_loop.md)
 - [A new child's signal handler wrote to its parent's buffer](signal_in_new_child_writes_to_rank.md)
 - [The first SIGTERM counted as a second one if a SIGHUP had come before](sigterm_after_hang_up_counts_twice.md)
@@ -449,6 +451,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A refused call counted against a group that it was not for](stray_call_refuses_another_group.md)
 - [Stuck last holders lost their memory](stuck_last_holders_lose_data.md)
 - [A sum in a Python block, or under a read access, warned falsely](sum_in_block_warns_falsely.md)
+- [A Python sum into a newcomer's missing part vanished](sum_into_missing_part_vanishes.md)
 - [A sum under an access warned falsely](sum_under_copy_warns_falsely.md)
 - [The surviving holder was expelled by a node that had not noticed the other's crash](survivor_expelled_before_crash_is_noticed.md)
 - [The survivor of two nodes gave up while the store was away](survivor_gives_up_without_store.md)
