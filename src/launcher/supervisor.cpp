@@ -228,7 +228,10 @@ void Supervisor::on_expel(const Event& event) {
   std::string cause = fmt::format(
       "node {} has been expelled: it was {}", raw(event.subject),
       was_leaving ? "leaving, and fell silent" : fmt::format("silent for {:g} s", view_.rules().expel / 1.0s));
-  if (event.status == kHasExited) cause = fmt::format("node {} has died", raw(event.subject));
+  if (event.status == kHasExited) {  // Its own launcher was not the first to tell, or has died too.
+    if (is_news) spdlog::warn("node {} has been expelled: its connections have closed", raw(event.subject));
+    cause = fmt::format("node {} has died", raw(event.subject));
+  }
   if (!plan_.survive) return abort_job(1, cause, {.subject = event.subject});
   if (is_news) spdlog::warn("{}; going on without {}", cause, ranks_of(event.subject));
 }
