@@ -342,7 +342,7 @@ void JobStore::close(const View& view, bool has_job_ended) {
   if (!has_place_) return;
   // They may have a keeper, or a folder that is back.
   const bool may_others_go_on = is_removed_ && is_in_folder_ && !has_forked_;
-  if (own_) return own_->close(view, roster_, has_job_ended && !may_others_go_on, is_in_folder_);
+  if (own_) return own_->close(view, roster_, tethers_, has_job_ended && !may_others_go_on, is_in_folder_);
   if (etcd_ && has_job_ended && !remove_run(*etcd_, run_, kRemovalLimit))
     spdlog::warn("etcd does not answer, so the keys under {} stay until you delete them", run_.prefix);
 }

@@ -314,15 +314,19 @@ void OwnStore::tend_etcd(const Roster& roster, const View& view, const LauncherT
   }
 }
 
-void OwnStore::close(const View& view, const Roster& roster, bool has_job_ended, bool is_in_folder) {
+void OwnStore::close(const View& view, const Roster& roster, const LauncherTethers& tethers, bool has_job_ended,
+                     bool is_in_folder) {
   meeting_.leave();
   if (!(is_kept_here() || is_in_folder) || !has_job_ended) return;
   if (note_.valid()) note_.wait();
   // A machine that has said its last word waits for that of the others, and may be cut off meanwhile.
   meeting_.see_off([&](std::uint32_t machine) { return roster.has_ended(machine); }, plan_.settings.expel);
+  // Only a launcher that has outlived a node reports it gone. It may have stayed on, for its member of etcd.
   meeting_.see_off([&](std::uint32_t machine) {
-    for (std::uint32_t i = 0; i < plan_.nodes; ++i)
-      if (view.node(NodeId{machine * plan_.nodes + i}).state != NodeState::failed) return true;
+    for (std::uint32_t i = 0; i < plan_.nodes; ++i) {
+      const NodeInfo& node = view.node(NodeId{machine * plan_.nodes + i});
+      if (node.state != NodeState::failed || (node.gone && tethers.holds(machine))) return true;
+    }
     return false;
   });
   meeting_.remove();

@@ -70,7 +70,8 @@ class OwnStore {
   void take_place() { meeting_.take_place(); }
   void leave() { meeting_.leave(); }  // This machine needs the log no more.
   // A keeper gives the others the time to learn that the job has ended, and then clears the meeting away.
-  void close(const View& view, const Roster& roster, bool has_job_ended, bool is_in_folder);
+  void close(const View& view, const Roster& roster, const LauncherTethers& tethers, bool has_job_ended,
+             bool is_in_folder);
 
  private:
   std::vector<Candidate> candidates(const Roster& roster, const View& view) const;

@@ -724,6 +724,21 @@ TEST_F(Leaving, AMemberCountsThoughItsMachinesAgentHasDied) {
   expect_success_on({1, 2, 3, 4});
 }
 
+// The others need a moment to clear the meeting away, and may wait for ten seconds.
+TEST_F(Leaving, ALauncherThatStaysForItsMemberIsToldOfTheEnd) {
+  start_all(5, "FERRY_LEASE=3s");
+  machines[4].signal_node(0, SIGKILL);
+  machines[1].await_output("node 4 has died");
+  await_two_copies();
+  machines[4].signal(SIGSTOP);
+  program.finish();
+  await("the others to need the log no more",
+        [&] { return shell(fmt::format("ls {} 2>/dev/null || true", shared / ".ferry-*/*/[0-3]-*")).empty(); });
+  std::this_thread::sleep_for(500ms);
+  machines[4].signal(SIGCONT);
+  expect_success_on({0, 1, 2, 3, 4});
+}
+
 // Their machines are still in the view, as are those that crashed a moment ago.
 TEST_F(Leaving, TheLogMovesIfTheMembersThatStayAreDead) {
   start_all(5, "FERRY_LEASE=3s");
