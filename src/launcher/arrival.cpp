@@ -42,6 +42,7 @@ Arrival::Arrival(Plan& plan, const std::function<bool()>& is_interrupted)
 
 // A job that has ended leaves nothing, but the next may be gathering already.
 Arrival::~Arrival() {
+  give_up_place();
   try {
     if (badge_ && has_place_ && !place_->read_call()) badge_->remove_those_of_the_dead();
   } catch (const std::runtime_error& error) {
@@ -66,6 +67,10 @@ bool Arrival::has_job_gone() {
 void Arrival::on_place() {
   has_place_ = true;
   if (badge_) badge_->on_place();
+}
+
+void Arrival::give_up_place() {
+  if (badge_) badge_->take_off();
 }
 
 }  // namespace ferry

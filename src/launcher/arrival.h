@@ -20,6 +20,7 @@ class Arrival {
   // Asked again and again until on_place, since a job takes its store with it. The meeting place may hang.
   bool has_job_gone();
   void on_place();
+  void give_up_place();
 
  private:
   const Plan& plan_;

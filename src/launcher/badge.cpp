@@ -1,7 +1,8 @@
 #include "launcher/badge.h"
 
-#include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
+#include <condition_variable>
 #include <sstream>
 
 #include "net/socket.h"
@@ -12,6 +13,9 @@ namespace ferry {
 using Answer = BeaconCall::Answer;
 
 namespace {
+
+constexpr char kQuestion[] = "question";
+constexpr Duration kTendEvery = 1s, kTimeToAnswer = 3 * kTendEvery;
 
 // One that stays empty is of a launcher that died as it wrote.
 std::map<std::string, std::string> read_badges(MeetingPlace& place, Duration patience) {
@@ -32,15 +36,24 @@ Badge::Badge(const Plan& plan, const MeetingTerms& terms, MeetingPlace& place) :
       Endpoint{follows_etcd ? address_for_agents(place.local_address()) : interface_address(plan.settings.interface),
                plan.settings.port != 0 ? plan.settings.port + plan.ports() - 1 : 0},
       terms.name);
-  const std::string text = fmt::format("{} {} {}\n", terms.name, beacon_->endpoint().address, beacon_->endpoint().port);
-  const Instant began = Clock::now();
+  text_ = fmt::format("{} {} {}\n", terms.name, beacon_->endpoint().address, beacon_->endpoint().port);
+  Instant asked_at = kNever;
+  bool has_seen_job = false;
   for (StartWait wait(terms);; badges = read_badges(place, plan.settings.lease)) {
     call_holders(badges);
     look_for_job(terms);
-    const bool is_in_doubt =
-        !past_run_.empty() && does_anybody_say(Answer::silent) && Clock::now() - began < plan.settings.expel;
-    if (!is_in_doubt && take_number(text)) break;
+    if (has_seen_job && !is_job_running_ && past_run_.empty())
+      throw std::runtime_error("the job has ended before this machine could join it");
+    has_seen_job |= is_job_running_ || (asked_at != kNever && !badges.contains(kQuestion));
+    if (!past_run_.empty() && (asked_at == kNever || !badges.contains(kQuestion))) {
+      place.add_badge(kQuestion, "Is anybody there?\n");
+      asked_at = Clock::now();
+    }
+    const Duration patience = does_anybody_say(Answer::silent) ? plan.settings.expel : 0s;
+    const bool is_in_doubt = !past_run_.empty() && Clock::now() - asked_at < std::max(patience, kTimeToAnswer);
+    if (!is_in_doubt && take_number()) break;
     const auto awaited = [&] {
+      if (is_in_doubt && has_seen_job) return fmt::format("a way to the machines of job {}, which runs", plan.job);
       return is_in_doubt ? fmt::format("the silent machines of an earlier job named {}", plan.job)
                          : fmt::format("one of the {} machines of job {} to leave", plan.machines, plan.job);
     };
@@ -112,7 +125,7 @@ std::vector<std::uint32_t> Badge::choices() {
 }
 
 // Those who saw the same badges want the same generation, which only one gets. Any others see each other afterwards.
-bool Badge::take_number(const std::string& text) {
+bool Badge::take_number() {
   for (const std::uint32_t machine : choices()) {
     std::uint32_t generation = 0;
     earlier_badges_.clear();
@@ -123,7 +136,7 @@ bool Badge::take_number(const std::string& text) {
     }
     const std::string number = fmt::format("{}-", machine);
     name_ = number + std::to_string(generation);
-    if (!place_.add_badge(name_, text)) continue;
+    if (!place_.add_badge(name_, text_)) continue;
     const auto is_rival = [&](const auto& badge) {
       return badge.first.starts_with(number) && badge.first != name_ &&
              std::ranges::count(earlier_badges_, badge.first) == 0;
@@ -139,6 +152,26 @@ bool Badge::take_number(const std::string& text) {
 void Badge::on_place() {
   beacon_->on_place();
   for (const std::string& badge : std::exchange(earlier_badges_, {})) place_.remove_badge(badge);
+  tender_ = std::jthread(std::bind_front(&Badge::tend, this));
+}
+
+void Badge::tend(const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any sleeper;
+  do {
+    try {
+      if (!place_.has_badge(name_)) place_.add_badge(name_, text_);
+      if (place_.has_badge(kQuestion)) place_.remove_badge(kQuestion);
+    } catch (const std::exception& error) {
+      spdlog::debug("{}", error.what());
+    }
+  } while (!sleeper.wait_for(lock, stop, kTendEvery, [&] { return stop.stop_requested(); }));
+}
+
+void Badge::take_off() {
+  tender_ = {};
+  if (!name_.empty()) place_.remove_badge(std::exchange(name_, ""));
 }
 
 void Badge::remove_those_of_the_dead() {
@@ -147,6 +180,7 @@ void Badge::remove_those_of_the_dead() {
   for (Holder& holder : holders_)
     if (holder.call.answer() == Answer::gone || holder.call.answer() == Answer::silent)
       place_.remove_badge(holder.badge);
+  place_.remove_badge(kQuestion);
 }
 
 }  // namespace ferry

@@ -2,6 +2,9 @@
 // is running, and which number is free. For that it leaves a badge in the meeting place, named NUMBER-GENERATION, which
 // says where its beacon is. It calls the beacons of the badges that are there.
 //
+// Neither silence nor a refusal proves that a job is dead. So before another takes its name, a question is left among
+// the badges, which any launcher of the job takes away. Each also puts its own badge back if the place has lost that.
+//
 // Badges only keep launchers out of each other's way. If two take one number all the same, the meeting or the log
 // refuses one of them, as if the user had given it to both.
 #pragma once
@@ -16,7 +19,7 @@ class Badge {
  public:
   // Waits until it has a number. Throws std::runtime_error.
   Badge(const Plan& plan, const MeetingTerms& terms, MeetingPlace& place);
-  ~Badge() { place_.remove_badge(name_); }
+  ~Badge() { take_off(); }
   Badge(const Badge&) = delete;
   Badge& operator=(const Badge&) = delete;
 
@@ -25,6 +28,7 @@ class Badge {
   const std::string& past_run() const { return past_run_; }  // See MeetingTerms.
 
   void on_place();  // In the job, so that those who had this number before have lost theirs.
+  void take_off();  // From on_place() until then, nobody else may use the meeting place.
   void remove_those_of_the_dead();
 
  private:
@@ -40,16 +44,18 @@ class Badge {
   bool does_anybody_say(BeaconCall::Answer answer);
   std::vector<Use> uses();  // By number.
   std::vector<std::uint32_t> choices();
-  bool take_number(const std::string& text);
+  bool take_number();
+  void tend(const std::stop_token& stop);
 
   const Plan& plan_;
   MeetingPlace& place_;
   std::optional<Beacon> beacon_;
   std::vector<Holder> holders_;
   std::vector<std::string> earlier_badges_;  // With this number.
-  std::string name_, past_run_;
+  std::string name_, text_, past_run_;
   std::uint32_t machine_ = 0;
   bool is_job_running_ = true;
+  std::jthread tender_;  // The place may hang.
 };
 
 }  // namespace ferry

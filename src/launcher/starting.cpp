@@ -161,6 +161,7 @@ void Supervisor::on_claim(const Event& claim) {
   if (!std::exchange(is_replaced_, true)) spdlog::warn("{}; this one starts no more agents", news);
   for (Node& node : nodes_)
     if (!node.lost_at) node.lost_at = Clock::now(), node.signal(SIGKILL);
+  arrival_.give_up_place();
 }
 
 // Nothing is reaped meanwhile, so a node's process group exists even if its agent has died already.

@@ -77,6 +77,8 @@ class EtcdPlace final : public MeetingPlace {
     return entry && entry->value == text;
   }
 
+  bool has_badge(const std::string& name) override { return get(badge_prefix() + name).has_value(); }
+
   std::map<std::string, std::string> badges() override {
     std::map<std::string, std::string> texts;
     for (const auto& entry : insist([&] { return etcd_.list(badge_prefix()); }).entries)

@@ -84,6 +84,10 @@ class FolderPlace final : public MeetingPlace {
     return false;
   }
 
+  bool has_badge(const std::string& name) override {
+    return std::ranges::count(list_folder(root()), badge_prefix_ + name) > 0;
+  }
+
   // One with another dot is of a job with a longer name.
   std::map<std::string, std::string> badges() override {
     std::map<std::string, std::string> texts;

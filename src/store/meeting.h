@@ -86,6 +86,7 @@ class MeetingPlace {
   virtual std::vector<std::string> tickets(const std::string& run) = 0;
   // Badges belong to no run (launcher/badge.h).
   virtual bool add_badge(const std::string& name, const std::string& text) = 0;  // False if it finds another there.
+  virtual bool has_badge(const std::string& name) = 0;
   virtual std::map<std::string, std::string> badges() = 0;  // A text is empty while it is being written.
   // These three do what they can, and do not throw.
   virtual void remove_badge(const std::string& name) = 0;

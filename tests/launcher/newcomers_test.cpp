@@ -97,6 +97,30 @@ TEST_F(Newcomers, AMachineTooManyWaitsForAnotherToLeave) {
   expect_success_on({0, 2, 4});
 }
 
+TEST_F(Newcomers, AMachineTooManyDoesNotRunTheJobAgain) {
+  launch("--machines 1..1").await_output(" works");
+  Launcher& spare = launch("--machines 1..1");
+  spare.await_output("waiting for one of the 1 machines");
+  finish();
+  spare.expect_end(1, "the job has ended before this machine could join it");
+  expect_success_on({0});
+}
+
+TEST_F(Newcomers, AJobKeepsItsNameThoughItsBadgesAreLost) {
+  launch("--machines 1..2").await_output(" works");
+  shell("rm " + shared / ".ferry-*/badge-*");
+  launch("--machines 1..2").await_output("rank 1 has joined the job");
+  expect_success_on({0, 1});
+}
+
+// Nobody can listen at port 0, so calls are refused as by a firewall.
+TEST_F(Newcomers, AJobKeepsItsNameThoughItCannotBeCalled) {
+  launch("--machines 1..2").await_output(" works");
+  shell("sed -i 's/[0-9]*$/0/' " + shared / ".ferry-*/badge-*");
+  launch("--machines 1..2 --start-timeout 4s").expect_end(1, "for a way to the machines of job job, which runs");
+  expect_success_on({0});
+}
+
 TEST_F(Newcomers, AJobThatHasLostAllItsMachinesStartsAgainByTheSameCommand) {
   for (int machine = 0; machine < 2; ++machine) launch("--machines 2..3");
   for (const Launcher& machine : machines) machine.await_output(" works");
