@@ -17,6 +17,9 @@
 | A newcomer removes the badges, and sees whether they come back | The next newcomer could not tell that machines are silent, and would wait too briefly. |
 | A newcomer leaves a question, and launchers take it away | Chosen. Each launcher looks for that once a second, and for its own badge, which it puts back. |
 
+The first version took only a missing question for an answer. Of three newcomers on the rig, one always asked again before the other two had looked, and those took the job for dead.
+So each question has a text of its own.
+
 A newcomer also remembers that it has seen the job run, and exits when that job's call has gone.
 
 **Cost.** A job that was killed as a whole starts again 3 s later.

@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <sstream>
 
+#include "net/secret.h"
 #include "net/socket.h"
 #include "store/etcd_place.h"
 
@@ -26,6 +27,29 @@ std::map<std::string, std::string> read_badges(MeetingPlace& place, Duration pat
   }
 }
 
+// All who ask share one. Another may put the next as soon as that has been taken away, so each has a text of its own.
+class Question {
+ public:
+  explicit Question(MeetingPlace& place) : place_(place) {}
+
+  // Since the last look. Asks again if so.
+  bool was_answered(const std::map<std::string, std::string>& badges) {
+    const std::optional<std::string> last = std::exchange(text_, std::nullopt);
+    if (badges.contains(kQuestion))
+      text_ = badges.at(kQuestion);
+    else if (const std::string text = random_name(); place_.add_badge(kQuestion, text))
+      text_ = text;
+    if (!last || last != text_) asked_at_ = Clock::now();
+    return last && last != text_;
+  }
+  Duration age() const { return Clock::now() - asked_at_; }
+
+ private:
+  MeetingPlace& place_;
+  std::optional<std::string> text_;
+  Instant asked_at_;
+};
+
 }  // namespace
 
 // The launchers of a job that has started are given as long as its nodes, before another job takes its name.
@@ -37,20 +61,16 @@ Badge::Badge(const Plan& plan, const MeetingTerms& terms, MeetingPlace& place) :
                plan.settings.port != 0 ? plan.settings.port + plan.ports() - 1 : 0},
       terms.name);
   text_ = fmt::format("{} {} {}\n", terms.name, beacon_->endpoint().address, beacon_->endpoint().port);
-  Instant asked_at = kNever;
+  Question question(place);
   bool has_seen_job = false;
   for (StartWait wait(terms);; badges = read_badges(place, plan.settings.lease)) {
     call_holders(badges);
     look_for_job(terms);
     if (has_seen_job && !is_job_running_ && past_run_.empty())
       throw std::runtime_error("the job has ended before this machine could join it");
-    has_seen_job |= is_job_running_ || (asked_at != kNever && !badges.contains(kQuestion));
-    if (!past_run_.empty() && (asked_at == kNever || !badges.contains(kQuestion))) {
-      place.add_badge(kQuestion, "Is anybody there?\n");
-      asked_at = Clock::now();
-    }
+    has_seen_job |= is_job_running_ || (!past_run_.empty() && question.was_answered(badges));
     const Duration patience = does_anybody_say(Answer::silent) ? plan.settings.expel : 0s;
-    const bool is_in_doubt = !past_run_.empty() && Clock::now() - asked_at < std::max(patience, kTimeToAnswer);
+    const bool is_in_doubt = !past_run_.empty() && question.age() < std::max(patience, kTimeToAnswer);
     if (!is_in_doubt && take_number()) break;
     const auto awaited = [&] {
       if (is_in_doubt && has_seen_job) return fmt::format("a way to the machines of job {}, which runs", plan.job);
