@@ -95,6 +95,14 @@ class Zones(unittest.TestCase):
             expect(job, lambda: outlook(job, 0).get("any") == "zone")
             self.assertNotIn("has taken over its log", job.output())
 
+    def test_the_log_leaves_the_only_zone_of_a_job_that_grows_into_others(self):
+        with Job(setup_of("aaab", 600, first_machines=3)) as job:
+            job.start()
+            expect(job, lambda: "iteration 1" in job.output())
+            self.assertIn("run etcd", job.output())
+            job.boot([3])
+            expect(job, lambda: outlook(job, 0).get("any") == "zone")
+
     def test_a_job_says_what_its_zones_cannot_give(self):
         setup = setup_of("aaab", 600)
         setup.settings["FERRY_KEEPERS"] = "one"

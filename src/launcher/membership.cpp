@@ -57,7 +57,8 @@ void Membership::become_spare() try {
 
 Seat Membership::seat() const { return seat_ == Seat::member && !is_running() ? Seat::none : seat_; }
 
-void Membership::tend(std::vector<Candidate> candidates, const LauncherTethers& tethers, bool may_retire) {
+void Membership::tend(std::vector<Candidate> candidates, const LauncherTethers& tethers, bool spans_zones,
+                      bool may_retire) {
   if (step_.valid() && step_.wait_for(0s) == std::future_status::ready) take(step_.get());
   if (member_) member_->keep_room();
   // Besides the members, only the first few spares call them. Their order depends on who has died.
@@ -70,8 +71,8 @@ void Membership::tend(std::vector<Candidate> candidates, const LauncherTethers& 
   const std::size_t spares = line.size();
   const std::size_t place =
       is_in_line ? std::ranges::find(line, self_.machine, &Keeper::machine) - line.begin() : kMostInLine;
-  lacks_slack_ =
-      seat() == Seat::member && (is_slack_gone(candidates, Lateness::is_nothing) || needs_a_zone(candidates, line));
+  lacks_slack_ = seat() == Seat::member &&
+                 (is_slack_gone(candidates, Lateness::is_nothing) || (spans_zones && needs_a_zone(candidates, line)));
   may_lack_slack_ = seat() == Seat::member && is_slack_gone(candidates, Lateness::is_silence);
   if (step_.valid()) return;
   if (Clock::now() - stepped_at_ < (seat() == Seat::spare && is_listed_ ? kPromoteEvery : kCallEvery)) return;
@@ -178,7 +179,7 @@ bool Membership::needs_a_zone(const std::vector<Candidate>& candidates, const st
   std::vector<Keeper> members = staying_as(Seat::member, candidates);
   for (const Keeper& spare : line)
     if (members.size() < wanted_) members.push_back(spare);
-  return are_in_several_zones(members) && !outlive_any_zone(members);
+  return !outlive_any_zone(members);
 }
 
 void Membership::take(Next next) {

@@ -42,7 +42,7 @@ class Membership {
   EtcdMember* member() { return member_ ? &*member_ : nullptr; }
 
   // Called again and again. It never waits.
-  void tend(std::vector<Candidate> candidates, const LauncherTethers& tethers, bool may_retire);
+  void tend(std::vector<Candidate> candidates, const LauncherTethers& tethers, bool spans_zones, bool may_retire);
 
  private:
   enum class Next { again, start_learner, sit, end, stay };

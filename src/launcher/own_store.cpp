@@ -303,7 +303,7 @@ void OwnStore::tend_etcd(const Roster& roster, const View& view, const LauncherT
   if (!etcd_ || !membership_ || !view.started() || view.over()) return;
   doubted_since_ = std::min(doubted_since_, Clock::now());
   if (are_keepers_leaving(roster, view)) return;
-  membership_->tend(candidates(roster, view), tethers, may_retire);
+  membership_->tend(candidates(roster, view), tethers, spans_zones(view), may_retire);
   if (trial_.valid() && trial_.wait_for(0s) == std::future_status::ready) is_folder_safer_ = trial_.get();
   const bool is_in_doubt = membership_->lacks_slack() || membership_->may_lack_slack() || is_removed(key_) ||
                            awaited_since_ < Clock::now() - kLongestStepIn;

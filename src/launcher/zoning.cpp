@@ -18,6 +18,13 @@ std::vector<Keeper> choose(std::vector<Keeper> able, std::ptrdiff_t count) {
   return line_up({}, able, count);
 }
 
+std::map<Zone, std::size_t> live_nodes_by_zone(const View& view) {
+  std::map<Zone, std::size_t> sizes;
+  for (NodeId id{0}; raw(id) < view.layout().nodes(); id = NodeId{raw(id) + 1})
+    if (view.is_live(id) && view.node(id).zone != Zone{}) ++sizes[view.node(id).zone];
+  return sizes;
+}
+
 }  // namespace
 
 std::vector<Keeper> choose_members(const std::vector<Keeper>& able) {
@@ -45,11 +52,12 @@ bool are_in_several_zones(const std::vector<Keeper>& machines) {
   return !machines.empty() && count_in_zone_of(machines, machines.front()) < machines.size();
 }
 
+bool spans_zones(const View& view) { return live_nodes_by_zone(view).size() > 1; }
+
 std::string doubt_about_zones(const View& view) {
-  std::map<Zone, std::size_t> sizes;
+  const std::map<Zone, std::size_t> sizes = live_nodes_by_zone(view);
   std::size_t all = 0;
-  for (NodeId id{0}; raw(id) < view.layout().nodes(); id = NodeId{raw(id) + 1})
-    if (view.is_live(id) && view.node(id).zone != Zone{}) ++sizes[view.node(id).zone], ++all;
+  for (const auto& [zone, size] : sizes) all += size;
   for (const auto& [zone, size] : sizes) {
     if (size == all) return fmt::format("every machine is in zone {}, so this job cannot outlive it", zone.name());
     if (2 * size > all)

@@ -16,6 +16,7 @@ std::vector<Keeper> line_up(std::vector<Keeper> members, std::vector<Keeper> spa
 
 bool outlive_any_zone(const std::vector<Keeper>& members);
 bool are_in_several_zones(const std::vector<Keeper>& machines);
+bool spans_zones(const View& view);  // With its live nodes.
 
 // What the user may not expect of the zones of a job that has just started. Empty if there is nothing to say.
 std::string doubt_about_zones(const View& view);
