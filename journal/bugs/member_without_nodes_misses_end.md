@@ -15,4 +15,5 @@ since the ticket of a dead machine stays. A member's launcher outlives its nodes
 
 **What is left.** A launcher that is paused for more than those 10 s still misses the end, as any other does.
 
-**Test.** `launcher.Leaving.ALauncherThatStaysForItsMemberIsToldOfTheEnd` pauses that launcher until the others have taken their tickets away.
+**Test.** `launcher.Leaving.ALauncherThatStaysForItsMemberIsToldOfTheEnd` pauses that launcher until the others have taken their tickets away,
+and demands that they are still waiting. The pause alone did not bring the hang about, so the cause is known from the code.

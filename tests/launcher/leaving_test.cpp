@@ -732,9 +732,12 @@ TEST_F(Leaving, ALauncherThatStaysForItsMemberIsToldOfTheEnd) {
   await_two_copies();
   machines[4].signal(SIGSTOP);
   program.finish();
-  await("the others to need the log no more",
-        [&] { return shell(fmt::format("ls {} 2>/dev/null || true", shared / ".ferry-*/*/[0-3]-*")).empty(); });
+  const auto tickets = [&](const char* whose) {
+    return shell(fmt::format("ls {}/.ferry-*/*/{}-* 2>/dev/null || true", shared.path(), whose));
+  };
+  await("the others to need the log no more", [&] { return tickets("[0-3]").empty(); });
   std::this_thread::sleep_for(500ms);
+  ASSERT_NE(tickets("4"), "");
   machines[4].signal(SIGCONT);
   expect_success_on({0, 1, 2, 3, 4});
 }
