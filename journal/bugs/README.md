@@ -410,6 +410,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A sparse matrix differed from an equal array (K23)](scipy_sparse_equals.md)
 - [A sealed get waited for a failover after an outage](sealed_get_waits_after_outage.md)
 - [A second election made healthy members of etcd seem silent](second_election_silences_members.md)
+- [The second of two last holders was expelled as their cut healed](second_holder_returns_too_late.md)
 - [Second init finds port taken](second_init_finds_port_taken.md)
 - [A second silent node was not failed over](second_silence_is_not_failed_over.md)
 - [With `--meet-in`, a second task of `srun` on a machine was not refused](second_task_of_srun_is_not_refused.md)
