@@ -22,6 +22,9 @@ So each question has a text of its own.
 
 A newcomer also remembers that it has seen the job run, and exits when that job's call has gone.
 
+When a firewall was lifted machine by machine, newcomers took the numbers of those that still refused, and were turned away. So a number without a badge goes first
+(`AFreeNumberGoesBeforeThatOfAMachineThatRefusesCalls`).
+
 **Cost.** A job that was killed as a whole starts again 3 s later.
 
 **What is left.** If every launcher is paused or cut off from the store as well as from the newcomers, for all of the wait, nothing tells that from their death.

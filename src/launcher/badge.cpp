@@ -99,7 +99,7 @@ void Badge::call_holders(const std::map<std::string, std::string>& badges) {
   }
   is_job_running_ = true;
   while (does_anybody_say(Answer::awaited) &&
-         !(does_anybody_say(Answer::has_place) && (plan_.has_number || std::ranges::count(uses(), Use::none) > 0)))
+         !(does_anybody_say(Answer::has_place) && (plan_.has_number || std::ranges::min(uses()) < Use::doubtful)))
     std::this_thread::sleep_for(5ms);
 }
 
@@ -126,9 +126,9 @@ std::vector<Badge::Use> Badge::uses() {
   std::vector<Use> all(plan_.machines, Use::none);
   for (Holder& holder : holders_) {
     const Answer answer = holder.call.answer();
-    if (holder.machine >= all.size() || answer == Answer::gone || (answer == Answer::has_place && !is_job_running_))
-      continue;
-    all[holder.machine] = std::max(all[holder.machine], answer == Answer::silent ? Use::doubtful : Use::sure);
+    if (holder.machine >= all.size() || (answer == Answer::has_place && !is_job_running_)) continue;
+    const Use use = answer == Answer::gone ? Use::unlikely : answer == Answer::silent ? Use::doubtful : Use::sure;
+    all[holder.machine] = std::max(all[holder.machine], use);
   }
   return all;
 }

@@ -37,7 +37,7 @@ class Badge {
     std::uint32_t machine, generation;
     BeaconCall call;
   };
-  enum class Use { none, doubtful, sure };
+  enum class Use { none, unlikely, doubtful, sure };  // A refusal may be a firewall's.
 
   void call_holders(const std::map<std::string, std::string>& badges);
   void look_for_job(const MeetingTerms& terms);

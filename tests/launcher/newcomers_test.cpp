@@ -122,6 +122,14 @@ TEST_F(Newcomers, AJobKeepsItsNameThoughItCannotBeCalled) {
   expect_success_on({0});
 }
 
+TEST_F(Newcomers, AFreeNumberGoesBeforeThatOfAMachineThatRefusesCalls) {
+  for (int machine = 0; machine < 2; ++machine) launch("--machines 2..3");
+  for (const Launcher& machine : machines) machine.await_output(" works");
+  shell("sed -i 's/[0-9]*$/0/' " + shared / ".ferry-*/badge-job.0-*");
+  launch("--machines 2..3").await_output("rank 2 has joined the job");
+  expect_success_on({0, 1, 2});
+}
+
 TEST_F(Newcomers, AJobThatHasLostAllItsMachinesStartsAgainByTheSameCommand) {
   for (int machine = 0; machine < 2; ++machine) launch("--machines 2..3");
   for (const Launcher& machine : machines) machine.await_output(" works");
