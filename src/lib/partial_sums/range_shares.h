@@ -6,9 +6,9 @@
 // Invariant: all partial sums of an element together stay below half the range. So none is ever rounded, and the block,
 // which lacks their terms, differs from the whole sum by less than that.
 //
-// A newcomer cannot know what the rank's earlier processes have spent. So newcomers share the other half: one with the
-// `lateness` n, which no other process of its rank has in that phase, gets 1/(n(n+1)) of a share. With them the partial
-// sums stay below the whole range, and still none is rounded.
+// A newcomer cannot know what the rank's earlier processes have spent. One that comes after k failures in the phase has
+// the `lateness` n = k + 1, and gets 1/(n(n+1)) of a share. One failure ends at most a node's ranks, so all successors
+// together get less than half a node's shares. The block's own node spends none of its own, so the invariant holds.
 #pragma once
 
 #include "lib/partial_sums/layout.h"
