@@ -432,7 +432,8 @@ ferry_status ferry_catch_up(const char* path, const ferry_saved** saved);
 /* Collective, and a barrier: an entry point. It names all that a newcomer needs to go on from here, as ferry_save_all
  * does, and lets in those that wait. Members of a group name its segment in one position, where other ranks pass their
  * own group's, or the id 0. If the next collective is ferry_tasks_begin, and no rank writes before it, newcomers also
- * join that pool while it lasts; until its end, other collectives then give FERRY_ERR_STATE.
+ * join that pool while it lasts; until its end, other collectives then give FERRY_ERR_STATE. A rank that has a
+ * ferry_pointer counts as writing.
  * It lets nobody in if it has to report ranks that failed before the call, so that ferry_rank_failed still names them.
  * The job's first entry point also reports the ranks whose machines have yet to come.
  *

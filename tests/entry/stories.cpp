@@ -152,17 +152,21 @@ void pool() {
 void write_before_pool() {
   Program program;
   auto& [counter, unused, unused_too] = program.segments;
-  if (program.is_first) counter = allocate();
+  const bool is_direct = variant == "pointer";
+  if (program.is_first) counter = allocate({.unmirrored = is_direct ? 1 : 0});
+  void* mine = nullptr;
+  if (is_direct) ok(ferry_pointer({counter, ferry_rank(), 0}, &mine));
   for (; program.step == 0 || living() < ferry_size(); ++program.step) {
     ok(program.admit());
-    add({counter, ferry_rank(), 0}, 1);
+    if (is_direct) ++*static_cast<double*>(mine);
+    if (!is_direct) add({counter, ferry_rank(), 0}, 1);
     ferry_tasks tasks{};
     have_ranks_failed(ferry_tasks_begin(40, nullptr, 0, &tasks));
     if (program.is_first && ferry_rank() == 1) die();
     for (std::int64_t task = 0; ferry_tasks_next(tasks, &task) == FERRY_OK && task >= 0;) nap();
     have_ranks_failed(ferry_tasks_end(tasks));
   }
-  expect(sum_at({counter, 1, 0}) == 2);
+  expect(sum_at({counter, 1, 0}) == 2 && program.step >= 2);
 }
 
 void mutexes() {

@@ -38,11 +38,8 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
     handles = (_c.Handle * len(segments))(*(segment._handle for segment in segments))
     with job.reading_arguments():
         count = _c.integer(count, ctypes.c_int64)
-    try:
-        if admit is not None:
-            survival.collective(lambda: entry.admit(**admit))
-    except Inexact as warning:
-        postpone(warning)
+    if admit is not None:  # Inexact cannot wait for the pool's end, where no rank that has heard of it may be left.
+        survival.collective(lambda: entry.admit(**admit))
     handle = _c.Handle()
     try:
         survival.collective(lambda: check(lib.ferry_tasks_begin(count, handles, len(handles), handle)))

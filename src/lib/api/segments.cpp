@@ -229,6 +229,7 @@ Status destroy(Client& client, Rounds& rounds, Segment& segment) {
   if (const Status status = Allocation(client.attachment, client.rma, rounds).destroy(segment.id, segment))
     return status;
   segment.id = SegmentId{};
+  segment.has_pointer = false;
   const auto partial_sums = std::exchange(segment.partial_sums, {});
   return partial_sums ? destroy(client, rounds, partial_sums->scratch()) : FERRY_OK;
 }

@@ -123,7 +123,8 @@ Status Entrance::confirm_and_reopen(Rounds& rounds, std::uint8_t stage) {
 
 // One rank writes. If it fails, the next does, by when nothing more of the first can land.
 Status Entrance::publish(Rounds& rounds, Bytes pool, bool& is_published) {
-  const bool has_moved_on = !pool.empty() && stage_ != Stage::after_entry;
+  const auto has_pointer = [](const Segment& segment) { return segment.has_pointer.load(); };
+  const bool has_moved_on = !pool.empty() && (stage_ != Stage::after_entry || segments_.any_of(has_pointer));
   record_era_ = history_.entered;
   do {
     memory_.move_to(rounds.first_survivor());

@@ -42,6 +42,8 @@ class Entrance {
   // For any thread: if the first is true, a write of the program's must pass the second.
   bool minds_writes() const { return stage_.load(std::memory_order_relaxed) != Stage::at_work; }
   [[gnu::cold]] Status before_write();
+  // Stores through a pointer are not seen, so a pool has no door while a rank has one.
+  Status before_pointer() { return is_behind() && pool_has_door_ ? before_write() : FERRY_OK; }
 
   // ---- Those that are in the job ----
 

@@ -87,6 +87,7 @@ struct Segment : SegmentKind {
   std::atomic<SegmentId> id{};                // Set last.
   std::atomic<std::uint64_t> sealing{};       // 0 while it is unsealed, and never the same twice.
   std::atomic<Seal> seal{};                   // Set before `sealing`.
+  mutable std::atomic<bool> has_pointer{};    // The program may store into it unseen.
   bool accumulating = false;                  // In an accumulate-only phase.
   bool in_pool = false;                       // An output of the open pool, which began that phase.
   std::shared_ptr<PartialSums> partial_sums;  // During one, unless the job is too small.
