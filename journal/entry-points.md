@@ -56,7 +56,8 @@ it took 159 µs beside a barrier's 131 in one run.
   a saved copy, and steal a live mutex. The incarnation is added to the tag, so it can be read back. A copied word is then mistaken for a live one with odds
   of 65 in 2^24 rather than 1, only in jobs with entry points, and that gives a timeout and no second holder.
 - **Partial sums of exact numbers.** Each rank may put a share of half the range there, and a newcomer cannot know what its predecessor has spent.
-  Sending all of its terms home would end the relief of hot blocks once every machine has been replaced. Newcomers get 1/2, 1/6, 1/12 ... of a share, which adds up to one more.
+  Sending all of its terms home would end the relief of hot blocks once every machine has been replaced. Newcomers get 1/2, 1/6, 1/12 ... of a share. That seemed to add up to one more for each
+  rank, but the series runs over the job's failures. So all successors together get less than the block's own node leaves unspent (`range_shares.h`).
 
 A newcomer that is turned away hangs up on its agent at once. At first it only refused its own later calls, and the others waited for as long as its process stayed.
 

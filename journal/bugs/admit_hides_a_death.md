@@ -17,4 +17,8 @@ cover a death between that barrier and the entry point.
 **Fix.** `ferry.admit` raises as `ferry.barrier` does, and a pool takes its entry point as `tasks(..., admit=items)`. Fortran stops unless it is
 given `failed` or `stat`. Neither calls twice: a newcomer comes through the pool's door, or at the next step.
 
+That left the commonest loop: `admit; my share; agree(converged)`. There `agree` takes the report, and the next entry point wiped the last
+trace from `failed_ranks()`. So `ferry.admit` also raises once for a failure that any call has passed over, as a save does. The library's own
+note of that would not serve: a pool's entry point passes the report over again, so its door would never open.
+
 **Test.** `Entry.PythonShares` and `Entry.FortranShares`.

@@ -41,7 +41,8 @@ find_program(PYTHON python3 HINTS /usr/bin REQUIRED)
 add_test(NAME Entry.Python COMMAND ${check} 6 sh -c [["$@" && "$@"]] sh
   ${run} --nodes 3 -- ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/story.py)
 set(shares ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/shares.py)
-add_test(NAME Entry.PythonShares COMMAND ${check} 3 ${run} --ranks-per-node 3 -- ${shares} death)
+add_test(NAME Entry.PythonShares COMMAND ${check} 6 sh -c [["$@" death && "$@" passed_over]] sh
+  ${run} --ranks-per-node 3 -- ${shares})
 add_test(NAME Entry.ShortStart COMMAND ${check} 2 sh -c [["$@" short && "$@" unprepared]] sh
   env FERRY_KEEPERS=one ${run} --job short --meet-in . --interface lo --machines 1..2 -- ${shares})
 set_tests_properties(Entry.Python Entry.PythonShares Entry.ShortStart PROPERTIES LABELS unsanitized

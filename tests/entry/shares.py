@@ -38,6 +38,24 @@ def death():
     raises(ferry.NotSaved, ferry.save, "save")
 
 
+def passed_over():
+    """The second newcomer comes at a pool's entry point, and must hear of the death with the others all the same."""
+    state = ferry.catch_up() or {"victim": 0}
+    for victim in range(state["victim"], 2):
+        if not ferry.is_newcomer():
+            ferry.admit(victim=victim)
+            if ferry.rank() == victim:
+                os.kill(os.getpid(), signal.SIGKILL)
+            ferry.agree(True)
+            if victim == 0:
+                raises(ferry.RanksFailed, ferry.admit, victim=victim)
+            assert ferry.failed_ranks() == [victim]
+        while ferry.is_newcomer() or ferry.failed_ranks():
+            time.sleep(0.01)
+            ferry.admit(victim=0) if victim == 0 else list(ferry.tasks(0, admit={"victim": 1}))
+    raises(ferry.RanksFailed, ferry.admit)
+
+
 def short():
     ferry.catch_up()
     raises(ferry.RanksFailed, ferry.admit)
@@ -51,5 +69,5 @@ def unprepared():
 
 
 with ferry.session():
-    {"death": death, "short": short, "unprepared": unprepared}[sys.argv[1]]()
+    {"death": death, "passed_over": passed_over, "short": short, "unprepared": unprepared}[sys.argv[1]]()
 os.write(1, b"right\n")

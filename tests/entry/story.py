@@ -1,4 +1,5 @@
 """Every rank is replaced within one pool, and then one more between two steps. A second job resumes from the save."""
+import contextlib
 import os
 import signal
 import time
@@ -39,7 +40,8 @@ with ferry.session():
         state["step"] += 1
 
     while state["step"] == 2 or ferry.failed_ranks():
-        ferry.admit(**state)
+        with contextlib.suppress(ferry.RanksFailed):
+            ferry.admit(**state)
         if state["step"] == 2 and ferry.rank() == 1:
             os.kill(os.getpid(), signal.SIGKILL)
         time.sleep(0.01)

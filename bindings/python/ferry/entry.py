@@ -4,11 +4,11 @@ from __future__ import annotations
 
 import ctypes
 import os
-from typing import Any
+from typing import Any, Mapping
 
-from . import _c, job, saves, unused
+from . import _c, job, saves, survival, unused
 from ._c import lib
-from .errors import check
+from .errors import RanksFailed, check
 from .global_array import GlobalArray
 from .patience import persist
 from .saved import OpenSave, SavedArray, SavedSegment
@@ -22,9 +22,19 @@ def admit(**items: Any) -> None:
     A newcomer must come here with the items that catch_up() gave it. On the way it may read, and seal what is sealed.
     Any write or other collective raises StateError, so skip those while is_newcomer().
 
-    Like barrier(), this raises RanksFailed. Ranks that failed before the call are then still among failed_ranks().
+    Like barrier(), this raises RanksFailed, and also for a failure that a pool or an array has carried on through.
+    Ranks that were missing before the call are then still among failed_ranks(), and their newcomers wait for the next.
     """
-    handles, state = saves.described({"items": items, "watched": unused.watched_ids()})
+    if not job.has_untold_failure:
+        return enter(items)
+    survival.collective(job.barrier)
+    job.has_untold_failure = False
+    raise RanksFailed("ranks have failed since the last admit(), so work that was shared out by rank may be undone")
+
+
+def enter(items: Mapping[str, Any]) -> None:
+    handles, state = saves.described({"items": dict(items), "watched": unused.watched_ids(),
+                                      "untold": job.has_untold_failure})
     check(persist(lib.ferry_admit, handles, len(handles), state, len(state)))
 
 
@@ -48,6 +58,7 @@ def catch_up(path: str | os.PathLike[str] | None = None) -> Any:
 
     contents = saves.contents_of("the entry point", OpenSave(pointer), take_over)
     unused.watch_as_others_do(contents["watched"], segments)
+    job.has_untold_failure = contents["untold"]
     return contents["items"]
 
 

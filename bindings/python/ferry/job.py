@@ -18,15 +18,16 @@ from .values import unmasked
 
 jobs_joined = 0
 has_caught_up = False  # In this job. Ranks that are at work may then lack their parts of a segment.
+has_untold_failure = False  # A call has carried on through one, since the last admit(). The same on every rank.
 
 
 def init(comm: Any = None) -> None:
     """Joins the job that `ferry run` started, or makes one of the processes of an mpi4py communicator."""
-    global jobs_joined, has_caught_up
+    global jobs_joined, has_caught_up, has_untold_failure
     failing.leave()
     check(lib.ferry_init() if comm is None else _init_with(comm))
     jobs_joined += 1
-    has_caught_up = False
+    has_caught_up = has_untold_failure = False
 
 
 def _init_with(comm):

@@ -39,7 +39,7 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
     with job.reading_arguments():
         count = _c.integer(count, ctypes.c_int64)
     if admit is not None:  # Inexact cannot wait for the pool's end, where no rank that has heard of it may be left.
-        survival.collective(lambda: entry.admit(**admit))
+        survival.collective(entry.enter, admit)
     handle = _c.Handle()
     try:
         survival.collective(lambda: check(lib.ferry_tasks_begin(count, handles, len(handles), handle)))

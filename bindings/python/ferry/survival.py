@@ -47,6 +47,7 @@ def collective(call, *arguments, **options):
 
 def pass_over():
     """The library tells of a failure once, so if a call here keeps that from the program, the next save must tell it."""
+    job.has_untold_failure = True
     check(lib.ferry_refuse_next_save())
 
 
