@@ -2,6 +2,10 @@
 #include "sim/library/pool_user.h"
 #include "sim/scenario.h"
 
+// A process keeps its notes of saves until it ends (lib/saves/missed_saves.cpp), and a simulated one ends before we do.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
+extern "C" [[gnu::visibility("default")]] const char* __lsan_default_suppressions() { return "leak:with_notes\n"; }
+
 namespace ferry::sim {
 namespace {
 
@@ -158,6 +162,24 @@ TEST_P(PoolStory, AVisitorsLongTaskCountsOnceThoughOneTargetLagged) {
   expect_ending(FERRY_OK);
 }
 
+// Rank 2 is in repair for some of a long task's parts, and serves again for the rest.
+TEST_P(PoolStory, PartsThatWereHeldBackAreNotTakenForAdded) {
+  prepare({0, 1, 2, 3}, 4, {});
+  record->script.depth = 1;
+  for (std::vector<PoolScript::Term>& terms : record->script.tasks) {
+    terms.assign(300, {0, 0, 1, false, {}});
+    terms.resize(700, {0, 2, 1, false, kLease / 100});
+    terms.back().thinking = 10 * kLease;
+  }
+  launch_all();
+  await_run(3, 1);
+  pass(kLease);
+  job->crash(n2, true);
+  pass(6 * kLease);
+  job->kill(r1);
+  expect_ending(FERRY_OK);
+}
+
 // SIM_POOL_SEEDS lengthens it.
 using PoolCampaign = PoolStory;
 int campaign_seeds() { return std::getenv("SIM_POOL_SEEDS") ? std::stoi(std::getenv("SIM_POOL_SEEDS")) : 40; }
@@ -173,6 +195,7 @@ TEST_P(PoolCampaign, RanksAndNodesAreReplacedAgainAndAgain) {
   record->script.stop_odds = random.one_of({0, 0, 0, 8});
   for (std::uint32_t& threads : record->script.threads) threads = random.between(1, 3);
   resident_cells = random.one_of({1, 4, 1536});
+  record->script.depth = random.one_of({0, 2, 16});
   launch_all();
   await_run(0, 1);
   while (record->endings.empty() && job->processes.size() < 40 && !HasFailure()) {
