@@ -19,6 +19,7 @@ given `failed` or `stat`. Neither calls twice: a newcomer comes through the pool
 
 That left the commonest loop: `admit; my share; agree(converged)`. There `agree` takes the report, and the next entry point wiped the last
 trace from `failed_ranks()`. So `ferry.admit` also raises once for a failure that any call has passed over, as a save does. The library's own
-note of that would not serve: a pool's entry point passes the report over again, so its door would never open.
+note of that would not serve: a pool's entry point passes the report over again, so its door would never open. Nor can the note travel in
+the state, which is fixed before the pool's beginning can meet a death. So a pool's entry point clears it.
 
 **Test.** `Entry.PythonShares` and `Entry.FortranShares`.

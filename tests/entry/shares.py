@@ -10,19 +10,27 @@ import ferry
 raises = unittest.TestCase().assertRaises
 
 
+def die_if(condition):
+    if condition:
+        os.kill(os.getpid(), signal.SIGKILL)
+
+
+def await_newcomers(state):
+    while ferry.is_newcomer() or ferry.failed_ranks():
+        time.sleep(0.01)
+        ferry.admit(**state)
+
+
 def death():
     state = ferry.catch_up()
     if state is None:
         ferry.admit()
-        if ferry.rank() == 1:
-            os.kill(os.getpid(), signal.SIGKILL)
+        die_if(ferry.rank() == 1)
         with raises(ferry.RanksFailed):
             ferry.admit()
         assert ferry.failed_ranks() == [1]
         state = {"energy": ferry.alloc(1), "forces": ferry.alloc((2, 3))}
-    while ferry.is_newcomer() or ferry.failed_ranks():
-        time.sleep(0.01)
-        ferry.admit(**state)
+    await_newcomers(state)
 
     energy, forces = state["energy"][1], state["forces"][1]  # That rank is back at work, and has no parts.
     raises(ferry.BoundsError, energy.accumulate, 1.5)
@@ -39,21 +47,25 @@ def death():
 
 
 def passed_over():
-    """The second newcomer comes at a pool's entry point, and must hear of the death with the others all the same."""
-    state = ferry.catch_up() or {"victim": 0}
-    for victim in range(state["victim"], 2):
-        if not ferry.is_newcomer():
-            ferry.admit(victim=victim)
-            if ferry.rank() == victim:
-                os.kill(os.getpid(), signal.SIGKILL)
-            ferry.agree(True)
-            if victim == 0:
-                raises(ferry.RanksFailed, ferry.admit, victim=victim)
-            assert ferry.failed_ranks() == [victim]
-        while ferry.is_newcomer() or ferry.failed_ranks():
+    """Rank 0 comes back at an entry point. Rank 1 comes into a pool, whose entry point has met its death."""
+    state = ferry.catch_up() or {"back": ferry.zeros(1), "victim": 0}
+    if not ferry.is_newcomer():
+        ferry.admit(**state)
+        die_if(ferry.rank() == 0)
+        ferry.agree(True)
+        raises(ferry.RanksFailed, ferry.admit, **state)
+        assert ferry.failed_ranks() == [0]
+    if state["victim"] == 0:
+        await_newcomers(state)
+        die_if(ferry.rank() == 1)
+        state["victim"] = 1
+    pool = ferry.tasks(1, admit=state)
+    if ferry.rank() == 1:
+        state["back"][0] = 1
+    for _ in pool:
+        while not state["back"][0]:
             time.sleep(0.01)
-            ferry.admit(victim=0) if victim == 0 else list(ferry.tasks(0, admit={"victim": 1}))
-    raises(ferry.RanksFailed, ferry.admit)
+    ferry.admit()
 
 
 def short():

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import ctypes
 import os
-from typing import Any, Mapping
+from typing import Any
 
 from . import _c, job, saves, survival, unused
 from ._c import lib
@@ -25,16 +25,11 @@ def admit(**items: Any) -> None:
     Like barrier(), this raises RanksFailed, and also for a failure that a pool or an array has carried on through.
     Ranks that were missing before the call are then still among failed_ranks(), and their newcomers wait for the next.
     """
-    if not job.has_untold_failure:
-        return enter(items)
-    survival.collective(job.barrier)
-    job.has_untold_failure = False
-    raise RanksFailed("ranks have failed since the last admit(), so work that was shared out by rank may be undone")
-
-
-def enter(items: Mapping[str, Any]) -> None:
-    handles, state = saves.described({"items": dict(items), "watched": unused.watched_ids(),
-                                      "untold": job.has_untold_failure})
+    if job.has_untold_failure:
+        survival.collective(job.barrier)
+        job.has_untold_failure = False
+        raise RanksFailed("ranks have failed since the last entry point, so work that was shared out may be undone")
+    handles, state = saves.described({"items": items, "watched": unused.watched_ids()})
     check(persist(lib.ferry_admit, handles, len(handles), state, len(state)))
 
 
@@ -58,7 +53,6 @@ def catch_up(path: str | os.PathLike[str] | None = None) -> Any:
 
     contents = saves.contents_of("the entry point", OpenSave(pointer), take_over)
     unused.watch_as_others_do(contents["watched"], segments)
-    job.has_untold_failure = contents["untold"]
     return contents["items"]
 
 

@@ -18,7 +18,7 @@ from .values import unmasked
 
 jobs_joined = 0
 has_caught_up = False  # In this job. Ranks that are at work may then lack their parts of a segment.
-has_untold_failure = False  # A call has carried on through one, since the last admit(). The same on every rank.
+has_untold_failure = False  # A call has carried on through one, since the last entry point. All ranks agree on it.
 
 
 def init(comm: Any = None) -> None:

@@ -39,7 +39,8 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
     with job.reading_arguments():
         count = _c.integer(count, ctypes.c_int64)
     if admit is not None:  # Inexact cannot wait for the pool's end, where no rank that has heard of it may be left.
-        survival.collective(entry.enter, admit)
+        job.has_untold_failure = False
+        survival.collective(lambda: entry.admit(**admit))
     handle = _c.Handle()
     try:
         survival.collective(lambda: check(lib.ferry_tasks_begin(count, handles, len(handles), handle)))
@@ -54,6 +55,8 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
             elif kind is Inexact:
                 postpone(Inexact(Inexact.__doc__))
         raise
+    if admit is not None:  # Newcomers that join the pool know of none either.
+        job.has_untold_failure = False
     pool = Pool(handle)
     if progress is not None and job.rank() in survival.survivors()[:1]:
         pool._bar = progress(total=count)
