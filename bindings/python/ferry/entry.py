@@ -6,9 +6,9 @@ import ctypes
 import os
 from typing import Any
 
-from . import _c, job, saves, unused
+from . import _c, job, saves, survival, unused
 from ._c import lib
-from .errors import check
+from .errors import RanksFailed, check
 from .global_array import GlobalArray
 from .patience import persist
 from .saved import OpenSave, SavedArray, SavedSegment
@@ -22,8 +22,13 @@ def admit(**items: Any) -> None:
     A newcomer must come here with the items that catch_up() gave it. On the way it may read, and seal what is sealed.
     Any write or other collective raises StateError, so skip those while is_newcomer().
 
-    Like barrier(), this raises RanksFailed. Ranks that failed before the call are then still among failed_ranks().
+    Like barrier(), this raises RanksFailed, and also for a failure that a pool or an array has carried on through.
+    Ranks that were missing before the call are then still among failed_ranks(), and their newcomers wait for the next.
     """
+    if job.has_untold_failure:
+        survival.collective(job.barrier)
+        job.has_untold_failure = False
+        raise RanksFailed("ranks have failed since the last entry point, so work that was shared out may be undone")
     handles, state = saves.described({"items": items, "watched": unused.watched_ids()})
     check(persist(lib.ferry_admit, handles, len(handles), state, len(state)))
 
