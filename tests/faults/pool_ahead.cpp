@@ -1,4 +1,6 @@
 // Pools whose ranks run ahead of their fences. Node n is mirrored on node n + 1, and rank 0 has the counter.
+#include <thread>
+
 #include "faults/task_steps.h"
 
 namespace ferry::test::tasks {
@@ -85,6 +87,39 @@ TEST(RunningAhead, KeepsItsOpenTasksWhenItGivesOneBack) {
   EXPECT_EQ(job.run_at_most(30), 30);
   job.on(0, [] { EXPECT_OK(ferry_tasks_give_back(pool)); });
   job.finish_with(1);
+}
+
+// The pool has a few hundred cells, and one thread has left a task open in each before the other asks for its first.
+TEST(RunningAhead, LeavesNoOtherThreadWithoutRoom) {
+  constexpr int64_t kTasks = 2000;
+  Job job({4,
+           1,
+           {"FERRY_TIMEOUT=1s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_MIRROR_WIDTH=1", "FERRY_PHASE_NODES=99",
+            "FERRY_MEMORY=1MiB"}});
+  const ferry_address sum{job.allocate(8), 2, 0};
+  begin_unwatched(job, sum.segment, kTasks);
+  job.pause_agent(2);
+  job.on(0, [=] {
+    EXPECT_OK(ferry_tasks_run_ahead(pool, 1024));
+    int open = 0;
+    for (; ferry_tasks_next(pool, &task) == FERRY_OK; ++open) add(sum, 1);
+    EXPECT_LT(open, 1024);
+  });
+  job.resume(2);
+  job.on_all([=] {
+    const auto work = [=] {
+      for (int64_t mine = 0; mine >= 0;) {
+        EXPECT_OK(patiently([&] { return ferry_tasks_next(pool, &mine); }));
+        if (mine >= 0) add(sum, 1);
+      }
+    };
+    std::thread late(work);
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));  // If it asks even later, it finds a spare cell.
+    work();
+    late.join();
+    EXPECT_OK(end());
+    EXPECT_EQ(get(sum), kTasks);
+  });
 }
 
 // A put has no receipt. So its task is run again, for as long as it may not have arrived.

@@ -31,6 +31,12 @@ struct Cell {
   std::int64_t word() const { return std::bit_cast<std::int64_t>(*this); }
 };
 
+// How often threads have asked for an extra cell. Those that came in time got one, in order.
+struct CellRequests {
+  std::uint64_t all : 44;
+  std::uint64_t to_run_ahead : 20;  // Of those. Only whether there are any matters.
+};
+
 // A cell, and what the ledger says of it.
 struct HeldTask {
   std::uint32_t cell = 0;

@@ -60,11 +60,9 @@ Status Ledger::atomic(Verb verb, std::uint64_t offset, std::uint32_t bytes, std:
   return is_done(status) ? FERRY_OK : status;  // The next fence gives the same warning.
 }
 
-Status Ledger::take_extra_cell(Resumable& pending) {
-  if (const Status status = atomic(Verb::fetch_add, kExtraCellsOffset, 8, 1, pending)) return status;
-  pending.old += attachment_.ranks();
-  if (std::uint64_t(pending.old) < cells_) return FERRY_OK;
-  return explain(FERRY_ERR_NO_MEMORY, "this pool has room for only " + std::to_string(cells_) + " tasks in hand");
+Status Ledger::ask_for_cell(bool to_run_ahead, Resumable& pending) {
+  const CellRequests one{.all = 1, .to_run_ahead = to_run_ahead};
+  return atomic(Verb::fetch_add, kExtraCellsOffset, sizeof one, std::bit_cast<std::int64_t>(one), pending);
 }
 
 Status Ledger::claim(std::uint64_t cell, Resumable& pending) {
@@ -102,12 +100,14 @@ Status Ledger::record_runners(std::uint64_t cell, const Runners& runners) {
 
 Status Ledger::read(Head& head) {
   struct {
-    std::uint64_t counter, extra_cells, inexact;
+    std::uint64_t counter;
+    CellRequests extra_cells;
+    std::uint64_t inexact;
   } raw;
   const Status status =
       rma_.reader.get_between_rounds(host_, kCounterOffset, std::as_writable_bytes(std::span(&raw, 1)));
   if (status == FERRY_OK)
-    head = {raw.counter, raw.inexact != 0, std::min(attachment_.ranks() + raw.extra_cells, cells_)};
+    head = {raw.counter, raw.inexact != 0, std::min<std::uint64_t>(attachment_.ranks() + raw.extra_cells.all, cells_)};
   return status;
 }
 

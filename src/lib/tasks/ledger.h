@@ -39,7 +39,7 @@ class Ledger {
   }
 
   // Each leaves its result in pending.old. After FERRY_ERR_TIMEOUT, the same call must be made again.
-  Status take_extra_cell(Resumable& pending);
+  Status ask_for_cell(bool to_run_ahead, Resumable& pending);  // The result is the earlier CellRequests.
   Status claim(std::uint64_t cell, Resumable& pending);
   Status store(std::uint64_t cell, Cell value, Resumable& pending);
 

@@ -142,18 +142,24 @@ Status Pool::advance(Worker& me) try {
   return FERRY_ERR_NO_MEMORY;
 }
 
-// Once the pool is out of cells, those of the tasks that this rank has given back or left open must do.
+// Once the pool is out of cells, those that this rank has must do.
 Status Pool::enrol(Worker& me) {
-  if (const Status status = ledger_.take_extra_cell(me.pending)) {
-    const std::lock_guard lock(mutex_);
-    if (status != FERRY_ERR_NO_MEMORY || (given_back_.empty() && me.open.is_empty())) return status;
-    is_out_of_cells_ = true;
-    me.step = Worker::ahead;
-    if (me.open.is_empty()) retire(me);
+  if (const Status status = ledger_.ask_for_cell(!me.open.is_empty(), me.pending)) return status;
+  const auto earlier = std::bit_cast<CellRequests>(me.pending.old);
+  if (const std::uint64_t cell = attachment_.ranks() + earlier.all; cell < plan_.cells) {
+    me.held = {std::uint32_t(cell)};
+    me.step = Worker::claiming;
     return FERRY_OK;
   }
-  me.held = {std::uint32_t(me.pending.old)};
-  me.step = Worker::claiming;
+  const std::lock_guard lock(mutex_);
+  threads_take_turns_ |= earlier.to_run_ahead > 0;
+  const bool may_wait = threads_take_turns_ && (workers_.size() > 1 || !may_claim());
+  if (me.open.is_empty() && !has_idle_cell() && !may_wait)
+    return explain(FERRY_ERR_NO_MEMORY,
+                   "this pool has room for only " + std::to_string(plan_.cells) + " tasks in hand");
+  is_out_of_cells_ = true;
+  me.step = Worker::ahead;
+  if (me.open.is_empty()) retire(me);
   return FERRY_OK;
 }
 
@@ -301,6 +307,7 @@ bool Pool::hire() {
   for (auto at = workers_.begin(); at != workers_.end();)
     if (Worker& other = *at++; *other.has_exited) give_back(other);
   if (meeting_ || is_marked() || (!may_claim() && share_.empty())) return false;
+  if (threads_take_turns_ && share_.empty() && !has_idle_cell() && !workers_.empty()) return false;
   if (!std::exchange(has_hired_, true)) earlier_inexact_sums_ = rma_.flusher.inexact_sums();
 
   Worker& me = workers_.emplace_back(

@@ -117,6 +117,7 @@ class Pool {
   Status await_work(std::unique_lock<std::mutex>& lock);
   Status meet(std::unique_lock<std::mutex>& lock);
   bool may_claim() const { return !stopped_ && !leaving_ && claimed_ < plan_.count; }
+  bool has_idle_cell() const { return !given_back_.empty() || !spare_.empty() || !left_open_.is_empty(); }
 
   const Attachment& attachment_;
   Rma& rma_;
@@ -133,6 +134,7 @@ class Pool {
   std::condition_variable changed_;
   std::list<Worker> workers_;  // But each belongs to its thread. The rank meets the others only when there is none.
   bool has_hired_ = false, own_cell_taken_ = false, is_out_of_cells_ = false;
+  bool threads_take_turns_ = false;         // With this rank's cells, since running ahead has used up the others.
   std::list<HeldTask> given_back_;          // Since the last meeting.
   std::list<HeldTask> inherited_;           // What this rank's earlier processes left unfinished.
   std::list<HeldTask> spare_;               // Cells of this rank that hold no task.

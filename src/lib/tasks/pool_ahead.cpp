@@ -47,6 +47,7 @@ Status Pool::clear_cells(OpenTasks& tasks, std::size_t kept) {
     tasks.pop_durable();
     const std::lock_guard lock(mutex_);
     if (may_claim()) spare_.push_back(held);
+    if (is_out_of_cells_) changed_.notify_one();
   }
   return FERRY_OK;
 }
