@@ -266,6 +266,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Memory stopped answering for a mirror that lacked the store](new_mirror_without_store.md)
 - [A new partner made a sick node trust itself](new_partner_clears_sick_node.md)
 - [A new thread was told that it held a mutex](new_thread_told_it_holds_mutex.md)
+- [A newcomer repeated a store through a pointer](newcomer_repeats_pointer_store.md)
 - [A task's next call was taken for another try](next_call_is_taken_for_a_retry.md)
 - [Nobody took over from one of two machines](no_failover_for_a_machine.md)
 - [A rank without heap left a collective alone (K19)](no_heap_between_rounds.md)
@@ -399,6 +400,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A mutex that was locked in a save could never be locked again](restored_mutex_of_dead_rank.md)
 - [The fault tests ignored what a rank's other threads found](rig_ignores_other_threads.md)
 - [The room for bounce buffers was kept from repairs and pools](room_for_buffers_refuses_repairs.md)
+- [Running ahead left no room for a thread that came late](running_ahead_refuses_threads.md)
 - [A failed allocation in a save aborted its rank](save_aborts_on_failed_malloc.md)
 - [Another user could have a save overwrite, empty or copy a file](save_follows_symlink.md)
 - [A save on the bare mount point let the next job replace the real one](save_on_bare_mount_point_lifts_refusal.md)
