@@ -16,7 +16,8 @@ that run ahead by 128 can take all 65,536 extra cells during one pause.
 | **The thread waits if any rank has asked for a cell in order to run ahead** | Chosen. `ferry_tasks_next` waits for the rank's other threads anyway, at the end of the loop. |
 
 **Fix.** The word that counts extra cells also counts those that were for running ahead, so a thread that gets none learns why in the same round trip.
-It then waits until another thread of its rank gives one up, or the pool is done.
+It then waits until another thread of its rank gives one up, or the pool is done. We first forgot a thread whose answer comes just after the rank's last
+other thread has found the counter exhausted. The test then failed 5 times in 237 on a busy machine, and with that case none in 240.
 
 **What is left.** A rank that has fewer cells than threads leaves some threads idle.
 
