@@ -18,6 +18,8 @@ class LaneShell final : public Worker, public Crew::Job {
  private:
   bool take_turn(Instant now) override;
   Instant next_turn() const override { return lane_.has_work() ? Instant{} : due_; }
+  bool has_errands() const override { return transport_->has_errands(); }
+  void run_errand() override { transport_->run_errand(); }
   int descriptor() const override { return poller_.descriptor(); }
   void count_sleeper(bool is_asleep) override { is_asleep ? ++inbox_.asleep : --inbox_.asleep; }
   Duration busy_time() const override { return Duration(inbox_.busy_ns.get()); }
@@ -29,6 +31,7 @@ class LaneShell final : public Worker, public Crew::Job {
     lane_.on_message(from, message, std::move(payload));
   }
   MutableBytes landing(NodeId from, const Message& message) override { return lane_.landing(from, message); }
+  void ask_for_flush() override { ring(); }
   void on_reset(NodeId node) override { lane_.on_reset(node); }
 
   NodeFile& file_;
