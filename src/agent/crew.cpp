@@ -138,7 +138,6 @@ bool Crew::stand_in(Seat& self) {
   Instant now = Clock::now();
   for (std::size_t step = 1; step < seats_.size(); ++step) {
     Seat& seat = *seats_[(self.index + step) % seats_.size()];
-    if (seat.job.has_errands() && seat.hold == Seat::Hold::free) return seat.job.run_errand(), true;
     if (seat.runner == &self) continue;
     if ((seat.seen_by == &self || now - seat.seen_at.load() > kNeglected) && take_turn(self, seat, now)) return true;
   }
@@ -154,16 +153,11 @@ bool Crew::take_turn(Seat& self, Seat& seat, Instant& now) {
   if (has_worked && !is_runner && seat.job.next_turn() <= now) seat.job.take_turn(Clock::now());
   self.is_in_turn.store(false, std::memory_order_relaxed);
   if (has_worked) now = Clock::now();
-  if (has_worked && seat.job.has_errands())
-    seat.seen_at.store(now - kNeglected, std::memory_order_relaxed);
-  else if (now - seat.seen_at.load() > 4us)
-    seat.seen_at.store(now, std::memory_order_relaxed);
+  if (now - seat.seen_at.load() > 4us) seat.seen_at.store(now, std::memory_order_relaxed);
   if (seat.seen_by != &self) seat.seen_by = &self;
   const bool would_oversleep = has_worked && !is_runner && seat.alarm > now && seat.job.next_turn() < seat.alarm;
   if (is_runner || would_oversleep) seat.alarm = {};
   seat.let_go(would_oversleep);
-  // Whoever takes the job's next turn answers for its errands from then on.
-  for (; seat.job.has_errands() && seat.seen_by == &self; now = Clock::now()) seat.job.run_errand();
   return has_worked;
 }
 

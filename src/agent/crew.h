@@ -28,10 +28,6 @@ class Crew {
     virtual bool take_turn(Instant now) = 0;  // Returns false if there was nothing to do.
     virtual Instant next_turn() const = 0;    // When one is due, even if the descriptor stays silent.
 
-    // Work that a turn has left, and that any number of threads may do beside the next turn.
-    virtual bool has_errands() const = 0;
-    virtual void run_errand() = 0;  // One, if any is left.
-
     virtual int descriptor() const = 0;  // It becomes readable when work arrives while a sleeper is counted.
     virtual void count_sleeper(bool is_asleep) = 0;
     virtual Duration busy_time() const = 0;  // Of all its turns.

@@ -38,14 +38,8 @@ bool LaneShell::take_turn(Instant now) {
   bool again = lane_.poll(has_heard ? Clock::now() : now);
   again |= transport_->flush();
   due_ = again ? Instant{} : std::min({lane_.next_poll(), transport_->next_flush(), poller_.next_offer()});
-  inbox_.busy_ns += (Clock::now() - now) / 1ns + errands_ns_.exchange(0);
+  inbox_.busy_ns += (Clock::now() - now) / 1ns;
   return true;
-}
-
-void LaneShell::run_errand() {
-  const Instant began = Clock::now();
-  transport_->run_errand();
-  errands_ns_ += (Clock::now() - began) / 1ns;
 }
 
 }  // namespace ferry

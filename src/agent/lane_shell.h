@@ -18,8 +18,6 @@ class LaneShell final : public Worker, public Crew::Job {
  private:
   bool take_turn(Instant now) override;
   Instant next_turn() const override { return lane_.has_work() ? Instant{} : due_; }
-  bool has_errands() const override { return transport_->has_errands(); }
-  void run_errand() override;
   int descriptor() const override { return poller_.descriptor(); }
   void count_sleeper(bool is_asleep) override { is_asleep ? ++inbox_.asleep : --inbox_.asleep; }
   Duration busy_time() const override { return Duration(inbox_.busy_ns.get()); }
@@ -31,7 +29,6 @@ class LaneShell final : public Worker, public Crew::Job {
     lane_.on_message(from, message, std::move(payload));
   }
   MutableBytes landing(NodeId from, const Message& message) override { return lane_.landing(from, message); }
-  void ask_for_flush() override { ring(); }
   void on_reset(NodeId node) override { lane_.on_reset(node); }
 
   NodeFile& file_;
@@ -39,7 +36,6 @@ class LaneShell final : public Worker, public Crew::Job {
   EventLog& log_;
   Lane lane_;
   Instant due_{};
-  std::atomic<std::int64_t> errands_ns_ = 0;  // Since the last turn, which alone may write to the counters.
 };
 
 }  // namespace ferry

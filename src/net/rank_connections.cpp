@@ -5,17 +5,7 @@
 namespace ferry {
 namespace {
 
-constexpr std::size_t kCopyBelow = 32 * KiB;  // From here on, a loan is cheaper than a copy.
-
-// The checksum is that of the copy, since the payload may change.
-std::vector<std::byte> framed_copy(const Message& reply, Bytes payload) {
-  std::vector<std::byte> frame(sizeof reply + payload.size());
-  const MutableBytes copy = MutableBytes(frame).subspan(sizeof reply);
-  if (!copy.empty()) copy_bytes(copy.data(), payload.data(), copy.size());
-  const Message header = header_for(reply, copy);
-  std::ranges::copy(bytes_of(header), frame.begin());
-  return frame;
-}
+constexpr std::size_t kGatherBelow = 32 * KiB;  // From here on, a system call is cheaper than a copy.
 
 }  // namespace
 
@@ -42,11 +32,9 @@ struct RankConnections::Connection final : Decoder::Sink {
     if (socket && (events & ~EPOLLOUT) != 0) host.receive(*this);
   };
   Decoder decoder;
-
-  std::mutex sending;  // Guards the rest. `socket` and `full` change only in a turn, which may read them without it.
   SendQueue queue;
-  bool full = false;        // Waiting for the socket to take more.
-  bool has_errand = false;  // It is in errands_, or has just been taken from there.
+  bool full = false;          // Waiting for the socket to take more.
+  bool is_gathering = false;  // Small replies to the gets of one read wait for each other, to share a system call.
 };
 
 RankConnections::RankConnections(Poller& poller, const NodeFile& file, AgentTransport::Listener& listener)
@@ -68,7 +56,7 @@ void RankConnections::adopt(Fd socket, const Hello& hello) {
     drop(*other);
   }
   const std::uint32_t number = ++last_number_;
-  const auto& connection = connections_[number] = std::make_shared<Connection>(*this, std::move(socket), hello, number);
+  const auto& connection = connections_[number] = std::make_unique<Connection>(*this, std::move(socket), hello, number);
   poller_.add(connection->socket.get(), connection->handler);
 }
 
@@ -77,7 +65,10 @@ void RankConnections::receive(Connection& connection) {
   std::byte bytes[4 * KiB];
   const ssize_t count = recv(connection.socket.get(), bytes, sizeof bytes, MSG_DONTWAIT);
   if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  connection.is_gathering = true;
   const bool intact = count > 0 && connection.decoder.feed({bytes, std::size_t(count)}, connection);
+  connection.is_gathering = false;
+  if (intact && connection.socket && !connection.full) transmit(connection);
   if (intact) return;
   if (connection.decoder.found_damage()) ++file_.memory().entry(connection.hello.from.node).damaged;
   drop(connection);
@@ -87,50 +78,17 @@ void RankConnections::put(const Message& reply, Bytes bytes, const NodeFile* len
   const auto found = connections_.find(reply.handling().rank_connection);
   if (found == connections_.end() || !found->second->socket) return;
   Connection& connection = *found->second;
-  std::unique_lock lock(connection.sending);
-  if (connection.queue.size() + sizeof reply + bytes.size() > kDirectGetWindow) {
-    lock.unlock();
-    drop(connection);
-  } else if (lender != nullptr && bytes.size() >= kCopyBelow && !connection.full) {
-    // Not as an errand: once the turn is over, the loan may be recalled.
-    const auto [header, payload] = framer_.frame(reply, bytes, file_.offset_of(bytes.data()).has_value());
-    connection.queue.append(bytes_of(header));
-    lock.unlock();
+  if (connection.queue.size() + sizeof reply + bytes.size() > kDirectGetWindow) return drop(connection);
+  const auto [header, payload] = framer_.frame(reply, bytes, file_.offset_of(bytes.data()).has_value());
+  connection.queue.append(bytes_of(header));
+  if (connection.full || (connection.is_gathering && payload.size() < kGatherBelow))
+    connection.queue.append(payload);
+  else
     transmit(connection, payload, lender);
-  } else {
-    connection.queue.adopt(framed_copy(reply, bytes));
-    if (!connection.full && !std::exchange(connection.has_errand, true)) leave_errand(found->second);
-  }
-}
-
-void RankConnections::leave_errand(const std::shared_ptr<Connection>& connection) {
-  const std::lock_guard lock(errands_mutex_);
-  errands_.push_back(connection);
-  has_errands_ = true;
-}
-
-void RankConnections::run_errand() {
-  std::unique_lock list(errands_mutex_);
-  if (errands_.empty()) return;
-  const std::shared_ptr<Connection> connection = std::move(errands_.front());
-  errands_.pop_front();
-  has_errands_ = !errands_.empty();
-  list.unlock();
-
-  const std::lock_guard lock(connection->sending);
-  connection->has_errand = false;
-  if (!connection->socket || connection->full) return;
-  if (connection->queue.flush(connection->socket.get()) && connection->queue.size() == 0) return;
-  untidy_ = true;
-  listener_.ask_for_flush();
 }
 
 void RankConnections::transmit(Connection& connection, Bytes tail, const NodeFile* lender) {
-  std::unique_lock lock(connection.sending);
-  if (!connection.queue.flush(connection.socket.get(), tail, lender)) {
-    lock.unlock();
-    return drop(connection);
-  }
+  if (!connection.queue.flush(connection.socket.get(), tail, lender)) return drop(connection);
   const bool full = connection.queue.size() > 0;
   if (connection.full == full) return;
   connection.full = full;
@@ -138,7 +96,6 @@ void RankConnections::transmit(Connection& connection, Bytes tail, const NodeFil
 }
 
 void RankConnections::drop(Connection& connection) {
-  const std::lock_guard lock(connection.sending);
   poller_.close(connection.socket);
   untidy_ = true;
 }
@@ -146,8 +103,6 @@ void RankConnections::drop(Connection& connection) {
 void RankConnections::tidy() {
   if (!untidy_) return;
   untidy_ = false;
-  for (const auto& [number, connection] : connections_)
-    if (connection->socket && !connection->full) transmit(*connection);  // What an errand has left.
   std::erase_if(connections_, [](const auto& entry) { return !entry.second->socket; });
 }
 

@@ -17,10 +17,6 @@ void SendQueue::append(Bytes bytes) {
   size_ += bytes.size();
 }
 
-void SendQueue::adopt(std::vector<std::byte> bytes) {
-  if (!bytes.empty()) size_ += chunks_.emplace_back(std::move(bytes)).size();
-}
-
 void SendQueue::take(SendQueue& other) {
   FERRY_CHECK(other.sent_ == 0);
   chunks_.splice(chunks_.end(), other.chunks_);

@@ -12,7 +12,6 @@ namespace ferry {
 class SendQueue {
  public:
   void append(Bytes bytes);
-  void adopt(std::vector<std::byte> bytes);  // The same, without a copy.
   // Moves all of `other`, none of which has been sent, to the end of this.
   void take(SendQueue& other);
   // Sends what is queued and then `tail`, as far as the socket takes them, and queues the rest.

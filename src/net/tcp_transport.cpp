@@ -49,9 +49,6 @@ class TcpTransport final : public AgentTransport {
   }
   Instant next_flush() const override { return links_.next_flush(); }
 
-  bool has_errands() const override { return rank_connections_.has_errands(); }
-  void run_errand() override { rank_connections_.run_errand(); }
-
  private:
   Links links_;
   RankConnections rank_connections_;

@@ -24,8 +24,6 @@ class AgentTransport {
     virtual MutableBytes landing(NodeId, const Message&) { return {}; }
     // Requests to that node, or its replies, may have been lost.
     virtual void on_reset(NodeId) {}
-    // From an errand, on any thread.
-    virtual void ask_for_flush() {}
 
    protected:
     ~Listener() = default;
@@ -48,11 +46,6 @@ class AgentTransport {
   // Sends what waits and reports resets, and returns whether there were any. Not to be called from the listener.
   virtual bool flush() = 0;
   virtual Instant next_flush() const = 0;  // When it is due, even if nothing else happens.
-
-  // Sending that is left for afterwards. Any thread may call these two at any time, and whoever has made any of the
-  // other calls must run errands until there are none.
-  virtual bool has_errands() const = 0;
-  virtual void run_errand() = 0;
 };
 
 // The listener is called from the poller's handlers, and from flush.

@@ -55,12 +55,9 @@ class CountingJob final : public Crew::Job {
     timer_ = timer_ == kNever ? now + delay.load() : kNever;
     if (timer_ != kNever) return;
     thread = pthread_self();
-    ++served_;
-    ++errands_;
+    ++done_;
   }
-  bool has_errands() const override { return errands_ > 0; }
-  void run_errand() override { done_ += errands_.exchange(0); }
-  Instant next_turn() const override { return timer_ != kNever || served_ == asked_ ? timer_ : Instant{}; }
+  Instant next_turn() const override { return timer_ != kNever || is_done() ? timer_ : Instant{}; }
   int descriptor() const override { return bell_.get(); }
   void count_sleeper(bool is_asleep) override { sleepers_ += is_asleep ? 1 : -1; }
   Duration busy_time() const override {
@@ -69,8 +66,7 @@ class CountingJob final : public Crew::Job {
   }
 
   Fd bell_{eventfd(0, EFD_NONBLOCK)};
-  std::atomic<std::uint64_t> asked_ = 0, errands_ = 0, done_ = 0;
-  std::uint64_t served_ = 0;
+  std::atomic<std::uint64_t> asked_ = 0, done_ = 0;
   std::atomic<int> sleepers_ = 0;
   std::atomic<bool> is_in_turn_ = false;
   Instant timer_ = kNever;
