@@ -70,7 +70,7 @@ TEST(Scheduling, MoreThreadsThanLanesTakeThePagesOfALargeSegmentAndNoneThoseOfAS
 
 TEST(Scheduling, OnlyAJobWithinOneMachineGetsALaneForEachRank) {
   EXPECT_EQ(default_lanes({.cores = 8, .ranks = 8, .links_are_cores = true}), 8u);
-  EXPECT_EQ(default_lanes({.cores = 2, .ranks = 16, .links_are_cores = true}), 1u);
+  EXPECT_EQ(default_lanes({.cores = 1, .ranks = 16, .links_are_cores = true, .nodes = 4}), 1u);
   EXPECT_EQ(default_lanes({.cores = 0, .ranks = 16, .links_are_cores = true}), 1u);
   EXPECT_EQ(default_lanes({.cores = 8, .ranks = 16}), 1u);
   EXPECT_EQ(default_lanes({.cores = 16, .ranks = 16}), 2u);
@@ -80,11 +80,21 @@ TEST(Scheduling, OnlyAJobWithinOneMachineGetsALaneForEachRank) {
 TEST(Scheduling, AWideNodeGetsMoreLanesIfItHasTheCores) {
   EXPECT_EQ(default_lanes({.cores = 16, .ranks = 128, .links_are_cores = true}), 8u);
   EXPECT_EQ(default_lanes({.cores = 8, .ranks = 64, .links_are_cores = true}), 8u);
-  EXPECT_EQ(default_lanes({.cores = 8, .ranks = 16, .links_are_cores = true}), 1u);
-  EXPECT_EQ(default_lanes({.cores = 4, .ranks = 16, .links_are_cores = true}), 1u);
-  EXPECT_EQ(default_lanes({.cores = 2, .ranks = 128, .links_are_cores = true}), 1u);
+  EXPECT_EQ(default_lanes({.cores = 2, .ranks = 128}), 1u);
   EXPECT_EQ(default_lanes({.cores = 128, .ranks = 128}), 8u);
   EXPECT_EQ(default_lanes({.cores = 176, .ranks = 176}), 8u);
+}
+
+TEST(Scheduling, NodesThatShareAMachineGetMoreLanesWhileItsConnectionsStayFew) {
+  const auto lanes_of = [](std::uint32_t nodes, std::uint32_t ranks) {
+    return default_lanes({.cores = 32 / nodes, .ranks = ranks, .links_are_cores = true, .nodes = nodes});
+  };
+  EXPECT_EQ(lanes_of(4, 16), 4u);
+  EXPECT_EQ(lanes_of(9, 16), 8u);
+  EXPECT_EQ(lanes_of(12, 3), 2u);
+  EXPECT_EQ(lanes_of(16, 16), 2u);
+  EXPECT_EQ(lanes_of(256, 16), 1u);
+  EXPECT_EQ(default_lanes({.cores = 8, .ranks = 16, .nodes = 4}), 1u);
 }
 
 // One wait, which takes that long if the thread sleeps.
