@@ -59,14 +59,15 @@ void secure_limits(const Plan& plan) {
   const std::uint64_t likely_lanes =
       default_lanes({.cores = std::thread::hardware_concurrency() / plan.nodes,
                      .ranks = plan.ranks_per_node,
-                     .links_are_cores = plan.nodes > 1 && plan.nodes == plan.all_nodes()});
+                     .links_are_cores = plan.nodes > 1 && plan.nodes == plan.all_nodes(),
+                     .nodes = plan.nodes});
   const std::uint64_t lanes = plan.settings.lanes ? plan.settings.lanes : likely_lanes;
 
   // Each lane may dial, and be dialled by, every other node. The launcher has two connections with each agent.
   const std::uint64_t remote_ranks = std::uint64_t{plan.all_nodes() - 1} * plan.ranks_per_node;
   const std::uint64_t of_ranks = remote_ranks <= plan.settings.direct_gets ? lanes * remote_ranks : 0;
   const std::uint64_t exit_watches = 2 * std::min<std::uint64_t>(plan.all_nodes(), 4 * plan.settings.mirror_width);
-  const std::uint64_t in_agent = exit_watches + 2 * lanes * plan.all_nodes() + 2 * plan.ranks_per_node + of_ranks;
+  const std::uint64_t in_agent = exit_watches + lanes * (2 * plan.all_nodes() + 1) + 2 * plan.ranks_per_node + of_ranks;
   // Each machine may hold two calls to a launcher, and two that it passes on to its member of etcd.
   const std::uint64_t in_launcher = 3 * plan.nodes + (plan.meet_in && plan.survive ? 6 : 2) * plan.machines;
   // Conductors have few partners. But around a wide cut each may call every node twice, and be called by it.

@@ -325,7 +325,8 @@ void View::arrived() {
   if (rules_.lanes == 0)
     rules_.lanes = default_lanes({.cores = first.cores / neighbours,
                                   .ranks = layout_->ranks() / layout_->nodes(),
-                                  .links_are_cores = neighbours > 1 && neighbours == joined});
+                                  .links_are_cores = neighbours > 1 && neighbours == joined,
+                                  .nodes = neighbours});
   rules_.lanes = std::min(rules_.lanes, kMaxLanes);
   place_shards();
 }
