@@ -16,10 +16,10 @@ struct RotaEntry {
   bool is_held_up = false;  // The thread has long been in one turn, of whichever lane.
 };
 
-// A lane leaves a thread that is nearly full, or its own if it is alone there, for the first thread that has room. If
+// A lane leaves a thread that is full, or its own if it is alone there, for the first thread that has room. If
 // none has, or if it gets no turns, it goes to its own.
 inline void share_threads(std::span<RotaEntry> rota) {
-  constexpr double kRoom = 0.6, kFull = 0.9;
+  constexpr double kRoom = 0.9, kFull = 0.98;  // The fuller a thread, the larger its batches.
   const auto load_of = [&](std::size_t thread) {
     double load = 0;
     for (const RotaEntry& entry : rota) load += entry.runner == thread ? entry.load : 0;

@@ -33,7 +33,8 @@ constexpr std::uint32_t default_lanes(const LaneFacts& node) {
   constexpr std::uint32_t kFewest = 4, kConnections = 600;
   const std::uint32_t others = node.nodes - 1;
   const std::uint32_t wanted = std::clamp(others * node.ranks / kRanksOfALane, kFewest, kMostInAMachine);
-  return std::max(own, std::bit_floor(std::min({wanted, node.ranks, kConnections / node.nodes / others})));
+  const std::uint32_t allowed = std::bit_floor(std::min({wanted, node.ranks, kConnections / node.nodes / others}));
+  return allowed < kFewest ? own : std::max(own, allowed);
 }
 
 }  // namespace ferry
