@@ -74,8 +74,15 @@ class CountingJob final : public Crew::Job {
   mutable Duration busy_{};
 };
 
+struct PaceOf : Pace {
+  explicit PaceOf(Duration trip) { round_trip = trip; }
+};
+
+constexpr Duration kFar = 1h;  // Nobody polls.
+
 struct Shift {
-  Shift(std::size_t count, const Crew::Options& options) : jobs(count), crew(pointers(), options, pace) {}
+  Shift(std::size_t count, const Crew::Options& options, Duration round_trip = {})
+      : jobs(count), pace(round_trip), crew(pointers(), options, pace) {}
 
   std::vector<Crew::Job*> pointers() {
     std::vector<Crew::Job*> all;
@@ -83,9 +90,8 @@ struct Shift {
     for (CountingJob& job : jobs) all.push_back(&job);
     return all;
   }
-  // Which is asleep, and so holds no job, when this returns.
+  // Which is asleep, and so holds no job, when this returns. Peers are far before, and near afterwards.
   pthread_t own_thread(CountingJob& job) {
-    pace.round_trip = 1h;  // Nobody polls.
     await_sleep();
     job.ask_and_wait();
     await_sleep();
@@ -107,7 +113,7 @@ struct Shift {
   }
 
   std::deque<CountingJob> jobs;
-  Pace pace{};
+  PaceOf pace;
   Crew crew;
 };
 
@@ -176,7 +182,7 @@ TEST(Crew, AThreadThatIsHeldUpInOneJobHoldsUpNoOther) {
 }
 
 TEST(Crew, AThreadThatPollsStandsInForOneThatHasLostItsCore) {
-  Shift shift(2, {.spin = 20ms, .stopped_after = 1h});
+  Shift shift(2, {.spin = 1h, .stopped_after = 1h}, kFar);
   CountingJob &left = shift.jobs[0], &other = shift.jobs[1];
   const HeldThread held(shift.own_thread(left));
   left.ask();
@@ -184,7 +190,7 @@ TEST(Crew, AThreadThatPollsStandsInForOneThatHasLostItsCore) {
 }
 
 TEST(Crew, NobodyStandsInForAThreadThatHasStopped) {
-  Shift shift(2, {.spin = 20ms, .stopped_after = 30ms});
+  Shift shift(2, {.spin = 1h, .stopped_after = 30ms}, kFar);
   CountingJob &left = shift.jobs[0], &other = shift.jobs[1];
   {
     const HeldThread held(shift.own_thread(left));
