@@ -34,14 +34,13 @@ const SettingDefinition kDefinitions[] = {
      "Whether the clock keeps running while the machine is frozen. If off, each get of mirrored memory that is not "
      "sealed asks the mirror."},
     {"FERRY_LANES", &Settings::lanes, "0", "0..16",
-     "Threads that move data in each agent. 0 chooses from the cores and ranks of the first machine."},
+     "The most threads that move data in each agent. 0 chooses from the cores and ranks of the first machine."},
     {"FERRY_DIRECT_GETS", &Settings::direct_gets, "32", "0..4096",
      "Ranks send gets straight to other nodes' lanes if those nodes have at most this many ranks in all. 0 relays "
      "all."},
     {"FERRY_SPIN", &Settings::spin, "1ms", "0us..1s",
-     "How long a rank or a lane polls before it sleeps. It sleeps at once if its usual wait, or two round trips to "
-     "other "
-     "nodes, take over a third of this."},
+     "How long a rank or a lane polls before it sleeps. It sleeps at once if waits are usually too long for that to "
+     "pay, or if two round trips to other nodes take over a third of this."},
     {"FERRY_STAGING", &Settings::staging, "8MiB", "1MiB..1GiB",
      "Each rank's bounce buffers, which hold its gets in flight and its writes until they are mirrored."},
     {"FERRY_CACHE", &Settings::cache, "4GiB", "0B..1TiB",
