@@ -104,8 +104,8 @@ void Crew::run(Seat& self, ReadSet& watched) {
   Spinner spinner;
   while (!is_stopping_) {
     if (run_own_jobs(self)) continue;
-    const Duration spin = may_poll_ && self.runner == &self ? options_.spin : Duration{};
-    spinner.wait(spin, pace_.round_trip, spin, finds_work, [&] {
+    const Duration limit = may_poll_ && self.runner == &self ? options_.spin : Duration{};
+    spinner.wait(options_.spin, pace_.round_trip, limit, finds_work, [&] {
       if (std::exchange(is_polling, false)) ask_for_short_slices();
       sleep(self, watched);
     });
