@@ -113,6 +113,23 @@ a packet where one finds many, and sharing a thread does not mend that.
 
 On a network nothing changed. A node of 16 ranks has one or two lanes, which [were best on real links](real-machines.md). That was not measured again.
 
+## A spoilt series
+
+The last series (`d6bd3e5b` against `0f98317e`) had a host that took cores away, so that one variant of 4×8 ran at anything from 50 to 313. It is the only one with these rows.
+
+| | Before | After |
+|---|---|---|
+| 4×8, 50 µs of work | 218, 63, 195 | 300, 295, 261 |
+| 256×16; its longest stall, s | 42, 41, 23; 2.3, 1.1, 2.4 | 33, 26, 49; 1.8, 3.4, 1.8 |
+| 3×16 behind 8 Gbit/s; its longest stall, ms | 51, 52, 51; 25, 26, 25 | **30, 29, 47; 216, 221, 73** |
+| An idle agent of 9×16, % of a core | 1.0, 0.8, 0.8 | **2.1, 1.9, 0.9** |
+| At 1,000 requests/s | 12, 11, 14 | 21, 19, 22 |
+
+- A thread that had rested took its waits for short, and polled at its next wake-ups. With that mended, an idle agent took 0.8 to 0.9% on an overloaded machine,
+  against 0.6 to 0.8% before the crew. But it took 0.9% there without the mend too. A light load still costs about 1.6 times as much.
+- The loss behind the link did not come back on that machine: 46, 49, 47, 49 against 41, 46, 46 at `ecee67b3`, with stalls under 40 ms. Nor did A, B or C have it.
+  Either the host struck just those runs, or four lanes suffer more from lost cores than one.
+
 ## What failed
 
 | Idea | Result |
