@@ -105,7 +105,7 @@ void Crew::run(Seat& self, ReadSet& watched) {
   while (!is_stopping_) {
     if (run_own_jobs(self)) continue;
     const Duration spin = may_poll_ && self.runner == &self ? options_.spin : Duration{};
-    spinner.wait(spin, pace_.round_trip, spin, finds_work, [&] {
+    spinner.wait(spin, pace_.round_trip, XS("LSPIN", 1000) * 1us, finds_work, [&] {
       if (std::exchange(is_polling, false)) ask_for_short_slices();
       sleep(self, watched);
     });
@@ -135,6 +135,7 @@ bool Crew::run_own_jobs(Seat& self) {
 }
 
 bool Crew::stand_in(Seat& self) {
+  if (!XS("STEAL", 1)) return false;
   Instant now = Clock::now();
   for (std::size_t step = 1; step < seats_.size(); ++step) {
     Seat& seat = *seats_[(self.index + step) % seats_.size()];
@@ -152,6 +153,7 @@ bool Crew::take_turn(Seat& self, Seat& seat, Instant& now) {
   const bool has_worked = seat.job.take_turn(now);
   // Most turns ask for one more, which is not worth waking the runner for.
   if (has_worked && !is_runner && seat.job.next_turn() <= now) seat.job.take_turn(Clock::now());
+  while (!XS("ERR", 1) && seat.job.has_errands()) seat.job.run_errand();
   self.is_in_turn.store(false, std::memory_order_relaxed);
   if (has_worked) now = Clock::now();
   if (has_worked && seat.job.has_errands())
@@ -203,7 +205,7 @@ void Crew::review(Instant now) {
   const std::optional<Duration> wait = pace_.usual_wait(now);
   const Duration sample = std::clamp(wait.value_or(Duration{}), Duration{}, Spinner::kLongestWait * options_.spin);
   wait_of_ranks_ += std::chrono::duration_cast<Duration>((sample - wait_of_ranks_) * weight);
-  may_poll_ = wait_of_ranks_ < options_.spin * 3 / 2;
+  may_poll_ = wait_of_ranks_ < options_.spin * XS("LONG", 150) / 100;
 
   double total = 0;
   for (const auto& seat : seats_) {
@@ -216,7 +218,7 @@ void Crew::review(Instant now) {
     total += entry.load;
   }
   // A rank that waits leaves its core, and nobody knows which will. So each core should have a thread that polls.
-  const bool all_poll = wait && may_poll_ && seats_.size() <= options_.cores;
+  const bool all_poll = wait && may_poll_ && (seats_.size() <= options_.cores || XS("SPREAD", 0));
   if (all_poll || total < kIdle)
     for (const auto& seat : seats_) rota_[seat->index].runner = seat->index;
   else
