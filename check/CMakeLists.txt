@@ -5,9 +5,12 @@ add_executable(ferry-check-client client/atomics.cpp client/blocks.cpp client/ch
                                   client/still.cpp client/worker.cpp)
 target_include_directories(ferry-check-client PRIVATE ${PROJECT_SOURCE_DIR}/src)  # For lib/api/for_python.h alone.
 target_link_libraries(ferry-check-client PRIVATE ferry CLI11::CLI11 nlohmann_json::nlohmann_json Threads::Threads)
+add_executable(ferry-check-arrivals arrivals/client/cells.cpp arrivals/client/main.cpp arrivals/client/tasks.cpp
+                                    client/record.cpp)
+target_link_libraries(ferry-check-arrivals PRIVATE ferry CLI11::CLI11 nlohmann_json::nlohmann_json Threads::Threads)
 
 # All that the check runs.
-add_custom_target(ferry-check DEPENDS ferry-check-client ferry_cli)
+add_custom_target(ferry-check DEPENDS ferry-check-client ferry-check-arrivals ferry_cli)
 
 if(FERRY_TESTS)
   find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
@@ -18,7 +21,11 @@ if(FERRY_TESTS)
              WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
     set_tests_properties(check.${mode} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 900 PROCESSORS 2)
   endforeach()
-  set_tests_properties(check.rules check.local check.machines PROPERTIES LABELS unsanitized)
+  add_test(NAME check.arrivals COMMAND Python3::Interpreter -m check arrivals --build ${PROJECT_BINARY_DIR} --faults 0
+                                       --first come_late restart_rank kill_newcomer restart_node replace_warned replace_cut
+           WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  set_tests_properties(check.arrivals PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 PROCESSORS 2)
+  set_tests_properties(check.rules check.local check.machines check.arrivals PROPERTIES LABELS unsanitized)
 
   # The rig that the check's machines stand on.
   add_test(NAME rig COMMAND Python3::Interpreter -m unittest discover -v -s rig/tests -t .

@@ -15,6 +15,8 @@ from pathlib import Path
 from rig import network
 
 from . import job
+from .arrivals import faults as arrival_faults
+from .arrivals import job as arrival_job
 from .checker.history import SECOND, History, Settings
 from .nemesis import faults
 
@@ -124,7 +126,7 @@ def summarise(verdicts: list[job.Verdict]) -> Counter:
     return broken
 
 
-def run_jobs(options, build: Path, plans: list[dict], seeds: list[int] | None = None) -> Counter:
+def run_jobs(options, build: Path, plans: list[dict], seeds: list[int] | None = None, run=job.run) -> Counter:
     if options.mode == "machines" and (reason := network.why_not()):
         print(f"Skipped: {reason}. With --mode local the check runs without partitions and etcd.")
         sys.exit(SKIPPED)
@@ -137,7 +139,7 @@ def run_jobs(options, build: Path, plans: list[dict], seeds: list[int] | None = 
         if not seeds or seed in seeds
     ]
     with ProcessPoolExecutor(options.jobs) as pool:
-        running = {pool.submit(job.run, plan): plan for plan in plans}
+        running = {pool.submit(run, plan): plan for plan in plans}
         for future in as_completed(running):
             plan, verdict = running[future], future.result()
             outcome = f"VIOLATIONS, in {plan.directory}\n{verdict.examples}" if verdict.broken else "no violation"
@@ -180,6 +182,12 @@ def storm_run(options) -> bool:
 
 def known_run(options) -> bool:
     return not run_jobs(options, options.build, KNOWN_RUNS, options.only)
+
+
+def arrivals_run(options) -> bool:
+    plan = {"faults": min(options.faults, options.per_job), "script": options.first}
+    plans = [plan] * max(1, math.ceil(options.faults / options.per_job))
+    return not run_jobs(options, options.build, plans, run=arrival_job.run)
 
 
 def plants(options) -> bool:
@@ -233,18 +241,23 @@ def parse_arguments():
     # this flag.
     storms.add_argument("--large-machines", action="store_true", help="several nodes on each")
     planted = command("plants", plants, "builds ferry with each planted bug, and expects to catch it")
+    arrivals = command("arrivals", arrivals_run, "jobs whose ranks, machines and zones go and come back")
+    arrivals.set_defaults(mode="machines")
+    arrivals.add_argument("--faults", type=int, default=120, help="at least this many in all")
+    arrivals.add_argument("--per-job", type=int, default=12, help="faults in each job")
+    arrivals.add_argument("--first", nargs="+", default=[], choices=arrival_faults.BY_NAME, help="begin with these")
     known.set_defaults(mode="machines")
     known.add_argument("--only", type=int, nargs="+", metavar="SEED", help="run only these of its jobs")
     for sub in (long, short, storms, planted):
         sub.add_argument("--mode", choices=SHORT_RUNS, default="machines", help="local needs no root")
-    for sub in (long, short, known, storms, planted):
+    for sub in (long, short, known, storms, planted, arrivals):
         sub.add_argument("--seed", type=int, default=1, help="of the first job; the others count on")
         sub.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4), help="at a time")
         sub.add_argument("--records", type=Path, help="where to make the directory for the records")
         # For judging records again after a change to the rules; off because they are large. There is no gain to
         # measure, and no journal entry.
         sub.add_argument("--keep", action="store_true", help="keep the records of clean jobs too")
-    for sub in (long, short, known, storms):
+    for sub in (long, short, known, storms, arrivals):
         sub.add_argument("--build", type=Path, default=SOURCE / "build", help="the build to check")
     for sub, count in ((long, 240), (planted, 48)):
         sub.add_argument("--faults", type=int, default=count, help="at least this many in all")

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from .checker import History, coverage, judge
-from .checker.history import Settings, group
+from .checker.history import Settings, Violation, group
 from .nemesis import faults
 from .nemesis.cluster import Cluster, Shape
 from .nemesis.nemesis import Nemesis, Stuck
@@ -120,7 +120,11 @@ def inject(nemesis: Nemesis, plan: Plan) -> None:
 
 
 def verdict_on(history: History, processes: int = 1) -> Verdict:
-    by_rule = group(judge(history, processes), lambda violation: violation.rule)
+    return verdict_of(history, judge(history, processes), coverage.count(history))
+
+
+def verdict_of(history: History, violations: list[Violation], covered: Counter) -> Verdict:
+    by_rule = group(violations, lambda violation: violation.rule)
     known = Counter({rule: len(by_rule.pop(rule)) for rule in KNOWN_ISSUES & set(by_rule)})
     return Verdict(
         faults=Counter(fault.kind for fault in history.faults),
@@ -128,7 +132,7 @@ def verdict_on(history: History, processes: int = 1) -> Verdict:
         broken=Counter({rule: len(found) for rule, found in by_rule.items()}),
         examples="\n".join(str(violation) for found in by_rule.values() for violation in found[:EXAMPLES_PER_RULE]),
         known=known,
-        covered=coverage.count(history),
+        covered=covered,
     )
 
 
@@ -142,7 +146,10 @@ def run(plan: Plan) -> Verdict:
             inject(nemesis, plan)
         except Stuck:
             pass  # It is in the list of faults, where the checker finds it.
-    verdict = verdict_on(History.load(plan.directory, Settings()))
+    return conclude(plan, verdict_on(History.load(plan.directory, Settings())))
+
+
+def conclude(plan: Plan, verdict: Verdict) -> Verdict:
     if verdict.broken:
         (plan.directory / "violations.txt").write_text(verdict.examples + "\n")
     elif not plan.keep:

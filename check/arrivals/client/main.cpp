@@ -1,0 +1,180 @@
+// The client for jobs whose ranks come back. Each process has a record of its own. It judges no promise itself.
+#include <CLI/CLI.hpp>
+#include <array>
+#include <csignal>
+#include <cstdio>
+#include <cstring>
+#include <fstream>
+#include <random>
+#include <thread>
+
+#include "../../client/record.h"
+#include "load.h"
+
+namespace check::arrivals {
+namespace {
+
+using namespace std::chrono_literals;
+using std::filesystem::path;
+
+constexpr std::size_t kCells = 0, kBulk = 1, kSums = 2;
+constexpr std::size_t kBulkBytes = 4 << 20;  // So that repairs and homecomings last.
+
+class Process {
+ public:
+  Process(path records, unsigned seed) : records_(std::move(records)), seed_(seed) {
+    while (exists(file_of(life_.id(), ".jsonl"))) ++life_.number;
+    open_record(file_of(life_.id(), ".jsonl"), CLOCK_MONOTONIC);
+    require(life_.number < kMostLives);
+    if (ferry_is_newcomer() && std::ifstream(file_of(life_.rank, ".fate")) >> fate_)
+      std::filesystem::remove(file_of(life_.rank, ".fate"));
+  }
+
+  void run() {
+    die_if_fated("init");
+    catch_up();
+    die_if_fated("catch_up");
+    Cells cells(segments_[kCells], life_);
+    if (fate_ == "trespass") cells.trespass();
+    die_if_fated("trespass");
+    if (life_.number % 2 == 1) cells.read_all();
+    while (run_step(cells)) {
+      ++step_;
+      publish_progress();
+    }
+    cells.read_all();
+    insist("finalize", Json::object(), ferry_finalize);
+    note("end", {{"how", "finished"}});
+  }
+
+ private:
+  path file_of(int id, const char* ending) const { return records_ / ("rank-" + std::to_string(id) + ending); }
+
+  static void require(bool can_go_on) {
+    if (can_go_on) return;
+    note("end", {{"how", "gave up"}});
+    std::_Exit(1);
+  }
+
+  void die_if_fated(const char* stage) const {
+    if (fate_ != stage) return;
+    note("end", {{"how", "fated"}});
+    std::ofstream(file_of(life_.rank, ".died")) << stage;
+    std::raise(SIGKILL);
+  }
+
+  template <class Function>
+  ferry_status collective(const char* name, Function function, const std::vector<std::int64_t>& values = {}) {
+    while (true) {
+      const Call call("collective", {{"name", name}, {"step", step_}});
+      const ferry_status status = function();
+      std::vector<int> failed;
+      for (int rank = 0; rank < ferry_size(); ++rank)
+        if (ferry_rank_failed(rank)) failed.push_back(rank);
+      if (timed_out(call.returned(status, {{"failed", failed}, {"values", values}}))) continue;
+      require(done(status));
+      die_if_fated(name);
+      return status;
+    }
+  }
+
+  void catch_up() {
+    const ferry_saved* saved = nullptr;
+    require(done(recorded("catch_up", Json::object(), [&] { return ferry_catch_up(nullptr, &saved); })));
+    if (saved != nullptr) {
+      for (int i = 0; i < std::ssize(segments_); ++i)
+        require(done(recorded("restore", {{"index", i}}, [&] { return ferry_saved_restore(saved, i, &segments_[i]); })));
+      std::memcpy(&step_, saved->state, sizeof step_);
+      ferry_saved_close(saved);
+      return;
+    }
+    collective("alloc_cells", [&] { return ferry_alloc(Cells::bytes(), nullptr, &segments_[kCells]); });
+    collective("alloc_bulk", [&] { return ferry_alloc(kBulkBytes, nullptr, &segments_[kBulk]); });
+    std::vector<std::uint64_t> noise(kBulkBytes / sizeof(std::uint64_t));
+    std::ranges::generate(noise, std::mt19937_64(seed_));
+    recorded("put", Json::object(),
+             [&] { return ferry_put({segments_[kBulk], life_.rank, 0}, noise.data(), kBulkBytes, nullptr); });
+  }
+
+  std::array<std::jthread, 3> start_load(Cells& cells) const {
+    const unsigned seed = seed_ + 1'000'003U * step_ + 3U * life_.id();
+    return {std::jthread([&cells, seed](const std::stop_token& stop) { cells.write(stop, seed); }),
+            std::jthread([&cells, seed](const std::stop_token& stop) { cells.read(stop, seed + 1); }),
+            std::jthread([&cells, seed](const std::stop_token& stop) { cells.lock(stop, seed + 2); })};
+  }
+
+  // Returns false after the last.
+  bool run_step(Cells& cells) {
+    std::mt19937 dice(seed_ * 7919 + step_);  // The same on all ranks.
+    const PoolPlan plan{.step = step_,
+                        .count = 600,
+                        .threads = 1 + static_cast<int>(dice() % 3),
+                        .depth = std::array{0, 0, 2, 16}[dice() % 4],
+                        .brake = records_ / "brake"};
+    if (!ferry_is_newcomer()) collective("alloc", [&] { return ferry_alloc(plan.bytes(), nullptr, &segments_[kSums]); });
+    Json segments;
+    for (const ferry_segment segment : segments_) segments.push_back({segment.id, holders_of(segment)});
+    note("entry", {{"step", step_}, {"segments", segments}, {"newcomer", ferry_is_newcomer() != 0}});
+    collective("admit", [&] { return ferry_admit(segments_.data(), kSums + 1, &step_, sizeof step_); });
+
+    const auto kind = dice() % 4;
+    if (kind != 0) run_pool(cells, plan, kind == 1);
+    // Each life's number plus one, and then the wishes to stop.
+    std::vector<std::int64_t> roll(ferry_size() + 1);
+    {
+      const auto load = start_load(cells);
+      std::this_thread::sleep_for(kind == 0 ? 200ms : 20ms);
+      roll[life_.rank] = life_.number + 1;
+      roll.back() = exists(records_ / "stop") ? 1 : 0;
+      collective("allreduce", [&] { return ferry_allreduce(roll.data(), roll.size(), FERRY_INT64, FERRY_SUM); }, roll);
+    }
+    collective("free", [&] { return ferry_free(segments_[kSums]); });
+    return roll.back() == 0;
+  }
+
+  void run_pool(Cells& cells, const PoolPlan& plan, bool is_watched) {
+    ferry_tasks pool{};
+    collective("begin", [&] { return ferry_tasks_begin(plan.count, &segments_[kSums], 1, &pool); });
+    if (plan.depth > 0) recorded("run_ahead", Json::object(), [&] { return ferry_tasks_run_ahead(pool, plan.depth); });
+    std::array<std::jthread, 3> load;  // Its timeouts would fail a watched pool.
+    if (!is_watched) {
+      recorded("unwatch", Json::object(), [&] { return ferry_tasks_unwatch(pool); });
+      load = start_load(cells);
+    }
+    std::vector<std::jthread> workers(plan.threads);
+    for (std::jthread& worker : workers) worker = std::jthread([&] { run_tasks(pool, segments_[kSums], plan); });
+    workers.clear();
+    collective("end", [&] { return ferry_tasks_end(pool); });
+    read_sums(segments_[kSums], plan);
+  }
+
+  void publish_progress() const {
+    const path draft = file_of(life_.id(), ".draft");
+    std::ofstream(draft) << step_;
+    std::filesystem::rename(draft, file_of(life_.rank, ".progress"));
+  }
+
+  path records_;
+  unsigned seed_;
+  Life life_{.rank = ferry_rank()};
+  std::string fate_;  // The stage of its way in after which a newcomer is to die.
+  std::array<ferry_segment, kSums + 1> segments_{};
+  int step_ = 0;
+};
+
+}  // namespace
+}  // namespace check::arrivals
+
+int main(int argc, char** argv) try {
+  std::filesystem::path records;
+  unsigned seed = 1;
+  CLI::App app("Runs steps that newcomers can join, and records them for `scripts/check arrivals`.");
+  app.add_option("records", records, "Directory for the records; a file named stop in it ends the run")->required();
+  app.add_option("--seed", seed);
+  CLI11_PARSE(app, argc, argv);
+  if (ferry_init() != FERRY_OK) throw std::runtime_error(ferry_last_error());
+  check::arrivals::Process(records, seed).run();
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 1;
+}
