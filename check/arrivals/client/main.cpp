@@ -83,7 +83,8 @@ class Process {
     require(done(recorded("catch_up", Json::object(), [&] { return ferry_catch_up(nullptr, &saved); })));
     if (saved != nullptr) {
       for (int i = 0; i < std::ssize(segments_); ++i)
-        require(done(recorded("restore", {{"index", i}}, [&] { return ferry_saved_restore(saved, i, &segments_[i]); })));
+        require(
+            done(recorded("restore", {{"index", i}}, [&] { return ferry_saved_restore(saved, i, &segments_[i]); })));
       std::memcpy(&step_, saved->state, sizeof step_);
       ferry_saved_close(saved);
       return;
@@ -92,8 +93,9 @@ class Process {
     collective("alloc_bulk", [&] { return ferry_alloc(kBulkBytes, nullptr, &segments_[kBulk]); });
     std::vector<std::uint64_t> noise(kBulkBytes / sizeof(std::uint64_t));
     std::ranges::generate(noise, std::mt19937_64(seed_));
-    recorded("put", Json::object(),
-             [&] { return ferry_put({segments_[kBulk], life_.rank, 0}, noise.data(), kBulkBytes, nullptr); });
+    recorded("put", Json::object(), [&] {
+      return ferry_put({segments_[kBulk], life_.rank, 0}, noise.data(), kBulkBytes, nullptr);
+    });
   }
 
   std::array<std::jthread, 3> start_load(Cells& cells) const {
@@ -111,7 +113,8 @@ class Process {
                         .threads = 1 + static_cast<int>(dice() % 3),
                         .depth = std::array{0, 0, 2, 16}[dice() % 4],
                         .brake = records_ / "brake"};
-    if (!ferry_is_newcomer()) collective("alloc", [&] { return ferry_alloc(plan.bytes(), nullptr, &segments_[kSums]); });
+    if (!ferry_is_newcomer())
+      collective("alloc", [&] { return ferry_alloc(plan.bytes(), nullptr, &segments_[kSums]); });
     Json segments;
     for (const ferry_segment segment : segments_) segments.push_back({segment.id, holders_of(segment)});
     note("entry", {{"step", step_}, {"segments", segments}, {"newcomer", ferry_is_newcomer() != 0}});
@@ -126,7 +129,8 @@ class Process {
       std::this_thread::sleep_for(kind == 0 ? 200ms : 20ms);
       roll[life_.rank] = life_.number + 1;
       roll.back() = exists(records_ / "stop") ? 1 : 0;
-      collective("allreduce", [&] { return ferry_allreduce(roll.data(), roll.size(), FERRY_INT64, FERRY_SUM); }, roll);
+      collective(
+          "allreduce", [&] { return ferry_allreduce(roll.data(), roll.size(), FERRY_INT64, FERRY_SUM); }, roll);
     }
     collective("free", [&] { return ferry_free(segments_[kSums]); });
     return roll.back() == 0;

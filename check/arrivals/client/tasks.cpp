@@ -45,8 +45,9 @@ void run_tasks(ferry_tasks pool, ferry_segment sums, const PoolPlan& plan) {
 void read_sums(ferry_segment sums, const PoolPlan& plan) {
   std::vector<std::int64_t> total(plan.bytes() / sizeof(std::int64_t)), part(total.size());
   for (const int target : holders_of(sums)) {
-    insist("get", {{"target", target}},
-           [&] { return ferry_get(part.data(), {sums, target, 0}, plan.bytes(), nullptr); });
+    insist("get", {{"target", target}}, [&] {
+      return ferry_get(part.data(), {sums, target, 0}, plan.bytes(), nullptr);
+    });
     std::ranges::transform(total, part, total.begin(), std::plus());
   }
   const auto [least, most] = std::minmax_element(total.begin() + 1, total.end());
