@@ -28,7 +28,7 @@ def rounds(history: History) -> list[Round]:
     size = max((len(call.values) - 1 for call in history.of("collective") if call.values), default=0)
     found = []
     for calls in group(history.of("collective"), lambda call: (call.step, call.name)).values():
-        if outcomes := sorted(filter(is_counted, calls), key=lambda call: call.end):
+        if outcomes := sorted(filter(is_counted, calls), key=lambda call: float(call.end)):
             entered = {rank_of(life): life for life in sorted(c.rank for c in calls if c.start < outcomes[0].end)}
             ranks = (rank for rank in range(size) if rank not in outcomes[0].failed)
             found.append(Round(outcomes, {rank: entered.get(rank) for rank in ranks}))
@@ -86,7 +86,7 @@ def check_news(history: History) -> Iterator[Violation]:
     unseen += [note["from"] for note in history.notes["doomed"] if note["joining"] for _ in note["ranks"]]
     unseen.sort()
     for call in (each.first for each in every if each.first.status == "RANKS_FAILED"):
-        if call in explained or ((call.step, call.name) == (0, "admit") and call.failed):
+        if call in explained or (call.step == 0 and call.name == "admit" and call.failed):
             continue
         recovered = max((fault.healed for fault in history.faults if fault.healed < call.start), default=0)
         unseen = [since for since in unseen if since > recovered]
