@@ -38,11 +38,9 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
     handles = (_c.Handle * len(segments))(*(segment._handle for segment in segments))
     with job.reading_arguments():
         count = _c.integer(count, ctypes.c_int64)
-    try:
-        if admit is not None:
-            survival.collective(lambda: entry.admit(**admit))
-    except Inexact as warning:
-        postpone(warning)
+    if admit is not None:  # Inexact cannot wait for the pool's end, where no rank that has heard of it may be left.
+        job.has_untold_failure = False
+        survival.collective(lambda: entry.admit(**admit))
     handle = _c.Handle()
     try:
         survival.collective(lambda: check(lib.ferry_tasks_begin(count, handles, len(handles), handle)))
@@ -57,6 +55,8 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
             elif kind is Inexact:
                 postpone(Inexact(Inexact.__doc__))
         raise
+    if admit is not None:  # Newcomers that join the pool know of none either.
+        job.has_untold_failure = False
     pool = Pool(handle)
     if progress is not None and job.rank() in survival.survivors()[:1]:
         pool._bar = progress(total=count)
