@@ -15,7 +15,8 @@ def number_of(life: int) -> int:
 
 def doomed_since(history: History) -> dict[int, float]:
     """For each life that was struck, the time from which it may have failed."""
-    born = {call.rank: call.start for call in history.of("catch_up")}
+    born = {note["rank"]: note["t"] for note in history.notes["end"]}  # For those that died before their first call.
+    born |= {call.rank: call.start for call in history.of("catch_up")}
     since = {note["rank"]: note["t"] for note in history.notes["end"] if note["how"] == "fated"}
     for note in history.notes["doomed"]:
         for life in history.recorded:

@@ -147,6 +147,13 @@ class Arrivals(unittest.TestCase):
         self.collective(21, "free", [0], "RANKS_FAILED", failed=[1], step=2)
         self.breaks("old-news")
 
+    def test_a_newcomer_that_made_no_call_did_not_die_of_an_earlier_fault(self):
+        self.report()
+        self.faults += [{"fault": 1, "kind": "any", "effect": "restart", "t": 0}, {"healed": 1, "t": 12 * SECOND}]
+        self.note(2001, "end", 13, how="fated")
+        self.collective(20, "admit", [0], "RANKS_FAILED", failed=[1], step=2)
+        self.breaks()
+
     def test_an_earlier_death_does_not_excuse_the_newcomers(self):
         self.come_back()
         self.collective(21, "begin", [0], "RANKS_FAILED", failed=[1], step=2)
