@@ -705,6 +705,26 @@ does. It is not proved to have been the cause: the pid file had gone with the jo
 32,768 would do. Reading found no way for a running launcher to leave the file stale, but it does write it on its main thread. So the record of a
 stuck job now has its pid files, which will tell the two apart.
 
+## Arrivals
+
+**The problem.** The client and its rules take a rank for one process, and a death for final. Teaching all of them about newcomers would have
+changed what every old seed means, and was not tried. `check/arrivals` has a smaller load of its own, with a record for each process. The price is
+that no newcomer meets saves, groups, accesses or sealed memory there. It was written from the header and the documents.
+
+**Planted bugs,** in one short job each:
+
+| Bug | Caught by |
+|---|---|
+| `newcomer_claims_over_task` | 16 `task-once` |
+| `count_newcomer_at_once` | 4 `agreement` |
+| A newcomer's mutex passes for that of its rank's dead process | 117 `mutex`, 53 `status` |
+| `number_writes_afresh` | Only `progress`: the job hung |
+| `repair_ignores_zones` | Not caught. A zone is struck only once `ferry status` calls that safe, so a mirror that is misplaced for a while does not show. |
+| `changed_tally_is_dropped` | Not caught, with `FERRY_TALLIES=2` |
+
+Only hand-made histories have broken the other rules, `late-write` among them. **A wrong guess** was that every process makes a call before it dies.
+One that made none counted as struck by any earlier fault of its rank, so the report of its death passed for old news.
+
 ## Wrong guesses, and changes to the check
 
 - I expected `no_direct_lease_check` to need quiet phases in the load. It was caught without them.
