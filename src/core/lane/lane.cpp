@@ -16,7 +16,6 @@ void Lane::on_view(std::shared_ptr<const View> view) {
   const bool first_view = !context_.view;
   FERRY_CHECK(first_view || view->version() >= context_.view->version());  // Leases count on a lane never going back.
   context_.view = std::move(view);
-  context_.right_of_way.on_view(*context_.view);
   for (auto& [shard, holding] : holdings_)
     if (holding.replica()) holding.replica()->close_mirror();
   const std::uint32_t lanes = context_.view->rules().lanes;

@@ -8,7 +8,6 @@
 
 #include "core/outbox.h"
 #include "core/replication/repair_pace.h"
-#include "core/replication/right_of_way.h"
 #include "core/view/view.h"
 #include "memory/node/heap.h"
 
@@ -120,7 +119,6 @@ class LaneContext {
   std::uint64_t round = 1;        // Rises four times in a lease, while the lane waits for a peer.
   std::size_t lent_replies = 0;   // By all its Lenders.
   RepairPace repair_pace;
-  RightOfWay right_of_way;
   // For each node that has finished an op in this round after over a round: the least Work::accepted_in of those.
   std::map<NodeId, std::uint64_t> late_answers;
 

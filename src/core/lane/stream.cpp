@@ -54,8 +54,6 @@ void Stream::submit(const Work& work) {
   FERRY_CHECK(work.shard == shard_);
   if (placement_.state == PlacementState::lost) return context_.finish(work, {0, FERRY_ERR_LOST});
   follow_repair();
-  if (can_send() && work.action.bytes >= 4096 && context_.right_of_way.holds(*context_.view, context_.self, shard_))
-    resume_at_ = context_.set_alarm(context_.outbox.now() + 20ms);
   if (work.action.verb == Verb::get && work.action.has(Action::sealed)) {
     // Every write to a sealed segment was confirmed long ago, so this get need not queue.
     if (!share_fetch(work)) unsent_gets_.push_back({work});

@@ -55,8 +55,6 @@ void Stream::start_over() {
 
 void Stream::resume() {
   resume_at_ = kNever;
-  if (context_.right_of_way.holds(*context_.view, context_.self, shard_))
-    resume_at_ = context_.set_alarm(context_.outbox.now() + 20ms);
   pump();
 }
 

@@ -17,7 +17,7 @@ void answer_sealed_get(LaneContext& context, const Replica* copy, Lender* lender
                        Bytes runs) {
   const bool has_bytes = copy != nullptr && latest_seal(context, get.shard, *copy).covers(get.seal) &&
                          copy->find(get.action.segment, reach_of(get.action, runs)) != nullptr;
-  const bool is_busy = get.may_be_refused && (context.outbox.is_link_full() || ((RightOfWay::mode() & 4) && context.right_of_way.is_busy(*context.view, context.self)));
+  const bool is_busy = get.may_be_refused && context.outbox.is_link_full();
   if (!has_bytes || is_busy || context.outbox.congested(from)) return context.send(from, retry_of(get));
   context.inbox.requests_served += 1;
   const wire::Data reply{
