@@ -8,6 +8,7 @@
 
 #include "core/outbox.h"
 #include "core/replication/repair_pace.h"
+#include "core/replication/right_of_way.h"
 #include "core/view/view.h"
 #include "memory/node/heap.h"
 
@@ -24,6 +25,7 @@ struct LaneLimits {
   std::size_t trial_bytes = 64 * KiB;         // The least in a probe that tries a path. It fills the largest packet.
   std::size_t least_get_window = 256 * KiB;   // However late the answers come.
   std::size_t pack_images_from = 4 * KiB;     // The reader of fewer bytes waits for the round trip, and not for them.
+  std::size_t gives_way_from = 4 * KiB;       // A smaller request waits for no repair but its own shard's.
   std::size_t lend_from = kLendFrom;
   Duration holder_patience = 10ms;  // How long a request waits for a stripe before the gate is barred.
 
@@ -119,6 +121,7 @@ class LaneContext {
   std::uint64_t round = 1;        // Rises four times in a lease, while the lane waits for a peer.
   std::size_t lent_replies = 0;   // By all its Lenders.
   RepairPace repair_pace;
+  RightOfWay right_of_way;
   // For each node that has finished an op in this round after over a round: the least Work::accepted_in of those.
   std::map<NodeId, std::uint64_t> late_answers;
 
