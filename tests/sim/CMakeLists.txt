@@ -59,7 +59,7 @@ target_sources(sim_scenarios PRIVATE background_repair_test.cpp blame_test.cpp h
 target_sources(sim_scenarios PRIVATE get_window_test.cpp news_of_failures_test.cpp sealed_gets_test.cpp)
 target_sources(sim_scenarios PRIVATE launchers.cpp overload_test.cpp probes_test.cpp canvass_test.cpp introductions_test.cpp)
 target_sources(sim_scenarios PRIVATE conditional_puts_test.cpp returns_test.cpp)
-target_sources(sim_scenarios PRIVATE holders_test.cpp moves_test.cpp refill_test.cpp)
+target_sources(sim_scenarios PRIVATE holders_test.cpp moves_test.cpp refill_test.cpp right_of_way_test.cpp)
 target_sources(sim_scenarios PRIVATE crowding_test.cpp exits_test.cpp)
 target_sources(sim_scenarios PRIVATE blocks_test.cpp frozen_clocks_test.cpp placements_test.cpp)
 target_sources(sim_scenarios PRIVATE expulsions_test.cpp machines_test.cpp service_test.cpp tail_bytes_test.cpp)
