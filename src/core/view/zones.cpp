@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/data/bytes.h"
+#include "core/view/repair_shares.h"
 
 namespace ferry {
 
@@ -20,9 +21,10 @@ NodeId choose_mirror_by(const Echoes& echoes, const View& view, Rank rank, NodeI
 
   NodeId best = kNoNode;
   const auto choose_among = [&](const auto& is_clear) {
-    const NodeId id = view.choose_mirror(rank, primary, [&](NodeId node) {
+    const auto will_do = [&](NodeId node) {
       return is_clear(node) && !dark.contains(fault_domain(view, node, primary)) && usable(node);
-    });
+    };
+    const NodeId id = share_out_repair(view, rank, primary, will_do);
     if (id != kNoNode && (best == kNoNode || distance(view, id, primary) > distance(view, best, primary))) best = id;
   };
   choose_among([&](NodeId id) { return !domains.contains(fault_domain(view, id, primary)); });
