@@ -85,10 +85,7 @@ NodeId View::choose_mirror(Rank rank, NodeId primary, const std::function<bool(N
   const std::uint32_t width = std::clamp(apart, 1u, std::max(rules_.mirror_width, 1u));
   // Buddies lie a machine apart where there are enough, since it is machines that have links.
   const std::uint32_t stride = std::clamp(apart / width, 1u, packing_);
-  const std::uint32_t others = std::clamp(count / packing_ - 1, 1u, std::max(rules_.mirror_width, 1u));
-  const NodeId home = layout_->home(rank);
-  const std::uint32_t turn = raw(home) % packing_ * layout_->ranks_on(home).size() + layout_->local_rank(rank);
-  const std::uint32_t spread = trial_bits() & 4 ? turn % others * packing_ : layout_->local_rank(rank) % width * stride;
+  const std::uint32_t spread = layout_->local_rank(rank) % width * stride;
   const std::uint32_t first = raw(layout_->home(rank)) + packing_ + spread;
   // The shards that lose one mirror all had it as their first choice. Their second choices must differ, or one node
   // would have to take in all their copies; and they lie beyond the nodes that repair the lost node's own shards.
