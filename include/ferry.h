@@ -309,19 +309,26 @@ typedef struct ferry_tasks {
 ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int output_count, ferry_tasks* pool);
 /* For a program that looks at every status itself, in all threads. In this pool the rank's calls then give their
  * statuses after FERRY_TIMEOUT, and a failure does nothing to the pool. An accumulate into an output that times out is
- * accepted, unless there is no memory to keep it. This is not collective, and must come before the rank's first
+ * accepted, unless it gives FERRY_ERR_UNREACHABLE. This is not collective, and must come before the rank's first
  * ferry_tasks_next. It is off by default because an error that is passed over then makes wrong sums. Call
  * it if tasks make up for lost input or a lack of memory, or if other threads go on after their errors. See
  * journal/errors-in-tasks.md. */
 ferry_status ferry_tasks_unwatch(ferry_tasks pool);
+/* Lets each thread of this rank go on while the writes of up to `depth` of its earlier tasks are not yet durable, at most
+ * 1024. ferry_tasks_next is then no fence, and no flush waits for accumulates into the outputs. Those for memory that
+ * does not answer are kept back, in at most four times FERRY_STAGING. That hides fences, and keeps the rank at work
+ * during a repair. It is not collective. It is off by default because a rank that fails leaves all those tasks to be
+ * run again, and a repair takes longer on links that stay full. Call it if tasks take less than a second, with as many
+ * as a thread runs in ten. See journal/running-ahead.md. */
+ferry_status ferry_tasks_run_ahead(ferry_tasks pool, int depth);
 /* Fences the thread's last task, and claims another from the pool's shared counter. Gives -1 once every task has
  * counted; until then it waits, like a collective, for the other ranks and threads, and hands out what they left
  * unfinished. Failed ranks are no error here, and warnings are kept for ferry_tasks_end. After FERRY_ERR_TIMEOUT or
  * FERRY_ERR_UNREACHABLE, call it again: no task is skipped. With any status but FERRY_OK, *task is -1.
  * After any other error the thread holds no task, and the others go on without it. FERRY_ERR_NO_MEMORY says that there
  * is no room for one more thread to hold a task.
- * FERRY_ERR_TASK comes in place of the final -1, on every rank, if a task differed or was begun 3 times in vain,
- * or a call failed. So does FERRY_ERR_LOST. */
+ * FERRY_ERR_TASK comes in place of the final -1, on every rank, if a task differed or was begun 3 times in vain
+ * on nodes that were neither warned nor lost, or a call failed. So does FERRY_ERR_LOST. */
 ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task);
 /* Collective, and a barrier. Ends the pool and its phases, so that the sums are visible; unless it times out, and must
  * be called again. FERRY_ERR_RANKS_FAILED says that ranks failed since the pool began, and the sums are complete all
@@ -426,13 +433,15 @@ void ferry_saved_close(const ferry_saved* saved); /* It may be NULL. */
 /* Call it before any other collective. A newcomer gets the job's latest entry point in the form of a save:
  * ferry_saved_restore then gives it the very segments that the others use, sealed or in a phase as they are, and is not
  * collective; ferry_saved_read is refused. For other ranks this is ferry_saved_open with FERRY_SAVED_OPTIONAL. If
- * `path` is NULL, they get NULL at once. */
+ * `path` is NULL, they get NULL at once. Without this call, collectives give FERRY_ERR_STATE in a job that has begun
+ * on fewer machines than its most. */
 ferry_status ferry_catch_up(const char* path, const ferry_saved** saved);
 /* Collective, and a barrier: an entry point. It names all that a newcomer needs to go on from here, as ferry_save_all
  * does, and lets in those that wait. Members of a group name its segment in one position, where other ranks pass their
  * own group's, or the id 0. If the next collective is ferry_tasks_begin, and no rank writes before it, newcomers also
  * join that pool while it lasts; until its end, other collectives then give FERRY_ERR_STATE.
  * It lets nobody in if it has to report ranks that failed before the call, so that ferry_rank_failed still names them.
+ * The job's first entry point also reports the ranks whose machines have yet to come.
  *
  * A newcomer must come here with the segments and state that it was given. On the way it may read, and its barriers
  * return at once, as does a seal or a phase that changes nothing. Any write or other collective gives it

@@ -140,8 +140,10 @@ Status end_pool(Client& client, Rounds& rounds) {
   rounds.put_inexact_first();
   rounds.warn(client.pool->warning());
   if (client.pool->is_inexact()) rounds.warn(FERRY_ERR_INEXACT);
-  for (Segment* output : plan.outputs)
+  for (Segment* output : plan.outputs) {
+    if (output->partial_sums) output->partial_sums->drop_search();
     if (const Status status = end_phase(client, rounds, *output)) return status;
+  }
   // A node counts as a failure even if all its ranks had failed before.
   for (int rank = 0; rank < ferry_size() && client.history.failures != plan.failures; ++rank)
     if (client.attachment.has_failed_since(Rank(rank), plan.failures)) rounds.warn(FERRY_ERR_RANKS_FAILED);
@@ -207,6 +209,14 @@ ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task) {
 
 ferry_status ferry_tasks_unwatch(ferry_tasks pool) {
   return with_pool(__func__, pool, [](Client&, Pool& open) { return open.unwatch(); });
+}
+
+ferry_status ferry_tasks_run_ahead(ferry_tasks pool, int depth) {
+  return with_pool(__func__, pool, [depth](Client&, Pool& open) {
+    if (const Status status = require(depth >= 0 && depth <= 1024, "the depth is 0 to 1024 tasks")) return status;
+    open.run_ahead(depth);
+    return FERRY_OK;
+  });
 }
 
 ferry_status ferry_tasks_give_back(ferry_tasks pool) {
