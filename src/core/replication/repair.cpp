@@ -54,7 +54,7 @@ bool Repair::has_room() const {
 
 void Repair::advance() {
   if (stage_ == Stage::joining) send_tail();
-  if (stage_ == Stage::filling) sweep();
+  if (stage_ == Stage::filling && !gives_way()) sweep();
 }
 
 void Repair::send_tail() {
@@ -70,6 +70,14 @@ void Repair::send_tail() {
   if (tail_sent_ > 0 && log_.durable() < log_.end()) return;
   send(wire::LogJoin{});
   stage_ = Stage::sent;
+}
+
+// A move can wait for the repairs of other shards, unless one of its holders is about to vanish.
+bool Repair::gives_way() const {
+  const View& view = *context_.view;
+  const Placement shard = view.placement(shard_);
+  return shard.serves() && !view.is_leaving(shard.primary) && !view.is_leaving(shard.mirror) &&
+         context_.right_of_way.is_claimed(view);
 }
 
 // A shard that waits for its repair has nothing to gain from a rest.

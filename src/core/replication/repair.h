@@ -55,6 +55,7 @@ class Repair {
   bool still_exists(const ByteRange& blocks);
   Payload read(const ByteRange& range) const;
   bool has_room() const;
+  bool gives_way() const;
 
   LaneContext& context_;
   const LaneLimits& limits_;
