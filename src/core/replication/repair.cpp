@@ -76,7 +76,7 @@ void Repair::send_tail() {
 bool Repair::gives_way() const {
   const View& view = *context_.view;
   const Placement shard = view.placement(shard_);
-  return (trial_bits() & 8) && shard.serves() && !view.is_leaving(shard.primary) && !view.is_leaving(shard.mirror) &&
+  return shard.serves() && !view.is_leaving(shard.primary) && !view.is_leaving(shard.mirror) &&
          context_.right_of_way.is_claimed(view);
 }
 

@@ -19,7 +19,6 @@ class RightOfWay {
 
   // Whether some shard is being copied from one machine to another.
   bool is_claimed(const View& view) {
-    if (!(trial_bits() & 1)) return false;
     if (std::exchange(version_, view.version()) == view.version()) return is_claimed_;
     is_claimed_ = false;
     for (std::uint32_t rank = 0; rank < view.layout().ranks() && !is_claimed_; ++rank) {

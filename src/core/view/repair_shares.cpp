@@ -77,7 +77,6 @@ NodeId share_out_repair(const View& view, Rank rank, NodeId primary, const std::
   const NodeId chosen = view.choose_mirror(rank, primary, usable);
   const NodeId home = view.layout().home(rank), buddy = view.buddy(rank);
   if (buddy == kNoNode || chosen == kNoNode || (primary != home && primary != buddy)) return chosen;
-  if (!(trial_bits() & 2)) return chosen;
   const Plan plan(view, primary == home ? buddy : home);
   const auto copy = std::ranges::find(plan.copies(), rank, &Plan::Copy::rank);
   if (copy == plan.copies().end() || copy->chosen != chosen) return chosen;

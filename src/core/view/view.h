@@ -11,11 +11,6 @@
 
 namespace ferry {
 
-inline int trial_bits() {
-  static const int bits = getenv("TRIAL") ? atoi(getenv("TRIAL")) : 0;
-  return bits;
-}
-
 enum class NodeState : std::uint8_t { absent, live, failed };
 
 inline constexpr std::uint64_t kNeverDeclined = UINT64_MAX;
