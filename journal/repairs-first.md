@@ -73,4 +73,7 @@ two shards of 512 MiB at 210 MB/s: 5.1 s if they are written all over, and 2.6 s
 - **Copies that are whole segment by segment,** so that no write waits for the sealed input. The silent holder would stay a holder of the input, and a takeover would have to join two nodes' segments, or serve
   a shard of which one segment is lost. That changes the view, the takeover and expulsions. It was neither modelled nor built.
 
+Ranks that [run ahead](running-ahead.md) do not wait, so right of way does not stop them. With `--run-ahead 128` the 1×4 job lost only 1.6 s of work, but its repairs took 7.8 s (two runs).
+Holding every path through a repairing machine should trade one for the other, and was not tried there.
+
 A repair onto a machine that is sick is still waited for, and right of way makes others wait with it, for up to four leases.
