@@ -50,6 +50,7 @@ There the plan gains nothing, and may cost half a second: the slowest *sender* i
 
 **Moves rest during a repair** too, unless one of their holders has been warned. We cut a machine of the 1×4 job while another's shards were going home (`--at 2:kill:5 --at 7:arrive:5 --at 11:cut:2`).
 The stall was 4.22 s (4.32) with both changes above, and 3.42 (3.54) with this one as well; side by side, on a busy host. The rate in the seconds after was a tenth lower, presumably since the moves then had more left to do.
+That version rested without a limit, and a review found that a repair whose sender is silent then holds up every `ferry drain`. So a move, too, rests for four leases at most.
 
 ## What lost, or was left
 

@@ -79,6 +79,15 @@ INSTANTIATE_TEST_SUITE_P(Seeds, MoveBesideRepair, testing::Combine(testing::Rang
 TEST_P(MoveBesideRepair, RestsUntilThatHasEnded) { EXPECT_FALSE(moves_before_repair_ends(Vacancy::drained)); }
 TEST_P(MoveBesideRepair, GoesOnIfAHolderIsAboutToVanish) { EXPECT_TRUE(moves_before_repair_ends(Vacancy::leaving)); }
 
+TEST_P(MoveBesideRepair, GoesOnThoughThatNeverEnds) {
+  constexpr NodeId kMirror{4};
+  end_first_repair(fetch_add);
+  job->pause(n0, 16 * kLease);
+  job->drain(kMirror, true);
+  await([&] { return placement(r3).mirror != kMirror; });
+  EXPECT_TRUE(placement(r0).is_being_repaired());
+}
+
 TEST_P(TwoRepairs, WithinOneMachineNoLinkIsKeptFree) {
   end_first_repair(put, 5);
   EXPECT_TRUE(is_idle(r3));

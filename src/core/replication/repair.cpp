@@ -72,12 +72,16 @@ void Repair::send_tail() {
   stage_ = Stage::sent;
 }
 
-// A move can wait for the repairs of other shards, unless one of its holders is about to vanish.
-bool Repair::gives_way() const {
+// A move can wait for the repairs of other shards, unless one of its holders is about to vanish. It does so only once,
+// and not for long, since a repair whose sender is silent never ends.
+bool Repair::gives_way() {
   const View& view = *context_.view;
   const Placement shard = view.placement(shard_);
-  return shard.serves() && !view.is_leaving(shard.primary) && !view.is_leaving(shard.mirror) &&
-         context_.right_of_way.is_claimed(view);
+  if (!shard.serves() || view.is_leaving(shard.primary) || view.is_leaving(shard.mirror)) return false;
+  const Instant now = context_.outbox.now();
+  if (now >= gives_way_until_ || !context_.right_of_way.is_claimed(view)) return false;
+  gives_way_until_ = context_.set_alarm(std::min(gives_way_until_, now + RightOfWay::kMostLeases * view.rules().lease));
+  return true;
 }
 
 // A shard that waits for its repair has nothing to gain from a rest.
