@@ -10,19 +10,27 @@ import ferry
 raises = unittest.TestCase().assertRaises
 
 
+def die_if(condition):
+    if condition:
+        os.kill(os.getpid(), signal.SIGKILL)
+
+
+def await_newcomers(state):
+    while ferry.is_newcomer() or ferry.failed_ranks():
+        time.sleep(0.01)
+        ferry.admit(**state)
+
+
 def death():
     state = ferry.catch_up()
     if state is None:
         ferry.admit()
-        if ferry.rank() == 1:
-            os.kill(os.getpid(), signal.SIGKILL)
+        die_if(ferry.rank() == 1)
         with raises(ferry.RanksFailed):
             ferry.admit()
         assert ferry.failed_ranks() == [1]
         state = {"energy": ferry.alloc(1), "forces": ferry.alloc((2, 3))}
-    while ferry.is_newcomer() or ferry.failed_ranks():
-        time.sleep(0.01)
-        ferry.admit(**state)
+    await_newcomers(state)
 
     energy, forces = state["energy"][1], state["forces"][1]  # That rank is back at work, and has no parts.
     raises(ferry.BoundsError, energy.accumulate, 1.5)
@@ -38,6 +46,28 @@ def death():
     raises(ferry.NotSaved, ferry.save, "save")
 
 
+def passed_over():
+    """Rank 0 comes back at an entry point. Rank 1 comes into a pool, whose entry point has met its death."""
+    state = ferry.catch_up() or {"back": ferry.zeros(1), "victim": 0}
+    if not ferry.is_newcomer():
+        ferry.admit(**state)
+        die_if(ferry.rank() == 0)
+        ferry.agree(True)
+        raises(ferry.RanksFailed, ferry.admit, **state)
+        assert ferry.failed_ranks() == [0]
+    if state["victim"] == 0:
+        await_newcomers(state)
+        die_if(ferry.rank() == 1)
+        state["victim"] = 1
+    pool = ferry.tasks(1, admit=state)
+    if ferry.rank() == 1:
+        state["back"][0] = 1
+    for _ in pool:
+        while not state["back"][0]:
+            time.sleep(0.01)
+    ferry.admit()
+
+
 def short():
     ferry.catch_up()
     raises(ferry.RanksFailed, ferry.admit)
@@ -51,5 +81,5 @@ def unprepared():
 
 
 with ferry.session():
-    {"death": death, "short": short, "unprepared": unprepared}[sys.argv[1]]()
+    {"death": death, "passed_over": passed_over, "short": short, "unprepared": unprepared}[sys.argv[1]]()
 os.write(1, b"right\n")
