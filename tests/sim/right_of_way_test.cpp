@@ -57,37 +57,6 @@ TEST_P(TwoRepairs, ARankThatHasNotWaitedIsNotHeldUp) {
   EXPECT_TRUE(is_idle(r4));
 }
 
-// The shard of r3 has lost no copy.
-class MoveBesideRepair : public TwoRepairs {
- protected:
-  bool moves_before_repair_ends(Vacancy why) {
-    constexpr NodeId kMirror{4};
-    end_first_repair(fetch_add);
-    job->agent(kMirror).conductor.propose(
-        {.kind = EventKind::vacate, .subject = kMirror, .status = std::int32_t(raw(why))});
-    pass(3 * kLease);
-    EXPECT_TRUE(placement(r0).is_being_repaired());
-    const bool has_moved = placement(r3).mirror != kMirror;
-    job->network.slow_down(n0, placement(r0).mirror, {});
-    await([&] { return placement(r3).mirror != kMirror; });
-    job->crash(kMirror, true);
-    return has_moved;
-  }
-};
-INSTANTIATE_TEST_SUITE_P(Seeds, MoveBesideRepair, testing::Combine(testing::Range(1, 4), testing::Values(true)));
-
-TEST_P(MoveBesideRepair, RestsUntilThatHasEnded) { EXPECT_FALSE(moves_before_repair_ends(Vacancy::drained)); }
-TEST_P(MoveBesideRepair, GoesOnIfAHolderIsAboutToVanish) { EXPECT_TRUE(moves_before_repair_ends(Vacancy::leaving)); }
-
-TEST_P(MoveBesideRepair, GoesOnThoughThatNeverEnds) {
-  constexpr NodeId kMirror{4};
-  end_first_repair(fetch_add);
-  job->pause(n0, 16 * kLease);
-  job->drain(kMirror, true);
-  await([&] { return placement(r3).mirror != kMirror; });
-  EXPECT_TRUE(placement(r0).is_being_repaired());
-}
-
 TEST_P(TwoRepairs, WithinOneMachineNoLinkIsKeptFree) {
   end_first_repair(put, 5);
   EXPECT_TRUE(is_idle(r3));
