@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <deque>
+#include <numeric>
 #include <random>
 #include <thread>
 
@@ -78,6 +79,83 @@ TEST_F(Surplus, NoReaderTakesADiscardedLineForData) {
   fill();
   EXPECT_FALSE(cache.read(key, [&](const std::byte*) { recall(); }));
   fill();  // It begins with misses, in the set that held the line.
+}
+
+// It starts with 4 MiB, which are 64 lines. Each block is full of its own number.
+class CrowdedCache : public testing::Test {
+ protected:
+  CrowdedCache() {
+    memory.header().exposed = 32 * MiB;
+    cache.grow();
+  }
+
+  // Returns whether it was a hit.
+  bool get(std::uint64_t block, bool may_insert = true) {
+    const CacheKey key{SegmentId{1}, sealing, block * Cache::kLineBytes, 0};
+    const std::vector<std::uint64_t> words(Cache::kLineBytes / 8, block + 1);
+    std::vector<std::uint64_t> copy(words.size());
+    const bool hit = cache.read(key, [&](const std::byte* line) { std::memcpy(copy.data(), line, Cache::kLineBytes); });
+    EXPECT_TRUE(!hit || copy == words) << block;
+    if (!hit && may_insert) cache.insert(key, std::as_bytes(std::span(words)));
+    return hit;
+  }
+  int hits_in_last_of(int sweeps, int blocks) {
+    int hits = 0;
+    for (int i = 0; i < sweeps * blocks; ++i) hits += get(i % blocks) && i / blocks == sweeps - 1;
+    return hits;
+  }
+
+  static constexpr std::uint32_t kNodes = 1000;
+  static Layout layout() {
+    std::vector<std::uint32_t> node_of(kNodes);
+    std::iota(node_of.begin(), node_of.end(), 0);
+    return Layout(node_of);
+  }
+
+  NodeFile file{NodeId{0}, layout(), {.staging = Size{MiB}, .cache = Size{GiB}, .memory = Size{GiB}}};
+  const NodeMemory& memory = file.memory();
+  std::uint64_t sealing = 1;
+  Cache cache{memory, [this](SegmentId id, std::uint64_t its) { return id == SegmentId{1} && its == sealing; }};
+};
+
+TEST_F(CrowdedCache, GrowsUntilItHoldsWhatIsRead) {
+  EXPECT_GE(hits_in_last_of(30, 160), 150);
+  EXPECT_LT(cache.bytes(), 32 * MiB);
+}
+
+TEST_F(CrowdedCache, LosesNoLineByGrowingAndStopsAtWhatTheNodeExposes) {
+  hits_in_last_of(1, 200);
+  std::vector<int> held;
+  for (int block = 0; block < 200; ++block)
+    if (get(block, false)) held.push_back(block);
+  ASSERT_GE(held.size(), 64u);
+  for (int block = 200; block < 5000; ++block) {
+    for (int i = 0; i < 4; ++i) ASSERT_TRUE(get(held[(4 * block + i) % held.size()], false));
+    get(block, block > 400);
+  }
+  EXPECT_EQ(cache.bytes(), 32 * MiB);
+}
+
+TEST_F(CrowdedCache, DoesNotGrowForNewSealingsOfTheSameFewBlocks) {
+  for (; sealing < 200; ++sealing) hits_in_last_of(1, 8);
+  EXPECT_EQ(cache.bytes(), 4 * MiB);
+}
+
+TEST_F(CrowdedCache, TakesOnlyItsShareOfAMachineWithManyNodes) {
+  for (std::uint32_t node = 0; node < kNodes; ++node) memory.entry(NodeId{node}).same_machine = true;
+  cache.grow();
+  hits_in_last_of(10, 400);
+  EXPECT_LE(cache.bytes(), 4 * MiB + slack_of_memory() / 2 / kNodes);
+}
+
+TEST_F(CrowdedCache, GoesBackAndStaysAwayWhileARepairLacksRoom) {
+  hits_in_last_of(10, 400);
+  ASSERT_GT(cache.bytes(), 16 * MiB);
+  memory.header().repair_lacks_room = true;
+  recall_surplus(memory);
+  while (file.heap().sweep()) hits_in_last_of(1, 400);
+  EXPECT_EQ(hits_in_last_of(3, 400), 0);
+  EXPECT_EQ(cache.bytes(), 0u);
 }
 
 // The parameter is FERRY_STAGING.

@@ -1,6 +1,7 @@
 #include "memory/node/cache.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "memory/node/surplus.h"
 #include "memory/pages/pages.h"
@@ -10,6 +11,15 @@ namespace {
 
 constexpr unsigned kMostCounted = 31;  // A counter that has reached this is no longer written, however hot its block.
 constexpr std::uint64_t kMissesPerAgeing = 256;
+// A new line costs less than half as much as a miss. So a program that never reads a block twice loses little.
+constexpr std::uint64_t kMissesPerPage = 64;
+
+std::uint64_t parent_of(std::uint64_t set) { return set - std::bit_floor(set); }
+
+std::uint64_t nodes_on_machine(const NodeMemory& memory) {
+  const std::span nodes(&memory.entry(NodeId{0}), memory.shape().nodes);
+  return std::max<std::uint64_t>(std::ranges::count(nodes, true, &NodeEntry::same_machine), 1);
+}
 
 template <class Set>
 auto counters_of(Set& set, std::uint64_t hash) {
@@ -27,14 +37,18 @@ Cache::Cache(const NodeMemory& memory, IsCurrent is_current)
       lines_(memory.at(memory.cache())),
       sets_(reinterpret_cast<Set*>(lines_ + most_sets_ * kWays * kLineBytes)) {}
 
+// A recall comes only once the slack is touched, and a program may fill its memory faster than that. So what all the
+// caches of a machine add to their eighths would fit into half of the slack.
 void Cache::grow() {
-  header_.cache_sets_wanted = std::min(most_sets_, header_.exposed / 8 / kSetBytes);
-  while (grow_some()) continue;
+  const std::uint64_t exposed = header_.exposed;
+  static const std::uint64_t slack = slack_of_memory();
+  const std::uint64_t share = slack / 2 / nodes_on_machine(memory_);
+  sets_if_crowded_ = std::min(most_sets_, std::min(exposed, exposed / 8 + share) / kSetBytes);
+  header_.cache_sets_wanted = std::min(most_sets_, exposed / 8 / kSetBytes);
+  while (grow_towards(header_.cache_sets_wanted)) continue;
 }
 
-// Blocks move to other sets as their number changes. Those left behind are merely not found.
-bool Cache::grow_some() {
-  const std::uint64_t wanted = header_.cache_sets_wanted;
+bool Cache::grow_towards(std::uint64_t wanted) {
   std::uint64_t sets = header_.cache_sets;
   if (sets >= wanted || !may_borrow(memory_, (wanted - sets) * kSetBytes)) return false;
   const std::uint64_t more = std::min(kSetsPerPage - sets % kSetsPerPage, wanted - sets);
@@ -61,9 +75,31 @@ bool Cache::shrink() {
   return true;
 }
 
+// A request counts in the set that holds the block, since that is where it must defend its line.
+Cache::Found Cache::look_up(const CacheKey& key) {
+  const std::uint64_t hash = hash_of(key);
+  Set* const own = set_of(hash);
+  for (Set* set = own; set != nullptr;) {
+    for (int way = 0; way < kWays; ++way) {
+      if (set->hashes[way].load(std::memory_order_relaxed) != hash) continue;
+      const Tag& tag = set->tags[way];
+      const std::uint64_t version = tag.version.load(std::memory_order_acquire);
+      if (version % 2 != 0 || tag.key() != key) continue;
+      count(*set, hash);
+      return {&tag, version, line(*set, way)};
+    }
+    const std::uint64_t parent = parent_of(set - sets_);
+    set = set != sets_ && map(parent) ? sets_ + parent : nullptr;
+  }
+  if (own != nullptr) count(*own, hash);
+  on_miss(own);
+  return {};
+}
+
 Cache::Set* Cache::set_of(std::uint64_t hash) const {
   const std::uint64_t sets = header_.cache_sets.load(std::memory_order_relaxed);
-  const std::uint64_t set = (hash >> 32) * sets >> 32;
+  std::uint64_t set = hash >> 32 & (std::bit_ceil(sets) - 1);
+  if (set >= sets) set = parent_of(set);
   return sets != 0 && map(set) ? sets_ + set : nullptr;
 }
 
@@ -88,14 +124,21 @@ unsigned Cache::frequency(const Set& set, std::uint64_t hash) const {
 
 // Every so many misses one set forgets half of what it has counted, so the cache follows a workload that moves on.
 // And a cache that was recalled takes a huge page back, since a program may never seal again.
-void Cache::age() {
+void Cache::on_miss(const Set* set) {
+  const std::uint64_t wanted = header_.cache_sets_wanted.load(std::memory_order_relaxed);
+  if (set == nullptr && wanted == 0) return;
   const std::uint64_t misses = header_.cache_clock.fetch_add(1, std::memory_order_relaxed);
+  if (misses % kMissesPerPage == 0 && set != nullptr && is_full(*set)) grow_towards(sets_if_crowded_);
   if (misses % kMissesPerAgeing != 0) return;
-  grow_some();
-  const std::uint64_t set = misses / kMissesPerAgeing % std::max<std::uint64_t>(header_.cache_sets, 1);
-  if (!map(set)) return;
-  for (auto& counter : sets_[set].counters)
+  grow_towards(wanted);
+  const std::uint64_t oldest = misses / kMissesPerAgeing % std::max<std::uint64_t>(header_.cache_sets, 1);
+  if (!map(oldest)) return;
+  for (auto& counter : sets_[oldest].counters)
     counter.store(counter.load(std::memory_order_relaxed) / 2, std::memory_order_relaxed);
+}
+
+bool Cache::is_full(const Set& set) const {
+  return std::ranges::all_of(set.tags, [this](const Tag& tag) { return is_current_(tag.segment, tag.sealing); });
 }
 
 // -1 if the block is here already, or is not clearly more popular than every line of the set.

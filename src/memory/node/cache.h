@@ -3,6 +3,9 @@
 // A line is one aligned block of one sealing, so it can never be out of date while its reader is in the job.
 // A block is let in only if it has been asked for more often than the one that it would replace. That keeps the popular
 // blocks, and spares uniform traffic the copy into a line that nobody would read.
+//
+// Sets are added one by one, and each takes over half of the blocks of an older one, its parent (linear hashing). What
+// the parent holds stays there and is still found, so growing loses nothing. journal/cache.md has the measurements.
 #pragma once
 
 #include <functional>
@@ -26,7 +29,8 @@ class Cache {
 
   Cache(const NodeMemory& memory, IsCurrent is_current);
 
-  // Up to 1/8 of what the node exposes. Ranks that call this together share the work.
+  // To 1/8 of what the node exposes. Ranks that call this together share the work. Beyond that, the cache grows only
+  // with misses that find no free line.
   void grow();
   // Gives a huge page back, unless the cache is empty. Readers and writers may be at work in it.
   bool shrink();
@@ -36,24 +40,11 @@ class Cache {
   // garbage.
   template <class Copy>
   [[nodiscard]] bool read(const CacheKey& key, Copy copy) {
-    const std::uint64_t hash = hash_of(key);
-    Set* set = set_of(hash);
-    if (set == nullptr) {
-      if (header_.cache_sets_wanted.load(std::memory_order_relaxed) > 0) age();
-      return false;
-    }
-    count(*set, hash);
-    for (int way = 0; way < kWays; ++way) {
-      if (set->hashes[way].load(std::memory_order_relaxed) != hash) continue;
-      Tag& tag = set->tags[way];
-      const std::uint64_t version = tag.version.load(std::memory_order_acquire);
-      if (version % 2 != 0 || tag.key() != key) continue;
-      copy(line(*set, way));
-      std::atomic_thread_fence(std::memory_order_acquire);
-      return tag.version.load(std::memory_order_relaxed) == version;
-    }
-    age();
-    return false;
+    const Found found = look_up(key);
+    if (found.tag == nullptr) return false;
+    copy(found.line);
+    std::atomic_thread_fence(std::memory_order_acquire);
+    return found.tag->version.load(std::memory_order_relaxed) == found.version;
   }
 
   // Whether `insert` would take it. Fetching a whole line for a part of it must be earned by repeated requests.
@@ -80,25 +71,33 @@ class Cache {
     // Requests for the blocks that map here, as a count-min sketch. Updates may be lost.
     std::atomic<std::uint8_t> counters[kCountersPerSet];
   };
+  struct Found {
+    const Tag* tag = nullptr;
+    std::uint64_t version = 0;
+    const std::byte* line = nullptr;
+  };
 
   // A block stays as popular from one sealing to the next.
   static std::uint64_t hash_of(const CacheKey& key) {
     return scramble(scramble(raw(key.segment) + (key.rank << 40)) + key.start);
   }
-  bool grow_some();  // By a huge page, if it may. Returns whether to go on.
+  Found look_up(const CacheKey& key);
+  bool grow_towards(std::uint64_t wanted);  // By a huge page, if it may. Returns whether to go on.
   // Null if the cache is empty, or if this process cannot map the set.
   Set* set_of(std::uint64_t hash) const;
   bool map(std::uint64_t set) const;
   std::byte* line(const Set& set, int way) const { return lines_ + ((&set - sets_) * kWays + way) * kLineBytes; }
   void count(Set& set, std::uint64_t hash);
   unsigned frequency(const Set& set, std::uint64_t hash) const;
-  void age();
+  void on_miss(const Set* set);
+  bool is_full(const Set& set) const;
   int victim(const Set& set, const CacheKey& key) const;
 
   NodeMemory memory_;
   NodeHeader& header_;
   IsCurrent is_current_;
   std::size_t most_sets_;
+  std::atomic<std::uint64_t> sets_if_crowded_ = 0;
   std::byte* lines_;
   Set* sets_;
 };
