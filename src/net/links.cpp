@@ -9,6 +9,7 @@
 
 #include "base/debug/check.h"
 #include "base/sys/newer_linux.h"
+#include "net/pacing.h"
 #include "net/socket.h"
 #include "net/tcp_progress.h"
 
@@ -38,14 +39,6 @@ void keep_alive(const Fd& socket, int on) {
 void limit_back_off(const Fd& socket) {
   const int most_ms = 1000;  // The kernel allows no less.
   setsockopt(socket.get(), IPPROTO_TCP, newer_linux::kTcpRtoMaxMs, &most_ms, sizeof most_ms);
-}
-
-// BBR keeps a connection to the small share of the link that it has had so far, and takes seconds to find out that the
-// whole job has stopped to wait for it. Control by loss fills the link at once. It is only for repairs, since it crawls
-// on a link that loses packets.
-void send_unpaced(const Fd& socket) {
-  for (const std::string_view name : {"cubic", "reno"})
-    if (setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) return;
 }
 
 }  // namespace
@@ -134,6 +127,7 @@ void Links::watch(const Fd& socket, Connection& connection) {
   const unsigned patience_ms = std::max<Duration>(view_->rules().lease * 3 / 2, 1s) / 1ms;
   setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience_ms, sizeof patience_ms);
   limit_back_off(socket);
+  if (view_->node(connection.node).kernel == view_->node(self_.node).kernel) skip_pacing_without_a_wire(socket);
   poller_.add(socket.get(), connection.handler);
 }
 

@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include "net/pacing.h"
+
 namespace ferry {
 namespace {
 
@@ -55,6 +57,7 @@ void RankConnections::adopt(Fd socket, const Hello& hello) {
     if (other->hello.dial > hello.dial) return;
     drop(*other);
   }
+  if (file_.memory().entry(hello.from.node).same_machine) skip_pacing_without_a_wire(socket);
   const std::uint32_t number = ++last_number_;
   const auto& connection = connections_[number] = std::make_unique<Connection>(*this, std::move(socket), hello, number);
   poller_.add(connection->socket.get(), connection->handler);

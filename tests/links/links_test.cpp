@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -34,6 +35,30 @@ TEST(Links, WaitAtMostASecondBeforeALostPacketIsSentAgain) {
   socklen_t size = sizeof most_ms;
   if (getsockopt(connection.get(), IPPROTO_TCP, newer_linux::kTcpRtoMaxMs, &most_ms, &size) != 0) GTEST_SKIP();
   EXPECT_EQ(most_ms, 1000);
+}
+
+TEST(Links, GoUnpacedOnlyUnderBbrWithinOneKernel) {
+  constexpr std::uint32_t kNodeOf[] = {0, 1, 2};
+  View view{kNodeOf};
+  for (std::uint32_t id : kNodeOf)
+    view.apply({.kind = EventKind::join, .author = NodeId{id}, .incarnation = Incarnation{1}, .kernel = id / 2});
+  NodeFile file{NodeId{0}, Layout(kNodeOf), {.staging = Size{1}, .memory = Size{16 * MiB}}};
+  const Secret secret{"secret", "job"};
+  const Fd port = listen_tcp({kLoopback});
+  Poller poller;
+  Deaf listener;
+  for (const std::string_view control : {"reno", "bbr"})
+    for (const std::uint32_t peer : {1, 2}) {
+      Links links{poller, secret, {NodeId{0}, 0, Incarnation{1}}, file, listener};
+      links.on_view(view);
+      const Fd connection = dial_tcp(local_endpoint(port.get()));
+      if (setsockopt(connection.get(), IPPROTO_TCP, TCP_CONGESTION, control.data(), control.size()) != 0) GTEST_SKIP();
+      links.adopt(Fd(dup(connection.get())), {.from = {NodeId{peer}, 0, Incarnation{1}}});
+      unsigned rate = 1;
+      socklen_t size = sizeof rate;
+      getsockopt(connection.get(), SOL_SOCKET, SO_MAX_PACING_RATE, &rate, &size);
+      EXPECT_EQ(rate, control == "bbr" && peer == 1 ? 0 : ~0u) << control << peer;
+    }
 }
 
 // Node 0 shares its machine with node 1. Node 2 is on another, and so is node 3, whose port refuses every call.
