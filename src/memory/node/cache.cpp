@@ -18,7 +18,8 @@ std::uint64_t parent_of(std::uint64_t set) { return set - std::bit_floor(set); }
 
 std::uint64_t nodes_on_machine(const NodeMemory& memory) {
   const std::span nodes(&memory.entry(NodeId{0}), memory.shape().nodes);
-  return std::max<std::uint64_t>(std::ranges::count(nodes, true, &NodeEntry::same_machine), 1);
+  const auto is_here = [](const NodeEntry& node) { return node.same_machine.load(); };
+  return std::max<std::uint64_t>(std::ranges::count_if(nodes, is_here), 1);
 }
 
 template <class Set>
