@@ -118,8 +118,8 @@ class CrowdedCache : public testing::Test {
   Cache cache{memory, [this](SegmentId id, std::uint64_t its) { return id == SegmentId{1} && its == sealing; }};
 };
 
-TEST_F(CrowdedCache, GrowsUntilItHoldsWhatIsRead) {
-  EXPECT_GE(hits_in_last_of(30, 160), 150);
+TEST_F(CrowdedCache, GrowsOnlyWhileMissesFindItFull) {
+  EXPECT_GE(hits_in_last_of(30, 160), 2 * 64);
   EXPECT_LT(cache.bytes(), 32 * MiB);
 }
 
@@ -131,7 +131,7 @@ TEST_F(CrowdedCache, LosesNoLineByGrowingAndStopsAtWhatTheNodeExposes) {
   ASSERT_GE(held.size(), 64u);
   for (int block = 200; block < 5000; ++block) {
     for (int i = 0; i < 4; ++i) ASSERT_TRUE(get(held[(4 * block + i) % held.size()], false));
-    get(block, block > 400);
+    get(block, block > 1000);
   }
   EXPECT_EQ(cache.bytes(), 32 * MiB);
 }

@@ -11,8 +11,8 @@ namespace {
 
 constexpr unsigned kMostCounted = 31;  // A counter that has reached this is no longer written, however hot its block.
 constexpr std::uint64_t kMissesPerAgeing = 256;
-// A new line costs less than half as much as a miss. So a program that never reads a block twice loses little.
-constexpr std::uint64_t kMissesPerPage = 64;
+// For as many misses. A new line costs less than a miss, so a program that never reads a block twice loses little.
+constexpr std::uint64_t kStepIfCrowded = 8 * MiB;
 
 std::uint64_t parent_of(std::uint64_t set) { return set - std::bit_floor(set); }
 
@@ -46,15 +46,16 @@ void Cache::grow() {
   const std::uint64_t share = slack / 2 / nodes_on_machine(memory_);
   sets_if_crowded_ = std::min(most_sets_, std::min(exposed, exposed / 8 + share) / kSetBytes);
   header_.cache_sets_wanted = std::min(most_sets_, exposed / 8 / kSetBytes);
-  while (grow_towards(header_.cache_sets_wanted)) continue;
+  while (grow_towards(header_.cache_sets_wanted, kHugePageBytes)) continue;
 }
 
-bool Cache::grow_towards(std::uint64_t wanted) {
+bool Cache::grow_towards(std::uint64_t wanted, std::uint64_t step) {
   std::uint64_t sets = header_.cache_sets;
   if (sets >= wanted || !may_borrow(memory_, (wanted - sets) * kSetBytes)) return false;
-  const std::uint64_t more = std::min(kSetsPerPage - sets % kSetsPerPage, wanted - sets);
+  const std::uint64_t more = std::min(step / kSetBytes - sets % kSetsPerPage, wanted - sets);
   if (!header_.cache_sets.compare_exchange_strong(sets, sets + more)) return true;
-  return map(sets) && reserve_pages(lines_ + sets * kSetBytes, more * kSetBytes);
+  std::byte* const first = lines_ + sets * kSetBytes;
+  return memory_.keep(memory_.place_of(first), more * kSetBytes) && reserve_pages(first, more * kSetBytes);
 }
 
 // Each line is emptied as if it were being filled, so no reader takes the zeros for data. One that a rank is filling
@@ -129,9 +130,9 @@ void Cache::on_miss(const Set* set) {
   const std::uint64_t wanted = header_.cache_sets_wanted.load(std::memory_order_relaxed);
   if (set == nullptr && wanted == 0) return;
   const std::uint64_t misses = header_.cache_clock.fetch_add(1, std::memory_order_relaxed);
-  if (misses % kMissesPerPage == 0 && set != nullptr && is_full(*set)) grow_towards(sets_if_crowded_);
   if (misses % kMissesPerAgeing != 0) return;
-  grow_towards(wanted);
+  if (!grow_towards(wanted, kHugePageBytes) && set != nullptr && is_full(*set))
+    grow_towards(sets_if_crowded_, kStepIfCrowded);
   const std::uint64_t oldest = misses / kMissesPerAgeing % std::max<std::uint64_t>(header_.cache_sets, 1);
   if (!map(oldest)) return;
   for (auto& counter : sets_[oldest].counters)

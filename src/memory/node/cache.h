@@ -82,7 +82,8 @@ class Cache {
     return scramble(scramble(raw(key.segment) + (key.rank << 40)) + key.start);
   }
   Found look_up(const CacheKey& key);
-  bool grow_towards(std::uint64_t wanted);  // By a huge page, if it may. Returns whether to go on.
+  // By one step of whole huge pages, if it may. Returns whether to go on.
+  bool grow_towards(std::uint64_t wanted, std::uint64_t step);
   // Null if the cache is empty, or if this process cannot map the set.
   Set* set_of(std::uint64_t hash) const;
   bool map(std::uint64_t set) const;
