@@ -25,6 +25,11 @@ gtest_discover_tests(faults_test TEST_PREFIX faults. DISCOVERY_MODE PRE_TEST NO_
 add_test(NAME faults.exact_partial_sums
          COMMAND faults_test --gtest_filter=*PoolOfShapes*/3:*InexactSums*/3:InexactPool.WarnsThoughTheRankDiesAfterItsLoop)
 set_tests_properties(faults.exact_partial_sums PROPERTIES TIMEOUT 600 PROCESSORS 2 ENVIRONMENT FERRY_PHASE_EXACT=on)
+# Pools once more, with nearly all tallies on their way to archives.
+add_test(NAME faults.pools_with_visitors
+         COMMAND faults_test --gtest_filter=PoolOnNodes.*Die*:Pool.ReceiptsSurvive*:Pool.Threads*:Newcomer.*Load*)
+set_tests_properties(faults.pools_with_visitors PROPERTIES TIMEOUT 600 PROCESSORS 2
+                     ENVIRONMENT "FERRY_TALLIES=2;FERRY_LANES=1")
 
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 add_test(NAME faults.stalled_connections COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/stalled_connections.py
@@ -42,3 +47,14 @@ endfunction()
 add_shedding_test(slow_and_mended slow,well --worse-mbit=40 --mend-after=6 --seconds=22)
 add_shedding_test(half_as_fast "" --worse-mbit=120 --seconds=8)
 add_shedding_test(lossy slow --worse-loss=10 --mtu=9000 --seconds=12)
+
+# Jobs on the rig, judged by what it counts.
+function(add_rig_test name)
+  add_test(NAME faults.${name}
+           COMMAND ${PROJECT_SOURCE_DIR}/scripts/rig --build ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} ${ARGN})
+  set_tests_properties(faults.${name} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 PROCESSORS 2 LABELS unsanitized)
+endfunction()
+add_rig_test(full_link_expels_nobody --machines 4 --nodes 16 --ranks-per-node 1 --set FERRY_EXPEL=10s --at 2:link=20:3
+             --expect expelled==0 -- halcyon --mib-per-rank 2 --seconds 20 --prefetch 15)
+add_rig_test(killed_machine_is_not_waited_for --machines 4 --nodes 2 --ranks-per-node 1 --set FERRY_EXPEL=1h
+             --at 1:kill:2 --timeout 120 --expect expelled==0 -- halcyon --mib-per-rank 1 --seconds 5)

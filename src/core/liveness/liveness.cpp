@@ -65,8 +65,10 @@ void Liveness::ping(NodeId node, Instant now, bool repeat) {
   const wire::Ping ping{.sent_at = now,
                         .stalled = peer(node).stalled,
                         .is_repeat = repeat,
-                        .wanted_probe_bytes = examining_,
-                        .events_known = events_known_};
+                        .wanted_probe_bytes = crowding_.spares(node, now) ? 0 : examining_,
+                        .events_known = events_known_,
+                        .trials = repeat ? wire::TrialSigns{} : crowding_.take_news_for(node),
+                        .is_reached = crowding_.incoming(node, now).carries};
   outbox_.send(node, ping, {});
 }
 
@@ -84,6 +86,7 @@ void Liveness::on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool
                         .follows_log = follows_log,
                         .store_is_silent = !store_is_up,
                         .stalled = pinger.stalled,
+                        .trials = crowding_.incoming(from, now),
                         .link = link_signs_};
   outbox_.send(from, pong, {});
 }

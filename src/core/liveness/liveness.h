@@ -11,7 +11,7 @@
 #include <map>
 #include <set>
 
-#include "core/conductor_part.h"
+#include "core/liveness/crowding.h"
 #include "core/liveness/witnesses.h"
 
 namespace ferry {
@@ -30,6 +30,7 @@ class Liveness : ConductorPart {
   // What pings and pongs tell their receivers on behalf of PathMonitor.
   void set_stalled(NodeId node, std::uint32_t sixteenths) { peer(node).stalled = sixteenths; }
   void set_examining(std::uint32_t probe_bytes) { examining_ = probe_bytes; }
+  Crowding& crowding() { return crowding_; }
   void set_link_signs(wire::LinkSigns signs) { link_signs_ = signs; }    // The same on behalf of Shedding.
   void set_events_known(std::uint32_t count) { events_known_ = count; }  // And of Gossip.
   // `lanes_version` is the newest view that every lane has acted on.
@@ -71,6 +72,7 @@ class Liveness : ConductorPart {
   Duration overdue_after() const { return lease() * 3 / 8; }
 
   std::map<NodeId, Peer> peers_;
+  Crowding crowding_{*this};
   std::uint32_t examining_ = 0, events_known_ = 0;
   wire::LinkSigns link_signs_;
   Instant last_poll_ = kNever;

@@ -11,8 +11,8 @@ PathMonitor::Path& PathMonitor::path(NodeId node) {
 void PathMonitor::poll(Instant now, Duration elapsed) {
   std::erase_if(paths_, [&](const auto& entry) {
     const auto& [node, path] = entry;
-    const bool at_rest =
-        !path.is_in_question() && path.untried_bytes == 0 && now >= std::max(path.asked_at + rest(), examine_until_);
+    const bool at_rest = !path.is_in_question() && !liveness_.crowding().has_news_for(node) &&
+                         path.untried_bytes == 0 && now >= std::max(path.asked_at + rest(), examine_until_);
     if (view_.is_live(node, path.incarnation) && !at_rest) return false;
     memory_.entry(node).blocked = false;
     liveness_.set_stalled(node, 0);
@@ -26,7 +26,8 @@ void PathMonitor::poll(Instant now, Duration elapsed) {
   liveness_.set_examining(now < examine_until_ ? examine_bytes_ : 0);
   mostly_blocked_ = false;
   if (now >= examine_until_) return;
-  for (NodeId node : liveness_.partners()) ask_for_trials(node, examine_bytes_, now, rest());
+  for (NodeId node : liveness_.partners())
+    if (!liveness_.crowding().spares(node, now)) ask_for_trials(node, examine_bytes_, now, rest());
   const Witnesses witnesses = liveness_.witnesses();
   mostly_blocked_ = witnesses.are_several() && witnesses.most([this](NodeId node) { return is_blocked(node); });
 }
@@ -41,7 +42,11 @@ void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed)
   const bool passes_at_last = open == 0 && std::ranges::max(path.stalled) >= lease();
   for (std::uint32_t lane = 0; lane < view_.rules().lanes; ++lane)
     path.stalled[lane] = (still >> lane & 1) != 0 ? path.stalled[lane] + counted : Duration{};
-  liveness_.set_stalled(node, std::ranges::max(path.stalled) / sixteenth());
+  Crowding& crowding = liveness_.crowding();
+  if ((moved & kLargeEcho) != 0) crowding.on_carried(node, moved == kBytesHaveMoved, now);
+  const Duration longest = std::ranges::max(path.stalled);
+  path.unexcused = std::clamp(now - crowding.excused_until(node), longest / kMostExcused, longest);
+  liveness_.set_stalled(node, path.unexcused / sixteenth());
   if (now - path.reported_at >= rest()) path.reported = {};
   path.open_since = open == 0 ? kNever : std::min(path.open_since, now);
   path.still_since = still == 0 ? kNever : std::min(path.still_since, now);
@@ -63,12 +68,14 @@ void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed)
 }
 
 void PathMonitor::on_ping(NodeId from, const wire::Ping& ping, Instant now) {
+  liveness_.crowding().on_ping(from, ping, now);
   const std::uint32_t wanted = std::min<std::uint32_t>(ping.wanted_probe_bytes, kMaxPayload);
   if (wanted != 0 || mostly_blocked_) ask_for_trials(from, wanted, now, rest());
   if (!ping.is_repeat && take_report(from, ping.stalled, now)) path(from).reported_bytes = wanted;
 }
 
 void PathMonitor::on_pong(NodeId from, const wire::Pong& pong, Instant now) {
+  liveness_.crowding().on_pong(from, pong, now);
   if (!pong.answers_repeat) take_report(from, pong.stalled, now);
 }
 
@@ -102,7 +109,7 @@ bool PathMonitor::ask_for_trials(NodeId node, std::uint32_t bytes, Instant now, 
 std::set<NodeId> PathMonitor::on_trial() const {
   std::set<NodeId> nodes;
   for (const auto& [node, path] : paths_)
-    if (path.is_in_question()) nodes.insert(node);
+    if (path.is_in_question() || liveness_.crowding().has_news_for(node)) nodes.insert(node);
   return nodes;
 }
 
@@ -115,7 +122,7 @@ std::set<NodeId> PathMonitor::jammed(Instant now) const {
 
 Duration PathMonitor::stalled_for(NodeId node) const {
   const auto found = paths_.find(node);
-  return found == paths_.end() ? Duration{} : std::max(found->second.reported, std::ranges::max(found->second.stalled));
+  return found == paths_.end() ? Duration{} : std::max(found->second.reported, found->second.unexcused);
 }
 
 // Whoever chose this node as a mirror just now must not have to wait out a stall of its own.

@@ -21,6 +21,8 @@ namespace ferry {
 
 // Far longer than TCP stands still on a full link (journal/short-lease.md).
 constexpr Duration stall_limit(const JobRules& rules) { return 7 * rules.lease; }
+// However full the link, a trial stands still for only so many times that. A fault may concern just two nodes.
+inline constexpr int kMostExcused = 8;
 
 class PathMonitor : ConductorPart {
  public:
@@ -50,6 +52,7 @@ class PathMonitor : ConductorPart {
   struct Path {
     Incarnation incarnation;
     std::array<Duration, kMaxLanes> stalled{};  // By lane.
+    Duration unexcused{};                       // As much of the longest as counts.
     Instant open_since = kNever;                // Some lane has had a trial open since then.
     Instant still_since = kNever;               // Some lane's has stood still since then.
     Instant asked_at;                           // When the conductor last asked for trials.

@@ -22,7 +22,9 @@
 
 namespace ferry {
 
-inline constexpr std::uint32_t kBytesHaveMoved = UINT32_MAX;  // In NodeEntry::moved, where it has every lane's bit.
+// In NodeEntry::moved. The first has every lane's bit and that of the second, which is no lane's.
+inline constexpr std::uint32_t kBytesHaveMoved = UINT32_MAX, kLargeEcho = 1u << kMaxLanes;
+static_assert(kMaxLanes < 31);
 
 // A payload for a probe. It lasts for ever.
 Bytes probe_filler(std::size_t bytes);
@@ -48,7 +50,8 @@ class PathProber {
     std::size_t bytes;      // Of a large probe.
     bool is_large = false;  // Only the echo of such a one ends it.
     std::size_t ahead = 0;  // Earlier requests that were unanswered in the last round, or 0 if that is not known.
-    std::uint64_t moved_bytes = 0;  // Outbox::bytes_moved, when that last rose by enough.
+    std::uint64_t moved_bytes = 0;  // Outbox::bytes_moved, when that last rose by enough, plus idle rounds since.
+    std::uint64_t seen_bytes = 0;   // The same, at the last look.
     std::uint32_t resets_in_round = 0;
     std::uint32_t connections_lost = 0;   // Those that had carried more than small messages.
     std::uint64_t counts_bytes_from = 0;  // A round.

@@ -23,7 +23,8 @@ const NodeMemory* node_memory;  // These two are null outside a job.
 RankStats* rank_stats;
 std::bitset<RankStats::kThreads> taken;
 
-// What a thread needs only when it samples or sleeps. At its end, its ThreadStats go to the next thread, counts and all.
+// What a thread needs only when it samples or sleeps. At its end, its ThreadStats go to the next thread, counts and
+// all.
 struct ThreadState {
   const RankStats* book = nullptr;
   std::uint32_t thread_stats = 0;
@@ -50,6 +51,8 @@ Meters::Meters(const NodeMemory& memory, std::uint32_t local_rank) {
   node_memory = &memory;
   rank_stats = &memory.rank_stats(local_rank);
   rank_stats->pid = getpid();
+  // An earlier process of this rank may have died in a wait.
+  for (ThreadStats& thread : std::span(rank_stats->threads, rank_stats->threads_used)) thread.wait.since = Instant{};
   taken.reset();
   ++generation_;
 }
