@@ -6,18 +6,19 @@
 namespace ferry {
 namespace {
 
+// Without their signs, floating-point numbers are ordered as their bits are, and NaNs come last.
 template <class T>
 using BitsOf = std::conditional_t<sizeof(T) == 8, std::uint64_t, std::uint32_t>;
 
-std::uint64_t largest_scaled_size(const Write& write, const std::byte* terms, std::size_t bytes) {
-  const auto type = ferry_type(write.model.type);
-  if (!write.scale) return largest_size(type, terms, bytes);
+template <class T>
+BitsOf<T> largest_size(const Write& write, const std::byte* terms, std::size_t bytes) {
   alignas(64) std::byte scaled[4 * KiB];
-  std::uint64_t largest = 0;
+  BitsOf<T> largest = 0;
   for (std::size_t at = 0; at < bytes; at += sizeof scaled) {
     const std::size_t part = std::min(bytes - at, sizeof scaled);
-    scale_elements(type, write.scale->data(), scaled, terms + at, part);
-    largest = std::max(largest, largest_size(type, scaled, part));
+    if (write.scale) scale_elements(ferry_type(write.model.type), write.scale->data(), scaled, terms + at, part);
+    const std::byte* some = write.scale ? scaled : terms + at;
+    for (std::size_t i = 0; i < part; i += sizeof(T)) largest = std::max(largest, load<BitsOf<T>>(some + i) << 1 >> 1);
   }
   return largest;
 }
@@ -29,11 +30,11 @@ std::uint64_t most_quanta(const Write& write, std::span<const Rows> rows, std::u
   const T quantum = std::ldexp(coarse_for<T>(write.model.quantum_exponent), 1 - std::numeric_limits<T>::digits);
   std::uint64_t total = 0;
   for (const Rows& some : rows) {
-    std::uint64_t largest = 0;
+    BitsOf<T> largest = 0;
     for (std::size_t row = 0; row < some.remote.count; ++row)
-      largest = std::max(largest, largest_scaled_size(write, some.local + row * some.local_stride, some.remote.bytes));
+      largest = std::max(largest, largest_size<T>(write, some.local + row * some.local_stride, some.remote.bytes));
     const double times = some.remote.stride < some.remote.bytes ? some.remote.count : 1;
-    const double quanta = std::ceil(std::bit_cast<T>(BitsOf<T>(largest)) / quantum) * times;
+    const double quanta = std::ceil(std::bit_cast<T>(largest) / quantum) * times;
     if (!(quanta < double(limit - total))) return limit;
     total += std::uint64_t(quanta);
   }

@@ -97,15 +97,6 @@ void multiply_complex(T real, T imaginary, std::byte* to, const std::byte* from,
   }
 }
 
-// Signed, since only the widest vectors can compare unsigned words.
-template <class Bits>
-FERRY_VECTORISED Bits largest_without_sign(const std::byte* from, std::size_t bytes) {
-  Bits largest = 0;
-  for (std::size_t i = 0; i < bytes / sizeof(Bits); ++i)
-    largest = std::max<Bits>(largest, load<Bits>(from + i * sizeof(Bits)) & std::numeric_limits<Bits>::max());
-  return largest;
-}
-
 template <class T>
 void keep_extreme(bool least, std::byte* to, const std::byte* from, std::size_t bytes) {
   for (std::size_t at = 0; at < bytes; at += sizeof(T)) {
@@ -174,11 +165,6 @@ bool add_scaled_elements(const Action& action, const void* scale, std::byte* to,
     in_range &= add_elements(action, to + at, scaled, part, before);
   }
   return in_range;
-}
-
-std::uint64_t largest_size(ferry_type type, const std::byte* from, std::size_t bytes) {
-  return alignment_of(type) == sizeof(float) ? largest_without_sign<std::int32_t>(from, bytes)
-                                             : largest_without_sign<std::int64_t>(from, bytes);
 }
 
 void reduce_elements(ferry_type type, ferry_reduction reduction, std::byte* to, const std::byte* from,

@@ -21,9 +21,6 @@ void scale_elements(ferry_type type, const void* scale, std::byte* to, const std
 bool add_scaled_elements(const Action& action, const void* scale, std::byte* to, const std::byte* from,
                          std::size_t bytes, BeforeImage* before);
 
-// The bits of the largest floating-point component, without its sign. Sizes are ordered as their bits, with NaNs last.
-std::uint64_t largest_size(ferry_type type, const std::byte* from, std::size_t bytes);
-
 // to = reduction(to, from), for collectives.
 void reduce_elements(ferry_type type, ferry_reduction reduction, std::byte* to, const std::byte* from,
                      std::size_t bytes);
