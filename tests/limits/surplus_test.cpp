@@ -91,6 +91,7 @@ class CrowdedCache : public testing::Test {
 
   // Returns whether it was a hit.
   bool get(std::uint64_t block, bool may_insert = true) {
+    if (is_hurried) memory.header().cache_grows_at = Instant{};
     const CacheKey key{SegmentId{1}, sealing, block * Cache::kLineBytes, 0};
     const std::vector<std::uint64_t> words(Cache::kLineBytes / 8, block + 1);
     std::vector<std::uint64_t> copy(words.size());
@@ -115,6 +116,7 @@ class CrowdedCache : public testing::Test {
   NodeFile file{NodeId{0}, layout(), {.staging = Size{MiB}, .cache = Size{GiB}, .memory = Size{GiB}}};
   const NodeMemory& memory = file.memory();
   std::uint64_t sealing = 1;
+  bool is_hurried = true;
   Cache cache{memory, [this](SegmentId id, std::uint64_t its) { return id == SegmentId{1} && its == sealing; }};
 };
 
@@ -134,6 +136,14 @@ TEST_F(CrowdedCache, LosesNoLineByGrowingAndStopsAtWhatTheNodeExposes) {
     get(block, block > 1000);
   }
   EXPECT_EQ(cache.bytes(), 32 * MiB);
+}
+
+TEST_F(CrowdedCache, GrowsByNoMoreThanFourStepsInASecond) {
+  is_hurried = false;
+  const Instant began = Clock::now();
+  hits_in_last_of(3, 400);
+  EXPECT_GT(cache.bytes(), 4 * MiB);
+  EXPECT_LE(cache.bytes(), 4 * MiB + (1 + (Clock::now() - began) / 250ms) * 8 * MiB);
 }
 
 TEST_F(CrowdedCache, DoesNotGrowForNewSealingsOfTheSameFewBlocks) {

@@ -11,8 +11,9 @@ namespace {
 
 constexpr unsigned kMostCounted = 31;  // A counter that has reached this is no longer written, however hot its block.
 constexpr std::uint64_t kMissesPerAgeing = 256;
-// For as many misses. A new line costs less than a miss, so a program that never reads a block twice loses little.
+// New lines must be cleared and filled long before they pay. At this pace, a program that ends too soon loses little.
 constexpr std::uint64_t kStepIfCrowded = 8 * MiB;
+constexpr Duration kBetweenSteps = 250ms;
 
 std::uint64_t parent_of(std::uint64_t set) { return set - std::bit_floor(set); }
 
@@ -131,16 +132,20 @@ void Cache::on_miss(const Set* set) {
   if (set == nullptr && wanted == 0) return;
   const std::uint64_t misses = header_.cache_clock.fetch_add(1, std::memory_order_relaxed);
   if (misses % kMissesPerAgeing != 0) return;
-  if (!grow_towards(wanted, kHugePageBytes) && set != nullptr && is_full(*set))
-    grow_towards(sets_if_crowded_, kStepIfCrowded);
+  if (!grow_towards(wanted, kHugePageBytes) && set != nullptr) grow_if_full(*set);
   const std::uint64_t oldest = misses / kMissesPerAgeing % std::max<std::uint64_t>(header_.cache_sets, 1);
   if (!map(oldest)) return;
   for (auto& counter : sets_[oldest].counters)
     counter.store(counter.load(std::memory_order_relaxed) / 2, std::memory_order_relaxed);
 }
 
-bool Cache::is_full(const Set& set) const {
-  return std::ranges::all_of(set.tags, [this](const Tag& tag) { return is_current_(tag.segment, tag.sealing); });
+void Cache::grow_if_full(const Set& set) {
+  const auto is_in_use = [this](const Tag& tag) { return is_current_(tag.segment, tag.sealing); };
+  if (header_.cache_sets >= sets_if_crowded_ || !std::ranges::all_of(set.tags, is_in_use)) return;
+  const Instant now = Clock::now();
+  if (now < header_.cache_grows_at.load()) return;
+  header_.cache_grows_at = now + kBetweenSteps;
+  grow_towards(sets_if_crowded_, kStepIfCrowded);
 }
 
 // -1 if the block is here already, or is not clearly more popular than every line of the set.

@@ -91,7 +91,7 @@ class Cache {
   void count(Set& set, std::uint64_t hash);
   unsigned frequency(const Set& set, std::uint64_t hash) const;
   void on_miss(const Set* set);
-  bool is_full(const Set& set) const;
+  void grow_if_full(const Set& set);
   int victim(const Set& set, const CacheKey& key) const;
 
   NodeMemory memory_;
