@@ -75,7 +75,7 @@ struct Data {
   std::uint32_t epoch = 0;
   std::uint64_t tag = 0;  // These two are the get's.
   std::uint32_t rank_connection = 0;
-  Flag sealed;  // Whether the segment is.
+  Flag sealed;  // Whether the segment is, or the payload is a copy that never changes either.
   std::int64_t status = FERRY_OK;
   ImageFormat format;  // Never packed on a rank's own connection.
   Flag lent;           // Whoever has read all of the payload should send a Repay.

@@ -1,0 +1,104 @@
+// Copies of the few ranges that a lane is asked for again and again, and that do not change meanwhile.
+//
+// Ranks may store into unsealed memory at any time, so a reply from it is copied, summed, and copied into its socket.
+// But if the range still equals a copy that is kept here, that copy is the reply: its checksum is known, and the kernel
+// can send it from where it lies. journal/cost-of-an-operation.md has the measurements.
+//
+// Invariant: no byte of a copy ever changes, since the network may read it at any later time. The copies fill one huge
+// page, which is then given up whole, as after a loan that was never repaid (memory/node/loan.h).
+#pragma once
+
+#include <array>
+#include <cstring>
+#include <optional>
+
+#include "base/data/checksum.h"
+#include "memory/node/node_file.h"
+#include "memory/node/surplus.h"
+#include "memory/ops/load_whole.h"
+#include "memory/pages/pages.h"
+#include "wire/message.h"
+
+namespace ferry {
+
+class ReplyCopies {
+ public:
+  static constexpr std::uint32_t kHotAt = 6;  // More requests than for all other ranges that share its sighting.
+  static constexpr std::uint64_t kRequestsPerPage = 8192;  // At least. So copies that never pay cost next to nothing.
+
+  struct Reply {
+    Message message;
+    Bytes payload;  // To be lent before the next call.
+  };
+
+  explicit ReplyCopies(NodeFile& file) : file_(file), pool_(file.memory(), file.heap()) {}
+
+  // For every message that is about to be sent.
+  std::optional<Reply> stand_in_for(const Message& message, Bytes payload) {
+    if (payload.size() < kLendFrom || !is_in_words(payload.data(), payload.size())) return std::nullopt;
+    std::optional<wire::Data> data = message.as<wire::Data>();
+    if (!data || !data->handling().payload_may_change || !file_.offset_of(payload.data())) return std::nullopt;
+    const Sighting* const seen = copy_equal_to(payload);
+    if (seen == nullptr) return std::nullopt;
+    data->sealed = true;
+    Reply reply{.message = *data, .payload = Bytes(seen->copy, payload.size())};
+    reply.message.payload_checksum = seen->checksum;
+    return reply;
+  }
+
+ private:
+  struct Sighting {
+    Bytes range;  // Only a name: its segment may be gone.
+    std::uint32_t count = 0;
+    const std::byte* copy = nullptr;
+    std::uint64_t checksum = 0;
+  };
+
+  // Comparing aligned words keeps each of them whole, as copying them does.
+  const Sighting* copy_equal_to(Bytes range) {
+    ++requests_;
+    Sighting& seen = sightings_[scramble(reinterpret_cast<std::uintptr_t>(range.data())) % sightings_.size()];
+    if (seen.range.data() != range.data() || seen.range.size() != range.size()) {
+      if (seen.count <= 1)
+        seen = {.range = range, .count = 1};
+      else
+        --seen.count;
+      return nullptr;
+    }
+    seen.count = std::min(seen.count + 1, 2 * kHotAt);
+    if (seen.copy != nullptr && std::memcmp(range.data(), seen.copy, range.size()) != 0) seen = {};
+    if (seen.copy == nullptr && seen.count >= kHotAt) make_copy(seen);
+    return seen.copy != nullptr ? &seen : nullptr;
+  }
+
+  void make_copy(Sighting& seen) {
+    const std::size_t bytes = seen.range.size();
+    if (room_.size() < bytes && requests_ >= next_page_at_) replace_page();
+    if (room_.size() < bytes) return;
+    load_whole(room_.data(), seen.range.data(), bytes);
+    seen.copy = room_.data();
+    seen.checksum = checksum_of(room_.first(bytes));
+    room_ = room_.subspan(round_up(bytes, kPageBytes));
+  }
+
+  void replace_page() {
+    next_page_at_ = requests_ + kRequestsPerPage;
+    for (Sighting& seen : sightings_) seen.copy = nullptr;
+    room_ = {};
+    if (const auto old = std::exchange(page_, std::nullopt)) {
+      old->page->forfeited = true;
+      pool_.give_back(*old);
+    }
+    if (may_borrow(file_.memory(), kHugePageBytes)) page_ = pool_.take(kHugePageBytes);
+    if (page_ && reserve_pages(page_->start, kHugePageBytes)) room_ = MutableBytes(page_->start, kHugePageBytes);
+  }
+
+  NodeFile& file_;
+  ReceivePool pool_;
+  std::optional<ReceivePool::Buffer> page_;
+  MutableBytes room_;  // What is left of it.
+  std::array<Sighting, 16> sightings_;
+  std::uint64_t requests_ = 0, next_page_at_ = 0;
+};
+
+}  // namespace ferry
