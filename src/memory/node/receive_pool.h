@@ -27,7 +27,7 @@ class ReceivePool {
 
   ReceivePool(const NodeMemory& memory, Heap& heap) : memory_(memory), heap_(heap) {}
 
-  // Up to kMaxPayload. Nothing if the heap cannot spare an aligned huge page.
+  // Up to a huge page. Nothing if the heap cannot spare an aligned huge page.
   std::optional<Buffer> take(std::size_t bytes);
   void give_back(Buffer buffer);
 
