@@ -148,6 +148,35 @@ TEST(LentReplies, DamageToOneIsStillCounted) {
   EXPECT_EQ(damage_reported(job), 1u);
 }
 
+TEST(LentReplies, AKeptCopyOfAHotRangeHidesNoWriteAndOutlastsItsNode) {
+  for (const char* direct_gets : {"FERRY_DIRECT_GETS=0", "FERRY_DIRECT_GETS=64"}) {
+    Job job({3, 1, {direct_gets, "FERRY_MIRROR_WIDTH=1"}});
+    const ferry_address memory = {job.allocate(kBytes), 1, 0};
+    const auto write = [&](int writer, uint64_t identity) {
+      job.on(writer, [=] {
+        put_pattern(memory, kBytes, identity);
+        flush(1);
+      });
+    };
+    const auto read_often = [&](int reader, uint64_t identity) {
+      job.on(reader, [=] {
+        for (int time = 0; time < 20; ++time) EXPECT_TRUE(holds_pattern(memory, kBytes, identity));
+      });
+    };
+    for (uint64_t identity = 1; identity <= 7; ++identity) write(identity % 3, identity), read_often(0, identity);
+    job.on(0, [=] { EXPECT_OK(ferry_get(buffer, memory, kBytes, &request)); });
+    write(1, 8), read_often(2, 8);
+    EXPECT_EQ(damage_reported(job), 0u);
+    job.crash_node(1);
+    job.on(0, [] {
+      EXPECT_OK(patiently([] { return ferry_wait(&request); }));
+      EXPECT_TRUE(buffer_holds(7) || buffer_holds(8));
+    });
+    job.expect_failures_reported();
+    read_often(0, 8);
+  }
+}
+
 // The last loans of each sealing are never repaid, so the mirror replaces their pages: at a write, or to take over.
 TEST(LentReplies, AMirrorKeepsEveryByteThroughRecalls) {
   for (const char* direct_gets : {"FERRY_DIRECT_GETS=0", "FERRY_DIRECT_GETS=64"}) {

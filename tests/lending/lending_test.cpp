@@ -12,6 +12,7 @@
 #include "base/debug/check.h"
 #include "core/replication/lender.h"
 #include "memory/node/receive_pool.h"
+#include "net/reply_copies.h"
 #include "net/send_queue.h"
 #include "net/socket.h"
 
@@ -143,6 +144,60 @@ TEST_F(Lending, DiscardingPartOfAHugePageWouldSpoilALoan) {
   const LateReader reader(file, buffer.start);
   discard_pages(buffer.start, kBytes);
   EXPECT_FALSE(reader.reads_old_bytes());
+}
+
+// ---- Kept copies of replies from a primary ----
+
+class KeptCopies : public Lending {
+ protected:
+  // Null if the last of the replies went the usual way.
+  const std::byte* ask(std::uint32_t times = 1) {
+    std::optional<ReplyCopies::Reply> reply;
+    for (std::uint32_t i = 0; i < times; ++i) {
+      reply = copies.stand_in_for(wire::Data{.tag = 5}, range);
+      if (!reply) continue;
+      EXPECT_EQ(std::memcmp(reply->payload.data(), range.data(), kBytes), 0);
+      EXPECT_EQ(reply->message.payload_checksum, checksum_of(range));
+      EXPECT_EQ(reply->message.as<wire::Data>()->tag, 5u);
+    }
+    return reply ? reply->payload.data() : nullptr;
+  }
+
+  const MutableBytes range{take(1, kOld)[0].start, kBytes};
+  ReplyCopies copies{file};
+};
+
+TEST_F(KeptCopies, StandInOnlyWhileEveryByteIsTheSame) {
+  EXPECT_EQ(ask(), nullptr);
+  for (const std::size_t at : {std::size_t{0}, kBytes / 2 + 1, kBytes - 1}) {
+    const std::byte* const copy = ask(ReplyCopies::kHotAt);
+    ASSERT_NE(copy, nullptr);
+    EXPECT_EQ(ask(), copy);
+    range[at] = std::byte{kNew};
+    EXPECT_EQ(ask(), nullptr);
+  }
+}
+
+TEST_F(KeptCopies, ReachALateReaderThoughTheirPlaceIsUsedAgainAndAreMadeSeldom) {
+  const std::byte* const first = ask(ReplyCopies::kHotAt);
+  ASSERT_NE(first, nullptr);
+  const LateReader reader(file, first);
+  std::size_t made = 0, in_first_place = 0;
+  for (std::uint64_t version = 0; version < 3 * ReplyCopies::kRequestsPerPage / ReplyCopies::kHotAt; ++version) {
+    std::memcpy(range.data(), &version, sizeof version);
+    const std::byte* const copy = ask(ReplyCopies::kHotAt + 1);
+    made += copy != nullptr;
+    in_first_place += copy == first;
+    while (file.heap().sweep()) continue;
+  }
+  EXPECT_GT(in_first_place, 0u);
+  EXPECT_LE(made, 4 * kBuffersInPage);
+  EXPECT_TRUE(reader.reads_old_bytes());
+}
+
+TEST_F(KeptCopies, TakeNoMemoryWhileARepairLacksRoom) {
+  file.memory().header().repair_lacks_room = true;
+  EXPECT_EQ(ask(100), nullptr);
 }
 
 // ---- Replies from a mirror ----
