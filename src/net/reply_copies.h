@@ -6,6 +6,8 @@
 //
 // Invariant: no byte of a copy ever changes, since the network may read it at any later time. The copies fill one huge
 // page, which is then given up whole, as after a loan that was never repaid (memory/node/loan.h).
+//
+// The page is borrowed (memory/node/surplus.h). A lane can miss a recall, so the page also goes back when it is old.
 #pragma once
 
 #include <array>
@@ -24,7 +26,8 @@ namespace ferry {
 class ReplyCopies {
  public:
   static constexpr std::uint32_t kHotAt = 6;  // More requests than for all other ranges that share its sighting.
-  static constexpr std::uint64_t kRequestsPerPage = 8192;  // At least. So copies that never pay cost next to nothing.
+  static constexpr std::uint64_t kRequestsPerPage = 4096;  // At least. So copies that never pay cost next to nothing.
+  static constexpr Duration kLifeOfAPage = 2s;
 
   struct Reply {
     Message message;
@@ -45,6 +48,14 @@ class ReplyCopies {
     reply.message.payload_checksum = seen->checksum;
     return reply;
   }
+
+  // After each turn, and at next_tidy. Returns whether the heap has got the page back, and should be swept.
+  bool tidy() {
+    if (!page_ || (!file_.memory().header().is_recalled && Clock::now() < old_at_)) return false;
+    give_up_page();
+    return true;
+  }
+  Instant next_tidy() const { return page_ ? old_at_ : kNever; }
 
  private:
   struct Sighting {
@@ -81,14 +92,19 @@ class ReplyCopies {
     room_ = room_.subspan(round_up(bytes, kPageBytes));
   }
 
-  void replace_page() {
-    next_page_at_ = requests_ + kRequestsPerPage;
+  void give_up_page() {
     for (Sighting& seen : sightings_) seen.copy = nullptr;
     room_ = {};
     if (const auto old = std::exchange(page_, std::nullopt)) {
       old->page->forfeited = true;
       pool_.give_back(*old);
     }
+  }
+
+  void replace_page() {
+    give_up_page();
+    next_page_at_ = requests_ + kRequestsPerPage;
+    old_at_ = Clock::now() + kLifeOfAPage;
     if (may_borrow(file_.memory(), kHugePageBytes)) page_ = pool_.take(kHugePageBytes);
     if (page_ && reserve_pages(page_->start, kHugePageBytes)) room_ = MutableBytes(page_->start, kHugePageBytes);
   }
@@ -97,6 +113,7 @@ class ReplyCopies {
   ReceivePool pool_;
   std::optional<ReceivePool::Buffer> page_;
   MutableBytes room_;  // What is left of it.
+  Instant old_at_;
   std::array<Sighting, 16> sightings_;
   std::uint64_t requests_ = 0, next_page_at_ = 0;
 };

@@ -47,9 +47,9 @@ class TcpTransport final : public AgentTransport {
   bool flush() override {
     const bool any_reset = links_.flush();
     rank_connections_.tidy();
-    return any_reset;
+    return reply_copies_.tidy() || any_reset;
   }
-  Instant next_flush() const override { return links_.next_flush(); }
+  Instant next_flush() const override { return std::min(links_.next_flush(), reply_copies_.next_tidy()); }
 
  private:
   Links links_;

@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 
 #include <fstream>
+#include <thread>
 
 #include "base/data/checksum.h"
 #include "base/debug/check.h"
@@ -193,6 +194,21 @@ TEST_F(KeptCopies, ReachALateReaderThoughTheirPlaceIsUsedAgainAndAreMadeSeldom) 
   EXPECT_GT(in_first_place, 0u);
   EXPECT_LE(made, 4 * kBuffersInPage);
   EXPECT_TRUE(reader.reads_old_bytes());
+}
+
+TEST_F(KeptCopies, GoBackOnARecallAndWhenTheyAreOld) {
+  const std::byte* const copy = ask(ReplyCopies::kRequestsPerPage + ReplyCopies::kHotAt);
+  ASSERT_NE(copy, nullptr);
+  const LateReader reader(file, copy);
+  recall_surplus(file.memory());
+  EXPECT_TRUE(copies.tidy());
+  while (file.heap().sweep()) continue;
+  EXPECT_TRUE(reader.reads_old_bytes());
+
+  ASSERT_NE(ask(), nullptr);
+  std::this_thread::sleep_for(copies.next_tidy() - Clock::now());
+  EXPECT_TRUE(copies.tidy());
+  EXPECT_EQ(copies.next_tidy(), kNever);
 }
 
 TEST_F(KeptCopies, TakeNoMemoryWhileARepairLacksRoom) {
