@@ -103,7 +103,7 @@ void Crew::run(Seat& self, ReadSet& watched) {
   };
   Spinner spinner;
   while (!is_stopping_) {
-    if (run_own_jobs(self)) continue;
+    if (run_own_jobs(self) || (XS("LAST", 0) && !may_poll_ && self.runner == &self && stand_in(self))) continue;
     const Duration spin = may_poll_ && self.runner == &self ? options_.spin : Duration{};
     spinner.wait(spin, pace_.round_trip, spin, finds_work, [&] {
       if (std::exchange(is_polling, false)) ask_for_short_slices();
@@ -135,6 +135,7 @@ bool Crew::run_own_jobs(Seat& self) {
 }
 
 bool Crew::stand_in(Seat& self) {
+  if (!XS("STEAL", 1)) return false;
   Instant now = Clock::now();
   for (std::size_t step = 1; step < seats_.size(); ++step) {
     Seat& seat = *seats_[(self.index + step) % seats_.size()];
@@ -197,7 +198,7 @@ void Crew::review(Instant now) {
   const std::optional<Duration> wait = pace_.usual_wait(now);
   const Duration sample = std::clamp(wait.value_or(Duration{}), Duration{}, Spinner::kLongestWait * options_.spin);
   wait_of_ranks_ += std::chrono::duration_cast<Duration>((sample - wait_of_ranks_) * weight);
-  may_poll_ = wait_of_ranks_ < options_.spin * 3 / 2;
+  may_poll_ = wait_of_ranks_ < options_.spin * XS("LONG", 150) / 100;
 
   double total = 0;
   for (const auto& seat : seats_) {

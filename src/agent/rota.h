@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <span>
+#include "base/x.h"
 
 namespace ferry {
 
@@ -19,7 +20,7 @@ struct RotaEntry {
 // A lane leaves a thread that is nearly full, or its own if it is alone there, for the first thread that has room. If
 // none has, or if it gets no turns, it goes to its own.
 inline void share_threads(std::span<RotaEntry> rota) {
-  constexpr double kRoom = 0.6, kFull = 0.9;
+  const double kRoom = XS("LO", 60) / 100., kFull = XS("HI", 90) / 100.;
   const auto load_of = [&](std::size_t thread) {
     double load = 0;
     for (const RotaEntry& entry : rota) load += entry.runner == thread ? entry.load : 0;
