@@ -65,6 +65,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [baseline](baseline.md) | The first version that ran, `ab4fde2`, for comparison |
 | [sixteen-machines](sixteen-machines.md) | The crew, the mended verdict and ranks that come back, on real machines |
 | [crew](crew.md) | Who runs a lane |
+| [repairs-first](repairs-first.md) | Where the stall after a lost machine goes; an even plan for new mirrors, and right of way |
 | [cache](cache.md) | The cache of sealed segments |
 | [spinning](spinning.md) | When to poll and when to sleep |
 | [polling-by-measure](polling-by-measure.md) | Polling only where measured waits and round trips are short |

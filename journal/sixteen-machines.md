@@ -55,9 +55,19 @@ The rig's links cost no processor time and count bytes, so it cannot show this u
 and stayed so until the stall ended. Its allocation had been slow too (29 s, against 4 to 20), so we guess that its host had to find each page. No choice of mirrors by bytes helps there.
 A repair that lags far behind the others should go to another node.
 
+## Every machine replaced twice
+
+This was `394d4d80` on 8 other machines of 4 cores, with the plan `bench/scale/plans/replacements`: the frozen job, 8 ranks a machine, and one loss every 15 s after the last join. Each machine was warned once.
+Once all its processes were stopped, and killed 5 s later, so its kernel lived on. It came back at the same address, and etcd was outside the job.
+
+The iteration finished, and was verified. A newcomer joined within 1.4 s, and the longest stall was 5.5 s. It ran at 27,700 operations/s for 451 s, against 39,300 in a calm run of 30 s. The machines were
+away for 40 s in all, so that is **71% of the work of its machine-seconds,** against a goal of 90%. The run's last part had no losses, which flatters that figure. The rig says that the rest goes to moves that fill the links.
+
 ## What to do next, in order
 
 1. Profile an agent of a job of 256 nodes through a loss, and make what it does for each event independent of the job's size.
+   By reading there are two suspects. Each new view is walked rank by rank. And each stream that waits for a repair asks about it 32 times a lease, on an alarm that walks all streams:
+   about 8,000 questions and walks a second for each machine.
 2. Give the rig links that are bounded in packets, and reproduce the collapse with `--cores`.
 3. Keep connections that time out on a machine whose other connections move, in place of dialling them again.
 4. Hand a straggling repair to another node.

@@ -111,6 +111,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An etcd with an old disk confirmed a machine that had been expelled](etcd_comes_back_old.md)
 - [A healthy machine noticed too late that etcd had come back old](etcd_hold_is_shorter_than_retry.md)
 - [When no rank survived, a slow launcher lost etcd before it heard of that](etcd_leaves_before_last_death_is_heard.md)
+- [A job that grew into other zones kept its log in the first](etcd_stays_in_first_zone.md)
 - [A warned machine that was expelled exited with 0](expelled_leaver_exits_0.md)
 - [An export to `link/../x` went to another folder](export_goes_up_before_link.md)
 - [An export could replace a user's file](export_replaces_file_without_links.md)
@@ -250,6 +251,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A masked array got past the check of a group](masked_group_leaves_ranks_behind.md)
 - [A masked reply made a healthy link look damaged](masked_reply_damages_its_twin.md)
 - [A member of a job's etcd sometimes could not listen](member_finds_its_port_taken.md)
+- [A launcher that stays only for its member of etcd misses the job's end](member_without_nodes_misses_end.md)
 - [A mended node was judged by an old reading, and by its references' full links](mended_node_tests_badly.md)
 - [Merging rounded an exact sum that stayed in its range](merge_takes_exact_sum_out_of_range.md)
 - [A merge into a node without memory never ended](merge_without_memory_hangs.md)
@@ -414,6 +416,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A second election made healthy members of etcd seem silent](second_election_silences_members.md)
 - [The second of two last holders was expelled as their cut healed](second_holder_returns_too_late.md)
 - [Second init finds port taken](second_init_finds_port_taken.md)
+- [Late machines start a second job of the same name](second_job_takes_a_running_jobs_name.md)
 - [A second silent node was not failed over](second_silence_is_not_failed_over.md)
 - [With `--meet-in`, a second task of `srun` on a machine was not refused](second_task_of_srun_is_not_refused.md)
 - [A second thread waited for two timeouts](second_thread_waits_two_timeouts.md)

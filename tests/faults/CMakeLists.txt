@@ -55,6 +55,6 @@ function(add_rig_test name)
   set_tests_properties(faults.${name} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 PROCESSORS 2 LABELS unsanitized)
 endfunction()
 add_rig_test(full_link_expels_nobody --machines 4 --nodes 16 --ranks-per-node 1 --set FERRY_EXPEL=10s --at 2:link=20:3
-             --expect expelled==0 -- halcyon --mib-per-rank 2 --seconds 20 --prefetch 15)
+             --timeout 150 --expect expelled==0 -- halcyon --mib-per-rank 2 --seconds 20 --prefetch 15)
 add_rig_test(killed_machine_is_not_waited_for --machines 4 --nodes 2 --ranks-per-node 1 --set FERRY_EXPEL=1h
              --at 1:kill:2 --timeout 120 --expect expelled==0 -- halcyon --mib-per-rank 1 --seconds 5)

@@ -12,7 +12,7 @@
 
 namespace ferry {
 
-// Its owner is the agent's LaneThread, or the simulator. That calls on_view first, with a view in which the job has
+// Its owner is the agent's LaneShell, or the simulator. That calls on_view first, with a view in which the job has
 // started and this agent is live. After any batch of other calls it calls poll; and it may sleep only when poll has
 // returned false, until next_poll or has_work.
 class Lane {
