@@ -27,3 +27,31 @@ before it was issued, which matters on a node that was expelled meanwhile.
 
 **Limits.** It grows to 1/8 of what the node exposes and does not shrink. A node that exposes under 4 MiB has none. A strided
 patch uses it only if it lies within one 64 KiB line.
+
+## Later: a cache that grows
+
+**Problem.** At an eighth of what the node exposes, a quarter of the looks at 4×8 miss, while most of the machine's memory is free.
+
+The figures are thousands of operations/s in runs of about 2 s at 4×8, by turns, on a 32-core EPYC over loopback. The switches are in `0d2f0d9e`
+and its ancestors.
+
+| Option | Hits, from 0.75 | Without growth | With it |
+|---|--:|---|---|
+| Eight times the size, at the sealing | 0.86 | About 350 | 327, 301, on a disturbed host |
+| 2 MiB for 16 misses that find a set full | 0.82 | 350, 410, 401 | 332, 374, 369 |
+| For 64 | 0.79 | The same | 317, 390, 384 |
+| The same, uniform | 0.44, from 0.12 | 291, 322, 308 | 302, 333, 337 |
+| 8 MiB for 256 | 0.79 | 408, 467, 468 | 390, 435, 452 |
+| The same at 16×16 | 0.62, from 0.58 | 229, 249, 247 | 231, 252, 247 |
+| **That, but at most four times a second** | 0.76; uniform 0.16 | | Not measured by itself |
+
+**A wrong guess:** that more hits mean more speed. Under Zipf the time saved in gets came back in claims, sums and fences, and a short job paid for
+lines that it hardly used. Larger steps did not mend that. So growth is paced, and is meant for long jobs on full links: without the pace, ten seconds
+brought the hits to 0.89. With the pace and [the other changes](cost-of-an-operation.md#all-together), two pairs at 4×8 were level.
+
+**That gain on links is expected, and not shown.** The rig was not run. On 16 real machines an earlier form hit 57% with and without growth, in runs of 12 s.
+If a long run on links gains nothing either, take the growth out.
+
+- Adding sets used to move nearly every block. With linear hashing a new set takes half of one older set's blocks, and a look also tries those older sets. So no line is lost.
+- A recall comes up to 250 ms after the slack is touched, and a program can fill memory faster. So all caches of a machine together add at most half of its slack
+  to their eighths, and none exceeds what its node exposes.
