@@ -21,6 +21,7 @@
 #include "halcyon/worker.h"
 
 namespace halcyon {
+extern std::vector<std::int64_t> x_sums;
 namespace {
 
 namespace patient = apps::patient;
@@ -118,6 +119,8 @@ bool run(Options options) {
   }
 
   // Tasks that had to be redone take time, and are counted once.
+  patient::allreduce(x_sums, FERRY_SUM);
+  if (is_leader()) fmt::print("laps={}/{}/{}/{}/{} q1={}\n", x_sums[0]/x_sums[5], x_sums[1]/x_sums[5], x_sums[2]/x_sums[5], x_sums[3]/x_sums[5], x_sums[4]/x_sums[5], x_sums[6] / ferry_size() / 1000000);
   trace(options, "end");
   const int iterations = iteration - first_iteration;
   const double operations = static_cast<double>(tasks_done) * (options.gets_per_task + 1);

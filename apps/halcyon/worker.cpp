@@ -6,7 +6,9 @@
 
 #include "common/patient.h"
 
+#include "../../src/base/x.h"
 namespace halcyon {
+std::vector<std::int64_t> x_sums; double x_t[7]; long x_last, x_first; inline void x_lap(int i) { long n = apps::Clock::now().time_since_epoch().count(); if (x_last) x_t[i] += (n - x_last) / 1e3; else x_first = n; x_last = n; }
 namespace {
 
 namespace patient = apps::patient;
@@ -56,12 +58,15 @@ bool Worker::run(const Problem& problem, ferry_tasks pool) {
   bool is_time_up = false;
   for (std::int64_t claim; next_claim(pool, claim);) {
     const std::uint64_t first = claim * kTasksPerClaim;
-    progress.show(first);
+    progress.show(first); x_lap(0); x_t[5] += 16; if (!x_t[6] && first > options_.tasks / 4) x_t[6] = x_last - x_first;
     run_claimed(problem, first, std::min(first + kTasksPerClaim, options_.tasks));
     meter_.time(Wait::fence, patient::fence);  // The next claim would begin with it, but here it can be timed apart.
+    x_lap(4);
     is_time_up = Clock::now() >= deadline;
     if (is_time_up) patient::require(ferry_tasks_stop(pool));
   }
+  std::int64_t t[7]; for (int i = 0; i < 7; ++i) t[i] = x_t[i];
+  x_sums = {t, t + 7};
   return is_time_up;
 }
 
@@ -82,9 +87,10 @@ void Worker::run_claimed(const Problem& problem, std::uint64_t first, std::uint6
       while (started < std::min(task + trays_.size(), end)) start_gets(problem, started++);
       for (ferry_request& get : tray.gets) patient::wait(get);
     });
+    x_lap(1);
     const std::span<const double> product = problem.compute(Task{task}, tray.operands);
-    stay_busy(options_.compute_us);
-    meter_.time(Wait::other, [&] { patient::accumulate(arrays_.output(problem.output_of(Task{task})), product); });
+    stay_busy(options_.compute_us); x_lap(2); if (!X("NOACC", 0))
+    meter_.time(Wait::other, [&] { patient::accumulate(arrays_.output(problem.output_of(Task{task})), product); }); x_lap(3);
   }
 }
 

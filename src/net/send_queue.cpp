@@ -1,3 +1,4 @@
+#include "base/x.h"
 #include "net/send_queue.h"
 
 #include <sys/sendfile.h>
@@ -24,6 +25,7 @@ void SendQueue::take(SendQueue& other) {
 }
 
 bool SendQueue::flush(int fd, Bytes tail, const NodeFile* lender) {
+  if (X("NOLEND", 0) * KiB > tail.size()) lender = nullptr;
   if (const auto place = lender ? lender->offset_of(tail.data()) : std::nullopt) {
     if (!send(fd, {}, MSG_MORE)) return false;
     off_t offset = *place;

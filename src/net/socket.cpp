@@ -1,3 +1,4 @@
+#include "base/x.h"
 #include "net/socket.h"
 
 #include <arpa/inet.h>
@@ -36,6 +37,7 @@ std::string default_route_interface() {
 Fd listen_with(Endpoint at, std::initializer_list<int> options) {
   const std::string what = "cannot listen on " + to_string(at);
   Fd fd(or_throw(socket(AF_INET, SOCK_STREAM | kSocketFlags, 0), what));
+  if (X("RENO", 0)) setsockopt(fd.get(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
   for (const int option : options) enable(fd.get(), SOL_SOCKET, option);
   const sockaddr_in address = address_of(at);
   or_throw(bind(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), what);
@@ -79,6 +81,7 @@ Fd dial_tcp(Endpoint to) {
     note_descriptor_refusal();
     return {};
   }
+  if (X("RENO", 0)) setsockopt(fd.get(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
   enable(fd.get(), IPPROTO_TCP, TCP_NODELAY);
   const sockaddr_in address = address_of(to);
   if (connect(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) < 0 && errno != EINPROGRESS)

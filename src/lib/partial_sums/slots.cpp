@@ -1,3 +1,4 @@
+#include "base/x.h"
 #include "lib/partial_sums/slots.h"
 
 #include <map>
@@ -50,6 +51,7 @@ PartialPlan::PartialPlan(const Attachment& attachment, const Segment& segment, s
     if (std::ranges::binary_search(some, attachment.rank())) hosts = some;
   }
   sets = std::clamp(share / SetPlace::kBytes, std::uint64_t{1}, std::clamp(nodes.size(), kFewestSets, kMostSets));
+  sets = X("SETS", 0) ? X("SETS", 0) : sets;
   const std::uint64_t local_rank = std::ranges::find(hosts, attachment.rank()) - hosts.begin();
   if (attachment.is_lost(shard_of(attachment.rank(), false))) return;
   bytes = kMarkBytes;

@@ -1,8 +1,10 @@
+#include "base/x.h"
 #include "lib/rma/get.h"
 
 namespace ferry {
 
 Status Reader::get(const Target& target, const Patch& patch, RequestId* request) {
+  if (X("NOGET", 0) == 1 && target.segment->sealing) return *request = {}, FERRY_OK;
   // Deferred writes are to other segments than a sealed one, so its gets need not follow them.
   const bool may_pass = target.segment->sealing != 0 && !attachment_.is_lost(target.shard);
   Status status = may_pass ? FERRY_OK : deferred_.admit(target.shard);
@@ -104,6 +106,7 @@ Place Reader::place_to_land(const Piece& piece) {
 
 Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run> line, RequestId& request) {
   const std::uint64_t sealing = target.segment->sealing;
+  if (X("NOGET", 0) == 2 && sealing && !line) return FERRY_OK;
   const Rows whole_line{line.value_or(Run{})};
   const Piece asked = line ? Piece(whole_line) : piece;
   const Action action = asked.describe(

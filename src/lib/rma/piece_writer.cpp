@@ -1,3 +1,4 @@
+#include "base/x.h"
 #include "lib/rma/piece_writer.h"
 
 #include "base/data/checksum.h"
@@ -150,6 +151,7 @@ PackingFacts PieceWriter::packing_facts(ShardId shard, const Action& action) con
 // sums lie in yet others, and the agent keeps order only within a shard. So a write waits until the earlier ones that
 // went to the same target by another shard are finished.
 Status PieceWriter::wait_for_other_shards(Lock& lock, ShardId shard, ShardId destination) {
+  if (X("NOORDER", 0)) return FERRY_OK;
   if (shard == destination && !in_flight_.may_have_diverted_writes())
     return wait_for_writes(lock, shard_of(owner_of(shard), !is_unmirrored(shard)));
   const Status status = in_flight_.wait(lock, Timeout::usual(attachment_), [&](const PendingOp& pending) {

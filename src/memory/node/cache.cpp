@@ -1,3 +1,4 @@
+#include "base/x.h"
 #include "memory/node/cache.h"
 
 #include <algorithm>
@@ -28,7 +29,7 @@ Cache::Cache(const NodeMemory& memory, IsCurrent is_current)
       sets_(reinterpret_cast<Set*>(lines_ + most_sets_ * kWays * kLineBytes)) {}
 
 void Cache::grow() {
-  header_.cache_sets_wanted = std::min(most_sets_, header_.exposed / 8 / kSetBytes);
+  header_.cache_sets_wanted = std::min(most_sets_, header_.exposed * X("CACHE", 1) / 8 / kSetBytes);
   while (grow_some()) continue;
 }
 

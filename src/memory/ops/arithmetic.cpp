@@ -1,3 +1,4 @@
+#include "base/x.h"
 #include "memory/ops/arithmetic.h"
 
 #include <algorithm>
@@ -185,6 +186,7 @@ std::int64_t old_value(const Action& action, const std::byte* base) {
 
 Result apply(const Action& action, Bytes payload, std::byte* base) {
   if (is_atomic(action.verb)) return {apply_atomic(action, load<AtomicOperands>(payload.data()), base)};
+  if (X("NOADD", 0) && action.verb == Verb::accumulate) return {};
   if (action.packed_bytes != 0) return apply_packed(action, payload, base);
   const std::byte* data = payload.data() + action.data_offset();
   bool in_range = true;
@@ -195,6 +197,7 @@ Result apply(const Action& action, Bytes payload, std::byte* base) {
 }
 
 void gather(const Action& action, Bytes payload, const std::byte* base, std::byte* to) {
+  if (X("NOBEFORE", 0) && action.verb == Verb::accumulate) return;
   for_each_row(action, payload, [&](std::uint64_t offset, std::size_t packed, std::size_t size) {
     load_whole(to + packed, base + offset, size);
   });
