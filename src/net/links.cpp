@@ -1,3 +1,4 @@
+#include "base/x.h"
 #include "net/links.h"
 
 #include <netinet/in.h>
@@ -87,6 +88,9 @@ struct Links::Connection final : Decoder::Sink, Flow {
   std::optional<std::uint64_t> carried_for;  // The dial of the accepted connection whose replies this one has taken.
   bool holds_echo = false;  // It must follow the replies before it, whose fate it tells, and so may not ride.
 
+  bool x_corked = false;
+  Instant x_since;
+  void x_cork(int on) { if (std::exchange(x_corked, on) != bool(on)) setsockopt(socket.get(), IPPROTO_TCP, TCP_CORK, &on, sizeof on), x_since = Clock::now(); }
   bool is_writable() const { return state == State::open && !full; }
 };
 
@@ -241,7 +245,7 @@ void Links::put(NodeId to, const Message& message, Bytes bytes, const NodeFile* 
 
   if (peer.mask != 0 && Clock::now() >= peer.mask_until) peer.mask = 0;
   const auto [header, payload] = framer_.frame(message, bytes, file_.offset_of(bytes.data()).has_value(), peer.mask);
-  if (!connection->is_controlled || flow_control_.admit(*connection, header, payload, Clock::now()))
+  if (!connection->is_controlled || (X("NOFLOW", 0) && connection->held_bytes() == 0) || flow_control_.admit(*connection, header, payload, Clock::now()))
     write(*connection, header, payload, lender);
 }
 
@@ -253,7 +257,15 @@ void Links::write(Connection& connection, const Message& header, Bytes payload, 
   connection.queue.append(bytes_of(header));
   if (!at_once) connection.queue.append(payload);
   backlog_ += sizeof header + (at_once ? 0 : payload.size());
-  if (at_once) return transmit(connection, payload, lender);
+  if (at_once) {
+    const auto w = header.as<wire::Write>();
+    const auto e = header.as<wire::LogWrite>();
+    const bool hold = X("HOLD", 0) && ((w && w->action.verb == Verb::accumulate) || (e && e->action.verb == Verb::accumulate && e->origin == self_.node));
+    if (hold || (X("TURN", 0) && payload.size() < 60 * KiB) || X("TURN64", 0)) connection.x_cork(1);
+    transmit(connection, payload, lender);
+    if (hold) x_due_ = std::min(x_due_, connection.x_since + 10ms);
+    if (hold || !connection.x_corked || connection.state != Connection::State::open) return;
+  }
   if (writable && !connection.listed) {
     connection.listed = true;
     unflushed_.push_back(&connection);
@@ -308,6 +320,16 @@ bool Links::flush() {
   for (Connection* connection : unflushed_) {
     connection->listed = false;
     if (connection->is_writable()) transmit(*connection);
+    connection->x_cork(0);
+  }
+  if (auto& hurry = file_.memory().header().inboxes[self_.channel].x_hurry; hurry.load() || now >= x_due_) {
+    const std::uint64_t nodes = hurry.exchange(0);
+    x_due_ = kNever;
+    for (auto& [node, peer] : peers_) {
+      if (!peer.dialled || !peer.dialled->x_corked) continue;
+      if (nodes >> raw(node) % 64 & 1 || now >= peer.dialled->x_since + 10ms) peer.dialled->x_cork(0);
+      else x_due_ = std::min(x_due_, peer.dialled->x_since + 10ms);
+    }
   }
   unflushed_.clear();
   if (dropped_.empty()) return false;
@@ -366,7 +388,7 @@ void Links::receive(Connection& connection) {
   for (std::size_t total = 0; total < kReadBudget && connection.state == Connection::State::open;) {
     const MutableBytes window = decoder.window(connection);
     iovec parts[] = {{window.data(), window.size()},
-                     {scratch_.get(), decoder.is_bulky() ? kBulkyLookAhead : kScratchBytes}};
+                     {scratch_.get(), decoder.is_bulky() && !(X("AHEAD", 0) && !connection.dialled) ? kBulkyLookAhead : kScratchBytes}};
     msghdr message{.msg_iov = parts, .msg_iovlen = 2};
     const ssize_t count = recvmsg(connection.socket.get(), &message, MSG_DONTWAIT);
     if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;

@@ -25,7 +25,11 @@ void SendQueue::take(SendQueue& other) {
 }
 
 bool SendQueue::flush(int fd, Bytes tail, const NodeFile* lender) {
-  if (X("NOLEND", 0) * KiB > tail.size()) lender = nullptr;
+  if (tail.size() < 40 * KiB ? X("NOLEND", 0) : X("NOLEND64", 0)) lender = nullptr;
+  if (const bool off = X("NOPACE", 0); std::exchange(x_unpaced, off) != off) {
+    const unsigned long rate = off ? 0 : ~0ul;
+    setsockopt(fd, SOL_SOCKET, SO_MAX_PACING_RATE, &rate, sizeof rate);
+  }
   if (const auto place = lender ? lender->offset_of(tail.data()) : std::nullopt) {
     if (!send(fd, {}, MSG_MORE)) return false;
     off_t offset = *place;

@@ -26,6 +26,7 @@ class SendQueue {
   std::list<std::vector<std::byte>> chunks_;
   std::size_t sent_ = 0;  // Of the first chunk.
   std::size_t size_ = 0;
+  bool x_unpaced = false;
 };
 
 }  // namespace ferry

@@ -1,3 +1,4 @@
+#include "base/x.h"
 #include "core/lane/lane.h"
 
 #include <set>
@@ -181,6 +182,8 @@ void Lane::on_reset(NodeId node) {
 // ---- Polling ----
 
 bool Lane::poll(Instant now) {
+  x_count(0, 0, 2);
+  if (context_.inbox.x_asked) context_.inbox.x_hurry |= context_.inbox.x_asked.exchange(0);
   prober_.answer_roll_call();
   link_meter_.poll(now);
   context_.repair_pace.on_turn(now);
@@ -301,7 +304,7 @@ bool Lane::awaits_peers() const {
 }
 
 bool Lane::has_work() const {
-  if (context_.inbox.ops.has_ops() || !context_.loopback.empty() || context_.memory.header().is_recalled) return true;
+  if (context_.inbox.x_asked || context_.inbox.ops.has_ops() || !context_.loopback.empty() || context_.memory.header().is_recalled) return true;
   return context_.memory.header().exits != exits_seen_ || std::ranges::any_of(holdings_, [](const auto& entry) {
            return entry.second.primary() && entry.second.primary()->has_local_writes();
          });

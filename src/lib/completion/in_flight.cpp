@@ -1,3 +1,4 @@
+#include "base/x.h"
 #include "lib/completion/in_flight.h"
 
 #include <algorithm>
@@ -57,6 +58,7 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
                " are stuck, and hold all the buffers that it may have";
       });
     if (status != FERRY_OK) return status;
+    x_hurry(const_cast<PendingOp&>(awaited));
     sleep_on(lock, awaited, 1ms);
   }
 
@@ -75,7 +77,7 @@ PendingOp& InFlight::prepare(const OpSlot& slot) {
   pending.handler = nullptr;
   pending.transport = nullptr;
   pending.local_warning = FERRY_OK;
-  pending.is_range_checked = false;
+  pending.is_range_checked = pending.x_hurried = false;
   pending.drops_old_value = false;
 
   Op& op = *pending.op;
@@ -174,7 +176,14 @@ void InFlight::deliver_data(const PendingOp& pending) const {
     wanted.unpack(data);
 }
 
-// ---- Waiting ----
+void InFlight::x_hurry(PendingOp& pending) {
+  static const bool used = getenv("X_HOLD");
+  if (!used || pending.op->action.verb != Verb::accumulate || std::exchange(pending.x_hurried, true)) return;
+  const auto holders = attachment_.holders_of(pending.slot.shard);
+  const auto lane = attachment_.channel_of(pending.slot.shard);
+  const NodeId node = holders[holders[0] == attachment_.memory().shape().node];
+  if (!attachment_.memory().header().inboxes[lane].x_asked.fetch_or(1ul << raw(node) % 64)) attachment_.ring(lane);
+}
 
 // Another thread may finish and reuse the op while the lock is dropped. Then this wakes too early or, within the limit,
 // too late; callers look again either way.

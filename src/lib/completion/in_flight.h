@@ -69,6 +69,7 @@ class InFlight {
   bool has_any(const Counts& counts, ShardId shard);
   Awaiting awaiting(const PendingOp& pending) const;
   void reap();
+  void x_hurry(PendingOp&);
   void finish(PendingOp& pending);
   void deliver_data(const PendingOp& pending) const;
   Status report_silence(ShardId shard) const;
@@ -107,6 +108,7 @@ Status InFlight::wait(Lock& lock, Timeout timeout, IsAwaited is_awaited) {
         if (awaits(pending)) clocks.count(pending->slot.shard, awaiting(*pending));
       if (const auto silent = clocks.silent_shard(attachment_, elapsed.waited())) return report_silence(*silent);
     }
+    for (PendingOp* p : tracked_) if (awaits(p)) x_hurry(*p);
     slept_on = (*newest)->slot.shard;
     sleep_on(lock, **newest, clocks.interval());
   }

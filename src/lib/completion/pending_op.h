@@ -67,6 +67,7 @@ struct PendingOp {
   // What a logged exact sum met. It counts only if the op comes back with kAppliedHere. Otherwise this node's copy had
   // been deposed and may have held anything, and the op's own status is the true one.
   Status local_warning;
+  bool x_hurried = false;
   bool is_range_checked;  // As in Write.
   bool drops_old_value;   // An atomic that may tell its caller nothing, and so needs a flush as a put does.
 };

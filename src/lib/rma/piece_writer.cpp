@@ -32,6 +32,7 @@ auto is_write_to(ShardId shard) {
 
 Status PieceWriter::write(const Write& write, const Piece& piece) {
   const Action action = piece.describe(write.model);
+  x_count(0, X("PUTS", 0) ? action.bytes >= 256 * KiB : action.verb == Verb::accumulate, 1);
   Lock lock = in_flight_.lock();
   if (const Status status = wait_for_other_shards(lock, write.shard, write.destination)) return status;
   if (is_long_fill(action)) {
@@ -54,6 +55,7 @@ Status PieceWriter::write(const Write& write, const Piece& piece) {
   const Timeout timeout = Timeout::usual(attachment_);
   if (const Status status = reserve_and_stage(lock, write, piece, timeout, pending)) return status;
   send(*pending, RequestId::none, write.is_in_place);
+  if (X("YIELD", 0)) sched_yield();
   try {
     return at_once ? in_flight_.wait(lock, timeout, is_write_to(write.shard)) : FERRY_OK;
   } catch (const std::bad_alloc&) {
