@@ -10,6 +10,7 @@
 
 #include "base/debug/check.h"
 #include "base/sys/newer_linux.h"
+#include "net/pacing.h"
 #include "net/socket.h"
 #include "net/tcp_progress.h"
 
@@ -39,14 +40,6 @@ void keep_alive(const Fd& socket, int on) {
 void limit_back_off(const Fd& socket) {
   const int most_ms = 1000;  // The kernel allows no less.
   setsockopt(socket.get(), IPPROTO_TCP, newer_linux::kTcpRtoMaxMs, &most_ms, sizeof most_ms);
-}
-
-// BBR keeps a connection to the small share of the link that it has had so far, and takes seconds to find out that the
-// whole job has stopped to wait for it. Control by loss fills the link at once. It is only for repairs, since it crawls
-// on a link that loses packets.
-void send_unpaced(const Fd& socket) {
-  for (const std::string_view name : {"cubic", "reno"})
-    if (setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) return;
 }
 
 }  // namespace
@@ -138,6 +131,7 @@ void Links::watch(const Fd& socket, Connection& connection) {
   const unsigned patience_ms = std::max<Duration>(view_->rules().lease * 3 / 2, 1s) / 1ms;
   setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience_ms, sizeof patience_ms);
   limit_back_off(socket);
+  if (view_->node(connection.node).kernel == view_->node(self_.node).kernel) skip_pacing_without_a_wire(socket);
   poller_.add(socket.get(), connection.handler);
 }
 
@@ -266,6 +260,7 @@ void Links::write(Connection& connection, const Message& header, Bytes payload, 
     if (hold) x_due_ = std::min(x_due_, connection.x_since + 10ms);
     if (hold || !connection.x_corked || connection.state != Connection::State::open) return;
   }
+  if (writable && !at_once && X("EAGER", 0)) return transmit(connection);
   if (writable && !connection.listed) {
     connection.listed = true;
     unflushed_.push_back(&connection);
@@ -305,7 +300,7 @@ bool Links::congested(NodeId node) {
 // A lane that is busy with small requests spends most of its time on system calls, and this halves them.
 void Links::carry_replies(Connection& dialled) {
   Connection* accepted = peers_[dialled.node].accepted.get();
-  if (self_.channel == NodeHeader::kConductor || dialled.small_run < kLightRun || dialled.queue.size() == 0) return;
+  if (self_.channel == NodeHeader::kConductor || (dialled.small_run < kLightRun && !X("RIDE", 0)) || dialled.queue.size() == 0) return;
   if (accepted == nullptr || !accepted->is_writable() || accepted->queue.size() == 0 || accepted->holds_echo) return;
   dialled.queue.take(accepted->queue);
   dialled.carried_for = accepted->dial;

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "base/x.h"
 #include "base/data/checksum.h"
 #include "base/data/copy.h"
 #include "wire/mask.h"
@@ -36,7 +37,7 @@ class Framer {
   // The frame is valid until the next call. Bytes that changed between their checksum and their sending would look
   // damaged, so a payload that may change is copied first. Only one in shared memory can.
   Frame frame(const Message& message, Bytes payload, bool is_in_shared_memory, std::uint16_t mask = 0) {
-    const bool may_change = is_in_shared_memory && !payload.empty() && message.handling().payload_may_change;
+    const bool may_change = !X("NOSNAP", 0) && is_in_shared_memory && !payload.empty() && message.handling().payload_may_change;
     if (payload.empty() || (mask == 0 && !may_change)) return {header_for(message, payload), payload};
     snapshot_.resize(std::max(snapshot_.size(), payload.size()));
     const MutableBytes copy(snapshot_.data(), payload.size());

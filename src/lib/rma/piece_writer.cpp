@@ -217,7 +217,7 @@ void PieceWriter::send(PendingOp& pending, RequestId request, bool is_in_place) 
   const bool under_own_access = action.has(Action::stored) ||
                                 (path && write_accesses_ > 0 && path.has_write_access_to(range_of(action, payload)));
   const bool apply_here = route(path, shard, action, under_own_access) == WriteRoute::shared_memory_logged;
-  if (apply_here && routes_.shared_memory.write_logged(path, pending, request)) return;
+  if (apply_here && !(action.bytes >= 16 * KiB && (pending.destination == shard ? X("VIAHOME", 0) : X("VIASLOT", 0))) && routes_.shared_memory.write_logged(path, pending, request)) return;
   if (is_in_place) pending.op->action.flags |= Action::stored;
   routes_.via_agent.send(pending, PendingOp::Kind::relayed_write, request);
 }

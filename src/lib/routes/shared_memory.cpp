@@ -1,3 +1,4 @@
+#include "base/x.h"
 #include "lib/routes/shared_memory.h"
 
 namespace ferry {
@@ -89,6 +90,7 @@ bool SharedMemoryRoute::write_logged(LocalPath& path, PendingOp& pending, Reques
   if (is_atomic(action.verb)) op.result.value = old_value(action, path.base());
   if (action.verb == Verb::accumulate && action.has(Action::exact)) op.result.value = PendingOp::kAppliedHere;
   if (!path.begin_logged_write(op)) return false;
+  if (X("RINGFIRST", 0)) attachment_.ring(attachment_.channel_of(pending.slot.shard));
   const Result result = apply(action, payload, path.base());
   if (result.status == FERRY_ERR_INEXACT) path.gate().note_inexact(action.receipt);
   path.end_write();

@@ -1,5 +1,6 @@
 // This file is compiled once for each instruction set. It must use no inline function from a header: the linker could
 // pick this file's copy for processors that cannot run it.
+#include "base/x.h"
 #include "memory/ops/packing_kernels.h"
 
 #ifndef FERRY_INSTRUCTION_SET
@@ -137,7 +138,8 @@ struct Codec {
 
   // The steps of add_exactly in arithmetic.cpp, but for the rounding of the terms, which has been done.
   static bool add(const std::byte* fields, std::size_t rows, Frame frame, std::uint64_t coarse_bits, std::byte* sums) {
-    constexpr std::size_t kRowsAhead = 32;
+    const std::size_t kRowsAhead = X("FAR", 0) ? 96 : 32;
+    if (X("FIELDS", 0)) for (std::size_t i = 0; i < frame.width; ++i) __builtin_prefetch(fields + (frame.width + i) * 64);
     const Word coarse = coarse_bits;
     const Numbers limit = Numbers(repeat(coarse));
     Words in_range = ~Words{};
