@@ -18,11 +18,12 @@ inline bool is_in_words(const std::byte* start, std::size_t bytes) { return (std
   });
 }
 
-[[gnu::target("avx512f"), gnu::noinline]] inline void x_copy(std::byte* to, const std::byte* from, std::size_t bytes) {
-  typedef char V __attribute__((vector_size(64), aligned(1)));
+[[gnu::target("avx2"), gnu::noinline]] inline void x_copy(std::byte* to, const std::byte* from, std::size_t bytes) {
+  typedef char V __attribute__((vector_size(32), aligned(1)));
   for (std::size_t at = 0; at < bytes; at += 64) {
     if (at + 4096 < bytes) __builtin_prefetch(from + at + 4096, 0, 0);
     *(volatile V*)(to + at) = *(const V*)(from + at);
+    *(volatile V*)(to + at + 32) = *(const V*)(from + at + 32);
   }
 }
 // As memmove.
