@@ -1,6 +1,8 @@
 // The transport over TCP: links to other agents, and the connections of other nodes' ranks.
+#include "base/x.h"
 #include "net/links.h"
 #include "net/rank_connections.h"
+#include "net/reply_copies.h"
 #include "net/transport.h"
 
 namespace ferry {
@@ -9,7 +11,7 @@ namespace {
 class TcpTransport final : public AgentTransport {
  public:
   TcpTransport(Poller& poller, const Secret& secret, AgentName self, NodeFile& file, Listener& listener)
-      : links_(poller, secret, self, file, listener), rank_connections_(poller, file, listener) {}
+      : links_(poller, secret, self, file, listener), rank_connections_(poller, file, listener), reply_copies_(file) {}
 
   void on_view(const View& view) override {
     links_.on_view(view);
@@ -24,6 +26,7 @@ class TcpTransport final : public AgentTransport {
   }
 
   void send(NodeId to, const Message& message, Bytes payload) override {
+    if (X("KEEP", 1)) if (const auto kept = reply_copies_.stand_in_for(message, payload)) return lend(to, kept->message, kept->payload);
     if (message.handling().rank_connection != 0)
       rank_connections_.send(message, payload);
     else
@@ -52,6 +55,7 @@ class TcpTransport final : public AgentTransport {
  private:
   Links links_;
   RankConnections rank_connections_;
+  ReplyCopies reply_copies_;
 };
 
 }  // namespace
