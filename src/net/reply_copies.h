@@ -92,6 +92,7 @@ class ReplyCopies {
     is_full_ = false;
   }
 
+  const NodeFile& file_;
   ReceivePool pool_;
   std::deque<Copy> copies_;
   std::array<Sighting, 16> sightings_;
