@@ -13,6 +13,7 @@
 #include "base/data/checksum.h"
 #include "memory/node/node_file.h"
 #include "memory/ops/load_whole.h"
+#include "memory/pages/pages.h"
 #include "wire/message.h"
 
 namespace ferry {
@@ -78,6 +79,8 @@ class ReplyCopies {
     Payload payload = Payload::allocate(pool_, range.size());
     is_full_ = payload.page() == nullptr;
     if (is_full_) return nullptr;
+    // Lending from small pages would cost as much as it saves.
+    if (*file_.offset_of(payload.storage()) % kHugePageBytes == 0) (void)reserve_pages(payload.storage(), kHugePageBytes);
     load_whole(payload.storage(), range.data(), range.size());
     payload.set_checksum(checksum_of(payload.bytes()));
     bytes_ += room;
