@@ -3,13 +3,13 @@ add_library(ferry_core STATIC
   conductor/seats.cpp view/ranks.cpp
   conductor/conductor.cpp conductor/failover.cpp conductor/gossip.cpp
   conductor/moves.cpp conductor/room.cpp
-  conductor/expulsions.cpp liveness/hearing.cpp
+  conductor/expulsions.cpp liveness/crowding.cpp liveness/hearing.cpp
   conductor/shedding.cpp lane/link_meter.cpp
   lane/holding.cpp lane/lane.cpp lane/lane_context.cpp lane/stream.cpp lane/stream_blocked.cpp lane/stream_repeats.cpp
   liveness/liveness.cpp liveness/path_monitor.cpp liveness/path_prober.cpp liveness/store_monitor.cpp liveness/watchdog.cpp
   replication/block_set.cpp replication/mirror.cpp replication/old_copies.cpp replication/primary.cpp
   replication/repair.cpp replication/replica.cpp replication/replica_filling.cpp replication/replica_ranks.cpp
-  replication/receipts.cpp replication/shadow.cpp
+  replication/archiver.cpp replication/receipts.cpp replication/shadow.cpp
   lane/get_window.cpp lane/sealed_gets.cpp replication/lender.cpp replication/sealed_copy.cpp
   replication/partial_copy.cpp replication/tail_bytes.cpp
   canvass/canvass.cpp view/mirrors.cpp view/placement.cpp view/view.cpp)

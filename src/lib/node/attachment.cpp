@@ -17,6 +17,7 @@ Welcome await_welcome(int socket, std::vector<Fd>& descriptors) {
   const auto welcome = receive_with_descriptors<Welcome>(socket, descriptors);
   if (!welcome)
     throw std::runtime_error("this node's agent has ended or refused this rank; a rank can join its job only once");
+  if (welcome->memory_bytes == 0) _exit(0);  // A newcomer that the job has ended without. It has nothing left to do.
   if (descriptors.size() < 3) throw std::runtime_error("too many open files; raise ulimit -n");
   return *welcome;
 }
@@ -60,7 +61,12 @@ std::optional<DialRequest> Attachment::take_dialled(Fd& connection) const {
 
 Attachment::~Attachment() {
   if (added_oom_score_ != 0) add_to_oom_score(-added_oom_score_);
-  if (gave_up_) shutdown(ticket_->socket.get(), SHUT_RDWR);  // A child of the rank may keep the socket open.
+  if (gave_up_) hang_up();  // A child of the rank may keep the socket open.
+}
+
+void Attachment::hang_up() {
+  fail();
+  shutdown(ticket_->socket.get(), SHUT_RDWR);
 }
 
 bool Attachment::has_lost_agent() const {
