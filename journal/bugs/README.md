@@ -414,7 +414,6 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A sparse matrix differed from an equal array (K23)](scipy_sparse_equals.md)
 - [A sealed get waited for a failover after an outage](sealed_get_waits_after_outage.md)
 - [A second election made healthy members of etcd seem silent](second_election_silences_members.md)
-- [The second of two last holders was expelled as their cut healed](second_holder_returns_too_late.md)
 - [Second init finds port taken](second_init_finds_port_taken.md)
 - [Late machines start a second job of the same name](second_job_takes_a_running_jobs_name.md)
 - [A second silent node was not failed over](second_silence_is_not_failed_over.md)
@@ -478,6 +477,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A task's vector took three to four times the memory of its list](task_vector_is_copied_twice.md)
 - [Tasks that passed over a refused unlock could wait for each other](task_waits_for_mutex_that_rerun_keeps.md)
 - [A task's accumulates had no timeout](task_waits_without_timeout.md)
+- [A test's cut let one connection through](tests_cut_leaks_a_connection.md)
 - [The launcher asked for fewer threads than a job has](threads_were_undercounted.md)
 - [After a reset, a get could wait behind another rank's held writes again](throttle_stays_shut_behind_held_writes.md)
 - [A tight limit on data stalled the agents after a pause](tight_limit_stalls_agent.md)

@@ -45,10 +45,12 @@ fi
 if [[ $3 != killed && $3 != early ]]; then
   # Connections within machine 0 go on. Its launcher has port 7001.
   own=$(ss -Htnp state established | awk -v agent="pid=$(agent_of 0)," -v launcher="pid=${pids[0]}," \
-    '(index($0, agent) || index($0, launcher)) && $4 !~ /:70[12].$/ {sub(/.*:/, "", $3); if ($3 !~ /^700.$/) print $3}')
+    '(index($0, agent) || index($0, launcher)) && $4 !~ /:70[12].$/ {gsub(/[^ ]*:/, ""); if ($3 !~ /^700.$/) print $3 "," $4}')
   nft add table ip cut
   nft add chain ip cut input '{ type filter hook input priority 0; policy drop; }'
-  for port in $own; do nft "add rule ip cut input tcp sport $port accept; add rule ip cut input tcp dport $port accept"; done
+  for ports in $own; do # By both ends, since the kernel may give the first port to another call too.
+    nft "add rule ip cut input tcp sport { $ports } tcp dport { $ports } accept"
+  done
 fi
 if [ "$3" = cut ]; then
   sleep 25

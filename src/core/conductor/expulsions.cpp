@@ -123,7 +123,7 @@ void Expulsions::judge(NodeId node, Absence& absence, Instant now, Duration limi
   // If some shard has no copy but on silent nodes, none of its holders goes: that one might be the one that returns.
   const std::vector<NodeId> silent = silent_nodes();
   const bool is_needed = view_.is_among_last_holders(node, silent);
-  if (is_needed) absence.spared_until = now + std::max(limit, kLeasesToRecover * lease());
+  if (is_needed) absence.spared_until = now + limit;
   if (!is_needed && (now < absence.spared_until || may_be_needed(node, now))) return;
   if (!is_needed && !must_give_way(node, now)) {
     // Of two that cannot hear each other, the one that misses nobody else is the first to act.
