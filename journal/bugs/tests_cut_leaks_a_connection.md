@@ -10,3 +10,4 @@ to other destinations, and a cut makes the agents call some thousand times. Once
 With only 3,000 ports to choose from, 4 runs of 30 failed, at `ecee67b3` too. Each of the eight had such a connection to the node that stayed.
 
 **Fix.** The firewall passes only the pairs of ports of machine 0's own connections. The times, the limits and the assertion are as they were.
+With those 3,000 ports, 70 runs of `cut` and 10 of `power` then passed, on a build that still had the wrong guess. Somebody else has read the change.
