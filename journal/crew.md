@@ -39,6 +39,20 @@ emulated nodes or a peer beside it.
 
 Only the figures of series C for 4×16 and the capped link had the final thresholds for sharing a thread.
 
+## Against the peers
+
+This has the crew and [the cheaper operation](cost-of-an-operation.md) together. It is `scripts/compare --quick` on a quiet host, three runs by turns with one seed, all verified.
+The rate is the median in thousands of operations/s, and each ratio is to the best peer of its own run.
+
+| | `ecee67b3` | Ratios | `b564ce78` | Ratios | Goal |
+|---|--:|---|--:|---|--:|
+| Halcyon 4×8 | 361 | 1.68, 1.66, 1.67 | 420 | 2.09, 1.85, 1.97 | 3 |
+| With 200 µs | 144 | 1.03, 0.98, 1.00 | 213 | 1.40, 1.43, 1.40 | |
+| 16×16 | 214 | 1.51, 1.60, 1.48 | 208 | 1.44, 1.54, 1.47 | 2.2 |
+| `libarmci` 4×8 | 297 | 1.40, 1.32, 1.38 | 325 | 1.61, 1.55, 1.59 | 2 |
+| With 200 µs | 171 | 1.19, 1.18, 1.18 | 201 | 1.29, 1.31, 1.35 | 1.7 |
+| 16×16 | 176 | 1.15, 1.26, 1.24 | 179 | 1.24, 1.34, 1.30 | |
+
 ## Stand-ins
 
 A lane has a lock, which nobody waits for. A thread that polls and finds nothing takes a turn of any lane that has had none for 40 µs,
