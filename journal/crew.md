@@ -125,6 +125,9 @@ requests that one lane served on one, and Halcyon takes half as much CPU again a
 the large requests. We took the default that does not stall. The cause is that each lane has its own connections: eight lanes find one request in
 a packet where one finds many, and sharing a thread does not mend that.
 
+The rule at first covered smaller nodes too, which we had not timed. CI then found that 8×12 outgrows its slack of 96 MiB in a pause on a full machine: by 87 to 101 MiB in all with
+four lanes, 75 to 85 with one, and 62 to 80 at `ecee67b3`. So it begins at 16 ranks. Wider nodes still pay for their lanes' queues, which are not taken at the start.
+
 On a network nothing changed. A node of 16 ranks has one or two lanes, which [were best on real links](real-machines.md). That was not measured again.
 
 ## A spoilt series

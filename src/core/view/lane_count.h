@@ -22,6 +22,7 @@ struct LaneFacts {
 // Either way, one lane keeps up with only so many ranks. A wide node gets more, for up to half of its cores, and
 // within one machine the most if each has a core. There a busy node can also use the cores of the others. So it gets
 // lanes for their ranks too, while the machine's connections stay few: each more makes the batches on all smaller.
+// Each lane also has its own queues, so a node with fewer ranks than one lane can serve gets none for that.
 constexpr std::uint32_t default_lanes(const LaneFacts& node) {
   constexpr std::uint32_t kMostOnANetwork = 4, kMostInAMachine = 8, kRanksOfALane = 16;
   if (node.links_are_cores && node.ranks <= node.cores) return std::min(node.ranks, kMostInAMachine);
@@ -29,7 +30,7 @@ constexpr std::uint32_t default_lanes(const LaneFacts& node) {
   const std::uint32_t spare = node.cores - std::min(node.cores, node.ranks);
   const std::uint32_t by_cores = std::clamp(std::max(spare, node.cores / 6), 1u, std::min(kMostOnANetwork, node.ranks));
   const std::uint32_t own = std::max(by_cores, std::min({node.ranks / kRanksOfALane, node.cores / 2, kMostInAMachine}));
-  if (!node.links_are_cores || node.nodes < 2 || node.cores < 2) return own;
+  if (!node.links_are_cores || node.nodes < 2 || node.cores < 2 || node.ranks < kRanksOfALane) return own;
   constexpr std::uint32_t kFewest = 4, kConnections = 600;
   const std::uint32_t others = node.nodes - 1;
   const std::uint32_t wanted = std::clamp(others * node.ranks / kRanksOfALane, kFewest, kMostInAMachine);
