@@ -172,10 +172,11 @@ TEST_F(Machines, OneThatWasExpelledDoesNotBelieveAnEtcdThatHasForgottenIt) {
         program.command(), "FERRY_LEASE=2s FERRY_EXPEL=4s");
   for (int machine = 0; machine < 3; ++machine) await_ranks(machines[machine], machine, machine);
   machines[0].signal(SIGSTOP);
-  machines[0].signal_node(0, SIGKILL);  // So that it has something to append.
   etcd.back_up(0);
   relay.hang_up();
   etcd.kill(0);  // No news waits in its sockets.
+  // So that it has something to append. The others see this at once, so it must follow the backup.
+  machines[0].signal_node(0, SIGKILL);
   etcd.start(0);
   machines[1].await_output("node 0 has been expelled");
   relay.cut();
