@@ -13,3 +13,5 @@ One machine holds 256 nodes, but not 2 TB, nor links with delay, nor etcd under 
 7. If 64 machines run clean: does the frozen job reach 2 million operations/s on 256?
 
 Questions 4 and 5 need only 16 machines.
+
+The first run on 64 machines raised two more, for which 8 machines will do: why does a repair send only 55 MB/s over a link of 380, and why does a barrier take 42 ms where a round trip takes 2?
