@@ -103,5 +103,5 @@ allocator. No test failed of it. The guess, which is not proven, is that another
 
 ## Current Python packages
 
-`scripts/test conda` is no default, because its result changes without a commit. Its first run, on NumPy 2.5 and Zarr 3.4, failed
+`scripts/test conda` was at first no default, because its result changes without a commit. But then nobody ran it, and users meet those packages first. So it is one on a large machine. Its first run, on NumPy 2.5 and Zarr 3.4, failed
 three cases in 33 tests.

@@ -33,7 +33,7 @@ def build_wheel(wheel_directory, config_settings=None, metadata_directory=None):
     info = f"ferry-{VERSION}.dist-info"
     files[f"{info}/METADATA"] = DESCRIPTION.encode()
     files[f"{info}/WHEEL"] = f"Wheel-Version: 1.0\nGenerator: ferry\nRoot-Is-Purelib: false\nTag: {TAG}\n".encode()
-    files[f"{info}/entry_points.txt"] = b"[console_scripts]\nferry = ferry.__main__:main\n"
+    files[f"{info}/entry_points.txt"] = b"[console_scripts]\nferry = ferry.__main__:main\nhalcyon = ferry.__main__:halcyon\n"
     record = "".join(f"{path},sha256={_digest(data)},{len(data)}\n" for path, data in files.items())
     files[f"{info}/RECORD"] = f"{record}{info}/RECORD,,\n".encode()
 

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "agent/notices.h"
+#include "base/sys/cores.h"
 #include "memory/node/liveness_lock.h"
 #include "memory/pages/process_limits.h"
 #include "net/descriptor_refusals.h"
@@ -13,13 +14,6 @@
 
 namespace ferry {
 namespace {
-
-// For all of the job's nodes on this machine.
-std::uint32_t usable_cores() {
-  cpu_set_t cores;
-  const bool known = sched_getaffinity(0, sizeof cores, &cores) == 0;
-  return known ? CPU_COUNT(&cores) : std::thread::hardware_concurrency();
-}
 
 std::uint32_t kernel_id() {
   std::string boot_id;

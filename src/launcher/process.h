@@ -18,6 +18,7 @@ struct Command {
   std::vector<std::pair<int, int>> descriptors;  // Ours, and its number in the child.
   pid_t group = 0;                               // 0 starts a new one.
   std::vector<std::string> environment;          // Otherwise it has ours.
+  std::vector<std::string> additions;            // To either.
   std::string folder;                            // Otherwise it starts in ours.
   // A batch system may warn every process of a job, though only the ranks should act on that.
   enum class Warnings { obeyed, ignored, ignored_by_force } warnings = Warnings::obeyed;

@@ -6,6 +6,7 @@
 
 #include "base/config/other_launchers.h"
 #include "base/sys/background.h"
+#include "base/sys/cores.h"
 #include "base/sys/programs.h"
 #include "launcher/limits.h"
 #include "launcher/supervisor.h"
@@ -29,6 +30,16 @@ AgentConfig common_config(const Plan& plan, const JobStore& store) {
   return config;
 }
 
+// Otherwise OpenMP and BLAS start a thread for each core in every rank, and those spin while they wait for each other.
+// The launcher may have threads, so its own environment stays as it is.
+std::vector<std::string> environment_of_ranks(const Plan& plan) {
+  const std::uint32_t ranks = plan.nodes * plan.ranks_per_node;
+  if (ranks < 2 || std::getenv("OMP_NUM_THREADS")) return {};
+  const std::string share = fmt::format("OMP_NUM_THREADS={}", std::max(usable_cores() / ranks, 1U));
+  spdlog::info("ranks get {}, their share of this machine's cores", share);
+  return {share};
+}
+
 }  // namespace
 
 std::string Plan::shape() const {
@@ -48,7 +59,8 @@ int launch(Plan plan) {
         plan.settings,
         "For one job, start one copy on each machine: with srun --ntasks-per-node=1, or else with --meet-in or --etcd");
   const Command rank_command{.path = plan.program.empty() ? "" : find_program(plan.program[0]),
-                             .arguments = plan.program};
+                             .arguments = plan.program,
+                             .additions = environment_of_ranks(plan)};
   if (!plan.rejoin && rank_command.path.empty()) {
     spdlog::error("cannot run {}: there is no such executable program", plan.program[0]);
     return 127;
@@ -268,9 +280,12 @@ void Supervisor::check_arrivals() {
                            : ""));
   NodeId absent{0};
   while (view_.node(absent).state != NodeState::absent) absent = NodeId{raw(absent) + 1};
+  const std::string hint = fmt::format(
+      ". Machine {} has the address {}; if the others cannot reach that, choose an IPv4 network with --interface",
+      plan_.machine, address_text(config_.listen.address));
   abort_job(1,
-            fmt::format("node {}, on machine {}, did not join within {:g} s (--start-timeout)", raw(absent),
-                        raw(absent) / plan_.nodes, plan_.start_timeout / 1.0s),
+            fmt::format("node {}, on machine {}, did not join within {:g} s (--start-timeout){}", raw(absent),
+                        raw(absent) / plan_.nodes, plan_.start_timeout / 1.0s, plan_.meets_others() ? hint : ""),
             {.subject = absent, .epoch = kUnlessStarted});
 }
 

@@ -1,5 +1,5 @@
 # Apart, because libferry needs these and must not need libsodium.
-add_library(ferry_socket STATIC local.cpp socket.cpp tcp_progress.cpp)
+add_library(ferry_socket STATIC interfaces.cpp local.cpp socket.cpp tcp_progress.cpp)
 target_link_libraries(ferry_socket PUBLIC ferry_base)
 
 add_library(ferry_net STATIC acceptor.cpp datagrams.cpp dialler.cpp rank_connections.cpp flow_control.cpp handshake.cpp links.cpp probe.cpp secret.cpp

@@ -1,14 +1,8 @@
 #include "net/socket.h"
 
 #include <arpa/inet.h>
-#include <ifaddrs.h>
-#include <net/if.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
-
-#include <fstream>
-#include <memory>
-#include <sstream>
 
 #include "net/descriptor_refusals.h"
 
@@ -24,13 +18,6 @@ sockaddr_in address_of(Endpoint endpoint) {
 void enable(int fd, int level, int option) {
   const int on = 1;
   setsockopt(fd, level, option, &on, sizeof on);
-}
-
-std::string default_route_interface() {
-  std::ifstream routes("/proc/net/route");
-  for (std::string line, name, destination; std::getline(routes, line);)
-    if (std::istringstream(line) >> name >> destination && destination == "00000000") return name;
-  return "";
 }
 
 Fd listen_with(Endpoint at, std::initializer_list<int> options) {
@@ -123,28 +110,6 @@ std::string to_string(Endpoint endpoint) {
   const in_addr address{htonl(endpoint.address)};
   char text[INET_ADDRSTRLEN];
   return inet_ntop(AF_INET, &address, text, sizeof text) + (':' + std::to_string(endpoint.port));
-}
-
-std::uint32_t interface_address(const std::string& name) {
-  // Others are told to call this address, so it cannot be 0.0.0.0.
-  if (in_addr literal; inet_pton(AF_INET, name.c_str(), &literal) == 1 && literal.s_addr != INADDR_ANY)
-    return ntohl(literal.s_addr);
-  ifaddrs* first = nullptr;
-  or_throw(getifaddrs(&first), "cannot list the network interfaces");
-  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);
-
-  const std::string wanted = name.empty() ? default_route_interface() : name;
-  std::uint32_t fallback = kLoopback;
-  std::string known;
-  for (const ifaddrs* it = first; it; it = it->ifa_next) {
-    if (!it->ifa_addr || it->ifa_addr->sa_family != AF_INET || !(it->ifa_flags & IFF_UP)) continue;
-    const std::uint32_t address = ntohl(reinterpret_cast<const sockaddr_in*>(it->ifa_addr)->sin_addr.s_addr);
-    if (it->ifa_name == wanted) return address;
-    if (fallback == kLoopback && !(it->ifa_flags & IFF_LOOPBACK)) fallback = address;
-    known.append(" ").append(it->ifa_name);
-  }
-  if (name.empty()) return fallback;
-  throw std::runtime_error("no interface " + name + " is up with an IPv4 address; these are:" + known);
 }
 
 }  // namespace ferry

@@ -32,7 +32,8 @@ inline std::string address_text(std::uint32_t address) {
 }
 
 // The IPv4 address that FERRY_INTERFACE names: an interface, an address, or (if empty) the interface of the default
-// route, else the first that is up and not loopback, else loopback. Throws std::runtime_error.
+// route, else another that is up, else loopback. Addresses without a carrier and link-local ones come last.
+// Throws std::runtime_error.
 std::uint32_t interface_address(const std::string& name);
 
 }  // namespace ferry

@@ -136,8 +136,10 @@ set_tests_properties(Bindings.PythonBlocks Bindings.PythonBlocksOnOneNode Bindin
   Bindings.PythonBlocksInA.pause Bindings.PythonBlocksInALoss PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 
+add_test(NAME Bindings.PythonDatasets COMMAND sh -c [[cd $(mktemp -d) && "$@" && rm -r "$PWD"]] sh
+  ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/datasets_test.py)
 add_test(NAME Bindings.PythonSaves COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/saves_test.py)
-set_tests_properties(Bindings.PythonSaves PROPERTIES LABELS unsanitized
+set_tests_properties(Bindings.PythonSaves Bindings.PythonDatasets PROPERTIES LABELS unsanitized
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1;PYTHONDONTWRITEBYTECODE=1")
 
 if(TARGET ferry_fortran)

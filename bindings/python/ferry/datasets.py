@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import contextlib
+import inspect
+import itertools
 import math
 import os
 import secrets
@@ -23,13 +25,20 @@ PIECE_BYTES = 32 << 20
 @after_the_work
 def from_dataset(source: Any, **options: Any) -> GlobalArray:
     """Collective. A global array with the elements of a Zarr array, an h5py dataset, a NumPy memmap or a SavedArray,
-    which every rank has opened for itself. Each reads only its own tiles. The options are zeros()'s."""
+    which every rank has opened for itself. Each reads only its own tiles, or its share of the source's chunks if it has
+    any. The options are zeros()'s."""
+    if source.dtype.hasobject:
+        raise TypeError("a global array cannot hold Python objects; convert text or lists to a fixed length first")
     result = zeros(source.shape, source.dtype.newbyteorder("="), **options)
 
+    def pieces_of(holder: int) -> Iterator[tuple[slice, ...]]:
+        if chunk := _chunk_of(source):
+            return itertools.islice(_whole_chunks(result, chunk), holder, None, len(result._owners))
+        return (piece for region in result._regions(holder) for piece in _pieces(region, result.dtype.itemsize))
+
     def copy(holder: int) -> None:
-        for region in result._regions(holder):
-            for piece in _pieces(region, result.dtype.itemsize):
-                result[piece] = source[piece]
+        for piece in pieces_of(holder):
+            result[piece] = source[piece]
 
     try:
         result._share_out(("from_dataset",), copy)
@@ -42,7 +51,8 @@ def from_dataset(source: Any, **options: Any) -> GlobalArray:
 @after_the_work
 def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
     """Collective, and needs the package zarr. Writes a new Zarr array in a folder that all machines share. The options,
-    such as `chunks` and `compressor`, go to Zarr. Each chunk is written by one rank, and again if that rank fails.
+    such as `chunks`, Zarr 2's `compressor` or Zarr 3's `compressors` and `shards`, go to Zarr. Each chunk is written by
+    one rank, and again if that rank fails.
 
     Zarr takes a missing chunk for zeros, so the folder is called PATH.partial-... until it is complete. An error leaves
     that behind. Once this returns, the array is synced to disk.
@@ -51,15 +61,19 @@ def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
 
     path = files.absolute(path)
     options.pop("overwrite", None)  # The draft is new. But a rank that wakes late in create() would empty it.
+    # Zarr 3 has two functions, and neither takes all of the other's options.
+    is_classic = options.keys() <= inspect.signature(zarr.create).parameters.keys()
+    new_array = zarr.create if is_classic else getattr(zarr, "create_array", zarr.create)
 
     def choose_draft(_: int) -> int:
         _require_absent(path)
+        new_array(store={}, shape=a.shape, dtype=a.dtype, **options)  # So that bad options leave no draft.
         return secrets.randbits(63)
 
     def create(_: int) -> None:
         files.fill_closed_standard_streams()
         with contextlib.suppress(zarr.errors.ContainsArrayError):  # A rank did it, and then failed.
-            zarr.create(a.shape, dtype=a.dtype, store=_folder_store(draft), **options)
+            new_array(store=_folder_store(draft), shape=a.shape, dtype=a.dtype, **options)
         for name in os.listdir(draft):
             files.sync(os.path.join(draft, name))
 
@@ -101,7 +115,7 @@ def to_hdf5(a: GlobalArray, path: str | os.PathLike, name: str, **options: Any) 
         token = secrets.randbits(63)
         with UnfailingFile(_draft(path, token)) as draft, h5py.File(draft, "w") as file:
             target = file.create_dataset(name, a.shape, a.dtype, **options)
-            for piece in _pieces(tuple(slice(0, length) for length in a.shape), a.dtype.itemsize):
+            for piece in _whole_chunks(a, _chunk_of(target) or (1,) * a.ndim):
                 target[piece] = a.get(piece)
                 draft.check()
         draft.check()
@@ -156,6 +170,19 @@ def _publish(draft: str, path: str) -> None:
 def _require_absent(path: str) -> None:
     if os.path.lexists(path):
         raise FileExistsError(f"{path} exists already")
+
+
+def _chunk_of(dataset: Any) -> tuple[int, ...] | None:
+    chunk = getattr(dataset, "chunks", None)
+    return chunk if chunk and all(isinstance(edge, int) and edge > 0 for edge in chunk) else None
+
+
+def _whole_chunks(a: GlobalArray, chunk: tuple[int, ...]) -> Iterator[tuple[slice, ...]]:
+    """Pieces of the array that cut no chunk, since a compressed one is read or written whole for each part of it."""
+    grid = tuple(slice(0, -(-length // edge)) for length, edge in zip(a.shape, chunk))
+    for piece in _pieces(grid, math.prod(chunk) * a.dtype.itemsize):
+        yield tuple(slice(side.start * edge, min(side.stop * edge, length))
+                    for side, edge, length in zip(piece, chunk, a.shape))
 
 
 def _pieces(region: tuple[slice, ...], itemsize: int) -> Iterator[tuple[slice, ...]]:

@@ -14,7 +14,7 @@ ANY_HEADER = {"max_header_size": 2**32} if "max_header_size" in inspect.signatur
 
 
 def pack(array: np.ndarray | np.generic) -> bytes:
-    values = np.array(array, order="C")
+    values = np.array(array, order="C").view(_without_metadata(array.dtype))
     if values.dtype.names is not None and not _comes_back(values.dtype):
         raise TypeError(f"the type {values.dtype} would not come back as it is; use a view of plain records")
     if not (used := used_bytes(values.dtype)).all():  # The others hold whatever was in this rank's heap.
@@ -29,6 +29,18 @@ def unpack(packed: bytes) -> np.ndarray:
 def _written(values: np.ndarray) -> bytes:
     np.save(file := io.BytesIO(), values, allow_pickle=False)
     return file.getvalue()
+
+
+def _without_metadata(dtype: np.dtype) -> np.dtype:
+    """h5py marks its text and its enumerations so. NumPy's files have no place for that."""
+    if dtype.subdtype:
+        return np.dtype((_without_metadata(dtype.base), dtype.shape))
+    if dtype.names is None or dtype.fields is None or dtype.hasobject or dtype.kind != "V":
+        return np.dtype(dtype.str) if dtype.metadata else dtype
+    fields = [dtype.fields[name] for name in dtype.names]
+    return np.dtype({"names": dtype.names, "formats": [_without_metadata(field[0]) for field in fields],
+                     "offsets": [field[1] for field in fields], "itemsize": dtype.itemsize,
+                     "titles": [(*field, None)[2] for field in fields]})
 
 
 def _comes_back(dtype: np.dtype) -> bool:
