@@ -12,6 +12,7 @@
 #include "launcher/supervisor.h"
 #include "memory/node/welcome.h"
 #include "memory/pages/pages.h"
+#include "net/socket.h"
 
 namespace ferry {
 namespace {

@@ -14,7 +14,9 @@ ANY_HEADER = {"max_header_size": 2**32} if "max_header_size" in inspect.signatur
 
 
 def pack(array: np.ndarray | np.generic) -> bytes:
-    values = np.array(array, order="C").view(_without_metadata(array.dtype))
+    values = np.array(array, order="C")
+    if _has_metadata(values.dtype) and not values.dtype.hasobject:
+        values = values.view(_without_metadata(values.dtype))
     if values.dtype.names is not None and not _comes_back(values.dtype):
         raise TypeError(f"the type {values.dtype} would not come back as it is; use a view of plain records")
     if not (used := used_bytes(values.dtype)).all():  # The others hold whatever was in this rank's heap.
@@ -31,12 +33,16 @@ def _written(values: np.ndarray) -> bytes:
     return file.getvalue()
 
 
-def _without_metadata(dtype: np.dtype) -> np.dtype:
+def _has_metadata(dtype: np.dtype) -> bool:
     """h5py marks its text and its enumerations so. NumPy's files have no place for that."""
+    return bool(dtype.base.metadata) or any(_has_metadata(field[0]) for field in (dtype.base.fields or {}).values())
+
+
+def _without_metadata(dtype: np.dtype) -> np.dtype:
     if dtype.subdtype:
         return np.dtype((_without_metadata(dtype.base), dtype.shape))
-    if dtype.names is None or dtype.fields is None or dtype.hasobject or dtype.kind != "V":
-        return np.dtype(dtype.str) if dtype.metadata else dtype
+    if dtype.names is None or dtype.fields is None:
+        return np.dtype(dtype.str)
     fields = [dtype.fields[name] for name in dtype.names]
     return np.dtype({"names": dtype.names, "formats": [_without_metadata(field[0]) for field in fields],
                      "offsets": [field[1] for field in fields], "itemsize": dtype.itemsize,
