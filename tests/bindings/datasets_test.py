@@ -1,5 +1,6 @@
 """Files of other libraries, as people have them. It runs in a job, in a folder that its ranks share."""
 import collections
+import contextlib
 import os
 import unittest
 import warnings
@@ -23,8 +24,11 @@ def chunks_met(calls):
     return list(ferry.allreduce(np.array([met[chunk] for chunk in range(18)])))
 
 
+@contextlib.contextmanager
 def spy_on(name):
-    return mock.patch.object(h5py.Dataset, name, autospec=True, side_effect=getattr(h5py.Dataset, name))
+    spy = mock.Mock(wraps=getattr(h5py.Dataset, name))
+    with mock.patch.object(h5py.Dataset, name, lambda *arguments: spy(*arguments)):
+        yield spy
 
 
 def write_once(path, values, **options):

@@ -25,14 +25,15 @@ PIECE_BYTES = 32 << 20
 @after_the_work
 def from_dataset(source: Any, **options: Any) -> GlobalArray:
     """Collective. A global array with the elements of a Zarr array, an h5py dataset, a NumPy memmap or a SavedArray,
-    which every rank has opened for itself. Each reads only its own tiles, or its share of the source's chunks if it has
-    any. The options are zeros()'s."""
+    which every rank has opened for itself. Each reads only its own tiles, or its share of the source's chunks if those
+    are longer. The options are zeros()'s."""
     if source.dtype.hasobject:
         raise TypeError("a global array cannot hold Python objects; convert text or lists to a fixed length first")
     result = zeros(source.shape, source.dtype.newbyteorder("="), **options)
 
     def pieces_of(holder: int) -> Iterator[tuple[slice, ...]]:
-        if chunk := _chunk_of(source):
+        chunk, tile = _chunk_of(source) or (), next(iter(result._regions(0)), ())
+        if any(edge > side.stop - side.start for edge, side in zip(chunk, tile)):
             return itertools.islice(_whole_chunks(result, chunk), holder, None, len(result._owners))
         return (piece for region in result._regions(holder) for piece in _pieces(region, result.dtype.itemsize))
 
