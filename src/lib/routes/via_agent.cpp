@@ -30,10 +30,8 @@ Status AgentRoute::send_for_tally(ShardId shard, const Receipt& name, TaskTally&
   return FERRY_OK;
 }
 
-Status AgentRoute::send_collective(std::initializer_list<Bytes> parts, GetHandler& handler, RequestId& request) const {
-  std::size_t bytes = 0;
-  for (const Bytes part : parts) bytes += part.size();
-
+Status AgentRoute::send_collective(std::initializer_list<Bytes> parts, std::size_t bytes, GetHandler& handler,
+                                   RequestId& request) const {
   Lock lock = in_flight_.lock();
   PendingOp* pending;
   const ShardId own = shard_of(attachment_.rank(), true);  // Only to say whose share of the pool it takes.

@@ -23,8 +23,9 @@ class AgentRoute {
   // As Action::receipts.
   Status send_for_tally(ShardId shard, const Receipt& name, TaskTally& tally, RequestId request) const;
   // These two are for the thread that is in a collective, and need no heap. The handler has been given the outcome of
-  // the round, or the bytes, when the new request completes. The round's `parts` are sent joined.
-  Status send_collective(std::initializer_list<Bytes> parts, GetHandler& handler, RequestId& request) const;
+  // the round, or the bytes, when the new request completes. The round's `parts` begin a payload of `bytes`.
+  Status send_collective(std::initializer_list<Bytes> parts, std::size_t bytes, GetHandler& handler,
+                         RequestId& request) const;
   Status send_get(ShardId shard, const Action& get, GetHandler& handler, RequestId& request) const;
 
  private:
