@@ -1,10 +1,11 @@
 add_library(ferry_fortran SHARED arrays.F90 c_interface.f90 core.f90 saves.f90 typed.F90 ferry.f90
   sections.cpp)
+target_sources(ferry_fortran PRIVATE collectives.F90 collective_sections.cpp)
 # The layout of an array's descriptor is the Fortran compiler's own, so the C++ compiler's header will not do.
 find_file(FERRY_FORTRAN_DESCRIPTORS ISO_Fortran_binding.h REQUIRED NO_DEFAULT_PATH
   PATHS ${CMAKE_Fortran_IMPLICIT_INCLUDE_DIRECTORIES} ${CMAKE_Fortran_IMPLICIT_LINK_DIRECTORIES}
   PATH_SUFFIXES include ../include ../include/flang)
-set_source_files_properties(sections.cpp PROPERTIES
+set_source_files_properties(collective_sections.cpp sections.cpp PROPERTIES
   COMPILE_DEFINITIONS FERRY_FORTRAN_DESCRIPTORS="${FERRY_FORTRAN_DESCRIPTORS}")
 target_link_libraries(ferry_fortran PUBLIC ferry)
 set(module_dir ${CMAKE_INSTALL_LIBDIR}/fortran/ferry)

@@ -327,11 +327,6 @@ contains
     call report(c_fence(), stat)
   end subroutine
 
-  subroutine ferry_barrier(stat)
-    integer, intent(out), optional :: stat
-    call report(c_barrier(), stat)
-  end subroutine
-
   subroutine ferry_lock(mutex, stat)
     type(ferry_address), intent(in) :: mutex
     integer, intent(out), optional :: stat

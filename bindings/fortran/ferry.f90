@@ -9,8 +9,8 @@
 !    A call with `stat` is as in C: if it fails while a pool is open, so does the pool, unless ferry_tasks_unwatch came first.
 !  - Transfers take a scalar or an array of any rank, and learn its size and type from it. Any section will do:
 !    a(8:1:-2, :), atoms%charge, or a pointer or an associate name for one, but for the faults below.
-!    One that runs backwards takes memory for a list of its elements, as any with gaps does in ferry_allreduce. If there
-!    is none, a transfer gives FERRY_ERR_NO_MEMORY, and the reduction FERRY_ERR_ARGUMENT on every rank.
+!    One that runs backwards takes memory for a list of its elements, as any with gaps does in a collective. If there
+!    is none, a transfer gives FERRY_ERR_NO_MEMORY, and the collective FERRY_ERR_ARGUMENT on every rank.
 !  - `within` makes a transfer strided: it is the shape of the remote array, and the local array lands on the section
 !    of it that begins at the address.
 !  - ferry_start_put, ferry_start_get and ferry_start_accumulate return a request. Their array must be a variable that
@@ -38,8 +38,9 @@ module ferry
     ferry_tasks, ferry_tasks_report, ferry_tasks_begin, ferry_tasks_next, ferry_tasks_end, ferry_tasks_give_back, &
     ferry_tasks_stop, ferry_tasks_progress, ferry_tasks_unwatch, ferry_tasks_run_ahead, &
     ferry_put_vector, ferry_get_vector, ferry_fetch_add, ferry_swap, ferry_compare_swap, &
-    ferry_wait, ferry_test, ferry_abandon, ferry_resume, ferry_flush, ferry_fence, ferry_barrier, ferry_rank_failed, &
+    ferry_wait, ferry_test, ferry_abandon, ferry_resume, ferry_flush, ferry_fence, ferry_rank_failed, &
     ferry_lock, ferry_unlock, ferry_node_counters
+  use ferry_collectives, only: ferry_barrier, ferry_allreduce, ferry_broadcast, ferry_allgather
   use ferry_saves, only: ferry_saved, ferry_save_all, ferry_saved_open, ferry_saved_restore, ferry_saved_size, &
     ferry_saved_close, ferry_catch_up, ferry_admit, ferry_is_newcomer
   use ferry_of_int32

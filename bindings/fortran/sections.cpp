@@ -1,102 +1,11 @@
 // The Fortran calls that take an array, which may be any section: a(8:1:-2), atoms%charge, z%im, or a name for one.
 
-#include FERRY_FORTRAN_DESCRIPTORS
-
-#include <cstddef>
-#include <cstdint>
 #include <cstring>
-#include <iterator>
 #include <new>
-#include <vector>
 
-#include "ferry.h"
-
-// These are in core.f90.
-extern "C" void ferry_fortran_insist_without(int* stat);
-extern "C" void ferry_fortran_report(int status, int* stat);
+#include "section.h"
 
 namespace {
-
-// A local section, laid over remote bytes. Axes that continue each other on both sides are joined.
-class Section {
- public:
-  // Without `within`, the remote elements follow each other. With it, they begin an array of that shape.
-  // A negative number of `elements` refuses the array, whatever the descriptor says.
-  Section(const CFI_cdesc_t& values, const CFI_cdesc_t* within, std::int64_t elements)
-      : base_(static_cast<std::byte*>(values.base_addr)) {
-    valid_ = elements >= 0 && (within == nullptr || within->dim[0].extent == values.rank);
-    axes_[0] = {values.elem_len, 1, 1};
-    std::size_t remote_stride = values.elem_len;
-    for (int d = 0; valid_ && d < values.rank; ++d) {
-      // A last extent of -1 marks an array of assumed size. gfortran gives a(5:2) one of -2.
-      const CFI_index_t extent = values.dim[d].extent;
-      const CFI_index_t count = extent < 0 && (extent != -1 || d + 1 < values.rank) ? 0 : extent;
-      const CFI_index_t room = within != nullptr ? element_of(*within, d) : count;
-      add_axis({std::size_t(count), values.dim[d].sm, remote_stride});
-      valid_ = count >= 0 && count <= room && !__builtin_mul_overflow(remote_stride, room, &remote_stride);
-    }
-  }
-
-  bool valid() const { return valid_; }
-  std::byte* base() const { return base_; }
-
-  // A ferry_shape has no stride that runs backwards, and fewer axes than Fortran.
-  bool needs_pieces() const {
-    bool backwards = false;
-    for (std::size_t d = 0; d < used_; ++d) backwards |= axes_[d].local_stride < 0;
-    return valid_ && (backwards || used_ > std::size(ferry_shape{}.count));
-  }
-
-  // Has no dimensions, which the library refuses, unless the section is valid.
-  ferry_shape shape() const {
-    ferry_shape shape{.dimensions = valid_ ? int(used_) : 0};
-    for (int d = 0; d < shape.dimensions; ++d) {
-      shape.count[d] = axes_[d].count;
-      shape.local_stride[d] = axes_[d].local_stride;
-      shape.remote_stride[d] = axes_[d].remote_stride;
-    }
-    return shape;
-  }
-
-  std::vector<ferry_piece> pieces() const {
-    std::vector<ferry_piece> pieces;
-    list(used_ - 1, base_, 0, pieces);
-    return pieces;
-  }
-
- private:
-  struct Axis {
-    std::size_t count;
-    std::ptrdiff_t local_stride;
-    std::size_t remote_stride;
-  };
-
-  static int element_of(const CFI_cdesc_t& list, int position) {
-    return *reinterpret_cast<const int*>(static_cast<const std::byte*>(list.base_addr) + position * list.dim[0].sm);
-  }
-
-  void add_axis(const Axis& next) {
-    Axis& last = axes_[used_ - 1];
-    const bool continues = std::size_t(next.local_stride) == last.count * last.local_stride &&
-                           next.remote_stride == last.count * last.remote_stride;
-    if (next.count == 1 || continues)
-      last.count *= next.count;
-    else
-      axes_[used_++] = next;
-  }
-
-  void list(std::size_t d, std::byte* local, std::size_t offset, std::vector<ferry_piece>& pieces) const {
-    if (d == 0) return pieces.push_back({local, offset, axes_[0].count});
-    const Axis& axis = axes_[d];
-    for (std::size_t i = 0; i < axis.count; ++i)
-      list(d - 1, local + std::ptrdiff_t(i) * axis.local_stride, offset + i * axis.remote_stride, pieces);
-  }
-
-  std::byte* base_;
-  Axis axes_[CFI_MAX_RANK + 1];  // The first counts bytes.
-  std::size_t used_ = 1;
-  bool valid_;
-};
 
 // Only the library can set ferry_last_error, so it is asked for what it cannot give. That fails a pool too.
 ferry_status no_memory() {
@@ -137,23 +46,6 @@ ferry_status accumulate(ferry_address to, const Section& from, ferry_type type, 
   return ferry_accumulate_strided(to, from.base(), &shape, type, scale, request);
 } catch (const std::bad_alloc&) {
   return no_memory();
-}
-
-ferry_status allreduce(const CFI_cdesc_t& values, std::int64_t elements, ferry_type type,
-                       ferry_reduction reduction) try {
-  const Section section(values, nullptr, elements);
-  if (!section.valid()) return ferry_allreduce(nullptr, 1, type, reduction);  // Refused.
-  const auto pieces = section.pieces();
-  const std::size_t bytes = pieces.empty() ? 0 : pieces.back().offset + pieces.back().bytes;
-  if (pieces.size() <= 1) return ferry_allreduce(section.base(), bytes / values.elem_len, type, reduction);
-
-  std::vector<std::byte> packed(bytes + 1);  // Never null.
-  for (const ferry_piece& piece : pieces) std::memcpy(&packed[piece.offset], piece.local, piece.bytes);
-  const ferry_status status = ferry_allreduce(packed.data(), bytes / values.elem_len, type, reduction);
-  for (const ferry_piece& piece : pieces) std::memcpy(piece.local, &packed[piece.offset], piece.bytes);
-  return status;
-} catch (const std::bad_alloc&) {
-  return ferry_allreduce(nullptr, 1, type, reduction);  // The other ranks wait, so all must be refused.
 }
 
 ferry_status saved_read(const ferry_saved* saved, int index, int rank, std::size_t offset, const Section& into) try {
@@ -225,10 +117,6 @@ extern "C" int ferry_fortran_looks_packed_(const GfortranArray* values) {
   FERRY_EXPORT ferry_fortran_saved_read_##name(const ferry_saved* saved, int index, int rank, size_t offset,       \
                                                Array values, Count elements, int* stat) noexcept {                 \
     ferry_fortran_report(saved_read(saved, index, rank, offset, {*values, nullptr, elements}), stat);              \
-  }                                                                                                                \
-  FERRY_EXPORT ferry_fortran_allreduce_##name(Array values, Count elements, const int* reduction,                  \
-                                              int* stat) noexcept {                                                \
-    ferry_fortran_report(allreduce(*values, elements, type, ferry_reduction(*reduction)), stat);                   \
   }
 
 FERRY_CALLS_ON(int32, FERRY_INT32)

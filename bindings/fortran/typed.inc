@@ -5,7 +5,7 @@
   implicit none
   private
   public :: ferry_put, ferry_get, ferry_accumulate, ferry_start_put, ferry_start_get, ferry_start_accumulate, &
-    ferry_accumulate_vector, ferry_allreduce, ferry_access_begin, ferry_access_end, ferry_pointer, &
+    ferry_accumulate_vector, ferry_access_begin, ferry_access_end, ferry_pointer, &
     ferry_buffer_alloc, ferry_buffer_free, ferry_fill, ferry_saved_read
 
   ELEMENT, parameter :: sample = 0
@@ -53,14 +53,6 @@
       integer(c_int64_t), value :: elements
       integer(c_int), intent(out), optional :: stat
     end subroutine
-    subroutine c_section_allreduce(values, elements, reduction, stat) &
-        bind(c, name='ferry_fortran_allreduce_'//TYPE_NAME)
-      import
-      ELEMENT, intent(inout) :: values(..)
-      integer(c_int64_t), value :: elements
-      integer(c_int), intent(in) :: reduction
-      integer(c_int), intent(out), optional :: stat
-    end subroutine
   end interface
 
   interface ferry_start_put
@@ -80,9 +72,6 @@
   end interface
   interface ferry_accumulate
     module procedure typed_accumulate
-  end interface
-  interface ferry_allreduce
-    module procedure typed_allreduce
   end interface
   interface ferry_saved_read
     module procedure typed_saved_read
@@ -173,13 +162,6 @@ contains
     type(ferry_request), target :: request
     request_for = merge(c_loc(request), c_null_ptr, is_callers_own(values))
   end function
-
-  subroutine typed_allreduce(values, reduction, stat)
-    ELEMENT, intent(inout) :: values(..)
-    integer, intent(in) :: reduction
-    integer, intent(out), optional :: stat
-    call c_section_allreduce(values, count_of(values, element_bytes), reduction, stat)
-  end subroutine
 
   subroutine typed_saved_read(saved, position, rank, offset, values, stat)
     type(ferry_saved), intent(in) :: saved
