@@ -16,9 +16,8 @@ from . import _c, blocks, job
 from ._c import lib
 from .errors import check
 from .missing_part import MissingPart
-from .read_only import Collective
 from .remote import RemoteArray, strides_of
-from .values import NoValue, RemoteValues
+from .values import NoValue
 
 
 class Segment(NoValue):
@@ -94,18 +93,6 @@ def layout(shape, dtype):
     return shape, dtype, nbytes
 
 
-def _members(group):
-    """A rank that cannot read them could not tell the others that it has left the call. So they may never lie in
-    memory that can be lost, whether it has been or not."""
-    def local(values):
-        if isinstance(values, (RemoteValues, Collective)):
-            raise TypeError("a group cannot lie in ferry's memory, which may be lost: read it first, and pass a list")
-        return values
-
-    ranks = [_c.integer(local(member)) for member in local(group)]
-    return (ctypes.c_int * len(group))(*ranks)
-
-
 # `mirrored=False` and `sums` are ferry_alloc_options' `unmirrored` and `sums`. ferry.h says what each gains, why it is
 # off, when to choose it, and where the journal has it.
 def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: bool = True, sums: str = "serial",
@@ -115,7 +102,7 @@ def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: boo
     `sums` is "serial", "relaxed" or "exact", which rounds to multiples of `quantum`: see ferry_sums in ferry.h.
     `group` cannot be a remote view or a global array.
     """
-    ranks = None if group is None else _members(group)
+    ranks = job.members_of(group)
     with job.reading_arguments(ranks):
         shape, dtype, nbytes = layout(shape, dtype)
         options = _c.AllocOptions(ctypes.sizeof(_c.AllocOptions), not mirrored, _c.choice(sums, _c.SUMS), quantum)
