@@ -268,6 +268,19 @@ ferry_status ferry_barrier(void);
  * and one NaN makes either NaN. It works on a copy. If any rank has no room for that, all get FERRY_ERR_NO_MEMORY and
  * keep their values. */
 ferry_status ferry_allreduce(void* values, size_t count, ferry_type type, ferry_reduction reduction);
+/* Copies the root's bytes to every other rank. If the root is reported as failed, now or earlier, every survivor gets
+ * FERRY_ERR_LOST and keeps its bytes; ferry_rank_failed(root) tells that from a loss that the opening fence found. */
+ferry_status ferry_broadcast(void* data, size_t bytes, int root);
+/* Fills `all` with `bytes` from each rank, in the order of the ranks. The block of one that is reported as failed is
+ * zeros. `mine` may lie within `all`. Like a reduction, these two may need room for a copy of their result. */
+ferry_status ferry_allgather(const void* mine, void* all, size_t bytes);
+/* The same four among a group, under the rules of ferry_alloc_group. The root is a rank of the job, and a member.
+ * An allgather's blocks are in the order in which the caller lists the members. docs/collectives.md has examples. */
+ferry_status ferry_barrier_group(const int* ranks, int members);
+ferry_status ferry_allreduce_group(const int* ranks, int members, void* values, size_t count, ferry_type type,
+                                   ferry_reduction reduction);
+ferry_status ferry_broadcast_group(const int* ranks, int members, void* data, size_t bytes, int root);
+ferry_status ferry_allgather_group(const int* ranks, int members, const void* mine, void* all, size_t bytes);
 /* Whether the last collective went without that rank. A newcomer that joins a pool is first counted at the pool's end.
  */
 int ferry_rank_failed(int rank);

@@ -4,6 +4,7 @@ add_executable(behaviour_test main.cpp fixture.cpp access.cpp atomics.cpp collec
                tearing.cpp transfers.cpp visibility.cpp)
 target_include_directories(behaviour_test PRIVATE .. ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(behaviour_test PRIVATE ferry GTest::gtest)
+target_sources(behaviour_test PRIVATE vectors.cpp)
 
 # Further arguments are the job's settings.
 function(behaviour_job name nodes ranks_per_node filter)

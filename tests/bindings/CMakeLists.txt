@@ -30,6 +30,9 @@ if(TARGET ferry_fortran)
   add_test(NAME Bindings.FortranLostInput COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
     -- $<TARGET_FILE:fortran_lost_input_test>)
   set_tests_properties(Bindings.FortranLostInput PROPERTIES PASS_REGULAR_EXPRESSION "made up for.*made up for")
+  add_executable(fortran_collectives_test fortran_collectives_test.f90)
+  target_link_libraries(fortran_collectives_test PRIVATE ferry_fortran)
+  add_test(NAME Bindings.FortranCollectives COMMAND ${run} $<TARGET_FILE:fortran_collectives_test>)
   add_executable(fortran_rerun_test fortran_rerun_test.f90)
   target_link_libraries(fortran_rerun_test PRIVATE ferry_fortran)
   add_test(NAME Bindings.FortranRerun COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
@@ -79,6 +82,10 @@ foreach(case LossWhileAPoolBegins LossBeforeAFill Failing InterruptedSurvival
   add_test(NAME Bindings.Python${case} COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 --survive
     -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py ${case})
 endforeach()
+add_test(NAME Bindings.PythonCollectives COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 --ranks-per-node 2
+  --survive -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/collectives_test.py)
+set_tests_properties(Bindings.PythonCollectives PROPERTIES PASS_REGULAR_EXPRESSION "all is right.*all is right.*all is right"
+  ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 add_test(NAME Bindings.PythonLossInAnArgument COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
   -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py LossInAnArgument)
 add_test(NAME Bindings.PythonSilence COMMAND env FERRY_TIMEOUT=300ms FERRY_EXPEL=5min

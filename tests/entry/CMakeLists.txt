@@ -17,6 +17,7 @@ add_story(groups rank 5 1 5)
 foreach(death rank node)
   add_story(mutexes ${death} 3 1 3)
   add_story(unmirrored ${death} 3 1 3)
+  add_story(vectors ${death} 3 1 3)
 endforeach()
 foreach(mistake write collective state)
   add_test(NAME Entry.mistake.${mistake} COMMAND ${check} 2 sh -c [["$@" || test $? = 3]] sh

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "bench/calls/collective_rows.h"
 #include "bench/calls/on_ferry.h"
 #include "bench/calls/plain_rows.h"
 
@@ -223,8 +224,7 @@ void add_collectives() {
     ok(ferry_alloc(s.bytes(), nullptr, &segment)), expect_zeros_and_free(s, segment);
   });
   row("ferry_alloc_group ferry_free", "allocate in halves", [](Scene& s) {
-    std::vector<int> half;
-    for (int rank = s.rank % 2; rank < s.ranks; rank += 2) half.push_back(rank);
+    const std::vector<int> half = half_of(s);
     ferry_segment segment;
     ok(ferry_alloc_group(half.data(), static_cast<int>(half.size()), s.bytes(), nullptr, &segment));
     expect_zeros_and_free(s, segment);
@@ -295,6 +295,7 @@ void add_rows() {
   add_patterns();
   add_pools();
   add_collectives();
+  add_collective_rows();
   add_saves();
   add_questions();
   add_plain_rows();

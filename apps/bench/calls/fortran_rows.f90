@@ -74,6 +74,8 @@ contains
     call row('ferry_barrier', 'barrier', barrier)
     call row('ferry_admit', 'barrier', admit)
     call row('ferry_allreduce', 'allreduce', allreduce)
+    call row('ferry_broadcast', 'broadcast', broadcast)
+    call row('ferry_allgather', 'allgather', allgather)
     call row('ferry_seal ferry_unseal', 'two barriers', seal)
     call row('ferry_accumulate_begin ferry_accumulate_end', 'two barriers', phase)
     call row('ferry_alloc ferry_free ferry_segment_size', 'allocate', alloc)
@@ -361,6 +363,30 @@ contains
     call enter(s)
     call copy(source, local)
     call ferry_allreduce(local, FERRY_SUM)
+  end subroutine
+
+  subroutine broadcast(s) bind(c, name='')
+    type(scene), intent(inout) :: s
+    call enter(s)
+    if (s%rank == 0) call copy(source, local)
+    call ferry_broadcast(local, 0)
+  end subroutine
+
+  ! As gather_shares in collective_rows.h.
+  subroutine allgather(s) bind(c, name='')
+    type(scene), intent(inout) :: s
+    real(c_double), allocatable :: all(:, :)
+    integer(c_size_t) :: share
+    call enter(s)
+    share = s%count/s%ranks
+    if (share > 0) then
+      local(share*s%ranks + 1:) = source(share*s%ranks + 1:)
+      call ferry_allgather(source(share*s%rank + 1:share*(s%rank + 1)), local(:share*s%ranks))
+    else
+      allocate (all(s%count, s%ranks))
+      call ferry_allgather(source, all)
+      local = all(:, 1 + mod(s%rank + 1, s%ranks))
+    end if
   end subroutine
 
   subroutine seal(s) bind(c, name='')

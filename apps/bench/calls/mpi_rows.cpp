@@ -5,6 +5,7 @@
 #include <cstring>
 #include <vector>
 
+#include "bench/calls/collective_rows.h"
 #include "bench/calls/runtime.h"
 
 namespace calls {
@@ -120,6 +121,14 @@ void allocate(Scene& s, MPI_Comm comm) {
 void split(Scene& s) { MPI_Comm_split(MPI_COMM_WORLD, s.rank % 2, s.rank, &half); }
 void unsplit(Scene& /*scene*/) { MPI_Comm_free(&half); }
 
+void allgather(Scene& s, MPI_Comm comm) {
+  int member = 0, members = 0;
+  MPI_Comm_rank(comm, &member), MPI_Comm_size(comm, &members);
+  gather_shares(s, member, members, [&](const double* mine, double* all, std::size_t doubles) {
+    MPI_Allgather(mine, static_cast<int>(doubles), MPI_DOUBLE, all, static_cast<int>(doubles), MPI_DOUBLE, comm);
+  });
+}
+
 void ring_of_messages(Scene& s) {
   const auto receive = [&](int from) {
     MPI_Recv(s.local, length(s), MPI_DOUBLE, from, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
@@ -138,6 +147,15 @@ void add_collectives() {
   row("allreduce a word", [](Scene& s) { s.expect(runtime::largest(s.rank) == s.ranks - 1); });
   row("broadcast",
       [](Scene& s) { MPI_Bcast(s.rank == 0 ? s.summands() : s.local, length(s), MPI_DOUBLE, 0, MPI_COMM_WORLD); });
+  row("allgather", [](Scene& s) { allgather(s, MPI_COMM_WORLD); });
+  row("barrier in halves", [](Scene&) { MPI_Barrier(half); }).around(split, unsplit);
+  row("allreduce in halves", [](Scene& s) {
+    MPI_Allreduce(MPI_IN_PLACE, s.summands(), length(s), MPI_DOUBLE, MPI_MAX, half);
+  }).around(split, unsplit);
+  row("broadcast in halves", [](Scene& s) {
+    MPI_Bcast(s.rank < 2 ? s.summands() : s.local, length(s), MPI_DOUBLE, 0, half);
+  }).around(split, unsplit);
+  row("allgather in halves", [](Scene& s) { allgather(s, half); }).around(split, unsplit);
   row("ring of messages", ring_of_messages);
   row("allocate", [](Scene& s) { allocate(s, MPI_COMM_WORLD); });
   row("allocate in halves", [](Scene& s) { allocate(s, half); }).around(split, unsplit);

@@ -11,6 +11,7 @@ ferry.h says what each call guarantees.
 """
 
 from ._library import VERSION as __version__
+from .collectives import allgather, broadcast
 from .datasets import from_dataset, to_hdf5, to_zarr
 from .entry import admit, catch_up, is_newcomer
 from .errors import (ArgumentError, BoundsError, Conflict, DiskError, Error, Expelled, GaveUp, Inexact, Lost,
@@ -32,5 +33,6 @@ __all__ = ["ArgumentError", "BoundsError", "DiskError", "Error", "Expelled", "Gl
            "Timeout", "Unprotected", "Unreachable", "__version__", "agree", "alloc", "allreduce", "array", "barrier", "buffer",
            "failed_ranks", "fence", "finalize", "flush", "init", "load", "node_counters", "node_of", "rank", "restore",
            "session", "size", "tasks", "zeros"]
+__all__ += ["allgather", "broadcast"]
 __all__ += ["GaveUp", "NotSaved", "SavedArray", "SavedSegment", "from_dataset", "open_save", "save", "to_hdf5",
             "to_zarr", "Conflict", "admit", "catch_up", "is_newcomer"]

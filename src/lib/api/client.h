@@ -24,7 +24,7 @@ struct Client {
   Mutexes mutexes{attachment, rma, accesses};
   CollectiveHistory history;
   const Team world{{{0, attachment.ranks()}}};
-  Team group;  // The one that is allocating. A rank must be able to name it even without heap, to refuse there.
+  Team group;  // That of the call in hand. A rank must be able to name it even without heap, to refuse there.
   struct Freed {
     SegmentId id;
     std::uint64_t team;

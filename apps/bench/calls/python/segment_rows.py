@@ -214,6 +214,9 @@ def add_rows(plan: Plan) -> None:
     call(plan, "barrier", "barrier", lambda s: ferry.barrier(), None)
     call(plan, "admit", "barrier", lambda s: ferry.admit(segment=s.segment, step=1), None)
     call(plan, "allreduce", "allreduce", lambda s: ferry.allreduce(s.source), lambda s: s.source * plan["ranks"], SIZES)
+    call(plan, "broadcast", "broadcast", lambda s: ferry.broadcast(s.source), lambda s: s.source, SIZES)
+    call(plan, "allgather", "allgather", lambda s: ferry.allgather(s.source[:s.count // plan["ranks"] or None]),
+         lambda s: np.tile(s.source[:s.count // plan["ranks"] or None], (plan["ranks"], 1)), SIZES)
     call(plan, "agree", "allreduce a word", lambda s: ferry.agree(True))
     call(plan, "Segment.seal Segment.unseal", "two barriers",
          lambda s: (s.segment.seal(), s.segment.unseal()), None)
