@@ -4,7 +4,7 @@ from functools import partial
 from multiprocessing import get_context
 
 from . import atomics, cells, collectives, failures, groups, losses, moves, phases, pools, repairs, saves, sealing
-from . import accesses, confirmed, conflicts, mixed, outages, takeover, waiting
+from . import accesses, confirmed, conflicts, mixed, outages, takeover, vectors, waiting
 from .history import History, Violation
 
 RULES = (
@@ -16,6 +16,7 @@ RULES = (
     saves.check,
     groups.check,
     groups.check_reports,
+    vectors.check,
     atomics.check_counters,
     atomics.check_swaps,
     atomics.check_mutexes,

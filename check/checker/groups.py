@@ -10,7 +10,7 @@ def check(history: History):
         entered = {call.rank: call for call in attempts}
         survivors = [call for call in entered.values() if carried_out(call) and last.get(call.rank, -1) >= index]
         for call in survivors:
-            if (call.status, call.id, call.sizes) != (survivors[0].status, survivors[0].id, survivors[0].sizes):
+            if _outcome(call) != _outcome(survivors[0]):
                 yield Violation("group", "a group's survivors got different outcomes", (survivors[0], call))
             for rank in history.whole & set(members):
                 late = rank not in entered or history.before(call.end, entered[rank])
@@ -40,6 +40,10 @@ def check_reports(history: History):
                 yield Violation("group", f"it went on without ranks {absent}, and did not say so", (call,))
         if call.status in ("RANKS_FAILED", "LOST", "NO_MEMORY"):  # The last two outrank the warning.
             warned.add(team)
+
+
+def _outcome(call):
+    return call.status, call.id, call.sizes, sorted(call.absent or ())
 
 
 def _meeting(call):

@@ -5,6 +5,7 @@ from itertools import combinations
 from .cells import accepted, flushes
 from .collectives import carried_out
 from .history import DONE, NEVER, UNHEARD, Call, Fault, History, Violation, group
+from .vectors import lacks_root
 from .repairs import maybe_unrepaired, repair_due
 
 COVER_EVERY_TARGET = {"fence", "unlock", "collective", "section", "phase_add", "phase_read", "phase_probe"}
@@ -12,7 +13,7 @@ COVER_EVERY_TARGET |= {"task_add", "pool_read"}
 
 
 def check_reasons(history: History):
-    lost = [call for call in history.calls if call.status == "LOST"]
+    lost = [call for call in history.calls if call.status == "LOST" and not lacks_root(call)]
     if not lost or not history.knows_faults:
         return
     crashes = [fault for fault in history.faults if _crashed(history, fault)]

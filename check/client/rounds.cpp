@@ -2,8 +2,10 @@
 
 #include <cmath>
 #include <cstring>
+#include <numeric>
 
 #include "still.h"
+#include "vectors.h"
 
 namespace check {
 namespace {
@@ -103,6 +105,7 @@ bool Rounds::run_one(bool want_to_stop) {
   use_scratch_segment();
   if (round_ % 2 == 0) use_group_segment();
   if (index_ % 7 == 0) disagree();
+  pass_vector();
   worker_.nap(5 * options_.pace_us);
   return true;
 }
@@ -187,12 +190,40 @@ void Rounds::use_scratch_segment() {
   recorded("get", {{"expect", "ARGUMENT"}}, [&] { return ferry_get(&word, {segment, me, 0}, sizeof word, nullptr); });
 }
 
-// Two groups, which differ from round to round and may name failed ranks, allocate at the same time.
-void Rounds::use_group_segment() {
+// There are two, which differ from round to round and may name failed ranks.
+std::vector<int> Rounds::own_group() const {
   const auto side = [&](int rank) { return mix(mix(round_) + rank) % 2; };
   std::vector<int> members;
   for (int rank = 0; rank < ferry_size(); ++rank)
     if (side(rank) == side(ferry_rank())) members.push_back(rank);
+  return members;
+}
+
+// Each kind in turn, by the whole job and by groups.
+void Rounds::pass_vector() {
+  const std::array kinds{std::pair{"broadcast", &broadcast}, std::pair{"allgather", &allgather},
+                         std::pair{"long_sum", &long_sum}};
+  const auto& kind = kinds[round_ % kinds.size()];
+  const std::uint64_t key = mix(mix(options_.seed) + round_);
+  std::vector<int> members = own_group();
+  if (round_ % 2 == 0 || std::ssize(members) == ferry_size()) {
+    members.resize(ferry_size());
+    std::iota(members.begin(), members.end(), 0);
+    collective(kind.first, std::bind_front(kind.second, Meeting{members, false, key}));
+    return;
+  }
+  std::ranges::rotate(members, std::ranges::find(members, ferry_rank()));
+  for (ferry_status status = FERRY_ERR_TIMEOUT; timed_out(status);) {
+    const Call call("group", {{"name", kind.first}, {"index", index_}, {"members", own_group()}, {"listed", members}});
+    Json results = Json::object();
+    status = kind.second({members, true, key}, results);
+    call.returned(status, results);
+  }
+}
+
+// Both groups allocate at the same time.
+void Rounds::use_group_segment() {
+  const std::vector<int> members = own_group();
   const auto describe = [&](const char* name) { return Json{{"name", name}, {"index", index_}, {"members", members}}; };
 
   ferry_segment segment{};

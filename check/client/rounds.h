@@ -30,6 +30,8 @@ class Rounds {
   const Block& tile(std::uint64_t round, int i) const;
   void issue_late_gets(std::uint64_t rewritten_in);
   void use_scratch_segment();
+  std::vector<int> own_group() const;
+  void pass_vector();
   void use_group_segment();
   void check_arithmetic(ferry_address at);
   void read_all(const std::function<bool(int writer)>& wanted);

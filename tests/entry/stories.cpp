@@ -210,6 +210,24 @@ void groups() {
   for (const int member : members) expect(word_at({later, member, 0}) == 0);
 }
 
+// The newcomer skips a group's barrier that the others have passed, and is then a root and a member like any other.
+void vectors() {
+  const Program program;
+  const std::array pair{2, 1};
+  const int me = ferry_rank();
+  if (me > 0) ok(ferry_barrier_group(pair.data(), 2));
+  program.replace(1);
+  for (const std::size_t length : {1, 200'000}) {
+    std::vector<int> data(length, me + 10), all(3 * length);
+    const std::size_t bytes = length * sizeof(int);
+    ok(ferry_allgather(data.data(), all.data(), bytes));
+    for (std::size_t i = 0; i < all.size(); ++i) expect(all[i] == static_cast<int>(10 + i / length));
+    if (me > 0) ok(ferry_allreduce_group(pair.data(), 2, data.data(), length, FERRY_INT32, FERRY_SUM));
+    ok(ferry_broadcast(data.data(), bytes, 1));
+    expect(data == std::vector<int>(length, 23));
+  }
+}
+
 // Such memory outlives a rank, but not its node.
 void unmirrored() {
   Program program;
@@ -291,7 +309,8 @@ int main(int argc, char** argv) {
   const std::map<std::string, std::function<void()>> stories{
       {"steps", steps},     {"pool", pool},           {"write_before_pool", write_before_pool},
       {"mutexes", mutexes}, {"groups", groups},       {"unmirrored", unmirrored},
-      {"mistake", mistake}, {"first_day", first_day}, {"missed_save", missed_save}};
+      {"mistake", mistake}, {"first_day", first_day}, {"missed_save", missed_save},
+      {"vectors", vectors}};
   if (argc != 3) return 2;
   variant = argv[2];
   ok(ferry_init());

@@ -12,6 +12,7 @@
 #include "faults/job.h"
 #include "faults/steps.h"
 #include "lib/api/for_python.h"
+#include "support/vectors.h"
 
 namespace ferry::test {
 namespace {
@@ -221,6 +222,25 @@ void own_a_block() {
   EXPECT_OK(ferry_get(copy.data(), next, 2 * kBlock, nullptr));
   EXPECT_TRUE(copy == expected);
   EXPECT_OK(ferry_free(segment));
+}
+
+void pass_vectors() {
+  const std::vector<int> group{2, 0, 1};
+  for (const size_t bytes : {8, 600'000}) {
+    const auto mine = block_of(ferry_rank(), bytes), blank = block_of(0, 3 * bytes);
+    auto data = mine, all = blank;
+    EXPECT_OK(together([&] { return ferry_broadcast(data.data(), bytes, 1); }, [&] { return data == mine; }));
+    EXPECT_TRUE(data == block_of(1, bytes));
+    EXPECT_OK(together([&] { return ferry_allgather(mine.data(), all.data(), bytes); }, [&] { return all == blank; }));
+    EXPECT_TRUE(all == blocks_of({0, 1, 2}, bytes));
+    TOGETHER(ferry_allgather_group(group.data(), 3, mine.data(), all.data(), bytes));
+    EXPECT_TRUE(all == blocks_of(group, bytes));
+    data = mine;
+    TOGETHER(ferry_broadcast_group(group.data(), 3, data.data(), bytes, 2));
+    TOGETHER(ferry_allreduce_group(group.data(), 3, data.data(), bytes / 8, FERRY_INT64, FERRY_MAX));
+    EXPECT_TRUE(data == block_of(2, bytes));
+  }
+  EXPECT_OK(once([&] { return ferry_barrier_group(group.data(), 3); }));
 }
 
 void meet() {
@@ -451,6 +471,7 @@ TEST_P(AFailedAllocation, HidesNoWarningOfAnUnlock) { sweep<unlock_after_an_inex
 TEST_P(AFailedAllocation, SpoilsNoWriteUnderAnAccess) { sweep<write_under_an_access>(); }
 TEST_P(AFailedAllocation, SpoilsNoBlock) { sweep<own_a_block>(); }
 TEST_P(AFailedAllocation, SpoilsNoCollective) { sweep<meet>(); }
+TEST_P(AFailedAllocation, SpoilsNoBroadcastOrAllgather) { sweep<pass_vectors>(); }
 TEST_P(AFailedAllocation, SpoilsNoPhase) { sweep<add_in_a_phase>(); }
 TEST_P(AFailedAllocation, SpoilsNoPool) { sweep<add_in_a_pool>(); }
 TEST_P(AFailedAllocation, SpoilsNoSave) { sweep<save>(); }

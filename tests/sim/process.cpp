@@ -119,8 +119,11 @@ Task Process::execute(Order order) {
   if (order.what == Order::think)
     for (const Time until = world_.now() + order.duration; world_.now() < until; reap()) co_await wait(until);
   if (order.what == Order::fence) co_await fence();
-  if (order.what == Order::allreduce)
-    co_await agree(order.team != 0 ? order.team : everybody_, 0, FERRY_OK, order.padding);
+  if (order.what == Order::allreduce) {
+    const RankSet team = order.team != 0 ? order.team : everybody_;
+    const bool joins = order.padding == 0 && rounds_entered[team] % 2 == 1;
+    co_await agree(team, 0, FERRY_OK, order.padding, joins ? Combine::join : Combine::bitwise_or);
+  }
   if (order.what == Order::door) {
     records[rounds_entered[everybody_] + 1] = allocations_;
     co_await agree(everybody_, 0, FERRY_OK, 0, Combine::door);

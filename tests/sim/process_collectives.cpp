@@ -3,8 +3,29 @@
 #include "sim/process.h"
 
 namespace ferry::sim {
+namespace {
 
-// Ors together who is present, and who holds a part of the segment being allocated.
+using Values = std::array<RankSet, 2>;
+
+struct Given {
+  Parcel parcel;
+  Values values;
+};
+
+// Nothing, unless each is where its rank has put it, and has come once.
+Values join(Bytes parcels) {
+  Values all{};
+  for (const auto& [parcel, values] : load_all<Given>(parcels)) {
+    if (values[0] != set_of(Rank(parcel.offset / sizeof values)) || (all[0] & values[0]) != 0) return {};
+    all = {all[0] | values[0], all[1] | values[1]};
+  }
+  return all;
+}
+
+}  // namespace
+
+// Ors together who is present, and who holds a part of the segment being allocated. With Combine::join, as in a
+// broadcast or an allgather, the rank does that itself.
 Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal, std::size_t padding, Combine combine) {
   co_await fence();
   std::vector<RankRun> runs;
@@ -15,15 +36,19 @@ Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal, std::s
   const std::uint64_t era = rounds_entered[everybody_] + 1;
   const CollectiveCall call{.tally = {.signature = round, .combine = combine, .type = FERRY_INT64, .refusal = refusal},
                             .team = team,
-                            .runs = std::uint32_t(runs.size())};
-  const std::array<RankSet, 2> values{set_of(rank), holders};
+                            .runs = std::uint32_t(runs.size()),
+                            .length = sizeof(Given)};
+  const Values values{set_of(rank), holders};
+  const Given given{{std::uint32_t(raw(rank) * sizeof values), sizeof values}, values};
+  const bool joins = combine == Combine::join;
+  if (joins) padding += runs.size() * sizeof given;
   const std::size_t values_at = sizeof call + runs.size() * sizeof(RankRun);
 
   Slot& slot = prepare(ShardId{}, {.bytes = std::uint32_t(values_at + sizeof values + padding)});
   std::byte* const payload = memory_.at(slot.op->payload);
   std::memcpy(payload, &call, sizeof call);
   std::memcpy(payload + sizeof call, runs.data(), runs.size() * sizeof(RankRun));
-  std::memcpy(payload + values_at, &values, sizeof values);
+  std::ranges::copy(joins ? Bytes(bytes_of(given)) : Bytes(bytes_of(values)), payload + values_at);
   world_.trace("rank {} enters round {} of team {:x}", raw(rank), round, team);
   const bool pushed = memory_.header().inboxes[NodeHeader::kConductor].ops.push(*slot.op, memory_.place_of(slot.op));
   world_.require(pushed, "an inbox is closed");
@@ -33,7 +58,8 @@ Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal, std::s
   in_collective_ = false;
 
   const auto answer = load<CollectiveCall>(payload);
-  const auto [present, all_holders] = load<std::array<RankSet, 2>>(payload + values_at);
+  const auto [present, all_holders] =
+      joins ? join({payload + values_at, answer.length}) : load<Values>(payload + values_at);
   const Outcome outcome{present,
                         all_holders,
                         answer.tally.refusal,

@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import ctypes
 import traceback
-from typing import Any, Iterator
+from typing import Any, Iterator, Sequence
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -14,8 +14,10 @@ from . import _c, failing, lost_stores
 from ._c import lib
 from .errors import Lost, RanksFailed, check
 from .patience import persist, persist_in_a_pool
-from .values import unmasked
+from .read_only import Collective
+from .values import RemoteValues, unmasked
 
+MISTAKES = (TypeError, ValueError, OverflowError, MemoryError)  # What reading a bad argument may raise.
 jobs_joined = 0
 has_caught_up = False  # In this job. Ranks that are at work may then lack their parts of a segment.
 has_untold_failure = False  # A call has carried on through one, since the last entry point. All ranks agree on it.
@@ -107,32 +109,52 @@ def fence() -> None:
     check(persist_in_a_pool(lib.ferry_fence))
 
 
-def barrier() -> None:
-    """Collective. Like every collective, it begins with a fence."""
-    check(lib.ferry_barrier())
+def members_of(group: Sequence[int] | None) -> ctypes.Array[ctypes.c_int] | None:
+    """A rank that cannot read them could not tell the others that it has left the call. So they may never lie in
+    memory that can be lost, whether it has been or not."""
+    def local(values: Any) -> Any:
+        if isinstance(values, (RemoteValues, Collective)):
+            raise TypeError("a group cannot lie in ferry's memory, which may be lost: read it first, and pass a list")
+        return values
+
+    if group is None:
+        return None
+    ranks = [_c.integer(local(member)) for member in local(group)]
+    return (ctypes.c_int * len(ranks))(*ranks)
+
+
+def barrier(*, group: Sequence[int] | None = None) -> None:
+    """Collective, among all ranks or those in `group`. Like every collective, it begins with a fence."""
+    ranks = members_of(group)
+    check(lib.ferry_barrier() if ranks is None else lib.ferry_barrier_group(ranks, len(ranks)))
 
 
 @contextlib.contextmanager
-def reading_arguments(group: ctypes.Array | None = None) -> Iterator[None]:
-    """Those of a collective, which may lie in lost memory on this rank alone. The others would take its next collective
-    for this one. So it enters one that is refused, on every rank. After a timeout it may still make the call again."""
+def reading_arguments(group: ctypes.Array[ctypes.c_int] | None = None,
+                      mistakes: tuple[type[Exception], ...] = ()) -> Iterator[None]:
+    """Those of a collective, which may lie in lost memory on this rank alone, or raise one of the `mistakes`. The others
+    would take its next collective for this one. So it enters one that is refused, on every rank. After a timeout it may
+    still make the call again."""
     try:
         yield
-    except Lost:
+    except (Lost, *mistakes):
         if group is None:
             persist(lib.ferry_allreduce, None, 1, 0, 0)
         else:
-            persist(lib.ferry_alloc_group, group, len(group), 0, None, None)
+            persist(lib.ferry_allreduce_group, group, len(group), None, 1, 0, 0)
         raise
 
 
-def allreduce(values: ArrayLike, reduction: str = "sum") -> Any:
-    """Collective. Returns the "sum", "min" or "max" of the survivors' values, as a new array or a scalar."""
-    with reading_arguments():
+def allreduce(values: ArrayLike, reduction: str = "sum", *, group: Sequence[int] | None = None) -> Any:
+    """Collective, among all ranks or those in `group`. Returns the "sum", "min" or "max" of the survivors' values, as a
+    new array or a scalar."""
+    ranks = members_of(group)
+    with reading_arguments(ranks, () if ranks is None else MISTAKES):
         result = np.array(unmasked(values), order="C")
-    status = lib.ferry_allreduce(result.ctypes.data, result.size, _c.type_of(result.dtype),
-                                 _c.choice(reduction, ("sum", "min", "max")))
-    return check(status, result[()])
+        arguments = result.ctypes.data, result.size, _c.type_of(result.dtype), _c.choice(reduction, ("sum", "min", "max"))
+    if ranks is None:
+        return check(lib.ferry_allreduce(*arguments), result[()])
+    return check(lib.ferry_allreduce_group(ranks, len(ranks), *arguments), result[()])
 
 
 def node_counters() -> dict[str, int]:

@@ -18,6 +18,12 @@ std::uint32_t count_ranks(const std::vector<RankRun>& runs) {
   return ranks;
 }
 
+// The rest is only room for the outcome.
+Bytes given_in(const CollectiveCall& call, Bytes values) {
+  if (call.tally.combine == Combine::sizes) return values.first(std::min(values.size(), 2 * sizeof(SizeStep)));
+  return call.tally.combine == Combine::join ? values.first(std::min<std::size_t>(values.size(), call.length)) : values;
+}
+
 }  // namespace
 
 void Collectives::enter(Op& op) {
@@ -325,18 +331,20 @@ std::optional<Contribution> Collectives::collect(Series id, const Team& team) co
     const RankAdmission& admission = view_.rank(view_.layout().ranks_on(self_)[local_rank]).admission;
     const std::uint32_t told = std::max(failures_told(id, team), admission.failures);
     if (!team.entered.contains(local_rank)) {
-      sum.add({.tally = {.refusal = FERRY_ERR_ARGUMENT, .survivors = 1, .failures = told}});
+      sum.add({.refusal = FERRY_ERR_ARGUMENT, .survivors = 1, .failures = told}, {});
       continue;
     }
     const Entry& entry = team.entered.at(local_rank);
-    Contribution one{entry.call.tally, {entry.values.begin(), entry.values.end()}};
-    one.tally.survivors = 1;
-    one.tally.failures = told;
-    one.tally.attended = true;
-    if (one.tally.combine == Combine::sizes) one.values.resize(2 * sizeof(SizeStep));
-    sum.add(one);
+    Tally one = entry.call.tally;
+    one.survivors = 1;
+    one.failures = told;
+    one.attended = true;
+    sum.add(one, given_in(entry.call, entry.values));
   }
-  for (NodeId child : team.tree.children) sum.add(team.arrivals.at(child).contribution);
+  for (NodeId child : team.tree.children) {
+    const auto& [tally, values] = team.arrivals.at(child).contribution;
+    sum.add(tally, values);
+  }
   sum.tally.view = std::max(sum.tally.view, view_.version());
   sum.tally.stamp = std::max<std::uint64_t>(sum.tally.stamp, stamp_ + 1);
   sum.tally.closes |= id.era != 0 && team.finished == 0 && teams_.size() > memory_.shape().kept_teams;
@@ -347,6 +355,7 @@ void Collectives::finish(Series id, Team& team, Contribution outcome, NodeId sou
   FERRY_CHECK(!team.withheld);  // Otherwise the ranks of the last round would be given the outcome of this one.
   team.outcome = std::move(outcome);
   ++team.finished;
+  std::erase_if(team.arrivals, [&](const auto& arrival) { return arrival.second.round <= team.finished; });
   team.waiters.clear();
   team.deadlocked.clear();
   team.fewest_strays = kNobody;
@@ -395,7 +404,7 @@ void Collectives::release(Series id, const Entry& entry, const Team& team) {
   const bool goes_ahead = agreed && team.outcome.tally.refusal == FERRY_OK;  // Otherwise no table comes or goes.
   const bool is_table = goes_ahead && call.tally.combine == Combine::sizes;
   call.tally = team.outcome.tally;
-  if (is_table) call.steps = values.size() / sizeof(SizeStep);
+  call.length = is_table ? values.size() / sizeof(SizeStep) : values.size() <= entry.values.size() ? values.size() : 0;
   if (is_table && values.size() > entry.values.size())
     keep_table(call, values);
   else if (agreed && values.size() <= entry.values.size())
@@ -412,7 +421,7 @@ void Collectives::keep_table(CollectiveCall& call, Bytes steps) {
   // Only for a rank that has failed, and whose refusal therefore did not count, or for one that breaks the protocol.
   if (!tables_.contains(call.segment) && (rooms_.empty() || steps.size() > longest_table())) {
     call.tally.refusal = FERRY_ERR_NO_MEMORY;
-    call.steps = 0;
+    call.length = 0;
     return;
   }
   const auto [kept, is_new] = tables_.try_emplace(call.segment);
@@ -428,7 +437,7 @@ void Collectives::keep_table(CollectiveCall& call, Bytes steps) {
   }
   call.table = table.place;
   call.dense = table.dense;
-  call.steps = table.bytes / (table.dense ? sizeof(DenseSize) : sizeof(SizeStep));
+  call.length = table.bytes / (table.dense ? sizeof(DenseSize) : sizeof(SizeStep));
 }
 
 template <class Body>

@@ -43,36 +43,39 @@ std::vector<DenseSize> densify(Bytes steps) {
   return sizes;
 }
 
-void Contribution::add(const Contribution& other) {
+void Contribution::add(const Tally& other, Bytes others) {
   if (tally.survivors == 0) {
-    *this = other;
+    tally = other;
+    values.assign(others.begin(), others.end());
     return;
   }
-  tally.survivors += other.tally.survivors;
-  tally.failures = std::min(tally.failures, other.tally.failures);
-  tally.flags |= other.tally.flags;
-  tally.view = std::max(tally.view, other.tally.view);
-  tally.stamp = std::max<std::uint64_t>(tally.stamp, other.tally.stamp);
-  tally.closes |= other.tally.closes;
-  tally.attended |= other.tally.attended;
-  tally.warning = std::max(tally.warning, other.tally.warning);
-  tally.refusal = std::max(tally.refusal, other.tally.refusal);
+  tally.survivors += other.survivors;
+  tally.failures = std::min(tally.failures, other.failures);
+  tally.flags |= other.flags;
+  tally.view = std::max(tally.view, other.view);
+  tally.stamp = std::max<std::uint64_t>(tally.stamp, other.stamp);
+  tally.closes |= other.closes;
+  tally.attended |= other.attended;
+  tally.warning = std::max(tally.warning, other.warning);
+  tally.refusal = std::max(tally.refusal, other.refusal);
 
   const auto type = static_cast<ferry_type>(std::min<std::uint32_t>(tally.type, FERRY_COMPLEX_DOUBLE));
-  const bool same_call = tally.signature == other.tally.signature && tally.combine == other.tally.combine;
-  const bool same_form = same_call && values.size() == other.values.size();
+  const bool same_call = tally.signature == other.signature && tally.combine == other.combine;
+  const bool same_form = same_call && values.size() == others.size();
   if (same_call && tally.combine == Combine::sizes) {
-    values = add_sizes(values, other.values);
-  } else if (!same_form && tally.refusal != FERRY_OK && tally.signature == other.tally.signature) {
+    values = add_sizes(values, others);
+  } else if (same_call && tally.combine == Combine::join && values.size() + others.size() <= kMaxPayload) {
+    values.insert(values.end(), others.begin(), others.end());
+  } else if (!same_form && tally.refusal != FERRY_OK && tally.signature == other.signature) {
     values.clear();  // A rank that refuses need not have brought any.
   } else if (!same_form || values.size() % size_of(type) != 0) {
     tally.refusal = std::max<std::uint32_t>(tally.refusal, FERRY_ERR_ARGUMENT);
     tally.signature = 0;
   } else if (tally.combine == Combine::bitwise_or || tally.combine == Combine::door) {
-    std::ranges::transform(values, other.values, values.begin(), std::bit_or{});
+    std::ranges::transform(values, others, values.begin(), std::bit_or{});
   } else if (tally.combine >= Combine::sum && tally.combine <= Combine::max) {
     const auto reduction = static_cast<ferry_reduction>(raw(tally.combine) - raw(Combine::sum));
-    reduce_elements(type, reduction, values.data(), other.values.data(), values.size());
+    reduce_elements(type, reduction, values.data(), others.data(), values.size());
   }
 }
 

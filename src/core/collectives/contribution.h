@@ -12,7 +12,7 @@ struct Contribution {
   std::vector<std::byte> values;
 
   // Contributions that do not match give a refusal.
-  void add(const Contribution& other);
+  void add(const Tally& other, Bytes others);
 
   std::vector<std::byte> encode() const;
   static Contribution decode(Bytes bytes);  // Of a valid message.

@@ -1,24 +1,81 @@
-// The C interface: barriers and reductions.
+// The C interface: barriers, reductions, broadcasts and allgathers, of the whole job and of groups.
 #include "lib/api/collective.h"
+#include "lib/api/groups.h"
+#include "lib/api/typed_collectives.h"
+#include "lib/collectives/vectors.h"
 
 namespace ferry {
 namespace {
 
-// A long vector takes several rounds. If ranks fail between them it starts again, so that all of it is of the same
-// ranks.
-Status reduce(Rounds& rounds, MutableBytes values, ferry_type type, Combine combine) {
-  std::vector<std::byte> result(values.begin(), values.end());
-  std::size_t at = 0;
-  do {
-    const std::uint32_t survivors = rounds.survivors();
-    const std::size_t part = std::min(rounds.room(), result.size() - at);
-    if (const Status status = rounds.run(combine, MutableBytes(result).subspan(at, part), type)) return status;
-    const bool again = at > 0 && rounds.survivors() != survivors;
-    if (again) std::ranges::copy(values, result.begin());
-    at = again ? 0 : at + part;
-  } while (at < result.size());
-  std::ranges::copy(result, values.begin());
-  return FERRY_OK;
+struct Group {
+  const int* ranks;
+  int count;
+};
+
+// Runs body(Client&, const Team&) for a group, or for the whole job if there is none.
+template <class Body>
+Status among(const char* call, const Group* group, Body body) {
+  return in_job(call, [&](Client& client) {
+    if (group == nullptr) return body(client, client.world);
+    if (const Status refusal = enter_group(client, group->ranks, group->count)) return refusal;
+    return body(client, std::as_const(client.group));
+  });
+}
+
+// As collective. A rank that has a `refusal` takes part without its body.
+template <class Body>
+Status unless_refused(Status refusal, Client& client, const Team& team, std::uint64_t signature, Body body) {
+  return collective(client, team, signature, [&](Rounds& rounds) {
+    rounds.refuse(refusal);
+    return refusal != FERRY_OK ? rounds.run() : body(rounds);
+  });
+}
+
+Status barrier(const char* call, const Group* group) {
+  return among(call, group, [](Client& client, const Team& team) {
+    if (client.entrance.is_before_entry()) return FERRY_OK;  // The others have passed it.
+    return collective(client, team, signature_of("barrier"), [](Rounds& rounds) { return rounds.run(); });
+  });
+}
+
+Status allreduce(const char* call, const Group* group, void* values, size_t count, const ferry_type& type,
+                 const ferry_reduction& reduction) {
+  return among(call, group, [&](Client& client, const Team& team) {
+    const bool known = is_known(type, FERRY_COMPLEX_DOUBLE) && is_known(reduction, FERRY_MAX) &&
+                       (type < FERRY_COMPLEX_FLOAT || reduction == FERRY_SUM);
+    Status refusal = require(known, "no such reduction of such a type");
+    if (known) refusal = require(values || count == 0, "the values are null");
+    if (known && count > kMaxSegmentBytes) refusal = explain(FERRY_ERR_BOUNDS, "the count overflows");
+    const std::uint64_t signature = known ? signature_of("allreduce", count, type, reduction) : 0;
+    return unless_refused(refusal, client, team, signature, [&](Rounds& rounds) {
+      return allreduce(rounds, {static_cast<std::byte*>(values), count * size_of(type)}, type,
+                       Combine(raw(Combine::sum) + reduction));
+    });
+  });
+}
+
+Status broadcast(const char* call, const Group* group, std::uint64_t kind, void* data, size_t bytes, int root) {
+  return among(call, group, [&](Client& client, const Team& team) {
+    Status refusal = require(data || bytes == 0, "the data is null");
+    if (!team.has(Rank(root))) refusal = explain(FERRY_ERR_ARGUMENT, "the root is not one of the ranks that take part");
+    if (bytes > kMaxSegmentBytes) refusal = explain(FERRY_ERR_BOUNDS, "the size overflows");
+    return unless_refused(refusal, client, team, signature_of("broadcast", bytes, kind, root), [&](Rounds& rounds) {
+      return broadcast(rounds, client.attachment.rank(), Rank(root), {static_cast<std::byte*>(data), bytes});
+    });
+  });
+}
+
+Status allgather(const char* call, const Group* group, std::uint64_t kind, const void* mine, void* all, size_t bytes) {
+  return among(call, group, [&](Client& client, const Team& team) {
+    const auto members = group ? std::span(group->ranks, group->count) : std::span<const int>();
+    const std::size_t blocks = group ? members.size() : client.attachment.ranks();
+    Status refusal = require((mine && all) || bytes == 0, "a buffer is null, or lacks one block for each rank");
+    if (bytes > kMaxSegmentBytes / blocks) refusal = explain(FERRY_ERR_BOUNDS, "the size overflows");
+    return unless_refused(refusal, client, team, signature_of("allgather", bytes, kind), [&](Rounds& rounds) {
+      return allgather(rounds, client.attachment.rank(), members, {static_cast<const std::byte*>(mine), bytes},
+                       {static_cast<std::byte*>(all), blocks * bytes});
+    });
+  });
 }
 
 }  // namespace
@@ -26,26 +83,48 @@ Status reduce(Rounds& rounds, MutableBytes values, ferry_type type, Combine comb
 
 using namespace ferry;
 
-ferry_status ferry_barrier() {
-  return in_job(__func__, [](Client& client) {
-    if (client.entrance.is_before_entry()) return FERRY_OK;  // The others have passed it.
-    return collective(client, client.world, signature_of("barrier"), [](Rounds& rounds) { return rounds.run(); });
-  });
+ferry_status ferry_barrier() { return barrier(__func__, nullptr); }
+
+ferry_status ferry_barrier_group(const int* ranks, int members) {
+  const Group group{ranks, members};
+  return barrier(__func__, &group);
 }
 
 ferry_status ferry_allreduce(void* values, size_t count, ferry_type type, ferry_reduction reduction) {
-  return in_job(__func__, [&](Client& client) {
-    const bool known = is_known(type, FERRY_COMPLEX_DOUBLE) && is_known(reduction, FERRY_MAX) &&
-                       (type < FERRY_COMPLEX_FLOAT || reduction == FERRY_SUM);
-    Status refusal = require(known, "no such reduction of such a type");
-    if (known) refusal = require(values || count == 0, "the values are null");
-    if (known && count > kMaxSegmentBytes) refusal = explain(FERRY_ERR_BOUNDS, "the count overflows");
-    const std::uint64_t signature = known ? signature_of("allreduce", count, type, reduction) : 0;
-    return collective(client, client.world, signature, [&](Rounds& rounds) {
-      rounds.refuse(refusal);
-      if (refusal != FERRY_OK) return rounds.run();
-      return reduce(rounds, {static_cast<std::byte*>(values), count * size_of(type)}, type,
-                    Combine(raw(Combine::sum) + reduction));
-    });
-  });
+  return allreduce(__func__, nullptr, values, count, type, reduction);
+}
+
+ferry_status ferry_allreduce_group(const int* ranks, int members, void* values, size_t count, ferry_type type,
+                                   ferry_reduction reduction) {
+  const Group group{ranks, members};
+  return allreduce(__func__, &group, values, count, type, reduction);
+}
+
+ferry_status ferry_broadcast(void* data, size_t bytes, int root) {
+  return broadcast(__func__, nullptr, 0, data, bytes, root);
+}
+
+ferry_status ferry_broadcast_group(const int* ranks, int members, void* data, size_t bytes, int root) {
+  const Group group{ranks, members};
+  return broadcast(__func__, &group, 0, data, bytes, root);
+}
+
+ferry_status ferry_broadcast_typed(const int* ranks, int members, uint64_t kind, void* data, size_t bytes, int root) {
+  const Group group{ranks, members};
+  return broadcast("ferry_broadcast", members < 0 ? nullptr : &group, kind, data, bytes, root);
+}
+
+ferry_status ferry_allgather(const void* mine, void* all, size_t bytes) {
+  return allgather(__func__, nullptr, 0, mine, all, bytes);
+}
+
+ferry_status ferry_allgather_group(const int* ranks, int members, const void* mine, void* all, size_t bytes) {
+  const Group group{ranks, members};
+  return allgather(__func__, &group, 0, mine, all, bytes);
+}
+
+ferry_status ferry_allgather_typed(const int* ranks, int members, uint64_t kind, const void* mine, void* all,
+                                   size_t bytes) {
+  const Group group{ranks, members};
+  return allgather("ferry_allgather", members < 0 ? nullptr : &group, kind, mine, all, bytes);
 }

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "lib/api/collective.h"
+#include "lib/api/groups.h"
 #include "lib/collectives/allocation.h"
 #include "lib/collectives/passing_shortage.h"
 #include "lib/partial_sums/fold.h"
@@ -72,47 +73,6 @@ Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry
         *handle = expose(client, *segment);
         return FERRY_OK;
       });
-}
-
-// Nobody else may be taking part, so the call does not wait. The agent answers for it where a group waits in vain.
-StrayCalls& strays_of(Client& client) {
-  return client.attachment.memory().local_rank(client.attachment.local_rank()).stray_calls;
-}
-
-void note_stray(Client& client, const int* ranks, int count) {
-  std::uint64_t others = 0;
-  for (int i = 0; ranks != nullptr && i < count; ++i)
-    if (ranks[i] >= 0 && ranks[i] < ferry_size() && ranks[i] != ferry_rank()) others |= StrayCalls::bit_of(ranks[i]);
-  strays_of(client).add_naming(others);
-}
-
-void note_stray(Client& client, ferry_segment handle) {
-  const auto freed = std::ranges::find(client.freed, SegmentId{handle.id}, &Client::Freed::id);
-  freed != client.freed.end() ? strays_of(client).add_for(freed->team) : strays_of(client).add_naming(0);
-}
-
-Status name_group(Client& client, const int* ranks, int count) {
-  if (const Status status = require(ranks && count > 0, "the group is empty")) return status;
-  const std::span members(ranks, count);
-  const bool valid = std::ranges::min(members) >= 0 && std::ranges::max(members) < ferry_size() &&
-                     std::ranges::count(members, ferry_rank()) > 0 && client.group.assign(members);
-  if (const Status status = require(valid, "a group is distinct ranks of the job, the caller among them"))
-    return status;
-  return require(client.group.runs.size() * sizeof(RankRun) <= kMaxPayload / 2, "the group has too many gaps");
-}
-
-bool names_every_rank(const int* ranks, int count) {
-  const std::span members(ranks, ranks != nullptr ? std::max(count, 0) : 0);
-  for (int rank = 0; rank < ferry_size(); ++rank)
-    if (std::ranges::find(members, rank) == members.end()) return false;
-  return true;
-}
-
-Status refuse_in_whole_job(Client& client, Status refusal) {
-  return collective(client, client.world, signature_of("no segment"), [&](Rounds& rounds) {
-    rounds.refuse(refusal);
-    return rounds.run();
-  });
 }
 
 void refuse_while_in_pool(Rounds& rounds, const Segment& segment) {
@@ -287,11 +247,7 @@ ferry_status ferry_alloc(size_t bytes, const ferry_alloc_options* options, ferry
 ferry_status ferry_alloc_group(const int* ranks, int count, size_t bytes, const ferry_alloc_options* options,
                                ferry_segment* segment) {
   return in_job(__func__, [&](Client& client) {
-    if (const Status refusal = name_group(client, ranks, count)) {
-      if (names_every_rank(ranks, count)) return refuse_in_whole_job(client, refusal);
-      note_stray(client, ranks, count);
-      return refusal;
-    }
+    if (const Status refusal = enter_group(client, ranks, count)) return refusal;
     return allocate(client, client.group, bytes, options, segment);
   });
 }

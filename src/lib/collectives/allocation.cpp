@@ -140,7 +140,7 @@ Status Allocation::destroy(SegmentId id, const Segment& segment) {
 void Allocation::drop_parts_of_failed(SegmentId id, const Segment& segment) {
   for (const RankRun& run : segment.team.runs)
     for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank)
-      if (attachment_.has_failed(Rank{rank}, rounds_.failures())) drop(id, segment, Rank{rank});
+      if (rounds_.went_without(Rank{rank})) drop(id, segment, Rank{rank});
 }
 
 void Allocation::drop(SegmentId id, const Segment& segment, Rank rank) {

@@ -10,13 +10,24 @@ constexpr std::uint64_t kSomeInexact = std::uint64_t{1} << 63;  // A flag of eve
 
 // Where the outcome of a round goes. The team lies between the two, and comes back unchanged.
 struct Outcome final : GetHandler {
-  Outcome(CollectiveCall& call, MutableBytes values) : call(call), values(values) {}
+  Outcome(CollectiveCall& call, std::size_t room, MutableBytes result, std::size_t in_place)
+      : call(call), room(room), result(result), in_place(in_place) {}
   void on_data(const Op&, Bytes data, const Piece&) override {
-    call = load<CollectiveCall>(data.data());
-    std::ranges::copy(data.last(values.size()), values.begin());
+    const std::uint64_t signature = std::exchange(call, load<CollectiveCall>(data.data())).tally.signature;
+    if (call.tally.signature != signature || call.tally.refusal != FERRY_OK) return;
+    if (call.tally.combine != Combine::join) return void(std::ranges::copy(data.last(room), result.begin()));
+    for (Bytes rest = data.last(room).first(call.length); !rest.empty();) {
+      const auto parcel = load<Parcel>(rest.data());
+      FERRY_CHECK(std::size_t{parcel.offset} + parcel.bytes <= result.size());
+      if (parcel.offset != in_place)
+        std::ranges::copy(rest.subspan(sizeof parcel, parcel.bytes), &result[parcel.offset]);
+      rest = rest.subspan(sizeof parcel + parcel.bytes);
+    }
   }
   CollectiveCall& call;
-  MutableBytes values;
+  std::size_t room;
+  MutableBytes result;
+  std::size_t in_place;
 };
 
 }  // namespace
@@ -59,7 +70,7 @@ void Rounds::keep_warning() {
 Rank Rounds::first_survivor_of(const Team& team) const {
   for (const RankRun& run : team.runs)
     for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank)
-      if (!attachment_.has_failed(Rank{rank}, failures())) return Rank{rank};
+      if (!went_without(Rank{rank})) return Rank{rank};
   return attachment_.rank();  // It has been expelled, so nothing that it does counts.
 }
 
@@ -74,7 +85,19 @@ Status Rounds::fence(Status* found) {
 }
 
 Status Rounds::run(Combine combine, MutableBytes values, ferry_type type) {
-  return run({.tally = {.combine = combine, .type = type}}, values);
+  return reduce(combine, type, values, values);
+}
+
+Status Rounds::reduce(Combine combine, ferry_type type, Bytes values, MutableBytes result) {
+  return run({.tally = {.combine = combine, .type = type}}, {{}, values, values.size(), result});
+}
+
+Status Rounds::join(std::size_t offset, Bytes part, std::size_t givers, MutableBytes whole) {
+  const Parcel parcel{std::uint32_t(offset), std::uint32_t(part.size())};
+  const Bytes head = part.empty() ? Bytes() : bytes_of(parcel);
+  const bool is_in_place = !part.empty() && part.data() == &whole[offset];
+  return run({.tally = {.combine = Combine::join}, .length = std::uint32_t(head.size() + part.size())},
+             {head, part, whole.size() + givers * sizeof(Parcel), whole, is_in_place ? offset : SIZE_MAX});
 }
 
 Status Rounds::release_sizes(SegmentId segment) { return run({.segment = segment}, {}); }
@@ -83,9 +106,10 @@ Status Rounds::gather_sizes(SegmentId segment, std::uint64_t mine, Sizes& sizes)
   const std::uint32_t rank = raw(attachment_.rank());
   SizeStep steps[kInlineSteps] = {{mine, rank}, {0, rank + 1}};
   const CollectiveCall call{.tally = {.combine = Combine::sizes}, .segment = segment};
-  if (const Status status = run(call, std::as_writable_bytes(std::span(steps)))) return status;
+  const MutableBytes room = std::as_writable_bytes(std::span(steps));
+  if (const Status status = run(call, {{}, room, room.size(), room})) return status;
   const bool shared = last_.table != Place{};
-  sizes.own.assign(steps, steps + (shared ? 0 : last_.steps));
+  sizes.own.assign(steps, steps + (shared ? 0 : last_.length));
   sizes.steps = sizes.own;
   sizes.dense = {};
   if (shared) read_table(segment, sizes);
@@ -94,7 +118,7 @@ Status Rounds::gather_sizes(SegmentId segment, std::uint64_t mine, Sizes& sizes)
 
 // The other ranks have gone ahead, so one that has no addresses left for the table makes do with a copy.
 void Rounds::read_table(SegmentId segment, Sizes& sizes) const {
-  const std::size_t bytes = last_.steps * (last_.dense ? sizeof(DenseSize) : sizeof(SizeStep));
+  const std::size_t bytes = last_.length * (last_.dense ? sizeof(DenseSize) : sizeof(SizeStep));
   const void* table = attachment_.memory().at(last_.table);
   if (!attachment_.memory().borrow(last_.table, bytes, segment)) {
     sizes.own.resize(bytes / sizeof(SizeStep) + 1);
@@ -102,12 +126,12 @@ void Rounds::read_table(SegmentId segment, Sizes& sizes) const {
     table = sizes.own.data();
   }
   if (last_.dense)
-    sizes.dense = {static_cast<const DenseSize*>(table), last_.steps};
+    sizes.dense = {static_cast<const DenseSize*>(table), last_.length};
   else
-    sizes.steps = {static_cast<const SizeStep*>(table), last_.steps};
+    sizes.steps = {static_cast<const SizeStep*>(table), last_.length};
 }
 
-Status Rounds::run(CollectiveCall call, MutableBytes values) {
+Status Rounds::run(CollectiveCall call, const Values& values) {
   const std::uint64_t signature = scramble(signature_ + scramble(++rounds_run_)) | 1;  // 0 says that some differed.
   const Status own_refusal = std::exchange(refusal_, FERRY_OK);
   call.tally.signature = signature;
@@ -119,10 +143,11 @@ Status Rounds::run(CollectiveCall call, MutableBytes values) {
   call.timeout = attachment_.settings().timeout;
 
   const std::span runs = team_.runs;
-  Outcome outcome(call, values);
+  Outcome outcome(call, values.room, values.result, values.in_place);
   RequestId request;
   if (const Status status =
-          rma_.routes.via_agent.send_collective({bytes_of(call), std::as_bytes(runs), values}, outcome, request))
+          rma_.routes.via_agent.send_collective({bytes_of(call), std::as_bytes(runs), values.head, values.given},
+                                                header_bytes() + values.room, outcome, request))
     return status;
   if (const Status status = rma_.requests.wait(request, Timeout::never())) return status;
 
@@ -143,8 +168,8 @@ Status Rounds::run(CollectiveCall call, MutableBytes values) {
   const auto refusal = Status(call.tally.refusal);
   if (call.tally.signature != signature)
     return explain(FERRY_ERR_ARGUMENT,
-                   "the ranks made different collective calls, or passed different arguments, or began a phase or a "
-                   "pool with different values of FERRY_PHASE_NODES");
+                   "the ranks made different collective calls, or passed different arguments (sizes, types, reductions "
+                   "or roots), or began a phase or a pool with different values of FERRY_PHASE_NODES");
   if (refusal != FERRY_OK && refusal != own_refusal) explain(refusal, "another rank could not go ahead");
   return refusal;
 }

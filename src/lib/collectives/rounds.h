@@ -57,6 +57,11 @@ class Rounds {
 
   // Each gives FERRY_OK, or the refusal of any rank. `values` are replaced by their combination.
   Status run(Combine combine = Combine::nothing, MutableBytes values = {}, ferry_type type = FERRY_INT64);
+  // The same, into a `result` of the same size. A round that is refused stores nothing.
+  Status reduce(Combine combine, ferry_type type, Bytes values, MutableBytes result);
+  // Each rank fills in the part of `whole` that begins at `offset`, and at most `givers` ranks have one that is not
+  // empty. What nobody gives stays as it is. `whole` and a Parcel for each giver must fit in room().
+  Status join(std::size_t offset, Bytes part, std::size_t givers, MutableBytes whole);
   // The outcome of a round is safe from one failure only: if both nodes that hold it fail, the survivors decide it
   // afresh. Once this has returned, every rank that survives has the same outcomes of all earlier rounds. So it must
   // come before any write that would be wrong under another outcome. It may itself report further failures.
@@ -72,6 +77,7 @@ class Rounds {
   std::size_t most_steps() const { return std::max<std::size_t>(kInlineSteps, attachment_.ranks() + 2); }
   std::uint32_t survivors() const { return last_.tally.survivors; }
   std::uint32_t failures() const { return last_.tally.failures; }
+  bool went_without(Rank rank) const { return attachment_.has_failed(rank, failures()); }  // The last round did.
   // The lowest that the last round has counted, of a team that this rank is in.
   Rank first_survivor_of(const Team& team) const;
   Rank first_survivor() const { return first_survivor_of(team_); }
@@ -84,7 +90,13 @@ class Rounds {
   std::size_t header_bytes() const { return sizeof(CollectiveCall) + team_.runs.size() * sizeof(RankRun); }
   bool is_world() const { return team_.is_all_of(attachment_.ranks()); }
   void keep_warning();
-  Status run(CollectiveCall call, MutableBytes values);
+  struct Values {
+    Bytes head, given;  // They are sent joined.
+    std::size_t room;   // For those, and then for the outcome.
+    MutableBytes result;
+    std::size_t in_place = SIZE_MAX;  // The offset of a Parcel that is there already, perhaps in read-only memory.
+  };
+  Status run(CollectiveCall call, const Values& values);
   void read_table(SegmentId segment, Sizes& sizes) const;
 
   const Attachment& attachment_;

@@ -66,9 +66,7 @@ void SegmentRecord::write(FieldWriter& to) const {
   to.add_list(positions);
 }
 
-bool SegmentRecord::is_for(Rank rank) const {
-  return std::ranges::any_of(members, [&](RankRun run) { return raw(rank) - run.first < run.count; });
-}
+bool SegmentRecord::is_for(Rank rank) const { return is_among(members, rank); }
 
 std::vector<SegmentId> named_for(Rank rank, std::span<const SegmentRecord> records, std::size_t count) {
   std::vector<SegmentId> named(count);

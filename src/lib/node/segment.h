@@ -13,6 +13,10 @@
 
 namespace ferry {
 
+inline bool is_among(std::span<const RankRun> runs, Rank rank) {
+  return std::ranges::any_of(runs, [&](RankRun run) { return raw(rank) - run.first < run.count; });
+}
+
 // The ranks that take part in a collective.
 struct Team {
   std::vector<RankRun> runs;
@@ -21,6 +25,7 @@ struct Team {
   explicit Team(std::vector<RankRun> sorted = {}) : runs(std::move(sorted)) { find_id(); }
 
   bool is_all_of(std::uint32_t ranks) const { return runs.size() == 1 && runs[0].count == ranks; }
+  bool has(Rank rank) const { return is_among(runs, rank); }
 
   // Takes ranks in any order, and gives false if one is repeated. It needs no heap if `runs` has room for half the job.
   bool assign(std::span<const int> ranks) {

@@ -28,6 +28,12 @@ enum class Combine : std::uint32_t {
   bitwise_or,
   sizes,  // The values are room for kInlineSteps steps, of which the caller has filled the first two.
   door,   // As bitwise_or, of one Door. That is then open until the whole job's next round.
+  join,   // The values are room for the Parcels of all ranks, and begin with the caller's, if it has one.
+};
+
+// So many bytes follow, which belong at that offset of what the ranks put together.
+struct Parcel {
+  std::uint32_t offset, bytes;
 };
 
 // What is reduced besides the values.
@@ -52,10 +58,10 @@ struct CollectiveCall {
   Tally tally;
   std::uint64_t team;  // A hash of the runs.
   std::uint32_t runs;
-  std::uint32_t steps : 31;  // Out: the length of a table of sizes.
-  std::uint32_t dense : 1;   // Out: the table is of DenseSizes, one for each rank from 0.
-  SegmentId segment;         // With Combine::sizes, whose table this is. Otherwise, if set, whose table can go.
-  Place table;               // Out: where a long table is.
+  std::uint32_t length : 31;  // In and out: the bytes of the Parcels. Or out: the entries of a table of sizes.
+  std::uint32_t dense : 1;    // Out: the table is of DenseSizes, one for each rank from 0.
+  SegmentId segment;          // With Combine::sizes, whose table this is. Otherwise, if set, whose table can go.
+  Place table;                // Out: where a long table is.
   // Out: the team's collectives so far, this one included. For a group, those of this era
   // (core/collectives/collectives.h), plus the era times 2^32; or, if the round closes its series, 2^63 plus its stamp.
   std::uint64_t round;

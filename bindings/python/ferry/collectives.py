@@ -1,0 +1,52 @@
+"""Broadcast and allgather. docs/collectives.md says what they give when ranks fail."""
+
+from __future__ import annotations
+
+import ctypes
+import zlib
+from typing import Any, Sequence
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from . import _c, job
+from ._c import lib
+from .errors import Lost, check, class_of
+from .values import unmasked
+
+
+def _among(ranks: ctypes.Array[ctypes.c_int] | None) -> tuple[Any, int]:
+    return ranks, -1 if ranks is None else len(ranks)
+
+
+def _plain(values: ArrayLike) -> NDArray[Any]:
+    array = np.array(unmasked(values), order="C")
+    if array.dtype.hasobject:
+        raise TypeError("Python objects cannot travel between ranks: pass an array of numbers, records or fixed strings")
+    return array
+
+
+def _kind_of(array: NDArray[Any]) -> int:
+    return zlib.crc32(repr((array.dtype if array.dtype.names else array.dtype.str, array.shape)).encode())
+
+
+def broadcast(values: ArrayLike, root: int = 0, *, group: Sequence[int] | None = None) -> Any:
+    """Collective, among all ranks or those in `group`. Returns the values of the rank `root`, as a new array or a scalar.
+    Every rank passes values of that shape and type. If the root has failed, all raise Lost, with no result."""
+    ranks = job.members_of(group)
+    with job.reading_arguments(ranks, job.MISTAKES):
+        result, root = _plain(values), _c.integer(root)
+    status = lib.ferry_broadcast_typed(*_among(ranks), _kind_of(result), result.ctypes.data, result.nbytes, root)
+    lacks_root = class_of(status) is Lost and lib.ferry_rank_failed(root)
+    return check(status, None if lacks_root else result[()])
+
+
+def allgather(values: ArrayLike, *, group: Sequence[int] | None = None) -> Any:
+    """Collective, among all ranks or those in `group`. Returns an array with one more axis, the first, along which lie
+    the values of each in turn. Those of a failed rank are zeros. Every rank passes the same shape and type."""
+    ranks = job.members_of(group)
+    with job.reading_arguments(ranks, job.MISTAKES):
+        mine = _plain(values)
+        result = np.empty((job.size() if ranks is None else len(ranks), *mine.shape), mine.dtype)
+    return check(lib.ferry_allgather_typed(*_among(ranks), _kind_of(mine), mine.ctypes.data, result.ctypes.data,
+                                           mine.nbytes), result)

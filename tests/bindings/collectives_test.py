@@ -1,0 +1,59 @@
+"""Broadcast, allgather and groups in Python, on four ranks of which the last dies."""
+
+import os
+import signal
+import unittest
+
+import ferry
+import numpy as np
+from numpy.testing import assert_array_equal
+
+raises = unittest.TestCase().assertRaises
+
+
+def values_travel(me):
+    half = [me % 2 + 2, me % 2]
+    assert ferry.broadcast(me + 0.5, root=2) == 2.5
+    assert ferry.broadcast(np.array(str(me) * me, "U8"), 3) == "333"
+    assert_array_equal(ferry.broadcast(me * np.arange(6).reshape(2, 3).T, half[0], group=half),
+                       half[0] * np.arange(6).reshape(2, 3).T)
+    assert ferry.allgather([me, -me]).tolist() == [[0, 0], [1, -1], [2, -2], [3, -3]]
+    assert ferry.allgather(np.empty((0, 2))).shape == (4, 0, 2)
+    assert ferry.allgather(np.array((me, 1.5), "i2,f8"), group=half).tolist() == [(rank, 1.5) for rank in half]
+    assert ferry.allreduce(me, group=np.array(half)) == sum(half)
+    ferry.barrier(group=range(me % 2, 4, 2))
+
+
+def one_ranks_mistake_is_refused_on_all(me):
+    odd = me == 1
+    for wrong in np.zeros((2, 3), np.int64), np.zeros((3, 2)), np.zeros(5), {"a": 1}, np.ma.zeros((2, 3)):
+        for call in ferry.broadcast, ferry.allgather:
+            with raises((TypeError, ValueError) if odd else ferry.ArgumentError):
+                call(wrong if odd else np.zeros((2, 3)))
+    for root in 1, 9, 2**40, "0":
+        with raises((TypeError, ValueError, OverflowError) if odd else ferry.ArgumentError):
+            ferry.broadcast(me, root if odd else 0)
+    if me < 3:
+        with raises(ValueError):
+            ferry.allreduce(me, "mean" if odd else "sum", group=[0, 1, 2])
+    with raises(ferry.ArgumentError):
+        ferry.barrier(group=[])
+    assert ferry.allreduce(1) == 4
+
+
+def a_rank_dies(me):
+    if me == 3:
+        os.kill(os.getpid(), signal.SIGKILL)
+    with raises(ferry.RanksFailed) as caught:
+        ferry.allgather(me + 1)
+    assert caught.exception.result.tolist() == [1, 2, 3, 0]
+    with raises(ferry.Lost) as caught:
+        ferry.broadcast(me, 3)
+    assert caught.exception.result is None
+    assert ferry.broadcast(me, 1) == 1
+
+
+with ferry.session():
+    for story in values_travel, one_ranks_mistake_is_refused_on_all, a_rank_dies:
+        story(ferry.rank())
+    print("all is right")

@@ -1,0 +1,90 @@
+// Broadcasts, allgathers and long reductions whose ranks fail.
+#include "support/vectors.h"
+
+#include <algorithm>
+#include <array>
+#include <thread>
+
+#include "faults/job.h"
+#include "faults/steps.h"
+
+namespace ferry::test {
+namespace {
+
+constexpr std::array kGroup{5, 0, 2, 3, 4};
+constexpr int kMembers = kGroup.size();
+
+std::vector<int> counted_members() {
+  std::vector<int> members(kGroup.begin(), kGroup.end());
+  std::ranges::replace_if(members, ferry_rank_failed, -1);
+  return members;
+}
+
+// Each checks its data against the ranks that are then reported as failed.
+ferry_status broadcast(size_t bytes, int root) {
+  auto data = block_of(ferry_rank(), bytes);
+  const ferry_status status = ferry_broadcast_group(kGroup.data(), kMembers, data.data(), bytes, root);
+  EXPECT_EQ(status == FERRY_ERR_LOST, ferry_rank_failed(root) != 0);
+  EXPECT_TRUE(data == block_of(is_done(status) ? root : ferry_rank(), bytes));
+  return status;
+}
+
+ferry_status allgather(size_t bytes, int /*root*/) {
+  auto all = block_of(0, bytes / kMembers * kMembers);
+  const auto mine = block_of(ferry_rank(), bytes / kMembers);
+  const ferry_status status = ferry_allgather_group(kGroup.data(), kMembers, mine.data(), all.data(), mine.size());
+  EXPECT_TRUE(all == blocks_of(counted_members(), mine.size()));
+  return status;
+}
+
+ferry_status allreduce(size_t bytes, int /*root*/) {
+  std::vector<int32_t> values(bytes / 4, 1 << ferry_rank());
+  const ferry_status status =
+      ferry_allreduce_group(kGroup.data(), kMembers, values.data(), values.size(), FERRY_INT32, FERRY_SUM);
+  EXPECT_EQ(std::ranges::count(values, 0b111101 & ~failed_ranks()), std::ssize(values));
+  return status;
+}
+
+constexpr std::array kCalls{broadcast, allgather, allreduce};
+
+TEST(ABroadcast, WhoseRootHasFailedIsAnErrorEveryTime) {
+  Job job({.nodes = 3, .ranks_per_node = 2});
+  job.on_all([] { EXPECT_OK(ferry_barrier()); });
+  job.dismiss(2);
+  job.on_all([] {
+    int word = ferry_rank();
+    EXPECT_STATUS(ferry_broadcast(&word, sizeof word, 2), FERRY_ERR_LOST);
+    EXPECT_NE(std::string(ferry_last_error()).find("the root, rank 2, has failed"), std::string::npos);
+    EXPECT_EQ(word, ferry_rank());
+    if (ferry_rank() == 1) return;
+    EXPECT_STATUS(allgather(40, 0), FERRY_ERR_RANKS_FAILED);
+    for (const size_t bytes : {size_t{40}, MiB}) {
+      EXPECT_STATUS(broadcast(bytes, 2), FERRY_ERR_LOST);
+      for (const auto call : kCalls) EXPECT_OK(call(bytes, 3));
+    }
+  });
+}
+
+// The call, the victim, which is also the root, and whether its whole node goes.
+class ALongCollective : public testing::TestWithParam<std::tuple<int, int, bool>> {};
+INSTANTIATE_TEST_SUITE_P(Of, ALongCollective,
+                         testing::Combine(testing::Range(0, 3), testing::Values(0, 3), testing::Bool()));
+
+TEST_P(ALongCollective, GivesAllSurvivorsOneWholeOutcomeWhenARankDiesInIt) {
+  const auto [which, victim, is_node] = GetParam();
+  Job job({.nodes = 3, .ranks_per_node = 2});
+  job.on_all([] { EXPECT_OK(ferry_barrier()); });
+  job.start_all([call = which, root = victim] {
+    int64_t calls = 0;
+    for (; ferry_rank() != 1 && ferry_rank_failed(root) == 0; ++calls) kCalls[call](3 * MiB, root);
+    return calls;
+  });
+  std::this_thread::sleep_for(std::chrono::milliseconds(60));
+  is_node ? job.crash_node(victim / 2) : job.crash_rank(victim);
+  const int64_t calls = job.finish(5);
+  for (const int rank : job.survivors()) EXPECT_EQ(rank == 5 ? calls : job.finish(rank), rank == 1 ? 0 : calls);
+  job.expect_failures_reported();
+}
+
+}  // namespace
+}  // namespace ferry::test
