@@ -1,4 +1,4 @@
-"""Broadcasts, allgathers and long reductions: the whole data of the ranks not reported as failed, and none of the rest."""
+"""Broadcasts, allgathers and long reductions: the whole data of the ranks not reported as failed, alone."""
 
 from typing import Iterator
 

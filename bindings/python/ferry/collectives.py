@@ -22,7 +22,7 @@ def _among(ranks: ctypes.Array[ctypes.c_int] | None) -> tuple[Any, int]:
 def _plain(values: ArrayLike) -> NDArray[Any]:
     array = np.array(unmasked(values), order="C")
     if array.dtype.hasobject:
-        raise TypeError("Python objects cannot travel between ranks: pass an array of numbers, records or fixed strings")
+        raise TypeError("Python objects cannot travel between ranks: pass numbers, records or fixed strings")
     return array
 
 
@@ -31,7 +31,7 @@ def _kind_of(array: NDArray[Any]) -> int:
 
 
 def broadcast(values: ArrayLike, root: int = 0, *, group: Sequence[int] | None = None) -> Any:
-    """Collective, among all ranks or those in `group`. Returns the values of the rank `root`, as a new array or a scalar.
+    """Collective, among all ranks or those in `group`. Returns the values of `root`, as a new array or a scalar.
     Every rank passes values of that shape and type. If the root has failed, all raise Lost, with no result."""
     ranks = job.members_of(group)
     with job.reading_arguments(ranks, job.MISTAKES):
