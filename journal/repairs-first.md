@@ -48,10 +48,13 @@ took 27. That is too many, and the first of the three rounds has most of the wor
 **Right of way costs work.** Fast links idle while the slowest finishes, so the last job lost 0.7 s more. In return its memory had one copy for 5.5 s in place of 8.5, which decided it.
 There the plan gains nothing, and may cost half a second: the slowest *sender* is the limit either way.
 
-**Moves that rest during a repair were taken out again** (`6e0ed549`). We cut a machine of the 1×4 job while another's shards were going home (`--at 2:kill:5 --at 7:arrive:5 --at 11:cut:2`).
+**Moves rest during a repair** too, unless one of their holders has been warned. We cut a machine of the 1×4 job while another's shards were going home (`--at 2:kill:5 --at 7:arrive:5 --at 11:cut:2`).
 The stall was 4.22 s (4.32) with both changes above, and 3.42 (3.54) with this one as well; side by side, on a busy host. The rate in the seconds after was a tenth lower, presumably since the moves then had more left to do.
-But that version rested without a limit, and a review found that a repair whose sender is silent then holds up every `ferry drain`. With a limit of four leases the drain still hung, in the simulator and on the rig.
-It did so without any rest too, probably since `Moves::is_room_needed` stops moves while a shard has one holder. So we could not show that the limit is enough.
+That version rested without a limit, and a review found that a repair whose sender is silent then holds up every `ferry drain`. So a move, too, rests for four leases at most.
+
+The drain still hung, and we took the rest out again (`73dc8d8d`). **That blamed the wrong thing.** No move began while any shard had one holder, so as to leave it the room, and since a killed
+machine is expelled at once, a paused sender made that last. Room too is kept only until four leases after a repair last began or ended. The simulator's story had a fault of its own:
+it handed the order to drain to the node that it had paused.
 
 ## What lost, or was left
 

@@ -2,12 +2,19 @@
 
 #include <utility>
 
+#include "core/replication/right_of_way.h"
+
 namespace ferry {
 
 void Moves::on_view() {
   widest_ = Distance::node;
   for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1})
     if (view_.is_live(node)) widest_ = std::max(widest_, distance(view_, node, self_));
+  std::vector<std::pair<Rank, std::uint32_t>> repairs;
+  for (Rank rank{0}; raw(rank) < view_.layout().ranks(); rank = Rank{raw(rank) + 1})
+    if (const Placement shard = view_.placement(shard_of(rank, false)); shard.awaits_second_copy())
+      repairs.emplace_back(rank, shard.epoch);
+  if (std::exchange(repairs_, repairs) != repairs) repairs_changed_at_ = outbox_.now();
 }
 
 void Moves::consider(Rank rank, const Placement& shard, Instant now) {
@@ -23,7 +30,7 @@ void Moves::consider(Rank rank, const Placement& shard, Instant now) {
     node = choose_replacement(rank, shard.mirror, now);
   else if (distance(view_, shard.mirror, self_) < widest_)
     node = choose_farther(rank, shard.mirror, now);
-  if (node == kNoNode || is_room_needed(node)) return;
+  if (node == kNoNode || is_room_needed(node, now)) return;
 
   Attempt& attempt = attempts_[rank];
   // On the way home, a try that fails may have taken a swap, and a swap back.
@@ -38,7 +45,7 @@ void Moves::consider(Rank rank, const Placement& shard, Instant now) {
 void Moves::review(Rank rank, const Placement& shard, Instant now) {
   const bool has_purpose = shard.invited == view_.layout().home(rank) || shard.invited == view_.buddy(rank) ||
                            view_.is_vacating(shard.mirror) || !protects_as_well(shard.mirror, shard.invited);
-  const bool is_in_the_way = view_.node(shard.invited).may_regain_room && is_room_needed(shard.invited);
+  const bool is_in_the_way = view_.node(shard.invited).may_regain_room && is_room_needed(shard.invited, now);
   const bool is_fit = view_.may_relieve(shard.invited, shard.mirror) && !liveness_.is_silent(shard.invited, now);
   if (has_purpose && !is_in_the_way && is_fit) return;
   if (std::exchange(attempts_[rank].withdrawn, shard.transfer()) == shard.transfer()) return;
@@ -94,9 +101,12 @@ bool Moves::protects_as_well(NodeId node, NodeId mirror) const {
 
 // Moving is optional, and protection is not. So a node's room goes first to any shard that it could protect.
 // One that is too large for it holds up no move, which may well be what frees the room for it elsewhere.
-bool Moves::is_room_needed(NodeId node) const {
+// Nor do repairs of which none has begun or ended for long: they have their room by then, or their senders are silent.
+bool Moves::is_room_needed(NodeId node, Instant now) const {
+  const bool repairs_count = now < repairs_changed_at_ + RightOfWay::kMostLeases * lease();
   const NodeInfo& info = view_.node(node);
   return std::ranges::any_of(sole_holders_, [&](const auto& sole) {
+    if (sole.second == 0 && !repairs_count) return false;
     return sole.first != node && (sole.second < info.too_large || info.may_regain_room);
   });
 }

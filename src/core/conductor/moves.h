@@ -45,12 +45,15 @@ class Moves : ConductorPart {
   bool is_ready(NodeId node, Rank rank, Instant now) const;
   NodeId choose_farther(Rank rank, NodeId mirror, Instant now) const;
   bool protects_as_well(NodeId node, NodeId mirror) const;
-  bool is_room_needed(NodeId node) const;
+  bool is_room_needed(NodeId node, Instant now) const;
 
   const Liveness& liveness_;
   const SoleHolders& sole_holders_;
   std::map<Rank, Attempt> attempts_;
   Distance widest_ = Distance::node;  // From this node to a live one.
+  // The shards that await a second copy, with their epochs.
+  std::vector<std::pair<Rank, std::uint32_t>> repairs_;
+  Instant repairs_changed_at_;
 };
 
 }  // namespace ferry

@@ -55,6 +55,7 @@ class Repair {
   bool still_exists(const ByteRange& blocks);
   Payload read(const ByteRange& range) const;
   bool has_room() const;
+  bool gives_way();
 
   LaneContext& context_;
   const LaneLimits& limits_;
@@ -64,6 +65,7 @@ class Repair {
   RepairProgress& progress_;
   Stage stage_;
   std::size_t in_flight_ = 0;  // The cost of the entries that are not acknowledged.
+  Instant gives_way_until_ = kNever;
 
   const Tail* const tail_;  // Null if none is sent.
   std::size_t tail_sent_ = 0;
