@@ -31,6 +31,7 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
   if (bytes >= kPageBytes && tracked_.size() <= 64) reap();
   std::optional<OpSlot> slot = take_slot(shard, bytes, use);
   bool has_answered = false;
+  std::optional<RoomQueue::Waiter> waiter;
   const std::uint64_t last_before_call = last_serial_;
   for (std::uint64_t oldest_before = 0, sleeps = 0; !slot; ++sleeps) {
     poll();
@@ -57,7 +58,11 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
                " are stuck, and hold all the buffers that it may have";
       });
     if (status != FERRY_OK) return status;
-    sleep_on(lock, awaited, 1ms);
+    if (!waiter) waiter.emplace(room_queue_, shard, use);
+    if (waiter->is_first())
+      sleep_on(lock, awaited, 1ms);
+    else
+      waiter->sleep_until_first(lock, timeout.slice());
   }
 
   pending = &prepare(*slot);

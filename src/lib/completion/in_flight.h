@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "lib/completion/pending_op.h"
+#include "lib/completion/room_queue.h"
 #include "lib/completion/shard_clocks.h"
 #include "lib/completion/write_errors.h"
 #include "lib/completion/written_shards.h"
@@ -76,6 +77,7 @@ class InFlight {
   const Attachment& attachment_;
   std::mutex mutex_;
   OpPool pool_;
+  RoomQueue room_queue_;
   std::vector<PendingOp> records_;  // By the index of their op. It grows only as far as ops are used, and never moves.
   std::vector<PendingOp*> tracked_;
   std::optional<OpSlot> untracked_;

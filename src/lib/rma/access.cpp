@@ -5,7 +5,7 @@ namespace {
 
 // Other threads may be storing meanwhile. So each byte is read once, and only those that have changed are written.
 // A store that is caught halfway is completed by the next sharing.
-[[gnu::no_sanitize_thread]] void share_word(std::list<Access>& open, Access& from, const PartRange& word) {
+[[gnu::no_sanitize_thread]] void share_word(std::span<Access* const> writers, Access& from, const PartRange& word) {
   std::byte now[Access::kWord];
   unsigned changed = 0;
   for (std::uint64_t i = 0; i < word.size(); ++i) {
@@ -13,8 +13,9 @@ namespace {
     changed |= unsigned(now[i] != *from.agreed_at(word.begin + i)) << i;
   }
   if (changed == 0) return;
-  for (Access& to : open) {
-    if (&to == &from || !to.writes() || !to.range.overlaps(word)) continue;
+  for (Access* other : writers) {
+    Access& to = *other;
+    if (&to == &from || !to.range.overlaps(word)) continue;
     const PartRange common = to.range.within(word.begin, word.end);
     const auto has_changed = [&](std::uint64_t offset) { return (changed >> (offset - word.begin) & 1) != 0; };
     bool both_stored = false;  // Then the word is taken whole, so as not to mix two values.
@@ -32,13 +33,13 @@ void Access::begin_sharing() {
   if (agreed.empty()) agreed.assign(start, start + range.size());
 }
 
-void share_stores(std::list<Access>& open, const PartRange& range) {
-  for (auto next = open.rbegin(); next != open.rend(); ++next) {  // The newest wins where two have stored.
-    Access& from = *next;
-    if (from.agreed.empty() || !from.range.overlaps(range)) continue;
+void share_stores(std::span<Access* const> writers, const PartRange& range) {
+  for (auto next = writers.rbegin(); next != writers.rend(); ++next) {  // The newest wins where two have stored.
+    Access& from = **next;
+    if (from.agreed.empty()) continue;
     const PartRange common = from.range.within(range.begin, range.end);
     for (std::uint64_t word = common.begin - common.begin % Access::kWord; word < common.end; word += Access::kWord)
-      share_word(open, from, common.within(word, word + Access::kWord));
+      share_word(writers, from, common.within(word, word + Access::kWord));
   }
 }
 

@@ -1,7 +1,7 @@
 // One open direct access, and how write accesses to the same bytes learn of each other's stores.
 #pragma once
 
-#include <list>
+#include <span>
 #include <vector>
 
 #include "lib/rma/block.h"
@@ -16,6 +16,7 @@ struct Access {
   PartRange range;
   ferry_access mode;
   std::byte* start = nullptr;
+  std::uint64_t serial = 0;  // Counts up, in the order in which accesses were opened.
   std::unique_ptr<void, void (*)(void*)> copy{nullptr, std::free};  // One in the caller's memory is not freed.
   // Only in place in mirrored memory.
   Hold* hold = nullptr;
@@ -44,7 +45,7 @@ struct Access {
   void begin_sharing();  // Throws std::bad_alloc, and has then changed nothing.
 };
 
-// Copies every store within the range to the other write accesses that cover it. `open` is oldest first.
-void share_stores(std::list<Access>& open, const PartRange& range);
+// Copies every store within the range to the other write accesses that cover it. `writers` is oldest first.
+void share_stores(std::span<Access* const> writers, const PartRange& range);
 
 }  // namespace ferry

@@ -1,6 +1,11 @@
 #include "lib/rma/accesses.h"
 
 namespace ferry {
+namespace {
+
+Among rivals_of(const Access& access) { return access.writes() ? Among::all : Among::writers; }
+
+}  // namespace
 
 // ---- Turns ----
 
@@ -52,8 +57,9 @@ bool Accesses::Turn::is_on(SegmentId segment) const {
 
 Status Accesses::begin(const Target& target, std::size_t offset, std::size_t bytes, ferry_access mode, void** pointer,
                        int* conflict) {
-  std::list<Access> entry;  // Made first, since nothing may fail once a hold is taken.
-  Access& access = entry.emplace_back(Access{target, {target.shard, target.segment->id, offset, offset + bytes}, mode});
+  // Made first, since nothing may fail once a hold is taken.
+  OpenAccesses::Draft draft({target, {target.shard, target.segment->id, offset, offset + bytes}, mode});
+  Access& access = draft.access();
   Turn turn(*this, access.range, true);
   if (const Status status = turn.await()) return status;
   if (const Status status = plain_writes_.await(attachment_, access.range)) return status;
@@ -67,18 +73,14 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
 
   const std::lock_guard lock(mutex_);
   if (access.copy) {
-    share_stores(open_, access.range);
-    bool shares = false;
-    for (Access& other : open_) {
-      if (!access.writes() || !other.writes() || !other.range.overlaps(access.range)) continue;
-      other.begin_sharing();
-      shares = true;
-    }
+    share_stores(access.range);
+    const bool shares = access.writes() && open_.cover(access.range, Among::writers);
+    if (shares) std::ranges::for_each(open_.overlapping(access.range, Among::writers), &Access::begin_sharing);
     show_stores(access.range, Patch(access.start, offset, bytes));
     if (shares) access.begin_sharing();
   }
   if (access.holds_for_writing()) rma_.pieces.count_write_access(+1);
-  open_.splice(open_.end(), entry);
+  open_.add(std::move(draft));
   ++count_;
   *pointer = access.start;
   return FERRY_OK;
@@ -87,14 +89,12 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
 // A block shows no stores but its own, and no other access shows the block's.
 Status Accesses::refuse_overlap(const Access& access, const void* block) {
   const std::lock_guard lock(mutex_);
-  for (const Access& other : open_) {
-    if (other.start == block) return explain(FERRY_ERR_ARGUMENT, "that is the pointer of an open access");
-    if ((block || other.block) && (access.writes() || other.writes()) && other.range.overlaps(access.range))
-      return explain(FERRY_ERR_STATE,
-                     "this rank has those bytes open already, and one of the two blocks would write: use the first "
-                     "block's array, or read with get() or snapshot=True, and add with accumulate()");
-  }
-  return FERRY_OK;
+  if (open_.find(block)) return explain(FERRY_ERR_ARGUMENT, "that is the pointer of an open access");
+  const auto involves_block = [block](const Access& other) { return block || other.block; };
+  if (!open_.any_overlapping(access.range, rivals_of(access), involves_block)) return FERRY_OK;
+  return explain(FERRY_ERR_STATE,
+                 "this rank has those bytes open already, and one of the two blocks would write: use the first "
+                 "block's array, or read with get() or snapshot=True, and add with accumulate()");
 }
 
 Status Accesses::open_in_copy(Access& access) {
@@ -109,11 +109,12 @@ bool Accesses::open_in_place(Access& access) {
   auto path = rma_.reader.path_for_access(access.target, range.end);
   if (!path) return false;
   access.start = path->base() + range.begin;
-  const auto is_in_the_way = [&](const Access& other) {
-    if (other.start == access.start && other.range != range) return true;  // An end could not tell them apart.
-    return (access.writes() || other.writes()) && other.range.overlaps(range);
-  };
-  if (const std::lock_guard lock(mutex_); std::ranges::any_of(open_, is_in_the_way)) return false;
+  {
+    const std::lock_guard lock(mutex_);
+    const Access* twin = open_.find(access.start);
+    if (twin != nullptr && twin->range != range) return false;  // An end could not tell them apart.
+    if (open_.cover(range, rivals_of(access))) return false;
+  }
   if (is_unmirrored(range.shard)) return true;  // Never replaced, and never mirrored.
 
   const std::uint64_t mark = raw(attachment_.memory().place_of(&path->gate()));
@@ -137,11 +138,11 @@ bool Accesses::open_in_place(Access& access) {
   return false;
 }
 
-Status Accesses::find_in_turn(void* pointer, std::optional<Turn>& turn, std::list<Access>::iterator& access) {
+Status Accesses::find_in_turn(void* pointer, std::optional<Turn>& turn, Access*& access) {
   const auto find = [&] {
     const std::lock_guard lock(mutex_);
-    const auto found = std::ranges::find(open_, pointer, &Access::start);
-    return found == open_.end() ? std::nullopt : std::optional(std::pair(found, found->range));
+    Access* const found = open_.find(pointer);
+    return found == nullptr ? std::nullopt : std::optional(std::pair(found, found->range));
   };
   auto found = find();
   if (found) {
@@ -157,7 +158,7 @@ Status Accesses::find_in_turn(void* pointer, std::optional<Turn>& turn, std::lis
 
 Status Accesses::check_block(void* copy) {
   std::optional<Turn> turn;
-  std::list<Access>::iterator access;
+  Access* access = nullptr;
   if (const Status status = find_in_turn(copy, turn, access)) return status;
   return access->block ? access->block->check(access->range) : explain(FERRY_ERR_ARGUMENT, "that access is no block");
 }
@@ -165,12 +166,10 @@ Status Accesses::check_block(void* copy) {
 // A put could otherwise hide another rank's write, with values that came from the block and so lack it.
 Status Accesses::check_blocks(const PartRange& range) {
   std::unique_lock lock(mutex_);
-  for (Access& access : open_) {
-    if (!access.block || !access.range.overlaps(range)) continue;
-    lock.unlock();
-    if (const Status status = access.block->check(range)) return status;
-    lock.lock();
-  }
+  const std::vector<Access*> accesses = open_.overlapping(range, Among::all);
+  lock.unlock();
+  for (Access* access : accesses)
+    if (const Status status = access->block ? access->block->check(range) : FERRY_OK) return status;
   return FERRY_OK;
 }
 
@@ -183,9 +182,10 @@ Accesses::Freeing::Freeing(Accesses& accesses, SegmentId segment) : accesses_(ac
 
 void Accesses::Freeing::tell_blocks(bool is_being_freed) {
   const std::lock_guard lock(accesses_.mutex_);
-  for (Access& access : accesses_.open_)
-    if (access.block && !access.writes() && access.range.segment == segment_)
-      access.block->set_being_freed(is_being_freed);
+  accesses_.open_.any_in(segment_, [&](Access& access) {
+    if (access.block && !access.writes()) access.block->set_being_freed(is_being_freed);
+    return false;
+  });
 }
 
 // ---- Ending ----
@@ -193,7 +193,7 @@ void Accesses::Freeing::tell_blocks(bool is_being_freed) {
 // A refusal must leave the access open, or its stores would be lost, or be on one copy only.
 Status Accesses::end(void* pointer) {
   std::optional<Turn> turn;
-  std::list<Access>::iterator found;
+  Access* found = nullptr;
   if (const Status status = find_in_turn(pointer, turn, found)) return status;
 
   Access& access = *found;
@@ -201,9 +201,9 @@ Status Accesses::end(void* pointer) {
   if (access.writes() || access.block) status = access.hold ? put_back_in_place(access) : put_back(access);
   if (status == FERRY_ERR_UNREACHABLE) return status;
   if (access.holds_for_writing()) rma_.pieces.count_write_access(-1);
-  if (access.hold) *access.hold = 0;
   const std::lock_guard lock(mutex_);
-  open_.erase(found);
+  if (access.hold) *access.hold = 0;
+  open_.remove(access);
   --count_;
   return status;
 }
@@ -229,7 +229,7 @@ Status Accesses::put_back_in_place(Access& access) {
 Status Accesses::put_back(Access& access) {
   try {
     std::unique_lock lock(mutex_);
-    share_stores(open_, access.range);
+    share_stores(access.range);
     lock.unlock();
     const Status status =
         access.block ? end_block(access) : put_stores(access.target, access.range, access.start, &access);
@@ -259,31 +259,26 @@ bool Accesses::may_overlap(const Target& target, const Patch& patch) {
   }
   if (count_ == 0) return false;
   const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(open_, [&](const Access& access) {
-    const bool same_part = access.range.shard == target.shard && access.range.segment == target.segment->id;
-    return access.hold && same_part && patch.may_overlap(access.start - access.range.begin);
+  return std::ranges::any_of(open_.holding(), [&](const Access* access) {
+    const bool same_part = access->range.shard == target.shard && access->range.segment == target.segment->id;
+    return same_part && patch.may_overlap(access->start - access->range.begin);
   });
 }
 
 bool Accesses::is_writing(SegmentId segment) {
   const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(open_,
-                             [&](const Access& access) { return access.range.segment == segment && access.writes(); });
+  return open_.any_in(segment, std::mem_fn(&Access::writes));
 }
 
 bool Accesses::may_read_in_place(SegmentId segment) {
   const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(open_, [&](const Access& access) {
-    return access.range.segment == segment && !access.writes() && !access.block;
-  });
+  return open_.any_in(segment, [](const Access& access) { return !access.writes() && !access.block; });
 }
 
-bool Accesses::covers(PartRange range, bool only_for_writing) {
+bool Accesses::covers(PartRange range, Among among) {
   const std::lock_guard lock(mutex_);
-  if (!only_for_writing && last_turn_ != nullptr && last_turn_->opens_any_of(range)) return true;
-  return std::ranges::any_of(open_, [&](const Access& access) {
-    return (access.writes() || !only_for_writing) && access.range.overlaps(range);
-  });
+  if (among == Among::all && last_turn_ != nullptr && last_turn_->opens_any_of(range)) return true;
+  return open_.cover(range, among);
 }
 
 }  // namespace ferry

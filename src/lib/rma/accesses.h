@@ -12,6 +12,7 @@
 
 #include <condition_variable>
 
+#include "lib/rma/open_accesses.h"
 #include "lib/rma/outcome.h"
 #include "lib/rma/plain_writes.h"
 
@@ -63,7 +64,7 @@ class Accesses {
     Bypass(Accesses& accesses, const Target& target, const Patch& patch) {
       const PartRange range = PartRange::of(target, patch);
       call_ = accesses.plain_writes_.enter(range);
-      if (accesses.count_ > 0 && accesses.covers(range, false)) end();
+      if (accesses.count_ > 0 && accesses.covers(range, Among::all)) end();
     }
     Bypass(const Bypass&) = delete;
     ~Bypass() { end(); }
@@ -77,7 +78,7 @@ class Accesses {
   };
   // Whether the target's side of the patch may lie under a write access.
   bool may_cover_with_stores(const Target& target, const Patch& patch) {
-    return count_ > 0 && covers(PartRange::of(target, patch), true);
+    return count_ > 0 && covers(PartRange::of(target, patch), Among::writers);
   }
 
   // Runs body() for the word of a mutex, unless the rank has a write access open there. None begins meanwhile, since
@@ -119,7 +120,7 @@ class Accesses {
   };
 
   // The open access with that pointer, once it is the turn of its range.
-  Status find_in_turn(void* pointer, std::optional<Turn>& turn, std::list<Access>::iterator& access);
+  Status find_in_turn(void* pointer, std::optional<Turn>& turn, Access*& access);
 
   // These need a turn.
   Status refuse_overlap(const Access& access, const void* block);
@@ -138,17 +139,18 @@ class Accesses {
                  Outcomes& outcomes);
   Status show(ShardId shard, Outcomes& outcomes, Status issued, bool is_applied = false);
   Status await_applied(ShardId shard, bool in_both_copies = false);
-  // This needs mutex_ too.
+  // These need mutex_ too.
+  void share_stores(const PartRange& range) { ferry::share_stores(open_.overlapping(range, Among::writers), range); }
   void show_stores(const PartRange& range, const Patch& patch);
 
-  bool covers(PartRange range, bool only_for_writing);
+  bool covers(PartRange range, Among among);
 
   const Attachment& attachment_;
   Rma& rma_;
   std::mutex mutex_;
   std::condition_variable turn_ended_;
   Turn* last_turn_ = nullptr;
-  std::list<Access> open_;              // Oldest first. Two have the same pointer only if they read the same range.
+  OpenAccesses open_;
   std::atomic<std::size_t> count_ = 0;  // Of those, and of the turns that open one.
   PlainWrites plain_writes_;
 };

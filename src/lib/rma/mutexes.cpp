@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "lib/node/meters.h"
+#include "lib/rma/mutex_naps.h"
 
 namespace ferry {
 namespace {
@@ -16,14 +17,6 @@ std::uint64_t this_thread() {
 
 Action swap_at(const Target& target, std::size_t offset) {
   return {.segment = target.segment->id, .offset = offset, .bytes = 8, .verb = Verb::compare_swap, .type = FERRY_INT64};
-}
-
-constexpr Duration kShortNap = 2ms;
-
-// Every attempt keeps three agents awake for a while. So attempts grow rare where the mutex is kept for long, at the
-// cost of a small part of that time. A timeout still has many of them.
-Duration longest_nap(Duration longest_hold, Duration timeout) {
-  return std::max(kShortNap, std::min<Duration>({longest_hold / 4, timeout / 16, 250ms}));
 }
 
 }  // namespace
@@ -57,7 +50,7 @@ Status Mutexes::acquire(const Target& target, std::size_t offset, MutexWord mine
   MutexWord hold(0);
   Instant held_since{};
   bool is_retaken = false;  // The holder's rank has let go and locked again, unseen.
-  for (Duration nap = 5us, longest_hold{};;) {
+  for (MutexNaps naps(attachment_.ranks(), timeout);;) {
     const Instant asked = Clock::now();
     const Status status = accesses_.on_mutex(target, offset, [&] {
       return attempt(target, offset, {mine.value(), expected}, old);
@@ -82,20 +75,22 @@ Status Mutexes::acquire(const Target& target, std::size_t offset, MutexWord mine
     }
 
     expected = 0;
-    if (nap >= 1ms && attachment_.has_lost_agent()) return FERRY_ERR_EXPELLED;
     // Only frequent attempts can get in between one rank's holds. So they begin now, and have a whole timeout.
     const MutexWord former = std::exchange(hold, found);
-    if (!former.is_locked() || former.rank() != hold.rank())
+    if (!former.is_locked() || former.rank() != hold.rank()) {
+      if (former.is_locked()) naps.on_another_rank();
       held_since = Clock::now(), is_retaken = false;
-    else if (former.value() != hold.value() && !std::exchange(is_retaken, true))
-      held_since = Clock::now();
+    } else if (former.value() != hold.value()) {
+      naps.on_same_rank_again();
+      if (!std::exchange(is_retaken, true)) held_since = Clock::now();
+    }
+    naps.on_hold_of(asked - held_since);
+    const Duration nap = naps.next(threads_at(target, offset), is_retaken);
+    if ((nap >= 500us || asked - held_since >= timeout) && attachment_.has_lost_agent()) return FERRY_ERR_EXPELLED;
     if (asked - held_since >= timeout)
       return explain(FERRY_ERR_UNREACHABLE, "rank " + std::to_string(raw(hold.rank())) + " still holds the mutex");
     Meters::sleeping_on_mutex(target.shard, hold.rank());
-    // At random, so that waiters do not keep arriving in the same order.
-    std::this_thread::sleep_for(Duration(scramble(Clock::now().time_since_epoch().count()) % nap.count()));
-    longest_hold = std::max(longest_hold, asked - held_since);
-    nap = std::min(2 * nap, is_retaken ? kShortNap : longest_nap(longest_hold, timeout));
+    std::this_thread::sleep_for(nap);
   }
 } catch (const std::bad_alloc&) {
   return FERRY_ERR_NO_MEMORY;
@@ -197,11 +192,21 @@ Status Mutexes::release(const Target& target, std::size_t offset, MutexWord mine
 
 // ---- Seats ----
 
+std::array<Mutexes::Seats::iterator, 2> Mutexes::seats_at(const Target& target, std::size_t offset) {
+  const SegmentId segment = target.segment->id;
+  return {seats_.lower_bound({segment, target.shard, offset, 0}),
+          seats_.lower_bound({segment, target.shard, offset + 1, 0})};
+}
+
+std::int64_t Mutexes::threads_at(const Target& target, std::size_t offset) {
+  const std::lock_guard lock(mutex_);
+  const auto [first, end] = seats_at(target, offset);
+  return std::distance(first, end);
+}
+
 Mutexes::Seats::iterator Mutexes::find_seat(const Target& target, std::size_t offset, Seat::State state,
                                             bool of_this_thread) {
-  const SegmentId segment = target.segment->id;
-  const auto end = seats_.lower_bound({segment, target.shard, offset + 1, 0});
-  for (auto at = seats_.lower_bound({segment, target.shard, offset, 0}); at != end; ++at)
+  for (auto [at, end] = seats_at(target, offset); at != end; ++at)
     if (at->second.state == state && (!of_this_thread || at->second.thread == this_thread())) return at;
   return seats_.end();
 }

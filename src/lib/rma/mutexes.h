@@ -29,11 +29,13 @@ class Mutexes {
   using Key = std::tuple<SegmentId, ShardId, std::size_t, std::uint32_t>;  // The last is the seat's number.
   using Seats = std::map<Key, Seat>;
 
-  // These three need `mutex_`.
+  // These four need `mutex_`.
+  std::array<Seats::iterator, 2> seats_at(const Target& target, std::size_t offset);  // The first, and the end.
   Seats::iterator find_seat(const Target& target, std::size_t offset, Seat::State state, bool of_this_thread);
   Seats::iterator take_seat(const Target& target, std::size_t offset, Seat::State state);
   void leave(Seats::iterator seat);
 
+  std::int64_t threads_at(const Target& target, std::size_t offset);
   Status acquire(const Target& target, std::size_t offset, MutexWord mine);
   Status attempt(const Target& target, std::size_t offset, AtomicOperands operands, std::int64_t& old);
   Status release(const Target& target, std::size_t offset, MutexWord mine, Resumable& swap);

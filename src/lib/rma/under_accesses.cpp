@@ -54,16 +54,15 @@ Status Accesses::put_stores(const Target& target, const PartRange& range, const 
 // A read access in place may lack a write that timed out. Nothing can be worked out from it until that has landed.
 Status Accesses::foresee(const PartRange& range, const Patch& patch, const Effect& effect, bool is_stored,
                          const Access* ending, Outcomes& outcomes) {
-  const auto lags = [&](const Access& access) { return access.may_lag && access.range.overlaps(range); };
   std::unique_lock lock(mutex_);
-  if (std::ranges::any_of(open_, lags)) {
+  if (open_.any_overlapping(range, Among::all, std::mem_fn(&Access::may_lag))) {
     lock.unlock();
     if (const Status status = await_applied(range.shard)) return refuse_if_timed_out(status, attachment_, range.shard);
     lock.lock();
   }
-  if (!is_stored) share_stores(open_, range);
-  for (Access& access : open_) {
-    if (!access.range.overlaps(range)) continue;
+  if (!is_stored) share_stores(range);
+  for (Access* open : open_.overlapping(range, Among::all)) {
+    Access& access = *open;
     Outcome outcome{&access, access.range.within(range.begin, range.end), is_stored && access.writes()};
     if (&access == ending || (outcome.is_shown && access.copy)) continue;
     if (!outcome.work_out(patch, effect))
@@ -111,14 +110,14 @@ Status Accesses::get(const Target& target, const Patch& patch) {
   if (const Status status = check_blocks(range)) return status;
   if (const Status status = rma_.reader.get(target, patch, nullptr)) return status;
   const std::lock_guard lock(mutex_);
-  share_stores(open_, range);
+  share_stores(range);
   show_stores(range, patch);
   return FERRY_OK;
 }
 
 void Accesses::show_stores(const PartRange& range, const Patch& patch) {
-  for (Access& access : open_) {
-    if (!access.writes() || !access.range.overlaps(range)) continue;
+  for (Access* open : open_.overlapping(range, Among::writers)) {
+    Access& access = *open;
     if (access.block && access.block->has_conflict()) continue;  // The rank may be waiting for the other's write.
     for_each_row_in(access, patch, [&](std::byte* to, const PartRange& row, std::size_t) {
       std::memcpy(to, access.settled_at(row.begin), row.size());
@@ -129,10 +128,10 @@ void Accesses::show_stores(const PartRange& range, const Patch& patch) {
 Status Accesses::publish(const Target& target, const PartRange& range) {
   std::byte element[Access::kWord];
   std::unique_lock lock(mutex_);
-  share_stores(open_, range);
+  share_stores(range);
   bool is_stored = false;
-  for (Access& access : open_) {
-    if (!access.range.overlaps(range)) continue;
+  for (Access* open : open_.overlapping(range, Among::all)) {
+    Access& access = *open;
     if (access.range.within(range.begin, range.end) != range) return FERRY_OK;  // The atomic will be refused.
     if (!access.writes()) continue;
     if (access.block) {
