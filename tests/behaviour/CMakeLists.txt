@@ -1,7 +1,7 @@
 # One suite on the public interface, run in jobs of several shapes.
 add_executable(behaviour_test main.cpp fixture.cpp access.cpp atomics.cpp collectives.cpp limits.cpp phases.cpp refusals.cpp
                fills.cpp nested_accesses.cpp overlap.cpp blocks.cpp packing.cpp pools.cpp requests.cpp sealing.cpp sums.cpp
-               tearing.cpp transfers.cpp visibility.cpp)
+               crowds.cpp tearing.cpp transfers.cpp visibility.cpp)
 target_include_directories(behaviour_test PRIVATE .. ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(behaviour_test PRIVATE ferry GTest::gtest)
 
@@ -33,6 +33,9 @@ behaviour_job(packed_traffic 3 2 WithPack* FERRY_PACK=on FERRY_DIRECT_GETS=0 FER
 behaviour_job(packed_by_default 2 2 WithPacking.* FERRY_LEASE=1h)
 behaviour_job(not_packed 2 2 *Exact*:WithoutPacking.* FERRY_PACK=off FERRY_DIRECT_GETS=0)
 behaviour_job(many_ranks 4 20 *EverySize*)
+behaviour_job(crowd_of_ranks 2 80 WithManyRanks.*)
+behaviour_job(crowded_rank 2 1 WithACrowdedRank.*)
+set_tests_properties(behaviour.crowd_of_ranks behaviour.crowded_rank PROPERTIES LABELS unsanitized)
 behaviour_job(little_memory 2 2 WithLittleMemory.* FERRY_MEMORY=64MiB)
 behaviour_job(above_4GiB 2 1 WithMuchMemory.*)
 set_tests_properties(behaviour.above_4GiB PROPERTIES LABELS unsanitized)
