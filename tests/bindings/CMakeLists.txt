@@ -112,6 +112,17 @@ set_tests_properties(Example.Python Bindings.PythonInexactSums Bindings.Python B
   PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 
+set(in_a_new_folder sh -c [[folder=$(mktemp -d) && cd "$folder" && "$@" && rm -r "$folder"]] sh)
+add_test(NAME Bindings.PythonEinsum COMMAND ${run} ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/einsum_test.py)
+add_test(NAME Bindings.PythonEinsumSurvives COMMAND ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/einsum_crash_test.py 19)
+add_test(NAME Bindings.PythonTiles COMMAND ${in_a_new_folder} ${run} ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/tiles_test.py Tiles)
+add_test(NAME Bindings.PythonTilesForANewcomer COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
+  -- ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/tiles_test.py Newcomer)
+set_tests_properties(Bindings.PythonTilesForANewcomer PROPERTIES PASS_REGULAR_EXPRESSION "3 ranks were right"
+  FAIL_REGULAR_EXPRESSION "Traceback")
+set_tests_properties(Bindings.PythonEinsum Bindings.PythonEinsumSurvives Bindings.PythonTiles Bindings.PythonTilesForANewcomer
+  PROPERTIES ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
+
 add_test(NAME Example.PrintsThroughACrash COMMAND sh -c [[export SCRATCH=$(mktemp -d) && "$@" && rm -r "$SCRATCH"]] sh
   ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
   -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/example_crash_test.py ${PROJECT_SOURCE_DIR}/examples/power.py)
@@ -150,6 +161,12 @@ endif()
 add_test(NAME Bindings.Pip COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/pip_test.sh ${PROJECT_SOURCE_DIR} ${PYTHON})
 set_tests_properties(Bindings.Pip PROPERTIES LABELS unsanitized PROCESSORS 4 TIMEOUT 1200
   ENVIRONMENT CMAKE_BUILD_PARALLEL_LEVEL=4)
+
+add_example_test(Ladder "the ladder agrees with NumPy" ${PYTHON} ${PROJECT_SOURCE_DIR}/examples/ccsd_ladder.py)
+add_test(NAME Example.MP2 COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/df_mp2_test.sh ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry
+  ${PYTHON} ${PROJECT_SOURCE_DIR}/examples/df_mp2.py)
+set_tests_properties(Example.Ladder Example.MP2 PROPERTIES LABELS unsanitized PROCESSORS 4 SKIP_RETURN_CODE 77
+  ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1;OMP_NUM_THREADS=1")
 
 add_test(NAME Example.HartreeFock COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/hartree_fock_test.sh ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry
   ${PYTHON} ${PROJECT_SOURCE_DIR}/examples/hartree_fock.py)

@@ -11,10 +11,12 @@ ferry.h says what each call guarantees.
 """
 
 from ._library import VERSION as __version__
+from .contraction import einsum, sum_over
 from .datasets import from_dataset, to_hdf5, to_zarr
 from .entry import admit, catch_up, is_newcomer
 from .errors import (ArgumentError, BoundsError, Conflict, DiskError, Error, Expelled, GaveUp, Inexact, Lost,
                      NoMemory, NotSaved, RanksFailed, StateError, TaskError, Timeout, Unprotected, Unreachable)
+from .functions import elementwise, owner_of, tiles_of
 from .global_array import GlobalArray, array, zeros
 from .job import (allreduce, barrier, failed_ranks, fence, finalize, flush, init, node_counters, node_of, rank,
                   session, size)
@@ -32,5 +34,6 @@ __all__ = ["ArgumentError", "BoundsError", "DiskError", "Error", "Expelled", "Gl
            "Timeout", "Unprotected", "Unreachable", "__version__", "agree", "alloc", "allreduce", "array", "barrier", "buffer",
            "failed_ranks", "fence", "finalize", "flush", "init", "load", "node_counters", "node_of", "rank", "restore",
            "session", "size", "tasks", "zeros"]
+__all__ += ["einsum", "elementwise", "owner_of", "sum_over", "tiles_of"]
 __all__ += ["GaveUp", "NotSaved", "SavedArray", "SavedSegment", "from_dataset", "open_save", "save", "to_hdf5",
             "to_zarr", "Conflict", "admit", "catch_up", "is_newcomer"]

@@ -157,6 +157,7 @@ _PARAMETERS = {
     "block_begin": [Address, c_size_t, c_int, c_void_p, POINTER(c_int)],
     "block_check": [c_void_p],
     "map_again": [c_void_p, c_void_p, c_size_t],
+    "access_begin": [Address, c_size_t, c_int, _pointer],
     "access_end": [c_void_p],
     "pointer": [Address, _pointer],
     "lock": [Address],

@@ -11,7 +11,7 @@ from typing import Any, Iterator
 import numpy as np
 
 from . import files, job, survival
-from .errors import DiskError
+from .errors import ArgumentError, DiskError
 from .global_array import GlobalArray, zeros
 from .late_warnings import after_the_work
 from .tiling import Tiling
@@ -32,8 +32,9 @@ def from_dataset(source: Any, **options: Any) -> GlobalArray:
                 result[piece] = source[piece]
 
     try:
+        result._require_zeros_where_absent(source.__getitem__, source)
         result._share_out(("from_dataset",), copy)
-    except DiskError:  # Every rank gets it.
+    except (ArgumentError, DiskError):  # Every rank gets these.
         result.free()
         raise
     return result

@@ -25,6 +25,6 @@ def labelled_array(saved: OpenSave) -> SavedArray | None:
         if label.startswith(LABEL_MARK):
             with contextlib.suppress(SyntaxError, ValueError):
                 shape, descr, tile = ast.literal_eval(label[len(LABEL_MARK):].decode())
-                tiling = Tiling(shape, tile, len(owners))
+                tiling = Tiling(shape, tile, len(owners), padded=True)
                 return SavedArray(saved, 0, np.lib.format.descr_to_dtype(descr), tiling, owners, LABEL_BYTES)
     return None

@@ -83,9 +83,10 @@ def share_out(count, work, *, owners=None, description=(), dtype=None):
 
     So `work` must be safe to repeat. It begins after every rank has entered with the same description, and its writes
     are visible on return. If it raises on one rank, this raises on all. With a `dtype`, every rank gets the array of
-    what `work` returned, bit for bit, whoever computed it.
+    what `work` returned, bit for bit, whoever computed it. The description is None if the ranks have just agreed.
     """
-    require_agreement(count, description)
+    if description is not None:
+        require_agreement(count, description)
     owners = owners or [item % job.size() for item in range(count)]
     itemsize = 0 if dtype is None else dtype.itemsize
     results = np.zeros(1 + -(-count * itemsize // 8), np.int64)  # The first word counts the ranks that raised.
@@ -115,12 +116,14 @@ def share_out(count, work, *, owners=None, description=(), dtype=None):
 
 
 @after_the_work
-def require_agreement(*description):
-    """Collective. Ranks with different ideas of one call would each do a share of it, and none would see an error."""
+def require_agreement(*description, votes=()):
+    """Collective. Ranks with different ideas of one call would each do a share of it, and none would see an error.
+    Returns the highest of each of the `votes`, which travel along."""
     mine = zlib.crc32(repr(description).encode())
-    highest, negated_lowest = collective(job.allreduce, [mine, -mine], "max")
+    highest, negated_lowest, *votes = collective(job.allreduce, np.array([mine, -mine, *votes]), "max").tolist()
     if highest != -negated_lowest:
         raise ValueError("the ranks made different calls, or passed different shapes, types, tiles or values")
+    return votes
 
 
 def fingerprint(values):

@@ -143,6 +143,17 @@ def add_collectives(plan: Plan) -> None:
     row(plan, "from_dataset", "from_dataset(x)", lambda s: ferry.from_dataset(s.x), lambda s: s.x.copy())
 
 
+def add_functions(plan: Plan) -> None:
+    row(plan, "einsum", "einsum ki,kj of w, w", lambda s: ferry.einsum("ki,kj", s.w, s.w), lambda s: s.w.T @ s.w)
+    row(plan, "einsum", "einsum ij,ji of a, b", lambda s: ferry.einsum("ij,ji", s.a, s.b),
+        lambda s: np.einsum("ij,ji", s.a, s.b))
+    row(plan, "sum_over", "sum_over(a, 0)", lambda s: ferry.sum_over(s.a, 0), lambda s: s.a.sum(0))
+    row(plan, "elementwise", "elementwise(sqrt, a)", lambda s: ferry.elementwise(np.sqrt, s.a), lambda s: np.sqrt(s.a))
+    row(plan, "owner_of tiles_of", "owner and its tiles",
+        lambda s: ferry.tiles_of(s.a, ferry.owner_of(s.a, (0, 0)) or 0)[0][0].start,
+        lambda s: np.unravel_index(np.ravel_multi_index((0, 0), s.a.shape), s.a.shape)[0], place="alone")
+
+
 def write_file(s: Any) -> Any:
     with open(f"{s.folder}.npy", "wb") as file:
         np.save(file, s.a)
@@ -196,4 +207,5 @@ def add_files(plan: Plan) -> None:
 def add_rows(plan: Plan) -> None:
     add_reads_and_writes(plan)
     add_collectives(plan)
+    add_functions(plan)
     add_files(plan)
