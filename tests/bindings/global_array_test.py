@@ -233,7 +233,7 @@ class LikeNumPy(unittest.TestCase):
             part, kept = b._part(0), b.get(wait=False) if ferry.rank() == 3 else None
             del b
             a + 2
-            assert_array_equal(part, [[1]])
+            assert_array_equal(part, [1])
             del kept
             a + 3
             self.assertRaises(ferry.ArgumentError, part.get)

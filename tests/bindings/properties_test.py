@@ -28,7 +28,8 @@ seeds = st.integers(0, 999)
 
 # Blocks and panels so small that these arrays have several.
 PRELUDE = """
-ferry.arithmetic.BLOCK, ferry.arithmetic.PANEL, ferry.reading.WINDOW = 12, 9, 4
+ferry.arithmetic.BLOCK, ferry.reading.WINDOW = 12, 4
+vars(ferry.contraction_plan).update(BLOCK=12, PANEL=9, EDGE=2, LEAST=4, PIECE=4, MOVE=1)
 local = lambda x: x.get() if isinstance(x, ferry.GlobalArray) else x
 """
 

@@ -201,7 +201,7 @@ class Interface(unittest.TestCase):
         for write in False, True:
             with ferry.array(np.arange(16), tile=(4,)) as a, ferry.array(np.arange(16), tile=(4,)) as b:
                 if self.me == 0:
-                    with a._part(0)[0].access(write) as assigned, b._part(0)[0].access(write) as added:
+                    with a._part(0).access(write) as assigned, b._part(0).access(write) as added:
                         a[2:6] = assigned
                         b.accumulate(np.s_[2:6], added[::-1])
                         b.accumulate(np.s_[2:6], added)
@@ -212,7 +212,7 @@ class Interface(unittest.TestCase):
     def test_a_tile_can_be_written_over_itself_through_a_pointer(self):
         with ferry.array(np.arange(16.0), tile=(4,)) as a:
             if self.me == 0:
-                with a._part(0)[0].access() as tile:
+                with a._part(0).access() as tile:
                     a[2:6] = np.ctypeslib.as_array(tile.ctypes.data_as(ctypes.POINTER(ctypes.c_double)), tile.shape)
             ferry.barrier()
             assert_array_equal(a[:7], [0, 1, 0, 1, 2, 3, 6])

@@ -5,22 +5,22 @@ No step writes to an array that it reads. So a step can be run twice, and a fail
 
 from __future__ import annotations
 
-import math
 import numbers
 from typing import Any
 
 import numpy as np
 
-from . import job, scratch, shortage, survival
+from . import job, shortage, survival
 from .late_warnings import after_the_work
+from .opening import checking_arguments
 from .read_only import Collective
 from .reading import Reading
 from .selection import Selection
-from .tiling import blocks_of
+from .sparsity import has_values
+from .tiling import Tiling, blocks_of
 from .values import NoValue, RemoteValues, assigned
 
 BLOCK = 1 << 22  # Elements of a result that a rank works on at a time.
-PANEL = 1 << 20  # Elements of each factor that a product fetches at a time.
 
 
 def _operators(ufunc):
@@ -103,11 +103,13 @@ class Arithmetic(NoValue, Collective):
 
     # ---- Arrays ----
 
+    @after_the_work
     def assign(self, values: Any) -> None:
         """Does self[...] = values once, where `values` may be a global array too."""
         with job.reading_arguments():
             values = values if isinstance(values, Arithmetic) else assigned(values, self.dtype)
         self._require_room(values)
+        self._require_zeros_where_absent(lambda block: _parts([values], block)[0], values)
 
         def copy(block):
             self[block] = _parts([values], block)[0]
@@ -120,8 +122,12 @@ class Arithmetic(NoValue, Collective):
 
     @after_the_work
     def copy(self, **options: Any) -> Any:
-        """The options are those of zeros(), with the same defaults, but for the tile, which stays as it is."""
-        result = self._zeros(self.shape, self.dtype, **{"tile": self.tile, **options})
+        """The options are those of zeros(), with the same defaults. But without a `tile`, the tiles stay as they are,
+        and so do the absent ones."""
+        with checking_arguments():
+            kept = {} if "tile" in options else {"tile": self.tile, "present": self._tiling.present}
+            blueprint = self._new(self.shape, self.dtype, **{**kept, **options})
+        result = blueprint.made(zeroed=False)
         result.assign(self)
         return result
 
@@ -130,29 +136,39 @@ class Arithmetic(NoValue, Collective):
         """A copy, where NumPy gives a view. It is sealed, since a store into it would not reach this array."""
         with job.reading_arguments():
             order = np.empty(range(self.ndim)).transpose(*axes).shape  # NumPy reads and checks the arguments.
-        result = self._zeros([self.shape[axis] for axis in order], self.dtype, tile=[self.tile[axis] for axis in order])
+        present = None if self._tiling.present is None else self._tiling.present.transpose(order)
+        result = self._new([self.shape[axis] for axis in order], self.dtype, tile=[self.tile[axis] for axis in order],
+                           present=present).made(_describe("transpose", self, *order), zeroed=False)
 
         def turned(block):
             return self.get((*(block[order.index(axis)] for axis in range(self.ndim)), ...)).transpose(order)
 
-        result._compute(_describe("transpose", self, *order), turned)
+        result._compute(turned)
         result.seal()
         return result
 
     T = property(transpose)
 
     @after_the_work
-    def _elementwise(self, ufunc, *operands, dtype=None):
-        operands = [x if isinstance(x, numbers.Number) else _array(x) for x in operands]
-        if any(isinstance(x, Arithmetic) and not x.shape for x in operands):  # Its value could decide the result's type.
-            raise TypeError("a global array without dimensions is no operand: read it first, with a[()]")
-        shape = np.broadcast_shapes(*map(_shape, operands))
-        samples = [np.empty(0, x.dtype) if _shape(x) else x for x in operands]
-        working_type = ufunc(*samples).dtype
-        dtype = ufunc(*samples, out=np.empty(0, working_type if dtype is None else dtype)).dtype
-        result = self._zeros(shape, dtype, tile=self.tile if shape == self.shape else None)
-        result._compute(_describe(ufunc.__name__, working_type, *operands),
-                        lambda block: ufunc(*_parts(operands, block)))
+    def _elementwise(self, function, *operands, dtype=None):
+        """The result has the tiles of the first operand of its shape with absent ones, or else this array's."""
+        with checking_arguments():
+            operands = [x if isinstance(x, numbers.Number) else _operand(x) for x in operands]
+            if any(isinstance(x, Arithmetic) and not x.shape for x in operands):  # Its value could decide the type.
+                raise TypeError("a global array without dimensions is no operand: read it first, with a[()]")
+            shape = np.broadcast_shapes(*map(_shape, operands))
+            samples = [np.empty(0, x.dtype) if _shape(x) else x for x in operands]
+            if not isinstance(sample := function(*samples), np.ndarray) or sample.shape != (0,):
+                raise TypeError("the function must give one array, with an element for each element of its operands")
+            _operand(sample)
+            if dtype is not None:
+                function(*samples, out=np.empty(0, dtype))  # NumPy checks the cast.
+            model = next((x for x in operands if _is_sparse(x) and x.shape == shape), self)
+            present = _present_in(function, operands, model._tiling) if model.shape == shape else None
+            blueprint = self._new(shape, sample.dtype if dtype is None else dtype, present=present,
+                                  tile=model.tile if model.shape == shape else None)
+        result = blueprint.made(_describe(getattr(function, "__name__", ""), sample.dtype.str, *operands), zeroed=False)
+        result._compute(lambda block: function(*_parts(operands, block)).astype(sample.dtype, casting="safe", copy=False))
         return result
 
     @after_the_work
@@ -160,23 +176,16 @@ class Arithmetic(NoValue, Collective):
         """Goes through a second array. Otherwise nobody could tell which elements a failed rank had changed."""
         with job.reading_arguments():
             self._require_room(other)
-        with self._elementwise(ufunc, self, other, dtype=self.dtype) as result:
+        with self._elementwise(ufunc, self, other, dtype=self.dtype)._for_a_moment() as result:
             self.assign(result)
         return self
 
-    @after_the_work
     def _product(self, left, right):
+        from .contraction import einsum  # It imports this file.
         left, right = _array(left), _array(right)
         if not {left.ndim, right.ndim} <= {1, 2} or left.shape[-1] != right.shape[0]:
             raise ValueError(f"a product takes vectors and matrices that fit, and not {left.shape} and {right.shape}")
-        if left.ndim == right.ndim == 1:
-            return self._total("dot", np.dot, left, right)
-        dtype = (np.empty((0, 0), left.dtype) @ np.empty((0, 0), right.dtype)).dtype
-        result = self._zeros(left.shape[:-1] + right.shape[1:], dtype)
-
-        with scratch.rooms() as rooms:
-            result._compute(_describe("product", left, right), lambda block: _multiply(left, right, block, dtype, rooms))
-        return result
+        return einsum(f"{'ij'[-left.ndim:]},{'jk'[:right.ndim]}", left, right)
 
     # ---- Sharing out ----
 
@@ -184,16 +193,35 @@ class Arithmetic(NoValue, Collective):
         if np.broadcast_shapes(self.shape, _shape(values)) != self.shape:
             raise ValueError(f"the shape {_shape(values)} does not fit into {self.shape}")
 
+    def _require_zeros_where_absent(self, values_of, source):
+        """Collective, before the source is copied into this array. values_of(block) reads it."""
+        if self._tiling.present is None:
+            return
+        doubtful = ~self._tiling.present
+        if isinstance(tiling := getattr(source, "_tiling", None), Tiling):
+            doubtful = doubtful & tiling.pattern.on(self.shape, self._tiling.starts)
+
+        def first_with_values(holder):
+            for number in np.flatnonzero(doubtful)[holder::len(self._owners)].tolist():
+                for block in blocks_of(self._tiling.region_of(number), BLOCK):
+                    if all(side.stop > side.start for side in block) and has_values(assigned(values_of(block), self.dtype)):
+                        return number
+            return -1
+
+        number = int(self._share_out(("zeros where absent",), first_with_values, np.dtype(np.int64)).max())
+        if number >= 0:
+            raise self._no_room([side.start for side in self._tiling.region_of(number)])
+
     def _blocks(self, holder):
         return (block for region in self._regions(holder) for block in blocks_of(region, BLOCK))
 
-    def _compute(self, description, values_of):
-        """Sets each block of this new array to values_of(block)."""
+    def _compute(self, values_of):
+        """Sets each block of this array, on which the ranks have just agreed, to values_of(block)."""
         def store(holder):
             for block in self._blocks(holder):
-                self[block] = values_of(block)
+                self._store(Selection(block, self.shape), values_of(block), may_refuse=True)
 
-        self._share_out(description, store)
+        self._share_out(None, store)
 
 
 _METHODS = {np.sum: "sum", np.vdot: "vdot", np.linalg.norm: "norm", np.transpose: "transpose", np.copy: "copy"}
@@ -205,11 +233,36 @@ def _fetched(operand):
         return operand.get() if isinstance(operand, RemoteValues) else operand
 
 
-def _array(operand):
+def _operand(operand):
     if isinstance(operand, (np.matrix, np.ma.MaskedArray)):
         raise TypeError(f"a {type(operand).__name__} has arithmetic of its own: for a plain array's, pass np.asarray(x)")
+    return operand if isinstance(operand, Arithmetic) else np.asarray(operand)
+
+
+def _array(operand):
     with job.reading_arguments():
-        return operand if isinstance(operand, Arithmetic) else np.asarray(operand)
+        return _operand(operand)
+
+
+def _is_sparse(operand):
+    return isinstance(operand, Arithmetic) and operand._tiling.present is not None
+
+
+def _present_in(function, operands, tiling):
+    """Which of these tiles the result needs, or None for all. An absent tile times or over anything stays absent.
+    For any other function it must be absent from all arrays, and the function must make zero of zeros."""
+    if not any(map(_is_sparse, operands)):
+        return None
+    there = [x._tiling.pattern.on(tiling.shape, tiling.starts) if _is_sparse(x) else np.ones(tiling.grid, bool)
+             for x in operands]
+    if function is np.multiply:
+        return there[0] & there[1]
+    if function is np.true_divide:
+        return there[0]
+    with np.errstate(all="ignore"):
+        if has_values(function(*(np.zeros(1, x.dtype) if _shape(x) else x for x in operands))):
+            return None
+    return np.any([tiles for tiles, x in zip(there, operands) if _shape(x)], axis=0)
 
 
 def _shape(operand):
@@ -224,10 +277,10 @@ def _describe(*items):
                  for item in items)
 
 
-def _start(operand, index, empty=np.empty):
+def _start(operand, index):
     """Begins to fetch operand[index], and returns the function that waits for it."""
     if isinstance(operand, Arithmetic):
-        return Reading(operand, Selection((*index, ...), operand.shape), empty).wait
+        return Reading(operand, Selection((*index, ...), operand.shape)).wait
     return lambda: operand[index] if np.ndim(operand) else operand
 
 
@@ -237,31 +290,3 @@ def _parts(operands, block):
         return tuple(slice(None) if length == 1 else side for length, side in zip(shape, block[len(block) - len(shape):]))
 
     return [wait() for wait in [_start(x, index(_shape(x))) for x in operands]]
-
-
-def _multiply(left, right, block, dtype, rooms):
-    """One block of left @ right, as a sum of products of panels. It is valid until the rooms are used again."""
-    rows, columns = block[:left.ndim - 1], block[left.ndim - 1:]
-    shape = [side.stop - side.start for side in block]
-    depth = math.ceil(PANEL / max(shape))
-
-    def fetch(step):  # Two steps are under way at a time, so they take turns in two pairs of rooms.
-        inner = slice(step * depth, (step + 1) * depth)
-        return (_start(left, (*rows, inner), rooms["left", step % 2].empty),
-                _start(right, (inner, *columns), rooms["right", step % 2].empty))
-
-    steps = range(max(1, math.ceil(right.shape[0] / depth)))  # The product of empty panels is zero.
-    panels = ([wait() for wait in waits] for waits in _one_ahead(map(fetch, steps)))
-    total = np.matmul(*next(panels), out=rooms["total"].empty(shape, dtype))
-    for pair in panels:
-        total += np.matmul(*pair, out=rooms["term"].empty(shape, dtype))
-    return total
-
-
-def _one_ahead(items):
-    """Yields each item once the next has been made, so that one panel travels while the last is multiplied."""
-    item = next(items, None)
-    while item is not None:
-        following = next(items, None)
-        yield item
-        item = following

@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import contextlib
+import ctypes
+import functools
+import hashlib
 import math
-import operator
 import os
 from typing import Any, Callable, ContextManager, Iterator, Sequence
 
@@ -13,17 +15,22 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from . import _c, blocks, job, lost_stores, segment, shortage, statements, survival, unused
 from .arithmetic import Arithmetic
+from .errors import ArgumentError, check
 from .joint_block import joint_block
 from .late_warnings import after_the_work
+from .opening import checking_arguments
+from .patience import persist
 from .read_only import read_only
 from .reading import Reading
 from .remote import RemoteArray
-from .selection import Selection
+from .selection import Selection, point_of
+from .sparsity import has_values
 from .swallowed import never_swallowed
-from .tiling import Tiling, even_tile
+from .tiling import Tiling, checked_present, checked_tile, even_tile
 from .values import assigned, converted, unmasked
 
 MAX_DIMENSIONS = _c.DIMENSIONS - 1
+SMALL = 1 << 20  # Bytes.
 
 
 class GlobalArray(Arithmetic):
@@ -35,6 +42,9 @@ class GlobalArray(Arithmetic):
     FERRY_GIVE_UP, and none minds that ranks have failed: their tiles are still there. In a `with` block the array is
     freed at the end. Otherwise it is freed once no rank refers to it, when the next array is made. arithmetic.py has
     what it can compute.
+
+    An absent tile takes no room, and reads as zeros. Zeros may be written to it. A write of any other value to it
+    raises ArgumentError, and changes nothing.
     """
 
     _advice = "read it first, with a[...] or np.asarray(a)"
@@ -53,9 +63,15 @@ class GlobalArray(Arithmetic):
         return self._tiling.shape
 
     @property
-    def tile(self) -> tuple[int, ...]:
-        """The shape of a tile. A read or a write costs one operation for each tile that it meets."""
+    def tile(self) -> tuple[Any, ...]:
+        """For each axis the length of its tiles, or a tuple with the length of each. A read or a write costs one
+        operation for each tile that it meets."""
         return self._tiling.tile
+
+    @property
+    def present(self) -> np.ndarray:
+        """Whether each tile is there, as a read-only array with one element for each."""
+        return np.broadcast_to(True if self._tiling.present is None else self._tiling.present.copy(), self._tiling.grid)
 
     @property
     def dtype(self) -> np.dtype:
@@ -81,19 +97,30 @@ class GlobalArray(Arithmetic):
 
     def get(self, index: Any = ..., *, wait: bool = True) -> Any:
         """A copy of a[index]. With wait=False, a Reading at once, whose wait() gives that copy."""
-        selection = Selection(index, self.shape)
-        reading = Reading(self, selection)
-        return reading.wait() if wait else reading
+        return self._read(index)[0] if wait else Reading(self, Selection(index, self.shape))
+
+    def _read(self, index: Any) -> tuple[Any, Sequence[int]]:
+        """The elements, and the index of the first. One element needs no Reading, which costs ten times its get."""
+        if (point := point_of(index, self._tiling.shape)) is None:
+            selection = Selection(index, self.shape)
+            return Reading(self, selection).wait(), [side.start for side in selection.ranges]
+        holder, offset = self._tiling.locate(point)
+        itemsize = self._dtype.itemsize
+        element = (ctypes.c_char * itemsize)()
+        lost_stores.raise_any()
+        if holder >= 0:
+            address = _c.Address(self._segment._handle, self._owners[holder], offset * itemsize)
+            check(persist(_c.lib.ferry_get_strided, element, address, _one_row(itemsize), None))
+        return np.frombuffer(element, self._dtype)[0], point
 
     def __getitem__(self, index: Any) -> Any:
         statements.refuse_update_in_place()
-        selection = Selection(index, self.shape)
-        result = Reading(self, selection).wait()
+        result, point = self._read(index)
         if isinstance(result, np.void):  # A record is a view too, but cannot be made read-only by itself.
             return read_only(np.array(result))[()]
         if isinstance(result, np.ndarray):  # An array refuses `+=` by being read-only.
             return read_only(result)
-        return statements.watched(result, (self._name, *selection.ranges))
+        return statements.watched(result, (self._name, *[range(index, index + 1) for index in point]))
 
     def __setitem__(self, index: Any, values: ArrayLike) -> None:
         selection = Selection(index, self.shape)
@@ -117,7 +144,15 @@ class GlobalArray(Arithmetic):
         def send(remote: RemoteArray, values: np.ndarray) -> None:
             survival.finished(survival.started(operation, remote, values, *arguments))
 
-        for remote, part in self._pieces(selection):
+        pieces = self._pieces(selection)
+        if self._tiling.present is not None:
+            pieces = list(pieces)
+            for remote, part in pieces:
+                if remote is None and has_values(block[part]):
+                    raise self._no_room([side[cut.start] for side, cut in zip(selection.ranges, part)])
+        for remote, part in pieces:
+            if remote is None:
+                continue
             values = block[part]
             if may_refuse:
                 send(remote, values)
@@ -125,6 +160,9 @@ class GlobalArray(Arithmetic):
                 shortage.outlast(lambda region: send(remote[region], values[(*region, ...)]),
                                  shortage.whole(remote.shape), may_cut=may_cut)
             may_refuse = False
+
+    def _no_room(self, point: Sequence[int]) -> ArgumentError:
+        return ArgumentError(f"the tile with the element {list(point)} is absent, so it can take nothing but zeros")
 
     @never_swallowed
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> np.ndarray:  # type: ignore
@@ -158,8 +196,11 @@ class GlobalArray(Arithmetic):
             tiles = []
             for holder in (holder for holder, worker in enumerate(workers) if worker == job.rank()):
                 stored = accesses.enter_context(open_part(self._part(holder)))
-                for position, region in enumerate(self._regions(holder)):
-                    tile = stored[(position, *(slice(side.stop - side.start) for side in region), ...)]
+                for number, region in zip(self._tiling.tiles_of(holder), self._regions(holder)):
+                    shape = [side.stop - side.start for side in region]
+                    room = self.tile if self._tiling.padded else shape
+                    tile = stored[self._tiling.place_of(number)[1]:][:math.prod(room)]
+                    tile = tile.reshape(room)[(*map(slice, shape), ...)]
                     accesses.callback(tile.setflags, write=False)
                     tiles.append((region, tile))
             return tiles
@@ -173,6 +214,8 @@ class GlobalArray(Arithmetic):
             element = assigned(value, self.dtype).reshape(())
 
         def store(holder: int) -> None:
+            if self._tiling.stored() < self.size and has_values(element):
+                raise ArgumentError("absent tiles can take nothing but zeros: fill_tiles() sets only the others")
             part = self._part(holder)
             shortage.outlast(lambda region: survival.finished(survival.started(part[region].fill, element)),
                              shortage.whole(part.shape))
@@ -180,7 +223,7 @@ class GlobalArray(Arithmetic):
         self._share_out(("fill", survival.fingerprint(element)), store)
 
     def fill_tiles(self, values_of: Callable[[tuple[slice, ...]], ArrayLike]) -> None:
-        """Does a[index] = values_of(index) for the index of each tile, on the rank that holds it. If that rank fails,
+        """Does a[index] = values_of(index) for each tile that is there, on the rank that holds it. If that rank fails,
         another does it again. So the function must not read this array."""
         def store(holder: int) -> None:
             for region in self._regions(holder):
@@ -188,16 +231,18 @@ class GlobalArray(Arithmetic):
 
         self._share_out(("fill_tiles",), store)
 
-    def _zeros(self, *arguments: Any, **options: Any) -> GlobalArray:
-        return zeros(*arguments, **options)
+    @staticmethod
+    def _new(*arguments: Any, **options: Any) -> Blueprint:
+        return Blueprint(*arguments, **options)
 
-    def _share_out(self, description: tuple, work: Callable[[int], Any], dtype: np.dtype | None = None) -> Any:
+    def _share_out(self, description: tuple | None, work: Callable[[int], Any], dtype: np.dtype | None = None) -> Any:
         """Calls work(holder) for each holder of tiles, as survival.share_out does."""
-        return survival.share_out(len(self._owners), work, owners=self._owners, description=(self._name, description),
-                                  dtype=dtype)
+        return survival.share_out(len(self._owners), work, owners=self._owners,
+                                  description=description and (self._name, description), dtype=dtype)
 
     def seal(self) -> None:
         """From now on writes are refused, and each node may cache what it reads."""
+        unused.never_reuse(self._segment)
         survival.collective(self._segment.seal)
 
     def unseal(self) -> None:
@@ -213,6 +258,10 @@ class GlobalArray(Arithmetic):
         unused.forget(self._segment)
         survival.collective(self._segment.free)
 
+    def _for_a_moment(self) -> ContextManager[GlobalArray]:
+        """A block that frees this array, unless it is so small that the next call had better find its memory."""
+        return self if self._tiling.stored() * self._dtype.itemsize > SMALL else contextlib.nullcontext(self)
+
     def __enter__(self) -> GlobalArray:
         return self
 
@@ -223,14 +272,20 @@ class GlobalArray(Arithmetic):
     # ---- Addresses ----
 
     def _part(self, holder: int) -> Any:
-        """One holder's tiles, as a remote array whose first axis counts them."""
-        shape = (len(self._tiling.tiles_of(holder)), *self.tile)
-        address = _c.Address(self._segment._handle, self._owners[holder], 0)
-        return RemoteArray(address, self.dtype, shape, segment.strides_of(shape, self.dtype))
+        """All that one holder stores, as a remote vector."""
+        return self._view(holder, 0, (self._tiling.room_of(holder),), (1,))
+
+    def _view(self, holder: int, offset: int, shape: Sequence[int], strides: Sequence[int]) -> Any:
+        """The offset and the strides are in elements."""
+        itemsize = self._dtype.itemsize
+        address = _c.Address(self._segment._handle, self._owners[holder], offset * itemsize)
+        return RemoteArray(address, self._dtype, tuple(shape), tuple([stride * itemsize for stride in strides]))
 
     def _pieces(self, selection: Selection) -> Iterator[tuple[Any, tuple]]:
-        for holder, position, in_tile, in_block in self._tiling.pieces(selection.ranges):
-            yield self._part(holder)[(position, *in_tile)], (*in_block, ...)
+        """For each tile that it meets a view, or None if the tile is absent, and the index of that in the block."""
+        for holder, offset, strides, in_block in self._tiling.pieces(selection.ranges):
+            shape = [side.stop - side.start for side in in_block]
+            yield self._view(holder, offset, shape, strides) if holder >= 0 else None, (*in_block, ...)
 
     def _regions(self, holder: int) -> Iterator[tuple[slice, ...]]:
         return map(self._tiling.region_of, self._tiling.tiles_of(holder))
@@ -247,37 +302,66 @@ def _local(values: Any) -> Any:
     return values
 
 
+@functools.cache
+def _one_row(nbytes: int) -> _c.Shape:
+    return _c.Shape(1, (nbytes,))
+
+
+class Blueprint:
+    """The checked arguments of zeros()."""
+
+    def __init__(self, shape: Any, dtype: DTypeLike, *, tile: Any = None, present: ArrayLike | None = None,
+                 mirrored: bool = True, sums: str = "serial", quantum: float = 0.0) -> None:
+        self.shape, self.dtype, _ = segment.layout(shape, dtype)
+        if len(self.shape) > MAX_DIMENSIONS:
+            raise ValueError(f"a global array has at most {MAX_DIMENSIONS} dimensions")
+        self.tile = None if tile is None else checked_tile(self.shape, tile)
+        self.present = None if present is None else checked_present(self.shape, self.tile, present)
+        self.options = {"mirrored": bool(mirrored), "sums": _c.SUMS[_c.choice(sums, _c.SUMS)],
+                        "quantum": _c.AllocOptions(quantum=quantum).quantum}
+
+    @after_the_work
+    def made(self, description: tuple = (), *, zeroed: bool) -> GlobalArray:
+        """Collective. The ranks also agree on the `description` of the call that the array is for. Unless it must be
+        `zeroed`, it may get the memory of an array that nobody refers to, with the values that are in it."""
+        def tile_for(owners: Sequence[int]) -> tuple:
+            return even_tile(self.shape, len(owners)) if self.tile is None else self.tile
+
+        kind = self.shape, self.dtype, tile_for(survival.survivors()), self.options, _digest(self.present)
+        if spare := unused.agree_and_free((kind, self.tile is None, description), None if zeroed else kind):
+            memory, tiling, owners = spare
+            return GlobalArray(memory, self.dtype, tiling, owners)
+
+        # A rank that fails during the allocation gets no memory, so the others then begin again without it.
+        while True:
+            owners = survival.survivors()
+            tiling = Tiling(self.shape, tile_for(owners), len(owners), self.present)
+            mine = tiling.room_of(owners.index(job.rank())) * self.dtype.itemsize
+            memory = survival.collective(segment.alloc, mine, np.uint8, **self.options)
+            if survival.survivors() == owners:
+                unused.watch(memory, kind, tiling, owners)
+                return GlobalArray(memory, self.dtype, tiling, owners)
+            survival.collective(memory.free)
+
+
+def _digest(present: np.ndarray | None) -> bytes:
+    return b"" if present is None else hashlib.blake2b(np.packbits(present).tobytes(), digest_size=16).digest()
+
+
 # `mirrored=False` and `sums` are ferry_alloc_options' `unmirrored` and `sums`. ferry.h says what each gains, why it is
 # off, when to choose it, and where the journal has it.
 @after_the_work
-def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequence[int] | None = None,
-          mirrored: bool = True, sums: str = "serial", quantum: float = 0.0) -> GlobalArray:
-    """Collective. A global array of zeros. Without a `tile` shape, each rank gets about one tile.
+def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequence[int | Sequence[int]] | None = None,
+          present: ArrayLike | None = None, mirrored: bool = True, sums: str = "serial",
+          quantum: float = 0.0) -> GlobalArray:
+    """Collective. A global array of zeros. For each axis, `tile` has the length of its tiles, or a list with the length
+    of each. Without it, each rank gets about one tile. `present` has a truth value for each tile: see GlobalArray.
 
     `sums` is "serial", "relaxed" or "exact", which rounds to multiples of `quantum`: see ferry_sums in ferry.h.
     """
-    with job.reading_arguments():
-        lengths, element, _ = segment.layout(shape, dtype)
-        if len(lengths) > MAX_DIMENSIONS:
-            raise ValueError(f"a global array has at most {MAX_DIMENSIONS} dimensions")
-        if tile is not None:
-            if len(tile) != len(lengths) or min(tile, default=1) < 1:
-                raise ValueError(f"an array of the shape {lengths} cannot have tiles of {tuple(tile)}")
-            tile = tuple(min(operator.index(edge), max(length, 1)) for edge, length in zip(tile, lengths))
-        mirrored, quantum = bool(mirrored), _c.AllocOptions(quantum=quantum).quantum
-    survival.require_agreement(lengths, element, tile)
-    unused.free_them()
-
-    # A rank that fails during the allocation gets no memory, so the others then begin again without it.
-    while True:
-        owners = survival.survivors()
-        tiling = Tiling(lengths, even_tile(lengths, len(owners)) if tile is None else tile, len(owners))
-        mine = len(tiling.tiles_of(owners.index(job.rank()))) * math.prod(tiling.tile) * element.itemsize
-        memory = survival.collective(segment.alloc, mine, np.uint8, mirrored=mirrored, sums=sums, quantum=quantum)
-        if survival.survivors() == owners:
-            unused.watch(memory)
-            return GlobalArray(memory, element, tiling, owners)
-        survival.collective(memory.free)
+    with checking_arguments():
+        blueprint = Blueprint(shape, dtype, tile=tile, present=present, mirrored=mirrored, sums=sums, quantum=quantum)
+    return blueprint.made(zeroed=True)
 
 
 @after_the_work

@@ -23,9 +23,9 @@ class Reading(NoValue):
     _advice = "wait() gives its result, and test() says whether it is done"
     __array_function__ = NoValue._refuse
 
-    def __init__(self, array, selection, empty=np.empty):
+    def __init__(self, array, selection):
         self._array = array  # Keeps it from being freed as unused.
-        self._selection, self._block = selection, empty(selection.block_shape, array.dtype)
+        self._selection, self._block = selection, np.empty(selection.block_shape, array.dtype)
         self._under_way, self._started = collections.deque(), 0
         self._rest = None  # The pieces after those that were started, unless an exception may have dropped some.
         self._start_more()
@@ -48,8 +48,12 @@ class Reading(NoValue):
         rest, self._rest = self._rest, None
         if rest is None:
             rest = itertools.islice(self._array._pieces(self._selection), self._started, None)
-        for remote, part in itertools.islice(rest, WINDOW - len(self._under_way)):
-            self._under_way.append(survival.started(remote._get_into, self._block[part]))
+        while len(self._under_way) < WINDOW and (piece := next(rest, None)):
+            remote, part = piece
+            if remote is None:
+                self._block[part] = np.zeros((), self._block.dtype)
+            else:
+                self._under_way.append(survival.started(remote._get_into, self._block[part]))
             self._started += 1
         self._rest = rest
         return bool(self._under_way)

@@ -62,12 +62,12 @@ class SavedArray(NoValue):
 
     def __getitem__(self, index: Any) -> Any:
         selection = Selection(index, self.shape)
-        block = np.empty(selection.block_shape, self.dtype)
-        tile_bytes, *strides = strides_of((1, *self._tiling.tile), self.dtype)
-        for holder, position, in_tile, in_block in self._tiling.pieces(selection.ranges):
-            offset = position * tile_bytes + sum(side.start * stride for side, stride in zip(in_tile, strides))
-            steps = [side.step * stride for side, stride in zip(in_tile, strides)]
-            self._read(self._owners[holder], self._start + offset, steps, block[(*in_block, ...)])
+        block = np.zeros(selection.block_shape, self.dtype)
+        itemsize = self.dtype.itemsize
+        for holder, offset, strides, in_block in self._tiling.pieces(selection.ranges):
+            if holder >= 0:
+                self._read(self._owners[holder], self._start + offset * itemsize,
+                           [stride * itemsize for stride in strides], block[(*in_block, ...)])
         return selection.result_of(block)
 
     @never_swallowed

@@ -27,7 +27,8 @@ from .saved import OpenSave, SavedArray, SavedSegment
 from .segment import Segment
 from .tiling import Tiling, even_tile
 
-MARK = b"ferry Python save 1\n"
+MARK = b"ferry Python save 2\n"
+PADDED_MARK = b"ferry Python save 1\n"  # In these saves every tile has the room of a whole one.
 PLAIN = (type(None), bool, int, float, str)
 SURROGATE_PAIR = re.compile("[\ud800-\udbff][\udc00-\udfff]")  # JSON would make one character of the two.
 
@@ -96,19 +97,29 @@ def described(contents: Any) -> tuple[Any, bytes]:
 
 def _load_array(stored: SavedArray) -> GlobalArray:
     tiling = stored._tiling
-    was_default = tiling.tile == even_tile(tiling.shape, tiling.holders)
-    return from_dataset(stored, tile=None if was_default else tiling.tile, **stored._options())
+    was_default = tiling.is_regular and tiling.tile == even_tile(tiling.shape, tiling.holders)
+    return from_dataset(stored, tile=None if was_default else tiling.tile, present=tiling.present, **stored._options())
 
 
 def _describe(item: GlobalArray | Segment) -> dict:
     dtype = _encode(np.empty(0, item.dtype), [])
     if isinstance(item, Segment):  # Ranks may differ in the first length, which follows from the size of the part.
         return {"dtype": dtype, "shape": (0, *item._shape[1:]) if item._shape and all(item._shape[1:]) else item._shape}
-    return {"dtype": dtype, "shape": item.shape, "tile": item.tile, "owners": list(item._owners)}
+    present = item._tiling.present
+    return {"dtype": dtype, "shape": item.shape, "tile": item.tile, "owners": list(item._owners),
+            "padded": item._tiling.padded, "present": None if present is None else _encode(present, [])}
+
+
+def _tiling_of(description: dict) -> Tiling:
+    tile = tuple(tuple(edge) if isinstance(edge, list) else edge for edge in description["tile"])
+    return Tiling(tuple(description["shape"]), tile, len(description["owners"]), _decode(description.get("present"), []),
+                  description.get("padded", True))
 
 
 def contents_of(path: Any, saved: OpenSave, use: Callable) -> Any:
-    if bytes(saved.state[:len(MARK)]) != MARK:
+    if (mark := bytes(saved.state[:len(MARK)])) not in (MARK, PADDED_MARK):
+        if mark.startswith(MARK[:-2]):
+            raise DiskError(f"{path} was written by a later version of ferry")
         if (array := labelled_array(saved)) is not None:
             return use(array)
         raise ValueError(f"{path} holds a segment and not a global array; use ferry.restore()")
@@ -118,8 +129,7 @@ def contents_of(path: Any, saved: OpenSave, use: Callable) -> Any:
     for index, description in enumerate(descriptions):
         dtype, shape = _decode(description["dtype"], []).dtype, tuple(description["shape"])
         if "tile" in description:
-            tiling = Tiling(shape, tuple(description["tile"]), len(description["owners"]))
-            stored.append(use(SavedArray(saved, index, dtype, tiling, description["owners"])))
+            stored.append(use(SavedArray(saved, index, dtype, _tiling_of(description), description["owners"])))
         else:
             stored.append(use(SavedSegment(saved, index, dtype, shape)))
     return _decode(tree, stored)

@@ -4,6 +4,8 @@ import operator
 
 import numpy as np
 
+_INTEGERS = int, np.int64, np.int32
+
 
 class Selection:
     """`ranges` has one ascending range for each axis of the array, and `shape` is that of NumPy's result.
@@ -39,6 +41,19 @@ class Selection:
         while values.ndim > len(self.shape) and values.shape[0] == 1:
             values = values[0, ...]
         return np.broadcast_to(values, self.shape).reshape(self.block_shape)[self._flip]
+
+
+def point_of(index, shape):
+    """The element that an integer for each axis selects, or None for any other index, and for one out of bounds."""
+    items = index if type(index) is tuple else (index,)
+    if len(items) != len(shape):
+        return None
+    point = []
+    for item, length in zip(items, shape):
+        if type(item) not in _INTEGERS or not -length <= item < length:
+            return None
+        point.append(int(item) % length)
+    return point
 
 
 def _one_for_each_axis(index, ndim):

@@ -1,40 +1,184 @@
 """How a global array is cut into tiles, and who holds each. No data moves here."""
 
+import bisect
+import functools
 import itertools
 import math
+import operator
+
+import numpy as np
+
+from .sparsity import Pattern
+
+MOST_TILES = 1 << 24  # In a table of addresses, of which every rank has a copy.
 
 
 class Tiling:
-    """Tiles of one shape cover the array. They are counted in C order, and dealt out to `holders` like cards.
+    """For each axis, `tile` has the length of its tiles, or a tuple with the length of each. Tiles are counted in C
+    order. `present` has a truth value for each, or is None if all are there. Only those that are there take room.
 
-    A tile at an edge of the array takes as much room as any other, so every address is a matter of arithmetic.
+    A regular tiling has one length for each axis and no absent tile. Its tiles are dealt out to `holders` like cards.
+    Of any other, each holder gets one run of tiles, with about as many elements as the others. A holder stores its
+    tiles one after another, each in C order. If they are `padded`, each has the room and the strides of a whole one.
+    Saves hold the holders' parts as they are, so none of these rules may change.
     """
 
-    def __init__(self, shape, tile, holders):
-        self.shape, self.tile, self.holders = shape, tile, holders
-        self.grid = tuple(_parts(length, edge) for length, edge in zip(shape, tile))
+    def __init__(self, shape, tile, holders, present=None, padded=False):
+        self.shape, self.tile, self.holders, self.present = shape, tile, holders, present
+        self.starts = starts_of(shape, tile)
+        self.grid = tuple(map(len, self.starts))
+        self.is_regular = present is None and not any(isinstance(edge, tuple) for edge in tile)
+        # Then addresses are a matter of arithmetic, and need no table.
+        self.padded = padded or self.is_regular and (not any(map(operator.mod, shape, tile))
+                                                     or math.prod(self.grid) > MOST_TILES)
 
     def tiles_of(self, holder):
         """The numbers of the tiles of the holder with that position, in the order in which it stores them."""
-        return range(holder, math.prod(self.grid), self.holders)
+        if self.is_regular:
+            return range(holder, math.prod(self.grid), self.holders)
+        return np.flatnonzero(self._table[0] == holder).tolist()
+
+    def room_of(self, holder):
+        """In elements."""
+        return len(self.tiles_of(holder)) * math.prod(self.tile) if self.padded else self._table[2][holder]
+
+    def stored(self):
+        """The number of elements in the tiles that are there."""
+        return math.prod(self.shape) if self.present is None else sum(self._table[2])
+
+    def place_of(self, number):
+        """A tile's holder, or -1 if it is absent, and the number of elements that it stores before that tile."""
+        if self.padded:
+            position, holder = divmod(number, self.holders)
+            return holder, position * math.prod(self.tile)
+        return self._table[0].item(number), self._table[1].item(number)
 
     def region_of(self, number):
         """The slices of the array that a tile covers."""
         region = []
-        for count, edge, length in zip(reversed(self.grid), reversed(self.tile), reversed(self.shape)):
-            number, position = divmod(number, count)
-            region.append(slice(position * edge, min((position + 1) * edge, length)))
+        for starts, length in zip(reversed(self.starts), reversed(self.shape)):
+            number, position = divmod(number, len(starts))
+            region.append(slice(starts[position], starts[position + 1] if position + 1 < len(starts) else length))
         return tuple(reversed(region))
 
+    def locate(self, point):
+        """As place_of, for one element."""
+        number = offset = 0
+        for axis, index in enumerate(point):
+            position, start, room = self._along(axis, index)
+            number, offset = number * self.grid[axis] + position, offset * room + index - start
+        holder, first = self.place_of(number)
+        return holder, first + offset
+
     def pieces(self, ranges):
-        """For each tile that the ascending `ranges` meet, yields its holder, its position among that holder's tiles,
-        the slices that they select in it, and the slices of the selected block that those elements fill."""
-        for cuts in itertools.product(*map(_cut, ranges, self.tile)):
-            number = 0
-            for count, (position, _, _) in zip(self.grid, cuts):
-                number = number * count + position
-            stored_at, holder = divmod(number, self.holders)
-            yield holder, stored_at, tuple(cut[1] for cut in cuts), tuple(cut[2] for cut in cuts)
+        """For each tile that the ascending `ranges` meet, yields where locate() finds the first element that they select
+        in it, the strides from there in elements, and the slices of the selected block that those elements fill."""
+        for cuts in itertools.product(*itertools.starmap(self._cut, enumerate(ranges))):
+            number = offset = 0
+            tiles, stride, strides = 1, 1, []
+            for count, position, first, step, room, _ in reversed(cuts):
+                number += position * tiles
+                offset += first * stride
+                strides.append(step * stride)
+                tiles *= count
+                stride *= room
+            holder, start = self.place_of(number)
+            yield holder, start + offset, strides[::-1], [cut[-1] for cut in cuts]
+
+    @functools.cached_property
+    def pattern(self):
+        return Pattern(self.shape, self.starts, self.present)
+
+    def _along(self, axis, index):
+        """The position of the tiles that have this index, their first index, and the length that they have room for."""
+        edge = self.tile[axis]
+        if isinstance(edge, tuple):
+            position = bisect.bisect_right(self.starts[axis], index) - 1
+            return position, self.starts[axis][position], edge[position]
+        start = index - index % edge
+        return index // edge, start, edge if self.padded else min(edge, self.shape[axis] - start)
+
+    def _cut(self, axis, chosen):
+        """Cuts a range where tiles meet."""
+        cuts, done = [], 0
+        while done < len(chosen):
+            position, start, room = self._along(axis, chosen[done])
+            first = chosen[done] - start
+            count = min(len(chosen) - done, _parts(room - first, chosen.step))
+            cuts.append((self.grid[axis], position, first, chosen.step if count > 1 else 1, room,
+                         slice(done, done + count)))
+            done += count
+        return cuts
+
+    @functools.cached_property
+    def _table(self):
+        """Each tile's holder and offset, and each holder's room."""
+        lengths = (np.diff([*starts, length]) for starts, length in zip(self.starts, self.shape))
+        sizes = functools.reduce(np.multiply.outer, lengths, np.ones(1, np.int64)).reshape(-1)
+        if self.present is not None:
+            sizes *= self.present.reshape(-1)
+        holders, offsets = np.empty(len(sizes), np.int32), np.cumsum(sizes) - sizes
+        if self.is_regular:
+            shares = [slice(holder, None, self.holders) for holder in range(self.holders)]
+        else:  # A tile goes to the holder in whose even share its middle lies.
+            total = int(sizes.sum())
+            bounds = [_parts(total * holder, self.holders) for holder in range(self.holders + 1)]
+            shares = itertools.starmap(slice, itertools.pairwise(np.searchsorted(offsets + sizes // 2, bounds)))
+        rooms = []
+        for holder, share in enumerate(shares):
+            ends = sizes[share].cumsum()
+            holders[share], offsets[share] = holder, ends - sizes[share]
+            rooms.append(ends.item(-1) if len(ends) else 0)
+        holders[sizes == 0] = -1
+        return holders, offsets, rooms
+
+
+def starts_of(shape, tile):
+    """For each axis, the first index of each tile."""
+    return tuple([0, *itertools.accumulate(edge)][:-1] if isinstance(edge, tuple) else range(0, length, edge)
+                 for length, edge in zip(shape, tile))
+
+
+def checked_tile(shape, tile):
+    """A program's `tile`, as a Tiling takes it."""
+    def checked(edge, length):
+        if not np.ndim(edge):
+            if operator.index(edge) < 1:
+                raise ValueError(f"an array of the shape {shape} cannot have tiles of {tuple(tile)}")
+            return min(operator.index(edge), max(length, 1))
+        lengths = tuple(map(operator.index, edge))
+        if sum(lengths) != length or min(lengths, default=0) < 0:
+            raise ValueError(f"tiles of the lengths {lengths} do not add up to an axis of {length}")
+        return lengths
+
+    if not np.iterable(tile):
+        raise TypeError(f"`tile` needs a length, or a list of lengths, for each axis of {shape}, and is {tile!r}")
+    if len(tile) != len(shape):
+        raise ValueError(f"an array of the shape {shape} cannot have tiles of {tuple(tile)}: each axis needs a length, "
+                         "or a list of lengths")
+    tile = tuple(map(checked, tile, shape))
+    if any(isinstance(edge, tuple) for edge in tile):
+        _grid_of_a_table(shape, tile)
+    return tile
+
+
+def checked_present(shape, tile, present):
+    """A program's `present`, as a Tiling takes it."""
+    if tile is None:
+        raise ValueError("`present` needs `tile` too, since the default tiles depend on the number of ranks")
+    grid, given = _grid_of_a_table(shape, tile), np.asarray(present)
+    if given.dtype.kind not in "biuf" or not np.array_equal(present := given.astype(bool, order="C"), given):
+        raise TypeError("`present` must be an array of truth values, one for each tile")
+    if present.shape != grid:
+        raise ValueError(f"`present` has the shape {present.shape}, but the tiles make a grid of {grid}")
+    return None if present.all() else present
+
+
+def _grid_of_a_table(shape, tile):
+    grid = tuple(map(len, starts_of(shape, tile)))
+    if math.prod(grid) > MOST_TILES:
+        raise ValueError(f"an array with irregular or absent tiles has at most {MOST_TILES}, and not a grid of {grid}")
+    return grid
 
 
 def even_tile(shape, holders):
@@ -60,18 +204,6 @@ def blocks_of(region, limit):
 
 def _parts(length, edge):
     return -(-length // edge)
-
-
-def _cut(chosen, edge):
-    """Cuts a range where tiles meet, into (the tile's position, a slice of the tile, a slice of the range)."""
-    cuts, done = [], 0
-    while done < len(chosen):
-        position, start = divmod(chosen[done], edge)
-        count = min(len(chosen) - done, _parts(edge - start, chosen.step))
-        last = start + (count - 1) * chosen.step
-        cuts.append((position, slice(start, last + 1, chosen.step if count > 1 else 1), slice(done, done + count)))
-        done += count
-    return cuts
 
 
 def _prime_factors(number):

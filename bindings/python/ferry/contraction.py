@@ -1,0 +1,186 @@
+"""einsum() and what is made of it. The arguments are checked here, and nothing changes before all ranks agree."""
+
+from __future__ import annotations
+
+import math
+import operator
+import string
+from typing import Any, Sequence
+
+import numpy as np
+
+from . import job, unused
+from .arithmetic import _describe, _operand
+from .contraction_plan import Plan, Structure, Term
+from .contraction_tasks import fill_result, number_of
+from .errors import ArgumentError
+from .global_array import Blueprint, GlobalArray
+from .late_warnings import after_the_work
+from .opening import checking_arguments
+from .panels import Array
+from .subscripts import STRETCHED, parse
+from .tiling import checked_tile, starts_of
+from .values import converted
+
+
+@after_the_work
+def einsum(subscripts: str, *operands: Any, out: GlobalArray | None = None, scale: complex | None = None,
+           add: bool = False, **options: Any) -> Any:
+    """Collective. scale * np.einsum(subscripts, *operands), for one operand or two, whoever fails meanwhile.
+
+    An operand is a global array, or a local one that is the same on every rank. The result is a new global array with
+    the options of zeros(), or a number on every rank. Or it replaces the values of `out`, or with `add` is added to
+    them. `out` may be an operand. Absent tiles cost no work, and a new result lacks the tiles that get no term.
+    """
+    with checking_arguments():
+        if len(operands) not in (1, 2):
+            raise TypeError(f"einsum() takes one operand or two, and not {len(operands)}: contract a pair at a time")
+        arrays = list(map(_operand, operands))
+        if out is not None and not isinstance(out, GlobalArray):
+            raise TypeError(f"`out` must be a global array, and not a {type(out).__name__}")
+        if out is None and add:
+            raise TypeError("`add` needs an array in `out` to add to")
+        if out is not None and options:
+            raise TypeError(f"einsum() takes no {' or '.join(options)} with `out`, which has its options already")
+        dtype = _type_of(*arrays, *([] if out is None else [out]))
+        call = Contraction(subscripts, arrays, dtype, out, scale, bool(add), options)
+    return call.run()
+
+
+@after_the_work
+def sum_over(a: GlobalArray, axis: int | Sequence[int], **options: Any) -> Any:
+    """Collective. np.sum(a, axis), as a new global array with the options of zeros(). Over all axes it is a number."""
+    with checking_arguments():
+        if not isinstance(a, GlobalArray):
+            raise TypeError(f"sum_over() takes a global array, and not a {type(a).__name__}")
+        given: Any = axis if np.iterable(axis) else [axis]
+        axes, labels = list(map(operator.index, given)), string.ascii_lowercase[:a.ndim]
+        summed = {labels[each] for each in axes if -a.ndim <= each < a.ndim}
+        if len(summed) != len(axes):
+            raise ValueError(f"an array of the shape {a.shape} cannot be summed over the axes {axes}")
+        kept = "".join(label for label in labels if label not in summed)
+        call = Contraction(f"{labels}->{kept}", [a], np.zeros(0, _type_of(a)).sum().dtype, None, None, False, options)
+    return call.run()
+
+
+class Contraction:
+    """A call whose arguments are in order."""
+
+    def __init__(self, subscripts: str, arrays: list[Any], dtype: np.dtype[Any], out: GlobalArray | None,
+                 scale: complex | None, add: bool, options: dict[str, Any]) -> None:
+        for array in *arrays, out:
+            if isinstance(array, GlobalArray) and array._name not in unused.watched_ids():
+                raise ArgumentError(f"{array} has been freed")
+        labels, self._output, self._lengths = parse(subscripts, [array.shape for array in arrays])
+        self._terms = list(map(Term, arrays, labels))
+        self._dtype, self._out, self._add, self._scale = dtype, out, add, _checked_scale(scale, dtype)
+        self._description = _describe("einsum", labels, self._output, dtype.str, out, self._scale, add, *arrays)
+        self._structure = _structure_of(self._terms, self._output, self._lengths)
+        self._blueprint = None  # Of the array that the tasks fill, unless that is `out`.
+        shape = tuple(self._lengths[label] for label in self._output)
+        if out is None:
+            if shape:
+                self._blueprint = _blueprint_of(self._structure, dtype, **options)
+            elif options:
+                raise TypeError(f"the result is a number, which has no {' or '.join(options)}")
+            return
+        if out.shape != shape:
+            raise ValueError(f"the result has the shape {shape}, but `out` has {out.shape}")
+        if not np.can_cast(dtype, out.dtype):
+            raise TypeError(f"the result is of {dtype}, which does not fit into `out` of {out.dtype}")
+        # A task could not be repeated if it read what it writes. And values for absent tiles must be seen to be zeros.
+        is_short = out._tiling.present is not None and (
+            self._structure.pattern().on(shape, out._tiling.starts) & ~out._tiling.present).any()
+        if add or is_short or any(array is out for array in arrays):
+            self._blueprint = _blueprint_of(self._structure, dtype, tile=out.tile)
+
+    def run(self) -> Any:
+        if self._blueprint is None:
+            unused.agree_and_free(self._description)
+        filled = self._out if self._blueprint is None else self._blueprint.made(self._description, zeroed=False)
+        terms = [self._summed(term, other) for term, other in zip(self._terms, self._terms[::-1])]
+        is_same = all(map(operator.is_, terms, self._terms))
+        structure = self._structure if is_same else _structure_of(terms, self._output, self._lengths)
+        result = _compute(structure, filled, self._dtype, self._scale)
+        if self._out is None or self._blueprint is None:
+            return result
+        with result._for_a_moment():
+            if not self._add:
+                self._out.assign(result)
+            elif result.shape:
+                self._out += result
+            else:  # An array without axes is no operand. All ranks read it before any is through assign().
+                self._out.assign(self._out.get() + result.get())
+        return self._out
+
+    def _summed(self, term: Term, other: Term) -> Term:
+        """The term, summed over the labels that nothing else has."""
+        labels = "".join(dict.fromkeys(term.labels.replace(STRETCHED, "")))
+        kept = "".join(label for label in labels if label in other.labels + self._output)
+        if kept == labels:
+            return term
+        structure = _structure_of([term], kept, {label: self._lengths[label] for label in labels})
+        result = _blueprint_of(structure, self._dtype).made(zeroed=False) if kept else None
+        return Term(_operand(_compute(structure, result, self._dtype, None)), kept)
+
+
+def _type_of(*arrays: Any) -> np.dtype[Any]:
+    for array in arrays:
+        if array.dtype.kind not in "biufc":
+            raise TypeError(f"only numbers can be multiplied and summed, and not an array of {array.dtype}")
+    return np.result_type(bool, *(array.dtype for array in arrays))
+
+
+def _checked_scale(scale: Any, dtype: np.dtype[Any]) -> Array | None:
+    if scale is None:
+        return None
+    if isinstance(scale, GlobalArray) or np.ndim(scale) or np.asarray(scale).dtype.kind not in "biufc":
+        raise TypeError(f"`scale` must be a number, and not a {type(scale).__name__}")
+    try:
+        return np.asarray(converted(scale, dtype))
+    except TypeError:
+        raise TypeError(f"a result of {dtype} cannot be scaled by {scale}: pass an `out` of a wider type") from None
+
+
+def _structure_of(terms: list[Term], output: str, lengths: dict[str, int]) -> Structure:
+    left, right, *_ = *sorted(terms, key=lambda term: -term.stored), Term(None, "")
+    return Structure(left, right, output, lengths)
+
+
+def _blueprint_of(structure: Structure, dtype: np.dtype[Any], tile: Any = None, **options: Any) -> Blueprint:
+    if unknown := options.keys() - {"mirrored", "sums", "quantum"}:
+        raise TypeError(f"a new result takes tile, mirrored, sums and quantum, and not {' or '.join(sorted(unknown))}: "
+                        "to choose more, make the array, and pass it as `out` to einsum()")
+    shape = tuple(structure.lengths[label] for label in structure.output)
+    pattern = structure.pattern() if structure.sparse else None
+    if pattern is None or pattern.mask.all():
+        return Blueprint(shape, dtype, tile=_tile_near(structure) if tile is None else tile, **options)
+    tile = _tile_like(structure, *structure.sparse, structure.left, structure.right) if tile is None else tile
+    present = pattern.on(shape, starts_of(shape, checked_tile(shape, tile)))
+    return Blueprint(shape, dtype, tile=tile, present=present, **options)
+
+
+def _tile_like(structure: Structure, *terms: Term) -> list[Any]:
+    """Cuts each axis of the result as in the first of the terms that has it."""
+    edges = {label: edge for term in terms[::-1] if term.tiling for label, edge in zip(term.labels, term.tiling.tile)}
+    return [edges.get(label, max(structure.lengths[label], 1)) for label in structure.output]
+
+
+def _tile_near(structure: Structure) -> list[Any] | None:
+    """The larger factor's tiles, if they spread over all ranks and are cut only along axes that the result keeps.
+    Each rank can then fill its own tiles from its own."""
+    left = structure.left
+    if not left.tiling or math.prod(left.tiling.grid) < left.tiling.holders:
+        return None
+    is_kept = all(label in structure.output for label, count in zip(left.labels, left.tiling.grid) if count > 1)
+    return _tile_like(structure, left) if is_kept else None
+
+
+def _compute(structure: Structure, result: GlobalArray | None, dtype: np.dtype[Any], scale: Array | None) -> Any:
+    plan = Plan(structure, Term(result, structure.output), job.size())
+    with np.errstate(all="ignore"):  # As np.einsum. A warning that is raised would show panels whose access has ended.
+        if result is None:
+            number = number_of(plan, dtype)
+            return number if scale is None else number * scale[()]
+        fill_result(plan, dtype, scale)
+    return result

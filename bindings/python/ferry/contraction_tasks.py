@@ -1,0 +1,158 @@
+"""Runs the tasks of a contraction. Each only reads the factors and puts what it has computed, so it can be repeated."""
+
+from __future__ import annotations
+
+import collections
+import contextlib
+import math
+from typing import Any, Callable, Sequence
+
+import numpy as np
+
+from . import contraction_plan, scratch, shortage, stealing, survival
+from .contraction_plan import BATCH, COLUMNS, INNER, ROWS, Plan, Side, Sides, extent
+from .global_array import Blueprint
+from .panels import Array, Panels
+
+KEPT = 1 << 22  # Elements of the smaller factor that a rank keeps for its later tasks.
+WORTH_STEALING = 64  # Times LEAST, for each rank. Less work is over before the counters have been made and freed.
+
+
+class Shelves:
+    """Two rooms for panels, which take turns: one is multiplied while the next arrives. A room is filled with up to
+    `capacity` elements, and its panels are found again until then."""
+
+    def __init__(self, panels: Panels, rooms: Sequence[Any], capacity: int) -> None:
+        self._panels, self._rooms, self._capacity = panels, list(rooms), capacity
+        self._free: Array = np.empty(0)
+        self._kept: dict[Sides, Callable[[], Array]] = {}
+
+    def start(self, sides: Sides, accesses: contextlib.ExitStack) -> Callable[[], Array]:
+        """Returns the function that waits for that panel, which is valid until two more have been started."""
+        if sides not in self._kept:
+            if (panel := self._panels.in_place(sides, accesses)) is not None:
+                return panel.view
+            self._kept[sides] = self._panels.start(sides, self._panels.empty(sides, self._empty))
+        return self._kept[sides]
+
+    def _empty(self, shape: Sequence[int], dtype: np.dtype[Any]) -> Array:
+        size = math.prod(shape)
+        if size > len(self._free):
+            self._rooms.reverse()
+            self._kept.clear()
+            self._free = self._rooms[0].empty([max(size, self._capacity)], dtype)
+        taken, self._free = self._free[:size], self._free[size:]
+        return taken.reshape(shape)
+
+
+class Multiplier:
+    """One rank's means of computing a plan's products. The right factor is None in a sum over axes."""
+
+    def __init__(self, plan: Plan, dtype: np.dtype[Any], rooms: Any) -> None:
+        self._plan, self._dtype, self.rooms = plan, dtype, rooms
+        self.results = Panels(plan.result, plan.groups[:INNER], dtype)
+        self._shelves: list[Shelves] = []
+
+    def product(self, sides: Sides) -> Array:
+        """It is valid until the next."""
+        try:
+            with contextlib.ExitStack() as even, contextlib.ExitStack() as odd:
+                total = self._product(sides, [even, odd])
+            return total
+        except BaseException:  # A get may yet land in the rooms.
+            self.rooms.clear()
+            self._shelves = []
+            raise
+
+    def _product(self, sides: Sides, accesses: list[contextlib.ExitStack]) -> Array:
+        total, steps = self.results.empty(sides[:INNER], self.rooms["total"].empty), list(self._plan.steps(sides))
+        if not steps:
+            total[...] = 0
+            return total
+        following = self._start(sides, steps[0], accesses[0])
+        for step in range(len(steps)):
+            waits = following
+            if step + 1 < len(steps):
+                following = self._start(sides, steps[step + 1], accesses[(step + 1) % 2])
+            term = self.results.empty(sides[:INNER], self.rooms["term"].empty) if step else total
+            self._multiply(term, *[wait() for wait in waits])
+            accesses[step % 2].close()
+            if step:
+                total += term
+        return total
+
+    def _start(self, sides: Sides, inner: Side, accesses: contextlib.ExitStack) -> list[Callable[[], Array]]:
+        plan = self._plan
+        self._shelves = self._shelves or [
+            Shelves(Panels(term, [plan.groups[group] for group in (BATCH, free, INNER)], self._dtype),
+                    [self.rooms[free, turn] for turn in range(2)], min(capacity, term.array.size))
+            for term, free, capacity in ((plan.left, ROWS, 0), (plan.right, COLUMNS, KEPT)) if term.array is not None]
+        return [shelves.start((sides[BATCH], sides[free], inner), accesses)
+                for shelves, free in zip(self._shelves, (ROWS, COLUMNS))]
+
+    def _multiply(self, out: Array, left: Array, right: Array | None = None) -> None:
+        if right is None:
+            left.sum(axis=2, dtype=self._dtype, out=out, keepdims=True)
+        elif left.shape[2] == 1:
+            np.multiply(left, right.swapaxes(1, 2), out=out)
+        elif self.results.is_turned:
+            np.matmul(right, left.swapaxes(1, 2), out=out.swapaxes(1, 2))
+        else:
+            np.matmul(left, right.swapaxes(1, 2), out=out)
+
+
+def number_of(plan: Plan, dtype: np.dtype[Any]) -> Any:
+    """Collective, once the ranks have agreed. A result without axes, on every rank."""
+    ranks, tasks = survival.survivors(), plan.tasks
+    queues = stealing.queues_of([task.home for task in tasks], [task.cost for task in tasks], ranks)
+    owners = [rank for _, rank in sorted((task, rank) for rank, queue in zip(ranks, queues) for task in queue)]
+    with scratch.rooms() as rooms:
+        multiplier = Multiplier(plan, dtype, rooms)
+        return survival.share_out(len(tasks), lambda task: multiplier.product(tasks[task].sides)[0, 0, 0],
+                                  owners=owners, description=None, dtype=dtype).sum(dtype=dtype)
+
+
+def fill_result(plan: Plan, dtype: np.dtype[Any], scale: Array | None) -> None:
+    """Collective, once the ranks have agreed. Sets every element of the result, which is none of the factors.
+    Partial sums go into an array of their own, and are then added in a fixed order."""
+    tasks, sharing = plan.tasks, collections.defaultdict(list)
+    for number, task in enumerate(tasks):
+        sharing[task.sides[:INNER]].append(number)
+    sums = [numbers for numbers in sharing.values() if len(numbers) > 1]
+    places, end = {}, 0
+    for number in sorted((number for numbers in sums for number in numbers), key=lambda number: tasks[number].home):
+        places[number] = slice(end, end := end + math.prod(map(extent, tasks[number].sides[:INNER])))
+
+    def finish(sides: Sides, total: Array) -> None:
+        if scale is not None and sides[INNER]:
+            total *= scale
+        multiplier.results.store(sides[:INNER], total)
+
+    def multiply(number: int) -> None:
+        total = multiplier.product(tasks[number].sides)
+        if number in places:
+            partial[places[number]] = total.reshape(-1)
+        else:
+            finish(tasks[number].sides, total)
+
+    def add(which: int) -> None:
+        first, *others = sums[which]
+        total = partial.get(places[first])
+        for number in others:
+            total += partial.get(places[number])
+        finish(tasks[first].sides, total.reshape(list(map(extent, tasks[first].sides[:INNER]))))
+
+    def patiently(work: Callable[[int], None]) -> Callable[[int], object]:
+        """Other tasks may have changed the result already, so none can be refused for lack of memory."""
+        return lambda number: shortage.outlast(lambda _: work(number), ())
+
+    with contextlib.ExitStack() as stack:
+        multiplier = Multiplier(plan, dtype, stack.enter_context(scratch.rooms()))
+        if sums:
+            partial = stack.enter_context(Blueprint(end, dtype).made(zeroed=False)._for_a_moment())
+        may_steal = plan.cost > WORTH_STEALING * contraction_plan.LEAST * len(survival.survivors())
+        stealing.run([task.home for task in tasks], [task.cost for task in tasks], patiently(multiply),
+                     may_steal=may_steal)
+        if sums:
+            stealing.run([tasks[numbers[0]].home for numbers in sums], list(map(len, sums)), patiently(add),
+                         may_steal=False)
