@@ -12,7 +12,7 @@ import unittest
 import ferry
 import numpy as np
 from numpy.testing import assert_array_equal, assert_raises_regex
-from write_samples import CUBE, RECORDS, SQUARE
+from write_samples import CUBE, PRESENT, RECORDS, SPACES, SPARSE, SQUARE
 
 HERE = pathlib.Path(__file__).resolve()
 ARRAYS = {"square": SQUARE, "cube": CUBE, "records": RECORDS, "survivors": SQUARE}
@@ -25,6 +25,14 @@ def load_arrays():
         assert loaded[name].dtype == model.dtype
     assert loaded["cube"].tile == (2, 4, 5)
     assert_raises_regex(ValueError, "holds a segment", ferry.load, "uneven")
+
+
+def load_tiles():
+    sparse, irregular = ferry.load("tiles").values()
+    assert sparse.tile == irregular.tile == SPACES
+    assert_array_equal(sparse.present, PRESENT)
+    assert_array_equal(sparse, SPARSE)
+    assert_array_equal(irregular, SQUARE)
 
 
 def restore_segment():
@@ -93,6 +101,13 @@ class Format2(Format1):
         assert_array_equal(items["cube"][...], CUBE)
         assert_array_equal(items["overlaps"][0, 1], np.eye(3))
         self.assertEqual(items["step"], 7)
+
+
+class SecondFormatOfPython(Format2):
+    archive = "format-2-python-2.tar.xz"
+
+    def test_irregular_and_absent_tiles_load(self):
+        self.run_job(2, load_tiles)
 
 
 if __name__ == "__main__":
