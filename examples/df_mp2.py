@@ -1,10 +1,11 @@
-"""The density-fitted MP2 correlation energy of water, as a few contractions of global arrays.
+"""The density-fitted MP2 correlation energy of water, as three contractions of global arrays and a pool of tasks.
 
     ferry run --nodes 3 --survive -- python3 df_mp2.py [BASIS]
 
 Kill a node while it runs, and the energy stays the same, although nothing here deals with failure. Psi4 supplies the
 integrals, the orbitals and an energy to compare with; `psi4 --psiapi-path` shows how to let Python find it.
 """
+import functools
 import importlib
 import sys
 from typing import Any
@@ -21,9 +22,20 @@ def mp2(integrals: Any, fitting: Any, occupied: Any, virtual: Any, gaps: Any) ->
     b = ferry.einsum("Qmn,ni->iQm", integrals, occupied)
     b = ferry.einsum("iQm,ma->iQa", b, virtual)
     b = ferry.einsum("iQa,PQ->iaP", b, fitting, tile=(-(-len(gaps) // ferry.size()), gaps.shape[1], len(fitting)))
-    g = ferry.einsum("iaP,jbP->iajb", b, b)
-    t = ferry.elementwise(lambda g, ia, jb: -g / (ia + jb), g, gaps[:, :, None, None], gaps)
-    return float(2 * ferry.einsum("iajb,iajb", t, g) - ferry.einsum("iajb,ibja", t, g))
+
+    # All of (ia|jb) would take far more room than b, and half of it is the other's transpose. So a pool makes one pair
+    # of occupied orbitals at a time, and begins with the longest task.
+    rows, energies = functools.lru_cache(64)(b.get), ferry.zeros(len(gaps))
+    for task in ferry.tasks(len(gaps), outputs=[energies]):
+        i = len(gaps) - 1 - task
+        energies.accumulate(i, sum(pair_energy(i, j, rows(i), rows(j), gaps) for j in range(i + 1)))
+    return float(energies.sum())
+
+
+def pair_energy(i: int, j: int, left: Any, right: Any, gaps: Any) -> Any:
+    """That of (i, j) and (j, i) together, from b[i] and b[j]."""
+    g = left @ right.T
+    return -(1 if i == j else 2) * np.vdot(g / (gaps[i, :, None] + gaps[j]), 2 * g - g.T)
 
 
 def three_index_integrals(psi4: Any, molecule: Any, basis: Any, fitting_name: str) -> ferry.GlobalArray:

@@ -12,6 +12,7 @@ TASK_LIMITS = {name: getattr(ferry.contraction_tasks, name) for name in ("KEPT",
 
 def shrink_limits(chance):
     """So that small arrays have many tasks, panels and partial sums."""
+    ferry.contraction_plan.remembered.clear()
     vars(ferry.contraction_plan).update(
         BLOCK=chance.choice([12, 99]), PANEL=chance.choice([9, 40, 999]), EDGE=chance.choice([2, 8]),
         LEAST=chance.choice([4, 99]), PIECE=chance.choice([1, 8]), MOVE=1, PARTIAL=chance.choice([1, 4]))
@@ -19,6 +20,7 @@ def shrink_limits(chance):
 
 
 def restore_limits():
+    ferry.contraction_plan.remembered.clear()
     vars(ferry.contraction_plan).update(LIMITS)
     vars(ferry.contraction_tasks).update(TASK_LIMITS)
 

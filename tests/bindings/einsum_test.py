@@ -40,6 +40,13 @@ class LikeNumPy(unittest.TestCase):
         a = ferry.array(x, tile=[2, 3, 3, 3, 3, 2, 2])
         assert_array_equal(ferry.einsum("abcdefg,gfedcbh->bdfhace", a, a), np.einsum("abcdefg,gfedcbh->bdfhace", x, x))
 
+    def test_a_plan_is_used_again_only_for_the_same_tiles(self):
+        out = ferry.zeros((2, 2))
+        for x in 2 * [np.reshape(bits, (2, 2)) for bits in itertools.product((0.0, 1.0), repeat=4)]:
+            a = ferry.array(x, tile=(1, 1), present=x)
+            for subscripts in "ij,jk", "ji,jk", "ij,jk->ki":
+                assert_array_equal(ferry.einsum(subscripts, a, a, out=out), np.einsum(subscripts, x, x))
+
     def test_sums_over_axes(self):
         chance = random.Random(1)
         for dtype, axis in itertools.product(sorted(set(TYPES)), (0, -1, (0, 2), [2, 1, 0], ())):

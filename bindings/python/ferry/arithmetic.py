@@ -20,7 +20,7 @@ from .sparsity import has_values
 from .tiling import Tiling, blocks_of
 from .values import NoValue, RemoteValues, assigned
 
-BLOCK = 1 << 22  # Elements of a result that a rank works on at a time.
+BLOCK = 1 << 18  # Elements of a result that a rank works on at a time. They stay in its cache.
 
 
 def _operators(ufunc):

@@ -25,6 +25,7 @@ LEAST = 1 << 23  # Multiplications that are worth a task.
 PIECE = 1 << 16  # Elements that take longer to copy than a step takes to begin.
 MOVE = 32  # Multiplications that take as long as reading one element.
 PARTIAL = 4  # An element of a partial sum is put, mirrored, fetched and added, where a factor's is only fetched.
+REMEMBERED = 1 << 15  # Tasks of earlier plans that are kept, since each iteration of a method asks for the same.
 
 BATCH, ROWS, COLUMNS, INNER = range(4)
 Box = tuple[range, ...]
@@ -46,11 +47,21 @@ class Term(NamedTuple):
         """The number of elements that may have to travel."""
         return int(self.tiling.stored()) if self.tiling else 0
 
+    @property
+    def identity(self) -> Any:
+        """All that a plan depends on, without a reference that would keep the array from being freed."""
+        if self.tiling:
+            return self.labels, self.tiling.identity, tuple(self.array._owners)
+        return self.labels, None if self.array is None else self.array.shape
+
 
 class Task(NamedTuple):
     sides: Sides  # Without inner boxes, it gives zeros.
     home: int  # The rank that has most of its data, or -1.
     cost: int
+
+
+remembered: dict[Any, list[Task]] = {}
 
 
 def extent(side: Side) -> int:
@@ -132,14 +143,21 @@ class Plan:
 
     def __init__(self, structure: Structure, result: Term, ranks: int) -> None:
         self.groups, self.left, self.right, self.result = structure.groups, structure.left, structure.right, result
-        weighed = (2 * result.stored, result), (self.left.stored, self.left), (self.right.stored, self.right)
+        key = ranks, self.left.identity, self.right.identity, result.identity
+        self.tasks = remembered.get(key) or self._cut(structure, ranks)
+        if key not in remembered and len(self.tasks) < REMEMBERED:
+            if len(self.tasks) + sum(16 + len(tasks) for tasks in remembered.values()) > REMEMBERED:
+                remembered.clear()
+            remembered[key] = self.tasks
+
+    def _cut(self, structure: Structure, ranks: int) -> list[Task]:
         # A result travels twice, since it has a mirror.
+        weighed = (2 * self.result.stored, self.result), (self.left.stored, self.left), (self.right.stored, self.right)
         self._heaviest = [term for weight, term in sorted(weighed, key=lambda pair: -pair[0]) if weight]
-        products = list(structure.products(result))
-        self.cost = sum(_cost(*map(extent, sides)) for sides in products)
+        products = list(structure.products(self.result))
         self._share = max(LEAST, sum(_work(*map(extent, sides)) for sides in products) // ranks)
-        self.tasks = [Task(sides, self._home(self._heaviest, sides), _cost(*map(extent, sides)))
-                      for product in products for sides in self._divided(product)]
+        return [Task(sides, self._home(self._heaviest, sides), _cost(*map(extent, sides)))
+                for product in products for sides in self._divided(product)]
 
     def steps(self, sides: Sides) -> Iterator[Side]:
         """Cuts a task's inner side into those of panels. A thin product is not worth a copy of the left factor, so

@@ -150,9 +150,9 @@ def fill_result(plan: Plan, dtype: np.dtype[Any], scale: Array | None) -> None:
         multiplier = Multiplier(plan, dtype, stack.enter_context(scratch.rooms()))
         if sums:
             partial = stack.enter_context(Blueprint(end, dtype).made(zeroed=False)._for_a_moment())
-        may_steal = plan.cost > WORTH_STEALING * contraction_plan.LEAST * len(survival.survivors())
-        stealing.run([task.home for task in tasks], [task.cost for task in tasks], patiently(multiply),
-                     may_steal=may_steal)
+        costs = [task.cost for task in tasks]
+        may_steal = sum(costs) > WORTH_STEALING * contraction_plan.LEAST * len(survival.survivors())
+        stealing.run([task.home for task in tasks], costs, patiently(multiply), may_steal=may_steal)
         if sums:
             stealing.run([tasks[numbers[0]].home for numbers in sums], list(map(len, sums)), patiently(add),
                          may_steal=False)

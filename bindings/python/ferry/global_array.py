@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import ctypes
 import functools
-import hashlib
 import math
 import os
 from typing import Any, Callable, ContextManager, Iterator, Sequence
@@ -24,7 +23,7 @@ from .read_only import read_only
 from .reading import Reading
 from .remote import RemoteArray
 from .selection import Selection, point_of
-from .sparsity import has_values
+from .sparsity import digest_of, has_values
 from .swallowed import never_swallowed
 from .tiling import Tiling, checked_present, checked_tile, even_tile
 from .values import assigned, converted, unmasked
@@ -327,7 +326,7 @@ class Blueprint:
         def tile_for(owners: Sequence[int]) -> tuple:
             return even_tile(self.shape, len(owners)) if self.tile is None else self.tile
 
-        kind = self.shape, self.dtype, tile_for(survival.survivors()), self.options, _digest(self.present)
+        kind = self.shape, self.dtype, tile_for(survival.survivors()), self.options, digest_of(self.present)
         if spare := unused.agree_and_free((kind, self.tile is None, description), None if zeroed else kind):
             memory, tiling, owners = spare
             return GlobalArray(memory, self.dtype, tiling, owners)
@@ -342,10 +341,6 @@ class Blueprint:
                 unused.watch(memory, kind, tiling, owners)
                 return GlobalArray(memory, self.dtype, tiling, owners)
             survival.collective(memory.free)
-
-
-def _digest(present: np.ndarray | None) -> bytes:
-    return b"" if present is None else hashlib.blake2b(np.packbits(present).tobytes(), digest_size=16).digest()
 
 
 # `mirrored=False` and `sums` are ferry_alloc_options' `unmirrored` and `sums`. ferry.h says what each gains, why it is

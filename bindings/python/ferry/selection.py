@@ -40,7 +40,9 @@ class Selection:
         """Broadcasts `values` as an assignment does, which also drops leading axes of length one."""
         while values.ndim > len(self.shape) and values.shape[0] == 1:
             values = values[0, ...]
-        return np.broadcast_to(values, self.shape).reshape(self.block_shape)[self._flip]
+        if values.shape != self.shape:
+            values = np.broadcast_to(values, self.shape)
+        return values.reshape(self.block_shape)[self._flip]
 
 
 def point_of(index, shape):
@@ -73,7 +75,8 @@ def _one_for_each_axis(index, ndim):
 def _chosen(item, length, axis):
     if isinstance(item, slice):
         return range(length)[item]
-    if isinstance(item, (bool, np.bool_, list, tuple)) or np.ndim(item) > 0 or not hasattr(item, "__index__"):
+    if type(item) is not int and (isinstance(item, (bool, np.bool_, list, tuple)) or np.ndim(item) > 0
+                                  or not hasattr(item, "__index__")):
         raise IndexError(f"a global array takes integers, slices, ... and None as indices, and not {type(item).__name__}; "
                          "read a slice first, and index that")
     position = operator.index(item)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 from typing import Any, Sequence
 
 import numpy as np
@@ -37,6 +38,10 @@ class Pattern:
                 before = np.insert(mask.cumsum(axis, np.int32), 0, 0, axis)
                 mask = before.take(end, axis) > before.take(first, axis)
         return np.broadcast_to(mask, tuple(map(len, starts)))
+
+
+def digest_of(present: Mask | None) -> bytes:
+    return b"" if present is None else hashlib.blake2b(np.packbits(present).tobytes(), digest_size=16).digest()
 
 
 def has_values(values: NDArray[Any]) -> bool:

@@ -8,7 +8,7 @@ import operator
 
 import numpy as np
 
-from .sparsity import Pattern
+from .sparsity import Pattern, digest_of
 
 MOST_TILES = 1 << 24  # In a table of addresses, of which every rank has a copy.
 
@@ -88,6 +88,10 @@ class Tiling:
     @functools.cached_property
     def pattern(self):
         return Pattern(self.shape, self.starts, self.present)
+
+    @functools.cached_property
+    def identity(self):
+        return self.shape, self.tile, self.holders, digest_of(self.present)
 
     def _along(self, axis, index):
         """The position of the tiles that have this index, their first index, and the length that they have room for."""
