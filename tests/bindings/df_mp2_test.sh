@@ -1,13 +1,9 @@
 #!/bin/bash
 # The example's energy is Psi4's within 1e-9 hartree, although node 1 is killed in its rank's first product.
-set -euo pipefail
 ferry=$1 python=$2 example=$3
-command -v psi4 >/dev/null || exit 77
-eval "$(psi4 --psiapi-path)"
+# shellcheck source=/dev/null
+source "$(dirname "$0")/with_psi4.sh"
 
-scratch=$(mktemp -d)
-trap 'rm -rf "$scratch"' EXIT
-cd "$scratch"
 cat >crashing.py <<'PY'
 import os, runpy, signal, sys
 import ferry, numpy

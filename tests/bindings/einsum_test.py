@@ -134,6 +134,7 @@ class Misuse(unittest.TestCase):
         x = whole_numbers(4, 4)
         a, out, long = ferry.array(x), ferry.array(x), ferry.zeros(5)
         whole, text, sealed = ferry.array(x, int), ferry.zeros((4, 4), "S2"), a.T
+        fine = ferry.zeros((200, 200), tile=(1, 1), present=np.eye(200))
         for kind, words, call in (
                 (ValueError, "only the letters", lambda: ferry.einsum("i1,1k", a, a, out=out)),
                 (ValueError, "only the letters", lambda: ferry.einsum("ij,jk->ik->i", a, a, out=out)),
@@ -144,6 +145,8 @@ class Misuse(unittest.TestCase):
                 (ValueError, "no operand has", lambda: ferry.einsum("ij,jk->iz", a, a, out=out)),
                 (ValueError, "needs a '...'", lambda: ferry.einsum("...j,jk->k", a, a)),
                 (ValueError, "at most 7", lambda: ferry.einsum("abcdef,gh", np.ones([1] * 6), a)),
+                (ValueError, "use larger tiles", lambda: ferry.einsum("ij,kl", fine, fine)),
+                (ValueError, "that fit", lambda: a @ long),
                 (ValueError, "`out` has", lambda: ferry.einsum("ij,jk->i", a, a, out=out)),
                 (ValueError, "cannot have tiles", lambda: ferry.einsum("ij,jk", a, a, tile=(2,))),
                 (TypeError, "begins with subscripts", lambda: ferry.einsum(a, a)),

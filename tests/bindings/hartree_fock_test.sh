@@ -1,13 +1,9 @@
 #!/bin/bash
 # The example's energy is Psi4's within 1e-8 hartree, and the same to the last digit when a node is killed.
-set -euo pipefail
 ferry=$1 python=$2 example=$3
-command -v psi4 >/dev/null || exit 77
-eval "$(psi4 --psiapi-path)"
+# shellcheck source=/dev/null
+source "$(dirname "$0")/with_psi4.sh"
 
-scratch=$(mktemp -d)
-trap 'rm -rf "$scratch"' EXIT
-cd "$scratch"
 run=("$ferry" run --nodes 3 --ranks-per-node 1 --survive --pid-file pids -- "$python" "$example")
 
 "${run[@]}" >healthy

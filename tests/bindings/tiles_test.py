@@ -7,6 +7,7 @@ import random
 import signal
 import time
 import unittest
+from unittest import mock
 
 import ferry
 import numpy as np
@@ -111,6 +112,11 @@ class Tiles(unittest.TestCase):
             assert_array_equal(loaded[name].present, present)
             assert_array_equal(loaded[name], VALUES)
             assert_array_equal(ferry.open_save("tiles")[name][::-2, 1:], VALUES[::-2, 1:])
+
+    def test_a_save_of_a_later_layout_is_refused(self):
+        with mock.patch.object(ferry.saves, "MARK", b"ferry Python save 9\n"):
+            sparse().save("later")
+        self.assertRaisesRegex(ferry.DiskError, "later version", ferry.load, "later")
 
     @unittest.skipUnless(importlib.util.find_spec("zarr"), "needs Zarr")
     def test_zarr(self):

@@ -180,11 +180,13 @@ class Arithmetic(NoValue, Collective):
             self.assign(result)
         return self
 
+    @after_the_work
     def _product(self, left, right):
         from .contraction import einsum  # It imports this file.
-        left, right = _array(left), _array(right)
-        if not {left.ndim, right.ndim} <= {1, 2} or left.shape[-1] != right.shape[0]:
-            raise ValueError(f"a product takes vectors and matrices that fit, and not {left.shape} and {right.shape}")
+        with checking_arguments():
+            left, right = _operand(left), _operand(right)
+            if not {left.ndim, right.ndim} <= {1, 2} or left.shape[-1] != right.shape[0]:
+                raise ValueError(f"a product takes vectors and matrices that fit, and not {left.shape} and {right.shape}")
         return einsum(f"{'ij'[-left.ndim:]},{'jk'[:right.ndim]}", left, right)
 
     # ---- Sharing out ----

@@ -25,6 +25,7 @@ LEAST = 1 << 23  # Multiplications that are worth a task.
 PIECE = 1 << 16  # Elements that take longer to copy than a step takes to begin.
 MOVE = 32  # Multiplications that take as long as reading one element.
 PARTIAL = 4  # An element of a partial sum is put, mirrored, fetched and added, where a factor's is only fetched.
+MOST_CELLS = 1 << 28  # In the grid of a factor or the result. Every rank needs a byte for each.
 REMEMBERED = 1 << 15  # Tasks of earlier plans that are kept, since each iteration of a method asks for the same.
 
 BATCH, ROWS, COLUMNS, INNER = range(4)
@@ -85,6 +86,10 @@ class Structure:
         self.starts = {label: [0] * bool(length) for label, length in lengths.items()}
         for term in self.sparse:
             self.refine(term)
+        for labels in (left.labels, right.labels, output) if self.sparse else ():
+            if math.prod(len(self.starts.get(label, [0])) for label in labels) > MOST_CELLS:
+                raise ValueError(f"the operands' absent tiles cut the axes {labels!r} into more than {MOST_CELLS} "
+                                 "blocks: use larger tiles")
 
     def refine(self, term: Term) -> None:
         for label, starts in zip(term.labels, term.tiling.pattern.starts):
@@ -104,8 +109,12 @@ class Structure:
     def pattern(self) -> Pattern:
         """Where the result gets any term."""
         left, right = self.mask(self.left, BATCH, ROWS, INNER), self.mask(self.right, BATCH, INNER, COLUMNS)
+        cells = np.empty((*left.shape[:2], right.shape[2]), bool)
+        for batch in range(len(cells)):
+            for these in _alike(left[batch]):
+                cells[batch, these] = right[batch, left[batch, these[0]]].any(axis=0)
         labels = "".join(self.groups[:INNER])
-        cells = (left.astype(np.float32) @ right.astype(np.float32) > 0).reshape([len(self.starts[x]) for x in labels])
+        cells = cells.reshape([len(self.starts[label]) for label in labels])
         return Pattern([self.lengths[label] for label in self.output], [self.starts[label] for label in self.output],
                        cells.transpose([labels.index(label) for label in self.output]))
 
