@@ -104,7 +104,7 @@ class FolderLog final : public EventLog {
     const std::vector<Event>& past = options_.past;
     if (places.empty() && !past.empty() && next_ <= past.size()) {
       const LogBatch first{0, past, extended({}, past)};
-      return put(first) && take(first);
+      return is_put(first, files_.add_past(first)) && take(first);
     }
     LogBatch batch;
     const int error = read_before_next(places, batch);
@@ -174,7 +174,7 @@ class FolderLog final : public EventLog {
     if (unwritten_.empty()) return true;
     has_other_writers_ |= !options_.is_keeper;
     const LogBatch batch{next_, unwritten_, extended(digest_, unwritten_), options_.is_keeper};
-    if (!put(batch) || !check_last()) return false;
+    if (!is_put(batch, files_.add(batch)) || !check_last()) return false;
     unwritten_.clear();
     refused_at_.reset();
     return take(batch);
@@ -184,8 +184,7 @@ class FolderLog final : public EventLog {
   bool may_refuse_everybody() const { return place_ == Place::folder && refused_at_ == next_; }
 
   // Whatever is at that place after a failure, the next look finds it.
-  bool put(const LogBatch& batch) {
-    int error = files_.add(batch);
+  bool is_put(const LogBatch& batch, int error) {
     if (error == 0) return true;
     const bool is_full = error == ENOSPC || error == EDQUOT || error == EFBIG;
     if (options_.is_keeper && is_full && files_.close_at(batch.place) == 0) return false;

@@ -110,6 +110,8 @@ int LogFiles::read(std::uint64_t place, LogBatch& batch) const {
 
 int LogFiles::add(const LogBatch& batch) const { return publish(batch, name_of(batch.place), link); }
 
+int LogFiles::add_past(const LogBatch& batch) const { return write_as(batch, name_of(batch.place), link); }
+
 int LogFiles::mend(const LogBatch& batch) const { return publish(batch, name_of(batch.place), rename); }
 
 void LogFiles::prepare_closing() const { std::ignore = symlink(kClosing, (folder_ / kClosing).c_str()); }
