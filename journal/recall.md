@@ -118,6 +118,8 @@ after 200 s on `6bee394d`, went on.
 The extra second after an election seems to be the lease again: a launcher whose client is still calling the dead member finds the log in the folder, and asks everybody. It could ask while it
 waits for the store, and so know the dead beforehand. But in a large job that is a flood at each hiccup, so it was not built. The row with slow syncs is the price of making repairs wait. The five leases bound only the trial.
 After the move each event of the failover takes two syncs, where it used to land in etcd first.
+With syncs of 6 s we traced a trial, the batch of past events, and up to four more that two launchers wrote by turns, since each loser of a race for a name writes again. The worst order took 61 s.
+The past events are in etcd already, and the next batch syncs their name too, so that batch has one sync. The worst order then took 55 s, once in twelve runs.
 
 **The bounds.**
 
