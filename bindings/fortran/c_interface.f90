@@ -189,6 +189,10 @@ module ferry_c_interface
       import
       type(c_ptr), value :: buffer
     end function
+    integer(c_int) function c_is_far(from) bind(c, name='ferry_is_far')
+      import
+      type(ferry_address), value :: from
+    end function
     integer(c_int) function c_fill(to, bytes, type, element, request) bind(c, name='ferry_fill')
       import
       type(ferry_address), value :: to

@@ -54,6 +54,11 @@ contains
     message = from_c(c_last_error())
   end function
 
+  logical function ferry_is_far(from)
+    type(ferry_address), intent(in) :: from
+    ferry_is_far = c_is_far(from) /= 0
+  end function
+
   logical function ferry_rank_failed(rank)
     integer, intent(in) :: rank
     ferry_rank_failed = c_rank_failed(rank) /= 0

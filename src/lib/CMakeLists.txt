@@ -16,7 +16,7 @@ add_library(ferry SHARED
   tasks/attempt.cpp tasks/backlog.cpp tasks/canonical_patch.cpp tasks/ledger.cpp tasks/meeting.cpp
   tasks/open_tasks.cpp tasks/pool.cpp tasks/pool_ahead.cpp
   api/collectives.cpp api/job.cpp api/memory.cpp api/saves.cpp api/segments.cpp api/tasks.cpp api/transfers.cpp
-  api/entry.cpp api/watched.cpp)
+  api/distance.cpp api/entry.cpp api/watched.cpp)
 add_library(ferry::ferry ALIAS ferry)
 target_include_directories(ferry PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(ferry PRIVATE ferry_memory ferry_wire ferry_socket ${CMAKE_DL_LIBS})

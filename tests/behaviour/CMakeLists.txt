@@ -1,7 +1,7 @@
 # One suite on the public interface, run in jobs of several shapes.
 add_executable(behaviour_test main.cpp fixture.cpp access.cpp atomics.cpp collectives.cpp limits.cpp phases.cpp refusals.cpp
                fills.cpp nested_accesses.cpp overlap.cpp blocks.cpp packing.cpp pools.cpp requests.cpp sealing.cpp sums.cpp
-               tearing.cpp transfers.cpp visibility.cpp)
+               distance.cpp tearing.cpp transfers.cpp visibility.cpp)
 target_include_directories(behaviour_test PRIVATE .. ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(behaviour_test PRIVATE ferry GTest::gtest)
 
@@ -32,6 +32,12 @@ behaviour_job(fill_traffic_small_buffers 3 2 ${fill_traffic}/other_node*
 behaviour_job(packed_traffic 3 2 WithPack* FERRY_PACK=on FERRY_DIRECT_GETS=0 FERRY_LEASE=1h)
 behaviour_job(packed_by_default 2 2 WithPacking.* FERRY_LEASE=1h)
 behaviour_job(not_packed 2 2 *Exact*:WithoutPacking.* FERRY_PACK=off FERRY_DIRECT_GETS=0)
+behaviour_job(own_cores 3 1 WithOwnCores.*)
+add_test(NAME behaviour.one_core
+         COMMAND sh -c "exec taskset -c $(taskset -cp $$ | grep -o '[0-9]*$') \"$@\"" sh
+                 ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --ranks-per-node 2 --
+                 $<TARGET_FILE:behaviour_test> --gtest_filter=WithOneCore.*)
+set_tests_properties(behaviour.one_core PROPERTIES TIMEOUT 900 ENVIRONMENT FERRY_LEASE=1h)
 behaviour_job(many_ranks 4 20 *EverySize*)
 behaviour_job(little_memory 2 2 WithLittleMemory.* FERRY_MEMORY=64MiB)
 behaviour_job(above_4GiB 2 1 WithMuchMemory.*)

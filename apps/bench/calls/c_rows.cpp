@@ -268,6 +268,7 @@ void add_questions() {
   row("ferry_rank", "ask", [](Scene& s) { s.expect(ferry_rank() == s.rank); });
   row("ferry_size", "ask", [](Scene& s) { s.expect(ferry_size() == s.ranks); });
   row("ferry_node_of", "ask", [](Scene& s) { s.expect(ferry_node_of(s.target) == s.target / s.ranks_per_node); });
+  row("ferry_is_far", "ask", [](Scene& s) { s.expect(ferry_is_far({s.at.segment, s.rank, 0}) == 0); });
   row("ferry_rank_failed", "ask", [](Scene& s) { s.expect(ferry_rank_failed(s.target) == 0); });
   row("ferry_is_newcomer", "ask", [](Scene& s) { s.expect(ferry_is_newcomer() == 0); });
   row("ferry_status_name", "ask", [](Scene& s) { s.expect(ferry_status_name(FERRY_OK)[6] == 'O'); });

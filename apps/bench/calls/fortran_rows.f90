@@ -86,7 +86,8 @@ contains
     call row('ferry_restore', 'restore', restore, make_save)
     call row('ferry_saved_open ferry_saved_restore ferry_saved_close', 'restore', saved_restore, make_save)
     call row('ferry_saved_read ferry_saved_size', 'read a save', saved_read, make_save)
-    call row('ferry_rank ferry_size ferry_node_of ferry_rank_failed ferry_is_newcomer ferry_at', 'ask', ask_about_ranks)
+    call row('ferry_rank ferry_size ferry_node_of ferry_rank_failed ferry_is_newcomer ferry_at ferry_is_far', 'ask', &
+             ask_about_ranks)
     call row('ferry_status_name ferry_last_error', 'ask', ask_for_words)
     call row('ferry_node_counters', 'ask', ask_for_counters)
   end subroutine
@@ -448,6 +449,7 @@ contains
     call expect(s, ferry_node_of(ferry_rank()) == 0)
     call expect(s, .not. ferry_rank_failed(s%target))
     call expect(s, .not. ferry_is_newcomer())
+    call expect(s, .not. ferry_is_far(ferry_at(last%segment, ferry_rank())))
   end subroutine
 
   subroutine ask_for_words(s) bind(c, name='')
