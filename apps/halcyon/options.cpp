@@ -27,10 +27,11 @@ Options parse_options(int argc, char** argv) {
   app.add_option("--gets-per-task", options.gets_per_task, "Input blocks, multiplied in pairs and summed")
       ->check(CLI::Range(1, 64));
   app.add_option("--compute-us", options.compute_us, "Extra busy time in each task")->check(CLI::Range(0.0, 1e8));
-  // Overlaps gets with work. The runs on real machines used 15 (journal/full-links.md), but its gain alone was not
-  // measured. It is off because it takes buffers for every task ahead. Set it where gets wait for the network.
-  app.add_option("--prefetch", options.prefetch, "How many claimed tasks ahead to start gets, for slow networks")
-      ->check(CLI::Range(0, kTasksPerClaim));
+  // Gains nothing over the default, which starts only the gets of far blocks early: 15 costs 12 to 25% on one machine,
+  // and 0 costs 28% on real links. Use it to measure those. See journal/getting-ahead.md.
+  app.add_option("--prefetch", options.prefetch, "Start all gets so many tasks ahead (default: those of far blocks)")
+      ->check(CLI::Range(0, kTasksPerClaim))
+      ->default_str("");
   // Hides fences: 6 to 9% more operations/s on the rig. It is off because the job that Halcyon stands for fences after
   // each claim. Set it to see what a program gains from ferry_tasks_run_ahead. See journal/running-ahead.md.
   app.add_option("--run-ahead", options.run_ahead, "Do not fence after each claim, but leave up to so many open")

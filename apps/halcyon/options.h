@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 namespace halcyon {
@@ -18,7 +19,7 @@ struct Options {
   double zipf = 0.99;
   int gets_per_task = 2;
   double compute_us = 0;
-  int prefetch = 0;
+  std::optional<int> prefetch;  // Without it, gets are started early where ferry says that it pays.
   int run_ahead = 0;
   Hot hot = Hot::phase;
   bool no_mirror = false;

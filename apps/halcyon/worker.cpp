@@ -42,12 +42,7 @@ class Progress {
 }  // namespace
 
 Worker::Worker(const Options& options, const Arrays& arrays, Meter& meter)
-    : options_(options), arrays_(arrays), meter_(meter), trays_(std::min(options.prefetch + 1, kTasksPerClaim)) {
-  const std::size_t length = options.gets_per_task * kBlockLength;
-  const std::span<double> memory = patient::buffer(trays_.size() * length);
-  for (std::size_t i = 0; i < trays_.size(); ++i)
-    trays_[i] = {memory.subspan(i * length, length), std::vector<ferry_request>(options.gets_per_task)};
-}
+    : options_(options), arrays_(arrays), meter_(meter), fetcher_(options, arrays) {}
 
 void Worker::run(const Problem& problem, ferry_tasks pool, Clock::time_point deadline) {
   Progress progress(options_.tasks);
@@ -73,23 +68,13 @@ bool Worker::next_claim(ferry_tasks pool, std::int64_t& claim) {
 }
 
 void Worker::run_claimed(const Problem& problem, std::uint64_t first, std::uint64_t end) {
-  for (std::uint64_t task = first, started = first; task < end; ++task) {
-    Tray& tray = tray_of(task);
-    meter_.time(Wait::get, [&] {
-      while (started < std::min(task + trays_.size(), end)) start_gets(problem, started++);
-      for (ferry_request& get : tray.gets) patient::wait(get);
-    });
-    const std::span<const double> product = problem.compute(Task{task}, tray.operands);
+  for (std::uint64_t task = first; task < end; ++task) {
+    std::span<double* const> operands;
+    meter_.time(Wait::get, [&] { operands = fetcher_.operands_of(problem, task, end); });
+    const std::span<const double> product = problem.compute(Task{task}, operands);
     stay_busy(options_.compute_us);
     meter_.time(Wait::other, [&] { patient::accumulate(arrays_.output(problem.output_of(Task{task})), product); });
   }
-}
-
-void Worker::start_gets(const Problem& problem, std::uint64_t task) {
-  Tray& tray = tray_of(task);
-  for (int operand = 0; operand < options_.gets_per_task; ++operand)
-    tray.gets[operand] = patient::start_get(tray.operands.subspan(operand * kBlockLength, kBlockLength),
-                                            arrays_.input(problem.input_of(Task{task}, operand)));
 }
 
 }  // namespace halcyon

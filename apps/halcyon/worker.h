@@ -3,10 +3,9 @@
 #include <ferry.h>
 
 #include <cstdint>
-#include <span>
-#include <vector>
 
 #include "halcyon/arrays.h"
+#include "halcyon/fetcher.h"
 #include "halcyon/meter.h"
 #include "halcyon/options.h"
 #include "halcyon/problem.h"
@@ -23,21 +22,13 @@ class Worker {
   void run(const Problem& problem, ferry_tasks pool, apps::Clock::time_point deadline);
 
  private:
-  // Where one task's input blocks arrive.
-  struct Tray {
-    std::span<double> operands;
-    std::vector<ferry_request> gets;
-  };
-  Tray& tray_of(std::uint64_t task) { return trays_[task % trays_.size()]; }
-
   bool next_claim(ferry_tasks pool, std::int64_t& claim);
   void run_claimed(const Problem& problem, std::uint64_t first, std::uint64_t end);
-  void start_gets(const Problem& problem, std::uint64_t task);
 
   const Options& options_;
   const Arrays& arrays_;
   Meter& meter_;
-  std::vector<Tray> trays_;  // One for the current task, and one for each that is prefetched.
+  Fetcher fetcher_;
 };
 
 }  // namespace halcyon

@@ -75,9 +75,10 @@ struct SerialJob {
 
   Values contribution(Task task) const {
     Values operands(shape.gets_per_task * kBlockLength);
+    std::vector<double*> blocks;
     for (int i = 0; i < shape.gets_per_task; ++i)
-      problem.fill_input(problem.input_of(task, i), std::span(operands).subspan(i * kBlockLength, kBlockLength));
-    const auto result = problem.compute(task, operands);
+      problem.fill_input(problem.input_of(task, i), {blocks.emplace_back(&operands[i * kBlockLength]), kBlockLength});
+    const auto result = problem.compute(task, blocks);
     return {result.begin(), result.end()};
   }
   Values& block_of(Task task) { return output.at(static_cast<std::size_t>(problem.output_of(task))); }

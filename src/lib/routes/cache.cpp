@@ -3,10 +3,12 @@
 namespace ferry {
 namespace {
 
-CacheKey key_of(const Target& target, const Piece& piece) {
-  const std::uint64_t start = piece.rows[0].remote.offset / Cache::kLineBytes * Cache::kLineBytes;
+CacheKey key_of(const Target& target, std::uint64_t offset) {
+  const std::uint64_t start = offset / Cache::kLineBytes * Cache::kLineBytes;
   return {target.segment->id, target.segment->sealing, start, raw(owner_of(target.shard))};
 }
+
+CacheKey key_of(const Target& target, const Piece& piece) { return key_of(target, piece.rows[0].remote.offset); }
 
 }  // namespace
 
@@ -15,6 +17,8 @@ CacheRoute::CacheRoute(const Attachment& attachment, const SegmentTable& segment
         const Segment* segment = segments.find(id);
         return segment != nullptr && segment->sealing == sealing;
       }) {}
+
+bool CacheRoute::has(const Target& target, std::uint64_t offset) const { return cache_.has(key_of(target, offset)); }
 
 // A node that has been expelled may have missed an unsealing, so a hit counts only while this one is known not to be.
 bool CacheRoute::get(const Target& target, const Piece& piece) {

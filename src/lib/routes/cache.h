@@ -15,6 +15,7 @@ class CacheRoute final : public GetHandler {
   CacheRoute(const Attachment& attachment, const SegmentTable& segments);
 
   void grow() { cache_.grow(); }
+  bool has(const Target& target, std::uint64_t offset) const;  // That line, at this moment.
 
   // These two are for a piece that lies within one line. After a miss, the caller's rows may hold anything.
   bool get(const Target& target, const Piece& piece);

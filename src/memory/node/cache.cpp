@@ -81,6 +81,13 @@ bool Cache::shrink() {
 // A request counts in the set that holds the block, since that is where it must defend its line.
 Cache::Found Cache::look_up(const CacheKey& key) {
   const std::uint64_t hash = hash_of(key);
+  const Found found = find(key, hash);
+  if (found.set != nullptr) count(*found.set, hash);
+  if (found.tag == nullptr) on_miss(found.set);
+  return found;
+}
+
+Cache::Found Cache::find(const CacheKey& key, std::uint64_t hash) const {
   Set* const own = set_of(hash);
   for (Set* set = own; set != nullptr;) {
     for (int way = 0; way < kWays; ++way) {
@@ -88,15 +95,12 @@ Cache::Found Cache::look_up(const CacheKey& key) {
       const Tag& tag = set->tags[way];
       const std::uint64_t version = tag.version.load(std::memory_order_acquire);
       if (version % 2 != 0 || tag.key() != key) continue;
-      count(*set, hash);
-      return {&tag, version, line(*set, way)};
+      return {&tag, version, line(*set, way), set};
     }
     const std::uint64_t parent = parent_of(set - sets_);
     set = set != sets_ && map(parent) ? sets_ + parent : nullptr;
   }
-  if (own != nullptr) count(*own, hash);
-  on_miss(own);
-  return {};
+  return {.set = own};
 }
 
 Cache::Set* Cache::set_of(std::uint64_t hash) const {

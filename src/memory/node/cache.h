@@ -47,6 +47,7 @@ class Cache {
     return found.tag->version.load(std::memory_order_relaxed) == found.version;
   }
 
+  bool has(const CacheKey& key) const { return find(key, hash_of(key)).tag != nullptr; }  // It counts as no request.
   // Whether `insert` would take it. Fetching a whole line for a part of it must be earned by repeated requests.
   bool wants(const CacheKey& key, bool is_part) const;
   void insert(const CacheKey& key, Bytes data);
@@ -75,12 +76,14 @@ class Cache {
     const Tag* tag = nullptr;
     std::uint64_t version = 0;
     const std::byte* line = nullptr;
+    Set* set = nullptr;  // That holds the block, or else would.
   };
 
   // A block stays as popular from one sealing to the next.
   static std::uint64_t hash_of(const CacheKey& key) {
     return scramble(scramble(raw(key.segment) + (key.rank << 40)) + key.start);
   }
+  Found find(const CacheKey& key, std::uint64_t hash) const;
   Found look_up(const CacheKey& key);
   // By one step of whole huge pages, if it may. Returns whether to go on.
   bool grow_towards(std::uint64_t wanted, std::uint64_t step);
