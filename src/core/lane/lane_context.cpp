@@ -1,6 +1,7 @@
 #include "core/lane/lane_context.h"
 
 #include "base/debug/check.h"
+#include "memory/ops/batch.h"
 #include "memory/ops/packing.h"
 
 namespace ferry {
@@ -27,7 +28,10 @@ std::optional<Work> LaneContext::accept(Op& op) {
             .seal = op.seal,
             .accepted_in = round};
   const bool is_get = work.action.verb == Verb::get;
-  const MutableBytes buffer = memory.checked_bytes(op.payload, work.action.unpacked().payload_bytes());
+  Place start = op.payload;
+  if (batch::is_one(work.action))
+    start = Place{raw(start) + batch::close(op, work.action, memory.checked_bytes(start, batch::kBytes))};
+  const MutableBytes buffer = memory.checked_bytes(start, work.action.unpacked().payload_bytes());
   work.payload = buffer.first(std::min(buffer.size(), work.action.payload_bytes()));
   if (is_get) work.landing = memory.checked_bytes(op.landing, work.action.bytes);
   ++unfinished_;

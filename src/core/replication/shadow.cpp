@@ -66,10 +66,7 @@ void Shadow::copy_back(std::byte* segment) const {
 }
 
 Result apply_to_row(const Unpacked& write, std::size_t packed, MutableBytes row) {
-  Action alone = write.action();
-  alone.offset = 0;
-  alone.runs = 0;
-  alone.bytes = row.size();
+  const Action alone = write.action().on_row(0, row.size());
   if (alone.has(Action::fill)) {
     const Pattern pattern = pattern_from(load<Pattern>(write.payload().data()), packed);
     return apply(alone, pattern, row.data());

@@ -20,14 +20,13 @@ class Reader {
         routes_(routes),
         deferred_(deferred) {}
 
-  // The commonest case, in a few dozen instructions and without a lock: one run, which is in this node's memory.
+  // The commonest case, in a few dozen instructions and without a lock: a whole patch, which is in this node's memory.
   // If this returns false, `get` starts from the beginning.
-  [[gnu::always_inline]] bool try_get(const Target& target, const Rows& rows) {
-    const Piece piece(rows);
+  [[gnu::always_inline]] bool try_get(const Target& target, const auto& piece) {
     LocalPath path = routes_.shared_memory.path_to(target.shard, target.segment->id, piece.reach());
     const GetFacts facts{.served_here = bool(path), .behind_unapplied_write = may_have_unapplied_writes()};
     if (route_of_get(facts) != GetRoute::shared_memory) return false;
-    if (attachment_.is_lost(target.shard) || rows.may_overlap(path.base())) return false;
+    if (attachment_.is_lost(target.shard) || piece.may_overlap(path.base())) return false;
     return SharedMemoryRoute::try_get(path, *target.segment, piece);
   }
 

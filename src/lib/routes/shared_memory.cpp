@@ -36,10 +36,8 @@ std::optional<Status> SharedMemoryRoute::write(LocalPath& path, const Write& wri
   if (!path.begin_unlogged_write(piece.range(segment))) return std::nullopt;
   bool in_range = true, applied = true;
   const auto apply_rows = [&](BeforeImage* before) {
-    piece.for_each_row([&](const std::byte* from, std::uint64_t offset, std::size_t bytes) {
-      if (write.is_fill()) from = write.pattern.data();
-      in_range &= apply_scaled_row(write.model, write.scale, path.base() + offset, from, bytes, before);
-    });
+    if (write.is_fill()) return fill_bytes(write.pattern, path.base() + piece.rows[0].remote.offset, piece.bytes);
+    in_range = apply_piece(write.model, write.scale, piece, path.base(), before);
     if (!in_range) path.gate().note_inexact(write.model.receipt);
   };
   if (write.model.receipt.is_empty())

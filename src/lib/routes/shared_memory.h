@@ -32,20 +32,18 @@ class SharedMemoryRoute {
     piece.copy_from(path.base(), 0);
     return path.may_trust(Clock::now);
   }
-  static bool try_get(LocalPath& path, const Segment& segment, const Piece& piece) {
+  static bool try_get(LocalPath& path, const Segment& segment, const auto& piece) {
     if (!path.begin_read(piece.stripes(segment.id), segment.sealing != 0)) return false;
     const sanitizer::OptimisticReads optimistic;
     piece.copy_from(path.base(), 0);
     return path.end_read() && path.may_trust(Clock::now);
   }
 
-  // One attempt on a shard without a log. Calls apply(to, from, bytes) for each row.
+  // One attempt on a shard without a log. Calls apply(piece, the start of the target's part).
   template <class Apply>
-  static bool try_write(LocalPath& path, SegmentId segment, const Piece& piece, Apply apply) {
+  static bool try_write(LocalPath& path, SegmentId segment, const auto& piece, Apply apply) {
     if (!try_lock_once(path, piece.stripes(segment)) || !path.begin_unlogged_write(piece.range(segment))) return false;
-    piece.for_each_row([&](const std::byte* from, std::uint64_t offset, std::size_t bytes) {
-      apply(path.base() + offset, from, bytes);
-    });
+    apply(piece, path.base());
     path.end_write();
     return true;
   }

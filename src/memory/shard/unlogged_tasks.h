@@ -62,6 +62,7 @@ struct UnloggedTasks {
   void begin_write(ShardId target, const Action& write) {
     shard = target;
     rows = {.segment = write.segment, .offset = write.offset, .bytes = write.bytes, .runs = write.runs};
+    rows.listed = write.listed;
     rows.receipt = write.receipt;
     before.size = 0;
     set_writing(true);
