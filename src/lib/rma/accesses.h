@@ -76,7 +76,10 @@ class Accesses {
    private:
     PlainWrites::Call* call_;
   };
-  // Whether the target's side of the patch may lie under a write access.
+  // Whether the target's side of the patch may lie under any access, or under a write access.
+  bool may_cover(const Target& target, const Patch& patch) {
+    return count_ > 0 && covers(PartRange::of(target, patch), Among::all);
+  }
   bool may_cover_with_stores(const Target& target, const Patch& patch) {
     return count_ > 0 && covers(PartRange::of(target, patch), Among::writers);
   }

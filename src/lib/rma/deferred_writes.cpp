@@ -28,45 +28,52 @@ std::uint64_t DeferredWrites::room_for_fill(std::uint64_t bytes) {
   return (bytes / kMaxFill + 2) * (sizeof(Header) + sizeof(Rows));
 }
 
-DeferredWrites::Entry::Entry(std::uint64_t capacity) : copy(capacity, kLongestBody) {}
-
-DeferredWrites::Reservation::Reservation(DeferredWrites& deferred, std::uint64_t room) : deferred_(deferred) {
+DeferredWrites::Reservation::Reservation(DeferredWrites& deferred, std::uint64_t room, std::size_t destinations)
+    : deferred_(deferred) {
   room = std::max(room, kSpareBytes);
   if (room == kSpareBytes) {
     const std::lock_guard lock(deferred_.mutex_);
     if (!deferred_.spares_.empty()) entry_.splice(entry_.end(), deferred_.spares_, deferred_.spares_.begin());
   }
-  if (entry_.empty()) entry_.emplace_back(room);
+  if (entry_.empty()) entry_.emplace_back(std::make_shared<Spill>(room, kLongestBody));
+  if (destinations > 1 && !entry_.front().copy->may_be_shared()) throw std::bad_alloc();
+  while (entry_.size() < destinations) entry_.emplace_back(entry_.front().copy);
 }
 
 DeferredWrites::Reservation::~Reservation() {
-  const Spill& copy = entry_.front().copy;
+  const Spill& copy = *entry_.front().copy;
   const std::lock_guard lock(deferred_.mutex_);
   if (copy.size() > 0) {
-    entry_.front().piece = ++deferred_.last_piece_;
+    entry_.remove_if([](const Entry& entry) { return entry.end == 0; });
+    for (Entry& entry : entry_) entry.piece = ++deferred_.last_piece_;
+    deferred_.size_ += entry_.size();
     deferred_.entries_.splice(deferred_.entries_.end(), entry_);
-    ++deferred_.size_;
   } else if (copy.capacity() == kSpareBytes) {
-    deferred_.spares_.splice(deferred_.spares_.begin(), entry_);
+    deferred_.spares_.splice(deferred_.spares_.begin(), entry_, entry_.begin());
   }
 }
 
 void DeferredWrites::Reservation::defer(const Write& write, const Piece& piece) {
+  if (const Entry& last = entry_.front(); last.end != 0 && last.destination != write.destination) {
+    entry_.splice(entry_.end(), entry_, entry_.begin());
+    entry_.front().issued = last.end;
+  }
   Entry& entry = entry_.front();
   entry.awaited = entry.destination = write.destination;
-  entry.copy.append(bytes_of(Header{write, std::uint32_t(piece.rows.size()), piece.bytes}));
-  entry.copy.append(std::as_bytes(piece.rows));
+  entry.copy->append(bytes_of(Header{write, std::uint32_t(piece.rows.size()), piece.bytes}));
+  entry.copy->append(std::as_bytes(piece.rows));
   if (write.is_fill()) return;
   piece.for_each_row([&](const std::byte* from, std::uint64_t, std::size_t bytes) {
-    entry.copy.append({from, bytes});
+    entry.copy->append({from, bytes});
   });
   constexpr std::byte kPadding[8] = {};
-  entry.copy.append({kPadding, round_up(piece.bytes, 8) - piece.bytes});
+  entry.copy->append({kPadding, round_up(piece.bytes, 8) - piece.bytes});
+  entry.end = entry.copy->size();
 }
 
 Status DeferredWrites::issue_next(Entry& entry) try {
-  const auto header = load<Header>(entry.copy.read(entry.issued, sizeof(Header)).data());
-  std::byte* body = entry.copy.read(entry.issued + sizeof header, header.body_bytes()).data();
+  const auto header = load<Header>(entry.copy->read(entry.issued, sizeof(Header)).data());
+  std::byte* body = entry.copy->read(entry.issued + sizeof header, header.body_bytes()).data();
   const std::span rows(reinterpret_cast<Rows*>(body), header.rows);
   std::byte* data = body + rows.size_bytes();
   for (Rows& some : header.write.is_fill() ? std::span<Rows>() : rows) {
@@ -109,7 +116,7 @@ Status DeferredWrites::issue(std::optional<Rank> target) {
     changed_.notify_all();
     if (status != FERRY_OK) return status;
     entry->piece = ++last_piece_;
-    if (entry->issued == entry->copy.size()) {
+    if (entry->issued == entry->end) {
       entries_.erase(entry);
       --size_;
     }

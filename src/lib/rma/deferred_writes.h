@@ -25,14 +25,15 @@ class DeferredWrites {
   // Room for all of one write. What has been deferred joins the queue when this is destroyed.
   class Reservation {
    public:
-    Reservation(DeferredWrites& deferred, std::uint64_t room);  // Throws std::bad_alloc.
+    // The pieces for each of its destinations come together. Throws std::bad_alloc.
+    Reservation(DeferredWrites& deferred, std::uint64_t room, std::size_t destinations = 1);
     Reservation(const Reservation&) = delete;
     ~Reservation();
     void defer(const Write& write, const Piece& piece);  // Cannot fail.
 
    private:
     DeferredWrites& deferred_;
-    std::list<Entry> entry_;  // One, in a list so that moving it to the queue allocates nothing.
+    std::list<Entry> entry_;  // One for each destination, the current one first. Moving them allocates nothing.
   };
 
   bool is_empty() const { return size_ == 0; }
@@ -47,10 +48,11 @@ class DeferredWrites {
 
  private:
   struct Entry {
-    explicit Entry(std::uint64_t capacity);
-    Spill copy;
+    explicit Entry(std::shared_ptr<Spill> spill) : copy(std::move(spill)) {}
+    std::shared_ptr<Spill> copy;  // Of all of its write.
     ShardId destination{};
     std::uint64_t issued = 0;  // The position of the next piece.
+    std::uint64_t end = 0;     // And the one after its last.
     std::uint64_t piece = 0;   // A number that no other piece has had.
     bool taken = false;        // A thread is issuing that piece.
     // The shard that it last had to wait for. An earlier write, or want of room, can make that another than its own.

@@ -46,6 +46,8 @@ class Attempt {
   // A call that times out is accepted if at all possible, as ferry.h promises.
   Status accumulate(PartialSums* sums, const Write& write, const Patch& patch);
 
+  void spoil() { differs_ = true; }  // It lacks an accumulate that it cannot make later.
+
   // At the end of the task: whether it has made every accumulate that an earlier run left a receipt for.
   bool matches_earlier_runs() const { return !differs_ && counted_.end() <= last_.end(); }
 

@@ -98,6 +98,8 @@ Status Pool::accumulate(PartialSums* sums, const Write& write, const Patch& patc
                  "task " + std::to_string(me->held.value.task()) + " adds to other places than when it was last run");
 }
 
+void Pool::spoil_run() { find_worker()->attempt->spoil(); }
+
 Status Pool::next(std::int64_t& task) {
   if (is_marked()) give_back();
   Worker* me = find_worker();

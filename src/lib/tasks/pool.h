@@ -52,6 +52,7 @@ class Pool {
   Status next(std::int64_t& task);
   Status give_back();
   Status accumulate(PartialSums* sums, const Write& write, const Patch& patch);
+  void spoil_run();  // As Attempt::spoil, for a thread that has a task.
 
   Status unwatch();
   void run_ahead(std::uint32_t depth) { depth_ = depth; }
