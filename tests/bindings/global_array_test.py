@@ -137,7 +137,7 @@ class LikeNumPy(unittest.TestCase):
 
     def test_what_it_cannot_do_raises(self):
         with ferry.zeros((4, 4), np.int64) as a:
-            for index in [0, 1], np.array([0]), np.ones((4, 4), bool), True, 1.0, "x", 4, (0, 0, 0), (..., ...):
+            for index in [0, 4], np.array([0.]), np.ones((4, 3), bool), True, 1.0, "x", 4, (0, 0, 0), (..., ...):
                 self.assertRaises(IndexError, a.__getitem__, index)
             for misuse in bool, copy.copy, np.sin, lambda a: a == 0, lambda a: a ** 2, lambda a: 0 in a:
                 self.assertRaises(TypeError, misuse, a)

@@ -127,7 +127,7 @@ class Values(unittest.TestCase):
 
     def test_no_store_goes_astray(self):
         remote, row = self.remote, self.remote[0]
-        for mistake in (lambda: operator.iadd(row, 1), lambda: np.add(1, 1, out=row), lambda: np.add.at(row, 0, 1),
+        for mistake in (lambda: operator.iadd(row, 1), lambda: np.add(1, 1, out=row), lambda: np.multiply.at(row, 0, 2),
                         lambda: np.asarray(remote).fill(7), lambda: np.copyto(remote, 7)):
             self.assertRaises((TypeError, ValueError), mistake)
         with self.assertRaises(TypeError):

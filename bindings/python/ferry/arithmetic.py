@@ -11,16 +11,20 @@ from typing import Any
 import numpy as np
 
 from . import job, shortage, survival
+from .indices import REDUCTIONS
 from .late_warnings import after_the_work
 from .opening import checking_arguments
 from .read_only import Collective
 from .reading import Reading
 from .selection import Selection
 from .sparsity import has_values
+from .swallowed import noting_failure
 from .tiling import Tiling, blocks_of
 from .values import NoValue, RemoteValues, assigned
 
 BLOCK = 1 << 18  # Elements of a result that a rank works on at a time. They stay in its cache.
+_REFLECTED = {np.add: "__radd__", np.subtract: "__rsub__", np.multiply: "__rmul__", np.true_divide: "__rtruediv__",
+              np.matmul: "__rmatmul__"}
 
 
 def _operators(ufunc):
@@ -36,7 +40,16 @@ class Arithmetic(NoValue, Collective):
     as in NumPy. A result that is an array is a new global array, and one that is a number is returned on every rank.
     """
 
-    __array_ufunc__ = None  # So NumPy leaves `x + a` to us, and refuses np.sin(a).
+    __array_priority__ = 1000  # So masked arrays and sparse matrices leave `x + a` to us.
+
+    @noting_failure
+    def __array_ufunc__(self, ufunc, method, *inputs, **options):
+        """An ndarray's `x + a` comes here, and so does np.add.at(a, ...). All else is refused, such as np.sin(a)."""
+        if method == "at" and inputs[0] is self and ufunc in REDUCTIONS:
+            return self._ufunc_at(ufunc, *inputs[1:])
+        if method != "__call__" or options or ufunc not in _REFLECTED or isinstance(inputs[0], Arithmetic):
+            self._refuse()
+        return getattr(self, _REFLECTED[ufunc])(inputs[0])
 
     __add__, __radd__, __iadd__ = _operators(np.add)
     __sub__, __rsub__, __isub__ = _operators(np.subtract)

@@ -15,10 +15,12 @@ from numpy.typing import ArrayLike, DTypeLike
 from . import _c, blocks, job, lost_stores, segment, shortage, statements, survival, unused
 from .arithmetic import Arithmetic
 from .errors import ArgumentError, check
+from .indices import REDUCTIONS, has_arrays
 from .joint_block import joint_block
 from .late_warnings import after_the_work
 from .opening import checking_arguments
 from .patience import persist
+from .points import Points
 from .read_only import read_only
 from .reading import Reading
 from .remote import RemoteArray
@@ -35,7 +37,7 @@ SMALL = 1 << 20  # Bytes.
 class GlobalArray(Arithmetic):
     """An array that any rank can read, assign and add to, wherever its elements are. Make one with zeros() or array().
 
-    `a[index]` reads a copy, and `a[index] = values` assigns. Both take NumPy's basic indices. The copy is read-only,
+    `a[index]` reads a copy, and `a[index] = values` assigns. Both take NumPy's indices. The copy is read-only,
     since a store into it would not reach the array as it does in NumPy; get() gives one that can be changed.
     Other ranks see a write after the writer's next fence or collective. Every call waits out a silent node, for up to
     FERRY_GIVE_UP, and none minds that ranks have failed: their tiles are still there. In a `with` block the array is
@@ -101,6 +103,8 @@ class GlobalArray(Arithmetic):
     def _read(self, index: Any) -> tuple[Any, Sequence[int]]:
         """The elements, and the index of the first. One element needs no Reading, which costs ten times its get."""
         if (point := point_of(index, self._tiling.shape)) is None:
+            if has_arrays(index):
+                return Points(self, index).get(), ()
             selection = Selection(index, self.shape)
             return Reading(self, selection).wait(), [side.start for side in selection.ranges]
         holder, offset = self._tiling.locate(point)
@@ -122,6 +126,8 @@ class GlobalArray(Arithmetic):
         return statements.watched(result, (self._name, *[range(index, index + 1) for index in point]))
 
     def __setitem__(self, index: Any, values: ArrayLike) -> None:
+        if has_arrays(index):
+            return Points(self, index).put(assigned(_local(values), self.dtype))
         selection = Selection(index, self.shape)
         statements.refuse_writing_back(values, (self._name, *selection.ranges))
         self._store(selection, values, may_refuse=True)
@@ -130,12 +136,19 @@ class GlobalArray(Arithmetic):
         block = selection.block_of(assigned(_local(values), self.dtype))
         self._write(RemoteArray.put, selection, block, may_refuse=may_refuse)
 
-    def accumulate(self, index: Any, values: ArrayLike, scale: complex | None = None) -> None:
-        """Adds scale * values to a[index], exactly once. It loses no other rank's sum, as `a[index] += values` would."""
+    def accumulate(self, index: Any, values: ArrayLike, scale: complex | None = None, reduction: str = "sum") -> None:
+        """Adds scale * values to a[index], exactly once. It loses no other rank's sum, as `a[index] += values` would.
+        `reduction` is as in RemoteArray.accumulate(). np.add.at(), np.minimum.at() and np.maximum.at() come here."""
+        terms = converted(unmasked(_local(values)), self.dtype)
+        if has_arrays(index):
+            return Points(self, index).accumulate(terms, scale, reduction)
         selection = Selection(index, self.shape)
-        block = selection.block_of(blocks.detached(converted(unmasked(_local(values)), self.dtype)))
+        block = selection.block_of(blocks.detached(terms))
         # A pool knows a task's accumulates by their shapes, so those must be the same in every run.
-        self._write(RemoteArray.accumulate, selection, block, scale, may_refuse=True, may_cut=not _c.open_pools)
+        self._write(RemoteArray.accumulate, selection, block, scale, reduction, may_refuse=True, may_cut=not _c.open_pools)
+
+    def _ufunc_at(self, ufunc: Any, index: Any, values: ArrayLike) -> None:
+        self.accumulate(index, values, reduction=REDUCTIONS[ufunc])
 
     def _write(self, operation: Callable, selection: Selection, block: np.ndarray, *arguments: Any, may_refuse: bool,
                may_cut: bool = True) -> None:

@@ -17,8 +17,9 @@ class MissingPart(RemoteArray):
     def put(self, values: ArrayLike, *, wait: bool = True) -> Any:
         return super().put(self._nothing(values), wait=wait)
 
-    def accumulate(self, values: ArrayLike, scale: complex | None = None, *, wait: bool = True) -> Any:
-        return super().accumulate(self._nothing(values), scale, wait=wait)
+    def accumulate(self, values: ArrayLike, scale: complex | None = None, reduction: str = "sum", *,
+                   wait: bool = True) -> Any:
+        return super().accumulate(self._nothing(values), scale, reduction, wait=wait)
 
     def fill(self, value: ArrayLike, *, wait: bool = True) -> Any:
         return super().put(value, wait=wait)

@@ -17,10 +17,11 @@ from ._c import lib
 from .errors import check
 from .missing_part import MissingPart
 from .remote import RemoteArray, strides_of
+from .scattering import Scattering
 from .values import NoValue
 
 
-class Segment(NoValue):
+class Segment(NoValue, Scattering):
     """One array on each rank: segment[r] is rank r's. In a `with` block it is freed at the end."""
 
     _advice = "segment[rank] is that rank's array"

@@ -77,8 +77,7 @@ def _chosen(item, length, axis):
         return range(length)[item]
     if type(item) is not int and (isinstance(item, (bool, np.bool_, list, tuple)) or np.ndim(item) > 0
                                   or not hasattr(item, "__index__")):
-        raise IndexError(f"a global array takes integers, slices, ... and None as indices, and not {type(item).__name__}; "
-                         "read a slice first, and index that")
+        raise IndexError(f"a global array takes integers, slices, ... and None as indices here, and not {type(item).__name__}")
     position = operator.index(item)
     if not -length <= position < length:
         raise IndexError(f"index {position} is out of bounds for axis {axis} with size {length}")

@@ -11,6 +11,7 @@ import numpy as np
 
 from . import lost_stores
 from .blocks import detached
+from .indices import REDUCTIONS
 from .read_only import Collective
 from .swallowed import element_of, never_swallowed, noting_failure
 
@@ -50,6 +51,8 @@ class RemoteValues(FixedAttributes, SeenBySciPy, np.lib.mixins.NDArrayOperatorsM
 
     @noting_failure
     def __array_ufunc__(self, ufunc, method, *inputs, **options):
+        if method == "at" and inputs[0] is self and self.shape and ufunc in REDUCTIONS:
+            return self._ufunc_at(ufunc, *inputs[1:])
         targets = inputs[:1] if method == "at" else options.get("out", ())
         if any(isinstance(target, RemoteValues) for target in targets):
             raise TypeError("arithmetic in place would lose other ranks' updates: use accumulate(), or get() and put()")
