@@ -102,6 +102,14 @@ typedef struct ferry_piece {
   size_t offset, bytes;
 } ferry_piece;
 
+/* The addresses of a gather or a scatter: the i-th is offsets[i] bytes into the part of ranks[i]. */
+typedef struct ferry_addresses {
+  ferry_segment segment;
+  const int* ranks;
+  const size_t* offsets;
+  size_t count;
+} ferry_addresses;
+
 /* ---- The job ---- */
 
 /* Joins the job that `ferry run` started. Started without a launcher, a program is a job of one rank.
@@ -228,6 +236,25 @@ ferry_status ferry_put_vector(ferry_address to, const ferry_piece* pieces, size_
 ferry_status ferry_get_vector(ferry_address from, const ferry_piece* pieces, size_t count, ferry_request* request);
 ferry_status ferry_accumulate_vector(ferry_address to, const ferry_piece* pieces, size_t count, ferry_type type,
                                      const void* scale, ferry_request* request);
+
+/* Accumulates that leave the minimum or the maximum of each element and its term; with FERRY_SUM, the sum. Complex
+ * numbers have only that. A minimum or a maximum rounds nothing, takes -0 for less than +0, and gives the one quiet NaN
+ * if either is a NaN. An accumulate-only phase refuses it. A task may repeat it, so its segment need be no output. */
+ferry_status ferry_combine(ferry_address to, const void* from, size_t bytes, ferry_type type, ferry_reduction reduction,
+                           ferry_request* request);
+ferry_status ferry_combine_strided(ferry_address to, const void* from, const ferry_shape* shape, ferry_type type,
+                                   ferry_reduction reduction, ferry_request* request);
+ferry_status ferry_combine_vector(ferry_address to, const ferry_piece* pieces, size_t count, ferry_type type,
+                                  ferry_reduction reduction, ferry_request* request);
+
+/* A blocking get, put or accumulate of one element at each address, on any ranks. An element has `bytes`, or the size
+ * of the type, and the local ones lie end to end. Addresses may repeat or overlap, and apply in order: of a scatter the
+ * last stays, and of an accumulate all count. A write is accepted for all ranks or for none, and a gather that fails
+ * stores nothing. A write to bytes on which the caller has an access open gives FERRY_ERR_STATE. */
+ferry_status ferry_gather(void* to, ferry_addresses from, size_t bytes);
+ferry_status ferry_scatter(ferry_addresses to, const void* from, size_t bytes);
+ferry_status ferry_scatter_accumulate(ferry_addresses to, const void* from, ferry_type type, const void* scale);
+ferry_status ferry_scatter_combine(ferry_addresses to, const void* from, ferry_type type, ferry_reduction reduction);
 
 /* Whether a get from there is worth starting long before its data is needed. It is if the bytes must come from another
  * machine, or from another node where ranks outnumber cores. Other gets are quicker if made just in time, since their

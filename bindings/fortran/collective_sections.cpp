@@ -1,7 +1,4 @@
 // The Fortran collectives that take an array, which may be any section.
-#include <cstring>
-#include <new>
-
 #include "section.h"
 
 // As in src/lib/api/typed_collectives.h.
@@ -9,42 +6,6 @@ extern "C" ferry_status ferry_broadcast_typed(const int*, int, uint64_t, void*, 
 extern "C" ferry_status ferry_allgather_typed(const int*, int, uint64_t, const void*, void*, size_t);
 
 namespace {
-
-// A section's elements, one after the other. The other ranks wait, so one that cannot be had is a null pointer to one
-// element, which the library refuses on all of them.
-class Packed {
- public:
-  Packed(const CFI_cdesc_t& values, std::int64_t elements) : bytes_(values.elem_len) {
-    const Section section(values, nullptr, elements);
-    try {
-      if (section.valid()) pack(section);
-    } catch (const std::bad_alloc&) {
-      pieces_.clear();
-    }
-  }
-
-  [[nodiscard]] void* data() const { return data_; }
-  [[nodiscard]] std::size_t bytes() const { return bytes_; }
-  void unpack() const {
-    for (const ferry_piece& piece : pieces_) std::memcpy(piece.local, &copy_[piece.offset], piece.bytes);
-  }
-
- private:
-  void pack(const Section& section) {
-    pieces_ = section.pieces();
-    const std::size_t bytes = pieces_.empty() ? 0 : pieces_.back().offset + pieces_.back().bytes;
-    if (pieces_.size() == 1 || bytes == 0) pieces_.clear();
-    copy_.resize(pieces_.empty() ? 0 : bytes);
-    for (const ferry_piece& piece : pieces_) std::memcpy(&copy_[piece.offset], piece.local, piece.bytes);
-    data_ = pieces_.empty() ? section.base() : copy_.data();
-    bytes_ = bytes;
-  }
-
-  void* data_ = nullptr;
-  std::size_t bytes_;
-  std::vector<ferry_piece> pieces_;  // Those that are in the copy.
-  std::vector<std::byte> copy_;
-};
 
 struct Group {
   const int* ranks;

@@ -5,7 +5,9 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <iterator>
+#include <new>
 #include <vector>
 
 #include "ferry.h"
@@ -93,4 +95,40 @@ class Section {
   Axis axes_[CFI_MAX_RANK + 1];  // The first counts bytes.
   std::size_t used_ = 1;
   bool valid_;
+};
+
+// A section's elements, one after the other. One that cannot be had is a null pointer to one element, which the
+// library refuses; in a collective, on all ranks.
+class Packed {
+ public:
+  Packed(const CFI_cdesc_t& values, std::int64_t elements) : bytes_(values.elem_len) {
+    const Section section(values, nullptr, elements);
+    try {
+      if (section.valid()) pack(section);
+    } catch (const std::bad_alloc&) {
+      pieces_.clear();
+    }
+  }
+
+  [[nodiscard]] void* data() const { return data_; }
+  [[nodiscard]] std::size_t bytes() const { return bytes_; }
+  void unpack() const {
+    for (const ferry_piece& piece : pieces_) std::memcpy(piece.local, &copy_[piece.offset], piece.bytes);
+  }
+
+ private:
+  void pack(const Section& section) {
+    pieces_ = section.pieces();
+    const std::size_t bytes = pieces_.empty() ? 0 : pieces_.back().offset + pieces_.back().bytes;
+    if (pieces_.size() == 1 || bytes == 0) pieces_.clear();
+    copy_.resize(pieces_.empty() ? 0 : bytes);
+    for (const ferry_piece& piece : pieces_) std::memcpy(&copy_[piece.offset], piece.local, piece.bytes);
+    data_ = pieces_.empty() ? section.base() : copy_.data();
+    bytes_ = bytes;
+  }
+
+  void* data_ = nullptr;
+  std::size_t bytes_;
+  std::vector<ferry_piece> pieces_;  // Those that are in the copy.
+  std::vector<std::byte> copy_;
 };

@@ -1,5 +1,5 @@
 add_library(ferry SHARED
-  patch.cpp status.cpp
+  patch.cpp status.cpp vector_survey.cpp rma/by_target.cpp api/scattered.cpp
   startup/bootstrap.cpp startup/spawn.cpp
   node/attachment.cpp node/buffers.cpp node/meters.cpp node/op_pool.cpp node/shared_buffers.cpp node/silence.cpp
   node/timeout.cpp
@@ -18,6 +18,7 @@ add_library(ferry SHARED
   tasks/open_tasks.cpp tasks/pool.cpp tasks/pool_ahead.cpp
   api/collectives.cpp api/job.cpp api/memory.cpp api/saves.cpp api/segments.cpp api/tasks.cpp api/transfers.cpp
   api/distance.cpp api/entry.cpp api/watched.cpp)
+set_source_files_properties(vector_survey.cpp PROPERTIES COMPILE_OPTIONS -O3)
 add_library(ferry::ferry ALIAS ferry)
 target_include_directories(ferry PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(ferry PRIVATE ferry_memory ferry_wire ferry_socket ${CMAKE_DL_LIBS})

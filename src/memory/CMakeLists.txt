@@ -4,7 +4,7 @@ add_library(ferry_memory STATIC
   pages/address_range.cpp pages/control_groups.cpp pages/pages.cpp pages/process_limits.cpp pages/window.cpp)
 target_link_libraries(ferry_memory PUBLIC ferry_base)
 # Lets comparisons be vectorised. It changes no result: nothing here reads the floating-point flags.
-set_source_files_properties(ops/arithmetic.cpp PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math")
+set_source_files_properties(ops/action.cpp ops/arithmetic.cpp PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math")
 
 set_source_files_properties(ops/packing_kernels.cpp PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math")
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)

@@ -38,6 +38,9 @@ if(TARGET ferry_fortran)
   add_test(NAME Bindings.FortranRerun COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
     -- $<TARGET_FILE:fortran_rerun_test>)
   set_tests_properties(Bindings.FortranRerun PROPERTIES PASS_REGULAR_EXPRESSION "counted once.*counted once")
+  add_executable(fortran_scatter_test fortran_scatter_test.f90)
+  target_link_libraries(fortran_scatter_test PRIVATE ferry_fortran)
+  add_test(NAME Bindings.FortranScatters COMMAND ${run} $<TARGET_FILE:fortran_scatter_test>)
   add_executable(fortran_patience_test fortran_patience_test.f90)
   target_link_libraries(fortran_patience_test PRIVATE ferry_fortran)
   add_test(NAME Bindings.FortranGivesUp COMMAND env FERRY_TIMEOUT=300ms FERRY_GIVE_UP=1.5s
@@ -134,6 +137,10 @@ add_test(NAME Example.PrintsThroughACrash COMMAND sh -c [[export SCRATCH=$(mktem
   ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
   -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/example_crash_test.py ${PROJECT_SOURCE_DIR}/examples/power.py)
 set_tests_properties(Example.PrintsThroughACrash PROPERTIES PASS_REGULAR_EXPRESSION "eigenvalue is 2.44315162"
+  ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
+
+add_test(NAME Bindings.PythonScatters COMMAND ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/scatter_test.py)
+set_tests_properties(Bindings.PythonScatters PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 
 set(blocks ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/blocks_test.py)

@@ -34,6 +34,7 @@ endfunction()
 
 add_calls(c Unspecified SOURCES c_rows.cpp plain_rows.cpp LIBRARIES calls_on_ferry)
 target_sources(calls-c PRIVATE collective_rows.cpp)
+target_sources(calls-c PRIVATE c_scatter_rows.cpp)
 if(TARGET ferry_fortran)
   add_calls(fortran Unspecified SOURCES fortran_rows.f90 fortran_glue.cpp LIBRARIES calls_on_ferry ferry_fortran)
 endif()

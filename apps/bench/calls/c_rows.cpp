@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "bench/calls/c_scatter_rows.h"
 #include "bench/calls/collective_rows.h"
 #include "bench/calls/on_ferry.h"
 #include "bench/calls/plain_rows.h"
@@ -290,6 +291,7 @@ void leave_job() { ok(ferry_finalize()); }
 
 void add_rows() {
   add_transfers();
+  add_scatter_rows();
   add_requests();
   add_accesses();
   add_atomics();

@@ -47,6 +47,9 @@ void put(std::size_t length, double* here, double* there) { get(length, there, h
 void accumulate(std::size_t length, const double* __restrict here, double* __restrict there) {
   for (std::size_t i = 0; i < length; ++i) there[i] += here[i];
 }
+void maximum(std::size_t length, const double* __restrict here, double* __restrict there) {
+  for (std::size_t i = 0; i < length; ++i) there[i] = std::max(there[i], here[i]);
+}
 
 auto open_own_file(const Scene& s, const char* mode) {
   const std::string path = fmt::format("{}-{}", s.folder, s.rank);
@@ -75,6 +78,7 @@ void add_plain_rows() {
   add_loops<get>("get");
   add_loops<put>("put");
   add_loops<accumulate>("accumulate");
+  add_loops<maximum>("maximum");
   loop("fill", [](Scene& s) { std::fill_n(remote, s.count, *s.source); });
   row("local copy", [](Scene& s) { std::copy_n(s.source, s.count, s.local); });
   row("local buffer", [](Scene& s) { s.pass_through(std::make_unique_for_overwrite<double[]>(s.count).get()); });

@@ -42,6 +42,11 @@ const Work kWorks[] = {
     {"get scattered", kTargets, kBothSizes, get, scattered},
     {"put scattered", kTargets, kBothSizes, put, scattered},
     {"accumulate scattered", kTargets, kBothSizes, Effect::add, scattered},
+    {"maximum", kTargets, kLarge, Effect::raise},
+    {"maximum short rows", kTargets, kLarge, Effect::raise, short_rows},
+    {"maximum a patch", kTargets, kLarge, Effect::raise, patch},
+    {"maximum scattered", kTargets, kLarge, Effect::raise, scattered},
+    {"hash table", kAll, kLarge, hash_table, scattered, "MPI", one_in<16>, "keys a rank"},
     {"get a word", kTargets, kSmall, get, contiguous, "MPI", always<1>},
     {"put a word", kTargets, kSmall, put, contiguous, "MPI", always<1>},
     {"atomic", kTargets, kSmall, count, contiguous, "MPI", always<1>, ""},
@@ -125,10 +130,12 @@ std::vector<double> Input::right_memory(std::int64_t steps) const {
   std::vector<double> memory = memory_;
   const auto times = static_cast<double>(steps);
   const Effect effect = work_.effect;
-  if (scene_.rank != scene_.target && effect != histogram && effect != halo) return memory;
+  if (scene_.rank != scene_.target && effect != histogram && effect != hash_table && effect != halo) return memory;
   for (std::size_t i = 0; i < scene_.count; ++i) {
     if (effect == put) memory[offsets_[i]] = source_[i];
     if (effect == Effect::add) memory[offsets_[i]] += times * source_[i];
+    if (effect == Effect::raise) memory[offsets_[i]] = std::max(memory[offsets_[i]], source_[i]);
+    if (effect == hash_table) memory[scene_.bin(i)] = std::max(memory[scene_.bin(i)], source_[i]);
     if (effect == fill) memory[offsets_[i]] = source_[0];
     if (effect == histogram) memory[scene_.bin(i)] += times;  // Each i comes to us from exactly one rank.
     if (effect == halo) memory[i] = memory[scene_.count + i] = source_[i];

@@ -18,12 +18,14 @@ enum class Effect {
   get,        // `local` has the target's elements.
   put,        // The target has those of `source`.
   add,        // It has gained them once for each step.
+  raise,      // It has the greater of each and what it had.
   fill,       // It has source[0] everywhere.
   count,      // Its first word, an integer, has gained `count` for each step.
   count_all,  // Likewise, from every rank.
   copy,       // `local` is `source`.
   sum,        // `local` is `source` times the number of ranks.
   histogram,
+  hash_table,  // Each bin has the greatest of what it had and the bids for it.
   halo
 };
 

@@ -59,6 +59,10 @@ class Address(Structure):
     _fields_ = [("segment", Handle), ("rank", c_int), ("offset", c_size_t)]
 
 
+class Addresses(Structure):
+    _fields_ = [("segment", Handle), ("ranks", c_void_p), ("offsets", c_void_p), ("count", c_size_t)]
+
+
 class Shape(Structure):
     _fields_ = [("dimensions", c_int)] + [(name, c_size_t * DIMENSIONS)
                                           for name in ("count", "local_stride", "remote_stride")]
@@ -140,6 +144,12 @@ _PARAMETERS = {
     "put_strided": [Address, c_void_p, _shape, _handle],
     "get_strided": [c_void_p, Address, _shape, _handle],
     "accumulate_strided": [Address, c_void_p, _shape, c_int, c_void_p, _handle],
+    "combine_strided": [Address, c_void_p, _shape, c_int, c_int, _handle],
+    "combine_vector": [Address, c_void_p, c_size_t, c_int, c_int, _handle],
+    "gather": [c_void_p, Addresses, c_size_t],
+    "scatter": [Addresses, c_void_p, c_size_t],
+    "scatter_accumulate": [Addresses, c_void_p, c_int, c_void_p],
+    "scatter_combine": [Addresses, c_void_p, c_int, c_int],
     "put_vector": [Address, c_void_p, c_size_t, _handle],
     "get_vector": [Address, c_void_p, c_size_t, _handle],
     "accumulate_vector": [Address, c_void_p, c_size_t, c_int, c_void_p, _handle],

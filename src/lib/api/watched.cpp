@@ -84,6 +84,12 @@ void* ferry_unwatched(const char* name) {
   FERRY_TWIN(put_vector);
   FERRY_TWIN(get_vector);
   FERRY_TWIN(accumulate_vector);
+  FERRY_TWIN(combine_strided);
+  FERRY_TWIN(combine_vector);
+  FERRY_TWIN(gather);
+  FERRY_TWIN(scatter);
+  FERRY_TWIN(scatter_accumulate);
+  FERRY_TWIN(scatter_combine);
   FERRY_TWIN(fetch_add);
   FERRY_TWIN(swap);
   FERRY_TWIN(compare_swap);

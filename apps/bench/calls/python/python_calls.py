@@ -7,6 +7,7 @@ from typing import Any
 
 import array_rows
 import ferry
+import scatter_rows
 import segment_rows
 from cases import CASES, Case, Plan, Step
 
@@ -65,6 +66,7 @@ def run(plan: Plan) -> None:
 
 def main() -> None:
     plan = json.loads(sys.argv[1])
+    scatter_rows.add_rows(plan)
     segment_rows.add_rows(plan)
     array_rows.add_rows(plan)
     if "cases" in plan:
