@@ -14,38 +14,63 @@ ferry_status no_memory() {
   return FERRY_ERR_NO_MEMORY;
 }
 
-ferry_status put(ferry_address to, const Section& from, ferry_request* request) try {
-  if (from.needs_pieces()) {
-    const auto pieces = from.pieces();
-    return ferry_put_vector(to, pieces.data(), pieces.size(), request);
+// Calls vector(pieces, count) or strided(base, shape).
+template <class Vector, class Strided>
+ferry_status transfer(const Section& section, Vector vector, Strided strided) try {
+  if (section.needs_pieces()) {
+    const auto pieces = section.pieces();
+    return vector(pieces.data(), pieces.size());
   }
-  const ferry_shape shape = from.shape();
-  return ferry_put_strided(to, from.base(), &shape, request);
+  const ferry_shape shape = section.shape();
+  return strided(section.base(), &shape);
 } catch (const std::bad_alloc&) {
   return no_memory();
 }
 
-ferry_status get(const Section& to, ferry_address from, ferry_request* request) try {
-  if (to.needs_pieces()) {
-    const auto pieces = to.pieces();
-    return ferry_get_vector(from, pieces.data(), pieces.size(), request);
-  }
-  const ferry_shape shape = to.shape();
-  return ferry_get_strided(to.base(), from, &shape, request);
-} catch (const std::bad_alloc&) {
-  return no_memory();
+ferry_status put(ferry_address to, const Section& from, ferry_request* request) {
+  return transfer(
+      from, [&](auto... all) { return ferry_put_vector(to, all..., request); },
+      [&](auto... all) { return ferry_put_strided(to, all..., request); });
+}
+
+ferry_status get(const Section& to, ferry_address from, ferry_request* request) {
+  return transfer(
+      to, [&](auto... all) { return ferry_get_vector(from, all..., request); },
+      [&](void* base, const ferry_shape* shape) { return ferry_get_strided(base, from, shape, request); });
 }
 
 ferry_status accumulate(ferry_address to, const Section& from, ferry_type type, const void* scale,
-                        ferry_request* request) try {
-  if (from.needs_pieces()) {
-    const auto pieces = from.pieces();
-    return ferry_accumulate_vector(to, pieces.data(), pieces.size(), type, scale, request);
+                        ferry_request* request) {
+  return transfer(
+      from, [&](auto... all) { return ferry_accumulate_vector(to, all..., type, scale, request); },
+      [&](auto... all) { return ferry_accumulate_strided(to, all..., type, scale, request); });
+}
+
+ferry_status combine(ferry_address to, const Section& from, ferry_type type, int reduction) {
+  return transfer(
+      from, [&](auto... all) { return ferry_combine_vector(to, all..., type, ferry_reduction(reduction), nullptr); },
+      [&](auto... all) { return ferry_combine_strided(to, all..., type, ferry_reduction(reduction), nullptr); });
+}
+
+// As in typed.inc.
+enum Scattered : int { kGather, kScatter, kAccumulate, kCombine };
+
+// `elements` has the count of each of the three arrays, and `last` points to the scale or the reduction.
+ferry_status scattered(Scattered call, ferry_segment segment, const CFI_cdesc_t& ranks, const CFI_cdesc_t& offsets,
+                       const CFI_cdesc_t& values, const std::int64_t* elements, ferry_type type, const void* last) {
+  const Packed which(ranks, elements[0]), where(offsets, elements[1]), local(values, elements[2]);
+  ferry_addresses addresses{segment, nullptr, nullptr, 1};  // Refused.
+  if (elements[0] >= 0 && elements[0] == elements[1] && elements[0] == elements[2]) {
+    if (elements[0] > 0 && !(which.data() && where.data() && local.data())) return no_memory();
+    addresses = {segment, static_cast<int*>(which.data()), static_cast<size_t*>(where.data()), size_t(elements[0])};
   }
-  const ferry_shape shape = from.shape();
-  return ferry_accumulate_strided(to, from.base(), &shape, type, scale, request);
-} catch (const std::bad_alloc&) {
-  return no_memory();
+  if (call == kScatter) return ferry_scatter(addresses, local.data(), values.elem_len);
+  if (call == kAccumulate) return ferry_scatter_accumulate(addresses, local.data(), type, last);
+  if (call == kCombine)
+    return ferry_scatter_combine(addresses, local.data(), type, ferry_reduction(*static_cast<const int*>(last)));
+  const ferry_status status = ferry_gather(local.data(), addresses, values.elem_len);
+  if (status == FERRY_OK) local.unpack();
+  return status;
 }
 
 ferry_status saved_read(const ferry_saved* saved, int index, int rank, std::size_t offset, const Section& into) try {
@@ -113,6 +138,17 @@ extern "C" int ferry_fortran_looks_packed_(const GfortranArray* values) {
                                                const void* scale, Array within, int* stat) noexcept {              \
     ferry_fortran_insist_without(stat);                                                                            \
     ferry_fortran_report(accumulate(*to, {*values, within, elements}, type, scale, request), stat);                \
+  }                                                                                                                \
+  FERRY_EXPORT ferry_fortran_combine_##name(Address to, Array values, Count elements, int reduction, Array within, \
+                                            int* stat) noexcept {                                                  \
+    ferry_fortran_insist_without(stat);                                                                            \
+    ferry_fortran_report(combine(*to, {*values, within, elements}, type, reduction), stat);                        \
+  }                                                                                                                \
+  FERRY_EXPORT ferry_fortran_scattered_##name(Scattered call, ferry_segment segment, Array ranks, Array offsets,   \
+                                              Array values, const Count* elements, const void* last,               \
+                                              int* stat) noexcept {                                                \
+    ferry_fortran_insist_without(stat);                                                                            \
+    ferry_fortran_report(scattered(call, segment, *ranks, *offsets, *values, elements, type, last), stat);         \
   }                                                                                                                \
   FERRY_EXPORT ferry_fortran_saved_read_##name(const ferry_saved* saved, int index, int rank, size_t offset,       \
                                                Array values, Count elements, int* stat) noexcept {                 \

@@ -7,7 +7,9 @@
   public :: ferry_put, ferry_get, ferry_accumulate, ferry_start_put, ferry_start_get, ferry_start_accumulate, &
     ferry_accumulate_vector, ferry_access_begin, ferry_access_end, ferry_pointer, &
     ferry_buffer_alloc, ferry_buffer_free, ferry_fill, ferry_saved_read
+  public :: ferry_combine, ferry_gather, ferry_scatter, ferry_scatter_accumulate, ferry_scatter_combine
 
+  integer, parameter :: gathers = 0, scatters = 1, accumulates = 2, combines = 3  ! As in sections.cpp.
   ELEMENT, parameter :: sample = 0
   integer, parameter :: element_bytes = storage_size(sample)/8
 
@@ -43,6 +45,28 @@
       integer(c_int), intent(in), optional :: within(:)
       integer(c_int), intent(out), optional :: stat
     end subroutine
+    subroutine c_section_combine(to, values, elements, reduction, within, stat) &
+        bind(c, name='ferry_fortran_combine_'//TYPE_NAME)
+      import
+      type(ferry_address), intent(in) :: to
+      ELEMENT, intent(in) :: values(..)
+      integer(c_int64_t), value :: elements
+      integer(c_int), value :: reduction
+      integer(c_int), intent(in), optional :: within(:)
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
+    subroutine c_scattered(which, segment, ranks, offsets, values, elements, last, stat) &
+        bind(c, name='ferry_fortran_scattered_'//TYPE_NAME)
+      import
+      integer(c_int), value :: which
+      type(ferry_segment), value :: segment
+      integer(c_int), intent(in) :: ranks(..)
+      integer(c_size_t), intent(in) :: offsets(..)
+      ELEMENT :: values(..)
+      integer(c_int64_t), intent(in) :: elements(3)
+      type(c_ptr), value :: last
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
     subroutine c_section_saved_read(saved, index, rank, offset, values, elements, stat) &
         bind(c, name='ferry_fortran_saved_read_'//TYPE_NAME)
       import
@@ -75,6 +99,21 @@
   end interface
   interface ferry_saved_read
     module procedure typed_saved_read
+  end interface
+  interface ferry_combine
+    module procedure typed_combine
+  end interface
+  interface ferry_gather
+    module procedure typed_gather
+  end interface
+  interface ferry_scatter
+    module procedure typed_scatter
+  end interface
+  interface ferry_scatter_accumulate
+    module procedure typed_scatter_accumulate
+  end interface
+  interface ferry_scatter_combine
+    module procedure typed_scatter_combine
   end interface
   interface ferry_fill
     module procedure typed_fill
@@ -125,6 +164,65 @@ contains
     integer, intent(out), optional :: stat
     call c_section_accumulate(to, values, count_of(values, element_bytes), c_null_ptr, scale, within, stat)
   end subroutine
+
+  subroutine typed_combine(to, values, reduction, within, stat)
+    type(ferry_address), intent(in) :: to
+    ELEMENT, intent(in) :: values(..)
+    integer, intent(in) :: reduction
+    integer, intent(in), optional :: within(:)
+    integer, intent(out), optional :: stat
+    call c_section_combine(to, values, count_of(values, element_bytes), reduction, within, stat)
+  end subroutine
+
+  subroutine typed_gather(values, segment, ranks, offsets, stat)
+    type(ferry_segment), intent(in) :: segment
+    integer(c_int), intent(in) :: ranks(..)
+    integer(c_size_t), intent(in) :: offsets(..)
+    ELEMENT, intent(inout) :: values(..)
+    integer, intent(out), optional :: stat
+    call c_scattered(gathers, segment, ranks, offsets, values, counts_of(ranks, offsets, values), c_null_ptr, stat)
+  end subroutine
+
+  subroutine typed_scatter(segment, ranks, offsets, values, stat)
+    type(ferry_segment), intent(in) :: segment
+    integer(c_int), intent(in) :: ranks(..)
+    integer(c_size_t), intent(in) :: offsets(..)
+    ELEMENT, intent(in) :: values(..)
+    integer, intent(out), optional :: stat
+    call c_scattered(scatters, segment, ranks, offsets, values, counts_of(ranks, offsets, values), c_null_ptr, stat)
+  end subroutine
+
+  subroutine typed_scatter_accumulate(segment, ranks, offsets, values, scale, stat)
+    type(ferry_segment), intent(in) :: segment
+    integer(c_int), intent(in) :: ranks(..)
+    integer(c_size_t), intent(in) :: offsets(..)
+    ELEMENT, intent(in) :: values(..)
+    ELEMENT, intent(in), optional, target :: scale
+    integer, intent(out), optional :: stat
+    type(c_ptr) :: factor
+    factor = c_null_ptr
+    if (present(scale)) factor = c_loc(scale)
+    call c_scattered(accumulates, segment, ranks, offsets, values, counts_of(ranks, offsets, values), factor, stat)
+  end subroutine
+
+  subroutine typed_scatter_combine(segment, ranks, offsets, values, reduction, stat)
+    type(ferry_segment), intent(in) :: segment
+    integer(c_int), intent(in) :: ranks(..)
+    integer(c_size_t), intent(in) :: offsets(..)
+    ELEMENT, intent(in) :: values(..)
+    integer(c_int), intent(in), target :: reduction
+    integer, intent(out), optional :: stat
+    call c_scattered(combines, segment, ranks, offsets, values, counts_of(ranks, offsets, values), c_loc(reduction), stat)
+  end subroutine
+
+  function counts_of(ranks, offsets, values)
+    integer(c_int64_t) :: counts_of(3)
+    integer(c_int), intent(in) :: ranks(..)
+    integer(c_size_t), intent(in) :: offsets(..)
+    ELEMENT, intent(in) :: values(..)
+    counts_of = [count_of(ranks, storage_size(0_c_int)/8), count_of(offsets, storage_size(0_c_size_t)/8), &
+      count_of(values, element_bytes)]
+  end function
 
   ! A request's array is `inout` so that the compiler refuses an expression, whose value would not outlive the call.
   subroutine typed_start_put(to, values, request, within, stat)

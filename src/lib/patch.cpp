@@ -9,10 +9,27 @@ namespace {
 // Gathers rows into pieces that are as full as they can be.
 class Cutter {
  public:
-  // A piece holds each of the patch's runs at most once. `packed` is null, or else as in Patch::packed_in.
-  Cutter(const std::function<bool(const Piece&)>& emit, std::uint64_t runs, std::byte* packed, bool is_untyped)
-      : emit_(emit), packed_(packed), is_untyped_(is_untyped) {
-    rows_.reserve(std::min(runs, kMaxPayload / sizeof(Run)));
+  // `packed` is null, or else as in Patch::packed_in.
+  Cutter(const std::function<bool(const Piece&)>& emit, std::vector<Rows>& room, std::byte* packed, bool is_untyped)
+      : emit_(emit), packed_(packed), is_untyped_(is_untyped), rows_(room) {}
+
+  // What `add` does with each, for a vector of short rows of one length.
+  void add_list(std::uint64_t start, std::span<const ferry_piece> list) {
+    const auto bytes = std::uint32_t(list[0].bytes);
+    std::size_t most = kMaxPayload / (sizeof(Run) + bytes);
+    most -= round_up(most * sizeof(Run), 16) + most * bytes > kMaxPayload;
+    while (!list.empty() && going_) {
+      rows_.resize(std::min(most, list.size()));
+      std::byte* packed = packed_;
+      const ferry_piece* next = list.data();
+      for (Rows& row : rows_) {
+        std::byte* const local = packed ? std::exchange(packed, packed + bytes) : static_cast<std::byte*>(next->local);
+        row = {{start + next++->offset, 0, bytes, 1}, local, 0};
+      }
+      packed_ = packed, list = list.subspan(rows_.size());
+      going_ = emit_({rows_, std::uint32_t(rows_.size() * bytes)});
+    }
+    rows_.clear();
   }
 
   bool add(std::byte* local, std::size_t local_stride, std::size_t offset, std::size_t stride, std::size_t bytes,
@@ -61,7 +78,7 @@ class Cutter {
   const std::function<bool(const Piece&)>& emit_;
   std::byte* packed_;
   const bool is_untyped_;
-  std::vector<Rows> rows_;
+  std::vector<Rows>& rows_;
   std::size_t bytes_ = 0;
   bool going_ = true;
 };
@@ -82,6 +99,45 @@ Wide capped(Wide value) { return std::min<Wide>(value, UINT64_MAX); }
 
 }  // namespace
 
+// ---- Piece ----
+
+Piece::Piece(std::span<const Rows> some, std::uint32_t total) : rows(some), bytes(total) {
+  const auto is_alike = [&](const Rows& row) {
+    return row.remote.count == 1 && row.remote.bytes == some[0].remote.bytes;
+  };
+  is_list = some.size() > 1 && some[0].remote.bytes <= kLongestListedRow && std::ranges::all_of(some, is_alike);
+}
+
+void Piece::gather(std::byte* data) const {
+  for_each_row([&](const std::byte* from, std::uint64_t, std::size_t size) {
+    copy_row(std::exchange(data, data + size), from, size);
+  });
+}
+
+void Piece::unpack(const std::byte* data) const {
+  for_each_row(
+      [&](std::byte* to, std::uint64_t, std::size_t size) { copy_row(to, std::exchange(data, data + size), size); });
+}
+
+// ---- WholeVector ----
+
+// More rows than there are stripes leave few of their hull's untouched.
+StripeSet WholeVector::stripes(SegmentId segment) const {
+  if (rows.size() > 64) return stripes_of(segment, offset + survey.begin, survey.end - survey.begin);
+  StripeSet set = 0;
+  for (const ferry_piece& row : rows) set |= stripes_of(segment, offset + row.offset, row.bytes);
+  return set;
+}
+
+bool WholeVector::may_overlap(const std::byte* part) const {
+  const std::uint64_t start = std::uintptr_t(part) + offset, vector = std::uintptr_t(rows.data());
+  const ByteRange remote{{}, start + survey.begin, start + survey.end}, local{{}, survey.local_begin, survey.local_end};
+  const ByteRange itself{{}, vector, vector + rows.size_bytes()};
+  return remote.overlaps(local) || itself.overlaps(remote) || itself.overlaps(local);
+}
+
+// ---- Patch ----
+
 Status Patch::check_rows(std::uint64_t size, std::size_t element, std::size_t alignment) const {
   Wide reach = offset_;
   std::size_t lengths = 0, offsets = offset_;  // Or-ed together.
@@ -91,11 +147,9 @@ Status Patch::check_rows(std::uint64_t size, std::size_t element, std::size_t al
     null |= local == nullptr && span > 0;
   };
   if (is_vector_) {
-    for (const ferry_piece& piece : pieces_) {
-      include(piece.local, Wide{offset_} + piece.offset, piece.bytes);
-      lengths |= piece.bytes;
-      offsets |= piece.offset;
-    }
+    lengths = survey_.lengths, offsets |= survey_.offsets;
+    reach += (lengths | survey_.offsets) > UINT64_MAX / 2 ? UINT64_MAX : survey_.reach;
+    null = survey_.local_begin == 0;
   } else if (shape_ == nullptr) {
     lengths = bytes_;
     include(local_, offset_, bytes_);
@@ -124,19 +178,13 @@ Status Patch::check_rows(std::uint64_t size, std::size_t element, std::size_t al
 std::uint64_t Patch::bytes_in_rows() const {
   std::uint64_t bytes = shape_ != nullptr;
   for (int d = 0; shape_ != nullptr && d < shape_->dimensions; ++d) bytes *= shape_->count[d];
-  for (const ferry_piece& piece : pieces_) bytes += piece.bytes;
-  return bytes;
+  return bytes + survey_.bytes;
 }
 
 std::pair<std::uint64_t, std::uint64_t> Patch::hull_of_rows() const {
-  std::uint64_t begin = UINT64_MAX, end = 0;
-  for (const ferry_piece& piece : pieces_) {
-    if (piece.bytes == 0) continue;
-    begin = std::min(begin, offset_ + piece.offset);
-    end = std::max(end, offset_ + piece.offset + piece.bytes);
-  }
-  if (shape_ == nullptr || is_empty(*shape_)) return {begin, end};
-  end = offset_ + shape_->count[0];
+  if (survey_.bytes > 0) return {offset_ + survey_.begin, offset_ + survey_.end};
+  if (shape_ == nullptr || is_empty(*shape_)) return {UINT64_MAX, 0};
+  std::uint64_t end = offset_ + shape_->count[0];
   for (int d = 1; d < shape_->dimensions; ++d) end += (shape_->count[d] - 1) * shape_->remote_stride[d];
   return {offset_, end};
 }
@@ -152,14 +200,12 @@ std::uint64_t Patch::runs() const {
 bool Patch::may_overlap(const std::byte* part) const {
   if (is_one_row()) return intersect(local_, bytes_, part + offset_, bytes_);
   if (is_vector_) {
-    std::size_t first = SIZE_MAX, end = 0;
-    for (const ferry_piece& piece : pieces_) {
-      first = std::min(first, piece.offset);
-      end = std::max(end, piece.offset + piece.bytes);
-    }
-    return std::ranges::any_of(pieces_, [&](const ferry_piece& piece) {
-      return intersect(piece.local, piece.bytes, part + offset_ + first, end - first);
-    });
+    if (survey_.bytes == 0) return false;
+    const std::byte* const first = part + offset_ + survey_.begin;
+    const std::size_t span = survey_.end - survey_.begin;
+    const auto overlaps = [&](const ferry_piece& piece) { return intersect(piece.local, piece.bytes, first, span); };
+    return survey_.local_begin < std::uintptr_t(first) + span && std::uintptr_t(first) < survey_.local_end &&
+           std::ranges::any_of(pieces_, overlaps);
   }
   if (is_empty(*shape_)) return false;
   std::size_t local_span = shape_->count[0], remote_span = shape_->count[0];
@@ -175,8 +221,7 @@ bool Patch::rows_may_overlap_locally() const {
     return std::uintptr_t(piece.local) + piece.bytes > std::uintptr_t(next.local);
   };
   // Most vectors ascend, and those of Global Arrays' gathers descend. Only the others are sorted.
-  if (std::ranges::adjacent_find(pieces_, reaches) != pieces_.end() &&
-      std::adjacent_find(pieces_.rbegin(), pieces_.rend(), reaches) != pieces_.rend()) {
+  if (!survey_.ascends_locally && std::adjacent_find(pieces_.rbegin(), pieces_.rend(), reaches) != pieces_.rend()) {
     std::vector<ferry_piece> sorted(pieces_.begin(), pieces_.end());
     std::erase_if(sorted, [](const ferry_piece& piece) { return piece.bytes == 0; });
     std::ranges::sort(sorted, {}, &ferry_piece::local);
@@ -194,8 +239,13 @@ bool Patch::rows_may_overlap_locally() const {
   return false;
 }
 
-void Patch::cut_rows(const std::function<bool(const Piece&)>& emit) const {
-  Cutter cutter(emit, runs(), is_packed_ ? local_ : nullptr, is_untyped_);
+void Patch::cut_rows(const std::function<bool(const Piece&)>& emit, std::vector<Rows>* room) const {
+  std::vector<Rows> own;
+  if (room == nullptr) room = &own;
+  room->reserve(std::min(runs(), kMostRuns));  // A piece holds each of the patch's runs at most once.
+  Cutter cutter(emit, *room, is_packed_ ? local_ : nullptr, is_untyped_);
+  if (survey_.has_one_length && survey_.bytes > 0 && survey_.lengths <= kLongestListedRow)
+    return cutter.add_list(offset_, pieces_);
   for (const ferry_piece& piece : pieces_)
     if (!cutter.add(writable(piece.local), 0, offset_ + piece.offset, 0, piece.bytes, 1)) return;
   if (shape_ != nullptr && !is_empty(*shape_)) {

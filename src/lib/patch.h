@@ -6,17 +6,29 @@
 #include <optional>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "base/data/copy.h"
 #include "lib/status.h"
+#include "lib/vector_survey.h"
 #include "memory/ops/action.h"
-#include "memory/ops/load_whole.h"
+#include "memory/ops/row_series.h"
 
 namespace ferry {
 
 inline bool intersect(const void* a, std::size_t a_bytes, const void* b, std::size_t b_bytes) {
   const auto a_start = reinterpret_cast<std::uintptr_t>(a), b_start = reinterpret_cast<std::uintptr_t>(b);
   return a_start < b_start + b_bytes && b_start < a_start + a_bytes;
+}
+
+// As copy_bytes. It spares the commonest elements a call.
+inline void copy_row(std::byte* to, const std::byte* from, std::size_t bytes) {
+  if (bytes == 8)
+    std::memmove(to, from, 8);
+  else if (bytes == 4)
+    std::memmove(to, from, 4);
+  else
+    copy_bytes(to, from, bytes);
 }
 
 // Where a piece of at most `most` bytes may end, so that no aligned element lies in two pieces.
@@ -45,9 +57,10 @@ struct Rows {
 struct Piece {
   std::span<const Rows> rows;
   std::uint32_t bytes;
+  bool is_list = false;  // As Action::listed.
 
-  Piece(std::span<const Rows> some, std::uint32_t total) : rows(some), bytes(total) {}
-  explicit Piece(const Rows& only) : Piece({&only, 1}, only.remote.bytes * only.remote.count) {}
+  Piece(std::span<const Rows> some, std::uint32_t total);
+  explicit Piece(const Rows& only) : rows(&only, 1), bytes(only.remote.bytes * only.remote.count) {}
 
   bool is_contiguous() const { return rows.size() == 1 && rows[0].remote.count == 1; }
   // Whether the caller's rows follow each other without gaps, as they do when they travel.
@@ -70,10 +83,13 @@ struct Piece {
     model.bytes = bytes;
     model.offset = is_contiguous() ? rows[0].remote.offset : 0;
     model.runs = is_contiguous() ? 0 : rows.size();
+    model.listed = is_list;
     return model;
   }
   void store_runs(std::byte* payload) const {
-    if (!is_contiguous())
+    if (is_list)
+      for (const Rows& row : rows) std::memcpy(std::exchange(payload, payload + 8), &row.remote.offset, 8);
+    else if (!is_contiguous())
       for (std::size_t i = 0; i < rows.size(); ++i)
         std::memcpy(payload + i * sizeof(Run), &rows[i].remote, sizeof(Run));
   }
@@ -85,6 +101,9 @@ struct Piece {
   bool touches(SegmentId segment, const ByteRange& range) const {
     const auto touches = [&](const Rows& some) { return some.remote.touches(range.begin, range.end); };
     return segment == range.segment && std::ranges::any_of(rows, touches);
+  }
+  bool may_overlap(const std::byte* part) const {
+    return std::ranges::any_of(rows, [part](const Rows& some) { return some.may_overlap(part); });
   }
   StripeSet stripes(SegmentId segment) const {
     StripeSet set = 0;
@@ -103,21 +122,42 @@ struct Piece {
       for (std::uint32_t row = 0; row < remote.count; ++row)
         visit(local + row * local_stride, remote.offset + row * remote.stride, remote.bytes);
   }
+  // Calls visit(a series of rows), if the target's part of the segment is at `part`.
+  template <class Visit>
+  void for_each_series(std::byte* part, Visit visit) const {
+    if (is_list)
+      visit(PointedRows{part, &rows[0].remote.offset, &rows[0].local, sizeof(Rows), rows[0].remote.bytes, rows.size()});
+    else
+      for (const auto& [remote, local, local_stride] : rows)
+        visit(StridedRows{part + remote.offset, local, remote.stride, local_stride, remote.bytes, remote.count});
+  }
   // Lays the caller's rows end to end.
-  void gather(std::byte* data) const {
-    for_each_row([&](const std::byte* from, std::uint64_t, std::size_t size) {
-      copy_bytes(std::exchange(data, data + size), from, size);
+  void gather(std::byte* data) const;
+  // Both fill the caller's rows: from rows laid end to end, or from a copy of the segment from offset `start` on.
+  void unpack(const std::byte* data) const;
+  void copy_from(const std::byte* image, std::uint64_t start) const {
+    for_each_series(const_cast<std::byte*>(image) - start, [](auto some) {
+      some.count == 1 ? load_whole(some.other(0), some.exposed(0), some.bytes) : load_rows(some);
     });
   }
-  // Both fill the caller's rows: from rows laid end to end, or from a copy of the segment from offset `start` on.
-  void unpack(const std::byte* data) const {
-    for_each_row([&](std::byte* to, std::uint64_t, std::size_t size) {
-      copy_bytes(to, std::exchange(data, data + size), size);
-    });
+};
+
+// A vector of equally long rows, which can stand for a Piece in shared memory. That spares it being cut.
+struct WholeVector {
+  std::span<const ferry_piece> rows;
+  std::uint64_t offset;
+  const VectorSurvey& survey;
+
+  std::uint64_t reach() const { return offset + survey.end; }
+  ByteRange range(SegmentId segment) const { return {segment, offset + survey.begin, reach()}; }
+  StripeSet stripes(SegmentId segment) const;
+  bool may_overlap(const std::byte* part) const;  // The vector itself counts, since it is read while bytes move.
+  template <class Visit>
+  void for_each_series(std::byte* part, Visit visit) const {
+    visit(PointedRows{part + offset, &rows[0].offset, &rows[0].local, sizeof rows[0], rows[0].bytes, rows.size()});
   }
   void copy_from(const std::byte* image, std::uint64_t start) const {
-    for_each_row(
-        [&](std::byte* to, std::uint64_t offset, std::size_t size) { load_whole(to, image + (offset - start), size); });
+    for_each_series(const_cast<std::byte*>(image) - start, load_rows<PointedRows>);
   }
 };
 
@@ -127,7 +167,8 @@ class Patch {
       : local_(writable(local)), offset_(offset), bytes_(bytes) {}
   Patch(const void* local, std::size_t offset, const ferry_shape& shape)
       : local_(writable(local)), offset_(offset), shape_(&shape) {}
-  Patch(std::size_t offset, std::span<const ferry_piece> pieces) : offset_(offset), pieces_(pieces), is_vector_(true) {}
+  Patch(std::size_t offset, std::span<const ferry_piece> pieces)
+      : offset_(offset), pieces_(pieces), survey_(VectorSurvey::of(pieces)), is_vector_(true) {}
 
   bool is_one_row() const { return shape_ == nullptr && !is_vector_; }
 
@@ -183,15 +224,26 @@ class Patch {
     return Rows{{offset_, stride, std::uint32_t(bytes), std::uint32_t(count)}, local_, local_stride};
   }
 
+  // Gives what attempt(a Piece or a WholeVector) does, if all of the patch is one. Like a fill, that holds its stripes
+  // only briefly.
+  template <class Attempt>
+  [[gnu::always_inline]] bool try_whole(Attempt attempt) const {
+    if (const auto rows = as_one_run()) return attempt(Piece(*rows));
+    return is_vector_ && survey_.has_one_length && survey_.bytes > 0 && survey_.bytes <= kMaxFill &&
+           attempt(WholeVector{pieces_, offset_, survey_});
+  }
+
   // Calls emit(const Piece&) until it returns false. Only for a patch that passed the check.
-  // If it throws for lack of memory, it does so before the first piece.
+  // If it throws for lack of memory, it does so before the first piece. It never does with a `room` whose capacity is
+  // the patch's runs, or else kMostRuns.
+  static constexpr std::size_t kMostRuns = kMaxPayload / sizeof(Run);
   template <class Emit>
-  void cut(Emit emit) const {
+  void cut(Emit emit, std::vector<Rows>* room = nullptr) const {
     if (const auto rows = as_one_run()) {
       emit(Piece(*rows));
       return;
     }
-    if (!is_one_row()) return cut_rows(std::ref(emit));
+    if (!is_one_row()) return cut_rows(std::ref(emit), room);
     for (std::size_t at = 0, next; at < bytes_; at = next) {
       next = std::min(bytes_, is_untyped_ ? aligned_cut(offset_ + at, kMaxPayload) - offset_ : at + kMaxPayload);
       const Rows row{{offset_ + at, 0, std::uint32_t(next - at), 1}, local_ + at, 0};
@@ -205,12 +257,13 @@ class Patch {
   Status check_rows(std::uint64_t size, std::size_t element, std::size_t alignment) const;
   std::uint64_t bytes_in_rows() const;
   std::pair<std::uint64_t, std::uint64_t> hull_of_rows() const;
-  void cut_rows(const std::function<bool(const Piece&)>& emit) const;
+  void cut_rows(const std::function<bool(const Piece&)>& emit, std::vector<Rows>* room) const;
 
   std::byte* local_ = nullptr;
   std::size_t offset_, bytes_ = 0;
   const ferry_shape* shape_ = nullptr;
   std::span<const ferry_piece> pieces_;
+  VectorSurvey survey_;
   bool is_vector_ = false, is_packed_ = false, is_untyped_ = false;
 };
 

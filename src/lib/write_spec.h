@@ -63,11 +63,33 @@ inline Action describe_accumulate(const Segment& segment, ferry_type type, const
   return sum;
 }
 
+// A minimum or a maximum rounds nothing, and has the same bits in any order. So the segment's kind of sums is no
+// matter.
+inline Action describe_extreme(const Segment& segment, ferry_type type, ferry_reduction which,
+                               const Settings& settings) {
+  return {.segment = segment.id,
+          .verb = Verb::accumulate,
+          .type = std::uint8_t(type),
+          .flags = std::uint8_t(settings.merge ? Action::mergeable : 0),
+          .reduction = std::uint8_t(which)};
+}
+
 // As apply_row, with the same bits as if the terms had been scaled into a payload.
 inline bool apply_scaled_row(const Action& action, const Scale& scale, std::byte* to, const std::byte* from,
                              std::size_t bytes, BeforeImage* before = nullptr) {
   return scale ? add_scaled_elements(action, scale->data(), to, from, bytes, before)
                : apply_row(action, to, from, bytes, before);
+}
+
+// The same for all rows of a Piece or a WholeVector, if the target's part is at `part`. Not for a fill.
+[[gnu::always_inline]] inline bool apply_piece(const Action& action, const Scale& scale, const auto& piece,
+                                               std::byte* part, BeforeImage* before = nullptr) {
+  bool in_range = true;
+  piece.for_each_series(part, [&](auto rows) {
+    in_range &= rows.count == 1 ? apply_scaled_row(action, scale, rows.exposed(0), rows.other(0), rows.bytes, before)
+                                : apply_rows(action, scale ? scale->data() : nullptr, rows, before);
+  });
+  return in_range;
 }
 
 }  // namespace ferry

@@ -14,6 +14,7 @@ from . import _c, blocks, windows
 from ._c import lib
 from .attempts import Attempts
 from .errors import OK, RANKS_FAILED, TIMEOUT, UNREACHABLE, check
+from .indices import REDUCTIONS, coordinates
 from .patience import persist_in_a_pool
 from .request import run, run_get
 from .values import RemoteValues, converted, unmasked
@@ -99,11 +100,15 @@ class RemoteArray(RemoteValues):
         arguments = (self._address, nbytes, _c.type_of(word.dtype), word.ctypes.data)
         return run(lib.ferry_fill, arguments, word, returns=False, wait=wait)
 
-    def accumulate(self, values: ArrayLike, scale: complex | None = None, *, wait: bool = True) -> Any:
-        """Adds scale * values, exactly once, and atomically for each element."""
+    def accumulate(self, values: ArrayLike, scale: complex | None = None, reduction: str = "sum", *,
+                   wait: bool = True) -> Any:
+        """Adds scale * values, exactly once, and atomically for each element. With the reduction "min" or "max", it
+        leaves the least or the greatest of each element and its value instead."""
         data = self._operand(unmasked(values), self.shape)
-        arguments = (self._address, self._pointer(data), self._patch(), _c.type_of(self.dtype), self._scale(scale))
-        return run(lib.ferry_accumulate_strided, arguments, data, returns=False, wait=wait)
+        call, last = call_and_last_argument(lib.ferry_accumulate_strided, lib.ferry_combine_strided, self.dtype, scale,
+                                            reduction)
+        arguments = (self._address, self._pointer(data), self._patch(), _c.type_of(self.dtype), last)
+        return run(call, arguments, data, returns=False, wait=wait)
 
     # ---- Scattered elements: `indices` is an integer array for each axis, which may repeat, or one mask ----
 
@@ -117,11 +122,16 @@ class RemoteArray(RemoteValues):
         data = self._operand(values, offsets.shape)
         return run(lib.ferry_put_vector, self._pieces(offsets, data), data, returns=False, wait=wait)
 
-    def accumulate_at(self, indices: Any, values: ArrayLike, scale: complex | None = None, *, wait: bool = True) -> Any:
+    def accumulate_at(self, indices: Any, values: ArrayLike, scale: complex | None = None, reduction: str = "sum", *,
+                      wait: bool = True) -> Any:
         offsets = self._offsets(indices)
         data = self._operand(unmasked(values), offsets.shape)
-        arguments = (*self._pieces(offsets, data), _c.type_of(self.dtype), self._scale(scale))
-        return run(lib.ferry_accumulate_vector, arguments, data, returns=False, wait=wait)
+        call, last = call_and_last_argument(lib.ferry_accumulate_vector, lib.ferry_combine_vector, self.dtype, scale,
+                                            reduction)
+        return run(call, (*self._pieces(offsets, data), _c.type_of(self.dtype), last), data, returns=False, wait=wait)
+
+    def _ufunc_at(self, ufunc, index, values):
+        self.accumulate_at(coordinates(index, self.shape), values, reduction=REDUCTIONS[ufunc])
 
     # ---- Atomics, on a view of one int32 or int64. Each returns the old value. ----
 
@@ -213,10 +223,7 @@ class RemoteArray(RemoteValues):
         return windows.pointer_for(self._address, local)
 
     def _operand(self, values, shape):
-        return np.ascontiguousarray(np.broadcast_to(converted(values, self.dtype), shape))
-
-    def _scale(self, scale):
-        return None if scale is None else self._operand(unmasked(scale), ()).ctypes
+        return operand(values, self.dtype, shape)
 
     def _offsets(self, indices):
         indices = tuple(map(np.asarray, indices if isinstance(indices, tuple) else (indices,)))
@@ -224,8 +231,10 @@ class RemoteArray(RemoteValues):
             if [index.shape for index in indices] != [self.shape] or not self.shape:
                 raise IndexError(f"a mask must be the only index, and have the shape {self.shape}")
             indices = indices[0].nonzero()
-        coordinates = np.unravel_index(np.ravel_multi_index(indices, self.shape), self.shape)
-        return np.asarray(sum(coordinate * stride for coordinate, stride in zip(coordinates, self.strides)))
+        positions = np.ravel_multi_index(indices, self.shape)
+        if self.strides == strides_of(self.shape, self.dtype):
+            return np.asarray(positions * self.dtype.itemsize)
+        return np.asarray(sum(map(np.multiply, np.unravel_index(positions, self.shape), self.strides)))
 
     def _pieces(self, offsets, local):
         pieces = np.empty((offsets.size, 3), np.uintp)  # Each row is a ferry_piece.
@@ -245,6 +254,21 @@ class RemoteArray(RemoteValues):
         operands = [_c.integer(operand, word) for operand in operands]
         arguments = (self._word(self.dtype.itemsize), _c.type_of(self.dtype), *operands, old.ctypes.data)
         return run(call, arguments, old, returns=True, wait=wait)
+
+
+def operand(values: ArrayLike, dtype: np.dtype, shape: tuple[int, ...]) -> np.ndarray:
+    return np.ascontiguousarray(np.broadcast_to(converted(values, dtype), shape))
+
+
+def call_and_last_argument(accumulate: Any, combine: Any, dtype: np.dtype, scale: complex | None,
+                           reduction: str) -> tuple[Any, Any]:
+    """Of two calls that differ in that: the first takes a scale, and the second a reduction."""
+    if reduction == "sum":
+        return accumulate, None if scale is None else operand(unmasked(scale), dtype, ()).ctypes
+    which = _c.choice(reduction, tuple(REDUCTIONS.values()))
+    if scale is not None:
+        raise ValueError("a minimum or a maximum takes no scale")
+    return combine, which
 
 
 def _give_back(locking, unlocking):

@@ -1,4 +1,5 @@
 // The C interface: transfers, atomics and mutexes, and waiting for them.
+#include "lib/api/accumulates.h"
 #include "lib/api/for_armci.h"
 #include "lib/api/watched.h"
 #include "lib/collectives/untold_sums.h"
@@ -81,7 +82,7 @@ thread_local RequestId interrupted_atomic;
   if (const Status status = check(target, patch, 1, 1)) return status;
   const Metered metered(CallKind::get, &from, patch.bytes());
   if (client.accesses.may_cover_with_stores(target, patch)) return get_through_copy(client, target, patch);
-  if (const auto rows = patch.as_one_run(); rows && client.rma.reader.try_get(target, *rows)) return FERRY_OK;
+  if (patch.try_whole([&](const auto& whole) { return client.rma.reader.try_get(target, whole); })) return FERRY_OK;
   return get_by_pieces(client, target, patch, request);
 }
 
@@ -107,7 +108,8 @@ Status put(Client& client, const ferry_address& to, const Patch& patch, ferry_re
   const Metered metered(CallKind::put, &to, patch.bytes());
   const Accesses::Bypass bypass(client.accesses, target, patch);
   if (!bypass) return put_under_access(client, target, patch);
-  if (client.rma.writer.try_write(target, patch, [](auto... row) { apply_row({.verb = Verb::put}, row...); }))
+  if (client.rma.writer.try_write(target, patch,
+                                  [](const auto&... whole) { apply_piece({.verb = Verb::put}, {}, whole...); }))
     return FERRY_OK;
   const auto write = [&client, target](const Patch& source) { return client.rma.writer.put(target, source); };
   return accepted(client, target, client.accesses.with_stable_source(target, patch, write), request);
@@ -129,24 +131,20 @@ Status fill(Client& client, ferry_address to, std::size_t bytes, const ferry_typ
 }
 
 Status accumulate(Client& client, const ferry_address& to, const Patch& patch, const ferry_type& type,
-                  const void* scale, ferry_request* request) {
+                  const void* scale, ferry_request* request, const ferry_reduction& reduction = FERRY_SUM) {
   if (request) request->id = 0;
   Target target;
-  if (const Status status = require(is_known(type, FERRY_COMPLEX_DOUBLE), "the type is unknown")) return status;
-  if (const Status status = client.find(to, FERRY_WRITE, target, true)) return status;
+  if (const Status status = find_for_accumulate(client, to, type, reduction, target)) return status;
   if (const Status status = check(target, patch, size_of(type), alignment_of(type))) return status;
   const Metered metered(CallKind::accumulate, &to, patch.bytes());
-  Action model = describe_accumulate(*target.segment, type, client.attachment.settings());
-  if (model.has(Action::exact))
-    model.receipt = {.task = client.history.era, .check = writer_bit(client.attachment.rank())};
+  const Action model = describe_accumulate(client, *target.segment, type, reduction);
   const Scale factor = scale_of(type, scale);
   const Accesses::Bypass bypass(client.accesses, target, patch);
   if (!bypass && !target.segment->accumulating && !target.segment->in_pool)
     return accumulate_under_access(client, target, patch, model, factor);
-  PartialSums* partial_sums = target.segment->partial_sums.get();
-  if (partial_sums != nullptr && !partial_sums->may_hold(type)) partial_sums = nullptr;
+  PartialSums* const partial_sums = partial_sums_for(*target.segment, type);
   bool in_range = true;
-  const auto add = [&](auto... row) { in_range &= apply_scaled_row(model, factor, row...); };
+  const auto add = [&](const auto&... whole) { in_range = apply_piece(model, factor, whole...); };
   if (!target.segment->in_pool && !partial_sums && client.rma.writer.try_write(target, patch, add)) {
     if (in_range) return FERRY_OK;
     if (const LocalPath path = client.rma.routes.shared_memory.path_to(target.shard, model.segment, 0))
@@ -334,6 +332,29 @@ ferry_status ferry_accumulate_vector(ferry_address to, const ferry_piece* pieces
   if (pieces == nullptr && count > 0) return null_shape(__func__);
   return transfer(__func__, {to.offset, {pieces, count}}, [&](Client& client, const Patch& patch) {
     return accumulate(client, to, patch, type, scale, request);
+  });
+}
+
+ferry_status ferry_combine(ferry_address to, const void* from, size_t bytes, ferry_type type, ferry_reduction reduction,
+                           ferry_request* request) {
+  return transfer(__func__, {from, to.offset, bytes}, [&](Client& client, const Patch& patch) {
+    return accumulate(client, to, patch, type, nullptr, request, reduction);
+  });
+}
+
+ferry_status ferry_combine_strided(ferry_address to, const void* from, const ferry_shape* shape, ferry_type type,
+                                   ferry_reduction reduction, ferry_request* request) {
+  if (shape == nullptr) return null_shape(__func__);
+  return transfer(__func__, {from, to.offset, *shape}, [&](Client& client, const Patch& patch) {
+    return accumulate(client, to, patch, type, nullptr, request, reduction);
+  });
+}
+
+ferry_status ferry_combine_vector(ferry_address to, const ferry_piece* pieces, size_t count, ferry_type type,
+                                  ferry_reduction reduction, ferry_request* request) {
+  if (pieces == nullptr && count > 0) return null_shape(__func__);
+  return transfer(__func__, {to.offset, {pieces, count}}, [&](Client& client, const Patch& patch) {
+    return accumulate(client, to, patch, type, nullptr, request, reduction);
   });
 }
 

@@ -2,23 +2,35 @@
 
 #include "base/data/checksum.h"
 #include "memory/ops/arithmetic.h"
+#include "memory/ops/batch.h"
 #include "memory/ops/packing.h"
 
 namespace ferry {
 namespace {
 
 // From here on the caller's buffer is not needed, and the scale is part of the data.
+void write_data(const Write& write, const Piece& piece, std::byte* data) {
+  const bool is_ready_to_scale = write.scale && piece.is_contiguous();
+  if (!is_ready_to_scale) piece.gather(data);
+  if (write.scale)
+    scale_elements(ferry_type(write.model.type), write.scale->data(), data,
+                   is_ready_to_scale ? piece.rows[0].local : data, piece.bytes);
+}
+
 void write_payload(std::byte* payload, const Action& action, const Write& write, const Piece& piece) {
   if (write.is_fill()) {
     std::ranges::copy(write.pattern, payload);
     return;
   }
   piece.store_runs(payload);
-  std::byte* data = payload + action.data_offset();
-  if (!write.scale) return piece.gather(data);
-  piece.for_each_row([&](const std::byte* from, std::uint64_t, std::size_t bytes) {
-    scale_elements(ferry_type(action.type), write.scale->data(), std::exchange(data, data + bytes), from, bytes);
-  });
+  write_data(write, piece, payload + action.data_offset());
+}
+
+// An op has one receipt, one destination, and one way to report a warning.
+bool may_be_batched(const Write& write, const Action& action) {
+  return action.verb == Verb::accumulate && action.runs == 0 && action.bytes <= batch::kLongestRow &&
+         action.receipt.is_empty() && !action.receipt.inexact && write.destination == write.shard &&
+         !write.is_range_checked && !write.passes_other_shards;
 }
 
 bool is_long_fill(const Action& action) { return action.has(Action::fill) && action.bytes > kMaxPayload; }
@@ -45,6 +57,10 @@ Status PieceWriter::write(const Write& write, const Piece& piece) {
   if (at_once) {
     if (const Status status = wait_for_writes(lock, write.shard)) return status;
   }
+  if (!at_once && may_be_batched(write, action)) {
+    if (join_batch(write, piece, action)) return FERRY_OK;
+    if (follows_its_like(write.shard, action)) return open_batch(lock, write, piece, action);
+  }
   if (needs_no_op(path, write.shard, action)) {
     lock.unlock();
     if (const auto status = routes_.shared_memory.write(path, write, piece)) return *status;
@@ -70,7 +86,7 @@ Status PieceWriter::put_if_expected(const Write& put, const Piece& piece, std::i
   if (const Status status = reserve_and_stage(lock, put, piece, Timeout::usual(attachment_), pending)) return status;
   request = in_flight_.requests().open();
   in_flight_.requests()[request].old = was_refused;
-  routes_.via_agent.send(*pending, PendingOp::Kind::relayed_write, request);
+  relay(*pending, request);
   return FERRY_OK;
 }
 
@@ -209,6 +225,36 @@ bool PieceWriter::needs_no_op(const LocalPath& path, ShardId shard, const Action
   return !path.is_logged() && route(path, shard, action, false) == WriteRoute::shared_memory;
 }
 
+// A batch that is still open has not been finished, so its record has not been used again.
+bool PieceWriter::join_batch(const Write& write, const Piece& piece, const Action& action) {
+  const PendingOp* newest = newest_write(write.shard);
+  return newest != nullptr && newest->slot.shard == write.shard && newest->op->action == batch::of(action) &&
+         newest->op->action.receipt.task == action.receipt.task &&
+         batch::append(*newest->op, newest->buffer, action, [&](std::byte* data) { write_data(write, piece, data); });
+}
+
+// More are then likely to come. But the agent does better with repeats, which it adds up for all ranks of the node.
+bool PieceWriter::follows_its_like(ShardId shard, const Action& action) {
+  const PendingOp* newest = newest_write(shard);
+  if (newest == nullptr || newest->slot.shard != shard || newest->op->is_done()) return false;
+  const Action& last = newest->op->action;
+  return batch::of(last) == batch::of(action) && !(last == action && action.has(Action::mergeable));
+}
+
+Status PieceWriter::open_batch(Lock& lock, const Write& write, const Piece& piece, const Action& action) {
+  PendingOp* pending;
+  if (const Status status = in_flight_.reserve(lock, write.shard, batch::kBytes, Timeout::usual(attachment_), pending))
+    return status;
+  batch::open(*pending->op, pending->buffer, action, [&](std::byte* data) { write_data(write, piece, data); });
+  relay(*pending, RequestId::none);
+  return FERRY_OK;
+}
+
+void PieceWriter::relay(PendingOp& pending, RequestId request) {
+  newest_write(pending.destination) = &pending;
+  routes_.via_agent.send(pending, PendingOp::Kind::relayed_write, request);
+}
+
 void PieceWriter::send(PendingOp& pending, RequestId request, bool is_in_place) {
   const ShardId shard = pending.slot.shard;
   const Action& action = pending.op->action;
@@ -217,9 +263,10 @@ void PieceWriter::send(PendingOp& pending, RequestId request, bool is_in_place) 
   const bool under_own_access = action.has(Action::stored) ||
                                 (path && write_accesses_ > 0 && path.has_write_access_to(range_of(action, payload)));
   const bool apply_here = route(path, shard, action, under_own_access) == WriteRoute::shared_memory_logged;
+  newest_write(pending.destination) = &pending;
   if (apply_here && routes_.shared_memory.write_logged(path, pending, request)) return;
   if (is_in_place) pending.op->action.flags |= Action::stored;
-  routes_.via_agent.send(pending, PendingOp::Kind::relayed_write, request);
+  relay(pending, request);
 }
 
 }  // namespace ferry

@@ -17,12 +17,11 @@ class PieceWriter {
   // The commonest case, without InFlight's lock: this node serves the shard without a log, and no write to anywhere is
   // in flight. If this returns false, nothing has happened.
   template <class Apply>
-  bool try_write(ShardId shard, SegmentId segment, const Rows& rows, Apply apply) {
-    const Piece piece(rows);
+  bool try_write(ShardId shard, SegmentId segment, const auto& piece, Apply apply) {
     LocalPath path = routes_.shared_memory.path_to(shard, segment, piece.reach());
     const WriteFacts facts{
         .served_here = bool(path), .logged = path.is_logged(), .behind_unapplied_write = in_flight_.may_have_writes()};
-    if (route_of_write(facts) != WriteRoute::shared_memory || rows.may_overlap(path.base())) return false;
+    if (route_of_write(facts) != WriteRoute::shared_memory || piece.may_overlap(path.base())) return false;
     return SharedMemoryRoute::try_write(path, segment, piece, apply);
   }
 
@@ -54,12 +53,19 @@ class PieceWriter {
   void keep_pace(Lock& lock, ShardId shard, const Action& action);
   WriteRoute route(const LocalPath& path, ShardId shard, const Action& action, bool under_own_access);
   bool needs_no_op(const LocalPath& path, ShardId shard, const Action& action);
+  bool join_batch(const Write& write, const Piece& piece, const Action& action);
+  bool follows_its_like(ShardId shard, const Action& action);
+  Status open_batch(Lock& lock, const Write& write, const Piece& piece, const Action& action);
+  const PendingOp*& newest_write(ShardId destination) { return newest_[raw(owner_of(destination)) % newest_.size()]; }
+  void relay(PendingOp& pending, RequestId request);
   void send(PendingOp& pending, RequestId request, bool is_in_place = false);
 
   const Attachment& attachment_;
   InFlight& in_flight_;
   Routes& routes_;
   const std::unique_ptr<std::byte[]> scratch_ = std::make_unique_for_overwrite<std::byte[]>(kMaxPayload);
+  // The last op that wrote to each target, which alone may be appended to. Its record may have been used again since.
+  std::array<const PendingOp*, 256> newest_{};
   std::atomic<int> write_accesses_ = 0;
 };
 

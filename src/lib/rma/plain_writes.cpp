@@ -22,8 +22,9 @@ Status PlainWrites::await(const Attachment& attachment, const PartRange& range) 
     const std::uint64_t described = first - first % Call::kStages + Call::described;
     const auto is_in_the_way = [&] {
       const std::uint64_t steps = call.steps_;
+      const ShardId named = call.shard_, shard = named == kEveryShard ? range.shard : named;
       return steps < described ||
-             (steps == described && range.overlaps({call.shard_, call.segment_, call.begin_, call.end_}));
+             (steps == described && range.overlaps({shard, call.segment_, call.begin_, call.end_}));
     };
     for (Duration nap = 5us; is_in_the_way(); nap = std::min<Duration>(2 * nap, 1ms)) {
       if (!wait) wait.emplace();

@@ -27,6 +27,8 @@ class PlainWrites {
     std::atomic<std::uint64_t> begin_, end_;
   };
 
+  static constexpr ShardId kEveryShard{UINT32_MAX};  // For the range of a scatter.
+
   // Null if there is no room. It takes no lock, and never waits.
   Call* enter(const PartRange& range) {
     Call* call = take(last_used_) ? &calls_[last_used_] : take_any();

@@ -20,6 +20,7 @@ class Spill {
 
   std::uint64_t capacity() const { return capacity_; }
   std::uint64_t size() const { return size_; }
+  bool may_be_shared() const { return memory_ != nullptr; }  // Whether several threads can read it at once.
 
   void append(Bytes bytes);
   // The bytes at that position. They are valid until the next call, and are aligned to 8 if the position is.

@@ -38,14 +38,21 @@ Status Writer::atomic(const Target& target, const Action& action, AtomicOperands
 
 // ---- PiecewiseWrite ----
 
-PiecewiseWrite::PiecewiseWrite(Writer& writer, ShardId destination, std::uint64_t room_to_defer)
+PiecewiseWrite::PiecewiseWrite(Writer& writer, ShardId destination, std::uint64_t room_to_defer,
+                               std::size_t destinations)
     : writer_(writer), destination_(destination), status_(writer.admit(destination)) {
-  if (status_ == FERRY_OK) reservation_.emplace(writer.deferred_, room_to_defer);
+  if (status_ == FERRY_OK) reservation_.emplace(writer.deferred_, room_to_defer, destinations);
 }
 
 PiecewiseWrite::PiecewiseWrite(Writer& writer, ShardId destination, const Patch& patch, Late)
     : writer_(writer), destination_(destination), status_(FERRY_ERR_TIMEOUT), any_accepted_(true) {
   reservation_.emplace(writer.deferred_, DeferredWrites::room_for(patch));
+}
+
+// A loss cannot refuse the write any more. Its ops find it, and a flush tells.
+void PiecewiseWrite::turn_to(ShardId destination) {
+  if (status_ != FERRY_OK || std::exchange(destination_, destination) == destination) return;
+  if (const Status status = writer_.admit(destination); status != FERRY_ERR_LOST) status_ = status;
 }
 
 bool PiecewiseWrite::add(const Write& write, const Piece& piece) {

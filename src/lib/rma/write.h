@@ -11,13 +11,14 @@ class Writer {
   Writer(const Attachment& attachment, PieceWriter& pieces, DeferredWrites& deferred)
       : attachment_(attachment), pieces_(pieces), deferred_(deferred) {}
 
-  // As PieceWriter::try_write, if the patch is one run. Its source may overlap its target.
+  // As PieceWriter::try_write, if the patch can be taken whole. Its source may overlap its target.
   template <class Apply>
   bool try_write(const Target& target, const Patch& patch, Apply apply) {
-    const auto rows = patch.as_one_run();
-    if (!rows || !deferred_.is_empty() || attachment_.is_lost(target.shard)) return false;
-    note_write_to(target.shard);
-    return pieces_.try_write(target.shard, target.segment->id, *rows, apply);
+    if (!deferred_.is_empty() || attachment_.is_lost(target.shard)) return false;
+    return patch.try_whole([&](const auto& whole) {
+      note_write_to(target.shard);
+      return pieces_.try_write(target.shard, target.segment->id, whole, apply);
+    });
   }
 
   // For stores that need no put: waits as one would, so that they count after earlier writes to the same target.
@@ -60,13 +61,15 @@ class Writer {
 class PiecewiseWrite {
  public:
   // Both throw std::bad_alloc.
-  PiecewiseWrite(Writer& writer, ShardId destination, std::uint64_t room_to_defer);
+  PiecewiseWrite(Writer& writer, ShardId destination, std::uint64_t room_to_defer, std::size_t destinations = 1);
   PiecewiseWrite(Writer& writer, ShardId destination, const Patch& patch)
       : PiecewiseWrite(writer, destination, DeferredWrites::room_for(patch)) {}
   // For a write that has just been refused for a timeout. It defers every piece, and so accepts it after all.
   struct Late {};
   PiecewiseWrite(Writer& writer, ShardId destination, const Patch& patch, Late);
 
+  // The pieces from here on are for that destination, in a write that has several. Each has one turn.
+  void turn_to(ShardId destination);
   // Returns false once the write is refused or has failed. Further pieces are then of no use.
   bool add(const Write& write, const Piece& piece);
   // The same for the bytes `from` to `to` of a fill whose pattern begins at `start`.
@@ -80,7 +83,7 @@ class PiecewiseWrite {
 
  private:
   Writer& writer_;
-  const ShardId destination_;
+  ShardId destination_;
   Status status_;  // Of the first piece that was late, or could not be issued. No later one is tried.
   bool any_accepted_ = false, any_deferred_ = false;
   std::optional<DeferredWrites::Reservation> reservation_;

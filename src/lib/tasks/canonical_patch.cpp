@@ -1,5 +1,7 @@
 #include "lib/tasks/canonical_patch.h"
 
+#include <numeric>
+
 namespace ferry {
 namespace {
 
@@ -25,20 +27,63 @@ ferry_shape sorted_by_stride(const ferry_shape& shape) {
 
 bool touch(const ferry_piece& row, const ferry_piece& next) { return row.offset + row.bytes == next.offset; }
 
-// Joins those that follow each other on both sides.
-void append(std::vector<ferry_piece>& rows, const ferry_piece& row) {
-  if (!rows.empty() && touch(rows.back(), row) &&
-      static_cast<std::byte*>(rows.back().local) + rows.back().bytes == row.local)
-    rows.back().bytes += row.bytes;
-  else if (row.bytes > 0)
-    rows.push_back(row);
-}
-
 bool ascend(std::span<const ferry_piece> rows) {
   const auto passes = [](const ferry_piece& row, const ferry_piece& next) {
     return row.offset + row.bytes > next.offset;
   };
   return std::ranges::adjacent_find(rows, passes) == rows.end();
+}
+
+// Comparing costs more than all the rest of a long vector's accumulate. So that is sorted by the digits in which its
+// offsets differ, the lowest first. That takes a second list, which is kept short by halving the vector.
+void sort_by_offset(std::span<ferry_piece> rows, std::vector<ferry_piece>& spare) {
+  constexpr std::size_t kMostDigits = 2048, kMostSpare = 1 << 18;
+  if (std::ranges::is_sorted(rows, std::greater(), &ferry_piece::offset)) return void(std::ranges::reverse(rows));
+  if (rows.size() < 64) return void(std::ranges::sort(rows, {}, &ferry_piece::offset));
+  if (const std::size_t half = rows.size() / 2; rows.size() > kMostSpare) {
+    std::ranges::nth_element(rows, rows.begin() + half, {}, &ferry_piece::offset);
+    return sort_by_offset(rows.subspan(half), spare), sort_by_offset(rows.first(half), spare);
+  }
+  const std::size_t digits = std::min(std::bit_floor(rows.size()), kMostDigits);
+  std::uint64_t differing = 0;
+  for (const ferry_piece& row : rows) differing |= row.offset ^ rows[0].offset;
+  spare.resize(rows.size());
+  std::span<ferry_piece> from = rows, to = spare;
+  for (; differing != 0; std::swap(from, to)) {
+    const int shift = std::countr_zero(differing);
+    const auto digit_of = [=](const ferry_piece& row) { return row.offset >> shift & (digits - 1); };
+    std::uint32_t next[kMostDigits + 1];
+    std::fill_n(next, digits + 1, 0);
+    for (const ferry_piece& row : from) ++next[digit_of(row) + 1];
+    std::partial_sum(next, next + digits, next);
+    for (const ferry_piece& row : from) to[next[digit_of(row)]++] = row;
+    differing &= ~((digits - 1) << shift);
+  }
+  if (from.data() != rows.data()) std::ranges::copy(from, rows.begin());
+}
+
+// Scattered elements touch here and there. Joined, they would differ in length, and could not travel as a list. So if
+// the joined rows differ and are short, this gives the length that they are all cut to. Otherwise it gives 0.
+std::size_t unit_to_list(std::span<const ferry_piece> rows, std::size_t bytes) {
+  std::size_t joined = 0, length = 0, any_bits = 0, shared_bits = SIZE_MAX;
+  for (std::size_t i = 0; i < rows.size(); ++i) {
+    const std::size_t goes_on = i + 1 < rows.size() && touch(rows[i], rows[i + 1]) ? SIZE_MAX : 0;
+    length += rows[i].bytes;
+    any_bits |= length & ~goes_on, shared_bits &= length | goes_on, joined += goes_on == 0;
+    length &= goes_on;
+  }
+  const std::size_t unit = any_bits & -any_bits;
+  return any_bits != shared_bits && bytes / unit <= 2 * joined ? unit : 0;
+}
+
+// Each row is a whole number of units.
+void cut_into(std::size_t unit, std::vector<ferry_piece>& rows, std::size_t bytes) {
+  std::size_t left = rows.size(), next = bytes / unit;
+  for (rows.resize(next); left < next;) {
+    const ferry_piece row = rows[--left];
+    for (std::size_t end = row.bytes; end > 0; end -= unit)
+      rows[--next] = {static_cast<std::byte*>(row.local) + end - unit, row.offset + end - unit, unit};
+  }
 }
 
 // Finds the shape whose rows these are, if there is one. They ascend, and their terms are to lie end to end.
@@ -49,10 +94,10 @@ bool find_shape(std::span<const ferry_piece> rows, ferry_shape& shape) {
   for (std::size_t inner = 1; inner < rows.size();) {  // So many rows repeat in the next dimension.
     const std::size_t stride = rows[inner].offset - rows[0].offset;
     std::size_t outer = inner;
-    while (outer < rows.size() && rows[outer].offset == rows[0].offset + outer / inner * stride) outer += inner;
+    while (outer < rows.size() && rows[outer].offset == rows[outer - inner].offset + stride) outer += inner;
     if (shape.dimensions == kMostDimensions || rows.size() % outer != 0) return false;
-    for (std::size_t i = inner; i < rows.size(); i += inner)
-      if (i % outer != 0 && rows[i].offset != rows[i - inner].offset + stride) return false;
+    for (std::size_t i = outer; i < rows.size(); i += inner)
+      if (rows[i].offset != rows[i - inner].offset + stride && i % outer != 0) return false;
     add_dimension(shape, outer / inner, inner * bytes, stride);
     inner = outer;
   }
@@ -100,9 +145,17 @@ void CanonicalPatch::take_rows(const Patch& given) {
   list_rows(given);
   bool are_apart = ascend(rows_);
   if (!are_apart) {
-    std::ranges::sort(rows_, {}, &ferry_piece::offset);
+    std::vector<ferry_piece> spare;
+    sort_by_offset(rows_, spare);
     are_apart = ascend(rows_);
     if (!are_apart) list_rows(given);
+  }
+  if (const std::size_t unit = unit_to_list(rows_, given.bytes())) {
+    if (std::ranges::any_of(rows_, [=](const ferry_piece& row) { return row.bytes & (unit - 1); }))
+      pack_rows(given.bytes());
+    cut_into(unit, rows_, given.bytes());
+    patch_ = Patch(0, rows_);
+    return;
   }
   if (std::ranges::adjacent_find(rows_, touch) != rows_.end()) pack_rows(given.bytes());
   if (are_apart && find_shape(rows_, shape_)) {
@@ -117,12 +170,13 @@ void CanonicalPatch::list_rows(const Patch& given) {
   rows_.clear();
   rows_.reserve(given.is_vector_ ? given.pieces_.size() : given.bytes() / given.shape_->count[0]);
   if (given.is_vector_ && !given.is_packed_) {
-    for (const auto& [local, offset, bytes] : given.pieces_) append(rows_, {local, given.offset_ + offset, bytes});
+    for (const auto& [local, offset, bytes] : given.pieces_)
+      if (bytes > 0) rows_.emplace_back() = {local, given.offset_ + offset, bytes};
     return;
   }
   given.cut([&](const Piece& piece) {
     piece.for_each_row([&](std::byte* local, std::uint64_t offset, std::size_t bytes) {
-      append(rows_, {local, offset, bytes});
+      rows_.push_back({local, offset, bytes});
     });
     return true;
   });
@@ -138,7 +192,7 @@ void CanonicalPatch::pack_rows(std::size_t bytes) {
       rows_[kept - 1].bytes += row.bytes;
     else
       rows_[kept++] = {next, row.offset, row.bytes};
-    std::memcpy(std::exchange(next, next + row.bytes), row.local, row.bytes);
+    copy_row(std::exchange(next, next + row.bytes), static_cast<std::byte*>(row.local), row.bytes);
   }
   rows_.resize(kept);
 }

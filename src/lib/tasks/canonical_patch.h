@@ -3,6 +3,7 @@
 //
 // The rows ascend, and those that touch are joined. They make one row, or else a shape of the fewest dimensions, or
 // else a vector. Rows that overlap keep their order, which decides how their sums round, and always make a vector.
+// A vector of short rows that differ in length is cut into rows of one length.
 #pragma once
 
 #include <memory>

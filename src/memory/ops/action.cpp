@@ -3,12 +3,36 @@
 #include <algorithm>
 
 #include "memory/ops/packing.h"
+#include "memory/ops/vectorised.h"
 
 namespace ferry {
+namespace {
+
+// Every node that a list passes asks these of it several times.
+struct Offsets {
+  std::uint64_t least, greatest, bits;
+  std::uint64_t blocks;  // A bit for each 64 KiB block in which a row begins or ends, modulo 64.
+};
+
+FERRY_VECTORISED Offsets offsets_in(const Action& list, Bytes payload) {
+  const std::uint64_t rows = list.runs, last = list.bytes / list.runs - 1;
+  std::uint64_t least = UINT64_MAX, greatest = 0, bits = 0, blocks = 0, one = 1;
+  for (std::size_t row = 0; row < rows; ++row) {
+    const auto offset = load<std::uint64_t>(payload.data() + 8 * row);
+    least = std::min(least, offset), greatest = std::max(greatest, offset), bits |= offset;
+    blocks |= one << (offset >> 16 & 63) | one << ((offset + last) >> 16 & 63);
+  }
+  return {least, greatest, bits, blocks};
+}
+
+}  // namespace
 
 bool is_well_formed(const Action& action, Bytes payload) {
   if (action.verb > Verb::drop || action.type > FERRY_COMPLEX_DOUBLE || action.offset > kMaxSegmentBytes) return false;
-  if (payload.size() != action.payload_bytes()) return false;
+  if (payload.size() != action.payload_bytes() || (action.listed && action.runs == 0)) return false;
+  if (action.reduction != FERRY_SUM && (action.reduction > FERRY_MAX || action.verb != Verb::accumulate ||
+                                        action.type > FERRY_DOUBLE || (action.flags & ~Action::mergeable) != 0))
+    return false;
   if (action.packed_bytes != 0 && (!can_pack(action) || action.packed_bytes >= action.bytes)) return false;
   if (action.has(Action::stored) && action.verb != Verb::put && action.verb != Verb::swap) return false;
   if (action.has(Action::misaligned) && (action.verb != Verb::accumulate || action.flags != Action::misaligned))
@@ -33,17 +57,23 @@ bool is_well_formed(const Action& action, Bytes payload) {
   const std::uint64_t size_mask = typed ? size_of(type) - 1 : 0, alignment_mask = aligned ? alignment_of(type) - 1 : 0;
   std::uint64_t total = 0;
   bool sound = true;
-  for_each_run(action, payload, [&](const Run& run) {
+  const auto check = [&](const Run& run) {
     sound &= run.count > 0 && run.count <= kMaxPayload && run.bytes > 0 && run.bytes <= kMaxPayload &&
              run.offset <= kMaxSegmentBytes && run.stride <= kMaxSegmentBytes && (run.bytes & size_mask) == 0 &&
              ((run.offset | run.stride) & alignment_mask) == 0;
     total += std::uint64_t{run.bytes} * run.count;
-  });
+  };
+  static_assert(std::has_single_bit(kMaxSegmentBytes + 1), "so offsets can be checked all at once");
+  if (!action.listed)
+    for_each_run(action, payload, check);
+  else if (const std::uint32_t row = action.bytes / action.runs; row <= kLongestListedRow)
+    check({offsets_in(action, payload).bits, 0, row, action.runs});
   if (!sound || total != action.bytes) return false;
   return action.packed_bytes == 0 || is_well_packed(action, payload.subspan(action.data_offset()));
 }
 
 std::uint64_t reach_of(const Action& action, Bytes payload) {
+  if (action.listed) return range_of(action, payload).end;
   std::uint64_t reach = 0;
   for_each_run(action, payload, [&](const Run& run) { reach = std::max(reach, run.offset + run.span()); });
   return reach;
@@ -51,6 +81,10 @@ std::uint64_t reach_of(const Action& action, Bytes payload) {
 
 ByteRange range_of(const Action& action, Bytes payload) {
   if (!touches_bytes(action.verb) || action.has(Action::receipts)) return {};
+  if (action.listed) {
+    const Offsets offsets = offsets_in(action, payload);
+    return {action.segment, offsets.least, offsets.greatest + action.bytes / action.runs};
+  }
   ByteRange range{action.segment, UINT64_MAX, reach_of(action, payload)};
   for_each_run(action, payload, [&](const Run& run) { range.begin = std::min(range.begin, run.offset); });
   return range;
@@ -65,6 +99,8 @@ bool touches(const Action& action, Bytes payload, const ByteRange& range) {
 
 StripeSet stripes_of(const Action& action, Bytes payload) {
   if (action.has(Action::receipts)) return ~StripeSet{0};  // A receipt is shown only once its terms are durable.
+  if (action.listed)
+    return std::rotl(offsets_in(action, payload).blocks, std::countr_zero(stripes_of(action.segment, 0, 1)));
   StripeSet stripes = 0;
   if (touches_bytes(action.verb))
     for_each_run(action, payload,

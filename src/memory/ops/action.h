@@ -41,6 +41,8 @@ struct AtomicOperands {
   std::int64_t value, expected;
 };
 
+inline constexpr std::size_t kLongestListedRow = 1 * KiB;  // Beside a longer one, a whole Run costs little.
+
 // `count` rows of `bytes` each, `stride` apart.
 struct Run {
   std::uint64_t offset, stride;
@@ -81,7 +83,9 @@ struct Action {
   Verb verb{};
   std::uint8_t type = 0;  // A ferry_type.
   std::uint8_t flags = 0;
-  std::uint8_t unused = 0;
+  std::uint8_t reduction : 2 = FERRY_SUM;  // Of an accumulate. A minimum or a maximum is never `exact`.
+  std::uint8_t listed : 1 = 0;  // Each run is one row, all are equally long, and only their offsets are given.
+  std::uint8_t unused : 5 = 0;
   std::int32_t quantum_exponent = 0;
   Receipt receipt;                 // Empty unless this is an accumulate of a task.
   std::uint64_t packed_bytes = 0;  // What the data takes in the payload if it is packed (packing.h). Otherwise 0.
@@ -90,13 +94,19 @@ struct Action {
   // A put has no other use for a receipt.
   void expect(std::uint64_t checksum) { flags |= conditional, receipt.task = checksum; }
   std::uint64_t expected_checksum() const { return receipt.task; }
-  std::size_t data_offset() const { return round_up(std::size_t{runs} * sizeof(Run), 16); }
+  std::size_t data_offset() const { return listed ? 8 * std::size_t{runs} : round_up(runs * sizeof(Run), 16); }
   std::size_t payload_bytes() const {
     if (is_atomic(verb)) return sizeof(AtomicOperands);
     if (has(fill)) return sizeof(Pattern);
     if (verb == Verb::tallies) return bytes;
     if (packed_bytes != 0) return data_offset() + packed_bytes;
     return touches_bytes(verb) ? data_offset() + (verb == Verb::get ? 0 : bytes) : 0;
+  }
+  // The same, done to one row.
+  Action on_row(std::uint64_t start, std::uint32_t length) const {
+    Action row = *this;
+    row.offset = start, row.bytes = length, row.runs = row.listed = 0;
+    return row;
   }
   Action unpacked() const {
     Action plain = *this;
@@ -127,8 +137,15 @@ constexpr std::size_t alignment_of(ferry_type type) { return size_of(type) / (ty
 // Calls visit(Run) for each run; a contiguous action has one. The payload need not be aligned.
 template <class Visit>
 void for_each_run(const Action& action, Bytes payload, Visit visit) {
-  if (action.runs == 0) visit(Run{action.offset, 0, action.bytes, 1});
-  for (std::uint32_t i = 0; i < action.runs; ++i) visit(load<Run>(&payload[i * sizeof(Run)]));
+  const std::size_t runs = action.runs;
+  if (runs == 0) {
+    visit(Run{action.offset, 0, action.bytes, 1});
+  } else if (action.listed) {
+    const std::uint32_t bytes = action.bytes / action.runs;
+    for (std::size_t i = 0; i < runs; ++i) visit(Run{load<std::uint64_t>(&payload[8 * i]), 0, bytes, 1});
+  } else {
+    for (std::size_t i = 0; i < runs; ++i) visit(load<Run>(&payload[i * sizeof(Run)]));
+  }
 }
 
 // Calls visit(offset in the segment, offset in the rows laid end to end, size) for each row of a well-formed action.

@@ -7,14 +7,9 @@
 #include "memory/ops/load_whole.h"
 #include "memory/ops/packing.h"
 #include "memory/ops/rounding.h"
+#include "memory/ops/vectorised.h"
 
 // Wider vectors change the speed and never a result: each element is computed alone, with the same operations.
-#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__clang__)
-#define FERRY_VECTORISED [[gnu::target_clones("avx512f", "avx2", "default")]]
-#else
-#define FERRY_VECTORISED
-#endif
-
 namespace ferry {
 namespace {
 
@@ -64,21 +59,81 @@ FERRY_VECTORISED void add(std::byte* to, const std::byte* from, std::size_t byte
   sweep<T>(to, bytes, before, [=](std::size_t at) { store<T>(to + at, plus(load<T>(to + at), load<T>(from + at))); });
 }
 
+template <class T>
+using BitsOf = std::conditional_t<sizeof(T) == 8, std::uint64_t, std::uint32_t>;
+
 // Adding and subtracting `coarse` rounds to the quantum. At `coarse` and above, every value is a multiple already.
 template <class T>
-FERRY_VECTORISED bool add_exactly(std::byte* to, const std::byte* from, std::size_t bytes, T coarse,
-                                  BeforeImage* before) {
+[[gnu::always_inline]] inline T plus_exactly(T a, T b, T coarse, BitsOf<T>& beyond) {
   const auto round = [coarse](T x) {
     const T shift = std::abs(x) < coarse ? std::copysign(coarse, x) : T{0};
     return (x + shift) - shift;
   };
-  std::conditional_t<sizeof(T) == 8, std::uint64_t, std::uint32_t> beyond = 0;
-  sweep<T>(to, bytes, before, [&](std::size_t at) {
-    const T sum = plus(round(load<T>(to + at)), round(load<T>(from + at)));
-    beyond |= std::abs(sum) < 2 * coarse ? 0 : 1;
-    store(to + at, sum);
-  });
+  const T sum = plus(round(a), round(b));
+  beyond |= std::abs(sum) < 2 * coarse ? 0 : 1;
+  return sum;
+}
+
+template <class T>
+FERRY_VECTORISED bool add_exactly(std::byte* to, const std::byte* from, std::size_t bytes, T coarse,
+                                  BeforeImage* before) {
+  BitsOf<T> beyond = 0;
+  sweep<T>(to, bytes, before,
+           [&](std::size_t at) { store(to + at, plus_exactly(load<T>(to + at), load<T>(from + at), coarse, beyond)); });
   return beyond == 0;
+}
+
+// IEEE 754's minimum and maximum: -0 is less than +0, and any NaN gives the one that sums give. So the bits depend on
+// neither the order of the terms nor their repeats.
+template <bool kLeast, class T>
+[[gnu::always_inline]] inline T extreme(T a, T b) {
+  if constexpr (std::is_integral_v<T>) {
+    return (std::make_signed_t<T>(a) < std::make_signed_t<T>(b)) == kLeast ? a : b;
+  } else {
+    const auto one = std::bit_cast<BitsOf<T>>(kLeast ? std::min(a, b) : std::max(a, b));
+    const auto other = std::bit_cast<BitsOf<T>>(kLeast ? std::min(b, a) : std::max(b, a));
+    const T both = std::bit_cast<T>(kLeast ? one | other : one & other);
+    return std::isunordered(a, b) ? std::numeric_limits<T>::quiet_NaN() : both;
+  }
+}
+
+template <bool kLeast, class T>
+FERRY_VECTORISED void keep_extreme(std::byte* to, const std::byte* from, std::size_t bytes, BeforeImage* before) {
+  sweep<T>(to, bytes, before,
+           [=](std::size_t at) { store(to + at, extreme<kLeast>(load<T>(to + at), load<T>(from + at))); });
+}
+
+// Up to this length, choosing a vectorised loop for a row takes longer than its elements do.
+constexpr std::size_t kShortRow = 128;
+
+template <class T, class Series, class Combine>
+[[gnu::always_inline]] inline void combine_rows(const Series rows, Combine combine) {
+  const auto step = [&](std::byte* to, const std::byte* from) { store<T>(to, combine(load<T>(to), load<T>(from))); };
+  if (rows.bytes == sizeof(T)) {
+    for (std::size_t row = 0; row < rows.count; ++row) step(rows.exposed(row), rows.other(row));
+    return;
+  }
+  for (std::size_t row = 0; row < rows.count; ++row) {
+    std::byte *const to = rows.exposed(row), *const from = rows.other(row);
+    for (std::size_t at = 0; at < rows.bytes; at += sizeof(T)) step(to + at, from + at);
+  }
+}
+
+// A factor of 1 changes only the payload of a NaN, which no result keeps.
+template <class T, class Series>
+bool add_short_rows(const Action& action, T factor, const Series rows) {
+  if (action.reduction == FERRY_MIN) return combine_rows<T>(rows, [](T a, T b) { return extreme<true>(a, b); }), true;
+  if (action.reduction == FERRY_MAX) return combine_rows<T>(rows, [](T a, T b) { return extreme<false>(a, b); }), true;
+  if constexpr (std::is_floating_point_v<T>) {
+    if (action.has(Action::exact)) {
+      BitsOf<T> beyond = 0;
+      const T coarse = coarse_for<T>(action.quantum_exponent);
+      combine_rows<T>(rows, [&](T a, T b) { return plus_exactly(a, factor * b, coarse, beyond); });
+      return beyond == 0;
+    }
+  }
+  combine_rows<T>(rows, [factor](T a, T b) { return plus<T>(a, factor * b); });
+  return true;
 }
 
 template <class T>
@@ -94,14 +149,6 @@ void multiply_complex(T real, T imaginary, std::byte* to, const std::byte* from,
     const T x = load<T>(from + at), y = load<T>(from + at + sizeof(T));
     store<T>(to + at, real * x - imaginary * y);
     store<T>(to + at + sizeof(T), real * y + imaginary * x);
-  }
-}
-
-template <class T>
-void keep_extreme(bool least, std::byte* to, const std::byte* from, std::size_t bytes) {
-  for (std::size_t at = 0; at < bytes; at += sizeof(T)) {
-    const T a = load<T>(to + at), b = load<T>(from + at);
-    store(to + at, std::isnan(b) ? b : least ? std::min(a, b) : std::max(a, b));  // Both keep an `a` that is NaN.
   }
 }
 
@@ -133,11 +180,24 @@ Result apply_packed(const Action& action, Bytes payload, std::byte* base) {
   return {0, in_range ? FERRY_OK : FERRY_ERR_INEXACT};
 }
 
+// Calls visit(a series) for the runs of a well-formed action, whose other sides lie end to end from `data` on.
+template <class Visit>
+void for_each_series(const Action& action, Bytes payload, const std::byte* base, const std::byte* data, Visit visit) {
+  auto *const exposed = const_cast<std::byte*>(base), *next = const_cast<std::byte*>(data);
+  if (action.listed) return visit(ListedRows{exposed, payload.data(), next, action.bytes / action.runs, action.runs});
+  for_each_run(action, payload, [&](const Run& run) {
+    visit(StridedRows{exposed + run.offset, next, run.stride, run.bytes, run.bytes, run.count});
+    next += std::size_t{run.bytes} * run.count;
+  });
+}
+
 }  // namespace
 
 bool add_elements(const Action& action, std::byte* to, const std::byte* from, std::size_t bytes, BeforeImage* before) {
   const DefaultRounding rounding;
   return with_component(static_cast<ferry_type>(action.type), [&]<class T>(T) {
+    if (action.reduction == FERRY_MIN) return keep_extreme<true, T>(to, from, bytes, before), true;
+    if (action.reduction == FERRY_MAX) return keep_extreme<false, T>(to, from, bytes, before), true;
     if constexpr (std::is_floating_point_v<T>) {
       if (action.has(Action::exact))
         return add_exactly<T>(to, from, bytes, coarse_for<T>(action.quantum_exponent), before);
@@ -169,14 +229,36 @@ bool add_scaled_elements(const Action& action, const void* scale, std::byte* to,
 
 void reduce_elements(ferry_type type, ferry_reduction reduction, std::byte* to, const std::byte* from,
                      std::size_t bytes) {
-  with_component(type, [&]<class T>(T) {
-    if (reduction == FERRY_SUM) return add<T>(to, from, bytes);
-    if constexpr (std::is_integral_v<T>)
-      keep_extreme<std::make_signed_t<T>>(reduction == FERRY_MIN, to, from, bytes);
-    else
-      keep_extreme<T>(reduction == FERRY_MIN, to, from, bytes);
-  });
+  add_elements({.type = std::uint8_t(type), .reduction = std::uint8_t(reduction)}, to, from, bytes);
 }
+
+template <class Series>
+bool apply_rows(const Action& action, const void* scale, const Series rows, BeforeImage* before) {
+  if (action.verb != Verb::accumulate) {
+    const auto whole = []<class Unit>(Unit, std::byte* to, const std::byte* from) {
+      if (to != from) store_unit(to, load<Unit>(from));
+    };
+    for_each_row_by_size(rows, whole, [&](auto... sides) { apply_row(action, sides..., rows.bytes); });
+    return true;
+  }
+  const auto type = static_cast<ferry_type>(action.type);
+  if (rows.bytes <= kShortRow && (scale == nullptr || type < FERRY_COMPLEX_FLOAT)) {
+    if (before != nullptr) {
+      const auto whole = [before](auto unit, const std::byte* old, auto) { before->save(old, sizeof unit); };
+      for_each_row_by_size(rows, whole, [&](const std::byte* old, auto) { before->save(old, rows.bytes); });
+    }
+    const DefaultRounding rounding;
+    return with_component(type,
+                          [&]<class T>(T) { return add_short_rows(action, scale ? load<T>(scale) : T{1}, rows); });
+  }
+  bool in_range = true;
+  for (std::size_t row = 0; row < rows.count; ++row)
+    in_range &= scale ? add_scaled_elements(action, scale, rows.exposed(row), rows.other(row), rows.bytes, before)
+                      : add_elements(action, rows.exposed(row), rows.other(row), rows.bytes, before);
+  return in_range;
+}
+template bool apply_rows(const Action&, const void*, StridedRows, BeforeImage*);
+template bool apply_rows(const Action&, const void*, PointedRows, BeforeImage*);
 
 std::int64_t old_value(const Action& action, const std::byte* base) {
   const std::byte* at = base + action.offset;
@@ -188,16 +270,15 @@ Result apply(const Action& action, Bytes payload, std::byte* base) {
   if (action.packed_bytes != 0) return apply_packed(action, payload, base);
   const std::byte* data = payload.data() + action.data_offset();
   bool in_range = true;
-  for_each_row(action, payload, [&](std::uint64_t offset, std::size_t packed, std::size_t size) {
-    in_range &= apply_row(action, base + offset, data + packed, size);
-  });
+  if (action.runs == 0)
+    in_range = apply_row(action, base + action.offset, data, action.bytes);
+  else
+    for_each_series(action, payload, base, data, [&](auto rows) { in_range &= apply_rows(action, nullptr, rows); });
   return {0, in_range ? FERRY_OK : FERRY_ERR_INEXACT};
 }
 
 void gather(const Action& action, Bytes payload, const std::byte* base, std::byte* to) {
-  for_each_row(action, payload, [&](std::uint64_t offset, std::size_t packed, std::size_t size) {
-    load_whole(to + packed, base + offset, size);
-  });
+  for_each_series(action, payload, base, to, [](auto rows) { load_rows(rows); });
 }
 
 }  // namespace ferry

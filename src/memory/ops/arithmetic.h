@@ -5,12 +5,13 @@
 #include "base/data/copy.h"
 #include "memory/ops/action.h"
 #include "memory/ops/before_image.h"
+#include "memory/ops/row_series.h"
 #include "memory/ops/store_once.h"
 
 namespace ferry {
 
-// to += from, as the accumulate `action` asks. Returns false if an exact sum left its range.
-// The old bytes are appended to `before`, if there is one.
+// to += from, or their minimum or maximum, as the accumulate `action` asks. Returns false if an exact sum left its
+// range. The old bytes are appended to `before`, if there is one.
 bool add_elements(const Action& action, std::byte* to, const std::byte* from, std::size_t bytes,
                   BeforeImage* before = nullptr);
 
@@ -36,6 +37,10 @@ inline bool apply_row(const Action& action, std::byte* to, const std::byte* from
     store_once(to, from, bytes);
   return true;
 }
+
+// The same for each of a series, but not for a fill. `scale` may be null.
+template <class Series>
+bool apply_rows(const Action& action, const void* scale, Series rows, BeforeImage* before = nullptr);
 
 // Carries out a well-formed put, accumulate or atomic on the segment that starts at `base`.
 Result apply(const Action& action, Bytes payload, std::byte* base);

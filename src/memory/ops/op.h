@@ -28,6 +28,7 @@ struct alignas(64) Op {
   std::uint64_t ticket;    // Of a write in a local log: see LoggedWrite.
   std::byte small[120];    // Payloads that fit here take no bounce buffer.
   std::uint64_t checksum;  // Of a write's payload, if the rank took it while the bytes were in its cache. Otherwise 0.
+  std::atomic<std::uint32_t> open_rows;  // Of a batch (batch.h). 0 once the lane has closed it.
 
   bool is_done() const { return state.load(std::memory_order_acquire) == done; }
   // Returns whether somebody must be woken.
