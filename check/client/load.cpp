@@ -249,6 +249,7 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
   }
   threads.emplace_back([&memory, &options](std::stop_token stop) {
     MixedLoad load(memory.mixed);
+    Worker scatterer(mix(options.seed + 2) ^ ferry_rank());
     for (Worker worker(mix(options.seed + 1) ^ ferry_rank()); !stop.stop_requested(); worker.nap(2 * options.pace_us)) {
       const Step one;
       const LeaveToWrite leave;
@@ -256,6 +257,7 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
         worker.one_in(4) ? load.race(worker) : load.nest(worker);
       else
         load.burst(worker);
+      if (scatterer.one_in(3)) load.scatter(scatterer);
     }
     load.compare_all();
   });

@@ -24,9 +24,12 @@ class MixedLoad {
   void nest(Worker& worker);
   // Keeps opening one strip and storing into one of its words, while another thread writes to a second.
   void race(Worker& worker);
+  // A scatter over many targets, or many small accumulates to one, and perhaps a gather of the same elements.
+  void scatter(Worker& worker);
   void compare_all();
 
  private:
+  struct Elements;
   // `rows` times the same bytes of a strip, in every `step`th strip from `strip` on.
   struct Patch {
     int target;

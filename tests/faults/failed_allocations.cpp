@@ -12,6 +12,7 @@
 #include "faults/job.h"
 #include "faults/steps.h"
 #include "lib/api/for_python.h"
+#include "support/scattered.h"
 #include "support/vectors.h"
 
 namespace ferry::test {
@@ -314,6 +315,49 @@ void add_in_a_pool() {
   for (const ferry_segment output : outputs) expect_sums_and_free(output, kTasks * (kTasks - 1) / 2);
 }
 
+// Every word of two blocks on every rank, with its term of pattern 1.
+struct AllWords : Scattered<uint64_t> {
+  AllWords() {
+    const std::vector<uint64_t> words = pattern(2 * kBlock, 1);
+    for (size_t i = 0; i < words.size(); ++i)
+      for (int rank = 0; rank < ferry_size(); ++rank)
+        add(rank, 8 * (i * 5 % words.size()), words[i * 5 % words.size()]);
+  }
+};
+
+void scatter_and_gather() {
+  const ferry_segment segment = allocate(2 * kBlock);
+  const AllWords all;
+  std::vector<uint64_t> got(all.values.size());
+  ALONE(ferry_scatter(all.in(segment), all.values.data(), 8));
+  ALONE(ferry_scatter_combine(all.in(segment), all.values.data(), FERRY_INT64, FERRY_MAX));
+  ALONE(ferry_combine({segment, 0, 0}, all.values.data(), 8, FERRY_INT64, FERRY_MIN, nullptr));
+  ALONE(ferry_gather(got.data(), all.in(segment), 8));
+  EXPECT_TRUE(got == all.values);
+  EXPECT_OK(ferry_barrier());
+  ALONE(ferry_scatter_accumulate(all.in(segment), all.values.data(), FERRY_INT64, nullptr));
+  EXPECT_OK(ferry_barrier());
+  expect_sums_and_free(segment, 1 + ferry_size());
+}
+
+// A run that lacks memory halfway through the call is given back.
+void scatter_in_a_pool() {
+  const ferry_segment output = allocate(2 * kBlock);
+  const AllWords all;
+  ferry_tasks pool;
+  EXPECT_OK(ferry_tasks_begin(1, &output, 1, &pool));
+  EXPECT_OK(ferry_tasks_unwatch(pool));
+  const bool is_victim = allocations_left >= 0;
+  for (int64_t task; is_victim && ferry_tasks_next(pool, &task) == FERRY_OK && task >= 0;) {
+    const ferry_status status =
+        alone([&] { return ferry_scatter_accumulate(all.in(output), all.values.data(), FERRY_INT64, nullptr); });
+    if (status == FERRY_ERR_TASK) allocations_left = -1;
+    EXPECT_OK(status == FERRY_ERR_TASK ? ferry_tasks_give_back(pool) : status);
+  }
+  EXPECT_OK(ferry_tasks_end(pool));
+  expect_sums_and_free(output, 1);
+}
+
 const std::string& folder() {
   static const std::string folder = std::getenv(kDirectoryVariable) + std::string("/saves");
   return folder;
@@ -466,6 +510,8 @@ TEST_P(AFailedAllocation, AddsNoBlockToThoseThatAPhaseHasLost) {
   });
 }
 
+TEST_P(AFailedAllocation, LeavesNoScatterHalfDone) { sweep<scatter_and_gather>(); }
+TEST_P(AFailedAllocation, LetsAnotherRunFinishAScatter) { sweep<scatter_in_a_pool>(); }
 TEST_P(AFailedAllocation, SpoilsNoMutex) { sweep<lock_unmapped>(); }
 TEST_P(AFailedAllocation, HidesNoWarningOfAnUnlock) { sweep<unlock_after_an_inexact_sum>(); }
 TEST_P(AFailedAllocation, SpoilsNoWriteUnderAnAccess) { sweep<write_under_an_access>(); }

@@ -27,6 +27,8 @@ Action Input::action() {
           .verb = Verb(below(raw(Verb::drop) + 2)),
           .type = below(7),
           .flags = std::uint8_t(below(16) | (below(4) == 3 ? below(16) << 4 : 0)),
+          .reduction = std::uint8_t(below(4) == 3 ? below(4) : 0),
+          .listed = below(4) == 3,
           .quantum_exponent = std::int32_t(number()),
           .receipt = below(4) == 3 ? receipt() : Receipt{},
           .packed_bytes = mostly(below(8) == 7 ? 8 : 0)};  // Eight bytes are a group of equal numbers.
@@ -40,10 +42,11 @@ std::vector<std::byte> Input::bytes(std::size_t count) {
 
 std::vector<std::byte> Input::payload_for(const Action& action) {
   std::vector<std::byte> payload = bytes(std::min<std::size_t>(action.payload_bytes(), Victim::kStagingPerOp));
-  for (std::size_t i = 0; i < action.runs && (i + 1) * sizeof(Run) <= payload.size(); ++i) {
+  const std::size_t described = action.listed ? sizeof(Run::offset) : sizeof(Run);
+  for (std::size_t i = 0; i < action.runs && (i + 1) * described <= payload.size(); ++i) {
     const Run run{mostly(8 * below(8)), mostly(8 * below(8)), std::uint32_t(mostly(8)),
                   std::uint32_t(mostly(action.bytes / 8))};
-    std::memcpy(&payload[i * sizeof run], &run, sizeof run);
+    std::memcpy(&payload[i * described], &run, described);
   }
   return payload;
 }

@@ -1,5 +1,6 @@
 // What an agent reads from a rank: ops in an inbox or in a gate's log, and collective calls.
 #include "fuzz/victim.h"
+#include "memory/ops/batch.h"
 
 namespace ferry::fuzz {
 namespace {
@@ -15,6 +16,11 @@ void transfer(Victim& victim, Op& op, Input& input) {
   op.shard = ShardId(input.number());
   op.action = input.action();
   op.sealing = input.number();
+  if (batch::is_one(op.action)) {
+    op.open_rows = input.mostly(input.below(4));
+    for (std::uint32_t row = 0; row < 3; ++row)
+      batch::place_row(victim.memory.at(op.payload), row, {.offset = input.mostly(8 * input.below(5))});
+  }
   stage(victim, op, input, input.payload_for(op.action));
   const Place gate = victim.memory.gate_of(ShardId{input.below(10)});
   if (gate == Place{}) return victim.submit(op, 0);

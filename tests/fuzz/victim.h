@@ -32,7 +32,7 @@ class Input : public FuzzedDataProvider {
 class Victim : Outbox {
  public:
   static constexpr SegmentId kSegment{1};
-  static constexpr std::uint32_t kSegmentBytes = 40, kOps = 8, kStagingPerOp = 2 * KiB;
+  static constexpr std::uint32_t kSegmentBytes = 40, kOps = 8, kStagingPerOp = 4 * KiB;
 
   Victim();
   ~Victim() override;  // Checks that nothing was written outside its place.

@@ -80,6 +80,13 @@ std::vector<Run> Mixer::any_shape(std::uint64_t at, std::uint32_t size, std::uin
   return runs;
 }
 
+// Short rows of one length, which may repeat.
+std::vector<Run> Mixer::any_list(std::uint32_t size, std::uint32_t alignment) {
+  std::vector<Run> rows(random_.between(1, 6), {0, 0, size * std::uint32_t(random_.between(1, 2)), 1});
+  for (Run& row : rows) row.offset = std::min(any_offset(), field_ - row.bytes) / alignment * alignment;
+  return rows;
+}
+
 Mixer::Drawn Mixer::transfer(Verb verb, std::uint64_t at) {
   Action action{.segment = order_.segment.id, .verb = verb};
   const bool adds = verb == Verb::accumulate;
@@ -87,16 +94,21 @@ Mixer::Drawn Mixer::transfer(Verb verb, std::uint64_t at) {
   if (adds) action.type = type;
   if (adds && type <= FERRY_INT64) action.flags = Action::mergeable;
   if (adds && type == FERRY_DOUBLE && exact_sums_) action.flags = Action::exact, action.quantum_exponent = -1074;
+  if (adds && type <= FERRY_DOUBLE && random_.one_in(5))
+    action.reduction = random_.one_of({FERRY_MIN, FERRY_MAX}), action.flags = Action::mergeable;
 
-  const std::vector<Run> runs = adds ? any_shape(at, size_of(type), alignment_of(type)) : any_shape(at, 1, 1);
+  action.listed = random_.one_in(5);
+  const std::uint32_t size = adds ? size_of(type) : 1, alignment = adds ? alignment_of(type) : 1;
+  const std::vector<Run> runs = action.listed ? any_list(size_of(type), alignment) : any_shape(at, size, alignment);
   for (const Run& run : runs) action.bytes += run.bytes * run.count;
-  if (runs.size() == 1 && runs[0].count == 1)
+  if (runs.size() == 1 && runs[0].count == 1 && !action.listed)
     action.offset = runs[0].offset;
   else
     action.runs = runs.size();
 
   Drawn drawn{action, std::vector<std::byte>(action.payload_bytes())};
-  std::ranges::copy(std::as_bytes(std::span(runs).first(action.runs)), drawn.payload.begin());
+  const std::size_t described = action.listed ? sizeof(Run::offset) : sizeof(Run);
+  for (std::size_t i = 0; i < action.runs; ++i) std::memcpy(&drawn.payload[i * described], &runs[i], described);
   for (std::size_t i = action.data_offset(); i < drawn.payload.size(); i += 8) {
     const std::uint64_t data = any_terms(action);
     std::memcpy(&drawn.payload[i], &data, std::min<std::size_t>(8, drawn.payload.size() - i));

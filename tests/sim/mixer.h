@@ -23,6 +23,7 @@ class Mixer {
  private:
   std::uint64_t any_offset();
   std::vector<Run> any_shape(std::uint64_t at, std::uint32_t size, std::uint32_t alignment);
+  std::vector<Run> any_list(std::uint32_t size, std::uint32_t alignment);
   Run any_run(std::uint64_t at, std::uint32_t size, std::uint32_t alignment, std::uint32_t most_bytes);
   std::uint64_t any_integer();
   std::uint64_t any_terms(const Action& action);

@@ -125,6 +125,7 @@ class Process : public Actor {
   // process_mixing.cpp
   Task mix(Order order);
   Task chase(Order order, RankSet holders);
+  Task send_as_batch(Part part, Action list, Bytes payload);
   Task get_mixed_directly(WordHistory::Operation& get, Bytes runs, bool& done);
   Task apply_mixed(Action action, Bytes payload, std::byte* base);
   void end_mixed(const Slot& slot);

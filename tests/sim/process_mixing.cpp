@@ -1,5 +1,6 @@
 // A rank's mixed operations, which the WordHistory judges.
 #include "lib/rma/route.h"
+#include "memory/ops/batch.h"
 #include "memory/ops/packing.h"
 #include "sim/describe.h"
 #include "sim/mixer.h"
@@ -15,6 +16,10 @@ Task Process::mix(Order order) {
     mixer.saw(last_old_value_);
     const Mixer::Drawn drawn = mixer.draw();
     const Action& action = drawn.action;
+    if (action.listed && action.verb == Verb::accumulate && world_.random.one_in(2)) {
+      co_await send_as_batch(part, action, drawn.payload);
+      continue;
+    }
     WordHistory::Operation& operation = agent_.around.words.begin(rank, part, action, drawn.payload);
     if (world_.is_tracing())
       world_.trace("rank {} issues #{}, verb {} on {}: {} bytes from {} to {}", raw(rank), operation.began_at,
@@ -38,6 +43,24 @@ Task Process::mix(Order order) {
     if (can_pack(action) && !world_.random.one_in(4))
       (void)pack_in_place(slot.op->action, payload_of(slot).data(), std::vector<std::byte>(kMostMixedBytes).data());
     co_await send(slot, relayed);
+  }
+}
+
+// Appends the rows of a list one by one, until the lane has closed the batch. The history has each that counts as an
+// operation, and they all end with the op. The row that comes too late is still stored, as by a rank that was stopped.
+Task Process::send_as_batch(Part part, Action list, Bytes payload) {
+  Slot& slot = prepare(part.shard, list);
+  std::byte* const buffer = memory_.at(slot.op->payload);
+  const std::uint32_t bytes = list.bytes / list.runs;
+  for (std::uint32_t i = 0; i < list.runs; ++i) {
+    const Action row = list.on_row(load<std::uint64_t>(&payload[8 * i]), bytes);
+    const Bytes terms = payload.subspan(list.data_offset() + i * bytes, bytes);
+    const auto fill = [&](std::byte* data) { std::ranges::copy(terms, data); };
+    if (i == 0) batch::open(*slot.op, buffer, row, fill), relay(slot);
+    if (i > 0 && !batch::append(*slot.op, buffer, row, fill)) co_return fill(batch::place_row(buffer, i, row));
+    WordHistory::Operation& operation = agent_.around.words.begin(rank, part, row, terms);
+    operation.ends_with_it = std::exchange(slot.mixed, &operation);
+    if (world_.random.one_in(3)) co_await wait(world_.now() + world_.random.up_to(agent_.around.config.latency));
   }
 }
 
@@ -83,9 +106,7 @@ Task Process::apply_mixed(Action action, Bytes payload, std::byte* base) {
   const Run* const stop = &rows[world_.random.below(rows.size())];
   Bytes data = plain.payload().subspan(action.data_offset());
   for (const Run& row : rows) {
-    Action alone = plain.action();
-    alone.offset = row.offset, alone.bytes = row.bytes, alone.runs = 0;
-    apply(alone, data.first(row.bytes), base);
+    apply(plain.action().on_row(row.offset, row.bytes), data.first(row.bytes), base);
     data = data.subspan(row.bytes);
     if (&row == stop) co_await reach(Point::half_applied);
   }

@@ -31,6 +31,27 @@ std::uint64_t sum_of(std::uint8_t type, std::uint64_t word, std::uint64_t terms)
   return type == FERRY_FLOAT || type == FERRY_COMPLEX_FLOAT ? sum_as<float>(word, terms) : sum_as<double>(word, terms);
 }
 
+template <class T>
+std::uint64_t extreme_as(bool least, std::uint64_t word, std::uint64_t terms) {
+  using Elements = std::array<T, 8 / sizeof(T)>;
+  auto kept = std::bit_cast<Elements>(word);
+  for (std::size_t i = 0; i < kept.size(); ++i) {
+    const T term = std::bit_cast<Elements>(terms)[i];
+    if (std::isnan(kept[i]) || std::isnan(term))
+      kept[i] = std::numeric_limits<T>::quiet_NaN();
+    else if (least == (term == kept[i] ? std::signbit(term) : term < kept[i]))
+      kept[i] = term;
+  }
+  return std::bit_cast<std::uint64_t>(kept);
+}
+
+std::uint64_t combined(const Action& action, std::uint64_t word, std::uint64_t terms) {
+  if (action.reduction == FERRY_SUM) return sum_of(action.type, word, terms);
+  constexpr std::array kByType{extreme_as<std::int32_t>, extreme_as<std::int64_t>, extreme_as<float>,
+                               extreme_as<double>};
+  return kByType[action.type](action.reduction == FERRY_MIN, word, terms);
+}
+
 }  // namespace
 
 // Depth first, as Wing and Gong's, and with Lowe's memory of the states that led nowhere.
@@ -68,7 +89,7 @@ class WordHistory::Search {
     if (is_atomic(verb) && operation.ended_at != kNotYet && !holds(operation.old)) return std::nullopt;
     if (verb == Verb::compare_swap && !holds(operation.expected)) return word;
     const bool adds = verb == Verb::accumulate || verb == Verb::fetch_add;
-    return (word & ~mask) | ((adds ? sum_of(operation.action.type, word, step.data) : step.data) & mask);
+    return (word & ~mask) | ((adds ? combined(operation.action, word, step.data) : step.data) & mask);
   }
 
   bool explains(const State& state) {
@@ -117,6 +138,7 @@ WordHistory::Operation& WordHistory::begin(Rank rank, Part part, const Action& a
 }
 
 void WordHistory::end_write(Operation& write, std::int64_t old) {
+  if (write.ends_with_it != nullptr) end_write(*write.ends_with_it, old);
   ++operations;
   write.ended_at = ++clock_;
   write.old = old;

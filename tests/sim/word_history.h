@@ -18,6 +18,7 @@ class WordHistory {
     Action action;
     Tick began_at, ended_at = kNotYet;  // One that never ends may have had its effect or not.
     std::uint64_t expected = 0, old = 0;
+    Operation* ends_with_it = nullptr;  // The one before, in a batch.
   };
 
   explicit WordHistory(World& world) : world_(world) {}

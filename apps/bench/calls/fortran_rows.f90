@@ -58,6 +58,10 @@ contains
     call row('ferry_get', 'get a patch', get_within)
     call row('ferry_put', 'put a patch', put_within)
     call row('ferry_accumulate', 'accumulate a patch', accumulate_within)
+    call row('ferry_combine', 'maximum', combine)
+    call row('ferry_scatter', 'put scattered', scatter)
+    call row('ferry_scatter_accumulate', 'histogram', histogram)
+    call row('ferry_scatter_combine ferry_gather', 'hash table', hash_table)
     call row('ferry_get_vector', 'get scattered', get_vector)
     call row('ferry_put_vector', 'put scattered', put_vector)
     call row('ferry_accumulate_vector', 'accumulate scattered', accumulate_vector)
@@ -239,6 +243,57 @@ contains
     call enter(s)
     call ferry_accumulate(s%at, source_rows, within=within)
     call ferry_flush(s%target)
+  end subroutine
+
+  subroutine combine(s) bind(c, name='')
+    type(scene), intent(inout) :: s
+    call enter(s)
+    call ferry_combine(s%at, source, FERRY_MAX)
+    call ferry_fence()
+  end subroutine
+
+  subroutine scatter(s) bind(c, name='')
+    type(scene), intent(inout) :: s
+    integer, allocatable, save :: ranks(:)
+    integer(c_size_t), allocatable, save :: offsets(:)
+    call enter(s)
+    if (s%step == 0) ranks = spread(s%target, 1, s%count)
+    if (s%step == 0) offsets = pieces%offset
+    call ferry_scatter(s%at%segment, ranks, offsets, source)
+    call ferry_fence()
+  end subroutine
+
+  ! As Scene::bin_owner and Scene::bin.
+  subroutine find_bins(s, ranks, offsets)
+    type(scene), intent(in) :: s
+    integer, intent(out) :: ranks(:)
+    integer(c_size_t), intent(out) :: offsets(:)
+    integer(c_size_t), pointer :: drawn(:)
+    call c_f_pointer(s%offsets, drawn, [s%count])
+    ranks = int(mod(drawn + s%rank, int(s%ranks, c_size_t)))
+    offsets = 8*mod(drawn/s%ranks, s%count)
+  end subroutine
+
+  subroutine histogram(s) bind(c, name='')
+    type(scene), intent(inout) :: s
+    integer :: ranks(s%count)
+    integer(c_size_t) :: offsets(s%count)
+    call find_bins(s, ranks, offsets)
+    call ferry_scatter_accumulate(s%at%segment, ranks, offsets, spread(1.0_c_double, 1, s%count))
+    call ferry_fence()
+  end subroutine
+
+  subroutine hash_table(s) bind(c, name='')
+    type(scene), intent(inout) :: s
+    integer :: ranks(s%count)
+    integer(c_size_t) :: offsets(s%count)
+    real(c_double) :: found(s%count)
+    call enter(s)
+    call find_bins(s, ranks, offsets)
+    call ferry_scatter_combine(s%at%segment, ranks, offsets, source, FERRY_MAX)
+    call ferry_fence()
+    call ferry_gather(found, s%at%segment, ranks, offsets)
+    call expect(s, all(found >= source))
   end subroutine
 
   subroutine get_vector(s) bind(c, name='')

@@ -37,6 +37,29 @@ void put(Scene& s, const double* from) {
   MPI_Put(from, length(s), MPI_DOUBLE, s.target, 0, spreads, spread, window), flush(s);
 }
 
+// MPI gathers small accumulates by itself. Its gets are quick only with a datatype for each target.
+void bid_and_look_up(Scene& s) {
+  std::vector<std::vector<int>> keys(s.ranks), bins(s.ranks);
+  for (int i = 0; i < length(s); ++i) {
+    const int owner = s.bin_owner(i), bin = static_cast<int>(s.bin(i));
+    keys[owner].push_back(i), bins[owner].push_back(bin);
+    MPI_Accumulate(s.source + i, 1, MPI_DOUBLE, owner, bin, 1, MPI_DOUBLE, MPI_MAX, window);
+  }
+  MPI_Win_flush_all(window);
+  std::vector<double> found(s.count);
+  double* next = found.data();
+  for (int owner = 0; owner < s.ranks; next += bins[owner++].size()) {
+    const int count = static_cast<int>(bins[owner].size());
+    MPI_Datatype there;
+    MPI_Type_create_indexed_block(count, 1, bins[owner].data(), MPI_DOUBLE, &there), MPI_Type_commit(&there);
+    MPI_Get(next, count, MPI_DOUBLE, owner, 0, 1, there, window), MPI_Type_free(&there);
+  }
+  MPI_Win_flush_all(window);
+  next = found.data();
+  for (const std::vector<int>& of_owner : keys)
+    for (const int i : of_owner) s.expect(*next++ >= s.source[i]);
+}
+
 void add_transfers() {
   for (const std::string layout : {"", " a word", " short rows", " a patch", " scattered"}) {
     row("get" + layout, [](Scene& s) {
@@ -51,6 +74,10 @@ void add_transfers() {
       row("accumulate" + layout, [](Scene& s) {
         MPI_Accumulate(s.source, length(s), MPI_DOUBLE, s.target, 0, spreads, spread, MPI_SUM, window), flush(s);
       });
+    if (layout != " a word")
+      row("maximum" + layout, [](Scene& s) {
+        MPI_Accumulate(s.source, length(s), MPI_DOUBLE, s.target, 0, spreads, spread, MPI_MAX, window), flush(s);
+      });
   }
   row("accumulate scattered", [](Scene& s) {
     for (std::size_t i = 0; i < s.count; ++i) add_to(s.target, s.offsets[i], s.source + i, MPI_DOUBLE);
@@ -61,6 +88,7 @@ void add_transfers() {
     if (s.step == 0) values.assign(s.count, *s.source);
     put(s, values.data());
   });
+  row("hash table", bid_and_look_up);
   row("histogram", [](Scene& s) {
     const double one = 1;
     for (std::size_t i = 0; i < s.count; ++i) add_to(s.bin_owner(i), s.bin(i), &one, MPI_DOUBLE);

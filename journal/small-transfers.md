@@ -1,0 +1,76 @@
+# Many small transfers
+
+**Problem.** [The table of calls](call-times.md) had a histogram at 10 times MPI's time, and scattered words within a node at 24 to 40
+times a plain loop's. Short rows took 5 to 17 times. In a pool, a long vector that did not ascend took twice as long again as in `6bee394d`.
+
+Profiles and the code gave four causes.
+
+| Cause | Remedy |
+|---|---|
+| Each row chose its verb, type, rounding mode and vector width anew: about 10 ns for an addition of 0.7 | One loop for a whole series of rows (`memory/ops/row_series.h`) |
+| A vector was read about ten times, and copied into records of 40 bytes, before a byte moved | One pass (`lib/vector_survey.h`), and in shared memory no copy |
+| A word travelled with a description of 24 bytes, which each node read four or five times | A **list**: 8 bytes a row, read by a vectorised loop |
+| An accumulate of 8 bytes was an op, a message, a log entry and a confirmation | A **batch** (`memory/ops/batch.h`) |
+
+## Batches
+
+Open MPI is quick here because it keeps small operations in a buffer until that is full, or the program flushes.
+
+| Option | Why, or why not |
+|---|---|
+| Keep them in the rank, as MPI does | Every get, atomic, access and flush would have to empty the buffer first. A rank that adds to a counter and then polls memory would hang, without a timer. Not built. |
+| The lane joins neighbouring ops | The rank would still pay for an op each, and have only its share of 1,024 under way. Not built. |
+| **The rank hands the op over at once, and appends to it until the lane takes it** | Nothing waits, so there is no timer, and the order of a target's writes needs one rule: only the newest op may grow. Batches are as long as the lane is late. |
+
+The first sketch laid out offsets and then data, and had the lane move the data down when it closed the batch. But a rank that is stopped
+in an append may store its offset at any later time, and that is just where the data would have gone. So both grow outwards from the middle of
+the page, and a late row lies outside the payload. The simulator makes that late store on purpose.
+
+The count is in the op and not in the page. A rank's pointer to its newest op can be stale, and a page that was used again could pass for an
+open batch. An op cannot, since the lane closes it before it finishes it.
+
+A batch begins only behind an unfinished accumulate of its kind. So a lone one still takes no page, and still goes through shared memory.
+Repeats of one sum are left to the lane, which adds them up for all ranks. Puts are not batched: nothing asked for it, and it was not tried.
+Nor are a task's accumulates, since each has a receipt.
+
+## A vector in a pool
+
+All runs of a task must cut the same pieces, so a vector is [sorted and joined first](bugs/fortran_rerun_from_larger_scratch.md).
+
+| Option | Why, or why not |
+|---|---|
+| Keep the caller's order, and fail the pool if a later run has another | Free, and never wrong. But it takes back a promise that a crash in Fortran had shown the need for. |
+| A hash that sums f(end) − f(begin) over the rows, and pieces cut by position | It needs no sort. But shapes are cut otherwise, so a vector would first have to be proved no shape. Not built. |
+| **Sort by digits, and cut short uneven rows into equal ones** | The promise stays. |
+
+We guessed that the sort was all of it. With the sort by digits alone, 146,000 shuffled words went from 115 ns each to 70, and ascending ones stayed at 40
+to 50, on a busy machine. The rest came from joining: a quarter of the words touched a neighbour, so the rows differed in length, and lost the list and
+its loops. Cutting them again gave 34 and 26. The first version of that cut dropped terms where the caller's rows were shorter than the unit.
+`RunsOfATask.MayLayOutTheirTermsInAnyWay` caught it.
+
+## Gathers and scatters
+
+The hard part is the status. If the third rank's share is refused after two have gone, `FERRY_ERR_UNREACHABLE` would have the caller add those two again.
+
+| Option | Why, or why not |
+|---|---|
+| A status for each rank | Every caller would need a loop that nobody tests. |
+| Wait until all are accepted | It breaks the fifth promise. |
+| **Take all memory first, and defer what cannot go** | As a large write does. One reservation serves all ranks, with an entry for each, so a flush of a healthy rank does not wait for a paused one. |
+
+Two cases do not fit. A write under the caller's own access can be refused late, so a scatter to such an element is refused at once. In a pool each share has
+receipts, and needs memory for them. If that runs out halfway the run is spoilt, and another completes it.
+
+The shares first began with the rank after the caller, to spread the load. A task that another rank ran again then differed, which the first test found.
+They now begin with the first element's rank.
+
+Python's global arrays had `__array_ufunc__ = None`, which also refuses `np.add.at`. They now have the method, and it passes `x + a` on. The other way was to
+extend our replacement of `np.ufunc.at`, but that is meant to go once NumPy heeds the read-only flag.
+
+## Minimum and maximum
+
+They are two bits of an accumulate, and no new verb. So merging, batches, shadows, flushes and repairs needed no change. They are IEEE 754's `minimum` and
+`maximum` with one NaN, which commute and associate to the bit. `std::min` keeps whichever zero came first, so merging would have shown. `ferry_allreduce` has the same code.
+
+A phase refuses them, since a sum that came earlier may still be in a partial sum. Partial minima would need a neutral element in each slot, and a
+rule against mixing. A pool needs neither those nor receipts, since a minimum may be repeated. They are not packed, since packing rounds to the quantum.

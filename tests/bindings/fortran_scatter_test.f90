@@ -1,0 +1,42 @@
+! Gathers, scatters and extremes, on arrays with gaps and on ones that run backwards.
+program fortran_scatter_test
+  use, intrinsic :: iso_c_binding
+  use ferry
+  implicit none
+  type(ferry_segment) :: segment
+  integer :: me, n, i, stat
+  integer, allocatable :: ranks(:)
+  integer(c_size_t), allocatable :: offsets(:, :)
+  real(c_double), allocatable :: values(:, :)
+  real(c_double) :: row(4)
+
+  call ferry_init()
+  me = ferry_rank()
+  n = ferry_size()
+  call ferry_alloc(8_c_size_t*(4 + n), segment)
+  ranks = [(i, i=0, n - 1), (i, i=0, n - 1)]
+  offsets = spread(8_c_size_t*[0, 1, 4 + me], 2, 2*n)
+  values = spread([(real(i, c_double), i=1, 2*n)], 1, 2)
+
+  call ferry_scatter_accumulate(segment, ranks, offsets(1, :), values(1, :), scale=2.0_c_double)
+  call ferry_scatter_combine(segment, ranks, offsets(2, :), values(1, :) + me, FERRY_MAX)
+  call ferry_scatter(segment, ranks(2*n:1:-1), offsets(3, :), values(1, :))
+  call ferry_gather(values(2, :), segment, ranks, offsets(3, :))
+  if (any(values(2, :) /= 2*n - ranks) .or. values(1, 2) /= 2) error stop 'the last value did not stay'
+  row = -[1, 2, 3, 4] - me
+  call ferry_combine(ferry_at(segment, 0, 16), row(2:1:-1), FERRY_MIN)
+  call ferry_combine(ferry_at(segment, 1, 16), row(::2), FERRY_MIN)
+
+  call ferry_scatter(segment, ranks(2:), offsets(1, :), values(1, :), stat)
+  if (stat /= FERRY_ERR_ARGUMENT .or. index(ferry_last_error(), 'one for each') == 0) error stop 'too few ranks'
+  call ferry_scatter_combine(segment, 0, 0_c_size_t, (1.0_c_float, 1.0_c_float), FERRY_MAX, stat)
+  if (stat /= FERRY_ERR_ARGUMENT) error stop 'a complex maximum'
+  call ferry_scatter(segment, ranks(:0), offsets(1, :0), values(1, :0))
+  call ferry_barrier()
+
+  call ferry_get(row, ferry_at(segment, me))
+  if (row(1) /= 2*n*(2*me + 2 + n) .or. row(2) /= me + 2*n) error stop 'a wrong sum or maximum'
+  if (me == 0 .and. any(row(3:) /= [-1 - n, -n])) error stop 'a wrong minimum from a backward section'
+  if (me == 1 .and. any(row(3:) /= [-n, -2 - n])) error stop 'a wrong minimum from a section with gaps'
+  call ferry_finalize()
+end program
