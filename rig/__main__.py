@@ -53,6 +53,8 @@ def _parser() -> argparse.ArgumentParser:
     add = parser.add_argument_group("the links").add_argument
     add("--mbit", default="500", metavar="A,B,...", help="each way; the machines take these in turn (500)")
     add("--queue-ms", type=positive, default=20, help="how much a link holds before it drops (20)")
+    add("--queue-packets", type=count, default=0, help="or how many packets, whatever their sizes")
+    add("--packet-cost", type=count, default=0, metavar="BYTES", help="a packet takes as long as so many bytes more")
     add("--mtu", type=count, default=9000, help="(9000)")
     add = parser.add_argument_group("the schedule").add_argument
     add("--at", action="append", default=[], metavar="SECONDS:KIND:MACHINES", help="as in 5:cut:3, 9:arrive:4-7,z1")
@@ -91,7 +93,10 @@ def _setup(options: argparse.Namespace) -> Setup:
         raise ValueError("--set takes NAME=VALUE")
     if not 576 <= options.mtu <= 65535:
         raise ValueError("--mtu takes 576 to 65535")
-    links = [Link.holding(options.queue_ms / 1e3, mbit, options.mtu) for mbit in speeds]
+    if options.packet_cost > options.mtu // 2:
+        raise ValueError("--packet-cost takes at most half of --mtu")  # A packet must fit a burst.
+    packets = options.mtu, options.packet_cost, options.queue_packets
+    links = [Link.holding(options.queue_ms / 1e3, mbit, *packets) for mbit in speeds]
     setup = Setup(
         Path(),
         options.program or ["halcyon", "--seconds", "10"],

@@ -125,6 +125,7 @@ class Figures:
             "rate": _ratio(_total(lives, "operations", *span), seconds),
             "out_%": _share(lives, "sent", *span),
             "in_%": _share(lives, "received", *span),
+            "packets_s": _ratio(_total(lives, "packets", *span), seconds),
             "failed_over": sum(len(life.displaced) for life in lives),
             "expelled": sum(len(life.expelled) for life in lives),
             "dials": round(_total(lives, "dials", *span)),

@@ -40,6 +40,7 @@ class Sample(NamedTuple):
     nodes_up: int
     mirrored_bytes: int
     wait: float  # The longest that a rank is in.
+    packets: int = 0  # Sent since its boot.
 
 
 def _kernel() -> dict[str, int]:
@@ -48,7 +49,7 @@ def _kernel() -> dict[str, int]:
     rows = [line.split() for name in ("snmp", "netstat") for line in (folder / name).read_text().splitlines()]
     counters = {name: int(n) for names, ns in zip(rows[::2], rows[1::2]) for name, n in zip(names[1:], ns[1:])}
     link = (folder / "dev").read_text().split(f"{INTERFACE}:")[1].split()
-    return counters | {"received": int(link[0]), "sent": int(link[8])}
+    return counters | {"received": int(link[0]), "sent": int(link[8]), "packets": int(link[9])}
 
 
 def _ferry() -> dict[str, list[float]]:
@@ -106,6 +107,7 @@ class Meter:
                         total.get("node_up", 0),
                         total["exposed_bytes"],
                         max(series["longest_wait_seconds"], default=0),
+                        net["packets"],
                     )
                 )
 

@@ -39,12 +39,17 @@ class Link:
     mbit: float
     queue_bytes: int
     burst_kib: int = 256
+    packet_cost: int = 0  # Each packet takes as long as so many bytes more, as in a tunnel that a processor drives.
+    queue_packets: int = 0  # Unless 0, this bounds the queue in place of its bytes.
 
     @staticmethod
-    def holding(seconds: float, mbit: float, mtu: int) -> "Link":
+    def holding(seconds: float, mbit: float, mtu: int, packet_cost: int = 0, queue_packets: int = 0) -> "Link":
         """TCP hands over many packets as one, and only what exceeds a burst is split. So a burst must fit the queue."""
         queue_bytes = max(round(seconds * mbit * 125e3), 4 * mtu)
-        return Link(mbit, queue_bytes, min(256, queue_bytes // 2048))
+        return Link(mbit, queue_bytes, min(256, queue_bytes // 2048), packet_cost, queue_packets)
+
+    def at_speed(self, mbit: float, mtu: int) -> "Link":
+        return Link.holding(self.queue_bytes / self.mbit / 125e3, mbit, mtu, self.packet_cost, self.queue_packets)
 
 
 class Namespace:
@@ -124,7 +129,9 @@ class Network:
         self._links[machine] = link
         bucket = f"tbf rate {link.mbit}mbit burst {link.burst_kib}kb limit {link.queue_bytes}"
         for namespace, device in self._sides(machine):
-            namespace.run(*f"tc qdisc replace dev {device} root {bucket}".split())
+            namespace.run(*f"tc qdisc replace dev {device} root handle 1: {bucket} overhead {link.packet_cost}".split())
+            if link.queue_packets:
+                namespace.run(*f"tc qdisc replace dev {device} parent 1:1 pfifo limit {link.queue_packets}".split())
 
     def uncap(self, machine: int) -> None:
         self._overflowed[machine] = self.overflows(machine)

@@ -11,7 +11,7 @@ from itertools import product
 
 from .job import Job, Setup
 from .meter import INTERVAL, Meter
-from .network import End, Link
+from .network import End
 from .record import NEVER, Life, Record
 from .schedule import LOSSES, Event
 
@@ -170,8 +170,7 @@ class Player:
                 self._on[machine][0].isolated = event.kind == "isolate"
         elif event.kind == "link":
             for machine in event.machines:
-                first = job.setup.links[machine]
-                self._links[machine] = Link.holding(first.queue_bytes / first.mbit / 125e3, event.value, job.setup.mtu)
+                self._links[machine] = job.setup.links[machine].at_speed(event.value, job.setup.mtu)
                 job.network.cap(machine, self._links[machine])
             for machine in on:
                 self._on[machine][0].speeds.append((now, event.value))
