@@ -125,8 +125,8 @@ std::unique_ptr<Links::Connection> Links::open(Fd socket, NodeId node, bool dial
 void Links::watch(const Fd& socket, Connection& connection) {
   // After a long cut, TCP's own back-off would keep the connection silent for as long again. A new one is quicker.
   // But it sends all again, which on a full link ends others. So where the back-off is limited, it gets more time.
-  const bool follows_reset = connection.is_controlled && Clock::now() < peers_[connection.node].mask_until;
-  const Duration patience = view_->rules().lease * (limit_back_off(socket) && follows_reset ? 8 : 3) / 2;
+  const bool is_dear = connection.is_controlled || file_.memory().entry(connection.node).vouched_for;
+  const Duration patience = view_->rules().lease * (limit_back_off(socket) && is_dear ? 8 : 3) / 2;
   const unsigned patience_ms = std::max<Duration>(patience, 1s) / 1ms;
   setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience_ms, sizeof patience_ms);
   if (view_->node(connection.node).kernel == view_->node(self_.node).kernel) skip_pacing_without_a_wire(socket);
@@ -152,7 +152,8 @@ void Links::dial(NodeId to) {
 void Links::call(Connection& connection, Instant now) {
   const bool is_first = !connection.socket;
   Fd& socket = is_first ? connection.socket : connection.scout;
-  socket = dial_tcp(view_->node(connection.node).endpoint);
+  if (is_first || !file_.memory().entry(connection.node).vouched_for)
+    socket = dial_tcp(view_->node(connection.node).endpoint);
   if (is_first && !socket) return drop(connection);
   if (is_first) keep_alive(socket, true);
   if (socket) watch(socket, connection);

@@ -109,6 +109,7 @@ struct NodeEntry {
   std::atomic<OperatorOrder> order;     // About that node, until this one's conductor has proposed it.
   std::atomic<bool> blocked;            // For observers: it answers pings, but no data moves between it and this node.
   std::atomic<bool> silent;             // For observers: it has answered no ping of this node's for a lease.
+  std::atomic<bool> vouched_for;        // It is watched, and only overloaded if it is late (core/liveness/strain.h).
   // A bit for each lane (core/liveness/path_prober.h). The conductor and the lane both set the first, and only the lane
   // clears it. The lane sets the second, and the conductor clears it.
   std::atomic<std::uint32_t> on_trial, moved;
@@ -163,6 +164,7 @@ struct NodeHeader {
   std::atomic<std::uint32_t> failures;       // As View::failures, before any rank can learn of one.
   std::atomic<Instant> in_job_until;         // Until then, no collective will complete without this node.
   std::atomic<std::uint32_t> roll_call;      // Counts the times that the conductor has asked the lanes to answer.
+  std::atomic<Duration> least_timeout;       // Of the ranks that have attached, or 0.
   LinkGauge link;
   bool keeps_roles;          // However slow it is.
   Counter allowance;         // What FERRY_MEMORY still lets the node take.
