@@ -47,6 +47,11 @@ class Stream {
   // Where the data of this reply belongs. Empty if it is no longer wanted.
   MutableBytes landing(NodeId from, const wire::Data& data, std::size_t bytes);
 
+  // It has no request and no timer, so alarms, rounds and resets mean nothing to it.
+  bool is_at_rest() const {
+    return is_idle() && aside_.empty() && returned_.empty() &&
+           std::min({resume_at_, retry_blocked_at_, ask_at_}) == kNever;
+  }
   std::uint64_t acked() const { return acked_; }
   bool is_full() const { return in_flight_ >= context_.limits.stream_window; }
   // To mirrored memory, puts finish in the order in which they began.
