@@ -38,7 +38,8 @@ PacketCounts tcp_packets(int socket) {
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &newer, &newer_size);
   return {info.tcpi_data_segs_out, info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, newer.dsack_dups),
-          std::chrono::microseconds(info.tcpi_min_rtt == UINT32_MAX ? 0 : info.tcpi_min_rtt)};
+          std::chrono::microseconds(info.tcpi_min_rtt == UINT32_MAX ? 0 : info.tcpi_min_rtt),
+          std::int64_t(info.tcpi_bytes_acked - info.tcpi_bytes_received)};
 }
 
 }  // namespace ferry

@@ -7,10 +7,15 @@
 
 namespace ferry::wire {
 
+// A set of the two directions of a connection, as its dialler sees them.
+using Ways = std::uint32_t;
+inline constexpr Ways kThere = 1, kBack = 2;
+
 // See core/liveness/crowding.h. In a ping, this is about the sender's trial with the receiver. In a pong it is about
-// trials with the sender: whether any carries, and whether one from the receiver's machine crawls.
+// trials with the sender: whether any carries, and whether one from the receiver's machine carries, or crawls.
 struct TrialSigns {
-  Flag carries, crawls;
+  Ways carries = 0, link_carries = 0;
+  Flag crawls;
 };
 
 // Asks for a sign of life, and for a lease.
@@ -22,8 +27,9 @@ struct Ping {
   std::uint32_t wanted_probe_bytes = 0;
   std::uint32_t events_known = 0;  // See Rumour.
   TrialSigns trials;
-  Flag is_reached;  // As `carries` in a pong, of which a blocked path has none.
-  std::uint32_t unused = 0;
+  Ways reached = 0;  // As `carries` in a pong, of which a blocked path has none.
+  Flag is_strained;  // See core/liveness/strain.h.
+  Flag is_ailing;    // The sender leaves pings unanswered on purpose, so nobody can vouch for it.
 
   Handling handling() const { return {.is_datagram = is_repeat}; }
   bool is_valid(Bytes payload) const { return payload.empty(); }
@@ -48,6 +54,7 @@ struct Pong {
   std::uint32_t stalled = 0;  // As in Ping.
   TrialSigns trials;
   LinkSigns link;
+  Flag is_strained;
 
   Handling handling() const { return {.is_reply = true, .is_datagram = answers_repeat}; }
   bool is_valid(Bytes payload) const { return payload.empty() && ping_sent_at >= Instant{}; }

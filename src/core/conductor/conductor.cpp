@@ -5,6 +5,15 @@
 #include "base/debug/check.h"
 
 namespace ferry {
+namespace {
+
+// A new view is walked rank by rank, here and in each lane, and a lost machine brings an event for each of its copies
+// and each repair. So views come the more rarely the larger the job, and take no greater share of the time.
+Duration between_views(const View& view) {
+  return std::min<Duration>(view.layout().ranks() / 256 * 2ms, view.rules().lease / 16);
+}
+
+}  // namespace
 
 Conductor::Conductor(const NodeMemory& memory, Heap& heap, Outbox& outbox, View view, const Event& join)
     : memory_(memory), outbox_(outbox), view_(std::move(view)), join_(join), heap_(heap) {
@@ -12,13 +21,14 @@ Conductor::Conductor(const NodeMemory& memory, Heap& heap, Outbox& outbox, View 
 }
 
 void Conductor::on_events(std::span<const Event> events) {
-  apply(gossip_.news_in(events, events_from_store_));
+  gossip_.learn(events, events_from_store_);
   events_from_store_ += events.size();
+  if (outbox_.now() >= apply_at_) apply_news();
 }
 
-void Conductor::apply(std::span<const Event> events) {
+void Conductor::apply_news() {
   const Instant now = outbox_.now();
-  for (const Event& event : events) {
+  for (const Event& event : gossip_.take_news()) {
     const NodeId concerned = event.kind == EventKind::join ? event.author : event.subject;
     const bool had_ranks = view_.is_live(concerned) && view_.node(concerned).has_ranks;
     const Incarnation agent = had_ranks ? view_.node(concerned).incarnation : Incarnation{};
@@ -48,6 +58,7 @@ void Conductor::apply(std::span<const Event> events) {
 
 void Conductor::on_confirmed(Instant asked) {
   if (asked > outbox_.now()) return;  // No question of ours, and it would keep this node in the job for too long.
+  apply_news();                       // The answer vouches for a view that has all the events before it.
   if (asked > confirmed_at_) answer_times_ = {outbox_.now() - asked, answer_times_[0]};
   // Answers that come together count as one.
   const Duration gap = outbox_.now() - std::exchange(answered_at_, outbox_.now());
@@ -72,14 +83,17 @@ void Conductor::on_message(NodeId from, const Message& message, Bytes payload) {
 void Conductor::handle(NodeId from, const wire::Rumour& rumour, Bytes payload) {
   const auto events = load_all<Event>(payload);
   if (events.empty()) gossip_.help(from, rumour.first);
-  const std::span news = gossip_.news_in(events, rumour.first);
-  apply(news);
+  const Instant now = outbox_.now();
+  const bool has_news = gossip_.learn(events, rumour.first);
+  if (now >= apply_at_) apply_news();
   // Of several that answer, only the quickest is asked for more.
   const bool is_behind = gossip_.known() < rumour.last_move;
-  if (is_behind && (events.empty() || !news.empty())) gossip_.announce(from);
+  if (is_behind && (events.empty() || has_news)) gossip_.announce(from);
   // If the store is overdue, the partners may lack it too. At one hop for each ping, a large job takes many leases.
-  if (!is_behind && !news.empty() && outbox_.now() - confirmed_at_ > view_.rules().lease / 2)
-    for (NodeId partner : liveness_.partners()) gossip_.announce(partner);
+  if (is_behind || !has_news || now - confirmed_at_ <= view_.rules().lease / 2) return;
+  if (liveness_.strain().is_strained(now)) return;  // That is why it is overdue.
+  apply_news();
+  for (NodeId partner : liveness_.partners()) gossip_.announce(partner);
 }
 
 void Conductor::handle(NodeId from, const wire::Ping& ping, Bytes) {
@@ -118,11 +132,11 @@ void Conductor::poll(Instant now) {
     watch_progress(now, elapsed);
     take_orders();
     shedding_.poll(now);
-    std::set<NodeId> partners, others = paths_.on_trial();
+    std::set<NodeId> partners, others = paths_.on_trial(now);
     failover_.add_partners(partners);
     collectives_.add_partners(partners);
     expulsions_.add_watched(others, now);
-    store_monitor_.add_watched(others);
+    store_monitor_.add_watched(others, now);
     liveness_.set_partners(partners, now, others);
     Duration round_trip{};
     for (NodeId node : liveness_.watched()) round_trip = std::max(round_trip, outbox_.packets(node).least_round_trip);
@@ -145,6 +159,11 @@ void Conductor::poll(Instant now) {
   // Lanes do not call back, so their progress is polled while it is awaited.
   if (!seats_.poll(lanes_are_current) || !lanes_are_current)
     next_poll_ = std::min(next_poll_, now + std::min<Duration>(2ms, lease / 16));
+
+  // Last, since the shell must show a new view to the transport before anything acts on it.
+  if (!gossip_.has_news()) return;
+  next_poll_ = std::min(next_poll_, std::max(apply_at_, now));
+  if (now >= apply_at_) apply_news();
 }
 
 void Conductor::watch_progress(Instant now, Duration elapsed) {
@@ -247,6 +266,7 @@ void Conductor::publish_view() {
   header.failovers.set(view_.failovers());
   failover_.on_view();
   tick_at_ = {};
+  apply_at_ = outbox_.now() + between_views(view_);
 }
 
 // Called once the lanes have cut the failed nodes off, which is when ranks may learn of them.

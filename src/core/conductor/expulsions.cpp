@@ -30,6 +30,7 @@ void Expulsions::on_event(const Event& event, bool took_effect) {
 }
 
 // What may have fallen silent together with a node: the rest of its machine, and the other copies of its shards.
+// A crowded machine has not fallen silent, and is spared those pings.
 void Expulsions::add_watched(std::set<NodeId>& others, Instant now) {
   std::erase_if(askers_, [&](const auto& asker) { return now >= asker.second; });
   for (const auto& [node, until] : askers_) others.insert(node);
@@ -39,14 +40,17 @@ void Expulsions::add_watched(std::set<NodeId>& others, Instant now) {
   std::set<std::uint64_t> machines;
   for (const auto& [node, absence] : absent_)
     if (view_.are_apart(node, self_)) machines.insert(view_.node(node).machine);
+  for (const NodeId node : liveness_.watched())
+    if (liveness_.is_crowded(node, now) && !liveness_.is_silent(node, now)) machines.erase(view_.node(node).machine);
   for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1})
     if (machines.contains(view_.node(node).machine)) others.insert(node);
 
   if (now >= look_for_fellows_at_) {
     look_for_fellows_at_ = now + lease() / 4;
     fellows_.clear();
+    // No sooner, or the whole job would ping the few nodes whose repairs lag.
     const auto is_long_silent = [&](NodeId node) {
-      return liveness_.silence(node, now) >= std::max(view_.rules().expel - kLeasesToRecover * lease(), lease());
+      return liveness_.silence(node, now) >= std::max(view_.rules().expel - lease() / 2, lease());
     };
     for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank) {
       const Placement shard = view_.placement(shard_of(Rank{rank}, false));
@@ -150,7 +154,8 @@ bool Expulsions::may_be_needed(NodeId node, Instant now) const {
 }
 
 bool Expulsions::must_give_way(NodeId node, Instant now) const {
-  if (!hearing_.is_beyond_doubt(now)) return true;
+  if (!hearing_.is_beyond_doubt(now) || liveness_.strain().vouches_for(node, kLeasesToRecover * lease(), now))
+    return true;
   if (view_.node(node).has_ranks && !view_.node(self_).has_ranks) return true;  // This agent has no ranks to lose.
   // Of two machines that have lost touch, only one may go. A half-failure takes a while to silence each node.
   const auto lost = lost_to_.find(fault_domain(view_, node, self_));

@@ -80,6 +80,7 @@ bool Failover::may_grant(NodeId node) const {
 
 void Failover::poll(Instant now) {
   const bool trusted = hearing_.is_trusted();
+  std::erase_if(declined_at_, [&](const auto& entry) { return now - entry.second >= lease(); });
   for (Rank rank : shards_)
     if (!proposed_.contains(rank)) consider(rank, view_.placement(shard_of(rank, false)).seen_by(self_), now, trusted);
 }
@@ -109,6 +110,8 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
     if (shard.successor() != self_) {
       // Only the new mirror can tell the previous holder that a repair has stopped.
       if (shard.successor() == kNoNode || !trusted || !liveness_.is_silent(shard.primary, now)) return;
+      // A primary that hears this node will choose it again at once.
+      if (!declined_at_.emplace(rank, now).second) return;
       proposed_[rank] = {shard.epoch, kNoNode};
       return outbox_.propose({.kind = EventKind::decline, .rank = rank, .epoch = shard.epoch, .status = kOutOfTouch});
     }

@@ -46,6 +46,7 @@ class Failover : ConductorPart {
   std::vector<Rank> shards_;             // Those that this node leads or is successor to.
   std::map<Rank, Proposal> proposed_;    // Those that may still take effect.
   std::map<Rank, Standby> standing_by_;  // Those whose old copy this node keeps while two others repair them.
+  std::map<Rank, Instant> declined_at_;  // Within the last lease, for the silence of their primaries.
   SoleHolders sole_holders_;
   Moves moves_{*this, liveness_, sole_holders_};
 };

@@ -7,9 +7,10 @@ constexpr std::uint32_t kEventsPerRumour = 8;  // Pings queue behind a rumour, s
 
 }  // namespace
 
-std::span<const Event> Gossip::news_in(std::span<const Event> events, std::size_t first) const {
-  if (first > known()) return {};
-  return events.subspan(std::min(events.size(), known() - first));
+bool Gossip::learn(std::span<const Event> events, std::size_t first) {
+  if (first > known() || first + events.size() <= known()) return false;
+  news_.insert(news_.end(), events.begin() + (known() - first), events.end());
+  return true;
 }
 
 void Gossip::record(const Event& event, bool is_move) {

@@ -13,6 +13,8 @@
 
 #include <deque>
 #include <span>
+#include <utility>
+#include <vector>
 
 #include "core/outbox.h"
 
@@ -22,10 +24,13 @@ class Gossip {
  public:
   Gossip(Outbox& outbox, std::size_t shards) : outbox_(outbox), most_kept_(1024 + 8 * shards) {}
 
-  // Those of the events that are news, if they follow on from what is known. `first` is their position in the log.
-  std::span<const Event> news_in(std::span<const Event> events, std::size_t first) const;
+  // Keeps those of the events that are news, if they follow on from what is known, and returns whether there were any.
+  // `first` is their position in the log.
+  bool learn(std::span<const Event> events, std::size_t first);
+  bool has_news() const { return !news_.empty(); }
+  std::vector<Event> take_news() { return std::exchange(news_, {}); }  // Each must then be recorded, in order.
   void record(const Event& event, bool is_move);
-  std::uint32_t known() const { return forgotten_ + log_.size(); }
+  std::uint32_t known() const { return forgotten_ + log_.size() + news_.size(); }
 
   void announce(NodeId to) { outbox_.send(to, wire::Rumour{.first = known(), .last_move = last_move_}, {}); }
   void help(NodeId node, std::uint32_t known_there);
@@ -34,6 +39,7 @@ class Gossip {
   Outbox& outbox_;
   const std::size_t most_kept_;
   std::deque<Event> log_;
+  std::vector<Event> news_;
   std::uint32_t forgotten_ = 0, last_move_ = 0;
 };
 

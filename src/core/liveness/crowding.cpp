@@ -13,12 +13,23 @@ bool is_within(Duration time, Instant then, Instant now) { return then != Instan
 
 }  // namespace
 
-void Crowding::on_carried(NodeId to, bool crawls, Instant now) {
+void Crowding::Proof::renew(wire::Ways ways, Instant at) {
+  if ((ways & wire::kThere) != 0) there = std::max(there, at);
+  if ((ways & wire::kBack) != 0) back = std::max(back, at);
+}
+
+wire::Ways Crowding::Proof::within(Duration time, Instant now) const {
+  return (is_within(time, there, now) ? wire::kThere : 0) | (is_within(time, back, now) ? wire::kBack : 0);
+}
+
+void Crowding::on_carried(NodeId to, wire::Ways ways, bool crawls, Instant now) {
   if (!view_.are_apart(to, self_)) return;
   wire::TrialSigns& untold = peers_[to].untold;
-  untold = {.carries = true, .crawls = crawls || untold.crawls};
-  carried_at_ = now;
-  if (crawls) machines_[view_.node(to).machine].crawled_to = now;
+  untold = {.carries = ways | untold.carries, .crawls = crawls || untold.crawls};
+  carried_.renew(ways, now);
+  Machine& machine = machines_[view_.node(to).machine];
+  machine.carried_to.renew(ways, now);
+  if (crawls) machine.crawled_to = now;
 }
 
 wire::TrialSigns Crowding::take_news_for(NodeId node) {
@@ -28,33 +39,45 @@ wire::TrialSigns Crowding::take_news_for(NodeId node) {
 
 void Crowding::on_ping(NodeId from, const wire::Ping& ping, Instant now) {
   if (ping.is_repeat) return;  // It may be a replay.
-  if (ping.is_reached) peers_[from].reached_at = now;
-  if (ping.trials.carries) reached_at_ = now;
-  if (ping.trials.crawls) machines_[view_.node(from).machine].crawled_from = now;
+  if (ping.reached != 0) peers_[from].reached.renew(ping.reached, now);
+  if (ping.trials.carries == 0) return;
+  reached_.renew(ping.trials.carries, now);
+  Machine& machine = machines_[view_.node(from).machine];
+  machine.carried_from.renew(ping.trials.carries, now);
+  if (ping.trials.crawls) machine.crawled_from = now;
 }
 
 // For the time of two pings, so that all who watch this node hear of it.
 wire::TrialSigns Crowding::incoming(NodeId asker, Instant now) const {
-  return {.carries = is_within(lease() / 2, reached_at_, now),
-          .crawls = is_within(lease() / 2, machine_of(asker).crawled_from, now)};
+  const Machine machine = machine_of(asker);
+  return {.carries = reached_.within(lease() / 2, now),
+          .link_carries = machine.carried_from.within(lease() / 2, now),
+          .crawls = is_within(lease() / 2, machine.crawled_from, now)};
 }
 
 // It counts from the time of its ping, so a late or replayed one proves nothing new.
 void Crowding::on_pong(NodeId from, const wire::Pong& pong, Instant now) {
-  const auto renew = [&](Instant& last) { last = std::max(last, std::min(pong.ping_sent_at, now)); };
-  if (pong.trials.carries) renew(peers_[from].reached_at);
-  if (pong.trials.crawls) renew(machines_[view_.node(from).machine].crawled_to);
+  if (pong.trials.carries == 0) return;
+  const Instant at = std::min(pong.ping_sent_at, now);
+  peers_[from].reached.renew(pong.trials.carries, at);
+  Machine& machine = machines_[view_.node(from).machine];
+  machine.carried_to.renew(pong.trials.link_carries, at);
+  if (pong.trials.crawls) machine.crawled_to = std::max(machine.crawled_to, at);
 }
 
 Instant Crowding::excused_until(NodeId node) const {
   const auto found = peers_.find(node);
   if (found == peers_.end()) return {};
-  return std::min({machine_of(node).crawled_to, carried_at_, found->second.reached_at});
+  const Machine machine = machine_of(node);
+  return std::min({machine.crawled_to, machine.carried_to.both(), carried_.both(), found->second.reached.both()});
+}
+
+bool Crowding::is_full(NodeId node, Instant now) const {
+  return is_within(kLeasesFull * lease(), machine_of(node).crawled_to, now);
 }
 
 bool Crowding::spares(NodeId node, Instant now) const {
-  return is_within(kLeasesFull * lease(), machine_of(node).crawled_to, now) &&
-         is_within(kLeasesProved * lease(), std::min(carried_at_, reached_at_), now);
+  return is_full(node, now) && is_within(kLeasesProved * lease(), std::min(carried_.both(), reached_.both()), now);
 }
 
 Crowding::Machine Crowding::machine_of(NodeId node) const {

@@ -1,5 +1,7 @@
 #include "core/liveness/liveness.h"
 
+#include "base/data/bytes.h"
+
 namespace ferry {
 
 // What was granted to an earlier agent of the node still binds us, since its ranks may be alive. What it granted is
@@ -47,37 +49,59 @@ void Liveness::poll(Instant now, std::uint64_t lanes_version) {
     peer.connected_at = std::min(now, peer.connected_at + absent);
     auto& held = memory_.entry(node).lease;
     if (peer.offer_version <= lanes_version && peer.offer_until > held.load()) held = peer.offer_until;
-    memory_.entry(node).silent.store(is_silent(node, now), std::memory_order_relaxed);
+    const Duration longest = (peer.is_vouched_for ? kLeasesVouchedFor : 1) * lease();
+    const bool has_voucher = strain_.vouches_for(node, lease() + absent, now);
+    peer.is_vouched_for =
+        peer.watched && has_voucher && now - peer.heard_at < longest && !peer.is_ailing && !memory_.entry(node).blocked;
+    memory_.entry(node).vouched_for.store(has_voucher, std::memory_order_relaxed);
+    const bool silent = peer.watched && is_silent(node, now);
+    memory_.entry(node).silent.store(silent, std::memory_order_relaxed);
     if (!peer.watched) continue;
     if (now >= peer.ping_at) {
       peer.ping_at = now + lease() / 4;
       ping(node, now, false);
     }
     // A node that only datagrams reach is of no use, and must fall silent in the end.
-    if (now >= peer.repeat_at && now - peer.heard_at < lease() && now - peer.connected_at < view_.rules().expel) {
-      peer.repeat_at = now + lease() / 16;
+    if (now >= peer.repeat_at && !silent && now - peer.connected_at < view_.rules().expel &&
+        now - peer.repeated_at >= between_repeats(node, peer, now)) {
+      peer.repeated_at = now;
       ping(node, now, true);
     }
   }
 }
 
+// Only a partner has a lease to give, or shards to lose. The repeats of a small job burden no link.
+Duration Liveness::between_repeats(NodeId node, const Peer& peer, Instant now) const {
+  const bool has_time = peer.is_vouched_for && now - peer.heard_at < (kLeasesVouchedFor - 1) * lease() &&
+                        strain_.vouches_for(node, lease() / 2, now);
+  const std::uint32_t sixteenths = has_time ? std::min(view_.layout().nodes() / 8, 8u) : 0;
+  return lease() / 16 * std::max(sixteenths, peer.partner ? 1u : 4u);
+}
+
 void Liveness::ping(NodeId node, Instant now, bool repeat) {
+  // A strained node is always behind the log, and a rumour for each ping would add to its load.
+  const bool wants_rumours = !strain_.is_strained(now) || scramble(++pings_) % 8 == 0;
   const wire::Ping ping{.sent_at = now,
                         .stalled = peer(node).stalled,
                         .is_repeat = repeat,
                         .wanted_probe_bytes = crowding_.spares(node, now) ? 0 : examining_,
-                        .events_known = events_known_,
+                        .events_known = wants_rumours ? events_known_ : UINT32_MAX,
                         .trials = repeat ? wire::TrialSigns{} : crowding_.take_news_for(node),
-                        .is_reached = crowding_.incoming(node, now).carries};
+                        .reached = crowding_.incoming(node, now).carries,
+                        .is_strained = strain_.is_strained(now),
+                        .is_ailing = memory_.header().agent.ailment != Ailment::none};
   outbox_.send(node, ping, {});
 }
 
 void Liveness::on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool follows_log, bool store_is_up) {
   Peer& pinger = peer(from);
   const Instant now = outbox_.now();
+  strain_.on_sign_of_life(from, ping.is_strained, now);
+  pinger.is_ailing = ping.is_ailing;
   // A node that we cannot reach may be about to lose its shards. Its own pings must not put that off for ever, and
   // its repeats, which get through a one-way cut that stalls a connection, must hardly put it off at all.
-  const bool grant = may_grant && silence(from, now) < (ping.is_repeat ? lease() / 4 : lease());
+  const bool is_brief = ping.is_repeat && !pinger.is_vouched_for;
+  const bool grant = may_grant && silence(from, now) < (is_brief ? lease() / 4 : lease());
   if (grant) pinger.granted_at = now;
   const wire::Pong pong{.ping_sent_at = ping.sent_at,
                         .lease_from_view = pinger.must_have_seen,
@@ -87,7 +111,8 @@ void Liveness::on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool
                         .store_is_silent = !store_is_up,
                         .stalled = pinger.stalled,
                         .trials = crowding_.incoming(from, now),
-                        .link = link_signs_};
+                        .link = link_signs_,
+                        .is_strained = strain_.is_strained(now)};
   outbox_.send(from, pong, {});
 }
 
@@ -96,6 +121,8 @@ void Liveness::on_pong(NodeId from, const wire::Pong& pong) {
   const Instant now = outbox_.now(), asked = pong.ping_sent_at;
   if (asked > now) return;
   if (pong.answers_repeat && asked <= ponger.answered) return;  // A replay is no sign of life.
+  strain_.on_sign_of_life(from, pong.is_strained, now);
+  strain_.on_answer(from, now - asked > lease() / 8 || silence(from, now) > overdue_after(), now);
   if (!pong.answers_repeat) ponger.connected_at = now;
   ponger.has_connected |= !pong.answers_repeat;
   ponger.answered = std::max(ponger.answered, asked);
@@ -114,6 +141,10 @@ void Liveness::on_pong(NodeId from, const wire::Pong& pong) {
 Duration Liveness::silence(NodeId node, Instant now) const {
   const auto found = peers_.find(node);
   return found != peers_.end() && found->second.watched ? now - found->second.heard_at : Duration{};
+}
+
+bool Liveness::is_silent(NodeId node, Instant now) const {
+  return silence(node, now) >= lease() && !peers_.at(node).is_vouched_for;
 }
 
 bool Liveness::is_steady(NodeId node, Instant now) const {

@@ -5,13 +5,14 @@
 // clock drift, so it always gives up before the grantor moves.
 //
 // Pings go over a connection. While a lease is overdue they are also repeated as datagrams, since one packet lost on a
-// busy link can hold up a connection for longer than a lease.
+// busy link can hold up a connection for longer than a lease. Repeats are rare while others vouch for the node.
 #pragma once
 
 #include <map>
 #include <set>
 
 #include "core/liveness/crowding.h"
+#include "core/liveness/strain.h"
 #include "core/liveness/witnesses.h"
 
 namespace ferry {
@@ -31,6 +32,7 @@ class Liveness : ConductorPart {
   void set_stalled(NodeId node, std::uint32_t sixteenths) { peer(node).stalled = sixteenths; }
   void set_examining(std::uint32_t probe_bytes) { examining_ = probe_bytes; }
   Crowding& crowding() { return crowding_; }
+  const Strain& strain() const { return strain_; }
   void set_link_signs(wire::LinkSigns signs) { link_signs_ = signs; }    // The same on behalf of Shedding.
   void set_events_known(std::uint32_t count) { events_known_ = count; }  // And of Gossip.
   // `lanes_version` is the newest view that every lane has acted on.
@@ -44,7 +46,11 @@ class Liveness : ConductorPart {
   bool grant_has_lapsed(NodeId node, Instant now) { return now >= peer(node).granted_at + lease(); }
 
   Duration silence(NodeId node, Instant now) const;  // Zero for a node that is not watched.
-  bool is_silent(NodeId node, Instant now) const { return silence(node, now) >= lease(); }
+  bool is_silent(NodeId node, Instant now) const;    // For a lease, and for as long as others vouch for it.
+  // The link to that node's machine works, but is full or strained.
+  bool is_crowded(NodeId node, Instant now) const {
+    return crowding_.is_full(node, now) || strain_.vouches_for(node, lease(), now);
+  }
   bool is_steady(NodeId node, Instant now) const;     // It has answered for a while, and follows the log.
   bool lacks_store(NodeId node) const;                // It is watched, and its last answer said so.
   bool is_connected(NodeId node, Instant now) const;  // It has answered over the connection just now.
@@ -55,10 +61,11 @@ class Liveness : ConductorPart {
  private:
   struct Peer {
     Incarnation incarnation;
-    bool watched = false, partner = false, follows_log = false, lacks_store = false;
+    bool watched = false, partner = false, follows_log = false, lacks_store = false, is_ailing = false;
     std::uint32_t stalled = 0;
     Instant heard_at, steady_from = kNever, ping_at, granted_at;
-    Instant repeat_at;
+    Instant repeat_at, repeated_at;
+    bool is_vouched_for = false;  // As of the last poll. Once it is silent, only its own answer helps it.
     Instant answered;            // The time in the newest ping that it has answered.
     Instant connected_at;        // When it last answered over the connection.
     bool has_connected = false;  // Otherwise that is when we began to watch it.
@@ -69,11 +76,14 @@ class Liveness : ConductorPart {
   };
   Peer& peer(NodeId node);
   void ping(NodeId node, Instant now, bool repeat);
+  Duration between_repeats(NodeId node, const Peer& peer, Instant now) const;
   Duration overdue_after() const { return lease() * 3 / 8; }
 
   std::map<NodeId, Peer> peers_;
   Crowding crowding_{*this};
+  Strain strain_{*this};
   std::uint32_t examining_ = 0, events_known_ = 0;
+  std::uint64_t pings_ = 0;
   wire::LinkSigns link_signs_;
   Instant last_poll_ = kNever;
   Instant starting_until_;  // Until then, a partner that has never answered is not silent.

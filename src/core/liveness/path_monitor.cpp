@@ -35,15 +35,17 @@ void PathMonitor::poll(Instant now, Duration elapsed) {
 void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed) {
   NodeEntry& entry = memory_.entry(node);
   const std::uint32_t open = entry.on_trial, moved = entry.moved.exchange(0);
+  const bool have_bytes_moved = (moved & kBytesHaveMoved) == kBytesHaveMoved;
   // An answer does not open a blocked path again. Otherwise shards would come home to a node that is as sick as before.
-  const std::uint32_t still = is_blocked(node) && moved != kBytesHaveMoved ? open : open & ~moved;
-  const Duration counted = liveness_.is_connected(node, now) ? elapsed : Duration{};
+  const std::uint32_t still = is_blocked(node) && !have_bytes_moved ? open : open & ~moved;
+  const bool may_answer = is_only_crowded(node, now) && liveness_.silence(node, now) < lease() / 2;
+  const Duration counted = liveness_.is_connected(node, now) || may_answer ? elapsed : Duration{};
   // This end's trials can pass well before the other end's, which may wait for a connection to time out.
   const bool passes_at_last = open == 0 && std::ranges::max(path.stalled) >= lease();
   for (std::uint32_t lane = 0; lane < view_.rules().lanes; ++lane)
     path.stalled[lane] = (still >> lane & 1) != 0 ? path.stalled[lane] + counted : Duration{};
   Crowding& crowding = liveness_.crowding();
-  if ((moved & kLargeEcho) != 0) crowding.on_carried(node, moved == kBytesHaveMoved, now);
+  if (const wire::Ways ways = moved >> kWaysShift) crowding.on_carried(node, ways, have_bytes_moved, now);
   const Duration longest = std::ranges::max(path.stalled);
   path.unexcused = std::clamp(now - crowding.excused_until(node), longest / kMostExcused, longest);
   liveness_.set_stalled(node, path.unexcused / sixteenth());
@@ -106,10 +108,28 @@ bool PathMonitor::ask_for_trials(NodeId node, std::uint32_t bytes, Instant now, 
   return new_trials_ = true;
 }
 
-std::set<NodeId> PathMonitor::on_trial() const {
+// It is then taken to answer pings, but not for so long that a sick node would begin too late to examine itself.
+bool PathMonitor::is_only_crowded(NodeId node, Instant now) const {
+  return stalled_for(node) < 3 * lease() && liveness_.is_crowded(node, now);
+}
+
+// The whole job has trials with a crowded machine, whose link could not carry pings for them all. So each node there
+// gets its news from only a few, and of this node's other trials only the worst is judged at a time.
+std::set<NodeId> PathMonitor::on_trial(Instant now) const {
+  constexpr std::uint32_t kMessengers = 8;
+  const std::uint32_t one_in = std::max(view_.layout().nodes() / kMessengers, 1u);
   std::set<NodeId> nodes;
-  for (const auto& [node, path] : paths_)
-    if (path.is_in_question() || liveness_.crowding().has_news_for(node)) nodes.insert(node);
+  std::map<std::uint64_t, NodeId> worst;  // By machine.
+  for (const auto& [node, path] : paths_) {
+    if (!path.is_in_question() && !liveness_.crowding().has_news_for(node)) continue;
+    if ((raw(self_) + raw(node)) % one_in == 0 || is_blocked(node) || !liveness_.is_crowded(node, now)) {
+      nodes.insert(node);
+    } else if (!is_only_crowded(node, now)) {
+      NodeId& so_far = worst.try_emplace(view_.node(node).machine, node).first->second;
+      if (stalled_for(node) > stalled_for(so_far)) so_far = node;
+    }
+  }
+  for (const auto& [machine, node] : worst) nodes.insert(node);
   return nodes;
 }
 

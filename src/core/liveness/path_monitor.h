@@ -36,7 +36,7 @@ class PathMonitor : ConductorPart {
   void on_large_message(NodeId to, std::size_t bytes, Instant now);
   bool take_new_trials() { return std::exchange(new_trials_, false); }  // If so, the lanes must be called.
 
-  std::set<NodeId> on_trial() const;  // These must be pinged.
+  std::set<NodeId> on_trial(Instant now) const;  // These must be pinged.
   // Those to whom a trial has stood still for a round, whether or not pings passed. A large message on the conductor's
   // connection would only hold those up, and with them the verdict.
   std::set<NodeId> jammed(Instant now) const;
@@ -69,6 +69,7 @@ class PathMonitor : ConductorPart {
   Path& path(NodeId node);
   bool has_passed(NodeId node) const { return paths_.contains(node) && paths_.at(node).passed; }
   Duration stalled_for(NodeId node) const;       // At either end.
+  bool is_only_crowded(NodeId node, Instant now) const;
   Duration rest() const { return 4 * lease(); }  // Between the trials of examinations.
   Duration sixteenth() const { return lease() / 16; }
   void follow(NodeId node, Path& path, Instant now, Duration elapsed);

@@ -27,7 +27,7 @@ void PathProber::answer_roll_call() {
   }
 }
 
-void PathProber::on_round(const Survey& survey) {
+void PathProber::on_round(const Survey& survey, std::set<NodeId> silent) {
   const std::uint64_t round = ++context_.round;
   auto by_node = survey([&](NodeId node) {
     const auto found = open_.find(node);
@@ -43,18 +43,29 @@ void PathProber::on_round(const Survey& survey) {
     const bool answered = ahead < trial.ahead;
     trial.ahead = ahead;
     if (answered) context_.memory.entry(node).moved |= bit_;
-    if (have_bytes_moved(node, trial)) context_.memory.entry(node).moved = kBytesHaveMoved;
+    context_.memory.entry(node).moved |= take_movement(node, trial);
     std::atomic<std::uint32_t>& largest = context_.memory.entry(node).largest_probe;
     if (largest < trial.bytes) largest = trial.bytes;  // If another lane's store wins, this one is repeated.
     trial.resets_in_round = 0;
     if (trial.lost)
       send_probe(node, trial);
     else
-      context_.send(node, wire::Probe{});
+      silent.insert(node);
   }
+  nudge(silent);
   for (const auto& [node, unanswered] : by_node)
     if (unanswered.requests > 0 && !open_.contains(node) && !resting_.contains(node))
       open(node, unanswered.largest, reset_in_[node] >= unanswered.oldest.round);
+}
+
+// An empty probe ends a connection that the other end has forgotten. A lane that waits for many nodes has met a
+// crowded machine, and sends each only one in a lease.
+void PathProber::nudge(const std::set<NodeId>& nodes) {
+  const std::uint64_t rounds = std::min(nodes.size() / kProbesInRound, kLateAfter);
+  std::erase_if(nudged_in_, [&](const auto& entry) { return context_.round >= entry.second + rounds; });
+  for (const NodeId node : nodes)
+    if (node != kNoNode && node != context_.self && nudged_in_.emplace(node, context_.round).second)
+      context_.send(node, wire::Probe{});
 }
 
 // Requests that now go to another node were not answered by this one.
@@ -76,8 +87,8 @@ void PathProber::on_echo(NodeId from, Bytes payload) {
   if (found == open_.end() || (found->second.is_large && payload.size() < found->second.bytes)) return;
   Trial& trial = found->second;
   std::atomic<std::uint32_t>& moved = context_.memory.entry(from).moved;
-  if (context_.round > trial.round + 1 && have_bytes_moved(from, trial)) moved = kBytesHaveMoved;  // For over a round.
-  if (trial.is_large) moved |= kLargeEcho;
+  if (context_.round > trial.round + 1) moved |= take_movement(from, trial);  // For over a round.
+  if (trial.is_large) moved |= (wire::kThere | wire::kBack) << kWaysShift;
   resting_[from] = {context_.round + kRestAfterPassing};
   close(from);
 }
@@ -94,7 +105,7 @@ void PathProber::on_reset(NodeId node) {
   // Otherwise it is the other node's connection that has ended.
   if (context_.outbox.bytes_moved(node) < kLeastMovement) {
     trial.connections_lost += std::exchange(trial.moved_bytes, 0) >= kLeastMovement;
-    trial.seen_bytes = 0;
+    trial.seen_bytes = trial.outward = 0;
     trial.counts_bytes_from = std::max(trial.counts_bytes_from, context_.round + kFirstBurst);
   }
   if (++trial.resets_in_round <= kProbesInRound) send_probe(node, trial);
@@ -106,19 +117,25 @@ void PathProber::open(NodeId node, std::size_t largest_request, bool is_large) {
   Trial& trial = open_[node];
   trial = {context_.round, probe_filler(std::max(context_.limits.trial_bytes, largest_request)).size(), is_large};
   trial.moved_bytes = trial.seen_bytes = context_.outbox.bytes_moved(node);
+  trial.outward = context_.outbox.packets(node).bytes_outward;
   trial.damaged = context_.memory.entry(node).damaged;
   send_probe(node, trial);
 }
 
-bool PathProber::have_bytes_moved(NodeId node, Trial& trial) {
+std::uint32_t PathProber::take_movement(NodeId node, Trial& trial) {
   const std::uint64_t damaged = context_.memory.entry(node).damaged;
   if (std::exchange(trial.damaged, damaged) != damaged) trial.counts_bytes_from = context_.round + kAfterDamage;
   const std::uint64_t bytes = context_.outbox.bytes_moved(node);
   const std::uint64_t added = bytes - std::exchange(trial.seen_bytes, bytes);
   if (added <= kIdleRound) trial.moved_bytes += added;
-  if (bytes < trial.moved_bytes + kLeastMovement) return false;
-  trial.moved_bytes = bytes;
-  return context_.round > trial.counts_bytes_from && trial.connections_lost < kMostConnectionsLost;
+  if (bytes < trial.moved_bytes + kLeastMovement) return 0;
+  const std::int64_t all = bytes - std::exchange(trial.moved_bytes, bytes);
+  const std::int64_t outward = context_.outbox.packets(node).bytes_outward;
+  const std::int64_t there = (all + outward - std::exchange(trial.outward, outward)) / 2;
+  if (context_.round <= trial.counts_bytes_from || trial.connections_lost >= kMostConnectionsLost) return 0;
+  constexpr std::int64_t kLeast = kLeastMovement / 2;
+  const wire::Ways ways = (there >= kLeast ? wire::kThere : 0) | (all - there >= kLeast ? wire::kBack : 0);
+  return kBytesHaveMoved | ways << kWaysShift;
 }
 
 void PathProber::send_probe(NodeId node, Trial& trial) {

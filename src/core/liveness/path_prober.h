@@ -17,14 +17,15 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "core/lane/lane_context.h"
 
 namespace ferry {
 
-// In NodeEntry::moved. The first has every lane's bit and that of the second, which is no lane's.
-inline constexpr std::uint32_t kBytesHaveMoved = UINT32_MAX, kLargeEcho = 1u << kMaxLanes;
-static_assert(kMaxLanes < 31);
+// In NodeEntry::moved. The second has every lane's bit and one more. Above those are the Ways of large data.
+inline constexpr std::uint32_t kWaysShift = kMaxLanes + 1, kBytesHaveMoved = (1u << kWaysShift) - 1;
+static_assert(kWaysShift + 2 <= 32);
 
 // A payload for a probe. It lasts for ever.
 Bytes probe_filler(std::size_t bytes);
@@ -37,7 +38,7 @@ class PathProber {
   explicit PathProber(LaneContext& context) : context_(context), bit_(1u << context.lane) {}
 
   void answer_roll_call();  // And opens the trials that the conductor has asked for.
-  void on_round(const Survey& survey);
+  void on_round(const Survey& survey, std::set<NodeId> silent);  // Those have left some request waiting for a round.
   void on_view();
   void on_probe(NodeId from, Bytes payload);
   void on_echo(NodeId from, Bytes payload);
@@ -52,6 +53,7 @@ class PathProber {
     std::size_t ahead = 0;  // Earlier requests that were unanswered in the last round, or 0 if that is not known.
     std::uint64_t moved_bytes = 0;  // Outbox::bytes_moved, when that last rose by enough, plus idle rounds since.
     std::uint64_t seen_bytes = 0;   // The same, at the last look.
+    std::int64_t outward = 0;       // PacketCounts::bytes_outward, when they last rose by enough.
     std::uint32_t resets_in_round = 0;
     std::uint32_t connections_lost = 0;   // Those that had carried more than small messages.
     std::uint64_t counts_bytes_from = 0;  // A round.
@@ -64,8 +66,9 @@ class PathProber {
     Unanswered::Oldest oldest;
   };
   void open(NodeId node, std::size_t largest_request, bool is_large);
-  bool have_bytes_moved(NodeId node, Trial& trial);
+  std::uint32_t take_movement(NodeId node, Trial& trial);  // For NodeEntry::moved.
   void send_probe(NodeId node, Trial& trial);
+  void nudge(const std::set<NodeId>& nodes);
   void close(NodeId node);
 
   LaneContext& context_;
@@ -73,6 +76,7 @@ class PathProber {
   std::map<NodeId, Trial> open_;
   std::map<NodeId, Rest> resting_;
   std::map<NodeId, std::uint64_t> reset_in_;  // The last round in which a connection with that node ended.
+  std::map<NodeId, std::uint64_t> nudged_in_;  // Only the last lease's rounds.
 };
 
 }  // namespace ferry

@@ -14,9 +14,11 @@ class StoreMonitor : ConductorPart {
   bool on_pong(NodeId from, bool lacks_store, bool store_is_up, Instant now);
   // For so long that it cannot just be hearing of the store's return later than this node.
   bool has_lost_store(NodeId node) const { return strays_.contains(node) && strays_.at(node).lost_for >= lease(); }
-  // Only its answers can tell that such a node has the store again.
-  void add_watched(std::set<NodeId>& others) const {
-    for (const auto& [node, stray] : strays_) others.insert(node);
+  // Only its answers can tell that such a node has the store again. If it lacks it for its load, more
+  // pings would keep it so.
+  void add_watched(std::set<NodeId>& others, Instant now) const {
+    for (const auto& [node, stray] : strays_)
+      if (!liveness_.strain().vouches_for(node, 2 * lease(), now)) others.insert(node);
   }
 
  private:
