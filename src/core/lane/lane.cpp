@@ -26,17 +26,14 @@ void Lane::on_view(std::shared_ptr<const View> view) {
       const bool is_involved = placement.involves(context_.self);
       if (!is_involved && !holdings_.contains(shard)) continue;
       Holding& mine = holdings_.try_emplace(shard, context_, old_copies_, shard).first->second;
-      mine.on_view(placement, first_view, [&]() -> Stream& { return stream(shard); });
+      mine.on_view(placement, first_view, [&]() -> Stream& { return streams_.to(shard); });
       if (!is_involved) holdings_.erase(shard);
     }
   // Deposed primaries have handed their local writes to the streams by now.
-  for (auto at = streams_.begin(); at != streams_.end();)
-    at = at->second.on_view() ? std::next(at) : streams_.erase(at);
+  streams_.on_view();
   prober_.on_view();
   context_.inbox.view_version = context_.view->version();
 }
-
-Stream& Lane::stream(ShardId shard) { return streams_.try_emplace(shard, context_, shard).first->second; }
 
 Holding* Lane::holding(ShardId shard) {
   const auto found = holdings_.find(shard);
@@ -46,11 +43,6 @@ Holding* Lane::holding(ShardId shard) {
 template <class Visit>
 void Lane::for_each_log(Visit visit) const {
   for (const auto& [shard, holding] : holdings_) holding.for_each_log(visit);
-}
-
-Stream* Lane::find_stream(ShardId shard) {
-  const auto found = streams_.find(shard);
-  return found == streams_.end() ? nullptr : &found->second;
 }
 
 Refetch* Lane::refetch_from(NodeId node, ShardId shard) {
@@ -99,7 +91,7 @@ void Lane::handle(NodeId from, const wire::Data& data, Payload& payload) {
   if (data.format.is_packed()) payload = wire::unpack_image(payload.bytes(), data.format);
   if (data.epoch == kAnyEpoch) return sealed_gets_.on_data(from, data, payload.bytes());
   if (Refetch* refetch = refetch_from(from, data.shard)) return refetch->on_data(data, payload.bytes());
-  if (Stream* stream = find_stream(data.shard)) stream->on_data(from, data, payload.bytes());
+  if (Stream* stream = streams_.find(data.shard)) stream->on_data(from, data, payload.bytes());
 }
 
 void Lane::handle(NodeId from, const wire::Repay& repay, Payload&) {
@@ -107,12 +99,12 @@ void Lane::handle(NodeId from, const wire::Repay& repay, Payload&) {
 }
 
 void Lane::handle(NodeId from, const wire::Durable& durable, Payload& payload) {
-  if (Stream* stream = find_stream(durable.shard)) stream->on_durable(from, durable, payload.bytes());
+  if (Stream* stream = streams_.find(durable.shard)) stream->on_durable(from, durable, payload.bytes());
 }
 
 void Lane::handle(NodeId from, const wire::Retry& retry, Payload&) {
   if (retry.epoch == kAnyEpoch) return sealed_gets_.on_retry(from, retry);
-  if (Stream* stream = find_stream(retry.shard)) stream->on_retry(from, retry);
+  if (Stream* stream = streams_.find(retry.shard)) stream->on_retry(from, retry);
 }
 
 void Lane::handle(NodeId from, const wire::AskRepair& ask, Payload&) {
@@ -122,7 +114,7 @@ void Lane::handle(NodeId from, const wire::AskRepair& ask, Payload&) {
 }
 
 void Lane::handle(NodeId from, const wire::RepairSteps& news, Payload&) {
-  if (Stream* stream = find_stream(news.shard)) stream->on_repair_steps(from, news);
+  if (Stream* stream = streams_.find(news.shard)) stream->on_repair_steps(from, news);
 }
 
 void Lane::handle(NodeId from, const wire::Archive& request, Payload& payload) {
@@ -177,13 +169,13 @@ MutableBytes Lane::landing(NodeId from, const Message& message) {
   if (data && data->epoch == kAnyEpoch) return sealed_gets_.landing(from, *data, message.payload_bytes);
   if (Refetch* refetch = data ? refetch_from(from, data->shard) : nullptr)
     return refetch->landing(*data, message.payload_bytes);
-  Stream* stream = data ? find_stream(data->shard) : nullptr;
+  Stream* stream = data ? streams_.find(data->shard) : nullptr;
   return stream ? stream->landing(from, *data, message.payload_bytes) : MutableBytes();
 }
 
 void Lane::on_reset(NodeId node) {
   prober_.on_reset(node);
-  for (auto& [shard, stream] : streams_) stream.on_reset(node);
+  for (Stream* stream : streams_.stirring()) stream->on_reset(node);
   sealed_gets_.on_reset(node);
   for_each_log([node](ReplicationLog& log) { log.on_reset(node); });
 }
@@ -233,7 +225,7 @@ void Lane::submit(Op& op) {
     else
       mine->primary()->close_local_log();
   }
-  stream(work->shard).submit(*work);
+  streams_.to(work->shard).submit(*work);
 }
 
 bool Lane::deliver_loopback() {
@@ -263,7 +255,7 @@ void Lane::clear_exited_ranks() {
       for (auto& [shard, holding] : holdings_) holding.evict(local_rank);
     }
     if (exit.step == Exit::delivering)
-      for (auto& [shard, stream] : streams_) stream.drop_blocked_writes(local_rank);
+      for (Stream* stream : streams_.stirring()) stream->drop_blocked_writes(local_rank);
     if (exit.step == Exit::delivering && !context_.has_unfinished_writes(local_rank)) {
       exit.step = Exit::cleared;
       ++place.lanes_cleared;
@@ -279,22 +271,21 @@ void Lane::clear_exited_ranks() {
 void Lane::on_timers(Instant now) {
   if (now >= context_.alarm) {
     context_.alarm = kNever;
-    for (auto& [shard, stream] : streams_) stream.on_alarm(now);
+    for (Stream* stream : streams_.stirring()) stream->on_alarm(now);
     sealed_gets_.on_alarm(now);
     for_each_log([now](ReplicationLog& log) { log.on_alarm(now); });
   }
   if (now < next_round_) return;
   next_round_ = kNever;
   old_copies_.tidy(now);
-  for (auto& [shard, stream] : streams_) stream.on_round();
+  for (Stream* stream : streams_.stirring()) stream->on_round();
   context_.late_answers.clear();
   std::set<NodeId> silent;
-  for (auto& [shard, stream] : streams_) silent.insert(stream.take_silent_node());
+  for (Stream* stream : streams_.stirring()) silent.insert(stream->take_silent_node());
   for_each_log([&](ReplicationLog& log) { silent.insert(log.take_silent_node()); });
-  for (NodeId node : silent)
-    if (node != kNoNode && node != context_.self) context_.send(node, wire::Probe{});
   link_meter_.on_round(now);
-  prober_.on_round(std::bind_front(&Lane::survey, this));
+  prober_.on_round(std::bind_front(&Lane::survey, this), std::move(silent));
+  streams_.let_rest();
 }
 
 std::map<NodeId, Unanswered> Lane::survey(const std::function<std::uint64_t(NodeId)>& before) const {
@@ -303,7 +294,7 @@ std::map<NodeId, Unanswered> Lane::survey(const std::function<std::uint64_t(Node
     const NodeId node = sender.awaited_node();
     if (node != kNoNode && node != context_.self) sender.add_unanswered(before(node), by_node[node]);
   };
-  for (const auto& [shard, stream] : streams_) add(stream);
+  for (const Stream* stream : streams_.stirring()) add(*stream);
   for_each_log(add);
   for (const auto& [shard, holding] : holdings_)
     if (holding.primary()) add(holding.primary()->refetch()), holding.primary()->archiver().for_each_parcel(add);

@@ -3,11 +3,11 @@
 #pragma once
 
 #include <map>
-#include <unordered_map>
 
 #include "core/lane/holding.h"
 #include "core/lane/link_meter.h"
 #include "core/lane/sealed_gets.h"
+#include "core/lane/streams.h"
 #include "core/liveness/path_prober.h"
 
 namespace ferry {
@@ -59,10 +59,8 @@ class Lane {
   // Null if this node does not have that role, and then it has told the sender to try again.
   template <class Request>
   Primary* primary_for(NodeId from, const Request& request);
-  Stream* find_stream(ShardId shard);
   Refetch* refetch_from(NodeId node, ShardId shard);  // Null unless this node leads the shard, and that one mirrors it.
 
-  Stream& stream(ShardId shard);
   Holding* holding(ShardId shard);
   Lender* lender_of(ShardId shard);
   void submit(Op& op);
@@ -79,8 +77,8 @@ class Lane {
   LaneContext context_;
   LinkMeter link_meter_{context_};
   PathProber prober_{context_};
-  SealedGets sealed_gets_{context_, [this](const Work& get) { stream(get.shard).submit(get); }};
-  std::unordered_map<ShardId, Stream> streams_;
+  SealedGets sealed_gets_{context_, [this](const Work& get) { streams_.to(get.shard).submit(get); }};
+  Streams streams_{context_};
   OldCopies old_copies_{context_};
   std::map<ShardId, Holding> holdings_;
 

@@ -49,6 +49,15 @@ Loan LaneContext::lend(NodeId to, const Message& message, const Payload& payload
   return Loan(*payload.page());
 }
 
+// The answers only keep ranks from timing out, and a wait may have just an eighth of its timeout left.
+// All streams of a node ask at the same moments, so that they share alarms and packets.
+Instant LaneContext::next_question() const {
+  const Duration known = memory.header().least_timeout, lease = view->rules().lease;
+  const Duration step = std::max(known / 12, lease / 32);
+  const Instant now = outbox.now();
+  return now + step - (now.time_since_epoch() + step * raw(self) / 16) % step;
+}
+
 void LaneContext::finish(const Work& work, Result result) {
   FERRY_CHECK(unfinished_ > 0 && (work.action.verb == Verb::get || has_unfinished_writes(work.local_rank)));
   --unfinished_;

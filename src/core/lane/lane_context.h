@@ -159,6 +159,9 @@ class LaneContext {
     return at;
   }
 
+  // When a stream that waits for a repair should next ask how far that has come.
+  Instant next_question() const;
+
   // Every op passes through accept once, and then through finish once. A malformed one is refused here.
   std::optional<Work> accept(Op& op);
   void finish(const Work& work, Result result);
