@@ -226,8 +226,7 @@ Payload Stream::payload_of(const Work& work) const {
 
 // A repair that advances is progress for the ranks that wait for it, so their timeouts begin again.
 void Stream::follow_repair() {
-  if (ask_at_ == kNever && placement_.is_being_repaired())
-    ask_at_ = context_.set_alarm(context_.outbox.now() + context_.view->rules().lease / 32);
+  if (ask_at_ == kNever && placement_.is_being_repaired()) ask_at_ = context_.set_alarm(context_.next_question());
 }
 
 void Stream::on_repair_steps(NodeId from, const wire::RepairSteps& news) {
