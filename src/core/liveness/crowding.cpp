@@ -39,6 +39,7 @@ wire::TrialSigns Crowding::take_news_for(NodeId node) {
 
 void Crowding::on_ping(NodeId from, const wire::Ping& ping, Instant now) {
   if (ping.is_repeat) return;  // It may be a replay.
+  if (ping.stalled >= 16) doubted_at_ = now;
   if (ping.reached != 0) peers_[from].reached.renew(ping.reached, now);
   if (ping.trials.carries == 0) return;
   reached_.renew(ping.trials.carries, now);
@@ -76,7 +77,9 @@ bool Crowding::is_full(NodeId node, Instant now) const {
   return is_within(kLeasesFull * lease(), machine_of(node).crawled_to, now);
 }
 
+// A node that only others find stalled has already lost the time in which they did so.
 bool Crowding::spares(NodeId node, Instant now) const {
+  if (is_within(lease(), doubted_at_, now) && !is_within(kLeasesFull * lease(), reached_.both(), now)) return false;
   return is_full(node, now) && is_within(kLeasesProved * lease(), std::min(carried_.both(), reached_.both()), now);
 }
 

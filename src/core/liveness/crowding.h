@@ -57,6 +57,7 @@ class Crowding : ConductorPart {
   std::map<std::uint64_t, Machine> machines_;
   std::map<NodeId, Peer> peers_;
   Proof carried_, reached_;  // By this node's trials, and by those with it.
+  Instant doubted_at_;       // When some trial with it was last said to have stood still for a lease.
 };
 
 }  // namespace ferry
