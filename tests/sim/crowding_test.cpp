@@ -49,7 +49,8 @@ class FullLinks : public Scenario {
     const Cluster::Reach reach{.out = seed() != 1, .in = seed() != 2, .spares_own_dials = seed() == 3};
     for (std::uint32_t node = raw(kFar); node < raw(kFar) + count; ++node)
       for (std::uint32_t peer = 0; peer < peers; ++peer) dry_up(NodeId{node}, NodeId{peer}, reach);
-    issue(r0, Order::get, Rank{raw(kFar)});
+    // One reply in four rides on the other connection, which the fault may spare.
+    for (int get = 0; get < 8; ++get) issue(r0, Order::get, Rank{raw(kFar)});
     issue(Rank{raw(kFar)}, Order::get, r0);
   }
   void for_pairs_apart(const std::function<void(NodeId, NodeId)>& visit) {
