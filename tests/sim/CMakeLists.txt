@@ -66,7 +66,7 @@ target_sources(sim_scenarios PRIVATE launchers.cpp overload_test.cpp probes_test
 target_sources(sim_scenarios PRIVATE conditional_puts_test.cpp returns_test.cpp)
 target_sources(sim_scenarios PRIVATE holders_test.cpp moves_test.cpp refill_test.cpp)
 target_sources(sim_scenarios PRIVATE repair_shares_test.cpp right_of_way_test.cpp)
-target_sources(sim_scenarios PRIVATE crowding_test.cpp exits_test.cpp)
+target_sources(sim_scenarios PRIVATE crowding_test.cpp strain_test.cpp exits_test.cpp)
 target_sources(sim_scenarios PRIVATE blocks_test.cpp frozen_clocks_test.cpp placements_test.cpp zones_test.cpp)
 target_sources(sim_scenarios PRIVATE expulsions_test.cpp machines_test.cpp service_test.cpp tail_bytes_test.cpp)
 # In six parts of four processes each, since TSan makes them twenty times as slow.

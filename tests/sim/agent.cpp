@@ -48,6 +48,7 @@ void AgentThread::transmit(NodeId to, const Message& message, Bytes payload, Net
   around_.world.require(raw(to) < around_.machines.size() && to != agent_.node, "a message to node {}", raw(to));
   if (!around_.world.violation().empty()) return;
   agent_.memory.header().inboxes[index_].bytes_sent += sizeof message + payload.size();
+  ++sent[message.kind];
   if (message.is<wire::Probe>()) probe_bytes[to] += payload.size();
   const Handling needs = message.handling();
   const bool may_ride = !message.is<wire::Pong>() && !message.is<wire::Echo>();  // As in net/links.cpp.

@@ -42,6 +42,7 @@ class AgentThread : public Actor, public Outbox, protected Network::Receiver {
   std::optional<bool> link_is_full;  // Unless a story says, it is so for an eighth of the time.
 
   std::map<NodeId, std::uint64_t> probe_bytes;  // That it has sent to each node.
+  std::map<Kind, std::uint64_t> sent;           // How many messages.
   std::set<NodeId> seen_to_exit;                // Nobody is, unless a story says so.
 
   Instant now() override;
@@ -74,7 +75,9 @@ class LaneThread : public AgentThread {
   std::optional<Lane> lane;
   std::uint64_t trickle = 0;  // Bytes that each of its connections seems to carry in a lease, whatever arrives.
   std::set<NodeId> dry;       // But for those to these nodes.
+  std::map<NodeId, int> way;  // 1 if they only go to that node, and -1 if they only come from it.
 
+  PacketCounts packets(NodeId node) override { return {.bytes_outward = way[node] * std::int64_t(bytes_moved(node))}; }
   std::uint64_t bytes_moved(NodeId node) override {
     return dry.contains(node) ? 0 : trickle * (around_.world.now() - reset_at_[node]) / kLease;
   }
