@@ -53,6 +53,20 @@ TEST_P(Background, ARepairThatAdvancesIsNewsForThoseWhoWait) {
   EXPECT_EQ(news, last);
 }
 
+TEST_P(Background, ThoseWhoWaitAskOnlyAsOftenAsTheirTimeoutNeeds) {
+  start_slowly();
+  Agent& origin = job->agent(NodeId{4});
+  origin.memory.header().least_timeout = 4 * kLease;
+  job->crash(n0, true);
+  await_copying();
+  job->agent(placement(r0).primary).lanes[0].pause_until(job->world.now() + 5 * kLease);
+  issue(r4, put);
+  pass(4 * kLease);
+  const std::uint64_t questions = origin.lanes[0].sent[kKindOf<wire::AskRepair>];
+  EXPECT_GT(questions, 8U);
+  EXPECT_LE(questions, 12U);
+}
+
 TEST_P(Background, NothingIsConfirmedUntilThereAreTwoWholeCopies) {
   start_slowly();
   job->crash(n0, true);

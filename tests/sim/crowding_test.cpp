@@ -88,6 +88,21 @@ TEST_P(FullLinks, DoNotHideASickMachine) {
   expect_shards_to_move(kNodesEach);
 }
 
+// As when replies still leave a machine that large requests cannot reach.
+TEST_P(FullLinks, ThatCarryOnlyOneWayExcuseNothing) {
+  start_crawling();
+  const bool outward = seed() % 2 == 0;
+  for_pairs_apart([&](NodeId from, NodeId to) {
+    if (to < kFar) return;
+    job->half_fail(to, Cluster::Half::loses_large, Cluster::kForGood, {.out = outward, .in = !outward, .peer = from});
+    lane(from).way[to] = outward ? 1 : -1;
+    lane(to).way[from] = outward ? -1 : 1;
+  });
+  lane(n0).dry.insert(kFar);
+  issue(r0, outward ? Order::get : Order::accumulate, Rank{raw(kFar)});
+  EXPECT_TRUE(work_until([&] { return is_blocked(); }, kLeasesToMove - 1));
+}
+
 TEST_P(FullLinks, DoNotHideAFaultBetweenTwoMachines) {
   start_crawling();
   strike(kNodesEach, kNodesEach);

@@ -23,7 +23,8 @@ Conductor::Conductor(const NodeMemory& memory, Heap& heap, Outbox& outbox, View 
 void Conductor::on_events(std::span<const Event> events) {
   gossip_.learn(events, events_from_store_);
   events_from_store_ += events.size();
-  if (outbox_.now() >= apply_at_) apply_news();
+  events_at_ = outbox_.now();
+  if (events_at_ >= apply_at_) apply_news();
 }
 
 void Conductor::apply_news() {
@@ -90,7 +91,7 @@ void Conductor::handle(NodeId from, const wire::Rumour& rumour, Bytes payload) {
   const bool is_behind = gossip_.known() < rumour.last_move;
   if (is_behind && (events.empty() || has_news)) gossip_.announce(from);
   // If the store is overdue, the partners may lack it too. At one hop for each ping, a large job takes many leases.
-  if (is_behind || !has_news || now - confirmed_at_ <= view_.rules().lease / 2) return;
+  if (is_behind || !has_news || now - std::max(confirmed_at_, events_at_) <= view_.rules().lease / 2) return;
   if (liveness_.strain().is_strained(now)) return;  // That is why it is overdue.
   apply_news();
   for (NodeId partner : liveness_.partners()) gossip_.announce(partner);
@@ -142,7 +143,7 @@ void Conductor::poll(Instant now) {
     for (NodeId node : liveness_.watched()) round_trip = std::max(round_trip, outbox_.packets(node).least_round_trip);
     memory_.header().pace.round_trip = round_trip;
   }
-  liveness_.set_events_known(gossip_.known());
+  liveness_.set_events_known(gossip_.known(), between_views(view_) > Duration{} && now - events_at_ < lease / 4);
   liveness_.poll(now, lanes_at);
   if (tick) {
     hearing_.poll(now, store_is_up(now));

@@ -94,6 +94,7 @@ class Conductor {
   std::size_t events_from_store_ = 0;
   bool joined_ = false;
   Instant confirmed_at_, answered_at_, confirm_at_, tick_at_, next_poll_, watched_at_;
+  Instant events_at_;                                       // When the store last brought any.
   Instant apply_at_;                                        // Until then, events gather.
   std::array<Duration, 2> answer_times_{}, answer_gaps_{};  // Of the store's last two answers, and before them.
   std::uint64_t published_version_ = 0;

@@ -30,7 +30,7 @@ void Expulsions::on_event(const Event& event, bool took_effect) {
 }
 
 // What may have fallen silent together with a node: the rest of its machine, and the other copies of its shards.
-// A crowded machine has not fallen silent, and is spared those pings.
+// A crowded machine has not fallen silent, and is spared those pings. So is this one, if it is strained.
 void Expulsions::add_watched(std::set<NodeId>& others, Instant now) {
   std::erase_if(askers_, [&](const auto& asker) { return now >= asker.second; });
   for (const auto& [node, until] : askers_) others.insert(node);
@@ -39,7 +39,7 @@ void Expulsions::add_watched(std::set<NodeId>& others, Instant now) {
 
   std::set<std::uint64_t> machines;
   for (const auto& [node, absence] : absent_)
-    if (view_.are_apart(node, self_)) machines.insert(view_.node(node).machine);
+    if (view_.are_apart(node, self_) && !liveness_.strain().is_strained(now)) machines.insert(view_.node(node).machine);
   for (const NodeId node : liveness_.watched())
     if (liveness_.is_crowded(node, now) && !liveness_.is_silent(node, now)) machines.erase(view_.node(node).machine);
   for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1})

@@ -53,7 +53,7 @@ void Liveness::poll(Instant now, std::uint64_t lanes_version) {
     const bool has_voucher = strain_.vouches_for(node, lease() + absent, now);
     peer.is_vouched_for =
         peer.watched && has_voucher && now - peer.heard_at < longest && !peer.is_ailing && !memory_.entry(node).blocked;
-    memory_.entry(node).vouched_for.store(has_voucher, std::memory_order_relaxed);
+    memory_.entry(node).vouched_for.store(has_voucher || strain_.is_strained(now), std::memory_order_relaxed);
     const bool silent = peer.watched && is_silent(node, now);
     memory_.entry(node).silent.store(silent, std::memory_order_relaxed);
     if (!peer.watched) continue;
@@ -66,8 +66,15 @@ void Liveness::poll(Instant now, std::uint64_t lanes_version) {
         now - peer.repeated_at >= between_repeats(node, peer, now)) {
       peer.repeated_at = now;
       ping(node, now, true);
+      if (peer.is_vouched_for && !strain_.hears_machine_of(node, lease() / 2, now)) ask_for_voucher(node, now);
     }
   }
+}
+
+// A node's partners are spread over the machines, so it may watch no other on that one.
+void Liveness::ask_for_voucher(NodeId node, Instant now) {
+  for (const NodeId neighbour : {NodeId{raw(node) + 1}, NodeId{raw(node) - 1}})
+    if (view_.is_live(neighbour) && !view_.are_apart(neighbour, node)) return ping(neighbour, now, true);
 }
 
 // Only a partner has a lease to give, or shards to lose. The repeats of a small job burden no link.
@@ -79,8 +86,8 @@ Duration Liveness::between_repeats(NodeId node, const Peer& peer, Instant now) c
 }
 
 void Liveness::ping(NodeId node, Instant now, bool repeat) {
-  // A strained node is always behind the log, and a rumour for each ping would add to its load.
-  const bool wants_rumours = !strain_.is_strained(now) || scramble(++pings_) % 8 == 0;
+  // A node that is strained, or in a flood of events, is always behind. A rumour for each ping would add to its load.
+  const bool wants_rumours = !(is_flooded_ || strain_.is_strained(now)) || scramble(++pings_) % 8 == 0;
   const wire::Ping ping{.sent_at = now,
                         .stalled = peer(node).stalled,
                         .is_repeat = repeat,

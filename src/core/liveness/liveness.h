@@ -34,7 +34,8 @@ class Liveness : ConductorPart {
   Crowding& crowding() { return crowding_; }
   const Strain& strain() const { return strain_; }
   void set_link_signs(wire::LinkSigns signs) { link_signs_ = signs; }    // The same on behalf of Shedding.
-  void set_events_known(std::uint32_t count) { events_known_ = count; }  // And of Gossip.
+  // And of Gossip.
+  void set_events_known(std::uint32_t count, bool is_flooded) { events_known_ = count, is_flooded_ = is_flooded; }
   // `lanes_version` is the newest view that every lane has acted on.
   void poll(Instant now, std::uint64_t lanes_version);
   void on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool follows_log, bool store_is_up);
@@ -76,6 +77,7 @@ class Liveness : ConductorPart {
   };
   Peer& peer(NodeId node);
   void ping(NodeId node, Instant now, bool repeat);
+  void ask_for_voucher(NodeId node, Instant now);
   Duration between_repeats(NodeId node, const Peer& peer, Instant now) const;
   Duration overdue_after() const { return lease() * 3 / 8; }
 
@@ -84,6 +86,7 @@ class Liveness : ConductorPart {
   Strain strain_{*this};
   std::uint32_t examining_ = 0, events_known_ = 0;
   std::uint64_t pings_ = 0;
+  bool is_flooded_ = false;
   wire::LinkSigns link_signs_;
   Instant last_poll_ = kNever;
   Instant starting_until_;  // Until then, a partner that has never answered is not silent.

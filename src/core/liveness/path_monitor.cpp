@@ -38,7 +38,8 @@ void PathMonitor::follow(NodeId node, Path& path, Instant now, Duration elapsed)
   const bool have_bytes_moved = (moved & kBytesHaveMoved) == kBytesHaveMoved;
   // An answer does not open a blocked path again. Otherwise shards would come home to a node that is as sick as before.
   const std::uint32_t still = is_blocked(node) && !have_bytes_moved ? open : open & ~moved;
-  const bool may_answer = is_only_crowded(node, now) && liveness_.silence(node, now) < lease() / 2;
+  const bool may_answer = is_only_crowded(node, now) && liveness_.silence(node, now) < lease() / 2 &&
+                          liveness_.strain().hears_machine_of(node, lease() / 2, now);
   const Duration counted = liveness_.is_connected(node, now) || may_answer ? elapsed : Duration{};
   // This end's trials can pass well before the other end's, which may wait for a connection to time out.
   const bool passes_at_last = open == 0 && std::ranges::max(path.stalled) >= lease();
@@ -114,7 +115,8 @@ bool PathMonitor::is_only_crowded(NodeId node, Instant now) const {
 }
 
 // The whole job has trials with a crowded machine, whose link could not carry pings for them all. So each node there
-// gets its news from only a few, and of this node's other trials only the worst is judged at a time.
+// gets its news from only a few, and of this node's other trials only the worst is judged at a time. The same goes
+// for a machine of which nothing is heard, until that one answers.
 std::set<NodeId> PathMonitor::on_trial(Instant now) const {
   constexpr std::uint32_t kMessengers = 8;
   const std::uint32_t one_in = std::max(view_.layout().nodes() / kMessengers, 1u);
@@ -122,9 +124,11 @@ std::set<NodeId> PathMonitor::on_trial(Instant now) const {
   std::map<std::uint64_t, NodeId> worst;  // By machine.
   for (const auto& [node, path] : paths_) {
     if (!path.is_in_question() && !liveness_.crowding().has_news_for(node)) continue;
-    if ((raw(self_) + raw(node)) % one_in == 0 || is_blocked(node) || !liveness_.is_crowded(node, now)) {
+    const bool is_heard = !view_.are_apart(node, self_) || liveness_.strain().hears_machine_of(node, lease(), now);
+    const bool has_room = is_heard && !liveness_.is_crowded(node, now);
+    if ((raw(self_) + raw(node)) % one_in == 0 || is_blocked(node) || has_room) {
       nodes.insert(node);
-    } else if (!is_only_crowded(node, now)) {
+    } else if (!is_heard || !is_only_crowded(node, now)) {
       NodeId& so_far = worst.try_emplace(view_.node(node).machine, node).first->second;
       if (stalled_for(node) > stalled_for(so_far)) so_far = node;
     }

@@ -42,11 +42,15 @@ class Strain : ConductorPart {
 
   bool is_strained(Instant now) const { return now < strained_until_; }
 
+  bool hears_machine_of(NodeId node, Duration within, Instant now) const {
+    const auto found = machines_.find(view_.node(node).machine);
+    return found != machines_.end() && now - found->second.heard_at < within;
+  }
+
   // Whether something within that time vouches for the node.
   bool vouches_for(NodeId node, Duration within, Instant now) const {
-    const auto found = machines_.find(view_.node(node).machine);
-    return found != machines_.end() && now < std::max(strained_until_, found->second.strained_until) &&
-           now - found->second.heard_at < within;
+    return hears_machine_of(node, within, now) &&
+           now < std::max(strained_until_, machines_.at(view_.node(node).machine).strained_until);
   }
 
  private:
