@@ -49,7 +49,8 @@ class FullLinks : public Scenario {
     const Cluster::Reach reach{.out = seed() != 1, .in = seed() != 2, .spares_own_dials = seed() == 3};
     for (std::uint32_t node = raw(kFar); node < raw(kFar) + count; ++node)
       for (std::uint32_t peer = 0; peer < peers; ++peer) dry_up(NodeId{node}, NodeId{peer}, reach);
-    issue(r0, Order::get, Rank{raw(kFar)});
+    // One reply in four rides on the other connection, which the fault may spare.
+    for (int get = 0; get < 8; ++get) issue(r0, Order::get, Rank{raw(kFar)});
     issue(Rank{raw(kFar)}, Order::get, r0);
   }
   void for_pairs_apart(const std::function<void(NodeId, NodeId)>& visit) {
@@ -85,6 +86,21 @@ TEST_P(FullLinks, DoNotHideASickMachine) {
   start_crawling();
   strike(kNodesEach, raw(kFar));
   expect_shards_to_move(kNodesEach);
+}
+
+// As when replies still leave a machine that large requests cannot reach.
+TEST_P(FullLinks, ThatCarryOnlyOneWayExcuseNothing) {
+  start_crawling();
+  const bool outward = seed() % 2 == 0;
+  for_pairs_apart([&](NodeId from, NodeId to) {
+    if (to < kFar) return;
+    job->half_fail(to, Cluster::Half::loses_large, Cluster::kForGood, {.out = outward, .in = !outward, .peer = from});
+    lane(from).way[to] = outward ? 1 : -1;
+    lane(to).way[from] = outward ? -1 : 1;
+  });
+  lane(n0).dry.insert(kFar);
+  issue(r0, outward ? Order::get : Order::accumulate, Rank{raw(kFar)});
+  EXPECT_TRUE(work_until([&] { return is_blocked(); }, kLeasesToMove - 1));
 }
 
 TEST_P(FullLinks, DoNotHideAFaultBetweenTwoMachines) {
