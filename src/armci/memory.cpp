@@ -101,19 +101,19 @@ void free_array(std::size_t index) {
     if (array.is_in_slab() && part.index == index && part.start.rank == job.world.rank)
       std::memset(reinterpret_cast<void*>(part.base), 0, part.bytes);
   std::erase_if(near_parts, [&](const NearPart& part) { return part.index == index; });
-  if (!array.is_in_slab()) return patiently([&] { return ferry_free(array.block.segment); });
   give_back_block(array.block);
 }
 
 Array make_array(std::size_t bytes, const ARMCI_Group& group) {
-  if (group.size == job.world.size) {
-    std::vector<std::uint32_t> sizes(job.world.size);
-    sizes[job.world.rank] = std::min<std::size_t>(bytes, UINT32_MAX);  // Far too large for a slab.
-    fence_all();
-    combine(job.world, sizes.data(), sizes.size(), MPI_UINT32_T, MPI_BOR);
-    if (const auto block = take_block(std::max(1u, std::ranges::max(sizes)))) return {*block, std::move(sizes)};
-  }
-  return {{allocate_segment(bytes, group)}};
+  std::vector<std::uint32_t> sizes(group.size);
+  sizes[group.rank] = std::min<std::size_t>(bytes, UINT32_MAX);  // Far too large for a slab.
+  fence_all();
+  combine(group, sizes.data(), sizes.size(), MPI_UINT32_T, MPI_BOR);
+  Array array{take_block(group, bytes, std::ranges::max(sizes))};
+  if (array.block.bytes == 0) return array;
+  array.sizes.resize(job.world.size);
+  for (int i = 0; i < group.size; ++i) array.sizes[group.members[i]] = sizes[i];
+  return array;
 }
 
 int allocate(void** bases, armci_size_t bytes, const ARMCI_Group& group) {
@@ -154,12 +154,12 @@ std::unordered_set<void*> agent_buffers;
 
 }  // namespace
 
-std::optional<ferry_segment> try_world_segment(std::size_t bytes) {
+std::optional<ferry_segment> try_segment(std::size_t bytes, const ARMCI_Group& group) {
   const ferry_alloc_options options = segment_options();
   ferry_segment segment;
   ferry_status status;
   patiently([&] {
-    status = ferry_alloc(bytes, &options, &segment);
+    status = ferry_alloc_group(group.members, group.size, bytes, &options, &segment);
     return status == FERRY_ERR_NO_MEMORY ? FERRY_OK : status;
   });
   if (status != FERRY_OK) return std::nullopt;
@@ -167,18 +167,10 @@ std::optional<ferry_segment> try_world_segment(std::size_t bytes) {
 }
 
 ferry_segment allocate_segment(std::size_t bytes, const ARMCI_Group& group) {
-  // MPI makes no progress inside ferry, so nobody may enter while a member still needs it to.
-  barrier(group);
-  if (group.size == job.world.size) {
-    std::optional<ferry_segment> segment = try_world_segment(bytes);
-    if (!segment && free_empty_slabs()) segment = try_world_segment(bytes);
-    if (!segment) fail(ferry_last_error());
-    return *segment;
-  }
-  const ferry_alloc_options options = segment_options();
-  ferry_segment segment;
-  patiently([&] { return ferry_alloc_group(group.members, group.size, bytes, &options, &segment); });
-  return segment;
+  std::optional<ferry_segment> segment = try_segment(bytes, group);
+  if (!segment && group.size == job.world.size && free_empty_slabs()) segment = try_segment(bytes, group);
+  if (!segment) fail(ferry_last_error());
+  return *segment;
 }
 
 ferry_address locate(const void* pointer, std::size_t bytes, int rank) {

@@ -10,10 +10,10 @@
 
 namespace ferry::armci {
 
-// Collective over the group. Ends the job if there is no room.
+// Both are collective over the group. Its members must have met, since MPI makes no progress inside ferry.
+// If there is no room, the first ends the job, and the second gives nothing on every member.
 ferry_segment allocate_segment(std::size_t bytes, const ARMCI_Group& group);
-// Collective over the world, whose ranks must have met. Gives nothing, on every rank, if there is no room.
-std::optional<ferry_segment> try_world_segment(std::size_t bytes);
+std::optional<ferry_segment> try_segment(std::size_t bytes, const ARMCI_Group& group);
 
 // Ends the job unless `pointer` and the `bytes` from there on lie in one of the rank's arrays.
 ferry_address locate(const void* pointer, std::size_t bytes, int rank);

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 #include <vector>
 
 #include "armci/meeting.h"
@@ -20,50 +21,106 @@ constexpr std::size_t kSlabUnit = 2 * MiB, kLargestSlab = 2 * kLargestBlock;  //
 constexpr std::size_t kMostEmptyBytes = kLargestSlab;
 // One small array can keep a whole slab from being freed, so it is their total that must be bounded.
 constexpr std::size_t kMostBytes = 256 * MiB, kShareOfMemory = 16;
+// That bound gives way before ferry runs out of segments.
+constexpr std::size_t kMostWholeSegments = 1024;
 
-struct Slab {
-  ferry_segment segment;
-  std::size_t bytes;
-  RangeSet free;
-  std::size_t blocks = 0;
-};
-std::vector<Slab> slabs;  // The oldest first. Blocks come from the first that has room, so the newest empty soonest.
 std::uint64_t budget = 0;
 
-std::size_t total_bytes(bool only_empty) {
-  std::size_t bytes = 0;
-  for (const Slab& slab : slabs)
-    if (!only_empty || slab.blocks == 0) bytes += slab.bytes;
-  return bytes;
-}
+}  // namespace
 
-// The slabs double with each new one, so that a program soon stops needing any more.
-bool add_slab(std::size_t block_bytes) {
-  const std::size_t held = total_bytes(false), room = (budget - held) / kSlabUnit * kSlabUnit;
-  const std::size_t bytes = std::min({round_up(std::max(2 * block_bytes, held), kSlabUnit), kLargestSlab, room});
-  if (bytes < block_bytes) return false;
-  const std::optional<ferry_segment> segment = try_world_segment(bytes);
-  if (segment) slabs.push_back({*segment, bytes, RangeSet(0, bytes)});
-  return segment.has_value();
-}
+// Those of one set of ranks. A group may never meet again, so it keeps no empty slab, and its first is no larger than
+// its first array.
+class Slabs {
+ public:
+  explicit Slabs(std::vector<int> members) : members_(std::move(members)) {}
 
-std::optional<Block> take_from(Slab& slab, std::size_t bytes) {
-  const auto offset = slab.free.take(bytes, kBlockUnit);
-  if (!offset) return std::nullopt;
-  ++slab.blocks;
-  return Block{slab.segment, *offset, bytes};
-}
+  static std::shared_ptr<Slabs> of(const ARMCI_Group& group);
 
-// The newest go first.
-void keep_empty_at_most(std::size_t bytes) {
-  for (std::size_t i = slabs.size(); i-- > 0;) {
-    if (slabs[i].blocks > 0 || total_bytes(true) <= bytes) continue;
-    patiently([&] { return ferry_free(slabs[i].segment); });
-    slabs.erase(slabs.begin() + i);
+  Block take(const ARMCI_Group& group, std::size_t bytes, std::size_t largest) {
+    if (largest <= kLargestBlock) {
+      largest = round_up(std::max<std::size_t>(largest, 1), kBlockUnit);
+      for (Slab& slab : slabs_)
+        if (const auto offset = slab.free.take(largest, kBlockUnit))
+          return ++slab.blocks, Block{slab.segment, *offset, largest};
+      if (add_slab(group, largest)) return take(group, bytes, largest);
+    }
+    ++whole_segments_;
+    return {allocate_segment(bytes, group)};
   }
-}
+
+  void give_back(const Block& block);
+
+  // The newest go first. Returns whether any has gone.
+  bool keep_empty_at_most(std::size_t bytes) {
+    const std::size_t before = slabs_.size();
+    for (std::size_t i = before; i-- > 0;) {
+      if (slabs_[i].blocks > 0 || total_bytes(true) <= bytes) continue;
+      patiently([&] { return ferry_free(slabs_[i].segment); });
+      slabs_.erase(slabs_.begin() + i);
+    }
+    return slabs_.size() < before;
+  }
+
+ private:
+  struct Slab {
+    ferry_segment segment;
+    std::size_t bytes;
+    RangeSet free;
+    std::size_t blocks = 0;
+  };
+
+  std::size_t total_bytes(bool only_empty) const {
+    std::size_t bytes = 0;
+    for (const Slab& slab : slabs_)
+      if (!only_empty || slab.blocks == 0) bytes += slab.bytes;
+    return bytes;
+  }
+
+  // The slabs double with each new one, so that a program soon stops needing any more.
+  bool add_slab(const ARMCI_Group& group, std::size_t block_bytes) {
+    const std::size_t held = total_bytes(false);
+    const std::size_t wanted =
+        members_.empty() ? round_up(std::max(2 * block_bytes, held), kSlabUnit) : std::max(block_bytes, held);
+    const std::size_t room =
+        whole_segments_ >= kMostWholeSegments ? SIZE_MAX : (budget - std::min(budget, held)) / kSlabUnit * kSlabUnit;
+    const std::size_t bytes = std::min({wanted, kLargestSlab, room});
+    if (bytes < block_bytes) return false;
+    const std::optional<ferry_segment> segment = try_segment(bytes, group);
+    if (segment) slabs_.push_back({*segment, bytes, RangeSet(0, bytes)});
+    return segment.has_value();
+  }
+
+  std::vector<int> members_;  // Sorted. The world has none.
+  std::vector<Slab> slabs_;  // The oldest first. Blocks come from the first that has room, so the newest empty soonest.
+  std::size_t whole_segments_ = 0;
+};
+
+namespace {
+
+std::map<std::vector<int>, std::shared_ptr<Slabs>> by_members;  // Those that hold anything.
 
 }  // namespace
+
+std::shared_ptr<Slabs> Slabs::of(const ARMCI_Group& group) {
+  std::vector<int> members(group.members, group.members + (group.size < job.world.size ? group.size : 0));
+  std::ranges::sort(members);
+  std::shared_ptr<Slabs>& slabs = by_members[members];
+  if (!slabs) slabs = std::make_shared<Slabs>(members);
+  return slabs;
+}
+
+void Slabs::give_back(const Block& block) {
+  if (block.bytes == 0) {
+    patiently([&] { return ferry_free(block.segment); });
+    --whole_segments_;
+  } else {
+    Slab& slab = *std::ranges::find(slabs_, block.segment.id, [](const Slab& slab) { return slab.segment.id; });
+    slab.free.give(block.offset, block.bytes);
+    --slab.blocks;
+    keep_empty_at_most(members_.empty() ? kMostEmptyBytes : 0);
+  }
+  if (slabs_.empty() && whole_segments_ == 0) by_members.erase(members_);
+}
 
 void open_slabs() {
   std::uint64_t memory = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE), neighbours = 0;
@@ -74,30 +131,19 @@ void open_slabs() {
 }
 
 void close_slabs() {
-  slabs.clear();
+  by_members.clear();
   budget = 0;
 }
 
-std::optional<Block> take_block(std::size_t bytes) {
-  if (bytes > kLargestBlock) return std::nullopt;
-  bytes = round_up(bytes, kBlockUnit);
-  for (Slab& slab : slabs)
-    if (const auto block = take_from(slab, bytes)) return block;
-  if (!add_slab(bytes)) return std::nullopt;
-  return take_from(slabs.back(), bytes);
+Block take_block(const ARMCI_Group& group, std::size_t bytes, std::size_t largest) {
+  const std::shared_ptr<Slabs> slabs = Slabs::of(group);
+  Block block = slabs->take(group, bytes, largest);
+  block.slabs = slabs;
+  return block;
 }
 
-void give_back_block(const Block& block) {
-  Slab& slab = *std::ranges::find(slabs, block.segment.id, [](const Slab& slab) { return slab.segment.id; });
-  slab.free.give(block.offset, block.bytes);
-  --slab.blocks;
-  keep_empty_at_most(kMostEmptyBytes);
-}
+void give_back_block(const Block& block) { block.slabs->give_back(block); }
 
-bool free_empty_slabs() {
-  const bool any = total_bytes(true) > 0;
-  keep_empty_at_most(0);
-  return any;
-}
+bool free_empty_slabs() { return Slabs::of(job.world)->keep_empty_at_most(0); }
 
 }  // namespace ferry::armci

@@ -52,6 +52,7 @@ foreach(mpi openmpi mpich)
   endforeach()
   mpi_test(armci.wild_pointer PRINTS "is not in memory that ARMCI_Malloc gave" RUN armci_test --gtest_filter=*WildPointer)
   mpi_test(armci.slabs RUN slabs_test --gtest_filter=Slabs.*)
+  mpi_test(armci.slabs_beyond_their_share SETTINGS FERRY_MEMORY=192MiB RUN slabs_test --gtest_filter=TinyMemory.*)
   mpi_test(armci.slabs_give_way SETTINGS FERRY_MEMORY=256MiB RUN slabs_test --gtest_filter=LittleMemory.*)
   foreach(overrun OnThisNode OnAnotherNode)
     mpi_test(armci.overrun.${overrun} PRINTS "is not in memory that ARMCI_Malloc gave"

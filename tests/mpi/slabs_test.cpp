@@ -1,5 +1,6 @@
 // Arrays that share slabs behave as if each had memory of its own. On 4 ranks in nodes of 2.
 #include <armci.h>
+#include <armcix.h>
 #include <gtest/gtest.h>
 #include <message.h>
 #include <sys/resource.h>
@@ -69,6 +70,36 @@ TEST(Slabs, ArraysOfNewSizesNeedNoNewPages) {
   const long before = minor_faults();
   for (int i = 1; i <= 20; ++i) touch(kMiB + i * 8192);
   EXPECT_LT(minor_faults() - before, 256) << "that is one array's worth";
+}
+
+// More than ferry has segments. Each rank marks the part of the next member.
+void hold_thousands_of_arrays(ARMCI_Group group) {
+  std::vector<std::vector<void*>> arrays(5700, std::vector<void*>(group.size));
+  const int next = (group.rank + 1) % group.size;
+  for (int mark = 0; std::vector<void*> & bases : arrays) {
+    ARMCI_Malloc_group(bases.data(), 8 + 8 * group.rank, &group);
+    ARMCI_PutValueInt(++mark, bases[next], ARMCI_Absolute_id(&group, next));
+  }
+  armci_msg_group_barrier(&group);
+  for (int mark = 0; const std::vector<void*>& bases : arrays) {
+    EXPECT_EQ(*static_cast<int*>(bases[group.rank]), ++mark);
+    ARMCI_Free_group(bases[group.rank], &group);
+  }
+}
+
+TEST(Slabs, AGroupMayHaveThousandsOfArrays) {
+  ARMCI_Group world, half;
+  ARMCI_Group_get_world(&world);
+  ARMCIX_Group_split(&world, me % 2, -me, &half);
+  hold_thousands_of_arrays(half);
+  ARMCI_Group_free(&half);
+}
+
+// The slabs' share of the memory has room for 1,536 of them.
+TEST(TinyMemory, TheWorldMayHaveThousandsOfArrays) {
+  ARMCI_Group world;
+  ARMCI_Group_get_world(&world);
+  hold_thousands_of_arrays(world);
 }
 
 // A node may hold 256 MiB. The first array leaves an empty slab of 8 MiB on each rank, beside which the second does not
