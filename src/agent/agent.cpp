@@ -100,7 +100,7 @@ int Agent::run() {
     }
     const Instant look_at = conductor_.is_expelled() ? leave_at_ : orphan_detector_.next_poll();
     const Instant due = std::min({conductor_.next_poll(), rank_listener_.next_poll(), absences_.next_poll(), look_at});
-    sleep_until(due);
+    round_polling_.wait(due, [&] { sleep_until(due); });
   }
 }
 

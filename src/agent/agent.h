@@ -8,6 +8,7 @@
 #include "agent/lifeline.h"
 #include "agent/orphan_detector.h"
 #include "agent/rank_listener.h"
+#include "agent/round_polling.h"
 #include "agent/slack.h"
 #include "core/conductor/conductor.h"
 #include "memory/node/node_file.h"
@@ -59,6 +60,7 @@ class Agent final : public Worker {
   Dialler dialler_{poller_, secret_};
   std::unique_ptr<EventLog> log_;
   Conductor conductor_;
+  RoundPolling round_polling_{file_.memory().header(), poller_, settings_.spin};
   Datagrams datagrams_;
   RankListener rank_listener_;
   Absences absences_{conductor_, rank_listener_, file_.memory().header().agent, settings_.timeout};

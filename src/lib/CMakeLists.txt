@@ -9,7 +9,7 @@ add_library(ferry SHARED
   rma/mutexes.cpp rma/outcome.cpp rma/piece_writer.cpp rma/plain_writes.cpp rma/spill.cpp rma/under_accesses.cpp
   rma/block.cpp rma/write.cpp
   collectives/allocation.cpp collectives/passing_shortage.cpp collectives/rounds.cpp collectives/untold_sums.cpp
-  collectives/vectors.cpp api/groups.cpp
+  collectives/scratch.cpp collectives/slices.cpp collectives/vectors.cpp api/groups.cpp
   partial_sums/fold.cpp partial_sums/range_shares.cpp partial_sums/redirect.cpp partial_sums/slots.cpp
   entry/entrance.cpp entry/group_records.cpp entry/record.cpp entry/segment_record.cpp
   saves/file.cpp saves/folder.cpp saves/format.cpp saves/missed_saves.cpp saves/restore.cpp saves/save.cpp

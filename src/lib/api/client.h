@@ -1,7 +1,7 @@
 // This process as a rank of a job, and the frame around every call of the C interface.
 #pragma once
 
-#include "lib/collectives/rounds.h"
+#include "lib/collectives/scratch.h"
 #include "lib/entry/entrance.h"
 #include "lib/node/meters.h"
 #include "lib/rma/accesses.h"
@@ -23,6 +23,7 @@ struct Client {
   Accesses accesses{attachment, rma};
   Mutexes mutexes{attachment, rma, accesses};
   CollectiveHistory history;
+  Scratch scratch{attachment, rma};
   const Team world{{{0, attachment.ranks()}}};
   Team group;  // That of the call in hand. A rank must be able to name it even without heap, to refuse there.
   struct Freed {

@@ -32,6 +32,7 @@ Heap::Heap(const NodeMemory& memory, std::uint64_t limit)
 
 Place Heap::allocate(std::uint64_t bytes, Room& earmarked) {
   bytes = round_up(bytes, kPageBytes);
+  if (const Place warm = earmarked.allowance == 0 ? warm_.take(bytes) : Place{}; warm != Place{}) return warm;
   std::unique_lock lock(mutex_);
   const std::uint64_t prepaid = std::min(bytes, earmarked.allowance);
   earmarked.allowance -= prepaid;
@@ -100,6 +101,7 @@ bool Heap::can_spare(std::uint64_t bytes, std::uint64_t at_once) {
 }
 
 void Heap::release(Place place, std::uint64_t bytes) {
+  if (warm_.keep(place, round_up(bytes, kPageBytes))) return;
   release_metadata(place, bytes);
   const std::lock_guard lock(mutex_);
   allowance_ += round_up(bytes, kPageBytes);
@@ -213,7 +215,10 @@ void Heap::add_garbage(const Block& block) {
   has_garbage_ = true;
 }
 
-bool Heap::sweep() { return sweep_garbage() || give_back_some(memory_) || memory_.shed_some(); }
+bool Heap::sweep() {
+  if (memory_.header().is_recalled.load(std::memory_order_relaxed)) warm_.discard_all();
+  return sweep_garbage() || give_back_some(memory_) || memory_.shed_some();
+}
 
 bool Heap::sweep_garbage() {
   if (!has_garbage_.load(std::memory_order_relaxed)) return false;

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/data/range_set.h"
-#include "memory/node/node_memory.h"
+#include "memory/node/warm_blocks.h"
 
 namespace ferry {
 
@@ -77,6 +77,7 @@ class Heap {
   void add_garbage(const Block& block);
 
   NodeMemory memory_;
+  WarmBlocks warm_{memory_, *this};
   std::atomic<std::uint64_t> openings_ = 0, unchecked_ = 0, being_taken_ = 0, receiving_ = 0;
   std::atomic<std::uint64_t>& promised_;  // The sum of `spare` over all that is earmarked.
   std::atomic<bool> has_garbage_ = false;
