@@ -27,7 +27,7 @@ template <class Body>
 Status unless_refused(Status refusal, Client& client, const Team& team, std::uint64_t signature, Body body) {
   return collective(client, team, signature, [&](Rounds& rounds) {
     rounds.refuse(refusal);
-    return refusal != FERRY_OK ? rounds.run() : body(rounds);
+    return refusal != FERRY_OK ? rounds.run() : body(Vectors(client.attachment, client.rma, client.scratch, rounds));
   });
 }
 
@@ -47,9 +47,8 @@ Status allreduce(const char* call, const Group* group, void* values, size_t coun
     if (known) refusal = require(values || count == 0, "the values are null");
     if (known && count > kMaxSegmentBytes) refusal = explain(FERRY_ERR_BOUNDS, "the count overflows");
     const std::uint64_t signature = known ? signature_of("allreduce", count, type, reduction) : 0;
-    return unless_refused(refusal, client, team, signature, [&](Rounds& rounds) {
-      return allreduce(rounds, {static_cast<std::byte*>(values), count * size_of(type)}, type,
-                       Combine(raw(Combine::sum) + reduction));
+    return unless_refused(refusal, client, team, signature, [&](Vectors vectors) {
+      return vectors.allreduce({static_cast<std::byte*>(values), count * size_of(type)}, type, reduction);
     });
   });
 }
@@ -59,8 +58,8 @@ Status broadcast(const char* call, const Group* group, std::uint64_t kind, void*
     Status refusal = require(data || bytes == 0, "the data is null");
     if (!team.has(Rank(root))) refusal = explain(FERRY_ERR_ARGUMENT, "the root is not one of the ranks that take part");
     if (bytes > kMaxSegmentBytes) refusal = explain(FERRY_ERR_BOUNDS, "the size overflows");
-    return unless_refused(refusal, client, team, signature_of("broadcast", bytes, kind, root), [&](Rounds& rounds) {
-      return broadcast(rounds, client.attachment.rank(), Rank(root), {static_cast<std::byte*>(data), bytes});
+    return unless_refused(refusal, client, team, signature_of("broadcast", bytes, kind, root), [&](Vectors vectors) {
+      return vectors.broadcast(Rank(root), {static_cast<std::byte*>(data), bytes});
     });
   });
 }
@@ -71,9 +70,9 @@ Status allgather(const char* call, const Group* group, std::uint64_t kind, const
     const std::size_t blocks = group ? members.size() : client.attachment.ranks();
     Status refusal = require((mine && all) || bytes == 0, "a buffer is null, or lacks one block for each rank");
     if (bytes > kMaxSegmentBytes / blocks) refusal = explain(FERRY_ERR_BOUNDS, "the size overflows");
-    return unless_refused(refusal, client, team, signature_of("allgather", bytes, kind), [&](Rounds& rounds) {
-      return allgather(rounds, client.attachment.rank(), members, {static_cast<const std::byte*>(mine), bytes},
-                       {static_cast<std::byte*>(all), blocks * bytes});
+    return unless_refused(refusal, client, team, signature_of("allgather", bytes, kind), [&](Vectors vectors) {
+      return vectors.allgather(members, {static_cast<const std::byte*>(mine), bytes},
+                               {static_cast<std::byte*>(all), blocks * bytes});
     });
   });
 }

@@ -48,7 +48,7 @@ Status choose_id(Client& client, const Team& team, Rounds& rounds, SegmentId& id
   for (std::uint32_t i = 0; i < kHalf; ++i) used[i / 64] |= std::uint64_t{client.segments.is_used(kHalf + i)} << i % 64;
   const Status status = rounds.run(Combine::bitwise_or, std::as_writable_bytes(std::span(used)));
   const std::uint64_t serial = scramble(scramble(first_serial(client)) + team.id + rounds.number());
-  for (std::uint32_t i = 0; i < kHalf && id == SegmentId{}; ++i)
+  for (std::uint32_t i = 0; kHalf + i < SegmentTable::kScratchSlot && id == SegmentId{}; ++i)
     if ((used[i / 64] >> i % 64 & 1) == 0)
       id = SegmentId{((serial * kSegmentSlots + kHalf + i) & ~kMarkBits) | kGroupMark};
   return status;
@@ -118,7 +118,7 @@ Status try_to_create(Client& client, const Team& team, Rounds& rounds, SegmentKi
   SegmentId id{};
   if (const Status status = choose_id(client, team, rounds, id)) return status;
   if (id == SegmentId{}) {
-    rounds.refuse(explain(FERRY_ERR_NO_MEMORY, "4096 segments are allocated already"));
+    rounds.refuse(explain(FERRY_ERR_NO_MEMORY, "the job can have 4096 segments at once, and a rank 4095 of groups"));
     return rounds.run();  // Which also carries any other refusal, so that none is left for a later round.
   }
   Segment stand_in;  // For the rounds in which a rank without room for the real one refuses.
@@ -147,7 +147,7 @@ Status create(Client& client, const Team& team, Rounds& rounds, SegmentKind kind
     bool lacks_room;
     const Status status = try_to_create(client, team, rounds, kind, bytes, segment, lacks_room);
     if (!lacks_room) return status;
-    if (const Status verdict = shortage.wait_out()) return verdict;
+    if (const Status verdict = shortage.wait_out(client.scratch.give_up())) return verdict;
   }
 }
 

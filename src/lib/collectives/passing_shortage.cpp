@@ -5,7 +5,8 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kTimeToFree = 500ms;  // At most, for the last copies that were given up.
+constexpr Duration kTimeToFree = 500ms;                 // At most, for the last copies that were given up.
+constexpr std::uint64_t kStrays = 1, kRoomWasMade = 2;  // Flags of the first round.
 
 }  // namespace
 
@@ -20,11 +21,13 @@ void PassingShortage::watch() {
   had_strays_ = header.shards_astray.get() != 0;
 }
 
-Status PassingShortage::wait_out() {
+Status PassingShortage::wait_out(bool has_made_room) {
   if (has_waited_in_vain_) return FERRY_ERR_NO_MEMORY;
-  rounds_.flags = had_strays_ || views_with_strays_ != attachment_.memory().header().views_with_strays.get();
+  const bool has_strays = had_strays_ || views_with_strays_ != attachment_.memory().header().views_with_strays.get();
+  rounds_.flags = (has_strays ? kStrays : 0) | (has_made_room ? kRoomWasMade : 0);
   if (const Status status = rounds_.run()) return status;
   if (rounds_.flags == 0) return FERRY_ERR_NO_MEMORY;
+  if ((rounds_.flags & kRoomWasMade) != 0) return FERRY_OK;
 
   const Status waited = await_strays();
   if (waited == FERRY_ERR_EXPELLED) return waited;

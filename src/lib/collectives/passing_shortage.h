@@ -12,7 +12,8 @@ class PassingShortage {
   PassingShortage(const Attachment& attachment, Rounds& rounds);
 
   // Collective, after a try that lacked room. Gives FERRY_OK if there should be another, and otherwise the verdict.
-  Status wait_out();
+  // That follows at once if any rank has just made room.
+  Status wait_out(bool has_made_room);
 
  private:
   void watch();

@@ -75,6 +75,7 @@ class Rounds {
   std::uint64_t flags = 0;  // Or-ed among the ranks in each round. The highest bit is taken.
   std::size_t room() const { return (kMaxPayload - header_bytes()) / 64 * 64; }
   std::size_t most_steps() const { return std::max<std::size_t>(kInlineSteps, attachment_.ranks() + 2); }
+  const Team& team() const { return team_; }
   std::uint32_t survivors() const { return last_.tally.survivors; }
   std::uint32_t failures() const { return last_.tally.failures; }
   bool went_without(Rank rank) const { return attachment_.has_failed(rank, failures()); }  // The last round did.

@@ -44,28 +44,38 @@ Status join(Rounds& rounds, std::size_t block, std::size_t offset, Bytes mine, M
   return FERRY_OK;
 }
 
-}  // namespace
-
 // If ranks fail between its rounds it starts again, so that all of it is of the same ranks.
-Status allreduce(Rounds& rounds, MutableBytes values, ferry_type type, Combine combine) {
-  const Draft result(values, values.size() > rounds.room());
+Status reduce(Rounds& rounds, Bytes values, ferry_type type, ferry_reduction reduction, MutableBytes result) {
+  const auto combine = static_cast<Combine>(raw(Combine::sum) + reduction);
   std::size_t at = 0;
   do {
     const std::uint32_t survivors = rounds.survivors();
     const std::size_t part = std::min(rounds.room(), values.size() - at);
-    if (const Status status = rounds.reduce(combine, type, values.subspan(at, part), result.bytes().subspan(at, part)))
+    if (const Status status = rounds.reduce(combine, type, values.subspan(at, part), result.subspan(at, part)))
       return status;
     at = at > 0 && rounds.survivors() != survivors ? 0 : at + part;
   } while (at < values.size());
+  return FERRY_OK;
+}
+
+}  // namespace
+
+Status Vectors::allreduce(MutableBytes values, ferry_type type, ferry_reduction reduction) {
+  const bool is_long = values.size() > rounds_.room();
+  const Draft result(values, is_long);
+  const auto sliced = is_long ? slices().allreduce(values, type, reduction, result.bytes()) : std::nullopt;
+  if (const Status status = sliced ? *sliced : reduce(rounds_, values, type, reduction, result.bytes())) return status;
   result.deliver();
   return FERRY_OK;
 }
 
-Status broadcast(Rounds& rounds, Rank caller, Rank root, MutableBytes data) {
-  const Draft result(data, caller != root && data.size() > window_for(rounds, data.size()));
-  if (const Status status = join(rounds, data.size(), 0, caller == root ? data : Bytes(), result.bytes()))
+Status Vectors::broadcast(Rank root, MutableBytes data) {
+  const bool is_long = data.size() > window_for(rounds_, data.size()), is_root = root == attachment_.rank();
+  const Draft result(data, is_long && !is_root);
+  const auto sliced = is_long ? slices().broadcast(root, data, result.bytes()) : std::nullopt;
+  if (const Status status = sliced ? *sliced : join(rounds_, data.size(), 0, is_root ? data : Bytes(), result.bytes()))
     return status;
-  if (rounds.went_without(root))
+  if (rounds_.went_without(root))
     return explain_if_possible(FERRY_ERR_LOST, [&] {
       return "the root, rank " + std::to_string(raw(root)) + ", has failed, so nothing was broadcast";
     });
@@ -74,7 +84,7 @@ Status broadcast(Rounds& rounds, Rank caller, Rank root, MutableBytes data) {
 }
 
 // Blocks travel in the order of the ranks, since each member may list them in another.
-Status allgather(Rounds& rounds, Rank caller, std::span<const int> members, Bytes mine, MutableBytes all) {
+Status Vectors::allgather(std::span<const int> members, Bytes mine, MutableBytes all) {
   const std::size_t block = mine.size();
   std::vector<int> sorted;
   if (!std::ranges::is_sorted(members)) sorted.assign(members.begin(), members.end());
@@ -85,12 +95,16 @@ Status allgather(Rounds& rounds, Rank caller, std::span<const int> members, Byte
     return block * (members.empty() ? raw(rank) : found - ascending.begin());
   };
 
-  const Draft result(all, !sorted.empty() || all.size() > window_for(rounds, block));
-  if (const Status status = join(rounds, block, offset_of(caller), mine, result.bytes())) return status;
+  const bool is_long = all.size() > window_for(rounds_, block);
+  const Draft result(all, is_long || !sorted.empty());
+  const auto sliced = is_long ? slices().allgather(mine, result.bytes()) : std::nullopt;
+  if (const Status status =
+          sliced ? *sliced : join(rounds_, block, offset_of(attachment_.rank()), mine, result.bytes()))
+    return status;
   for (std::size_t i = 0; i * block < all.size(); ++i) {
     const auto rank = static_cast<Rank>(members.empty() ? i : members[i]);
     const MutableBytes to = all.subspan(i * block, block);
-    if (rounds.went_without(rank))
+    if (rounds_.went_without(rank))
       std::ranges::fill(to, std::byte{});
     else if (result.bytes().data() != all.data())
       std::ranges::copy(result.bytes().subspan(offset_of(rank), block), to.begin());

@@ -1,18 +1,34 @@
 // Collectives on the program's own data, of any length. They may take several rounds, and ranks may fail in between.
 // Their results are those of the last round's survivors all the same, and are stored whole or not at all.
 //
-// Each throws only before its first round.
+// A short vector travels in a round, and a long one in Slices. Those need memory, and every rank that they began with.
+// Where they give up, the vector takes as many rounds as it fills, which need neither.
 #pragma once
 
-#include "lib/collectives/rounds.h"
+#include "lib/collectives/slices.h"
 
 namespace ferry {
 
-Status allreduce(Rounds& rounds, MutableBytes values, ferry_type type, Combine combine);
-// Gives FERRY_ERR_LOST if the root has failed.
-Status broadcast(Rounds& rounds, Rank caller, Rank root, MutableBytes data);
-// `all` has a block for each of the `members`, in their order, and that of a failed one is zeroed. No members stand for
-// the whole job. `mine` may lie anywhere, even in `all`.
-Status allgather(Rounds& rounds, Rank caller, std::span<const int> members, Bytes mine, MutableBytes all);
+// Each call throws only before its first round.
+class Vectors {
+ public:
+  Vectors(const Attachment& attachment, Rma& rma, Scratch& scratch, Rounds& rounds)
+      : attachment_(attachment), rma_(rma), scratch_(scratch), rounds_(rounds) {}
+
+  Status allreduce(MutableBytes values, ferry_type type, ferry_reduction reduction);
+  // Gives FERRY_ERR_LOST if the root has failed.
+  Status broadcast(Rank root, MutableBytes data);
+  // `all` has a block for each of the `members`, in their order, and that of a failed one is zeroed. No members stand
+  // for the whole job. `mine` may lie anywhere, even in `all`.
+  Status allgather(std::span<const int> members, Bytes mine, MutableBytes all);
+
+ private:
+  Slices slices() { return {attachment_, rma_, scratch_, rounds_}; }
+
+  const Attachment& attachment_;
+  Rma& rma_;
+  Scratch& scratch_;
+  Rounds& rounds_;
+};
 
 }  // namespace ferry

@@ -117,6 +117,7 @@ class SegmentTable {
  public:
   // Every rank knows which slots the whole job has used. Groups take theirs from the upper half, by agreement.
   static constexpr std::uint32_t kFirstGroupSlot = kSegmentSlots / 2;
+  static constexpr std::uint32_t kScratchSlot = kSegmentSlots - 1;  // See lib/collectives/scratch.h.
 
   ~SegmentTable() {
     for (auto& slot : slots_) delete slot.load();

@@ -1,0 +1,45 @@
+#include "lib/collectives/scratch.h"
+
+#include "lib/collectives/allocation.h"
+#include "memory/node/surplus.h"
+
+namespace ferry {
+namespace {
+
+constexpr std::uint64_t kPlenty = 16;  // Times the parts of all the node's ranks.
+
+}  // namespace
+
+Scratch::Scratch(const Attachment& attachment, Rma& rma) : attachment_(attachment), rma_(rma) {
+  segment_.id = SegmentId{SegmentTable::kScratchSlot};
+  segment_.unmirrored = true;
+}
+
+std::byte* Scratch::take(Rounds& rounds) {
+  const NodeMemory& memory = attachment_.memory();
+  const Rank rank = attachment_.rank();
+  const std::uint64_t plenty = kPlenty * kBytes * memory.shape().local_ranks;
+  if (!has_part_ && memory.header().allowance.get() >= plenty && may_borrow(memory, plenty)) {
+    has_part_ = true;
+    if (Allocation(attachment_, rma_, rounds).reserve(segment_.id, segment_, shard_of(rank, true), kBytes, kBytes) !=
+        FERRY_OK)
+      give_up();
+  }
+  return has_part_ ? find(rank) : nullptr;
+}
+
+// It may be that of the rank's earlier process.
+bool Scratch::give_up() {
+  if (!std::exchange(has_part_, false) && find(attachment_.rank()) == nullptr) return false;
+  attachment_.memory().give_back(segment_.id);
+  rma_.routes.via_agent.send_control(shard_of(attachment_.rank(), true), {.segment = segment_.id, .verb = Verb::drop},
+                                     {});
+  rma_.flusher.settle();
+  return true;
+}
+
+std::byte* Scratch::find(Rank rank) const {
+  return LocalPath(attachment_.memory(), shard_of(rank, true), segment_.id, kBytes, attachment_.local_rank()).base();
+}
+
+}  // namespace ferry
