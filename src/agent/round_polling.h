@@ -25,7 +25,8 @@ class RoundPolling {
       spinner_.wait(spin_, header_.pace.round_trip, std::min(due, until_) - now, finds_work, rest);
     else
       rest();
-    if (ops.has_ops()) until_ = Clock::now() + spin_;
+    static const bool off = getenv("X_NOPOLL");
+    if (!off && ops.has_ops()) until_ = Clock::now() + spin_;
   }
 
  private:
