@@ -57,6 +57,13 @@ void unlock_mappings_around(const std::byte* start, std::size_t bytes) {
     }
 }
 
+// Asking about small pages costs far less than populating them again.
+bool is_small_and_backed(std::byte* start, std::size_t bytes) {
+  unsigned char pages[kHugePageBytes / kPageBytes]{};
+  if (bytes >= kHugePageBytes || mincore(start, bytes, pages) != 0) return false;
+  return std::all_of(pages, pages + round_up(bytes, kPageBytes) / kPageBytes, [](int page) { return page & 1; });
+}
+
 // One thread's share of a reservation. A std::thread would come with megabytes of stack, and with an arena of malloc's,
 // for which ulimit -v may leave no room.
 struct Share {
@@ -78,6 +85,7 @@ struct Share {
 }  // namespace
 
 bool reserve_pages(std::byte* start, std::size_t bytes) {
+  if (is_small_and_backed(start, bytes)) return true;
   // Every process that touches a page pays a fault for it, so 512 times fewer pages matter. Collapsing needs Linux 6.1
   // and one page to start from; where it is refused, small pages do. Each call of it disturbs every core.
   using newer_linux::kCollapse, newer_linux::kPopulateWrite;
