@@ -20,6 +20,10 @@ class Draft {
   std::unique_ptr<std::byte[]> copy_;
 };
 
+bool overlap(Bytes a, Bytes b) {
+  return std::less{}(a.data(), b.data() + b.size()) && std::less{}(b.data(), a.data() + a.size());
+}
+
 // The most blocks of that size that so many bytes can touch.
 std::size_t blocks_in(std::size_t bytes, std::size_t block) { return bytes / std::max<std::size_t>(block, 1) + 2; }
 
@@ -96,7 +100,8 @@ Status Vectors::allgather(std::span<const int> members, Bytes mine, MutableBytes
   };
 
   const bool is_long = all.size() > window_for(rounds_, block);
-  const Draft result(all, is_long || !sorted.empty());
+  const bool is_in_the_way = mine.data() != all.data() + offset_of(attachment_.rank()) && overlap(mine, all);
+  const Draft result(all, (is_long && is_in_the_way) || !sorted.empty());
   const auto sliced = is_long ? slices().allgather(mine, result.bytes()) : std::nullopt;
   if (const Status status =
           sliced ? *sliced : join(rounds_, block, offset_of(attachment_.rank()), mine, result.bytes()))
