@@ -33,6 +33,8 @@ behaviour_job(fill_traffic_small_buffers 3 2 ${fill_traffic}/other_node*
 behaviour_job(packed_traffic 3 2 WithPack* FERRY_PACK=on FERRY_DIRECT_GETS=0 FERRY_LEASE=1h)
 behaviour_job(packed_by_default 2 2 WithPacking.* FERRY_LEASE=1h)
 behaviour_job(not_packed 2 2 *Exact*:WithoutPacking.* FERRY_PACK=off FERRY_DIRECT_GETS=0)
+behaviour_job(long_vectors 11 3 *AnyLength*:*AllgatherOf*:*TheirOwnColl*)
+behaviour_job(long_vectors_in_rounds 3 2 *AnyLength*:*AllgatherOf*:*TheirOwnColl*:*AllreduceOf* FERRY_MEMORY=64MiB)
 behaviour_job(many_ranks 4 20 *EverySize*)
 behaviour_job(little_memory 2 2 WithLittleMemory.* FERRY_MEMORY=64MiB)
 behaviour_job(above_4GiB 2 1 WithMuchMemory.*)

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <fstream>
 #include <set>
+#include <span>
 
 #include "behaviour/fixture.h"
 
@@ -98,6 +99,27 @@ TEST_F(InJob, AnAllocationThatDoesNotFitIsRefusedOnEveryRank) {
   EXPECT_STATUS(ferry_buffer_alloc(SIZE_MAX, &buffer), FERRY_ERR_NO_MEMORY);
   EXPECT_STATUS(ferry_buffer_alloc(size_t{1} << 45, &buffer), FERRY_ERR_NO_MEMORY);
   allocate(MiB);
+}
+
+TEST_F(InJob, ASmallSegmentGetsTheZeroedPagesOfAFreedOne) {
+  const auto cycle = [&] {
+    constexpr size_t kBytes = 1 << 20;
+    const ferry_alloc_options options{.size = sizeof options, .unmirrored = 1};
+    ferry_segment segment;
+    void* pointer = nullptr;
+    EXPECT_OK(ferry_alloc(kBytes, &options, &segment));
+    EXPECT_OK(ferry_pointer({segment, me, 0}, &pointer));
+    const std::span words(static_cast<int64_t*>(pointer), kBytes / 8);
+    for (size_t i = 0; i < words.size(); i += 512) words[i] = 1;  // A first load would map many pages at once.
+    EXPECT_EQ(std::ranges::count(words, 0), std::ssize(words) - 256);
+    std::ranges::fill(words, -1);
+    EXPECT_OK(ferry_free(segment));
+  };
+  rusage before{}, after{};
+  getrusage(RUSAGE_SELF, &before);
+  for (int i = 0; i < 40; ++i) cycle();
+  getrusage(RUSAGE_SELF, &after);
+  EXPECT_LT(after.ru_minflt - before.ru_minflt, 20 * 256);
 }
 
 TEST_F(InJob, SegmentsComeAndGoWithoutATrace) {

@@ -18,7 +18,7 @@ std::vector<int> every(int step, int first = 0) {
 
 TEST_F(InJob, ABroadcastOfAnyLengthFromAnyRoot) {
   for (const int root : {0, ranks / 2, ranks - 1})
-    for (const size_t bytes : {0, 1, 13, 4096, 261'990, 262'144, 700'001}) {
+    for (const size_t bytes : {0, 1, 13, 4096, 261'990, 262'144, 2'200'001}) {
       auto data = block_of(me, bytes);
       EXPECT_OK(ferry_broadcast(data.data(), bytes, root));
       EXPECT_TRUE(data == block_of(root, bytes)) << bytes;
@@ -33,7 +33,7 @@ TEST_F(InJob, TheRootOfABroadcastIsOnlyRead) {
 }
 
 TEST_F(InJob, AnAllgatherOfEverySizeInPlaceOrNot) {
-  for (const size_t bytes : {0, 1, 13, 262'000 / ranks, 900'001 / ranks})
+  for (const size_t bytes : {0, 1, 13, 262'000 / ranks, 2'200'001 / ranks})
     for (const int place : {-1, me, 0}) {
       const auto mine = block_of(me, bytes);
       std::vector<uint8_t> all(bytes * ranks, 255);
@@ -48,7 +48,7 @@ TEST_F(InJob, GroupsHaveTheirOwnCollectivesAtTheSameTime) {
   std::vector<int> group = every(2, me % 2);
   const int members = static_cast<int>(group.size()), root = group.back();
   std::ranges::shuffle(group, random);
-  for (const size_t count : {3 + me % 2, 100'000 + me % 2}) {
+  for (const size_t count : {3 + me % 2, 270'000 + me % 2}) {
     std::vector<int64_t> values(count, me + 1);
     EXPECT_OK(ferry_allreduce_group(group.data(), members, values.data(), count, FERRY_INT64, FERRY_SUM));
     EXPECT_TRUE(values == std::vector<int64_t>(count, std::accumulate(group.begin(), group.end(), members)));

@@ -86,5 +86,47 @@ TEST_P(ALongCollective, GivesAllSurvivorsOneWholeOutcomeWhenARankDiesInIt) {
   job.expect_failures_reported();
 }
 
+// Whether ranks share the work, or the agents' tree carries all of it, shows in what its root sends.
+int64_t bytes_sent_in_a_long_sum() {
+  std::vector<int32_t> values(MiB, ferry_rank());
+  EXPECT_OK(ferry_barrier());
+  const uint64_t before = node_counters().bytes_sent;
+  EXPECT_OK(ferry_allreduce(values.data(), values.size(), FERRY_INT32, FERRY_SUM));
+  EXPECT_EQ(std::ranges::count(values, ferry_size() * (ferry_size() - 1) / 2), std::ssize(values));
+  return static_cast<int64_t>(node_counters().bytes_sent - before);
+}
+
+TEST(ALongSum, PutsAboutTwiceItsBytesOnAnyLink) {
+  Job job({.nodes = 16, .ranks_per_node = 1, .settings = {"FERRY_LEASE=1h", "FERRY_TIMEOUT=5min"}});
+  job.on_all([] { EXPECT_LT(bytes_sent_in_a_long_sum(), 10 << 20); });
+}
+
+TEST(ALongSum, TakesNoRoomThatAnAllocationNeeds) {
+  Job job(
+      {.nodes = 4, .ranks_per_node = 1, .settings = {"FERRY_LEASE=1h", "FERRY_TIMEOUT=5min", "FERRY_MEMORY=64MiB"}});
+  job.on_all([] {
+    EXPECT_LT(bytes_sent_in_a_long_sum(), 10 << 20);
+    ferry_segment all;
+    EXPECT_OK(ferry_alloc(32 * MiB, nullptr, &all));
+    EXPECT_EQ(bytes_sent_in_a_long_sum() > 10 << 20, ferry_rank() == 0);
+  });
+}
+
+// Its gets time out, though nobody fails.
+TEST(ALongSum, OutlastsAPause) {
+  Job job({.nodes = 3, .ranks_per_node = 2, .settings = {"FERRY_TIMEOUT=100ms", "FERRY_EXPEL=10min"}});
+  job.on_all([] { EXPECT_OK(patiently(ferry_barrier)); });
+  job.start_all([] {
+    for (int turn = 0; ferry_rank() != 1 && turn < 12; ++turn) EXPECT_OK(kCalls[turn % 3](3 * MiB, 3));
+  });
+  for (int pause = 0; pause < 3; ++pause) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    job.pause_node(1);
+    std::this_thread::sleep_for(std::chrono::milliseconds(250));
+    job.resume(1);
+  }
+  job.finish_all();
+}
+
 }  // namespace
 }  // namespace ferry::test

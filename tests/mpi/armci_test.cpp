@@ -239,6 +239,23 @@ TEST(Armci, MemoryThatIsUsedAgainIsZeroedAndFitsEveryRank) {
   }
 }
 
+TEST(Armci, LongVectorsAreReducedAndBroadcast) {
+  constexpr int kCount = 70'001;
+  const int rank = armci_msg_me(), last = armci_msg_nproc() - 1;
+  const auto check = [&]<class Value>(void (*reduce)(Value*, int, const char*)) {
+    for (const auto& [operation, right] :
+         {std::pair{"+", -last * (last + 1) / 2}, {"min", -last}, {"absmax", last}, {"*", 0}}) {
+      std::vector<Value> values(kCount, -rank);
+      reduce(values.data(), kCount, operation);
+      EXPECT_EQ(std::ranges::count(values, right), kCount) << operation;
+    }
+  };
+  check(armci_msg_igop), check(armci_msg_lgop), check(armci_msg_fgop), check(armci_msg_dgop);
+  std::vector<int> values(kCount, rank);
+  armci_msg_bcast(values.data(), kCount * sizeof(int), last);
+  EXPECT_EQ(std::ranges::count(values, last), kCount);
+}
+
 TEST(Armci, MpiMakesProgressInCollectives) {
   std::vector<char> large(1 << 24, me);
   MPI_Request request = MPI_REQUEST_NULL;
