@@ -25,8 +25,7 @@ class RoundPolling {
       spinner_.wait(spin_, header_.pace.round_trip, std::min(due, until_) - now, finds_work, rest);
     else
       rest();
-    static const bool off = getenv("X_NOPOLL");
-    if (!off && ops.has_ops()) until_ = Clock::now() + spin_;
+    if (ops.has_ops()) until_ = Clock::now() + spin_;
   }
 
  private:

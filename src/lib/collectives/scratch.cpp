@@ -19,7 +19,7 @@ std::byte* Scratch::take(Rounds& rounds) {
   const NodeMemory& memory = attachment_.memory();
   const Rank rank = attachment_.rank();
   const std::uint64_t plenty = kPlenty * kBytes * memory.shape().local_ranks;
-  if (!has_part_ && !getenv("X_TREE") && memory.header().allowance.get() >= plenty && may_borrow(memory, plenty)) {
+  if (!has_part_ && memory.header().allowance.get() >= plenty && may_borrow(memory, plenty)) {
     has_part_ = true;
     if (Allocation(attachment_, rma_, rounds).reserve(segment_.id, segment_, shard_of(rank, true), kBytes, kBytes) !=
         FERRY_OK)

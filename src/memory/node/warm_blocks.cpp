@@ -14,7 +14,7 @@ constexpr std::uint64_t kPlenty = 16;  // Times those bytes, in what the node ma
 
 bool WarmBlocks::keep(Place place, std::uint64_t bytes) {
   const std::uint64_t ranks = memory_.shape().local_ranks;
-  if (getenv("X_NOWARM") || bytes > kLargestBlock || memory_.header().allowance.get() < kPlenty * kBytesPerRank * ranks) return false;
+  if (bytes > kLargestBlock || memory_.header().allowance.get() < kPlenty * kBytesPerRank * ranks) return false;
   const std::lock_guard lock(mutex_);
   blocks_.push_front({place, bytes, heap_.shelve(place, bytes, true)});
   bytes_ += bytes;
