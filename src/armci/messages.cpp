@@ -1,4 +1,4 @@
-// The armci_msg_ calls. Long vectors go through ferry's collectives, and all else through MPI (see meeting.h).
+// The armci_msg_ calls, on MPI.
 #include <algorithm>
 #include <climits>
 #include <cmath>
@@ -9,12 +9,9 @@
 #include "armci/completion.h"
 #include "armci/meeting.h"
 #include "armci/waiting.h"
-#include "base/data/bytes.h"
 
 namespace ferry::armci {
 namespace {
-
-constexpr std::size_t kLongBytes = 256 * KiB;  // Beside so many, the meeting that must come first costs little.
 
 const ARMCI_Group& in_scope(int scope, const ARMCI_Group& group) {
   if (scope == SCOPE_ALL) return group;
@@ -57,40 +54,19 @@ MPI_Op reduction_named(std::string_view name) {
   fail("there is no reduction " + std::string(name));
 }
 
-// Returns false, having done nothing, if ferry has no such reduction.
-template <class Value>
-bool reduce_in_ferry(const ARMCI_Group& group, std::span<Value> values, MPI_Op operation) {
-  constexpr bool kIsWide = sizeof(Value) == 8;
-  constexpr ferry_type kType = std::is_integral_v<Value> ? (kIsWide ? FERRY_INT64 : FERRY_INT32)
-                               : kIsWide                 ? FERRY_DOUBLE
-                                                         : FERRY_FLOAT;
-  if (operation != MPI_SUM && operation != MPI_MIN && operation != MPI_MAX) return false;
-  const ferry_reduction reduction = operation == MPI_SUM ? FERRY_SUM : operation == MPI_MIN ? FERRY_MIN : FERRY_MAX;
-  meet(group);
-  patiently(
-      [&] { return ferry_allreduce_group(group.members, group.size, values.data(), values.size(), kType, reduction); });
-  return true;
-}
-
 void reduce(const ARMCI_Group& group, void* values, int count, std::string_view name, int type) {
   if (group.rank < 0) return;
   fence_all();
   with_type(type, values, [&](auto* typed, MPI_Datatype datatype) {
     if (name.starts_with("abs"))
       for (auto& value : std::span(typed, count)) value = std::abs(value);
-    const MPI_Op operation = reduction_named(name);
-    if (count * sizeof *typed < kLongBytes || !reduce_in_ferry(group, std::span(typed, count), operation))
-      combine(group, values, count, datatype, operation);
+    combine(group, values, count, datatype, reduction_named(name));
   });
 }
 
 void broadcast(const ARMCI_Group& group, void* data, int bytes, int root) {
   if (group.rank < 0) return;
   fence_all();
-  if (bytes >= int(kLongBytes)) {
-    meet(group);
-    return patiently([&] { return ferry_broadcast_group(group.members, group.size, data, bytes, root); });
-  }
   await([&](MPI_Request* request) { MPI_Ibcast(data, bytes, MPI_BYTE, rank_in(group, root), group.comm, request); });
 }
 
