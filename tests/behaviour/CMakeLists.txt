@@ -40,6 +40,8 @@ add_test(NAME behaviour.one_core
                  ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --ranks-per-node 2 --
                  $<TARGET_FILE:behaviour_test> --gtest_filter=WithOneCore.*)
 set_tests_properties(behaviour.one_core PROPERTIES TIMEOUT 900 ENVIRONMENT FERRY_LEASE=1h)
+behaviour_job(long_vectors 11 3 *AnyLength*:*AllgatherOf*:*TheirOwnColl*)
+behaviour_job(long_vectors_in_rounds 3 2 *AnyLength*:*AllgatherOf*:*TheirOwnColl*:*AllreduceOf* FERRY_MEMORY=64MiB)
 behaviour_job(many_ranks 4 20 *EverySize*)
 behaviour_job(crowd_of_ranks 2 80 WithManyRanks.*)
 behaviour_job(crowded_rank 2 1 WithACrowdedRank.*)
