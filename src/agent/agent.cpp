@@ -214,8 +214,8 @@ void Agent::on_rank_exit(std::uint32_t local_rank) {
 }
 
 void Agent::dial_for(Rank rank, DialRequest request) {
-  const auto answer = [=, this](Fd connection) { rank_listener_.answer(rank, request, connection); };
-  if (!conductor_.view().is_live(request.node) || request.lane >= lanes_.size()) return answer({});
+  const auto answer = [=, this](Fd socket, const auto& key) { rank_listener_.answer(rank, request, socket, key); };
+  if (!conductor_.view().is_live(request.node) || request.lane >= lanes_.size()) return answer({}, std::nullopt);
   const NodeInfo& node = conductor_.view().node(request.node);
   dialler_.dial(node.endpoint, {name_.node, request.lane, name_.incarnation},
                 {request.node, request.lane, node.incarnation}, rank, answer);
@@ -247,7 +247,8 @@ std::optional<int> Agent::exit_status(Instant now) {
 
 int run_agent(AgentConfig config, const Settings& settings, Lifeline& lifeline, Fd rank_listener) {
   if (!has_sound_layout(config)) throw std::runtime_error("its configuration names a node without ranks");
-  const Secret secret(config.secret, config.job);
+  const Secret secret(config.secret, config.job, settings.encrypts(config.supervised));
+  if (secret.encrypts() && config.listen.address != kLoopback) Tls::prepare_with_new_handler();
   std::optional<LogServer> store;
   if (config.store.port == 0)
     config.store = store.emplace(Endpoint{config.listen.address}, secret, make_memory_log).endpoint();

@@ -120,11 +120,13 @@ void RankListener::ask_for(RankProcess& client) {
 }
 
 // If the answer cannot be sent, the rank goes on relaying its gets.
-void RankListener::answer(Rank rank, DialRequest request, const Fd& connection) const {
+void RankListener::answer(Rank rank, DialRequest request, const Fd& connection,
+                          const std::optional<ConnectionKey>& key) const {
+  const DialAnswer answer{request, key.has_value(), key.value_or(ConnectionKey{})};
   const int descriptor = connection.get();
   for (const RankProcess& client : clients_)
     if (client.socket && client.local_rank == layout_.local_rank(rank))
-      send_with_descriptors(client.socket.get(), bytes_of(request), {&descriptor, connection ? 1u : 0u});
+      send_with_descriptors(client.socket.get(), bytes_of(answer), {&descriptor, connection ? 1u : 0u});
 }
 
 std::vector<std::pair<Rank, pid_t>> RankListener::processes() const {

@@ -23,7 +23,7 @@ class RankListener {
   void send_away() const;  // Tells those who still wait that the job is over.
   // The launcher's word, which counts only for a rank that never came.
   void report_exit(Rank rank);
-  void answer(Rank rank, DialRequest request, const Fd& connection) const;
+  void answer(Rank rank, DialRequest request, const Fd& connection, const std::optional<ConnectionKey>& key = {}) const;
   // Every rank that will ever come has sent its greeting. The others count as having exited.
   void expect_no_more() { closing_ = true; }
   void tidy(Instant now);  // Not from a handler, and again by next_poll.

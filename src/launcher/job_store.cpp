@@ -37,7 +37,7 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, const MeetingTe
     may_use_folder_ = !own_->log_folder().empty();
     if (!etcd_ && !own_->was_keeper()) keeper_ = own_->embedded();
   }
-  const Secret secret(secret_, plan.job);
+  const Secret secret(secret_, plan.job, plan.encrypts());
   terms_.proof = secret.derive("a proof for the meeting");
   terms_.signing_key = secret.derive("a key for what goes into etcd");
   if (etcd_) {
@@ -269,7 +269,7 @@ void JobStore::go_on_in(const LogFactory& next) {
 std::unique_ptr<EventLog> JobStore::connect_to_keeper(EventLog::Listener listener) {
   is_in_folder_ = false;
   if (canvass_) canvass_->trust().may_act(false);  // The keeper answers for the folder.
-  return connect_to_log(keeper_, Secret(secret_, plan_.job), std::move(listener), received_);
+  return connect_to_log(keeper_, Secret(secret_, plan_.job, plan_.encrypts()), std::move(listener), received_);
 }
 
 std::unique_ptr<EventLog> JobStore::open_folder(bool is_keeper, EventLog::Listener listener) {

@@ -32,8 +32,9 @@ AgentConfig common_config(const Plan& plan, const JobStore& store) {
 }  // namespace
 
 std::string Plan::shape() const {
-  return fmt::format("--nodes {} --ranks-per-node {}{}{} (ferry " VERSION ", protocol {})", nodes, ranks_per_node,
-                     survive ? " --survive" : "", zone.empty() ? "" : " and a --zone", kProtocolVersion & 0xffff);
+  return fmt::format("--nodes {} --ranks-per-node {}{}{}{} (ferry " VERSION ", protocol {})", nodes, ranks_per_node,
+                     survive ? " --survive" : "", zone.empty() ? "" : " and a --zone",
+                     encrypts() ? "" : " and FERRY_ENCRYPT=off", kProtocolVersion & 0xffff);
 }
 
 std::vector<std::uint32_t> Plan::nodes_of_ranks() const {
@@ -57,6 +58,7 @@ int launch(Plan plan) {
   const std::string agent_path = find_program(agent);
   if (agent_path.empty()) throw std::runtime_error("cannot find " + agent + "; FERRY_AGENT can say where the agent is");
   secure_limits(plan);
+  if (plan.meets_others() && plan.encrypts()) Tls::prepare();
 
   if (!plan.meets_others()) plan.job = fmt::format("local-{}", getpid());
   if (plan.all_nodes() == 1) spdlog::warn("this job has one node, so its memory has no mirror");
@@ -91,7 +93,7 @@ Supervisor::Supervisor(const Plan& plan, Arrival& arrival, Command rank_command,
       janitor_(janitor),
       store_(plan, janitor.scratch(), arrival.terms()),
       config_(common_config(plan, store_)),
-      secret_(store_.secret(), plan.job),
+      secret_(store_.secret(), plan.job, plan.encrypts()),
       view_(config_.node_of),
       farewells_(plan),
       outcome_(plan, farewells_),

@@ -69,6 +69,10 @@ const SettingDefinition kDefinitions[] = {
     // no --etcd. See journal/bugs/crash_of_machine_with_log.md.
     {"FERRY_KEEPERS", &Settings::keepers, "etcd", "etcd|one",
      "Who keeps the log of a job on several machines with --survive. With one, machine 0 alone does, in its memory."},
+    // Under MPI, `on` keeps the data from whoever is on the path between machines. It is off there because the job's
+    // secret travels by MPI. Turn it on if MPI's own traffic is safe from them. See journal/encryption.md.
+    {"FERRY_ENCRYPT", &Settings::encrypt, "auto", "auto|on|off",
+     "Whether connections between machines are encrypted. auto is on under ferry run, and off under MPI."},
     {"FERRY_INTERFACE", &Settings::interface, "", "",
      "The network interface or IPv4 address that agents use in a job on several machines."},
     {"FERRY_PORT", &Settings::port, "0", "0..65535",

@@ -23,9 +23,11 @@ struct Settings {
   bool shed;
   bool trust_clock;
   bool merge, phase_exact;
-  Switch pack;
+  Switch pack, encrypt;
   bool separate_jobs, accept_cpu_limit;
   std::string sums, keepers, interface, agent, log, connect;
+
+  bool encrypts(bool has_launcher) const { return encrypt == Switch::automatic ? has_launcher : encrypt == Switch::on; }
 
   // Both throw std::invalid_argument with a message for the user. Module files, build systems and Kubernetes set
   // FERRY_* variables too, so one that is not in the table is an error only if its name is a slip away from one that

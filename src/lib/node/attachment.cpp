@@ -50,13 +50,15 @@ bool Attachment::ask_to_dial(DialRequest request) const {
   return send(ticket_->socket.get(), &request, sizeof request, MSG_NOSIGNAL | MSG_DONTWAIT) == sizeof request;
 }
 
-std::optional<DialRequest> Attachment::take_dialled(Fd& connection) const {
+std::optional<DialRequest> Attachment::take_dialled(DialledSocket& dialled) const {
   fill_closed_standard_streams();
   std::vector<Fd> descriptors;
   descriptors.reserve(1);  // An answer that has been taken must not be dropped.
-  const auto request = receive_with_descriptors<DialRequest>(ticket_->socket.get(), descriptors, MSG_DONTWAIT);
-  connection = descriptors.empty() ? Fd() : std::move(descriptors[0]);
-  return request;
+  const auto answer = receive_with_descriptors<DialAnswer>(ticket_->socket.get(), descriptors, MSG_DONTWAIT);
+  if (!answer) return std::nullopt;
+  dialled = {descriptors.empty() ? Fd() : std::move(descriptors[0])};
+  if (answer->is_encrypted) dialled.key = answer->key;
+  return answer->request;
 }
 
 Attachment::~Attachment() {

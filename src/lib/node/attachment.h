@@ -15,6 +15,11 @@
 
 namespace ferry {
 
+struct DialledSocket {
+  Fd socket;
+  std::optional<ConnectionKey> key;  // If it must speak TLS.
+};
+
 class Attachment {
  public:
   // Returns once every agent of the job has started, and a newcomer has been admitted. Throws std::runtime_error.
@@ -39,7 +44,7 @@ class Attachment {
 
   // Neither waits. The second gives the next request that the agent has answered, and the connection if there is one.
   bool ask_to_dial(DialRequest request) const;
-  std::optional<DialRequest> take_dialled(Fd& connection) const;
+  std::optional<DialRequest> take_dialled(DialledSocket& dialled) const;
 
   // From now on this rank alone counts as expelled. The agent hears of it when the attachment ends.
   void fail() { gave_up_ = true; }

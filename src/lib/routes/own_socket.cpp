@@ -94,7 +94,7 @@ void OwnSocketRoute::collect_connections() {
   const Instant now = Clock::now();
   if (now < collect_at_) return;
   collect_at_ = now + 100us;
-  Fd socket;
+  DialledSocket socket;
   while (const auto answered = attachment_.take_dialled(socket)) connections_.at(*answered).connect(std::move(socket));
 }
 

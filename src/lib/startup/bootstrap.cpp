@@ -40,6 +40,7 @@ struct Whereabouts {
 struct Charter {
   char job[17], secret[65];
   std::uint32_t ranks_per_node;
+  bool encrypts;
 };
 
 struct Placement {
@@ -244,7 +245,7 @@ std::shared_ptr<Ticket> start_agents(const ferry_bootstrap& bootstrap, const Set
   const Peers peers(bootstrap);
   Whereabouts here;
   std::vector<Whereabouts> all;
-  Charter charter{.ranks_per_node = settings.ranks_per_node};
+  Charter charter{.ranks_per_node = settings.ranks_per_node, .encrypts = settings.encrypts(false)};
   peers.together(true, [&] {
     here = where_am_i();
     all.resize(bootstrap.ranks);
@@ -259,6 +260,8 @@ std::shared_ptr<Ticket> start_agents(const ferry_bootstrap& bootstrap, const Set
   std::uint64_t word = 0;
   std::vector<std::uint64_t> words;
   peers.together(true, [&] {
+    if (settings.encrypts(false) != charter.encrypts)
+      throw std::runtime_error("it disagrees with rank 0 on FERRY_ENCRYPT; give every rank the same value");
     placement = place(all, bootstrap.rank, charter.ranks_per_node);
     const bool has_mirrors = std::ranges::max(placement.node_of) > 0;
     if (placement.leads && has_mirrors && !settings.accept_cpu_limit) refuse_cpu_limit();

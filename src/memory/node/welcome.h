@@ -3,12 +3,13 @@
 
 #include <compare>
 
+#include "base/job/connection_key.h"
 #include "base/job/ids.h"
 
 namespace ferry {
 
 // Changes whenever shared memory or the wire format does.
-inline constexpr std::uint64_t kProtocolVersion = 0x6665727279'0020;
+inline constexpr std::uint64_t kProtocolVersion = 0x6665727279'0021;
 
 struct Greeting {
   std::uint64_t version = kProtocolVersion;
@@ -23,11 +24,17 @@ struct Welcome {
 };
 
 // From a rank: it wants a connection of its own to this lane, for its gets.
-// The agent answers with the same bytes, and with the connection unless it could not be made.
 struct DialRequest {
   NodeId node;
   std::uint32_t lane;
   auto operator<=>(const DialRequest&) const = default;
+};
+
+// From the agent, with the connection unless it could not be made.
+struct DialAnswer {
+  DialRequest request;
+  std::uint32_t is_encrypted;
+  ConnectionKey key;
 };
 
 }  // namespace ferry
