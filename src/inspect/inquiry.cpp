@@ -10,6 +10,7 @@
 #include <fstream>
 #include <list>
 
+#include "base/debug/check.h"
 #include "inspect/diagnosis.h"
 #include "inspect/processes.h"
 #include "inspect/survey.h"
@@ -21,27 +22,21 @@ namespace {
 
 constexpr Duration kAnswerWithin = 3s;
 constexpr Duration kAskWithin = 10s;
+constexpr int kMostCalls = 3;  // To a launcher that greets and gives no answer, since damage may be the cause.
 constexpr char kFileName[] = "ferry-contacts", kPurpose[] = "a key for observers";
 
 // It names the launcher, so that whoever listens at the port of a machine that has left cannot pass it on to another.
 struct Question {
-  Nonce nonce;
   Endpoint to;
   enum class Kind : std::uint32_t { look, order, stay, note } kind;
   DrainOrder order;  // To stay, it names the caller's first node.
+  std::uint32_t note_bytes;
+  std::array<std::byte, 256> note;
 };
+static_assert(std::has_unique_object_representations_v<Question>);
 
 using Kind = Question::Kind;
-
-struct SignedQuestion {
-  Question question;
-  Signature signature;
-};
-
-// An answer is signed with the question before it.
-std::string transcript(const SignedQuestion& asked, std::string_view packed) {
-  return std::string(reinterpret_cast<const char*>(&asked), sizeof asked).append(packed);
-}
+constexpr std::size_t kQuestionBytes = sizeof(Question) + Secret::kAroundABox;
 
 Secret secret_of(const Contact& contact, Kind kind) {
   return Secret(kind == Kind::look ? contact.key : contact.order_key, kPurpose);
@@ -50,7 +45,7 @@ Secret secret_of(const Contact& contact, Kind kind) {
 // The launcher's side of one connection. Its socket is readable only once all of the question has come, or never will.
 struct Caller {
   explicit Caller(Fd accepted) : socket(std::move(accepted)) {
-    const int whole = sizeof(SignedQuestion);
+    const int whole = kQuestionBytes;
     setsockopt(socket.get(), SOL_SOCKET, SO_RCVLOWAT, &whole, sizeof whole);
     send(socket.get(), &nonce, sizeof nonce, MSG_NOSIGNAL);
   }
@@ -66,21 +61,21 @@ void drop_third_newest(std::list<Caller>& staying, std::uint32_t first_node) {
     staying.erase(std::ranges::find(staying, first_node, &Caller::first_node));
 }
 
-// Waits for nobody who has not signed. Returns whether the caller may stay.
+// Waits for nobody who has no key. Returns whether the caller may stay.
 bool answer(Caller& caller, const Contact& self, const Respondent::Listener& listener) try {
   const int socket = caller.socket.get();
-  SignedQuestion asked;
-  if (recv(socket, &asked, sizeof asked, 0) != sizeof asked) return false;
-  const Question& question = asked.question;
-  const Secret secret = secret_of(self, question.kind);
-  if (question.nonce != caller.nonce || question.to != self.endpoint ||
-      !secret.verify(bytes_of(question), asked.signature))
-    return false;
+  std::byte asked[kQuestionBytes];
+  if (recv(socket, asked, sizeof asked, 0) != sizeof asked) return false;
+  const auto look = secret_of(self, Kind::look).decrypt(asked, caller.nonce);
+  const Secret secret = secret_of(self, look ? Kind::look : Kind::order);
+  const auto plain = look ? look : secret.decrypt(asked, caller.nonce);
+  if (!plain) return false;
+  const auto question = load<Question>(plain->data());
+  if (question.to != self.endpoint || (look && question.kind != Kind::look)) return false;
   caller.first_node = question.order.node;
   if (question.kind == Kind::stay) return true;
   if (question.kind == Kind::note) {
-    std::array<std::byte, 256> note;
-    listener.on_note(Bytes(note).first(std::max<ssize_t>(recv(socket, note.data(), note.size(), 0), 0)));
+    listener.on_note(Bytes(question.note).first(std::min<std::size_t>(question.note_bytes, question.note.size())));
     return false;
   }
   if (question.kind == Kind::order) listener.on_order(question.order);
@@ -91,9 +86,8 @@ bool answer(Caller& caller, const Contact& self, const Respondent::Listener& lis
     if (question.kind == Kind::order) deliver(question.order, job);
     std::string packed;
     nlohmann::json::to_msgpack(job, packed);
-    const Signature signature = secret.sign(std::as_bytes(std::span<const char>(transcript(asked, packed))));
-    send(socket, &signature, sizeof signature, MSG_NOSIGNAL);
-    send(socket, packed.data(), packed.size(), MSG_NOSIGNAL);
+    const std::vector<std::byte> box = secret.encrypt(std::as_bytes(std::span(packed)), asked);
+    send(socket, box.data(), box.size(), MSG_NOSIGNAL);
   }
   return false;
 } catch (const std::exception& error) {
@@ -103,30 +97,34 @@ bool answer(Caller& caller, const Contact& self, const Respondent::Listener& lis
 
 // The observer's side of one connection.
 struct Call {
-  Fd socket;
   Secret secret;
-  SignedQuestion asked;
-  bool has_asked = false;
-  std::string received;
+  Question question;
+  int number = 1;
+  Fd socket = dial_tcp(question.to);
+  std::vector<std::byte> asked, received;
 
   // Returns whether it has ended.
   bool advance(Snapshot& seen) {
-    char part[64 * KiB];
+    std::byte part[64 * KiB];
     const ssize_t size = recv(socket.get(), part, sizeof part, 0);
-    if (size < 0) return errno != EAGAIN;
-    received.append(part, size);
-    if (!has_asked && received.size() == sizeof(Nonce)) {
-      asked.question.nonce = load<Nonce>(received.data());
-      asked.signature = secret.sign(bytes_of(asked.question));
-      send(socket.get(), &asked, sizeof asked, MSG_NOSIGNAL);
-      received.clear();
-      has_asked = true;
+    if (size < 0 && errno == EAGAIN) return false;
+    if (size <= 0) return end(seen);
+    received.insert(received.end(), part, part + size);
+    if (asked.empty() && received.size() >= sizeof(Nonce)) {
+      asked = secret.encrypt(bytes_of(question), std::exchange(received, {}));
+      send(socket.get(), asked.data(), asked.size(), MSG_NOSIGNAL);
     }
-    if (size > 0 || received.size() < sizeof(Signature)) return size == 0;
-    const std::string_view packed = std::string_view(received).substr(sizeof(Signature));
-    if (secret.verify(std::as_bytes(std::span<const char>(transcript(asked, packed))),
-                      load<Signature>(received.data())))
-      seen.merge(nlohmann::json::from_msgpack(packed).get<Snapshot>());
+    return false;
+  }
+
+  bool end(Snapshot& seen) {
+    if (const auto packed = secret.decrypt(received, asked)) {
+      const std::string_view text(reinterpret_cast<const char*>(packed->data()), packed->size());
+      seen.merge(nlohmann::json::from_msgpack(text).get<Snapshot>());
+    } else if (!asked.empty() && number < kMostCalls) {
+      *this = Call{secret, question, number + 1};
+      return false;
+    }
     return true;
   }
 };
@@ -138,12 +136,14 @@ bool is_complete(const Snapshot& job) {
 }
 
 bool ask_once_greeted(int socket, const Contact& contact, Kind kind, Bytes note, std::uint32_t from = 0) {
-  SignedQuestion asked{{.to = contact.endpoint, .kind = kind, .order = {from}}};
-  if (recv(socket, &asked.question.nonce, sizeof(Nonce), MSG_PEEK) != sizeof(Nonce)) return false;
-  recv(socket, &asked.question.nonce, sizeof(Nonce), 0);  // With unread bytes, closing would reset the call.
-  asked.signature = secret_of(contact, kind).sign(bytes_of(asked.question));
-  const std::string whole = transcript(asked, {reinterpret_cast<const char*>(note.data()), note.size()});
-  return send(socket, whole.data(), whole.size(), MSG_NOSIGNAL) == std::ssize(whole);
+  Nonce nonce;
+  if (recv(socket, &nonce, sizeof nonce, MSG_PEEK) != sizeof nonce) return false;
+  recv(socket, &nonce, sizeof nonce, 0);  // With unread bytes, closing would reset the call.
+  Question question{contact.endpoint, kind, {from}, std::uint32_t(note.size())};
+  FERRY_CHECK(note.size() <= question.note.size());
+  std::ranges::copy(note, question.note.begin());
+  const std::vector<std::byte> box = secret_of(contact, kind).encrypt(bytes_of(question), nonce);
+  return send(socket, box.data(), box.size(), MSG_NOSIGNAL) == std::ssize(box);
 }
 
 }  // namespace
@@ -221,9 +221,7 @@ Snapshot inquire(const Contacts& contacts, Snapshot seen, const std::optional<Dr
   std::list<Call> calls;
   for (const auto& [node, contact] : contacts)
     if (!is_complete(seen))
-      calls.push_back({dial_tcp(contact.endpoint),
-                       secret_of(contact, kind),
-                       {{{}, contact.endpoint, kind, order.value_or(DrainOrder{})}}});
+      calls.push_back({secret_of(contact, kind), {contact.endpoint, kind, order.value_or(DrainOrder{})}});
   for (const Instant until = Clock::now() + kAnswerWithin;
        !calls.empty() && !is_complete(seen) && Clock::now() < until;) {
     std::vector<pollfd> sockets;

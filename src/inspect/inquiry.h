@@ -1,7 +1,10 @@
 // How an observer sees a job on several machines: it asks each launcher for a snapshot of that one's nodes. This needs
 // no store, so it works while the log is down. An order to drain a node goes with a question.
 //
-//   launcher: a nonce    observer: a signed question, with any order    launcher: a signed snapshot, and the end
+//   launcher: a nonce    observer: a question, with any order    launcher: a snapshot, and the end
+//
+// The last two are encrypted (Secret::encrypt), each with the one before it as its context, so neither fits another
+// call. That is so whatever FERRY_ENCRYPT says, which an observer cannot know.
 #pragma once
 
 #include <functional>

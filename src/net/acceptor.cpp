@@ -52,7 +52,7 @@ void Acceptor::listen_to(Caller& caller) {
   Fd socket = std::move(caller.socket);
   poller_.remove(socket.get());
   const bool proved = count > 0 && hello.version == kProtocolVersion && hello.challenge == caller.challenge &&
-                      secret_.verify(hello.signed_part(), hello.signature);
+                      secret_.verify(hello.signed_part(), hello.signature) && is_agreed(hello.protection, secret_);
   if (!proved || hello.to != AgentName{self_, hello.from.channel, incarnation_}) return;
   const Signature proof = secret_.sign(bytes_of(hello));
   if (send(socket.get(), &proof, sizeof proof, MSG_NOSIGNAL) == sizeof proof) deliver_(std::move(socket), hello);

@@ -8,15 +8,11 @@ namespace ferry {
 namespace {
 
 struct Datagram {
-  std::uint64_t version = kProtocolVersion;
   AgentName from, to;
+  std::uint64_t number;
   Message message;
-  Signature signature;  // Of all the above.
-
-  Bytes signed_part() const { return bytes_of(*this).first(offsetof(Datagram, signature)); }
 };
 static_assert(std::has_unique_object_representations_v<Datagram>);
-static_assert(offsetof(Datagram, signature) > sizeof(Hello), "no signature from a handshake may fit a datagram");
 
 }  // namespace
 
@@ -31,21 +27,30 @@ void Datagrams::send(NodeId to, const Message& message) {
   const NodeInfo& node = view_.node(to);
   // Loopback loses nothing. An answer is late there for want of a core, and asking again would only add to the load.
   if (node.endpoint.address == at_.address) return;
-  Datagram datagram{.from = self_, .to = {to, self_.channel, node.incarnation}, .message = message};
-  datagram.signature = secret_.sign(datagram.signed_part());
-  send_udp(socket_.get(), node.endpoint, bytes_of(datagram));
+  const Datagram datagram{self_, {to, self_.channel, node.incarnation}, ++peers_[to].sent, message};
+  send_udp(socket_.get(), node.endpoint, secret_.encrypt(bytes_of(datagram), bytes_of(kProtocolVersion)));
 }
 
 void Datagrams::receive() {
   for (int turn = 0; turn < 64; ++turn) {
-    Datagram datagram;
-    const ssize_t size = recv(socket_.get(), &datagram, sizeof datagram, MSG_TRUNC);
+    std::byte box[sizeof(Datagram) + Secret::kAroundABox];
+    const ssize_t size = recv(socket_.get(), box, sizeof box, MSG_TRUNC);
     if (size < 0) return;
-    if (size != sizeof datagram || datagram.version != kProtocolVersion || datagram.to != self_) continue;
-    if (!secret_.verify(datagram.signed_part(), datagram.signature)) continue;
-    if (datagram.message.handling().is_datagram && view_.is_live(datagram.from.node, datagram.from.incarnation))
-      deliver_(datagram.from.node, datagram.message);
+    const auto plain = size == sizeof box ? secret_.decrypt(box, bytes_of(kProtocolVersion)) : std::nullopt;
+    if (!plain) continue;
+    const auto [from, to, number, message] = load<Datagram>(plain->data());
+    if (to != self_ || !message.handling().is_datagram || !view_.is_live(from.node, from.incarnation)) continue;
+    if (peers_[from.node].is_new(from.incarnation, number)) deliver_(from.node, message);
   }
+}
+
+bool Datagrams::Peer::is_new(Incarnation from, std::uint64_t number) {
+  if (std::exchange(incarnation, from) != from) newest = 0, has_come.reset();
+  if (number > newest) has_come <<= number - std::exchange(newest, number);
+  const std::uint64_t age = newest - number;
+  if (age >= has_come.size() || has_come[age]) return false;
+  has_come.set(age);
+  return true;
 }
 
 }  // namespace ferry

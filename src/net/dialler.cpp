@@ -9,9 +9,9 @@ constexpr Duration kPatience = 5s;
 
 }  // namespace
 
-void Dialler::dial(Endpoint endpoint, AgentName from, AgentName to, Rank rank, Deliver deliver) {
+void Dialler::dial(Endpoint endpoint, AgentName from, AgentName to, Rank rank, DeliverWithKey deliver) {
   Fd socket = dial_tcp(endpoint);
-  if (!socket) return deliver({});
+  if (!socket) return deliver({}, {});
   const Hello hello{.from = from, .to = to, .dial = ++dials_, .rank_connection = raw(rank) + 1};
   Call& call = calls_.emplace_back(Call{std::move(socket), Clock::now(), Handshake(hello), std::move(deliver)});
   call.handler = [this, &call](std::uint32_t events) {
@@ -25,7 +25,7 @@ void Dialler::dial(Endpoint endpoint, AgentName from, AgentName to, Rank rank, D
 void Dialler::end(Call& call, bool succeeded) {
   Fd socket = std::move(call.socket);
   poller_.remove(socket.get());
-  call.deliver(succeeded ? std::move(socket) : Fd());
+  call.deliver(succeeded ? std::move(socket) : Fd(), call.handshake.key(secret_));
 }
 
 void Dialler::tidy(Instant now) {

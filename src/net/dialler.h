@@ -13,9 +13,15 @@ class Dialler {
  public:
   // Called once for each dial, after the handshake, or with no socket if that failed or took too long.
   using Deliver = std::function<void(Fd)>;
+  // With a key, whoever uses the socket must speak TLS on it.
+  using DeliverWithKey = std::function<void(Fd, const std::optional<ConnectionKey>&)>;
 
   Dialler(Poller& poller, const Secret& secret) : poller_(poller), secret_(secret) {}
-  void dial(Endpoint endpoint, AgentName from, AgentName to, Rank rank, Deliver deliver);
+  void dial(Endpoint endpoint, AgentName from, AgentName to, Rank rank, DeliverWithKey deliver);
+  // For a connection on which nothing is ever sent.
+  void dial(Endpoint endpoint, AgentName from, AgentName to, Rank rank, Deliver deliver) {
+    dial(endpoint, from, to, rank, [=](Fd socket, const auto& /*key*/) { deliver(std::move(socket)); });
+  }
   void tidy(Instant now);  // Not from a handler.
 
  private:
@@ -23,7 +29,7 @@ class Dialler {
     Fd socket;  // Empty once it has been dealt with.
     Instant since;
     Handshake handshake;
-    Deliver deliver;
+    DeliverWithKey deliver;
     Poller::Handler handler;
   };
   void end(Call& call, bool succeeded);

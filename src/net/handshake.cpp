@@ -19,6 +19,7 @@ Handshake::Step Handshake::advance(int socket, const Secret& secret) {
   received_ = 0;
   hello_.challenge = load<Nonce>(answer_.data());
   hello_.counter_challenge = random_nonce();
+  hello_.protection = protection_for(socket, secret);
   hello_.signature = secret.sign(hello_.signed_part());
   return send(socket, &hello_, sizeof hello_, MSG_NOSIGNAL) == sizeof hello_ ? Step::waiting : Step::failed;
 }

@@ -1,11 +1,15 @@
 // How two agents prove to each other that they belong to the job, before any message:
 //
 //   acceptor: a Nonce      dialler: a Hello      acceptor: a Signature of that Hello
+//
+// Between machines TLS follows, and its first step goes with the Hello. So a stranger costs no work or memory of
+// OpenSSL's, and the first message leaves after as many round trips as without it.
 #pragma once
 
 #include "base/job/ids.h"
 #include "memory/node/welcome.h"
-#include "net/secret.h"
+#include "net/protection.h"
+#include "net/tls.h"
 
 namespace ferry {
 
@@ -23,19 +27,23 @@ struct Hello {
   std::uint64_t rank_connection;  // 0, or 1 + the rank that the dialler will hand the connection to.
   Nonce challenge;                // The acceptor's.
   Nonce counter_challenge;
+  Protection protection;
   Signature signature;  // Of all the above.
 
   Bytes signed_part() const { return bytes_of(*this).first(offsetof(Hello, signature)); }
+  std::optional<ConnectionKey> key(const Secret& secret) const { return key_for(protection, signed_part(), secret); }
 };
 static_assert(std::has_unique_object_representations_v<Hello>);
 
 // The dialler's side.
 class Handshake {
  public:
-  enum class Step { waiting, done, failed };
+  using Step = Tls::Step;
 
   explicit Handshake(const Hello& unsigned_hello) : hello_(unsigned_hello) {}
   Step advance(int socket, const Secret& secret);  // Whenever the socket is readable.
+  // Nothing until the Hello has been sent.
+  std::optional<ConnectionKey> key(const Secret& secret) const { return hello_.key(secret); }
 
  private:
   Hello hello_;

@@ -10,6 +10,7 @@
 #include "base/debug/check.h"
 #include "base/sys/newer_linux.h"
 #include "net/pacing.h"
+#include "net/reception.h"
 #include "net/socket.h"
 #include "net/tcp_progress.h"
 
@@ -17,7 +18,6 @@ namespace ferry {
 namespace {
 
 constexpr std::size_t kScratchBytes = 128 * KiB;
-constexpr std::size_t kBulkyLookAhead = 1 * KiB;
 constexpr std::size_t kReadBudget = 512 * KiB;  // For one connection in one turn, so that the others get theirs.
 constexpr std::size_t kSendAtOnce = 12 * KiB;   // From here on, a system call is cheaper than a copy.
 constexpr std::size_t kLightRun = 16;  // After so many small messages, a reply is unlikely to wait behind a large one.
@@ -44,7 +44,7 @@ bool limit_back_off(const Fd& socket) {
 }  // namespace
 
 struct Links::Connection final : Decoder::Sink, Flow {
-  enum class State { shaking_hands, open, dropped };
+  enum class State { shaking_hands, securing, open, dropped };
 
   Connection(Links& links, NodeId node) : Flow(links.view_->node(node).machine), links(links), node(node) {}
   MutableBytes landing(const Message& message) override { return links.listener_.landing(node, message); }
@@ -72,6 +72,7 @@ struct Links::Connection final : Decoder::Sink, Flow {
   Poller::Handler handler;
   State state = State::open;
   std::unique_ptr<Handshake> handshake;
+  std::unique_ptr<Tls> tls;  // Unless the connection is plain.
   Decoder decoder;
   SendQueue queue;
   bool listed = false;                       // In unflushed_.
@@ -205,6 +206,10 @@ void Links::adopt(Fd socket, const Hello& hello) {
   if (accepted) drop(*accepted);
   accepted = open(std::move(socket), hello.from.node, false);
   accepted->dial = hello.dial;
+  if (const auto key = hello.key(secret_)) {
+    start_tls(*accepted, *key);
+    accepted->state = Connection::State::securing;
+  }
 }
 
 void Links::drop(Connection& connection) {
@@ -236,7 +241,9 @@ void Links::put(NodeId to, const Message& message, Bytes bytes, const NodeFile* 
   if (handling.begins_bulk) send_unpaced(connection->socket);
 
   if (peer.mask != 0 && Clock::now() >= peer.mask_until) peer.mask = 0;
-  const auto [header, payload] = framer_.frame(message, bytes, file_.offset_of(bytes.data()).has_value(), peer.mask);
+  const bool is_shared = file_.offset_of(bytes.data()).has_value();
+  const auto [header, payload] = connection->tls ? framer_.frame_unsummed(message, bytes, is_shared)
+                                                 : framer_.frame(message, bytes, is_shared, peer.mask);
   if (!connection->is_controlled || flow_control_.admit(*connection, header, payload, Clock::now()))
     write(*connection, header, payload, lender);
 }
@@ -336,6 +343,8 @@ void Links::on_ready(Connection& connection, std::uint32_t events) {
     receive(connection);
   else if ((events & EPOLLERR) != 0)
     drop(connection);  // A kernel may go on dialling after "host unreachable", and tell only epoll, without end.
+  else if (connection.state == State::securing)
+    secure(connection);
   else
     shake_hands(connection);
 }
@@ -343,7 +352,11 @@ void Links::on_ready(Connection& connection, std::uint32_t events) {
 void Links::shake_hands(Connection& connection) {
   if (connection.call_at != kNever) settle_calls(connection);
   const Handshake::Step step = connection.handshake->advance(connection.socket.get(), secret_);
-  if (step == Handshake::Step::failed) drop(connection);
+  if (step == Handshake::Step::failed) return drop(connection);
+  if (const auto key = connection.tls ? std::nullopt : connection.handshake->key(secret_)) {
+    start_tls(connection, *key);
+    connection.tls->send_first_step();
+  }
   if (step != Handshake::Step::done) return;
   connection.handshake.reset();
   peers_[connection.node].unanswered.reset();
@@ -352,6 +365,20 @@ void Links::shake_hands(Connection& connection) {
     answering_.insert(connection.machine);
     call_at_ = {};
   }
+  connection.state = Connection::State::securing;
+  secure(connection);
+}
+
+void Links::start_tls(Connection& connection, const ConnectionKey& key) {
+  const Tls::Side side = connection.dialled ? Tls::Side::dialler : Tls::Side::acceptor;
+  connection.tls = std::make_unique<Tls>(connection.socket.get(), side, key);
+  connection.queue.encrypt_with(*connection.tls);
+}
+
+void Links::secure(Connection& connection) {
+  const Tls::Step step = connection.tls ? connection.tls->shake_hands() : Tls::Step::done;
+  if (step == Tls::Step::failed) drop(connection);
+  if (step != Tls::Step::done) return;
   keep_alive(connection.socket, false);
   connection.state = Connection::State::open;
   transmit(connection);
@@ -359,21 +386,15 @@ void Links::shake_hands(Connection& connection) {
 
 void Links::receive(Connection& connection) {
   Decoder& decoder = connection.decoder;
+  Tls* const tls = connection.tls.get();
+  const MutableBytes room(scratch_.get(), kScratchBytes);
   for (std::size_t total = 0; total < kReadBudget && connection.state == Connection::State::open;) {
-    const MutableBytes window = decoder.window(connection);
-    iovec parts[] = {{window.data(), window.size()},
-                     {scratch_.get(), decoder.is_bulky() ? kBulkyLookAhead : kScratchBytes}};
-    msghdr message{.msg_iov = parts, .msg_iovlen = 2};
-    const ssize_t count = recvmsg(connection.socket.get(), &message, MSG_DONTWAIT);
-    if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
-    if (count <= 0) return drop(connection);
-    const std::size_t in_place = std::min<std::size_t>(count, window.size());
-    const bool intact = (in_place == 0 || decoder.filled(in_place, connection)) &&
-                        decoder.feed({scratch_.get(), count - in_place}, connection);
-    if (decoder.found_damage()) ++file_.memory().entry(connection.node).damaged;
-    if (!intact) return drop(connection);
-    if (std::size_t(count) < window.size() + parts[1].iov_len) return;
-    total += count;
+    const Reception reception = tls ? receive_encrypted(*tls, room, decoder, connection)
+                                    : receive_plain(connection.socket.get(), room, decoder, connection);
+    if (decoder.found_damage() || (tls && tls->found_damage())) ++file_.memory().entry(connection.node).damaged;
+    if (reception.has_ended) drop(connection);
+    if (!reception.may_have_more) return;
+    total += reception.bytes;
   }
 }
 

@@ -68,6 +68,8 @@ class Links {
   bool settle_calls(Connection& connection);
   void on_ready(Connection& connection, std::uint32_t events);
   void shake_hands(Connection& connection);
+  void start_tls(Connection& connection, const ConnectionKey& key);
+  void secure(Connection& connection);
   void receive(Connection& connection);
   // With a `lender`, as in SendQueue::flush.
   void put(NodeId to, const Message& message, Bytes payload, const NodeFile* lender);

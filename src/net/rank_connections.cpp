@@ -1,8 +1,7 @@
 #include "net/rank_connections.h"
 
-#include <sys/socket.h>
-
 #include "net/pacing.h"
+#include "net/reception.h"
 
 namespace ferry {
 namespace {
@@ -33,6 +32,8 @@ struct RankConnections::Connection final : Decoder::Sink {
     if (socket && (events & EPOLLOUT) != 0) host.transmit(*this);
     if (socket && (events & ~EPOLLOUT) != 0) host.receive(*this);
   };
+  std::optional<Tls> tls;
+  bool is_securing = false;
   Decoder decoder;
   SendQueue queue;
   bool full = false;          // Waiting for the socket to take more.
@@ -50,7 +51,7 @@ void RankConnections::on_view(const View& view) {
     if (!view.is_live(connection->hello.from.node, connection->hello.from.incarnation)) drop(*connection);
 }
 
-void RankConnections::adopt(Fd socket, const Hello& hello) {
+void RankConnections::adopt(Fd socket, const Hello& hello, const std::optional<ConnectionKey>& key) {
   if (!view_->is_live(hello.from.node, hello.from.incarnation)) return;
   for (auto& [number, other] : connections_) {
     if (other->hello.rank_connection != hello.rank_connection) continue;
@@ -60,20 +61,31 @@ void RankConnections::adopt(Fd socket, const Hello& hello) {
   if (file_.memory().entry(hello.from.node).same_machine) skip_pacing_without_a_wire(socket);
   const std::uint32_t number = ++last_number_;
   const auto& connection = connections_[number] = std::make_unique<Connection>(*this, std::move(socket), hello, number);
+  if (key) connection->queue.encrypt_with(connection->tls.emplace(connection->socket.get(), Tls::Side::acceptor, *key));
+  connection->is_securing = key.has_value();
   poller_.add(connection->socket.get(), connection->handler);
 }
 
 // One read in a turn, so that the other connections get theirs.
 void RankConnections::receive(Connection& connection) {
-  std::byte bytes[4 * KiB];
-  const ssize_t count = recv(connection.socket.get(), bytes, sizeof bytes, MSG_DONTWAIT);
-  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  std::optional<Tls>& tls = connection.tls;
+  if (connection.is_securing) {
+    const Tls::Step step = tls->shake_hands();
+    connection.is_securing = step != Tls::Step::done;
+    if (step == Tls::Step::failed) drop(connection);
+    return;
+  }
+  constexpr std::size_t kReadBytes = 4 * KiB;
+  std::byte room[Tls::kRecordBytes + kReadBytes];
+  Decoder& decoder = connection.decoder;
   connection.is_gathering = true;
-  const bool intact = count > 0 && connection.decoder.feed({bytes, std::size_t(count)}, connection);
+  const Reception reception = tls ? receive_encrypted(*tls, room, decoder, connection)
+                                  : receive_plain(connection.socket.get(), {room, kReadBytes}, decoder, connection);
   connection.is_gathering = false;
-  if (intact && connection.socket && !connection.full) transmit(connection);
-  if (intact) return;
-  if (connection.decoder.found_damage()) ++file_.memory().entry(connection.hello.from.node).damaged;
+  if (!reception.has_ended && connection.socket && !connection.full) transmit(connection);
+  if (!reception.has_ended) return;
+  if (decoder.found_damage() || (tls && tls->found_damage()))
+    ++file_.memory().entry(connection.hello.from.node).damaged;
   drop(connection);
 }
 
@@ -82,7 +94,9 @@ void RankConnections::put(const Message& reply, Bytes bytes, const NodeFile* len
   if (found == connections_.end() || !found->second->socket) return;
   Connection& connection = *found->second;
   if (connection.queue.size() + sizeof reply + bytes.size() > kDirectGetWindow) return drop(connection);
-  const auto [header, payload] = framer_.frame(reply, bytes, file_.offset_of(bytes.data()).has_value());
+  const bool is_shared = file_.offset_of(bytes.data()).has_value();
+  const auto [header, payload] =
+      connection.tls ? framer_.frame_unsummed(reply, bytes, is_shared) : framer_.frame(reply, bytes, is_shared);
   connection.queue.append(bytes_of(header));
   if (connection.full || (connection.is_gathering && payload.size() < kGatherBelow))
     connection.queue.append(payload);

@@ -21,7 +21,7 @@ class RankConnections {
 
   // As in Links.
   void on_view(const View& view);
-  void adopt(Fd socket, const Hello& hello);
+  void adopt(Fd socket, const Hello& hello, const std::optional<ConnectionKey>& key = {});
 
   // Never blocks. What the socket does not take is queued, up to kDirectGetWindow.
   void send(const Message& reply, Bytes payload) { put(reply, payload, nullptr); }

@@ -92,6 +92,13 @@ bool is_established(int fd) {
   return getpeername(fd, reinterpret_cast<sockaddr*>(&peer), &size) == 0;
 }
 
+bool stays_in_machine(int dialled) {
+  sockaddr_in peer{};
+  socklen_t size = sizeof peer;
+  return getpeername(dialled, reinterpret_cast<sockaddr*>(&peer), &size) == 0 &&
+         ntohl(peer.sin_addr.s_addr) == local_endpoint(dialled).address;
+}
+
 Fd accept_tcp(int listener) {
   for (;;) {
     Fd fd(accept4(listener, nullptr, nullptr, kSocketFlags));

@@ -19,6 +19,9 @@ Endpoint local_endpoint(int fd);
 // The connection is still in progress: the socket becomes writable, or fails, later. Empty if it has failed already.
 Fd dial_tcp(Endpoint to);
 bool is_established(int fd);
+// Whether a connection that was dialled here leads to the very address that it comes from. The kernel gives a socket
+// only an address of its own, and puts no packet for such an address on a network.
+bool stays_in_machine(int dialled);
 Fd accept_tcp(int listener);  // Empty, with errno set, if there is nobody to accept.
 
 Fd bind_udp(Endpoint at);  // Empty if the port is taken.

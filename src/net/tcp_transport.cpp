@@ -10,7 +10,10 @@ namespace {
 class TcpTransport final : public AgentTransport {
  public:
   TcpTransport(Poller& poller, const Secret& secret, AgentName self, NodeFile& file, Listener& listener)
-      : links_(poller, secret, self, file, listener), rank_connections_(poller, file, listener), reply_copies_(file) {}
+      : secret_(secret),
+        links_(poller, secret, self, file, listener),
+        rank_connections_(poller, file, listener),
+        reply_copies_(file) {}
 
   void on_view(const View& view) override {
     links_.on_view(view);
@@ -19,7 +22,7 @@ class TcpTransport final : public AgentTransport {
 
   void adopt(Fd socket, const Hello& hello) override {
     if (hello.rank_connection != 0)
-      rank_connections_.adopt(std::move(socket), hello);
+      rank_connections_.adopt(std::move(socket), hello, hello.key(secret_));
     else
       links_.adopt(std::move(socket), hello);
   }
@@ -52,6 +55,7 @@ class TcpTransport final : public AgentTransport {
   Instant next_flush() const override { return std::min(links_.next_flush(), reply_copies_.next_tidy()); }
 
  private:
+  const Secret& secret_;
   Links links_;
   RankConnections rank_connections_;
   ReplyCopies reply_copies_;

@@ -77,25 +77,29 @@ class LogClient final : public EventLog {
     return fds[1].revents & ~POLLOUT;
   }
 
-  template <class Record>
-  std::optional<Record> await(Stream& stream, std::stop_token stop) {
+  // Returns what `look` finds, as soon as that is something.
+  template <class Look>
+  std::invoke_result_t<Look> await(Stream& stream, std::stop_token stop, Look look) {
     for (const Instant until = Clock::now() + kHandshakeLimit; Clock::now() < until && !stop.stop_requested();) {
       stream.send();
       const int events = wait(&stream, until);
       if ((events & POLLERR) != 0 || (events != 0 && !stream.receive())) break;  // As in Links::on_ready.
-      if (auto record = stream.take<Record>()) return record;
+      if (auto found = look()) return found;
     }
     return {};
   }
 
   bool shake_hands(Stream& stream, std::stop_token stop) {
-    const auto challenge = await<Challenge>(stream, stop);
+    const auto challenge = await(stream, stop, [&] { return stream.take<Challenge>(); });
     if (!challenge) return false;
-    Transcript transcript{Transcript::Signer::client, *challenge, random_nonce(), delivered_, server_};
-    stream.put(Hello{transcript.from_client, delivered_, secret_.sign(bytes_of(transcript))});
-    const auto signature = await<Signature>(stream, stop);
+    const Protection protection = protection_for(stream.fd(), secret_);
+    Transcript transcript{Transcript::Signer::client, *challenge, random_nonce(), delivered_, server_, protection};
+    stream.put(Hello{transcript.from_client, delivered_, secret_.sign(bytes_of(transcript)), protection});
+    const auto signature = await(stream, stop, [&] { return stream.take<Signature>(); });
     transcript.signer = Transcript::Signer::server;
-    return signature && secret_.verify(bytes_of(transcript), *signature);
+    if (!signature || !secret_.verify(bytes_of(transcript), *signature)) return false;
+    stream.protect(transcript, secret_, Tls::Side::dialler);
+    return !stream.is_securing() || await(stream, stop, [&] { return !stream.is_securing(); });
   }
 
   // Returns false if it ended because a message was damaged.

@@ -42,6 +42,7 @@ struct Client {
   std::uint64_t next_event = 0;
   std::deque<Question> questions;
   bool blocked = false;  // Its socket is full.
+  bool has_signed = false;
 };
 
 }  // namespace
@@ -138,9 +139,9 @@ class LogServer::Loop {
     Client& client = found->second;
     if (!client.stream.receive()) return drop(key);
     if (strangers_.contains(key)) {
-      const auto hello = client.stream.take<Hello>();
-      if (!hello) return;
-      if (!welcome(client, *hello)) return drop(key);
+      const auto hello = client.has_signed ? std::nullopt : client.stream.take<Hello>();
+      if (hello && !welcome(client, *hello)) return drop(key);
+      if (!client.has_signed || client.stream.is_securing()) return;
       strangers_.erase(key);
     }
     const bool was_damaged = client.stream.found_damage();
@@ -160,9 +161,13 @@ class LogServer::Loop {
 
   bool welcome(Client& client, const Hello& hello) {
     Transcript transcript{Transcript::Signer::client, client.challenge, hello.challenge, hello.next_event, endpoint_};
-    if (!secret_.verify(bytes_of(transcript), hello.signature)) return false;
+    transcript.protection = hello.protection;
+    if (!secret_.verify(bytes_of(transcript), hello.signature) || !is_agreed(hello.protection, secret_)) return false;
     transcript.signer = Transcript::Signer::server;
     client.stream.put(secret_.sign(bytes_of(transcript)));
+    client.stream.send();
+    client.stream.protect(transcript, secret_, Tls::Side::acceptor);
+    client.has_signed = true;
     client.next_event = hello.next_event;
     return true;
   }
@@ -227,7 +232,7 @@ class LogServer::Loop {
 
   std::vector<Event> events_;
   std::map<Key, Client> clients_;
-  std::map<Key, Instant> strangers_;  // Clients that have not yet signed, oldest first, with their deadlines.
+  std::map<Key, Instant> strangers_;  // Clients that still shake hands, oldest first, with their deadlines.
   Key next_key_ = kListenerKey + 1;
   Round open_round_ = 1, confirmed_round_ = 0;
   bool has_callers_ = false, has_questions_ = false, has_news_ = false;

@@ -2,7 +2,8 @@
 //
 //   server: Challenge    client: Hello    server: Signature    then both: any number of Message
 //
-// The first three are covered by the signatures. Each Message is followed by its checksum.
+// The first three are covered by the signatures. Each Message is followed by its checksum. Between machines, TLS
+// begins after the three.
 #pragma once
 
 #include <sys/socket.h>
@@ -14,7 +15,8 @@
 #include "base/job/endpoint.h"
 #include "base/sys/fd.h"
 #include "core/view/event.h"
-#include "net/secret.h"
+#include "net/protection.h"
+#include "net/tls.h"
 
 namespace ferry::log_wire {
 
@@ -24,6 +26,7 @@ struct Hello {
   Nonce challenge;
   std::uint64_t next_event;  // How many events the client has already.
   Signature signature;
+  Protection protection;
 };
 
 // What each side signs. It names the signer, so that a signature can be neither reflected nor used on an agent's port.
@@ -33,6 +36,7 @@ struct Transcript {
   Nonce from_server, from_client;
   std::uint64_t next_event;
   Endpoint called;
+  Protection protection;
 };
 static_assert(std::has_unique_object_representations_v<Transcript>);
 
@@ -60,26 +64,50 @@ class Stream {
   explicit Stream(Fd fd) : fd_(std::move(fd)) {}
   int fd() const { return fd_.get(); }
 
+  // After the signatures, of which this end has sent its own. Nothing that has come behind the other's counts.
+  void protect(const Transcript& opening, const Secret& secret, Tls::Side side) {
+    const auto key = key_for(opening.protection, bytes_of(opening), secret);
+    if (!key) return;
+    in_.resize(taken_);
+    tls_ = std::make_unique<Tls>(fd(), side, *key);
+    if (side == Tls::Side::dialler) tls_->send_first_step();
+    is_securing_ = true;
+  }
+  bool is_securing() const { return is_securing_; }  // Until `receive` has ended that, nothing may be put.
+
   template <class Record>
   void put(const Record& record) {
     out_.append(reinterpret_cast<const char*>(bytes_of(record).data()), sizeof record);
   }
   void put(const Message& message) { put(CheckedMessage{message}); }
-  bool has_unsent() const { return !out_.empty(); }
+  std::size_t unsent() const { return out_.size() + (tls_ ? tls_->unsent() : 0); }
+  bool has_unsent() const { return unsent() > 0; }
   // A failure is left for receive() to find, after whatever the peer sent before it.
+  // After damage, TLS sends only an alert that tells of it.
   void send() {
-    if (out_.empty()) return;
-    const ssize_t sent = ::send(fd(), out_.data(), out_.size(), MSG_NOSIGNAL);
+    if (tls_ && tls_->has_failed()) out_.clear();
+    if (!has_unsent()) return;
+    const iovec all{out_.data(), out_.size()};
+    const ssize_t sent = tls_ ? tls_->send({&all, 1}) : ::send(fd(), out_.data(), out_.size(), MSG_NOSIGNAL);
     if (sent > 0) out_.erase(0, sent);
+    if (sent < 0 && tls_ && tls_->has_failed()) shutdown(fd(), SHUT_RDWR);
   }
 
   // Reads once. False when the connection has ended.
   bool receive() {
+    if (is_securing_) {
+      const Tls::Step step = tls_->shake_hands();
+      is_securing_ = step != Tls::Step::done;
+      return step != Tls::Step::failed;
+    }
     in_.erase(0, std::exchange(taken_, 0));
-    char buffer[32 * KiB];
-    const ssize_t got = recv(fd(), buffer, sizeof buffer, 0);
-    if (got > 0) in_.append(buffer, got);
-    return got > 0 || (got < 0 && (errno == EAGAIN || errno == EINTR));
+    char buffer[32 * KiB], plain[Tls::kRecordBytes];
+    const ssize_t got =
+        tls_ ? tls_->receive(std::as_writable_bytes(std::span(buffer))) : recv(fd(), buffer, sizeof buffer, 0);
+    if (got <= 0) return got < 0 && (errno == EAGAIN || errno == EINTR);
+    if (!tls_) return in_.append(buffer, got), true;
+    while (const std::size_t count = tls_->read(std::as_writable_bytes(std::span(plain)))) in_.append(plain, count);
+    return !tls_->has_failed() || tls_->found_damage();
   }
   template <class Record>
   std::optional<Record> take() {
@@ -94,13 +122,14 @@ class Stream {
     }
     return {};
   }
-  bool found_damage() const { return found_damage_; }
+  bool found_damage() const { return found_damage_ || (tls_ && tls_->found_damage()); }
 
  private:
   Fd fd_;
+  std::unique_ptr<Tls> tls_;  // Unless the connection is plain.
   std::string in_, out_;
   std::size_t taken_ = 0;
-  bool found_damage_ = false;
+  bool is_securing_ = false, found_damage_ = false;
 };
 
 }  // namespace ferry::log_wire

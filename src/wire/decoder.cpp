@@ -71,7 +71,7 @@ bool Decoder::filled(std::size_t bytes, Sink& sink) {
 }
 
 bool Decoder::deliver(Payload payload, Sink& sink) {
-  found_damage_ = message_.payload_checksum != payload_checksum_of(payload.bytes());
+  found_damage_ = !trusts_payloads_ && message_.payload_checksum != payload_checksum_of(payload.bytes());
   if (found_damage_) return false;
   sink.deliver(message_, std::move(payload));
   return true;

@@ -28,6 +28,9 @@ class Decoder {
   MutableBytes window(Sink& sink);
   [[nodiscard]] bool filled(std::size_t bytes, Sink& sink);
 
+  // For bytes that have been verified already, whose sender need not sum them.
+  void trust_payloads() { trusts_payloads_ = true; }
+
   // Whether the reason for a failure was a wrong checksum.
   bool found_damage() const { return found_damage_; }
 
@@ -42,7 +45,7 @@ class Decoder {
   Message message_;
   std::size_t header_bytes_ = 0, payload_bytes_ = 0;  // Received so far.
   Payload payload_;                                   // Unless it lands in place.
-  bool lands_in_place_ = false, unwanted_ = false, found_damage_ = false;
+  bool lands_in_place_ = false, unwanted_ = false, found_damage_ = false, trusts_payloads_ = false;
   std::uint32_t since_bulk_ = UINT16_MAX;
 };
 

@@ -34,7 +34,7 @@ endforeach()
 find_package(spdlog REQUIRED)
 file(GLOB shell CONFIGURE_DEPENDS ${root}/src/net/*.cpp ${root}/src/agent/*.cpp ${root}/src/store/log_*.cpp
      ${root}/src/store/memory_log.cpp ${root}/src/base/config/other_launchers.cpp)
-list(FILTER shell EXCLUDE REGEX "/(socket|main).cpp$")
+list(FILTER shell EXCLUDE REGEX "/(socket|main|tls).cpp$")
 add_library(shell OBJECT ${shell} caller.cpp)
 target_link_libraries(shell PUBLIC spdlog::spdlog sodium)
 foreach(target handshake own_sockets reception log)

@@ -42,6 +42,7 @@ Fd dial_tcp(Endpoint to) {
 }
 
 bool is_established(int fd) { return fd >= 0; }  // These sockets connect at once, or not at all.
+bool stays_in_machine(int) { return true; }
 
 Fd accept_tcp(int listener) { return Fd(accept4(listener, nullptr, nullptr, kSocketFlags)); }
 

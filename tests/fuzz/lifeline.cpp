@@ -88,7 +88,8 @@ class Launcher : Caller {
       pollfd ready[] = {{.fd = own.get(), .events = POLLIN}, {.fd = peer_.get(), .events = POLLIN}};
       while (ready[0].revents == 0)
         if (poll(ready, 2, -1) > 0 && ready[1].revents != 0) accept_tcp(peer_.get());
-      FERRY_CHECK(receive_with_descriptors<DialRequest>(own.get(), descriptors) == request && descriptors.empty());
+      const auto answer = receive_with_descriptors<DialAnswer>(own.get(), descriptors);
+      FERRY_CHECK(answer && answer->request == request && descriptors.empty());
     }
   }
 

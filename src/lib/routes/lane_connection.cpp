@@ -5,12 +5,14 @@
 
 #include "base/sys/futex.h"
 #include "base/time/spinner.h"
+#include "net/reception.h"
 #include "wire/frame.h"
 
 namespace ferry {
 namespace {
 
 constexpr std::size_t kLookAhead = 2 * KiB;  // A header, or a whole small reply.
+constexpr Duration kHandshakeLimit = 5s;
 
 }  // namespace
 
@@ -21,12 +23,25 @@ LaneConnection::LaneConnection(const Attachment& attachment, NodeId node, std::u
       silence_limit_(std::min<Duration>(100ms, attachment.settings().timeout / 4)) {}
 
 void LaneConnection::dial() {
+  if (secured_by_ != kNever) secure();
   if (!socket_ && Clock::now() >= dial_at_ && attachment_.ask_to_dial({node_, lane_})) dial_at_ = kNever;
 }
 
-void LaneConnection::connect(Fd socket) {
-  socket_ = std::move(socket);
+void LaneConnection::connect(DialledSocket dialled) {
+  const auto& key = dialled.key;
+  encryption_.reset(dialled.socket && key ? new (std::nothrow) Encryption(dialled.socket.get(), *key) : nullptr);
+  socket_ = key && !encryption_ ? Fd() : std::move(dialled.socket);
   dial_at_ = backoff_.after(Clock::now());
+  secured_by_ = encryption_ ? Clock::now() + kHandshakeLimit : kNever;
+  if (encryption_) encryption_->tls.send_first_step();
+}
+
+void LaneConnection::secure() {
+  const Tls::Step step = encryption_->tls.shake_hands();
+  if (step == Tls::Step::done)
+    secured_by_ = kNever;
+  else if (step == Tls::Step::failed || Clock::now() > secured_by_)
+    connect({});
 }
 
 void LaneConnection::hang_up() {
@@ -59,9 +74,7 @@ bool LaneConnection::start(Op& op, std::uint32_t epoch, MutableBytes into) {
   Message header = header_for(get, runs);
   const std::size_t owed_bytes = owed_.size() * sizeof(Message);
   iovec parts[] = {{owed_.data(), owed_bytes}, {&header, sizeof header}, {runs.data(), runs.size()}};
-  const msghdr message{.msg_iov = parts, .msg_iovlen = 3};
-  if (sendmsg(socket_.get(), &message, MSG_NOSIGNAL | MSG_DONTWAIT) !=
-      ssize_t(owed_bytes + sizeof header + runs.size())) {
+  if (!send(parts)) {
     hang_up();
     return false;
   }
@@ -71,6 +84,17 @@ bool LaneConnection::start(Op& op, std::uint32_t epoch, MutableBytes into) {
       {get.tag, &op, into.empty() ? MutableBytes(memory.at(op.landing), op.action.bytes) : into, epoch == kAnyEpoch});
   awaited_bytes_ += reply_bytes;
   return true;
+}
+
+// Returns whether the socket has taken all.
+bool LaneConnection::send(std::span<iovec> parts) try {
+  ssize_t bytes = 0;
+  for (const iovec& part : parts) bytes += part.iov_len;
+  if (encryption_) return encryption_->tls.send(parts) == bytes && encryption_->tls.unsent() == 0;
+  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  return sendmsg(socket_.get(), &message, MSG_NOSIGNAL | MSG_DONTWAIT) == bytes;
+} catch (const std::bad_alloc&) {
+  return false;
 }
 
 bool LaneConnection::cancel(Op& op) {
@@ -92,22 +116,13 @@ void LaneConnection::progress() {
 // Returns whether there may be more.
 bool LaneConnection::read_some() {
   std::byte ahead[kLookAhead];
-  const MutableBytes window = decoder_.window(*this);
-  iovec parts[] = {{window.data(), window.size()}, {ahead, sizeof ahead}};
-  msghdr message{.msg_iov = parts, .msg_iovlen = 2};
-  const ssize_t count = recvmsg(socket_.get(), &message, MSG_DONTWAIT);
-  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return false;
-  if (count <= 0) {
-    hang_up();
-    return false;
-  }
-  heard_at_ = Clock::now();
-  const std::size_t in_place = std::min<std::size_t>(count, window.size());
-  const bool intact =
-      (in_place == 0 || decoder_.filled(in_place, *this)) && decoder_.feed({ahead, count - in_place}, *this);
-  if (decoder_.found_damage()) ++attachment_.memory().entry(node_).damaged;
-  if (!intact) hang_up();
-  return intact && std::size_t(count) == window.size() + sizeof ahead;
+  const Reception reception = encryption_ ? receive_encrypted(encryption_->tls, encryption_->room, decoder_, *this)
+                                          : receive_plain(socket_.get(), ahead, decoder_, *this);
+  if (reception.bytes > 0) heard_at_ = Clock::now();
+  if (decoder_.found_damage() || (encryption_ && encryption_->tls.found_damage()))
+    ++attachment_.memory().entry(node_).damaged;
+  if (reception.has_ended) hang_up();
+  return reception.may_have_more;
 }
 
 MutableBytes LaneConnection::landing(const Message& reply) {

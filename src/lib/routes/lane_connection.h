@@ -11,6 +11,7 @@
 #include "base/time/response_time.h"
 #include "lib/completion/pending_op.h"
 #include "lib/node/attachment.h"
+#include "net/tls.h"
 #include "wire/decoder.h"
 
 namespace ferry {
@@ -20,10 +21,11 @@ class LaneConnection final : public Transport, Decoder::Sink {
   LaneConnection(const Attachment& attachment, NodeId node, std::uint32_t lane);
 
   // Asks the agent for a connection, if there is none and it is time to. The agent's answer goes to `connect`.
+  // With a key, later calls of `dial` carry on the handshake.
   void dial();
-  void connect(Fd socket);
+  void connect(DialledSocket dialled);
   bool is_dialling() const { return dial_at_ == kNever; }
-  bool is_connected() const { return bool(socket_); }
+  bool is_connected() const { return socket_ && secured_by_ == kNever; }
   // For one more get. Only good for comparing connections.
   Duration expected_wait(Instant now) const { return (response_time_.at(now) + 1us) * (gets_.size() + 1); }
 
@@ -42,10 +44,17 @@ class LaneConnection final : public Transport, Decoder::Sink {
     MutableBytes into;
     bool relies_on_seal;
   };
+  struct Encryption {
+    Encryption(int socket, const ConnectionKey& key) : tls(socket, Tls::Side::dialler, key) {}
+    Tls tls;
+    std::array<std::byte, 6 * Tls::kRecordBytes> room;
+  };
 
   MutableBytes landing(const Message& reply) override;
   void deliver(const Message& reply, Payload payload) override;
   void end_get(std::uint64_t tag, Bytes data);
+  void secure();
+  bool send(std::span<iovec> parts);
   bool read_some();
   void sleep(Lock& lock, Duration limit);
   void pass_to_agent(Op& op) const { attachment_.submit(op, lane_); }
@@ -56,6 +65,8 @@ class LaneConnection final : public Transport, Decoder::Sink {
   const std::uint32_t lane_;
   const Duration silence_limit_;  // How long it may be silent while it owes a reply.
   Fd socket_;
+  std::unique_ptr<Encryption> encryption_;  // Unless the connection is plain.
+  Instant secured_by_ = kNever;             // During its handshake.
   Decoder decoder_;
   std::vector<Get> gets_;          // Not answered yet.
   std::size_t awaited_bytes_ = 0;  // The bytes of their replies, at most kDirectGetWindow.

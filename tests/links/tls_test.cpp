@@ -1,0 +1,193 @@
+// Two ends of TLS, with the test between them.
+#include "net/tls.h"
+
+#include <gtest/gtest.h>
+#include <malloc.h>
+#include <openssl/ssl.h>
+#include <sys/socket.h>
+
+#include <list>
+
+#include "base/sys/fd.h"
+
+namespace ferry {
+namespace {
+
+using Step = Tls::Step;
+constexpr ConnectionKey kKey{std::byte{1}};
+
+struct Socket {
+  Socket() {
+    std::array<int, 2> ends{};
+    or_throw(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), "socketpair");
+    own = Fd(ends[0]), path = Fd(ends[1]);
+  }
+  std::string sent() const {
+    std::string all, part(64 * KiB, '\0');
+    for (ssize_t count = 0; (count = recv(path.get(), part.data(), part.size(), 0)) > 0;) all.append(part, 0, count);
+    return all;
+  }
+  void bring(const std::string& bytes) const {
+    ASSERT_EQ(send(path.get(), bytes.data(), bytes.size(), 0), std::ssize(bytes));
+  }
+
+  Fd own, path;
+};
+
+struct End : Socket {
+  End(Tls::Side side, const ConnectionKey& key, std::uint64_t records_per_key = Tls::kRecordsPerKey)
+      : tls(own.get(), side, key, records_per_key) {}
+
+  std::size_t offer(std::string text) {
+    const iovec all{text.data(), text.size()};
+    return or_throw(int(tls.send({&all, 1})), "send");
+  }
+  std::string encrypt(const std::string& text) {
+    EXPECT_EQ(offer(text), text.size());
+    return sent();
+  }
+  std::string decrypt(const std::string& records) {
+    std::string all, part(1000, '\0');
+    std::vector<std::byte> room(5000);
+    for (std::size_t at = 0; at < records.size(); at += room.size()) {
+      bring(records.substr(at, room.size()));
+      EXPECT_GT(tls.receive(room), 0);
+      while (const std::size_t count = tls.read(std::as_writable_bytes(std::span(part)))) all.append(part, 0, count);
+    }
+    return all;
+  }
+
+  Tls tls;
+};
+
+struct Pair {
+  explicit Pair(const ConnectionKey& diallers_key = kKey, std::uint64_t records_per_key = Tls::kRecordsPerKey)
+      : dialler(Tls::Side::dialler, diallers_key, records_per_key) {
+    dialler.tls.send_first_step();
+    acceptor.bring(dialler.sent());
+    acceptor.tls.shake_hands();
+    dialler.bring(acceptor.sent());
+    const Step step = dialler.tls.shake_hands();
+    acceptor.bring(dialler.sent());
+    steps = {step, acceptor.tls.shake_hands()};
+  }
+
+  End dialler, acceptor{Tls::Side::acceptor, kKey};
+  std::pair<Step, Step> steps;
+};
+
+TEST(Tls, OpensInOneRoundTripAndHidesWhatItCarries) {
+  Pair pair;
+  ASSERT_EQ(pair.steps, std::pair(Step::done, Step::done));
+  const std::string text(50'000, 'A');
+  for (const auto& [from, to] : {std::pair(&pair.dialler, &pair.acceptor), std::pair(&pair.acceptor, &pair.dialler)}) {
+    const std::string records = from->encrypt(text);
+    EXPECT_EQ(records.find("AAAAAAAA"), std::string::npos);
+    EXPECT_EQ(to->decrypt(records), text);
+  }
+}
+
+TEST(Tls, RefusesAnotherKey) {
+  const Pair pair(ConnectionKey{std::byte{2}});
+  EXPECT_NE(pair.steps.first, Step::done);
+  EXPECT_EQ(pair.steps.second, Step::failed);
+}
+
+TEST(Tls, RefusesACertificateInPlaceOfTheKey) {
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+      EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, std::array<unsigned char, 32>{}.data(), 32),
+      EVP_PKEY_free);
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(X509_new(), X509_free);
+  X509_gmtime_adj(X509_getm_notBefore(certificate.get()), -3600);
+  X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 3600);
+  X509_set_pubkey(certificate.get(), key.get());
+  ASSERT_GT(X509_sign(certificate.get(), key.get(), nullptr), 0);
+  const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  ASSERT_EQ(SSL_CTX_use_cert_and_key(context.get(), certificate.get(), key.get(), nullptr, 1), 1);
+  const std::unique_ptr<SSL, decltype(&SSL_free)> stranger(SSL_new(context.get()), SSL_free);
+  const Socket socket;
+  SSL_set_fd(stranger.get(), socket.own.get());
+
+  End dialler(Tls::Side::dialler, kKey);
+  dialler.tls.send_first_step();
+  socket.bring(dialler.sent());
+  ASSERT_EQ(SSL_get_error(stranger.get(), SSL_accept(stranger.get())), SSL_ERROR_WANT_READ);
+  dialler.bring(socket.sent());
+  EXPECT_EQ(dialler.tls.shake_hands(), Step::failed);
+}
+
+// A record whose length has grown is found out only by the bytes that follow it.
+TEST(Tls, GivesNothingFromAChangedByteOn) {
+  const std::size_t bytes = Pair().dialler.encrypt("second").size();
+  for (std::size_t at = 0; at < bytes; ++at) {
+    SCOPED_TRACE(at);
+    Pair pair;
+    const std::string first = pair.dialler.encrypt("first");
+    std::string second = pair.dialler.encrypt("second");
+    second[at] ^= 4;
+    EXPECT_EQ(pair.acceptor.decrypt(first + second + pair.dialler.encrypt(std::string(2000, 'x'))), "first");
+    EXPECT_TRUE(pair.acceptor.tls.found_damage());
+  }
+}
+
+TEST(Tls, GivesNothingFromARecordOutOfItsPlaceOn) {
+  for (const std::string order : {"0012", "021", "02"}) {
+    SCOPED_TRACE(order);
+    Pair pair;
+    const std::array records{pair.dialler.encrypt("a"), pair.dialler.encrypt("b"), pair.dialler.encrypt("c")};
+    std::string given;
+    for (const char number : order) given += pair.acceptor.decrypt(records.at(number - '0'));
+    EXPECT_EQ(given, "a");
+    EXPECT_TRUE(pair.acceptor.tls.found_damage());
+  }
+}
+
+TEST(Tls, GivesNothingOfARecordThatIsCutOffOrSentBack) {
+  Pair pair;
+  const std::string record = pair.dialler.encrypt(std::string(3000, 'x'));
+  EXPECT_EQ(pair.acceptor.decrypt(record.substr(0, record.size() - 1)), "");
+  EXPECT_EQ(pair.dialler.decrypt(record), "");
+  EXPECT_TRUE(pair.dialler.tls.found_damage());
+}
+
+TEST(Tls, ChangesItsKeyBeforeThatIsWorn) {
+  Pair pair(kKey, 3);
+  const std::size_t usual = Pair().dialler.encrypt("text").size();
+  for (int number = 1; number <= 10; ++number) {
+    const std::string records = pair.dialler.encrypt("text");
+    EXPECT_EQ(records.size() > usual, number % 3 == 0);
+    EXPECT_EQ(pair.acceptor.decrypt(records), "text");
+    EXPECT_EQ(pair.dialler.decrypt(pair.acceptor.encrypt("reply")), "reply");
+  }
+}
+
+TEST(Tls, KeepsLittleOfWhatAFullSocketRefuses) {
+  Pair pair;
+  std::string text, given;
+  for (int number = 0; text.size() < 2 * MiB; ++number) text += std::to_string(number);
+  int times_full = 0;
+  for (std::size_t taken = 0; taken < text.size() || pair.dialler.tls.unsent() > 0;) {
+    taken += pair.dialler.offer(text.substr(taken));
+    times_full += pair.dialler.tls.unsent() > 0 ? 1 : 0;
+    EXPECT_LT(pair.dialler.tls.unsent(), 150 * KiB);
+    given += pair.acceptor.decrypt(pair.dialler.sent());
+  }
+  EXPECT_GT(times_full, 0);
+  EXPECT_TRUE(given == text);
+}
+
+// A machine may have 16,000. With its buffers, each would take 47 KiB.
+TEST(Tls, KeepsNoBuffersWhileItIsIdle) {
+  constexpr std::size_t kPairs = 50;
+  std::list<Pair> pairs(1);
+  const std::size_t before = mallinfo2().uordblks;
+  for (std::size_t count = 0; count < kPairs; ++count) {
+    Pair& pair = pairs.emplace_back();
+    pair.acceptor.decrypt(pair.dialler.encrypt(std::string(60'000, 'x')));
+    pair.dialler.decrypt(pair.acceptor.encrypt(std::string(60'000, 'x')));
+  }
+  EXPECT_LT((mallinfo2().uordblks - before) / (2 * kPairs), 20 * KiB);
+}
+
+}  // namespace
+}  // namespace ferry
