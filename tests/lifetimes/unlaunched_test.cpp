@@ -172,6 +172,17 @@ TEST_F(Unlaunched, AHardLimitOnOneAgentsTimeFailsEveryRank) {
   end_job();
 }
 
+TEST_F(Unlaunched, RanksThatDisagreeOnEncryptionAllFail) {
+  start_rank(2, "FERRY_ENCRYPT=on");
+  start_rank(2);
+  for (int rank : {0, 1}) tell(rank, "read");
+  for (Child& rank : ranks) {
+    EXPECT_EQ(rank.wait(), 7);
+    EXPECT_THAT(rank.output(), HasSubstr("disagrees with rank 0 on FERRY_ENCRYPT"));
+  }
+  end_job();
+}
+
 TEST_F(Unlaunched, ALimitOnTimeMayBeSoftOrAccepted) {
   wrapper = "prlimit --cpu=3600:unlimited";
   start_rank(2);

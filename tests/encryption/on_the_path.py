@@ -1,0 +1,110 @@
+"""on_the_path.py BIN STORY: a job on two machines, all of whose connections pass a stranger. The machines are two
+addresses in a network of the test's own."""
+
+import asyncio
+import json
+import os
+import socket
+import struct
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from stranger import FIRST_PORT, RULE, Stranger
+
+BIN, JOB = Path(sys.argv[1]).resolve(), "overheard"
+TEXT, AGENT_IN_LOG = b"SECRETS!", socket.inet_aton("127.0.0.3")[::-1] + struct.pack("I", FIRST_PORT)
+TELLTALES = {"lane": TEXT, "conductor": TEXT, "rank": TEXT, "log": AGENT_IN_LOG}
+OWN_PROCESSES = ["unshare", "--pid", "--fork", "--mount-proc", "--kill-child"]
+
+
+async def start(folder, *settings):
+    return [await asyncio.create_subprocess_exec(
+        *OWN_PROCESSES, BIN / "ferry", "run", "--meet-in", folder, "--job", JOB, "--machines", "2",
+        "--machine", str(machine), "--interface", f"127.0.0.{2 + machine}", "--port", str(FIRST_PORT),
+        "--", BIN / "exchanges", folder / "enough", stderr=subprocess.PIPE,
+        env=os.environ | {"FERRY_EXPEL": "1h", "FERRY_TIMEOUT": "1h"} | own) for machine, own in enumerate(settings)]
+
+
+async def ends_of(machines):
+    return [((await machine.communicate())[1].decode(), machine.returncode) for machine in machines]
+
+
+async def run_until(play, machines, folder):
+    playing, ending = asyncio.ensure_future(play), asyncio.create_task(ends_of(machines))
+    await asyncio.wait([playing, ending], return_when=asyncio.FIRST_COMPLETED)
+    (folder / "enough").touch()
+    ends = await ending
+    assert [status for _, status in ends] == [0, 0], ends
+    playing.result()
+
+
+async def status_on(machine):
+    """It sees only that machine's processes, and so must ask the other."""
+    first = Path(f"/proc/{machine.pid}/task/{machine.pid}/children").read_text().strip()
+    asking = await asyncio.create_subprocess_exec("nsenter", "-t", first, "-p", "-m", BIN / "ferry", "status", "--json",
+                                                  stdout=subprocess.PIPE)
+    return json.loads((await asking.communicate())[0])
+
+
+async def meddled(folder):
+    stranger = Stranger(expects_tls=True)
+    await stranger.listen()
+    machines = await start(folder, {}, {})
+
+    async def meddle_with(kind):
+        for speaker in "dialler", "acceptor":
+            for how in "change", "change its length", "repeat", "replace by an earlier one", "reorder", "cut off":
+                await stranger.meddle(kind, speaker, how)
+                print(kind, speaker, how, flush=True)
+        for within_machine_or_off in 0, 2:
+            talked_down = stranger.meddle(kind, "hello", within_machine_or_off)
+            await asyncio.gather(stranger.meddle(kind, "dialler", "change"), talked_down)
+
+    async def play():
+        await asyncio.gather(*map(meddle_with, TELLTALES))
+        await status_on(machines[0])
+        for speaker in "dialler", "acceptor":
+            for how in "change", "replace by an earlier one", "cut off":
+                blow = stranger.meddle("status", speaker, how)
+                damaged = (await status_on(machines[0]))["damaged_links"]
+                assert {(0, 1), (1, 0)} <= {(link["from"], link["to"]) for link in damaged}, (speaker, how, damaged)
+                await blow
+
+    await run_until(play(), machines, folder)
+    for kind, heard in stranger.heard.items():
+        assert not any(telltale in heard for telltale in (TEXT, AGENT_IN_LOG, JOB.encode())), kind
+
+
+async def plain(folder):
+    """With FERRY_ENCRYPT=off, the stranger finds what it looks for."""
+    stranger = Stranger(expects_tls=False)
+    await stranger.listen()
+
+    async def play():
+        while not all(telltale in stranger.heard[kind] for kind, telltale in TELLTALES.items()):
+            await asyncio.sleep(0.05)
+
+    await run_until(play(), await start(folder, *2 * [{"FERRY_ENCRYPT": "off"}]), folder)
+
+
+async def disagreeing(folder):
+    for said, status in await ends_of(await start(folder, {}, {"FERRY_ENCRYPT": "off"})):
+        assert status == 1 and "the machines disagree" in said and "FERRY_ENCRYPT=off" in said, said
+
+
+def main():
+    if os.getpid() != 1:
+        if subprocess.run([*OWN_PROCESSES, "--net", "nft", "add table ip path"], capture_output=True).returncode != 0:
+            sys.exit(77)
+        os.execvp("unshare", [*OWN_PROCESSES, "--net", *sys.orig_argv])
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    chain = f"chain out {{ type nat hook output priority 0; {RULE}; }}"
+    subprocess.run(["nft", f"table ip path {{ {chain}; }}"], check=True)
+    story = {"meddled": meddled, "plain": plain, "disagreeing": disagreeing}[sys.argv[2]]
+    with tempfile.TemporaryDirectory() as folder:
+        asyncio.run(asyncio.wait_for(story(Path(folder)), 300))
+
+
+main()
