@@ -1,5 +1,5 @@
 # Apart, because libferry needs these and must not need libsodium.
-add_library(ferry_socket STATIC local.cpp socket.cpp tcp_progress.cpp)
+add_library(ferry_socket STATIC interfaces.cpp local.cpp socket.cpp tcp_progress.cpp)
 target_link_libraries(ferry_socket PUBLIC ferry_base ferry_tls)
 
 add_library(ferry_tls STATIC reception.cpp)

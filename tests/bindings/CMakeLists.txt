@@ -30,6 +30,9 @@ if(TARGET ferry_fortran)
   add_test(NAME Bindings.FortranLostInput COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
     -- $<TARGET_FILE:fortran_lost_input_test>)
   set_tests_properties(Bindings.FortranLostInput PROPERTIES PASS_REGULAR_EXPRESSION "made up for.*made up for")
+  add_executable(fortran_collectives_test fortran_collectives_test.f90)
+  target_link_libraries(fortran_collectives_test PRIVATE ferry_fortran)
+  add_test(NAME Bindings.FortranCollectives COMMAND ${run} $<TARGET_FILE:fortran_collectives_test>)
   add_executable(fortran_rerun_test fortran_rerun_test.f90)
   target_link_libraries(fortran_rerun_test PRIVATE ferry_fortran)
   add_test(NAME Bindings.FortranRerun COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
@@ -79,6 +82,10 @@ foreach(case LossWhileAPoolBegins LossBeforeAFill Failing InterruptedSurvival
   add_test(NAME Bindings.Python${case} COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 --survive
     -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py ${case})
 endforeach()
+add_test(NAME Bindings.PythonCollectives COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 2 --ranks-per-node 2
+  --survive -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/collectives_test.py)
+set_tests_properties(Bindings.PythonCollectives PROPERTIES PASS_REGULAR_EXPRESSION "all is right.*all is right.*all is right"
+  ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 add_test(NAME Bindings.PythonLossInAnArgument COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
   -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/python_test.py LossInAnArgument)
 add_test(NAME Bindings.PythonSilence COMMAND env FERRY_TIMEOUT=300ms FERRY_EXPEL=5min
@@ -112,6 +119,17 @@ set_tests_properties(Example.Python Bindings.PythonInexactSums Bindings.Python B
   PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 
+set(in_a_new_folder sh -c [[folder=$(mktemp -d) && cd "$folder" && "$@" && rm -r "$folder"]] sh)
+add_test(NAME Bindings.PythonEinsum COMMAND ${run} ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/einsum_test.py)
+add_test(NAME Bindings.PythonEinsumSurvives COMMAND ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/einsum_crash_test.py 19)
+add_test(NAME Bindings.PythonTiles COMMAND ${in_a_new_folder} ${run} ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/tiles_test.py Tiles)
+add_test(NAME Bindings.PythonTilesForANewcomer COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
+  -- ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/tiles_test.py Newcomer)
+set_tests_properties(Bindings.PythonTilesForANewcomer PROPERTIES PASS_REGULAR_EXPRESSION "3 ranks were right"
+  FAIL_REGULAR_EXPRESSION "Traceback")
+set_tests_properties(Bindings.PythonEinsum Bindings.PythonEinsumSurvives Bindings.PythonTiles Bindings.PythonTilesForANewcomer
+  PROPERTIES ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
+
 add_test(NAME Example.PrintsThroughACrash COMMAND sh -c [[export SCRATCH=$(mktemp -d) && "$@" && rm -r "$SCRATCH"]] sh
   ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
   -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/example_crash_test.py ${PROJECT_SOURCE_DIR}/examples/power.py)
@@ -136,8 +154,10 @@ set_tests_properties(Bindings.PythonBlocks Bindings.PythonBlocksOnOneNode Bindin
   Bindings.PythonBlocksInA.pause Bindings.PythonBlocksInALoss PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 
+add_test(NAME Bindings.PythonDatasets COMMAND sh -c [[cd $(mktemp -d) && "$@" && rm -r "$PWD"]] sh
+  ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/datasets_test.py)
 add_test(NAME Bindings.PythonSaves COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/saves_test.py)
-set_tests_properties(Bindings.PythonSaves PROPERTIES LABELS unsanitized
+set_tests_properties(Bindings.PythonSaves Bindings.PythonDatasets PROPERTIES LABELS unsanitized
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1;PYTHONDONTWRITEBYTECODE=1")
 
 if(TARGET ferry_fortran)
@@ -150,6 +170,12 @@ endif()
 add_test(NAME Bindings.Pip COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/pip_test.sh ${PROJECT_SOURCE_DIR} ${PYTHON})
 set_tests_properties(Bindings.Pip PROPERTIES LABELS unsanitized PROCESSORS 4 TIMEOUT 1200
   ENVIRONMENT CMAKE_BUILD_PARALLEL_LEVEL=4)
+
+add_example_test(Ladder "the ladder agrees with NumPy" ${PYTHON} ${PROJECT_SOURCE_DIR}/examples/ccsd_ladder.py)
+add_test(NAME Example.MP2 COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/df_mp2_test.sh ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry
+  ${PYTHON} ${PROJECT_SOURCE_DIR}/examples/df_mp2.py)
+set_tests_properties(Example.Ladder Example.MP2 PROPERTIES LABELS unsanitized PROCESSORS 4 SKIP_RETURN_CODE 77
+  ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1;OMP_NUM_THREADS=1")
 
 add_test(NAME Example.HartreeFock COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/hartree_fock_test.sh ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry
   ${PYTHON} ${PROJECT_SOURCE_DIR}/examples/hartree_fock.py)
