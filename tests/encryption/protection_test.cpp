@@ -26,9 +26,8 @@ struct Opening {
     acceptor.start(kName.node, kName.incarnation);
     Dialler dialler(poller, of_dialler);
     bool has_ended = false;
-    dialler.dial(acceptor.endpoint(), kName, kName, Rank{}, [&](Fd socket, const auto& given) {
-      has_ended = true, has_succeeded = bool(socket), key = given;
-    });
+    dialler.dial(acceptor.endpoint(), kName, kName, Rank{},
+                 [&](Fd socket, const auto& given) { has_ended = true, has_succeeded = bool(socket), key = given; });
     while (!has_ended) poller.wait(1s, [] {});
   }
 
@@ -69,7 +68,7 @@ class ProtectionOfTheLog : public testing::Test {
   }
   void say_hello(Protection protection) {
     ASSERT_TRUE(receive());
-    transcript = {log_wire::Transcript::Signer::client, stream.take<Nonce>().value_or(Nonce{})};
+    transcript.from_server = stream.take<Nonce>().value_or(Nonce{});
     transcript.called = server.endpoint();
     transcript.protection = protection;
     stream.put(log_wire::Hello{.signature = secret.sign(bytes_of(transcript)), .protection = protection});
@@ -79,7 +78,7 @@ class ProtectionOfTheLog : public testing::Test {
   const Secret secret = secret_that(true);
   const LogServer server{Endpoint{kElsewhere, 0}, secret, make_memory_log};
   log_wire::Stream stream{dial_tcp(server.endpoint())};
-  log_wire::Transcript transcript{};
+  log_wire::Transcript transcript{log_wire::Transcript::Signer::client};
 };
 
 TEST_F(ProtectionOfTheLog, RefusesAClientThatDisagrees) {
