@@ -13,7 +13,7 @@ namespace ferry {
 namespace {
 
 constexpr std::size_t kSendTogether = 8 * Tls::kRecordBytes;  // And so the most that is unsent, but for one record.
-constexpr std::size_t kAroundARecord = 22;                    // Its header, its type and its tag.
+constexpr std::size_t kAroundARecord = 26;                    // Its length, its header, its type and its tag.
 
 void* allocate_as_new(void* old, std::size_t bytes, const char* /*file*/, int /*line*/) {
   for (;;) {
@@ -82,28 +82,16 @@ struct Tls::Library {
     return sizeof(ConnectionKey);
   }
 
-  // The handshake takes from the socket only what it asks for, and so leaves the first records there.
   static int give(BIO* bio, char* into, int room) {
     Tls& self = owner_of(bio);
     self.is_starved_ = false;
-    libssl::BIO_clear_flags(bio, BIO_FLAGS_RWS | BIO_FLAGS_SHOULD_RETRY);
-    if (self.reads_socket_) {
-      const ssize_t count = recv(self.socket_, into, room, MSG_DONTWAIT);
-      if (count >= 0 || (errno != EAGAIN && errno != EINTR)) return int(count);
-    } else if (const std::size_t count = std::min<std::size_t>(room, self.in_.size()); count > 0) {
-      std::memcpy(into, self.in_.data(), count);
-      self.in_ = self.in_.subspan(count);
-      return int(count);
-    }
-    self.is_starved_ = true;
-    libssl::BIO_set_flags(bio, BIO_FLAGS_READ | BIO_FLAGS_SHOULD_RETRY);
-    return -1;
+    const ssize_t count = self.pull_within_length(std::as_writable_bytes(std::span(into, room)));
+    (self.is_starved_ ? libssl::BIO_set_flags : libssl::BIO_clear_flags)(bio, BIO_FLAGS_READ | BIO_FLAGS_SHOULD_RETRY);
+    return int(count);
   }
 
   static int take(BIO* bio, const char* from, int count) try {
-    const Bytes bytes = std::as_bytes(std::span(from, count));
-    std::vector<std::byte>& out = owner_of(bio).out_;
-    out.insert(out.end(), bytes.begin(), bytes.end());
+    owner_of(bio).push(std::as_bytes(std::span(from, count)));
     return count;
   } catch (const std::bad_alloc&) {
     return -1;
@@ -154,11 +142,13 @@ Tls::Step Tls::shake_hands() {
 // A fresh socket has room for all that a handshake sends.
 Tls::Step Tls::take_step() {
   if (has_failed_) return Step::failed;
-  const bool is_done = libssl::SSL_do_handshake(ssl_.get()) == 1;
-  if (!is_done) note_failure();
-  has_failed_ = has_failed_ || !flush() || unsent() > 0;
+  has_whole_step_ = false;
+  is_open_ = libssl::SSL_do_handshake(ssl_.get()) == 1;
+  if (!is_open_) note_failure();
+  const bool is_stuck = has_whole_step_ && !is_open_ && out_.empty();
+  has_failed_ = has_failed_ || is_stuck || !flush() || unsent() > 0;
   if (has_failed_) return Step::failed;
-  return is_done ? Step::done : Step::waiting;
+  return is_open_ ? Step::done : Step::waiting;
 }
 
 // ---- Sending ----
@@ -192,6 +182,14 @@ bool Tls::encrypt(Bytes record) {
   return !has_failed_;
 }
 
+void Tls::push(Bytes bytes) {
+  const std::size_t start = is_open_ ? out_.size() : 0;
+  if (start == out_.size()) out_.resize(start + sizeof(Length));
+  out_.insert(out_.end(), bytes.begin(), bytes.end());
+  const auto length = std::uint16_t(out_.size() - start - sizeof(Length));
+  std::ranges::copy(bytes_of(Length{length, std::uint16_t(~length)}), &out_[start]);
+}
+
 // Returns false if the connection is broken.
 bool Tls::flush() {
   if (unsent() == 0) return true;
@@ -203,6 +201,38 @@ bool Tls::flush() {
 }
 
 // ---- Receiving ----
+
+// The handshake takes from the socket only what it asks for, and so leaves the first records there.
+ssize_t Tls::pull(MutableBytes into) {
+  if (reads_socket_) {
+    const ssize_t count = recv(socket_, into.data(), into.size(), MSG_DONTWAIT);
+    is_starved_ = count < 0 && (errno == EAGAIN || errno == EINTR);
+    return count;
+  }
+  is_starved_ = in_.empty();
+  if (is_starved_) return -1;
+  const std::size_t count = std::min(into.size(), in_.size());
+  std::memcpy(into.data(), in_.data(), count);
+  in_ = in_.subspan(count);
+  return ssize_t(count);
+}
+
+// OpenSSL asks for no more than a record's header says is left of it.
+ssize_t Tls::pull_within_length(MutableBytes into) {
+  while (left_ == 0) {
+    const ssize_t count = pull(MutableBytes(length_).subspan(length_bytes_));
+    if (count <= 0) return count;
+    length_bytes_ = (length_bytes_ + count) % sizeof(Length);
+    if (length_bytes_ > 0) continue;
+    const auto [bytes, inverse] = load<Length>(length_.data());
+    if (bytes != std::uint16_t(~inverse)) return -1;
+    left_ = bytes;
+  }
+  const ssize_t count = into.size() <= left_ ? pull(into) : -1;
+  left_ -= std::max<ssize_t>(count, 0);
+  has_whole_step_ |= left_ == 0;
+  return count;
+}
 
 ssize_t Tls::receive(MutableBytes room) {
   const ssize_t count = recv(socket_, room.data(), room.size(), MSG_DONTWAIT);

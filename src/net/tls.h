@@ -3,6 +3,9 @@
 //
 // Invariant: no byte is given to the caller before the whole of its record has been verified. After a record that was
 // changed, repeated, left out or put in the wrong order, none is given ever again.
+//
+// After a length that has grown by damage, TLS would wait for bytes that may never come. So each record, and each step
+// of the handshake, travels behind a length that checks itself.
 #pragma once
 
 #include <sys/uio.h>
@@ -56,7 +59,13 @@ class Tls {
   struct Release {
     void operator()(ssl_st* ssl) const;
   };
+  struct Length {
+    std::uint16_t bytes, inverse;
+  };
 
+  ssize_t pull(MutableBytes into);
+  ssize_t pull_within_length(MutableBytes into);
+  void push(Bytes bytes);
   Step take_step();
   bool encrypt(Bytes record);
   bool flush();
@@ -71,7 +80,10 @@ class Tls {
   std::vector<std::byte> out_;  // Encrypted. It has no memory while it is empty.
   std::size_t sent_ = 0;        // Of that.
   bool is_starved_ = false;     // OpenSSL last asked for bytes that have yet to come.
-  bool reads_socket_ = false, has_failed_ = false, found_damage_ = false;
+  std::array<std::byte, sizeof(Length)> length_{};
+  std::size_t length_bytes_ = 0, left_ = 0;  // What has come of that, and what has yet to come behind it.
+  bool has_whole_step_ = false;
+  bool is_open_ = false, reads_socket_ = false, has_failed_ = false, found_damage_ = false;
 };
 
 }  // namespace ferry

@@ -8,10 +8,10 @@ import struct
 PORT, FIRST_PORT, STATUS_PORT = 6000, 7000, 7003
 RULE = f"ip daddr 127.0.0.2-127.0.0.3 meta l4proto tcp mark != 1 redirect to :{PORT}"
 SO_ORIGINAL_DST, CONDUCTOR = 80, 16
-# What each end says before its first message: so many bytes in each step, and then so many records of TLS.
+# What each end says before its first message: so many bytes in each step, and then so many steps of TLS.
 OPENINGS = {("agent", "dialler"): [128], ("log", "dialler"): [64], ("agent", "acceptor"): [16, 32],
             ("log", "acceptor"): [16, 32], ("status", "dialler"): [], ("status", "acceptor"): [16]}
-HANDSHAKES = {"dialler": 2, "acceptor": 3}
+HANDSHAKES = {"dialler": 2, "acceptor": 1}
 PROTECTION_AT = {"agent": 88, "log": 56}
 QUESTION_BYTES = 324
 
@@ -100,8 +100,8 @@ class Stranger:
         if call.kind == "status":
             record = await (source.readexactly(QUESTION_BYTES) if speaker == "dialler" else source.read())
         elif self.expects_tls:
-            header = await source.readexactly(5)
-            record = header + await source.readexactly(int.from_bytes(header[3:], "big"))
+            header = await source.readexactly(4)
+            record = header + await source.readexactly(struct.unpack("HH", header)[0])
         else:
             record = await source.read(1 << 16)
         if not record:
@@ -116,7 +116,7 @@ class Stranger:
             case "change":
                 sink.write(flipped(record, len(record) // 2))
             case "change its length":
-                sink.write(flipped(record, 3))
+                sink.write(flipped(record, 7))
             case "repeat":
                 sink.write(2 * record)
             case "replace by an earlier one":

@@ -3,9 +3,11 @@
 
 #include <gtest/gtest.h>
 #include <malloc.h>
+#include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <list>
 
 #include "base/sys/fd.h"
@@ -110,13 +112,49 @@ TEST(Tls, RefusesACertificateInPlaceOfTheKey) {
 
   End dialler(Tls::Side::dialler, kKey);
   dialler.tls.send_first_step();
-  socket.bring(dialler.sent());
+  socket.bring(dialler.sent().substr(4));
   ASSERT_EQ(SSL_get_error(stranger.get(), SSL_accept(stranger.get())), SSL_ERROR_WANT_READ);
-  dialler.bring(socket.sent());
+  const std::string step = socket.sent();
+  const std::array length{std::uint16_t(step.size()), std::uint16_t(~step.size())};
+  dialler.bring(std::string(reinterpret_cast<const char*>(length.data()), 4) + step);
   EXPECT_EQ(dialler.tls.shake_hands(), Step::failed);
+  socket.bring(dialler.sent().substr(4));
+  SSL_accept(stranger.get());
+  EXPECT_EQ(ERR_GET_REASON(ERR_get_error()), SSL_R_TLSV1_ALERT_UNKNOWN_CA);
 }
 
-// A record whose length has grown is found out only by the bytes that follow it.
+// Neither end has a timer, so none may be left waiting.
+TEST(Tls, EndsAHandshakeInWhichAByteHasChanged) {
+  for (std::size_t at = 0, passed = 1; at < passed; ++at) {
+    End dialler(Tls::Side::dialler, kKey), acceptor(Tls::Side::acceptor, kKey);
+    passed = 0;
+    const auto step = [&](const End& from, End& to) {
+      std::string bytes = from.sent();
+      if (at - passed < bytes.size()) bytes[at - passed] ^= 4;
+      passed += bytes.size();
+      to.bring(bytes);
+      return to.tls.shake_hands();
+    };
+    dialler.tls.send_first_step();
+    const std::array steps{step(dialler, acceptor), step(acceptor, dialler), step(dialler, acceptor)};
+    EXPECT_TRUE(std::ranges::count(steps, Step::failed) > 0 || std::ranges::count(steps, Step::done) == 2) << at;
+    passed += at < passed ? 1 : 0;
+  }
+}
+
+TEST(Tls, TakesBytesOneByOne) {
+  End dialler(Tls::Side::dialler, kKey), acceptor(Tls::Side::acceptor, kKey);
+  dialler.tls.send_first_step();
+  for (End* to : {&acceptor, &dialler, &acceptor})
+    for (const char byte : (to == &dialler ? acceptor : dialler).sent()) {
+      to->bring({byte});
+      ASSERT_NE(to->tls.shake_hands(), Step::failed);
+    }
+  std::string given;
+  for (const char byte : dialler.encrypt("text")) given += acceptor.decrypt({byte});
+  EXPECT_EQ(given, "text");
+}
+
 TEST(Tls, GivesNothingFromAChangedByteOn) {
   const std::size_t bytes = Pair().dialler.encrypt("second").size();
   for (std::size_t at = 0; at < bytes; ++at) {
@@ -125,8 +163,9 @@ TEST(Tls, GivesNothingFromAChangedByteOn) {
     const std::string first = pair.dialler.encrypt("first");
     std::string second = pair.dialler.encrypt("second");
     second[at] ^= 4;
-    EXPECT_EQ(pair.acceptor.decrypt(first + second + pair.dialler.encrypt(std::string(2000, 'x'))), "first");
+    EXPECT_EQ(pair.acceptor.decrypt(first + second), "first");
     EXPECT_TRUE(pair.acceptor.tls.found_damage());
+    EXPECT_EQ(pair.acceptor.decrypt(pair.dialler.encrypt("third")), "");
   }
 }
 

@@ -19,7 +19,13 @@ namespace {
 using Json = nlohmann::json;
 
 Settings settings_of(std::uint32_t lanes) {
-  return {.lease = 2s, .expel = 30s, .staging = Size{1}, .memory = Size{16 * MiB}, .lanes = lanes, .mirror_width = 1};
+  return {.lease = 2s,
+          .expel = 30s,
+          .staging = Size{1},
+          .memory = Size{16 * MiB},
+          .lanes = lanes,
+          .mirror_width = 1,
+          .encrypt = Switch::automatic};
 }
 
 Json any_value(Input& input, int depth = 0) {
@@ -56,7 +62,8 @@ class Launcher : Caller {
 
   // Returns whether the configuration was left as a launcher writes it.
   bool configure() {
-    Json config = AgentConfig{.job = "job", .secret = "secret", .incarnation = 1, .node_of = {0, 0, 1}};
+    Json config =
+        AgentConfig{.job = "job", .secret = "secret", .incarnation = 1, .node_of = {0, 0, 1}, .listen = {kLoopback}};
     if (input_.ConsumeBool()) config["store"] = store_.endpoint(), shares_store_ = true;
     const Json intact = config;
     while (input_.below(4) == 3) {
