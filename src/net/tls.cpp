@@ -146,7 +146,7 @@ Tls::Step Tls::take_step() {
   is_open_ = libssl::SSL_do_handshake(ssl_.get()) == 1;
   if (!is_open_) note_failure();
   const bool is_stuck = has_whole_step_ && !is_open_ && out_.empty();
-  has_failed_ = has_failed_ || is_stuck || !flush() || unsent() > 0;
+  has_failed_ = !flush() || unsent() > 0 || is_stuck || has_failed_;
   if (has_failed_) return Step::failed;
   return is_open_ ? Step::done : Step::waiting;
 }

@@ -83,14 +83,17 @@ class Stream {
   std::size_t unsent() const { return out_.size() + (tls_ ? tls_->unsent() : 0); }
   bool has_unsent() const { return unsent() > 0; }
   // A failure is left for receive() to find, after whatever the peer sent before it.
-  // After damage, TLS sends only an alert that tells of it.
+  // After damage, TLS sends at most an alert that tells of it, and then the end.
   void send() {
-    if (tls_ && tls_->has_failed()) out_.clear();
+    if (tls_ && tls_->has_failed()) {
+      out_.clear();
+      tls_->send({});
+      return void(shutdown(fd(), SHUT_RDWR));
+    }
     if (!has_unsent()) return;
     const iovec all{out_.data(), out_.size()};
     const ssize_t sent = tls_ ? tls_->send({&all, 1}) : ::send(fd(), out_.data(), out_.size(), MSG_NOSIGNAL);
     if (sent > 0) out_.erase(0, sent);
-    if (sent < 0 && tls_ && tls_->has_failed()) shutdown(fd(), SHUT_RDWR);
   }
 
   // Reads once. False when the connection has ended.
