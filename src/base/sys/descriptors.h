@@ -42,7 +42,7 @@ std::optional<T> receive_with_descriptors(int socket, std::vector<Fd>& descripto
     for (std::size_t at = 0; CMSG_LEN(at) < header->cmsg_len; at += sizeof(int))
       descriptors.emplace_back(load<int>(CMSG_DATA(header) + at));
   if (count != sizeof value || (message.msg_flags & MSG_CTRUNC) != 0) descriptors.clear();
-  return count == sizeof value ? std::optional(value) : std::nullopt;
+  return count == sizeof value && (message.msg_flags & MSG_TRUNC) == 0 ? std::optional(value) : std::nullopt;
 }
 
 }  // namespace ferry
