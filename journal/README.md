@@ -64,6 +64,9 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 |---|---|
 | [baseline](baseline.md) | The first version that ran, `ab4fde2`, for comparison |
 | [sixteen-machines](sixteen-machines.md) | The crew, the mended verdict and ranks that come back, on real machines |
+| [small-transfers](small-transfers.md) | Many small transfers |
+| [getting-ahead](getting-ahead.md) | Which gets to start early |
+| [full-size](full-size.md) | The full size, and the way there |
 | [crew](crew.md) | Who runs a lane |
 | [cost-of-an-operation](cost-of-an-operation.md) | Twenty ideas for fewer packets and passes, each measured by lot within one run |
 | [repairs-first](repairs-first.md) | Where the stall after a lost machine goes; an even plan for new mirrors, and right of way |

@@ -20,7 +20,6 @@ These are the [known issues](../../docs/known-issues.md).
 - [A sealed get waits for etcd's election](sealed_get_waits_for_election.md)
 - [Faults with only a short respite between them count as one](short_respite_joins_two_faults.md)
 - [A stranger can spoil the log in etcd](stranger_deletes_log_in_etcd.md)
-- [A stranger on the path changes data](stranger_on_path_changes_data.md)
 - [Stray call is misread](stray_call_is_misread.md)
 - [A repair that soon sticks gives a call another whole timeout](stuck_repair_restarts_timeout.md)
 - [Third copy stops healthy memory](third_copy_stops_healthy_memory.md)
@@ -451,6 +450,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A stopped rank blocked other bytes](stopped_rank_blocks_other_bytes.md)
 - [A rank's own write landed on top of its later stores](store_lost_after_own_write.md)
 - [Stranger forges log in etcd](stranger_forges_log_in_etcd.md)
+- [A stranger on the path changes data](stranger_on_path_changes_data.md)
 - [Stranger takes next socket name](stranger_takes_next_socket_name.md)
 - [A stranger could take the ports that a spare held for its member of etcd](stranger_takes_spares_port.md)
 - [A refused call counted against a group that it was not for](stray_call_refuses_another_group.md)
