@@ -38,6 +38,19 @@ bool Scratch::give_up() {
   return true;
 }
 
+std::byte* Scratch::Buffer::take(std::size_t bytes) {
+  if (bytes > bytes_) {
+    keep_at_most(0);
+    memory_ = std::make_unique_for_overwrite<std::byte[]>(bytes);
+    bytes_ = bytes;
+  }
+  return memory_.get();
+}
+
+void Scratch::Buffer::keep_at_most(std::size_t bytes) {
+  if (bytes_ > bytes) *this = {};
+}
+
 std::byte* Scratch::find(Rank rank) const {
   return LocalPath(attachment_.memory(), shard_of(rank, true), segment_.id, kBytes, attachment_.local_rank()).base();
 }

@@ -16,6 +16,18 @@ class Scratch {
   std::byte* take(Rounds& rounds);
   bool give_up();  // Returns whether it had one.
 
+  // Private memory, of which a little is kept from call to call, since page faults would cost more than all the
+  // copying.
+  class Buffer {
+   public:
+    std::byte* take(std::size_t bytes);  // Throws std::bad_alloc.
+    void keep_at_most(std::size_t bytes);
+
+   private:
+    std::unique_ptr<std::byte[]> memory_;
+    std::size_t bytes_ = 0;
+  } draft, terms;
+
   [[nodiscard]] Target part_of(Rank rank) const { return {&segment_, shard_of(rank, true), kBytes}; }
   [[nodiscard]] std::byte* find(Rank rank) const;  // Null unless this process can reach that part directly.
 

@@ -23,7 +23,7 @@ Slices::Slices(const Attachment& attachment, Rma& rma, Scratch& scratch, Rounds&
 bool Slices::lay_out(Bytes bytes) {
   if (steps_ == 0) own_ = scratch_.take(rounds_);
   has_trouble_ |= own_ == nullptr;
-  if (!has_trouble_) std::ranges::copy(bytes, being_written());
+  if (!has_trouble_) std::copy_n(bytes.data(), bytes.size(), being_written());
   return meet();
 }
 
@@ -106,7 +106,7 @@ void Slices::reduce(std::size_t level, ferry_type type, ferry_reduction reductio
   const Cluster whole = cluster_of(me_, level);
   const Range mine = own_slice(level);
   const std::size_t span = spans_[level - 1], others = (whole.count - 1) / span;
-  const auto copies = std::make_unique_for_overwrite<std::byte[]>(others * mine.size());
+  std::byte* const copies = scratch_.terms.take(others * mine.size());
   const auto for_each_term = [&](auto visit) {
     for (std::size_t i = 0; i < others; ++i)
       for_each_holder(cluster_of(whole.first + (i + 1) * span, level - 1), mine,

@@ -6,18 +6,25 @@ namespace {
 // Where a result grows while it may still have to be given up.
 class Draft {
  public:
-  Draft(MutableBytes destination, bool is_needed) : destination_(destination) {
-    if (is_needed) copy_ = std::make_unique_for_overwrite<std::byte[]>(destination.size());
-  }
+  Draft(Scratch& scratch, MutableBytes destination, bool is_needed)
+      : buffer_(scratch.draft),
+        destination_(destination),
+        copy_(is_needed ? buffer_.take(destination.size()) : nullptr) {}
+  Draft(const Draft&) = delete;
+  Draft& operator=(const Draft&) = delete;
+  ~Draft() { buffer_.keep_at_most(Scratch::kBytes); }
 
-  [[nodiscard]] MutableBytes bytes() const { return {copy_ ? copy_.get() : destination_.data(), destination_.size()}; }
+  [[nodiscard]] MutableBytes bytes() const {
+    return copy_ != nullptr ? MutableBytes(copy_, destination_.size()) : destination_;
+  }
   void deliver() const {
-    if (copy_) std::ranges::copy(bytes(), destination_.begin());
+    if (copy_ != nullptr) std::copy_n(copy_, destination_.size(), destination_.data());
   }
 
  private:
+  Scratch::Buffer& buffer_;
   MutableBytes destination_;
-  std::unique_ptr<std::byte[]> copy_;
+  std::byte* copy_;
 };
 
 bool overlap(Bytes a, Bytes b) {
@@ -66,7 +73,7 @@ Status reduce(Rounds& rounds, Bytes values, ferry_type type, ferry_reduction red
 
 Status Vectors::allreduce(MutableBytes values, ferry_type type, ferry_reduction reduction) {
   const bool is_long = values.size() > rounds_.room();
-  const Draft result(values, is_long);
+  const Draft result(scratch_, values, is_long);
   const auto sliced = is_long ? slices().allreduce(values, type, reduction, result.bytes()) : std::nullopt;
   if (const Status status = sliced ? *sliced : reduce(rounds_, values, type, reduction, result.bytes())) return status;
   result.deliver();
@@ -75,7 +82,7 @@ Status Vectors::allreduce(MutableBytes values, ferry_type type, ferry_reduction 
 
 Status Vectors::broadcast(Rank root, MutableBytes data) {
   const bool is_long = data.size() > window_for(rounds_, data.size()), is_root = root == attachment_.rank();
-  const Draft result(data, is_long && !is_root);
+  const Draft result(scratch_, data, is_long && !is_root);
   const auto sliced = is_long ? slices().broadcast(root, data, result.bytes()) : std::nullopt;
   if (const Status status = sliced ? *sliced : join(rounds_, data.size(), 0, is_root ? data : Bytes(), result.bytes()))
     return status;
@@ -101,7 +108,7 @@ Status Vectors::allgather(std::span<const int> members, Bytes mine, MutableBytes
 
   const bool is_long = all.size() > window_for(rounds_, block);
   const bool is_in_the_way = mine.data() != all.data() + offset_of(attachment_.rank()) && overlap(mine, all);
-  const Draft result(all, (is_long && is_in_the_way) || !sorted.empty());
+  const Draft result(scratch_, all, (is_long && is_in_the_way) || !sorted.empty());
   const auto sliced = is_long ? slices().allgather(mine, result.bytes()) : std::nullopt;
   if (const Status status =
           sliced ? *sliced : join(rounds_, block, offset_of(attachment_.rank()), mine, result.bytes()))
