@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "bench/calls/c_scatter_rows.h"
 #include "bench/calls/collective_rows.h"
 #include "bench/calls/on_ferry.h"
 #include "bench/calls/plain_rows.h"
@@ -268,6 +269,7 @@ void add_questions() {
   row("ferry_rank", "ask", [](Scene& s) { s.expect(ferry_rank() == s.rank); });
   row("ferry_size", "ask", [](Scene& s) { s.expect(ferry_size() == s.ranks); });
   row("ferry_node_of", "ask", [](Scene& s) { s.expect(ferry_node_of(s.target) == s.target / s.ranks_per_node); });
+  row("ferry_is_far", "ask", [](Scene& s) { s.expect(ferry_is_far({s.at.segment, s.rank, 0}) == 0); });
   row("ferry_rank_failed", "ask", [](Scene& s) { s.expect(ferry_rank_failed(s.target) == 0); });
   row("ferry_is_newcomer", "ask", [](Scene& s) { s.expect(ferry_is_newcomer() == 0); });
   row("ferry_status_name", "ask", [](Scene& s) { s.expect(ferry_status_name(FERRY_OK)[6] == 'O'); });
@@ -289,6 +291,7 @@ void leave_job() { ok(ferry_finalize()); }
 
 void add_rows() {
   add_transfers();
+  add_scatter_rows();
   add_requests();
   add_accesses();
   add_atomics();

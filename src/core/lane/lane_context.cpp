@@ -1,6 +1,7 @@
 #include "core/lane/lane_context.h"
 
 #include "base/debug/check.h"
+#include "memory/ops/batch.h"
 #include "memory/ops/packing.h"
 
 namespace ferry {
@@ -27,7 +28,10 @@ std::optional<Work> LaneContext::accept(Op& op) {
             .seal = op.seal,
             .accepted_in = round};
   const bool is_get = work.action.verb == Verb::get;
-  const MutableBytes buffer = memory.checked_bytes(op.payload, work.action.unpacked().payload_bytes());
+  Place start = op.payload;
+  if (batch::is_one(work.action))
+    start = Place{raw(start) + batch::close(op, work.action, memory.checked_bytes(start, batch::kBytes))};
+  const MutableBytes buffer = memory.checked_bytes(start, work.action.unpacked().payload_bytes());
   work.payload = buffer.first(std::min(buffer.size(), work.action.payload_bytes()));
   if (is_get) work.landing = memory.checked_bytes(op.landing, work.action.bytes);
   ++unfinished_;
@@ -47,6 +51,15 @@ Loan LaneContext::lend(NodeId to, const Message& message, const Payload& payload
   }
   outbox.lend(to, message, payload.bytes());
   return Loan(*payload.page());
+}
+
+// The answers only keep ranks from timing out, and a wait may have just an eighth of its timeout left.
+// All streams of a node ask at the same moments, so that they share alarms and packets.
+Instant LaneContext::next_question() const {
+  const Duration known = memory.header().least_timeout, lease = view->rules().lease;
+  const Duration step = std::max(known / 12, lease / 32);
+  const Instant now = outbox.now();
+  return now + step - (now.time_since_epoch() + step * raw(self) / 16) % step;
 }
 
 void LaneContext::finish(const Work& work, Result result) {

@@ -76,7 +76,10 @@ class Accesses {
    private:
     PlainWrites::Call* call_;
   };
-  // Whether the target's side of the patch may lie under a write access.
+  // Whether the target's side of the patch may lie under any access, or under a write access.
+  bool may_cover(const Target& target, const Patch& patch) {
+    return count_ > 0 && covers(PartRange::of(target, patch), Among::all);
+  }
   bool may_cover_with_stores(const Target& target, const Patch& patch) {
     return count_ > 0 && covers(PartRange::of(target, patch), Among::writers);
   }
@@ -129,7 +132,7 @@ class Accesses {
   Status put_back(Access& access);
   Status end_block(Access& access);
   Status check_blocks(const PartRange& range);  // Each of the rank's own transfers begins with this.
-  Status put_back_in_place(Access& access);  // Of mirrored memory.
+  Status put_back_in_place(Access& access);     // Of mirrored memory.
   // For stores that all write accesses have already.
   Status put_stores(const Target& target, const PartRange& range, const std::byte* stores, const Access* ending);
   // Puts what write accesses hold of one element, so that an atomic finds it wherever it is applied.
