@@ -78,7 +78,7 @@ of one `std::ranges::copy`, which took longer than all the adding. With both men
 **Where slices lose.** They take five to seven rounds, however short the vector. On 32 cores at a load of 109, where any round took milliseconds, 300 KB on 16×4 took 52 ms against the
 tree's 15, and 1.1 MiB 76 against 54. We kept them, since on a network the tree's eight copies on one link cost more. That was not measured on real links.
 
-They also take 4 MiB of shared memory a rank, only while sixteen times that is free, and give it up when an allocation is refused. A rank keeps up to 6 MiB of private buffers.
+They also take 4 MiB of shared memory a rank, only while sixteen times that is free, and give it up when an allocation is refused or leaves less than half as much. A rank keeps up to 6 MiB of private buffers.
 
 ## Allocation
 

@@ -101,15 +101,17 @@ TEST(ALongSum, PutsAboutTwiceItsBytesOnAnyLink) {
   job.on_all([] { EXPECT_LT(bytes_sent_in_a_long_sum(), 10 << 20); });
 }
 
-TEST(ALongSum, TakesNoRoomThatAnAllocationNeeds) {
+TEST(ALongSum, TakesNoRoomThatAnAllocationOrARepairNeeds) {
   Job job(
       {.nodes = 4, .ranks_per_node = 1, .settings = {"FERRY_LEASE=1h", "FERRY_TIMEOUT=5min", "FERRY_MEMORY=64MiB"}});
-  job.on_all([] {
-    EXPECT_LT(bytes_sent_in_a_long_sum(), 10 << 20);
-    ferry_segment all;
-    EXPECT_OK(ferry_alloc(32 * MiB, nullptr, &all));
-    EXPECT_EQ(bytes_sent_in_a_long_sum() > 10 << 20, ferry_rank() == 0);
-  });
+  for (const size_t bytes : {32 * MiB, 20 * MiB})
+    job.on_all([=] {
+      EXPECT_LT(bytes_sent_in_a_long_sum(), 10 << 20);
+      ferry_segment most;
+      EXPECT_OK(ferry_alloc(bytes, nullptr, &most));
+      EXPECT_EQ(bytes_sent_in_a_long_sum() > 10 << 20, ferry_rank() == 0);
+      EXPECT_OK(ferry_free(most));
+    });
 }
 
 // Its gets time out, though nobody fails.

@@ -146,6 +146,7 @@ Status create(Client& client, const Team& team, Rounds& rounds, SegmentKind kind
   for (PassingShortage shortage(client.attachment, rounds);;) {
     bool lacks_room;
     const Status status = try_to_create(client, team, rounds, kind, bytes, segment, lacks_room);
+    if (status == FERRY_OK) client.scratch.make_way();
     if (!lacks_room) return status;
     if (const Status verdict = shortage.wait_out(client.scratch.give_up())) return verdict;
   }

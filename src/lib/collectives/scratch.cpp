@@ -6,7 +6,7 @@
 namespace ferry {
 namespace {
 
-constexpr std::uint64_t kPlenty = 16;  // Times the parts of all the node's ranks.
+std::uint64_t plenty_for(const NodeMemory& memory) { return 16 * Scratch::kBytes * memory.shape().local_ranks; }
 
 }  // namespace
 
@@ -18,7 +18,7 @@ Scratch::Scratch(const Attachment& attachment, Rma& rma) : attachment_(attachmen
 std::byte* Scratch::take(Rounds& rounds) {
   const NodeMemory& memory = attachment_.memory();
   const Rank rank = attachment_.rank();
-  const std::uint64_t plenty = kPlenty * kBytes * memory.shape().local_ranks;
+  const std::uint64_t plenty = plenty_for(memory);
   if (!has_part_ && memory.header().allowance.get() >= plenty && may_borrow(memory, plenty)) {
     has_part_ = true;
     if (Allocation(attachment_, rma_, rounds).reserve(segment_.id, segment_, shard_of(rank, true), kBytes, kBytes) !=
@@ -36,6 +36,10 @@ bool Scratch::give_up() {
                                      {});
   rma_.flusher.settle();
   return true;
+}
+
+void Scratch::make_way() {
+  if (attachment_.memory().header().allowance.get() < plenty_for(attachment_.memory()) / 2) give_up();
 }
 
 std::byte* Scratch::Buffer::take(std::size_t bytes) {

@@ -14,7 +14,8 @@ class Scratch {
 
   // This rank's part, or null if it can have none.
   std::byte* take(Rounds& rounds);
-  bool give_up();  // Returns whether it had one.
+  bool give_up();   // Returns whether it had one.
+  void make_way();  // After an allocation. If that has left little room, a repair may need all of it.
 
   // Private memory, of which a little is kept from call to call, since page faults would cost more than all the
   // copying.
