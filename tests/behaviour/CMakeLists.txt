@@ -34,14 +34,14 @@ behaviour_job(fill_traffic_small_buffers 3 2 ${fill_traffic}/other_node*
 behaviour_job(packed_traffic 3 2 WithPack* FERRY_PACK=on FERRY_DIRECT_GETS=0 FERRY_LEASE=1h)
 behaviour_job(packed_by_default 2 2 WithPacking.* FERRY_LEASE=1h)
 behaviour_job(not_packed 2 2 *Exact*:WithoutPacking.* FERRY_PACK=off FERRY_DIRECT_GETS=0)
-behaviour_job(long_vectors 11 3 *AnyLength*:*AllgatherOf*:*TheirOwnColl*)
-behaviour_job(long_vectors_in_rounds 3 2 *AnyLength*:*AllgatherOf*:*TheirOwnColl*:*AllreduceOf* FERRY_MEMORY=64MiB)
 behaviour_job(own_cores 3 1 WithOwnCores.*)
 add_test(NAME behaviour.one_core
          COMMAND sh -c "exec taskset -c $(taskset -cp $$ | grep -o '[0-9]*$') \"$@\"" sh
                  ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --ranks-per-node 2 --
                  $<TARGET_FILE:behaviour_test> --gtest_filter=WithOneCore.*)
 set_tests_properties(behaviour.one_core PROPERTIES TIMEOUT 900 ENVIRONMENT FERRY_LEASE=1h)
+behaviour_job(long_vectors 11 3 *AnyLength*:*AllgatherOf*:*TheirOwnColl*)
+behaviour_job(long_vectors_in_rounds 3 2 *AnyLength*:*AllgatherOf*:*TheirOwnColl*:*AllreduceOf* FERRY_MEMORY=64MiB)
 behaviour_job(many_ranks 4 20 *EverySize*)
 behaviour_job(crowd_of_ranks 2 80 WithManyRanks.*)
 behaviour_job(crowded_rank 2 1 WithACrowdedRank.*)
