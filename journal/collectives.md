@@ -88,7 +88,7 @@ would have saved two more messages, but each rank would have had to agree on it,
 
 Populating pages that are there took three times as long as zeroing them (29% of the profile against 9%), so `mincore` is asked first.
 
-What is left at 1.1 MiB is zeroing. ferry clears two copies, 36 MiB in all, the mirror's after the primary's, in the agents' threads. A profile found all of a node's on one thread.
+What is left at 1.1 MiB is zeroing. ferry clears two copies, 36 MiB in all, the mirror's after the primary's, in the agents' threads. A profile on a busy machine found all of a node's on one thread.
 MPI's ranks each clear their own one copy, in their own cache. A group's allocation also has one more round, to agree on a slot.
 
 ## `libarmci`
