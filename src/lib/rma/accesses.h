@@ -132,7 +132,7 @@ class Accesses {
   Status put_back(Access& access);
   Status end_block(Access& access);
   Status check_blocks(const PartRange& range);  // Each of the rank's own transfers begins with this.
-  Status put_back_in_place(Access& access);  // Of mirrored memory.
+  Status put_back_in_place(Access& access);     // Of mirrored memory.
   // For stores that all write accesses have already.
   Status put_stores(const Target& target, const PartRange& range, const std::byte* stores, const Access* ending);
   // Puts what write accesses hold of one element, so that an atomic finds it wherever it is applied.
