@@ -20,7 +20,7 @@ s = ferry.array(S, tile=[[3, 5]] * 2, present=np.eye(2))
 """
 CALLS = {"ferry.einsum('ij,jk', a, s, out=c)": X @ S, "ferry.einsum('ik,jk', w, w)": W @ W.T,
          "ferry.einsum('ij,jk', s, s, out=s, scale=2, add=True)": S + 2 * S @ S,
-         "ferry.einsum('ij,kl->', a, w)": X.sum() * W.sum()}
+         "ferry.einsum('ij,kl->', a, w)": X.sum() * W.sum(), "ferry.einsum('ij,jk', a, c, out=c)": X @ X}
 
 
 def answer_after(call, victim, calls):

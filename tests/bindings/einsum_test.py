@@ -40,6 +40,15 @@ class LikeNumPy(unittest.TestCase):
         a = ferry.array(x, tile=[2, 3, 3, 3, 3, 2, 2])
         assert_array_equal(ferry.einsum("abcdefg,gfedcbh->bdfhace", a, a), np.einsum("abcdefg,gfedcbh->bdfhace", x, x))
 
+    def test_an_operand_may_be_the_result_of_many_tasks(self):
+        self.addCleanup(restore_limits)
+        shrink_limits(random.Random(4))
+        x = whole_numbers(24, 24)
+        for subscripts, places in ("ij,jk", "aa"), ("ij,jk", "xa"), ("ij,jk", "ax"), ("ij->ji", "a"):
+            a = ferry.array(x)
+            ferry.einsum(subscripts, *[a if place == "a" else x for place in places], out=a)
+            assert_array_equal(a, np.einsum(subscripts, *[x] * len(places)))
+
     def test_a_plan_is_used_again_only_for_the_same_tiles(self):
         out = ferry.zeros((2, 2))
         for x in 2 * [np.reshape(bits, (2, 2)) for bits in itertools.product((0.0, 1.0), repeat=4)]:
