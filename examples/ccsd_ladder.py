@@ -41,6 +41,7 @@ def main() -> None:
     x, y = (numbers.normal(size=(sum(space), sum(VIRTUAL))) for space in (OCCUPIED, VIRTUAL))
     with ferry.session():
         t, v = symmetric(OCCUPIED, VIRTUAL, x), symmetric(VIRTUAL, VIRTUAL, y)
+        v.seal()  # It is the same in every iteration of CCSD.
         r = ladder(t, v)
         wrong = ferry.zeros(1, int)
         for i in ferry.tasks(len(r), outputs=[wrong]):

@@ -22,6 +22,7 @@ def mp2(integrals: Any, fitting: Any, occupied: Any, virtual: Any, gaps: Any) ->
     b = ferry.einsum("Qmn,ni->iQm", integrals, occupied)
     b = ferry.einsum("iQm,ma->iQa", b, virtual)
     b = ferry.einsum("iQa,PQ->iaP", b, fitting, tile=(-(-len(gaps) // ferry.size()), gaps.shape[1], len(fitting)))
+    b.seal()
 
     # All of (ia|jb) would take far more room than b, and half of it is the other's transpose. So a pool makes one pair
     # of occupied orbitals at a time, and begins with the longest task.
@@ -54,6 +55,7 @@ def three_index_integrals(psi4: Any, molecule: Any, basis: Any, fitting_name: st
     sizes = [functions.nbf() for functions in atoms]
     integrals = ferry.zeros((sum(sizes), n, n), tile=(sizes, n, n))
     integrals.fill_tiles(tile_at)
+    integrals.seal()
     return integrals
 
 

@@ -15,6 +15,7 @@ from . import job, shortage, survival
 from .global_array import zeros
 
 CLAIMS = 16  # The most parts in which a queue is handed out. Each costs a round trip to a mirror.
+LEFT_ALONE = 2  # The last parts of a queue on another node. Its rank is through them before their data could travel.
 HELPED = 8  # The most other queues that a rank looks at.
 
 
@@ -62,7 +63,10 @@ def _with_stealing(queues: list[list[int]], ranks: list[int], work: Callable[[in
         for helped in nearest[:1 + HELPED]:
             queue, counter = queues[helped], counters._view(*counters._tiling.locate([helped]), shape=(), strides=())
             size = -(-len(queue) // CLAIMS)
-            while queue and (first := size * int(survival.finished(survival.started(counter.fetch_add)))) < len(queue):
+            is_near = job.node_of(ranks[helped]) == node
+            while queue and (is_near or size * (counters.get(helped) + LEFT_ALONE) < len(queue)):
+                if (first := size * int(survival.finished(survival.started(counter.fetch_add)))) >= len(queue):
+                    break
                 for task in queue[first:first + size]:
                     work(task)
                     done[task] = 1
