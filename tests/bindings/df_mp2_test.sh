@@ -17,6 +17,6 @@ numpy.matmul = matmul
 ferry.contraction_plan.LEAST = 1000
 runpy.run_path(sys.argv.pop(), run_name="__main__")
 PY
-PSI_SCRATCH=$scratch "$ferry" run --nodes 3 --survive -- "$python" crashing.py "$example" 2>&1 | tee printed
+PSI_SCRATCH=$PWD "$ferry" run --nodes 3 --survive -- "$python" crashing.py "$example" 2>&1 | tee printed
 grep -q 'node 1 has died' printed
 awk '/^ferry: -/ { ours = $2 } /^Psi4:/ { theirs = $2 } END { exit !(ours < -0.2 && (ours - theirs)^2 < 1e-18) }' printed
