@@ -230,8 +230,8 @@ ferry_status ferry_accumulate_vector(ferry_address to, const ferry_piece* pieces
                                      const void* scale, ferry_request* request);
 
 /* Whether a get from there is worth starting long before its data is needed. It is if the bytes must come from another
- * machine, or from another node where ranks outnumber cores. Other gets are quicker if made just in time, since their
- * data is then still in the processor's cache. This is only a hint, and 0 for an unknown segment or rank. */
+ * node, and the network's round trips take over 0.15 ms or ranks outnumber cores. Other gets are quicker if made just
+ * in time. This is only a hint, and 0 for an unknown segment or rank. */
 int ferry_is_far(ferry_address from);
 
 /* A put of one repeated element. Only the element travels, to the target and to its mirror, so this is the quick way to
