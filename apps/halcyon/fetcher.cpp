@@ -21,19 +21,23 @@ Fetcher::Fetcher(const Options& options, const Arrays& arrays)
       usual_(patient::buffer(options.gets_per_task * kBlockLength)),
       trays_(kTasksPerClaim,
              {std::vector<double*>(options.gets_per_task), std::vector<ferry_request>(options.gets_per_task)}) {
-  if (depth_ == 0 || (!options.prefetch && !is_any_far())) return;
-  const std::size_t blocks = std::size_t(depth_ + 1) * options.gets_per_task;
-  void* memory = nullptr;
-  const ferry_status status = ferry_buffer_alloc(blocks * kBlockBytes, &memory);
-  if (status == FERRY_ERR_NO_MEMORY && !options.prefetch) return;  // They are only for speed.
-  patient::require(status);
-  for (std::size_t block = blocks; block-- > 0;) spare_.push_back(static_cast<double*>(memory) + block * kBlockLength);
+  // Taking memory is no part of the work. But ferry may not have timed the network yet.
+  for (int rank = 0; rank < ferry_size() && depth_ > 0 && spare_.empty(); ++rank)
+    if (starts_early({arrays.layout().input, rank, 0})) take_spares();
 }
 
-bool Fetcher::is_any_far() const {
-  for (int rank = 0; rank < ferry_size(); ++rank)
-    if (ferry_is_far({arrays_.layout().input, rank, 0}) != 0) return true;
-  return false;
+bool Fetcher::starts_early(ferry_address from) const { return options_.prefetch || ferry_is_far(from) != 0; }
+
+void Fetcher::take_spares() {
+  const std::size_t blocks = std::size_t(depth_ + 1) * options_.gets_per_task;
+  void* memory = nullptr;
+  const ferry_status status = ferry_buffer_alloc(blocks * kBlockBytes, &memory);
+  if (status == FERRY_ERR_NO_MEMORY && !options_.prefetch) {
+    depth_ = 0;  // They are only for speed.
+    return;
+  }
+  patient::require(status);
+  for (std::size_t block = blocks; block-- > 0;) spare_.push_back(static_cast<double*>(memory) + block * kBlockLength);
 }
 
 std::span<double* const> Fetcher::operands_of(const Problem& problem, std::uint64_t task, std::uint64_t end) {
@@ -46,8 +50,7 @@ std::span<double* const> Fetcher::operands_of(const Problem& problem, std::uint6
         patient::start_get({usual_block(operand), kBlockLength}, arrays_.input(problem.input_of(Task{task}, operand)));
   }
   if (task % kTasksPerClaim == 0) next_to_start_ = task + 1;
-  for (; !spare_.empty() && next_to_start_ < std::min(task + depth_ + 1, end); ++next_to_start_)
-    start_early(problem, next_to_start_);
+  for (; next_to_start_ < std::min(task + depth_ + 1, end); ++next_to_start_) start_early(problem, next_to_start_);
   for (ferry_request& get : tray.gets) patient::wait(get);
   return tray.blocks;
 }
@@ -56,7 +59,9 @@ void Fetcher::start_early(const Problem& problem, std::uint64_t task) {
   Tray& tray = tray_of(task);
   for (int operand = 0; operand < options_.gets_per_task; ++operand) {
     const ferry_address from = arrays_.input(problem.input_of(Task{task}, operand));
-    if (!options_.prefetch && ferry_is_far(from) == 0) continue;
+    if (!starts_early(from)) continue;
+    if (spare_.empty()) take_spares();
+    if (spare_.empty()) return;
     tray.blocks[operand] = spare_.back();
     spare_.pop_back();
     tray.gets[operand] = patient::start_get({tray.blocks[operand], kBlockLength}, from);

@@ -28,13 +28,14 @@ class Fetcher {
   };
   Tray& tray_of(std::uint64_t task) { return trays_[task % kTasksPerClaim]; }
   [[nodiscard]] double* usual_block(int operand) const { return &usual_[operand * kBlockLength]; }
-  [[nodiscard]] bool is_any_far() const;
+  [[nodiscard]] bool starts_early(ferry_address from) const;
+  void take_spares();
   void start_early(const Problem& problem, std::uint64_t task);
   void empty(Tray& tray);
 
   const Options& options_;
   const Arrays& arrays_;
-  const int depth_;  // In tasks.
+  int depth_;  // In tasks.
   const std::span<double> usual_;
   std::vector<double*> spare_;  // For early gets. The last was used last.
   std::vector<Tray> trays_;

@@ -1,4 +1,5 @@
 // Which gets are worth starting early.
+#include "base/time/pace.h"
 #include "behaviour/fixture.h"
 
 namespace ferry::test {
@@ -12,6 +13,15 @@ TEST_F(InJob, NothingIsFarThatCannotBeGot) {
   EXPECT_EQ(ferry_is_far({segment, ranks, 0}), 0);
   EXPECT_EQ(ferry_is_far({segment, -1, 0}), 0);
   EXPECT_EQ(ferry_is_far({ferry_segment{}, 0, 0}), 0);
+}
+
+TEST(Pace, OtherNodesAreFarBehindALongRoundTrip) {
+  Pace pace;
+  pace.ranks_have_cores = true;
+  pace.round_trip = 30us;
+  EXPECT_FALSE(pace.are_other_nodes_far());
+  pace.round_trip = 2ms;
+  EXPECT_TRUE(pace.are_other_nodes_far());
 }
 
 TEST_F(WithOwnCores, NothingOnTheMachineIsFar) {

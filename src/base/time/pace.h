@@ -23,6 +23,9 @@ class alignas(64) Pace {
     return usual_wait_.load(std::memory_order_relaxed);
   }
 
+  // Whether a request to another node waits long however little else is under way: for the network, or for a core.
+  bool are_other_nodes_far() const { return round_trip.load(std::memory_order_relaxed) > 150us || !ranks_have_cores; }
+
   std::atomic<Duration> round_trip;  // The least that it takes to the farthest partner.
   bool ranks_have_cores = false;     // Each has one. It is set before they attach.
 

@@ -1,21 +1,16 @@
 // The C interface: which gets are worth starting early. journal/getting-ahead.md has the measurements.
-#include <algorithm>
-
 #include "lib/api/client.h"
 
 namespace ferry {
 namespace {
 
-// Within a machine a get waits long only if the lanes that carry it must first wait for cores.
 bool is_far(const Client& client, const Target& target, std::uint64_t offset) {
   const NodeMemory& memory = client.attachment.memory();
-  const bool is_sealed = target.segment->sealing != 0;
-  auto [primary, mirror] = client.attachment.holders_of(target.shard);
-  if (!is_sealed || mirror == kNoNode) mirror = primary;
-  if (primary == memory.shape().node || mirror == memory.shape().node) return false;
-  if (is_sealed && client.rma.routes.cache.has(target, offset)) return false;
-  const auto is_on_machine = [&](NodeId node) { return node != kNoNode && memory.entry(node).same_machine; };
-  return !is_on_machine(primary) || !is_on_machine(mirror) || !memory.header().pace.ranks_have_cores;
+  if (!memory.header().pace.are_other_nodes_far()) return false;
+  const auto [primary, mirror] = client.attachment.holders_of(target.shard);
+  if (primary == memory.shape().node) return false;
+  if (target.segment->sealing == 0) return true;
+  return mirror != memory.shape().node && !client.rma.routes.cache.has(target, offset);
 }
 
 }  // namespace
