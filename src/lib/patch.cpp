@@ -121,9 +121,8 @@ void Piece::unpack(const std::byte* data) const {
 
 // ---- WholeVector ----
 
-// More rows than there are stripes leave few of their hull's untouched.
 StripeSet WholeVector::stripes(SegmentId segment) const {
-  if (rows.size() > 64) return stripes_of(segment, offset + survey.begin, survey.end - survey.begin);
+  if (rows.size() > kRowsForAllStripes) return stripes_of(segment, offset + survey.begin, survey.end - survey.begin);
   StripeSet set = 0;
   for (const ferry_piece& row : rows) set |= stripes_of(segment, offset + row.offset, row.bytes);
   return set;

@@ -85,6 +85,18 @@ TEST_P(OnEveryPath, SumsAndExtremesKeepTheirOrder) {
   }
 }
 
+TEST_P(OnEveryPath, AnExtremeMeetsTheStoresOfAnOpenAccess) {
+  expose(16);
+  const int64_t terms[] = {5, 5}, stored[] = {3, 9}, expected[] = {5, 9};
+  void* open = nullptr;
+  ASSERT_OK(ferry_access_begin(at(0), 16, FERRY_WRITE, &open));
+  std::memcpy(open, stored, 16), std::memcpy(model.data(), expected, 16);
+  EXPECT_OK(ferry_combine(at(0), terms, 16, FERRY_INT64, FERRY_MAX, nullptr));
+  EXPECT_EQ(std::memcmp(open, expected, 16), 0);
+  EXPECT_OK(ferry_access_end(open));
+  expect_model();
+}
+
 TEST_F(InJob, AMisusedExtremeChangesNothing) {
   const ferry_address next{allocate(16), (me + 1) % ranks, 0};
   const double terms[] = {1, 2};

@@ -1,4 +1,5 @@
 // Many short rows, which have loops of their own, travel as lists, and are batched if each has its own call.
+#include <algorithm>
 #include <thread>
 
 #include "behaviour/fixture.h"
@@ -31,6 +32,27 @@ TEST_P(OnEveryPath, VectorsOfEqualRowsApplyInOrder) {
     }
     expect_model();
   }
+}
+
+// The first run's vector ascends. The second's is shuffled, and so long that it is sorted in halves.
+TEST_F(InJob, ATasksLongVectorCountsOnceInAnyOrder) {
+  constexpr size_t kWords = 600'000;
+  const ferry_address sums{allocate(me == ranks - 1 ? 8 * kWords : 0), ranks - 1, 0};
+  std::vector<int64_t> terms(me == 0 ? kWords : 0), found(terms.size());
+  std::vector<ferry_piece> pieces;
+  for (size_t word = 0; word < terms.size(); ++word)
+    if (below(2) == 0) terms[word] = int64_t(word), pieces.push_back({&terms[word], 8 * word, 8});
+  ferry_tasks pool;
+  ASSERT_OK(ferry_tasks_begin(1, &sums.segment, 1, &pool));
+  for (int64_t task = 0, runs = 0; me == 0 && ferry_tasks_next(pool, &task) == FERRY_OK && task >= 0;) {
+    EXPECT_OK(ferry_accumulate_vector(sums, pieces.data(), pieces.size(), FERRY_INT64, nullptr, nullptr));
+    if (++runs > 1) continue;
+    std::ranges::shuffle(pieces, random);
+    EXPECT_OK(ferry_tasks_give_back(pool));
+  }
+  EXPECT_OK(ferry_tasks_end(pool));
+  EXPECT_OK(ferry_get(found.data(), sums, 8 * found.size(), nullptr));
+  EXPECT_TRUE(found == terms);
 }
 
 // Serial sums round differently in any other order, and a sum that passed a put would be lost.

@@ -92,6 +92,22 @@ TEST(AScatter, AndSmallAccumulatesCountOnceThroughACrash) {
   job.on_all([] { EXPECT_STATUS(ferry_barrier(), FERRY_ERR_RANKS_FAILED); });
 }
 
+// One op each would fill the rank's share long before the last. Nothing has to send the batches on their way.
+TEST(SmallAccumulates, AreBatchedWhileTheLaneIsAwayAndNeedNoFlush) {
+  static constexpr size_t kBytes = 32 * KiB;
+  Job job({2, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
+  const ferry_address memory{job.allocate(kBytes), 1, 0};
+  job.pause_agent(0);
+  job.on(0, [=] {
+    const std::vector<uint64_t> words = pattern(kBytes, 1);
+    for (size_t i = 0; i < words.size(); ++i)
+      ASSERT_OK(ferry_accumulate({memory.segment, 1, 8 * i}, &words[i], 8, FERRY_INT64, nullptr, nullptr));
+  });
+  job.resume(0);
+  await("the sums", [&] { return job.on(1, [=] { return bool(holds_pattern(memory, kBytes, 1)); }) != 0; });
+  job.on(0, [] { flush(1); });
+}
+
 TEST(Extremes, LeaveTheSameBitsInBothCopies) {
   static constexpr size_t kCount = 512;
   Job job({.nodes = 3, .ranks_per_node = 1});

@@ -11,18 +11,16 @@ namespace {
 // Every node that a list passes asks these of it several times.
 struct Offsets {
   std::uint64_t least, greatest, bits;
-  std::uint64_t blocks;  // A bit for each 64 KiB block in which a row begins or ends, modulo 64.
 };
 
 FERRY_VECTORISED Offsets offsets_in(const Action& list, Bytes payload) {
-  const std::uint64_t rows = list.runs, last = list.bytes / list.runs - 1;
-  std::uint64_t least = UINT64_MAX, greatest = 0, bits = 0, blocks = 0, one = 1;
+  const std::uint64_t rows = list.runs;
+  std::uint64_t least = UINT64_MAX, greatest = 0, bits = 0;
   for (std::size_t row = 0; row < rows; ++row) {
     const auto offset = load<std::uint64_t>(payload.data() + 8 * row);
     least = std::min(least, offset), greatest = std::max(greatest, offset), bits |= offset;
-    blocks |= one << (offset >> 16 & 63) | one << ((offset + last) >> 16 & 63);
   }
-  return {least, greatest, bits, blocks};
+  return {least, greatest, bits};
 }
 
 }  // namespace
@@ -99,8 +97,10 @@ bool touches(const Action& action, Bytes payload, const ByteRange& range) {
 
 StripeSet stripes_of(const Action& action, Bytes payload) {
   if (action.has(Action::receipts)) return ~StripeSet{0};  // A receipt is shown only once its terms are durable.
-  if (action.listed)
-    return std::rotl(offsets_in(action, payload).blocks, std::countr_zero(stripes_of(action.segment, 0, 1)));
+  if (action.listed && action.runs > kRowsForAllStripes) {
+    const ByteRange hull = range_of(action, payload);
+    return stripes_of(action.segment, hull.begin, hull.end - hull.begin);
+  }
   StripeSet stripes = 0;
   if (touches_bytes(action.verb))
     for_each_run(action, payload,

@@ -181,6 +181,7 @@ bool touches(const Action& action, Bytes payload, const ByteRange& range);
 
 // A shard has 64 stripes, so a set of them is a word. Neighbouring 64 KiB blocks lie in different ones.
 using StripeSet = std::uint64_t;
+inline constexpr std::size_t kRowsForAllStripes = 64;  // More would leave few of their hull's alone, so they take all.
 inline StripeSet stripes_of(SegmentId segment, std::uint64_t offset, std::uint64_t bytes) {
   if (bytes == 0) return 0;
   const std::uint64_t first = offset >> 16, blocks = ((offset + bytes - 1) >> 16) - first + 1;
