@@ -1,5 +1,7 @@
 #include "lib/rma/deferred_writes.h"
 
+#include "base/debug/check.h"
+
 namespace ferry {
 namespace {
 
@@ -54,13 +56,16 @@ DeferredWrites::Reservation::~Reservation() {
 }
 
 void DeferredWrites::Reservation::defer(const Write& write, const Piece& piece) {
-  if (const Entry& last = entry_.front(); last.end != 0 && last.destination != write.destination) {
+  if (const Entry& last = entry_.front(); last.end != 0 && owner_of(last.destination) != owner_of(write.destination)) {
     entry_.splice(entry_.end(), entry_, entry_.begin());
+    FERRY_CHECK(entry_.front().end == 0);
     entry_.front().issued = last.end;
   }
   Entry& entry = entry_.front();
   entry.awaited = entry.destination = write.destination;
-  entry.copy->append(bytes_of(Header{write, std::uint32_t(piece.rows.size()), piece.bytes}));
+  const Header header{write, std::uint32_t(piece.rows.size()), piece.bytes};
+  entry.end = entry.copy->size() + sizeof header + header.body_bytes();
+  entry.copy->append(bytes_of(header));
   entry.copy->append(std::as_bytes(piece.rows));
   if (write.is_fill()) return;
   piece.for_each_row([&](const std::byte* from, std::uint64_t, std::size_t bytes) {
@@ -68,7 +73,6 @@ void DeferredWrites::Reservation::defer(const Write& write, const Piece& piece) 
   });
   constexpr std::byte kPadding[8] = {};
   entry.copy->append({kPadding, round_up(piece.bytes, 8) - piece.bytes});
-  entry.end = entry.copy->size();
 }
 
 Status DeferredWrites::issue_next(Entry& entry) try {
