@@ -5,13 +5,18 @@ from __future__ import annotations
 import collections
 import ctypes
 import itertools
-from typing import Any
+from typing import Any, Iterable
 
 from . import _c, lost_stores
 from ._c import lib
-from .errors import OK, TIMEOUT, UNREACHABLE, Error, GaveUp, StateError, Timeout, Unreachable, check
+from .attempts import Attempts
+from .errors import (OK, TIMEOUT, UNREACHABLE, ArgumentError, Error, GaveUp, StateError, Timeout, Unreachable, check,
+                     status_of, with_message)
 from .patience import Patience, persist_in_a_pool
 from .values import NoValue
+
+_REFUSED = status_of(ArgumentError())
+_REPORTED = 2**64 - 1  # FERRY_REQUEST_REPORTED
 
 
 class Request(NoValue):
@@ -26,6 +31,7 @@ class Request(NoValue):
         self._returns = returns
         self._last_status = collections.deque([OK], maxlen=1)
         self._failure = None
+        self._was_reported = False  # By wait_any().
 
     def wait(self) -> Any:
         """Returns what a get or an atomic fetched. After Timeout, wait again."""
@@ -116,3 +122,41 @@ def _issue(request, call, arguments, wait):
     if status == TIMEOUT and wait and request._handle.id and not patience:  # The call has waited for an atomic.
         request._raise_timeout()
     return request.wait() if wait else request
+
+
+def wait_all(requests: Iterable[Request]) -> list[Any]:
+    """Waits for all, and returns what each one's wait() does. After Timeout, wait again."""
+    listed = list(requests)
+    statuses = (ctypes.c_int * len(listed))()
+    status = _wait_for_list(listed, lib.ferry_wait_all, statuses, statuses)
+    if status in (_REFUSED, TIMEOUT):
+        check(status)
+    return [request.wait() for request in listed]
+
+
+def wait_any(requests: Iterable[Request]) -> int | None:
+    """Waits until one is done, and returns its index, each only once. Returns None once all have been returned.
+    If that one has failed, this raises its error, whose `result` is the index. After Timeout, wait again."""
+    index = ctypes.c_int(-1)
+    try:
+        check(_wait_for_list(list(requests), lib.ferry_wait_any, index))
+    except Error as error:
+        error.result = index.value if index.value >= 0 else None
+        raise
+    return index.value if index.value >= 0 else None
+
+
+def _wait_for_list(requests: list[Request], call: Any, answer: Any, statuses: Any = ()) -> int:
+    """Each request that the call completes gets its status, even if a signal's handler raises."""
+    if not all(isinstance(request, Request) for request in requests):
+        raise TypeError("expected requests, as calls with wait=False return them")
+    ids = (ctypes.c_uint64 * len(requests))(*(_REPORTED if one._was_reported else one._handle.id for one in requests))
+    waiting = Attempts(call, ids, len(ids), answer)
+    try:
+        return waiting.repeat_while(None, *[TIMEOUT] * bool(_c.open_pools))
+    finally:
+        for request, now, status in zip(requests, ids, statuses if any(statuses) else itertools.repeat(waiting.status)):
+            request._was_reported = now == _REPORTED
+            if request._handle.id and now in (0, _REPORTED):
+                request._last_status.append(with_message(status) if status else OK)
+                request._handle.id = 0

@@ -8,6 +8,7 @@
 #include "base/sys/standard_streams.h"
 #include "lib/api/collective.h"
 #include "lib/api/for_python.h"
+#include "lib/rma/signals.h"
 #include "memory/pages/process_limits.h"
 
 namespace ferry {
@@ -157,6 +158,11 @@ int ferry_node_of(int rank) {
 int ferry_rank_failed(int rank) {
   return ask_of_rank(
       rank, [=](Client& client) { return client.attachment.has_failed(Rank(rank), client.history.failures); }, 0);
+}
+
+int ferry_rank_dead(int rank) {
+  return ask_of_rank(
+      rank, [=](Client& client) { return is_dead(client.attachment, client.history.failures, Rank(rank)); }, 0);
 }
 
 int ferry_is_newcomer() {

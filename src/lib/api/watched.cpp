@@ -95,6 +95,11 @@ void* ferry_unwatched(const char* name) {
   FERRY_TWIN(compare_swap);
   FERRY_TWIN(lock);
   FERRY_TWIN(unlock);
+  FERRY_TWIN(try_lock);
+  FERRY_TWIN(put_signal_strided);
+  FERRY_TWIN(wait_until);
+  FERRY_TWIN(wait_any);
+  FERRY_TWIN(wait_all);
   FERRY_TWIN(wait);
   FERRY_TWIN(test);
   FERRY_TWIN(abandon);

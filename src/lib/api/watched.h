@@ -33,13 +33,19 @@ class Repeats {
 [[gnu::cold]] Status mark_rank(const char* call, Status failure);
 inline Status watched(const char* call, Status status) { return is_done(status) ? status : mark_rank(call, status); }
 
+template <class Issue>
+Status outlasting_refusals(const char* call, Issue& issue, Repeats& repeats) {
+  Status status;
+  do status = in_job(call, issue);
+  while ((status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_NO_MEMORY) && repeats.go_on(status));
+  return status;
+}
+
 // For a call that may be refused for now, or be accepted and time out. Both take the Client.
 template <class Issue, class Await>
 Status issue_watched(const char* call, Issue issue, Await await, Repeats::Scope scope = Repeats::in_a_task) {
   Repeats repeats(scope);
-  Status status;
-  do status = in_job(call, issue);
-  while ((status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_NO_MEMORY) && repeats.go_on(status));
+  Status status = outlasting_refusals(call, issue, repeats);
   while (status == FERRY_ERR_TIMEOUT && repeats.go_on(status)) status = in_job(call, await);
   return watched(call, status);
 }

@@ -36,8 +36,9 @@ class InFlight {
   // Waits until no op is left for which is_awaited(const PendingOp&) holds. The timeout counts for each shard apart.
   // Ops that other threads issue meanwhile are not awaited, or it might never end.
   // It does not fail for lack of memory, since the ops go on whatever it says.
-  template <class IsAwaited>
-  Status wait(Lock& lock, Timeout timeout, IsAwaited is_awaited);
+  // If there is an is_enough(), the wait also ends once that holds.
+  template <class IsAwaited, class IsEnough = std::nullptr_t>
+  Status wait(Lock& lock, Timeout timeout, IsAwaited is_awaited, IsEnough is_enough = nullptr);
   // Waits once, until that op is done or the limit has passed.
   void sleep_on(Lock& lock, const PendingOp& pending, Duration limit);
 
@@ -91,13 +92,21 @@ class InFlight {
 };
 
 // Sleeps on the newest op that is awaited, since the older ones are usually done by the time that it is.
-template <class IsAwaited>
-Status InFlight::wait(Lock& lock, Timeout timeout, IsAwaited is_awaited) {
+// If any op may be enough, it sleeps on the oldest, and looks at the others between naps.
+template <class IsAwaited, class IsEnough>
+Status InFlight::wait(Lock& lock, Timeout timeout, IsAwaited is_awaited, IsEnough is_enough) {
+  constexpr bool kWantsAll = std::is_null_pointer_v<IsEnough>;
   ShardClocks clocks(timeout.limit());
   Timeout elapsed = Timeout::never();
   const auto awaits = [&, last = last_serial_](const PendingOp* op) { return op->serial <= last && is_awaited(*op); };
   for (std::optional<ShardId> slept_on;;) {
-    reap();
+    if constexpr (kWantsAll) {
+      reap();
+    } else {
+      if (is_enough()) return FERRY_OK;
+      poll();
+      if (is_enough()) return FERRY_OK;
+    }
     const auto newest = std::find_if(tracked_.rbegin(), tracked_.rend(), awaits);
     if (newest == tracked_.rend()) {
       if (slept_on) Silence::note_answer(*slept_on);
@@ -109,8 +118,9 @@ Status InFlight::wait(Lock& lock, Timeout timeout, IsAwaited is_awaited) {
         if (awaits(pending)) clocks.count(pending->slot.shard, awaiting(*pending));
       if (const auto silent = clocks.silent_shard(attachment_, elapsed.waited())) return report_silence(*silent);
     }
-    slept_on = (*newest)->slot.shard;
-    sleep_on(lock, **newest, clocks.interval());
+    const PendingOp& chosen = kWantsAll ? **newest : **std::ranges::find_if(tracked_, awaits);
+    slept_on = chosen.slot.shard;
+    sleep_on(lock, chosen, std::min(clocks.interval(), kWantsAll ? Timeout::kSlice : nap_after(elapsed.waited())));
   }
 }
 

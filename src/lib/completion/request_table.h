@@ -19,6 +19,7 @@ struct Request {
   bool open = false;
   std::int64_t value = 0;            // The old value of an atomic.
   std::int64_t* old = nullptr;       // Only a wait stores `value` there, so a caller that never waits may free it.
+  std::uint64_t list = 0;            // See Requests::number_list.
   std::optional<ShardId> unflushed;  // See Requests::leave_atomic.
 };
 

@@ -26,8 +26,12 @@ Status Requests::wait(RequestId id, Timeout timeout) {
     if (status == FERRY_ERR_EXPELLED) abandon(lock, id);
     if (status != FERRY_OK) return status;
   }
-  const Request finished = table[id];
-  table.close(id);
+  return conclude(id);
+}
+
+Status Requests::conclude(RequestId id) {
+  const Request finished = in_flight_.requests()[id];
+  in_flight_.requests().close(id);
   if (finished.old != nullptr && is_done(finished.status)) *finished.old = finished.value;
   return finished.status;
 }

@@ -6,6 +6,8 @@
 
 namespace ferry {
 
+inline bool is_live(ferry_request request) { return request.id != 0 && request.id != FERRY_REQUEST_REPORTED; }
+
 class Requests {
  public:
   Requests(InFlight& in_flight, Buffers& buffers) : in_flight_(in_flight), buffers_(buffers) {}
@@ -18,6 +20,9 @@ class Requests {
   // Unless it times out, this closes the request and gives the worst status of its ops.
   Status wait(RequestId id, Timeout timeout);
   bool is_complete(RequestId id);
+  // As ferry_wait_any and ferry_wait_all. The first leaves `index` alone unless it has one to give.
+  Status wait_any(std::span<ferry_request> list, Timeout timeout, int& index);
+  Status wait_all(std::span<ferry_request> list, Timeout timeout, Status* statuses);
 
   // The program has this request, of an atomic, and may never wait for it. So if a flush comes first, or the request is
   // abandoned, the atomic counts as a write that needs a flush.
@@ -29,10 +34,15 @@ class Requests {
   Status wait_for_gets(SegmentId segment, Timeout timeout);
 
  private:
+  // These need InFlight's lock.
   void abandon(Lock& lock, RequestId id);
+  Status conclude(RequestId id);  // Closes one that is complete, and gives its status.
+  Status number_list(std::span<const ferry_request> list, std::uint64_t& number);
+  Status await_list(Lock& lock, std::span<ferry_request> list, Timeout timeout, auto is_enough);
 
   InFlight& in_flight_;
   Buffers& buffers_;
+  std::uint64_t last_list_ = 0;
 };
 
 }  // namespace ferry

@@ -28,6 +28,11 @@ class Timeout {
   Silence silence_;
 };
 
+// For a wait that nothing may wake. It then ends at most a quarter late, and looks seldom if it is long.
+inline Duration nap_after(Duration waited, Duration least = 20us) {
+  return std::clamp(waited / 4, least, Timeout::kSlice);
+}
+
 // For a wait before acceptance, or for a blocking get. Nothing is left under way when those time out.
 inline Status refuse_if_timed_out(Status status, const Attachment& attachment, ShardId shard) {
   if (status != FERRY_ERR_TIMEOUT) return status;

@@ -76,6 +76,10 @@ class Accesses {
    private:
     PlainWrites::Call* call_;
   };
+  // For a write to two places that cannot come through `write`. Gives FERRY_ERR_STATE if either lies under an access.
+  Status bypass_both(const std::array<std::pair<Target, Patch>, 2>& places,
+                     std::array<std::optional<Bypass>, 2>& bypasses);
+
   // Whether the target's side of the patch may lie under any access, or under a write access.
   bool may_cover(const Target& target, const Patch& patch) {
     return count_ > 0 && covers(PartRange::of(target, patch), Among::all);

@@ -23,7 +23,7 @@ Action swap_at(const Target& target, std::size_t offset) {
 
 // ---- Locking ----
 
-Status Mutexes::lock(const Target& target, std::size_t offset) {
+Status Mutexes::lock(const Target& target, std::size_t offset, bool* is_busy) {
   std::unique_lock lock(mutex_);
   if (find_seat(target, offset, Seat::held, true) != seats_.end())
     return explain(FERRY_ERR_STATE, "this thread holds the mutex already");
@@ -31,9 +31,9 @@ Status Mutexes::lock(const Target& target, std::size_t offset) {
   if (const auto earlier = find_seat(target, offset, Seat::unlocking, true); earlier != seats_.end()) leave(earlier);
   const auto seat = take_seat(target, offset, Seat::locking);
   lock.unlock();
-  const Status status = acquire(target, offset, word_of(seat->first));
+  const Status status = acquire(target, offset, word_of(seat->first), is_busy);
   lock.lock();
-  if (!is_done(status)) {
+  if (!is_done(status) || (is_busy != nullptr && *is_busy)) {
     leave(seat);
     return status;
   }
@@ -43,7 +43,7 @@ Status Mutexes::lock(const Target& target, std::size_t offset) {
   return status;
 }
 
-Status Mutexes::acquire(const Target& target, std::size_t offset, MutexWord mine) try {
+Status Mutexes::acquire(const Target& target, std::size_t offset, MutexWord mine, bool* is_busy) try {
   const SegmentId segment = target.segment->id;
   const Duration timeout = attachment_.settings().timeout;
   std::int64_t expected = 0, old;
@@ -72,6 +72,10 @@ Status Mutexes::acquire(const Target& target, std::size_t offset, MutexWord mine
     if (attachment_.memory().entry(found.rank()).ended > found.incarnation(segment)) {
       if (const Status unheard = await_cut_off(found.rank())) return unheard;
       continue;
+    }
+    if (is_busy != nullptr) {
+      *is_busy = true;
+      return status;
     }
 
     expected = 0;

@@ -15,7 +15,8 @@ class Mutexes {
   Mutexes(const Attachment& attachment, Rma& rma, Accesses& accesses)
       : attachment_(attachment), rma_(rma), accesses_(accesses) {}
 
-  Status lock(const Target& target, std::size_t offset);
+  // With `is_busy` it waits for no live holder, but sets that and gives FERRY_OK or a warning.
+  Status lock(const Target& target, std::size_t offset, bool* is_busy = nullptr);
   Status unlock(const Target& target, std::size_t offset);  // To be called through Accesses::on_mutex.
 
  private:
@@ -36,7 +37,7 @@ class Mutexes {
   void leave(Seats::iterator seat);
 
   std::int64_t threads_at(const Target& target, std::size_t offset);
-  Status acquire(const Target& target, std::size_t offset, MutexWord mine);
+  Status acquire(const Target& target, std::size_t offset, MutexWord mine, bool* is_busy);
   Status attempt(const Target& target, std::size_t offset, AtomicOperands operands, std::int64_t& old);
   Status release(const Target& target, std::size_t offset, MutexWord mine, Resumable& swap);
   Status await_cut_off(Rank failed);

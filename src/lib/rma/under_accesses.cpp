@@ -1,4 +1,6 @@
 // The part of Accesses that deals with the rank's own transfers to bytes on which it has an access open.
+#include <thread>
+
 #include "lib/rma/accesses.h"
 #include "lib/rma/in_place_writes.h"
 
@@ -13,6 +15,21 @@ Status Accesses::write(const Target& target, const Write& write, const Patch& pa
   if (const Status status = foresee(range, patch, effect, false, nullptr, outcomes)) return status;
   const auto issue = [&](const Patch& source) { return write_around(rma_.writer, target, write, source, outcomes); };
   return show(range.shard, outcomes, write.is_fill() ? issue(patch) : with_stable_source(target, patch, issue));
+}
+
+// A bypass also fails while an access is beginning, or very many threads write. Neither is kept during the wait.
+Status Accesses::bypass_both(const std::array<std::pair<Target, Patch>, 2>& places,
+                             std::array<std::optional<Bypass>, 2>& bypasses) {
+  for (Timeout timeout = Timeout::usual(attachment_);; std::this_thread::sleep_for(nap_after(timeout.waited(), 1ms))) {
+    const auto enter = [&](int i) { return bool(bypasses[i].emplace(*this, places[i].first, places[i].second)); };
+    if (enter(0) && enter(1)) return FERRY_OK;
+    for (std::optional<Bypass>& bypass : bypasses) bypass.reset();
+    for (const std::lock_guard lock(mutex_); const auto& [target, patch] : places)
+      if (open_.cover(PartRange::of(target, patch), Among::all))
+        return explain(FERRY_ERR_STATE, "this rank has an access open on those bytes; end it first");
+    const ShardId shard = places[0].first.shard;
+    if (const Status status = timeout.check(attachment_, shard)) return refuse_if_timed_out(status, attachment_, shard);
+  }
 }
 
 Status Accesses::atomic(const Target& target, const Action& action, AtomicOperands operands, std::int64_t* old,

@@ -1,0 +1,24 @@
+// Mailboxes: a sender puts a numbered letter with a signal, and a reader waits for that and then reads the letter.
+//
+// Every word of letter n is n, and so is the signal once it has been sent. The signal of one box is set, and lies right
+// behind its letter. That of the other is added to, and its letter takes two messages.
+#pragma once
+
+#include <array>
+
+#include "worker.h"
+
+namespace check {
+
+struct Mailbox {
+  std::size_t first_word, words;
+  ferry_signal_op op;
+};
+inline constexpr std::array<Mailbox, 2> kMailboxes{{{0, 500, FERRY_SIGNAL_SET}, {501, 33'000, FERRY_SIGNAL_ADD}}};
+using LetterNumbers = std::array<Word, kMailboxes.size()>;  // The last of each box.
+
+void send_letter(Worker& worker, const Segment& segment, LetterNumbers& sent);
+// `sender` is the one that writes to the boxes which it reads. They need not be the caller's own.
+void read_letter(Worker& worker, const Segment& segment, int sender, LetterNumbers& seen);
+
+}  // namespace check

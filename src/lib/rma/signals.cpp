@@ -1,0 +1,141 @@
+#include "lib/rma/signals.h"
+
+#include <thread>
+
+#include "base/time/spinner.h"
+#include "lib/node/meters.h"
+
+namespace ferry {
+namespace {
+
+bool is_met(const AwaitedValue& awaited, std::int64_t seen) {
+  const std::array by_comparison{seen == awaited.value, seen != awaited.value, seen > awaited.value,
+                                 seen >= awaited.value, seen < awaited.value,  seen <= awaited.value};
+  return by_comparison.at(awaited.comparison);
+}
+
+// Every look is a get. Polling and sleeping only decide when to look again, so no wake-up that is missed costs more
+// than one nap.
+class ValueWait {
+ public:
+  ValueWait(const Attachment& attachment, Rma& rma, std::uint32_t reported, const AwaitedValue& awaited)
+      : attachment_(attachment), rma_(rma), awaited_(awaited), reported_(reported) {}
+
+  Status run(std::int64_t& seen) {
+    const Instant began = Clock::now();
+    for (Timeout agent_watch = Timeout::never();;) {
+      // In this order: a look that begins after the news of a death shows all that the dead rank will ever have
+      // written.
+      const std::optional<Rank> dead = dead_sender();
+      LocalPath path = rma_.routes.shared_memory.path_to(shard(), segment().id, awaited_.offset + bytes());
+      const std::uint64_t version = path ? stripe_of(path).version.load() : 0;
+      if (const Status status = look(seen)) return status;
+      if (is_met(awaited_, seen)) return FERRY_OK;
+      if (dead)
+        return explain_if_possible(FERRY_ERR_DEAD_RANK, [&] {
+          return "rank " + std::to_string(raw(*dead)) + " is dead, and " + describe(seen);
+        });
+      if (const Status status = agent_watch.check(attachment_)) return status;
+      const Duration waited = Clock::now() - began;
+      if (waited >= awaited_.limit) return explain_if_possible(FERRY_ERR_TIMEOUT, [&] { return describe(seen); });
+      rest(path, version, waited);
+    }
+  }
+
+ private:
+  [[nodiscard]] const Segment& segment() const { return *awaited_.target.segment; }
+  [[nodiscard]] ShardId shard() const { return awaited_.target.shard; }
+  [[nodiscard]] std::uint32_t bytes() const { return size_of(awaited_.type); }
+  [[nodiscard]] Stripe& stripe_of(const LocalPath& path) const {
+    return path.gate().stripes[std::countr_zero(stripes_of(segment().id, awaited_.offset, bytes()))];
+  }
+  [[nodiscard]] std::int64_t value() const {
+    return awaited_.type == FERRY_INT32 ? load<std::int32_t>(word_.data()) : load<std::int64_t>(word_.data());
+  }
+  [[nodiscard]] std::string describe(std::int64_t seen) const {
+    return "the word on " + attachment_.describe(shard()) + " is still " + std::to_string(seen);
+  }
+
+  bool try_look() {
+    const Rows row{{awaited_.offset, 0, bytes(), 1}, word_.data(), 0};
+    return rma_.reader.try_get(awaited_.target, Piece(row));
+  }
+  Status look(std::int64_t& seen) {
+    Silence::begin_call();
+    const Patch patch(word_.data(), awaited_.offset, bytes());
+    if (const Status status = try_look() ? FERRY_OK : rma_.reader.get(awaited_.target, patch, nullptr)) return status;
+    seen = value();
+    return FERRY_OK;
+  }
+
+  [[nodiscard]] std::optional<Rank> dead_sender() const {
+    if (awaited_.sender) return is_dead(attachment_, reported_, *awaited_.sender) ? awaited_.sender : std::nullopt;
+    if (attachment_.memory().header().failures <= reported_) return std::nullopt;
+    for (const RankRun& run : segment().team.runs)
+      for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank)
+        if (attachment_.has_failed_since(Rank{rank}, reported_)) return Rank{rank};
+    return std::nullopt;
+  }
+
+  // Only a write through an open gate of this node wakes anybody.
+  void rest(const LocalPath& path, std::uint64_t version, Duration waited) {
+    const bool is_woken = path && path.is_open();
+    const Duration nap = std::min(nap_after(waited, is_woken ? 2ms : 10us), awaited_.limit - waited);
+    if (!is_woken) {
+      Meters::sleeping_on_value(shard());
+      return std::this_thread::sleep_for(nap);
+    }
+    Stripe& stripe = stripe_of(path);
+    // To wait here for the mirror spares a get through the agent.
+    const auto has_changed = [&] { return stripe.version.load(std::memory_order_relaxed) != version && try_look(); };
+    const auto sleep = [&] {
+      Meters::sleeping_on_value(shard());
+      stripe.sleep_while_at(version, nap);
+    };
+    thread_local Spinner spinner;
+    spinner.wait(attachment_.settings().spin, attachment_.memory().header().pace, nap, has_changed, sleep);
+  }
+
+  const Attachment& attachment_;
+  Rma& rma_;
+  const AwaitedValue& awaited_;
+  const std::uint32_t reported_;
+  alignas(std::int64_t) std::array<std::byte, sizeof(std::int64_t)> word_{};
+};
+
+}  // namespace
+
+Status put_with_signal(const Attachment& attachment, Writer& writer, const Target& target, const Patch& data,
+                       const Signal& signal) {
+  for (const ShardId shard : {target.shard, signal.target.shard})
+    if (attachment.is_lost(shard))
+      return explain_if_possible(FERRY_ERR_LOST, [&] { return attachment.describe(shard); });
+  const Write put{target.shard, describe_put(*target.segment)};
+  Write raise{signal.target.shard, describe_put(*signal.target.segment)};
+  if (signal.op == FERRY_SIGNAL_ADD)  // Not mergeable, since such a sum is held back for others to join it.
+    raise.model = {.segment = signal.target.segment->id, .verb = Verb::accumulate, .type = FERRY_INT64};
+  std::int64_t value = signal.value;
+  const Rows word{{signal.offset, 0, sizeof value, 1}, reinterpret_cast<std::byte*>(&value), 0};
+
+  // A flush must know if mirrored memory was written.
+  PiecewiseWrite whole(writer, is_unmirrored(target.shard) ? signal.target.shard : target.shard,
+                       DeferredWrites::room_for(data) + DeferredWrites::room_for(signal.patch()));
+  // A short put takes the signal along as its last row, in one message. Nothing orders the stores of two rows for a
+  // rank that loads them through a pointer, as it may in unmirrored memory.
+  const bool may_join = !is_unmirrored(target.shard) && raise.model == put.model && data.bytes() <= kMaxPayload / 2;
+  bool is_signal_due = true;
+  data.untyped().cut([&](const Piece& piece) {
+    if (!may_join || piece.rows.size() > 1 || piece.bytes < data.bytes()) return is_signal_due = whole.add(put, piece);
+    is_signal_due = false;
+    return whole.add(put, Piece(std::array{piece.rows[0], word}, piece.bytes + sizeof value));
+  });
+  if (is_signal_due) whole.add(raise, Piece(word));
+  return whole.status();
+}
+
+Status await_value(const Attachment& attachment, Rma& rma, std::uint32_t reported, const AwaitedValue& awaited,
+                   std::int64_t& seen) {
+  return ValueWait(attachment, rma, reported, awaited).run(seen);
+}
+
+}  // namespace ferry
