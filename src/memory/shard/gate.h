@@ -9,6 +9,7 @@
 #include <atomic>
 #include <bit>
 
+#include "base/sys/futex.h"
 #include "memory/ops/op.h"
 
 namespace ferry {
@@ -35,9 +36,25 @@ struct SharedRange {
 
 struct alignas(64) Stripe {
   std::atomic<Holder> holder;
+  std::atomic<std::uint32_t> watched;  // 0, or the mark of a version. Threads sleep here until there is another.
   std::atomic<std::uint64_t> version;  // Twice the writes made, plus one during a write.
   std::atomic<std::uint64_t> settled;  // Twice the writes that are durable, while the copy has a mirror.
   SharedRange announced;               // The bytes that its holder is changing without a log, if any.
+
+  // A sleeper sets its mark and then looks for a holder, while a writer takes the stripe and then looks for a mark.
+  // So a write needs no fence of its own. A holder may have missed the mark, and is only given a moment.
+  void sleep_while_at(std::uint64_t seen, Duration limit) {
+    watched = mark_of(seen);
+    if (holder != Holder::nobody) limit = std::min<Duration>(limit, 100us);
+    if (version == seen) sleep_while(watched, mark_of(seen), limit);
+  }
+  void wake_if_changed() {
+    if (const std::uint32_t mark = watched; mark != 0 && mark != mark_of(version)) [[unlikely]] {
+      watched = 0;
+      wake_all(watched);
+    }
+  }
+  static std::uint32_t mark_of(std::uint64_t version) { return std::uint32_t(version) | 1; }
 };
 
 // Written by the lane. The segment is set last and cleared first.
@@ -105,6 +122,7 @@ struct Gate {
     each(set, [](Stripe& stripe) {
       stripe.announced.end.store(0, std::memory_order_release);
       stripe.holder.store(Holder::nobody, std::memory_order_release);
+      stripe.wake_if_changed();
     });
   }
   StripeSet held_by(Holder who) const {
