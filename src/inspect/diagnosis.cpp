@@ -35,6 +35,10 @@ class Detective {
       return holdup;
     }
     holdup.targets = {waiter.target};
+    if (waiter.what == For::value) {
+      holdup.reason = "for a value that no rank has written yet";
+      return holdup;
+    }
     if (waiter.holders.empty()) {
       explain_transfer(node, waiter, holdup);
       return holdup;

@@ -135,6 +135,8 @@ class NodeReader {
     if (const std::uint32_t holder = wait.mutex_holder) {
       waiter.what = mutex;
       waiter.holders = {holder - 1};
+    } else if (wait.cause == Wait::Cause::value) {
+      waiter.what = value;
     } else if (wait.cause == Wait::Cause::stripes) {
       waiter.what = stripes;
       for (std::uint32_t local_rank = 0; local_rank < shape_.local_ranks; ++local_rank)

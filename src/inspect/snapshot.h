@@ -59,7 +59,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Block, segment_slot, rank, offset, kind, per_
 std::vector<Block> hottest(const std::vector<Block>& blocks, std::size_t most);
 
 struct Waiter {
-  enum class For { read, write, stripes, mutex, collective };
+  enum class For { read, write, stripes, mutex, collective, value };
 
   std::uint32_t rank = 0;
   std::string call;

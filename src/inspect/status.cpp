@@ -16,7 +16,7 @@ using Lines = std::vector<std::string>;
 using Json = nlohmann::ordered_json;
 
 constexpr std::array kRankStateNames{"starting", "running", "stopped", "finalised", "exited"};
-constexpr std::array kWaitNames{"read", "write", "stripes", "mutex", "collective"};
+constexpr std::array kWaitNames{"read", "write", "stripes", "mutex", "collective", "value"};
 
 // Those between two nodes that are otherwise well, each once.
 Lines blocked_path_lines(const Snapshot& job) {

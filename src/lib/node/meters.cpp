@@ -113,6 +113,8 @@ void Meters::sleeping_on_stripes(ShardId shard, StripeSet stripes) {
   wait.cause.store(Wait::Cause::stripes, relaxed);
 }
 
+void Meters::sleeping_on_value(ShardId shard) { begin_wait(shard).cause.store(Wait::Cause::value, relaxed); }
+
 void Meters::sleeping_on_mutex(ShardId shard, Rank holder) {
   begin_wait(shard).mutex_holder.store(raw(holder) + 1, relaxed);
 }

@@ -24,6 +24,7 @@ class Meters {
   // Before each sleep.
   static void sleeping_on(const Op& op, ShardId shard);
   static void sleeping_on_stripes(ShardId shard, StripeSet stripes);
+  static void sleeping_on_value(ShardId shard);
   static void sleeping_on_mutex(ShardId shard, Rank holder);
 
  private:
