@@ -4,7 +4,7 @@ from functools import partial
 from multiprocessing import get_context
 
 from . import atomics, cells, collectives, failures, groups, losses, moves, phases, pools, repairs, saves, sealing
-from . import accesses, confirmed, conflicts, mixed, outages, takeover, vectors, waiting
+from . import accesses, confirmed, conflicts, mixed, outages, signals, takeover, vectors, waiting
 from .history import History, Violation
 
 RULES = (
@@ -20,6 +20,7 @@ RULES = (
     atomics.check_counters,
     atomics.check_swaps,
     atomics.check_mutexes,
+    signals.check,
     mixed.check,
     accesses.check,
     conflicts.check,

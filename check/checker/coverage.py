@@ -18,6 +18,8 @@ def count(history: History) -> Counter[str]:
         if end.version and end.status in DONE:
             kind = "blocks with a conflict" if end.conflict else "blocks put"
             counts.update([kind, f"{kind} in a fault"] if _in_fault(history, end, end) else [kind])
+    counts.update("signalled letters read" for _ in history.notes["letter"])
+    counts.update("waits ended by a death" for wait in history.of("wait_until") if wait.status == "DEAD_RANK")
     return counts
 
 

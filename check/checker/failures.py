@@ -38,6 +38,8 @@ def check_statuses(history: History):
             pass  # The rule `task-error` asks for its reason.
         elif call.status == "TASK" and call.op == "task_add" and call.watched:
             pass  # Likewise.
+        elif call.status == "DEAD_RANK" and call.op == "wait_until":
+            pass  # The rule `signal-wait` asks for its reason.
         elif call.status == "CONFLICT" and call.segment == "owned":
             pass  # The rule `conflict` asks for its reason.
         elif call.status == "NOT_SAVED" and call.name == "save":

@@ -24,6 +24,8 @@ def check_deadlines(history: History):
                 rule = "task-deadline" if call.op in ("task_add", "task_get") else "deadline"
                 rule = "access-deadline" if call.under_access else rule
                 yield Violation(rule, f"it took much longer than the timeout of {timeout / SECOND} s", (call,))
+        if call.op == "wait_until" and call.status == "TIMEOUT" and call.end - call.start >= call.seconds * SECOND:
+            continue  # The caller has asked for that.
         if call.status in TIMED_OUT and history.knows_faults and not _explains_timeout(history, call):
             if not (call.op == "lock" and call.status == "UNREACHABLE" and kept.explain(call)):
                 yield Violation("needless-timeout", "the faults should have cost no more than a delay", (call,))

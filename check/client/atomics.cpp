@@ -24,13 +24,19 @@ Json describe(const Segment& segment, int target) { return {{"segment", segment.
 // Increments a word with a plain get and put. It is on another rank than its mutex, and only unlocking fences it.
 // Returns false if it gave up on the lock.
 template <class Linger>
-bool increment(Worker& worker, const Segment& segment, int target, std::chrono::nanoseconds keep, Linger linger) {
+bool increment(Worker& worker, const Segment& segment, int target, std::chrono::nanoseconds keep, Linger linger,
+               bool only_tries = false) {
   const ferry_address mutex = Memory::at(segment, target, Slot::mutex);
   const ferry_address guarded = Memory::at(segment, opposite(target), Slot::guarded);
   ferry_status locked;
-  do locked = recorded("lock", describe(segment, target), [&] { return ferry_lock(mutex); });
-  while (timed_out(locked) && worker.one_in(2));
-  if (!done(locked)) return !timed_out(locked);
+  int taken = 1;
+  do {
+    const Call lock("lock", describe(segment, target));
+    locked = only_tries ? ferry_try_lock(mutex, &taken) : ferry_lock(mutex);
+    // A try that has taken nothing is judged as any other call: it may neither wait for the holder nor excuse a wait.
+    lock.returned(locked, taken != 0 || locked == FERRY_ERR_EXPELLED ? Json::object() : Json{{"op", "try_lock"}});
+  } while (timed_out(locked) && worker.one_in(2));
+  if (!done(locked) || taken == 0) return !timed_out(locked);
 
   const Call section("section", {{"mutex", target},
                                  {"locked", locked == FERRY_ERR_RANKS_FAILED ? "taken over" : "free"},
@@ -102,6 +108,11 @@ void use_mutex(Worker& worker, const Segment& segment) {
   };
   // A thread that gives up and exits cannot clear up in its next lock.
   worker.one_in(2) ? step() : std::jthread(step).join();
+}
+
+void try_mutex(Worker& worker, const Segment& segment) {
+  const int target = worker.one_in(2) ? 0 : std::min(1, ferry_size() - 1);
+  increment(worker, segment, target, {}, [&] { worker.nap(2000); }, true);
 }
 
 // It never returns if a lock that gave up has left one of them held.

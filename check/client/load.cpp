@@ -6,6 +6,7 @@
 #include "holder.h"
 #include "mixed.h"
 #include "rest.h"
+#include "signals.h"
 #include "still.h"
 
 namespace check {
@@ -265,6 +266,14 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
     const Blocks owned = weighted(memory, [&](const Block& b) { return b.segment == &memory.owned; });
     repeat(1, [&memory, owned](Worker& w) { add_to_owned(w, memory, owned); });
   }
+  repeat(4, [&memory, sent = LetterNumbers{}](Worker& w) mutable { send_letter(w, memory.mail, sent); });
+  // A rank reads its own boxes, and rank 0 also those that it writes.
+  for (int sender = 0; sender < ferry_size(); ++sender)
+    if (opposite(sender) == ferry_rank() || (sender == 0 && ferry_rank() == 0))
+      watch(2, [&memory, sender, seen = LetterNumbers{}](Worker& w) mutable {
+        read_letter(w, memory.mail, sender, seen);
+      });
+  repeat(20, [&memory](Worker& w) { try_mutex(w, memory.mirrored); });
   return threads;
 }
 

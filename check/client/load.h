@@ -37,6 +37,7 @@ void use_counter(Worker& worker, const Segment& segment);
 void read_counter(const Segment& segment, int target);
 void use_swap(Worker& worker, const Segment& segment, Word& serial);
 void use_mutex(Worker& worker, const Segment& segment);
+void try_mutex(Worker& worker, const Segment& segment);
 void prove_mutexes_free(Worker& worker, const Segment& segment);
 void keep_mutex(Worker& worker, const Segment& segment, std::chrono::milliseconds keep, std::stop_token stop);
 

@@ -68,8 +68,8 @@ void Rounds::read_all(const std::function<bool(int)>& wanted) {
 
 void Rounds::allocate() {
   std::size_t exposed = 0;
-  for (Segment* segment :
-       {&memory_.mirrored, &memory_.unmirrored, &memory_.exact, &memory_.sealed, &memory_.mixed, &memory_.owned}) {
+  for (Segment* segment : {&memory_.mirrored, &memory_.unmirrored, &memory_.exact, &memory_.sealed, &memory_.mixed,
+                           &memory_.owned, &memory_.mail}) {
     if (segment->bytes == 0 || (segment == &memory_.unmirrored && !options_.unmirrored)) continue;
     collective("alloc", [&](Json&) { return ferry_alloc(segment->bytes, &segment->options, &segment->handle); });
     exposed += segment->bytes;
