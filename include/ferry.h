@@ -56,7 +56,9 @@ typedef enum ferry_status {
   /* Final, and only in a pool of tasks. */
   FERRY_ERR_TASK, /* some task could not be made to count exactly once; ferry_last_error says which, and why */
   /* Refused, by ferry_save and ferry_save_all only. */
-  FERRY_ERR_NOT_SAVED /* ranks have failed, and no status has said so; finish their work, and save again */
+  FERRY_ERR_NOT_SAVED, /* ranks have failed, and no status has said so; finish their work, and save again */
+  /* Only from ferry_wait_until. */
+  FERRY_ERR_DEAD_RANK /* the value has not come, and a rank that might have sent it is dead */
 } ferry_status;
 
 /* The enumerator's name, such as "FERRY_ERR_BOUNDS". */
@@ -279,6 +281,42 @@ ferry_status ferry_wait(ferry_request* request); /* after FERRY_ERR_TIMEOUT the 
 ferry_status ferry_test(ferry_request* request, int* done);
 ferry_status ferry_abandon(ferry_request* request); /* gives the buffer back; a write still goes ahead */
 ferry_status ferry_resume(ferry_request* request);  /* the request of this thread's blocking atomic that timed out */
+
+/* Waits until one of the requests is complete, and gives its index and its status. Each is given once, also one whose
+ * id was 0 from the start, and then has the id FERRY_REQUEST_REPORTED, which every call takes for complete. *index is
+ * -1 once all have that id, and after a timeout or a refusal. */
+#define FERRY_REQUEST_REPORTED UINT64_MAX
+ferry_status ferry_wait_any(ferry_request* requests, int count, int* index);
+/* Completes all, and gives the worst status, and each one's in `statuses` unless that is NULL. After FERRY_ERR_TIMEOUT
+ * or a refusal nothing has changed. */
+ferry_status ferry_wait_all(ferry_request* requests, int count, ferry_status* statuses);
+
+/* ---- Signals: docs/signals.md has examples ---- */
+
+typedef enum ferry_signal_op { FERRY_SIGNAL_SET, FERRY_SIGNAL_ADD } ferry_signal_op;
+typedef enum ferry_comparison { FERRY_EQ, FERRY_NE, FERRY_GT, FERRY_GE, FERRY_LT, FERRY_LE } ferry_comparison;
+#define FERRY_ANY_RANK (-1)
+#define FERRY_FOREVER 1e300
+
+/* A put, which then sets the signal to `value`, or adds that. Whoever sees the signal sees the data, and the rank's
+ * earlier writes to that target, through any failover. Both are accepted, or neither. The signal is an aligned
+ * FERRY_INT64 on the same rank, in any segment, outside the data. FERRY_ERR_STATE refuses the call while this rank has
+ * an access open on the signal, or between the first and the last byte that the data goes to. */
+ferry_status ferry_put_signal(ferry_address to, const void* from, size_t bytes, ferry_address signal, int64_t value,
+                              ferry_signal_op op);
+ferry_status ferry_put_signal_strided(ferry_address to, const void* from, const ferry_shape* shape,
+                                      ferry_address signal, int64_t value, ferry_signal_op op);
+ferry_status ferry_put_signal_vector(ferry_address to, const ferry_piece* pieces, size_t count, ferry_address signal,
+                                     int64_t value, ferry_signal_op op);
+/* Sleeps until an aligned FERRY_INT32 or FERRY_INT64, on any rank, compares so with `value`. It sees what a get would,
+ * and fails as one does. *seen is the last value that it saw, unless that is NULL. It gives FERRY_ERR_TIMEOUT after
+ * `seconds`, so 0 looks once. It gives FERRY_ERR_DEAD_RANK if `sender` is dead and nothing that it wrote has brought
+ * the value. FERRY_ANY_RANK stands for all that have the segment, but those that ferry_rank_failed names already.
+ * FERRY_ERR_STATE refuses a sealed word, or one under a write access of this rank. */
+ferry_status ferry_wait_until(ferry_address word, ferry_type type, ferry_comparison comparison, int64_t value,
+                              int sender, double seconds, int64_t* seen);
+/* As ferry_rank_failed, or the rank has died since, as far as this node has heard. Ranks may differ on that. */
+int ferry_rank_dead(int rank);
 
 /* ---- Completion ---- */
 
@@ -531,6 +569,8 @@ ferry_status ferry_pointer(ferry_address at, void** pointer);
  *    thread must call ferry_unlock until it gives another status. */
 ferry_status ferry_lock(ferry_address mutex);
 ferry_status ferry_unlock(ferry_address mutex);
+/* As ferry_lock, but it waits for no live holder. *taken says whether the call took the mutex, whatever the status. */
+ferry_status ferry_try_lock(ferry_address mutex, int* taken);
 
 /* ---- Counters ---- */
 

@@ -40,6 +40,9 @@ module ferry
     ferry_put_vector, ferry_get_vector, ferry_fetch_add, ferry_swap, ferry_compare_swap, &
     ferry_wait, ferry_test, ferry_abandon, ferry_resume, ferry_flush, ferry_fence, ferry_rank_failed, &
     ferry_lock, ferry_unlock, ferry_node_counters
+  use ferry_signals, only: ferry_put_signal, ferry_wait_until, ferry_wait_any, ferry_wait_all, ferry_try_lock, &
+    ferry_rank_dead, FERRY_ERR_DEAD_RANK, FERRY_SIGNAL_SET, FERRY_SIGNAL_ADD, FERRY_ANY_RANK, &
+    FERRY_EQ, FERRY_NE, FERRY_GT, FERRY_GE, FERRY_LT, FERRY_LE
   use ferry_collectives, only: ferry_barrier, ferry_allreduce, ferry_broadcast, ferry_allgather
   use ferry_saves, only: ferry_saved, ferry_save_all, ferry_saved_open, ferry_saved_restore, ferry_saved_size, &
     ferry_saved_close, ferry_catch_up, ferry_admit, ferry_is_newcomer

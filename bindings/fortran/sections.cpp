@@ -33,6 +33,14 @@ ferry_status put(ferry_address to, const Section& from, ferry_request* request) 
       [&](auto... all) { return ferry_put_strided(to, all..., request); });
 }
 
+ferry_status put_signal(ferry_address to, const Section& from, ferry_address signal, std::int64_t value,
+                        const int* chosen) {
+  const ferry_signal_op op = chosen != nullptr ? ferry_signal_op(*chosen) : FERRY_SIGNAL_SET;
+  return transfer(
+      from, [&](auto... all) { return ferry_put_signal_vector(to, all..., signal, value, op); },
+      [&](auto... all) { return ferry_put_signal_strided(to, all..., signal, value, op); });
+}
+
 ferry_status get(const Section& to, ferry_address from, ferry_request* request) {
   return transfer(
       to, [&](auto... all) { return ferry_get_vector(from, all..., request); },
@@ -128,6 +136,11 @@ extern "C" int ferry_fortran_looks_packed_(const GfortranArray* values) {
                                         int* stat) noexcept {                                                      \
     ferry_fortran_insist_without(stat);                                                                            \
     ferry_fortran_report(put(*to, {*values, within, elements}, request), stat);                                    \
+  }                                                                                                                \
+  FERRY_EXPORT ferry_fortran_put_signal_##name(Address to, Array values, Count elements, Address signal,           \
+                                               Count value, const int* op, Array within, int* stat) noexcept {     \
+    ferry_fortran_insist_without(stat);                                                                            \
+    ferry_fortran_report(put_signal(*to, {*values, within, elements}, *signal, value, op), stat);                  \
   }                                                                                                                \
   FERRY_EXPORT ferry_fortran_get_##name(Array values, Count elements, Address from, Request request, Array within, \
                                         int* stat) noexcept {                                                      \

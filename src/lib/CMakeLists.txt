@@ -3,7 +3,7 @@ add_library(ferry SHARED
   startup/bootstrap.cpp startup/spawn.cpp
   node/attachment.cpp node/buffers.cpp node/meters.cpp node/op_pool.cpp node/shared_buffers.cpp node/silence.cpp
   node/timeout.cpp
-  completion/in_flight.cpp completion/requests.cpp
+  completion/in_flight.cpp completion/request_lists.cpp completion/requests.cpp api/signals.cpp rma/signals.cpp
   routes/cache.cpp routes/lane_connection.cpp routes/own_socket.cpp routes/shared_memory.cpp routes/via_agent.cpp
   rma/access.cpp rma/accesses.cpp rma/deferred_writes.cpp rma/flush.cpp rma/get.cpp rma/in_place_writes.cpp
   rma/mutexes.cpp rma/outcome.cpp rma/piece_writer.cpp rma/plain_writes.cpp rma/spill.cpp rma/under_accesses.cpp

@@ -31,6 +31,7 @@ constexpr Words kWords[] = {
     {"FERRY_ERR_DISK", "any earlier save is still whole, and no segment was made"},
     {"FERRY_ERR_TASK", "the sums of the pool are not to be trusted"},
     {"FERRY_ERR_NOT_SAVED", "ranks have failed, so the earlier save stays: finish their work, and save again"},
+    {"FERRY_ERR_DEAD_RANK", "the value may never come; a barrier tells all survivors who has failed"},
 };
 
 // One thread's messages. A status must be reported even with no memory left, so they have fixed sizes, and a longer

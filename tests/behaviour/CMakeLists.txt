@@ -1,7 +1,7 @@
 # One suite on the public interface, run in jobs of several shapes.
 add_executable(behaviour_test main.cpp fixture.cpp access.cpp atomics.cpp collectives.cpp limits.cpp phases.cpp refusals.cpp
                fills.cpp nested_accesses.cpp overlap.cpp blocks.cpp packing.cpp pools.cpp requests.cpp sealing.cpp sums.cpp
-               crowds.cpp distance.cpp tearing.cpp transfers.cpp visibility.cpp)
+               crowds.cpp distance.cpp signals.cpp tearing.cpp transfers.cpp visibility.cpp)
 target_include_directories(behaviour_test PRIVATE .. ${PROJECT_SOURCE_DIR}/src)
 target_sources(behaviour_test PRIVATE extremes.cpp scatters.cpp short_rows.cpp)
 target_link_libraries(behaviour_test PRIVATE ferry GTest::gtest)

@@ -30,6 +30,9 @@ if(TARGET ferry_fortran)
   add_test(NAME Bindings.FortranLostInput COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
     -- $<TARGET_FILE:fortran_lost_input_test>)
   set_tests_properties(Bindings.FortranLostInput PROPERTIES PASS_REGULAR_EXPRESSION "made up for.*made up for")
+  add_executable(fortran_signals_test fortran_signals_test.f90)
+  target_link_libraries(fortran_signals_test PRIVATE ferry_fortran)
+  add_test(NAME Bindings.FortranSignals COMMAND ${run} $<TARGET_FILE:fortran_signals_test>)
   add_executable(fortran_collectives_test fortran_collectives_test.f90)
   target_link_libraries(fortran_collectives_test PRIVATE ferry_fortran)
   add_test(NAME Bindings.FortranCollectives COMMAND ${run} $<TARGET_FILE:fortran_collectives_test>)
@@ -139,6 +142,12 @@ add_test(NAME Example.PrintsThroughACrash COMMAND sh -c [[export SCRATCH=$(mktem
 set_tests_properties(Example.PrintsThroughACrash PROPERTIES PASS_REGULAR_EXPRESSION "eigenvalue is 2.44315162"
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 
+foreach(case Calls Death)
+  add_test(NAME Bindings.PythonSignals.${case} COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
+    -- ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/signals_test.py ${case})
+  set_tests_properties(Bindings.PythonSignals.${case} PROPERTIES FAIL_REGULAR_EXPRESSION "Traceback" TIMEOUT 120
+    ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
+endforeach()
 add_test(NAME Bindings.PythonScatters COMMAND ${run} ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/scatter_test.py)
 set_tests_properties(Bindings.PythonScatters PROPERTIES
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)

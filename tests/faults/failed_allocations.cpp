@@ -134,12 +134,36 @@ void update(ferry_address at) {
   EXPECT_EQ(get(at), 8u);
 }
 
+void signal(ferry_address at) {
+  constexpr size_t kBytes = 5 * kBlock;
+  const ferry_address flag = {at.segment, at.rank, at.offset + kBytes};
+  std::vector<uint64_t> words = pattern(kBytes, 1), got(words.size());
+  const ferry_shape rows = {2, {KiB, kBytes / KiB}, {0, KiB}, {0, KiB}};
+  const ferry_piece piece = {words.data(), 0, kBytes};
+  int answer = -1;
+  ALONE(ferry_try_lock(flag, &answer));
+  ALONE(ferry_unlock(flag));
+  ALONE(ferry_put_signal(at, words.data(), kBytes, flag, 1, FERRY_SIGNAL_ADD));
+  ALONE(ferry_put_signal_strided(at, words.data(), &rows, flag, 1, FERRY_SIGNAL_ADD));
+  ALONE(ferry_put_signal_vector(at, &piece, 1, flag, 1, FERRY_SIGNAL_ADD));
+  ALONE(ferry_wait_until(flag, FERRY_INT64, FERRY_EQ, 3, FERRY_ANY_RANK, 0, nullptr));
+  EXPECT_STATUS(alone([&] { return ferry_wait_until(flag, FERRY_INT64, FERRY_GT, 3, 0, 1e-4, nullptr); }),
+                FERRY_ERR_TIMEOUT);
+  ferry_request requests[2];
+  ALONE(ferry_get(got.data(), at, kBytes, &requests[0]));
+  ALONE(ferry_swap(flag, FERRY_INT64, 0, nullptr, &requests[1]));
+  ALONE(ferry_wait_any(requests, 2, &answer));
+  ALONE(ferry_wait_all(requests, 2, nullptr));
+  EXPECT_TRUE(got == words);
+}
+
 void transfer() {
   for (const bool unmirrored : {false, true}) {
     const ferry_segment segment = allocate(ferry_size() * MiB, unmirrored);
     for (const int rank : {ferry_rank(), (ferry_rank() + 1) % ferry_size()}) {
       update({segment, rank, ferry_rank() * MiB});
       transfer_to({segment, rank, ferry_rank() * MiB});
+      signal({segment, rank, ferry_rank() * MiB});
     }
     void* pointer;
     size_t bytes;

@@ -32,7 +32,7 @@ function(add_scripts component)
           PERMISSIONS OWNER_WRITE OWNER_READ GROUP_READ WORLD_READ OWNER_EXECUTE GROUP_EXECUTE WORLD_EXECUTE)
 endfunction()
 
-add_calls(c Unspecified SOURCES c_rows.cpp plain_rows.cpp LIBRARIES calls_on_ferry)
+add_calls(c Unspecified SOURCES signal_rows.cpp c_rows.cpp plain_rows.cpp LIBRARIES calls_on_ferry)
 target_sources(calls-c PRIVATE collective_rows.cpp)
 target_sources(calls-c PRIVATE c_scatter_rows.cpp)
 if(TARGET ferry_fortran)

@@ -296,6 +296,7 @@ void add_rows() {
   add_accesses();
   add_atomics();
   add_patterns();
+  add_signal_rows();
   add_pools();
   add_collectives();
   add_collective_rows();

@@ -72,6 +72,7 @@ contains
     call row('ferry_pointer', 'get', load_directly, places=near_unmirrored)
     call row('ferry_buffer_alloc ferry_buffer_free', 'local buffer', use_buffer)
     call row('ferry_fetch_add', 'atomic', fetch_add)
+    call add_signal_rows()
     call row('ferry_swap', 'atomic', swap)
     call row('ferry_compare_swap', 'atomic', compare_swap)
     call row('ferry_lock ferry_unlock', 'locked increment', locked_increment)
@@ -97,6 +98,8 @@ contains
     call row('ferry_status_name ferry_last_error', 'ask', ask_for_words)
     call row('ferry_node_counters', 'ask', ask_for_counters)
   end subroutine
+
+  include 'fortran_signal_rows.inc'
 
   subroutine row(calls, work, timed, before, after, places)
     character(*), intent(in) :: calls, work

@@ -94,6 +94,14 @@ void add_transfers() {
     for (std::size_t i = 0; i < s.count; ++i) add_to(s.bin_owner(i), s.bin(i), &one, MPI_DOUBLE);
     MPI_Win_flush_all(window);
   });
+  row("ping-pong", [](Scene& s) {
+    if (s.rank != 0 && s.rank != s.target) return;
+    const std::int64_t flag = s.step + 1;
+    if (s.rank == 0) MPI_Send(s.source, length(s), MPI_DOUBLE, s.target, 0, MPI_COMM_WORLD);
+    MPI_Recv(own, length(s), MPI_DOUBLE, s.target - s.rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    if (s.rank != 0) MPI_Send(s.source, length(s), MPI_DOUBLE, 0, 0, MPI_COMM_WORLD);
+    std::memcpy(own + s.count, &flag, sizeof flag);
+  });
   row("halo step", [](Scene& s) {
     for (const int side : {0, 1}) {
       MPI_Sendrecv(s.source, length(s), MPI_DOUBLE, s.neighbour(side), side, own + side * s.count, length(s),

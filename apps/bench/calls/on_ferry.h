@@ -15,6 +15,8 @@ inline ferry_address at(const Scene& scene, int rank, std::size_t offset = 0) {
   return {scene.at.segment, rank, offset * sizeof(double)};
 }
 
+void add_signal_rows();
+
 // What rows do `around` their steps. The Fortran rows use them too.
 extern "C" {
 ferry_segment segment_to_save();  // That of the next three: `source`, on every rank.

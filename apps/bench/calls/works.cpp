@@ -54,6 +54,7 @@ const Work kWorks[] = {
     {"contended increment", kAll, kSmall, count_all, contiguous, "MPI", always<1>, ""},
     {"histogram", kAll, kLarge, histogram, scattered, "MPI", one_in<16>, "sums a rank"},
     {"halo step", kAll, kSmall, halo, contiguous, "MPI", always<kHaloSide>},
+    {"ping-pong", kAll, kSmall, ping_pong, contiguous, "MPI", always<1>},
     {"160 threads put", kFar, kLarge, put, contiguous, "16-threads", one_in<16>},
     {"many open accesses", kNearUnmirrored, kLarge, put, contiguous, "one-at-a-time"},
     {"pool", kAll, kSmall, count, contiguous, "MPI", Work{}.count, "tasks"},
@@ -112,6 +113,7 @@ Input::Input(const Work& work, std::size_t count, std::uint64_t seed, Scene& sce
   local_.resize(count);
   memory_ = numbers(kSpread * count, apps::hash(seed, 1));
   if (work.effect == Effect::count || work.effect == count_all || work.effect == halo) std::ranges::fill(memory_, 0);
+  if (work.effect == ping_pong) memory_[count] = 0;
 
   offsets_.resize(work.layout == scattered ? memory_.size() : count);
   std::iota(offsets_.begin(), offsets_.end(), 0);
@@ -130,6 +132,8 @@ std::vector<double> Input::right_memory(std::int64_t steps) const {
   std::vector<double> memory = memory_;
   const auto times = static_cast<double>(steps);
   const Effect effect = work_.effect;
+  if (effect == ping_pong && (scene_.rank == 0 || scene_.rank == scene_.target))
+    *std::ranges::copy(source_, memory.begin()).out = std::bit_cast<double>(steps);
   if (scene_.rank != scene_.target && effect != histogram && effect != hash_table && effect != halo) return memory;
   for (std::size_t i = 0; i < scene_.count; ++i) {
     if (effect == put) memory[offsets_[i]] = source_[i];

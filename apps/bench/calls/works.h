@@ -24,6 +24,7 @@ enum class Effect {
   count_all,  // Likewise, from every rank.
   copy,       // `local` is `source`.
   sum,        // `local` is `source` times the number of ranks.
+  ping_pong,  // Rank 0 and the target have `source`, and after it the number of steps.
   histogram,
   hash_table,  // Each bin has the greatest of what it had and the bids for it.
   halo

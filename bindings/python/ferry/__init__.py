@@ -15,7 +15,7 @@ from .collectives import allgather, broadcast
 from .contraction import einsum, sum_over
 from .datasets import from_dataset, to_hdf5, to_zarr
 from .entry import admit, catch_up, is_newcomer
-from .errors import (ArgumentError, BoundsError, Conflict, DiskError, Error, Expelled, GaveUp, Inexact, Lost,
+from .errors import (ArgumentError, BoundsError, Conflict, DeadRank, DiskError, Error, Expelled, GaveUp, Inexact, Lost,
                      NoMemory, NotSaved, RanksFailed, StateError, TaskError, Timeout, Unprotected, Unreachable)
 from .functions import elementwise, owner_of, tiles_of
 from .global_array import GlobalArray, array, zeros
@@ -24,10 +24,11 @@ from .job import (allreduce, barrier, failed_ranks, fence, finalize, flush, init
 from .pool import tasks
 from .reading import Reading
 from .remote import RemoteArray
-from .request import Request
+from .request import Request, wait_all, wait_any
 from .saved import SavedArray, SavedSegment
 from .saves import load, open_save, save
 from .segment import Segment, alloc, buffer, restore
+from .signals import dead_ranks
 from .survival import agree
 
 __all__ = ["ArgumentError", "BoundsError", "DiskError", "Error", "Expelled", "GlobalArray", "Inexact", "Lost",
@@ -35,6 +36,7 @@ __all__ = ["ArgumentError", "BoundsError", "DiskError", "Error", "Expelled", "Gl
            "Timeout", "Unprotected", "Unreachable", "__version__", "agree", "alloc", "allreduce", "array", "barrier", "buffer",
            "failed_ranks", "fence", "finalize", "flush", "init", "load", "node_counters", "node_of", "rank", "restore",
            "session", "size", "tasks", "zeros"]
+__all__ += ["DeadRank", "dead_ranks", "wait_all", "wait_any"]
 __all__ += ["allgather", "broadcast"]
 __all__ += ["einsum", "elementwise", "owner_of", "sum_over", "tiles_of"]
 __all__ += ["GaveUp", "NotSaved", "SavedArray", "SavedSegment", "from_dataset", "open_save", "save", "to_hdf5",

@@ -71,6 +71,10 @@ class NotSaved(Error):
     """Refused: ranks have failed, so the earlier save stays. Finish their work, and save again."""
 
 
+class DeadRank(Error):
+    """The value of a wait_until() has not come, and a rank that might have sent it is dead. See dead_ranks()."""
+
+
 class Conflict(Error):
     """Another rank has written the bytes of a block of access() or local_tiles() while it was open. All that it wrote
     is kept. The block's array may have had old values, and any of its stores may be missing."""
@@ -82,7 +86,7 @@ class GaveUp(Error):
 
 
 _BY_STATUS = [None, ArgumentError, BoundsError, StateError, NoMemory, Unreachable, Timeout, Unprotected, Inexact,
-              RanksFailed, Lost, Expelled, DiskError, TaskError, NotSaved]
+              RanksFailed, Lost, Expelled, DiskError, TaskError, NotSaved, DeadRank]
 OK, NO_MEMORY, UNREACHABLE, TIMEOUT, UNPROTECTED, RANKS_FAILED, LOST = map(
     _BY_STATUS.index, (None, NoMemory, Unreachable, Timeout, Unprotected, RanksFailed, Lost))
 

@@ -17,6 +17,9 @@ class MissingPart(RemoteArray):
     def put(self, values: ArrayLike, *, wait: bool = True) -> Any:
         return super().put(self._nothing(values), wait=wait)
 
+    def put_signal(self, values: ArrayLike, signal: RemoteArray, value: int = 1, *, add: bool = False) -> None:
+        super().put_signal(self._nothing(values), signal, value, add=add)
+
     def accumulate(self, values: ArrayLike, scale: complex | None = None, reduction: str = "sum", *,
                    wait: bool = True) -> Any:
         return super().accumulate(self._nothing(values), scale, reduction, wait=wait)

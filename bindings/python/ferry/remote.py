@@ -17,10 +17,11 @@ from .errors import OK, RANKS_FAILED, TIMEOUT, UNREACHABLE, check
 from .indices import REDUCTIONS, coordinates
 from .patience import persist_in_a_pool
 from .request import run, run_get
+from .signals import Signals
 from .values import RemoteValues, converted, unmasked
 
 
-class RemoteArray(RemoteValues):
+class RemoteArray(RemoteValues, Signals):
     """A view of one rank's part of a segment. Indexing with integers and slices gives a view, and moves no data.
     Comparing it, converting it or computing with it gets the data each time.
 

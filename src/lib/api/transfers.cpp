@@ -244,7 +244,7 @@ Status transfer(const char* call, const Patch& patch, Body body) {
 template <class Body>
 Status with_request(const char* call, ferry_request* request, Body body) {
   return await_watched(call, [&](Client& client) {
-    if (request == nullptr || request->id == 0) return require(request, "the request is null");
+    if (request == nullptr || !is_live(*request)) return require(request, "the request is null");
     const RequestId id{request->id};
     if (const Status status = require(client.rma.requests.is_open(id), "the request has completed, or never existed"))
       return status;
@@ -382,6 +382,19 @@ ferry_status ferry_lock(ferry_address mutex) {
   return issue_watched(__func__, lock, lock, Repeats::lock);
 }
 
+ferry_status ferry_try_lock(ferry_address mutex, int* taken) {
+  bool is_busy = false;
+  const auto lock = [&](Client& client) {
+    Target target;
+    if (const Status status = require(taken, "taken is null")) return status;
+    if (const Status status = find_word(client, mutex, 8, target)) return status;
+    return client.mutexes.lock(target, mutex.offset, &is_busy);
+  };
+  const Status status = issue_watched(__func__, lock, lock);
+  if (taken) *taken = is_done(status) && !is_busy;
+  return status;
+}
+
 ferry_status ferry_unlock(ferry_address mutex) {
   const auto unlock = [&](Client& client) {
     Target target;
@@ -407,7 +420,7 @@ ferry_status ferry_test(ferry_request* request, int* done) {
     thread_local unsigned calls = 0;  // A caller that only ever tests must still learn that its agent has died.
     return ++calls % 1024 == 0 && client.attachment.has_lost_agent() ? FERRY_ERR_EXPELLED : FERRY_OK;
   });
-  *done = request != nullptr && request->id == 0;
+  *done = request != nullptr && !is_live(*request);
   return status;
 }
 

@@ -9,6 +9,7 @@ import array_rows
 import ferry
 import scatter_rows
 import segment_rows
+import signal_rows
 from cases import CASES, Case, Plan, Step
 
 
@@ -66,6 +67,7 @@ def run(plan: Plan) -> None:
 
 def main() -> None:
     plan = json.loads(sys.argv[1])
+    signal_rows.add_rows(plan)
     scatter_rows.add_rows(plan)
     segment_rows.add_rows(plan)
     array_rows.add_rows(plan)
