@@ -64,6 +64,10 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 |---|---|
 | [baseline](baseline.md) | The first version that ran, `ab4fde2`, for comparison |
 | [sixteen-machines](sixteen-machines.md) | The crew, the mended verdict and ranks that come back, on real machines |
+| [python-tiles](python-tiles.md) | Tiles that take their own room, and small arrays that are cheap |
+| [python-einsum](python-einsum.md) | Contractions in one line |
+| [crowds](crowds.md) | Crowds: many threads, many accesses, many rivals for a mutex |
+| [collectives](collectives.md) | Collectives at MPI's speed |
 | [small-transfers](small-transfers.md) | Many small transfers |
 | [getting-ahead](getting-ahead.md) | Which gets to start early |
 | [full-size](full-size.md) | The full size, and the way there |
