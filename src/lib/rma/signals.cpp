@@ -46,8 +46,9 @@ class ValueWait {
   [[nodiscard]] const Segment& segment() const { return *awaited_.target.segment; }
   [[nodiscard]] ShardId shard() const { return awaited_.target.shard; }
   [[nodiscard]] std::uint32_t bytes() const { return size_of(awaited_.type); }
+  [[nodiscard]] StripeSet stripes() const { return stripes_of(segment().id, awaited_.offset, bytes()); }
   [[nodiscard]] Stripe& stripe_of(const LocalPath& path) const {
-    return path.gate().stripes[std::countr_zero(stripes_of(segment().id, awaited_.offset, bytes()))];
+    return path.gate().stripes[std::countr_zero(stripes())];
   }
   [[nodiscard]] std::int64_t value() const {
     return awaited_.type == FERRY_INT32 ? load<std::int32_t>(word_.data()) : load<std::int64_t>(word_.data());
@@ -56,14 +57,10 @@ class ValueWait {
     return "the word on " + attachment_.describe(shard()) + " is still " + std::to_string(seen);
   }
 
-  bool try_look() {
-    const Rows row{{awaited_.offset, 0, bytes(), 1}, word_.data(), 0};
-    return rma_.reader.try_get(awaited_.target, Piece(row));
-  }
   Status look(std::int64_t& seen) {
     Silence::begin_call();
     const Patch patch(word_.data(), awaited_.offset, bytes());
-    if (const Status status = try_look() ? FERRY_OK : rma_.reader.get(awaited_.target, patch, nullptr)) return status;
+    if (const Status status = rma_.reader.get(awaited_.target, patch, nullptr)) return status;
     seen = value();
     return FERRY_OK;
   }
@@ -78,7 +75,7 @@ class ValueWait {
   }
 
   // Only a write through an open gate of this node wakes anybody.
-  void rest(const LocalPath& path, std::uint64_t version, Duration waited) {
+  void rest(LocalPath& path, std::uint64_t version, Duration waited) {
     const bool is_woken = path && path.is_open();
     const Duration nap = std::min(nap_after(waited, is_woken ? 2ms : 10us), awaited_.limit - waited);
     if (!is_woken) {
@@ -87,7 +84,9 @@ class ValueWait {
     }
     Stripe& stripe = stripe_of(path);
     // To wait here for the mirror spares a get through the agent.
-    const auto has_changed = [&] { return stripe.version.load(std::memory_order_relaxed) != version && try_look(); };
+    const auto has_changed = [&] {
+      return stripe.version.load(std::memory_order_relaxed) != version && path.begin_read(stripes(), false);
+    };
     const auto sleep = [&] {
       Meters::sleeping_on_value(shard());
       stripe.sleep_while_at(version, nap);

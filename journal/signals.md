@@ -1,0 +1,50 @@
+# Signals and waits
+
+**Problem.** A halo exchange had to be a put, a second put for a flag, and a loop of gets. The loop burned a core, `ferry status` said
+that nobody waited, and no call could tell it that its neighbour had died.
+
+## The signal
+
+| Option | For | Against |
+|---|---|---|
+| Two calls of `ferry_put` | No new code | The second can be refused after the first is accepted, and no status says that |
+| A new verb | One message always | The wire, shadows and the simulator must learn it, and a large put is many messages anyway |
+| **One write in pieces, whose last is the signal** | Accepted whole; order, mirrors and repeats are those of any write | It cannot go through the caller's own open access, so that is refused |
+
+Only the third was built. A short put to mirrored memory takes a signal of its own segment along as a second row, which makes one
+request of two.
+
+## The wait
+
+Every look is an ordinary get, so a wait shows only what is mirrored. All else only decides when to look again.
+
+| How to wake | Why, or why not |
+|---|---|
+| A get that the primary parks until its condition holds | Right for remote words too, but it needs state that outlives a failover, and local writes pass the lane by. Not built |
+| Only signals wake | OpenSHMEM's users expect any put or atomic to end a wait |
+| **A futex word in each stripe's padding** | Every write already owns that cache line |
+
+The writer's compare-and-swap on the stripe is the only fence needed, so a write that nobody waits for pays one load. Locking, announcing and
+unlocking a stripe took 16.8, 16.9 and 17.0 ns without it, and 16.3, 16.4 and 17.7 with it. The word holds the version that the sleeper saw, and not a flag:
+the lane also locks stripes for gets, and a waiter's own get would have woken it for ever.
+
+Naps grow with the wait, up to 50 ms. They cover what wakes nobody: a remote word, a store through a pointer, a failover and a death.
+
+## A death
+
+The first idea was `FERRY_ERR_RANKS_FAILED`. But that means "done, and valid", so a careful program would have read a halo that never
+came, and one that catches it assumes that a collective has agreed on who failed. Hence `FERRY_ERR_DEAD_RANK`.
+
+Nor could `ferry_rank_failed` simply report sooner. Survivors divide their work by it, and rely on its being the same on all of them.
+So the early answer is another call, `ferry_rank_dead`.
+
+## Any of several requests
+
+A local get or a put is complete at once, and has the id 0. Passing over those, as MPI does over null requests, would make a loop skip
+just its local blocks. So each is given once, and then has an id of its own.
+
+Linux 4.18 cannot sleep on several futexes, and some gets are on sockets. The wait sleeps on the oldest op, and looks at the others between naps.
+
+## Ctrl-C
+
+Python waits in slices of 0.2 s. Calling back into Python from the wait was rejected: a handler may call ferry, even to free the segment.
