@@ -108,7 +108,7 @@ Status Meetings::read_orphans(Survey& survey) {
 
 // Any other error would tell the caller that the pool's end was refused, or is to be called again.
 Meetings::Verdict Meetings::blame_mark(std::uint64_t mark, const Report& mine) const {
-  const auto failure = Status(mark >> 32);
+  const auto failure = failure_of(mark);
   const auto rank = std::uint32_t(mark);
   Verdict verdict{failure == FERRY_ERR_LOST ? FERRY_ERR_LOST : FERRY_ERR_TASK};
   std::snprintf(verdict.reason, sizeof verdict.reason, "%s of rank %u gave %s while the pool was open; %s",

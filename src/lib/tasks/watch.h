@@ -67,10 +67,11 @@ class Watch {
   std::atomic<Record> record_ = needless;
 };
 
-// What other ranks hear of a mark. It is 0 for none.
+// What other ranks hear of a mark. It is 0 for none. The highest counts, and that must be a loss if there is one.
 constexpr std::uint64_t mark_of(std::uint32_t rank, Status failure) {
-  return failure == FERRY_OK ? 0 : std::uint64_t(failure) << 32 | rank;
+  return failure == FERRY_OK ? 0 : std::uint64_t{failure == FERRY_ERR_LOST} << 48 | std::uint64_t(failure) << 32 | rank;
 }
+constexpr Status failure_of(std::uint64_t mark) { return Status(std::uint16_t(mark >> 32)); }
 
 // Ends every message about a mark.
 inline constexpr char kHowToUnwatch[] = "a program that looks at every status itself says so with ferry_tasks_unwatch";
