@@ -69,7 +69,7 @@ def check(history: History):
     reads = group((read for read in history.of("pool_read") if read.status in DONE), lambda read: read.pool)
     of_tasks = group(history.of("task_get", "task_add"), lambda call: call.pool)
     failures = (call for call in history.calls if call.status not in DONE | {None, "TASK", "EXPELLED", "CONFLICT"})
-    failures = [call for call in failures if call.op not in NEVER_MARK]
+    failures = [call for call in failures if call.op not in NEVER_MARK and not call.marks_nothing]
     for number, pool in pools_of(history).items():
         marks = _marks(pool, failures)
         yield from _check_answers(pool)

@@ -147,6 +147,20 @@ TEST(Signals, AValueThatNeverCameFailsAPool) {
   });
 }
 
+TEST(Signals, ADeadSenderHidesNoLossFromAPool) {
+  Job job({3, 1, {"FERRY_TIMEOUT=1min"}});
+  const ferry_segment segment = job.allocate(8, {.unmirrored = true});
+  job.crash_node(2);
+  job.expect_failures_reported();
+  job.on_all([=] {
+    ferry_tasks pool;
+    EXPECT_OK(ferry_tasks_begin(1, nullptr, 0, &pool));
+    const bool is_first = ferry_rank() == 0;
+    EXPECT_STATUS(await_signal({segment, is_first ? 2 : 1, 0}, 1, 2), is_first ? FERRY_ERR_LOST : FERRY_ERR_DEAD_RANK);
+    EXPECT_STATUS(ferry_tasks_end(pool), FERRY_ERR_LOST);
+  });
+}
+
 TEST(RequestLists, TellAHealthyTargetFromAPausedAndALostOne) {
   Job job(without_failover());
   const ferry_segment segment = job.allocate(8, {.unmirrored = true});
