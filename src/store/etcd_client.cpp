@@ -184,6 +184,17 @@ bool EtcdClient::create(const std::string& key, const std::string& value, std::i
 
 void EtcdClient::erase(const std::string& key) { call("kv/deleterange", {{"key", to_base64(key)}}); }
 
+bool EtcdClient::erase_all(const std::string& prefix, const std::string& marker, std::int64_t revision) {
+  const auto change = [&](const char* relation, std::int64_t than) -> Json {
+    return {
+        {"key", to_base64(marker)}, {"target", "MOD"}, {"result", relation}, {"mod_revision", std::to_string(than)}};
+  };
+  Json request;
+  request["compare"] = Json::array({change("GREATER", 0), change("LESS", revision + 1)});
+  request["success"].push_back(Json{{"request_delete_range", range_of(prefix)}});
+  return decode(call("kv/txn", request), [](const Json& reply) { return reply.value("succeeded", false); });
+}
+
 std::int64_t EtcdClient::grant_lease(std::chrono::seconds life, std::int64_t id) {
   Json request = {{"TTL", life.count()}};
   if (id != 0) request["ID"] = std::to_string(id);

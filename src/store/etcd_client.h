@@ -74,6 +74,8 @@ class EtcdClient {
   bool create(const std::string& key, const std::string& value, std::int64_t lease, const std::string& after = "",
               const std::string& marker = "");
   void erase(const std::string& key);
+  // Only if `marker` exists, and has not changed since that revision. Returns whether that was so.
+  bool erase_all(const std::string& prefix, const std::string& marker, std::int64_t revision);
   std::int64_t grant_lease(std::chrono::seconds life, std::int64_t id = 0);
   void revoke_lease(std::int64_t lease);
   std::vector<Member> members();  // As far as the one that answers knows.

@@ -15,28 +15,40 @@ EtcdHistory::Tip EtcdHistory::tip() const {
   return {batches_.back().key, batches_.back().revision, revision_, compared_head_};
 }
 
-// No machine writes a batch twice, so a key that has been may once have held one.
 bool EtcdHistory::is_no_batch(const Entry& entry) const {
-  return entry.key == run_.head() || (!entry.is_rewritten && !seals_.is_genuine(entry.key, entry.value));
+  return entry.key == run_.head() || !seals_.is_genuine(entry.key, entry.value);
 }
 
 std::vector<EtcdHistory::Entry> EtcdHistory::extend(const std::vector<Entry>& entries, std::int64_t up_to) {
   std::vector<Entry> fresh;
   for (const Entry& entry : entries) {
     has_seen_probe_ |= entry.key == probe_;
-    if (entry.revision <= revision_ || keys_.contains(entry.key) || is_no_batch(entry)) continue;
+    is_spoilt_ |= entry.is_rewritten && has(entry);  // No machine writes a batch twice.
+    if (entry.revision <= revision_ || has(entry) || is_no_batch(entry)) continue;
     is_tampered_with_ = is_tampered_with_ || entry.is_rewritten || !seals_.take(entry.value);
-    has_ended_ |= !is_tampered_with_ && EtcdSeals::events_of(entry.value).empty();
-    if (!is_tampered_with_) fresh.push_back(entry);
+    has_ended_ |= EtcdSeals::events_of(entry.value).empty();
+    fresh.push_back(entry);
     keys_.insert(entry.key);
   }
-  if (is_tampered_with_) return {};
+  if (is_tampered_with_) {
+    for (const Entry& entry : fresh) keys_.erase(entry.key);
+    seals_.keep_only(batches_.size());
+    return {};
+  }
   batches_.insert(batches_.end(), fresh.begin(), fresh.end());
   revision_ = std::max({revision_, up_to, entries.empty() ? 0 : entries.back().revision});
   return fresh;
 }
 
+void EtcdHistory::on_delete(const std::set<std::string>& keys) {
+  is_spoilt_ |= std::ranges::any_of(keys, [this](const std::string& key) { return keys_.contains(key); });
+}
+
+// Each new batch writes the head, so this deletes none that has yet to be read here.
+bool EtcdHistory::delete_if_spoilt() { return is_spoilt_ && etcd_.erase_all(run_.log(), run_.head(), revision_); }
+
 EtcdHistory::Finding EtcdHistory::compare(EtcdClient::Listing& news) {
+  is_tampered_with_ = false;
   const auto list = [&](std::int64_t from) {
     news = etcd_.list(run_.log(), from);
     const auto head = std::ranges::find(news.entries, run_.head(), &Entry::key);
@@ -51,9 +63,12 @@ EtcdHistory::Finding EtcdHistory::compare(EtcdClient::Listing& news) {
     return Finding::intact;
   }
   if (!list(0)) return without_head(news.revision);
+  is_spoilt_ = std::ranges::any_of(news.entries, [this](const Entry& one) { return one.is_rewritten && has(one); });
 
   const auto [ours, theirs] = std::ranges::mismatch(batches_, news.entries, {}, &Entry::key, &Entry::key);
-  if (ours != batches_.end() && theirs != news.entries.end()) return Finding::forked;
+  is_disordered_ = ours != batches_.end() && theirs != news.entries.end();
+  if (is_disordered_ && !std::all_of(theirs, news.entries.end(), [this](const Entry& one) { return has(one); }))
+    return Finding::forked;
   batches_left_ = ours - batches_.begin();
   if (ours != batches_.end()) return Finding::lacking;
   if (!batches_.empty()) put_back_notes();
@@ -99,6 +114,7 @@ void EtcdHistory::put_back_notes() {
 
 void EtcdHistory::put_back() {
   if (!batches_left_) return create_with_lease(run_.head());
+  if (is_disordered_) return void(etcd_.erase_all(run_.log(), run_.head(), compared_head_.revision));
   put_back_notes();
   for (std::size_t i = *batches_left_; i < batches_.size(); ++i) {
     const std::string after = i == 0 ? run_.head() : batches_[i - 1].key;

@@ -3,6 +3,9 @@
 //
 // Invariant: a batch is only ever written where all those that its writer has read are there before it. So clients can
 // put back what they have side by side, and the order comes out the same.
+//
+// One batch cannot be put back in its place. So a log that a stranger has spoilt is deleted whole, by a client that has
+// all that is in it, and is then put back as after any deletion.
 #pragma once
 
 #include <optional>
@@ -18,7 +21,7 @@ class EtcdHistory {
   using Entry = EtcdClient::Entry;
   enum class Finding {
     intact,   // The store has all of this history, and perhaps more.
-    lacking,  // It has lost some.
+    lacking,  // It has lost some, or has them in another order.
     ending,   // The run's keys have been deleted, and a watch can still show its last events.
     removed,  // They have been deleted, and those are gone.
     forked,   // The store had lost some, and has gone on without them.
@@ -39,10 +42,12 @@ class EtcdHistory {
   std::string last_key() const { return batches_.empty() ? run_.head() : batches_.back().key; }
   Tip tip() const;
   std::string seal(const std::string& key, const std::string& events) const { return seals_.seal(key, events); }
-  bool is_tampered_with() const { return is_tampered_with_; }  // Then it grows no more.
+  bool is_tampered_with() const { return is_tampered_with_; }  // Then it grows no more until it is compared.
 
   bool has_ended() const { return has_ended_; }  // It has the batch of end_run().
-  bool has(const std::string& key) const { return keys_.contains(key); }
+  void on_delete(const std::set<std::string>& keys);
+  // If a watch has shown that one of these batches was deleted or written again. Returns whether it did.
+  bool delete_if_spoilt();
 
   // Takes the entries, in the order of their revisions, and returns the batches among them that are new. What no
   // machine of the job has written is passed over.
@@ -58,6 +63,7 @@ class EtcdHistory {
 
  private:
   void create_with_lease(const std::string& key);
+  bool has(const Entry& entry) const { return keys_.contains(entry.key); }
   bool is_no_batch(const Entry& entry) const;
   Finding without_head(std::int64_t store_revision);
   void put_back_notes();
@@ -70,6 +76,8 @@ class EtcdHistory {
   std::int64_t revision_;
   Entry compared_head_{};
   bool is_tampered_with_ = false, has_ended_ = false;
+  bool is_spoilt_ = false;
+  bool is_disordered_ = false;  // As of the last comparison, batches followed the first that the store lacked.
   std::optional<std::size_t> batches_left_;  // In a store that lacks the rest. None if it lacks the head too.
   std::string probe_;
   bool has_seen_probe_ = false;

@@ -101,14 +101,12 @@ class EtcdLog final : public EventLog {
                  .on_compacted = [this] { is_in_doubt_ = true, is_ending_ = false; }});
   }
 
-  // Single batches cannot be put back in their order.
   void on_delete(const std::set<std::string>& keys) {
+    history_.on_delete(keys);
     if (!is_watch_trusted_)
       is_in_doubt_ = true;
     else if (keys.contains(run_.head()))
       await_end(0s);
-    else
-      removed_ |= std::ranges::any_of(keys, [this](const std::string& key) { return history_.has(key); });
   }
 
   // The watch goes on, and shows whether the job has ended.
@@ -119,9 +117,10 @@ class EtcdLog final : public EventLog {
   }
 
   void undo_deletion() {
+    if (may_act() && history_.delete_if_spoilt()) await_end(0s);
     if (!is_ending_ || removed_) return;
     if (history_.has_seen_probe()) {
-      logger_->warn("somebody has deleted the job's log in etcd");
+      logger_->warn("somebody has deleted or spoilt the job's log in etcd");
       is_ending_ = false, is_in_doubt_ = true;
       history_.put_back_head();
     } else if (Clock::now() >= next_probe_) {
@@ -181,10 +180,17 @@ class EtcdLog final : public EventLog {
       for (std::size_t at = 0; at + sizeof(Event) <= bytes.size(); at += sizeof(Event))
         events.push_back(load<Event>(&bytes[at]));
     }
-    if (history_.is_tampered_with() && !std::exchange(removed_, true))
-      logger_->error("somebody has changed the job's log in etcd; ending the job");
+    if (history_.is_tampered_with() && !is_in_doubt_) await_mending();
     removed_ |= history_.has_ended();
     if (!events.empty()) listener_.on_events(events);
+  }
+
+  void await_mending() {
+    if (!std::exchange(warned_of_tampering_, true))
+      logger_->warn("somebody has changed the job's log in etcd; waiting for another machine to put it back");
+    is_in_doubt_ = may_have_restarted_ = true;
+    is_ending_ = false;
+    next_comparison_ = Clock::now() + kProbeEvery;
   }
 
   // A batch keeps its key and its contents until it has been read back, so it lands once and before the next.
@@ -298,7 +304,7 @@ class EtcdLog final : public EventLog {
   std::deque<Reading> readings_;
   Instant last_read_, next_watch_, next_comparison_, last_contact_ = Clock::now();
   Instant next_probe_, next_send_, refused_since_ = kNever;
-  bool warned_of_refusal_ = false;
+  bool warned_of_refusal_ = false, warned_of_tampering_ = false;
 
   std::mutex mutex_;
   std::deque<Event> unsent_;

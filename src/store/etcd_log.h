@@ -30,8 +30,8 @@ struct EtcdLogOptions {
   EtcdRun run;
   std::size_t preferred_member = 0;
   Duration confirm_spacing = 0s;  // Calls of confirm() that fall within this time share one read.
-  // The run has ended, or its keys have been tampered with. After its end all events came first, unless etcd had also
-  // compacted them away. If all the keys are merely deleted, they are put back.
+  // The run has ended, or has forked. After its end all events came first, unless etcd had also compacted them away.
+  // Keys that are merely deleted or overwritten are put back.
   std::function<void()> on_removed = [] {};
   bool may_go_back = true;  // False for an etcd whose members are never started again.
   bool comes_late = false;  // The run began without this client, which has been away until now.

@@ -20,6 +20,7 @@ class EtcdSeals {
   static std::string_view events_of(std::string_view genuine);
   // Takes a genuine value as the next batch. Returns false, and does not, if its writer had read another log.
   bool take(std::string_view genuine);
+  void keep_only(std::size_t batches) { digests_.resize(1 + batches); }
 
  private:
   struct Seal {

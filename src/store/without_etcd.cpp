@@ -30,6 +30,7 @@ bool EtcdClient::create(const std::string&, const std::string&, std::int64_t, co
   refuse();
 }
 void EtcdClient::erase(const std::string&) { refuse(); }
+bool EtcdClient::erase_all(const std::string&, const std::string&, std::int64_t) { refuse(); }
 std::int64_t EtcdClient::grant_lease(std::chrono::seconds, std::int64_t) { refuse(); }
 void EtcdClient::revoke_lease(std::int64_t) { refuse(); }
 std::vector<EtcdClient::Member> EtcdClient::members() { refuse(); }

@@ -66,6 +66,18 @@ TEST_F(Machines, AreNumberedInOrderAndKeepTheSecretToThemselves) {
   expect_success_on({0, 1, 2});
 }
 
+TEST_F(Machines, OutliveAStrangerWhoDeletesOneBatchOfTheirLog) {
+  start_all();
+  const auto keys = etcd.keys();
+  const auto batch = std::ranges::find_if(keys, [](const auto& one) {
+    return one.key.find("/log/") != std::string::npos && !one.key.ends_with("/head");
+  });
+  ASSERT_NE(batch, keys.end());
+  etcd.control("del " + batch->key);
+  await("the batch", [&] { return std::ranges::count(etcd.keys(), batch->key, &EtcdClient::Entry::key) == 1; });
+  expect_success_on({0, 1, 2});
+}
+
 TEST_F(SecureMachines, LogInOverTls) {
   start_all();
   expect_success_on({0, 1, 2});

@@ -1,6 +1,7 @@
 #!/bin/bash
-# K42's rest. With --etcd http://..., a stranger who knows no secret deletes one batch of the job's log, and the job ends.
-# Cause: etcd orders the batches by the time of their writing, so one alone cannot be put back in its place.
+# K42's rest. With --etcd http://..., a stranger who knows no secret deletes the job's log and compacts etcd, while every
+# launcher is paused. The job ends.
+# Cause: that is all that a launcher sees of a job that has ended without it, and such a job must stay ended.
 # Give etcd passwords or certificates. With the argument `control`, the stranger only reads.
 [ -n "$IN_NAMESPACE" ] || { unshare -n true || exit 2; IN_NAMESPACE=1 exec unshare -n "$0" "$@"; }
 ip link set lo up || exit 2
@@ -11,7 +12,7 @@ cat >test.c <<'END'
 #include <unistd.h>
 int main(void) {
   if (ferry_init()) return 2;
-  fclose(fopen("began", "w")), sleep(6);
+  fclose(fopen("began", "w")), sleep(9);
   if (ferry_barrier() == FERRY_OK) dprintf(1, "RIGHT: the job has run to its end\n");
   ferry_finalize();
 }
@@ -22,11 +23,16 @@ await() { timeout 20 sh -c "until $1; do sleep 0.1; done" || { kill -KILL $(jobs
 etcd --data-dir disk --listen-client-urls http://127.0.0.1:2379 \
   --advertise-client-urls http://127.0.0.1:2379 &>/dev/null &
 etcd=$!
-timeout -s KILL 28 ferry run --job deleted --machines 1 --machine 0 --nodes 2 --etcd http://127.0.0.1:2379 \
+timeout -s KILL 28 sh -c 'echo $$ >launcher; exec "$@"' sh \
+  ferry run --job deleted --machines 1 --machine 0 --nodes 2 --etcd http://127.0.0.1:2379 \
   --secret-file secret -- ./test >log 2>&1 &
 await '[ -e began ]'; verb=del; [ $# = 0 ] || verb=get
 export ETCDCTL_API=3
-etcdctl $verb "$(etcdctl get --prefix --keys-only /ferry/ | grep /log/ | grep -v /head | head -1)" >/dev/null || touch failed
+kill -STOP "$(cat launcher)"
+etcdctl $verb --prefix /ferry/ >/dev/null || touch failed
+etcdctl compact "$(etcdctl put other key -w fields | sed -n 's/"Revision" : //p')" >/dev/null || touch failed
+sleep 6
+kill -CONT "$(cat launcher)"
 wait $!; status=$?; kill -KILL $etcd; wait 2>/dev/null
 [ -e failed ] && exit 2
 [ $status = 0 ] && grep RIGHT log && exit 0

@@ -401,9 +401,31 @@ TEST_F(EtcdLog, IsNotReadInAnOrderThatAStrangerHasChosen) {
   const std::vector<Event> all = clients[0].events();
   stranger.put(first.key, first.value, run.lease);
   Recorder late(log_on(0));
-  await("the end", [&] { return removals == 1 || late.size() > 0; });
-  EXPECT_EQ(late.size(), 0u);
+  late.await_size(all.size());
+  EXPECT_EQ(late.events(), all);
   for (Recorder& client : clients) EXPECT_EQ(client.events(), all);
+  EXPECT_EQ(removals, 0);
+}
+
+TEST_F(EtcdLog, IsPutBackIfAStrangerSpoilsSingleBatchesWhileAllWrite) {
+  EtcdClient stranger(etcd.access(), 0);
+  using Batches = std::vector<EtcdClient::Entry>;
+  const std::function<void(const Batches&)> deeds[] = {
+      [&](const Batches& all) { stranger.erase(all.front().key); },
+      [&](const Batches& all) { stranger.erase(all.back().key); },
+      [&](const Batches& all) { stranger.put(all[2].key, "junk", 0); },
+      [&](const Batches& all) { stranger.erase(all[1].key), stranger.put(all[1].key, all[1].value, run.lease); },
+      [&](const Batches&) { stranger.put(run.log() + "twice", "", 0), stranger.put(run.log() + "twice", "", 0); }};
+  write_and_check(4);
+  for (const auto& deed : deeds) {
+    Batches batches = stranger.list(run.log()).entries;
+    std::erase_if(batches, [&](const auto& one) { return one.key == run.head() || one.value.size() < sizeof(Event); });
+    write_and_check(4, [&] { deed(batches); });
+    Recorder late(log_on(0));
+    late.await_size(clients[0].size());
+    ASSERT_EQ(late.events(), clients[0].events());
+    ASSERT_EQ(removals, 0);
+  }
 }
 
 TEST_F(EtcdLog, IsNotReadWithABatchLeftOut) {
@@ -413,7 +435,9 @@ TEST_F(EtcdLog, IsNotReadWithABatchLeftOut) {
   EtcdClient stranger(etcd.access(), 0);
   stranger.erase(stranger.list(run.log()).entries.front().key);
   Recorder late(log_on(0));
-  await("the end", [&] { return removals == 1 || late.size() > 0; });
+  for (const Instant until = Clock::now() + 3s; Clock::now() < until; std::this_thread::sleep_for(10ms))
+    late->confirm(Clock::now());
+  EXPECT_FALSE(late.has_confirmation_since({}));
   EXPECT_EQ(late.size(), 0u);
 }
 
