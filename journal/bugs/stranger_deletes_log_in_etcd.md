@@ -10,13 +10,20 @@ and deleted again. A reviewer also made a rejoining machine wait, by putting bac
 empty etcd. But one that was paused must not bring back a job that has gone on without it. So each first writes a probe, and waits until its watch
 has shown everything up to that. It puts the head back only while the probe is there. Keys that are no batches may come and go.
 
-**What remains.** The job still ends if single batches are deleted or overwritten, or if etcd has compacted away what a machine has not yet seen.
-The launchers could answer the first by deleting the rest too. But the stranger could then put the batches back before them in another order, which
-looks like a fork, and must end the job. Whoever can write to that etcd can also fill it, or go on deleting. Give it passwords or certificates, or
-leave out `--etcd`, so that the job runs its own.
+**Single batches.** The job still ended if one batch was deleted or overwritten, or if a stranger wrote a key of its own twice. etcd orders batches by the time
+of their writing, so one cannot be put back in its place. A launcher whose watch shows that now deletes the whole log, in a transaction that holds only if
+it has read every batch there. That leaves the case above, for which the launchers ask each other and the longest log is put back. This had been turned down
+because batches that a stranger puts back in another order looked like a fork. But a fork needs a batch that this launcher has never read. Known ones in a wrong
+order are deleted again. A reader that finds a broken chain of seals takes none of it, and waits in place of ending the job.
 
-**Test.** `EtcdLog.IsPutBackIfAStrangerDeletesIt` and `TakesNoEventFromAStranger` for the fix.
-[`open.stranger_deletes_log_in_etcd`](../../tests/open/stranger_deletes_log_in_etcd.sh), which is expected to fail, for what remains.
+**What remains.** The job ends if the log is deleted and etcd is compacted while no launcher watches, since a job that has ended leaves just that.
+And a stranger who hides a batch from a machine that was away, and lets it read later ones, makes two histories. The launchers find that by asking each
+other, and end the job. No rule for reading a store that lies can prevent it: the launchers would have to agree among themselves, as the job's own etcd does.
+So give that etcd passwords or certificates, or leave out `--etcd`.
+
+**Test.** `EtcdLog.IsPutBackIfAStrangerDeletesIt`, `IsPutBackIfAStrangerSpoilsSingleBatchesWhileAllWrite`, `TakesNoEventFromAStranger` and
+`Machines.OutliveAStrangerWhoDeletesOneBatchOfTheirLog` for the fixes.
+[`open.stranger_deletes_log_in_etcd`](../../tests/open/stranger_deletes_log_in_etcd.sh), which is expected to fail, for the compaction.
 
 **Cost.** One more write at the end of a job. Deleting its keys is no longer a way to end one. After a deletion, failovers wait for 3 s.
 
