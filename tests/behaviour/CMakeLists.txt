@@ -1,7 +1,7 @@
 # One suite on the public interface, run in jobs of several shapes.
 add_executable(behaviour_test main.cpp fixture.cpp access.cpp atomics.cpp collectives.cpp limits.cpp phases.cpp refusals.cpp
                fills.cpp nested_accesses.cpp overlap.cpp blocks.cpp packing.cpp pools.cpp requests.cpp sealing.cpp sums.cpp
-               crowds.cpp distance.cpp tearing.cpp transfers.cpp visibility.cpp)
+               crowds.cpp distance.cpp signals.cpp tearing.cpp transfers.cpp visibility.cpp)
 target_include_directories(behaviour_test PRIVATE .. ${PROJECT_SOURCE_DIR}/src)
 target_sources(behaviour_test PRIVATE extremes.cpp scatters.cpp short_rows.cpp)
 target_link_libraries(behaviour_test PRIVATE ferry GTest::gtest)
@@ -40,6 +40,8 @@ add_test(NAME behaviour.one_core
                  ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --ranks-per-node 2 --
                  $<TARGET_FILE:behaviour_test> --gtest_filter=WithOneCore.*)
 set_tests_properties(behaviour.one_core PROPERTIES TIMEOUT 900 ENVIRONMENT FERRY_LEASE=1h)
+behaviour_job(long_vectors 11 3 *AnyLength*:*AllgatherOf*:*TheirOwnColl*)
+behaviour_job(long_vectors_in_rounds 3 2 *AnyLength*:*AllgatherOf*:*TheirOwnColl*:*AllreduceOf* FERRY_MEMORY=64MiB)
 behaviour_job(many_ranks 4 20 *EverySize*)
 behaviour_job(crowd_of_ranks 2 80 WithManyRanks.*)
 behaviour_job(crowded_rank 2 1 WithACrowdedRank.*)
