@@ -48,3 +48,29 @@ Linux 4.18 cannot sleep on several futexes, and some gets are on sockets. The wa
 ## Ctrl-C
 
 Python waits in slices of 0.2 s. Calling back into Python from the wait was rejected: a handler may call ferry, even to free the segment.
+
+## Times
+
+Three runs on 2 nodes of 2 ranks, in µs, on a machine of 32 cores whose load was over 100. So they are only hints.
+They are from `ferry bench calls --only='halo|ping'` and `bench/peers/exchanges.py`. ferry mirrors, and MPI keeps one copy.
+
+| | A halo step, 8 KiB a side | A ping-pong, there and back |
+|---|--:|--:|
+| C | 106, 130, 141 | 93, 143, 150 |
+| C, by two puts and a loop of gets | 121, 167, 302 | |
+| Fortran | 130, 217, 346 | 99, 205, 229 |
+| Python | 262, 314, 462 | 118, 131, 204 |
+| MPI | 45, 63, 64 | 18, 20, 31 |
+| mpi4py | 45, 65, 70 | 18, 21, 24 |
+
+A mirrored signal shows after three messages in a row: to the primary, to the mirror, and back. MPI needs one. What the second row of a
+short put gains by itself was not measured.
+
+## Two mistakes
+
+**Every step took 1,007 to 1,041 µs on a quiet machine,** where the loop of gets took 140 to 158. We had blamed the same figures on a busy
+machine. The wait polled by the short cut of a get, which is shut while the rank has any unreaped write, such as its own signal. So it
+polled in vain until its time for polling was over. It must poll the stripe itself.
+
+**The new status hid a loss.** A pool ends with the highest mark of any rank, and `FERRY_ERR_DEAD_RANK` has a higher number than
+`FERRY_ERR_LOST`. The history check found it. A loss has a bit of its own in the mark.
