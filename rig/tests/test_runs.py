@@ -61,6 +61,16 @@ s.sendto(bytes(60000), ("10.214.0.2", 9))"""
 
             self.assertTrue(wait_until(lambda: sent()[0]["bytes"] > 20000, 10), sent())
 
+    def test_small_packets_overflow_a_link_that_counts_packets(self):
+        send = """import socket
+for _ in range(200):
+    socket.socket(type=socket.SOCK_DGRAM).sendto(b"x", ("10.214.0.2", 9))"""
+        with tempfile.TemporaryDirectory() as out, closing(Network(2, Path(out, "log"))) as network:
+            network.cap(0, Link(0.001, 1 << 20, burst_kib=64, packet_cost=8000, queue_packets=50))
+            network.machines[0].ip("neighbour add 10.214.0.2 lladdr 02:00:00:00:00:02 dev eth0")
+            network.machines[0].run(sys.executable, "-c", send)
+            self.assertTrue(130 < network.overflows(0) < 170, network.overflows(0))
+
     def test_a_full_link_that_is_slowed_goes_on_carrying(self):
         run = self.run_rig("--machines 3 --mbit 200 --at 1:link=40:2 -- halcyon --mib-per-rank 2 --seconds 4")
         sent = [sample["sent"] for sample in run["samples"] if sample["machine"] == 2 and sample["at"] > 2]

@@ -86,11 +86,11 @@ class AmongMany : public testing::Test, protected Outbox {
     const auto ping = message.as<wire::Ping>();
     if (!ping) return;
     ++pings[to];
-    unanswered.emplace_back(to, *ping);
+    if (raw(to) / kEach != lost_machine) unanswered.emplace_back(to, *ping);
   }
   bool congested(NodeId /*node*/) override { return false; }
   void wake(Op& /*op*/) override {}
-  void propose(Event /*event*/) override {}
+  void propose(Event event) override { takeovers += event.kind == EventKind::promote; }
   void confirm(Instant /*asked*/) override {}
 
   void step(Duration length) {
@@ -120,6 +120,8 @@ class AmongMany : public testing::Test, protected Outbox {
   Instant time{1h};
   Duration delay{};
   bool lacks_store = false;
+  std::optional<std::uint32_t> lost_machine;
+  int takeovers = 0;
   std::map<NodeId, int> pings;
   std::deque<std::pair<NodeId, wire::Ping>> unanswered;
 
@@ -160,6 +162,21 @@ TEST_F(AmongMany, NodesThatLackTheStoreOverStrainedLinksAreNotWatchedForThat) {
   pass(2);
   pass(1);
   EXPECT_EQ(pings.size(), partners);
+}
+
+TEST_F(AmongMany, OnlyAStrainedNodeTakesOverWhileTheStoreIsLate) {
+  for (const bool is_strained : {false, true}) {
+    delay = is_strained ? kLongLease / 4 : Duration{};
+    lost_machine.reset();
+    pass(6);
+    for (int tick = 0; tick < 3 * 16; ++tick) {
+      if (tick == 16) lost_machine = 15;
+      step(kLongLease / 16);
+    }
+    EXPECT_EQ(takeovers > 0, is_strained);
+    lost_machine.reset();
+    for (int tick = 0; tick < 16; ++tick) step(kLongLease / 16);
+  }
 }
 
 TEST_F(AmongMany, AFloodOfEventsMakesFewViewsAndAnAnswerOfTheStoreWaitsForNone) {

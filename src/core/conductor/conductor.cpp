@@ -146,7 +146,7 @@ void Conductor::poll(Instant now) {
   liveness_.set_events_known(gossip_.known(), between_views(view_) > Duration{} && now - events_at_ < lease / 4);
   liveness_.poll(now, lanes_at);
   if (tick) {
-    hearing_.poll(now, store_is_up(now));
+    hearing_.poll(now, store_is_up(now), std::max(answered_at_, events_at_));
     failover_.poll(now);
     expulsions_.poll(now, elapsed, store_is_up(now), store_lag());
     room_offers_.poll(now);

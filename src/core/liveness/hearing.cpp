@@ -2,7 +2,7 @@
 
 namespace ferry {
 
-void Hearing::poll(Instant now, bool store_is_up) {
+void Hearing::poll(Instant now, bool store_is_up, Instant store_heard_at) {
   const Witnesses witnesses = liveness_.witnesses();
   const Duration recovery = kLeasesToRecover * lease();
   const auto withhold_for = [&](Duration time) { cleared_at_ = std::max(cleared_at_, now + time); };
@@ -30,7 +30,10 @@ void Hearing::poll(Instant now, bool store_is_up) {
   };
   const bool suspect = watchdog_.is_ailing() || may_lose_most(witnesses, now, is_fading);
   if (suspect && witnesses.are_several()) suspect_until_ = now + recovery, withhold_for(recovery);
-  trusted_ = store_is_up && hears && !suspect;
+  // On a strained link the store answers as late as everybody else. The whole job would wait for that link to drain.
+  const bool store_is_only_late =
+      witnesses.are_several() && liveness_.strain().is_strained(now) && now - store_heard_at < recovery;
+  trusted_ = (store_is_up || store_is_only_late) && hears && !suspect;
 }
 
 // The job has accepted the silence of a node whose shards have all gone on without it. That one is no witness any more.

@@ -10,7 +10,7 @@ class Hearing : ConductorPart {
   Hearing(const ConductorPart& part, const Liveness& liveness, const PathMonitor& paths, const Watchdog& watchdog)
       : ConductorPart(part), liveness_(liveness), paths_(paths), watchdog_(watchdog) {}
 
-  void poll(Instant now, bool store_is_up);
+  void poll(Instant now, bool store_is_up, Instant store_heard_at);
 
   // Enough to move a shard, which can be undone.
   bool is_trusted() const { return trusted_; }

@@ -33,7 +33,7 @@ class Liveness : ConductorPart {
   void set_examining(std::uint32_t probe_bytes) { examining_ = probe_bytes; }
   Crowding& crowding() { return crowding_; }
   const Strain& strain() const { return strain_; }
-  void set_link_signs(wire::LinkSigns signs) { link_signs_ = signs; }    // The same on behalf of Shedding.
+  void set_link_signs(wire::LinkSigns signs) { link_signs_ = signs; }  // The same on behalf of Shedding.
   // And of Gossip.
   void set_events_known(std::uint32_t count, bool is_flooded) { events_known_ = count, is_flooded_ = is_flooded; }
   // `lanes_version` is the newest view that every lane has acted on.
@@ -67,10 +67,10 @@ class Liveness : ConductorPart {
     Instant heard_at, steady_from = kNever, ping_at, granted_at;
     Instant repeat_at, repeated_at;
     bool is_vouched_for = false;  // As of the last poll. Once it is silent, only its own answer helps it.
-    Instant answered;            // The time in the newest ping that it has answered.
-    Instant connected_at;        // When it last answered over the connection.
-    bool has_connected = false;  // Otherwise that is when we began to watch it.
-    std::uint64_t met_in = 0;    // A view in which this agent of the node had joined.
+    Instant answered;             // The time in the newest ping that it has answered.
+    Instant connected_at;         // When it last answered over the connection.
+    bool has_connected = false;   // Otherwise that is when we began to watch it.
+    std::uint64_t met_in = 0;     // A view in which this agent of the node had joined.
     std::uint64_t must_have_seen = 0;
     Instant offer_until;  // A lease from it, which waits for the lanes to reach offer_version.
     std::uint64_t offer_version = 0;

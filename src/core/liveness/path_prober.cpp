@@ -59,13 +59,15 @@ void PathProber::on_round(const Survey& survey, std::set<NodeId> silent) {
 }
 
 // An empty probe ends a connection that the other end has forgotten. A lane that waits for many nodes has met a
-// crowded machine, and sends each only one in a lease.
+// crowded machine, and so waits longer before each, for up to two leases.
 void PathProber::nudge(const std::set<NodeId>& nodes) {
-  const std::uint64_t rounds = std::min(nodes.size() / kProbesInRound, kLateAfter);
-  std::erase_if(nudged_in_, [&](const auto& entry) { return context_.round >= entry.second + rounds; });
-  for (const NodeId node : nodes)
-    if (node != kNoNode && node != context_.self && nudged_in_.emplace(node, context_.round).second)
-      context_.send(node, wire::Probe{});
+  const std::uint64_t rounds = nodes.size() <= kProbesInRound ? 1 : std::min(nodes.size() / 2, 2 * kLateAfter);
+  std::erase_if(silent_rounds_, [&](const auto& entry) { return !nodes.contains(entry.first); });
+  for (const NodeId node : nodes) {
+    if (node == kNoNode || node == context_.self || ++silent_rounds_[node] < rounds) continue;
+    silent_rounds_.erase(node);
+    context_.send(node, wire::Probe{});
+  }
 }
 
 // Requests that now go to another node were not answered by this one.

@@ -75,8 +75,8 @@ class PathProber {
   const std::uint32_t bit_;  // This lane's, in NodeEntry::on_trial and NodeEntry::moved.
   std::map<NodeId, Trial> open_;
   std::map<NodeId, Rest> resting_;
-  std::map<NodeId, std::uint64_t> reset_in_;  // The last round in which a connection with that node ended.
-  std::map<NodeId, std::uint64_t> nudged_in_;  // Only the last lease's rounds.
+  std::map<NodeId, std::uint64_t> reset_in_;       // The last round in which a connection with that node ended.
+  std::map<NodeId, std::uint64_t> silent_rounds_;  // Since the last empty probe.
 };
 
 }  // namespace ferry
