@@ -59,10 +59,12 @@ TEST_P(Background, ThoseWhoWaitAskOnlyAsOftenAsTheirTimeoutNeeds) {
   origin.memory.header().least_timeout = 4 * kLease;
   job->crash(n0, true);
   await_copying();
-  job->agent(placement(r0).primary).lanes[0].pause_until(job->world.now() + 5 * kLease);
+  job->agent(placement(r0).primary).lanes[0].pause_until(job->world.now() + 6 * kLease);
   issue(r4, put);
-  pass(4 * kLease);
-  const std::uint64_t questions = origin.lanes[0].sent[kKindOf<wire::AskRepair>];
+  pass(kLease);
+  const std::uint64_t& questions = origin.lanes[0].sent[kKindOf<wire::AskRepair>];
+  EXPECT_EQ(questions, 0U);
+  for (int step = 0; step < 4 * 32; ++step, pass(kLease / 32)) origin.memory.entry(r0).wants_repair_news = true;
   EXPECT_GT(questions, 8U);
   EXPECT_LE(questions, 12U);
 }

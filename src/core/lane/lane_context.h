@@ -161,6 +161,11 @@ class LaneContext {
 
   // When a stream that waits for a repair should next ask how far that has come.
   Instant next_question() const;
+  // Whether a rank needs the answer. Those that have not told their timeout always do.
+  bool take_question(ShardId shard) const {
+    return memory.entry(owner_of(shard)).wants_repair_news.exchange(false) ||
+           memory.header().least_timeout.load() == Duration{};
+  }
 
   // Every op passes through accept once, and then through finish once. A malformed one is refused here.
   std::optional<Work> accept(Op& op);
