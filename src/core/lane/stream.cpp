@@ -297,7 +297,7 @@ void Stream::on_alarm(Instant now) {
   if (now >= ask_at_) {
     ask_at_ = kNever;
     if (placement_.is_being_repaired() && !is_idle()) {
-      context_.send(placement_.primary, wire::AskRepair{shard_, placement_.epoch});
+      if (context_.take_question(shard_)) context_.send(placement_.primary, wire::AskRepair{shard_, placement_.epoch});
       follow_repair();
     }
   }

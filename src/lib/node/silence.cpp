@@ -30,6 +30,7 @@ Duration Silence::extend(const Attachment& attachment, ShardId shard, Awaiting a
                          Duration limit) {
   const Duration used = measure(attachment, shard, awaiting, step, limit);
   if (used >= attachment.settings().timeout) ++timeouts;
+  if (used >= limit / 4) attachment.memory().entry(owner_of(shard)).wants_repair_news = true;
   return used;
 }
 

@@ -86,6 +86,7 @@ struct RankEntry {
   std::atomic<bool> awaits_second_copy;      // As in Placement.
   std::atomic<bool> awaits_holder;           // Its writes wait for a takeover, a repair or a silent node.
   std::atomic<std::uint32_t> repair_news;    // Rises while this node's requests wait for a repair that advances.
+  std::atomic<bool> wants_repair_news;       // A rank has used up some of its timeout. Cleared by the lane that asks.
   std::atomic<bool> lost[2];                 // These four are indexed by is_unmirrored.
   std::atomic<std::uint32_t> queue_news[2];  // Rises while the oldest of this node's requests are being answered.
   std::atomic<std::uint32_t> epoch[2];
@@ -109,7 +110,7 @@ struct NodeEntry {
   std::atomic<OperatorOrder> order;     // About that node, until this one's conductor has proposed it.
   std::atomic<bool> blocked;            // For observers: it answers pings, but no data moves between it and this node.
   std::atomic<bool> silent;             // For observers: it has answered no ping of this node's for a lease.
-  std::atomic<bool> vouched_for;        // It is watched, and only overloaded if it is late (core/liveness/strain.h).
+  std::atomic<bool> vouched_for;        // The link to it works, but is strained (core/liveness/strain.h).
   // A bit for each lane (core/liveness/path_prober.h). The conductor and the lane both set the first, and only the lane
   // clears it. The lane sets the second, and the conductor clears it.
   std::atomic<std::uint32_t> on_trial, moved;
