@@ -131,6 +131,8 @@ whose neighbours crawl on the same link, is exactly what starvation looks like. 
 
 ## What is left
 
+[A link that counts packets](packets-of-a-loss.md) showed a second collapse, and a fault of one way that this design hid for too long.
+
 1. Below about 1 Mbit/s for each node, a node can go seven leases without any proof, and lose a shard.
 2. A machine of one node has no neighbours to vouch for its link. With hundreds of peers its connections could starve too. Excusing it for crawling toward *other* machines would hide a fault between two.
 3. Resets and large probes are still for each pair of nodes. They are rarer, and not bounded for a machine.

@@ -86,11 +86,11 @@ class AmongMany : public testing::Test, protected Outbox {
     const auto ping = message.as<wire::Ping>();
     if (!ping) return;
     ++pings[to];
-    if (raw(to) / kEach != lost_machine) unanswered.emplace_back(to, *ping);
+    if (raw(to) / kEach != lost_machine && to != unreachable) unanswered.emplace_back(to, *ping);
   }
   bool congested(NodeId /*node*/) override { return false; }
   void wake(Op& /*op*/) override {}
-  void propose(Event event) override { takeovers += event.kind == EventKind::promote; }
+  void propose(Event event) override { proposed.insert(event.kind); }
   void confirm(Instant /*asked*/) override {}
 
   void step(Duration length) {
@@ -121,7 +121,8 @@ class AmongMany : public testing::Test, protected Outbox {
   Duration delay{};
   bool lacks_store = false;
   std::optional<std::uint32_t> lost_machine;
-  int takeovers = 0;
+  NodeId unreachable = kNoNode;
+  std::set<EventKind> proposed;
   std::map<NodeId, int> pings;
   std::deque<std::pair<NodeId, wire::Ping>> unanswered;
 
@@ -173,10 +174,21 @@ TEST_F(AmongMany, OnlyAStrainedNodeTakesOverWhileTheStoreIsLate) {
       if (tick == 16) lost_machine = 15;
       step(kLongLease / 16);
     }
-    EXPECT_EQ(takeovers > 0, is_strained);
+    EXPECT_EQ(proposed.contains(EventKind::promote), is_strained);
     lost_machine.reset();
     for (int tick = 0; tick < 16; ++tick) step(kLongLease / 16);
   }
+}
+
+TEST_F(AmongMany, ANodeThatFellSilentUnderStrainIsAskedForThoughTheStrainHasPassed) {
+  delay = kLongLease / 4;
+  pass(6);
+  unreachable = conductor.view().buddy(r3);
+  pass(8);
+  delay = {};
+  pass(10);
+  EXPECT_TRUE(proposed.contains(EventKind::miss));
+  EXPECT_FALSE(proposed.contains(EventKind::expel));
 }
 
 TEST_F(AmongMany, AFloodOfEventsMakesFewViewsAndAnAnswerOfTheStoreWaitsForNone) {

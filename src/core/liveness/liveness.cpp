@@ -67,6 +67,9 @@ void Liveness::poll(Instant now, std::uint64_t lanes_version) {
       peer.repeated_at = now;
       ping(node, now, true);
       if (peer.is_vouched_for && !strain_.hears_machine_of(node, lease() / 2, now)) ask_for_voucher(node, now);
+    } else if (silent && (has_voucher || strain_.is_strained(now)) && now - peer.repeated_at >= lease() / 2) {
+      peer.repeated_at = now;
+      ask_for_voucher(node, now);  // That still saves it from being expelled unasked.
     }
   }
 }
@@ -74,7 +77,8 @@ void Liveness::poll(Instant now, std::uint64_t lanes_version) {
 // A node's partners are spread over the machines, so it may watch no other on that one.
 void Liveness::ask_for_voucher(NodeId node, Instant now) {
   for (const NodeId neighbour : {NodeId{raw(node) + 1}, NodeId{raw(node) - 1}})
-    if (view_.is_live(neighbour) && !view_.are_apart(neighbour, node)) return ping(neighbour, now, true);
+    if (view_.is_live(neighbour) && !view_.are_apart(neighbour, node) && !is_silent(neighbour, now))
+      return ping(neighbour, now, true);
 }
 
 // Only a partner has a lease to give, or shards to lose. The repeats of a small job burden no link.

@@ -26,6 +26,7 @@ class Strain : ConductorPart {
     Machine& machine = machines_[view_.node(from).machine];
     machine.heard_at = now;
     if (says_strained) machine.strained_until = now + 2 * lease();
+    if (now < std::max(strained_until_, machine.strained_until)) machine.vouched_at = now;
   }
 
   void on_answer(NodeId from, bool is_late, Instant now) {
@@ -43,21 +44,24 @@ class Strain : ConductorPart {
   bool is_strained(Instant now) const { return now < strained_until_; }
 
   bool hears_machine_of(NodeId node, Duration within, Instant now) const {
-    const auto found = machines_.find(view_.node(node).machine);
-    return found != machines_.end() && now - found->second.heard_at < within;
+    return has_happened(&Machine::heard_at, node, now - within);
   }
 
   // Whether something within that time vouches for the node.
   bool vouches_for(NodeId node, Duration within, Instant now) const {
-    return hears_machine_of(node, within, now) &&
-           now < std::max(strained_until_, machines_.at(view_.node(node).machine).strained_until);
+    return has_happened(&Machine::vouched_at, node, now - within);
   }
 
  private:
   struct Machine {
-    Instant heard_at, strained_until;
+    Instant heard_at, vouched_at, strained_until;
     Instant answers_until, late_until;  // For so long it counts as one that answers, and as one that does so late.
   };
+
+  bool has_happened(Instant Machine::*last, NodeId node, Instant since) const {
+    const auto found = machines_.find(view_.node(node).machine);
+    return found != machines_.end() && found->second.*last > std::max(since, Instant{});
+  }
 
   std::unordered_map<std::uint64_t, Machine> machines_;
   Instant strained_until_;
