@@ -186,7 +186,7 @@ TEST_F(AmongMany, ANodeThatFellSilentUnderStrainIsAskedForThoughTheStrainHasPass
   unreachable = conductor.view().buddy(r3);
   pass(8);
   delay = {};
-  pass(10);
+  pass(12);  // It was vouched for during three of its 15 leases.
   EXPECT_TRUE(proposed.contains(EventKind::miss));
   EXPECT_FALSE(proposed.contains(EventKind::expel));
 }

@@ -76,6 +76,7 @@ void Liveness::poll(Instant now, std::uint64_t lanes_version) {
 
 // A node's partners are spread over the machines, so it may watch no other on that one.
 void Liveness::ask_for_voucher(NodeId node, Instant now) {
+  if (!view_.are_apart(node, self_)) return;
   for (const NodeId neighbour : {NodeId{raw(node) + 1}, NodeId{raw(node) - 1}})
     if (view_.is_live(neighbour) && !view_.are_apart(neighbour, node) && !is_silent(neighbour, now))
       return ping(neighbour, now, true);
