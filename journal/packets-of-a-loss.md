@@ -4,6 +4,7 @@
 fifth while its packets rose. The job stalled for 99 s, and 11 healthy nodes were expelled. The rig had never shown that, since its links counted only bytes.
 
 **The result.** The rig shows it now, and the job that never recovered there finishes with nobody expelled. Its stall is still 31 s, because the slow link must drain.
+On the 16 real machines, `a45c8cfd` stalled for 5.1 and 4.5 s, with no needless failover. Their hosts took at most 2.1 cores then, as in the earlier run of 13.8 s, so the worse case is untried.
 
 All figures are single runs on a shared machine of 32 cores, at loads of 40 to 270. Trust the counts more than the times.
 
@@ -58,6 +59,9 @@ Each row adds to the one before. The loss itself accounts for 64 failovers. The 
 **What failed.** One empty probe in a lease for every job made a healed path open so late that `Blame.ANodeThatWasInDoubtJustNowBlamesNobody` expelled a node. Repeats at half a lease for every job let leases
 lapse. Both are thinned only where there are many.
 
+**The slow machine expelled healthy nodes** in one of the first ten runs of `faults.loss_beside_a_slow_tunnel_feeds_on_nothing`. We infer that a stuck connection outlasted the strain, which a story in
+`AmongMany` repeats. So a machine that has vouched at any time of a node's silence now has it asked for. Twenty more runs expelled nobody.
+
 **What it costs.** A single node that stops on a strained machine is failed over after four leases in place of one, and expelled after twice `FERRY_EXPEL`. A lane's connection that a firewall has
 forgotten is replaced after four leases, in place of one and a half. On a crowded machine, of the trials with nodes that are no partners, only one at a time counts beyond three leases.
 
@@ -68,7 +72,7 @@ and their replies crawled out. That excused the trials that met the fault. Now e
 
 | Leases until the first failover; and the last | Before | After |
 |---|---|---|
-| The machine, inward | 19.5; 20.4 and 9.7; 18.5 and 16.2; over 20 | 10.4; 13.1 |
+| The machine, inward | 19.5; 20.4 and 9.7; 18.5 and 16.2; over 20 | 10.4; 13.1 and 8.2; 12.9 and 9.1; 12.8 and 8.6; 14.9 |
 | The machine, outward | 11.0; 14.3 | 10.8; 15.2 |
 | One node | 9.9; 15.0 | 8.1; 9.2 |
 
@@ -78,5 +82,6 @@ The promise counts from the first request that meets the fault at a node, which 
 
 1. **The slow link loses a quarter of its packets for as long as it has a backlog,** since hundreds of connections each keep a few under way. Only one connection for each pair of machines would end that.
 2. Its launcher hears the log seconds late meanwhile. In the last row its repairs began 8 s after the others'.
-3. About ten failovers are needless. No primary moves, so they replace mirrors, probably those that cannot record their repairs.
+3. About ten failovers are needless. Most replace mirrors, probably those that cannot record their repairs. In the test, whose log is on the machines, up to 8 healthy shards moved too. It took 9,200 to 17,800 dials
+   in its last ten runs, **one of which exceeded its limit of 15,000.** `9243b656` took 280,000 in both of its runs, and had not ended after 200 s.
 4. With 256 nodes whose links were *all* a fifteenth of the real ones, at a load of 280, 88 healthy shards moved and nobody was expelled. Examinations sent as many bytes as the gets. That was before the last two rows.
