@@ -124,7 +124,10 @@ void LaneConnection::deliver(const Message& reply, Payload payload) {
     if (data->lent && owed_.size() < owed_.capacity()) owed_.push_back(header_for(repay_of(*data), {}));
     end_get(data->tag, data->status == FERRY_OK ? payload.bytes() : Bytes());
   }
-  if (const auto retry = reply.as<wire::Retry>()) end_get(retry->tag, {});
+  if (const auto retry = reply.as<wire::Retry>()) {
+    refused_at_ = Clock::now();
+    end_get(retry->tag, {});
+  }
 }
 
 // A get is never empty, so one that has no data goes to the agent.

@@ -27,6 +27,9 @@ class LaneConnection final : public Transport, Decoder::Sink {
   // For one more get. Only good for comparing connections.
   Duration expected_wait(Instant now) const { return (response_time_.at(now) + 1us) * (gets_.size() + 1); }
 
+  // A lane refuses what it cannot answer at once for another lane's shard, and such gets seldom come alone.
+  bool suits_any_shard() const { return gets_.size() < 2 && Clock::now() >= refused_at_ + 10ms; }
+
   // Returns false, having done nothing to the op, if the get cannot go this way now.
   // The data goes to `into`, and then the op's landing is cleared; if that is empty, to the landing.
   bool start(Op& op, std::uint32_t epoch, MutableBytes into);
@@ -48,7 +51,7 @@ class LaneConnection final : public Transport, Decoder::Sink {
   void end_get(std::uint64_t tag, Bytes data);
   bool read_some();
   void sleep(Lock& lock, Duration limit);
-  void pass_to_agent(Op& op) const { attachment_.submit(op, lane_); }
+  void pass_to_agent(Op& op) const { attachment_.submit(op, attachment_.channel_of(op.shard)); }
   void hang_up();
 
   const Attachment& attachment_;
@@ -61,7 +64,7 @@ class LaneConnection final : public Transport, Decoder::Sink {
   std::size_t awaited_bytes_ = 0;  // The bytes of their replies, at most kDirectGetWindow.
   std::vector<Message> owed_;      // A Repay for each lent reply. They go with the next get.
   std::uint64_t last_tag_ = 0;
-  Instant heard_at_;
+  Instant heard_at_, refused_at_;
   // A reply may lie unread while the rank computes, so only the time that it has spent waiting is held against it.
   Duration waited_{};  // Since the last reply.
   ResponseTime response_time_{250ms};
