@@ -88,6 +88,65 @@ TEST(DirectGets, AGetShowsNoWriteThatIsNotMirrored) {
   job.on(0, [=] { EXPECT_EQ(get(memory), 42u); });
 }
 
+// Rank 0 asks lane 0 of each node, and the shards of odd ranks belong to lane 1.
+class GetsFromAnotherLane : public testing::Test {
+ protected:
+  static Shape two_lanes(int nodes, const std::string& lease = "10min") {
+    Shape shape = with_direct_gets(nodes, 2, lease);
+    std::ranges::replace(shape.settings, std::string("FERRY_LANES=1"), std::string("FERRY_LANES=2"));
+    return shape;
+  }
+};
+
+TEST_F(GetsFromAnotherLane, ShowNoWriteThatIsNotMirrored) {
+  Job job(two_lanes(3));
+  const ferry_address memory = filled(job, 3, 8);
+  await_connection(job, 0, memory);
+  job.pause_agent(2);
+  job.on(3, [=] { put(memory, 42); });
+  job.on(0, [=] {
+    uint64_t word;
+    expect_timeout(FERRY_ERR_UNREACHABLE, [&] { return ferry_get(&word, memory, 8, nullptr); });
+  });
+  job.resume(2);
+  job.on(0, [=] { EXPECT_EQ(get(memory), 42u); });
+}
+
+TEST_F(GetsFromAnotherLane, ShowAllOfAPutWhoseRankHasStoppedHalfway) {
+  Job job(two_lanes(3));
+  const ferry_address memory = filled(job, 3, 64 * KiB);
+  await_connection(job, 0, memory);
+  job.on(3, [=] { await_in_place(memory), stop_at_first_store({memory.segment, 3, 32 * KiB}); });
+  job.start(3, [=] { put_pattern(memory, 64 * KiB, 8); });
+  job.await_paused(3);
+  job.on(0, [=] { EXPECT_TRUE(holds_pattern(memory, 64 * KiB, 8)); });
+  job.resume(1);
+  job.finish(3);
+}
+
+TEST_F(GetsFromAnotherLane, FollowAShardThatMovesAwayAndBack) {
+  Job job(two_lanes(4, "500ms"));
+  const ferry_address memory = filled(job, 3, 8);
+  await_connection(job, 0, memory);
+  job.pause_node(1);
+  job.on(6, [=] { get(memory), put(memory, 42), flush(3); });
+  job.resume(1);
+  job.on(0, [=] { EXPECT_EQ(get(memory), 42u); });
+  job.await_home(memory, 0);
+  await_connection(job, 0, memory);
+}
+
+// The first get for a lane that has not been dialled would go through the agent.
+TEST_F(GetsFromAnotherLane, NeedNoConnectionToTheLaneOfTheirShard) {
+  Job job(two_lanes(2));
+  const ferry_address memory = filled(job, 3, 8, {.unmirrored = true});
+  await_connection(job, 0, {memory.segment, 2, 0});
+  job.on(0, [=] {
+    EXPECT_TRUE(goes_direct(memory));
+    EXPECT_TRUE(holds_pattern(memory, 8, 7));
+  });
+}
+
 TEST(DirectGets, Trap8ALateReplyLandsNowhere) {
   static std::vector<uint64_t> buffer;
   for (bool abandon : {false, true}) {

@@ -35,6 +35,7 @@ AgentThread::AgentThread(Agent& agent, std::uint32_t index)
 Instant AgentThread::now() { return agent_.machine().watch.read(around_.world.now()); }
 
 void AgentThread::send(NodeId to, const Message& message, Bytes payload) {
+  if (message.handling().rank_connection != 0) return reply_to_rank_.assign(payload.begin(), payload.end());
   transmit(to, message, payload, Network::Handling::copy);
 }
 
@@ -108,6 +109,14 @@ LaneThread::LaneThread(Agent& agent, std::uint32_t index) : AgentThread(agent, i
 void LaneThread::offer(std::shared_ptr<const View> view) {
   offered_ = std::move(view);
   ring();
+}
+
+std::vector<std::byte> LaneThread::answer_rank(const Agent& from, wire::Get get, Bytes runs) {
+  if (is_halted() || is_paused(around_.world.now()) || !view_ || !view_->is_live(from.node, from.incarnation))
+    return {};
+  get.rank_connection = 1;
+  lane->on_message(from.node, get, Payload(runs));
+  return std::exchange(reply_to_rank_, {});
 }
 
 void LaneThread::step() {

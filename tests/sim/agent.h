@@ -65,12 +65,15 @@ class AgentThread : public Actor, public Outbox, protected Network::Receiver {
   Agent& agent_;
   Surroundings& around_;
   const std::uint32_t index_;
+  std::vector<std::byte> reply_to_rank_;
 };
 
 class LaneThread : public AgentThread {
  public:
   LaneThread(Agent& agent, std::uint32_t index);
   void offer(std::shared_ptr<const View> view);  // A lane that is slow skips views.
+  // As on a rank's own connection, but without a network. Empty if the get is refused.
+  std::vector<std::byte> answer_rank(const Agent& from, wire::Get get, Bytes runs);
   ReceivePool pool;
   std::optional<Lane> lane;
   std::uint64_t trickle = 0;  // Bytes that each of its connections seems to carry in a lease, whatever arrives.

@@ -208,6 +208,7 @@ void add_up(Cluster& cluster, Coverage& total) {
   total.failures += cluster.view().failures();
   for (const Process& process : cluster.processes) {
     total.mixed_in_repairs += process.mixed_in_repairs;
+    total.any_lane_reads += process.any_lane_reads;
     total.mixed_in_moves += process.mixed_in_moves;
     total.direct_writes += process.direct_writes;
     total.direct_reads += process.direct_reads;

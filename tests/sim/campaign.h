@@ -12,7 +12,7 @@ struct Coverage {
   std::uint64_t failovers, failures, lost_shards;
   std::uint64_t newcomers, outlived;  // The second counts jobs that finished without any of their first agents.
   std::uint64_t pools_checked, tasks_repeated, tasks_given_back;
-  std::uint64_t mixed, mixed_in_repairs, mixed_in_moves, words_judged, words_undecided;
+  std::uint64_t mixed, mixed_in_repairs, mixed_in_moves, any_lane_reads, words_judged, words_undecided;
   std::uint64_t longest_turn;  // The most, and not a sum.
 };
 

@@ -92,6 +92,8 @@ void print_totals(const Board& board, Duration elapsed) {
     fmt::print("{} mixed operations ({} in repairs, {} in moves) met in {} words, {} of them undecided\n",
                total(&Coverage::mixed), total(&Coverage::mixed_in_repairs), total(&Coverage::mixed_in_moves),
                total(&Coverage::words_judged), total(&Coverage::words_undecided));
+  if (total(&Coverage::any_lane_reads) != 0)
+    fmt::print("{} gets were answered by another lane than their shard's\n", total(&Coverage::any_lane_reads));
   if (total(&Coverage::pools_checked) == 0) return;
   fmt::print("{} checks of a pool's sums, {} tasks run again, {} given back\n", total(&Coverage::pools_checked),
              total(&Coverage::tasks_repeated), total(&Coverage::tasks_given_back));

@@ -62,7 +62,7 @@ class Process : public Actor {
   std::function<void(RankSet team, const Outcome&)> on_outcome;
   std::uint64_t direct_reads = 0, direct_writes = 0, mirror_reads = 0, cache_hits = 0;
   std::uint64_t pools_checked = 0, tasks_repeated = 0, tasks_given_back = 0;
-  std::uint64_t mixed_in_repairs = 0, mixed_in_moves = 0;
+  std::uint64_t mixed_in_repairs = 0, mixed_in_moves = 0, any_lane_reads = 0;
 
   struct Allocation {
     Segment segment;
@@ -126,6 +126,7 @@ class Process : public Actor {
   Task mix(Order order);
   Task chase(Order order, RankSet holders);
   Task send_as_batch(Part part, Action list, Bytes payload);
+  bool get_mixed_from_any_lane(WordHistory::Operation& get, Bytes runs);
   Task get_mixed_directly(WordHistory::Operation& get, Bytes runs, bool& done);
   Task apply_mixed(Action action, Bytes payload, std::byte* base);
   void end_mixed(const Slot& slot);

@@ -31,6 +31,7 @@ Task Process::mix(Order order) {
     const bool relayed = world_.random.one_in(8);
     bool done = false;
     if (action.verb == Verb::get && !relayed) co_await get_mixed_directly(operation, drawn.payload, done);
+    if (action.verb == Verb::get && !relayed && !done) done = get_mixed_from_any_lane(operation, drawn.payload);
     if (done) continue;
 
     Slot& slot = prepare(part.shard, action);
@@ -92,6 +93,25 @@ Task Process::get_mixed_directly(WordHistory::Operation& get, Bytes runs, bool& 
   done = true;
   ++direct_reads;
   agent_.around.words.end_get(get, runs, found);
+}
+
+// As OwnSocketRoute, but never of the shard's own lane, which could answer later.
+bool Process::get_mixed_from_any_lane(WordHistory::Operation& get, Bytes runs) {
+  const ShardId shard = get.part.shard;
+  const auto is_ahead = [&](const Slot& slot) { return slot.busy && slot.op->shard == shard; };
+  const RankEntry& entry = memory_.entry(owner_of(shard));
+  const NodeId primary = is_unmirrored(shard) ? entry.home : entry.primary.load();
+  const std::uint32_t epoch = entry.epoch[is_unmirrored(shard)], lanes = memory_.header().lanes;
+  const std::uint32_t lane = (lane_of(shard, lanes) + 1) % lanes;
+  if (primary == kNoNode || primary == agent_.node || epoch == kAnyEpoch || lanes == 1) return false;
+  const auto& agents = agent_.around.machines[raw(primary)].agents;
+  if (agents.empty() || lane >= agents.back()->lanes.size() || std::ranges::any_of(slots_, is_ahead)) return false;
+  const wire::Get request{.shard = shard, .epoch = epoch, .failures = memory_.header().failures, .action = get.action};
+  const std::vector<std::byte> found = agents.back()->lanes[lane].answer_rank(agent_, request, runs);
+  if (found.empty()) return false;
+  ++any_lane_reads;
+  agent_.around.words.end_get(get, runs, found);
+  return true;
 }
 
 // Row by row, and it can be stopped after any one of them.

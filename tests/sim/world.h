@@ -46,6 +46,7 @@ class Actor {
   void wake_at(Time at) { due_ = std::min(due_, at); }
   void pause_until(Time until) { paused_until_ = std::max(paused_until_, until); }
   void resume() { paused_until_ = {}; }
+  bool is_paused(Time now) const { return now < paused_until_; }
   void halt() { halted_ = true; }
   bool is_halted() const { return halted_; }
 

@@ -52,12 +52,14 @@ bool OwnSocketRoute::send(PendingOp& pending, PendingOp::Kind kind, RequestId re
   std::uint32_t epoch = entry.epoch[is_unmirrored(op.shard)].load(std::memory_order_relaxed);
   if (primary == memory.shape().node || epoch == kAnyEpoch) return false;
 
-  LaneConnection* connection = ready_connection(primary, op.shard);
+  const std::uint32_t lane = attachment_.channel_of(op.shard);
+  LaneConnection* connection = op.seal ? nullptr : connection_for_any_shard(primary);
+  if (connection == nullptr) connection = ready_connection(primary, lane);
   if (op.seal && !is_unmirrored(op.shard) && memory.header().may_trust_seals(Clock::now())) {
     epoch = kAnyEpoch;
     if (const NodeId standby = entry.standby.load(std::memory_order_relaxed); standby != kNoNode)
       connection =
-          better(connection, ready_connection(standby, op.shard), memory.entry(standby), attachment_.settings().lease);
+          better(connection, ready_connection(standby, lane), memory.entry(standby), attachment_.settings().lease);
   }
   if (connection == nullptr) return false;
 
@@ -67,10 +69,16 @@ bool OwnSocketRoute::send(PendingOp& pending, PendingOp::Kind kind, RequestId re
   return true;
 }
 
+// Each rank asks the lane of its own number, so that lanes share the gets evenly, however hot one block is.
+LaneConnection* OwnSocketRoute::connection_for_any_shard(NodeId node) {
+  LaneConnection* connection = ready_connection(node, attachment_.channel_of(shard_of(attachment_.rank(), false)));
+  return connection != nullptr && connection->suits_any_shard() ? connection : nullptr;
+}
+
 // Null while there is none, and then one is dialled.
-LaneConnection* OwnSocketRoute::ready_connection(NodeId node, ShardId shard) {
+LaneConnection* OwnSocketRoute::ready_connection(NodeId node, std::uint32_t lane) {
   if (node == kNoNode || node == attachment_.memory().shape().node) return nullptr;
-  LaneConnection& connection = connection_to(node, attachment_.channel_of(shard));
+  LaneConnection& connection = connection_to(node, lane);
   if (connection.is_dialling())
     collect_connections();
   else

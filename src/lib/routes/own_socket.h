@@ -1,4 +1,4 @@
-// The route for gets on a small job: the rank asks the lane that serves the shard, or for sealed bytes the quicker
+// The route for gets on a small job: the rank asks a lane of the shard's primary, or for sealed bytes the quicker
 // of its two holders, over a connection of its own. That saves two hand-overs and a copy. InFlight's lock must be held
 // throughout.
 #pragma once
@@ -20,7 +20,8 @@ class OwnSocketRoute {
   bool send(PendingOp& pending, PendingOp::Kind kind, RequestId request);
 
  private:
-  LaneConnection* ready_connection(NodeId node, ShardId shard);
+  LaneConnection* connection_for_any_shard(NodeId node);
+  LaneConnection* ready_connection(NodeId node, std::uint32_t lane);
   LaneConnection& connection_to(NodeId node, std::uint32_t lane);
   void collect_connections();
 
