@@ -124,6 +124,33 @@ TEST_F(GetsFromAnotherLane, ShowAllOfAPutWhoseRankHasStoppedHalfway) {
   job.finish(3);
 }
 
+TEST_F(GetsFromAnotherLane, AreNotAnsweredWithoutALease) {
+  Job job(two_lanes(3, "500ms"));
+  const ferry_address memory = filled(job, 3, 8);
+  await_connection(job, 0, memory);
+  job.pause_store();
+  job.pause_agent(2);
+  std::this_thread::sleep_for(600ms);
+  job.on(0, [=] {
+    uint64_t word;
+    expect_timeout(FERRY_ERR_UNREACHABLE, [&] { return ferry_get(&word, memory, 8, nullptr); });
+  });
+  job.resume(2);
+  job.resume_store();
+}
+
+TEST_F(GetsFromAnotherLane, ShowEachChangeOfAHotBlock) {
+  Job job(two_lanes(2));
+  const ferry_address memory = filled(job, 3, 64 * KiB);
+  await_connection(job, 0, memory);
+  for (uint64_t identity = 8; identity < 12; ++identity) {
+    job.on(1 + identity % 2, [=] { put_pattern(memory, 64 * KiB, identity), flush(3); });
+    job.on(0, [=] {
+      for (int i = 0; i < 20; ++i) EXPECT_TRUE(holds_pattern(memory, 64 * KiB, identity));
+    });
+  }
+}
+
 TEST_F(GetsFromAnotherLane, FollowAShardThatMovesAwayAndBack) {
   Job job(two_lanes(4, "500ms"));
   const ferry_address memory = filled(job, 3, 8);

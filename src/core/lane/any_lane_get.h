@@ -10,35 +10,47 @@
 
 namespace ferry {
 
-// Into the lane's scratch. If this fails, that may hold anything.
-[[nodiscard]] inline bool read_for_other_lane(const LaneContext& context, const wire::Get& get, Bytes runs) {
+// A copy of the bytes: a kept one, or else in the lane's scratch. Empty if they cannot be had at once.
+inline Payload read_for_other_lane(const LaneContext& context, const wire::Get& get, Bytes runs) {
   const View& view = *context.view;
   const Action& action = get.action;
-  if (raw(owner_of(get.shard)) >= view.layout().ranks() || get.after != 0 || action.has(Action::receipts)) return false;
+  if (raw(owner_of(get.shard)) >= view.layout().ranks() || get.after != 0 || action.has(Action::receipts)) return {};
   const Placement placement = view.placement(get.shard);
-  if (!placement.led_by(context.self) || placement.epoch != get.epoch || get.failures != view.failures()) return false;
+  if (!placement.led_by(context.self) || placement.epoch != get.epoch || get.failures != view.failures()) return {};
   // The shard's lane must have cut off just those failed nodes that the origin knows of, before the copy and after it.
   const Inbox& owner = context.memory.header().inboxes[lane_of(get.shard, view.rules().lanes)];
   const auto has_same_view = [&] { return owner.view_version == view.version(); };
-  if (!has_same_view()) return false;
+  if (!has_same_view()) return {};
 
   const sanitizer::OptimisticReads optimistic;
   const NodeMemory mapped(context.memory.at(Place{}));  // An agent never unmaps what has been a segment.
   LocalPath path(mapped, get.shard, action.segment, reach_of(action, runs), 0);
   // Unlike a rank, a lane does not know that nobody is freeing the segment.
   const auto has_segment = [&] { return path.gate().extents[slot_of(action.segment)].segment == action.segment; };
-  if (!path || !has_segment() || !path.is_open() || !path.begin_read(stripes_of(action, runs), false)) return false;
-  gather(action, runs, path.base(), context.scratch.get());
-  return path.end_read() && has_segment() && path.may_trust([&] { return context.outbox.now(); }) && has_same_view();
+  if (!path || !has_segment() || !path.is_open() || !path.begin_read(stripes_of(action, runs), false)) return {};
+  Payload copy =
+      action.runs == 0 ? context.outbox.kept_copy_of({path.base() + action.offset, action.bytes}) : Payload();
+  if (copy.bytes().empty()) {
+    gather(action, runs, path.base(), context.scratch.get());
+    copy = Payload(Bytes(context.scratch.get(), action.bytes));
+  }
+  const auto now = [&] { return context.outbox.now(); };
+  if (!path.end_read() || !has_segment() || !path.may_trust(now) || !has_same_view()) return {};
+  return copy;
 }
 
 inline void answer_for_other_lane(LaneContext& context, NodeId from, const wire::Get& get, Bytes runs) {
   context.repair_pace.on_request(get.action.bytes);
-  if (!read_for_other_lane(context, get, runs)) return context.send(from, retry_of(get));
+  const Payload copy = read_for_other_lane(context, get, runs);
+  if (copy.bytes().empty()) return context.send(from, retry_of(get));
   context.inbox.requests_served += 1;
-  const wire::Data reply{
+  Message reply = wire::Data{
       .shard = get.shard, .epoch = get.epoch, .tag = get.tag, .rank_connection = get.rank_connection, .sealed = true};
-  context.send(from, reply, Payload(Bytes(context.scratch.get(), get.action.bytes)));
+  reply.payload_checksum = copy.checksum();
+  if (copy.bytes().data() == context.scratch.get())
+    context.outbox.send(from, reply, copy.bytes());
+  else
+    context.outbox.lend(from, reply, copy.bytes());
 }
 
 }  // namespace ferry
