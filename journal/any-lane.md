@@ -25,6 +25,12 @@ By lot within one run, on quiet 32-core EPYC virtual machines with emulated node
 | Any lane, copying each reply | −5 | +14 | −2 | 0 |
 | **And lending [kept copies](cost-of-an-operation.md#kept-copies),** there without the checks | 0 | +18 | 0 | |
 
+With the checks (`1659e96c`), seeds 1 to 4 gained 2, 13, 4 and 1%; sums were held in half of those epochs, which may flatter it. With 256 counters for hot ranges in place of 16 they gained −3, 12, −1 and −1%, so
+the 16 stay. With 200 µs of work, and for blocking gets of 1 MiB, nothing changed. **So it lifts the unlucky seeds to the level of the lucky ones, and no higher.** There the cores are the limit.
+
+**Holding sums** in a corked socket until a rank waits for them had [gained a tenth](cost-of-an-operation.md). Here it lost 6 to 10% in each of eight runs, and did nothing with 200 µs of work. This form told the lanes at every wait,
+even for a get, which gave them half as many turns again. So it does not refute the idea, but we did not try a better one.
+
 We had hoped that kept copies could go once the load was even. But they also save the kernel's copy, which is the largest item in the lanes' profile.
 
 Halcyon's gets are sealed, and still go to the shard's lane on the mirror, which can lend them. So nothing changes for it, with Zipf, uniform popularity or `--full-precision`. Nor does it for jobs too large for own sockets.

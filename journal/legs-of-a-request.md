@@ -49,6 +49,9 @@ By lot within one run, in percent of the rate. Standard errors are 0.2 to 1.3, b
 | C | Only moved there now and then | +3 | −1 | 0 | 0 |
 | A | *Unsound:* no order between a target's shards | −1 | | | |
 
+Blocking puts of 1 MiB spend two fifths of the cores on their five passes over the bytes (B). They gain nothing from more polling, nor from a thread for each lane. With two pieces under way instead of three
+they lose 8%, and with one 20% (`1659e96c`).
+
 Whole runs of 200,000 tasks, in thousands of operations/s. These are hints, since one variant's runs differ by 5%.
 
 | Series | Idea | Shape | Without | With |
