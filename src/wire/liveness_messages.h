@@ -38,6 +38,14 @@ struct LinkSigns {
   std::uint32_t usual_kib_s = 0;  // The most that any inquiry in the job has found usual, as far as it knows.
 };
 
+// What the job makes of a node's link. See core/conductor/dealing.h.
+struct LinkLoad {
+  std::uint32_t kib_s = 0;        // The busier way.
+  std::uint32_t lag_us = 0;       // Of the logs between it and a usual partner.
+  std::uint32_t your_lag_us = 0;  // Of its own logs to the receiver.
+  Flag has_room;                  // For more mirrors.
+};
+
 struct Pong {
   Instant ping_sent_at;
   std::uint64_t lease_from_view = 0;  // A lease counts only once the receiver's lanes have seen this view.
@@ -48,6 +56,7 @@ struct Pong {
   std::uint32_t stalled = 0;  // As in Ping.
   TrialSigns trials;
   LinkSigns link;
+  LinkLoad load;
 
   Handling handling() const { return {.is_reply = true, .is_datagram = answers_repeat}; }
   bool is_valid(Bytes payload) const { return payload.empty() && ping_sent_at >= Instant{}; }

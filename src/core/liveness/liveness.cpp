@@ -87,7 +87,8 @@ void Liveness::on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool
                         .store_is_silent = !store_is_up,
                         .stalled = pinger.stalled,
                         .trials = crowding_.incoming(from, now),
-                        .link = link_signs_};
+                        .link = link_signs_,
+                        .load = link_load_};
   outbox_.send(from, pong, {});
 }
 

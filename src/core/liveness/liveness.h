@@ -33,6 +33,7 @@ class Liveness : ConductorPart {
   Crowding& crowding() { return crowding_; }
   void set_link_signs(wire::LinkSigns signs) { link_signs_ = signs; }    // The same on behalf of Shedding.
   void set_events_known(std::uint32_t count) { events_known_ = count; }  // And of Gossip.
+  void set_link_load(wire::LinkLoad load) { link_load_ = load; }         // And of Dealing.
   // `lanes_version` is the newest view that every lane has acted on.
   void poll(Instant now, std::uint64_t lanes_version);
   void on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool follows_log, bool store_is_up);
@@ -75,6 +76,7 @@ class Liveness : ConductorPart {
   Crowding crowding_{*this};
   std::uint32_t examining_ = 0, events_known_ = 0;
   wire::LinkSigns link_signs_;
+  wire::LinkLoad link_load_;
   Instant last_poll_ = kNever;
   Instant starting_until_;  // Until then, a partner that has never answered is not silent.
 };

@@ -39,6 +39,7 @@ Status PassingShortage::wait_out() {
 // A move may never end, for instance while this rank has an access open. So the strays must keep getting fewer.
 Status PassingShortage::await_strays() {
   const Counter& strays = attachment_.memory().header().shards_astray;
+  attachment_.memory().header().link.room_is_awaited = true;
   Timeout timeout(attachment_.settings().timeout + 2 * attachment_.settings().lease);
   for (std::uint64_t fewest = UINT64_MAX; const std::uint64_t now = strays.get();) {
     if (now < fewest) fewest = now, timeout.restart();

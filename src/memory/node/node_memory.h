@@ -132,6 +132,7 @@ struct LinkGauge {
   std::atomic<Instant> saturate_until;        // The conductor wants the link saturated with probes until then.
   std::atomic<bool> lossy;                    // The lane finds that packets are lost toward most of its peers.
   std::atomic<std::uint32_t> lossy_readings;  // How often in a row. No reading covers a speed test.
+  std::atomic<bool> room_is_awaited;          // By a rank, so no node should hold more than its share of the mirrors.
 };
 
 struct NodeShape {
