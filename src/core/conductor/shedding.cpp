@@ -18,13 +18,6 @@ constexpr std::uint32_t kVerdictsToShed = 4, kVerdictsToReturn = 3, kLossyReadin
 constexpr int kLeastLeasesShed = 8, kLongestRestInLeases = 64, kLongestRestAtWork = 16, kMostInquiriesInVain = 4;
 constexpr int kLeasesBelieved = 64;
 
-// Of an even number, the lower.
-template <class Value>
-Value median(std::vector<Value> values) {
-  std::ranges::sort(values);
-  return values[(values.size() - 1) / 2];
-}
-
 }  // namespace
 
 void Shedding::poll(Instant now) {

@@ -3,12 +3,21 @@
 // Whatever else holds up the probes makes the link look slower, so the test also notes whether the lanes were busy.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "memory/node/node_memory.h"
 
 namespace ferry {
+
+// Of an even number, the lower.
+template <class Value>
+Value median(std::vector<Value> values) {
+  std::ranges::sort(values);
+  return values[(values.size() - 1) / 2];
+}
 
 // The bytes that a node's lanes had sent and received by some time, and how long each had worked.
 struct Traffic {

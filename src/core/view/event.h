@@ -61,6 +61,9 @@ enum class EventKind : std::uint32_t {
   ranks_wanted,  // The program has opened a door, so vacant ranks should get new processes.
   rank_waits,    // The vacant `rank` has a process that follows its incarnation `epoch`, and is not yet in the job.
   admit,         // All that wait are in the job. See admit_event.
+  // Appended by agents. See core/view/deal.h.
+  deal,       // The author's NodeInfo::dealt becomes `status`.
+  end_deals,  // An allocation lacks room. All mirrors go back to their buddies, and stay there.
 };
 
 // An agent's incarnation begins with the term of its launcher (NodeInfo::term).

@@ -6,6 +6,7 @@
 #include "base/data/bytes.h"
 #include "base/debug/plant.h"
 #include "core/view/buddies.h"
+#include "core/view/deal.h"
 
 namespace ferry {
 
@@ -42,6 +43,26 @@ void View::place_shards() {
   }
 }
 
+bool View::deal(const Event& event) {
+  if (!started() || !may_deal_ || event.status < 0 || event.status > kAllMirrors) return false;
+  if (std::exchange(nodes_[raw(event.author)].dealt, event.status) == event.status) return false;
+  deal_mirrors(*this, buddies_, hosts_);
+  return true;
+}
+
+bool View::end_deals() {
+  for (NodeInfo& info : nodes_) info.dealt = 0;
+  std::ranges::fill(hosts_, kNoNode);
+  return std::exchange(may_deal_, false);
+}
+
+// It may have another link than its predecessor had, and be in another zone.
+void View::deal_anew(NodeId newcomer) {
+  if (!started() || std::ranges::count(nodes_, 0, &NodeInfo::dealt) == std::ssize(nodes_)) return;
+  nodes_[raw(newcomer)].dealt = 0;
+  deal_mirrors(*this, buddies_, hosts_);
+}
+
 // Higher is better. A shard is best at home, where its rank reaches it through shared memory. It gets there by way of
 // the mirror's place, so it must meanwhile be led from another machine, and another zone.
 int View::fitness_to_lead(Rank rank, NodeId id) const {
@@ -64,6 +85,7 @@ bool View::is_astray(Rank rank) const {
   if (shard.state == PlacementState::lost) return false;
   if (!shard.serves() || shard.invited != kNoNode || shard.giver != kNoNode) return true;
   if (shard.mirror == kNoNode) return false;
+  if (hosts_[raw(rank)] != kNoNode) return true;
   const auto awaits = [&](NodeId id) { return is_live(id) && !is_vacating(id) && !shard.needs(id); };
   const NodeId home = layout().home(rank);
   const bool awaits_buddy = shard.needs(home) && !is_vacating(home) && awaits(buddy(rank));

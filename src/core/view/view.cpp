@@ -20,6 +20,7 @@ View::View(std::span<const std::uint32_t> node_of)
       nodes_(layout_->nodes()),
       placements_(layout_->ranks()),
       buddies_(layout_->ranks(), kNoNode),
+      hosts_(buddies_),
       ranks_(layout_->ranks()),
       absent_(layout_->nodes()) {}
 
@@ -84,6 +85,12 @@ bool View::apply(const Event& event) {
     case EventKind::reoccupy:
       effective = authorised && set_vacancy(event);
       break;
+    case EventKind::deal:
+      effective = authorised && deal(event);
+      break;
+    case EventKind::end_deals:
+      effective = authorised && end_deals();
+      break;
     case EventKind::abort:
       return event.epoch != kUnlessStarted || !started();
     case EventKind::claim:
@@ -140,6 +147,7 @@ bool View::join(const Event& event) {
     ++busy_;
     arrived();
   }
+  deal_anew(event.author);
   return true;
 }
 

@@ -38,6 +38,7 @@ struct NodeInfo {
   std::uint32_t second_tries = 0;  // How often a copy that failed despite room has set that, since a node last failed.
   std::uint32_t vacancies = 0;     // The set of reasons why it should neither serve nor mirror, each a Vacancy.
   std::uint32_t neighbours_expelled = 0;  // How many nodes of its machine or zone other ones have expelled.
+  std::int32_t dealt = 0;  // How many sixteenths of its mirrors it hands to others, since its link is slower.
 
   bool is_busy() const { return state == NodeState::live && has_ranks && !done; }
 };
@@ -81,7 +82,9 @@ class View {
   }
   bool are_apart(NodeId one, NodeId other) const { return node(one).machine != node(other).machine; }
   Placement placement(ShardId shard) const;
-  NodeId buddy(Rank rank) const { return buddies_[raw(rank)]; }  // The mirror that its shard began with, if any.
+  // Where its shard's mirror belongs, if anywhere: where it began, unless it has been dealt to a host.
+  NodeId buddy(Rank rank) const { return (hosts_[raw(rank)] != kNoNode ? hosts_ : buddies_)[raw(rank)]; }
+  bool may_deal() const { return may_deal_; }
   // Whether the rank's shard is serving, and its mirror would be the better primary.
   bool should_swap(Rank rank) const;
   // Whether its copies are about to change nodes, or should. Meanwhile some nodes hold more than their share.
@@ -134,6 +137,9 @@ class View {
   bool end_retirement(const Event& event);
   bool end_transfer(const Event& event);
   bool set_vacancy(const Event& event);
+  bool deal(const Event& event);
+  bool end_deals();
+  void deal_anew(NodeId newcomer);
   int fitness_to_lead(Rank rank, NodeId id) const;
   void arrived();
   void place_shards();
@@ -143,11 +149,11 @@ class View {
   std::shared_ptr<const Layout> layout_;
   std::vector<NodeInfo> nodes_;
   std::vector<Placement> placements_;  // Of each rank's mirrored shard.
-  std::vector<NodeId> buddies_;
+  std::vector<NodeId> buddies_, hosts_;
   std::vector<RankInfo> ranks_;
   RankAdmission last_admission_;
   JobRules rules_;
-  bool has_rules_ = false, wants_ranks_ = false;
+  bool has_rules_ = false, wants_ranks_ = false, may_deal_ = true;
   std::uint64_t version_ = 0, failovers_ = 0, moves_decided_ = 0;
   std::uint32_t failures_ = 0, admissions_ = 0, waiting_ranks_ = 0;
   std::uint32_t absent_;

@@ -1,0 +1,111 @@
+#include "core/conductor/dealing.h"
+
+#include <utility>
+#include <cstdio> //DBG
+
+#include "core/view/deal.h"
+
+namespace ferry {
+namespace {
+
+constexpr int kReadingsInLease = 2, kLeastReadings = 6, kMostDoublings = 10;
+
+// A link that lacks a third of the usual rate hands over all its mirrors.
+std::int32_t part_to_deal(std::uint64_t own_rate, std::uint64_t usual_rate) {
+  if (own_rate >= usual_rate) return 0;
+  return std::min(std::int32_t((usual_rate - own_rate) * 3 * kAllMirrors / usual_rate), kAllMirrors);
+}
+
+}  // namespace
+
+wire::LinkLoad Dealing::load_for(NodeId partner, Instant now) const {
+  wire::LinkLoad load = own_;
+  const NodeEntry& entry = memory_.entry(partner);
+  if (now < entry.lag_at.load() + 2 * lease()) load.your_lag_us = std::min<Duration>(entry.lag, 1h) / 1us;
+  return load;
+}
+
+void Dealing::poll(Instant now) {
+  const NodeHeader& header = memory_.header();
+  if (header.link.room_is_awaited && view_.may_deal() && !std::exchange(has_ended_, true))
+    outbox_.propose({.kind = EventKind::end_deals});
+  if (now < traffic_.at + lease() / kReadingsInLease) return;
+
+  const Traffic earlier = std::exchange(traffic_, Traffic::of(header, now));
+  own_.kib_s = (own_.kib_s + traffic_.rate_since(earlier) / KiB) / 2;
+  std::erase_if(partners_, [&](const auto& entry) { return now >= entry.second.heard_at + lease(); });
+  std::vector<std::uint32_t> lags;
+  for (const auto& [node, partner] : partners_)
+    if (view_.are_apart(node, self_))
+      if (const std::uint32_t lag = std::max(partner.load.your_lag_us, load_for(node, now).your_lag_us))
+        lags.push_back(lag);
+  own_.lag_us = lags.empty() ? 0 : (own_.lag_us + std::uint64_t{median(lags)}) / 2;
+  largest_copy_ = 0;
+  for (const Rank rank : view_.layout().ranks_on(self_))
+    largest_copy_ = std::max(largest_copy_, memory_.entry(rank).copy_bytes.load());
+  // For all that it may be asked to host, and as much again.
+  own_.has_room = std::min(header.allowance.get(), header.spare.get()) / 2 >= (header.shape.local_ranks + 3) / 4 * largest_copy_;
+
+  if (const auto reading = compare())
+    judge(*reading);
+  else
+    slower_ = faster_ = {};
+}
+
+std::optional<Dealing::Reading> Dealing::compare() const {
+  const NodeHeader& header = memory_.header();
+  if (header.keeps_roles || !view_.may_deal() || view_.is_vacating(self_) || header.shards_at_risk.get() > 0) return {};
+  std::vector<std::uint32_t> rates, lags;
+  std::uint64_t rates_here = own_.kib_s, nodes_here = 1;
+  bool have_room = true;
+  for (const auto& [node, partner] : partners_) {
+    if (view_.is_vacating(node)) continue;
+    if (!view_.are_apart(node, self_)) {
+      rates_here += partner.load.kib_s, ++nodes_here;
+    } else if (partner.load.lag_us > 0) {
+      rates.push_back(partner.load.kib_s);
+      lags.push_back(partner.load.lag_us);
+      have_room &= bool(partner.load.has_room);
+    }
+  }
+  if (rates.size() < 2) return {};
+  if (getenv("DBG")) fprintf(stderr, "DBG n%u own %u usual %u lag %u usual %u dealt %d score %d astray %lu\n", raw(self_), own_.kib_s/122, median(rates)/122, own_.lag_us/1000, median(lags)/1000, dealt(), slower_.score, (unsigned long)view_.roles_of(self_)); //DBG
+  const bool is_full = own_.lag_us * 1us >= std::max<Duration>(lease() / 200, median(lags) * 3us / 2);
+  return Reading{rates_here * KiB / nodes_here, median(rates) * KiB, is_full && have_room};
+}
+
+void Dealing::Spell::add(const Reading& reading, bool agrees) {
+  score += agrees ? 1 : -2;
+  ++readings, own_rates += reading.own_rate, usual_rates += reading.usual_rate;
+  if (score <= 0) *this = {};
+}
+
+void Dealing::judge(const Reading& reading) {
+  const std::int32_t wanted = part_to_deal(reading.own_rate, reading.usual_rate);
+  const std::int32_t worth_it = std::clamp(dealt() + kAllMirrors / 4, kAllMirrors * 3 / 8, kAllMirrors);
+  slower_.add(reading, reading.is_full && wanted > dealt());
+  faster_.add(reading, dealt() > 0 && 4 * reading.own_rate > 5 * verdict_.own_rate);
+  if (has_lasted(slower_)) {
+    const Spell spell = std::exchange(slower_, {});
+    if (const std::int32_t part = part_to_deal(spell.own_rates, spell.usual_rates); part >= worth_it) propose(part, spell);
+  } else if (has_lasted(faster_)) {
+    Spell spell = std::exchange(faster_, {});
+    spell.usual_rates = std::max(spell.usual_rates, verdict_.usual_rate * spell.readings);
+    const std::int32_t part = part_to_deal(spell.own_rates, spell.usual_rates);
+    if (part + kAllMirrors * 3 / 8 > dealt()) return;
+    returns_ = std::min(returns_ + 1, kMostDoublings);
+    propose(part, spell);
+  }
+}
+
+bool Dealing::has_lasted(const Spell& spell) const {
+  return spell.score >= kLeastReadings << returns_ && spell.own_rates >> returns_ >= 2 * largest_copy_;
+}
+
+void Dealing::propose(std::int32_t dealt, const Spell& spell) {
+  verdict_ = {spell.own_rates / spell.readings, spell.usual_rates / spell.readings};
+  slower_ = faster_ = {};
+  outbox_.propose({.kind = EventKind::deal, .status = dealt});
+}
+
+}  // namespace ferry
