@@ -86,6 +86,7 @@ void Conductor::handle(NodeId from, const wire::Ping& ping, Bytes) {
   if (!ping.is_repeat) gossip_.help(from, ping.events_known);
   paths_.on_ping(from, ping, outbox_.now());
   liveness_.set_link_signs(shedding_.signs_for(from, outbox_.now()));
+  liveness_.set_link_load(dealing_.load_for(from, outbox_.now()));
   if (!watchdog_.is_unfit() && paths_.may_answer(from))
     liveness_.on_ping(from, ping, failover_.may_grant(from), follows_log(), store_is_up(outbox_.now()));
 }
@@ -94,6 +95,7 @@ void Conductor::handle(NodeId from, const wire::Pong& pong, Bytes) {
   const Instant now = outbox_.now();
   paths_.on_pong(from, pong, now);
   shedding_.on_partner_signs(from, pong.link, now);
+  dealing_.on_partner_load(from, pong.load, now);
   const bool is_astray = store_monitor_.on_pong(from, pong.store_is_silent, store_is_up(now), now);
   if (!is_astray && !paths_.is_blocked(from)) liveness_.on_pong(from, pong);
   if (view_.is_live(from) && liveness_.is_connected(from, now)) outbox_.watch_for_exit(from);
@@ -118,6 +120,7 @@ void Conductor::poll(Instant now) {
     watch_progress(now, elapsed);
     take_orders();
     shedding_.poll(now);
+    dealing_.poll(now);
     std::set<NodeId> partners, others = paths_.on_trial();
     failover_.add_partners(partners);
     collectives_.add_partners(partners);

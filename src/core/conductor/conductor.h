@@ -4,6 +4,7 @@
 #pragma once
 
 #include "core/collectives/collectives.h"
+#include "core/conductor/dealing.h"
 #include "core/conductor/expulsions.h"
 #include "core/conductor/failover.h"
 #include "core/conductor/gossip.h"
@@ -87,6 +88,7 @@ class Conductor {
   Expulsions expulsions_{part_, liveness_, hearing_, watchdog_};
   RoomOffers room_offers_{part_, heap_};
   Shedding shedding_{part_, heap_, watchdog_};
+  Dealing dealing_{memory_, view_, outbox_};
   Collectives collectives_{part_, heap_};
   Seats seats_{part_, heap_, collectives_};
   Gossip gossip_{outbox_, view_.layout().ranks()};
