@@ -1,7 +1,6 @@
 #include "core/conductor/dealing.h"
 
 #include <utility>
-#include <cstdio> //DBG
 
 #include "core/view/deal.h"
 
@@ -26,30 +25,42 @@ wire::LinkLoad Dealing::load_for(NodeId partner, Instant now) const {
 }
 
 void Dealing::poll(Instant now) {
-  const NodeHeader& header = memory_.header();
-  if (header.link.room_is_awaited && view_.may_deal() && !std::exchange(has_ended_, true))
+  const bool lacks_room = memory_.header().link.room_is_awaited;
+  if (lacks_room && !has_ended_ && view_.has_deals()) {
+    has_ended_ = true;
     outbox_.propose({.kind = EventKind::end_deals});
+  }
   if (now < traffic_.at + lease() / kReadingsInLease) return;
-
-  const Traffic earlier = std::exchange(traffic_, Traffic::of(header, now));
-  own_.kib_s = (own_.kib_s + traffic_.rate_since(earlier) / KiB) / 2;
   std::erase_if(partners_, [&](const auto& entry) { return now >= entry.second.heard_at + lease(); });
-  std::vector<std::uint32_t> lags;
-  for (const auto& [node, partner] : partners_)
-    if (view_.are_apart(node, self_))
-      if (const std::uint32_t lag = std::max(partner.load.your_lag_us, load_for(node, now).your_lag_us))
-        lags.push_back(lag);
-  own_.lag_us = lags.empty() ? 0 : (own_.lag_us + std::uint64_t{median(lags)}) / 2;
-  largest_copy_ = 0;
-  for (const Rank rank : view_.layout().ranks_on(self_))
-    largest_copy_ = std::max(largest_copy_, memory_.entry(rank).copy_bytes.load());
-  // For all that it may be asked to host, and as much again.
-  own_.has_room = std::min(header.allowance.get(), header.spare.get()) / 2 >= (header.shape.local_ranks + 3) / 4 * largest_copy_;
-
-  if (const auto reading = compare())
+  measure_link(now);
+  measure_room();
+  if (const auto reading = compare(); reading && !lacks_room)
     judge(*reading);
   else
     slower_ = faster_ = {};
+}
+
+// A slow link lags with all its partners, whichever way it is full, and each of those only with that one.
+void Dealing::measure_link(Instant now) {
+  const Traffic earlier = std::exchange(traffic_, Traffic::of(memory_.header(), now));
+  own_.kib_s = (own_.kib_s + traffic_.rate_since(earlier) / KiB) / 2;
+  std::vector<std::uint64_t> lags;
+  for (const auto& [node, partner] : partners_) {
+    const std::uint32_t lag = std::max(partner.load.your_lag_us, load_for(node, now).your_lag_us);
+    if (lag > 0 && view_.are_apart(node, self_)) lags.push_back(lag);
+  }
+  own_.lag_us = lags.empty() ? 0 : (own_.lag_us + median(lags)) / 2;
+}
+
+// For its part of one machine's mirrors, and then of a lost machine's copies, which are twice as many.
+void Dealing::measure_room() {
+  const NodeHeader& header = memory_.header();
+  largest_copy_ = 0;
+  for (const Rank rank : view_.layout().ranks_on(self_))
+    largest_copy_ = std::max(largest_copy_, memory_.entry(rank).copy_bytes.load());
+  const std::uint64_t own = header.shape.local_ranks, here = std::max(own, header.ranks_on_machine.get());
+  const std::uint64_t copies = 2 + 3 * own * here / std::max<std::uint64_t>(header.shape.ranks - here, 1);
+  own_.has_room = std::min(header.allowance.get(), header.spare.get() / here * own) >= copies * largest_copy_;
 }
 
 std::optional<Dealing::Reading> Dealing::compare() const {
@@ -69,7 +80,6 @@ std::optional<Dealing::Reading> Dealing::compare() const {
     }
   }
   if (rates.size() < 2) return {};
-  if (getenv("DBG")) fprintf(stderr, "DBG n%u own %u usual %u lag %u usual %u dealt %d score %d astray %lu\n", raw(self_), own_.kib_s/122, median(rates)/122, own_.lag_us/1000, median(lags)/1000, dealt(), slower_.score, (unsigned long)view_.roles_of(self_)); //DBG
   const bool is_full = own_.lag_us * 1us >= std::max<Duration>(lease() / 200, median(lags) * 3us / 2);
   return Reading{rates_here * KiB / nodes_here, median(rates) * KiB, is_full && have_room};
 }
@@ -87,7 +97,8 @@ void Dealing::judge(const Reading& reading) {
   faster_.add(reading, dealt() > 0 && 4 * reading.own_rate > 5 * verdict_.own_rate);
   if (has_lasted(slower_)) {
     const Spell spell = std::exchange(slower_, {});
-    if (const std::int32_t part = part_to_deal(spell.own_rates, spell.usual_rates); part >= worth_it) propose(part, spell);
+    if (const std::int32_t part = part_to_deal(spell.own_rates, spell.usual_rates); part >= worth_it)
+      propose(part, spell);
   } else if (has_lasted(faster_)) {
     Spell spell = std::exchange(faster_, {});
     spell.usual_rates = std::max(spell.usual_rates, verdict_.usual_rate * spell.readings);
@@ -99,7 +110,8 @@ void Dealing::judge(const Reading& reading) {
 }
 
 bool Dealing::has_lasted(const Spell& spell) const {
-  return spell.score >= kLeastReadings << returns_ && spell.own_rates >> returns_ >= 2 * largest_copy_;
+  const double usual_bytes = double(spell.usual_rates) * (lease() / kReadingsInLease / 1.0s);
+  return spell.score >= kLeastReadings << returns_ && usual_bytes >= double(2 * largest_copy_ << returns_);
 }
 
 void Dealing::propose(std::int32_t dealt, const Spell& spell) {

@@ -7,7 +7,7 @@
 // less, is slower for certain. On even links the fullest carries the most, and nothing moves.
 //
 // Mirrors come back only when the link has carried far more than it could then. No phase of the job can feign that.
-// Either verdict must last for longer than its copies will take, and twice as long after each return.
+// Either verdict must last for three leases, and until a usual link has carried two copies. Each return doubles both.
 // journal/dealing.md has the figures.
 #pragma once
 
@@ -44,6 +44,8 @@ class Dealing : ConductorPart {
     void add(const Reading& reading, bool agrees);
   };
 
+  void measure_link(Instant now);
+  void measure_room();
   std::optional<Reading> compare() const;
   void judge(const Reading& reading);
   bool has_lasted(const Spell& spell) const;

@@ -46,19 +46,10 @@ Repair::Repair(LaneContext& context, ShardId shard, Replica& replica, Replicatio
            Payload(std::as_bytes(std::span(progress.results))));
 }
 
-std::size_t Repair::window() const {
-  const View& view = *context_.view;
-  const Placement shard = view.placement(shard_);
-  if (shard.invited == kNoNode || !view.are_apart(shard.invited, shard.primary)) return limits_.repair_window;
-  static const std::size_t urgent = knob("K_URGENT", 4096) * KiB; //DBG
-  const bool is_awaited = view.is_vacating(shard.primary) || view.is_vacating(shard.mirror);
-  return std::min(std::max(move_window_.bytes(), is_awaited ? urgent : 0), limits_.repair_window);
-}
-
 // Until its first acknowledgement, the receiver may decline, or not know of this log and drop all that comes. So only
 // a little is sent, which is enough for a small shard to be copied in one go.
 bool Repair::has_room() const {
-  return in_flight_ < (log_.durable() == 0 ? std::min(kSmallChunk, limits_.repair_window) : window());
+  return in_flight_ < (log_.durable() == 0 ? std::min(kSmallChunk, limits_.repair_window) : limits_.repair_window);
 }
 
 void Repair::advance() {
@@ -105,7 +96,7 @@ void Repair::sweep() {
       send_chunk(*blocks);
       continue;
     }
-    const std::size_t most = compares_ || log_.durable() == 0 || window() < 4 * kMaxPayload ? kSmallChunk : kMaxPayload;
+    const std::size_t most = compares_ || log_.durable() == 0 ? kSmallChunk : kMaxPayload;
     const auto blocks = unsent_.next_after(swept_, std::min(most, limits_.image_bytes));
     if (!blocks) break;
     swept_ = *blocks;
@@ -114,7 +105,6 @@ void Repair::sweep() {
   if (in_flight_ > before) {
     pace.on_step(now);
     step_ends_at_ = log_.end();
-    move_window_.on_sent(log_.end(), now);
   }
   progress_.sent_kib = progress_.total_kib - unsent_.bytes() / KiB;
   if (!unsent_.empty()) return;
@@ -128,7 +118,6 @@ void Repair::on_logged(const wire::LogEntry& entry, bool listed) {
   in_flight_ -= cost;
   FERRY_CHECK(!std::holds_alternative<wire::LogEnd>(entry) || (unsent_.empty() && in_flight_ == 0));
   if (position_of(entry).index == step_ends_at_) context_.repair_pace.on_step_acknowledged(context_.outbox.now());
-  move_window_.on_acknowledged(position_of(entry).index, context_.outbox.now(), limits_.repair_window);
   if (std::holds_alternative<wire::LogBegin>(entry)) compares_ = listed;
   if (std::holds_alternative<wire::LogEnd>(entry)) stage_ = Stage::whole;
   if (const auto* digest = std::get_if<wire::LogDigest>(&entry))

@@ -9,7 +9,6 @@
 
 #include <list>
 
-#include "core/replication/move_window.h"
 #include "core/replication/replica.h"
 #include "core/replication/replication_log.h"
 
@@ -55,7 +54,6 @@ class Repair {
   std::optional<ByteRange> take_unsent(Ranges& ranges);
   bool still_exists(const ByteRange& blocks);
   Payload read(const ByteRange& range) const;
-  std::size_t window() const;
   bool has_room() const;
   bool gives_way();
 
@@ -68,7 +66,6 @@ class Repair {
   Stage stage_;
   std::size_t in_flight_ = 0;  // The cost of the entries that are not acknowledged.
   Instant gives_way_until_ = kNever;
-  MoveWindow move_window_;
 
   const Tail* const tail_;  // Null if none is sent.
   std::size_t tail_sent_ = 0;

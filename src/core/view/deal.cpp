@@ -4,7 +4,6 @@
 #include <map>
 #include <tuple>
 
-#include "base/data/bytes.h"
 #include "core/view/zones.h"
 
 namespace ferry {
@@ -61,12 +60,15 @@ class Dealer {
            distance(view_, id, group.home) >= distance(view_, group.buddy, group.home);
   }
 
-  NodeId choose_host(const Group& group) const {
+  NodeId choose_host(const Group& group) {
     NodeId best = kNoNode;
-    const std::uint32_t count = loads_.size(), first = scramble(raw(group.ranks.front())) % count;
-    for (std::uint32_t step = 0; step < count; ++step) {
-      const NodeId id{(first + step) % count};
-      if (may_host(id, group) && (best == kNoNode || loads_[raw(id)].taken < loads_[raw(best)].taken)) best = id;
+    const auto burden = [this](NodeId id) {
+      return std::pair(loads_[raw(id)].taken, taken_by_machine_[view_.node(id).machine]);
+    };
+    const std::uint32_t count = loads_.size();
+    for (std::uint32_t step = 1; step < count; ++step) {
+      const NodeId id{(raw(group.home) + step) % count};
+      if (may_host(id, group) && (best == kNoNode || burden(id) < burden(best))) best = id;
     }
     return best;
   }
@@ -76,11 +78,13 @@ class Dealer {
     group.host = host;
     loads_[raw(group.buddy)].given += group.ranks.size();
     loads_[raw(host)].taken += group.ranks.size();
+    taken_by_machine_[view_.node(host).machine] += group.ranks.size();
   }
 
   const View& view_;
   std::vector<Group> groups_;
   std::vector<Load> loads_;  // By node.
+  std::map<std::uint64_t, std::size_t> taken_by_machine_;
   std::set<std::uint64_t> slow_machines_;
 };
 

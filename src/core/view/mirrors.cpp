@@ -1,4 +1,5 @@
 // Which nodes should hold the copies of each shard, and which nodes fail together.
+#include <map>
 #include <numeric>
 #include <set>
 #include <utility>
@@ -45,23 +46,26 @@ void View::place_shards() {
 
 bool View::deal(const Event& event) {
   if (!started() || !may_deal_ || event.status < 0 || event.status > kAllMirrors) return false;
-  if (std::exchange(nodes_[raw(event.author)].dealt, event.status) == event.status) return false;
-  deal_mirrors(*this, buddies_, hosts_);
+  if (event.status == node(event.author).dealt) return false;
+  set_dealt(event.author, event.status);
   return true;
 }
 
+void View::set_dealt(NodeId id, std::int32_t dealt) {
+  nodes_[raw(id)].dealt = dealt;
+  std::map<std::uint64_t, std::int32_t> excess;  // By machine.
+  for (const NodeInfo& info : nodes_) excess[info.machine] += info.dealt - kAllMirrors * 5 / 8;
+  for (NodeInfo& info : nodes_) info.has_slow_link = excess[info.machine] > 0;
+  deal_mirrors(*this, buddies_, hosts_);
+}
+
 bool View::end_deals() {
-  for (NodeInfo& info : nodes_) info.dealt = 0;
+  for (NodeInfo& info : nodes_) info.dealt = 0, info.has_slow_link = false;
   std::ranges::fill(hosts_, kNoNode);
   return std::exchange(may_deal_, false);
 }
 
-// It may have another link than its predecessor had, and be in another zone.
-void View::deal_anew(NodeId newcomer) {
-  if (!started() || std::ranges::count(nodes_, 0, &NodeInfo::dealt) == std::ssize(nodes_)) return;
-  nodes_[raw(newcomer)].dealt = 0;
-  deal_mirrors(*this, buddies_, hosts_);
-}
+bool View::has_deals() const { return std::ranges::count(nodes_, 0, &NodeInfo::dealt) < std::ssize(nodes_); }
 
 // Higher is better. A shard is best at home, where its rank reaches it through shared memory. It gets there by way of
 // the mirror's place, so it must meanwhile be led from another machine, and another zone.

@@ -17,15 +17,16 @@ class Plan {
 
   Plan(const View& view, NodeId lost) : view_(view), taken_by_node_(view.layout().nodes()) {
     const auto survives = [&](NodeId id) { return view.is_live(id) && view.are_apart(id, lost); };
+    const auto may_take = [&](NodeId id) { return survives(id) && !view.node(id).has_slow_link; };
     for (NodeId id{0}; raw(id) < view.layout().nodes(); id = NodeId{raw(id) + 1})
-      if (survives(id)) machine_of(id).nodes.push_back(id);
+      if (may_take(id)) machine_of(id).nodes.push_back(id);
     for (Rank rank{0}; raw(rank) < view.layout().ranks(); rank = Rank{raw(rank) + 1}) {
       const NodeId home = view.layout().home(rank), buddy = view.buddy(rank);
       if (buddy == kNoNode || view.are_apart(home, lost) == view.are_apart(buddy, lost)) continue;
       const NodeId sender = view.are_apart(home, lost) ? home : buddy;
       if (!survives(sender)) continue;
-      copies_.push_back({rank, sender, view.choose_mirror(rank, sender, survives)});
-      ++machine_of(sender).sends;
+      copies_.push_back({rank, sender, view.choose_mirror(rank, sender, may_take)});
+      if (machines_.contains(view.node(sender).machine)) ++machine_of(sender).sends;
     }
     for (Copy& copy : copies_)
       if (copy.chosen != kNoNode && room_of(machine_of(copy.chosen)) > 0) assign(copy, copy.chosen);

@@ -147,7 +147,7 @@ bool View::join(const Event& event) {
     ++busy_;
     arrived();
   }
-  deal_anew(event.author);
+  if (has_deals()) set_dealt(event.author, 0);  // It may have another link than before, and be in another zone.
   return true;
 }
 

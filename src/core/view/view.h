@@ -38,7 +38,8 @@ struct NodeInfo {
   std::uint32_t second_tries = 0;  // How often a copy that failed despite room has set that, since a node last failed.
   std::uint32_t vacancies = 0;     // The set of reasons why it should neither serve nor mirror, each a Vacancy.
   std::uint32_t neighbours_expelled = 0;  // How many nodes of its machine or zone other ones have expelled.
-  std::int32_t dealt = 0;  // How many sixteenths of its mirrors it hands to others, since its link is slower.
+  std::int32_t dealt = 0;      // How many sixteenths of its mirrors it hands to others, since its link is slower.
+  bool has_slow_link = false;  // Its machine hands over most, so repairs avoid it.
 
   bool is_busy() const { return state == NodeState::live && has_ranks && !done; }
 };
@@ -85,9 +86,11 @@ class View {
   // Where its shard's mirror belongs, if anywhere: where it began, unless it has been dealt to a host.
   NodeId buddy(Rank rank) const { return (hosts_[raw(rank)] != kNoNode ? hosts_ : buddies_)[raw(rank)]; }
   bool may_deal() const { return may_deal_; }
+  bool has_deals() const;
   // Whether the rank's shard is serving, and its mirror would be the better primary.
   bool should_swap(Rank rank) const;
-  // Whether its copies are about to change nodes, or should. Meanwhile some nodes hold more than their share.
+  // Whether its copies are about to change nodes, or should, or would for an allocation that lacks room.
+  // Meanwhile some nodes hold more than their share.
   bool is_astray(Rank rank) const;
   // Whether some other node, silent or not, has not said for sure that a copy of this size is too large for it.
   bool may_fit_beside(NodeId primary, std::uint64_t bytes) const;
@@ -139,7 +142,7 @@ class View {
   bool set_vacancy(const Event& event);
   bool deal(const Event& event);
   bool end_deals();
-  void deal_anew(NodeId newcomer);
+  void set_dealt(NodeId id, std::int32_t dealt);
   int fitness_to_lead(Rank rank, NodeId id) const;
   void arrived();
   void place_shards();

@@ -27,7 +27,10 @@ NodeId choose_mirror_by(const Echoes& echoes, const View& view, Rank rank, NodeI
     const NodeId id = share_out_repair(view, rank, primary, will_do);
     if (id != kNoNode && (best == kNoNode || distance(view, id, primary) > distance(view, best, primary))) best = id;
   };
-  choose_among([&](NodeId id) { return !domains.contains(fault_domain(view, id, primary)); });
+  const auto is_far_from_silence = [&](NodeId id) { return !domains.contains(fault_domain(view, id, primary)); };
+  if (view.has_deals())
+    choose_among([&](NodeId id) { return is_far_from_silence(id) && !view.node(id).has_slow_link; });
+  choose_among(is_far_from_silence);
   choose_among([&](NodeId id) { return !machines.contains(view.node(id).machine); });
   choose_among([](NodeId) { return true; });
   return best;
