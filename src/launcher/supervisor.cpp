@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include "base/sys/wait_for_memory.h"
+#include "core/view/deal.h"
 #include "inspect/words.h"
 
 namespace ferry {
@@ -186,6 +187,11 @@ void Supervisor::on_event(const Event& event) {
       break;
     case EventKind::admit:
       on_admission();
+      break;
+    case EventKind::deal:
+      if (plan_.is_here(event.author))
+        spdlog::info("for the speed of its link, node {} leaves {}% of its mirrors to others", raw(event.author),
+                     100 * event.status / kAllMirrors);
       break;
     case EventKind::expel:
       on_expel(event);

@@ -65,7 +65,7 @@ target_sources(sim_scenarios PRIVATE get_window_test.cpp news_of_failures_test.c
 target_sources(sim_scenarios PRIVATE launchers.cpp overload_test.cpp probes_test.cpp canvass_test.cpp introductions_test.cpp)
 target_sources(sim_scenarios PRIVATE conditional_puts_test.cpp returns_test.cpp)
 target_sources(sim_scenarios PRIVATE holders_test.cpp moves_test.cpp refill_test.cpp)
-target_sources(sim_scenarios PRIVATE repair_shares_test.cpp right_of_way_test.cpp)
+target_sources(sim_scenarios PRIVATE repair_shares_test.cpp right_of_way_test.cpp dealing_test.cpp stragglers_test.cpp)
 target_sources(sim_scenarios PRIVATE crowding_test.cpp exits_test.cpp)
 target_sources(sim_scenarios PRIVATE blocks_test.cpp frozen_clocks_test.cpp placements_test.cpp zones_test.cpp)
 target_sources(sim_scenarios PRIVATE expulsions_test.cpp machines_test.cpp service_test.cpp tail_bytes_test.cpp)
@@ -80,6 +80,9 @@ endforeach()
 add_test(NAME sim.trusted_clock_stands_still
          COMMAND sim_scenarios --gtest_also_run_disabled_tests --gtest_filter=*FrozenClock.DISABLED_*/0)
 set_tests_properties(sim.trusted_clock_stands_still PROPERTIES WILL_FAIL ON)
+
+add_test(NAME sim.deals COMMAND ferry-sim --seeds ${mixed_seeds} -j 4)
+set_tests_properties(sim.deals PROPERTIES ENVIRONMENT SIM_DEALS=1)
 
 add_test(NAME sim.closed_groups COMMAND ferry-sim --seeds ${mixed_seeds} -j 4)
 set_tests_properties(sim.closed_groups PROPERTIES ENVIRONMENT SIM_CLOSE_GROUPS=1)

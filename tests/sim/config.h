@@ -32,6 +32,9 @@ struct Config {
   // journal/bugs/empty_round_hides_failure.md; what else it adds was not measured. It is off because it changes what a
   // seed means. Set it after a change to collectives.
   bool closes_groups = std::getenv("SIM_CLOSE_GROUPS") != nullptr;
+  // Nodes deal mirrors at random, beside the faults. It is off because it changes what a seed means. Set it after a
+  // change to moves. See journal/dealing.md.
+  bool deals = std::getenv("SIM_DEALS") != nullptr;
   std::optional<std::uint32_t> library_ops;  // For each rank, if the ranks run the shipped library.
   bool mixes = false;                        // The bytes before a segment's Words take mixed operations, and no others.
   std::size_t staging_per_op = 1 * KiB;

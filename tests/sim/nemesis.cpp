@@ -16,6 +16,13 @@ Cluster::Reach any_reach(Cluster& cluster) {
           random.one_in(3)};
 }
 
+void deal_at_random(Cluster& cluster) {
+  Random& random = cluster.world.random;
+  Agent& agent = cluster.agent(NodeId{random.below(cluster.nodes())});
+  const EventKind kind = random.one_in(16) ? EventKind::end_deals : EventKind::deal;
+  if (agent.is_running()) agent.conductor.propose({.kind = kind, .status = random.one_of({0, 0, 8, 16, 16})});
+}
+
 }  // namespace
 
 HalfFailure schedule_half_failure(Cluster& cluster, Duration length) {
@@ -60,6 +67,8 @@ Nemesis::Nemesis(Cluster& cluster, Duration length)
   cluster.store.set_duplicating(random_.one_in(2));
   for (std::uint32_t strikes = random_.between(1, 12); strikes > 0; --strikes)
     world_.after(random_.one_in(16) ? random_.any_scale_up_to(length) : random_.up_to(length), [this] { arm(); });
+  for (int deals = 0; cluster.config.deals && deals < 8; ++deals)
+    world_.after(random_.up_to(length), [&cluster] { deal_at_random(cluster); });
 
   world_.on_moment = [this](Moment moment) {
     if (awaited_ != moment || !random_.one_in(2)) return;

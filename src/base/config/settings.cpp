@@ -29,7 +29,7 @@ const SettingDefinition kDefinitions[] = {
      "Over how many buddies a node's shards are mirrored. Wider repairs faster; narrower survives more double "
      "crashes."},
     {"FERRY_SHED", &Settings::shed, "on", "",
-     "Whether a node whose link is far slower than the others, or loses packets, hands its shards over to them."},
+     "Whether a node with a slower link hands mirrors to others, and one with a far slower or lossy link its shards."},
     {"FERRY_TRUST_CLOCK", &Settings::trust_clock, "on", "",
      "Whether the clock keeps running while the machine is frozen. If off, each get of mirrored memory that is not "
      "sealed asks the mirror."},

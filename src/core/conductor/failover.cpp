@@ -8,6 +8,7 @@ namespace ferry {
 
 void Failover::on_view() {
   moves_.on_view();
+  stragglers_.on_view();
   shards_.clear();
   sole_holders_.clear();
   const auto known = std::exchange(standing_by_, {});
@@ -80,6 +81,7 @@ bool Failover::may_grant(NodeId node) const {
 
 void Failover::poll(Instant now) {
   const bool trusted = hearing_.is_trusted();
+  stragglers_.poll(now);
   for (Rank rank : shards_)
     if (!proposed_.contains(rank)) consider(rank, view_.placement(shard_of(rank, false)).seen_by(self_), now, trusted);
 }
@@ -127,6 +129,9 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
   if (shard.mirror == kNoNode ? shard.state == PlacementState::repairing || waits_in_vain
                               : trusted && (liveness_.is_silent(shard.mirror, now) || repairs_in_vain))
     return propose(EventKind::remirror, choose_mirror(rank, now));
+  if (trusted && stragglers_.take(rank, now))
+    if (const NodeId other = choose_mirror(rank, now, shard.mirror); other != kNoNode)
+      return propose(EventKind::remirror, other);
   if (shard.invited != kNoNode) return moves_.review(rank, shard, now);
   if (!trusted || shard.state != PlacementState::serving) return;
   if (shard.retiring != kNoNode) return moves_.review_retirement(rank, shard, now);
@@ -145,7 +150,7 @@ bool Failover::was_out_of_touch(Rank rank, NodeId primary, Instant now) const {
 }
 
 // Protection comes first, so a node that is vacating is taken if no other gives as much.
-NodeId Failover::choose_mirror(Rank rank, Instant now) const {
+NodeId Failover::choose_mirror(Rank rank, Instant now, NodeId instead_of) const {
   const Placement shard = view_.placement(shard_of(rank, false)).seen_by(self_);
   // A shard that answers gets would stop for a node that cannot record the end of the repair.
   const auto is_able = [&](NodeId node) {
@@ -154,7 +159,10 @@ NodeId Failover::choose_mirror(Rank rank, Instant now) const {
   // A dormant copy is the first choice, and its node gets no other.
   const NodeId old = shard.dormant && shard.previous != self_ ? shard.previous : kNoNode;
   if (old != kNoNode && !liveness_.is_silent(old, now) && is_able(old)) return old;
-  const auto is_usable = [&](NodeId node) { return node != old && is_able(node) && moves_.can_take(node, rank, now); };
+  const auto is_usable = [&](NodeId node) {
+    return node != old && is_able(node) && moves_.can_take(node, rank, now) &&
+           stragglers_.may_replace(instead_of, node);
+  };
   Echoes echoes;
   for (const NodeId node : liveness_.watched()) {
     if (liveness_.is_silent(node, now)) echoes.silent.push_back(node);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "core/conductor/moves.h"
+#include "core/conductor/stragglers.h"
 #include "core/liveness/hearing.h"
 #include "core/liveness/store_monitor.h"
 
@@ -37,7 +38,7 @@ class Failover : ConductorPart {
 
   void consider(Rank rank, const Placement& shard, Instant now, bool trusted);
   bool was_out_of_touch(Rank rank, NodeId primary, Instant now) const;
-  NodeId choose_mirror(Rank rank, Instant now) const;
+  NodeId choose_mirror(Rank rank, Instant now, NodeId instead_of = kNoNode) const;
 
   Liveness& liveness_;
   const PathMonitor& paths_;
@@ -48,6 +49,7 @@ class Failover : ConductorPart {
   std::map<Rank, Standby> standing_by_;  // Those whose old copy this node keeps while two others repair them.
   SoleHolders sole_holders_;
   Moves moves_{*this, liveness_, sole_holders_};
+  Stragglers stragglers_{memory_, view_, outbox_};
 };
 
 }  // namespace ferry
