@@ -15,12 +15,12 @@ class Dealing : public Scenario {
   void start_four(std::vector<std::uint64_t> memory = {}) {
     start({.node_of = {0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3}, .latency = 20us, .memory = std::move(memory)});
   }
-  // The link of n1 carries so much of what the others do.
-  void set_link(std::uint64_t percent, bool lags) {
+  // The link of n1 carries so much of what the others do, and has so many times their lag.
+  void set_link(std::uint64_t percent, int lag) {
     percent_ = percent;
     for (NodeId from{0}; raw(from) < kNodes; from = NodeId{raw(from) + 1})
       for (NodeId to{0}; raw(to) < kNodes; to = NodeId{raw(to) + 1})
-        job->network.slow_down(from, to, lags && (from == n1 || to == n1) ? 2 * kDelay : kDelay);
+        job->network.slow_down(from, to, from == n1 || to == n1 ? lag * kDelay : kDelay);
   }
   // Keeps every shard's log busy. Returns how often any node's deal changed.
   int work_for(double leases) {
@@ -40,7 +40,7 @@ class Dealing : public Scenario {
   }
   void deal_all_of_n1() {
     start_four();
-    set_link(55, true);
+    set_link(55, 2);
     ASSERT_EQ(work_for(8), 1);
     ASSERT_EQ(mirrors_on(n1), 0);
   }
@@ -60,9 +60,9 @@ TEST_P(Dealing, ASlowerLinkHandsOverItsMirrorsAndTakesThemBackOnceItCarriesMore)
   deal_all_of_n1();
   for (const NodeId node : {n0, n2, NodeId{3}}) EXPECT_EQ(mirrors_on(node), 4);
   EXPECT_EQ(placement(r3).primary, n1);
-  set_link(55, false);
+  set_link(55, 1);
   EXPECT_EQ(work_for(12), 0);
-  set_link(100, false);
+  set_link(100, 1);
   EXPECT_EQ(work_for(8), 1);
   EXPECT_EQ(mirrors_on(n1), 3);
   EXPECT_EQ(job->view().failovers(), 0U);
@@ -70,36 +70,49 @@ TEST_P(Dealing, ASlowerLinkHandsOverItsMirrorsAndTakesThemBackOnceItCarriesMore)
 
 TEST_P(Dealing, ALinkThatIsALittleSlowerKeepsSome) {
   start_four();
-  set_link(82, true);
+  set_link(82, 2);
   EXPECT_EQ(work_for(16), 1);
   EXPECT_EQ(mirrors_on(n1), 2);
 }
 
 TEST_P(Dealing, AFullLinkThatCarriesAsMuchAsOthersKeepsAll) {
   start_four();
-  set_link(95, true);
+  set_link(95, 2);
+  EXPECT_EQ(work_for(12), 0);
+}
+
+TEST_P(Dealing, SomeGoIfOthersCarryTheSameWithEase) {
+  start_four();
+  set_link(98, 5);
+  EXPECT_EQ(work_for(12), 1);
+  EXPECT_EQ(mirrors_on(n1), 2);
+}
+
+TEST_P(Dealing, ALinkThatLagsBecauseItCarriesMoreKeepsAll) {
+  start_four();
+  set_link(110, 5);
   EXPECT_EQ(work_for(12), 0);
 }
 
 TEST_P(Dealing, ALinkThatHasLittleToCarryKeepsAll) {
   start_four();
-  set_link(30, false);
+  set_link(30, 1);
   EXPECT_EQ(work_for(12), 0);
 }
 
 TEST_P(Dealing, AMomentOfSlownessMovesNothing) {
   start_four();
   for (int moment = 0; moment < 3; ++moment) {
-    set_link(55, true);
+    set_link(55, 2);
     EXPECT_EQ(work_for(2), 0);
-    set_link(100, false);
+    set_link(100, 1);
     EXPECT_EQ(work_for(2), 0);
   }
 }
 
 TEST_P(Dealing, NothingComesBackWhileAllCarryEquallyLittle) {
   deal_all_of_n1();
-  set_link(100, false);
+  set_link(100, 1);
   bytes_a_percent /= 2;
   EXPECT_EQ(work_for(12), 0);
 }
@@ -107,9 +120,9 @@ TEST_P(Dealing, NothingComesBackWhileAllCarryEquallyLittle) {
 TEST_P(Dealing, MirrorsComeToRestThoughTheSpeedSwings) {
   start_four();
   for (int swing = 0; swing < 5; ++swing) {
-    set_link(55, true);
+    set_link(55, 2);
     int changes = work_for(5);
-    set_link(100, false);
+    set_link(100, 1);
     changes += work_for(5);
     EXPECT_EQ(changes, swing == 0 ? 2 : 0);
   }
@@ -119,7 +132,7 @@ TEST_P(Dealing, NothingMovesIntoTheRoomThatRepairsNeed) {
   start_four();
   const std::uint64_t copy = job->agent(n0).memory.entry(r0).copy_bytes;
   start_four(std::vector(kNodes, 9 * copy));
-  set_link(55, true);
+  set_link(55, 2);
   EXPECT_EQ(work_for(8), 0);
 }
 

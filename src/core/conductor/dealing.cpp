@@ -81,7 +81,9 @@ std::optional<Dealing::Reading> Dealing::compare() const {
   }
   if (rates.size() < 2) return {};
   const bool is_full = own_.lag_us * 1us >= std::max<Duration>(lease() / 200, median(lags) * 3us / 2);
-  return Reading{rates_here * KiB / nodes_here, median(rates) * KiB, is_full && have_room};
+  const bool others_are_far_from_full = own_.lag_us / 3 >= median(lags);
+  const std::uint64_t usual_rate = median(rates) * KiB * (others_are_far_from_full ? 8 : 7) / 7;
+  return Reading{rates_here * KiB / nodes_here, usual_rate, is_full && have_room};
 }
 
 void Dealing::Spell::add(const Reading& reading, bool agrees) {

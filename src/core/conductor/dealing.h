@@ -4,7 +4,8 @@
 //
 // Nothing is sent to measure a link. One at which the job's queues gather is full, so what it carries is its speed. And
 // any other is at least as fast as what it carries. So a node that lags far more than its partners, and yet carries
-// less, is slower for certain. On even links the fullest carries the most, and nothing moves.
+// less, is slower. On even links the fullest carries the most, and nothing moves. Some jobs make all carry the same.
+// So links with a third of the lag are taken to have a little to spare, and what they carry next shows how much.
 //
 // Mirrors come back only when the link has carried far more than it could then. No phase of the job can feign that.
 // Either verdict must last for three leases, and until a usual link has carried two copies. Each return doubles both.
