@@ -117,6 +117,12 @@ TEST_P(Dealing, NothingComesBackWhileAllCarryEquallyLittle) {
   EXPECT_EQ(work_for(12), 0);
 }
 
+TEST_P(Dealing, NothingComesBackToALinkThatStillLags) {
+  deal_all_of_n1();
+  set_link(100, 2);
+  EXPECT_EQ(work_for(8), 0);
+}
+
 TEST_P(Dealing, MirrorsComeToRestThoughTheSpeedSwings) {
   start_four();
   for (int swing = 0; swing < 5; ++swing) {

@@ -83,7 +83,7 @@ std::optional<Dealing::Reading> Dealing::compare() const {
   const bool is_full = own_.lag_us * 1us >= std::max<Duration>(lease() / 200, median(lags) * 3us / 2);
   const bool others_are_far_from_full = own_.lag_us / 3 >= median(lags);
   const std::uint64_t usual_rate = median(rates) * KiB * (others_are_far_from_full ? 8 : 7) / 7;
-  return Reading{rates_here * KiB / nodes_here, usual_rate, is_full && have_room};
+  return Reading{rates_here * KiB / nodes_here, usual_rate, is_full, have_room};
 }
 
 void Dealing::Spell::add(const Reading& reading, bool agrees) {
@@ -95,8 +95,8 @@ void Dealing::Spell::add(const Reading& reading, bool agrees) {
 void Dealing::judge(const Reading& reading) {
   const std::int32_t wanted = part_to_deal(reading.own_rate, reading.usual_rate);
   const std::int32_t worth_it = std::clamp(dealt() + kAllMirrors / 4, kAllMirrors * 3 / 8, kAllMirrors);
-  slower_.add(reading, reading.is_full && wanted > dealt());
-  faster_.add(reading, dealt() > 0 && 4 * reading.own_rate > 5 * verdict_.own_rate);
+  slower_.add(reading, reading.is_full && reading.others_have_room && wanted > dealt());
+  faster_.add(reading, dealt() > 0 && !reading.is_full && 4 * reading.own_rate > 5 * verdict_.own_rate);
   if (has_lasted(slower_)) {
     const Spell spell = std::exchange(slower_, {});
     if (const std::int32_t part = part_to_deal(spell.own_rates, spell.usual_rates); part >= worth_it)

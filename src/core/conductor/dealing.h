@@ -7,7 +7,7 @@
 // less, is slower. On even links the fullest carries the most, and nothing moves. Some jobs make all carry the same.
 // So links with a third of the lag are taken to have a little to spare, and what they carry next shows how much.
 //
-// Mirrors come back only when the link has carried far more than it could then. No phase of the job can feign that.
+// Mirrors come back only when the link has carried far more than it could then, and without that lag.
 // Either verdict must last for three leases, and until a usual link has carried two copies. Each return doubles both.
 // journal/dealing.md has the figures.
 #pragma once
@@ -35,7 +35,7 @@ class Dealing : ConductorPart {
   // Rates are in bytes a second.
   struct Reading {
     std::uint64_t own_rate = 0, usual_rate = 0;
-    bool is_full = false;
+    bool is_full = false, others_have_room = false;
   };
   // Readings of which most speak for one change.
   struct Spell {
