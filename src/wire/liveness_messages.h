@@ -50,6 +50,8 @@ struct LinkLoad {
   std::uint32_t lag_us = 0;       // Of the logs between it and a usual partner.
   std::uint32_t your_lag_us = 0;  // Of its own logs to the receiver.
   Flag has_room;                  // For more mirrors.
+  std::uint32_t best_kib_s = 0;   // Lately.
+  std::uint32_t unused = 0;
 };
 
 struct Pong {
