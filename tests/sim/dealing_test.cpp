@@ -94,6 +94,16 @@ TEST_P(Dealing, ALinkThatLagsBecauseItCarriesMoreKeepsAll) {
   EXPECT_EQ(work_for(12), 0);
 }
 
+TEST_P(Dealing, OneThatCarriesMoreDealsIfOthersHaveLatelyBeenFarFaster) {
+  start_four();
+  set_link(55, 1);
+  work_for(3);
+  bytes_a_percent /= 2;
+  set_link(110, 2);
+  EXPECT_EQ(work_for(8), 1);
+  EXPECT_EQ(mirrors_on(n1), 0);
+}
+
 TEST_P(Dealing, ALinkThatHasLittleToCarryKeepsAll) {
   start_four();
   set_link(30, 1);

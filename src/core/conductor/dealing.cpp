@@ -8,6 +8,7 @@ namespace ferry {
 namespace {
 
 constexpr int kReadingsInLease = 2, kLeastReadings = 6, kMostDoublings = 10;
+constexpr std::uint32_t kReadingsRemembered = 128;
 
 // A link that lacks a third of the usual rate hands over all its mirrors.
 std::int32_t part_to_deal(std::uint64_t own_rate, std::uint64_t usual_rate) {
@@ -34,6 +35,7 @@ void Dealing::poll(Instant now) {
   std::erase_if(partners_, [&](const auto& entry) { return now >= entry.second.heard_at + lease(); });
   measure_link(now);
   measure_room();
+  if (now < memory_.header().link.saturate_until.load() + lease()) return;  // A speed test makes any link lag.
   if (const auto reading = compare(); reading && !lacks_room)
     judge(*reading);
   else
@@ -44,6 +46,12 @@ void Dealing::poll(Instant now) {
 void Dealing::measure_link(Instant now) {
   const Traffic earlier = std::exchange(traffic_, Traffic::of(memory_.header(), now));
   own_.kib_s = (own_.kib_s + traffic_.rate_since(earlier) / KiB) / 2;
+  // Bytes count as sent once they are queued, so only those received can set a record.
+  Traffic inward = traffic_;
+  inward.sent = earlier.sent;
+  received_kib_s_ = (received_kib_s_ + inward.rate_since(earlier) / KiB) / 2;
+  record_kib_s_ = std::max(record_kib_s_ - record_kib_s_ / kReadingsRemembered, received_kib_s_);
+  own_.best_kib_s = std::max(record_kib_s_, own_.kib_s);
   std::vector<std::uint64_t> lags;
   for (const auto& [node, partner] : partners_) {
     const std::uint32_t lag = std::max(partner.load.your_lag_us, load_for(node, now).your_lag_us);
@@ -66,15 +74,16 @@ void Dealing::measure_room() {
 std::optional<Dealing::Reading> Dealing::compare() const {
   const NodeHeader& header = memory_.header();
   if (header.keeps_roles || !view_.may_deal() || view_.is_vacating(self_) || header.shards_at_risk.get() > 0) return {};
-  std::vector<std::uint32_t> rates, lags;
-  std::uint64_t rates_here = own_.kib_s, nodes_here = 1;
+  std::vector<std::uint32_t> rates, best_rates, lags;
+  std::uint64_t rates_here = own_.kib_s, best_here = own_.best_kib_s, nodes_here = 1;
   bool have_room = true;
   for (const auto& [node, partner] : partners_) {
     if (view_.is_vacating(node)) continue;
     if (!view_.are_apart(node, self_)) {
-      rates_here += partner.load.kib_s, ++nodes_here;
+      rates_here += partner.load.kib_s, best_here += partner.load.best_kib_s, ++nodes_here;
     } else if (partner.load.lag_us > 0) {
       rates.push_back(partner.load.kib_s);
+      best_rates.push_back(partner.load.best_kib_s);
       lags.push_back(partner.load.lag_us);
       have_room &= bool(partner.load.has_room);
     }
@@ -83,7 +92,9 @@ std::optional<Dealing::Reading> Dealing::compare() const {
   const bool is_full = own_.lag_us * 1us >= std::max<Duration>(lease() / 200, median(lags) * 3us / 2);
   const bool others_are_far_from_full = own_.lag_us / 3 >= median(lags);
   const std::uint64_t usual_rate = median(rates) * KiB * (others_are_far_from_full ? 8 : 7) / 7;
-  return Reading{rates_here * KiB / nodes_here, usual_rate, is_full, have_room};
+  // What they would carry if they were as near to their best as this link is.
+  const std::uint64_t like_rate = median(best_rates) * rates_here / std::max<std::uint64_t>(best_here, 1) * KiB;
+  return Reading{rates_here * KiB / nodes_here, std::max(usual_rate, like_rate), is_full, have_room};
 }
 
 void Dealing::Spell::add(const Reading& reading, bool agrees) {

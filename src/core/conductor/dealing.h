@@ -3,9 +3,9 @@
 // Replies and tasks go to fast links by themselves. Mirrors do not, and are a third of what a node takes in.
 //
 // Nothing is sent to measure a link. One at which the job's queues gather is full, so what it carries is its speed. And
-// any other is at least as fast as what it carries. So a node that lags far more than its partners, and yet carries
-// less, is slower. On even links the fullest carries the most, and nothing moves. Some jobs make all carry the same.
-// So links with a third of the lag are taken to have a little to spare, and what they carry next shows how much.
+// any other is at least as fast as what it has lately carried. So a node that lags far more than its partners, and yet
+// carries less, is slower. On even links the fullest carries the most, and nothing moves. Some jobs make all carry the
+// same. So links with a third of the lag are taken to have a little to spare, and what they carry next shows how much.
 //
 // Mirrors come back only when the link has carried far more than it could then, and without that lag.
 // Either verdict must last for three leases, and until a usual link has carried two copies. Each return doubles both.
@@ -55,6 +55,7 @@ class Dealing : ConductorPart {
 
   Traffic traffic_;
   wire::LinkLoad own_;
+  std::uint32_t received_kib_s_ = 0, record_kib_s_ = 0;
   std::map<NodeId, Partner> partners_;
   std::uint64_t largest_copy_ = 0;
   Spell slower_, faster_;
