@@ -68,7 +68,7 @@ class PathMonitor : ConductorPart {
   };
   Path& path(NodeId node);
   bool has_passed(NodeId node) const { return paths_.contains(node) && paths_.at(node).passed; }
-  Duration stalled_for(NodeId node) const;       // At either end.
+  Duration stalled_for(NodeId node) const;  // At either end.
   bool is_only_crowded(NodeId node, Instant now) const;
   Duration rest() const { return 4 * lease(); }  // Between the trials of examinations.
   Duration sixteenth() const { return lease() / 16; }

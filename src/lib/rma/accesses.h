@@ -76,6 +76,10 @@ class Accesses {
    private:
     PlainWrites::Call* call_;
   };
+  // For a write to two places that cannot come through `write`. Gives FERRY_ERR_STATE if either lies under an access.
+  Status bypass_both(const std::array<std::pair<Target, Patch>, 2>& places,
+                     std::array<std::optional<Bypass>, 2>& bypasses);
+
   // Whether the target's side of the patch may lie under any access, or under a write access.
   bool may_cover(const Target& target, const Patch& patch) {
     return count_ > 0 && covers(PartRange::of(target, patch), Among::all);
@@ -132,7 +136,7 @@ class Accesses {
   Status put_back(Access& access);
   Status end_block(Access& access);
   Status check_blocks(const PartRange& range);  // Each of the rank's own transfers begins with this.
-  Status put_back_in_place(Access& access);  // Of mirrored memory.
+  Status put_back_in_place(Access& access);     // Of mirrored memory.
   // For stores that all write accesses have already.
   Status put_stores(const Target& target, const PartRange& range, const std::byte* stores, const Access* ending);
   // Puts what write accesses hold of one element, so that an atomic finds it wherever it is applied.

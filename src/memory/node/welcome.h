@@ -3,6 +3,7 @@
 
 #include <compare>
 
+#include "base/job/connection_key.h"
 #include "base/job/ids.h"
 
 namespace ferry {
@@ -23,11 +24,17 @@ struct Welcome {
 };
 
 // From a rank: it wants a connection of its own to this lane, for its gets.
-// The agent answers with the same bytes, and with the connection unless it could not be made.
 struct DialRequest {
   NodeId node;
   std::uint32_t lane;
   auto operator<=>(const DialRequest&) const = default;
+};
+
+// From the agent, with the connection unless it could not be made.
+struct DialAnswer {
+  DialRequest request;
+  std::uint32_t is_encrypted;
+  ConnectionKey key;
 };
 
 }  // namespace ferry
