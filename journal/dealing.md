@@ -7,7 +7,7 @@ On [the rig](rig.md), with links of 280 to 620 Mbit/s, the slowest was 97% full 
 
 ## What there is to gain
 
-Before any protocol we placed the mirrors by hand, at the start. These ran side by side on a busy host, once each. Operations/s, and the share of the links:
+Before any protocol we placed the mirrors from a fixed list, at the start. These ran side by side on a busy host, once each. Operations/s, and the share of the links:
 
 | Mirrors on each machine, from the slowest | Zipf | Full precision | Uniform |
 |---|--:|--:|--:|
@@ -29,9 +29,9 @@ And **even links do not reach 92% either.** With full precision, the links that 
 | **Lag and traffic together** | It finds only the links that hold the job up just now, one after the other. |
 
 We had once dismissed each of lag and traffic by itself. But a link that lags is full, so its traffic is its speed, and another's traffic is the least that its speed can be. A full link that
-carries less than the others is slower. That needs no message, only 16 bytes in a pong's padding. It holds as well for a machine that lacks cores, and for nodes that share a link.
+carries less than the others is slower. That needs no message, only 24 bytes in a pong's padding. It holds as well for a machine that lacks cores, and for nodes that share a link.
 
-A node hands over three times the part that it lacks, since mirrors are about a third of what it takes in. That gives the third row above. It says so in one event, and the view chooses the hosts, so that no two primaries pick the same.
+A node hands over three times the part that it lacks, since mirrors are about a third of what it takes in. It says so in one event, and the view chooses the hosts, so that no two primaries pick the same.
 
 - **Twice the partners' lag was too much to ask.** The slow link had 1.8 to 3 times theirs, and the first deal took 6 s. One and a half times was met once in 500 readings on even links.
 - **Unsealed gets and puts make all links carry nearly the same,** so the first rule never acted there: a link of 0.55 carried 0.89 of the others' traffic. Links with a third of the lag are therefore taken to have a seventh to spare.
@@ -45,7 +45,30 @@ A node hands over three times the part that it lacks, since mirrors are about a 
 
 ## What it gains
 
-On uneven links of half those speeds, 6,400 operations/s against 4,590, side by side on a busy host.
+```sh
+scripts/rig --ranks-per-node 8 --mbit 280,400,480,520,540,560,600,620 -- halcyon --mib-per-rank 16 --seconds 30 --prefetch 15
+```
+
+`9243b656` ran beside this, three times, on a host with a load of 140 to 480. All were verified. Operations/s, and the share of the links:
+
+| Links | | Before | With deals | Of the medians |
+|---|---|---|---|--:|
+| Uneven | The whole run | 11,640, 12,220, 12,070 (58 to 63%) | 12,920, 15,220, 14,900 (64 to 75%) | 1.23 |
+| | From its 16th second | 13,310, 13,960, 14,080 | 16,730, 18,070, 17,970 | 1.29 |
+| Uneven, full precision | The whole run | 4,670, 4,350, 3,070 (58 to 62%) | 5,720, 5,800, 5,780 (66 to 67%) | 1.33 |
+| | From its 16th second | 4,710, 5,330, 3,770 | 6,450, 6,440, 6,400 | 1.37 |
+| Even | The whole run | 17,400, 19,600, 16,290 | 17,850, 19,720, 16,180 | 1.03 |
+| Even, full precision | Once | 6,400 | 6,350 | 0.99 |
+
+On uneven links the slowest dealt all its mirrors at once, within 5 s, and nothing else moved. On even ones nothing did. Some of the gain at full precision is that shedding tested less.
+With an earlier rule, a machine that was stopped for 70% of the time left the job 7,930 operations/s in place of 6,470, and four nodes a machine made 4,010 against 3,750; one run each.
+
+**Links of half those speeds showed three faults** of that earlier rule, at full precision. It made 2,010, 1,690 and 1,240 operations/s against 1,450, 1,550 and 1,750, and its longest stalls were 9 to 14 s against 3 to 8.
+These runs were not repeated after the first two were mended.
+
+- **It swung.** While the job stalled, the others carried as little as the slow link, which took its mirrors back. So none return to a link that still lags.
+- **A slow link with a hot shard carries more than the others,** and dealt only once a speed test had filled theirs. So links are also compared by the most that they have received in the last minute.
+- **Shedding's tests feed each other there,** with or without deals. Healthy nodes lose packets toward full links and suspect their own, 17 to 20 times in a run. An operation took 90 to 105 KiB, and 57 without tests. That is open.
 
 ## Repairs
 
