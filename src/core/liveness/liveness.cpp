@@ -124,6 +124,7 @@ void Liveness::on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool
                         .stalled = pinger.stalled,
                         .trials = crowding_.incoming(from, now),
                         .link = link_signs_,
+                        .load = link_load_,
                         .is_strained = strain_.is_strained(now)};
   outbox_.send(from, pong, {});
 }

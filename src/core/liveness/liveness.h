@@ -34,6 +34,7 @@ class Liveness : ConductorPart {
   Crowding& crowding() { return crowding_; }
   const Strain& strain() const { return strain_; }
   void set_link_signs(wire::LinkSigns signs) { link_signs_ = signs; }  // The same on behalf of Shedding.
+  void set_link_load(wire::LinkLoad load) { link_load_ = load; }       // And of Dealing.
   // And of Gossip.
   void set_events_known(std::uint32_t count, bool is_flooded) { events_known_ = count, is_flooded_ = is_flooded; }
   // `lanes_version` is the newest view that every lane has acted on.
@@ -88,6 +89,7 @@ class Liveness : ConductorPart {
   std::uint64_t pings_ = 0;
   bool is_flooded_ = false;
   wire::LinkSigns link_signs_;
+  wire::LinkLoad link_load_;
   Instant last_poll_ = kNever;
   Instant starting_until_;  // Until then, a partner that has never answered is not silent.
 };
