@@ -84,6 +84,8 @@ class GlobalArrays(unittest.TestCase):
         with ferry.zeros((4, 4)) as a:
             for index in [0, -5], ([0, 1], [0, 1, 2]), ([0], 0, 0), ([0], ..., ...), np.ma.masked_equal([0, 1], 1):
                 self.assertRaises(IndexError, np.add.at, a, index, 1)
+            for index in ([1], True), (False, [1]):  # As beside slices, a lone truth value is no index.
+                self.assertRaises(IndexError, a.__setitem__, index, 1)
             for misuse in add_in_place, lambda: np.multiply.at(a, [0], 2), lambda: np.add.at(np.ones((4, 4)), ..., a):
                 self.assertRaises(TypeError, misuse)
             self.assertRaises(ValueError, np.add.at, a[[0, 1]], 0, 1)

@@ -65,7 +65,7 @@ def _as_array(item: Any) -> Any:
     if item is None or item is ... or isinstance(item, slice):
         return item
     array = np.asanyarray(item)
-    return np.asarray(array) if array.dtype == bool else integers(array)
+    return np.asarray(array) if array.dtype == bool and array.ndim else integers(array)
 
 
 def _is_mask(item: Any) -> bool:
