@@ -38,7 +38,21 @@ def answer_after(call, victim, calls):
         job.end()
 
 
+def arrays_are_made_after_a_death(news):
+    job = Job(3, 1)
+    try:
+        assert not any(job.run("a = ferry.array(np.ones(12))").values())
+        job.run("crash_after(0); ferry.fence()", [2])
+        job.run(news, [1])
+        answers = job.run("answer = ferry.zeros(12).tile, a.copy().tile")
+        assert answers == dict.fromkeys([0, 1], ((6,), (4,))), answers
+    finally:
+        job.end()
+
+
 if __name__ == "__main__":
+    for news in "pass", "ferry.barrier(group=[1, 2])":
+        arrays_are_made_after_a_death(news)
     step = int(sys.argv[1]) if len(sys.argv) > 1 else 1
     for number, (call, expected) in enumerate(CALLS.items()):
         answers = []

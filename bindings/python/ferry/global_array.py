@@ -339,8 +339,10 @@ class Blueprint:
         def tile_for(owners: Sequence[int]) -> tuple:
             return even_tile(self.shape, len(owners)) if self.tile is None else self.tile
 
-        kind = self.shape, self.dtype, tile_for(survival.survivors()), self.options, digest_of(self.present)
-        if spare := unused.agree_and_free((kind, self.tile is None, description), None if zeroed else kind):
+        # The ranks need not agree on the survivors yet: a group hears only of its own members' failures.
+        kind = self.shape, self.dtype, self.options, digest_of(self.present)
+        wanted = None if zeroed else (kind, tile_for(survival.survivors()))
+        if spare := unused.agree_and_free((kind, self.tile, description), wanted):
             memory, tiling, owners = spare
             return GlobalArray(memory, self.dtype, tiling, owners)
 
@@ -351,7 +353,7 @@ class Blueprint:
             mine = tiling.room_of(owners.index(job.rank())) * self.dtype.itemsize
             memory = survival.collective(segment.alloc, mine, np.uint8, **self.options)
             if survival.survivors() == owners:
-                unused.watch(memory, kind, tiling, owners)
+                unused.watch(memory, (kind, tiling.tile), tiling, owners)
                 return GlobalArray(memory, self.dtype, tiling, owners)
             survival.collective(memory.free)
 
