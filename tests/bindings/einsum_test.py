@@ -4,6 +4,7 @@ For a longer search: EINSUM_CASES=20000 ferry run --nodes 2 --ranks-per-node 2 -
 """
 import itertools
 import math
+import operator
 import os
 import random
 import time
@@ -189,6 +190,11 @@ class Misuse(unittest.TestCase):
         self.assertRaises(ferry.StateError, ferry.einsum, "ij,jk", a, a, out=sealed)
         for array in out, whole, sealed.T:
             assert_array_equal(array, x)
+
+    def test_a_masked_array_does_not_fetch_a_global_one(self):
+        a = ferry.zeros(4)
+        for operation in operator.add, operator.sub, operator.mul, operator.truediv, operator.pow:
+            self.assertRaises(TypeError, operation, np.ma.ones(4), a)
 
     def test_ranks_that_differ(self):
         a, b = ferry.array(np.eye(4)), ferry.zeros((4, 4))

@@ -40,7 +40,7 @@ class Arithmetic(NoValue, Collective):
     as in NumPy. A result that is an array is a new global array, and one that is a number is returned on every rank.
     """
 
-    __array_priority__ = 1000  # So masked arrays and sparse matrices leave `x + a` to us.
+    __array_priority__ = 1000  # So sparse matrices leave `x + a` to us.
 
     @noting_failure
     def __array_ufunc__(self, ufunc, method, *inputs, **options):

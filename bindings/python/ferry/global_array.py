@@ -58,6 +58,7 @@ class GlobalArray(Arithmetic):
 
     def __init__(self, memory: segment.Segment, dtype: np.dtype, tiling: Tiling, owners: Sequence[int]) -> None:
         self._segment, self._dtype, self._tiling, self._owners = memory, dtype, tiling, owners
+        vars(self)["__array_ufunc__"] = None  # Ufuncs ask the class. np.ma asks here, or else fetches the whole array.
 
     @property
     def shape(self) -> tuple[int, ...]:
