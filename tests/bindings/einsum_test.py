@@ -216,6 +216,14 @@ class Misuse(unittest.TestCase):
         self.assertRaisesRegex(ferry.ArgumentError, "freed", ferry.einsum, "ij,jk", freed, freed, out=out)
         assert_array_equal(out, np.ones((4, 4)))
 
+    def test_a_free_that_is_refused_changes_nothing(self):
+        a = ferry.array(np.eye(4))
+        with a.local_tiles(write=True):
+            self.assertRaises(ferry.StateError, a.free)
+        b = a @ a
+        self.assertRaises(ferry.ArgumentError, b.free if ferry.rank() == 1 else ferry.barrier)
+        assert_array_equal(b @ b, np.eye(4))
+
     def test_a_task_waits_for_memory(self):
         def put(*arguments, call=ferry._c.lib.ferry_put_strided):
             return ferry.errors.NO_MEMORY if next(puts) in (1, 3) else call(*arguments)

@@ -267,9 +267,10 @@ class GlobalArray(Arithmetic):
         from .saves import write  # It imports this file.
         write(path, self)
 
+    @after_the_work
     def free(self) -> None:
-        unused.forget(self._segment)
         survival.collective(self._segment.free)
+        unused.forget(self._segment)
 
     def _for_a_moment(self) -> ContextManager[GlobalArray]:
         """A block that frees this array, unless it is so small that the next call had better find its memory."""
