@@ -75,6 +75,13 @@ class LikeNumPy(unittest.TestCase):
             assert_array_equal(ferry.elementwise(lambda p, q, r: np.where(p > r, p, q), a, y, 1), np.where(x > 1, x, y))
             assert_array_equal(b * a - a / 2, y * x - x / 2)
 
+    def test_a_product_of_vectors_sees_an_open_block_as_a_sum_does(self):
+        a = ferry.zeros(8)
+        with a.local_tiles(write=True) as tiles:
+            for _, tile in tiles:
+                tile[...] = 2
+            self.assertEqual((a.sum(), a @ a), (16, 32))
+
     def test_the_bits_do_not_depend_on_who_does_a_task(self):
         self.addCleanup(restore_limits)
         shrink_limits(random.Random(3))

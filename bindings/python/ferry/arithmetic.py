@@ -200,6 +200,8 @@ class Arithmetic(NoValue, Collective):
             left, right = _operand(left), _operand(right)
             if not {left.ndim, right.ndim} <= {1, 2} or left.shape[-1] != right.shape[0]:
                 raise ValueError(f"a product takes vectors and matrices that fit, and not {left.shape} and {right.shape}")
+        if left.ndim == right.ndim == 1:  # Each rank takes its own tiles, and so sees the stores of its open block.
+            return self._total("dot", np.dot, left, right)
         return einsum(f"{'ij'[-left.ndim:]},{'jk'[:right.ndim]}", left, right)
 
     # ---- Sharing out ----
