@@ -91,6 +91,15 @@ class LikeNumPy(unittest.TestCase):
                 list(range(len(homes)))[::-1] if rank == 0 else [] for rank in ranks]):
             assert_array_equal(ferry.einsum("ik,jk", a, a), first)
 
+    def test_nor_on_whether_a_tile_is_used_where_it_lies(self):
+        numbers = np.random.default_rng(5).random((2, 351, 700))
+        for values in numbers[0], numbers[0] + 1j * numbers[1]:
+            a = ferry.array(values, tile=values.shape)
+            a.seal()
+            first = ferry.einsum("ik,jk", a, a).get()
+            with mock.patch.object(ferry.panels, "SPARSEST", 0):
+                assert_array_equal(ferry.einsum("ik,jk", a, a), first)
+
 
 class Costs(unittest.TestCase):
     def test_a_large_factor_stays_where_it_is(self):

@@ -91,6 +91,8 @@ class Multiplier:
                 for shelves, free in zip(self._shelves, (ROWS, COLUMNS))]
 
     def _multiply(self, out: Array, left: Array, right: Array | None = None) -> None:
+        if right is not None and left.shape[1] == right.shape[1] > 1 and np.may_share_memory(left, right):
+            right = right.copy("K")  # NumPy would call syrk, which gives other bits than a rank that fetches both gets.
         if right is None:
             left.sum(axis=2, dtype=self._dtype, out=out, keepdims=True)
         elif left.shape[2] == 1:
