@@ -240,6 +240,15 @@ class Misuse(unittest.TestCase):
         self.assertRaises(ferry.ArgumentError, b.free if ferry.rank() == 1 else ferry.barrier)
         assert_array_equal(b @ b, np.eye(4))
 
+    def test_a_new_result_is_refused_if_one_rank_lacks_memory(self):
+        def put(*arguments, call=ferry._c.lib.ferry_put_strided):
+            return ferry.errors.NO_MEMORY if next(puts) == 0 else call(*arguments)
+
+        a, puts = ferry.array(np.eye(8)), itertools.count()
+        with mock.patch.object(ferry._c.lib, "ferry_put_strided", put):
+            self.assertRaises(ferry.NoMemory, operator.matmul, a, a)
+        assert_array_equal(a @ a, np.eye(8))
+
     def test_a_task_waits_for_memory(self):
         def put(*arguments, call=ferry._c.lib.ferry_put_strided):
             return ferry.errors.NO_MEMORY if next(puts) in (1, 3) else call(*arguments)

@@ -114,7 +114,7 @@ def number_of(plan: Plan, dtype: np.dtype[Any]) -> Any:
                                   owners=owners, description=None, dtype=dtype).sum(dtype=dtype)
 
 
-def fill_result(plan: Plan, dtype: np.dtype[Any], scale: Array | None) -> None:
+def fill_result(plan: Plan, dtype: np.dtype[Any], scale: Array | None, *, may_refuse: bool) -> None:
     """Collective, once the ranks have agreed. Sets every element of the result, which is none of the factors.
     Partial sums go into an array of their own, and are then added in a fixed order."""
     tasks, sharing = plan.tasks, collections.defaultdict(list)
@@ -145,8 +145,8 @@ def fill_result(plan: Plan, dtype: np.dtype[Any], scale: Array | None) -> None:
         finish(tasks[first].sides, total.reshape(list(map(extent, tasks[first].sides[:INNER]))))
 
     def patiently(work: Callable[[int], None]) -> Callable[[int], object]:
-        """Other tasks may have changed the result already, so none can be refused for lack of memory."""
-        return lambda number: shortage.outlast(lambda _: work(number), ())
+        """Other tasks may have changed the program's array already, so none can be refused for lack of memory."""
+        return work if may_refuse else lambda number: shortage.outlast(lambda _: work(number), ())
 
     with contextlib.ExitStack() as stack:
         multiplier = Multiplier(plan, dtype, stack.enter_context(scratch.rooms()))
