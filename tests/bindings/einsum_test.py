@@ -180,6 +180,7 @@ class Misuse(unittest.TestCase):
                 (TypeError, "does not fit into", lambda: ferry.einsum("ij,jk", a, a, out=whole)),
                 (TypeError, "cannot be scaled", lambda: ferry.einsum("ij,jk", whole, whole, out=whole, scale=0.5)),
                 (TypeError, "must be a number", lambda: ferry.einsum("ij,jk", a, a, out=out, scale=x)),
+                (TypeError, "mask would be ignored", lambda: ferry.einsum("ij,jk", a, a, out=out, scale=np.ma.masked)),
                 (TypeError, "must be a global array", lambda: ferry.einsum("ij,jk", a, a, out=x)),
                 (TypeError, "to add to", lambda: ferry.einsum("ij,jk", a, a, add=True)),
                 (TypeError, "no tile with `out`", lambda: ferry.einsum("ij,jk", a, a, out=out, tile=(2, 2))),

@@ -20,7 +20,7 @@ from .opening import checking_arguments
 from .panels import Array
 from .subscripts import STRETCHED, parse
 from .tiling import checked_tile, starts_of
-from .values import converted
+from .values import converted, unmasked
 
 
 @after_the_work
@@ -136,8 +136,9 @@ def _checked_scale(scale: Any, dtype: np.dtype[Any]) -> Array | None:
         return None
     if isinstance(scale, GlobalArray) or np.ndim(scale) or np.asarray(scale).dtype.kind not in "biufc":
         raise TypeError(f"`scale` must be a number, and not a {type(scale).__name__}")
+    number = unmasked(scale)
     try:
-        return np.asarray(converted(scale, dtype))
+        return np.asarray(converted(number, dtype))
     except TypeError:
         raise TypeError(f"a result of {dtype} cannot be scaled by {scale}: pass an `out` of a wider type") from None
 
