@@ -144,7 +144,7 @@ def fill_result(plan: Plan, dtype: np.dtype[Any], scale: Array | None, *, may_re
             total += partial.get(places[number])
         finish(tasks[first].sides, total.reshape(list(map(extent, tasks[first].sides[:INNER]))))
 
-    def patiently(work: Callable[[int], None]) -> Callable[[int], object]:
+    def patiently(work: Callable[[int], object]) -> Callable[[int], object]:
         """Other tasks may have changed the program's array already, so none can be refused for lack of memory."""
         return work if may_refuse else lambda number: shortage.outlast(lambda _: work(number), ())
 
