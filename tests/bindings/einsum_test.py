@@ -2,11 +2,13 @@
 
 For a longer search: EINSUM_CASES=20000 ferry run --nodes 2 --ranks-per-node 2 -- python3 einsum_test.py
 """
+import contextlib
 import itertools
 import math
 import operator
 import os
 import random
+import sys
 import time
 import unittest
 from unittest import mock
@@ -240,6 +242,28 @@ class Misuse(unittest.TestCase):
         b = a @ a
         self.assertRaises(ferry.ArgumentError, b.free if ferry.rank() == 1 else ferry.barrier)
         assert_array_equal(b @ b, np.eye(4))
+
+    def test_no_interruption_of_a_task_leaves_an_access_open(self):
+        def interrupt(frame, event, _):
+            if next(calls) == 0:
+                raise KeyboardInterrupt
+
+        def product(*arguments, call=ferry.contraction_tasks.Multiplier.product):
+            nonlocal calls
+            for passed in itertools.count():
+                calls = itertools.count(-passed)
+                with contextlib.suppress(KeyboardInterrupt):
+                    sys.settrace(interrupt)
+                    result = call(*arguments)
+                    sys.settrace(None)
+                    if next(calls) <= 0:
+                        return result
+
+        a, calls = ferry.array(np.eye(4), tile=(4, 4)), None
+        self.enterContext(mock.patch("sys.unraisablehook"))
+        with mock.patch.object(ferry.contraction_tasks.Multiplier, "product", product):
+            self.assertEqual(ferry.einsum("ij,ij", a, a), 4)
+        a.free()
 
     def test_a_new_result_is_refused_if_one_rank_lacks_memory(self):
         def put(*arguments, call=ferry._c.lib.ferry_put_strided):

@@ -12,7 +12,7 @@ import numpy as np
 from . import contraction_plan, scratch, shortage, stealing, survival
 from .contraction_plan import BATCH, COLUMNS, INNER, ROWS, Plan, Side, Sides, extent
 from .global_array import Blueprint
-from .panels import Array, Panels
+from .panels import Accesses, Array, Panels
 
 KEPT = 1 << 22  # Elements of the smaller factor that a rank keeps for its later tasks.
 WORTH_STEALING = 64  # Times LEAST, for each rank. Less work is over before the counters have been made and freed.
@@ -27,7 +27,7 @@ class Shelves:
         self._free: Array = np.empty(0)
         self._kept: dict[Sides, Callable[[], Array]] = {}
 
-    def start(self, sides: Sides, accesses: contextlib.ExitStack) -> Callable[[], Array]:
+    def start(self, sides: Sides, accesses: Accesses) -> Callable[[], Array]:
         """Returns the function that waits for that panel, which is valid until two more have been started."""
         if sides not in self._kept:
             if (panel := self._panels.in_place(sides, accesses)) is not None:
@@ -55,16 +55,17 @@ class Multiplier:
 
     def product(self, sides: Sides) -> Array:
         """It is valid until the next."""
+        accesses = [Accesses(), Accesses()]
         try:
-            with contextlib.ExitStack() as even, contextlib.ExitStack() as odd:
-                total = self._product(sides, [even, odd])
-            return total
-        except BaseException:  # A get may yet land in the rooms.
-            self.rooms.clear()
+            return self._product(sides, accesses)
+        except BaseException:
+            for each in accesses:
+                each.end()
+            self.rooms.clear()  # A get may yet land in them.
             self._shelves = []
             raise
 
-    def _product(self, sides: Sides, accesses: list[contextlib.ExitStack]) -> Array:
+    def _product(self, sides: Sides, accesses: list[Accesses]) -> Array:
         total, steps = self.results.empty(sides[:INNER], self.rooms["total"].empty), list(self._plan.steps(sides))
         if not steps:
             total[...] = 0
@@ -76,12 +77,12 @@ class Multiplier:
                 following = self._start(sides, steps[step + 1], accesses[(step + 1) % 2])
             term = self.results.empty(sides[:INNER], self.rooms["term"].empty) if step else total
             self._multiply(term, *[wait() for wait in waits])
-            accesses[step % 2].close()
+            accesses[step % 2].end()
             if step:
                 total += term
         return total
 
-    def _start(self, sides: Sides, inner: Side, accesses: contextlib.ExitStack) -> list[Callable[[], Array]]:
+    def _start(self, sides: Sides, inner: Side, accesses: Accesses) -> list[Callable[[], Array]]:
         plan = self._plan
         self._shelves = self._shelves or [
             Shelves(Panels(term, [plan.groups[group] for group in (BATCH, free, INNER)], self._dtype),

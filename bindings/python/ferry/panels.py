@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import bisect
 import collections
-import contextlib
 import ctypes
 import itertools
 import math
@@ -15,6 +14,7 @@ from numpy.typing import NDArray
 
 from . import job, reading, survival
 from ._c import lib
+from .attempts import Attempts
 from .contraction_plan import Box, Side, Term, extent
 from .errors import OK
 from .subscripts import STRETCHED
@@ -45,7 +45,7 @@ class Panels:
             return empty((batch, second, first), self._dtype).swapaxes(1, 2)
         return empty((batch, first, second), self._dtype)
 
-    def in_place(self, sides: Sequence[Side], accesses: contextlib.ExitStack) -> Array | None:
+    def in_place(self, sides: Sequence[Side], accesses: Accesses) -> Array | None:
         """The panel without a transfer, if it lies in a local array, or in one tile on this node."""
         array = self._term.array
         if not self._is_a_stack or array.dtype != self._dtype or any(len(side) > 1 for side in sides):
@@ -53,7 +53,7 @@ class Panels:
         spans = [span for side in sides for span in side[0]]
         box = tuple(spans[axis] for axis in self._order)
         (piece, _), *others = itertools.islice(self._pieces(box), 2)
-        if others or piece is None or (self._term.tiling and (piece := _accessed(piece, accesses)) is None):
+        if others or piece is None or (self._term.tiling and (piece := accesses.begin(piece)) is None):
             return None
         panel: Array = piece.transpose([self._own.index(x) for x in self._labels]).reshape(list(map(extent, sides)))
         return panel if panel.itemsize in panel.strides else None  # Or NumPy would do without the BLAS.
@@ -133,15 +133,28 @@ def _placed(side: Side) -> Iterator[tuple[Box, slice]]:
         yield box, slice(start, start := start + math.prod(map(len, box)))
 
 
-def _accessed(view: Any, accesses: contextlib.ExitStack) -> Array | None:
-    """An array over a view's own memory, until the accesses end. If that is refused, a get will wait or say why."""
-    itemsize = view.dtype.itemsize
-    span = itemsize + sum((length - 1) * stride for length, stride in zip(view.shape, view.strides))
-    if span > SPARSEST * view.size * itemsize or job.node_of(view.rank) != job.node_of(job.rank()):
-        return None
-    pointer = ctypes.c_void_p()
-    accesses.callback(lambda: pointer and lib.ferry_access_end(pointer))
-    if lib.ferry_access_begin(view._address, span, 0, pointer) != OK:
-        return None
-    memory = (ctypes.c_char * span).from_address(pointer.value or 0)
-    return np.ndarray(view.shape, view.dtype, memoryview(memory).toreadonly(), strides=view.strides)
+class Accesses:
+    """Read accesses that end together."""
+
+    def __init__(self) -> None:
+        self._open: list[tuple[ctypes.c_void_p, Attempts]] = []
+
+    def begin(self, view: Any) -> Array | None:
+        """An array over a view's own memory. If that is refused, a get will wait or say why."""
+        itemsize = view.dtype.itemsize
+        span = itemsize + sum((length - 1) * stride for length, stride in zip(view.shape, view.strides))
+        if span > SPARSEST * view.size * itemsize or job.node_of(view.rank) != job.node_of(job.rank()):
+            return None
+        pointer = ctypes.c_void_p()
+        self._open.append((pointer, Attempts(lib.ferry_access_end, pointer)))
+        if lib.ferry_access_begin(view._address, span, 0, pointer) != OK:
+            return None
+        memory = (ctypes.c_char * span).from_address(pointer.value or 0)
+        return np.ndarray(view.shape, view.dtype, memoryview(memory).toreadonly(), strides=view.strides)
+
+    def end(self) -> None:
+        """If it is interrupted, the next call does the rest."""
+        for pointer, ending in self._open:
+            if pointer:
+                ending.repeat_while(None)
+        self._open.clear()
