@@ -57,6 +57,16 @@ class Files(unittest.TestCase):
         self.assertEqual(chunks_met(reads.call_args_list), [1] * 18)
         assert_array_equal(a.get(), VALUES)
 
+    def test_so_it_is_for_irregular_and_absent_tiles(self):
+        values = VALUES * np.eye(12).repeat(8, 0).repeat(10, 1)
+        source = write_once("blocks.h5", values, **COLUMNS)
+        for options in {"tile": (8, 10), "present": np.eye(12)}, {"tile": (96, [20] + [1] * 100)}:
+            with spy_on("__getitem__") as reads:
+                a = ferry.from_dataset(source, **options)
+            self.assertEqual(chunks_met(reads.call_args_list), [1] * 18)
+            assert_array_equal(a.get(), values)
+        self.assertRaises(ferry.ArgumentError, ferry.from_dataset, source, tile=(8, 10), present=np.diag(range(12)) > 0)
+
     def test_marked_types_are_saved_with_their_values(self):
         colour = h5py.enum_dtype({"red": 1, "blue": 2}, basetype="i2")
         table = np.array([(b"H", 1, [(b"1s",), (b"",)], 2), (b"He", 4, [(b"1s",), (b"2s",)], 1)],

@@ -26,14 +26,15 @@ PIECE_BYTES = 32 << 20
 def from_dataset(source: Any, **options: Any) -> GlobalArray:
     """Collective. A global array with the elements of a Zarr array, an h5py dataset, a NumPy memmap or a SavedArray,
     which every rank has opened for itself. Each reads only its own tiles, or its share of the source's chunks if those
-    are longer. The options are zeros()'s."""
+    are longer, or the tiles irregular or absent. The options are zeros()'s."""
     if source.dtype.hasobject:
         raise TypeError("a global array cannot hold Python objects; convert text or lists to a fixed length first")
     result = zeros(source.shape, source.dtype.newbyteorder("="), **options)
+    chunk = _chunk_of(source) or ()
+    by_chunks = any(not result._tiling.is_regular or edge > length for edge, length in zip(chunk, result.tile))
 
     def pieces_of(holder: int) -> Iterator[tuple[slice, ...]]:
-        chunk, tile = _chunk_of(source) or (), next(iter(result._regions(0)), ())
-        if any(edge > side.stop - side.start for edge, side in zip(chunk, tile)):
+        if by_chunks:
             return itertools.islice(_whole_chunks(result, chunk), holder, None, len(result._owners))
         return (piece for region in result._regions(holder) for piece in _pieces(region, result.dtype.itemsize))
 
@@ -42,7 +43,8 @@ def from_dataset(source: Any, **options: Any) -> GlobalArray:
             result[piece] = source[piece]
 
     try:
-        result._require_zeros_where_absent(source.__getitem__, source)
+        if not by_chunks:  # Those cover the absent tiles too, and a write checks them.
+            result._require_zeros_where_absent(source.__getitem__, source)
         result._share_out(("from_dataset",), copy)
     except (ArgumentError, DiskError):  # Every rank gets these.
         result.free()
