@@ -6,6 +6,7 @@ import os
 import random
 import signal
 import time
+import tracemalloc
 import unittest
 from unittest import mock
 
@@ -73,6 +74,14 @@ class Tiles(unittest.TestCase):
             a[-1] = 7
             assert_array_equal(a[-3:], [0, 0, 7])
             self.assertNotIn("_table", vars(a._tiling))
+
+    def test_a_small_gather_costs_nothing_for_each_tile(self):
+        with ferry.zeros(100_000, "u1", tile=[[2] * 50_000]) as a:
+            a[[1, 5]]
+            tracemalloc.start()
+            self.addCleanup(tracemalloc.stop)
+            a[[1, 5]]
+            self.assertLess(tracemalloc.get_traced_memory()[1], 50_000)
 
     def test_no_value_is_dropped(self):
         a = sparse()

@@ -52,15 +52,16 @@ class Points:
 def _locate(tiling: Tiling, points: Sequence[Any]) -> tuple[Any, Any]:
     """Tiling.locate(), on arrays."""
     number = offset = np.zeros((), np.intp)
-    for index, edge, starts, length in zip(points, tiling.tile, tiling.starts, tiling.shape):
+    for index, edge, bounds, count, length in zip(points, tiling.tile, tiling.bounds, tiling.grid, tiling.shape):
         if isinstance(edge, tuple):
-            position = np.searchsorted(starts, index, "right") - 1
-            start, room = np.take(starts, position), np.take(edge, position)
+            position = np.searchsorted(bounds, index, "right") - 1
+            start = bounds[position]
+            room = bounds[position + 1] - start
         else:
             position = index // edge
             start = position * edge
             room = edge if tiling.padded else np.minimum(edge, length - start)
-        number, offset = number * len(starts) + position, offset * room + (index - start)
+        number, offset = number * count + position, offset * room + (index - start)
     if not tiling.padded:
         return tiling._table[0][number], tiling._table[1][number] + offset
     earlier = number // tiling.holders

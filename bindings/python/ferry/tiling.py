@@ -86,6 +86,11 @@ class Tiling:
             yield holder, start + offset, strides[::-1], [cut[-1] for cut in cuts]
 
     @functools.cached_property
+    def bounds(self):
+        """For each axis with a tuple of lengths, an array of `starts` and its end."""
+        return [np.cumsum([0, *edge]) if isinstance(edge, tuple) else None for edge in self.tile]
+
+    @functools.cached_property
     def pattern(self):
         return Pattern(self.shape, self.starts, self.present)
 
