@@ -58,6 +58,7 @@ class GlobalArray(Arithmetic):
 
     def __init__(self, memory: segment.Segment, dtype: np.dtype, tiling: Tiling, owners: Sequence[int]) -> None:
         self._segment, self._dtype, self._tiling, self._owners = memory, dtype, tiling, owners
+        vars(self)["__array_ufunc__"] = None  # Ufuncs ask the class. np.ma asks here, or else fetches the whole array.
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -266,9 +267,10 @@ class GlobalArray(Arithmetic):
         from .saves import write  # It imports this file.
         write(path, self)
 
+    @after_the_work
     def free(self) -> None:
-        unused.forget(self._segment)
         survival.collective(self._segment.free)
+        unused.forget(self._segment)
 
     def _for_a_moment(self) -> ContextManager[GlobalArray]:
         """A block that frees this array, unless it is so small that the next call had better find its memory."""
@@ -339,8 +341,10 @@ class Blueprint:
         def tile_for(owners: Sequence[int]) -> tuple:
             return even_tile(self.shape, len(owners)) if self.tile is None else self.tile
 
-        kind = self.shape, self.dtype, tile_for(survival.survivors()), self.options, digest_of(self.present)
-        if spare := unused.agree_and_free((kind, self.tile is None, description), None if zeroed else kind):
+        # The ranks need not agree on the survivors yet: a group hears only of its own members' failures.
+        kind = self.shape, self.dtype, self.options, digest_of(self.present)
+        wanted = None if zeroed else (kind, tile_for(survival.survivors()))
+        if spare := unused.agree_and_free((kind, self.tile, description), wanted):
             memory, tiling, owners = spare
             return GlobalArray(memory, self.dtype, tiling, owners)
 
@@ -351,7 +355,7 @@ class Blueprint:
             mine = tiling.room_of(owners.index(job.rank())) * self.dtype.itemsize
             memory = survival.collective(segment.alloc, mine, np.uint8, **self.options)
             if survival.survivors() == owners:
-                unused.watch(memory, kind, tiling, owners)
+                unused.watch(memory, (kind, tiling.tile), tiling, owners)
                 return GlobalArray(memory, self.dtype, tiling, owners)
             survival.collective(memory.free)
 
