@@ -1,7 +1,7 @@
 # Many small transfers
 
 **Problem.** [The table of calls](call-times.md) had a histogram at 10 times MPI's time, and scattered words within a node at 24 to 40
-times a plain loop's. Short rows took 5 to 17 times. In a pool, a long vector that did not ascend took twice as long again as in `6bee394d`.
+times a plain loop's. Short rows took 5 to 17 times. In a pool, a long vector that did not ascend took up to twice as long as in `6bee394d`.
 
 Profiles and the code gave four causes.
 
@@ -11,6 +11,43 @@ Profiles and the code gave four causes.
 | A vector was read about ten times, and copied into records of 40 bytes, before a byte moved | One pass (`lib/vector_survey.h`), and in shared memory no copy |
 | A word travelled with a description of 24 bytes, which each node read four or five times | A **list**: 8 bytes a row, read by a vectorised loop |
 | An accumulate of 8 bytes was an op, a message, a log entry and a confirmation | A **batch** (`memory/ops/batch.h`) |
+
+## Figures
+
+A quiet virtual machine of 32 cores, 4 nodes of 4 ranks, by turns with `9243b656`, three runs each. Runs still differed by up to 3.6 times, so the ratios
+have their range. Inputs have 146,000 doubles, and a histogram or a hash table 9,124 keys a rank. All is mirrored but the rows within a node.
+
+    ferry bench calls --only '(^C (far|near-unm).*large.*(get|put|accumulate) (scattered|short rows))|histogram|hash table'
+
+| Work | Before, µs | After, µs | Ratio before | Ratio after |
+|---|--:|--:|--:|--:|
+| *Beside MPI* | | | | |
+| Histogram, a call for each sum | 30,300 | 6,860 | 9.3 | 1.9 (1.6 to 2.1) |
+| The same through `libarmci` | 29,200 | 11,300 | 9.1 | 3.5 (2.8 to 3.6) |
+| Histogram in one call: C; Fortran; Python | | 3,500; 3,990; 4,740 | | 0.95; 1.07; 1.19 (0.4 to 1.8) |
+| Hash table: C; Fortran; Python | | 4,050; 3,650; 5,740 | | 0.65; 0.59; 0.97 (0.35 to 1.24) |
+| Scattered sums to one far rank: a call for each; a vector | 138,000; 20,100 | 29,900; 4,410 | 11.9; 1.9 | 2.0 (1.5 to 3.9); 0.28 (0.25 to 0.87) |
+| *Within a node, beside a loop* | | | | |
+| Short rows: get; put; accumulate | 469; 978; 1,780 | 113; 150; 233 | 6.1; 10; 18 | 1.5; 1.5; 1.3 (1.1 to 2.3) |
+| A vector: get; put; accumulate | 4,150; 7,470; 13,100 | 989; 819; 1,070 | 22; 31; 49 | 5.8; 3.8; 4.0 (2.6 to 8.3) |
+| `ferry_scatter` | | 3,680 | | 17 (11 to 20) |
+
+Vectors miss the goal of 2. The best of 15 calls took 2.3 to 3.6 times the loop. They read 24 bytes a word twice, since all is checked before anything
+moves, and the loop reads 8 once. A scatter also sorts by rank, copies, and is cut into pieces even in shared memory.
+
+`bench/tables-against-mpi4py` has uneven keys and a global array, whose indices are turned into addresses by NumPy. With 100,000 keys a rank, a histogram took
+29.6 ms against mpi4py's 19.8, and a hash table 41.3 against 38.1. With 10,000 they took 4.7 against 3.0, and 7.6 against 5.9.
+
+A task's vector of 146,000 words to another node, in ns a word, the best of 15 calls and the median of three runs:
+
+| Order | `6bee394d` | `9243b656` | After |
+|---|--:|--:|--:|
+| Shuffled; with repeats | 117; 77 | 123; 135 | 42; 44 |
+| Ascending; descending; evenly spaced | 65; 75; 69 | 43; 70; 46 | 30; 32; 27 |
+
+The first three remedies were not timed one by one. The rows with a call for each sum show the batch alone, and short rows within a node the loops alone.
+We had taken the one pass over a vector for vectorised, and it was not: it carried the last piece's end from turn to turn. Loading that again took it from 2.4 ns a
+word to 0.55. Prefetching the targets gained at most a fifth of one pass, and was left out.
 
 ## Batches
 
@@ -60,6 +97,8 @@ The hard part is the status. If the third rank's share is refused after two have
 
 Two cases do not fit. A write under the caller's own access can be refused late, so a scatter to such an element is refused at once. In a pool each share has
 receipts, and needs memory for them. If that runs out halfway the run is spoilt, and another completes it.
+
+Sharing the reservation first dropped the rest of a deferred fill, whose end was not noted. `Fill.ThatTimesOutIsCompletedByAFlush` caught it.
 
 The shares first began with the rank after the caller, to spread the load. A task that another rank ran again then differed, which the first test found.
 They now begin with the first element's rank.
