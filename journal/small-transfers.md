@@ -45,6 +45,9 @@ A task's vector of 146,000 words to another node, in ns a word, the best of 15 c
 | Shuffled; with repeats | 117; 77 | 123; 135 | 42; 44 |
 | Ascending; descending; evenly spaced | 65; 75; 69 | 43; 70; 46 | 30; 32; 27 |
 
+**One cost.** A lone accumulate of 8 bytes in a job of one node went from about 55 ns to 68, and to scattered words from 93 to 109. A lone put went from 46 to 65 on the quiet
+machine, but not on another. We have not found why. Keeping the piece's rows in registers changed nothing, and neither did a prefetch before the lock.
+
 The first three remedies were not timed one by one. The rows with a call for each sum show the batch alone, and short rows within a node the loops alone.
 We had taken the one pass over a vector for vectorised, and it was not: it carried the last piece's end from turn to turn. Loading that again took it from 2.4 ns a
 word to 0.55. Prefetching the targets gained at most a fifth of one pass, and was left out.
