@@ -64,6 +64,13 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 |---|---|
 | [baseline](baseline.md) | The first version that ran, `ab4fde2`, for comparison |
 | [sixteen-machines](sixteen-machines.md) | The crew, the mended verdict and ranks that come back, on real machines |
+| [signals](signals.md) | Signals and waits |
+| [packets-of-a-loss](packets-of-a-loss.md) | The collapse was made of small packets |
+| [moves-yield](moves-yield.md) | Moves that yield to the job gained nothing |
+| [legs-of-a-request](legs-of-a-request.md) | The legs of a request, and what bounds each job |
+| [encryption](encryption.md) | Encryption |
+| [dealing](dealing.md) | Mirrors are dealt by the links' speeds |
+| [any-lane](any-lane.md) | Any lane answers a get |
 | [python-tiles](python-tiles.md) | Tiles that take their own room, and small arrays that are cheap |
 | [python-einsum](python-einsum.md) | Contractions in one line |
 | [crowds](crowds.md) | Crowds: many threads, many accesses, many rivals for a mutex |
