@@ -100,17 +100,17 @@ std::uint64_t Problem::first_slot(std::uint64_t popularity) const {
   return std::min((zipf_.first_point(popularity) + stride_ - 1 - phase_) / stride_, shape_.tasks);
 }
 
-std::span<const double> Problem::compute(Task task, std::span<double> operands) const {
-  const auto block = [&](int operand) { return &operands[operand * kBlockLength]; };
+std::span<const double> Problem::compute(Task task, std::span<double* const> operands) const {
+  const auto block = [&](int operand) { return operands[operand]; };
   const double signature = signature_of(task);
   const int odd = shape_.gets_per_task % 2;  // Then the first block has no partner, and counts as it is.
   if (odd)
-    for (double& value : operands.first(kBlockLength)) value += signature;
+    for (double& value : std::span(block(0), kBlockLength)) value += signature;
   else
     multiply(block(0), block(1), signature);
   for (int pair = 2 - odd; pair < shape_.gets_per_task; pair += 2) add_product(block(0), block(pair), block(pair + 1));
   if (shape_.full_precision) fill_all_bits(block(0));
-  return operands.first(kBlockLength);
+  return {block(0), kBlockLength};
 }
 
 std::size_t Problem::count_wrong(Block block, std::span<const double> values) const {

@@ -41,9 +41,9 @@ class Problem {
 
   Block input_of(Task task, int operand) const;
   Block output_of(Task task) const;
-  // Turns the task's input blocks, laid end to end, into its contribution, which replaces the first of them.
+  // Turns the task's input blocks into its contribution, which replaces the first of them.
   // Two blocks are multiplied element by element; more are multiplied in pairs and summed, as in a contraction.
-  std::span<const double> compute(Task task, std::span<double> operands) const;
+  std::span<const double> compute(Task task, std::span<double* const> operands) const;
 
   // Leaves all but the first `count` tasks out of the answer.
   void stop_after(std::uint64_t count) { tasks_done_ = count; }

@@ -1,4 +1,5 @@
 #include "halcyon/worker.h"
+#include "x.h"
 
 #include <unistd.h>
 
@@ -6,6 +7,7 @@
 
 #include "common/patient.h"
 
+extern "C" int ferry_distance(ferry_address, size_t);
 namespace halcyon {
 namespace {
 
@@ -42,11 +44,12 @@ class Progress {
 }  // namespace
 
 Worker::Worker(const Options& options, const Arrays& arrays, Meter& meter)
-    : options_(options), arrays_(arrays), meter_(meter), trays_(std::min(options.prefetch + 1, kTasksPerClaim)) {
+    : options_(options), arrays_(arrays), meter_(meter), trays_(kTasksPerClaim) {
   const std::size_t length = options.gets_per_task * kBlockLength;
   const std::span<double> memory = patient::buffer(trays_.size() * length);
   for (std::size_t i = 0; i < trays_.size(); ++i)
-    trays_[i] = {memory.subspan(i * length, length), std::vector<ferry_request>(options.gets_per_task)};
+    trays_[i] = {memory.subspan(i * length, length), std::vector<ferry_request>(options.gets_per_task), std::vector<double*>(options.gets_per_task)};
+  hot_ = patient::buffer(length);
 }
 
 void Worker::run(const Problem& problem, ferry_tasks pool, Clock::time_point deadline) {
@@ -57,13 +60,14 @@ void Worker::run(const Problem& problem, ferry_tasks pool, Clock::time_point dea
     progress.show(first);
     run_claimed(problem, first, std::min(first + kTasksPerClaim, options_.tasks));
     // The next claim would begin with it, but here it can be timed apart.
-    if (options_.run_ahead == 0) meter_.time(Wait::fence, patient::fence);
+    if (options_.run_ahead == 0) { XTime t{8}; meter_.time(Wait::fence, patient::fence); }
     if (Clock::now() >= deadline) patient::require(ferry_tasks_stop(pool));
   }
 }
 
 // With nothing left to claim, the call goes on to wait for the other ranks. That part is no stall.
 bool Worker::next_claim(ferry_tasks pool, std::int64_t& claim) {
+  XTime t{9};
   const std::uint64_t waited_ns = patient::progress(pool).waited_ns;
   const auto begin = Clock::now();
   const bool claimed = patient::next_task(pool, claim);
@@ -73,23 +77,32 @@ bool Worker::next_claim(ferry_tasks pool, std::int64_t& claim) {
 }
 
 void Worker::run_claimed(const Problem& problem, std::uint64_t first, std::uint64_t end) {
+  const long mode = XS(AHEAD, 0);  // 0 to 15: all gets so far ahead. 100 to 115: only those from other nodes.
+  depth_ = mode % 100 + 1;
   for (std::uint64_t task = first, started = first; task < end; ++task) {
     Tray& tray = tray_of(task);
-    meter_.time(Wait::get, [&] {
-      while (started < std::min(task + trays_.size(), end)) start_gets(problem, started++);
+    meter_.time(Wait::get, [&] { XTime t{6};
+      for (; mode && started < std::min(task + depth_, end); ++started) start_gets(problem, started, started == task && mode >= 100 ? hot_ : tray_of(started).operands, mode / 100);
+      start_gets(problem, task, hot_, 0);
       for (ferry_request& get : tray.gets) patient::wait(get);
     });
-    const std::span<const double> product = problem.compute(Task{task}, tray.operands);
+    const std::span<const double> product = problem.compute(Task{task}, tray.at);
+    std::ranges::fill(tray.at, nullptr);
     stay_busy(options_.compute_us);
-    meter_.time(Wait::other, [&] { patient::accumulate(arrays_.output(problem.output_of(Task{task})), product); });
+    meter_.time(Wait::other, [&] { XTime t{7}; patient::accumulate(arrays_.output(problem.output_of(Task{task})), product); });
+    x_count(0, 1, 1);
   }
 }
 
-void Worker::start_gets(const Problem& problem, std::uint64_t task) {
+void Worker::start_gets(const Problem& problem, std::uint64_t task, std::span<double> into, int least) {
   Tray& tray = tray_of(task);
-  for (int operand = 0; operand < options_.gets_per_task; ++operand)
-    tray.gets[operand] = patient::start_get(tray.operands.subspan(operand * kBlockLength, kBlockLength),
-                                            arrays_.input(problem.input_of(Task{task}, operand)));
+  for (int operand = 0; operand < options_.gets_per_task; ++operand) {
+    if (tray.at[operand]) continue;
+    const ferry_address from = arrays_.input(problem.input_of(Task{task}, operand));
+    if (least > 0 && ferry_distance(from, kBlockBytes) < least) continue;
+    tray.at[operand] = &into[operand * kBlockLength];
+    tray.gets[operand] = patient::start_get({tray.at[operand], kBlockLength}, from);
+  }
 }
 
 }  // namespace halcyon

@@ -27,12 +27,15 @@ class Worker {
   struct Tray {
     std::span<double> operands;
     std::vector<ferry_request> gets;
+    std::vector<double*> at;
   };
-  Tray& tray_of(std::uint64_t task) { return trays_[task % trays_.size()]; }
+  Tray& tray_of(std::uint64_t task) { return trays_[task % depth_]; }
 
   bool next_claim(ferry_tasks pool, std::int64_t& claim);
   void run_claimed(const Problem& problem, std::uint64_t first, std::uint64_t end);
-  void start_gets(const Problem& problem, std::uint64_t task);
+  void start_gets(const Problem& problem, std::uint64_t task, std::span<double> into, int least);
+  std::span<double> hot_;
+  std::size_t depth_ = 1;
 
   const Options& options_;
   const Arrays& arrays_;

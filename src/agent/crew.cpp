@@ -1,4 +1,5 @@
 #include "agent/crew.h"
+#include "x.h"
 
 #include <fmt/format.h>
 #include <sys/eventfd.h>
@@ -179,6 +180,7 @@ void Crew::sleep(Seat& self, ReadSet& watched) {
   }
   if (!counted[self.index]) due = std::min(due, now + kRest);
   if (due > now) {
+    x_count(5, 1000, 2);
     watched.wait(due - now);
     if (eventfd_t rings = 0; watched.has(self.bell.get())) eventfd_read(self.bell.get(), &rings);
   }
@@ -197,7 +199,7 @@ void Crew::review(Instant now) {
   const std::optional<Duration> wait = pace_.usual_wait(now);
   const Duration sample = std::clamp(wait.value_or(Duration{}), Duration{}, Spinner::kLongestWait * options_.spin);
   wait_of_ranks_ += std::chrono::duration_cast<Duration>((sample - wait_of_ranks_) * weight);
-  may_poll_ = wait_of_ranks_ < options_.spin * 3 / 2;
+  may_poll_ = XS(LPOLL, 0) || wait_of_ranks_ < options_.spin * 3 / 2;
 
   double total = 0;
   for (const auto& seat : seats_) {

@@ -1,4 +1,5 @@
 #include "agent/lane_shell.h"
+#include "x.h"
 
 #include <utility>
 
@@ -38,6 +39,7 @@ bool LaneShell::take_turn(Instant now) {
   bool again = lane_.poll(has_heard ? Clock::now() : now);
   again |= transport_->flush();
   due_ = again ? Instant{} : std::min({lane_.next_poll(), transport_->next_flush(), poller_.next_offer()});
+  x_count(3, (Clock::now() - now) / 1ns, 2), x_count(4, 1000, 2);
   inbox_.busy_ns += (Clock::now() - now) / 1ns;
   return true;
 }

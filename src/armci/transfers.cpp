@@ -1,5 +1,6 @@
 // Puts, gets and accumulates: contiguous, strided and vector, each blocking or not.
 #include <algorithm>
+#include "x.h"
 #include <cstring>
 #include <span>
 #include <vector>
@@ -50,6 +51,7 @@ Completion later(armci_hdl_t* handle) { return {false, handle}; }
     patiently([&] { return get(out); });
   else
     exactly_once(rank, [&] { return operation.kind == Operation::kPut ? put(out) : add(out); });
+  if (operation.kind != Operation::kGet || XS(GETS, 0)) x_count(0, 1, 1);
   if (request.id) remember(request, rank, completion.handle);
   return 0;
 }

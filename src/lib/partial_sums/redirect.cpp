@@ -1,4 +1,5 @@
 #include "lib/partial_sums/redirect.h"
+#include "x.h"
 
 namespace ferry {
 namespace {
@@ -65,6 +66,8 @@ class Redirector {
 
   // Earlier pieces may have been accepted, so a lack of memory must not end the write. The block goes without a slot.
   std::optional<Slot> slot_at(std::uint64_t offset) try {
+    if (XS(NOSLOT, 0)) return std::nullopt;
+    XTime t{11};
     const auto [slot, timed_out] =
         sums_.find(owner_of(write_.shard), offset / kBlockBytes, type(), out_.may_wait(), write_.is_in_haste);
     if (timed_out) out_.time_out("no answer from the holders of this node's partial sums");

@@ -1,4 +1,5 @@
 #include "lib/rma/piece_writer.h"
+#include "x.h"
 
 #include "base/data/checksum.h"
 #include "memory/ops/arithmetic.h"
@@ -32,7 +33,7 @@ auto is_write_to(ShardId shard) {
 Status PieceWriter::write(const Write& write, const Piece& piece) {
   const Action action = piece.describe(write.model);
   Lock lock = in_flight_.lock();
-  if (!write.passes_other_shards) {
+  if (!write.passes_other_shards && !XS(NOORDER, 0)) { XTime t{10};
     if (const Status status = wait_for_other_shards(lock, write.shard, write.destination)) return status;
   }
   if (is_long_fill(action)) {

@@ -1,4 +1,5 @@
 #include "lib/routes/own_socket.h"
+#include "x.h"
 
 namespace ferry {
 namespace {
@@ -37,7 +38,7 @@ OwnSocketRoute::OwnSocketRoute(const Attachment& attachment, InFlight& in_flight
 // The agent sends a window of small gets with one system call. A rank that has just issued one will likely do so again,
 // so the first few of its next window go to the agent too.
 bool OwnSocketRoute::pays(const Action& get) {
-  if (!enabled_ || get.payload_bytes() > kMostRunBytes) return false;
+  if (!enabled_ || XS(NODIRECT, 0) || get.payload_bytes() > kMostRunBytes) return false;
   if (get.bytes >= kSmallBytes) return true;
   lone_gets_ = in_flight_.gets() >= kFewGets ? 0 : lone_gets_ + 1;
   return lone_gets_ > kFewGets;

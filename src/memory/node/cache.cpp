@@ -99,6 +99,16 @@ Cache::Found Cache::look_up(const CacheKey& key) {
   return {};
 }
 
+bool Cache::has(const CacheKey& key) const {
+  const std::uint64_t hash = hash_of(key);
+  for (Set* set = set_of(hash); set != nullptr;) {
+    for (int way = 0; way < kWays; ++way) if (set->hashes[way].load(std::memory_order_relaxed) == hash) return true;
+    const std::uint64_t parent = parent_of(set - sets_);
+    set = set != sets_ && map(parent) ? sets_ + parent : nullptr;
+  }
+  return false;
+}
+
 Cache::Set* Cache::set_of(std::uint64_t hash) const {
   const std::uint64_t sets = header_.cache_sets.load(std::memory_order_relaxed);
   std::uint64_t set = hash >> 32 & (std::bit_ceil(sets) - 1);

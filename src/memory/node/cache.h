@@ -47,6 +47,7 @@ class Cache {
     return found.tag->version.load(std::memory_order_relaxed) == found.version;
   }
 
+  bool has(const CacheKey& key) const;
   // Whether `insert` would take it. Fetching a whole line for a part of it must be earned by repeated requests.
   bool wants(const CacheKey& key, bool is_part) const;
   void insert(const CacheKey& key, Bytes data);

@@ -1,0 +1,44 @@
+// Switches of a trial, read from X_NAME. One that is set to A/B/C takes one of those values by lot, in each epoch of
+// 2^X_SHIFT cycles. bench/engine-trial then compares the epochs, so that the machine's drift cancels.
+#pragma once
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <time.h>
+#include <cstdint>
+#include <cstdlib>
+inline std::uint64_t x_epoch() { static const int shift = getenv("X_SHIFT") ? atoi(getenv("X_SHIFT")) : 27; return __builtin_ia32_rdtsc() >> shift; }
+struct XSwitch {
+  long values[16], count = 0; std::uint64_t key = 0;
+  XSwitch(const char* name, long otherwise) {
+    char* text = getenv(name);
+    if (!text) values[count++] = otherwise;
+    else do values[count++] = strtol(text, &text, 10); while (*text++);
+    for (name += 2; *name; ++name) key = key * 131 + *name;
+  }
+  long get() const {
+    if (count == 1) return values[0];
+    std::uint64_t z = (x_epoch() % 2048 + 1 + key * 2048) * 0x9e3779b97f4a7c15;
+    z = (z ^ z >> 30) * 0xbf58476d1ce4e5b9, z = (z ^ z >> 27) * 0x94d049bb133111eb;
+    return values[std::uint32_t((z ^ z >> 31) >> 32) % std::uint32_t(count)];
+  }
+};
+#define XS(name, otherwise) ([] { static const XSwitch s("X_" #name, otherwise); return s.get(); }())
+// Columns: operations, the ranks' CPU, the lanes' CPU, and others.
+inline void x_count(int column, long count, int cpu_column) {
+  static auto* table = getenv("X_TABLE") ? (long*)mmap(0, 2048 * 128, 3, MAP_SHARED, open(getenv("X_TABLE"), O_RDWR), 0) : nullptr;
+  if (!table) return;
+  thread_local long epoch, counts[16], cpu;
+  counts[column] += count;
+  if (const long now = x_epoch(); now != epoch) {
+    timespec t;
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &t);
+    const long ns = t.tv_sec * 1000000000 + t.tv_nsec;
+    counts[cpu_column] = ns - cpu, cpu = ns;
+    for (int i = 0; i < 15; ++i) { if (epoch) __atomic_add_fetch(&table[epoch % 2048 * 16 + i], counts[i], 0); counts[i] = 0; }
+    clock_gettime(CLOCK_MONOTONIC, &t);
+    table[now % 2048 * 16 + 15] = t.tv_sec * 1000000000 + t.tv_nsec;
+    epoch = now;
+  }
+}
+inline long x_now() { timespec t; clock_gettime(CLOCK_MONOTONIC, &t); return t.tv_sec * 1000000000 + t.tv_nsec; }
+struct XTime { int column, cpu_column = 1; long began = x_now(); ~XTime() { x_count(column, x_now() - began, cpu_column); } };
