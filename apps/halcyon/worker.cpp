@@ -44,13 +44,7 @@ class Progress {
 }  // namespace
 
 Worker::Worker(const Options& options, const Arrays& arrays, Meter& meter)
-    : options_(options), arrays_(arrays), meter_(meter), trays_(kTasksPerClaim) {
-  const std::size_t length = options.gets_per_task * kBlockLength;
-  const std::span<double> memory = patient::buffer(trays_.size() * length);
-  for (std::size_t i = 0; i < trays_.size(); ++i)
-    trays_[i] = {memory.subspan(i * length, length), std::vector<ferry_request>(options.gets_per_task), std::vector<double*>(options.gets_per_task)};
-  hot_ = patient::buffer(length);
-}
+    : options_(options), arrays_(arrays), meter_(meter), fetcher_(options, arrays) {}
 
 void Worker::run(const Problem& problem, ferry_tasks pool, Clock::time_point deadline) {
   Progress progress(options_.tasks);
@@ -77,31 +71,13 @@ bool Worker::next_claim(ferry_tasks pool, std::int64_t& claim) {
 }
 
 void Worker::run_claimed(const Problem& problem, std::uint64_t first, std::uint64_t end) {
-  const long mode = XS(AHEAD, 0);  // 0 to 15: all gets so far ahead. 100 to 115: only those from other nodes.
-  depth_ = mode % 100 + 1;
-  for (std::uint64_t task = first, started = first; task < end; ++task) {
-    Tray& tray = tray_of(task);
-    meter_.time(Wait::get, [&] { XTime t{6};
-      for (; mode && started < std::min(task + depth_, end); ++started) start_gets(problem, started, started == task && mode >= 100 ? hot_ : tray_of(started).operands, mode / 100);
-      start_gets(problem, task, hot_, 0);
-      for (ferry_request& get : tray.gets) patient::wait(get);
-    });
-    const std::span<const double> product = problem.compute(Task{task}, tray.at);
-    std::ranges::fill(tray.at, nullptr);
+  for (std::uint64_t task = first; task < end; ++task) {
+    std::span<double* const> operands;
+    meter_.time(Wait::get, [&] { operands = fetcher_.operands_of(problem, task, end); });
+    const std::span<const double> product = problem.compute(Task{task}, operands);
     stay_busy(options_.compute_us);
     meter_.time(Wait::other, [&] { XTime t{7}; patient::accumulate(arrays_.output(problem.output_of(Task{task})), product); });
     x_count(0, 1, 1);
-  }
-}
-
-void Worker::start_gets(const Problem& problem, std::uint64_t task, std::span<double> into, int least) {
-  Tray& tray = tray_of(task);
-  for (int operand = 0; operand < options_.gets_per_task; ++operand) {
-    if (tray.at[operand]) continue;
-    const ferry_address from = arrays_.input(problem.input_of(Task{task}, operand));
-    if (least > 0 && ferry_distance(from, kBlockBytes) < least) continue;
-    tray.at[operand] = &into[operand * kBlockLength];
-    tray.gets[operand] = patient::start_get({tray.at[operand], kBlockLength}, from);
   }
 }
 
