@@ -24,8 +24,13 @@ struct XSwitch {
 };
 #define XS(name, otherwise) ([] { static const XSwitch s("X_" #name, otherwise); return s.get(); }())
 // Columns: operations, the ranks' CPU, the lanes' CPU, and others.
+inline long* x_table() {
+  static auto* table = getenv("X_TABLE") ? (long*)mmap(0, 2100 * 128, 3, MAP_SHARED, open(getenv("X_TABLE"), O_RDWR), 0) : nullptr;
+  return table;
+}
+inline void x_lane(int lane, long ns) { if (x_table() && lane < 64 && x_table()[(x_epoch() - 1) % 2048 * 16]) x_table()[2048 * 16 + lane * 8] += ns; }
 inline void x_count(int column, long count, int cpu_column) {
-  static auto* table = getenv("X_TABLE") ? (long*)mmap(0, 2048 * 128, 3, MAP_SHARED, open(getenv("X_TABLE"), O_RDWR), 0) : nullptr;
+  long* const table = x_table();
   if (!table) return;
   thread_local long epoch, counts[16], cpu;
   counts[column] += count;

@@ -1,6 +1,7 @@
 // One agent under load. The ranks of node 0 are the targets, and all other ranks send: half gets, half mirrored
 // accumulates. Nothing is sealed and the sums are serial, so every request reaches that agent.
 #include <sys/prctl.h>
+#include "x.h"
 
 #include <thread>
 
@@ -63,12 +64,15 @@ class Load {
       std::this_thread::sleep_until(due);
       const Arena::Place place = arena_.random_place();
       if ((sent + ferry_rank()) % 2 == 0) {
+        XTime t{6};
         arena_.get(place);
       } else {
+        XTime t{7};
         arena_.accumulate(place);
         flush(place.target);
       }
       waits.record(Clock::now() - due);
+      x_count(0, 1, 1);
     }
     for (; due < end; due += interval) waits.record(end - due);  // Never sent, and at least this late.
     return sent;

@@ -21,7 +21,7 @@ Fetcher::Fetcher(const Options& options, const Arrays& arrays)
       usual_(patient::buffer(options.gets_per_task * kBlockLength)),
       trays_(kTasksPerClaim,
              {std::vector<double*>(options.gets_per_task), std::vector<ferry_request>(options.gets_per_task)}) {
-  if (depth_ == 0 || (!options.prefetch && !is_any_far())) return;
+  if (depth_ == 0) return;
   const std::size_t blocks = std::size_t(depth_ + 1) * options.gets_per_task;
   void* memory = nullptr;
   const ferry_status status = ferry_buffer_alloc(blocks * kBlockBytes, &memory);

@@ -7,7 +7,6 @@
 
 #include "common/patient.h"
 
-extern "C" int ferry_distance(ferry_address, size_t);
 namespace halcyon {
 namespace {
 
@@ -73,11 +72,10 @@ bool Worker::next_claim(ferry_tasks pool, std::int64_t& claim) {
 void Worker::run_claimed(const Problem& problem, std::uint64_t first, std::uint64_t end) {
   for (std::uint64_t task = first; task < end; ++task) {
     std::span<double* const> operands;
-    meter_.time(Wait::get, [&] { operands = fetcher_.operands_of(problem, task, end); });
+    meter_.time(Wait::get, [&] { XTime t{6}; operands = fetcher_.operands_of(problem, task, end); });
     const std::span<const double> product = problem.compute(Task{task}, operands);
     stay_busy(options_.compute_us);
-    meter_.time(Wait::other, [&] { XTime t{7}; patient::accumulate(arrays_.output(problem.output_of(Task{task})), product); });
-    x_count(0, 1, 1);
+    meter_.time(Wait::other, [&] { XTime t{7}; x_count(0, 1, 1); patient::accumulate(arrays_.output(problem.output_of(Task{task})), product); });
   }
 }
 

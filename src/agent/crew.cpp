@@ -100,10 +100,12 @@ void Crew::run(Seat& self, ReadSet& watched) {
   bool is_polling = false;  // It has polled since it last slept, and has the slice that ranks have.
   const auto finds_work = [&] {
     if (!std::exchange(is_polling, true)) ask_for_short_slices(false);
+    for (int i = XS(LINGER, 0); i > 0; --i) if (run_own_jobs(self) || stand_in(self)) return true;
     return run_own_jobs(self) || stand_in(self) || is_stopping_ || !may_poll_;
   };
   Spinner spinner;
   while (!is_stopping_) {
+    if (XS(YIELD, 0) && is_polling) sched_yield();
     if (run_own_jobs(self)) continue;
     const Duration limit = may_poll_ && self.runner == &self ? options_.spin : Duration{};
     spinner.wait(options_.spin, pace_.round_trip, limit, finds_work, [&] {
@@ -140,7 +142,7 @@ bool Crew::stand_in(Seat& self) {
   for (std::size_t step = 1; step < seats_.size(); ++step) {
     Seat& seat = *seats_[(self.index + step) % seats_.size()];
     if (seat.runner == &self) continue;
-    if ((seat.seen_by == &self || now - seat.seen_at.load() > kNeglected) && take_turn(self, seat, now)) return true;
+    if ((seat.seen_by == &self || now - seat.seen_at.load() > XS(NEGLECT, 40) * 1us) && take_turn(self, seat, now)) return true;
   }
   return false;
 }

@@ -33,6 +33,7 @@ void LaneShell::fit_queues(Instant now) {
 }
 
 bool LaneShell::take_turn(Instant now) {
+  if (XS(FIRST, 0) && inbox_.ops.has_ops()) lane_.poll(now), transport_->flush(), due_ = {};
   const bool has_heard = poller_.wait({}, [] {});
   if (!has_heard && now < next_turn()) return false;
   fit_queues(now);
@@ -40,6 +41,7 @@ bool LaneShell::take_turn(Instant now) {
   again |= transport_->flush();
   due_ = again ? Instant{} : std::min({lane_.next_poll(), transport_->next_flush(), poller_.next_offer()});
   x_count(3, (Clock::now() - now) / 1ns, 2), x_count(4, 1000, 2);
+  x_lane(raw(name_.node) * 16 + name_.channel, (Clock::now() - now) / 1ns);
   inbox_.busy_ns += (Clock::now() - now) / 1ns;
   return true;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <sys/epoll.h>
+#include "x.h"
 
 #include <functional>
 #include <map>
@@ -42,7 +43,7 @@ class Poller {
       limit = std::min(limit, kBetweenOffers);
     }
     epoll_event ready[64];
-    const int count = collect(ready, std::size(ready), std::max(limit, Duration{}));
+    const int count = collect(ready, XS(EVENTS, 64), std::max(limit, Duration{}));
     awake();
     for (int i = 0; i < count; ++i) (*static_cast<Handler*>(ready[i].data.ptr))(ready[i].events);
     return count > 0;

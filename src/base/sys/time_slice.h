@@ -9,6 +9,7 @@
 #pragma once
 
 #include <sched.h>
+#include "x.h"
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -45,7 +46,7 @@ inline std::optional<SchedulingAttributes> scheduling_of(pid_t thread) {
 inline void ask_for_short_slices(bool wanted = true) {
   std::optional<SchedulingAttributes> attributes = scheduling_of(0);
   if (!attributes || attributes->policy != SCHED_OTHER) return;
-  attributes->slice_ns = wanted ? kShortSlice / 1ns : 0;
+  attributes->slice_ns = wanted ? XS(SLICE, 100) * 1000 : 0;
   syscall(SYS_sched_setattr, 0, &*attributes, 0);
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <sched.h>
+#include "x.h"
 
 #include <algorithm>
 
@@ -35,7 +36,7 @@ class Spinner {
   // own it polls beside longer waits too, since it takes that core from nobody.
   template <class Ready, class Sleep>
   void wait(Duration spin, Pace& pace, Duration limit, Ready ready, Sleep sleep) {
-    const bool pays = 2 * pace.round_trip.load() < spin / 3 && usual_wait_ < (pace.ranks_have_cores ? spin : spin / 3);
+    const bool pays = XS(RPOLL, 0) ? XS(RPOLL, 0) == 1 : 2 * pace.round_trip.load() < spin / 3 && usual_wait_ < (pace.ranks_have_cores ? spin : spin / 3);
     const Instant ended = poll_or_sleep(pays, spin, limit, ready, sleep);
     pace.note_wait(mean_wait_, ended);
   }

@@ -1,5 +1,6 @@
 // The C interface: which gets are worth starting early. journal/getting-ahead.md has the measurements.
 #include <algorithm>
+#include "x.h"
 
 #include "lib/api/client.h"
 
@@ -15,7 +16,7 @@ bool is_far(const Client& client, const Target& target, std::uint64_t offset) {
   if (primary == memory.shape().node || mirror == memory.shape().node) return false;
   if (is_sealed && client.rma.routes.cache.has(target, offset)) return false;
   const auto is_on_machine = [&](NodeId node) { return node != kNoNode && memory.entry(node).same_machine; };
-  return !is_on_machine(primary) || !is_on_machine(mirror) || !memory.header().pace.ranks_have_cores;
+  return !is_on_machine(primary) || !is_on_machine(mirror) || XS(FAR, 1) == 2 || (XS(FAR, 1) && !memory.header().pace.ranks_have_cores);
 }
 
 }  // namespace

@@ -278,17 +278,6 @@ ferry_status ferry_fill(ferry_address to, size_t bytes, ferry_type type, const v
                   [&](Client& client, const Patch&) { return fill(client, to, bytes, type, value, request); });
 }
 
-extern "C" [[gnu::visibility("default")]] int ferry_distance(ferry_address from, size_t bytes) {
-  int distance = 0;
-  transfer(__func__, {&distance, from.offset, bytes}, [&](Client& client, const Patch&) {
-    Target target;
-    if (const Status status = client.locate(from, target)) return status;
-    distance = client.rma.reader.distance(target, from.offset, bytes);
-    return FERRY_OK;
-  });
-  return distance;
-}
-
 [[gnu::flatten]] ferry_status ferry_get(void* to, ferry_address from, size_t bytes, ferry_request* request) {
   return transfer(__func__, {to, from.offset, bytes},
                   [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });

@@ -14,6 +14,7 @@
 #pragma once
 
 #include <array>
+#include "x.h"
 #include <vector>
 
 #include "lib/rma/rma.h"
@@ -70,7 +71,7 @@ inline Target marks_of(const Segment& scratch, Rank home) {
 }
 
 inline SetPlace place_of(const Segment& scratch, const Hosts& hosts, std::uint32_t set) {
-  const Rank host = hosts[set % hosts.size()];
+  const Rank host = hosts[(set + XS(ROTATE, 0) * (raw(hosts[0]) / hosts.size())) % hosts.size()];
   return {{&scratch, shard_of(host, false), scratch.sizes.of(host)}, set / hosts.size()};
 }
 

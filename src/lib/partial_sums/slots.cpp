@@ -1,10 +1,12 @@
 #include "lib/partial_sums/slots.h"
+#include "x.h"
 
 #include <map>
 #include <thread>
 
 namespace ferry {
 namespace {
+bool x_async;
 
 constexpr std::uint64_t kFewestSets = 64;
 constexpr std::uint32_t kHotAt = 3, kMostSightings = 7;
@@ -50,12 +52,12 @@ PartialPlan::PartialPlan(const Attachment& attachment, const Segment& segment, s
     for (const Rank rank : some) share += segment.sizes.of(rank) / nodes.size();
     if (std::ranges::binary_search(some, attachment.rank())) hosts = some;
   }
-  sets = std::clamp(share / SetPlace::kBytes, std::uint64_t{1}, std::clamp(nodes.size(), kFewestSets, kMostSets));
+  sets = std::clamp(share / SetPlace::kBytes, std::uint64_t{1}, std::clamp<std::uint64_t>(nodes.size(), XS(SETS, 64), kMostSets));
   const std::uint64_t local_rank = std::ranges::find(hosts, attachment.rank()) - hosts.begin();
   if (attachment.is_lost(shard_of(attachment.rank(), false))) return;
   bytes = kMarkBytes;
-  if (local_rank < std::min<std::uint64_t>(hosts.size(), sets))
-    bytes = SetPlace::kHeadBytes + (sets + hosts.size() - 1 - local_rank) / hosts.size() * SetPlace::kBytes;
+  if (true)
+    bytes = SetPlace::kHeadBytes + (sets + hosts.size() - 1 - 0 * local_rank) / hosts.size() * SetPlace::kBytes;
 }
 
 PartialPlan::PartialPlan(const Attachment& attachment, std::span<const Rank> all_hosts, std::uint32_t sets,
@@ -96,7 +98,11 @@ PartialSums::Found PartialSums::find(Rank target, std::uint64_t block, ferry_typ
   const std::uint32_t set = key.set(plan_.sets);
   const bool hot = is_hot(scramble(scramble(key.word()) + raw(scratch_->id.load())));
   bool timed_out = false;
-  if (hot && !known_way(set, key) && !is_full(set) && may_wait && !stalled_) {
+  x_async = XS(ASYNC, 0) == 2 || (XS(ASYNC, 0) && sightings_made_ >= kFirstFew);
+  if (bool taken = false; x_async) {
+    if (search_.step != Search::over) look_or_take(set, key, true, taken);
+    if (search_.step == Search::over && hot && !known_way(set, key) && !is_full(set)) look_or_take(set, key, true, taken);
+  } else if (hot && !known_way(set, key) && !is_full(set) && may_wait && !stalled_) {
     const Status status = await_slot(set, key, is_in_haste);
     timed_out = status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_TIMEOUT;
     if (timed_out) stalled_ = true;
@@ -125,7 +131,7 @@ bool PartialSums::is_hot(std::uint64_t hash) {
     return false;
   }
   if (count < kMostSightings) entry.store(old + 1, std::memory_order_relaxed);
-  return count + 1 + is_early >= kHotAt;
+  return count + 1 >= (is_early ? 2 : XS(HOTAT, 3));
 }
 
 std::optional<std::uint32_t> PartialSums::known_way(std::uint32_t set, SlotKey key) const {
@@ -142,7 +148,7 @@ bool PartialSums::is_full(std::uint32_t set) const {
 // meanwhile, that node would hold up every fence. But a taker may have died, so only one wait is ever in vain.
 Status PartialSums::await_slot(std::uint32_t set, SlotKey key, bool is_in_haste) {
   const Duration patience = std::min(is_in_haste ? kWaitInHaste : kLongestWait, attachment_.settings().timeout / 8);
-  for (const Instant end = Clock::now() + patience;; std::this_thread::sleep_for(kLookAgainAfter)) {
+  for (const Instant end = Clock::now() + patience;; std::this_thread::sleep_for(XS(LOOK, 2000) * 1us)) {
     bool is_being_taken = false;
     const Status status = look_or_take(set, key, is_in_haste, is_being_taken);
     if (status != FERRY_OK || !is_being_taken || known_way(set, key) || has_waited_in_vain_) return status;
@@ -172,6 +178,7 @@ Status PartialSums::go_on_searching(bool is_in_haste, bool& is_being_taken) try 
   while (search_.step != Search::over) {
     const Timeout timeout = is_in_haste ? Timeout(kWaitInHaste) : Timeout::usual(attachment_);
     for (RequestId& request : search_.requests) {
+      if (x_async && request != RequestId::none && !rma_.requests.is_complete(request)) return FERRY_OK;
       const Status status = request != RequestId::none ? rma_.requests.wait(request, timeout) : FERRY_OK;
       if (status == FERRY_ERR_TIMEOUT) return is_in_haste ? FERRY_OK : status;
       request = RequestId::none;

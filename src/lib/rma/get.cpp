@@ -52,11 +52,6 @@ std::optional<LocalPath> Reader::path_for_access(const Target& target, std::uint
   return path;
 }
 
-int Reader::distance(const Target& target, std::uint64_t offset, std::uint64_t) {
-  for (const NodeId holder : attachment_.holders_of(target.shard)) if (holder == attachment_.memory().shape().node) return 0;
-  return !routes_.cache.has(target, offset);
-}
-
 // What decides between the routes that need no op. The lock is taken only where the answer can depend on it.
 GetFacts Reader::local_facts(const Target& target, const LocalPath& path) {
   GetFacts facts{.sealed = target.segment->sealing != 0,

@@ -40,8 +40,6 @@ class Reader {
   // The path to the target's first `reach` bytes, if a get of them would go through shared memory.
   std::optional<LocalPath> path_for_access(const Target& target, std::uint64_t reach);
 
-  int distance(const Target& target, std::uint64_t offset, std::uint64_t bytes);
-
  private:
   bool may_have_unapplied_writes() const { return !deferred_.is_empty() || in_flight_.may_have_relayed_writes(); }
   GetFacts local_facts(const Target& target, const LocalPath& path);

@@ -22,7 +22,6 @@ class CacheRoute final : public GetHandler {
   // The range of the piece's line, if the cache would keep it.
   std::optional<Run> line_to_fetch(const Target& target, const Piece& piece) const;
 
-  bool has(const Target& t, std::uint64_t start) const { return cache_.has({t.segment->id, t.segment->sealing, start, raw(owner_of(t.shard))}); }
  private:
   void on_data(const Op& op, Bytes line, const Piece& wanted) override;
 

@@ -1,4 +1,5 @@
 #include "lib/routes/lane_connection.h"
+#include "x.h"
 
 #include <poll.h>
 #include <sys/socket.h>
@@ -154,7 +155,8 @@ bool LaneConnection::wait(Lock& lock, Op& op, Duration limit) {
   if (watched_ && cancel(op)) pass_to_agent(op);
   if (!is_here()) return false;
   const Instant began = Clock::now();
-  sleep(lock, std::min(limit, silence_limit_));
+  for (const Instant end = began + XS(BUSY, 0) * 1us; is_here() && Clock::now() < end;) progress();
+  if (is_here()) sleep(lock, std::min(limit, silence_limit_));
   waited_ += Clock::now() - began;
   progress();
   return true;

@@ -1,4 +1,5 @@
 #include "memory/node/cache.h"
+#include "x.h"
 
 #include <algorithm>
 #include <bit>
@@ -103,16 +104,6 @@ Cache::Found Cache::find(const CacheKey& key, std::uint64_t hash) const {
   return {.set = own};
 }
 
-bool Cache::has(const CacheKey& key) const {
-  const std::uint64_t hash = hash_of(key);
-  for (Set* set = set_of(hash); set != nullptr;) {
-    for (int way = 0; way < kWays; ++way) if (set->hashes[way].load(std::memory_order_relaxed) == hash) return true;
-    const std::uint64_t parent = parent_of(set - sets_);
-    set = set != sets_ && map(parent) ? sets_ + parent : nullptr;
-  }
-  return false;
-}
-
 Cache::Set* Cache::set_of(std::uint64_t hash) const {
   const std::uint64_t sets = header_.cache_sets.load(std::memory_order_relaxed);
   std::uint64_t set = hash >> 32 & (std::bit_ceil(sets) - 1);
@@ -146,7 +137,7 @@ void Cache::on_miss(const Set* set) {
   if (set == nullptr && wanted == 0) return;
   const std::uint64_t misses = header_.cache_clock.fetch_add(1, std::memory_order_relaxed);
   if (misses % kMissesPerAgeing != 0) return;
-  if (!grow_towards(wanted, kHugePageBytes) && set != nullptr) grow_if_full(*set);
+  if (!grow_towards(wanted, kHugePageBytes) && set != nullptr && XS(GROW, 1)) grow_if_full(*set);
   const std::uint64_t oldest = misses / kMissesPerAgeing % std::max<std::uint64_t>(header_.cache_sets, 1);
   if (!map(oldest)) return;
   for (auto& counter : sets_[oldest].counters)
