@@ -25,7 +25,7 @@ struct XSwitch {
 #define XS(name, otherwise) ([] { static const XSwitch s("X_" #name, otherwise); return s.get(); }())
 // Columns: operations, the ranks' CPU, the lanes' CPU, and others.
 inline long* x_table() {
-  static auto* table = getenv("X_TABLE") ? (long*)mmap(0, 2100 * 128, 3, MAP_SHARED, open(getenv("X_TABLE"), O_RDWR), 0) : nullptr;
+  static auto* table = getenv("X_TABLE") ? (long*)mmap(0, 2200 * 128, 3, MAP_SHARED, open(getenv("X_TABLE"), O_RDWR), 0) : nullptr;
   return table;
 }
 inline void x_lane(int lane, long ns) { if (x_table() && lane < 64 && x_table()[(x_epoch() - 1) % 2048 * 16]) x_table()[2048 * 16 + lane * 8] += ns; }
@@ -47,3 +47,14 @@ inline void x_count(int column, long count, int cpu_column) {
 }
 inline long x_now() { timespec t; clock_gettime(CLOCK_MONOTONIC, &t); return t.tv_sec * 1000000000 + t.tv_nsec; }
 struct XTime { int column, cpu_column = 1; long began = x_now(); ~XTime() { x_count(column, x_now() - began, cpu_column); } };
+// The time of a leg of a request, in one of eight classes: up to 25 us, 50 us and so on.
+inline void x_leg(int leg, long since) {
+  if (!x_table() || !XS(LEGS, 0) || !x_table()[(x_epoch() - 4) % 2048 * 16] || !x_table()[(x_epoch() - 1) % 2048 * 16]) return;
+  thread_local long sums[256], calls;
+  const long ns = x_now() - since;
+  int bucket = 0;
+  while (bucket < 7 && ns > 25000L << bucket) ++bucket;
+  sums[leg * 16 + bucket] += ns, sums[leg * 16 + 8] += 1;
+  if (++calls % 256 == 0) for (int i = 0; i < 256; ++i) if (sums[i]) __atomic_add_fetch(&x_table()[2100 * 16 + i], sums[i], 0), sums[i] = 0;
+}
+inline long x_stamp() { return XS(LEGS, 0) ? x_now() : 0; }

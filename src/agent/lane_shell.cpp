@@ -41,6 +41,7 @@ bool LaneShell::take_turn(Instant now) {
   again |= transport_->flush();
   due_ = again ? Instant{} : std::min({lane_.next_poll(), transport_->next_flush(), poller_.next_offer()});
   x_count(3, (Clock::now() - now) / 1ns, 2), x_count(4, 1000, 2);
+  x_leg(6, x_stamp() - (Clock::now() - now) / 1ns);
   x_lane(raw(name_.node) * 16 + name_.channel, (Clock::now() - now) / 1ns);
   inbox_.busy_ns += (Clock::now() - now) / 1ns;
   return true;

@@ -26,6 +26,7 @@ class LaneShell final : public Worker, public Crew::Job {
   EventLog& event_log() override { return log_; }
   void on_message(NodeId from, const Message& message, Payload payload) override {
     inbox_.bytes_received += sizeof message + payload.bytes().size();
+    if (message.stamp) x_leg(message.handling().rank_connection ? 4 : payload.bytes().size() > 4096 ? 2 : 1, message.stamp ? message.stamp : x_stamp());
     lane_.on_message(from, message, std::move(payload));
   }
   MutableBytes landing(NodeId from, const Message& message) override { return lane_.landing(from, message); }

@@ -21,6 +21,7 @@ struct RankConnections::Connection final : Decoder::Sink {
     std::optional<wire::Repay> repay = message.as<wire::Repay>();
     if (!get && !repay) host.drop(*this);
     if (!socket) return;
+    if (get) x_leg(4, message.stamp);
     (get ? get->rank_connection : repay->rank_connection) = number;
     host.listener_.on_message(hello.from.node, get ? Message(*get) : Message(*repay), std::move(payload));
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <vector>
+#include "x.h"
 
 #include "base/data/checksum.h"
 #include "base/data/copy.h"
@@ -22,6 +23,7 @@ inline std::uint64_t payload_checksum_of(Bytes payload) { return payload.empty()
 inline Message header_for(Message message, Bytes payload) {
   message.payload_bytes = payload.size();
   if (message.payload_checksum == 0) message.payload_checksum = payload_checksum_of(payload);
+  message.stamp = x_stamp();
   message.header_checksum = header_checksum_of(message);
   return message;
 }

@@ -69,6 +69,7 @@ struct Message {
   std::uint16_t mask = 0;           // Unless 0, the payload travels masked with this key (wire/mask.h).
   std::uint32_t payload_bytes = 0;  // Set by header_for (wire/frame.h), like the checksums.
   std::byte body[wire::Bodies::kLargest] = {};
+  long stamp = 0;
   std::uint64_t payload_checksum = 0;  // A sender that knows it already may set it, to save a pass over the bytes.
   std::uint64_t header_checksum = 0;
 

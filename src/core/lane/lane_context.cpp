@@ -30,7 +30,7 @@ std::optional<Work> LaneContext::accept(Op& op) {
   const MutableBytes buffer = memory.checked_bytes(op.payload, work.action.unpacked().payload_bytes());
   work.payload = buffer.first(std::min(buffer.size(), work.action.payload_bytes()));
   if (is_get) work.landing = memory.checked_bytes(op.landing, work.action.bytes);
-  ++unfinished_;
+  ++unfinished_, x_leg(0, op.stamp);
   ++unfinished_of_[work.local_rank];
   unfinished_writes_[work.local_rank] += !is_get;
   inbox.bulk_writes += is_bulk_write(work.action);

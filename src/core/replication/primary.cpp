@@ -363,6 +363,7 @@ bool Primary::lock(StripeSet stripes) {
     return false;
   }
   lock_backoff_.reset();
+  if (bar_at_ != kNever) x_leg(7, x_stamp() - (context_.outbox.now() - bar_at_ + context_.limits.holder_patience) / 1ns);
   bar_at_ = kNever;
   take_local_log();
   return true;

@@ -197,6 +197,7 @@ void InFlight::sleep_on(Lock& lock, const PendingOp& pending, Duration limit) {
     spinner.wait(attachment_.settings().spin, pace, limit, is_done, sleep);
   else
     spinner.wait(attachment_.settings().spin, pace.round_trip, limit, is_done, sleep);
+  if (op.is_done() && is_transfer) x_leg(3, op.stamp);
   lock.lock();
 }
 

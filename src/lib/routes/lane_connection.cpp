@@ -122,6 +122,7 @@ MutableBytes LaneConnection::landing(const Message& reply) {
 
 void LaneConnection::deliver(const Message& reply, Payload payload) {
   if (const auto data = reply.as<wire::Data>()) {
+    x_leg(5, reply.stamp);
     if (data->lent && owed_.size() < owed_.capacity()) owed_.push_back(header_for(repay_of(*data), {}));
     end_get(data->tag, data->status == FERRY_OK ? payload.bytes() : Bytes());
   }

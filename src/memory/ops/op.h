@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include "x.h"
 
 #include "base/debug/sanitizer.h"
 #include "memory/ops/action.h"
@@ -29,10 +30,11 @@ struct alignas(64) Op {
   std::byte small[120];    // Payloads that fit here take no bounce buffer.
   std::uint64_t checksum;  // Of a write's payload, if the rank took it while the bytes were in its cache. Otherwise 0.
 
+  long stamp;
   bool is_done() const { return state.load(std::memory_order_acquire) == done; }
   // Returns whether somebody must be woken.
   [[nodiscard]] bool finish(Result outcome) {
-    result = outcome;
+    result = outcome, stamp = x_stamp();
     sanitizer::give_to_rank();
     return state.exchange(done) == watched;
   }
@@ -44,6 +46,7 @@ class OpStack {
  public:
   // Fails if the stack is closed.
   [[nodiscard]] bool push(Op& op, Place place) {
+    op.stamp = x_stamp();
     op.next = top_.load(std::memory_order_relaxed);
     do {
       if (op.next == kClosed) return false;
