@@ -1,4 +1,5 @@
 #include "lib/partial_sums/fold.h"
+#include "x.h"
 
 #include "memory/ops/arithmetic.h"
 
@@ -15,6 +16,10 @@ void for_each_touched(const std::byte* data, std::size_t bytes, Bits blank, Visi
     for (end = start; end + sizeof blank <= bytes && load<Bits>(data + end) != blank;) end += sizeof blank;
     if (end > start) visit(start, end - start);
   }
+}
+
+bool begins_block(std::span<const UsedSlot> slots, std::size_t index) {
+  return index == 0 || slots[index].key.address() != slots[index - 1].key.address();
 }
 
 // Where this rank stands among those that the last round has counted, node by node, and how many they are.
@@ -46,10 +51,12 @@ Status Fold::run() {
   rounds_.flags = sums_.is_used() ? kSomeUsed : 0;
   if (const Status status = rounds_.run()) return status;
   if (rounds_.flags == 0 && rounds_.failures() == sums_.plan().failures) return FERRY_OK;
-  ahead_.reset(new (std::nothrow) std::byte[std::min(kReadsAhead, sums_.plan().nodes.size() + 1) * kBlockBytes]);
+  const long t0 = x_now();
   if (const Status status = repeat(&Fold::stage)) return status;
+  const long t1 = x_now();
   if (const Status status = rounds_.confirm()) return status;  // Nobody may stage again once a home has changed.
   if (const Status status = repeat(&Fold::commit)) return status;
+  if (raw(attachment_.rank()) == 0) fprintf(stderr, "fold_ms=%ld+%ld\n", (t1 - t0) / 1000000, (x_now() - t1) / 1000000);
   if (broken_ == decltype(broken_){}) return FERRY_OK;
   for (const RankRun& run : segment_.team.runs)
     for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank) note_lost_blocks(Rank{rank});
@@ -73,7 +80,7 @@ void Fold::note_lost_blocks(Rank home) {
   }
 }
 
-Status Fold::repeat(void (Fold::*step)(const Block&)) {
+Status Fold::repeat(void (Fold::*step)(Slots)) {
   const std::uint64_t sets = sums_.plan().sets;
   std::uint32_t failures;
   do {
@@ -89,20 +96,27 @@ Status Fold::repeat(void (Fold::*step)(const Block&)) {
   return FERRY_OK;
 }
 
-void Fold::take_step(void (Fold::*step)(const Block&), std::uint32_t set) {
+void Fold::take_step(void (Fold::*step)(Slots), std::uint32_t set) {
+  if (!listed_) ahead_.reset(new (std::nothrow) std::byte[kReadsAhead * kBlockBytes]);
   if (listed_ != set || is_broken(set)) list_slots(set);
   const bool was_broken = is_broken(set);
-  for (std::span<const UsedSlot> rest = room_.slots; !rest.empty();) {
-    const SlotKey key = rest.front().key;
-    const auto end = std::ranges::find_if(rest, [&](UsedSlot slot) { return slot.key.address() != key.address(); });
-    const Rank rank = Rank(key.rank);
-    const Target home{&segment_, shard_of(rank, segment_.unmirrored), segment_.sizes.of(rank)};
-    const std::uint64_t offset = std::uint64_t{key.block} * kBlockBytes;
-    const Block block{home, offset, std::min(kBlockBytes, home.size - offset), {rest.begin(), end}};
-    if (!is_broken(set) || has_all_slots(block)) (this->*step)(block);
-    rest = {end, rest.end()};
+  if (XS(FOLD, 1)) (this->*step)(room_.slots);
+  else for (Slots rest = room_.slots; !rest.empty();) { const Block block = first_block_of(rest); (this->*step)(block.slots); rest = rest.subspan(block.slots.size()); }
+  for (Slots rest = room_.slots; was_broken && !rest.empty();) {
+    const Block block = first_block_of(rest);
+    if (has_all_slots(block)) (this->*step)(block.slots);
+    rest = rest.subspan(block.slots.size());
   }
   if (is_broken(set) && !was_broken) take_step(step, set);  // To clear the marks of the blocks that came before.
+}
+
+Fold::Block Fold::first_block_of(Slots slots) const {
+  const SlotKey key = slots.front().key;
+  const auto end = std::ranges::find_if(slots, [&](UsedSlot slot) { return slot.key.address() != key.address(); });
+  const Rank rank = Rank(key.rank);
+  const Target home{&segment_, shard_of(rank, segment_.unmirrored), segment_.sizes.of(rank)};
+  const std::uint64_t offset = std::uint64_t{key.block} * kBlockBytes;
+  return {home, offset, std::min(kBlockBytes, home.size - offset), {slots.begin(), end}};
 }
 
 // Not once it has been committed and its mark cleared, since what is left of its slots may then begin with another
@@ -122,9 +136,9 @@ void Fold::list_slots(std::uint32_t set) {
   room_.slots.clear();
   const auto source = [&](std::size_t turn) {
     const SetPlace place = place_at(turn);
-    return Read{place.host, place.keys()};
+    return Read{place.host, place.keys(), place.exists() ? sizeof(SetKeys) : 0};
   };
-  read(sums_.plan().nodes.size(), sizeof(SetKeys), source, [&](std::uint32_t turn, const std::byte* data) {
+  read(sums_.plan().nodes.size(), source, [&](std::uint32_t turn, const std::byte* data) {
     const auto keys = load<SetKeys>(data);
     for (std::uint32_t way = 0; way < kWays; ++way)
       if (keys[way].state == SlotKey::ready) room_.slots.push_back({keys[way], turn, way});
@@ -140,34 +154,48 @@ SetPlace Fold::place_at(std::uint32_t turn) const {
   return place_of(sums_.scratch(), plan.nodes[(first + turn) % plan.nodes.size()], *listed_);
 }
 
-void Fold::stage(const Block& block) {
+// Each slot has two reads: its block's home, unless an earlier slot has had that, and its sum.
+void Fold::stage(Slots slots) {
   const auto source = [&](std::size_t i) {
-    if (i == 0) return Read{block.home, block.offset};
-    const SetPlace place = place_at(block.slots[i - 1].turn);
-    return Read{place.host, place.sum(block.slots[i - 1].way)};
+    const Block block = first_block_of(slots.subspan(i / 2, 1));
+    if (i % 2 == 0) return Read{block.home, block.offset, begins_block(slots, i / 2) ? block.bytes : 0};
+    const SetPlace place = place_at(slots[i / 2].turn);
+    return Read{place.host, place.sum(slots[i / 2].way), block.bytes};
   };
-  bool has_home = false;
-  const bool whole = read(block.slots.size() + 1, block.bytes, source, [&](std::size_t i, const std::byte* data) {
-    has_home |= i == 0;
-    if (i == 0)
+  Block block{};
+  Slots lacking;  // From its total. After a read that has failed, no sum is the next of these.
+  read(2 * slots.size(), source, [&](std::size_t i, const std::byte* data) {
+    if (i % 2 == 0) {
+      block = first_block_of(slots.subspan(i / 2));
+      lacking = block.slots;
       std::memcpy(room_.total.get(), data, block.bytes);
-    else if (has_home)
-      add(block, ferry_type(block.slots[i - 1].key.type), data);
+      return;
+    }
+    if (lacking.empty() || lacking.data() != &slots[i / 2]) return;
+    add(block, ferry_type(lacking.front().key.type), data);
+    lacking = lacking.subspan(1);
+    const SetPlace first = place_at(block.slots.front().turn);
+    if (lacking.empty()) put(first.host, first.twin(block.slots.front().way), {room_.total.get(), block.bytes});
   });
-  const SetPlace first = place_at(block.slots.front().turn);
-  if (whole) put(first.host, first.twin(block.slots.front().way), block.bytes);
 }
 
 // If the home could not be read, the twin is not a total. But then the home is lost, and takes no put.
-void Fold::commit(const Block& block) {
-  const SetPlace first = place_at(block.slots.front().turn);
-  const std::uint64_t twin = first.twin(block.slots.front().way);
-  if (!succeeded(first.host, rma_.reader.get_between_rounds(first.host, twin, {room_.total.get(), block.bytes})))
-    return;
-  put(block.home, block.offset, block.bytes);
-  if (!is_broken(*listed_)) return;
-  std::memset(room_.total.get(), 0, sizeof(Mark));  // It has the same target, so it applies after the total.
-  put(marks_of(sums_.scratch(), owner_of(block.home.shard)), offset_of_mark(block.offset / kBlockBytes), sizeof(Mark));
+void Fold::commit(Slots slots) {
+  const bool was_broken = is_broken(*listed_);
+  const auto source = [&](std::size_t i) {
+    const SetPlace place = place_at(slots[i].turn);
+    const std::uint64_t bytes = begins_block(slots, i) ? first_block_of(slots.subspan(i)).bytes : 0;
+    return Read{place.host, place.twin(slots[i].way), bytes};
+  };
+  read(slots.size(), source, [&](std::size_t i, const std::byte* total) {
+    const Block block = first_block_of(slots.subspan(i));
+    if (is_broken(*listed_) && !was_broken && !has_all_slots(block)) return;
+    put(block.home, block.offset, {total, block.bytes});
+    if (!is_broken(*listed_)) return;
+    // It has the same target, so it applies after the total.
+    const Target marks = marks_of(sums_.scratch(), owner_of(block.home.shard));
+    put(marks, offset_of_mark(block.offset / kBlockBytes), bytes_of(Mark{}));
+  });
 }
 
 // Untouched elements keep their bits: they may be of another type, or not yet rounded.
@@ -185,39 +213,38 @@ void Fold::add(const Block& block, ferry_type type, const std::byte* part) {
 }
 
 // Reading ahead is only for speed. What it has not brought, for whatever reason, is read when its turn comes.
-// A host without a part has no slots, and is passed over.
 template <class Source, class Take>
-bool Fold::read(std::size_t count, std::size_t bytes, Source source, Take take) {
-  const std::size_t window = ahead_ ? std::min(kReadsAhead, sums_.plan().nodes.size() + 1) : 1;
-  const auto buffer = [&](std::size_t i) { return ahead_ ? &ahead_[i % window * bytes] : room_.part.get(); };
-  std::array<RequestId, kReadsAhead> requests{};
-  std::array<Status, kReadsAhead> statuses{};
-  bool good = true;
-  for (std::size_t taken = 0, started = 0; taken < count; ++taken) {
-    for (; started < std::min(taken + window, count); ++started)
-      if (const Read next = source(started); next.from.size > 0)
-        statuses[started % window] =
-            rma_.reader.get(next.from, Patch(buffer(started), next.offset, bytes), &requests[started % window]);
-    const Read next = source(taken);
-    if (next.from.size == 0) continue;
-    Status status = statuses[taken % window];
-    if (const RequestId request = std::exchange(requests[taken % window], {}); request != RequestId::none)
-      status = rma_.requests.wait(request, Timeout::never());
-    if (status != FERRY_OK) status = rma_.reader.get_between_rounds(next.from, next.offset, {buffer(taken), bytes});
-    if (succeeded(next.from, status))
-      take(taken, buffer(taken));
-    else
-      good = false;
+void Fold::read(std::size_t count, Source source, Take take) {
+  struct Started {
+    std::size_t index;
+    Read what;
+    RequestId request;
+    Status status;
+  };
+  std::array<Started, kReadsAhead> ring{};
+  const std::size_t window = ahead_ ? kReadsAhead : 1;
+  const auto buffer = [&](std::size_t i) { return ahead_ ? &ahead_[i % window * kBlockBytes] : room_.part.get(); };
+  for (std::size_t next = 0, started = 0, taken = 0;; ++taken) {
+    for (; next < count && started < taken + window; ++next) {
+      const Read what = source(next);
+      if (what.bytes == 0) continue;
+      Started& get = ring[started % window] = {next, what};
+      get.status = rma_.reader.get(what.from, Patch(buffer(started++), what.offset, what.bytes), &get.request);
+    }
+    if (taken == started) return;
+    auto [index, what, request, status] = ring[taken % window];
+    if (request != RequestId::none) status = rma_.requests.wait(request, Timeout::never());
+    if (status != FERRY_OK) status = rma_.reader.get_between_rounds(what.from, what.offset, {buffer(taken), what.bytes});
+    if (succeeded(what.from, status)) take(index, buffer(taken));
   }
-  return good;
 }
 
 // A put that is lost later leaves a shard that says so to whoever reads it.
-void Fold::put(const Target& to, std::uint64_t offset, std::uint64_t bytes) {
+void Fold::put(const Target& to, std::uint64_t offset, Bytes bytes) {
   Status status;
   do {
     try {
-      status = rma_.writer.put(to, Patch(room_.total.get(), offset, bytes));
+      status = rma_.writer.put(to, Patch(bytes.data(), offset, bytes.size()));
     } catch (const std::bad_alloc&) {
       status = FERRY_ERR_NO_MEMORY;
     }

@@ -22,32 +22,34 @@ class Fold {
   Status run();
 
  private:
+  using Slots = std::span<const UsedSlot>;  // Those of whole blocks, from `room_`.
   // The total is staged in the twin of the first slot.
   struct Block {
     Target home;
     std::uint64_t offset, bytes;
-    std::span<const UsedSlot> slots;
+    Slots slots;
   };
   struct Read {
     Target from;
-    std::uint64_t offset;
+    std::uint64_t offset, bytes;  // One of no bytes is passed over.
   };
 
-  Status repeat(void (Fold::*step)(const Block&));
-  void take_step(void (Fold::*step)(const Block&), std::uint32_t set);
+  Status repeat(void (Fold::*step)(Slots));
+  void take_step(void (Fold::*step)(Slots), std::uint32_t set);
   bool is_broken(std::uint32_t set) const { return (broken_[set / 64] >> set % 64 & 1) != 0; }
   bool has_all_slots(const Block& block);
   void note_lost_blocks(Rank home);
   void list_slots(std::uint32_t set);
   SetPlace place_at(std::uint32_t turn) const;
-  void stage(const Block& block);
-  void commit(const Block& block);
+  Block first_block_of(Slots slots) const;
+  void stage(Slots slots);
+  void commit(Slots slots);
   void add(const Block& block, ferry_type type, const std::byte* part);
-  // Reads `bytes` from each of source(0) to source(count - 1), and calls take(index, data) in that order, for those
-  // that can be read. Returns whether all could.
+  // Reads each of source(0) to source(count - 1), and calls take(index, data) in that order, for those that can
+  // be read.
   template <class Source, class Take>
-  bool read(std::size_t count, std::size_t bytes, Source source, Take take);
-  void put(const Target& to, std::uint64_t offset, std::uint64_t bytes);
+  void read(std::size_t count, Source source, Take take);
+  void put(const Target& to, std::uint64_t offset, Bytes bytes);
   bool succeeded(const Target& target, Status status);
 
   const Attachment& attachment_;
