@@ -58,3 +58,16 @@ inline void x_leg(int leg, long since) {
   if (++calls % 256 == 0) for (int i = 0; i < 256; ++i) if (sums[i]) __atomic_add_fetch(&x_table()[2100 * 16 + i], sums[i], 0), sums[i] = 0;
 }
 inline long x_stamp() { return XS(LEGS, 0) ? x_now() : 0; }
+#include <sched.h>
+// 1: ranks are bound to cores. 2: so are the lanes' threads. 3: both are only moved there, in each epoch.
+inline void x_pin(int cpu, bool is_rank) {
+  thread_local long was, epoch;
+  const long mode = XS(PIN, 0);
+  if (mode == was && (mode != 3 || epoch == long(x_epoch()))) return;
+  was = mode, epoch = x_epoch();
+  cpu_set_t one{}, all{};
+  CPU_SET(cpu % 32, &one);
+  for (int i = 0; i < 32; ++i) CPU_SET(i, &all);
+  if (mode >= 2 - is_rank) sched_setaffinity(0, sizeof one, &one);
+  if (mode == 3 || mode < 2 - is_rank) sched_setaffinity(0, sizeof all, &all);
+}

@@ -105,6 +105,7 @@ void Crew::run(Seat& self, ReadSet& watched) {
   };
   Spinner spinner;
   while (!is_stopping_) {
+    x_pin(x_first_cpu + self.index, false);
     if (XS(YIELD, 0) && is_polling) sched_yield();
     if (run_own_jobs(self)) continue;
     const Duration limit = may_poll_ && self.runner == &self ? options_.spin : Duration{};

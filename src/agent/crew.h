@@ -20,6 +20,7 @@
 
 namespace ferry {
 
+inline int x_first_cpu;
 class Crew {
  public:
   class Job {

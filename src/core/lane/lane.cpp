@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/debug/check.h"
+#include "core/lane/any_lane_get.h"
 #include "core/replication/sealed_copy.h"
 
 namespace ferry {
@@ -91,6 +92,8 @@ void Lane::handle(NodeId from, const wire::Write& write, Payload& payload) {
 void Lane::handle(NodeId from, const wire::Get& get, Payload& payload) {
   if (get.epoch == kAnyEpoch)
     return answer_sealed_get(context_, copy_of(get.shard), lender_of(get.shard), from, get, payload.bytes());
+  if (get.rank_connection != 0 && !context_.owns(get.shard))
+    return answer_for_other_lane(context_, from, get, payload.bytes());
   if (Holding* mine = holding(get.shard); mine && mine->answer_refetch(from, get, payload.bytes())) return;
   if (Primary* primary = primary_for(from, get)) primary->on_request({from, get, std::move(payload)});
 }

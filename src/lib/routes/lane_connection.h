@@ -48,7 +48,7 @@ class LaneConnection final : public Transport, Decoder::Sink {
   void end_get(std::uint64_t tag, Bytes data);
   bool read_some();
   void sleep(Lock& lock, Duration limit);
-  void pass_to_agent(Op& op) const { attachment_.submit(op, lane_); }
+  void pass_to_agent(Op& op) const { attachment_.submit(op, attachment_.channel_of(op.shard)); }
   void hang_up();
 
   const Attachment& attachment_;

@@ -3,6 +3,7 @@
 
 namespace ferry {
 namespace {
+bool x_any;
 
 constexpr std::size_t kSmallBytes = 16 * KiB;  // Below this, a system call costs more than the copies that it saves.
 constexpr std::size_t kFewGets = 4;
@@ -53,6 +54,7 @@ bool OwnSocketRoute::send(PendingOp& pending, PendingOp::Kind kind, RequestId re
   std::uint32_t epoch = entry.epoch[is_unmirrored(op.shard)].load(std::memory_order_relaxed);
   if (primary == memory.shape().node || epoch == kAnyEpoch) return false;
 
+  x_any = !op.seal && XS(ANY, 0);
   LaneConnection* connection = ready_connection(primary, op.shard);
   if (op.seal && !is_unmirrored(op.shard) && memory.header().may_trust_seals(Clock::now())) {
     epoch = kAnyEpoch;
@@ -71,7 +73,7 @@ bool OwnSocketRoute::send(PendingOp& pending, PendingOp::Kind kind, RequestId re
 // Null while there is none, and then one is dialled.
 LaneConnection* OwnSocketRoute::ready_connection(NodeId node, ShardId shard) {
   if (node == kNoNode || node == attachment_.memory().shape().node) return nullptr;
-  LaneConnection& connection = connection_to(node, attachment_.channel_of(shard));
+  LaneConnection& connection = connection_to(node, attachment_.channel_of(x_any ? shard_of(attachment_.rank(), false) : shard));
   if (connection.is_dialling())
     collect_connections();
   else
