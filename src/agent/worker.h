@@ -35,6 +35,7 @@ class Worker : public Outbox, protected AgentTransport::Listener {
     inbox_.bytes_sent += sizeof message + payload.size();
     transport_->lend(to, message, payload);
   }
+  Payload kept_copy_of(Bytes range) final { return transport_->kept_copy_of(range); }
   bool congested(NodeId node) final { return transport_->congested(node); }
   bool is_link_full() final { return transport_->is_link_full(); }
   std::uint64_t bytes_moved(NodeId node) final { return transport_->bytes_moved(node); }

@@ -5,6 +5,7 @@
 #include "core/view/event.h"
 #include "memory/ops/op.h"
 #include "wire/message.h"
+#include "wire/payload.h"
 
 namespace ferry {
 
@@ -23,6 +24,9 @@ class Outbox {
   // The same, but the payload lies in the node's memory and is kept by a Loan or a Lender, so it may be read at any
   // later time. Only the receiver can repay the loan, since nothing earlier proves that the network has let go.
   virtual void lend(NodeId to, const Message& message, Bytes payload) { send(to, message, payload); }
+  // A copy with its checksum, which has just been found equal to those bytes of a segment, if the shell keeps one. It may
+  // be lent without a loan, as the next message.
+  virtual Payload kept_copy_of(Bytes) { return {}; }
   // Whether replies to that node are piling up.
   virtual bool congested(NodeId node) = 0;
   // Whether bulk data has to wait for this node's own link, wherever it goes.

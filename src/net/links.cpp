@@ -80,6 +80,9 @@ struct Links::Connection final : Decoder::Sink, Flow {
   std::optional<std::uint64_t> carried_for;  // The dial of the accepted connection whose replies this one has taken.
   bool holds_echo = false;  // It must follow the replies before it, whose fate it tells, and so may not ride.
 
+  bool x_corked = false;
+  Instant x_since;
+  void x_cork(int on) { if (std::exchange(x_corked, on) != bool(on)) setsockopt(socket.get(), IPPROTO_TCP, TCP_CORK, &on, sizeof on), x_since = Clock::now(); }
   bool is_writable() const { return state == State::open && !full; }
 };
 
@@ -249,7 +252,14 @@ void Links::write(Connection& connection, const Message& header, Bytes payload, 
   connection.queue.append(bytes_of(header));
   if (!at_once) connection.queue.append(payload);
   backlog_ += sizeof header + (at_once ? 0 : payload.size());
-  if (at_once) return transmit(connection, payload, lender);
+  if (at_once) {
+    const auto w = header.as<wire::Write>();
+    const bool hold = XS(HOLD, 0) && w && w->action.verb == Verb::accumulate;
+    if (hold) connection.x_cork(1);
+    transmit(connection, payload, lender);
+    if (hold) x_due_ = std::min(x_due_, connection.x_since + 5ms);
+    if (hold || !connection.x_corked || connection.state != Connection::State::open) return;
+  }
   if (writable && !connection.listed) {
     connection.listed = true;
     unflushed_.push_back(&connection);
@@ -304,6 +314,16 @@ bool Links::flush() {
   for (Connection* connection : unflushed_) {
     connection->listed = false;
     if (connection->is_writable()) transmit(*connection);
+    connection->x_cork(0);
+  }
+  if (auto& hurry = file_.memory().header().inboxes[self_.channel].x_hurry; hurry.load() || now >= x_due_) {
+    const auto nodes = hurry.exchange(0);
+    x_due_ = kNever;
+    for (auto& [node, peer] : peers_) {
+      if (!peer.dialled || !peer.dialled->x_corked) continue;
+      if (nodes >> raw(node) % 64 & 1 || now >= peer.dialled->x_since + 5ms) peer.dialled->x_cork(0);
+      else x_due_ = std::min(x_due_, peer.dialled->x_since + 5ms);
+    }
   }
   unflushed_.clear();
   if (dropped_.empty()) return false;

@@ -47,7 +47,8 @@ class Links {
   PacketCounts packets(NodeId node);
   // Also reports resets, and returns whether there were any. Not to be called from a handler.
   bool flush();
-  Instant next_flush() const { return std::min(flow_control_.next_poll(), call_at_); }
+  Instant next_flush() const { return std::min({flow_control_.next_poll(), call_at_, x_due_}); }
+  Instant x_due_ = kNever;
 
  private:
   struct Connection;

@@ -20,6 +20,7 @@
 #include "memory/ops/load_whole.h"
 #include "memory/pages/pages.h"
 #include "wire/message.h"
+#include "wire/payload.h"
 
 namespace ferry {
 
@@ -38,15 +39,25 @@ class ReplyCopies {
 
   // For every message that is about to be sent.
   std::optional<Reply> stand_in_for(const Message& message, Bytes payload) {
-    if (payload.size() < kLendFrom || !is_in_words(payload.data(), payload.size())) return std::nullopt;
+    if (payload.size() < kLendFrom) return std::nullopt;
     std::optional<wire::Data> data = message.as<wire::Data>();
     if (!data || !data->handling().payload_may_change || !file_.offset_of(payload.data())) return std::nullopt;
-    const Sighting* const seen = copy_equal_to(payload);
-    if (seen == nullptr) return std::nullopt;
+    const Payload copy = copy_of(payload);
+    if (copy.bytes().empty()) return std::nullopt;
     data->sealed = true;
-    Reply reply{.message = *data, .payload = Bytes(seen->copy, payload.size())};
-    reply.message.payload_checksum = seen->checksum;
+    Reply reply{.message = *data, .payload = copy.bytes()};
+    reply.message.payload_checksum = copy.checksum();
     return reply;
+  }
+
+  // As Outbox::kept_copy_of.
+  Payload copy_of(Bytes range) {
+    const bool can_be_kept = range.size() >= kLendFrom && is_in_words(range.data(), range.size());
+    const Sighting* const seen = can_be_kept ? copy_equal_to(range) : nullptr;
+    if (seen == nullptr) return {};
+    Payload copy(Bytes(seen->copy, range.size()));
+    copy.set_checksum(seen->checksum);
+    return copy;
   }
 
   // After each turn, and at next_tidy. Returns whether the heap has got the page back, and should be swept.
@@ -68,7 +79,7 @@ class ReplyCopies {
   // Comparing aligned words keeps each of them whole, as copying them does.
   const Sighting* copy_equal_to(Bytes range) {
     ++requests_;
-    Sighting& seen = sightings_[scramble(reinterpret_cast<std::uintptr_t>(range.data())) % sightings_.size()];
+    Sighting& seen = sightings_[scramble(reinterpret_cast<std::uintptr_t>(range.data())) % XS(SIGHT, 16) + (XS(SIGHT, 16) == 16 ? 0 : 16)];
     if (seen.range.data() != range.data() || seen.range.size() != range.size()) {
       if (seen.count <= 1)
         seen = {.range = range, .count = 1};
@@ -114,7 +125,7 @@ class ReplyCopies {
   std::optional<ReceivePool::Buffer> page_;
   MutableBytes room_;  // What is left of it.
   Instant old_at_;
-  std::array<Sighting, 16> sightings_;
+  std::array<Sighting, 1040> sightings_;
   std::uint64_t requests_ = 0, next_page_at_ = 0;
 };
 

@@ -39,6 +39,7 @@ class TcpTransport final : public AgentTransport {
       links_.lend(to, message, payload);
   }
 
+  Payload kept_copy_of(Bytes range) override { return reply_copies_.copy_of(range); }
   bool congested(NodeId node) override { return links_.congested(node); }
   bool is_link_full() const override { return links_.is_link_full(); }
   std::uint64_t bytes_moved(NodeId node) override { return links_.bytes_moved(node); }

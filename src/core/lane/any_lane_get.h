@@ -1,8 +1,8 @@
 // A get on a rank's own connection, answered by a lane that does not have the shard. So the gets of a hot block are
 // spread over all the lanes of its node. journal/any-lane.md has the measurements.
 //
-// The lane reads as a rank of its node would (memory/shard/local_path.h): it takes no lock, and checks afterwards. So it
-// may stop at any point, and holds up nobody. Whatever would have to wait is refused, and left to the shard's own lane.
+// The lane reads as a rank of its node would (memory/shard/local_path.h): it takes no lock, and checks afterwards. So
+// it may stop at any point, and holds up nobody. What would have to wait is refused, and left to the shard's own lane.
 #pragma once
 
 #include "core/lane/lane_context.h"
@@ -10,44 +10,47 @@
 
 namespace ferry {
 
-inline thread_local bool x_sent;
-// Into the lane's scratch. If this fails, that may hold anything.
-[[nodiscard]] inline bool read_for_other_lane(const LaneContext& context, const wire::Get& get, Bytes runs) {
+// A copy of the bytes: a kept one, or else in the lane's scratch. Empty if they cannot be had at once.
+inline Payload read_for_other_lane(const LaneContext& context, const wire::Get& get, Bytes runs) {
   const View& view = *context.view;
   const Action& action = get.action;
-  if (raw(owner_of(get.shard)) >= view.layout().ranks() || get.after != 0 || action.has(Action::receipts)) return false;
+  if (raw(owner_of(get.shard)) >= view.layout().ranks() || get.after != 0 || action.has(Action::receipts)) return {};
   const Placement placement = view.placement(get.shard);
-  if (!placement.led_by(context.self) || placement.epoch != get.epoch || get.failures != view.failures()) return false;
-  // The shard's lane must have cut off the same failed nodes as the origin knows of, before the copy and after it.
+  if (!placement.led_by(context.self) || placement.epoch != get.epoch || get.failures != view.failures()) return {};
+  // The shard's lane must have cut off just those failed nodes that the origin knows of, before the copy and after it.
   const Inbox& owner = context.memory.header().inboxes[lane_of(get.shard, view.rules().lanes)];
   const auto has_same_view = [&] { return owner.view_version == view.version(); };
-  if (!has_same_view()) return false;
+  if (!has_same_view()) return {};
 
-  // The agent keeps all that has ever been a segment mapped. The path is to one if it outlasts its making.
-  const NodeMemory unchecked(context.memory.at(Place{}));
-  const ByteRange range = range_of(action, runs);
-  LocalPath path(unchecked, get.shard, action.segment, range.end, 0);
-  if (!path) return false;
+  const sanitizer::OptimisticReads optimistic;
+  const NodeMemory mapped(context.memory.at(Place{}));  // An agent never unmaps what has been a segment.
+  LocalPath path(mapped, get.shard, action.segment, reach_of(action, runs), 0);
+  // Unlike a rank, a lane does not know that nobody is freeing the segment.
   const auto has_segment = [&] { return path.gate().extents[slot_of(action.segment)].segment == action.segment; };
-  if (!has_segment() || !path.is_open() || !path.begin_read(stripes_of(action, runs), false)) return false;
-  if (XS(ANY, 0) == 2) { // Unsound: it shows what kept copies would add.
-    context.outbox.send(NodeId{}, wire::Data{.shard = get.shard, .epoch = get.epoch, .tag = get.tag, .rank_connection = get.rank_connection}, Bytes(path.base() + action.offset, action.bytes));
-    return x_sent = true;
-  }
-  {
-    const sanitizer::OptimisticReads optimistic;
+  if (!path || !has_segment() || !path.is_open() || !path.begin_read(stripes_of(action, runs), false)) return {};
+  Payload copy =
+      action.runs == 0 ? context.outbox.kept_copy_of({path.base() + action.offset, action.bytes}) : Payload();
+  if (copy.bytes().empty()) {
     gather(action, runs, path.base(), context.scratch.get());
+    copy = Payload(Bytes(context.scratch.get(), action.bytes));
   }
-  return path.end_read() && has_segment() && path.may_trust([&] { return context.outbox.now(); }) && has_same_view();
+  const auto now = [&] { return context.outbox.now(); };
+  if (!path.end_read() || !has_segment() || !path.may_trust(now) || !has_same_view()) return {};
+  return copy;
 }
 
 inline void answer_for_other_lane(LaneContext& context, NodeId from, const wire::Get& get, Bytes runs) {
-  if (!read_for_other_lane(context, get, runs)) return context.send(from, retry_of(get));
-  if (std::exchange(x_sent, false)) return;
+  context.repair_pace.on_request(get.action.bytes);
+  const Payload copy = read_for_other_lane(context, get, runs);
+  if (copy.bytes().empty()) return context.send(from, retry_of(get));
   context.inbox.requests_served += 1;
-  const wire::Data reply{
+  Message reply = wire::Data{
       .shard = get.shard, .epoch = get.epoch, .tag = get.tag, .rank_connection = get.rank_connection, .sealed = true};
-  context.send(from, reply, Payload(Bytes(context.scratch.get(), get.action.bytes)));
+  reply.payload_checksum = copy.checksum();
+  if (copy.bytes().data() == context.scratch.get())
+    context.outbox.send(from, reply, copy.bytes());
+  else
+    context.outbox.lend(from, reply, copy.bytes());
 }
 
 }  // namespace ferry

@@ -322,7 +322,7 @@ bool Lane::awaits_peers() const {
 }
 
 bool Lane::has_work() const {
-  if (context_.inbox.ops.has_ops() || !context_.loopback.empty() || context_.memory.header().is_recalled) return true;
+  if (context_.inbox.ops.has_ops() || context_.inbox.x_hurry || !context_.loopback.empty() || context_.memory.header().is_recalled) return true;
   return context_.memory.header().exits != exits_seen_ || std::ranges::any_of(holdings_, [](const auto& entry) {
            return entry.second.primary() && entry.second.primary()->has_local_writes();
          });

@@ -108,7 +108,12 @@ Status InFlight::wait(Lock& lock, Timeout timeout, IsAwaited is_awaited) {
       if (const auto silent = clocks.silent_shard(attachment_, elapsed.waited())) return report_silence(*silent);
     }
     slept_on = (*newest)->slot.shard;
-    sleep_on(lock, **newest, clocks.interval());
+    if (XS(HOLD, 0)) for (const PendingOp* p : tracked_) if (awaits(p)) {
+      const auto lane = attachment_.channel_of(p->slot.shard);
+      attachment_.memory().header().inboxes[lane].x_hurry |= 1ul << raw(attachment_.holders_of(p->slot.shard)[0]) % 64;
+      attachment_.ring(lane);
+    }
+    sleep_on(lock, **newest, XS(HOLD, 0) ? 150us : clocks.interval());
   }
 }
 

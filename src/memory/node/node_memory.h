@@ -27,6 +27,7 @@ namespace ferry {
 struct Inbox {
   alignas(64) OpStack ops;
   std::atomic<std::uint8_t> asleep;  // Counts threads. Whoever pushes and then finds any must ring the doorbell.
+  alignas(64) std::atomic<std::uint64_t> x_hurry;
   alignas(64) std::atomic<std::uint64_t> view_version;  // The thread has acted on every view up to this.
   std::atomic<std::uint32_t> answered_call;             // The last NodeHeader::roll_call that the lane has seen.
   Counter requests_served, bytes_sent, bytes_received, merges, retries;
