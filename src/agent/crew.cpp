@@ -215,7 +215,7 @@ void Crew::review(Instant now) {
     total += entry.load;
   }
   // A rank that waits leaves its core, and nobody knows which will. So each core should have a thread that polls.
-  const bool all_poll = wait && may_poll_ && seats_.size() <= options_.cores;
+  const bool all_poll = (XS(OWN, 0) || (wait && may_poll_)) && seats_.size() <= options_.cores;
   if (all_poll || total < kIdle)
     for (const auto& seat : seats_) rota_[seat->index].runner = seat->index;
   else

@@ -188,6 +188,7 @@ void PieceWriter::keep_pace(Lock& lock, ShardId shard, const Action& action) {
   }
   const NodeHeader& header = attachment_.memory().header();
   for (const Inbox& inbox : std::span(header.inboxes, header.lanes)) facts.of_node += inbox.bulk_writes.get();
+  facts.to_shard += 3, facts.to_shard -= std::min<long>(facts.to_shard, XS(DEPTH, 3));
   if (should_pause(facts)) in_flight_.sleep_on(lock, *oldest, 1ms);
 }
 
