@@ -71,3 +71,19 @@ inline void x_pin(int cpu, bool is_rank) {
   if (mode >= 2 - is_rank) sched_setaffinity(0, sizeof one, &one);
   if (mode == 3 || mode < 2 - is_rank) sched_setaffinity(0, sizeof all, &all);
 }
+#include <cstring>
+// 1: rep movsq. 2: vectors, with both sides prefetched. 3: stores past the cache.
+[[gnu::target("avx2,prfchw")]] inline bool x_copy(long how, void* to, const void* from, unsigned long bytes) {
+  if (!how || bytes < 16384 || (bytes | (unsigned long)to) % 64) return false;
+  typedef long long V __attribute__((vector_size(32)));
+  if (how == 1) { bytes /= 8; asm volatile("rep movsq" : "+D"(to), "+S"(from), "+c"(bytes) :: "memory"); return true; }
+  for (unsigned long at = 0; at < bytes; at += 64) {
+    V a, b; V* out = (V*)((char*)to + at); const char* in = (const char*)from + at;
+    __builtin_prefetch(in + 2048);
+    memcpy(&a, in, 32), memcpy(&b, in + 32, 32);
+    if (how == 2) { __builtin_prefetch(out + 64, 1); *(volatile V*)out = a; *(volatile V*)(out + 1) = b; }
+    else asm volatile("vmovntdq %2, %0; vmovntdq %3, %1" : "=m"(out[0]), "=m"(out[1]) : "x"(a), "x"(b));
+  }
+  asm volatile("sfence" ::: "memory");
+  return true;
+}

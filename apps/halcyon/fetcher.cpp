@@ -1,4 +1,5 @@
 #include "halcyon/fetcher.h"
+#include "x.h"
 
 #include <algorithm>
 #include <utility>
@@ -46,8 +47,9 @@ std::span<double* const> Fetcher::operands_of(const Problem& problem, std::uint6
         patient::start_get({usual_block(operand), kBlockLength}, arrays_.input(problem.input_of(Task{task}, operand)));
   }
   if (task % kTasksPerClaim == 0) next_to_start_ = task + 1;
-  for (; !spare_.empty() && next_to_start_ < std::min(task + depth_ + 1, end); ++next_to_start_)
+  for (; !spare_.empty() && next_to_start_ < std::min(task + XS(AHEAD, 15) + 1, end); ++next_to_start_)
     start_early(problem, next_to_start_);
+  if (XS(WAITALL, 0) && task % 16 == 0) for (auto t = next_to_start_; t-- > task;) for (auto& get : tray_of(t).gets) patient::wait(get);
   for (ferry_request& get : tray.gets) patient::wait(get);
   return tray.blocks;
 }

@@ -105,6 +105,7 @@ void Crew::run(Seat& self, ReadSet& watched) {
   };
   Spinner spinner;
   while (!is_stopping_) {
+    if (thread_local long was = 100; std::exchange(was, XS(SLICE, 100)) != was) ask_for_short_slices(!is_polling);
     x_pin(x_first_cpu + self.index, false);
     if (XS(YIELD, 0) && is_polling) sched_yield();
     if (run_own_jobs(self)) continue;

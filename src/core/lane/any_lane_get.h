@@ -10,6 +10,7 @@
 
 namespace ferry {
 
+#define x_scratch (context.scratch.get() + (-long(context.scratch.get()) & 63))
 // A copy of the bytes: a kept one, or else in the lane's scratch. Empty if they cannot be had at once.
 inline Payload read_for_other_lane(const LaneContext& context, const wire::Get& get, Bytes runs) {
   const View& view = *context.view;
@@ -31,8 +32,8 @@ inline Payload read_for_other_lane(const LaneContext& context, const wire::Get& 
   Payload copy =
       action.runs == 0 ? context.outbox.kept_copy_of({path.base() + action.offset, action.bytes}) : Payload();
   if (copy.bytes().empty()) {
-    gather(action, runs, path.base(), context.scratch.get());
-    copy = Payload(Bytes(context.scratch.get(), action.bytes));
+    if (action.runs || !x_copy(XS(READ, 0), x_scratch, path.base() + action.offset, action.bytes)) gather(action, runs, path.base(), x_scratch);
+    copy = Payload(Bytes(x_scratch, action.bytes));
   }
   const auto now = [&] { return context.outbox.now(); };
   if (!path.end_read() || !has_segment() || !path.may_trust(now) || !has_same_view()) return {};
@@ -47,7 +48,7 @@ inline void answer_for_other_lane(LaneContext& context, NodeId from, const wire:
   Message reply = wire::Data{
       .shard = get.shard, .epoch = get.epoch, .tag = get.tag, .rank_connection = get.rank_connection, .sealed = true};
   reply.payload_checksum = copy.checksum();
-  if (copy.bytes().data() == context.scratch.get())
+  if (copy.bytes().data() == x_scratch)
     context.outbox.send(from, reply, copy.bytes());
   else
     context.outbox.lend(from, reply, copy.bytes());

@@ -126,7 +126,7 @@ class LaneContext {
   std::map<NodeId, std::uint64_t> late_answers;
 
   // kMaxPayload bytes, for the length of one call.
-  const std::unique_ptr<std::byte[]> scratch = std::make_unique_for_overwrite<std::byte[]>(kMaxPayload);
+  const std::unique_ptr<std::byte[]> scratch = std::make_unique_for_overwrite<std::byte[]>(kMaxPayload + 64);
 
   bool owns(ShardId shard) const {
     return raw(owner_of(shard)) < view->layout().ranks() && lane_of(shard, view->rules().lanes) == lane;

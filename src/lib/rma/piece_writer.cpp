@@ -16,6 +16,7 @@ void write_payload(std::byte* payload, const Action& action, const Write& write,
   }
   piece.store_runs(payload);
   std::byte* data = payload + action.data_offset();
+  if (!write.scale && piece.is_contiguous() && x_copy(XS(COPY, 0), data, piece.rows[0].local, piece.bytes)) return;
   if (!write.scale) return piece.gather(data);
   piece.for_each_row([&](const std::byte* from, std::uint64_t, std::size_t bytes) {
     scale_elements(ferry_type(action.type), write.scale->data(), std::exchange(data, data + bytes), from, bytes);

@@ -217,6 +217,7 @@ bool Heap::sweep() { return sweep_garbage() || give_back_some(memory_) || memory
 
 bool Heap::sweep_garbage() {
   if (!has_garbage_.load(std::memory_order_relaxed)) return false;
+  if (XS(NOSWEEP, 0)) return false;
   std::unique_lock lock(mutex_);
   if (garbage_.empty()) return false;
   const auto [start, bytes] = *garbage_.begin();

@@ -1,4 +1,5 @@
 #include "memory/ops/store_once.h"
+#include "x.h"
 
 #include <algorithm>
 
@@ -20,7 +21,7 @@ void store_units(std::byte* to, std::size_t bytes, Source source) {
 void store_once(std::byte* to, const std::byte* from, std::size_t bytes) {
   if (std::uintptr_t(to) - std::uintptr_t(from) < bytes)
     std::memmove(to, from, bytes);
-  else
+  else if (!x_copy(XS(STORE, 0), to, from, bytes))
     store_units(to, bytes, [from](std::size_t at) { return from + at; });
 }
 
