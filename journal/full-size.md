@@ -51,3 +51,26 @@ The floor is a lease, plus one rank's bytes over the speed of the slowest *pair*
 Nine tenths of those bytes were the sealed input, so copies that are whole segment by segment would gain most. A copy could also go by way of idle third machines, but that suits only networks with this limit.
 
 The barrier took 5 ms on the 8 machines. On 64 it waits for whichever machine its host is starving, we suppose; that was not shown.
+
+## With encryption, deals and the bounds on a loss's packets
+
+Sixteen and then 64 machines had 8 cores each, and ran `526c2441` with trial merges of those changes. The files are `sealed-16` and `sealed-64`, and every run was verified.
+
+| Operations/s a machine, by turns | Encrypted | Not encrypted | Encrypted, two lanes |
+|---|---|---|---|
+| 16 machines, 64 MiB a rank, 10 s | 8,090, 8,510, 8,610 | 9,090, 9,300, 10,490 | |
+| 64 machines, 32 MiB a rank, 8 s | 4,160, 4,420 | 4,380, 5,390 | 4,060, 3,990 |
+
+So encryption costs 5 to 18% here. The agent's one lane goes from 0.58 cores to 0.82, and we took that thread for the limit. **A second lane did not help,** on 64 machines at least.
+
+| A machine is lost | Longest stall, s | Failovers beyond the 512 that are needed | Healthy nodes expelled |
+|---|--:|--:|--:|
+| 256 nodes on 16 machines, not encrypted | 5.1 | 0 | 0 |
+| The same, encrypted | 4.5 | 0 | 0 |
+| 1,024 nodes and 16,384 ranks on 64 machines | **26** | **73** | 0 |
+
+The hosts took at most 2.1 cores from one of the 16, where they had taken 2.9 in [the collapse](sixteen-machines.md). From one of the 64 they took 3.4. There, the needed failovers were in
+within 6 s of the loss, and 69 more came 12 s later.
+
+With one node of 16 GiB on each of 64 machines, the defaults made 5,670 operations/s a machine in 45 s, with no failover, on links of 310 MB/s. Sixteen nodes dealt mirrors, and six of those took some back, since the slow machines keep changing.
+Whether that gained anything is not known. With that run and the destroyed machine above, the frozen job's shape has run clean on 64 machines, so we ask for 256. They get 6 cores, which leaves room for deals.
