@@ -23,7 +23,7 @@ With no protocol a machine sent 380 MB/s on average, and the slowest 219. Six mi
 
 | | Operations/s a machine | Share of the links | KiB an operation | Longest stall, s | Needless failovers |
 |---|--:|--:|--:|--:|--:|
-| One node a machine, 16 GiB | 5,900 | 59% | 35.6 | 0.4 | 0 |
+| One node a machine, 16 GiB | 5,810 | 59% | 35.6 | 0.4 | 0 |
 | The same, and one is destroyed | 4,970 | 52% | 36.7 | 7.7 | 0 |
 | Four nodes a machine | 4,190 | 51% | 41.7 | **4.0** | **1** |
 | The same, and one is stopped | 5,050 | 64% | 40.3 | 7.7 | 0 |
