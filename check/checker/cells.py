@@ -56,7 +56,7 @@ def by_version(writes: list[Call]) -> dict[int, Call]:
 def flushes(history: History, targets=None) -> dict[tuple[int, int], Proofs]:
     """By writer and target."""
     proofs, targets = defaultdict(list), history.ranks if targets is None else targets
-    for call in history.of("flush", "fence", "unlock", "collective"):
+    for call in history.of("flush", "fence", "unlock", "collective", "group"):
         if carried_out(call) if call.op == "collective" else call.status in DONE:
             for target in [call.target] if call.op == "flush" else targets:
                 if target in targets:

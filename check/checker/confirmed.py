@@ -36,7 +36,7 @@ def _came_after(history: History, crash: Fault, write: Call, flush: Call) -> boo
         return False
     hindered = any(f.start < flush.end and over < f.noticed_over and f.effect != "destroy" for f in history.faults)
     unheard = history.time_awake(flush.rank, over, flush.end) < settings.lease + SLACK + settings.skew
-    return unheard or hindered or flush.op == "collective"
+    return unheard or hindered or flush.op in ("collective", "group")
 
 
 def _was_told(history: History, write: Call, flush: Call) -> bool:

@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from .collectives import carried_out
 from .history import DONE, HARMLESS, NEVER, Call, History, group
 from .pools import Pool, pools_of
 
@@ -20,6 +21,12 @@ def count(history: History) -> Counter[str]:
             counts.update([kind, f"{kind} in a fault"] if _in_fault(history, end, end) else [kind])
     counts.update("signalled letters read" for _ in history.notes["letter"])
     counts.update("waits ended by a death" for wait in history.of("wait_until") if wait.status == "DEAD_RANK")
+    counts.update("mutexes taken by a try" for lock in history.of("lock") if lock.only_tries and lock.status in DONE)
+    counts.update("gathers" for call in history.of("mixed") if str(call.verb) == "gather" and call.status in DONE)
+    for call in filter(carried_out, history.of("collective", "group")):
+        if call.absent is not None:
+            counts.update(["vectors", "vectors in a fault"] if _in_fault(history, call, call) else ["vectors"])
+    counts.update("deals before a fault" for _ in history.notes["deal"])
     return counts
 
 

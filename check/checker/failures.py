@@ -24,7 +24,7 @@ def check_statuses(history: History):
         elif call.name == "mismatch" and call.status in DONE | {"ARGUMENT"}:
             if call.status != "ARGUMENT" and len(history.ranks) - len(call.failed) > 1:
                 yield Violation("status", "the ranks' calls differed, and were not refused", (call,))
-        elif call.op == "lock" and call.status == "TIMEOUT":
+        elif call.op in ("lock", "try_lock") and call.status == "TIMEOUT":
             yield Violation("status", "a lock must leave no attempt under way", (call,))
         elif call.status == "UNPROTECTED":
             # A node that is only silent is waited for.

@@ -124,7 +124,7 @@ def _whole_elsewhere(history, target: int, first: Fault, second: Fault) -> bool:
 def check_reported(history: History):
     """A write that is accepted after its unmirrored target has crashed is not dropped in silence."""
     proofs = None
-    about_itself = ("read", "write", "count", "mixed")
+    about_itself = ("read", "write", "count", "mixed", "put_signal", "wait_until", "wait_any", "wait_all", "try_lock")
     told = (call for call in history.calls if call.status == "LOST" and call.op not in about_itself)
     told = group(told, lambda call: call.rank)
     # A pool keeps what its fences have met for its end, which the rank may not live to see.
@@ -152,7 +152,7 @@ def _memory_of(call: Call):
 
 def check_final(history: History):
     mixed = [call for call in history.of("mixed") if call.verb == "get" or call.steps]
-    calls, first = history.of("read", "count") + mixed, {}
+    calls, first = history.of("read", "count", "wait_until") + mixed, {}
     unsealings = group((call for call in history.of("collective") if call.name == "unseal"), lambda call: call.rank)
     for call in sorted((call for call in calls if call.status == "LOST" and call.segment), key=lambda call: call.end):
         first.setdefault(_memory_of(call), call)

@@ -19,7 +19,7 @@ def check_deadlines(history: History):
         if call.watched and call.op in ("task_add", "task_get"):
             yield from _check_repeats(history, call, end, limit)
             limit += GIVE_UP
-        if limit < end - call.start and call.op not in MAY_WAIT_FOR_RANKS:
+        if limit < end - call.start and (call.op not in MAY_WAIT_FOR_RANKS or call.only_tries):
             if _time_stuck(history, call.rank, call.start, end) - _time_in_repair(history, call) > limit:
                 rule = "task-deadline" if call.op in ("task_add", "task_get") else "deadline"
                 rule = "access-deadline" if call.under_access else rule
@@ -100,7 +100,17 @@ def _felt_until(history, fault) -> float:
     """What a node that is gone has left is released when it is expelled."""
     if fault.effect in HARMLESS:
         return -NEVER
-    return history.expelled_by(fault) if history.destroys(fault) else fault.noticed_over
+    if not history.destroys(fault):
+        return fault.noticed_over
+    return max([history.expelled_by(fault), *_given_up_at(history, fault)])
+
+
+def _given_up_at(history, fault):
+    """The last holders of some memory are expelled by no time limit, but by `ferry drain --gone`."""
+    for order in history.notes["said_gone"]:
+        earlier = [f for f in history.faults if order["node"] in f.nodes and f.start < order["t"]]
+        if order["code"] == 0 and earlier and earlier[-1] is fault:
+            yield order["t"]
 
 
 def _is_mild(history, fault) -> bool:

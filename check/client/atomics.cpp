@@ -30,10 +30,12 @@ bool increment(Worker& worker, const Segment& segment, int target, std::chrono::
   const ferry_address guarded = Memory::at(segment, opposite(target), Slot::guarded);
   ferry_status locked;
   int taken = 1;
+  Json arguments = describe(segment, target);
+  if (only_tries) arguments["only_tries"] = true;
   do {
-    const Call lock("lock", describe(segment, target));
+    const Call lock("lock", arguments);
     locked = only_tries ? ferry_try_lock(mutex, &taken) : ferry_lock(mutex);
-    // A try that has taken nothing is judged as any other call: it may neither wait for the holder nor excuse a wait.
+    // A try that has taken nothing must not pass for the beginning of a hold.
     lock.returned(locked, taken != 0 || locked == FERRY_ERR_EXPELLED ? Json::object() : Json{{"op", "try_lock"}});
   } while (timed_out(locked) && worker.one_in(2));
   if (!done(locked) || taken == 0) return !timed_out(locked);

@@ -87,8 +87,11 @@ void MixedLoad::scatter(Worker& worker) {
   if (!done(status) || worker.one_in(2)) return;
 
   arguments["verb"] = "gather";
+  for (std::size_t at = 0; at < count * size; ++at) some.values[at] = ~some.own[at / size][at % size];
+  const std::vector<std::byte> poison = some.values;
   const Call call("mixed", arguments);
   const ferry_status got = ferry_gather(some.values.data(), some.addresses, size);
+  if (!done(got) && some.values != poison) note("late_reply");
   std::vector<std::pair<int, std::size_t>> wrong;
   for (std::size_t i = 0; i < count && done(got); ++i)
     if (std::memcmp(some.own[i], &some.values[i * size], size) != 0) wrong.emplace_back(some.ranks[i], some.offsets[i]);

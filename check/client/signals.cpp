@@ -16,8 +16,9 @@ Json describe(const Segment& segment, int sender, std::size_t box) {
   return {{"segment", segment.name}, {"target", opposite(sender)}, {"sender", sender}, {"box", box}};
 }
 
-// Gets the letter in parts, and looks at each as soon as a wait has given it. Nothing if a get has failed.
-std::optional<Word> oldest_word(Worker& worker, const Segment& segment, int sender, std::size_t index) {
+// Gets the letter in parts, and looks at each as soon as a wait has given it. Gives the numbers of its oldest and its
+// newest word, or nothing if a get has failed.
+std::optional<Json> open_letter(Worker& worker, const Segment& segment, int sender, std::size_t index) {
   const Mailbox& box = kMailboxes.at(index);
   const Json where = describe(segment, sender, index);
   std::vector<std::vector<Word>> parts(kParts, std::vector<Word>(box.words / kParts, -1));
@@ -37,8 +38,14 @@ std::optional<Word> oldest_word(Worker& worker, const Segment& segment, int send
       is_whole &= done(insist("wait_any", where, [&] { return ferry_wait_any(requests.data(), kParts, &part); }));
       if (part >= 0) oldest[part] = std::ranges::min(parts[part]);
     }
+    int further = -1;
+    recorded("wait_any", where, [&] { return ferry_wait_any(requests.data(), kParts, &further); });
+    if (further != -1) note("request_given_twice");
   }
-  return is_whole ? std::optional(std::ranges::min(oldest)) : std::nullopt;
+  if (!is_whole) return std::nullopt;
+  Word newest = 0;
+  for (const std::vector<Word>& part : parts) newest = std::max(newest, std::ranges::max(part));
+  return Json{{"oldest", std::ranges::min(oldest)}, {"newest", newest}};
 }
 
 }  // namespace
@@ -62,21 +69,24 @@ void read_letter(Worker& worker, const Segment& segment, int sender, LetterNumbe
   const std::size_t index = worker.one_in(4) ? 1 : 0;
   const Mailbox& box = kMailboxes.at(index);
   Word& number = seen.at(index);
-  Json arguments = describe(segment, sender, index);
-  arguments.update({{"above", number}, {"seconds", kSeconds}});
-  const Call call("wait_until", arguments);
-  // Most waits run out of time, which would fail every watched pool and leave no sums to judge. So they are made as
-  // Python's are, and only a death is asked about again in earnest.
-  static const auto unwatched = reinterpret_cast<decltype(&ferry_wait_until)>(ferry_unwatched("wait_until"));
   const auto wait = [&](auto until) {
-    return until(word_of(segment, sender, box, box.words), FERRY_INT64, FERRY_GT, number, sender, kSeconds, &number);
+    Json arguments = describe(segment, sender, index);
+    arguments.update({{"above", number}, {"seconds", kSeconds}, {"marks_nothing", until != ferry_wait_until}});
+    const Call call("wait_until", arguments);
+    const ferry_status status =
+        until(word_of(segment, sender, box, box.words), FERRY_INT64, FERRY_GT, number, sender, kSeconds, &number);
+    return call.returned(status, {{"number", number}});
   };
-  ferry_status status = wait(unwatched);
-  const bool is_dead = status == FERRY_ERR_DEAD_RANK;
-  if (is_dead) status = wait(ferry_wait_until);
-  if (call.returned(status, {{"number", number}, {"marks_nothing", !is_dead}}) != FERRY_OK) return;
-  if (const std::optional<Word> oldest = oldest_word(worker, segment, sender, index))
-    note("letter", {{"sender", sender}, {"box", index}, {"number", number}, {"oldest", *oldest}});
+  // Most waits run out of time, or find their sender dead, which would fail every watched pool and leave no sums to
+  // judge. So they are made as Python's are, and only now and then is a death asked about again in earnest.
+  static const auto unwatched = reinterpret_cast<decltype(&ferry_wait_until)>(ferry_unwatched("wait_until"));
+  const ferry_status status = wait(unwatched);
+  if (status == FERRY_ERR_DEAD_RANK && worker.one_in(100)) wait(ferry_wait_until);
+  if (status != FERRY_OK) return;
+  if (std::optional<Json> letter = open_letter(worker, segment, sender, index)) {
+    letter->update({{"sender", sender}, {"box", index}, {"number", number}});
+    note("letter", *letter);
+  }
 }
 
 }  // namespace check

@@ -86,6 +86,34 @@ class Waiting(Story):
         self.records[0].append({"note": "stall", "from": 5e9, "t": 15e9})
         self.breaks()
 
+    def test_a_try_waits_for_no_holder_and_leaves_nothing_under_way(self):
+        self.call(0, "lock", 1, 20, target=1)
+        self.breaks()
+        self.call(1, "lock", 1, 20, target=2, only_tries=True)
+        self.breaks("deadline")
+        self.fault("hamper", 30, 41, nodes=[1])
+        self.call(2, "try_lock", 30, 40, "TIMEOUT", target=1, only_tries=True)
+        self.breaks("deadline", "status")
+
+    def test_the_last_holders_are_waited_for_until_they_are_said_to_be_gone(self):
+        self.crash(1, 1)
+        self.crash(2, 1)
+        self.call(0, "fence", 60, 70, "TIMEOUT")
+        self.note("said_gone", 71, node=1, code=1)
+        self.breaks("needless-timeout")
+        self.note("said_gone", 72, node=1, code=0)
+        self.breaks()
+        self.call(0, "fence", 86, 96, "TIMEOUT")
+        self.breaks("needless-timeout")
+
+    def test_an_order_excuses_nothing_before_the_last_crash_of_its_node(self):
+        self.crash(1, 1)
+        self.fault("restart", 2, 3, nodes=[1])
+        self.call(0, "fence", 60, 70, "TIMEOUT")
+        self.crash(1, 80)
+        self.note("said_gone", 90, node=1, code=0)
+        self.breaks("needless-timeout")
+
     def test_a_reset_is_only_a_delay(self):
         self.fault("reset", 1, 2, nodes=[1])
         self.call(0, "fence", 1, 11, "TIMEOUT")

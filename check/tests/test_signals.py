@@ -5,21 +5,26 @@ class Signals(Story):
     def put(self, start, number, status="OK"):
         self.call(0, "put_signal", start, start + 0.1, status, target=2, sender=0, box=0, number=number)
 
-    def wait(self, start, above, number, status="OK", seconds=0.05):
-        self.call(2, "wait_until", start, start + 0.1, status, target=2, sender=0, box=0, above=above, number=number,
+    def wait(self, start, above, number, status="OK", seconds=0.05, rank=2):
+        self.call(rank, "wait_until", start, start + 0.1, status, target=2, sender=0, box=0, above=above, number=number,
                   seconds=seconds)
+
+    def letter(self, time, **numbers):
+        self.rank_notes(2, "letter", time, sender=0, box=0, **numbers)
 
     def test_a_right_story_passes(self):
         self.wait(0, 0, 0, "TIMEOUT")
         self.put(1, 1)
         self.wait(2, 0, 1)
-        self.rank_notes(2, "letter", 3, number=1, oldest=1)
+        self.letter(3, number=1, oldest=1, newest=1)
         self.crash(0, 4)
         self.wait(5, 1, 1, "DEAD_RANK")
         self.breaks()
 
     def test_a_signal_before_its_data(self):
-        self.rank_notes(2, "letter", 3, number=2, oldest=1)
+        self.put(1, 1)
+        self.put(2, 2)
+        self.letter(3, number=2, oldest=1, newest=2)
         self.breaks("signal")
 
     def test_a_signal_that_counted_twice(self):
@@ -31,6 +36,41 @@ class Signals(Story):
         self.put(1, 1)
         self.wait(2, 1, 0, "TIMEOUT")
         self.breaks("signal")
+
+    def test_a_signal_that_another_rank_had_seen(self):
+        self.put(1, 1)
+        self.wait(3, 0, 0, "TIMEOUT")
+        self.breaks()
+        self.wait(2, 0, 1, rank=0)
+        self.breaks("signal")
+
+    def test_the_data_of_a_refused_put(self):
+        self.put(1, 1)
+        self.put(2, 2, "UNREACHABLE")
+        self.fault("hamper", 1, 3, nodes=[2])
+        self.breaks()
+        self.letter(3, number=1, oldest=1, newest=2)
+        self.breaks("signal")
+
+    def test_a_request_that_is_given_twice(self):
+        self.rank_notes(2, "request_given_twice", 1)
+        self.breaks("signal-wait")
+
+    def test_a_collective_of_a_group_is_a_fence(self):
+        self.put(1, 1)
+        self.wait(3, 0, 0, "TIMEOUT")
+        self.call(0, "group", 2, 2.1, name="free", index=0, members=[0])
+        self.breaks("signal")
+
+    def test_a_signal_that_comes_after_its_sender_was_reported(self):
+        self.put(1, 1)
+        self.put(1.5, 2)
+        self.crash(0, 2)
+        self.collective(40, failed=[0], status="RANKS_FAILED")
+        self.wait(41, 0, 1)
+        self.breaks()
+        self.wait(42, 1, 2)
+        self.breaks("signal-wait")
 
     def test_a_flushed_signal_that_was_missed(self):
         self.put(1, 1)

@@ -2,7 +2,7 @@
 
 from ..cluster import Shape
 from . import aimed, damage, deaths, drains, half, holders, last_two, leaving, overlapping, partial, passing, repairing
-from . import blackouts, lasting, machines, operators, outages, stale, storms, tight
+from . import blackouts, lasting, machines, operators, outages, stale, storms, tight, uneven
 
 # How often each is drawn.
 ANYWHERE = {
@@ -160,6 +160,7 @@ NEVER_DRAWN += [operators.give_up_live_ranks]  # What it shows is in docs/not-pr
 NEVER_DRAWN += [storms.storm, storms.kill_rank_in_storm, storms.crash_in_storm]
 NEVER_DRAWN += [storms.crash_two_in_storm, storms.power_off_in_storm]
 NEVER_DRAWN += [stale.echo_into_cut, stale.hold_packets, stale.restore_old_etcd, stale.restore_old_folder]
+NEVER_DRAWN += [uneven.trouble_in_deal]  # Drawing it would change what every seed means.
 BY_NAME = {
     fault.__name__: fault
     for faults in (ANYWHERE, ON_MACHINES, WITH_WRAPPED_RANKS, WITH_LONG_ACCESSES, WITH_BULK, WITH_LITTLE_MEMORY)
