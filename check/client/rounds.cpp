@@ -212,7 +212,7 @@ void Rounds::pass_vector() {
     collective(kind.first, std::bind_front(kind.second, Meeting{members, false, key}));
     return;
   }
-  std::ranges::rotate(members, std::ranges::find(members, ferry_rank()));
+  std::rotate(members.begin(), std::ranges::find(members, ferry_rank()), members.end());
   for (ferry_status status = FERRY_ERR_TIMEOUT; timed_out(status);) {
     const Call call("group", {{"name", kind.first}, {"index", index_}, {"members", own_group()}, {"listed", members}});
     Json results = Json::object();
