@@ -62,6 +62,19 @@ class Tiles(unittest.TestCase):
                 a.save("random")
                 assert_array_equal(ferry.open_save("random")[index], model[index])
 
+    def test_single_elements(self):
+        for dtype in "f8", "i4", "c16", ">f8", "S3", "i2,f8":
+            a, model = ferry.zeros((5, 7), dtype, tile=TILE, present=PRESENT), np.zeros((5, 7), dtype)
+            for number, (i, j) in enumerate(np.argwhere(THERE) if ferry.rank() == 1 else ()):
+                a[i - 5, j] = model[i, j] = number + 0.5
+                if dtype in ("f8", "i4"):
+                    a.accumulate((i, j), 1, scale=3)
+                    np.minimum.at(a, (i, j - 7), 10)
+                    model[i, j] = min(model[i, j] + 3, 10)
+                assert_array_equal(a[...], model)
+            a[-1, 0] = model[-1, 0]
+            self.assertRaisesRegex(ferry.ArgumentError, r"\[4, 0\] is absent", operator.setitem, a, (-1, 0), 1)
+
     def test_a_tile_takes_only_its_own_room(self):
         self.assertEqual(sum(bytes_of(ferry.zeros((3, 3, 9, 9), tile=(2, 2, 4, 4)))), 8 * 3 * 3 * 9 * 9)
 

@@ -23,7 +23,8 @@ from .patience import persist
 from .points import Points
 from .read_only import read_only
 from .reading import Reading
-from .remote import RemoteArray
+from .remote import RemoteArray, call_and_last_argument
+from .request import run
 from .selection import Selection, point_of
 from .sparsity import digest_of, has_values
 from .swallowed import never_swallowed
@@ -32,6 +33,8 @@ from .values import assigned, converted, unmasked
 
 MAX_DIMENSIONS = _c.DIMENSIONS - 1
 SMALL = 1 << 20  # Bytes.
+_NUMBERS = int, float, complex, np.number
+_run_write = functools.partial(run, returns=False)
 
 
 class GlobalArray(Arithmetic):
@@ -113,8 +116,7 @@ class GlobalArray(Arithmetic):
         element = (ctypes.c_char * itemsize)()
         lost_stores.raise_any()
         if holder >= 0:
-            address = _c.Address(self._segment._handle, self._owners[holder], offset * itemsize)
-            check(persist(_c.lib.ferry_get_strided, element, address, _one_row(itemsize), None))
+            check(persist(_c.lib.ferry_get_strided, element, self._address(holder, offset), _one_row(itemsize), None))
         return np.frombuffer(element, self._dtype)[0], point
 
     def __getitem__(self, index: Any) -> Any:
@@ -124,9 +126,12 @@ class GlobalArray(Arithmetic):
             return read_only(np.array(result))[()]
         if isinstance(result, np.ndarray):  # An array refuses `+=` by being read-only.
             return read_only(result)
-        return statements.watched(result, (self._name, *[range(index, index + 1) for index in point]))
+        return statements.watched(result, self._element_at(point))
 
     def __setitem__(self, index: Any, values: ArrayLike) -> None:
+        if (point := point_of(index, self._tiling.shape)) is not None and isinstance(values, _NUMBERS):
+            statements.refuse_writing_back(values, self._element_at(point))
+            return self._write_one(_c.lib.ferry_put_strided, point, assigned(values, self._dtype))
         if has_arrays(index):
             return Points(self, index).put(assigned(_local(values), self.dtype))
         selection = Selection(index, self.shape)
@@ -141,6 +146,10 @@ class GlobalArray(Arithmetic):
         """Adds scale * values to a[index], exactly once. It loses no other rank's sum, as `a[index] += values` would.
         `reduction` is as in RemoteArray.accumulate(). np.add.at(), np.minimum.at() and np.maximum.at() come here."""
         terms = converted(unmasked(_local(values)), self.dtype)
+        if (point := point_of(index, self._tiling.shape)) is not None and not terms.shape:
+            call, last = call_and_last_argument(_c.lib.ferry_accumulate_strided, _c.lib.ferry_combine_strided,
+                                                self._dtype, scale, reduction)
+            return self._write_one(call, point, terms, _c.type_of(self._dtype), last)
         if has_arrays(index):
             return Points(self, index).accumulate(terms, scale, reduction)
         selection = Selection(index, self.shape)
@@ -150,6 +159,16 @@ class GlobalArray(Arithmetic):
 
     def _ufunc_at(self, ufunc: Any, index: Any, values: ArrayLike) -> None:
         self.accumulate(index, values, reduction=REDUCTIONS[ufunc])
+
+    def _write_one(self, call: Callable, point: Sequence[int], element: np.ndarray, *rest: Any) -> None:
+        """One element needs no Selection and no view, which cost more than all the rest."""
+        holder, offset = self._tiling.locate(point)
+        if holder >= 0:
+            data = element.tobytes()
+            arguments = self._address(holder, offset), data, _one_row(len(data)), *rest
+            survival.finished(survival.started(_run_write, call, arguments, data))
+        elif has_values(element):
+            raise self._no_room(point)
 
     def _write(self, operation: Callable, selection: Selection, block: np.ndarray, *arguments: Any, may_refuse: bool,
                may_cut: bool = True) -> None:
@@ -289,10 +308,16 @@ class GlobalArray(Arithmetic):
         """All that one holder stores, as a remote vector."""
         return self._view(holder, 0, (self._tiling.room_of(holder),), (1,))
 
+    def _address(self, holder: int, offset: int) -> _c.Address:
+        return _c.Address(self._segment._handle, self._owners[holder], offset * self._dtype.itemsize)
+
+    def _element_at(self, point: Sequence[int]) -> tuple:
+        """As statements.py names it."""
+        return self._name, *[range(index, index + 1) for index in point]
+
     def _view(self, holder: int, offset: int, shape: Sequence[int], strides: Sequence[int]) -> Any:
         """The offset and the strides are in elements."""
-        itemsize = self._dtype.itemsize
-        address = _c.Address(self._segment._handle, self._owners[holder], offset * itemsize)
+        itemsize, address = self._dtype.itemsize, self._address(holder, offset)
         return RemoteArray(address, self._dtype, tuple(shape), tuple([stride * itemsize for stride in strides]))
 
     def _pieces(self, selection: Selection) -> Iterator[tuple[Any, tuple]]:
