@@ -144,6 +144,12 @@ class Costs(unittest.TestCase):
                 self.assertEqual(((a + b).sum(), (a @ b).sum()), (64 * (turn + 2), 64 * (turn + 1)))
             self.assertEqual(alloc.call_count, turn == 0)
 
+    def test_adding_needs_only_one_more_array(self):
+        a, out = ferry.array(np.eye(13)), ferry.array(np.ones((13, 13)))
+        with mock.patch.object(ferry._c.lib, "ferry_alloc", wraps=ferry._c.lib.ferry_alloc) as alloc:
+            ferry.einsum("ij,jk", a, a, out=out, add=True)
+        self.assertEqual((alloc.call_count, out.sum()), (1, 13 * 14))
+
     def test_memory_is_reused_only_if_nobody_could_tell(self):
         a = ferry.array(np.ones((5, 5)), tile=(2, 2))
         kept = [a + 1][:ferry.rank() == 1]

@@ -93,6 +93,8 @@ class Contraction:
             self._structure.pattern().on(shape, out._tiling.starts) & ~out._tiling.present).any()
         if add or is_short or any(array is out for array in arrays):
             self._blueprint = _blueprint_of(self._structure, dtype, tile=out.tile)
+            if add and self._blueprint.present is not None:
+                self._blueprint = Blueprint(shape, dtype, tile=out.tile, present=self._blueprint.present | out.present)
 
     def run(self) -> Any:
         if self._blueprint is None:
@@ -101,16 +103,12 @@ class Contraction:
         terms = [self._summed(term, other) for term, other in zip(self._terms, self._terms[::-1])]
         is_same = all(map(operator.is_, terms, self._terms))
         structure = self._structure if is_same else _structure_of(terms, self._output, self._lengths)
-        result = _compute(structure, filled, self._dtype, self._scale, may_refuse=filled is not self._out)
+        addend = self._out if self._add else None
+        result = _compute(structure, filled, self._dtype, self._scale, addend, may_refuse=filled is not self._out)
         if self._out is None or self._blueprint is None:
             return result
         with result._for_a_moment():
-            if not self._add:
-                self._out.assign(result)
-            elif result.shape:
-                self._out += result
-            else:  # An array without axes is no operand. All ranks read it before any is through assign().
-                self._out.assign(self._out.get() + result.get())
+            self._out.assign(result)
         return self._out
 
     def _summed(self, term: Term, other: Term) -> Term:
@@ -121,7 +119,7 @@ class Contraction:
             return term
         structure = _structure_of([term], kept, {label: self._lengths[label] for label in labels})
         result = _blueprint_of(structure, self._dtype).made(zeroed=False) if kept else None
-        return Term(_operand(_compute(structure, result, self._dtype, None, may_refuse=True)), kept)
+        return Term(_operand(_compute(structure, result, self._dtype, may_refuse=True)), kept)
 
 
 def _type_of(*arrays: Any) -> np.dtype[Any]:
@@ -177,12 +175,12 @@ def _tile_near(structure: Structure) -> list[Any] | None:
     return _tile_like(structure, left) if is_kept else None
 
 
-def _compute(structure: Structure, result: GlobalArray | None, dtype: np.dtype[Any], scale: Array | None, *,
-             may_refuse: bool) -> Any:
+def _compute(structure: Structure, result: GlobalArray | None, dtype: np.dtype[Any], scale: Array | None = None,
+             addend: GlobalArray | None = None, *, may_refuse: bool) -> Any:
     plan = Plan(structure, Term(result, structure.output), job.size())
     with np.errstate(all="ignore"):  # As np.einsum. A warning that is raised would show panels whose access has ended.
         if result is None:
             number = number_of(plan, dtype)
             return number if scale is None else number * scale[()]
-        fill_result(plan, dtype, scale, may_refuse=may_refuse)
+        fill_result(plan, dtype, scale, addend, may_refuse=may_refuse)
     return result

@@ -115,9 +115,9 @@ def number_of(plan: Plan, dtype: np.dtype[Any]) -> Any:
                                   owners=owners, description=None, dtype=dtype).sum(dtype=dtype)
 
 
-def fill_result(plan: Plan, dtype: np.dtype[Any], scale: Array | None, *, may_refuse: bool) -> None:
-    """Collective, once the ranks have agreed. Sets every element of the result, which is none of the factors.
-    Partial sums go into an array of their own, and are then added in a fixed order."""
+def fill_result(plan: Plan, dtype: np.dtype[Any], scale: Array | None, addend: Any, *, may_refuse: bool) -> None:
+    """Collective, once the ranks have agreed. Sets every element of the result, which is neither a factor nor the
+    `addend`. Partial sums go into an array of their own, and are then added in a fixed order."""
     tasks, sharing = plan.tasks, collections.defaultdict(list)
     for number, task in enumerate(tasks):
         sharing[task.sides[:INNER]].append(number)
@@ -129,6 +129,9 @@ def fill_result(plan: Plan, dtype: np.dtype[Any], scale: Array | None, *, may_re
     def finish(sides: Sides, total: Array) -> None:
         if scale is not None and sides[INNER]:
             total *= scale
+        if addend is not None:
+            panels = Panels(plan.result._replace(array=addend), plan.groups[:INNER], dtype)
+            total += panels.start(sides[:INNER], panels.empty(sides[:INNER], np.empty))()
         multiplier.results.store(sides[:INNER], total)
 
     def multiply(number: int) -> None:
