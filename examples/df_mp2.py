@@ -25,15 +25,11 @@ def mp2(integrals: Any, fitting: Any, occupied: Any, virtual: Any, gaps: Any) ->
     b.seal()
 
     # All of (ia|jb) would take far more room than b, and half of it is the other's transpose. So a pool makes one pair
-    # of occupied orbitals at a time, and begins with the longest task. The next row arrives meanwhile.
-    reading, energies = functools.lru_cache(64)(functools.partial(b.get, wait=False)), ferry.zeros(len(gaps))
+    # of occupied orbitals at a time, and begins with the longest task.
+    rows, energies = functools.lru_cache(64)(b.get), ferry.zeros(len(gaps))
     for task in ferry.tasks(len(gaps), outputs=[energies]):
         i = len(gaps) - 1 - task
-        left, energy = reading(i).wait(), 0.0
-        for j in range(i, -1, -1):
-            reading(max(j - 1, 0))
-            energy += pair_energy(i, j, left, reading(j).wait(), gaps)
-        energies.accumulate(i, energy)
+        energies.accumulate(i, sum(pair_energy(i, j, rows(i), rows(j), gaps) for j in range(i + 1)))
     return float(energies.sum())
 
 

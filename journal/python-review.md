@@ -26,3 +26,25 @@ paused, expelled and killed, and newcomers joined.
 
 **One element.** `a[i, j] = x` spent most of its time on a selection, a view and a broadcast. Without them it takes 12 µs in place of 33, and an accumulate 10 in place of 31,
 on two nodes of a busy machine.
+
+## Why the examples do not beat mpi4py
+
+`bench/contractions` on 4 nodes of 2, on a quiet virtual EPYC. Milliseconds of one profiled call, as the mean over the ranks, and the median of three jobs:
+
+| | Ladder | MP2 |
+|---|--:|--:|
+| NumPy's arithmetic | 217 | 1,387 |
+| Finding panels and issuing their gets, which the profiler inflates | 57 | 12 |
+| Waiting for gets | 10 | 52 |
+| Putting results | 11 | 49 |
+| Making and freeing arrays | 5 | 81 |
+| Waiting for other ranks in reductions | 47 | 28 |
+| mpi4py's whole call | 238 | 1,444 |
+
+mpi4py is within 10% and 4% of the arithmetic alone, so nearly all of the other rows would have to go. Two changes were tried together, and taken out again:
+all puts of a task under way at once (`c479a633`), and fetching MP2's next row during a pair (`b29a3883`). The first left the time for puts as it was. The second cut the wait for gets to 31 ms.
+
+| Seconds, by turns | Without | With both | mpi4py, six runs |
+|---|---|---|---|
+| Ladder | 0.377, 0.310, 0.369 | 0.304, 0.333, 0.344 | 0.229 to 0.263 |
+| MP2 | 1.75, 1.77, 1.77 | 1.70, 1.82, 1.77 | 1.38 to 1.68 |

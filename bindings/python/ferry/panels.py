@@ -82,17 +82,8 @@ class Panels:
 
     def store(self, sides: Sequence[Side], panel: Array) -> None:
         """The tiles must be there."""
-        under_way: collections.deque[Any] = collections.deque()
-        try:
-            for piece, part in self._parts(sides, panel):
-                under_way.append(survival.started(piece.put, part))
-                if len(under_way) > reading.WINDOW:
-                    survival.finished(under_way.popleft())
-            for request in under_way:
-                survival.finished(request)
-        finally:
-            for request in under_way:  # The panel's room is about to be used again.
-                request._drop()
+        for piece, part in self._parts(sides, panel):
+            survival.finished(survival.started(piece.put, part))
 
     def _parts(self, sides: Sequence[Side], panel: Array) -> Iterator[tuple[Any, Array]]:
         """Pairs of views of the same elements, in the array and in the panel. The first is None for an absent tile."""
