@@ -216,6 +216,14 @@ class Misuse(unittest.TestCase):
         for array in out, whole, sealed.T:
             assert_array_equal(array, x)
 
+    def test_so_it_is_with_the_methods_of_an_array(self):
+        a, odd = ferry.array(np.eye(4)), ferry.rank() == 1
+        for call in (lambda: ferry.array([[1], [1] * (1 + odd)]), lambda: operator.iadd(a, np.ones(4 + odd)),
+                     lambda: a.assign(np.ones(4 + odd)), lambda: a.fill("x" if odd else 1),
+                     lambda: a.transpose(1, int(odd)), lambda: a.vdot(np.eye(4 + odd))):
+            self.assertRaises(ValueError, call)
+            self.assertEqual(a.sum(), 4)
+
     def test_a_masked_array_does_not_fetch_a_global_one(self):
         a = ferry.zeros(4)
         for operation in operator.add, operator.sub, operator.mul, operator.truediv, operator.pow:

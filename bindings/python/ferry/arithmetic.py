@@ -104,10 +104,11 @@ class Arithmetic(NoValue, Collective):
 
     @after_the_work
     def _total(self, name, function, *operands):
-        operands = list(map(_array, operands))
-        if any(x.shape != self.shape for x in operands):
-            raise ValueError(f"the shapes {' and '.join(str(x.shape) for x in operands)} differ")
-        dtype = function(*(np.zeros(1, x.dtype) for x in operands)).dtype
+        with job.reading_arguments(mistakes=job.MISTAKES):
+            operands = list(map(_operand, operands))
+            if any(x.shape != self.shape for x in operands):
+                raise ValueError(f"the shapes {' and '.join(str(x.shape) for x in operands)} differ")
+            dtype = function(*(np.zeros(1, x.dtype) for x in operands)).dtype
 
         def partial(holder):
             return np.sum([function(*_parts(operands, block)) for block in self._blocks(holder)], dtype=dtype)
@@ -119,9 +120,9 @@ class Arithmetic(NoValue, Collective):
     @after_the_work
     def assign(self, values: Any) -> None:
         """Does self[...] = values once, where `values` may be a global array too."""
-        with job.reading_arguments():
+        with job.reading_arguments(mistakes=job.MISTAKES):
             values = values if isinstance(values, Arithmetic) else assigned(values, self.dtype)
-        self._require_room(values)
+            self._require_room(values)
         self._require_zeros_where_absent(lambda block: _parts([values], block)[0], values)
 
         def copy(block):
@@ -147,7 +148,7 @@ class Arithmetic(NoValue, Collective):
     @after_the_work
     def transpose(self, *axes: Any) -> Any:
         """A copy, where NumPy gives a view. It is sealed, since a store into it would not reach this array."""
-        with job.reading_arguments():
+        with job.reading_arguments(mistakes=job.MISTAKES):
             order = np.empty(range(self.ndim)).transpose(*axes).shape  # NumPy reads and checks the arguments.
         present = None if self._tiling.present is None else self._tiling.present.transpose(order)
         result = self._new([self.shape[axis] for axis in order], self.dtype, tile=[self.tile[axis] for axis in order],
@@ -187,7 +188,7 @@ class Arithmetic(NoValue, Collective):
     @after_the_work
     def _in_place(self, ufunc, other):
         """Goes through a second array. Otherwise nobody could tell which elements a failed rank had changed."""
-        with job.reading_arguments():
+        with job.reading_arguments(mistakes=job.MISTAKES):
             self._require_room(other)
         with self._elementwise(ufunc, self, other, dtype=self.dtype)._for_a_moment() as result:
             self.assign(result)
@@ -254,11 +255,6 @@ def _operand(operand):
     if isinstance(operand, (np.matrix, np.ma.MaskedArray)):
         raise TypeError(f"a {type(operand).__name__} has arithmetic of its own: for a plain array's, pass np.asarray(x)")
     return operand if isinstance(operand, Arithmetic) else np.asarray(operand)
-
-
-def _array(operand):
-    with job.reading_arguments():
-        return _operand(operand)
 
 
 def _is_sparse(operand):

@@ -242,7 +242,7 @@ class GlobalArray(Arithmetic):
 
     def fill(self, value: complex) -> None:
         """Sets every element."""
-        with job.reading_arguments():
+        with job.reading_arguments(mistakes=job.MISTAKES):
             element = assigned(value, self.dtype).reshape(())
 
         def store(holder: int) -> None:
@@ -404,7 +404,7 @@ def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequenc
 @after_the_work
 def array(values: ArrayLike, dtype: DTypeLike | None = None, **options: Any) -> GlobalArray:
     """Collective. A global array with these values, which every rank must pass alike. The options are zeros()'s."""
-    with job.reading_arguments():
+    with job.reading_arguments(mistakes=job.MISTAKES):
         whole = np.asarray(_local(values), dtype)
     result = zeros(whole.shape, whole.dtype, **options)
     result.assign(whole)
