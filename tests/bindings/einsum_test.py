@@ -257,6 +257,17 @@ class Misuse(unittest.TestCase):
         self.assertRaises(ferry.ArgumentError, b.free if ferry.rank() == 1 else ferry.barrier)
         assert_array_equal(b @ b, np.eye(4))
 
+    def test_a_free_that_is_interrupted_is_not_made_again(self):
+        def free(handle, call=ferry._c.lib.ferry_free):
+            call(handle)
+            raise KeyboardInterrupt
+
+        a = ferry.zeros(4)
+        with mock.patch.object(ferry._c.lib, "ferry_free", free):
+            self.assertRaises(KeyboardInterrupt, a.free)
+        del a
+        self.assertEqual(ferry.zeros(4).sum(), 0)
+
     def test_no_interruption_of_a_task_leaves_an_access_open(self):
         def interrupt(frame, event, _):
             if next(calls) == 0:

@@ -14,7 +14,7 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from . import _c, blocks, job, lost_stores, segment, shortage, statements, survival, unused
 from .arithmetic import Arithmetic
-from .errors import ArgumentError, check
+from .errors import ArgumentError, StateError, TaskError, check
 from .indices import REDUCTIONS, has_arrays
 from .joint_block import joint_block
 from .late_warnings import after_the_work
@@ -286,10 +286,16 @@ class GlobalArray(Arithmetic):
         from .saves import write  # It imports this file.
         write(path, self)
 
-    @after_the_work
     def free(self) -> None:
-        survival.collective(self._segment.free)
-        unused.forget(self._segment)
+        is_refused = False
+        try:
+            survival.collective(self._segment.free)
+        except (ArgumentError, StateError, TaskError):
+            is_refused = True
+            raise
+        finally:
+            if not is_refused:
+                unused.forget(self._segment)
 
     def _for_a_moment(self) -> ContextManager[GlobalArray]:
         """A block that frees this array, unless it is so small that the next call had better find its memory."""
