@@ -20,7 +20,7 @@ So they were tried together, against NumPy 1.24 and 2, and against the release.
 | `add=True` took two more arrays, and the manual says one. | Reading | The tasks add the old values. |
 
 **What held.** 150 arrays of nine types, saved by the release on 3 and on 7 ranks, opened whole without a job, and on 2 and 4 ranks. Some 2,500 random
-operations on random tilings gave NumPy's answers. So did every step of 20 jobs that mixed pools, scatters, contractions and saves, while nodes were
+operations on random tilings gave NumPy's answers. So did every step of 26 jobs that mixed pools, scatters, contractions and saves, while nodes were
 paused, expelled and killed, and newcomers joined.
 
 **Left as it is.** `a[rows]` gathers element by element: 1,000 rows of 2,000 took 0.48 s of CPU, and the same slice 0.01 s.

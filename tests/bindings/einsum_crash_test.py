@@ -44,7 +44,7 @@ def arrays_are_made_after_a_death(news):
         assert not any(job.run("a = ferry.array(np.ones(12))").values())
         job.run("crash_after(0); ferry.fence()", [2])
         job.run(news, [1])
-        answers = job.run("answer = ferry.zeros(12).tile, a.copy().tile")
+        answers = job.run("import gc; tile = ferry.zeros(12).tile; gc.collect(); answer = tile, a.copy().tile")
         assert answers == dict.fromkeys([0, 1], ((6,), (4,))), answers
     finally:
         job.end()
