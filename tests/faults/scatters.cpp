@@ -64,6 +64,34 @@ TEST(AScatter, IsRefusedIfOnePartIsKnownToBeLost) {
   });
 }
 
+// Rank 2's agent is paused while it adds, so its accumulates could all travel as one.
+TEST(SmallAccumulates, WaitForAStoppedRankOnlyFromTheFirstOnItsBytes) {
+  Job job({2, 2, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
+  const ferry_segment segment = job.allocate(MiB, {.unmirrored = 1});
+  const auto word = [=](size_t number) { return ferry_address{segment, 0, number * 64 * KiB}; };
+  job.start(1, [=] {
+    stop_at_first_store(word(3));
+    add_pattern(word(3), 8, 1);
+  });
+  job.await_paused(1);
+  job.pause_agent(1);
+  job.on(2, [=] {
+    for (const size_t number : {0, 1, 3, 4}) add_pattern(word(number), 8, 2);
+  });
+  job.resume(1);
+  for (const int rank : {2, 0})
+    job.on(rank, [=] {
+      for (const size_t number : {1, 2}) {
+        uint64_t seen = 0;
+        EXPECT_OK(ferry_get(&seen, word(number), sizeof seen, nullptr));
+        EXPECT_EQ(seen, number == 1 ? pattern(8, 2)[0] : 0);
+      }
+    });
+  job.resume(0);
+  job.finish(1);
+  job.on(2, [=] { EXPECT_TRUE(holds_pattern(word(3), 8, 3) && holds_pattern(word(4), 8, 2)); });
+}
+
 // What was sent to the paused node, or waits for it as a mirror, is unconfirmed when it crashes, and is sent again.
 TEST(AScatter, AndSmallAccumulatesCountOnceThroughACrash) {
   static constexpr size_t kBytes = 16 * KiB;

@@ -26,8 +26,10 @@ void write_payload(std::byte* payload, const Action& action, const Write& write,
   write_data(write, piece, payload + action.data_offset());
 }
 
-// An op has one receipt, one destination, and one way to report a warning.
-bool may_be_batched(const Write& write, const Action& action) {
+// An op has one receipt, one destination, and one way to report a warning. Memory that never has a mirror puts off
+// all of an op if one row meets a stopped rank's write, and that must not hold up calls which came before that row's.
+bool may_be_batched(const Attachment& attachment, const Write& write, const Action& action) {
+  if (is_unmirrored(write.shard) || attachment.memory().shape().nodes == 1) return false;
   return action.verb == Verb::accumulate && action.runs == 0 && action.bytes <= batch::kLongestRow &&
          action.receipt.is_empty() && !action.receipt.inexact && write.destination == write.shard &&
          !write.is_range_checked && !write.passes_other_shards;
@@ -57,7 +59,7 @@ Status PieceWriter::write(const Write& write, const Piece& piece) {
   if (at_once) {
     if (const Status status = wait_for_writes(lock, write.shard)) return status;
   }
-  if (!at_once && may_be_batched(write, action)) {
+  if (may_be_batched(attachment_, write, action)) {
     if (join_batch(write, piece, action)) return FERRY_OK;
     if (follows_its_like(write.shard, action)) return open_batch(lock, write, piece, action);
   }
