@@ -1,6 +1,8 @@
 // Broadcasts, allgathers and long reductions whose ranks fail.
 #include "support/vectors.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <array>
 #include <thread>
@@ -84,6 +86,23 @@ TEST_P(ALongCollective, GivesAllSurvivorsOneWholeOutcomeWhenARankDiesInIt) {
   const int64_t calls = job.finish(5);
   for (const int rank : job.survivors()) EXPECT_EQ(rank == 5 ? calls : job.finish(rank), rank == 1 ? 0 : calls);
   job.expect_failures_reported();
+}
+
+// A get that is damaged and then given up leaves anything in its buffer, and the slower way would send that to all.
+// It takes more than eight nodes for a rank's own block to come by way of others.
+TEST(ALongAllgather, NeverStoresIntoTheBlockThatItSends) {
+  Job job({.nodes = 10, .ranks_per_node = 1, .settings = {"FERRY_LEASE=1h", "FERRY_TIMEOUT=5min"}});
+  job.on_all([] {
+    constexpr size_t kBytes = 64 * KiB;
+    const auto expected = blocks_of({0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, kBytes);
+    auto* const all = static_cast<uint8_t*>(
+        mmap(nullptr, expected.size(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    uint8_t* const mine = all + ferry_rank() * kBytes;
+    std::ranges::copy(block_of(ferry_rank(), kBytes), mine);
+    EXPECT_EQ(mprotect(mine, kBytes, PROT_READ), 0);
+    EXPECT_OK(ferry_allgather(mine, all, kBytes));
+    EXPECT_TRUE(std::equal(expected.begin(), expected.end(), all));
+  });
 }
 
 // Whether ranks share the work, or the agents' tree carries all of it, shows in what its root sends.

@@ -187,8 +187,10 @@ std::optional<Status> Slices::allgather(Bytes mine, MutableBytes result) {
     if (!lay_out(mine.subspan(at, unit_))) return verdict_;
     bytes_ = unit_ * members_.size();
     if (!descend_to_nodes()) return verdict_;
-    for (std::size_t i = 0; i < members_.size(); ++i)
-      fetch(cluster_of(me_, 1), {i * unit_, (i + 1) * unit_}, &result[members_[i].place * mine.size() + at]);
+    for (std::size_t i = 0; i < members_.size(); ++i) {
+      std::byte* const into = &result[members_[i].place * mine.size() + at];
+      if (into != &mine[at]) fetch(cluster_of(me_, 1), {i * unit_, (i + 1) * unit_}, into);
+    }
   }
   return meet() ? FERRY_OK : verdict_;
 }

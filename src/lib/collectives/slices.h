@@ -23,7 +23,8 @@ class Slices {
   std::optional<Status> allreduce(Bytes values, ferry_type type, ferry_reduction reduction, MutableBytes result);
   // The root needs no `result`.
   std::optional<Status> broadcast(Rank root, Bytes data, MutableBytes result);
-  // In the order of the ranks. The blocks of those that have failed are left out.
+  // In the order of the ranks. The blocks of those that have failed are left out. If `mine` is in its place in
+  // `result`, it stays untouched, for whatever is tried next.
   std::optional<Status> allgather(Bytes mine, MutableBytes result);
 
  private:
