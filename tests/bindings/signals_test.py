@@ -63,6 +63,13 @@ class Calls(InJob):
         self.assertEqual(ferry.wait_all([*requests, self.flags[self.next][1].fetch_add(wait=False)]), [1, 2, 3, 0])
         self.assertEqual((ferry.wait_all([]), ferry.wait_any([])), ([], None))
 
+    def test_a_request_that_is_listed_twice_is_refused_wherever_its_data_is(self):
+        for part in self.flags:
+            request = part[0].get(wait=False)
+            for wait in ferry.wait_any, ferry.wait_all:
+                self.assertRaisesRegex(ferry.ArgumentError, "in the list twice", wait, [request, request])
+            self.assertEqual(ferry.wait_any([request]), 0)
+
     def test_one_try_takes_the_mutex(self):
         taken = self.flags[0][0].try_lock()
         self.assertEqual(ferry.allreduce(int(taken)), 1)

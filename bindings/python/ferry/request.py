@@ -150,6 +150,8 @@ def _wait_for_list(requests: list[Request], call: Any, answer: Any, statuses: An
     """Each request that the call completes gets its status, even if a signal's handler raises."""
     if not all(isinstance(request, Request) for request in requests):
         raise TypeError("expected requests, as calls with wait=False return them")
+    if len(set(map(id, requests))) < len(requests):  # The library cannot tell those apart that are complete.
+        raise ArgumentError("a request is in the list twice; nothing was done")
     ids = (ctypes.c_uint64 * len(requests))(*(_REPORTED if one._was_reported else one._handle.id for one in requests))
     waiting = Attempts(call, ids, len(ids), answer)
     try:
