@@ -40,14 +40,15 @@
     end subroutine
   end interface
 
+  ! `group` is not optional, since gfortran would take an empty one for none, and so for the whole job.
   interface ferry_allreduce
     module procedure allreduce_of_all, allreduce_of_group
   end interface
   interface ferry_broadcast
-    module procedure typed_broadcast
+    module procedure broadcast_of_all, broadcast_of_group
   end interface
   interface ferry_allgather
-    module procedure typed_allgather
+    module procedure allgather_of_all, allgather_of_group
   end interface
 
 contains
@@ -66,29 +67,34 @@ contains
     call c_allreduce(group, size(group), values, count_of(values, element_bytes), reduction, stat)
   end subroutine
 
-  subroutine typed_broadcast(values, root, group, stat)
+  subroutine broadcast_of_all(values, root, stat)
     ELEMENT, intent(inout) :: values(..)
     integer, intent(in) :: root
-    integer, intent(in), optional :: group(:)
     integer, intent(out), optional :: stat
-    if (present(group)) then
-      call c_broadcast(group, size(group), values, count_of(values, element_bytes), root, stat)
-    else
-      call c_broadcast([0], -1, values, count_of(values, element_bytes), root, stat)
-    end if
+    call c_broadcast([0], -1, values, count_of(values, element_bytes), root, stat)
+  end subroutine
+
+  subroutine broadcast_of_group(values, root, group, stat)
+    ELEMENT, intent(inout) :: values(..)
+    integer, intent(in) :: root, group(:)
+    integer, intent(out), optional :: stat
+    call c_broadcast(group, size(group), values, count_of(values, element_bytes), root, stat)
   end subroutine
 
   ! `all` has any shape, and as many elements as `mine` for each rank.
-  subroutine typed_allgather(mine, all, group, stat)
+  subroutine allgather_of_all(mine, all, stat)
     ELEMENT, intent(in) :: mine(..)
     ELEMENT, intent(inout) :: all(..)
-    integer, intent(in), optional :: group(:)
     integer, intent(out), optional :: stat
-    if (present(group)) then
-      call c_allgather(group, size(group), mine, count_of(mine, element_bytes), all, count_of(all, element_bytes), stat)
-    else
-      call c_allgather([0], -1, mine, count_of(mine, element_bytes), all, count_of(all, element_bytes), stat)
-    end if
+    call c_allgather([0], -1, mine, count_of(mine, element_bytes), all, count_of(all, element_bytes), stat)
+  end subroutine
+
+  subroutine allgather_of_group(mine, all, group, stat)
+    ELEMENT, intent(in) :: mine(..)
+    ELEMENT, intent(inout) :: all(..)
+    integer, intent(in) :: group(:)
+    integer, intent(out), optional :: stat
+    call c_allgather(group, size(group), mine, count_of(mine, element_bytes), all, count_of(all, element_bytes), stat)
   end subroutine
 #undef ELEMENT
 #undef TYPE_NAME

@@ -38,5 +38,9 @@ program collectives
   if (stat /= FERRY_ERR_ARGUMENT .or. any(table /= -1)) error stop 7
   call ferry_broadcast(word, 0, none, stat)
   if (stat /= FERRY_ERR_ARGUMENT .or. word /= me) error stop 8
+  call ferry_broadcast(word, 0, [integer ::], stat)
+  if (stat /= FERRY_ERR_ARGUMENT .or. word /= me) error stop 9
+  call ferry_allgather(me, table(1, :), [integer ::], stat)
+  if (stat /= FERRY_ERR_ARGUMENT .or. any(table /= -1)) error stop 10
   call ferry_finalize()
 end program
