@@ -2,10 +2,13 @@
 
 For a longer search: EINSUM_CASES=20000 ferry run --nodes 2 --ranks-per-node 2 -- python3 einsum_test.py
 """
+import contextlib
 import itertools
 import math
+import operator
 import os
 import random
+import sys
 import time
 import unittest
 from unittest import mock
@@ -74,6 +77,13 @@ class LikeNumPy(unittest.TestCase):
             assert_array_equal(ferry.elementwise(lambda p, q, r: np.where(p > r, p, q), a, y, 1), np.where(x > 1, x, y))
             assert_array_equal(b * a - a / 2, y * x - x / 2)
 
+    def test_a_product_of_vectors_sees_an_open_block_as_a_sum_does(self):
+        a = ferry.zeros(8)
+        with a.local_tiles(write=True) as tiles:
+            for _, tile in tiles:
+                tile[...] = 2
+            self.assertEqual((a.sum(), a @ a), (16, 32))
+
     def test_the_bits_do_not_depend_on_who_does_a_task(self):
         self.addCleanup(restore_limits)
         shrink_limits(random.Random(3))
@@ -82,6 +92,15 @@ class LikeNumPy(unittest.TestCase):
         with mock.patch.object(ferry.stealing, "queues_of", lambda homes, _, ranks: [
                 list(range(len(homes)))[::-1] if rank == 0 else [] for rank in ranks]):
             assert_array_equal(ferry.einsum("ik,jk", a, a), first)
+
+    def test_nor_on_whether_a_tile_is_used_where_it_lies(self):
+        numbers = np.random.default_rng(5).random((2, 351, 700))
+        for values in numbers[0], numbers[0] + 1j * numbers[1]:
+            a = ferry.array(values, tile=values.shape)
+            a.seal()
+            first = ferry.einsum("ik,jk", a, a).get()
+            with mock.patch.object(ferry.panels, "SPARSEST", 0):
+                assert_array_equal(ferry.einsum("ik,jk", a, a), first)
 
 
 class Costs(unittest.TestCase):
@@ -163,6 +182,7 @@ class Misuse(unittest.TestCase):
                 (TypeError, "does not fit into", lambda: ferry.einsum("ij,jk", a, a, out=whole)),
                 (TypeError, "cannot be scaled", lambda: ferry.einsum("ij,jk", whole, whole, out=whole, scale=0.5)),
                 (TypeError, "must be a number", lambda: ferry.einsum("ij,jk", a, a, out=out, scale=x)),
+                (TypeError, "mask would be ignored", lambda: ferry.einsum("ij,jk", a, a, out=out, scale=np.ma.masked)),
                 (TypeError, "must be a global array", lambda: ferry.einsum("ij,jk", a, a, out=x)),
                 (TypeError, "to add to", lambda: ferry.einsum("ij,jk", a, a, add=True)),
                 (TypeError, "no tile with `out`", lambda: ferry.einsum("ij,jk", a, a, out=out, tile=(2, 2))),
@@ -190,6 +210,11 @@ class Misuse(unittest.TestCase):
         for array in out, whole, sealed.T:
             assert_array_equal(array, x)
 
+    def test_a_masked_array_does_not_fetch_a_global_one(self):
+        a = ferry.zeros(4)
+        for operation in operator.add, operator.sub, operator.mul, operator.truediv, operator.pow:
+            self.assertRaises(TypeError, operation, np.ma.ones(4), a)
+
     def test_ranks_that_differ(self):
         a, b = ferry.array(np.eye(4)), ferry.zeros((4, 4))
         odd = ferry.rank() == 1
@@ -209,6 +234,45 @@ class Misuse(unittest.TestCase):
         freed.free()
         self.assertRaisesRegex(ferry.ArgumentError, "freed", ferry.einsum, "ij,jk", freed, freed, out=out)
         assert_array_equal(out, np.ones((4, 4)))
+
+    def test_a_free_that_is_refused_changes_nothing(self):
+        a = ferry.array(np.eye(4))
+        with a.local_tiles(write=True):
+            self.assertRaises(ferry.StateError, a.free)
+        b = a @ a
+        self.assertRaises(ferry.ArgumentError, b.free if ferry.rank() == 1 else ferry.barrier)
+        assert_array_equal(b @ b, np.eye(4))
+
+    def test_no_interruption_of_a_task_leaves_an_access_open(self):
+        def interrupt(frame, event, _):
+            if next(calls) == 0:
+                raise KeyboardInterrupt
+
+        def product(*arguments, call=ferry.contraction_tasks.Multiplier.product):
+            nonlocal calls
+            for passed in itertools.count():
+                calls = itertools.count(-passed)
+                with contextlib.suppress(KeyboardInterrupt):
+                    sys.settrace(interrupt)
+                    result = call(*arguments)
+                    sys.settrace(None)
+                    if next(calls) <= 0:
+                        return result
+
+        a, calls = ferry.array(np.eye(4), tile=(4, 4)), None
+        self.enterContext(mock.patch("sys.unraisablehook"))
+        with mock.patch.object(ferry.contraction_tasks.Multiplier, "product", product):
+            self.assertEqual(ferry.einsum("ij,ij", a, a), 4)
+        a.free()
+
+    def test_a_new_result_is_refused_if_one_rank_lacks_memory(self):
+        def put(*arguments, call=ferry._c.lib.ferry_put_strided):
+            return ferry.errors.NO_MEMORY if next(puts) == 0 else call(*arguments)
+
+        a, puts = ferry.array(np.eye(8)), itertools.count()
+        with mock.patch.object(ferry._c.lib, "ferry_put_strided", put):
+            self.assertRaises(ferry.NoMemory, operator.matmul, a, a)
+        assert_array_equal(a @ a, np.eye(8))
 
     def test_a_task_waits_for_memory(self):
         def put(*arguments, call=ferry._c.lib.ferry_put_strided):

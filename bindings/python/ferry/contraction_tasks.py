@@ -12,7 +12,7 @@ import numpy as np
 from . import contraction_plan, scratch, shortage, stealing, survival
 from .contraction_plan import BATCH, COLUMNS, INNER, ROWS, Plan, Side, Sides, extent
 from .global_array import Blueprint
-from .panels import Array, Panels
+from .panels import Accesses, Array, Panels
 
 KEPT = 1 << 22  # Elements of the smaller factor that a rank keeps for its later tasks.
 WORTH_STEALING = 64  # Times LEAST, for each rank. Less work is over before the counters have been made and freed.
@@ -27,7 +27,7 @@ class Shelves:
         self._free: Array = np.empty(0)
         self._kept: dict[Sides, Callable[[], Array]] = {}
 
-    def start(self, sides: Sides, accesses: contextlib.ExitStack) -> Callable[[], Array]:
+    def start(self, sides: Sides, accesses: Accesses) -> Callable[[], Array]:
         """Returns the function that waits for that panel, which is valid until two more have been started."""
         if sides not in self._kept:
             if (panel := self._panels.in_place(sides, accesses)) is not None:
@@ -55,16 +55,17 @@ class Multiplier:
 
     def product(self, sides: Sides) -> Array:
         """It is valid until the next."""
+        accesses = [Accesses(), Accesses()]
         try:
-            with contextlib.ExitStack() as even, contextlib.ExitStack() as odd:
-                total = self._product(sides, [even, odd])
-            return total
-        except BaseException:  # A get may yet land in the rooms.
-            self.rooms.clear()
+            return self._product(sides, accesses)
+        except BaseException:
+            for each in accesses:
+                each.end()
+            self.rooms.clear()  # A get may yet land in them.
             self._shelves = []
             raise
 
-    def _product(self, sides: Sides, accesses: list[contextlib.ExitStack]) -> Array:
+    def _product(self, sides: Sides, accesses: list[Accesses]) -> Array:
         total, steps = self.results.empty(sides[:INNER], self.rooms["total"].empty), list(self._plan.steps(sides))
         if not steps:
             total[...] = 0
@@ -76,12 +77,12 @@ class Multiplier:
                 following = self._start(sides, steps[step + 1], accesses[(step + 1) % 2])
             term = self.results.empty(sides[:INNER], self.rooms["term"].empty) if step else total
             self._multiply(term, *[wait() for wait in waits])
-            accesses[step % 2].close()
+            accesses[step % 2].end()
             if step:
                 total += term
         return total
 
-    def _start(self, sides: Sides, inner: Side, accesses: contextlib.ExitStack) -> list[Callable[[], Array]]:
+    def _start(self, sides: Sides, inner: Side, accesses: Accesses) -> list[Callable[[], Array]]:
         plan = self._plan
         self._shelves = self._shelves or [
             Shelves(Panels(term, [plan.groups[group] for group in (BATCH, free, INNER)], self._dtype),
@@ -91,6 +92,8 @@ class Multiplier:
                 for shelves, free in zip(self._shelves, (ROWS, COLUMNS))]
 
     def _multiply(self, out: Array, left: Array, right: Array | None = None) -> None:
+        if right is not None and left.shape[1] == right.shape[1] > 1 and np.may_share_memory(left, right):
+            right = right.copy("K")  # NumPy would call syrk, which gives other bits than a rank that fetches both gets.
         if right is None:
             left.sum(axis=2, dtype=self._dtype, out=out, keepdims=True)
         elif left.shape[2] == 1:
@@ -112,7 +115,7 @@ def number_of(plan: Plan, dtype: np.dtype[Any]) -> Any:
                                   owners=owners, description=None, dtype=dtype).sum(dtype=dtype)
 
 
-def fill_result(plan: Plan, dtype: np.dtype[Any], scale: Array | None) -> None:
+def fill_result(plan: Plan, dtype: np.dtype[Any], scale: Array | None, *, may_refuse: bool) -> None:
     """Collective, once the ranks have agreed. Sets every element of the result, which is none of the factors.
     Partial sums go into an array of their own, and are then added in a fixed order."""
     tasks, sharing = plan.tasks, collections.defaultdict(list)
@@ -142,9 +145,9 @@ def fill_result(plan: Plan, dtype: np.dtype[Any], scale: Array | None) -> None:
             total += partial.get(places[number])
         finish(tasks[first].sides, total.reshape(list(map(extent, tasks[first].sides[:INNER]))))
 
-    def patiently(work: Callable[[int], None]) -> Callable[[int], object]:
-        """Other tasks may have changed the result already, so none can be refused for lack of memory."""
-        return lambda number: shortage.outlast(lambda _: work(number), ())
+    def patiently(work: Callable[[int], object]) -> Callable[[int], object]:
+        """Other tasks may have changed the program's array already, so none can be refused for lack of memory."""
+        return work if may_refuse else lambda number: shortage.outlast(lambda _: work(number), ())
 
     with contextlib.ExitStack() as stack:
         multiplier = Multiplier(plan, dtype, stack.enter_context(scratch.rooms()))
