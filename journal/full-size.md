@@ -74,3 +74,40 @@ within 6 s of the loss, and 69 more came 12 s later.
 
 With one node of 16 GiB on each of 64 machines, the defaults made 5,670 operations/s a machine in 45 s, with no failover, on links of 310 MB/s. Sixteen nodes dealt mirrors, and six of those took some back, since the slow machines keep changing.
 Whether that gained anything is not known. With that run and the destroyed machine above, the frozen job's shape has run clean on 64 machines, so we ask for 256. They get 6 cores, which leaves room for deals.
+
+## 256 machines
+
+This was `9b00b25b` with default settings, on 6 cores and 24 GiB each. The files are `full-256-a` to `-c`. **The full size ran once and was verified, at a tenth of the rate that we wanted.**
+
+These machines were much worse than any 64. With no protocol they sent 209 and 205 MB/s on average, and the slowest 75 and 44. The hosts took two cores or more from twelve of them.
+At 42 KiB an operation such links carry 1.2 million operations/s, so 2 million was out of reach whatever we did.
+
+| Run | What happened |
+|---|---|
+| 2 TiB, Zipf | Our own limit of 200 s ended it during the fold. Starting took 7 s, allocating 53, filling 78, and 40 s of tasks 60 |
+| The same again | **199,000 operations/s, verified.** One stall of 49 s, and 14 failovers. Nobody was expelled |
+| All 4,096 ranks add into one block | 482,000 a second, of which 99.1% merged before they travelled |
+| 64 segments, and every node writes to every rank | A rank has 856 KiB of its own. An agent has 27 MiB, and uses 13 MiB of shared memory |
+| 2 TiB a third time, with the sickest machine replaced | **The fill had not ended after 135 s,** when our limit ended it |
+| Uniform, with 16 MiB a rank | 237,000 operations/s at 79 KiB each, verified. The longest stall was 4.6 s, with 4 failovers |
+| Full precision; a destroyed machine | **Not run** to their end, or at all. The time was up |
+
+**One machine set the pace.** While all ranks worked, a machine sent a steady 70 MB/s, a third of its link; that is about 410,000 operations/s. Machine 77 had lost 3.2 of its 6 cores to its host.
+It had dealt all its mirrors, but it still served its 16 shards, and `ferry status` showed over 3,000 ranks in a fence on six of them. It was taken for silent now and then, so a few shards failed over,
+and at least one went home again. It never shed, though others did. An agent took 0.24 cores on average, the busiest node received 1.7 times the average, and the 99th percentiles were 45 ms for a get and 23 s for a fence.
+
+**So the lesson of the full size is that some machine is always very slow, and not the same one.** A claim's fence waits for 16 blocks' primaries and mirrors, so all ranks soon queue before it.
+
+- Deals do not relieve a primary. Shedding does, but it judges by a test of the link, which a machine without cores may pass.
+- In the three runs, 54 to 75 deals were made, most during the fill. The first fill sent 7.1 GB a machine for 4.3 GB of input. We do not know that deals gained anything here.
+- In the third run seven machines began to shed, of which four took their memory back. One had a last shard to give up for at least 39 s, when the run was ended. We cannot say whether that was a slow copy or a stuck one.
+- In the job with 64 segments the busiest node sent 150 MB during eight small reductions. We take that for a test of its link; that was not shown.
+
+**Our own mistakes cost half of the time.** The first limit was too short. And to bring the files to the one new machine we updated all, in a step that took almost four minutes.
+
+## What to do next
+
+1. Let a node that lags far behind hand its *primaries* to their mirrors, by the rule of deals and without a test. That copies nothing before it takes effect. Then replace it as a mirror, from the healthy copy.
+2. Keep a shard from going home to a node that still lags.
+3. Show both on the rig, with one of 16 machines stopped for most of each tenth of a second, and look for the last shard that stayed.
+4. Measure deals against `FERRY_SHED=off` on real machines, by turns. Make none during a fill unless that gains.
