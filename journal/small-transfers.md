@@ -71,6 +71,12 @@ open batch. An op cannot, since the lane closes it before it finishes it.
 
 A batch begins only behind an unfinished accumulate of its kind. So a lone one still takes no page, and still goes through shared memory.
 Repeats of one sum are left to the lane, which adds them up for all ranks. Puts are not batched: nothing asked for it, and it was not tried.
+
+Batches at first went to any memory, and a review found that this broke a promise of old programs. In unmirrored memory, and in a job of one node, the primary
+puts off a whole op if one row meets the bytes of a stopped rank. So of four accumulates, of which only the third met them, the second waited too,
+and so did a get of a word that none had named, since it lay in the batch's hull. Both gets gave `FERRY_ERR_UNREACHABLE`. Noting rows in place
+of the hull would have mended only the second get. Taking a batch apart in the lane would mend both, but its rows have no ops of their own. So such memory
+takes no batches, and a loop of small accumulates into it costs an op each. That cost was not measured again.
 Nor are a task's accumulates, since each has a receipt.
 
 ## A vector in a pool
