@@ -86,11 +86,11 @@ class AmongMany : public testing::Test, protected Outbox {
     const auto ping = message.as<wire::Ping>();
     if (!ping) return;
     ++pings[to];
-    unanswered.emplace_back(to, *ping);
+    if (raw(to) / kEach != lost_machine && to != unreachable) unanswered.emplace_back(to, *ping);
   }
   bool congested(NodeId /*node*/) override { return false; }
   void wake(Op& /*op*/) override {}
-  void propose(Event /*event*/) override {}
+  void propose(Event event) override { proposed.insert(event.kind); }
   void confirm(Instant /*asked*/) override {}
 
   void step(Duration length) {
@@ -120,6 +120,9 @@ class AmongMany : public testing::Test, protected Outbox {
   Instant time{1h};
   Duration delay{};
   bool lacks_store = false;
+  std::optional<std::uint32_t> lost_machine;
+  NodeId unreachable = kNoNode;
+  std::set<EventKind> proposed;
   std::map<NodeId, int> pings;
   std::deque<std::pair<NodeId, wire::Ping>> unanswered;
 
@@ -160,6 +163,32 @@ TEST_F(AmongMany, NodesThatLackTheStoreOverStrainedLinksAreNotWatchedForThat) {
   pass(2);
   pass(1);
   EXPECT_EQ(pings.size(), partners);
+}
+
+TEST_F(AmongMany, OnlyAStrainedNodeTakesOverWhileTheStoreIsLate) {
+  for (const bool is_strained : {false, true}) {
+    delay = is_strained ? kLongLease / 4 : Duration{};
+    lost_machine.reset();
+    pass(6);
+    for (int tick = 0; tick < 3 * 16; ++tick) {
+      if (tick == 16) lost_machine = 15;
+      step(kLongLease / 16);
+    }
+    EXPECT_EQ(proposed.contains(EventKind::promote), is_strained);
+    lost_machine.reset();
+    for (int tick = 0; tick < 16; ++tick) step(kLongLease / 16);
+  }
+}
+
+TEST_F(AmongMany, ANodeThatFellSilentUnderStrainIsAskedForThoughTheStrainHasPassed) {
+  delay = kLongLease / 4;
+  pass(6);
+  unreachable = conductor.view().buddy(r3);
+  pass(8);
+  delay = {};
+  pass(12);  // It was vouched for during three of its 15 leases.
+  EXPECT_TRUE(proposed.contains(EventKind::miss));
+  EXPECT_FALSE(proposed.contains(EventKind::expel));
 }
 
 TEST_F(AmongMany, AFloodOfEventsMakesFewViewsAndAnAnswerOfTheStoreWaitsForNone) {

@@ -40,7 +40,7 @@ class Arithmetic(NoValue, Collective):
     as in NumPy. A result that is an array is a new global array, and one that is a number is returned on every rank.
     """
 
-    __array_priority__ = 1000  # So masked arrays and sparse matrices leave `x + a` to us.
+    __array_priority__ = 1000  # So sparse matrices leave `x + a` to us.
 
     @noting_failure
     def __array_ufunc__(self, ufunc, method, *inputs, **options):
@@ -200,6 +200,8 @@ class Arithmetic(NoValue, Collective):
             left, right = _operand(left), _operand(right)
             if not {left.ndim, right.ndim} <= {1, 2} or left.shape[-1] != right.shape[0]:
                 raise ValueError(f"a product takes vectors and matrices that fit, and not {left.shape} and {right.shape}")
+        if left.ndim == right.ndim == 1:  # Each rank takes its own tiles, and so sees the stores of its open block.
+            return self._total("dot", np.dot, left, right)
         return einsum(f"{'ij'[-left.ndim:]},{'jk'[:right.ndim]}", left, right)
 
     # ---- Sharing out ----
