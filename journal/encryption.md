@@ -51,6 +51,9 @@ A short list of signature algorithms gained nothing.
 - **TLS waits for ever after a length that has grown.** In the independent check, a byte at offset 7 of some packets was overwritten. That is in the length of the first handshake message. Both ends waited, datagrams
   still passed, and a healthy node was expelled. A record's length is no better: on an idle connection, pings would take half a minute to make up 16 KiB. The old headers had a checksum of their own for just this reason.
   A timer would have made starved agents redial. So each record, and each step of the handshake, travels behind four bytes: its length and the inverse of that.
+- **A timer was needed after all.** A reviewer's proxy left out the last byte of a handshake, once, and answered the keep-alives. That pair of agents never spoke again. A dial that has been answered now has four leases to open, and
+  twice as long after each failure.
+- **A question passed for an answer.** An observer took a greeting of any length as its box's context. Greeted with another call's question, it made a box that fitted there. The same reviewer found it.
 - **That left the log's client hanging,** since OpenSSL sends no alert for damage that it has not found itself. The proxy test showed it. The server now ends the connection.
 - **`SSL_VERIFY_PEER` on the acceptor** makes it refuse every shared key. The dialler needs it, or any certificate would do in place of the key.
 
@@ -67,5 +70,21 @@ On 16 virtual machines of 8 cores with one node each, by turns, in operations a 
 
 **That misses the first two goals:** the medians differ by 9%, and the start by 1.8 s. Each agent had one lane there, and that thread was the limit.
 A profile of one lane on one machine puts 63% of its added time in libcrypto, 16% in copies and `malloc`, and 6% in libssl. `openssl speed` gave 3.7 GB/s there.
-So fewer copies would win back a sixth at most. What is left is more lanes, or a faster AES, which OpenSSL has from 3.1 on.
+So fewer copies would win back a sixth at most.
 In a start of 48 nodes a handshake cost each end 0.37 ms, with cold caches and fresh pages. That would be 0.4 s of 8 cores at 256 nodes, so it does not explain all of the 1.8 s.
+
+**Where the processor is the limit, it halves the rate.** `bench/encryption` on a quiet machine of 32 EPYC threads, three runs by turns. Halcyon has 4 machines of 8 ranks, joined by loopback:
+
+| | Off | On, OpenSSL 3.0 | On, OpenSSL 3.6 |
+|---|---|---|---|
+| Halcyon, thousands of operations a second | 421, 496, 493 | 232, 243, 270 | 262, 241, 260 |
+| The same without its cache | 146, 260, 275 | 110, 117, 112 | 121, 111, 126 |
+| Get of 8 B, µs | 17, 17, 20 | 22, 18, 18 | 25, 17, 21 |
+| Get of 64 KiB, µs | 30, 35, 34 | 97, 81, 81 | 91, 79, 116 |
+| Accumulate of 64 KiB, µs | 97, 116, 108 | 207, 207, 190 | 207, 203, 199 |
+| A short job of 128 nodes on 16 machines, s | 0.76, 0.84, 0.71 | 1.48, 1.30, 1.41 | 1.24, 1.23, 1.33 |
+
+As one machine, Halcyon made 415, 484 and 472 before the change, and 447, 472 and 501 after it.
+
+**A faster AES was expected to help, and hardly did,** though `openssl speed` gives 11.5 GB/s with 3.6. That is not explained. On and off make the same number of packets, and on makes fewer system calls. But off
+lends 63% of its bytes to the kernel without a copy, where on copies each byte three times at either end. And a reply is encrypted whole, then sent, then decrypted, while its rank waits. Sending each record at once was not tried.

@@ -13,10 +13,10 @@ has shown everything up to that. It puts the head back only while the probe is t
 **Single batches.** The job still ended if one batch was deleted or overwritten, or if a stranger wrote a key of its own twice. etcd orders batches by the time
 of their writing, so one cannot be put back in its place. A launcher whose watch shows that now deletes the whole log, in a transaction that holds only if
 it has read every batch there. That leaves the case above, for which the launchers ask each other and the longest log is put back. This had been turned down
-because batches that a stranger puts back in another order looked like a fork. But a fork needs a batch that this launcher has never read. Known ones in a wrong
-order are deleted again. A reader that finds a broken chain of seals takes none of it, and waits in place of ending the job.
+because batches that a stranger puts back in another order looked like a fork. But a fork needs a batch that this launcher has never read, in a chain of seals that is whole. Anything
+else is deleted again. The first version lacked the second condition, and a reviewer ended a job with six blows, by leaving a batch that its writer had not yet read back. A reader that finds a broken chain of seals takes none of it, and waits in place of ending the job.
 
-**What remains.** The job ends if the log is deleted and etcd is compacted while no launcher watches, since a job that has ended leaves just that.
+**What remains.** The job ends if the log is deleted and etcd is compacted while a launcher does not watch, as in a cut or while it puts the log back, since a job that has ended leaves just that.
 And a stranger who hides a batch from a machine that was away, and lets it read later ones, makes two histories. The launchers find that by asking each
 other, and end the job. No rule for reading a store that lies can prevent it: the launchers would have to agree among themselves, as the job's own etcd does.
 So give that etcd passwords or certificates, or leave out `--etcd`.

@@ -111,7 +111,9 @@ struct Call {
     if (size <= 0) return end(seen);
     received.insert(received.end(), part, part + size);
     if (asked.empty() && received.size() >= sizeof(Nonce)) {
-      asked = secret.encrypt(bytes_of(question), std::exchange(received, {}));
+      // With a longer context, a question could pass for the answer to another.
+      asked = secret.encrypt(bytes_of(question), Bytes(received).first(sizeof(Nonce)));
+      received.clear();
       send(socket.get(), asked.data(), asked.size(), MSG_NOSIGNAL);
     }
     return false;

@@ -69,6 +69,7 @@ struct Links::Connection final : Decoder::Sink, Flow {
   Fd socket;
   Fd scout;  // A later call, while the first is unanswered. Whichever is answered first becomes the socket.
   Instant call_at = kNever;  // From then on it waits for its turn: to get a socket, or else a scout.
+  Instant open_by = kNever;
   Poller::Handler handler;
   State state = State::open;
   std::unique_ptr<Handshake> handshake;
@@ -157,6 +158,7 @@ void Links::call(Connection& connection, Instant now) {
     socket = dial_tcp(view_->node(connection.node).endpoint);
   if (is_first && !socket) return drop(connection);
   if (is_first) keep_alive(socket, true);
+  if (is_first && view_->are_apart(connection.node, self_.node)) allow_time_to_open(connection, now);
   if (socket) watch(socket, connection);
   connection.call_at = self_.channel == NodeHeader::kConductor ? now + kBetweenCalls : kNever;
   call_at_ = std::min(call_at_, connection.call_at);
@@ -198,6 +200,30 @@ bool Links::settle_calls(Connection& connection) {
   poller_.close(connection.scout);
   connection.call_at = kNever;
   return true;
+}
+
+// A proxy that loses some bytes of a handshake leaves both ends waiting, and TCP content. But the other agent may also
+// be paused or short of cores, and must not be flooded. So each try gets twice as long as the last.
+void Links::allow_time_to_open(Connection& connection, Instant now) {
+  const int doublings = std::min(peers_[connection.node].late_handshakes, 4);
+  connection.open_by = now + std::max<Duration>(4 * view_->rules().lease, 2s) * (1 << doublings);
+  open_by_ = std::min(open_by_, connection.open_by);
+}
+
+void Links::end_late_handshakes(Instant now) {
+  open_by_ = kNever;
+  for (auto& [node, peer] : peers_) {
+    Connection* connection = peer.dialled.get();
+    if (connection == nullptr || connection->state == Connection::State::open) continue;
+    if (now < connection->open_by) {
+      open_by_ = std::min(open_by_, connection->open_by);
+    } else if (is_established(connection->socket.get())) {
+      ++peer.late_handshakes;
+      drop(*connection);
+    } else {
+      allow_time_to_open(*connection, now);
+    }
+  }
 }
 
 void Links::adopt(Fd socket, const Hello& hello) {
@@ -306,6 +332,7 @@ void Links::carry_replies(Connection& dialled) {
 bool Links::flush() {
   const Instant now = Clock::now();
   if (now >= call_at_) call_again(now);
+  if (now >= open_by_) end_late_handshakes(now);
   for (Connection* connection : unflushed_)
     if (connection->dialled && connection->is_writable()) carry_replies(*connection);
   flow_control_.poll(now);  // Only now, since a Grant must not ride: nothing would make up for its loss.
@@ -380,6 +407,7 @@ void Links::secure(Connection& connection) {
   const Tls::Step step = connection.tls ? connection.tls->shake_hands() : Tls::Step::done;
   if (step == Tls::Step::failed) drop(connection);
   if (step != Tls::Step::done) return;
+  if (connection.dialled) peers_[connection.node].late_handshakes = 0;
   keep_alive(connection.socket, false);
   connection.state = Connection::State::open;
   transmit(connection);

@@ -47,7 +47,7 @@ class Links {
   PacketCounts packets(NodeId node);
   // Also reports resets, and returns whether there were any. Not to be called from a handler.
   bool flush();
-  Instant next_flush() const { return std::min(flow_control_.next_poll(), call_at_); }
+  Instant next_flush() const { return std::min({flow_control_.next_poll(), call_at_, open_by_}); }
 
  private:
   struct Connection;
@@ -57,6 +57,7 @@ class Links {
     std::uint16_t mask = 0;
     Instant mask_until;
     std::optional<Incarnation> unanswered;  // The last dial to that agent has failed, so the next waits for its turn.
+    int late_handshakes = 0;                // In a row.
   };
 
   std::unique_ptr<Connection> open(Fd socket, NodeId node, bool dialled);
@@ -66,6 +67,8 @@ class Links {
   void call(Connection& connection, Instant now);
   void call_again(Instant now);
   bool settle_calls(Connection& connection);
+  void allow_time_to_open(Connection& connection, Instant now);
+  void end_late_handshakes(Instant now);
   void on_ready(Connection& connection, std::uint32_t events);
   void shake_hands(Connection& connection);
   void start_tls(Connection& connection, const ConnectionKey& key);
@@ -96,6 +99,7 @@ class Links {
   std::uint32_t lanes_ = 1;                           // Of this agent. They share its room for backlogs.
   std::uint64_t dials_ = 0, masks_ = 0;
   Instant call_at_ = kNever;  // When call_again is due. A conductor looks only as often as it ticks.
+  Instant open_by_ = kNever;  // The same for end_late_handshakes.
   std::unordered_map<std::uint64_t, Instant> next_turn_;  // When each machine may be called again,
   std::unordered_set<std::uint64_t> answering_;           // and those that have just answered, which need no turn.
   std::unique_ptr<std::byte[]> scratch_;

@@ -19,11 +19,23 @@ bool EtcdHistory::is_no_batch(const Entry& entry) const {
   return entry.key == run_.head() || !seals_.is_genuine(entry.key, entry.value);
 }
 
+// No machine writes a batch twice.
+bool EtcdHistory::is_defaced(const Entry& entry) const {
+  return (has(entry) || entry.key == own_key_) && (entry.is_rewritten || is_no_batch(entry));
+}
+
+// Whether each follows all that its writer had read. Only a stranger can make that untrue.
+bool EtcdHistory::is_a_history(const std::vector<Entry>& batches) const {
+  EtcdSeals seals = seals_;
+  seals.keep_only(0);
+  return std::ranges::all_of(batches, [&](const Entry& batch) { return seals.take(batch.value); });
+}
+
 std::vector<EtcdHistory::Entry> EtcdHistory::extend(const std::vector<Entry>& entries, std::int64_t up_to) {
   std::vector<Entry> fresh;
   for (const Entry& entry : entries) {
     has_seen_probe_ |= entry.key == probe_;
-    is_spoilt_ |= entry.is_rewritten && has(entry);  // No machine writes a batch twice.
+    is_spoilt_ |= is_defaced(entry);
     if (entry.revision <= revision_ || has(entry) || is_no_batch(entry)) continue;
     is_tampered_with_ = is_tampered_with_ || entry.is_rewritten || !seals_.take(entry.value);
     has_ended_ |= EtcdSeals::events_of(entry.value).empty();
@@ -54,6 +66,7 @@ EtcdHistory::Finding EtcdHistory::compare(EtcdClient::Listing& news) {
     const auto head = std::ranges::find(news.entries, run_.head(), &Entry::key);
     const bool has_head = head != news.entries.end();
     compared_head_ = has_head ? *head : Entry{};
+    is_spoilt_ |= std::ranges::any_of(news.entries, [&](const Entry& entry) { return is_defaced(entry); });
     std::erase_if(news.entries, [&](const Entry& entry) { return is_no_batch(entry); });
     return has_head;
   };
@@ -62,13 +75,13 @@ EtcdHistory::Finding EtcdHistory::compare(EtcdClient::Listing& news) {
     revision_ = batches_.back().revision;
     return Finding::intact;
   }
+  is_spoilt_ = false;
   if (!list(0)) return without_head(news.revision);
-  is_spoilt_ = std::ranges::any_of(news.entries, [this](const Entry& one) { return one.is_rewritten && has(one); });
 
   const auto [ours, theirs] = std::ranges::mismatch(batches_, news.entries, {}, &Entry::key, &Entry::key);
-  is_disordered_ = ours != batches_.end() && theirs != news.entries.end();
-  if (is_disordered_ && !std::all_of(theirs, news.entries.end(), [this](const Entry& one) { return has(one); }))
-    return Finding::forked;
+  is_disordered_ = ours != batches_.end() && (theirs != news.entries.end() || is_spoilt_);
+  const bool has_others = !std::all_of(theirs, news.entries.end(), [this](const Entry& one) { return has(one); });
+  if (is_disordered_ && has_others && !is_spoilt_ && is_a_history(news.entries)) return Finding::forked;
   batches_left_ = ours - batches_.begin();
   if (ours != batches_.end()) return Finding::lacking;
   if (!batches_.empty()) put_back_notes();

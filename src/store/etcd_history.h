@@ -21,7 +21,7 @@ class EtcdHistory {
   using Entry = EtcdClient::Entry;
   enum class Finding {
     intact,   // The store has all of this history, and perhaps more.
-    lacking,  // It has lost some, or has them in another order.
+    lacking,  // It has lost some, or a stranger has spoilt them.
     ending,   // The run's keys have been deleted, and a watch can still show its last events.
     removed,  // They have been deleted, and those are gone.
     forked,   // The store had lost some, and has gone on without them.
@@ -41,7 +41,7 @@ class EtcdHistory {
   std::int64_t revision() const { return revision_; }
   std::string last_key() const { return batches_.empty() ? run_.head() : batches_.back().key; }
   Tip tip() const;
-  std::string seal(const std::string& key, const std::string& events) const { return seals_.seal(key, events); }
+  std::string seal(const std::string& key, const std::string& events) { return seals_.seal(own_key_ = key, events); }
   bool is_tampered_with() const { return is_tampered_with_; }  // Then it grows no more until it is compared.
 
   bool has_ended() const { return has_ended_; }  // It has the batch of end_run().
@@ -65,6 +65,8 @@ class EtcdHistory {
   void create_with_lease(const std::string& key);
   bool has(const Entry& entry) const { return keys_.contains(entry.key); }
   bool is_no_batch(const Entry& entry) const;
+  bool is_defaced(const Entry& entry) const;
+  bool is_a_history(const std::vector<Entry>& batches) const;
   Finding without_head(std::int64_t store_revision);
   void put_back_notes();
 
@@ -77,9 +79,9 @@ class EtcdHistory {
   Entry compared_head_{};
   bool is_tampered_with_ = false, has_ended_ = false;
   bool is_spoilt_ = false;
-  bool is_disordered_ = false;  // As of the last comparison, batches followed the first that the store lacked.
+  bool is_disordered_ = false;  // As of the last comparison, something is in the way of what the store lacks.
   std::optional<std::size_t> batches_left_;  // In a store that lacks the rest. None if it lacks the head too.
-  std::string probe_;
+  std::string probe_, own_key_;              // The second is that of the last batch that was sealed here.
   bool has_seen_probe_ = false;
 };
 

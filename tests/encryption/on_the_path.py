@@ -16,6 +16,7 @@ from stranger import FIRST_PORT, RULE, Stranger
 BIN, JOB = Path(sys.argv[1]).resolve(), "overheard"
 TEXT, AGENT_IN_LOG = b"SECRETS!", socket.inet_aton("127.0.0.3")[::-1] + struct.pack("I", FIRST_PORT)
 TELLTALES = {"lane": TEXT, "conductor": TEXT, "rank": TEXT, "log": AGENT_IN_LOG}
+WITHIN_MACHINE, OFF = 0, 2
 OWN_PROCESSES = ["unshare", "--pid", "--fork", "--mount-proc", "--kill-child"]
 
 
@@ -58,9 +59,8 @@ async def meddled(folder):
             for how in "change", "change its length", "repeat", "replace by an earlier one", "reorder", "cut off":
                 await stranger.meddle(kind, speaker, how)
                 print(kind, speaker, how, flush=True)
-        for within_machine_or_off in 0, 2:
-            talked_down = stranger.meddle(kind, "hello", within_machine_or_off)
-            await asyncio.gather(stranger.meddle(kind, "dialler", "change"), talked_down)
+        for step, how in ("hello", WITHIN_MACHINE), ("hello", OFF), ("handshake", "shorten"):
+            await asyncio.gather(stranger.meddle(kind, step, how), stranger.meddle(kind, "dialler", "change"))
 
     async def play():
         await asyncio.gather(*map(meddle_with, TELLTALES))

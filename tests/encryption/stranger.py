@@ -90,7 +90,8 @@ class Stranger:
                     step = step[:at] + bytes([protection]) + step[at + 1:]
                 sink.write(step)
             for _ in range(HANDSHAKES[speaker] if call.kind != "status" else 0):
-                sink.write(await self._record(call, speaker, source))
+                step = await self._record(call, speaker, source)
+                sink.write(step[:-1] if speaker == "acceptor" and self._take_plan(call, "handshake") else step)
             while True:
                 await self._pass_on(call, speaker, source, sink)
         except (asyncio.IncompleteReadError, OSError):

@@ -1,6 +1,7 @@
 #!/bin/bash
 # K42's rest. With --etcd http://..., a stranger who knows no secret deletes the job's log and compacts etcd, while no
-# launcher can reach it. The job ends.
+# launcher can reach it. The job ends. So it does if that is done twice in a row, since a launcher does not watch
+# while it puts the log back.
 # Cause: that is all that a launcher sees of a job that has ended without it, and such a job must stay ended.
 # Give etcd passwords or certificates. With the argument `control`, the stranger only reads.
 [ -n "$IN_NAMESPACE" ] || { unshare -n true || exit 2; IN_NAMESPACE=1 exec unshare -n "$0" "$@"; }

@@ -428,15 +428,48 @@ TEST_F(EtcdLog, IsPutBackIfAStrangerSpoilsSingleBatchesWhileAllWrite) {
   }
 }
 
+// The stranger strikes while the client is away. By then the store has a batch that nobody who answers has read.
+TEST(AnEtcdWithAStranger, IsNotTakenForOneThatHasGoneOnWithoutTheClient) {
+  for (const std::string deed : {"del", "put"}) {
+    SCOPED_TRACE(deed);
+    EtcdCluster etcd(1);
+    const EtcdRun run = meet(etcd.access(), {.job = "job", .limit = 1min}).run;
+    Relay relay(etcd.access().urls[0]);
+    std::atomic<bool> has_ended = false;
+    Recorder client([&](EventLog::Listener listener) {
+      return make_etcd_log({{.urls = {relay.url()}}, run, 0, 10ms, [&] { has_ended = true; }}, listener);
+    });
+    client->append(numbered(0, 0));
+    client.await_size(1);
+    const std::string first = EtcdClient(etcd.access(), 0).get(run.head()).entries.at(0).value;
+    relay.cut();
+    {
+      Recorder other([&](EventLog::Listener listener) { return make_etcd_log({etcd.access(), run}, listener); });
+      other.await_size(1);
+      other->append(numbered(1, 0));
+      other.await_size(2);
+    }
+    etcd.control(deed + ' ' + first + (deed == "put" ? " junk" : ""));
+    relay.heal();
+    client->append(numbered(0, 1));
+    await("the next event", [&] { return has_ended || client.size() >= 2; });
+    EXPECT_EQ(client.events(), (std::vector{numbered(0, 0), numbered(0, 1)}));
+  }
+}
+
 TEST_F(EtcdLog, IsNotReadWithABatchLeftOut) {
   write_and_check(10);
   write_and_check(10);
   clients.clear();
   EtcdClient stranger(etcd.access(), 0);
   stranger.erase(stranger.list(run.log()).entries.front().key);
-  Recorder late(log_on(0));
-  for (const Instant until = Clock::now() + 3s; Clock::now() < until; std::this_thread::sleep_for(10ms))
-    late->confirm(Clock::now());
+  ScriptedTrust trust;
+  trust.is_given = true;
+  Recorder late([&](EventLog::Listener listener) {
+    return make_etcd_log({.access = etcd.access(), .run = run, .trust = trust.trust()}, listener);
+  });
+  // It asks the others after each look at a log that it refuses.
+  await("three looks", [&] { return late->confirm(Clock::now()), trust.absences >= 3 || late.size() > 0; });
   EXPECT_FALSE(late.has_confirmation_since({}));
   EXPECT_EQ(late.size(), 0u);
 }
