@@ -54,7 +54,7 @@ A short list of signature algorithms gained nothing.
 - **A timer was needed after all.** A reviewer's proxy left out the last byte of a handshake, once, and answered the keep-alives. That pair of agents never spoke again. A dial that has been answered now has four leases to open, and
   twice as long after each failure.
 - **A question passed for an answer.** An observer took a greeting of any length as its box's context. Greeted with another call's question, it made a box that fitted there. The same reviewer found it.
-- **That left the log's client hanging,** since OpenSSL sends no alert for damage that it has not found itself. The proxy test showed it. The server now ends the connection.
+- **Those four bytes left the log's client hanging,** since OpenSSL sends no alert for damage that it has not found itself. The proxy test showed it. The server now ends the connection.
 - **`SSL_VERIFY_PEER` on the acceptor** makes it refuse every shared key. The dialler needs it, or any certificate would do in place of the key.
 
 ## What it costs
@@ -84,7 +84,8 @@ In a start of 48 nodes a handshake cost each end 0.37 ms, with cold caches and f
 | Accumulate of 64 KiB, µs | 97, 116, 108 | 207, 207, 190 | 207, 203, 199 |
 | A short job of 128 nodes on 16 machines, s | 0.76, 0.84, 0.71 | 1.48, 1.30, 1.41 | 1.24, 1.23, 1.33 |
 
-As one machine, Halcyon made 415, 484 and 472 before the change, and 447, 472 and 501 after it.
+On the rig, with 4 links of 1 Gbit/s and a host load of 40 to 80, Halcyon without its cache made 5,658, 5,431 and 5,603 operations a second off, and 5,123, 5,268 and 5,253 on: 6% fewer.
+As one machine, Halcyon made 415, 484 and 472 thousand before the change, and 447, 472 and 501 after it.
 
 **A faster AES was expected to help, and hardly did,** though `openssl speed` gives 11.5 GB/s with 3.6. That is not explained. On and off make the same number of packets, and on makes fewer system calls. But off
 lends 63% of its bytes to the kernel without a copy, where on copies each byte three times at either end. And a reply is encrypted whole, then sent, then decrypted, while its rank waits. Sending each record at once was not tried.

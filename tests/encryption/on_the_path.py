@@ -9,6 +9,7 @@ import struct
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 from stranger import FIRST_PORT, RULE, Stranger
@@ -17,6 +18,7 @@ BIN, JOB = Path(sys.argv[1]).resolve(), "overheard"
 TEXT, AGENT_IN_LOG = b"SECRETS!", socket.inet_aton("127.0.0.3")[::-1] + struct.pack("I", FIRST_PORT)
 TELLTALES = {"lane": TEXT, "conductor": TEXT, "rank": TEXT, "log": AGENT_IN_LOG}
 WITHIN_MACHINE, OFF = 0, 2
+OBSERVERS_PATIENCE = 3
 OWN_PROCESSES = ["unshare", "--pid", "--fork", "--mount-proc", "--kill-child"]
 
 
@@ -62,15 +64,22 @@ async def meddled(folder):
         for step, how in ("hello", WITHIN_MACHINE), ("hello", OFF), ("handshake", "shorten"):
             await asyncio.gather(stranger.meddle(kind, step, how), stranger.meddle(kind, "dialler", "change"))
 
+    async def meddle_with_status(speaker, how):
+        """An observer may leave out a machine that is slow, but not one whose answer was damaged."""
+        while True:
+            blow, began = stranger.meddle("status", speaker, how), time.monotonic()
+            damaged = (await status_on(machines[0]))["damaged_links"]
+            if {(0, 1), (1, 0)} <= {(link["from"], link["to"]) for link in damaged}:
+                return await blow
+            assert time.monotonic() - began >= OBSERVERS_PATIENCE, (speaker, how, damaged)
+
     async def play():
         await asyncio.gather(*map(meddle_with, TELLTALES))
-        await status_on(machines[0])
+        while not stranger.has_heard("status", "acceptor"):
+            await status_on(machines[0])
         for speaker in "dialler", "acceptor":
             for how in "change", "replace by an earlier one", "cut off":
-                blow = stranger.meddle("status", speaker, how)
-                damaged = (await status_on(machines[0]))["damaged_links"]
-                assert {(0, 1), (1, 0)} <= {(link["from"], link["to"]) for link in damaged}, (speaker, how, damaged)
-                await blow
+                await meddle_with_status(speaker, how)
 
     await run_until(play(), machines, folder)
     for kind, heard in stranger.heard.items():

@@ -47,6 +47,9 @@ class Stranger:
         self._plans[kind, speaker] = how, asyncio.Future()
         return self._plans[kind, speaker][1]
 
+    def has_heard(self, kind, speaker):
+        return (kind, speaker) in self._last
+
     def _take_plan(self, call, speaker):
         if call.is_spared or call.blows or (call.kind, speaker) not in self._plans:
             return None

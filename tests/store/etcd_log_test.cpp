@@ -452,8 +452,8 @@ TEST(AnEtcdWithAStranger, IsNotTakenForOneThatHasGoneOnWithoutTheClient) {
     etcd.control(deed + ' ' + first + (deed == "put" ? " junk" : ""));
     relay.heal();
     client->append(numbered(0, 1));
-    await("the next event", [&] { return has_ended || client.size() >= 2; });
-    EXPECT_EQ(client.events(), (std::vector{numbered(0, 0), numbered(0, 1)}));
+    await("the next event", [&] { return has_ended || client.size() >= 3; });
+    EXPECT_EQ(client.events(), (std::vector{numbered(0, 0), numbered(1, 0), numbered(0, 1)}));
   }
 }
 
