@@ -47,6 +47,9 @@ class Stranger:
         self._plans[kind, speaker] = how, asyncio.Future()
         return self._plans[kind, speaker][1]
 
+    def has_heard(self, kind, speaker):
+        return (kind, speaker) in self._last
+
     def _take_plan(self, call, speaker):
         if call.is_spared or call.blows or (call.kind, speaker) not in self._plans:
             return None
@@ -90,7 +93,8 @@ class Stranger:
                     step = step[:at] + bytes([protection]) + step[at + 1:]
                 sink.write(step)
             for _ in range(HANDSHAKES[speaker] if call.kind != "status" else 0):
-                sink.write(await self._record(call, speaker, source))
+                step = await self._record(call, speaker, source)
+                sink.write(step[:-1] if speaker == "acceptor" and self._take_plan(call, "handshake") else step)
             while True:
                 await self._pass_on(call, speaker, source, sink)
         except (asyncio.IncompleteReadError, OSError):
