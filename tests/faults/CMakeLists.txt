@@ -36,6 +36,12 @@ add_test(NAME faults.stalled_connections COMMAND Python3::Interpreter ${CMAKE_CU
                                                  ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 set_tests_properties(faults.stalled_connections PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 PROCESSORS 2 LABELS unsanitized)
 
+add_executable(allocate_twice allocate_twice.c)
+target_link_libraries(allocate_twice PRIVATE ferry)
+add_test(NAME faults.allocation_waits_for_slow_moves
+         COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/slow_way_home.py ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+set_tests_properties(faults.allocation_waits_for_slow_moves PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 LABELS unsanitized)
+
 # Four machines behind capped links, of which one is made worse. Each test names the changes that `ferry status` must show.
 function(add_shedding_test name expected)
   add_test(NAME faults.shedding.${name}

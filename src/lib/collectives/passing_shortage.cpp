@@ -8,6 +8,13 @@ namespace {
 constexpr Duration kTimeToFree = 500ms;                 // At most, for the last copies that were given up.
 constexpr std::uint64_t kStrays = 1, kRoomWasMade = 2;  // Flags of the first round.
 
+// Of the copies that this node is sending.
+std::uint64_t kib_copied(const NodeMemory& memory) {
+  std::uint64_t kib = 0;
+  for (std::uint32_t rank = 0; rank < memory.shape().ranks; ++rank) kib += memory.entry(Rank{rank}).repair.sent_kib;
+  return kib;
+}
+
 }  // namespace
 
 PassingShortage::PassingShortage(const Attachment& attachment, Rounds& rounds)
@@ -39,13 +46,15 @@ Status PassingShortage::wait_out(bool has_made_room) {
   return status;
 }
 
-// A move may never end, for instance while this rank has an access open. So the strays must keep getting fewer.
+// A move may never end, for instance while this rank has an access open. So the strays must keep getting fewer, or
+// this node's copies further. The ranks of nodes that send none wait for these in the next round.
 Status PassingShortage::await_strays() {
   const Counter& strays = attachment_.memory().header().shards_astray;
   attachment_.memory().header().link.room_is_awaited = true;
   Timeout timeout(attachment_.settings().timeout + 2 * attachment_.settings().lease);
-  for (std::uint64_t fewest = UINT64_MAX; const std::uint64_t now = strays.get();) {
-    if (now < fewest) fewest = now, timeout.restart();
+  for (std::uint64_t fewest = UINT64_MAX, furthest = 0; const std::uint64_t now = strays.get();) {
+    const std::uint64_t copied = kib_copied(attachment_.memory());
+    if (now < fewest || copied > furthest) fewest = std::min(fewest, now), furthest = copied, timeout.restart();
     if (const Status status = timeout.check(attachment_)) return status;
     std::this_thread::sleep_for(timeout.slice());
   }
