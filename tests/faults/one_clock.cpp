@@ -115,17 +115,38 @@ TEST(OneClock, ForAThreadBehindAWriteThatWaitsForAnotherShard) {
   });
 }
 
-// Tells the ranks of that agent what it would if a repair had advanced. No real fault ends a repair at a set time.
-void report_repair_step(pid_t agent, Rank owner) {
+void change_entry(pid_t agent, Rank owner, void (*change)(RankEntry&)) {
   for (const auto& entry : std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", agent))) {
     std::error_code closed;
     if (std::filesystem::read_symlink(entry, closed) != "/memfd:ferry (deleted)") continue;
     const Fd file(open(entry.path().c_str(), O_RDWR));
     Window window(file.get(), std::filesystem::file_size(entry), AddressRange::Access::write);
-    ++NodeMemory::open(window).entry(owner).repair_news;
+    change(NodeMemory::open(window).entry(owner));
     return;
   }
   FAIL() << "the agent has no memory";
+}
+
+// Tells the ranks of that agent what it would if a repair had advanced. No real fault ends a repair at a set time.
+void report_repair_step(pid_t agent, Rank owner) {
+  change_entry(agent, owner, [](RankEntry& entry) { ++entry.repair_news; });
+}
+
+TEST(OneClock, LeavesOutTheTimeFromTheLastNewsOfARepairToItsEnd) {
+  Job job({3, 1, {"FERRY_TIMEOUT=8s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
+  const ferry_address word = {job.allocate(8), 1, 0};
+  const pid_t agent = job.agent(0);
+  job.pause_node(1);
+  job.on(0, [=] { put(word, 1); });
+  change_entry(agent, Rank{1}, [](RankEntry& entry) { entry.awaits_holder = true; });
+  job.start(0, [] { EXPECT_OK(ferry_fence()); });
+  std::this_thread::sleep_for(4s);
+  report_repair_step(agent, Rank{1});
+  std::this_thread::sleep_for(4s);
+  change_entry(agent, Rank{1}, [](RankEntry& entry) { entry.awaits_holder = false; });
+  std::this_thread::sleep_for(500ms);
+  job.resume(1);
+  job.finish(0);
 }
 
 TEST(OneClock, ForTheSilenceBeforeARepairAndAfterIt) {

@@ -46,14 +46,17 @@ Duration Silence::measure(const Attachment& attachment, ShardId shard, Awaiting 
   const bool has_moved = std::exchange(queue_news_, queue_news).value_or(queue_news) != queue_news;
   const bool is_held = awaiting == Awaiting::write && !is_unmirrored(shard) && entry.awaits_holder;
   if (has_moved && !is_held) end(), note_answer(shard);
-  if (std::exchange(news_, news).value_or(news) != news) {
+  // News is rare, so the end of a repair that has had some is its last step.
+  const bool awaits_holder = entry.awaits_holder;
+  if (std::exchange(news_, news).value_or(news) != news || (follows_repair_ && !awaits_holder)) {
+    follows_repair_ = awaits_holder;
     earlier_ = std::max(earlier_, std::exchange(length_, {}));
     has_seen_repair_ = true;
   }
   if (patience > 0 && !is_unmirrored(shard) && (entry.awaits_holder || store_may_be_paused(attachment))) end();
   if (patience > 0) return length_;
   call_.longest_silence = std::max(call_.longest_silence, length_);
-  if (has_seen_repair_ && entry.awaits_holder) return length_;
+  if (has_seen_repair_ && awaits_holder) return length_;
   return length_ + std::min(earlier_, limit - limit / 8);
 }
 

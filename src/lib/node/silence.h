@@ -43,7 +43,7 @@ class Silence {
 
   Duration length_{}, earlier_{};
   std::optional<std::uint32_t> news_, queue_news_;  // Those of RankEntry, once this has begun.
-  bool has_seen_repair_ = false;
+  bool has_seen_repair_ = false, follows_repair_ = false;
 };
 
 // A wait for another thread's call on some shard. That call may be stuck at a second shard, while the first answers
