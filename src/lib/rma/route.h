@@ -79,7 +79,7 @@ struct PacingFacts {
 // Within a machine a processor reads the bounce buffer, which is cheap only while that is still in the cache. So ranks
 // that together run far ahead wait for their own writes. One alone keeps a deep pipeline, and so does a real link.
 constexpr bool should_pause(const PacingFacts& write) {
-  return !write.leaves_machine && write.to_shard >= 3 && write.of_node > write.of_rank;
+  return !write.leaves_machine && write.to_shard >= 6 && write.of_node > write.of_rank;
 }
 
 }  // namespace ferry
