@@ -20,13 +20,13 @@ The simulator's mixed campaign sends such gets, though without a network, and it
 
 By lot within one run, on quiet 32-core EPYC virtual machines with emulated nodes. Each column is another seed, and so has its hot blocks elsewhere. Figures are percent of the rate, with standard errors of about 1.
 
-| `c490811f` | Seed 1 | Seed 2 | Seed 1, with 200 µs of work | Blocking gets of 4 KiB |
-|---|--:|--:|--:|--:|
-| Any lane, copying each reply | −5 | +14 | −2 | 0 |
-| **And lending [kept copies](cost-of-an-operation.md#kept-copies),** there without the checks | 0 | +18 | 0 | |
+| `c490811f` | Seed 1 | Seed 2 | Seed 1, with 200 µs of work |
+|---|--:|--:|--:|
+| Any lane, copying each reply | −5 | +14 | −2 |
+| **And lending [kept copies](cost-of-an-operation.md#kept-copies),** there without the checks | 0 | +18 | 0 |
 
 With the checks (`1659e96c`), seeds 1 to 4 gained 2, 13, 4 and 1%; sums were held in half of those epochs, which may flatter it. With 256 counters for hot ranges in place of 16 they gained −3, 12, −1 and −1%, so
-the 16 stay. With 200 µs of work, and for blocking gets of 1 MiB, nothing changed. **So it lifts the unlucky seeds to the level of the lucky ones, and no higher.** There the cores are the limit.
+the 16 stay. With 200 µs of work nothing changed. **So it lifts the unlucky seeds to the level of the lucky ones, and no higher.** There the cores are the limit.
 
 **Holding sums** in a corked socket until a rank waits for them had [gained a tenth](cost-of-an-operation.md). Here it lost 6 to 10% in each of eight runs, and did nothing with 200 µs of work. This form told the lanes at every wait,
 even for a get, which gave them half as many turns again. So it does not refute the idea, but we did not try a better one.
@@ -34,3 +34,4 @@ even for a get, which gave them half as many turns again. So it does not refute 
 We had hoped that kept copies could go once the load was even. But they also save the kernel's copy, which is the largest item in the lanes' profile.
 
 Halcyon's gets are sealed, and still go to the shard's lane on the mirror, which can lend them. So nothing changes for it, with Zipf, uniform popularity or `--full-precision`. Nor does it for jobs too large for own sockets.
+In the comparison's blocking gets a rank's partner has the rank's own lane, so those do not take this path, and small gets on it were not timed.

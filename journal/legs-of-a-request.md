@@ -49,9 +49,6 @@ By lot within one run, in percent of the rate. Standard errors are 0.2 to 1.3, b
 | C | Only moved there now and then | +3 | −1 | 0 | 0 |
 | A | *Unsound:* no order between a target's shards | −1 | | | |
 
-Blocking puts of 1 MiB spend two fifths of the cores on their five passes over the bytes (B). They gain nothing from more polling, nor from a thread for each lane. With two pieces under way instead of three
-they lose 8%, and with one 20% (`1659e96c`).
-
 Whole runs of 200,000 tasks, in thousands of operations/s. These are hints, since one variant's runs differ by 5%.
 
 | Series | Idea | Shape | Without | With |
@@ -66,13 +63,60 @@ Whole runs of 200,000 tasks, in thousands of operations/s. These are hints, sinc
 | C | Gets on ranks' own sockets | 16×16 | 242 | 230 |
 | C | The same | The agent | 119 served | 104; 114 with any lane answering |
 
+By lot again (`4fbd6fef`): at 16×16, time slices of 3 or 30 ms for the lanes changed nothing, waiting for all of a claim's gets at once gained 1%, and starting them only 4 tasks ahead lost 4%.
+
+## Large puts
+
+Blocking puts of 1 MiB at 4×8 spend two fifths of the cores on their five passes over the bytes, while their lanes are idle for a third of the time (B). A rank [waited behind three pieces](shapes-against-peers.md), a number that was chosen before the crew.
+These are percent of the rate with three, by lot (`1659e96c`, `4fbd6fef`). The host took up to 7% of the cores.
+
+| Pieces under way | 1 | 2 | 4 | **6** | 16 |
+|---|--:|--:|--:|--:|--:|
+| Puts of 256 KiB | | | +6 | **+13** | +15 |
+| Of 1 MiB | −20 | −8 | +8 | **+12** | +10 |
+| Of 16 MiB | | | +5 | **+10** | +8 |
+| Accumulates of 1 MiB | | | +7 | **+10** | +6 |
+
+So it is six. Mirrored puts and 4×2 were not timed again. More polling and a thread for each lane gained nothing. Nor did copying with `rep movsq` or with prefetches, on either side, up to 1 MiB.
+At 16 MiB the target's stores gained 2 to 6% from those or from passing the cache, which we left.
+
 ## The fold
 
 A fold took 1.2 s of a run of 20 s on 64 real machines. Each node fills its last slots with other blocks, so a set can have scores of them. Its rank made one round trip for each to stage it, and another to commit it.
 It reads 32 ahead across all blocks of a set instead, in 2 MiB that it does without if it must. A set that has lost slots still goes block by block.
 
 On one machine there is little to gain: the two steps took 48 ms at 16×16 against 62, and 17 to 20 at 4×8 against 19 (B). **The gain behind long round trips is expected, and not measured.**
-Most of a fold on one machine is outside those steps, and we suppose that it is the freeing of the slots' small pages.
+Nearly half of a fold at 4×8 is the freeing of the slots' small pages: without that it took 37 ms against 67, in one run each.
+
+## All together
+
+Whole runs by turns, with seeds 1, 2 and 3, all verified. `16a35f2f` also has other work of the same day. An earlier series, whose host took up to a third of the cores, is left out.
+
+| Thousand operations/s, or GB/s | `9243b656` | `16a35f2f` |
+|---|---|---|
+| Halcyon 16×16 | 203, 225, 221 | 241, 230, 240 |
+| Its µs of processor time for each | 117, 108, 109 | 95, 101, 98 |
+| Uniform | 161, 175, 168 | 180, 168, 168 |
+| `--full-precision` | 178, 169, 152 | 173, 166, 156 |
+| Halcyon 4×8 | 330, 362, 390 | 365, 401, 421 |
+| `libarmci` 4×8 | 294, 248, 307 | 297, 302, 303 |
+| Puts of 256 KiB at 4×8 | 14.9, 14.5, 16.1 | 16.8, 17.1, 17.2 |
+| Of 1 MiB | 16.0, 15.5, 17.1 | 17.2, 17.6, 17.3 |
+| Of 1 MiB at 4×4 | 15.4, 16.6, 19.4 | 16.9, 16.7, 16.7 |
+| Blocking gets of 4 KiB; in a second series | 2.32, 2.30, 2.51; 2.21, 2.30 | 2.17, 2.30, 2.14; 2.11, 2.05, 2.37 |
+
+Nothing here explains a gain for Halcyon at 4×8, and its ranges overlap. Small blocking gets may have lost 5%, for a cause that we did not find.
+
+Against the best peer, `scripts/compare --quick` ran **once,** with seed 1:
+
+| `16a35f2f` | Ratio | Goal |
+|---|--:|--:|
+| Halcyon: 4×8; with 200 µs; 16×16 | 1.85; 1.47; 1.66 | 3; none; 2.2 |
+| `libarmci`: 4×8; with 200 µs; 16×16 | 1.53; 1.40; 1.29 | 2; 1.7; none |
+| Blocking gets of 1, 4 and 16 KiB | 0.41, 0.66, 0.70 | 1 |
+| Blocking puts from 256 KiB | 0.64 to 0.77 | 0.9 |
+
+The last two rows are worse than on earlier hosts, by more than the runs by turns explain.
 
 ## Wrong guesses
 
