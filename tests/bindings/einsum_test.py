@@ -144,6 +144,12 @@ class Costs(unittest.TestCase):
                 self.assertEqual(((a + b).sum(), (a @ b).sum()), (64 * (turn + 2), 64 * (turn + 1)))
             self.assertEqual(alloc.call_count, turn == 0)
 
+    def test_adding_needs_only_one_more_array(self):
+        a, out = ferry.array(np.eye(13)), ferry.array(np.ones((13, 13)))
+        with mock.patch.object(ferry._c.lib, "ferry_alloc", wraps=ferry._c.lib.ferry_alloc) as alloc:
+            ferry.einsum("ij,jk", a, a, out=out, add=True)
+        self.assertEqual((alloc.call_count, out.sum()), (1, 13 * 14))
+
     def test_memory_is_reused_only_if_nobody_could_tell(self):
         a = ferry.array(np.ones((5, 5)), tile=(2, 2))
         kept = [a + 1][:ferry.rank() == 1]
@@ -210,6 +216,14 @@ class Misuse(unittest.TestCase):
         for array in out, whole, sealed.T:
             assert_array_equal(array, x)
 
+    def test_so_it_is_with_the_methods_of_an_array(self):
+        a, odd = ferry.array(np.eye(4)), ferry.rank() == 1
+        for call in (lambda: ferry.array([[1], [1] * (1 + odd)]), lambda: operator.iadd(a, np.ones(4 + odd)),
+                     lambda: a.assign(np.ones(4 + odd)), lambda: a.fill("x" if odd else 1),
+                     lambda: a.transpose(1, int(odd)), lambda: a.vdot(np.eye(4 + odd))):
+            self.assertRaises(ValueError, call)
+            self.assertEqual(a.sum(), 4)
+
     def test_a_masked_array_does_not_fetch_a_global_one(self):
         a = ferry.zeros(4)
         for operation in operator.add, operator.sub, operator.mul, operator.truediv, operator.pow:
@@ -242,6 +256,17 @@ class Misuse(unittest.TestCase):
         b = a @ a
         self.assertRaises(ferry.ArgumentError, b.free if ferry.rank() == 1 else ferry.barrier)
         assert_array_equal(b @ b, np.eye(4))
+
+    def test_a_free_that_is_interrupted_is_not_made_again(self):
+        def free(handle, call=ferry._c.lib.ferry_free):
+            call(handle)
+            raise KeyboardInterrupt
+
+        a = ferry.zeros(4)
+        with mock.patch.object(ferry._c.lib, "ferry_free", free):
+            self.assertRaises(KeyboardInterrupt, a.free)
+        del a
+        self.assertEqual(ferry.zeros(4).sum(), 0)
 
     def test_no_interruption_of_a_task_leaves_an_access_open(self):
         def interrupt(frame, event, _):

@@ -9,6 +9,7 @@ import struct
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 from stranger import FIRST_PORT, RULE, Stranger
@@ -16,6 +17,8 @@ from stranger import FIRST_PORT, RULE, Stranger
 BIN, JOB = Path(sys.argv[1]).resolve(), "overheard"
 TEXT, AGENT_IN_LOG = b"SECRETS!", socket.inet_aton("127.0.0.3")[::-1] + struct.pack("I", FIRST_PORT)
 TELLTALES = {"lane": TEXT, "conductor": TEXT, "rank": TEXT, "log": AGENT_IN_LOG}
+WITHIN_MACHINE, OFF = 0, 2
+OBSERVERS_PATIENCE = 3
 OWN_PROCESSES = ["unshare", "--pid", "--fork", "--mount-proc", "--kill-child"]
 
 
@@ -58,19 +61,25 @@ async def meddled(folder):
             for how in "change", "change its length", "repeat", "replace by an earlier one", "reorder", "cut off":
                 await stranger.meddle(kind, speaker, how)
                 print(kind, speaker, how, flush=True)
-        for within_machine_or_off in 0, 2:
-            talked_down = stranger.meddle(kind, "hello", within_machine_or_off)
-            await asyncio.gather(stranger.meddle(kind, "dialler", "change"), talked_down)
+        for step, how in ("hello", WITHIN_MACHINE), ("hello", OFF), ("handshake", "shorten"):
+            await asyncio.gather(stranger.meddle(kind, step, how), stranger.meddle(kind, "dialler", "change"))
+
+    async def meddle_with_status(speaker, how):
+        """An observer may leave out a machine that is slow, but not one whose answer was damaged."""
+        while True:
+            blow, began = stranger.meddle("status", speaker, how), time.monotonic()
+            damaged = (await status_on(machines[0]))["damaged_links"]
+            if {(0, 1), (1, 0)} <= {(link["from"], link["to"]) for link in damaged}:
+                return await blow
+            assert time.monotonic() - began >= OBSERVERS_PATIENCE, (speaker, how, damaged)
 
     async def play():
         await asyncio.gather(*map(meddle_with, TELLTALES))
-        await status_on(machines[0])
+        while not stranger.has_heard("status", "acceptor"):
+            await status_on(machines[0])
         for speaker in "dialler", "acceptor":
             for how in "change", "replace by an earlier one", "cut off":
-                blow = stranger.meddle("status", speaker, how)
-                damaged = (await status_on(machines[0]))["damaged_links"]
-                assert {(0, 1), (1, 0)} <= {(link["from"], link["to"]) for link in damaged}, (speaker, how, damaged)
-                await blow
+                await meddle_with_status(speaker, how)
 
     await run_until(play(), machines, folder)
     for kind, heard in stranger.heard.items():
