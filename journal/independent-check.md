@@ -725,6 +725,36 @@ that no newcomer meets saves, groups, accesses or sealed memory there. It was wr
 Only hand-made histories have broken the other rules, `late-write` among them. **A wrong guess** was that every process makes a call before it dies.
 One that made none counted as struck by any earlier fault of its rank, so the report of its death passed for old news.
 
+## Rules that a feature's own authors wrote
+
+Scatters, signals and vectors came with their own load and rules. Held against the documents, they let these pass:
+
+| What passed | Why | What catches it |
+|---|---|---|
+| A signal that came after `FERRY_ERR_DEAD_RANK` | The client asked again, and recorded only the second answer | Each call is recorded |
+| A signal that one rank saw and another then missed, or that came after its sender's report | Each reader was judged alone, and only after a `DEAD_RANK` | One floor for all readers; a report freezes the signal |
+| The data of a refused put with a signal | Only a letter's oldest word was recorded | Its newest must have been sent |
+| A try-lock that waited and then took the mutex, or that left an attempt under way | It passed for a lock in the one rule, and for none in the other | `deadline`, `status` |
+| A gather that stored nothing after a scatter, or something although it failed | Its buffer still held the scattered values | The buffer begins as their complement |
+| A group's collective that was no fence | It proved nothing | It counts as a flush |
+
+One old rule had lost ground without being touched. After a job's first death, a wait for the dead sender failed every watched pool in which the load did not
+rest, so their sums went unjudged. Only one such wait in a hundred can fail a pool. These rules have been broken only by hand-made histories, and by no planted bug.
+`needless-timeout` took the last holders for expelled after `FERRY_EXPEL`, though they are waited for. It counts from the order that gives them up.
+
+**The short check failed before its first fault,** at a load of 200 and of 480. The suspects were the mutex's back-off, the heavier load and the computer.
+In one record a bare swap took 0.3 s at the median, and rounds advanced to the last second. A lock needs up to three such trips beyond its timeout, and its naps have the same
+bound as before. On four cores of that busy computer a round took, in seconds:
+
+| Library | Load | Three runs |
+|---|---|---|
+| 9243b656 | 9243b656 | 1.82, 1.23, 1.37 |
+| 95eda75b | 9243b656 | 1.24, 1.43, 1.35 |
+| 95eda75b | 95eda75b | 1.79, 1.74, 1.05 |
+
+That is within the noise, though letters add about a third to the bytes written. Linux's autogroups give a whole suite the share of one login, and the same ten jobs
+passed at a load of 200 to 430 when they had a share of their own. No limit was changed.
+
 ## Wrong guesses, and changes to the check
 
 - I expected `no_direct_lease_check` to need quiet phases in the load. It was caught without them.
