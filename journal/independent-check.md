@@ -753,7 +753,7 @@ bound as before. On four cores of that busy computer a round took, in seconds:
 | 95eda75b | 95eda75b | 1.79, 1.74, 1.05 |
 
 That is within the noise, though letters add about a third to the bytes written. Linux's autogroups give a whole suite the share of one login, and the same ten jobs
-passed at a load of 200 to 430 when they had a share of their own. No limit was changed.
+passed at a load of 100 to 430 when they had a share of their own. No limit was changed.
 
 ## Wrong guesses, and changes to the check
 
