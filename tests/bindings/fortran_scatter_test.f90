@@ -38,5 +38,6 @@ program fortran_scatter_test
   if (row(1) /= 2*n*(2*me + 2 + n) .or. row(2) /= me + 2*n) error stop 'a wrong sum or maximum'
   if (me == 0 .and. any(row(3:) /= [-1 - n, -n])) error stop 'a wrong minimum from a backward section'
   if (me == 1 .and. any(row(3:) /= [-n, -2 - n])) error stop 'a wrong minimum from a section with gaps'
+  deallocate (ranks, offsets, values)
   call ferry_finalize()
 end program
