@@ -22,7 +22,7 @@ constexpr std::size_t kReadBudget = 512 * KiB;  // For one connection in one tur
 constexpr std::size_t kSendAtOnce = 12 * KiB;   // From here on, a system call is cheaper than a copy.
 constexpr std::size_t kLightRun = 16;  // After so many small messages, a reply is unlikely to wait behind a large one.
 constexpr int kLeasesMasked = 2;       // And a second. What was lost has been sent again by then.
-constexpr Duration kBetweenCalls = 100ms;
+constexpr Duration kBetweenCalls = 100ms, kKernelRepeatsEvery = 1s;
 constexpr std::size_t kPeerBacklog = 256 * KiB, kTotalBacklog = 64 * MiB;
 
 // A dialler that awaits a step of the handshake sends nothing, so only this tells it that the other end gave up
@@ -70,6 +70,7 @@ struct Links::Connection final : Decoder::Sink, Flow {
   Fd scout;  // A later call, while the first is unanswered. Whichever is answered first becomes the socket.
   Instant call_at = kNever;  // From then on it waits for its turn: to get a socket, or else a scout.
   Instant open_by = kNever;
+  Instant called_at;  // When it got its socket.
   Poller::Handler handler;
   State state = State::open;
   std::unique_ptr<Handshake> handshake;
@@ -151,23 +152,26 @@ void Links::dial(NodeId to) {
 // The kernel repeats an unanswered call only once a second, and would miss a link that is up for less. So a conductor
 // sends scouts. The first call is kept all the same, since on a full link its answer takes longer than a scout is
 // given.
-void Links::call(Connection& connection, Instant now) {
+void Links::call(Connection& connection, Instant now, bool may_scout) {
   const bool is_first = !connection.socket;
   Fd& socket = is_first ? connection.socket : connection.scout;
-  if (is_first || !file_.memory().entry(connection.node).vouched_for)
+  if (is_first || (may_scout && !file_.memory().entry(connection.node).vouched_for))
     socket = dial_tcp(view_->node(connection.node).endpoint);
   if (is_first && !socket) return drop(connection);
   if (is_first) keep_alive(socket, true);
   if (is_first && view_->are_apart(connection.node, self_.node)) allow_time_to_open(connection, now);
+  if (is_first) connection.called_at = now;
   if (socket) watch(socket, connection);
   connection.call_at = self_.channel == NodeHeader::kConductor ? now + kBetweenCalls : kNever;
   call_at_ = std::min(call_at_, connection.call_at);
 }
 
 // The nodes of another machine share its link, so while it does not answer they are called again in turn.
+// A turn in which the kernel repeats the call to one of them needs no scout.
 void Links::call_again(Instant now) {
   call_at_ = kNever;
   std::vector<Connection*> due;
+  std::unordered_set<std::uint64_t> repeated;  // Machines.
   for (auto& [node, peer] : peers_) {
     Connection* connection = peer.dialled.get();
     if (connection == nullptr) continue;
@@ -175,15 +179,19 @@ void Links::call_again(Instant now) {
       call_at_ = std::min(call_at_, connection->call_at);
     else if (!settle_calls(*connection))
       due.push_back(connection);
+    if (connection->socket && connection->call_at != kNever &&
+        (now - connection->called_at) % kKernelRepeatsEvery >= kKernelRepeatsEvery - kBetweenCalls)
+      repeated.insert(connection->machine);
   }
   std::ranges::sort(due, {}, &Connection::call_at);
   const auto answering = std::exchange(answering_, {});
   for (Connection* connection : due) {
     poller_.close(connection->scout);
     Instant& turn = next_turn_[connection->machine];
-    if (now >= turn || answering.contains(connection->machine) || !view_->are_apart(connection->node, self_.node)) {
+    const bool needs_turn = !answering.contains(connection->machine) && view_->are_apart(connection->node, self_.node);
+    if (now >= turn || !needs_turn) {
       turn = now + kBetweenCalls;
-      call(*connection, now);
+      call(*connection, now, !needs_turn || !repeated.contains(connection->machine));
     } else {
       call_at_ = std::min(call_at_, turn);
     }

@@ -64,7 +64,7 @@ class Links {
   bool is_controlled(NodeId node) const;
   void watch(const Fd& socket, Connection& connection);
   void dial(NodeId node);
-  void call(Connection& connection, Instant now);
+  void call(Connection& connection, Instant now, bool may_scout = false);
   void call_again(Instant now);
   bool settle_calls(Connection& connection);
   void allow_time_to_open(Connection& connection, Instant now);

@@ -8,6 +8,8 @@
 #include <list>
 #include <numeric>
 #include <sstream>
+#include <thread>
+#include <utility>
 
 #include "net/acceptor.h"
 #include "net/links.h"
@@ -21,6 +23,8 @@ class SilentMachine : public testing::TestWithParam<std::uint32_t>, public Links
  protected:
   static constexpr std::uint32_t kSilent = 16;
   static constexpr std::uint16_t kFirstPort = 7000;
+  static constexpr const char* kDropCalls =
+      "nft 'table ip ferry { chain in { type filter hook input priority 0; tcp dport 7001-7016 drop; }; }'";
 
   static std::array<std::uint32_t, 1 + kSilent> each_on_its_own_node() {
     std::array<std::uint32_t, 1 + kSilent> node_of{};
@@ -79,9 +83,26 @@ class SilentMachine : public testing::TestWithParam<std::uint32_t>, public Links
 INSTANTIATE_TEST_SUITE_P(LaneAndConductor, SilentMachine, testing::Values(0U, std::uint32_t{NodeHeader::kConductor}));
 
 TEST_P(SilentMachine, IsSeldomCalledIfCallsVanish) {
-  ASSERT_TRUE(
-      succeeds("nft 'table ip ferry { chain in { type filter hook input priority 0; tcp dport 7001-7016 drop; }; }'"));
+  ASSERT_TRUE(succeeds(kDropCalls));
   expect_few_calls();
+}
+
+using ScoutedMachine = SilentMachine;
+INSTANTIATE_TEST_SUITE_P(Conductor, ScoutedMachine, testing::Values(std::uint32_t{NodeHeader::kConductor}));
+
+// The first calls are spread over a second. Where a busy host has left a gap between two, scouts may fill it.
+TEST_P(ScoutedMachine, GetsNoScoutsWhileTheKernelRepeatsEnoughCalls) {
+  ASSERT_TRUE(succeeds(kDropCalls));
+  std::int64_t gaps = 0;
+  Instant last = Clock::now();
+  for (std::uint32_t node = 1; node <= kSilent; ++node, std::this_thread::sleep_for(70ms)) {
+    const Instant before = std::exchange(last, Clock::now());
+    links.send(NodeId{node}, wire::Probe{}, {});
+    gaps += (Clock::now() - before) / 100ms;
+  }
+  const Instant start = Clock::now();
+  while (Clock::now() < start + 900ms) take_a_turn();
+  EXPECT_LE(calls(), kSilent + gaps * (2 + (Clock::now() - start) / 1s));
 }
 
 TEST_P(SilentMachine, IsSeldomCalledIfCallsAreRefused) { expect_few_calls(); }
