@@ -82,3 +82,26 @@ To go by the others' times alone was not enough: one shard may be far larger tha
 ## What remains
 
 None of this ran on real machines. A hot shard's primary on a slow link is not relieved. A node of one rank deals its one mirror only below two thirds of the usual rate.
+
+## An allocation that a deal made fail
+
+Four machines had links of 200 Mbit/s and one of 80, with four ranks of 48 MiB each. After 35 s of puts, the slow one had dealt all its mirrors.
+An allocation that filled the nodes to 96% then ended the deals, waited for 15 s, and gave `FERRY_ERR_NO_MEMORY`. Without deals it took 1.6 s.
+
+It gave up when no copy had arrived for `FERRY_TIMEOUT`. But dealt mirrors all go back at once, over the job's slowest link, and so arrive late and together.
+A rank therefore also counts the bytes that its own node has copied. The other ranks wait for it in the next round, so this needs no message.
+The same job then got its memory after 12.9 s, though it had dealt only 43% that time. `faults.allocation_waits_for_slow_moves` fails without the change.
+
+What is left: a group none of whose ranks is on a sending node still gives up after the timeout.
+
+## Uneven links with full precision, once more
+
+Eight machines at 140 to 310 Mbit/s, on a host with a load of 100 to 470. These are the longest stalls in seconds.
+
+| | `9243b656` | With deals |
+|---|---|---|
+| No fault | 3.4, 3.8, 2.7, 2.4 | 4.1, 3.3, 2.1, 1.6 |
+| A machine is cut | 5.6, 4.5, 3.8, 5.5 | 3.7, 3.9, **12.7**, 3.4 |
+
+The 12.7 s began after the repair. A rank of the slowest machine, which had dealt 68%, waited until the others' work ended, and that link was full
+both ways throughout. The cause was not found.

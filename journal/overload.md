@@ -158,3 +158,22 @@ A measurement that came out too low would hide a slow link, so it is believed fo
 **Lossy links.** A test used to wipe the count of packets, and now only leaves its own rounds out. And three lossy readings begin an inquiry at once, where it waited another lease. In 16 runs
 each of `faults.shedding.lossy`, by turns at loads of up to 180, the median fell from 4.0 to 3.4 s. **The tail did not shrink:** the slowest three took 6.0, 6.1 and 6.7 s before, and 5.4, 5.9 and 7.1 after.
 Traces show that the losses nearly stop the job, so a reading's 128 packets can take over a second. A reading could end after a few losses instead, but a full link's bursts might then shed it. That was not tried.
+
+## What dials in the test of a slow tunnel
+
+It made 17,813 dials once, against a limit of 15,000. A run with 13,688 in 43 s showed two sources.
+
+- **Launchers call the members of the job's etcd,** about 155 times a second in all, with a fault or without. That was 6,700, and it follows only the length of the run.
+- **Conductors call the lost machine** until it is expelled, mostly with scouts. That was most of the other 7,000.
+
+The kernel repeats each unanswered call once a second, and a machine of eight nodes has eight such calls. So a turn in which one is repeated gets no scout.
+Three runs then had 6,400, 4,200 and 4,100 dials beyond the launchers'. Calls that began together are repeated together, so many scouts remain.
+Before Linux 6.5 a call is repeated after one second and after three, so with a long lease some turns are empty there.
+
+Giving each node a share of its machine's turns would save more. But few of a machine's nodes may watch another machine, which would then seldom be called.
+
+## A timeout at the end of a repair
+
+Since lanes ask about a repair only on demand, its last news can be a third of `FERRY_TIMEOUT` old when it ends. That third was added to the silence before
+the repair. So a call that had waited two thirds for the failover timed out at the moment when its shard served again. The end of a repair that has had
+news counts as one more step. This was found by reading; `OneClock.LeavesOutTheTimeFromTheLastNewsOfARepairToItsEnd` shows it.
