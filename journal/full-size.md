@@ -94,18 +94,22 @@ At 42 KiB an operation such links carry 1.2 million operations/s, so 2 million w
 
 **One machine set the pace.** While all ranks worked, a machine sent a steady 70 MB/s, a third of its link; that is about 410,000 operations/s. Machine 77 had lost 3.2 of its 6 cores to its host.
 It had dealt all its mirrors, but it still served its 16 shards, and `ferry status` showed over 3,000 ranks in a fence on six of them. It was taken for silent now and then, so a few shards failed over,
-and at least one went home again. It never shed, though others did. An agent took 0.24 cores on average, the busiest node received 1.7 times the average, and the 99th percentiles were 45 ms for a get and 23 s for a fence.
+and at least one went home again. It shed only after the work had ended. An agent took 0.24 cores on average, the busiest node received 1.7 times the average, and the 99th percentiles were 45 ms for a get and 23 s for a fence.
 
 **So the lesson of the full size is that some machine is always very slow, and not the same one.** A claim's fence waits for 16 blocks' primaries and mirrors, so all ranks soon queue before it.
 
 - Deals do not relieve a primary. Shedding does, but it judges by a test of the link, which a machine without cores may pass.
-- In the three runs, 54 to 75 deals were made, most during the fill. The first fill sent 7.1 GB a machine for 4.3 GB of input. We do not know that deals gained anything here.
+- In the three runs, 54 to 75 deals were made, most during the fill. Before its first task, the first run had sent 7.1 GB a machine for 4.3 GB of input, and 1.5 of them during the allocation. We do not know that deals gained anything here.
 - In the third run seven machines began to shed, of which four took their memory back. One had a last shard to give up for at least 39 s, when the run was ended. We cannot say whether that was a slow copy or a stuck one.
 - In the job with 64 segments the busiest node sent 150 MB during eight small reductions. We take that for a test of its link; that was not shown.
 
 **Our own mistakes cost half of the time.** The first limit was too short. And to bring the files to the one new machine we updated all, in a step that took almost four minutes.
 
+On the rig, a fill on uneven links took 74 s with the defaults, 49 with deals alone, and 39 with `FERRY_SHED=off`; the host was busy. And in the three real runs, tests of links shed 4, 1 and 7 nodes while they only allocated.
+
 ## What to do next
+
+The commit `ddc3cc44` has a first form of most of this, and its figures. Nobody else has tested it, so it is not merged.
 
 1. Let a node that lags far behind hand its *primaries* to their mirrors, by the rule of deals and without a test. That copies nothing before it takes effect. Then replace it as a mirror, from the healthy copy.
 2. Keep a shard from going home to a node that still lags.
