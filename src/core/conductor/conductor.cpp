@@ -136,6 +136,7 @@ void Conductor::poll(Instant now) {
     take_orders();
     shedding_.poll(now);
     dealing_.poll(now);
+    if (dealing_.is_far_behind()) shedding_.on_far_behind(now);
     std::set<NodeId> partners, others = paths_.on_trial(now);
     failover_.add_partners(partners);
     collectives_.add_partners(partners);

@@ -35,6 +35,7 @@ void Dealing::poll(Instant now) {
   std::erase_if(partners_, [&](const auto& entry) { return now >= entry.second.heard_at + lease(); });
   measure_link(now);
   measure_room();
+  watch_lag();
   if (now < memory_.header().link.saturate_until.load() + lease()) return;  // A speed test makes any link lag.
   if (const auto reading = compare(); reading && !lacks_room)
     judge(*reading);
@@ -50,6 +51,9 @@ void Dealing::measure_link(Instant now) {
   Traffic inward = traffic_;
   inward.sent = earlier.sent;
   received_kib_s_ = (received_kib_s_ + inward.rate_since(earlier) / KiB) / 2;
+  Traffic outward = traffic_;
+  outward.received = earlier.received;
+  sent_kib_s_ = (sent_kib_s_ + outward.rate_since(earlier) / KiB) / 2;
   record_kib_s_ = std::max(record_kib_s_ - record_kib_s_ / kReadingsRemembered, received_kib_s_);
   own_.best_kib_s = std::max(record_kib_s_, own_.kib_s);
   std::vector<std::uint64_t> lags;
@@ -57,6 +61,7 @@ void Dealing::measure_link(Instant now) {
     const std::uint32_t lag = std::max(partner.load.your_lag_us, load_for(node, now).your_lag_us);
     if (lag > 0 && view_.are_apart(node, self_)) lags.push_back(lag);
   }
+  lags_known_ = lags.size();
   own_.lag_us = lags.empty() ? 0 : (own_.lag_us + median(lags)) / 2;
 }
 
@@ -69,6 +74,28 @@ void Dealing::measure_room() {
   const std::uint64_t own = header.shape.local_ranks, here = std::max(own, header.ranks_on_machine.get());
   const std::uint64_t copies = 2 + 3 * own * here / std::max<std::uint64_t>(header.shape.ranks - here, 1);
   own_.has_room = std::min(header.allowance.get(), header.spare.get() / here * own) >= copies * largest_copy_;
+}
+
+void Dealing::watch_lag() {
+  const bool takes_memory = std::exchange(heap_taken_, heap_.taken()) != heap_.taken() || heap_.is_taking();
+  std::vector<std::uint32_t> rates, best_rates, lags;
+  bool have_room = true;
+  for (const auto& [node, partner] : partners_) {
+    if (view_.is_vacating(node) || !view_.are_apart(node, self_)) continue;
+    rates.push_back(partner.load.kib_s);
+    best_rates.push_back(partner.load.best_kib_s);
+    lags.push_back(partner.load.lag_us);
+    have_room &= bool(partner.load.has_room);
+  }
+  if (memory_.header().keeps_roles || view_.is_vacating(self_) || !have_room || takes_memory) {
+    laggard_ = {};
+    return;
+  }
+  // Lag with one partner may be that one's. Repairs make healthy nodes lag, but they must not undo the readings so far,
+  // since a node that is far behind keeps causing them.
+  if (lags_known_ < 2 || lags.size() < 2 || memory_.header().shards_at_risk.get() > 0) return;
+  laggard_.add({own_.lag_us * 1us, median(lags) * 1us, sent_kib_s_, received_kib_s_, median(rates), median(best_rates)},
+               lease());
 }
 
 std::optional<Dealing::Reading> Dealing::compare() const {

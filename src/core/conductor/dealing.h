@@ -14,18 +14,22 @@
 
 #include <map>
 
+#include "core/conductor/laggard.h"
 #include "core/conductor/speed_test.h"
 #include "core/conductor_part.h"
+#include "memory/node/heap.h"
 
 namespace ferry {
 
 class Dealing : ConductorPart {
  public:
-  using ConductorPart::ConductorPart;
+  Dealing(const ConductorPart& part, const Heap& heap) : ConductorPart(part), heap_(heap) {}
 
   wire::LinkLoad load_for(NodeId partner, Instant now) const;
   void on_partner_load(NodeId from, const wire::LinkLoad& load, Instant now) { partners_[from] = {load, now}; }
   void poll(Instant now);  // Many times in a lease.
+  // Whether deals are not enough, and its partners have room for all that it holds.
+  bool is_far_behind() const { return laggard_.is_far_behind(); }
 
  private:
   struct Partner {
@@ -47,15 +51,21 @@ class Dealing : ConductorPart {
 
   void measure_link(Instant now);
   void measure_room();
+  void watch_lag();
   std::optional<Reading> compare() const;
   void judge(const Reading& reading);
   bool has_lasted(const Spell& spell) const;
   void propose(std::int32_t dealt, const Spell& spell);
   std::int32_t dealt() const { return view_.node(self_).dealt; }
 
+  const Heap& heap_;
+  std::uint64_t heap_taken_ = 0;
+  std::size_t lags_known_ = 0;  // With how many partners, at the last reading.
+  Laggard laggard_;
+
   Traffic traffic_;
   wire::LinkLoad own_;
-  std::uint32_t received_kib_s_ = 0, record_kib_s_ = 0;
+  std::uint32_t sent_kib_s_ = 0, received_kib_s_ = 0, record_kib_s_ = 0;
   std::map<NodeId, Partner> partners_;
   std::uint64_t largest_copy_ = 0;
   Spell slower_, faster_;

@@ -260,8 +260,19 @@ void Shedding::judge_at_work(const Inquiry& inquiry, Instant now) {
   if (!alone_is_lossy && (test_.was_busy() || !is_far_slower(test_.rate()))) return pass_over(now);
   inquiries_in_vain_ = 0;
   if (!alone_is_lossy && ++verdicts_in_a_row_ < kVerdictsToShed) return;
+  shed(alone_is_lossy, now);
+}
+
+void Shedding::on_far_behind(Instant now) {
+  if (is_shed() || now < shed_again_at_ || watchdog_.is_ailing() || shares_its_link() || count_takers() == 0) return;
+  inquiry_.reset();
+  shed(false, now);
+}
+
+void Shedding::shed(bool for_losses, Instant now) {
   propose(EventKind::vacate);
-  shed_for_losses_ = alone_is_lossy;
+  shed_again_at_ = now + kLeastLeasesShed * lease();
+  shed_for_losses_ = for_losses;
   forget_verdicts();
   rest_in_leases_ = kLeastLeasesShed;
   next_inquiry_ = now + (kLeastLeasesShed << std::min(times_shed_++, 8)) * lease();
@@ -295,12 +306,18 @@ bool Shedding::shares_its_link() const {
   return false;
 }
 
-// The references stand for all. Each must have room for its share of this node's copies, and for as much again.
-bool Shedding::others_can_take_over(const Inquiry& inquiry) const {
+// The nodes that would take over its copies. There are none if more than a third of all would be vacating.
+std::uint64_t Shedding::count_takers() const {
   std::uint64_t staying = 0, leaving = 1;
   for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1})
     if (node != self_ && view_.is_live(node)) ++(view_.is_vacating(node) ? leaving : staying);
-  if (staying < 2 * leaving) return false;
+  return staying < 2 * leaving ? 0 : staying;
+}
+
+// The references stand for all. Each must have room for its share of this node's copies, and for as much again.
+bool Shedding::others_can_take_over(const Inquiry& inquiry) const {
+  const std::uint64_t staying = count_takers();
+  if (staying == 0) return false;
 
   std::uint64_t held = 0, largest = 0;
   for (Rank rank{0}; raw(rank) < view_.layout().ranks(); rank = Rank{raw(rank) + 1}) {

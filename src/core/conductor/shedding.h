@@ -46,6 +46,7 @@ class Shedding : ConductorPart {
 
   void on_ask_speed(NodeId from, Instant now);
   void on_speed(NodeId from, const wire::Speed& speed);
+  void on_far_behind(Instant now);  // As Laggard finds, which needs no inquiry.
   void poll(Instant now);  // Many times in a lease.
 
  private:
@@ -77,11 +78,13 @@ class Shedding : ConductorPart {
   void end_inquiry(Instant now);
   void judge_at_work(const Inquiry& inquiry, Instant now);
   void judge_while_shed(const Inquiry& inquiry, Instant now);
+  void shed(bool for_losses, Instant now);
   void pass_over(Instant now);
   void rest(Instant now);
   void forget_verdicts();
   bool is_far_slower(std::uint64_t rate) const;
   bool shares_its_link() const;
+  std::uint64_t count_takers() const;
   bool others_can_take_over(const Inquiry& inquiry) const;
   bool is_shed() const { return (view_.node(self_).vacancies & raw(Vacancy::slow)) != 0; }
   bool is_in_series() const { return !own_rates_.empty(); }  // Of tests that may end in shedding.
@@ -115,7 +118,7 @@ class Shedding : ConductorPart {
   } asker_;  // The last that told its own.
 
   std::optional<Inquiry> inquiry_;
-  Instant next_inquiry_;
+  Instant next_inquiry_, shed_again_at_;
   int rest_in_leases_ = 1;               // Doubles with each inquiry that changes nothing.
   std::uint32_t verdicts_in_a_row_ = 0;  // That speak for a change.
   int inquiries_in_vain_ = 0;            // In a row. They gave no verdict.
