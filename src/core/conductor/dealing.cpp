@@ -77,7 +77,10 @@ void Dealing::measure_room() {
 }
 
 void Dealing::watch_lag() {
-  const bool takes_memory = std::exchange(heap_taken_, heap_.taken()) != heap_.taken() || heap_.is_taking();
+  // Caches and sums take a little all the time, for bytes that arrive. An allocation takes far more than arrives.
+  const std::uint64_t taken_before = std::exchange(heap_taken_, heap_.taken());
+  const double received = double(received_kib_s_ * KiB) * (lease() / kReadingsInLease / 1.0s);
+  const bool takes_memory = double(heap_taken_ - taken_before) > received;
   std::vector<std::uint32_t> rates, best_rates, lags;
   bool have_room = true;
   for (const auto& [node, partner] : partners_) {
@@ -93,7 +96,7 @@ void Dealing::watch_lag() {
   }
   // Lag with one partner may be that one's. Repairs make healthy nodes lag, but they must not undo the readings so far,
   // since a node that is far behind keeps causing them.
-  if (lags_known_ < 2 || lags.size() < 2 || memory_.header().shards_at_risk.get() > 0) return;
+  if (lags_known_ < 2 || lags.size() < 2 || memory_.header().shards_at_risk.get() > 0 || heap_.is_taking()) return;
   laggard_.add({own_.lag_us * 1us, median(lags) * 1us, sent_kib_s_, received_kib_s_, median(rates), median(best_rates)},
                lease());
 }

@@ -6,7 +6,6 @@
 // journal/laggards.md has the figures.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
 #include "base/time/clock.h"
@@ -22,18 +21,10 @@ class Laggard {
     std::uint64_t usual_rate = 0, usual_best_rate = 0;  // The busier way: now, and lately at best.
   };
 
-  void add(const Reading& reading, Duration lease) {
-    const bool lags = reading.lag >= std::max(lease / 16, 4 * reading.usual_lag);
-    const bool is_slow = 3 * reading.sent < reading.usual_best_rate;
-    // A hot shard's primary sends more than others do, and its mirror takes in nearly as much as any can.
-    const bool is_hot = reading.sent > reading.usual_rate || 2 * reading.received > reading.usual_best_rate;
-    score_ = std::clamp(score_ + (lags && is_slow && !is_hot ? 1 : -2), 0, kReadings);
-  }
-  bool is_far_behind() const { return score_ == kReadings; }
+  void add(const Reading& reading, Duration lease);  // Twice in a lease.
+  bool is_far_behind() const;
 
  private:
-  static constexpr int kReadings = 8;  // Four leases.
-
   int score_ = 0;
 };
 
