@@ -116,6 +116,12 @@ TEST_P(Laggards, OneThatTakesMemoryStaysMeanwhile) {
   EXPECT_EQ(work_for(6, {10, 30, 40}), 1);
 }
 
+TEST_P(Laggards, ADistantNodeStaysThroughALightPhase) {
+  start_six();
+  set_lag(16);
+  EXPECT_EQ(work_for(12, {2, 2, 3}), 0);
+}
+
 TEST_P(Laggards, NothingMovesIfAllLag) {
   start_six();
   set_lag(16, 16);
