@@ -78,6 +78,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [small-transfers](small-transfers.md) | Many small transfers |
 | [getting-ahead](getting-ahead.md) | Which gets to start early |
 | [full-size](full-size.md) | The full size, and the way there |
+| [laggards](laggards.md) | A node that lags far behind stops serving |
 | [crew](crew.md) | Who runs a lane |
 | [cost-of-an-operation](cost-of-an-operation.md) | Twenty ideas for fewer packets and passes, each measured by lot within one run |
 | [repairs-first](repairs-first.md) | Where the stall after a lost machine goes; an even plan for new mirrors, and right of way |

@@ -111,3 +111,5 @@ and at least one went home again. It never shed, though others did. An agent too
 2. Keep a shard from going home to a node that still lags.
 3. Show both on the rig, with one of 16 machines stopped for most of each tenth of a second, and look for the last shard that stayed.
 4. Measure deals against `FERRY_SHED=off` on real machines, by turns. Make none during a fill unless that gains.
+
+[Laggards](laggards.md) takes these up, and corrects two readings of these runs.
