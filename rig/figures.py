@@ -8,6 +8,7 @@ from .record import NEVER, Life, Record
 from .schedule import LOSSES, Event
 
 Row = dict[str, float | str | None]
+_SPELL = 5  # In seconds. The calmest one shows how often a machine dials in any case.
 _SETTLING = 1.0  # Seconds after a repair, in which the waits that it held up end.
 
 
@@ -118,6 +119,12 @@ class Figures:
         lives, span = [life for life in self._lives if life.machine == machine], (self._first, self._last)
         seconds = sum(life.seconds(*span) for life in lives)
         dial_rates = (life.gain("dials", one.at, one.at + 1) for life in lives for one in life.between(*span))
+        spells = (
+            life.gain("dials", one.at, one.at + _SPELL)
+            for life in lives
+            for one in life.between(self._first, min(self._last, life.ended) - _SPELL)
+        )
+        steady = min(spells, default=0) / _SPELL
         return {
             "machine": machine,
             "mbit": lives[-1].speeds[-1][1],
@@ -129,6 +136,8 @@ class Figures:
             "failed_over": sum(len(life.displaced) for life in lives),
             "expelled": sum(len(life.expelled) for life in lives),
             "dials": round(_total(lives, "dials", *span)),
+            "extra_dials": round(_total(lives, "dials", *span) - steady * seconds),
+            "steady_dials_s": steady,
             "most_dials_s": round(max(dial_rates, default=0)),
             "timeouts": round(_total(lives, "timeouts", *span)),
             "aborts": round(_total(lives, "aborts", *span)),
@@ -166,7 +175,7 @@ class Figures:
             "floor_s": max(numbers(self.events, "floor_s"), default=None),
             "failovers": max((life.samples[-1].failovers for life in lives if life.samples), default=None),
         }
-        for name in "failed_over", "expelled", "dials", "timeouts", "aborts":
+        for name in "failed_over", "expelled", "dials", "extra_dials", "steady_dials_s", "timeouts", "aborts":
             row[name] = sum(numbers(self.machines, name))
         if self.events:
             row["calm_rate"] = self._rate(lives, first, self._calm_until)

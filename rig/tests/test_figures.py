@@ -39,5 +39,6 @@ class OfALoss(unittest.TestCase):
     def test_a_machine_counts_only_while_it_is_there(self):
         self.assertEqual([row["out_%"] for row in self.figures.machines], [50, 25, 50])
         self.assertEqual([row["most_dials_s"] for row in self.figures.machines], [100, 100, 0])
+        self.assertEqual([row["extra_dials"] for row in self.figures.machines], [300, 300, 0])
         self.assertAlmostEqual(self.figures.job["share_%"], 100 * 250 / 700)
         self.assertAlmostEqual(self.figures.job["machine_rate"], 44000 / 50)

@@ -64,6 +64,7 @@ add_rig_test(full_link_expels_nobody --machines 4 --nodes 16 --ranks-per-node 1 
              --timeout 150 --expect expelled==0 -- halcyon --mib-per-rank 2 --seconds 20 --prefetch 15)
 add_rig_test(loss_beside_a_slow_tunnel_feeds_on_nothing --machines 8 --nodes 8 --ranks-per-node 4 --mbit 400 --mtu 60000
              --packet-cost 9000 --queue-packets 250 --set FERRY_EXPEL=15s --at 1:link=120:5 --at 3:cut:7 --timeout 200
-             --expect expelled==0 --expect dials<15000 -- halcyon --mib-per-rank 1 --seconds 8 --prefetch 15)
+             --expect expelled==0 --expect extra_dials<8300 --expect steady_dials_s<200 --expect seconds<93
+             -- halcyon --mib-per-rank 1 --seconds 8 --prefetch 15)
 add_rig_test(killed_machine_is_not_waited_for --machines 4 --nodes 2 --ranks-per-node 1 --set FERRY_EXPEL=1h
              --at 1:kill:2 --timeout 120 --expect expelled==0 -- halcyon --mib-per-rank 1 --seconds 5)
