@@ -21,7 +21,7 @@ def check(history: History):
 
 
 def _last_confirmed(history: History, target: int) -> tuple[Call | None, Call | None]:
-    proofs = flushes(history, [target])
+    proofs = flushes(history, [target], of_groups=False)  # One would hide a later flush, which vouches for more.
     for write in reversed([*mirrored_writes(history, target, -NEVER)]):
         flush = proofs[write.rank, target].first_for(write)
         if write.status == "OK" and flush and flush.status == "OK" and not _was_told(history, write, flush):
@@ -36,7 +36,7 @@ def _came_after(history: History, crash: Fault, write: Call, flush: Call) -> boo
         return False
     hindered = any(f.start < flush.end and over < f.noticed_over and f.effect != "destroy" for f in history.faults)
     unheard = history.time_awake(flush.rank, over, flush.end) < settings.lease + SLACK + settings.skew
-    return unheard or hindered or flush.op in ("collective", "group")
+    return unheard or hindered or flush.op == "collective"
 
 
 def _was_told(history: History, write: Call, flush: Call) -> bool:

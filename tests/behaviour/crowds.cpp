@@ -1,5 +1,5 @@
 // The cost of a call must not grow with the number of threads, open accesses or rivals for a mutex.
-// These compare processor time or count requests, which a busy machine hardly changes.
+// These compare processor time or count requests. A starved mutex is asked for more often, so they need free cores.
 #include <ctime>
 #include <thread>
 

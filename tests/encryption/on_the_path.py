@@ -71,7 +71,7 @@ async def meddled(folder):
             damaged = (await status_on(machines[0]))["damaged_links"]
             if {(0, 1), (1, 0)} <= {(link["from"], link["to"]) for link in damaged}:
                 return await blow
-            assert time.monotonic() - began >= OBSERVERS_PATIENCE, (speaker, how, damaged)
+            assert time.monotonic() - began >= OBSERVERS_PATIENCE and not blow.done(), (speaker, how, damaged)
 
     async def play():
         await asyncio.gather(*map(meddle_with, TELLTALES))
