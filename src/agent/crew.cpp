@@ -197,7 +197,7 @@ void Crew::review(Instant now) {
   const std::optional<Duration> wait = pace_.usual_wait(now);
   const Duration sample = std::clamp(wait.value_or(Duration{}), Duration{}, Spinner::kLongestWait * options_.spin);
   wait_of_ranks_ += std::chrono::duration_cast<Duration>((sample - wait_of_ranks_) * weight);
-  may_poll_ = (trial & 4) || wait_of_ranks_ < options_.spin * 3 / 2;
+  may_poll_ = wait_of_ranks_ < options_.spin * 3 / 2;
 
   double total = 0;
   for (const auto& seat : seats_) {
@@ -210,7 +210,7 @@ void Crew::review(Instant now) {
     total += entry.load;
   }
   // A rank that waits leaves its core, and nobody knows which will. So each core should have a thread that polls.
-  const bool all_poll = (wait || (trial & 4)) && may_poll_ && seats_.size() <= options_.cores;
+  const bool all_poll = wait && may_poll_ && seats_.size() <= options_.cores;
   if (all_poll || total < kIdle)
     for (const auto& seat : seats_) rota_[seat->index].runner = seat->index;
   else

@@ -5,7 +5,6 @@
 #include <sched.h>
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "base/time/pace.h"
 
@@ -16,9 +15,6 @@ inline void relax_cpu() {
   __builtin_ia32_pause();
 #endif
 }
-
-// Bits: 1, no pause after a slow yield; 2, long waits do not end polling; 4, all lanes always poll.
-inline const int trial = std::getenv("TRIAL") ? std::atoi(std::getenv("TRIAL")) : 0;
 
 // Belongs to one thread.
 class Spinner {
@@ -56,7 +52,6 @@ class Spinner {
     if (!polling_pays || began < resume_at_ || !poll(began, began + std::min(spin, limit), ready)) sleep();
     const Instant ended = Clock::now();
     usual_wait_ += (std::min(ended - began, 2 * spin) - usual_wait_) / 16;
-    if (trial & 2) usual_wait_ = {};
     mean_wait_ += (std::min(ended - began, kLongestWait * spin) - mean_wait_) / 16;
     return ended;
   }
@@ -74,7 +69,7 @@ class Spinner {
       const Instant before = Clock::now();
       sched_yield();
       now = Clock::now();
-      if (now - before < kTimeSlice || (trial & 1)) continue;
+      if (now - before < kTimeSlice) continue;
       resume_at_ = now + pause_;
       pause_ = std::min(2 * pause_, kLongestPause);
       break;
