@@ -486,6 +486,15 @@ class Silence(unittest.TestCase):
             self.assertEqual(a[1], 2)
         ferry.agree(True)
 
+    def test_a_time_may_be_written_in_any_way_that_the_library_takes(self):
+        for short, long in ("1 ms", "1 h"), (" 1ms\n", " 9min "), ("+1e-3s", "1e3s"):
+            patience = ferry.patience.Patience()
+            time.sleep(0.002)
+            with mock.patch.dict(os.environ, FERRY_GIVE_UP=long):
+                patience.bear("a test")
+            with mock.patch.dict(os.environ, FERRY_GIVE_UP=short):
+                self.assertRaises(ferry.GaveUp, patience.bear, "a test")
+
     def test_a_get_that_has_raised_leaves_its_array_alone(self):
         def bear(*_):
             raise KeyboardInterrupt

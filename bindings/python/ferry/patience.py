@@ -59,5 +59,5 @@ def persist_in_a_pool(call, *arguments):
 
 def _seconds(setting, default):
     """The library has checked the setting already."""
-    match = re.fullmatch(r"([0-9.]+)(us|ms|s|min|h)", os.environ.get(setting, ""))
+    match = re.fullmatch(r"\s*(\S*[0-9.])\s*(us|ms|s|min|h)\s*", os.environ.get(setting, ""))
     return float(match[1]) * _UNITS[match[2]] if match else default
