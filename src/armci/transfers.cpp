@@ -137,6 +137,7 @@ int vector(const Operation& operation, const armci_giov_t* vectors, int count, i
   for (const armci_giov_t& pieces : std::span(vectors, count)) {
     void **local = pieces.src_ptr_array, **remote = pieces.dst_ptr_array;
     if (operation.kind == Operation::kGet) std::swap(local, remote);
+    if (run.empty() && pieces.bytes != 0) run.reserve(std::max(pieces.ptr_array_len, 0));
     for (int i = 0; i < pieces.ptr_array_len && pieces.bytes != 0; ++i) {
       const ferry_address piece = locate(remote[i], pieces.bytes, rank);
       if (operation.is_misaligned_at(piece.offset)) {
@@ -162,10 +163,18 @@ Value get_value(void* from, int rank) {
   return value;
 }
 
-void for_each_row(char* patch, int levels, const int* stride, const int* count, const auto& visit) {
-  if (levels == 0) return visit(patch);
+// Calls copy(row, packed row, bytes) for each row, and returns the end of the packed ones. Where a row is one double,
+// the compiler is shown that, since a call of memcpy would take ten times as long as the copy.
+char* for_each_row(char* patch, int levels, const int* stride, const int* count, char* packed, auto copy) {
+  auto copy_rows = [=](std::ptrdiff_t rows, std::ptrdiff_t step, std::ptrdiff_t bytes) mutable {
+    for (std::ptrdiff_t i = 0; i < rows; ++i, packed += bytes) copy(patch + i * step, packed, bytes);
+    return packed;
+  };
+  if (levels == 0) return copy_rows(1, 0, count[0]);
+  if (levels == 1) return count[0] == 8 ? copy_rows(count[1], stride[0], 8) : copy_rows(count[1], stride[0], count[0]);
   for (std::ptrdiff_t i = 0; i < count[levels]; ++i)
-    for_each_row(patch + i * stride[levels - 1], levels - 1, stride, count, visit);
+    packed = for_each_row(patch + i * stride[levels - 1], levels - 1, stride, count, packed, copy);
+  return packed;
 }
 
 }  // namespace
@@ -252,15 +261,13 @@ float ARMCI_GetValueFloat(void* from, int rank) { return get_value<float>(from, 
 double ARMCI_GetValueDouble(void* from, int rank) { return get_value<double>(from, rank); }
 
 void armci_write_strided(void* patch, int levels, int stride[], int count[], char* packed) {
-  for_each_row(static_cast<char*>(patch), levels, stride, count,
-               [&](const char* row) { packed = std::copy_n(row, count[0], packed); });
+  for_each_row(static_cast<char*>(patch), levels, stride, count, packed,
+               [](const char* row, char* to, std::size_t bytes) { std::memmove(to, row, bytes); });
 }
 
 void armci_read_strided(void* patch, int levels, int stride[], int count[], char* packed) {
-  for_each_row(static_cast<char*>(patch), levels, stride, count, [&](char* row) {
-    std::memcpy(row, packed, count[0]);
-    packed += count[0];
-  });
+  for_each_row(static_cast<char*>(patch), levels, stride, count, packed,
+               [](char* row, const char* from, std::size_t bytes) { std::memcpy(row, from, bytes); });
 }
 
 FERRY_ARMCI_TRANSFER_CALLS(FERRY_ARMCI_ALIAS)

@@ -118,6 +118,15 @@ TEST(Armci, StridedCallsScaleAndIgnoreTheStrideOfASingleRow) {
   EXPECT_EQ(matrix[me][2], 0.0);
 }
 
+TEST(Armci, RowsOfOneDoubleArePackedAndUnpacked) {
+  double patch[] = {0, 1, 2, 3, 4, 5, 6, 7}, packed[4], back[8] = {};
+  int count[] = {8, 2, 2}, stride[] = {-16, 40};
+  armci_write_strided(patch + 2, 2, stride, count, reinterpret_cast<char*>(packed));
+  EXPECT_THAT(packed, ElementsAre(2, 0, 7, 5));
+  armci_read_strided(back + 2, 2, stride, count, reinterpret_cast<char*>(packed));
+  EXPECT_THAT(back, ElementsAre(0, 0, 2, 0, 0, 5, 0, 7));
+}
+
 TEST(Armci, StridesMayBeNegative) {
   const Shared<long> memory(4);
   long values[] = {1, 2, 3, 4}, back[4], scale = 10;
