@@ -48,7 +48,8 @@ class Section {
 
   // Has no dimensions, which the library refuses, unless the section is valid.
   ferry_shape shape() const {
-    ferry_shape shape{.dimensions = valid_ ? int(used_) : 0};
+    ferry_shape shape;  // To clear the unused dimensions would take as long as a short transfer.
+    shape.dimensions = valid_ ? int(used_) : 0;
     for (int d = 0; d < shape.dimensions; ++d) {
       shape.count[d] = axes_[d].count;
       shape.local_stride[d] = axes_[d].local_stride;

@@ -47,9 +47,15 @@ inline Action describe_put(const Segment& segment) {
 }
 
 // The size of the element divides that of a Pattern.
+inline Pattern pattern_of(Bytes element) {
+  Pattern pattern;
+  for (std::size_t i = 0; i < pattern.size(); ++i) pattern[i] = element[i & (element.size() - 1)];
+  return pattern;
+}
+
 inline Write describe_fill(const Target& target, Bytes element) {
   Write write{target.shard, {.segment = target.segment->id, .verb = Verb::put, .flags = Action::fill}};
-  for (std::size_t i = 0; i < write.pattern.size(); ++i) write.pattern[i] = element[i % element.size()];
+  write.pattern = pattern_of(element);
   return write;
 }
 

@@ -127,6 +127,9 @@ Status fill(Client& client, ferry_address to, std::size_t bytes, const ferry_typ
   const Metered metered(CallKind::put, &to, bytes);
   const Accesses::Bypass bypass(client.accesses, target, Patch(element.data(), to.offset, bytes));
   if (!bypass) return fill_under_access(client, target, to.offset, bytes, element);
+  const Pattern pattern = pattern_of(element);
+  const auto repeat = [&](const auto&, std::byte* part) { fill_bytes(pattern, part + to.offset, bytes); };
+  if (client.rma.writer.try_write(target, Patch(element.data(), to.offset, bytes), repeat)) return FERRY_OK;
   return accepted(client, target, client.rma.writer.fill(target, to.offset, bytes, element), request);
 }
 
@@ -240,6 +243,27 @@ Status transfer(const char* call, const Patch& patch, Body body) {
   return issue_watched(call, [&](Client& client) { return body(client, patch); });
 }
 
+// A transfer of one row has the short path inlined. Fortran and Python describe even that by a shape.
+[[gnu::flatten, gnu::noinline]] Status put_row(const char* call, const ferry_address& to, const void* from,
+                                               std::size_t bytes, ferry_request* request) {
+  return transfer(call, {from, to.offset, bytes},
+                  [&](Client& client, const Patch& patch) { return put(client, to, patch, request); });
+}
+
+[[gnu::flatten, gnu::noinline]] Status get_row(const char* call, void* to, const ferry_address& from, std::size_t bytes,
+                                               ferry_request* request) {
+  return transfer(call, {to, from.offset, bytes},
+                  [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
+}
+
+[[gnu::flatten, gnu::noinline]] Status accumulate_row(const char* call, const ferry_address& to, const void* from,
+                                                      std::size_t bytes, const ferry_type& type, const void* scale,
+                                                      ferry_request* request) {
+  return transfer(call, {from, to.offset, bytes}, [&](Client& client, const Patch& patch) {
+    return accumulate(client, to, patch, type, scale, request);
+  });
+}
+
 // Runs body(client, id) for a live request, and retires the handle unless the request still is.
 template <class Body>
 Status with_request(const char* call, ferry_request* request, Body body) {
@@ -266,9 +290,8 @@ using namespace ferry;
 
 // ---- Transfers ----
 
-[[gnu::flatten]] ferry_status ferry_put(ferry_address to, const void* from, size_t bytes, ferry_request* request) {
-  return transfer(__func__, {from, to.offset, bytes},
-                  [&](Client& client, const Patch& patch) { return put(client, to, patch, request); });
+ferry_status ferry_put(ferry_address to, const void* from, size_t bytes, ferry_request* request) {
+  return put_row(__func__, to, from, bytes, request);
 }
 
 ferry_status ferry_fill(ferry_address to, size_t bytes, ferry_type type, const void* value, ferry_request* request) {
@@ -276,16 +299,13 @@ ferry_status ferry_fill(ferry_address to, size_t bytes, ferry_type type, const v
                   [&](Client& client, const Patch&) { return fill(client, to, bytes, type, value, request); });
 }
 
-[[gnu::flatten]] ferry_status ferry_get(void* to, ferry_address from, size_t bytes, ferry_request* request) {
-  return transfer(__func__, {to, from.offset, bytes},
-                  [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
+ferry_status ferry_get(void* to, ferry_address from, size_t bytes, ferry_request* request) {
+  return get_row(__func__, to, from, bytes, request);
 }
 
-[[gnu::flatten]] ferry_status ferry_accumulate(ferry_address to, const void* from, size_t bytes, ferry_type type,
-                                               const void* scale, ferry_request* request) {
-  return transfer(__func__, {from, to.offset, bytes}, [&](Client& client, const Patch& patch) {
-    return accumulate(client, to, patch, type, scale, request);
-  });
+ferry_status ferry_accumulate(ferry_address to, const void* from, size_t bytes, ferry_type type, const void* scale,
+                              ferry_request* request) {
+  return accumulate_row(__func__, to, from, bytes, type, scale, request);
 }
 
 ferry_status ferry_accumulate_misaligned(ferry_address to, const void* from, size_t bytes, ferry_type type,
@@ -297,12 +317,14 @@ ferry_status ferry_accumulate_misaligned(ferry_address to, const void* from, siz
 
 ferry_status ferry_put_strided(ferry_address to, const void* from, const ferry_shape* shape, ferry_request* request) {
   if (shape == nullptr) return null_shape(__func__);
+  if (shape->dimensions == 1) return put_row(__func__, to, from, shape->count[0], request);
   return transfer(__func__, {from, to.offset, *shape},
                   [&](Client& client, const Patch& patch) { return put(client, to, patch, request); });
 }
 
 ferry_status ferry_get_strided(void* to, ferry_address from, const ferry_shape* shape, ferry_request* request) {
   if (shape == nullptr) return null_shape(__func__);
+  if (shape->dimensions == 1) return get_row(__func__, to, from, shape->count[0], request);
   return transfer(__func__, {to, from.offset, *shape},
                   [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
 }
@@ -310,6 +332,7 @@ ferry_status ferry_get_strided(void* to, ferry_address from, const ferry_shape* 
 ferry_status ferry_accumulate_strided(ferry_address to, const void* from, const ferry_shape* shape, ferry_type type,
                                       const void* scale, ferry_request* request) {
   if (shape == nullptr) return null_shape(__func__);
+  if (shape->dimensions == 1) return accumulate_row(__func__, to, from, shape->count[0], type, scale, request);
   return transfer(__func__, {from, to.offset, *shape}, [&](Client& client, const Patch& patch) {
     return accumulate(client, to, patch, type, scale, request);
   });
