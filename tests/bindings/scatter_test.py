@@ -1,4 +1,5 @@
 """Arrays of indices, ufunc.at and extremes, against NumPy. Every rank runs the same tests in the same order."""
+import tracemalloc
 import unittest
 
 import ferry
@@ -69,6 +70,27 @@ class GlobalArrays(unittest.TestCase):
                             ufunc.at(array, index, np.roll(values_for(index), number))
                         np.maximum.at(array, np.s_[1, ::2], 31)
                     assert_array_equal(a[...], model)
+
+    def test_rows_travel_whole_in_any_tiles(self):
+        model = np.arange(1, 1 + 6 * 5 * 3001, dtype=np.int32).reshape(6, 5, 3001)
+        chequered = np.indices((2, 1, 4)).sum(0) % 2
+        for tile, present in (None, None), ((4, 2, 700), None), ((4, [1, 4], [1, 0, 900, 900, 1200]), None), (
+                (3, 5, 1000), chequered):
+            with ferry.zeros(model.shape, model.dtype, tile=tile, present=present) as a:
+                a.fill_tiles(model.__getitem__)
+                whole = a[...]
+                for index in (np.s_[[5, 0, 5]], np.s_[[[1], [-1]], [0, 4, 2], 650:-3], np.s_[..., [3, 3], 1:901],
+                              np.s_[[0, 1], ..., 7:], np.s_[[2, 4], None, ...], np.s_[[1], :, 9:2], np.s_[[], 1],
+                              np.s_[[1, 2], :, 5:6], np.s_[[1, 2], ::-2], np.s_[[0], ..., None], model[..., 0] % 2 == 0):
+                    assert_array_equal(a[index], whole[index], strict=True)
+
+    def test_rows_need_no_address_for_each_element(self):
+        with ferry.zeros((64, 4096), tile=(16, 1024)) as a:
+            tracemalloc.start()
+            rows = a[np.arange(64)[::-1]]
+            most = tracemalloc.get_traced_memory()[1]
+            tracemalloc.stop()
+            self.assertLess(most, 2 * rows.nbytes)
 
     def test_an_absent_tile_gives_and_takes_only_zeros(self):
         with ferry.zeros((4, 4), tile=(2, 2), present=np.eye(2)) as a:

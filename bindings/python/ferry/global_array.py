@@ -20,7 +20,7 @@ from .joint_block import joint_block
 from .late_warnings import after_the_work
 from .opening import checking_arguments
 from .patience import persist
-from .points import Points
+from .points import Points, gathered
 from .read_only import read_only
 from .reading import Reading
 from .remote import RemoteArray, call_and_last_argument
@@ -108,7 +108,7 @@ class GlobalArray(Arithmetic):
         """The elements, and the index of the first. One element needs no Reading, which costs ten times its get."""
         if (point := point_of(index, self._tiling.shape)) is None:
             if has_arrays(index):
-                return Points(self, index).get(), ()
+                return gathered(self, index), ()
             selection = Selection(index, self.shape)
             return Reading(self, selection).wait(), [side.start for side in selection.ranges]
         holder, offset = self._tiling.locate(point)
@@ -133,7 +133,7 @@ class GlobalArray(Arithmetic):
             statements.refuse_writing_back(values, self._element_at(point))
             return self._write_one(_c.lib.ferry_put_strided, point, assigned(values, self._dtype))
         if has_arrays(index):
-            return Points(self, index).put(assigned(_local(values), self.dtype))
+            return Points.at(self, index).put(assigned(_local(values), self.dtype))
         selection = Selection(index, self.shape)
         statements.refuse_writing_back(values, (self._name, *selection.ranges))
         self._store(selection, values, may_refuse=True)
@@ -151,7 +151,7 @@ class GlobalArray(Arithmetic):
                                                 self._dtype, scale, reduction)
             return self._write_one(call, point, terms, _c.type_of(self._dtype), last)
         if has_arrays(index):
-            return Points(self, index).accumulate(terms, scale, reduction)
+            return Points.at(self, index).accumulate(terms, scale, reduction)
         selection = Selection(index, self.shape)
         block = selection.block_of(blocks.detached(terms))
         # A pool knows a task's accumulates by their shapes, so those must be the same in every run.

@@ -28,8 +28,7 @@ def integers(values: ArrayLike) -> NDArray[Any]:
 
 def coordinates(index: Any, shape: Sequence[int]) -> tuple[NDArray[np.intp], ...]:
     """For each axis, where along it each element of a[index] lies. It takes no memory for the other elements."""
-    items = [_as_array(item) for item in (index if isinstance(index, tuple) else (index,))]
-    spans = [0 if item is None or item is ... else item.ndim if _is_mask(item) else 1 for item in items]
+    items, spans = _items_and_spans(index)
     if sum(spans) > len(shape):
         raise IndexError(f"too many indices for the shape {shape}")
     # Each axis is cut down to the coordinates that the index names, and NumPy selects from that.
@@ -59,6 +58,23 @@ def coordinates(index: Any, shape: Sequence[int]) -> tuple[NDArray[np.intp], ...
                                      if isinstance(item, int) else item for item in rest)])
 
     return tuple(map(along, range(len(shape))))
+
+
+def as_rows(index: Any, shape: Sequence[int]) -> tuple[tuple[Any, ...], range | None]:
+    """If a[index] ends with a stretch of the last axis: an index for the other axes, and that. Else the whole index."""
+    items, spans = _items_and_spans(index)
+    unnamed, has_inner_dots = len(shape) - sum(spans), any(item is ... for item in items[:-1])
+    if unnamed > 0 and not has_inner_dots:
+        return items, range(shape[-1])
+    if unnamed >= 0 and isinstance(items[-1], slice) and (columns := range(shape[-1])[items[-1]]).step == 1:
+        return items[:-1], columns
+    return items, None
+
+
+def _items_and_spans(index: Any) -> tuple[tuple[Any, ...], list[int]]:
+    """A span is the number of axes that an item names."""
+    items = tuple(map(_as_array, index if isinstance(index, tuple) else (index,)))
+    return items, [0 if item is None or item is ... else item.ndim if _is_mask(item) else 1 for item in items]
 
 
 def _as_array(item: Any) -> Any:

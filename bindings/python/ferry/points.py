@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import bisect
+import itertools
 import math
 from typing import Any, Sequence
 
@@ -9,25 +11,54 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import survival
-from .indices import coordinates
+from .indices import as_rows, coordinates
 from .scattering import Elements
 from .tiling import Tiling
+
+WORTH_A_GATHER = 2048  # So many single elements take as long as one more call.
+
+
+def gathered(array: Any, index: Any) -> NDArray[Any]:
+    """array[index]. What a row has in one tile travels whole, with one gather for each series of equally wide tiles."""
+    items, columns = as_rows(index, array.shape)
+    if columns is None:
+        return Points.at(array, items).get()
+    rows = [along[..., None] for along in coordinates(items, array.shape[:-1])]
+    starts = array._tiling.starts[-1]
+    inner = starts[bisect.bisect_right(starts, columns.start):bisect.bisect_left(starts, columns.stop)]
+    cuts = np.unique([columns.start, *inner, columns.stop])  # A tile may have no width.
+    widths = np.diff(cuts)
+    firsts = np.flatnonzero(np.diff(widths, prepend=0, append=0))  # Of each series, and then the end.
+    if not columns or rows[0].size * len(columns) < WORTH_A_GATHER * (len(firsts) - 2):
+        return Points(array, np.broadcast_arrays(*rows, np.arange(columns.start, columns.stop))).get()
+    shape = rows[0].shape[:-1]
+    parts = [Points(array, np.broadcast_arrays(*rows, cuts[first:end])).get((int(widths[first]),))
+             .reshape(*shape, cuts[end] - cuts[first]) for first, end in itertools.pairwise(firsts)]
+    return np.concatenate(parts, -1, dtype=array.dtype) if len(parts) > 1 else parts[0]
 
 
 class Points:
     """Each method is one gather or scatter, which waits out a silent node."""
 
-    def __init__(self, array: Any, index: Any) -> None:
-        self._array, self._coordinates = array, coordinates(index, array.shape)
+    def __init__(self, array: Any, along_axes: Sequence[NDArray[np.intp]]) -> None:
+        self._array, self._coordinates = array, along_axes
         holders, positions = _locate(array._tiling, self._coordinates)
         self._shape = np.shape(holders)
         self._present: Any = ... if array._tiling.present is None else holders >= 0
         ranks = np.array(array._owners, np.intc)[holders[self._present]]
         self._elements = Elements(array._segment._handle, array.dtype, ranks, positions[self._present])
 
-    def get(self) -> NDArray[Any]:
-        result = np.zeros(self._shape, self._array.dtype)
-        result[self._present] = self._patiently(self._elements.get)
+    @classmethod
+    def at(cls, array: Any, index: Any) -> Points:
+        return cls(array, coordinates(index, array.shape))
+
+    def get(self, row: tuple[int, ...] = ()) -> NDArray[Any]:
+        """`row` is as in Elements.get(). None may leave its tile."""
+        found: NDArray[Any] = self._patiently(self._elements.get, row)
+        if self._present is ...:
+            return found
+        result = np.zeros(self._shape + row, self._array.dtype)
+        result[self._present] = found
         return result
 
     def put(self, values: NDArray[Any]) -> None:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from typing import Any, Callable
 
 import numpy as np
@@ -27,9 +28,11 @@ class Elements:
         self._offsets = np.ascontiguousarray(positions, np.intp) * dtype.itemsize
         self._addresses = _c.Addresses(segment, self._ranks.ctypes.data, self._offsets.ctypes.data, ranks.size)
 
-    def get(self, *, wait: bool = True) -> Any:
-        out = np.empty(self.shape, self._dtype)
-        return run_get(_blocking, (lib.ferry_gather, out.ctypes.data, self._addresses, out.itemsize), out, wait=wait)
+    def get(self, row: tuple[int, ...] = (), *, wait: bool = True) -> Any:
+        """With the shape of a `row`, each position is where one begins."""
+        out = np.empty(self.shape + row, self._dtype)
+        arguments = lib.ferry_gather, out.ctypes.data, self._addresses, out.itemsize * math.prod(row)
+        return run_get(_blocking, arguments, out, wait=wait)
 
     def put(self, values: ArrayLike, *, wait: bool = True) -> Any:
         return self._write(lib.ferry_scatter, values, self._dtype.itemsize, wait=wait)

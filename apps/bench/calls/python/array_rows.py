@@ -88,6 +88,7 @@ def add_reads_and_writes(plan: Plan) -> None:
     alone("GlobalArray.__getitem__", "a[-1, -1], far", lambda s: s.a[-1, -1])
     alone("GlobalArray.__getitem__", "a[5, :]", lambda s: np.array(s.a[5, :]))
     alone("GlobalArray.__getitem__", "a[::2, ::2]", lambda s: np.array(s.a[::2, ::2]))
+    alone("GlobalArray.__getitem__", "a[rows]", lambda s: s.a[np.arange(len(s.a))[::-4]])
     alone("GlobalArray.get", "a.get()", lambda s: s.a.get(), lambda s: s.a.copy())
     alone("GlobalArray.get", "a.get(), 32x32 tiles", lambda s: s.a.get(), lambda s: s.a.copy(), tile=(32, 32))
     alone("GlobalArray.__array__", "np.array(a)", lambda s: np.array(s.a))
