@@ -115,3 +115,12 @@ The commit `ddc3cc44` has a first form of most of this, and its figures. Nobody 
 2. Keep a shard from going home to a node that still lags.
 3. Show both on the rig, with one of 16 machines stopped for most of each tenth of a second, and look for the last shard that stayed.
 4. Measure deals against `FERRY_SHED=off` on real machines, by turns. Make none during a fill unless that gains.
+
+## Questions for 32 machines
+
+The rig's links cost no processor time, and its kernel goes on while a machine is stopped. So only real machines can say:
+
+1. Are the defaults slower than `6bee394d` on healthy machines, and how much of that is encryption, deals or the tests of links?
+2. With one machine starved of processor time on purpose, what does the rule for laggards gain?
+
+Thirty-two are the fewest on which a node's buddies are not everybody.
