@@ -81,7 +81,7 @@ class GlobalArrays(unittest.TestCase):
                 whole = a[...]
                 for index in (np.s_[[5, 0, 5]], np.s_[[[1], [-1]], [0, 4, 2], 650:-3], np.s_[..., [3, 3], 1:901],
                               np.s_[[0, 1], ..., 7:], np.s_[[2, 4], None, ...], np.s_[[1], :, 9:2], np.s_[[], 1],
-                              np.s_[[1, 2], :, 5:6], np.s_[[1, 2], ::-2], np.s_[[0], ..., None], model[..., 0] % 2 == 0):
+                              np.s_[[1, 2], :, 5:6], np.s_[[1, 2], ::-2], np.s_[[0], ..., None], model[..., 0] % 2 > 0):
                     assert_array_equal(a[index], whole[index], strict=True)
 
     def test_rows_need_no_address_for_each_element(self):
