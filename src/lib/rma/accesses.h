@@ -147,7 +147,10 @@ class Accesses {
   Status show(ShardId shard, Outcomes& outcomes, Status issued, bool is_applied = false);
   Status await_applied(ShardId shard, bool in_both_copies = false);
   // These need mutex_ too.
-  void share_stores(const PartRange& range) { ferry::share_stores(open_.overlapping(range, Among::writers), range); }
+  void share_stores(const PartRange& range) {
+    const Access* const only = open_.only();
+    if (only == nullptr || !only->agreed.empty()) ferry::share_stores(open_.overlapping(range, Among::writers), range);
+  }
   void show_stores(const PartRange& range, const Patch& patch);
 
   bool covers(PartRange range, Among among);

@@ -41,6 +41,8 @@ class OpenAccesses {
   void add(Draft draft) noexcept;  // The access stays at its address.
   void remove(const Access& access);
 
+  // Null unless exactly one is open.
+  [[nodiscard]] const Access* only() const { return by_range_.size() == 1 ? &by_range_.begin()->second : nullptr; }
   // The oldest with that pointer, or null. Two have the same pointer only if they read the same range.
   Access* find(const void* pointer) const;
   std::span<Access* const> holding() const { return holding_; }           // Those that have a hold.

@@ -72,6 +72,7 @@ Status Accesses::put_stores(const Target& target, const PartRange& range, const 
 Status Accesses::foresee(const PartRange& range, const Patch& patch, const Effect& effect, bool is_stored,
                          const Access* ending, Outcomes& outcomes) {
   std::unique_lock lock(mutex_);
+  if (ending != nullptr && ending == open_.only()) return FERRY_OK;
   if (open_.any_overlapping(range, Among::all, std::mem_fn(&Access::may_lag))) {
     lock.unlock();
     if (const Status status = await_applied(range.shard)) return refuse_if_timed_out(status, attachment_, range.shard);
