@@ -124,3 +124,19 @@ The rig's links cost no processor time, and its kernel goes on while a machine i
 2. With one machine starved of processor time on purpose, what does the rule for laggards gain?
 
 Thirty-two are the fewest on which a node's buddies are not everybody.
+
+They had 6 cores, and links of 355 to 431 MB/s, of which the slowest had 97 to 299. The code was `12cdf7df`, with 32 MiB a rank. The file is `starved-32`, and every run was verified.
+
+| Operations/s a machine | Runs of 12 s, by turns | 35 s | One loses 85% of each core, 25 s | 94%, 35 s |
+|---|---|--:|--:|--:|
+| `6bee394d` with `--prefetch 15`, not encrypted | 4,490, 7,060 | | | |
+| The defaults | 5,900, 6,130 | 7,540 | 5,310 | 3,070 |
+| `FERRY_SHED=off` | 6,730, 7,300, 6,320 | 7,200 | 5,020 | |
+| Not encrypted | 6,720, 7,650 | | | |
+| Neither | 6,970, 5,740 | | | |
+| The rule for laggards, `ddc3cc44` | | | 5,460 | **5,230** |
+
+- **A process of real-time priority on each core is a good model of a starved machine.** With it the defaults showed what we had seen among 256: no shedding, a stall of 9 s, and two fifths of the rate.
+- The rule gave 1.7 times that. It fired 6 s after the starving began, and the node was empty 6 s later. Its own ranks still held up the end by 4 s.
+- Deals pay for their copies only after about half a minute. They cost 12 to 16% of a run of 12 s, and gained 5% of one of 35, which is within the noise.
+- Nothing that adds concurrency helped: `--run-ahead 8` made 6,850, two lanes 6,740, and `--prefetch 15` 5,890, all without deals. A machine sent about 220 MB/s, which is what the *slowest* links could.
