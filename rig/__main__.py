@@ -46,7 +46,11 @@ def _parser() -> argparse.ArgumentParser:
     add("--ranks-per-node", type=count, default=2, help="(2)")
     add("--cores", type=count, default=0, help="give each machine so many cores; otherwise they share all")
     add("--zones", type=count, default=1, help="machine I is in zone zJ, where J is I modulo this (1)")
+    # Keeps the log's own failover out of a loss's figures; that gain was not measured. It is off because most jobs keep
+    # their own log. Use it to stand for a site that has an etcd. See journal/rig.md.
     add("--etcd", action="store_true", help="keep the log in an etcd outside the machines")
+    # Tries the slower way to rejoin; there is no gain to measure. It is off because a rebooted machine keeps its
+    # address. Use it to stand for spot machines. See journal/machines-that-come-and-go.md.
     add("--new-addresses", action="store_true", help="a machine has another address after each boot, as in a cloud")
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="in the job's environment")
     add("--pass", action="append", default=[], dest="options", metavar="OPTION", help="as in --pass=--zone={zone}")
@@ -67,6 +71,8 @@ def _parser() -> argparse.ArgumentParser:
     add("--begins", metavar="REGEX", help="the line from which time counts (Halcyon's work, or all nodes being up)")
     add = parser.add_argument_group("the results").add_argument
     add("--repeat", type=count, default=1, help="runs of each build (1)")
+    # Gives the rate to compare with. It is off because it doubles the time. Use it with many losses, which leave no
+    # calm to measure. See journal/rig.md.
     add("--control", action="store_true", help="also run each build without the schedule")
     add("--expect", action="append", default=[], metavar="'stall_s<5'", help="fail unless the job's figure is so")
     add("--out", type=Path, metavar="DIR", help="keep each run's output, figures and samples there")

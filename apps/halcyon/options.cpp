@@ -49,8 +49,8 @@ Options parse_options(int argc, char** argv) {
   // measurements. See journal/cache.md and journal/direct-gets.md.
   app.add_flag("--no-cache", options.no_cache, "Do not seal the input, so that nodes cannot cache it");
   // Gains no speed: it shows the rate for sums that are too wide to pack. On 64 machines that was 4,960 operations/s a
-  // machine against 6,960 (docs/scaling.md). It is off because the check is then no longer exact. Use it to predict the
-  // rate of a program whose terms use all their bits. See journal/packing.md.
+  // machine against 6,960. It is off because the check then allows for rounding. Use it to predict the rate of a
+  // program whose terms use all their bits. See journal/packing.md and journal/links-at-scale.md.
   app.add_flag(
       "--full-precision", options.full_precision,
       "Make contributions fill all 53 bits, so that they cannot be packed; the check then allows for rounding");

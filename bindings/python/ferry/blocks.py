@@ -73,7 +73,11 @@ def _outranks_a_conflict(error: BaseException) -> bool:
 
 @contextlib.contextmanager
 def snapshot(get: Callable[[], Any], write: bool) -> Iterator[np.ndarray]:
-    """A block that owns nothing."""
+    """A block that owns nothing.
+
+    `snapshot=True` lets others write meanwhile, and saves the round trip at a block's end. It is off because stale
+    values then raise nothing. Pass it if the values from the beginning will do. See journal/python-blocks.md.
+    """
     if write:
         raise ArgumentError("a snapshot is never put back, so it cannot be written: leave out snapshot=True")
     yield freeze(get())
