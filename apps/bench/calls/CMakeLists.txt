@@ -1,7 +1,7 @@
 # The programs behind `ferry bench calls`: one for each interface that is built, and one for MPI's references.
 # It looks for them in ../libexec/ferry-calls, from its own folder.
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/ferry-calls)
-set(destination ${CMAKE_INSTALL_BINDIR}/../libexec/ferry-calls)
+cmake_path(SET destination NORMALIZE ${CMAKE_INSTALL_BINDIR}/../libexec/ferry-calls)
 cmake_path(SET installed NORMALIZE ${CMAKE_INSTALL_FULL_BINDIR}/../libexec/ferry-calls)
 file(RELATIVE_PATH to_libraries ${installed} ${CMAKE_INSTALL_FULL_LIBDIR})
 
