@@ -12,7 +12,7 @@ set(module_dir ${CMAKE_INSTALL_LIBDIR}/fortran/ferry)
 target_include_directories(ferry_fortran PUBLIC
   $<BUILD_INTERFACE:${CMAKE_CURRENT_BINARY_DIR}/modules> $<INSTALL_INTERFACE:${module_dir}>)
 set_target_properties(ferry_fortran PROPERTIES Fortran_MODULE_DIRECTORY modules EXPORT_NAME fortran
-  VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR} INSTALL_RPATH "$ORIGIN")
+  SOVERSION 1 INSTALL_RPATH "$ORIGIN")
 
 configure_file(ferry-fortran.pc.in ferry-fortran.pc @ONLY)
 install(TARGETS ferry_fortran EXPORT ferry)

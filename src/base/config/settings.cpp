@@ -100,7 +100,8 @@ const SettingDefinition kDefinitions[] = {
      "For libarmci: relaxed lets floating-point accumulates merge, so that their rounding may vary. Rank 0's value "
      "counts."},
     {"FERRY_GIVE_UP", &Settings::give_up, "5min", "1ms..1000h",
-     "How long pools, libarmci, Python and Fortran go on waiting where they pass over timeouts. Then they give up."},
+     "How long pools, libarmci, Python and Fortran go on waiting where they pass over timeouts. Then they give up. "
+     "Unless it is set, all but libarmci wait for at least four times FERRY_EXPEL."},
     {"FERRY_LOG", &Settings::log, "warn", "debug|info|warn|error|off", "What agents and the launcher report."},
     {"FERRY_AGENT", &Settings::agent, "", "", "The path of ferry-agent, if it is not installed beside libferry."},
     {"FERRY_CONNECT", &Settings::connect, "", "", "Set by the launcher: a rank's number and its agent's socket."},
