@@ -18,6 +18,7 @@
 #include "base/time/backoff.h"
 #include "core/lane/lane_context.h"
 #include "core/lane/throttle.h"
+#include "core/lane/write_timer.h"
 
 namespace ferry {
 
@@ -145,6 +146,7 @@ class Stream {
   std::uint64_t acked_ = 0, numbered_ = 0, last_tag_ = 0;
   std::uint64_t puts_begun_ = 0, puts_finished_ = 0;
   std::size_t in_flight_ = 0;  // The weight of writes_.
+  WriteTimer timer_;
 
   std::uint32_t attempt_ = 0;
   std::uint64_t attempt_from_ = 0;  // Writes with lower numbers were last sent in earlier attempts.

@@ -13,6 +13,7 @@
 #include "base/time/pace.h"
 #include "memory/node/extra_buffers.h"
 #include "memory/node/loan.h"
+#include "memory/node/typical_wait.h"
 #include "memory/node/welcome.h"
 #include "memory/ops/door.h"
 #include "memory/ops/stray_calls.h"
@@ -119,6 +120,7 @@ struct NodeEntry {
   // How long it last took to acknowledge as a mirror, and when that was.
   std::atomic<Duration> lag;
   std::atomic<Instant> lag_at;
+  TypicalWait write_wait;  // Of this node's writes to the mirrored shards that it serves.
 
   // As a mirror, it gets a sealed get unless it would take longer than this. Within a machine the limit is not a link
   // but the processors, and a mirror spares them a copy (core/replication/lender.h). The favour is far too small
