@@ -2,7 +2,7 @@ add_library(ferry_core STATIC
   collectives/collectives.cpp collectives/collectives_door.cpp collectives/contribution.cpp
   conductor/seats.cpp view/ranks.cpp
   conductor/conductor.cpp conductor/failover.cpp conductor/gossip.cpp
-  conductor/moves.cpp conductor/room.cpp
+  conductor/laggard.cpp conductor/moves.cpp conductor/room.cpp
   conductor/expulsions.cpp liveness/crowding.cpp liveness/hearing.cpp
   conductor/shedding.cpp lane/link_meter.cpp conductor/dealing.cpp conductor/stragglers.cpp view/deal.cpp
   lane/holding.cpp lane/lane.cpp lane/lane_context.cpp lane/stream.cpp lane/stream_blocked.cpp lane/stream_repeats.cpp

@@ -35,12 +35,17 @@ struct Ping {
   bool is_valid(Bytes payload) const { return payload.empty(); }
 };
 
+// How long writes have lately taken, or 0 if there were none. See core/conductor/laggard.h.
+struct WriteWaits {
+  std::uint32_t for_you_us = 0;  // The sender's, to the receiver.
+  std::uint32_t usual_us = 0;    // The sender's, to a usual node.
+  std::uint32_t for_me_us = 0;   // Its partners', to the sender.
+};
+
 // What a node notices of its own link in passing. See core/conductor/shedding.h.
 struct LinkSigns {
-  Flag is_busy;              // One of its lanes works most of the time, which explains lag to and from it.
-  std::uint32_t lag_us = 0;  // How long its mirrors have lately taken to acknowledge.
+  WriteWaits waits;
   Flag is_lossy;
-  std::uint32_t your_lag_us = 0;  // How long the receiver has, if it is one of them.
   std::uint32_t usual_kib_s = 0;  // The most that any inquiry in the job has found usual, as far as it knows.
 };
 

@@ -172,6 +172,17 @@ TEST_P(Dealing, RepairsAvoidTheSlowLink) {
   EXPECT_EQ(mirrors_on(n1), 0);
 }
 
+TEST_P(Dealing, ASlowLinkSendsNoCopyForAnothersDeal) {
+  start({.node_of = {0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5}});
+  ASSERT_EQ(placement(r2).mirror, n2);
+  for (const NodeId node : {n1, n2}) {
+    job->agent(node).conductor.propose({.kind = EventKind::deal, .status = 16});
+    pass(3 * kLease);
+  }
+  EXPECT_EQ(placement(r2).mirror, n2);
+  EXPECT_EQ(mirrors_on(n2), 1);
+}
+
 TEST_P(Dealing, ANewAgentGetsTheMirrorsOfItsNode) {
   deal_all_of_n1();
   job->crash(n1, true);

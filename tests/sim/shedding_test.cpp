@@ -21,13 +21,14 @@ class Shedding : public Scenario {
       for (std::uint32_t to = 0; to < kNodes; ++to)
         job->network.slow_down(NodeId{from}, NodeId{to}, from == raw(one) || to == raw(one) ? of_one : of_others);
   }
-  // Keeps every shard's log busy. Returns how often any node became or ceased to be vacating.
+  // Ranks write to each shard in turn. Returns how often any node became or ceased to be vacating.
   int work_for(double leases) {
     int changes = 0;
     for (int step = 0; step < 8 * leases; ++step) {
       for (Process& process : job->processes)
         if (process.is_idle() && writes(process.rank))
-          for (int i = 0; i < 4; ++i) issue(process.rank, put, process.rank);
+          for (int i = 0; i < 4; ++i)
+            issue(process.rank, put, Rank(puts_[raw(process.rank)]++ % job->processes.size()));
       pass(kLease / 8);
       if (busy_node) job->agent(*busy_node).memory.header().inboxes[0].busy_ns += kLease / 8 / 1ns;
       for (std::uint32_t node = 0; node < job->nodes(); ++node) {
@@ -36,11 +37,6 @@ class Shedding : public Scenario {
       }
     }
     return changes;
-  }
-  void start_with_slow_reference() {  // Node 1, which has no sign of lag.
-    start({.node_of = {0, 1, 2, 3}, .latency = 20us});
-    writes = [&](Rank rank) { return rank == r2; };
-    set_delays(16 * kDelay);
   }
   // Until the first test of node 1 has begun, its link seems to carry that much more in each step.
   void work_until_first_test(std::uint64_t bytes) {
@@ -56,11 +52,12 @@ class Shedding : public Scenario {
     });
   }
 
-  std::function<bool(Rank)> writes = [](Rank) { return true; };  // To its own memory, and nobody else does.
-  std::optional<NodeId> busy_node;                               // Its first lane says that it works all the time.
+  std::function<bool(Rank)> writes = [](Rank) { return true; };
+  std::optional<NodeId> busy_node;  // Its first lane says that it works all the time.
 
  private:
   bool was_vacating_[kNodes] = {};
+  std::size_t puts_[2 * kNodes] = {};  // By rank.
 };
 INSTANTIATE_TEST_SUITE_P(, Shedding, testing::Combine(testing::Range(1, 3), testing::Values(true)));
 
@@ -183,7 +180,7 @@ TEST_P(Shedding, ALinkThatStaysUnderHalfAsFastStaysShed) {
   EXPECT_EQ(work_for(50), 0);
 }
 
-TEST_P(Shedding, ASlowNodeThatOnlyMirrorsShedsToo) {
+TEST_P(Shedding, ASlowNodeWhoseOwnRanksAreIdleShedsToo) {
   start_six();
   writes = [&](Rank rank) { return job->view().layout().home(rank) != n1; };
   set_delays(10 * kDelay);  // Without a bandwidth, the probes of its primaries add to what its link seems to carry.
@@ -199,41 +196,12 @@ TEST_P(Shedding, TheLagThatItCausesDoesNotHideASlowNode) {
   EXPECT_TRUE(job->view().is_vacating(n1));
 }
 
-// It has no sign of lag, as when its logs are too stuck to give samples.
-TEST_P(Shedding, AReferenceThatDidFarWorseTestsItself) {
-  start({.node_of = {0, 1, 2, 3}, .latency = 20us});
-  writes = [&](Rank rank) { return rank == r2; };
-  ASSERT_NE(placement(r2).mirror, n1);
-  set_delays(10 * kDelay);
-  EXPECT_EQ(work_for(12), 1);
-  EXPECT_TRUE(job->view().is_vacating(n1));
-}
-
-// It is a reference just after its link has slowed, so its last reading of the job's traffic is from before.
-TEST_P(Shedding, TrafficFromBeforeABadTestDoesNotClearALink) {
-  start_with_slow_reference();
-  work_until_first_test(1 * MiB);
-  EXPECT_EQ(work_for(6), 1);
-}
-
 // Its link slows just as its own inquiry begins.
 TEST_P(Shedding, TrafficFromBeforeAnInquiryDoesNotBeginARest) {
   start_six();
   set_delays(16 * kDelay);
   work_until_first_test(2 * MiB);
   EXPECT_EQ(work_for(7), 1);
-}
-
-// The test after the one in which it was a reference is the lucky one.
-TEST_P(Shedding, ALuckyFirstTestDoesNotClearAReferenceThatDidFarWorse) {
-  start_with_slow_reference();
-  work_until_first_test(0);
-  NodeHeader& header = job->agent(n1).memory.header();
-  const Instant first = header.link.saturate_until;
-  for (int step = 0; step < 8 * 4 && header.link.saturate_until.load() == first; ++step) work_for(0.125);
-  work_for(0.375);
-  header.inboxes[0].bytes_received += 2 * MiB;
-  EXPECT_EQ(work_for(5.5), 1);
 }
 
 // In every third test the link seems nearly half as fast as the others, as if TCP had held bytes back until then.
@@ -256,12 +224,11 @@ TEST_P(Shedding, NothingMovesWhenAllAreEquallySlow) {
   EXPECT_EQ(work_for(20), 0);
 }
 
-// It lags enough to be suspected, and the inquiry clears it.
 TEST_P(Shedding, NothingMovesForALittleOverAFactorOfTwo) {
   start_six();
   set_delays(kDelay * 5 / 2);
   EXPECT_EQ(work_for(20), 0);
-  EXPECT_NE(job->agent(n1).memory.header().link.saturate_until.load(), Instant{});
+  EXPECT_EQ(job->agent(n1).memory.header().link.saturate_until.load(), Instant{});
 }
 
 // The slowest link is full of the job's own traffic, and then another is.
@@ -346,7 +313,7 @@ TEST_P(Shedding, ABusyNodeIsNotTakenForASlowLink) {
 TEST_P(Shedding, ATestCountsForNothingIfTheNodeWasBusy) {
   start_six();
   set_delays(6 * kDelay);
-  EXPECT_EQ(work_for(2), 0);
+  work_until_first_test(0);
   ASSERT_NE(job->agent(n1).memory.header().link.saturate_until.load(), Instant{});
   busy_node = n1;
   EXPECT_EQ(work_for(12), 0);

@@ -109,7 +109,7 @@ void Conductor::handle(NodeId from, const wire::Ping& ping, Bytes) {
 void Conductor::handle(NodeId from, const wire::Pong& pong, Bytes) {
   const Instant now = outbox_.now();
   paths_.on_pong(from, pong, now);
-  shedding_.on_partner_signs(from, pong.link, now);
+  shedding_.on_pong(from, pong, now);
   dealing_.on_partner_load(from, pong.load, now);
   const bool is_astray = store_monitor_.on_pong(from, pong.store_is_silent, store_is_up(now), now);
   if (!is_astray && !paths_.is_blocked(from)) liveness_.on_pong(from, pong);

@@ -92,9 +92,10 @@ std::optional<Dealing::Reading> Dealing::compare() const {
   const bool is_full = own_.lag_us * 1us >= std::max<Duration>(lease() / 200, median(lags) * 3us / 2);
   const bool others_are_far_from_full = own_.lag_us / 3 >= median(lags);
   const std::uint64_t usual_rate = median(rates) * KiB * (others_are_far_from_full ? 8 : 7) / 7;
-  // What they would carry if they were as near to their best as this link is.
+  // What they would carry if they were as near to their best as this link is. Only a full link is at its best.
   const std::uint64_t like_rate = median(best_rates) * rates_here / std::max<std::uint64_t>(best_here, 1) * KiB;
-  return Reading{rates_here * KiB / nodes_here, std::max(usual_rate, like_rate), is_full, have_room};
+  return Reading{rates_here * KiB / nodes_here, is_full ? std::max(usual_rate, like_rate) : usual_rate, is_full,
+                 have_room};
 }
 
 void Dealing::Spell::add(const Reading& reading, bool agrees) {

@@ -3,6 +3,11 @@
 #include "base/data/bytes.h"
 
 namespace ferry {
+namespace {
+
+constexpr int kSilencesExcused = 2, kLeasesToForgetSilences = 32;
+
+}  // namespace
 
 // What was granted to an earlier agent of the node still binds us, since its ranks may be alive. What it granted is
 // void.
@@ -139,7 +144,10 @@ void Liveness::on_pong(NodeId from, const wire::Pong& pong) {
   if (!pong.answers_repeat) ponger.connected_at = now;
   ponger.has_connected |= !pong.answers_repeat;
   ponger.answered = std::max(ponger.answered, asked);
-  if (is_silent(from, now) || ponger.steady_from == kNever) ponger.steady_from = now + lease() / 2;
+  if (ponger.steady_from == kNever)
+    ponger.steady_from = now + lease() / 2;
+  else if (is_silent(from, now))
+    end_silence(ponger, now);
   ponger.heard_at = now;
   ponger.follows_log = pong.follows_log;
   ponger.lacks_store = pong.store_is_silent;
@@ -149,6 +157,13 @@ void Liveness::on_pong(NodeId from, const wire::Pong& pong) {
   ponger.repeat_at = std::max(ponger.repeat_at, asked + overdue_after());
   // A restarted agent does not know what its predecessors took from us, but all that is older than its joining.
   ponger.offer_version = std::max(pong.lease_from_view, ponger.met_in);
+}
+
+// Each time that a node gets its copies back and falls silent again, the job stalls for a lease and a repair.
+void Liveness::end_silence(Peer& peer, Instant now) const {
+  if (now >= peer.steady_from + kLeasesToForgetSilences * lease()) peer.silences = 0;
+  const int relapses = ++peer.silences - kSilencesExcused;
+  peer.steady_from = now + (relapses > 0 ? (4 << std::min(relapses, 3)) * lease() : lease() / 2);
 }
 
 Duration Liveness::silence(NodeId node, Instant now) const {

@@ -65,6 +65,7 @@ class Liveness : ConductorPart {
     Incarnation incarnation;
     bool watched = false, partner = false, follows_log = false, lacks_store = false, is_ailing = false;
     std::uint32_t stalled = 0;
+    int silences = 0;  // That followed each other closely. From the third on, it is steady only after 8 to 32 leases.
     Instant heard_at, steady_from = kNever, ping_at, granted_at;
     Instant repeat_at, repeated_at;
     bool is_vouched_for = false;  // As of the last poll. Once it is silent, only its own answer helps it.
@@ -78,6 +79,7 @@ class Liveness : ConductorPart {
   };
   Peer& peer(NodeId node);
   void ping(NodeId node, Instant now, bool repeat);
+  void end_silence(Peer& peer, Instant now) const;
   void ask_for_voucher(NodeId node, Instant now);
   Duration between_repeats(NodeId node, const Peer& peer, Instant now) const;
   Duration overdue_after() const { return lease() * 3 / 8; }

@@ -36,7 +36,7 @@ class Dealer {
       if (const NodeId host = std::exchange(group.host, kNoNode); is_surplus(group) && may_host(host, group))
         assign(group, host);
     for (Group& group : groups_)
-      if (group.host == kNoNode && is_surplus(group) && view.is_live(group.home)) assign(group, choose_host(group));
+      if (group.host == kNoNode && is_surplus(group) && can_send(group.home)) assign(group, choose_host(group));
   }
 
   const std::vector<Group>& groups() const { return groups_; }
@@ -51,6 +51,9 @@ class Dealer {
     const Load& load = loads_[raw(group.buddy)];
     return (load.given + group.ranks.size()) * kAllMirrors <= load.own * view_.node(group.buddy).dealt;
   }
+
+  // A copy from a slow link takes longest, and holds up the job more than the mirror does where it is.
+  bool can_send(NodeId id) const { return view_.is_live(id) && !view_.node(id).has_slow_link; }
 
   // A quarter more mirrors are an eighth more memory.
   bool may_host(NodeId id, const Group& group) const {

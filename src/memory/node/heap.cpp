@@ -81,6 +81,7 @@ bool Heap::reserve(Place place, std::uint64_t bytes, Room& earmarked) {
   const bool fits = !is_unchecked || can_spare(std::max(being_taken, kCheckEvery) + promised_, bytes) ||
                     (prepaid == bytes && spare_for_copies(memory_) >= being_taken);
   const bool is_reserved = fits && reserve_pages_in_parallel(memory_.at(place), bytes);
+  taken_ += bytes;
   being_taken_ -= bytes;
   return is_reserved;
 }

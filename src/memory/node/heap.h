@@ -29,6 +29,9 @@ class Heap {
   Place allocate(std::uint64_t bytes, Room& earmarked);
   [[nodiscard]] bool reserve(Place place, std::uint64_t bytes, Room& earmarked);
   void release(Place place, std::uint64_t bytes);
+  // How much `reserve` has asked of the kernel so far, and whether some thread is at it.
+  std::uint64_t taken() const { return taken_; }
+  bool is_taking() const { return being_taken_ > 0; }
 
   // As release, except that the bytes stay until their room is needed. Until then `unshelve` can take them back.
   // Scraps go first, since they help only while there is room for a copy of them. Returns a ticket.
@@ -79,6 +82,7 @@ class Heap {
   NodeMemory memory_;
   WarmBlocks warm_{memory_, *this};
   std::atomic<std::uint64_t> openings_ = 0, unchecked_ = 0, being_taken_ = 0, receiving_ = 0;
+  std::atomic<std::uint64_t> taken_ = 0;
   std::atomic<std::uint64_t>& promised_;  // The sum of `spare` over all that is earmarked.
   std::atomic<bool> has_garbage_ = false;
   std::mutex mutex_;  // Guards the rest, and is never held across a system call.
