@@ -34,14 +34,14 @@ class OpenPool : public Job {
     on_all([count] { EXPECT_OK(enter(count)); });
   }
 
-  static ferry_status enter(int64_t count) {
+  static void pass_entry_point() {
     const ferry_saved* saved = nullptr;
     EXPECT_OK(ferry_catch_up(nullptr, &saved));
     EXPECT_OK(saved ? ferry_saved_restore(saved, 0, &sums) : ferry_alloc(8, nullptr, &sums));
     ferry_saved_close(saved);
     EXPECT_OK(ferry_admit(&sums, 1, nullptr, 0));
-    return ferry_tasks_begin(count, &sums, 1, &pool);
   }
+  static ferry_status enter(int64_t count) { return pass_entry_point(), ferry_tasks_begin(count, &sums, 1, &pool); }
   void let_in(int rank) {
     await_newcomer(rank);
     on(rank, [count = count_] { EXPECT_OK(enter(count)); });
@@ -102,6 +102,39 @@ TEST_P(Newcomer, DoesNotKeepATaskAliveThatKillsEachOfThem) {
     EXPECT_STATUS(end(), FERRY_ERR_TASK);
     EXPECT_THAT(ferry_last_error(), testing::HasSubstr("task 0 was begun 3 times"));
   });
+}
+
+// Rank 2 dies while its agent misses the outcome of that round of the job. A newcomer then joins the pool.
+// Returns the status of the pool's beginning, if that has such a round.
+std::optional<ferry_status> die_after(uint64_t round) {
+  Job job({3, 1, {"LD_PRELOAD=" MISSED_OUTCOMES_LIBRARY, "ASAN_OPTIONS=verify_asan_link_order=0"}, true});
+  job.on_all([] { OpenPool::pass_entry_point(); });
+  board->missed_round = round;
+  board->deaf_agents[0] = job.agent(2);
+  job.start_all([] { return ferry_tasks_begin(3, &sums, 1, &pool); });
+  await("the round", [&] { return board->outcomes_missed > 0 || job.has_finished(2); });
+  const bool has_round = board->outcomes_missed > 0;
+  if (has_round) job.crash_rank(2);
+  board->missed_round = 0;
+  const auto status = ferry_status(job.finish(0));
+  EXPECT_EQ(job.finish(1), status);
+  has_round ? job.await_newcomer(2) : void(job.finish(2));
+  if (has_round) job.on(2, [] { EXPECT_OK(OpenPool::enter(3)); });
+  const ferry_status due = has_round && status == FERRY_OK ? FERRY_ERR_RANKS_FAILED : FERRY_OK;
+  job.on_all([=] {
+    work();
+    EXPECT_STATUS(end(), due) << "after round " << round;
+    EXPECT_EQ(get({sums, ferry_rank(), 0}), term_of(0) + term_of(1) + term_of(2));
+  });
+  return has_round ? std::optional(status) : std::nullopt;
+}
+
+TEST(Newcomers, ADeathInAnyRoundThatBeginsTheirPoolIsReportedOnce) {
+  int reported_at_once = 0;
+  std::optional<ferry_status> status;
+  for (uint64_t round = 1; status != FERRY_OK && round < 30; ++round)
+    reported_at_once += (status = die_after(round)) == FERRY_ERR_RANKS_FAILED;
+  EXPECT_GE(reported_at_once, 6);
 }
 
 // Rank 0 waits in the meeting, and rank 2 keeps that from ending.

@@ -73,6 +73,7 @@ Status create_segment_that_fits(Client& client, Rounds& rounds, SegmentKind kind
 }
 
 void enter_pool(Client& client, Pool::Plan plan, Meetings::Room room) {
+  plan.failures = client.history.failures;
   client.pool.emplace(client.attachment, client.rma, client.history, client.entrance, client.watch, std::move(plan),
                       std::move(room));
   client.watch.begin();
@@ -105,7 +106,6 @@ Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
   for (Segment* output : plan.outputs)
     if (const Status status = begin_phase(client, rounds, *output)) return status;
   for (Segment* output : plan.outputs) output->in_pool = true;
-  plan.failures = rounds.failures();
   plan.id = plan.hidden->id;
   if (const Status status = client.entrance.open_pool(rounds, bytes_of<Pool::Terms>(plan))) return status;
   enter_pool(client, std::move(plan), std::move(room));

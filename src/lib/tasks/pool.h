@@ -31,12 +31,12 @@ class Pool {
     SegmentId id;                    // Of the hidden segment.
     std::uint32_t cells;
     Rank host;
-    std::uint32_t failures;                // As of the collective that began the pool.
     std::uint32_t failures_before_claims;  // No rank among these can have claimed a task.
   };
   struct Plan : Terms {
     std::vector<Segment*> outputs;
     Segment* hidden;  // The counter and the cells, in the part of `host`. It is unmirrored if any output is.
+    std::uint32_t failures;  // When this process entered the pool. Any later ones are for its end to report.
   };
 
   // It follows the last round of the collective that begins the pool, so it needs no heap.
