@@ -38,6 +38,15 @@ came, and one that catches it assumes that a collective has agreed on who failed
 Nor could `ferry_rank_failed` simply report sooner. Survivors divide their work by it, and rely on its being the same on all of them.
 So the early answer is another call, `ferry_rank_dead`.
 
+A mutex that is taken from a dead node first asks every shard, so that no write of that node lands later. The wait does not, and we suspected that a signal could
+follow `FERRY_ERR_DEAD_RANK`. It cannot, since only one shard matters, and the wait's own get is that question:
+
+- A rank that dies alone is reported only once its agent has delivered or dropped all of its writes.
+- A rank hears of a failed node only once its own node's lanes have cut that off, which covers a word that is served there.
+- Any other get carries the count of failures, and no primary answers it before it has cut off as many.
+
+`ADeadSender.HasNoSignalThatLandsAfterItsDeathHasEndedAWait` holds signals back in a paused agent's sockets until others have heard of the death. It passed from the start.
+
 ## Any of several requests
 
 A local get or a put is complete at once, and has the id 0. Passing over those, as MPI does over null requests, would make a loop skip

@@ -102,6 +102,34 @@ TEST_P(ADeadSender, EndsOnlyTheWaitsThatItHasLeftUnmet) {
   });
 }
 
+// The word's agent is paused, so it has yet to read the last signals when the other nodes hear of the death.
+TEST_P(ADeadSender, HasNoSignalThatLandsAfterItsDeathHasEndedAWait) {
+  Job job({3, 2, {"FERRY_TIMEOUT=1min", "FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
+  const std::array<ferry_address, 2> flags{
+      {{job.allocate(KiB), 0, 0}, {job.allocate(KiB, {.unmirrored = true}), 1, 0}}};
+  const auto send = [=] {
+    for (int i = 0; i < 16; ++i) EXPECT_OK(send_pattern(flags.at(i % 2), 8, 1, FERRY_SIGNAL_ADD));
+  };
+  job.on(4, [=] { send(), flush(0), flush(1); });
+  job.pause_agent(0);
+  job.on(4, send);
+  for (const int rank : {0, 1, 2, 3})
+    job.start(rank, [=] {
+      int64_t seen = 0;
+      await("the news", [] { return ferry_rank_dead(4) != 0; });
+      ++board->rounds[rank];
+      EXPECT_STATUS(ferry_wait_until(flags.at(rank % 2), FERRY_INT64, FERRY_LT, 0, 4, 0, &seen), FERRY_ERR_DEAD_RANK);
+      return seen;
+    });
+  GetParam() ? job.crash_node(2) : job.crash_rank(4);
+  if (GetParam()) await("the first waits", [] { return board->rounds[2] + board->rounds[3] == 2; });
+  std::this_thread::sleep_for(100ms);
+  job.resume(0);
+  const std::array seen{job.finish(0), job.finish(1), job.finish(2), job.finish(3)};
+  job.expect_failures_reported();
+  for (const int rank : {0, 1, 2, 3}) EXPECT_EQ(job.on(rank, [=] { return get(flags.at(rank % 2)); }), seen.at(rank));
+}
+
 TEST(Signals, ALongWaitSeldomWakes) {
   Job job({2, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
   const ferry_address flag{job.allocate(8), 0, 0};
