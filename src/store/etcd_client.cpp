@@ -400,7 +400,7 @@ void EtcdClient::read_watch() {
   for (std::size_t end; !ended && (end = text.find('\n')) != text.npos; text.erase(0, end + 1)) {
     const std::optional<News> news = news_of(std::string_view(text).substr(0, end));
     if (!news) return watch_.reset();
-    if (!news->puts.empty()) watcher_.on_puts(news->puts);
+    if (!news->puts.empty()) watcher_.on_puts(news->puts, !news->deleted.empty());
     if (!news->deleted.empty()) watcher_.on_delete(news->deleted);
     if (news->is_compacted) watcher_.on_compacted();
     ended = news->is_compacted || news->is_cancelled;

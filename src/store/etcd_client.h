@@ -54,9 +54,9 @@ class EtcdClient {
     bool is_learner;
   };
   struct Watcher {
-    std::function<void(const std::vector<Entry>&)> on_puts;            // Whole revisions, in order.
-    std::function<void(const std::set<std::string>& keys)> on_delete;  // After the puts that came with it.
-    std::function<void()> on_compacted;                                // The watch could not start that far back.
+    std::function<void(const std::vector<Entry>&, bool with_deletions)> on_puts;  // Whole revisions, in order.
+    std::function<void(const std::set<std::string>& keys)> on_delete;             // After the puts that came with it.
+    std::function<void()> on_compacted;  // The watch could not start that far back.
   };
 
   // Starts with member `preferred` (modulo their number), so that many clients spread out.

@@ -46,8 +46,8 @@ class EtcdHistory {
 
   bool has_ended() const { return has_ended_; }  // It has the batch of end_run().
   void on_delete(const std::set<std::string>& keys);
-  // If a watch has shown that one of these batches was deleted or written again. Returns whether it did.
-  bool delete_if_spoilt();
+  bool is_spoilt() const { return is_spoilt_; }  // One of these batches has been deleted or written again.
+  bool delete_if_spoilt();                       // Returns whether it did.
 
   // Takes the entries, in the order of their revisions, and returns the batches among them that are new. What no
   // machine of the job has written is passed over.

@@ -93,7 +93,8 @@ class EtcdLog final : public EventLog {
     expects_watch_ = true;
     etcd_.watch(run_.log(), history_.revision() + 1,
                 {.on_puts =
-                     [this](const auto& entries) {
+                     [this](const auto& entries, bool with_deletions) {
+                       if (with_deletions) doubt_news();
                        held_.insert(held_.end(), entries.begin(), entries.end());
                        if (is_watch_trusted_) deliver(std::exchange(held_, {}));
                      },
@@ -182,8 +183,14 @@ class EtcdLog final : public EventLog {
     }
     if (history_.is_tampered_with() && !is_in_doubt_) await_mending();
     removed_ |= history_.has_ended();
-    if (!events.empty()) listener_.on_events(events);
+    if (events.empty()) return;
+    if (history_.is_spoilt()) doubt_news();
+    listener_.on_events(events);
   }
+
+  // Whoever writes after a batch was spoilt may never have read that. So the agents get such news only once the other
+  // launchers have shown the same history.
+  void doubt_news() { options_.trust.on_contact(Duration::max()); }
 
   void await_mending() {
     if (!std::exchange(warned_of_tampering_, true))

@@ -457,6 +457,40 @@ TEST(AnEtcdWithAStranger, IsNotTakenForOneThatHasGoneOnWithoutTheClient) {
   }
 }
 
+// The sleeper's watch outlasts its pause. Meanwhile another has gone on without the batch that it alone has read.
+TEST(AnEtcdWithAStranger, GivesNobodyNewsAfterASpoiltBatchWithoutADoubt) {
+  EtcdCluster etcd(1);
+  for (const std::string deed : {"del", "put"}) {
+    SCOPED_TRACE(deed);
+    const EtcdRun run = meet(etcd.access(), {.job = deed, .limit = 1min}).run;
+    ScriptedTrust trust;
+    trust.is_given = true;
+    std::mutex pause;
+    std::atomic<int> absences_before_news = 0;
+    Recorder sleeper([&](EventLog::Listener listener) {
+      listener.on_events = [&, pass_on = listener.on_events](std::span<const Event> events) {
+        absences_before_news = trust.absences.exchange(0);
+        pass_on(events);
+        const std::lock_guard awake(pause);
+      };
+      return make_etcd_log({.access = etcd.access(), .run = run, .trust = trust.trust()}, listener);
+    });
+    {
+      const std::lock_guard paused(pause);
+      sleeper->append(numbered(0, 0));
+      sleeper.await_size(1);
+      const std::string last = EtcdClient(etcd.access(), 0).get(run.head()).entries.at(0).value;
+      etcd.control(deed + ' ' + last + (deed == "put" ? " junk" : ""));
+      Recorder other([&](EventLog::Listener listener) { return make_etcd_log({etcd.access(), run}, listener); });
+      other->append(numbered(1, 0));
+      other.await_size(1);
+      EXPECT_EQ(other.events(), std::vector{numbered(1, 0)});
+    }
+    sleeper.await_size(2);
+    EXPECT_GT(absences_before_news, 0);
+  }
+}
+
 TEST_F(EtcdLog, IsNotReadWithABatchLeftOut) {
   write_and_check(10);
   write_and_check(10);
