@@ -192,7 +192,7 @@ void JobStore::announce(Intent intent) {
 }
 
 void JobStore::tell_of_machine(const View& view) {
-  const std::uint32_t votes = own_ ? own_->votes() : 0;
+  const std::uint32_t votes = !own_ ? 0 : has_only_copy_ && own_->has_vote() ? 1 : own_->votes();
   if (plaque_) plaque_->show({plan_.machine, plan_.zone, votes > 0 && own_->has_vote(), votes});
   if (plan_.machine != 0 || plan_.rejoin || !view.started() || std::exchange(has_judged_zones_, true)) return;
   if (const std::string doubt = doubt_about_zones(view); !doubt.empty()) spdlog::warn("{}", doubt);
@@ -274,7 +274,7 @@ std::unique_ptr<EventLog> JobStore::connect_to_keeper(EventLog::Listener listene
 
 std::unique_ptr<EventLog> JobStore::open_folder(bool is_keeper, EventLog::Listener listener) {
   is_in_folder_ = true;
-  has_folder_failed_ = false;
+  has_folder_failed_ = has_only_copy_ = false;
   FolderLogOptions options{.folder = own_->log_folder(), .known = received_, .digest = digest_, .is_keeper = is_keeper};
   if (!past_.empty() && MovableLog::is_move(past_.back(), 0)) options.past = past_;
   if (offer_.epoch > 0) options.sure_at = offered_at_;
@@ -284,6 +284,7 @@ std::unique_ptr<EventLog> JobStore::open_folder(bool is_keeper, EventLog::Listen
   options.history = history_;
   options.trust = canvass_->trust();
   options.is_keeper_there = [this] { return is_keeper_there_.load(); };
+  options.on_move_to_memory = [this] { has_only_copy_ = true, wakeup_.signal(); };
   options.on_end = [this](FolderLogOptions::End end) {
     const std::lock_guard lock(mutex_);
     has_folder_failed_ = end == FolderLogOptions::End::failing;

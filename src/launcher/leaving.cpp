@@ -64,6 +64,7 @@ void Supervisor::pass_on(int signal) const {
 void Supervisor::leave_if_unneeded() {
   if (warning_ && is_replaced_ && !is_finished())
     return end_here(128 + warning_->signal, "this launcher has been replaced, so it leaves the job at once");
+  if (is_replaced_) store_.let_go(view_, !has_leaving_roles(view_));  // Nobody watches its member of etcd any more.
   if (!store_.roster().is_leaving(plan_.machine) || !warning_ || ending_ || is_finished() || !view_.started()) return;
   bool has_roles = false, has_ranks = false;
   for (const Node& node : nodes_) {

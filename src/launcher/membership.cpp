@@ -61,6 +61,9 @@ void Membership::tend(std::vector<Candidate> candidates, const LauncherTethers& 
                       bool may_retire) {
   if (step_.valid() && step_.wait_for(0s) == std::future_status::ready) take(step_.get());
   if (member_) member_->keep_room();
+  // If a member answers though its machine's launcher has no seat, it is that of a replaced one, which withdraws it.
+  for (Candidate& one : candidates)
+    one.is_leaving |= one.seat == Seat::none || (may_retire && one.keeper.machine == self_.machine);
   // Besides the members, only the first few spares call them. Their order depends on who has died.
   std::vector<Keeper> line =
       line_up(staying_as(Seat::member, candidates), staying_as(Seat::spare, candidates), kMostInLine);

@@ -257,11 +257,10 @@ class FolderLog final : public EventLog {
 
   bool leave_folder(const char* reason) {
     options_.trust.may_act(false);  // Nothing is to be put back any more.
-    place_ = options_.is_keeper ? Place::memory : Place::nowhere;
-    if (options_.is_keeper)
-      logger_->warn("from now on this job cannot outlive this machine, which keeps its log: {}", reason);
-    else
-      options_.on_end(End::ask_keeper);
+    if (!options_.is_keeper) return end_with_folder(End::ask_keeper);
+    place_ = Place::memory;
+    options_.on_move_to_memory();
+    logger_->warn("from now on this job cannot outlive this machine, which keeps its log: {}", reason);
     return false;
   }
 

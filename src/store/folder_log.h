@@ -33,6 +33,7 @@ struct FolderLogOptions {
   Trust trust;
 
   std::function<bool()> is_keeper_there = [] { return false; };  // If not, a folder that fails is waited for.
+  std::function<void()> on_move_to_memory = [] {};               // The keeper has the only copy from then on.
 
   enum class End {
     ask_keeper,  // The folder does not have the log. The keeper may.

@@ -129,6 +129,9 @@ class Leaving : public testing::Test {
     return member.value("leader", "") == member.at("header").at("member_id");
   }
   json status() const { return json::parse(shell(FERRY_PROGRAM " status --json " + job)); }
+  void await_outlook(const std::string& any) const {
+    await("the job to outlive " + any, [&] { return status()["outlives"]["any"] == any; });
+  }
   void await_leaving(int node) const {
     await("a node to be leaving", [&] { return !status()["nodes"][node].value("vacating", json()).empty(); });
   }
@@ -561,6 +564,29 @@ TEST_F(Leaving, AKeeperThatHasLeftTheFolderYieldsToAMachineThatWentOnThere) {
   machines[0].signal(SIGCONT);
   machines[0].expect_end(1, "it has ended without this machine");
   expect_success_on({1});
+}
+
+TEST_F(Leaving, StatusFindsEveryVoteAgainAfterALivingMemberWasReplaced) {
+  start_all(4, "FERRY_LEASE=3s");
+  machines[0].signal_node(0, SIGKILL);
+  machines[1].await_output("node 0 has died");
+  await_two_copies();
+  start(0, "--rejoin").node(0);
+  machines[0].expect_end(0, "another launcher has rejoined");
+  await_outlook("machine");
+  expect_success_on({1, 2, 3, 4});
+}
+
+// The keeper's limit on files does what a full folder does, at the next event.
+TEST_F(Leaving, StatusSaysThatAJobNeedsTheKeeperWhoseFolderIsFull) {
+  start_all(2);
+  await_outlook("machine");
+  shell(fmt::format("prlimit --fsize=100: --pid {}", machines[0].pid()));
+  machines[1].signal_rank(0, 0, SIGKILL);
+  await_outlook("nothing");
+  EXPECT_EQ(status()["outlives"]["log_needs"]["machines"], json::array({0}));
+  shell(fmt::format("prlimit --fsize=unlimited: --pid {}", machines[0].pid()));
+  expect_success_on({0, 1});
 }
 
 TEST_F(Leaving, EtcdOutlivesThreeCrashesInTurnOnFiveMachines) {
