@@ -10,4 +10,7 @@ it and putting an empty array lose nothing, and work. Other programs keep NumPy'
 A list of who was away would spare parts that are empty on purpose, but groups have different lists, and an entry point's state must be the
 same on every rank.
 
+The same sum vanished in a block, as `mine += x`. So a block that may write is refused there too, and `in_place()` gives a read-only array.
+An array that refuses only stores of some value would spare more programs, but NumPy has many ways to store.
+
 **Test.** `Entry.PythonShares`.

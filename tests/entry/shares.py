@@ -35,6 +35,12 @@ def death():
     energy, forces = state["energy"][1], state["forces"][1]  # That rank is back at work, and has no parts.
     raises(ferry.BoundsError, energy.accumulate, 1.5)
     raises(ferry.BoundsError, forces[:, :2].put, [1, 2])
+    with raises(ferry.BoundsError), energy.access(write=True) as mine:
+        mine += 1.5
+    with raises(ValueError):
+        forces.in_place()[...] = [1, 2, 3]
+    with energy.access() as mine:
+        assert mine.size == 0
     energy.fill(0)
     forces.put(forces.get())
 

@@ -2,10 +2,10 @@
 
 from __future__ import annotations
 
-from typing import Any
+from typing import Any, ContextManager
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from .errors import BoundsError
 from .remote import RemoteArray
@@ -27,7 +27,20 @@ class MissingPart(RemoteArray):
     def fill(self, value: ArrayLike, *, wait: bool = True) -> Any:
         return super().put(value, wait=wait)
 
+    def access(self, write: bool = False, *, snapshot: bool = False) -> ContextManager[NDArray[Any]]:
+        if write:
+            raise self._refusal()
+        return super().access(snapshot=snapshot)
+
+    def in_place(self) -> NDArray[Any]:
+        array = super().in_place()
+        array.flags.writeable = False
+        return array
+
     def _nothing(self, values: ArrayLike) -> ArrayLike:
         if np.size(values):
-            raise BoundsError(f"rank {self.rank} has no part in this segment, as when it was away at alloc()")
+            raise self._refusal()
         return values
+
+    def _refusal(self) -> BoundsError:
+        return BoundsError(f"rank {self.rank} has no part in this segment, as when it was away at alloc()")
