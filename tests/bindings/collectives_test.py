@@ -33,7 +33,13 @@ def one_ranks_mistake_is_refused_on_all(me):
     for root in 1, 9, 2**40, "0":
         with raises((TypeError, ValueError, OverflowError) if odd else ferry.ArgumentError):
             ferry.broadcast(me, root if odd else 0)
+    for call in ferry.broadcast, ferry.allgather:
+        for group in [None, [0, 1, 2]][:1 + (me < 3)]:
+            with raises(TypeError if odd else ferry.ArgumentError):
+                call(me, group=group, **{"values": me} if odd else {})
     if me < 3:
+        raises(TypeError, ferry.allgather, me, [0, 1, 2])  # Neither is a call of the whole job.
+        raises(TypeError, ferry.broadcast, me, ranks=[0, 1, 2])
         with raises(ValueError):
             ferry.allreduce(me, "mean" if odd else "sum", group=[0, 1, 2])
     with raises(ferry.ArgumentError):

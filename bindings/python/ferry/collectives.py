@@ -11,6 +11,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from . import _c, job
 from ._c import lib
+from .bad_calls import refused_together
 from .errors import Lost, check, class_of
 from .values import unmasked
 
@@ -30,6 +31,7 @@ def _kind_of(array: NDArray[Any]) -> int:
     return zlib.crc32(repr((array.dtype if array.dtype.names else array.dtype.str, array.shape)).encode())
 
 
+@refused_together
 def broadcast(values: ArrayLike, root: int = 0, *, group: Sequence[int] | None = None) -> Any:
     """Collective, among all ranks or those in `group`. Returns the values of `root`, as a new array or a scalar.
     Every rank passes values of that shape and type. If the root has failed, all raise Lost, with no result."""
@@ -41,6 +43,7 @@ def broadcast(values: ArrayLike, root: int = 0, *, group: Sequence[int] | None =
     return check(status, None if lacks_root else result[()])
 
 
+@refused_together
 def allgather(values: ArrayLike, *, group: Sequence[int] | None = None) -> Any:
     """Collective, among all ranks or those in `group`. Returns an array with one more axis, the first, along which lie
     the values of each in turn. Those of a failed rank are zeros. Every rank passes the same shape and type."""

@@ -11,6 +11,7 @@ import numpy as np
 
 from . import job, unused
 from .arithmetic import _describe, _operand
+from .bad_calls import refused_together
 from .contraction_plan import Plan, Structure, Term
 from .contraction_tasks import fill_result, number_of
 from .errors import ArgumentError
@@ -24,6 +25,7 @@ from .values import converted, unmasked
 
 
 @after_the_work
+@refused_together
 def einsum(subscripts: str, *operands: Any, out: GlobalArray | None = None, scale: complex | None = None,
            add: bool = False, **options: Any) -> Any:
     """Collective. scale * np.einsum(subscripts, *operands), for one operand or two, whoever fails meanwhile.
@@ -48,6 +50,7 @@ def einsum(subscripts: str, *operands: Any, out: GlobalArray | None = None, scal
 
 
 @after_the_work
+@refused_together
 def sum_over(a: GlobalArray, axis: int | Sequence[int], **options: Any) -> Any:
     """Collective. np.sum(a, axis), as a new global array with the options of zeros(). Over all axes it is a number."""
     with checking_arguments():

@@ -8,6 +8,7 @@ from typing import Any, Callable
 import numpy as np
 
 from . import job
+from .bad_calls import refused_together
 from .global_array import GlobalArray
 from .late_warnings import after_the_work
 from .opening import checking_arguments
@@ -15,6 +16,7 @@ from .selection import Selection
 
 
 @after_the_work
+@refused_together
 def elementwise(function: Callable[..., Any], *operands: Any) -> GlobalArray:
     """Collective. A new global array of function(*operands), such as np.exp or `lambda x, y: x / (1 + y)`.
 
