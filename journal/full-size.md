@@ -140,3 +140,7 @@ They had 6 cores, and links of 355 to 431 MB/s, of which the slowest had 97 to 2
 - The rule gave 1.7 times that. It fired 6 s after the starving began, and the node was empty 6 s later. Its own ranks still held up the end by 4 s.
 - Deals pay for their copies only after about half a minute. They cost 12 to 16% of a run of 12 s, and gained 5% of one of 35, which is within the noise.
 - Nothing that adds concurrency helped: `--run-ahead 8` made 6,850, two lanes 6,740, and `--prefetch 15` 5,890, all without deals. A machine sent about 220 MB/s, which is what the *slowest* links could.
+
+## A question for four machines
+
+A repair runs at the speed of one pair of machines. Is that a limit of one connection, which more connections would lift, or of the pair?
