@@ -144,3 +144,15 @@ They had 6 cores, and links of 355 to 431 MB/s, of which the slowest had 97 to 2
 ## A question for four machines
 
 A repair runs at the speed of one pair of machines. Is that a limit of one connection, which more connections would lift, or of the pair?
+
+Each machine streamed to the next for 3 s, with no protocol. Six more machines then tried the congestion controls. These are the means of 8 or 12 streams, in MB/s:
+
+| Connections | 1 | 2 | 4 | 8 |
+|---|--:|--:|--:|--:|
+| BBR, on the four | 163 | 215 | 283 | 291 |
+| BBR, on the six | 176 | | 287 | |
+| Cubic, which repairs use | 187 | | 276 | |
+| Cubic, paced | 177 | | | |
+
+**So we had it wrong: the limit is mostly that of a connection.** No option of a socket lifted it, but four connections give 1.5 times as much. A repair's bytes travel in order with
+the log of later writes, so to spread them over connections is a change of protocol. It would take a stall of 7.7 s to about 5.5, and is not built.
