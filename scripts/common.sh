@@ -69,7 +69,8 @@ install_packages() {
     if apt-cache show "${package%\?}" &>/dev/null; then
       known+=("${package%\?}")
     elif [[ $package != *\? ]]; then
-      say "apt has no $package, which Debian 12 has; unless you have installed its like, the next steps will fail"
+      say "apt has no $package, which Debian 12 has in bookworm or bookworm-security. Give apt both as sources," \
+        "or install its like, or else a later step will fail"
     fi
   done
   ((${#known[@]})) || return 0
