@@ -20,7 +20,7 @@ void store(std::byte* to, T value) {
 
 // Calls visit with a zero of the type's component. Integers are unsigned, so that they wrap round.
 template <class Visit>
-auto with_component(ferry_type type, Visit visit) {
+[[gnu::always_inline]] inline auto with_component(ferry_type type, Visit visit) {
   if (type == FERRY_INT32) return visit(std::uint32_t{});
   if (type == FERRY_INT64) return visit(std::uint64_t{});
   return alignment_of(type) == sizeof(float) ? visit(float{}) : visit(double{});
