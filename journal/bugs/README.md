@@ -293,6 +293,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An open access had its whole part fetched again](open_access_refetches_whole_part.md)
 - [An open save could not be read after chdir](open_save_after_chdir.md)
 - [Other fences overlooked a lost write](other_fences_overlook_lost_write.md)
+- [`Outlives` misjudged the job's log, both ways](outlives_misjudges_the_log.md)
 - [The launcher killed a filter of the output, and exited with 0](output_filter_is_killed.md)
 - [A rank read its own write, and a failover then reordered it (K17)](own_write_seen_then_reordered.md)
 - [A rank's own write under its access was kept in place and lost in a copy](own_write_under_access_differs.md)
@@ -311,6 +312,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [On a fresh Debian, `pip install .` and `scripts/test` failed for want of make](pip_needs_make.md)
 - [A refused epoll_ctl ended the agent](poller_without_watches.md)
 - [A lane that was polling missed a recall, and an allocation that would have fitted was refused](polling_lane_misses_recall.md)
+- [A pool's end reported a death that its beginning had reported](pool_reports_a_death_twice.md)
 - [A pool took the room that the repair of a group's segment needed](pool_takes_room_of_group.md)
 - [A pool's tallies took the room that a repair needed](pool_takes_room_of_repair.md)
 - [A task's sum was wrong if it only logged an error, or read in another thread](pool_trusts_whoever_asks.md)
@@ -429,6 +431,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A new child's signal handler wrote to its parent's buffer](signal_in_new_child_writes_to_rank.md)
 - [The first SIGTERM counted as a second one if a SIGHUP had come before](sigterm_after_hang_up_counts_twice.md)
 - [A silent node kept the room of bounce buffers from repairs](silent_node_keeps_room_from_repairs.md)
+- [A launcher that woke after a stranger had spoilt the log joined two histories](sleeper_joins_two_histories.md)
 - [With a slow etcd, a crash was never failed over](slow_etcd_never_fails_over.md)
 - [A slow folder kept the log in etcd until after the repair](slow_folder_keeps_log_in_etcd.md)
 - [Each use of a slow folder waited a lease for a machine that was dead](slow_folder_waits_anew_for_the_dead.md)
