@@ -35,3 +35,19 @@ needed_package(spdlog 1.8)
 needed_package(nlohmann_json 3.9)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium>=1.0.18)
 pkg_check_modules(xxhash REQUIRED libxxhash>=0.8)  # Only its header is used. XXH3's values differed before.
+
+# ferry uses fmt beside spdlog, which by default brings its own copy of it.
+get_target_property(spdlog_definitions spdlog::spdlog INTERFACE_COMPILE_DEFINITIONS)
+if(NOT spdlog_definitions MATCHES SPDLOG_FMT_EXTERNAL)
+  set(CMAKE_REQUIRED_LIBRARIES spdlog::spdlog fmt::fmt)
+  check_cxx_source_compiles("
+    #include <fmt/ranges.h>
+    #include <spdlog/spdlog.h>
+    int main() {}" FERRY_HAS_ONE_FMT)
+  unset(CMAKE_REQUIRED_LIBRARIES)
+  if(NOT FERRY_HAS_ONE_FMT)
+    unset(FERRY_HAS_ONE_FMT CACHE)
+    message(FATAL_ERROR "The spdlog in ${spdlog_DIR} has its own copy of fmt, which clashes with fmt ${fmt_VERSION}. "
+      "ferry needs one that was built with -DSPDLOG_FMT_EXTERNAL=ON.")
+  endif()
+endif()
