@@ -117,6 +117,7 @@ void Cluster::kill(Process& process) {
   if (process.is_halted()) return;
   world.trace("FAULT: rank {} is gone", raw(process.rank));
   process.halt();
+  if (process.program != nullptr) process.program->on_death();
   process.agent().conductor.report_exit(process.local_rank);
 }
 

@@ -27,6 +27,7 @@ class Process : public Actor {
    public:
     virtual Time step() = 0;                     // Returns when the next one is due.
     virtual void wake(const void* address) = 0;  // Those who sleep on that word.
+    virtual void on_death() = 0;
     virtual bool has_ended() const = 0;
     virtual std::string what_it_waits_for() const = 0;
 

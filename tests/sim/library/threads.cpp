@@ -61,8 +61,20 @@ void Threads::run_together(const std::vector<std::function<void()>>& bodies) {
   while (threads_.size() > 1) suspend(&threads_, kForever);
 }
 
+MutableBytes Threads::bounce_buffers() const {
+  const NodeMemory& memory = agent_.memory;
+  return {memory.at(memory.staging(process_.local_rank)), kHugePageBytes + memory.shape().staging_bytes};
+}
+
+// Unlike a real process, it runs again in `expel`. A get that was done by now must not give it a newcomer's bytes then.
+void Threads::on_death() {
+  const MutableBytes buffers = bounce_buffers();
+  if (agent_.around.config.ranks_return) bounce_buffers_at_death_.assign(buffers.begin(), buffers.end());
+}
+
 void Threads::expel() {
   is_run_over_ = true;
+  std::ranges::copy(bounce_buffers_at_death_, bounce_buffers().begin());
   agent_.memory.header().expelled = true;
   for (Op& op : std::span(agent_.memory.ops(process_.local_rank), agent_.memory.shape().ops_per_rank))
     op.result = {0, FERRY_ERR_EXPELLED};  // A later process of the rank may have used it.

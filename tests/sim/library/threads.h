@@ -34,6 +34,7 @@ class Threads final : public Process::Program, public Kernel {
 
   Time step() override;
   void wake(const void* address) override;
+  void on_death() override;
   bool has_ended() const override { return main_has_returned_; }
   std::string what_it_waits_for() const override;
 
@@ -60,6 +61,7 @@ class Threads final : public Process::Program, public Kernel {
   bool has_agent() override { return agent_.is_running(); }
 
   void spawn(std::function<void()> body);
+  MutableBytes bounce_buffers() const;
   Thread& next_thread();
   void suspend(const void* awaited, Time until);
   void preempt();
@@ -82,6 +84,7 @@ class Threads final : public Process::Program, public Kernel {
   std::uint64_t blocks_ = 0, last_new_block_ = 0, spared_until_ = 0;
 
   bool main_has_returned_ = false, is_run_over_ = false;
+  std::vector<std::byte> bounce_buffers_at_death_;
   Duration overtime_{};  // The world stands still once the run is over.
 };
 
