@@ -29,8 +29,12 @@ def death():
         with raises(ferry.RanksFailed):
             ferry.admit()
         assert ferry.failed_ranks() == [1]
-        state = {"energy": ferry.alloc(1), "forces": ferry.alloc((2, 3))}
+        state = {"energy": ferry.alloc(1), "forces": ferry.alloc((2, 3)), "uneven": ferry.alloc(ferry.rank())}
     await_newcomers(state)
+
+    with state["uneven"][0].access(write=True) as empty:  # That rank has asked for no elements.
+        empty += 1.5
+    state["uneven"][0].accumulate(1.5)
 
     energy, forces = state["energy"][1], state["forces"][1]  # That rank is back at work, and has no parts.
     raises(ferry.BoundsError, energy.accumulate, 1.5)

@@ -98,8 +98,9 @@ class SavedArray(NoValue):
 class SavedSegment(FixedAttributes):
     """segment[r] is the SavedArray of rank r of the job that saved it, and len(segment) is that job's size."""
 
-    def __init__(self, saved: OpenSave, index: int, dtype: np.dtype, shape: tuple[int, ...]) -> None:
-        vars(self).update(_saved=saved, _index=index, dtype=dtype, _shape=shape)
+    def __init__(self, saved: OpenSave, index: int, dtype: np.dtype, shape: tuple[int, ...],
+                 away: list[int] | None = None) -> None:
+        vars(self).update(_saved=saved, _index=index, dtype=dtype, _shape=shape, _away=away)
 
     def __len__(self) -> int:
         return self._saved.ranks
@@ -113,5 +114,5 @@ class SavedSegment(FixedAttributes):
         return SavedArray(self._saved, self._index, self.dtype, one_tile, [rank])
 
     def _restore(self) -> Segment:
-        segment = Segment(self._shape, self.dtype)
+        segment = Segment(self._shape, self.dtype, self._away)
         return check(lib.ferry_saved_restore(self._saved.pointer, self._index, segment._handle), segment)

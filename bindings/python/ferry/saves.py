@@ -104,7 +104,8 @@ def _load_array(stored: SavedArray) -> GlobalArray:
 def _describe(item: GlobalArray | Segment) -> dict:
     dtype = _encode(np.empty(0, item.dtype), [])
     if isinstance(item, Segment):  # Ranks may differ in the first length, which follows from the size of the part.
-        return {"dtype": dtype, "shape": (0, *item._shape[1:]) if item._shape and all(item._shape[1:]) else item._shape}
+        shape = (0, *item._shape[1:]) if item._shape and all(item._shape[1:]) else item._shape
+        return {"dtype": dtype, "shape": shape, "away": item._away}
     present = item._tiling.present
     return {"dtype": dtype, "shape": item.shape, "tile": item.tile, "owners": list(item._owners),
             "padded": item._tiling.padded, "present": None if present is None else _encode(present, [])}
@@ -131,7 +132,7 @@ def contents_of(path: Any, saved: OpenSave, use: Callable) -> Any:
         if "tile" in description:
             stored.append(use(SavedArray(saved, index, dtype, _tiling_of(description), description["owners"])))
         else:
-            stored.append(use(SavedSegment(saved, index, dtype, shape)))
+            stored.append(use(SavedSegment(saved, index, dtype, shape, description.get("away"))))
     return _decode(tree, stored)
 
 

@@ -14,7 +14,7 @@ from numpy.typing import DTypeLike
 
 from . import _c, blocks, job
 from ._c import lib
-from .errors import check
+from .errors import check, with_message
 from .missing_part import MissingPart
 from .remote import RemoteArray, strides_of
 from .scattering import Scattering
@@ -27,9 +27,10 @@ class Segment(NoValue, Scattering):
     _advice = "segment[rank] is that rank's array"
     __array_function__ = NoValue._refuse
     _handle: _c.Handle
+    _away: list[int] | None  # The ranks that missed its allocation. If that is unknown, any with an empty part may have.
 
-    def __init__(self, shape, dtype):
-        vars(self).update(_handle=_c.Handle(), _shape=shape, dtype=dtype)
+    def __init__(self, shape, dtype, away=None):
+        vars(self).update(_handle=_c.Handle(), _shape=shape, dtype=dtype, _away=away)
 
     def __getitem__(self, rank: int) -> RemoteArray:
         rank, nbytes = _c.integer(rank), ctypes.c_size_t()
@@ -40,7 +41,8 @@ class Segment(NoValue, Scattering):
             if nbytes.value % strides[0]:
                 raise ValueError(f"rank {rank}'s {nbytes.value} bytes are not rows of {self.dtype} {shape[1:]}")
             shape = (nbytes.value // strides[0], *shape[1:])
-        kind = MissingPart if job.has_caught_up and not nbytes.value else RemoteArray
+        is_missing = job.has_caught_up and not nbytes.value and (self._away is None or rank in self._away)
+        kind = MissingPart if is_missing else RemoteArray
         return kind(_c.Address(self._handle, rank, 0), self.dtype, shape, strides)
 
     def __iter__(self) -> Iterator[RemoteArray]:
@@ -108,9 +110,11 @@ def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: boo
         shape, dtype, nbytes = layout(shape, dtype)
         options = _c.AllocOptions(ctypes.sizeof(_c.AllocOptions), not mirrored, _c.choice(sums, _c.SUMS), quantum)
     segment = Segment(shape, dtype)
-    if group is None:
-        return check(lib.ferry_alloc(nbytes, options, segment._handle), segment)
-    return check(lib.ferry_alloc_group(ranks, len(ranks), nbytes, options, segment._handle), segment)
+    if ranks is not None:  # Who is away differs between groups, whose segments an entry point must describe alike.
+        return check(lib.ferry_alloc_group(ranks, len(ranks), nbytes, options, segment._handle), segment)
+    status = with_message(lib.ferry_alloc(nbytes, options, segment._handle))
+    segment._away = job.failed_ranks()
+    return check(status, segment)
 
 
 def restore(path: str | os.PathLike, shape: int | Sequence[int] = 0, dtype: DTypeLike = float) -> Segment:
