@@ -45,6 +45,10 @@ it took 159 µs beside a barrier's 131 in one run.
 - **A write between the entry point and the pool.** `admit; clear my part; tasks_begin` is a natural order, and a newcomer would clear an hour's sums.
   Refusing that on the first day would forbid a right program. So such a write keeps the pool shut, and newcomers come at the next step.
   A newcomer's own write before it has caught up fails it. Dropping the write silently was rejected: an atomic has no value to give.
+- **A newcomer's store through `ferry_pointer`.** `pointer; clear my part; loop` cleared the job's live data, and nothing said so. At first the manual only warned of it.
+  Refusing the pointer takes one line and gives a clear message, but would keep every newcomer out of a right program that takes its pointer before the loop.
+  A private mapping would drop the stores in silence, and a checksum would find them too late. So the newcomer's mapping of that part is read-only until its
+  entry point, and such a store ends it with SIGSEGV. `Entry.early_store.rank` and `Entry.PythonShares` test it.
 - **A rank that is refilled before the program has heard of its death.** A program that redoes the work of the ranks that `ferry_rank_failed` names
   would find none. So an entry point that has such news lets nobody in. The first idea, to keep the news for the next collective so that
   `ferry_admit` changes nothing in a program's logic, has exactly this fault.

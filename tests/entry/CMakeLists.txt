@@ -13,6 +13,7 @@ add_story(pool rank 2 2 4)
 add_story(pool one_node 1 2 2)
 add_story(write_before_pool rank 2 1 2)
 add_story(write_before_pool pointer 2 1 2)
+add_story(early_store rank 1 2 2)
 add_story(groups rank 5 1 5)
 foreach(death rank node)
   add_story(mutexes ${death} 3 1 3)
@@ -42,7 +43,7 @@ find_program(PYTHON python3 HINTS /usr/bin REQUIRED)
 add_test(NAME Entry.Python COMMAND ${check} 6 sh -c [["$@" && "$@"]] sh
   ${run} --nodes 3 -- ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/story.py)
 set(shares ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/shares.py)
-add_test(NAME Entry.PythonShares COMMAND ${check} 6 sh -c [["$@" death && "$@" passed_over]] sh
+add_test(NAME Entry.PythonShares COMMAND ${check} 9 sh -c [["$@" death && "$@" passed_over && "$@" in_place]] sh
   ${run} --ranks-per-node 3 -- ${shares})
 add_test(NAME Entry.ShortStart COMMAND ${check} 2 sh -c [["$@" short && "$@" unprepared]] sh
   env FERRY_KEEPERS=one ${run} --job short --meet-in . --interface lo --machines 1..2 -- ${shares})

@@ -78,6 +78,25 @@ def passed_over():
     ferry.admit()
 
 
+def in_place():
+    """The first newcomer stores on its way in, which ends it. The second keeps its view for later."""
+    state = ferry.catch_up() or {"counter": ferry.alloc(2, mirrored=False)}
+    mine = state["counter"][ferry.rank()].in_place()[1:]
+    if not ferry.is_newcomer():
+        mine[...] = 5
+        ferry.admit(**state)
+        die_if(ferry.rank() == 1)
+        raises(ferry.RanksFailed, ferry.admit, **state)
+        raises(ferry.RanksFailed, await_newcomers, state)
+    elif not os.path.exists("tried"):
+        os.mkdir("tried")
+        mine[...] = 0
+    await_newcomers(state)
+    mine += 1
+    ferry.barrier()
+    assert state["counter"][1].get().tolist() == [0, 6]
+
+
 def short():
     ferry.catch_up()
     raises(ferry.RanksFailed, ferry.admit)
@@ -91,5 +110,5 @@ def unprepared():
 
 
 with ferry.session():
-    {"death": death, "passed_over": passed_over, "short": short, "unprepared": unprepared}[sys.argv[1]]()
+    globals()[sys.argv[1]]()
 os.write(1, b"right\n")

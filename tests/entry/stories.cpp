@@ -268,6 +268,26 @@ void mistake() {
   std::filesystem::create_directory("gone-on");
 }
 
+// The first newcomer clears the counter, as the others did long ago. The second stores only once it is in.
+void early_store() {
+  Program program;
+  ferry_segment& counter = program.segments[0];
+  if (program.is_first) counter = allocate({.unmirrored = 1});
+  void* pointer = nullptr;
+  ok(ferry_pointer({counter, ferry_rank(), 8}, &pointer));
+  volatile std::int64_t& mine = *static_cast<std::int64_t*>(pointer);
+  if (program.is_first) mine = 5;
+  std::signal(SIGSEGV, [](int) { die(); });  // A sanitizer would exit instead.
+  if (!program.is_first && std::filesystem::create_directory("tried")) mine = 0;
+  ok(program.admit());
+  if (program.is_first && ferry_rank() == 1) die();
+  if (program.is_first)
+    while (have_ranks_failed(program.admit()) || living() < ferry_size()) nap();
+  mine = mine + 1;
+  ok(ferry_barrier());
+  expect(word_at({counter, 1, 8}) == 6);
+}
+
 // What could only go wrong once a machine has gone is refused on the first day.
 void first_day() {
   if (variant == "unprepared") {
@@ -306,11 +326,17 @@ void missed_save() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  const std::map<std::string, std::function<void()>> stories{
-      {"steps", steps},     {"pool", pool},           {"write_before_pool", write_before_pool},
-      {"mutexes", mutexes}, {"groups", groups},       {"unmirrored", unmirrored},
-      {"mistake", mistake}, {"first_day", first_day}, {"missed_save", missed_save},
-      {"vectors", vectors}};
+  const std::map<std::string, std::function<void()>> stories{{"steps", steps},
+                                                             {"pool", pool},
+                                                             {"write_before_pool", write_before_pool},
+                                                             {"mutexes", mutexes},
+                                                             {"groups", groups},
+                                                             {"unmirrored", unmirrored},
+                                                             {"mistake", mistake},
+                                                             {"first_day", first_day},
+                                                             {"missed_save", missed_save},
+                                                             {"vectors", vectors},
+                                                             {"early_store", early_store}};
   if (argc != 3) return 2;
   variant = argv[2];
   ok(ferry_init());

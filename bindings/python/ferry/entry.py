@@ -6,7 +6,7 @@ import ctypes
 import os
 from typing import Any
 
-from . import _c, job, saves, survival, unused
+from . import _c, job, saves, survival, unused, windows
 from ._c import lib
 from .errors import RanksFailed, check
 from .global_array import GlobalArray
@@ -30,7 +30,12 @@ def admit(**items: Any) -> None:
         job.has_untold_failure = False
         raise RanksFailed("ranks have failed since the last entry point, so work that was shared out may be undone")
     handles, state = saves.described({"items": items, "watched": unused.watched_ids()})
-    check(persist(lib.ferry_admit, handles, len(handles), state, len(state)))
+    was_newcomer = is_newcomer()
+    try:
+        check(persist(lib.ferry_admit, handles, len(handles), state, len(state)))
+    finally:
+        if was_newcomer and not is_newcomer():
+            windows.renew()
 
 
 def catch_up(path: str | os.PathLike[str] | None = None) -> Any:

@@ -48,6 +48,12 @@ def array_in_place(address, pointer, shape, dtype, strides):
     return array
 
 
+def renew():
+    """A window has the protection that the library's mapping had, and a newcomer's is read-only on its way in."""
+    for window in list(_windows.values()):
+        window.show(window.source)
+
+
 def pointer_for(address, array):
     """Where the array is, for a transfer to or from that address. The library must see if the two overlap."""
     pointer, window = array.ctypes.data, _windows.get((address.segment.id, address.rank))

@@ -83,7 +83,7 @@ ferry_status ferry_pointer(ferry_address at, void** pointer) {
     if (std::byte first{}; !path && client.rma.reader.get(target, Patch(&first, 0, 1), nullptr) == FERRY_ERR_LOST)
       return explain(FERRY_ERR_LOST, "that part went with this node's earlier agent");
     if (!path) return explain(FERRY_ERR_NO_MEMORY, why_mapping_failed());
-    if (const Status status = client.entrance.before_pointer()) return status;
+    if (const Status status = client.entrance.before_pointer(path.base(), target.size)) return status;
     target.segment->has_pointer = true;
     *pointer = path.base() + at.offset;
     return FERRY_OK;

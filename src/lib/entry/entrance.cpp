@@ -69,6 +69,11 @@ Status Entrance::before_write() {
   return FERRY_OK;
 }
 
+Status Entrance::before_pointer(std::byte* part, std::size_t bytes) {
+  if (!is_behind()) return FERRY_OK;
+  return pool_has_door_ ? before_write() : frozen_.freeze(part, bytes);
+}
+
 // ---- Those that are in the job ----
 
 Status Entrance::agree(Rounds& rounds, Luggage luggage) {
@@ -198,6 +203,7 @@ Status Entrance::enter(const Luggage& luggage, const Team& world) {
     stage_ = Stage::before_pool;
     return FERRY_OK;
   }
+  if (const Status status = frozen_.thaw()) return turn_away(status);
   Rounds rounds(attachment_, rma_, history_, world, kWelcomeSignature);
   if (const Status status = rounds.begin()) return status;
   const Status status = rounds.run();

@@ -11,6 +11,7 @@
 // journal/entry-points.md has the reasoning.
 #pragma once
 
+#include "lib/entry/frozen_parts.h"
 #include "lib/entry/record.h"
 
 namespace ferry {
@@ -43,7 +44,7 @@ class Entrance {
   bool minds_writes() const { return stage_.load(std::memory_order_relaxed) != Stage::at_work; }
   [[gnu::cold]] Status before_write();
   // Stores through a pointer are not seen, so a pool has no door while a rank has one.
-  Status before_pointer() { return is_behind() && pool_has_door_ ? before_write() : FERRY_OK; }
+  Status before_pointer(std::byte* part, std::size_t bytes);
 
   // ---- Those that are in the job ----
 
@@ -89,6 +90,7 @@ class Entrance {
   SegmentTable& segments_;
   CollectiveHistory& history_;
   RecordMemory memory_;
+  FrozenParts frozen_;
   std::atomic<Stage> stage_;
   bool has_caught_up_ = false, has_met_ = false;
 
