@@ -47,6 +47,23 @@ def one_ranks_mistake_is_refused_on_all(me):
     assert ferry.allreduce(1) == 4
 
 
+def so_it_is_in_calls_on_memory(me):
+    odd = me == 1
+    with ferry.alloc(1) as segment, ferry.zeros(4) as a:
+        for call, right, wrong in [
+                (ferry.alloc, 1, -1), (lambda x: ferry.alloc(1, x), float, object), (ferry.allreduce, 1, None),
+                (ferry.agree, True, np.ones(2)), (ferry.tasks, 1, 0.5), (ferry.restore, "/dev/null/x", None),
+                (ferry.load, "/dev/null/x", None), (a.save, "/dev/null/x", None), (lambda x: ferry.admit(x=x), 1, {1}),
+                (lambda x: ferry.save("/dev/null/x", x=x, segment=segment), 1, {1})]:
+            raises((TypeError, ValueError) if odd else ferry.ArgumentError, call, wrong if odd else right)
+            assert ferry.allreduce(1) == 4
+    if me < 2:
+        raises(ValueError, ferry.alloc, -me, group=[0, 1])
+        with ferry.alloc(1, group=[0, 1]) as segment:
+            raises(TypeError, ferry.save, "/dev/null/x", x={1}, segment=segment)  # The other two must not hear of it.
+    assert ferry.allreduce(1) == 4
+
+
 def a_rank_dies(me):
     if me == 3:
         os.kill(os.getpid(), signal.SIGKILL)
@@ -60,6 +77,6 @@ def a_rank_dies(me):
 
 
 with ferry.session():
-    for story in values_travel, one_ranks_mistake_is_refused_on_all, a_rank_dies:
+    for story in values_travel, one_ranks_mistake_is_refused_on_all, so_it_is_in_calls_on_memory, a_rank_dies:
         story(ferry.rank())
     print("all is right")

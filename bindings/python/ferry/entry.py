@@ -29,7 +29,8 @@ def admit(**items: Any) -> None:
         survival.collective(job.barrier)
         job.has_untold_failure = False
         raise RanksFailed("ranks have failed since the last entry point, so work that was shared out may be undone")
-    handles, state = saves.described({"items": items, "watched": unused.watched_ids()})
+    with job.reading_arguments(mistakes=job.MISTAKES):
+        handles, state = saves.described({"items": items, "watched": unused.watched_ids()})
     was_newcomer = is_newcomer()
     try:
         check(persist(lib.ferry_admit, handles, len(handles), state, len(state)))

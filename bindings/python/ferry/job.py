@@ -149,7 +149,7 @@ def allreduce(values: ArrayLike, reduction: str = "sum", *, group: Sequence[int]
     """Collective, among all ranks or those in `group`. Returns the "sum", "min" or "max" of the survivors' values, as a
     new array or a scalar."""
     ranks = members_of(group)
-    with reading_arguments(ranks, () if ranks is None else MISTAKES):
+    with reading_arguments(ranks, MISTAKES):
         result = np.array(unmasked(values), order="C")
         arguments = result.ctypes.data, result.size, _c.type_of(result.dtype), _c.choice(reduction, ("sum", "min", "max"))
     if ranks is None:

@@ -36,7 +36,7 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
     """
     segments = [output._segment if isinstance(output, GlobalArray) else output for output in outputs]
     handles = (_c.Handle * len(segments))(*(segment._handle for segment in segments))
-    with job.reading_arguments():
+    with job.reading_arguments(mistakes=job.MISTAKES):
         count = _c.integer(count, ctypes.c_int64)
     if admit is not None:  # Inexact cannot wait for the pool's end, where no rank that has heard of it may be left.
         job.has_untold_failure = False

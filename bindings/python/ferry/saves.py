@@ -53,6 +53,8 @@ def load(path: str | os.PathLike, *, missing_ok: bool = False) -> Any:
     options, are not sealed, and keep their tiles unless those were the default. Segments need as many ranks as before.
     A global array comes back in this machine's byte order.
     """
+    with job.reading_arguments(mistakes=job.MISTAKES):
+        _c.path(path)
     survival.collective(job.barrier)
     # `missing_ok` suits a program that starts afresh if it finds no save. It is off because it hides a mistyped path.
     # It has no gain to measure, and no journal entry of its own.
@@ -80,19 +82,25 @@ def open_save(path: str | os.PathLike) -> Any:
 
 
 def write(path: str | os.PathLike, contents: Any) -> None:
-    handles, state = described(contents)
-    arguments = handles, len(handles), state, len(state), _c.path(path)
+    with job.reading_arguments(mistakes=job.MISTAKES if _is_of_whole_job(contents) else ()):
+        handles, state = described(contents)
+        arguments = handles, len(handles), state, len(state), _c.path(path)
     survival.collective(lambda: check(lib.ferry_save_all(*arguments)))
 
 
 def described(contents: Any) -> tuple[Any, bytes]:
     """The segments and the state, as the library takes them."""
     stored: list = []
-    with job.reading_arguments():
-        tree = _encode(contents, stored)
+    tree = _encode(contents, stored)
     state = MARK + json.dumps([list(map(_describe, stored)), tree]).encode()
     segments = [getattr(item, "_segment", item) for item in stored]
     return (_c.Handle * len(segments))(*(segment._handle for segment in segments)), state
+
+
+def _is_of_whole_job(contents: Any) -> bool:
+    """Unless an item shows it, the save may be a group's, whose mistakes must not disturb the other ranks."""
+    items = contents.values() if isinstance(contents, dict) else [contents]
+    return any(type(item) is GlobalArray or (type(item) is Segment and item._away is not None) for item in items)
 
 
 def _load_array(stored: SavedArray) -> GlobalArray:

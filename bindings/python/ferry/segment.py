@@ -106,7 +106,7 @@ def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: boo
     `group` cannot be a remote view or a global array.
     """
     ranks = job.members_of(group)
-    with job.reading_arguments(ranks):
+    with job.reading_arguments(ranks, job.MISTAKES):
         shape, dtype, nbytes = layout(shape, dtype)
         options = _c.AllocOptions(ctypes.sizeof(_c.AllocOptions), not mirrored, _c.choice(sums, _c.SUMS), quantum)
     segment = Segment(shape, dtype)
@@ -120,9 +120,9 @@ def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: boo
 def restore(path: str | os.PathLike, shape: int | Sequence[int] = 0, dtype: DTypeLike = float) -> Segment:
     """Collective, in a job of as many ranks. A saved Segment. A save holds bytes, so name the shape and type again;
     shape[0] does not matter, since each rank's follows from the size of its part."""
-    with job.reading_arguments():
-        segment = Segment(*layout(shape, dtype)[:2])
-    return check(lib.ferry_restore(_c.path(path), segment._handle), segment)
+    with job.reading_arguments(mistakes=job.MISTAKES):
+        folder, segment = _c.path(path), Segment(*layout(shape, dtype)[:2])
+    return check(lib.ferry_restore(folder, segment._handle), segment)
 
 
 def buffer(shape: int | Sequence[int], dtype: DTypeLike = float) -> np.ndarray:

@@ -142,6 +142,6 @@ def fingerprint(values):
 @after_the_work
 def agree(condition: bool) -> bool:
     """Collective. Whether the condition holds on every survivor, so that all of them take the same branch."""
-    with job.reading_arguments():
+    with job.reading_arguments(mistakes=job.MISTAKES):
         holds = bool(condition)
     return bool(collective(job.allreduce, int(holds), "min"))
