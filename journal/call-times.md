@@ -5,6 +5,8 @@ slower than what a user would otherwise write. The comparison also had no wide n
 that ignored the cache and packing. And `ferry bench agent` forced 16 threads, so it hid what a user gets. This page has the figures
 that later work is measured against, and why they are taken as they are.
 
+[The last part](#the-table-with-the-new-calls) has the table at `15dfb9f4`, and why its slow rows are slow.
+
 ## How the figures were taken
 
 Commit `b815b1bb`, which is the library, agent, bindings and Halcyon of `6bee394d` with these benchmarks added. The machine was a virtual
@@ -118,3 +120,106 @@ bandwidth, and a run of 2 s on 64 MiB a rank may have fewer hits. Each run's par
 
 The floor leaves out checksums, acknowledgements, claims, the fold and all wake-ups. Its arrays stop at 1 GiB, all threads share one input, and each
 adds into a part of the output of its own.
+
+## The table with the new calls
+
+**[call-times-15dfb9f4.txt](call-times-15dfb9f4.txt) has all 841 rows** of that commit, from three whole runs on the same kind of quiet machine. Every answer
+was right, and every public call has a row or an excuse in `calls_test.py`. `ferry` is the median, `best` and `worst` are right to 3%, and `why` names a cause below.
+`longer` is one more run with `--seconds 15`, of the rows over 3 times MPI's that use mirrored memory or other nodes.
+
+| | Rows | Over 3 times their reference | Over 10 times | No slower than it |
+|---|--:|--:|--:|--:|
+| C | 204 | 50 | 13 | 45 |
+| Fortran | 172 | 41 | 14 | 41 |
+| Python | 262 | 169 | 117 | 18 |
+| `libarmci` | 203 | 29 | 3 | 76 |
+
+The goal was no row over 3 without a measured reason. **Of 289 such rows, 265 have one, and [24 have none](#rows-without-a-measured-reason).**
+Beside MPI, a barrier is at 1.3, a small allreduce 1.3, broadcast 1.6, allgather 1.1 and allocation 1.1. The large ones are at 1.9, 2.2, 1.4 and 4.3.
+
+### What had become slower
+
+Of the 716 rows in both tables, 242 are over 1.3 times quicker even in their worst run, and 40 that much slower even in their best. The tables are from different hosts,
+so we also ran both versions by turns.
+
+**Writes between nodes, in the first milliseconds after bulk traffic. This is not mended in `15dfb9f4`.** 37 of the 40 rows cross the network, and most are short writes. A row is timed
+for about 20 ms, straight after a large one. Commit `9b99fabf` has switches that leave out each rule by which a thread stops polling. Microseconds, in each of three runs:
+
+| | A far accumulate of 56 bytes, flushed | A far put, likewise | Barrier |
+|---|--:|--:|--:|
+| `6bee394d` | 54, 61, 42 | 48, 42, 48 | 394, 402, 371 |
+| That, timed eight times as long | 43, 48, 75 | 36, 56, 47 | 177, 220, 169 |
+| `9b99fabf` | **120, 124, 105** | 64, 102, 63 | 77, 80, 91 |
+| That, timed eight times as long | 49, 59, 60 | 40, 61, 32 | 67, 73, 66 |
+| No pause after a slow yield | 70, 84, 88 | 56, 72, 80 | 74, 78, 75 |
+| Long waits do not end polling | 64, 54, 72 | 62, 61, 38 | 72, 68, 85 |
+| Every lane may poll, on a thread of its own | 38, 54, 74 | 41, 34, 63 | 82, 75, 88 |
+| All three | 75, 61, 101 | 47, 47, 63 | 69, 83, 114 |
+| `FERRY_SPIN=0` | 336, 189, 199 | 226, 320, 197 | 336, 405, 675 |
+
+So the steady state is level, and it takes longer to reach. Each switch helps, but together they help no more, so three runs do not single out one rule.
+One whole run of `12cdf7df`, on a host that kept the machine's cores waiting for 16 s in all, had C's barrier at 427 µs. That is the time without polling.
+
+**Calls within a node.** Nanoseconds, as the least of nine runs by turns on a busy machine. The quiet machine gave up to 1.8 times these.
+
+| | `6bee394d` | `12cdf7df` | `15dfb9f4` | What changed |
+|---|--:|--:|--:|---|
+| Put of 8 bytes | 40 | 37 | 38 | |
+| Accumulate of 8 bytes | 47 | 56 | 46 | With minimum and maximum in it, the choice of an element's type was not inlined any more |
+| A shape of one row: put; get; accumulate | 135; 94; 143 | 145; 82; 168 | 40; 24; 49 | It missed the short path. Fortran describes every transfer so |
+| Fill of 56 bytes | 122 | 122 | 43 | Likewise, and its pattern took 16 divisions |
+| An access for writing, begun and ended | 158 | 251 | 193 | The only open access searched [the index](crowds.md) for others |
+| For reading | 137 | 160 | 153 | Nothing. Two nodes of that index are the price of 20,000 open accesses |
+
+In the tables, `libarmci`'s put of one value went from about 80 ns to 100. It was not run by turns.
+
+### Other changes
+
+| | Before | After |
+|---|--:|--:|
+| `a[rows]` gathers what a row has in a tile as one element. 382 rows of 1,528, on 2 ranks, where the same slice takes 1.0 ms | 19.4 ms | 1.5 ms |
+| `armci_read_strided` and `armci_write_strided` copy rows of one double without a call. Times a loop | 9 | 1.1 |
+| `ARMCI_GetV` and its kin size their list once. The first figure is one run on another host, and a busy machine showed no gain | 3.0 to 6.0 ms | 1.8 to 5.1 ms |
+
+Stores and sums through an array of rows still have an address for each element. Several scatters would not be accepted as one, and a sum's element is one number.
+
+**What gained nothing.** We took the 80 bytes that every `Patch` clears for a vector's survey to be what slowed the accumulate. Making them optional changed no time, and
+drew false warnings from GCC. Inlining the short path into both `ferry_put` and `ferry_put_strided` changed none either.
+
+### Why rows are slow
+
+Commit `15dfb9f4` has the programs, in `apps/bench/calls`: `reasons.c`, whose figures are the least of 30 batches in each of two runs, and `split-python.py`. Times are from the
+quiet machine. Counts, profiles and what is marked † are from a busy one. A cause was measured on the rows that it names, and is given to others that make the same calls.
+A **floor** shows why a row is over 3, but not where all of its time goes.
+
+| `why` | Rows | Cause | Measurement |
+|---|--:|---|---|
+| `python` | 79 | The interpreter, and NumPy's copies and indices | Timed for each row: half its time or more is outside the library, or the part inside is within 3 times the reference. A short get calls 26 Python functions, a put 44, and `a.get()` some 42 for each tile. Each takes 0.3 to 1.3 µs, and an empty ctypes call 0.1†. NumPy needs 0.15 to 2 µs in all |
+| `rounds` | 46 | All ranks must agree. **Floor** | A round takes 56 to 67 µs. An operation on a small global array makes 2 to 5 collective calls, where NumPy mostly takes under 20 µs. An allocation with its free is 3 rounds, an empty phase 6, and a restore with its free 10. A group's broadcast is one, while MPI's takes 18 µs. Rounds are a third of a small restore, and a sixth or less of a phase or of `a + b` |
+| `call` | 36 | What each call checks and locks | A put runs some 660 instructions, of which 3 are locked. It takes 66 to 70 ns, a get 36, a flush 18, an atomic 85 to 90, a lock with its unlock 290 to 310, and an access 270. The rows are about the sums of these. MPI's put and flush take 22, and a step of a loop 1.3, or 10 with the three locked instructions |
+| `asleep` | 28 | Polling takes a while to begin, as above | Timed five times as long, and after other rows, each is within 3. That was one run |
+| `bytes` | 17 | A large global array's 18 MiB cross TCP, while NumPy copies memory | In C, a rank's part takes 0.35 ms to get and 1.05 to put. For 12 far parts that is 4.2 and 12.7 ms, of 6.7 and 14.7. `a.assign(b)`, which only writes and mirrors, takes 5.6 ms, and an allocation 2.3. A new array takes 7.4 to 10.2. `a += x` is a new array and an assignment |
+| `list` | 13 | A vector's list is made, and checked before anything moves | For each word, a loop takes 1.3 ns, a loop through the list 1.5, only reading the list 0.6, and the call 3.7. A scatter spends 39% on sorting and checking, 26% on cutting and 24% on storing. `ARMCI_GetV` spends 36% on turning pointers into offsets. **Floor** for Python, which spends about half outside the library |
+| `files` | 11 | A save is whole or absent, and checked. **Floor** | A save takes 7 rounds, and 3 syncs on each rank but 15 on the first, beside 1 and 1. Reading one makes 81 calls on files |
+| `mirror` | 7 | A signal shows only once it is mirrored | A ping-pong takes 61 µs, and 26 in unmirrored memory, beside MPI's 25. A halo step was not timed unmirrored in C; `libarmci`'s is, and takes 2.0 times MPI's in the longer run, where C's takes 2.8. **Floor** for Python |
+| `pages` | 6 | A registered buffer is fresh shared pages, while `malloc` reuses its own | The five system calls alone take 14 µs of 20 for a page, and 975 of 1,000 for 1.1 MiB |
+| `pool` | 6 | A pool makes and frees two hidden segments. **Floor** | An empty one is 13 rounds, and has in it a phase, which takes 2.2 ms by itself. Its agents punch 64 holes, and fill 32. That leaves most of its 12 ms unexplained. Products with a vector and `sum_over` run one, and take 10 to 13 ms |
+| `zeroing` | 9 | Two copies are cleared | Making and freeing 1.1 MiB a rank takes 1.2 to 2.0 ms, and unmirrored 0.54 to 0.58, beside MPI's 0.53. **Floor** for a large restore, whose reference takes 0.28 ms and allocates nothing |
+| `trip` | 4 | One far element needs a round trip, and NumPy none | In C a far get takes 24 µs, and a put with its flush 62. Python takes 34 to 39, and 82 to 93 |
+| `clock` | 3 | They read a clock, and stand beside `MPI_Comm_rank` | Another process's CPU time takes 671 ns†, of 681. The time of day takes 27, of 37 |
+
+### Rows without a measured reason
+
+| Rows | Ratios |
+|---|--:|
+| Python, large: `einsum("ki,kj", w, w)`; `array(x)`; an access for writing within the node; `from_dataset`; `load` | 47; 18; 9.3; 7.3; 6.9 |
+| Fortran's two rows of questions, each of which makes several calls beside MPI's one | 16; 6.9 |
+| `libarmci`'s histogram, which [another run](small-transfers.md) had at 3.5 | 8.8 |
+| C's halo step by a loop of gets | 8.4 |
+| `ferry_wait_any` and `ferry_wait_all` within a node: six rows, each with two gets beside MPI's one | 4.6 to 7.7 |
+| Python's `admit`; a short `accumulate_at` to a far rank | 6.5; 4.9 |
+| `ARMCI_Malloc_group`, large | 5.4 |
+| 18,250 open accesses, which were at 390 | 3.9 |
+| Within 3 in their best run: Fortran's short scatter and large accumulate of a section, `ferry_combine_strided` of short rows, `ARMCI_Access_begin`, `armci_msg_sel` | 5.6; 4.6; 3.7; 3.3; 3.0 |
+
+The empty pool is what to mend next, since large products pay for it.

@@ -25,7 +25,7 @@ So they were tried together, against NumPy 1.24 and 2, and against the release.
 operations on random tilings gave NumPy's answers. So did every step of 26 jobs that mixed pools, scatters, contractions and saves, while nodes were
 paused, expelled and killed, and newcomers joined.
 
-**Left as it is.** `a[rows]` gathers element by element: 1,000 rows of 2,000 took 0.48 s of CPU, and the same slice 0.01 s.
+**Left as it is.** `a[rows]` gathers element by element: 1,000 rows of 2,000 took 0.48 s of CPU, and the same slice 0.01 s. [Reads were mended later](call-times.md#other-changes).
 
 **One element.** `a[i, j] = x` spent most of its time on a selection, a view and a broadcast. Without them it takes 12 µs in place of 33, and an accumulate 10 in place of 31,
 on two nodes of a busy machine.
