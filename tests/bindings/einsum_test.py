@@ -118,6 +118,19 @@ class Costs(unittest.TestCase):
                 ferry.sum_over(a, 0)
             self.assertLess(ferry.allreduce(sum(far)), a.size * 8 / 100)
 
+    def test_a_panel_of_both_factors_is_fetched_once(self):
+        x = whole_numbers(40, 6)
+        a = ferry.array(x, tile=(10, 6))
+        with mock.patch.object(ferry._c.lib, "ferry_get_strided", wraps=ferry._c.lib.ferry_get_strided) as get:
+            product = ferry.einsum("ki,kj", a, a)
+        assert_array_equal(product, x.T @ x)
+        self.assertEqual(ferry.allreduce(get.call_count), 4)
+
+        x = whole_numbers(4, 4, 4)
+        a = ferry.array(x, tile=(2, 3, 4))
+        for subscripts in "ikl,jkl", "ikl,jlk", "ikl,kjl", "ijk,mlk", "bik,bjk->bji", "bik,kjb->bij", "iik,jjk->ij":
+            assert_array_equal(ferry.einsum(subscripts, a, a), np.einsum(subscripts, x, x), subscripts)
+
     def test_absent_tiles_are_not_multiplied(self):
         a = ferry.zeros((40, 40), tile=(10, 10), present=np.eye(4, k=1))
         with mock.patch.object(np, "matmul", wraps=np.matmul) as matmul:

@@ -52,6 +52,10 @@ class Multiplier:
         self._plan, self._dtype, self.rooms = plan, dtype, rooms
         self.results = Panels(plan.result, plan.groups[:INNER], dtype)
         self._shelves: list[Shelves] = []
+        rows, columns = plan.groups[ROWS], plan.groups[COLUMNS]
+        # As in "ki,kj" of one array. Where the rows are also the columns, both factors then have the same panel.
+        self._is_square = (plan.left.array is plan.right.array and len(rows) == len(columns)
+                           and plan.left.labels.translate(str.maketrans(rows, columns)) == plan.right.labels)
 
     def product(self, sides: Sides) -> Array:
         """It is valid until the next."""
@@ -88,6 +92,8 @@ class Multiplier:
             Shelves(Panels(term, [plan.groups[group] for group in (BATCH, free, INNER)], self._dtype),
                     [self.rooms[free, turn] for turn in range(2)], min(capacity, term.array.size))
             for term, free, capacity in ((plan.left, ROWS, 0), (plan.right, COLUMNS, KEPT)) if term.array is not None]
+        if self._is_square and sides[ROWS] == sides[COLUMNS]:
+            return [self._shelves[0].start((sides[BATCH], sides[ROWS], inner), accesses)] * 2
         return [shelves.start((sides[BATCH], sides[free], inner), accesses)
                 for shelves, free in zip(self._shelves, (ROWS, COLUMNS))]
 
