@@ -15,6 +15,8 @@ So they were tried together, against NumPy 1.24 and 2, and against the release.
 | If one rank alone passed a bad shape to `+=`, `assign`, `fill`, `transpose`, `vdot` or `array`, and caught the error, the job hung. The release has the same code. | Misuse on one rank | That rank enters a collective which is refused on all. |
 | So it did if Python itself refused one rank's `einsum`, `sum_over`, `elementwise`, `broadcast` or `allgather`, as for a doubled argument. | The same | The same, from a decorator. Not if a stray argument may be meant as the group: a call of the whole job would then hang where Python's error ends it. |
 | So it did after one rank's bad argument to `alloc`, `allreduce`, `agree`, `tasks`, `admit`, `load`, `restore` or `save`. | The same | The same. A rank can then no longer mend its call alone, but it never could in C. A save does so only if an item shows that it is the whole job's, since a group's must not refuse the others' next collective. |
+| That missed a pool's `outputs` and `admit`, `Segment.save`, a save whose arrays lie in a list, and a type such as `"f8,,"`, for which NumPy raises `SyntaxError`. | Misuse of more arguments | The same. The ranks still get out of step if one alone catches an error from a save that may be a group's, from a list that holds itself, or from arguments that do not fit these calls' parameters. |
+| If one rank passed `alloc` a group of all ranks and the others none, no save could hold that segment, since only they had noted who was away. | Reading | A group of all notes it too. Ranks never differed on the list itself, in 9,010 steps of six allocations, with 20 ranks and 20 agents killed. |
 | Inside `local_tiles(write=True)`, `v @ v` saw one rank's stores, and the release all. | The same expressions on both | Two vectors are multiplied tile by tile. Refusing any operand with an open block would break programs that have stored nothing yet. |
 | `masked + a` fetched all of `a`. `np.ma` ignores a priority once the class has an `__array_ufunc__`. | The same | The instance has `None` there, which only `np.ma` and its like see. |
 | `from_dataset` unpacked a chunk for each absent tile: 3.3 s for 8 MiB in 32 x 32 tiles, against 0.08 s without absent ones. | Timing at three sizes | It goes by chunks, whose writes check the absent tiles anyway. |

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import tempfile
 import unittest
 
 import ferry
@@ -54,14 +55,27 @@ def so_it_is_in_calls_on_memory(me):
                 (ferry.alloc, 1, -1), (lambda x: ferry.alloc(1, x), float, object), (ferry.allreduce, 1, None),
                 (ferry.agree, True, np.ones(2)), (ferry.tasks, 1, 0.5), (ferry.restore, "/dev/null/x", None),
                 (ferry.load, "/dev/null/x", None), (a.save, "/dev/null/x", None), (lambda x: ferry.admit(x=x), 1, {1}),
-                (lambda x: ferry.save("/dev/null/x", x=x, segment=segment), 1, {1})]:
-            raises((TypeError, ValueError) if odd else ferry.ArgumentError, call, wrong if odd else right)
+                (lambda x: ferry.save("/dev/null/x", x=x, segment=segment), 1, {1}),
+                (lambda x: ferry.save("/dev/null/x", x=x, arrays=[{"a": a}]), 1, {1}),
+                (segment.save, "/dev/null/x", None),
+                (lambda x: ferry.tasks(1, x), [a], a), (lambda x: ferry.tasks(1, [x]), segment, segment[0]),
+                (lambda x: ferry.tasks(1, admit=x), {}, [a]), (lambda x: ferry.alloc(1, x), float, "f8,,")]:
+            raises((TypeError, ValueError, SyntaxError) if odd else ferry.ArgumentError, call, wrong if odd else right)
             assert ferry.allreduce(1) == 4
     if me < 2:
         raises(ValueError, ferry.alloc, -me, group=[0, 1])
         with ferry.alloc(1, group=[0, 1]) as segment:
             raises(TypeError, ferry.save, "/dev/null/x", x={1}, segment=segment)  # The other two must not hear of it.
     assert ferry.allreduce(1) == 4
+
+
+def a_group_of_all_is_the_job(me):
+    with ferry.alloc(1, group=range(4) if me == 1 else None) as segment, tempfile.TemporaryDirectory() as mine:
+        folder = str(ferry.broadcast(np.array(mine, "U4096")))
+        segment[me].put(me)
+        ferry.save(folder, segment=segment)
+        assert ferry.open_save(folder)["segment"][3][0] == 3
+        ferry.barrier()
 
 
 def a_rank_dies(me):
@@ -77,6 +91,7 @@ def a_rank_dies(me):
 
 
 with ferry.session():
-    for story in values_travel, one_ranks_mistake_is_refused_on_all, so_it_is_in_calls_on_memory, a_rank_dies:
+    for story in (values_travel, one_ranks_mistake_is_refused_on_all, so_it_is_in_calls_on_memory,
+                  a_group_of_all_is_the_job, a_rank_dies):
         story(ferry.rank())
     print("all is right")

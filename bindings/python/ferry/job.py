@@ -17,7 +17,8 @@ from .patience import persist, persist_in_a_pool
 from .read_only import Collective
 from .values import RemoteValues, unmasked
 
-MISTAKES = (TypeError, ValueError, OverflowError, MemoryError)  # What reading a bad argument may raise.
+# What reading a bad argument may raise. NumPy hands some names of types to Python's parser.
+MISTAKES = (TypeError, ValueError, OverflowError, MemoryError, SyntaxError)
 jobs_joined = 0
 has_caught_up = False  # In this job. Ranks that are at work may then lack their parts of a segment.
 has_untold_failure = False  # A call has carried on through one, since the last entry point. All ranks agree on it.

@@ -34,10 +34,12 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
 
     With the items of an entry point in `admit`, newcomers join the pool for as long as it lasts: see ferry.admit().
     """
-    segments = [output._segment if isinstance(output, GlobalArray) else output for output in outputs]
-    handles = (_c.Handle * len(segments))(*(segment._handle for segment in segments))
     with job.reading_arguments(mistakes=job.MISTAKES):
-        count = _c.integer(count, ctypes.c_int64)
+        count, admit = _c.integer(count, ctypes.c_int64), None if admit is None else dict(**admit)
+        segments = [output._segment if isinstance(output, GlobalArray) else output for output in outputs]
+        if not all(isinstance(segment, Segment) for segment in segments):
+            raise TypeError("a pool's outputs must be global arrays or whole segments")
+    handles = (_c.Handle * len(segments))(*(segment._handle for segment in segments))
     if admit is not None:  # Inexact cannot wait for the pool's end, where no rank that has heard of it may be left.
         job.has_untold_failure = False
         survival.collective(lambda: entry.admit(**admit))

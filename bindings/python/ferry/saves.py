@@ -99,8 +99,9 @@ def described(contents: Any) -> tuple[Any, bytes]:
 
 def _is_of_whole_job(contents: Any) -> bool:
     """Unless an item shows it, the save may be a group's, whose mistakes must not disturb the other ranks."""
-    items = contents.values() if isinstance(contents, dict) else [contents]
-    return any(type(item) is GlobalArray or (type(item) is Segment and item._away is not None) for item in items)
+    if type(contents) in (list, tuple, dict):
+        return any(map(_is_of_whole_job, contents.values() if type(contents) is dict else contents))
+    return type(contents) is GlobalArray or (type(contents) is Segment and contents._away is not None)
 
 
 def _load_array(stored: SavedArray) -> GlobalArray:

@@ -67,7 +67,9 @@ class Segment(NoValue, Scattering):
     def save(self, path: str | os.PathLike) -> None:
         """Collective. Writes every rank's array under a folder that all machines share, in place of its last save.
         It may raise NotSaved, as ferry.save() does."""
-        check(lib.ferry_save(self._handle, _c.path(path)))
+        with job.reading_arguments(mistakes=() if self._away is None else job.MISTAKES):  # It may be a group's.
+            folder = _c.path(path)
+        check(lib.ferry_save(self._handle, folder))
 
     def free(self) -> None:
         """Collective."""
@@ -110,10 +112,11 @@ def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: boo
         shape, dtype, nbytes = layout(shape, dtype)
         options = _c.AllocOptions(ctypes.sizeof(_c.AllocOptions), not mirrored, _c.choice(sums, _c.SUMS), quantum)
     segment = Segment(shape, dtype)
-    if ranks is not None:  # Who is away differs between groups, whose segments an entry point must describe alike.
-        return check(lib.ferry_alloc_group(ranks, len(ranks), nbytes, options, segment._handle), segment)
-    status = with_message(lib.ferry_alloc(nbytes, options, segment._handle))
-    segment._away = job.failed_ranks()
+    status = with_message(lib.ferry_alloc(nbytes, options, segment._handle) if ranks is None
+                          else lib.ferry_alloc_group(ranks, len(ranks), nbytes, options, segment._handle))
+    # Who is away differs between smaller groups, whose segments an entry point must describe alike.
+    if ranks is None or len(ranks) == job.size():
+        segment._away = job.failed_ranks()
     return check(status, segment)
 
 
