@@ -120,6 +120,16 @@ TEST_P(Dealing, AMomentOfSlownessMovesNothing) {
   }
 }
 
+// A usual link carries one copy in each lease, and a node has three.
+TEST_P(Dealing, NothingMovesUntilAUsualLinkHasCarriedTwiceWhatWould) {
+  segment.extra = 800 * KiB;
+  bytes_a_percent = KiB;
+  start_four();
+  set_link(55, 2);
+  EXPECT_EQ(work_for(6), 0);
+  EXPECT_EQ(work_for(3), 1);
+}
+
 TEST_P(Dealing, NothingComesBackWhileAllCarryEquallyLittle) {
   deal_all_of_n1();
   set_link(100, 1);

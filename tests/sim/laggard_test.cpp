@@ -26,7 +26,13 @@ class Laggards : public Scenario {
       for (NodeId to{0}; raw(to) < kNodes; to = NodeId{raw(to) + 1})
         job->network.slow_down(from, to, (from == n1 || to == n1 ? of_n1 : of_others) * kDelay);
   }
-  // Keeps every shard's log busy. Returns how often any node became or ceased to be vacating.
+  void slow_down(NodeId slow) {
+    for (NodeId other{0}; raw(other) < kNodes; other = NodeId{raw(other) + 1}) {
+      job->network.slow_down(slow, other, 16 * kDelay);
+      job->network.slow_down(other, slow, 16 * kDelay);
+    }
+  }
+  // Ranks keep writing. Returns how often any node became or ceased to be vacating.
   int work_for(double leases, Load load) {
     int changes = 0;
     for (int step = 0; step < 8 * leases; ++step) {
@@ -36,8 +42,9 @@ class Laggards : public Scenario {
       pass(kLease / 8);
       for (NodeId node{0}; raw(node) < kNodes; node = NodeId{raw(node) + 1}) {
         Inbox& lane = job->agent(node).memory.header().inboxes[0];
-        lane.bytes_sent += (node == n1 ? load.sent : load.of_others) * 64 * KiB;
-        lane.bytes_received += (node == n1 ? load.received : load.of_others) * 64 * KiB;
+        const bool has_load = node == n1 || node == carries_like_n1;
+        lane.bytes_sent += (has_load ? load.sent : load.of_others) * 64 * KiB;
+        lane.bytes_received += (has_load ? load.received : load.of_others) * 64 * KiB;
         if (node == n1 && is_n1_busy) lane.busy_ns += kLease / 8 / 1ns;
         const bool is_vacating = job->view().is_vacating(node);
         changes += std::exchange(was_vacating_[raw(node)], is_vacating) != is_vacating;
@@ -59,6 +66,7 @@ class Laggards : public Scenario {
   }
 
   bool is_n1_busy = true;
+  NodeId carries_like_n1 = kNoNode;
   // Of a rank's put with that number.
   std::function<Rank(Rank, std::uint32_t)> target = [](Rank, std::uint32_t put) { return Rank{put % kRanks}; };
 
@@ -155,15 +163,24 @@ TEST_P(Laggards, ANodeIsNotBlamedForItsSlowWriters) {
   is_n1_busy = false;
   start_six();
   target = [](Rank rank, std::uint32_t put) { return raw(rank) >= 8 ? Rank{put % 4 * 2} : rank; };
-  for (const NodeId slow : {NodeId{4}, NodeId{5}})
-    for (NodeId other{0}; raw(other) < kNodes; other = NodeId{raw(other) + 1}) {
-      job->network.slow_down(slow, other, 16 * kDelay);
-      job->network.slow_down(other, slow, 16 * kDelay);
-    }
+  slow_down(NodeId{4});
+  slow_down(NodeId{5});
   EXPECT_EQ(work_for(2, kStarved), 0);
   target = [](Rank rank, std::uint32_t) { return raw(rank) >= 8 ? r2 : rank; };
   EXPECT_EQ(work_for(12, kStarved), 0);
   EXPECT_FALSE(was_any_link_tested());
+}
+
+TEST_P(Laggards, ANodeIsNotBlamedForItsSlowMirror) {
+  start({.node_of = {0, 1, 2, 3, 4, 5}, .latency = 20us});
+  target = [](Rank, std::uint32_t put) { return Rank{put % kNodes}; };
+  set_lag(1);
+  ASSERT_EQ(work_for(3, kEven), 0);
+  const NodeId mirror = placement(r1).mirror;
+  slow_down(mirror);
+  carries_like_n1 = mirror;
+  EXPECT_EQ(work_for(12, kStarved), 1);
+  EXPECT_TRUE(job->view().is_vacating(mirror));
 }
 
 TEST_P(Laggards, OneThatKeepsFallingSilentGetsItsShardsBackOnlyWhenThatEnds) {

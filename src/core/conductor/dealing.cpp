@@ -125,7 +125,8 @@ void Dealing::judge(const Reading& reading) {
 
 bool Dealing::has_lasted(const Spell& spell) const {
   const double usual_bytes = double(spell.usual_rates) * (lease() / kReadingsInLease / 1.0s);
-  return spell.score >= kLeastReadings << returns_ && usual_bytes >= double(2 * largest_copy_ << returns_);
+  const std::uint64_t all_mirrors = memory_.shape().local_ranks * largest_copy_;
+  return spell.score >= kLeastReadings << returns_ && usual_bytes >= double(2 * all_mirrors << returns_);
 }
 
 void Dealing::propose(std::int32_t dealt, const Spell& spell) {

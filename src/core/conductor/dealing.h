@@ -8,7 +8,8 @@
 // same. So links with a third of the lag are taken to have a little to spare, and what they carry next shows how much.
 //
 // Mirrors come back only when the link has carried far more than it could then, and without that lag.
-// Either verdict must last for three leases, and until a usual link has carried two copies. Each return doubles both.
+// Either verdict must last for three leases, and until a usual link has carried twice the bytes of all its mirrors.
+// A shorter spell would not pay for the copies, and no fill is that long. Each return doubles both.
 // journal/dealing.md has the figures.
 #pragma once
 

@@ -73,7 +73,7 @@ void Laggard::judge(double leases) {
   const bool holds_up = wait >= lease() / 64 && own_wait_us_ >= 3 * usual_us;
   lags_ = wait >= lease() / 200 && own_wait_us_ >= usual_us * 3 / 2;
   holds_up_.add(holds_up, leases);
-  is_slow_.add(holds_up && carries_far_less(), leases);
+  is_slow_.add(holds_up && carries_far_less() && !may_wait_for_its_mirrors(), leases);
 }
 
 bool Laggard::carries_far_less() const {
@@ -85,6 +85,23 @@ bool Laggard::carries_far_less() const {
   const bool is_hot = sent_kib_s_ > rate || 3 * received_kib_s_ > 2 * best;
   const bool have_room = std::ranges::all_of(partners_, [](const auto& one) { return bool(one.second.load.has_room); });
   return 3 * sent_kib_s_ < best && has_work && !is_hot && have_room;
+}
+
+// A write waits for the mirror too. Unless that is true of only a few of its shards, the traffic proves nothing.
+bool Laggard::may_wait_for_its_mirrors() const {
+  const auto is_slow_too = [this](NodeId mirror) {
+    if (!partners_.contains(mirror)) return true;
+    const Partner& partner = partners_.at(mirror);
+    return std::max(partner.signs.waits.for_me_us, partner.load.lag_us) >= own_wait_us_ / 2;
+  };
+  std::uint32_t served = 0, held_up = 0;
+  for (Rank rank{0}; raw(rank) < view_.layout().ranks(); rank = Rank{raw(rank) + 1}) {
+    const Placement shard = view_.placement(shard_of(rank, false));
+    if (shard.primary != self_ || shard.mirror == kNoNode) continue;
+    ++served;
+    held_up += is_slow_too(shard.mirror);
+  }
+  return 8 * held_up > served;
 }
 
 bool Laggard::is_loss_common() const {

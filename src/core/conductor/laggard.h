@@ -52,6 +52,7 @@ class Laggard : ConductorPart {
   void collect_waits(Instant now);
   void judge(double leases);
   bool carries_far_less() const;
+  bool may_wait_for_its_mirrors() const;
   template <class Figure>
   std::uint64_t usual(Figure figure) const;
 
