@@ -46,6 +46,12 @@ void Laggard::collect_waits(Instant now) {
   usual_wait_us_ = all.size() < 2 ? 0 : median(all);
 }
 
+bool Laggard::has_served_gets() {
+  std::uint64_t gets = 0;
+  for (const Inbox& inbox : memory_.header().inboxes) gets += inbox.remote_gets.get();
+  return std::exchange(gets_served_, gets) != gets;
+}
+
 template <class Figure>
 std::uint64_t Laggard::usual(Figure figure) const {
   std::vector<std::uint32_t> figures;
@@ -70,8 +76,10 @@ void Laggard::judge(double leases) {
   // Writers that are slow wait for all nodes alike. And when all are written to alike, none stands out.
   const std::uint64_t usual_us = std::max<std::uint64_t>(
       for_others.empty() ? 0 : median(for_others), usual([](const Partner& one) { return one.signs.waits.for_me_us; }));
-  const bool holds_up = wait >= lease() / 64 && own_wait_us_ >= 3 * usual_us;
-  lags_ = wait >= lease() / 200 && own_wait_us_ >= usual_us * 3 / 2;
+  // Gets are not timed. And in a small job every node has a mirror here, so that writes to all of them wait.
+  const bool is_in_demand = has_served_gets() || own_wait_us_ > 0;
+  const bool holds_up = (wait >= lease() / 64 && own_wait_us_ >= 3 * usual_us) || (is_in_demand && dealing_.lags_far());
+  lags_ = holds_up || (wait >= lease() / 200 && own_wait_us_ >= usual_us * 3 / 2);
   holds_up_.add(holds_up, leases);
   is_slow_.add(holds_up && carries_far_less() && !may_wait_for_its_mirrors(), leases);
 }
@@ -89,10 +97,11 @@ bool Laggard::carries_far_less() const {
 
 // A write waits for the mirror too. Unless that is true of only a few of its shards, the traffic proves nothing.
 bool Laggard::may_wait_for_its_mirrors() const {
-  const auto is_slow_too = [this](NodeId mirror) {
+  const std::uint32_t own_us = std::max(own_wait_us_, dealing_.lag_us());
+  const auto is_slow_too = [&](NodeId mirror) {
     if (!partners_.contains(mirror)) return true;
     const Partner& partner = partners_.at(mirror);
-    return std::max(partner.signs.waits.for_me_us, partner.load.lag_us) >= own_wait_us_ / 2;
+    return std::max(partner.signs.waits.for_me_us, partner.load.lag_us) >= own_us / 2;
   };
   std::uint32_t served = 0, held_up = 0;
   for (Rank rank{0}; raw(rank) < view_.layout().ranks(); rank = Rank{raw(rank) + 1}) {
