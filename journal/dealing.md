@@ -37,7 +37,7 @@ A node hands over three times the part that it lacks, since mirrors are about a 
 - **Unsealed gets and puts make all links carry nearly the same,** so the first rule never acted there: a link of 0.55 carried 0.89 of the others' traffic. Links with a third of the lag are therefore taken to have a seventh to spare.
   After that first step the difference shows.
 - **No swinging.** A light phase makes all links look alike, so mirrors come back only when the link has carried a quarter more than it could, in bytes. A verdict must last for three leases, and until a usual link has
-  carried two copies, which is 4 s on the real machines. Each return doubles both.
+  carried two copies, which is 4 s on the real machines. Each return doubles both. That proved [too short](laggards.md#deals-during-a-fill).
 - **Memory.** Nothing is dealt unless all partners have room for that and for a lost machine's repairs, and a host takes at most a quarter more mirrors. A later allocation could still fail where an even job has room.
   So one that lacks room ends all deals for good, waits for the mirrors to go back, and is tried again. That took 1.5 to 1.7 s on the rig.
 

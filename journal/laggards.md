@@ -2,7 +2,10 @@
 
 **The problem.** At [the full size](full-size.md), machine 77 lost half its cores and set everybody's pace. [Deals](dealing.md) move only mirrors, and [shedding](slow-machines.md) spares a node whose lane is busy.
 
-**This is unreviewed, and has not run on real machines.** The rig's host had a load of 100 to 470, so times are hints. Each figure is one run, and every run was verified.
+And speed tests did harm by themselves: they fired in allocations and fills, fed each other, and shed healthy nodes.
+
+The rig's host had a load of 100 to 470 for the first rule, and of 50 to 75 for the second, so times are hints. Each figure is one run, and every run was verified.
+The first rule also ran on [32 real machines](full-size.md), where it gave 1.7 times the rate beside a starved one.
 
 ## What the records say
 
@@ -11,9 +14,51 @@
 - **Speed tests shed nodes during the allocation:** four, one and seven in the three runs. A machine then sent 1.2 to 1.9 GB on average, when the job sends next to nothing.
   So of the 7.1 GB that we had put down to the first fill, only 5.6 were its own.
 
-## The rule
+## The rule: do others wait for it?
 
-`core/conductor/laggard.h` reads what deals already exchange, and sends nothing. A node vacates after four leases in which all this holds:
+To stop serving helps only if other nodes wait for what a node serves. So each stream times one write in a round at its *origin*, and partners tell each other the results in their pongs.
+That wait includes the sender's socket, refusals and a lane without a core, none of which a log sees. A write that is stuck counts before it ends.
+
+| Step | When |
+|---|---|
+| It holds others up | For four leases, two or more partners wait three times as long for it as for others. Or its logs lag that much, while others write to it or read from it |
+| It sheds at once | Its traffic proves it slow, by the first rule's table below |
+| One test of four links decides | Otherwise, unless its lanes are busy, or it carries a third of a speed that the job has measured already |
+
+In an allocation, a fill or a reduction nobody asks another node for anything, so nothing is tested or shed. And a test lasts for less than a lease, so it is never the grounds for another.
+Shedding lost its own measure of lag, its series of four verdicts, and the rule that a reference which did badly tests itself. We take that rule for how tests spread.
+
+| On the rig | Wait for it, and for others, ms | What happened |
+|---|---|---|
+| Stopped 95% of the time, with 0.4 of the link | 350 to 600; 8 to 34 | Shed after 6 s, without a test. 4,830 operations/s in the whole run |
+| Stopped 97%, where the first rule never fired | | Shed after 6 s, without a test or a failover |
+| A sixth of the link | 150 to 290; mostly 4 to 37 | Shed after 7 leases and one test |
+| The same from the very start | | Nothing shed in the fill; shed after 5.6 s of work and one test |
+| Half of the link | 20 to 86; 12 to 30 | No test |
+| Eight uneven links, full precision, 30 s | | One test, where there had been [17 to 20](dealing.md). Nothing shed |
+| `--zipf 3` | | No test |
+
+These ran while the thresholds were still being chosen, and before the logs came back into the rule.
+
+- **Why the test at work stays.** We wanted it gone. But a node that is slow from the start keeps the others from ever showing their speed: their best was 8 to 12 MB/s on links of 30, while it sent 3 to 6 on one of 5.
+  And a hot shard's healthy primary looks like a slow one's. Only a test tells these apart.
+- **Why a geometric mean.** A write waits for the mirror too, so the longest wait blames every node with a mirror on the slow one. The shortest would miss a node that runs in bursts. We reasoned this, and ran neither.
+- **The origins' waits alone were not enough.** The history check capped one link of four, and it was never shed. Every node had a mirror there, and all ranks were stuck on just those shards:
+  writes to it took 600 ms, and to the others 400. A job that only reads from other nodes did not shed either. Both are why the logs count while the node is in demand.
+- **Losses need a weaker sign.** With a tenth of its packets lost, a node was waited for twice as long in only a third of the readings. So one reading of one and a half times is enough there.
+- **A node whose only mirror is slow** is waited for as long as that, and carries as little. The simulator shed it in place of the mirror. So traffic proves nothing while over an eighth of its mirrors are slow too. It may still run one needless test.
+- **The first rule could have shed a healthy node at the end of a fill,** when it only mirrored for two slow ones and its idle partners had no lag. That was found by reading.
+
+## A node that keeps falling silent
+
+Its shards went home half a lease after each return, and each new silence cost a lease and a repair. It could have shed, but the tests for a return say nothing about silence, and nodes that share a machine have none.
+So each partner counts the silences that it has seen, and from the third sends nothing back for 8, 16 and then 32 leases. That needs no event. In the simulator, ten further pauses then cause no failover.
+
+At first this made an allocation fail that fitted only once the copies were home, since the wait outlasted `FERRY_TIMEOUT`. So such an allocation ends the wait, as it ends deals.
+
+## The first rule
+
+That was `ddc3cc44`. It went by the logs' lag, beside the speed tests. A node vacated after four leases in which all this held, and all rows but the first are still the proof by traffic:
 
 | It | Which spares |
 |---|---|
@@ -40,14 +85,14 @@ The first of the three runs and those of the last row had earlier forms of the r
 In a longer run the machine mended, came back 8 s later, and stayed. The rule fired on no healthy node in any run, nor with `--zipf 3` (two runs), nor on a link of half the speed.
 Only the simulator shows that an allocation is spared: the rig's took 2 s, which is too short to tell.
 
-## What failed
+### What failed with it
 
 - **Any memory taken as an excuse.** A working node takes a megabyte a second, so the rule never fired.
 - **A least lag of 1/16 of a lease.** A stopped node's lag swung between 11 and 290 ms.
 - **No least traffic.** `ATestCountsForNothingIfTheNodeWasBusy` then shed a node that was only distant.
 - **This rule in place of the speed tests.** Without them a link of a sixth of the speed was never shed, and the job made 1,320 operations/s against 3,700. Once that node had dealt its mirrors, its logs lagged only 10 to 100 ms.
-  We suppose that the queue stood in the senders' sockets, which no log sees. So the tests stay, and this is a second way in.
-- **Timing writes at their origins too,** in a trial that was not kept. That link then lagged 700 to 1,500 ms against 25 to 110, so this is the better sign. But it was shed only after 23 s,
+  We suppose that the queue stood in the senders' sockets, which no log sees. So the tests stayed.
+- **Timing writes at their origins too,** in a trial from which the present rule came. That link then lagged 700 to 1,500 ms against 25 to 110, so this is the better sign. But it was shed only after 23 s,
   since it had held its partners back from the start: their best was half of their links, and it sent a third of that.
 
 ## The last shard
@@ -72,18 +117,25 @@ scripts/rig --machines 8 --ranks-per-node 16 --mbit 60,100,120,130,135,140,150,1
 | Deals, with the speed tests taken out | 48.7, 49.6 |
 | The same, but no mirror is dealt whose primary has a slow link | 39.2, 39.4 |
 | `cc54a5dc` as it is, with deals and tests | **73.7, 75.3** |
+| The present defaults, on another day | 40.2, 42.8 |
+| `FERRY_SHED=off`, by turns with those | 42.5, 39.9 |
 
 Deals gained nothing, since the slowest machine must still send its own input. They did harm when the second slowest dealt, which made the slowest send three more copies. `Dealer::can_send` prevents that,
 if the slowest has dealt first. What it costs a long job to leave those mirrors was not measured. We first put this into `Moves`, where the simulator found shards that never reached their buddies.
 
 **Speed tests do more harm than deals.** The rule for lost packets also shed a healthy node in three runs, once the fastest. `cc54a5dc` shed one in three runs too, for a reason that was not recorded.
 
+**Deals also wait longer.** On [32 real machines](full-size.md) they cost 12 to 16% of a run of 12 s, since the slowest machine keeps changing. A verdict had to last until a usual link had carried two copies,
+whereas a deal moves up to 16. It must now last for twice the bytes of all the node's mirrors, which is twice a fill. At the full size that is over a minute. What this loses on links that stay uneven was not measured.
+
+Without the tests' traffic, a simulated link that had mended got only some of its mirrors back. It was compared with its partners' best, as if it were at its own. That holds only for a full link.
+
 ## What is left
 
-1. Begin no speed test during an allocation or a fill. Better, time writes at their origins, and find a measure of speed that lets the tests go altogether.
-2. A node that passes its tests and lags only while it serves still comes back, after 8, 16, 32 leases and so on. That is damped, and not at rest.
-3. A node that is taken for silent again and again gets too few readings, and its shards go home each time. Its partners should judge it.
-4. Nodes that share a machine never shed, since they could not test their way back.
-5. A shed node's own ranks stay slow, and the fold took 7 to 8 s with or without the rule.
-6. Let the mirror send a third copy if the primary is the slower.
-7. No history check has run on this, nor any sanitizer, nor the whole suite. No random campaign aims at the rule.
+1. A node that passes its tests and lags only while it serves still comes back, after 8, 16, 32 leases and so on. That is damped, and not at rest.
+2. A shed node's tests for its return fill three other links too, three times after each rest.
+3. Nodes that share a machine never shed, since they could not test their way back.
+4. A shed node's own ranks stay slow, and the fold took 7 to 8 s with or without the first rule.
+5. Let the mirror send a third copy if the primary is the slower.
+6. A node with busy lanes is never tested. So if it was slow before the job carried anything, and no fill showed the others' speed, it only deals.
+7. No random campaign of the simulator aims at the rule.

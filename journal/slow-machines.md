@@ -3,6 +3,8 @@
 Capping one link of 16 left 26% of the rate. Tasks already go to whoever is free, but every rank soon waits for a shard that the
 slow node serves or mirrors. `ferry drain` can move those. The question here is who decides, and on what evidence.
 
+The grounds for a test, and the series of verdicts, have since [been replaced](laggards.md).
+
 ## What tells a slow link
 
 Healthy machines differ by a factor of two, and must be left alone.
