@@ -27,6 +27,7 @@ class Dealing : ConductorPart {
   wire::LinkLoad load_for(NodeId partner, Instant now) const;
   void on_partner_load(NodeId from, const wire::LinkLoad& load, Instant now) { partners_[from] = {load, now}; }
   void poll(Instant now);  // Many times in a lease.
+
   std::uint32_t lag_us() const { return own_.lag_us; }  // Of its logs.
   bool lags_far() const;                                // That is three times its partners'.
 
