@@ -28,7 +28,7 @@ class Shedding : public Scenario {
       for (Process& process : job->processes)
         if (process.is_idle() && writes(process.rank))
           for (int i = 0; i < 4; ++i)
-            issue(process.rank, put, Rank(puts_[raw(process.rank)]++ % job->processes.size()));
+            issue(process.rank, put, hot_rank.value_or(Rank(puts_[raw(process.rank)]++ % job->processes.size())));
       pass(kLease / 8);
       if (busy_node) job->agent(*busy_node).memory.header().inboxes[0].busy_ns += kLease / 8 / 1ns;
       for (std::uint32_t node = 0; node < job->nodes(); ++node) {
@@ -46,6 +46,12 @@ class Shedding : public Scenario {
       work_for(0.125);
     }
   }
+  Instant end_of_test(NodeId node) { return job->agent(node).memory.header().link.saturate_until; }
+  void start_with_hot_n1() {  // All links are alike.
+    start_six();
+    hot_rank = r2;
+    set_delays(kDelay);
+  }
   int roles_of(NodeId node) {
     return std::ranges::count_if(job->processes, [&](const Process& process) {
       return placement(process.rank).primary == node || placement(process.rank).mirror == node;
@@ -54,6 +60,7 @@ class Shedding : public Scenario {
 
   std::function<bool(Rank)> writes = [](Rank) { return true; };
   std::optional<NodeId> busy_node;  // Its first lane says that it works all the time.
+  std::optional<Rank> hot_rank;     // Every write goes there.
 
  private:
   bool was_vacating_[kNodes] = {};
@@ -317,6 +324,70 @@ TEST_P(Shedding, ATestCountsForNothingIfTheNodeWasBusy) {
   ASSERT_NE(job->agent(n1).memory.header().link.saturate_until.load(), Instant{});
   busy_node = n1;
   EXPECT_EQ(work_for(12), 0);
+}
+
+TEST_P(Shedding, ANodeThatAllWriteToIsTestedAndStays) {
+  start_with_hot_n1();
+  EXPECT_EQ(work_for(8), 0);
+  EXPECT_NE(end_of_test(n1), Instant{});
+}
+
+TEST_P(Shedding, AHotNodeIsNotTestedAgainWhileItCarriesEnough) {
+  start_with_hot_n1();
+  work_until_first_test(2 * MiB);
+  const Instant first = end_of_test(n1);
+  for (int step = 0; step < 8 * 16; ++step) {
+    job->agent(n1).memory.header().inboxes[0].bytes_received += 2 * MiB;
+    EXPECT_EQ(work_for(0.125), 0);
+  }
+  EXPECT_EQ(end_of_test(n1), first);
+}
+
+TEST_P(Shedding, OneBadTestDoesNotShedALinkThatHasJustCarriedMuch) {
+  start_with_hot_n1();
+  work_until_first_test(2 * MiB);
+  set_delays(16 * kDelay);
+  EXPECT_EQ(work_for(0.75), 0);
+  set_delays(kDelay);
+  EXPECT_EQ(work_for(6), 0);
+}
+
+TEST_P(Shedding, AHotNodeWithoutDescriptorsIsNotTakenForASlowLink) {
+  start_with_hot_n1();
+  work_until_first_test(0);
+  job->network.deny_descriptors(n1, true);
+  for (LaneThread& lane : job->agent(n1).lanes) job->network.reset_all_of(lane.port);
+  EXPECT_EQ(work_for(3), 0);
+  job->network.deny_descriptors(n1, false);
+  EXPECT_EQ(work_for(6), 0);
+}
+
+// Neither knows of the other's verdict when it comes to its own.
+TEST_P(Shedding, NoMoreThanAThirdShed) {
+  start({.node_of = {0, 0, 1, 1, 2, 2, 3, 3, 4, 4}, .latency = 20us});
+  for (const NodeId node : {n1, n2})
+    job->agent(node).conductor.propose({.kind = EventKind::vacate, .subject = node, .status = raw(Vacancy::slow)});
+  EXPECT_EQ(work_for(1), 1);
+}
+
+TEST_P(Shedding, LossesThatAreCommonBeginNoTest) {
+  start_six();
+  set_delays(kDelay * 5 / 2);
+  for (NodeId node{0}; raw(node) < kNodes; node = NodeId{raw(node) + 1}) {
+    LinkGauge& gauge = job->agent(node).memory.header().link;
+    gauge.lossy = true;
+    gauge.lossy_readings = 3;
+  }
+  EXPECT_EQ(work_for(8), 0);
+  EXPECT_EQ(end_of_test(n1), Instant{});
+}
+
+TEST_P(Shedding, ANodeThatKeepsItsRolesIsNotEvenTested) {
+  start_six();
+  job->agent(n1).memory.header().keeps_roles = true;
+  set_delays(6 * kDelay);
+  EXPECT_EQ(work_for(8), 0);
+  EXPECT_EQ(end_of_test(n1), Instant{});
 }
 
 }  // namespace

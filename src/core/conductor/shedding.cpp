@@ -61,7 +61,8 @@ void Shedding::take_readings(Instant now) {
 }
 
 bool Shedding::may_shed(Instant now) const {
-  return !is_shed() && now >= shed_again_at_ && !watchdog_.is_ailing() && !shares_its_link() && count_takers() > 0;
+  return !is_shed() && now >= shed_again_at_ && !watchdog_.is_ailing() && !shares_its_link() &&
+         view_.count_takers(self_) > 0;
 }
 
 bool Shedding::has_grounds(Instant now) const {
@@ -204,17 +205,9 @@ bool Shedding::shares_its_link() const {
   return false;
 }
 
-// The nodes that would take over its copies. There are none if more than a third of all would be vacating.
-std::uint64_t Shedding::count_takers() const {
-  std::uint64_t staying = 0, leaving = 1;
-  for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1})
-    if (node != self_ && view_.is_live(node)) ++(view_.is_vacating(node) ? leaving : staying);
-  return staying < 2 * leaving ? 0 : staying;
-}
-
 // The references stand for all. Each must have room for its share of this node's copies, and for as much again.
 bool Shedding::others_can_take_over(const Inquiry& inquiry) const {
-  const std::uint64_t staying = count_takers();
+  const std::uint64_t staying = view_.count_takers(self_);
   if (staying == 0) return false;
 
   std::uint64_t held = 0, largest = 0;

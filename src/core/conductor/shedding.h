@@ -64,7 +64,6 @@ class Shedding : ConductorPart {
   void rest(Instant now);
   void forget_verdicts();
   bool shares_its_link() const;
-  std::uint64_t count_takers() const;
   bool others_can_take_over(const Inquiry& inquiry) const;
   bool is_shed() const { return (view_.node(self_).vacancies & raw(Vacancy::slow)) != 0; }
   bool is_lossy() const { return memory_.header().link.lossy; }

@@ -312,9 +312,18 @@ bool View::end_transfer(const Event& event) {
 
 bool View::set_vacancy(const Event& event) {
   if (raw(event.subject) >= nodes_.size()) return false;
+  const bool sheds = event.kind == EventKind::vacate && event.status == raw(Vacancy::slow);
+  if (sheds && count_takers(event.subject) == 0) return false;
   std::uint32_t& reasons = nodes_[raw(event.subject)].vacancies;
   const std::uint32_t wanted = event.kind == EventKind::vacate ? reasons | event.status : reasons & ~event.status;
   return std::exchange(reasons, wanted) != wanted;
+}
+
+std::uint32_t View::count_takers(NodeId slow) const {
+  std::uint32_t staying = 0, leaving = 1;
+  for (NodeId id{0}; raw(id) < nodes_.size(); id = NodeId{raw(id) + 1})
+    if (id != slow && is_live(id)) ++(is_vacating(id) ? leaving : staying);
+  return staying < 2 * leaving ? 0 : staying;
 }
 
 // Once nobody is absent, every shard is placed. All are empty, so their mirrors are whole at once.

@@ -81,6 +81,8 @@ class View {
   bool may_relieve(NodeId id, NodeId mirror) const {
     return !is_vacating(id) || (is_leaving(mirror) && !is_leaving(id));
   }
+  // The nodes that would take a slow one's copies. There are none if more than a third of all would be vacating.
+  std::uint32_t count_takers(NodeId slow) const;
   bool are_apart(NodeId one, NodeId other) const { return node(one).machine != node(other).machine; }
   Placement placement(ShardId shard) const;
   // Where its shard's mirror belongs, if anywhere: where it began, unless it has been dealt to a host.
