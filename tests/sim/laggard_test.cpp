@@ -36,9 +36,11 @@ class Laggards : public Scenario {
   int work_for(double leases, Load load) {
     int changes = 0;
     for (int step = 0; step < 8 * leases; ++step) {
-      for (const Process& process : job->processes)
-        if (process.is_idle())
-          for (int i = 0; i < 4; ++i) issue(process.rank, Order::put, target(process.rank, puts_[raw(process.rank)]++));
+      for (const Process& process : job->processes) {
+        if (!process.is_idle()) continue;
+        for (int i = 0; i < 4; ++i) issue(process.rank, Order::put, target(process.rank, puts_[raw(process.rank)]++));
+        if (all_read_from) issue(process.rank, Order::get, *all_read_from);
+      }
       pass(kLease / 8);
       for (NodeId node{0}; raw(node) < kNodes; node = NodeId{raw(node) + 1}) {
         Inbox& lane = job->agent(node).memory.header().inboxes[0];
@@ -59,6 +61,12 @@ class Laggards : public Scenario {
     set_lag(16);
     ASSERT_EQ(work_for(8, kStarved), 1);
   }
+  void fall_silent(int times) {
+    for (int time = 0; time < times; ++time) {
+      job->pause(n1, 2 * kLease);
+      pass(6 * kLease);
+    }
+  }
   bool was_any_link_tested() {
     for (NodeId node{0}; raw(node) < kNodes; node = NodeId{raw(node) + 1})
       if (job->agent(node).memory.header().link.saturate_until.load() != Instant{}) return true;
@@ -66,6 +74,7 @@ class Laggards : public Scenario {
   }
 
   bool is_n1_busy = true;
+  std::optional<Rank> all_read_from;
   NodeId carries_like_n1 = kNoNode;
   // Of a rank's put with that number.
   std::function<Rank(Rank, std::uint32_t)> target = [](Rank, std::uint32_t put) { return Rank{put % kRanks}; };
@@ -162,11 +171,12 @@ TEST_P(Laggards, NoLinkIsTestedDuringCollectives) {
 TEST_P(Laggards, ANodeIsNotBlamedForItsSlowWriters) {
   is_n1_busy = false;
   start_six();
-  target = [](Rank rank, std::uint32_t put) { return raw(rank) >= 8 ? Rank{put % 4 * 2} : rank; };
-  slow_down(NodeId{4});
+  const auto is_slow = [](Rank rank) { return raw(rank) < 2 || raw(rank) >= 10; };
+  slow_down(n0);
   slow_down(NodeId{5});
+  target = [&](Rank rank, std::uint32_t put) { return is_slow(rank) ? Rank{2 + put % 4 * 2} : rank; };
   EXPECT_EQ(work_for(2, kStarved), 0);
-  target = [](Rank rank, std::uint32_t) { return raw(rank) >= 8 ? r2 : rank; };
+  target = [&](Rank rank, std::uint32_t) { return is_slow(rank) ? r2 : rank; };
   EXPECT_EQ(work_for(12, kStarved), 0);
   EXPECT_FALSE(was_any_link_tested());
 }
@@ -183,14 +193,28 @@ TEST_P(Laggards, ANodeIsNotBlamedForItsSlowMirror) {
   EXPECT_TRUE(job->view().is_vacating(mirror));
 }
 
+// Writes to the shards that it mirrors take over half as long as writes to its own.
+TEST_P(Laggards, OneIsFoundThoughAllWritesWaitForIt) {
+  is_n1_busy = false;
+  start_six();
+  std::vector<Rank> held;
+  for (const Process& process : job->processes)
+    if (placement(process.rank).needs(n1)) held.push_back(process.rank);
+  target = [&](Rank, std::uint32_t put) { return held[put % held.size()]; };
+  set_lag(16);
+  EXPECT_EQ(work_for(8, {5, 5, 5}), 1);
+  EXPECT_TRUE(job->view().is_vacating(n1));
+}
+
+TEST_P(Laggards, OneIsFoundThoughOthersOnlyReadFromIt) {
+  target = [](Rank rank, std::uint32_t) { return rank; };
+  all_read_from = r2;
+  shed_n1();
+  EXPECT_TRUE(job->view().is_vacating(n1));
+}
+
 TEST_P(Laggards, OneThatKeepsFallingSilentGetsItsShardsBackOnlyWhenThatEnds) {
   start({.node_of = {0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5}, .latency = 20us});
-  const auto fall_silent = [&](int times) {
-    for (int time = 0; time < times; ++time) {
-      job->pause(n1, 2 * kLease);
-      pass(6 * kLease);
-    }
-  };
   fall_silent(2);
   EXPECT_EQ(placement(r2).primary, n1);
   fall_silent(1);
@@ -203,6 +227,16 @@ TEST_P(Laggards, OneThatKeepsFallingSilentGetsItsShardsBackOnlyWhenThatEnds) {
   pass(32 * kLease);
   fall_silent(1);
   EXPECT_EQ(placement(r2).primary, n1);
+}
+
+TEST_P(Laggards, OneThatKeptFallingSilentGetsThemAtOnceIfAnAllocationWaits) {
+  start_six();
+  fall_silent(5);
+  ASSERT_EQ(job->view().roles_of(n1), 0U);
+  for (NodeId node{0}; raw(node) < kNodes; node = NodeId{raw(node) + 1})
+    job->agent(node).memory.header().link.room_is_awaited = true;
+  pass(3 * kLease);
+  EXPECT_EQ(job->agent(n0).memory.header().shards_astray.get(), 0U);
 }
 
 TEST_P(Laggards, NothingMovesIfAllLag) {

@@ -87,8 +87,8 @@ class Conductor {
   Failover failover_{part_, liveness_, paths_, hearing_, store_monitor_};
   Expulsions expulsions_{part_, liveness_, hearing_, watchdog_};
   RoomOffers room_offers_{part_, heap_};
-  Shedding shedding_{part_, heap_, watchdog_};
   Dealing dealing_{memory_, view_, outbox_};
+  Shedding shedding_{part_, heap_, watchdog_, dealing_};
   Collectives collectives_{part_, heap_};
   Seats seats_{part_, heap_, collectives_};
   Gossip gossip_{outbox_, view_.layout().ranks()};

@@ -60,6 +60,13 @@ void Dealing::measure_link(Instant now) {
   own_.lag_us = lags.empty() ? 0 : (own_.lag_us + median(lags)) / 2;
 }
 
+bool Dealing::lags_far() const {
+  std::vector<std::uint32_t> lags;
+  for (const auto& [node, partner] : partners_)
+    if (partner.load.lag_us > 0 && view_.are_apart(node, self_)) lags.push_back(partner.load.lag_us);
+  return lags.size() >= 2 && own_.lag_us * 1us >= lease() / 64 && own_.lag_us / 3 >= median(lags);
+}
+
 // For its part of one machine's mirrors, and then of a lost machine's copies, which are twice as many.
 void Dealing::measure_room() {
   const NodeHeader& header = memory_.header();

@@ -27,6 +27,8 @@ class Dealing : ConductorPart {
   wire::LinkLoad load_for(NodeId partner, Instant now) const;
   void on_partner_load(NodeId from, const wire::LinkLoad& load, Instant now) { partners_[from] = {load, now}; }
   void poll(Instant now);  // Many times in a lease.
+  // Whether its logs take three times as long as its partners'.
+  bool lags_far() const;
 
  private:
   struct Partner {

@@ -46,6 +46,12 @@ void Laggard::collect_waits(Instant now) {
   usual_wait_us_ = all.size() < 2 ? 0 : median(all);
 }
 
+bool Laggard::has_served_gets() {
+  std::uint64_t gets = 0;
+  for (const Inbox& inbox : memory_.header().inboxes) gets += inbox.remote_gets.get();
+  return std::exchange(gets_served_, gets) != gets;
+}
+
 template <class Figure>
 std::uint64_t Laggard::usual(Figure figure) const {
   std::vector<std::uint32_t> figures;
@@ -70,8 +76,10 @@ void Laggard::judge(double leases) {
   // Writers that are slow wait for all nodes alike. And when all are written to alike, none stands out.
   const std::uint64_t usual_us = std::max<std::uint64_t>(
       for_others.empty() ? 0 : median(for_others), usual([](const Partner& one) { return one.signs.waits.for_me_us; }));
-  const bool holds_up = wait >= lease() / 64 && own_wait_us_ >= 3 * usual_us;
-  lags_ = wait >= lease() / 200 && own_wait_us_ >= usual_us * 3 / 2;
+  // Gets are not timed. And in a small job every node has a mirror here, so that writes to all of them wait.
+  const bool is_in_demand = has_served_gets() || own_wait_us_ > 0;
+  const bool holds_up = (wait >= lease() / 64 && own_wait_us_ >= 3 * usual_us) || (is_in_demand && dealing_.lags_far());
+  lags_ = holds_up || (wait >= lease() / 200 && own_wait_us_ >= usual_us * 3 / 2);
   holds_up_.add(holds_up, leases);
   is_slow_.add(holds_up && carries_far_less() && !may_wait_for_its_mirrors(), leases);
 }

@@ -3,7 +3,7 @@
 //               others wait for it, and it is far slower or lossy         three times fast enough
 //    at work ─────────────────────────────────────────────────────► shed ─────────────────────────► at work
 //
-// Nothing happens at work unless other nodes' writes have waited for this one for four leases (laggard.h). A test lasts
+// Nothing happens at work unless other nodes have waited for this one for four leases (laggard.h). A test lasts
 // for less than one, so no test is ever the grounds for another.
 //
 // The job's traffic may prove the node slow by then. It cannot if the node has set everybody's pace from the start, or
@@ -29,8 +29,8 @@ namespace ferry {
 
 class Shedding : ConductorPart {
  public:
-  Shedding(const ConductorPart& part, const Heap& heap, Watchdog& watchdog)
-      : ConductorPart(part), heap_(heap), watchdog_(watchdog), laggard_(part, heap) {}
+  Shedding(const ConductorPart& part, const Heap& heap, Watchdog& watchdog, const Dealing& dealing)
+      : ConductorPart(part), heap_(heap), watchdog_(watchdog), laggard_(part, heap, dealing) {}
 
   wire::LinkSigns signs_for(NodeId partner, Instant now) const;
   void on_pong(NodeId from, const wire::Pong& pong, Instant now);

@@ -144,10 +144,8 @@ void Liveness::on_pong(NodeId from, const wire::Pong& pong) {
   if (!pong.answers_repeat) ponger.connected_at = now;
   ponger.has_connected |= !pong.answers_repeat;
   ponger.answered = std::max(ponger.answered, asked);
-  if (ponger.steady_from == kNever)
-    ponger.steady_from = now + lease() / 2;
-  else if (is_silent(from, now))
-    end_silence(ponger, now);
+  if (is_silent(from, now)) end_silence(ponger, now);
+  if (is_silent(from, now) || ponger.steady_from == kNever) ponger.steady_from = now + lease() / 2;
   ponger.heard_at = now;
   ponger.follows_log = pong.follows_log;
   ponger.lacks_store = pong.store_is_silent;
@@ -161,9 +159,9 @@ void Liveness::on_pong(NodeId from, const wire::Pong& pong) {
 
 // Each time that a node gets its copies back and falls silent again, the job stalls for a lease and a repair.
 void Liveness::end_silence(Peer& peer, Instant now) const {
-  if (now >= peer.steady_from + kLeasesToForgetSilences * lease()) peer.silences = 0;
+  if (now >= peer.doubted_until + kLeasesToForgetSilences * lease()) peer.silences = 0;
   const int relapses = ++peer.silences - kSilencesExcused;
-  peer.steady_from = now + (relapses > 0 ? (4 << std::min(relapses, 3)) * lease() : lease() / 2);
+  peer.doubted_until = now + (relapses > 0 ? 4 << std::min(relapses, 3) : 0) * lease();
 }
 
 Duration Liveness::silence(NodeId node, Instant now) const {
@@ -178,7 +176,8 @@ bool Liveness::is_silent(NodeId node, Instant now) const {
 bool Liveness::is_steady(NodeId node, Instant now) const {
   const auto found = peers_.find(node);
   return found != peers_.end() && found->second.watched && found->second.follows_log &&
-         now >= found->second.steady_from && silence(node, now) < lease() / 2;
+         now >= found->second.steady_from && silence(node, now) < lease() / 2 &&
+         (now >= found->second.doubted_until || memory_.header().link.room_is_awaited);
 }
 
 bool Liveness::lacks_store(NodeId node) const {

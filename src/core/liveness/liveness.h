@@ -65,7 +65,8 @@ class Liveness : ConductorPart {
     Incarnation incarnation;
     bool watched = false, partner = false, follows_log = false, lacks_store = false, is_ailing = false;
     std::uint32_t stalled = 0;
-    int silences = 0;  // That followed each other closely. From the third on, it is steady only after 8 to 32 leases.
+    int silences = 0;       // That followed each other closely.
+    Instant doubted_until;  // For those it is not steady, unless an allocation needs its room.
     Instant heard_at, steady_from = kNever, ping_at, granted_at;
     Instant repeat_at, repeated_at;
     bool is_vouched_for = false;  // As of the last poll. Once it is silent, only its own answer helps it.
