@@ -97,10 +97,11 @@ bool Laggard::carries_far_less() const {
 
 // A write waits for the mirror too. Unless that is true of only a few of its shards, the traffic proves nothing.
 bool Laggard::may_wait_for_its_mirrors() const {
-  const auto is_slow_too = [this](NodeId mirror) {
+  const std::uint32_t own_us = std::max(own_wait_us_, dealing_.lag_us());
+  const auto is_slow_too = [&](NodeId mirror) {
     if (!partners_.contains(mirror)) return true;
     const Partner& partner = partners_.at(mirror);
-    return std::max(partner.signs.waits.for_me_us, partner.load.lag_us) >= own_wait_us_ / 2;
+    return std::max(partner.signs.waits.for_me_us, partner.load.lag_us) >= own_us / 2;
   };
   std::uint32_t served = 0, held_up = 0;
   for (Rank rank{0}; raw(rank) < view_.layout().ranks(); rank = Rank{raw(rank) + 1}) {
