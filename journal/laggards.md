@@ -138,4 +138,5 @@ Without the tests' traffic, a simulated link that had mended got only some of it
 4. A shed node's own ranks stay slow, and the fold took 7 to 8 s with or without the first rule.
 5. Let the mirror send a third copy if the primary is the slower.
 6. A node with busy lanes is never tested. So if it was slow before the job carried anything, and no fill showed the others' speed, it only deals.
-7. No random campaign of the simulator aims at the rule.
+7. A link of 55% that its own ranks filled with gets was shed in two of three runs, by the proof of traffic. The job then ran four times as fast.
+8. No random campaign of the simulator aims at the rule.
