@@ -79,7 +79,9 @@ void Laggard::judge(double leases) {
   // Gets are not timed. And in a small job every node has a mirror here, so that writes to all of them wait.
   const bool is_in_demand = has_served_gets() || own_wait_us_ > 0;
   const bool holds_up = (wait >= lease() / 64 && own_wait_us_ >= 3 * usual_us) || (is_in_demand && dealing_.lags_far());
-  lags_ = holds_up || (wait >= lease() / 200 && own_wait_us_ >= usual_us * 3 / 2);
+  const bool is_worst =
+      std::ranges::all_of(partners_, [&](const auto& one) { return one.second.signs.waits.for_me_us < own_wait_us_; });
+  lags_ = holds_up || (is_worst && wait >= lease() / 200 && own_wait_us_ >= usual_us * 3 / 2);
   holds_up_.add(holds_up, leases);
   is_slow_.add(holds_up && carries_far_less() && !may_wait_for_its_mirrors(), leases);
 }

@@ -26,7 +26,7 @@ class Laggard : ConductorPart {
   void on_pong(NodeId from, const wire::Pong& pong, Instant now) { partners_[from] = {pong.link, pong.load, now}; }
   void poll(Instant now);  // Many times in a lease.
 
-  bool lags() const { return lags_; }  // Just now, writes wait half as long again for it as for others.
+  bool lags() const { return lags_; }  // Just now, writes wait longest for it, and half as long again as is usual.
   bool holds_others_up() const { return holds_up_.has_lasted(); }  // Three times as long, and for four leases.
   bool is_proved_slow() const { return holds_others_up() && is_slow_.has_lasted(); }
   bool is_loss_common() const;  // Among its partners.
