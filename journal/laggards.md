@@ -46,6 +46,7 @@ These ran while the thresholds were still being chosen, and before the logs came
 - **The origins' waits alone were not enough.** The history check capped one link of four, and it was never shed. Every node had a mirror there, and all ranks were stuck on just those shards:
   writes to it took 600 ms, and to the others 400. A job that only reads from other nodes did not shed either. Both are why the logs count while the node is in demand.
 - **Losses need a weaker sign.** With a tenth of its packets lost, a node was waited for twice as long in only a third of the readings. So one reading of one and a half times is enough there.
+  That alone shed a healthy node on uneven links, whose own queue overflowed at 0.74 of its speed. So no partner may be waited for longer. Two more such runs had one test each, and shed nothing.
 - **A node whose only mirror is slow** is waited for as long as that, and carries as little. The simulator shed it in place of the mirror. So traffic proves nothing while over an eighth of its mirrors are slow too. It may still run one needless test.
 - **The first rule could have shed a healthy node at the end of a fill,** when it only mirrored for two slow ones and its idle partners had no lag. That was found by reading.
 
@@ -126,7 +127,14 @@ if the slowest has dealt first. What it costs a long job to leave those mirrors 
 **Speed tests do more harm than deals.** The rule for lost packets also shed a healthy node in three runs, once the fastest. `cc54a5dc` shed one in three runs too, for a reason that was not recorded.
 
 **Deals also wait longer.** On [32 real machines](full-size.md) they cost 12 to 16% of a run of 12 s, since the slowest machine keeps changing. A verdict had to last until a usual link had carried two copies,
-whereas a deal moves up to 16. It must now last for twice the bytes of all the node's mirrors, which is twice a fill. At the full size that is over a minute. What this loses on links that stay uneven was not measured.
+whereas a deal moves up to 16. It must now last for twice the bytes of all the node's mirrors, which is twice a fill. At the full size that is over a minute.
+
+That is a trade, since links that *stay* uneven gain later. These are operations/s in 30 s on eight machines. We chose by the real machines.
+
+| Links, Mbit/s | No deals | After two copies | After twice the mirrors |
+|---|--:|--:|--:|
+| 140 to 310, full precision | 1,850 | 3,070, having dealt in the fill | 2,340, 2,220 |
+| 280 to 620; the first two are medians [of another day](dealing.md) | 12,070 | 14,900 | 13,600 |
 
 Without the tests' traffic, a simulated link that had mended got only some of its mirrors back. It was compared with its partners' best, as if it were at its own. That holds only for a full link.
 

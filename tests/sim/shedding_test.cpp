@@ -179,6 +179,19 @@ TEST_P(Shedding, ALossyLinkStaysShedWhenItsAgentIsRestarted) {
   EXPECT_EQ(work_for(40), 1);
 }
 
+TEST_P(Shedding, LossesDoNotCountWhileOthersWaitLongerForAnotherNode) {
+  start_six();
+  set_delays(kDelay * 5 / 2);
+  busy_node = NodeId{5};
+  for (NodeId from{0}; raw(from) < kNodes; from = NodeId{raw(from) + 1})
+    job->network.slow_down(from, *busy_node, 8 * kDelay);
+  EXPECT_EQ(work_for(2), 0);
+  LinkGauge& gauge = job->agent(n1).memory.header().link;
+  gauge.lossy = true;
+  gauge.lossy_readings = 3;
+  EXPECT_EQ(work_for(12), 0);
+}
+
 TEST_P(Shedding, ALinkThatStaysUnderHalfAsFastStaysShed) {
   start_six();
   set_delays(6 * kDelay);
