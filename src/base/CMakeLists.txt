@@ -19,7 +19,7 @@ endif()
 # Shows that the simulator and the check catch a bug; there is no gain to measure. It is off because such a build loses
 # data. Only `scripts/sim-plants` and `scripts/check plants` should set it. See journal/simulator.md and
 # journal/independent-check.md.
-set(FERRY_PLANT "" CACHE STRING "A bug to build in on purpose; see debug/plant.h")
+option(FERRY_PLANT "Build in bugs on purpose; see debug/plant.h" OFF)
 if(FERRY_PLANT)
   target_compile_definitions(ferry_base PUBLIC FERRY_PLANT=${FERRY_PLANT})
 endif()
