@@ -1,5 +1,7 @@
-// Bugs that can be built in on purpose (-DFERRY_PLANT=name), to show that the simulator and the checks catch them.
+// Bugs that can be built in on purpose (-DFERRY_PLANT=ON), to show that the simulator and the checks catch them.
 #pragma once
+
+#include <cstdlib>
 
 namespace ferry {
 
@@ -46,9 +48,17 @@ enum class Bug {
   write_into_lent_page
 };
 
-#ifndef FERRY_PLANT
-#define FERRY_PLANT none
+#ifdef FERRY_PLANT
+// One build has them all. PLANTED_BUG, a number in the list above, says which of them is in force.
+inline bool planted(Bug bug) {
+  static const Bug chosen = [] {
+    const char* number = std::getenv("PLANTED_BUG");
+    return number ? static_cast<Bug>(std::atoi(number)) : Bug::none;
+  }();
+  return bug == chosen;
+}
+#else
+constexpr bool planted(Bug) { return false; }
 #endif
-constexpr bool planted(Bug bug) { return bug == Bug::FERRY_PLANT; }
 
 }  // namespace ferry
