@@ -16,6 +16,10 @@ if(FERRY_TESTS)
   find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
   add_test(NAME check.rules COMMAND Python3::Interpreter -m unittest discover -s check/tests -t .
            WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  find_program(PYTHON python3 HINTS /usr/bin REQUIRED)  # Debian's, which has its NumPy.
+  add_test(NAME check.rules_of_contractions COMMAND ${PYTHON} -m unittest check.tests.contractions_test
+           WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  set_tests_properties(check.rules_of_contractions PROPERTIES LABELS unsanitized ENVIRONMENT OPENBLAS_NUM_THREADS=1)
   foreach(mode local machines)
     add_test(NAME check.${mode} COMMAND Python3::Interpreter -m check short --mode ${mode} --build ${PROJECT_BINARY_DIR}
              WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})

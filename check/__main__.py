@@ -4,6 +4,7 @@ import argparse
 import gc
 import math
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -190,13 +191,28 @@ def arrivals_run(options) -> bool:
     return not run_jobs(options, options.build, plans, run=arrival_job.run)
 
 
+def uneven_run(options) -> bool:
+    def plan(seed):
+        script = [faults.UNEVEN[(seed + i) % len(faults.UNEVEN)].__name__ for i in range(4)]
+        return _usual(*script, **_flat(6 + seed % 2, 1 + (seed % 4 == 0)), blocks=True, lease=(0.5, 1.0)[seed % 5 < 3])
+
+    return not run_jobs(options, options.build, [plan(options.seed + i) for i in range(options.count)])
+
+
+def contractions_run(options) -> bool:
+    from .contractions.job import run  # Nothing else needs NumPy.
+
+    return not run_jobs(options, options.build, [{"faults": options.per_job}] * options.count, run=run)
+
+
 def plants(options) -> bool:
-    caught = {}
+    caught, build = {}, SOURCE / "build-plants"
+    quietly = {"check": True, "stdout": subprocess.DEVNULL}
+    subprocess.run(["cmake", "-S", SOURCE, "-B", build, "-G", "Ninja", "-DFERRY_PLANT=ON"], **quietly)
+    subprocess.run(["cmake", "--build", build, "--target", "ferry-check"], **quietly)
+    bugs = re.findall(r"^  (\w+),?$", (SOURCE / "src/base/debug/plant.h").read_text(), re.MULTILINE)
     for name in options.only or PLANTS:
-        build = SOURCE / "build-check-plants"
-        quietly = {"check": True, "stdout": subprocess.DEVNULL}
-        subprocess.run(["cmake", "-S", SOURCE, "-B", build, "-G", "Ninja", f"-DFERRY_PLANT={name}"], **quietly)
-        subprocess.run(["cmake", "--build", build, "--target", "ferry-check"], **quietly)
+        os.environ["PLANTED_BUG"] = str(bugs.index(name))
         print(f"With {name}:", flush=True)
         plans = drawn(options)
         if PLANTS[name]:
@@ -246,18 +262,24 @@ def parse_arguments():
     arrivals.add_argument("--faults", type=int, default=120, help="at least this many in all")
     arrivals.add_argument("--per-job", type=int, default=12, help="faults in each job")
     arrivals.add_argument("--first", nargs="+", default=[], choices=arrival_faults.BY_NAME, help="begin with these")
+    uneven = command("uneven", uneven_run, "faults while a slow or starved machine gives up memory, or takes it back")
+    contractions = command("contractions", contractions_run, "jobs of Python ranks that call ferry.einsum")
+    contractions.add_argument("--per-job", type=int, default=10, help="faults in each job")
+    for sub in (uneven, contractions):
+        sub.set_defaults(mode="machines")
+        sub.add_argument("--count", type=int, default=6, help="of jobs")
     known.set_defaults(mode="machines")
     known.add_argument("--only", type=int, nargs="+", metavar="SEED", help="run only these of its jobs")
     for sub in (long, short, storms, planted):
         sub.add_argument("--mode", choices=SHORT_RUNS, default="machines", help="local needs no root")
-    for sub in (long, short, known, storms, planted, arrivals):
+    for sub in (long, short, known, storms, planted, arrivals, uneven, contractions):
         sub.add_argument("--seed", type=int, default=1, help="of the first job; the others count on")
         sub.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4), help="at a time")
         sub.add_argument("--records", type=Path, help="where to make the directory for the records")
         # For judging records again after a change to the rules; off because they are large. There is no gain to
         # measure, and no journal entry.
         sub.add_argument("--keep", action="store_true", help="keep the records of clean jobs too")
-    for sub in (long, short, known, storms, arrivals):
+    for sub in (long, short, known, storms, arrivals, uneven, contractions):
         sub.add_argument("--build", type=Path, default=SOURCE / "build", help="the build to check")
     for sub, count in ((long, 240), (planted, 48)):
         sub.add_argument("--faults", type=int, default=count, help="at least this many in all")

@@ -136,9 +136,9 @@ def verdict_of(history: History, violations: list[Violation], covered: Counter) 
     )
 
 
-def run(plan: Plan) -> Verdict:
+def record(cluster: Cluster, plan: Plan) -> None:
     plan.directory.mkdir(parents=True)
-    with Cluster(shape_of(plan), plan.seed, plan.build, plan.directory) as cluster:
+    with cluster:
         nemesis = Nemesis(cluster)
         try:
             if not cluster.start():
@@ -146,6 +146,10 @@ def run(plan: Plan) -> Verdict:
             inject(nemesis, plan)
         except Stuck:
             pass  # It is in the list of faults, where the checker finds it.
+
+
+def run(plan: Plan) -> Verdict:
+    record(Cluster(shape_of(plan), plan.seed, plan.build, plan.directory), plan)
     return conclude(plan, verdict_on(History.load(plan.directory, Settings())))
 
 

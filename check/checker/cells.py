@@ -53,10 +53,13 @@ def by_version(writes: list[Call]) -> dict[int, Call]:
     return {v: w for w in writes if w.status not in REFUSED for v in range(w.first or w.version, w.version + 1)}
 
 
-def flushes(history: History, targets=None, of_groups: bool = True) -> dict[tuple[int, int], Proofs]:
+FLUSHES, COLLECTIVES = ("flush", "fence", "unlock"), ("collective", "group")
+
+
+def flushes(history: History, targets=None, ops=FLUSHES + COLLECTIVES) -> dict[tuple[int, int], Proofs]:
     """By writer and target."""
     proofs, targets = defaultdict(list), history.ranks if targets is None else targets
-    for call in history.of("flush", "fence", "unlock", "collective", *["group"] * of_groups):
+    for call in history.of(*ops):
         if carried_out(call) if call.op == "collective" else call.status in DONE:
             for target in [call.target] if call.op == "flush" else targets:
                 if target in targets:

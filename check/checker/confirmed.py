@@ -3,7 +3,7 @@
 `needless-loss` asks whether two crashes can explain a loss at all. This asks which crashes came late enough.
 """
 
-from .cells import flushes
+from .cells import COLLECTIVES, FLUSHES, flushes
 from .history import NEVER, SLACK, Call, Fault, History, Violation, group
 from .losses import takes_copies
 from .repairs import mirrored_writes
@@ -13,15 +13,16 @@ def check(history: History):
     lost = (get for get in history.of("read") if get.status == "LOST" and get.segment in ("mirrored", "exact"))
     for target, gets in group(lost if history.knows_faults else (), lambda get: get.target).items():
         loss = min(gets, key=lambda get: get.end)
-        write, flush = _last_confirmed(history, target)
         crashes = [f for f in history.faults if takes_copies(history, f) and f.start < loss.end + history.settings.skew]
-        if write and len([crash for crash in crashes if _came_after(history, crash, write, flush)]) < 2:
-            message = "a confirmed write was lost, and fewer than two crashes came after it"
-            yield Violation("confirmed", message, (write, flush, *crashes, loss))
+        for ops in FLUSHES, COLLECTIVES:  # Apart, or a collective would hide a later flush, which vouches for more.
+            write, flush = _last_confirmed(history, target, ops)
+            if write and len([crash for crash in crashes if _came_after(history, crash, write, flush)]) < 2:
+                message = "a confirmed write was lost, and fewer than two crashes came after it"
+                yield Violation("confirmed", message, (write, flush, *crashes, loss))
 
 
-def _last_confirmed(history: History, target: int) -> tuple[Call | None, Call | None]:
-    proofs = flushes(history, [target], of_groups=False)  # One would hide a later flush, which vouches for more.
+def _last_confirmed(history: History, target: int, ops: tuple[str, ...]) -> tuple[Call | None, Call | None]:
+    proofs = flushes(history, [target], ops)
     for write in reversed([*mirrored_writes(history, target, -NEVER)]):
         flush = proofs[write.rank, target].first_for(write)
         if write.status == "OK" and flush and flush.status == "OK" and not _was_told(history, write, flush):
@@ -36,7 +37,7 @@ def _came_after(history: History, crash: Fault, write: Call, flush: Call) -> boo
         return False
     hindered = any(f.start < flush.end and over < f.noticed_over and f.effect != "destroy" for f in history.faults)
     unheard = history.time_awake(flush.rank, over, flush.end) < settings.lease + SLACK + settings.skew
-    return unheard or hindered or flush.op == "collective"
+    return unheard or hindered or flush.op in COLLECTIVES
 
 
 def _was_told(history: History, write: Call, flush: Call) -> bool:

@@ -26,7 +26,7 @@ def count(history: History) -> Counter[str]:
     for call in filter(carried_out, history.of("collective", "group")):
         if call.absent is not None:
             counts.update(["vectors", "vectors in a fault"] if _in_fault(history, call, call) else ["vectors"])
-    counts.update("deals before a fault" for _ in history.notes["deal"])
+    counts.update(f"times that {'a' if n['came'] else 'no'} {n['what']} came" for n in history.notes["move"])
     return counts
 
 

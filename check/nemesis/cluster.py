@@ -116,13 +116,7 @@ class Cluster(ExitStack):
             command += ["--interface", INTERFACE] + ["--meet-in", self.directory / "meeting"] * shape.own_log
         if self.etcd:
             command += self.etcd.options()
-        command += ["--", *WRAPPER * shape.wrapped, *DEAFENER * shape.ignores_warnings]
-        command += [self.build / "bin/ferry-check-client", self.directory]
-        command += ["--monotonic", "--seed", self.seed] + ["--long-accesses"] * shape.long_accesses
-        command += ["--seconds", 3600, "--pace-us", shape.pace_us] + ["--no-unmirrored"] * (not shape.unmirrored)
-        command += ["--nested-accesses"] * shape.nested_accesses + ["--unmirrored-input"] * shape.unmirrored_input
-        command += ["--blocks"] * shape.blocks + ["--watched-pools"] * shape.watched_pools
-        command += ["--keep-ms", round(1000 * shape.timeout) + 5000, "--bulk-mib", shape.bulk_mib]
+        command += ["--", *WRAPPER * shape.wrapped, *DEAFENER * shape.ignores_warnings, *self.client()]
         settings = {
             f"FERRY_{name.upper()}": f"{round(1000 * getattr(shape, name))}ms" for name in ("lease", "timeout", "expel")
         }
@@ -131,14 +125,21 @@ class Cluster(ExitStack):
         settings |= {"FERRY_PHASE_EXACT": "on"} if shape.exact_partial_sums else {}
         settings |= {"FERRY_LANES": str(shape.lanes)} | ({} if shape.cache else {"FERRY_CACHE": "0B"})
         settings |= {"FERRY_PACK": shape.pack}
-        if not shape.fullness:
-            command += ["--saves", self._saves]
-        else:
-            command += ["--expose-bytes", EXPOSED]
+        if shape.fullness:
             settings["FERRY_MEMORY"] = f"{round(2 * shape.ranks_per_node * EXPOSED / shape.fullness / 1024)}KiB"
         self.launchers[machine] = spawn(
             command, self.directory / f"machine-{machine}.log", env=settings | dict(os.environ)
         )
+
+    def client(self) -> list:
+        shape = self.shape
+        command = [self.build / "bin/ferry-check-client", self.directory]
+        command += ["--monotonic", "--seed", self.seed] + ["--long-accesses"] * shape.long_accesses
+        command += ["--seconds", 3600, "--pace-us", shape.pace_us] + ["--no-unmirrored"] * (not shape.unmirrored)
+        command += ["--nested-accesses"] * shape.nested_accesses + ["--unmirrored-input"] * shape.unmirrored_input
+        command += ["--blocks"] * shape.blocks + ["--watched-pools"] * shape.watched_pools
+        command += ["--keep-ms", round(1000 * shape.timeout) + 5000, "--bulk-mib", shape.bulk_mib]
+        return command + (["--expose-bytes", EXPOSED] if shape.fullness else ["--saves", self._saves])
 
     def _pid_file(self, machine: int) -> Path:
         return self.directory / f"pids-{machine}.json"

@@ -27,6 +27,7 @@ class Nemesis:
         self.failed: set[int] = set()  # Ranks.
         self.vacating: set[int] = set()  # Nodes, when `ferry status` was last asked.
         self.slow: list[int] = []
+        self.in_force: dict[int, tuple[str, list[int]]] = {}  # The effect and the nodes of each fault, by its number.
         self.orders = ThreadPoolExecutor(1)  # For commands that are not waited for. They run in turn.
         self.times = Settings(*(getattr(self.shape, name) * SECOND for name in ("lease", "timeout", "expel")))
         times = {name: getattr(self.times, name) for name in ("lease", "timeout", "expel")}
@@ -44,7 +45,9 @@ class Nemesis:
         self.count += 1
         number = self.count
         self.log(fault=number, kind=kind, effect=effect, **victims)
+        self.in_force[number] = effect, victims.get("nodes", [])
         yield lambda: self.log(struck=number)
+        del self.in_force[number]
         self.log(healed=number)
 
     @property

@@ -1,5 +1,6 @@
 """The faults that the check adds to the rig's network and its etcd."""
 
+import json
 import os
 import shutil
 import sys
@@ -27,6 +28,11 @@ class Network(rig.network.Network):
             )
             count = "chain count { meta l4proto tcp counter; meta l4proto udp counter; }"
             self.add_rules(end, name, f"{count}; {input_chain(rules)}")
+
+    def bytes_sent(self) -> int:
+        """By all machines."""
+        devices = json.loads(self.hub.run("ip", "-s", "-j", "link").stdout)
+        return sum(device["stats64"]["rx"]["bytes"] for device in devices if device["ifname"].startswith("port"))
 
     @contextmanager
     def throttled(self, machine: int, mbit: int):

@@ -67,6 +67,20 @@ class Losses(Story):
         self.records[0][-1]["t"] = 7 * SECOND
         self.breaks("confirmed")
 
+    def test_a_collective_hides_no_later_flush(self):
+        self.collective(0.2)
+        self.test_a_flush_may_overlook_only_a_recent_crash()
+
+    def test_the_call_of_a_group_confirms_a_write(self):
+        self.crash(3, 1)
+        self.crash(2, 2)
+        self.crash(1, 30)
+        self.read(0, 31, 0, status="LOST")
+        self.write(0, 20, version=1)
+        self.breaks()
+        self.call(0, "group", 21, 22, name="barrier", members=[0], index=0, failed=[])
+        self.breaks("confirmed")
+
     def test_a_crash_after_the_repair_was_due_is_a_single_one(self):
         self.crash(3, 1)
         self.crash(2, 10)

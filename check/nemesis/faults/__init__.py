@@ -160,12 +160,13 @@ NEVER_DRAWN += [operators.give_up_live_ranks]  # What it shows is in docs/not-pr
 NEVER_DRAWN += [storms.storm, storms.kill_rank_in_storm, storms.crash_in_storm]
 NEVER_DRAWN += [storms.crash_two_in_storm, storms.power_off_in_storm]
 NEVER_DRAWN += [stale.echo_into_cut, stale.hold_packets, stale.restore_old_etcd, stale.restore_old_folder]
-NEVER_DRAWN += [uneven.trouble_in_deal]  # Drawing it would change what every seed means.
+# Drawing these would change what every seed means.
+UNEVEN = [uneven.trouble_in_deal, uneven.trouble_with_starved_machine, uneven.trouble_with_slow_link]
 BY_NAME = {
     fault.__name__: fault
     for faults in (ANYWHERE, ON_MACHINES, WITH_WRAPPED_RANKS, WITH_LONG_ACCESSES, WITH_BULK, WITH_LITTLE_MEMORY)
     for fault in faults
-} | {fault.__name__: fault for fault in [*NEVER_DRAWN, *ON_MACHINES_WITH_WATCHED_POOLS]}
+} | {fault.__name__: fault for fault in [*NEVER_DRAWN, *UNEVEN, *ON_MACHINES_WITH_WATCHED_POOLS]}
 
 
 def weights_for(shape: Shape) -> dict:

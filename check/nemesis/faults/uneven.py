@@ -1,46 +1,110 @@
-"""Links of unequal speed, on which the slowest machine deals its mirrors to others."""
+"""One machine that is slower than the others. It deals its mirrors to them, or if far slower, sheds everything."""
 
 import re
+import threading
 import time
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from signal import SIGCONT, SIGSTOP
 
 from rig.processes import wait_until
 
 from ..nemesis import Nemesis
-from .passing import any_node, shuffled_machines
+from .passing import any_node, send, shuffled_machines
 from .repairing import SecondFault
 
 DEAL = re.compile(r"node (\d+) leaves (\d+)% of its mirrors")  # `ferry status` does not show deals, but the log does.
 
 
-def _deals(n: Nemesis, machine: int) -> list[tuple[str, str]]:
-    return DEAL.findall((n.cluster.directory / f"machine-{machine}.log").read_text())
+def _usual_mbit(n: Nemesis) -> float:
+    """What a machine sends. The load depends on the cores that it gets, so no fixed speed is sure to hold it up."""
+    assert n.cluster.network, "it needs machines"
+    before, began = n.cluster.network.bytes_sent(), time.monotonic()
+    time.sleep(2)
+    return 8e-6 * (n.cluster.network.bytes_sent() - before) / (time.monotonic() - began) / n.shape.machines
 
 
-def _await_deal(n: Nemesis, machine: int) -> None:
-    """It returns while the mirrors move or just afterwards, or when the machine has not changed its mind for long."""
-    known = len(_deals(n, machine))
-    wait_until(lambda: len(_deals(n, machine)) > known, n.shape.expel)
-    for node, percent in _deals(n, machine)[known:]:
-        n.log(note="deal", node=int(node), percent=int(percent))
-    time.sleep(n.random.choice([0, n.random.uniform(0, 0.5), n.random.uniform(0, 4)]))
+@contextmanager
+def _starved(n: Nemesis, machine: int, share: float) -> Iterator[None]:
+    """Its agents and ranks are stopped for that share of the time, in spells too short for a failover."""
+    nodes, period, is_over = n.cluster.nodes_on(machine), n.shape.lease / 5, threading.Event()
+    processes = n.cluster.processes_on(nodes)
+
+    def starve() -> None:
+        while not is_over.wait((1 - share) * period):
+            send(processes, SIGSTOP)
+            time.sleep(share * period)
+            if ("hamper", nodes) not in n.in_force.copy().values():  # A pause of these nodes must last.
+                send(processes, SIGCONT)
+
+    thread = threading.Thread(target=starve)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_over.set()
+        thread.join()
+
+
+@contextmanager
+def _uneven(n: Nemesis, kind: str, slow: int, its_link: float, other_links: float, stops: float = 0) -> Iterator[None]:
+    """The links are given as shares of the usual traffic."""
+    assert n.cluster.network, "it needs machines"
+    usual = max(100, _usual_mbit(n))
+    with n.fault(kind, "slow", nodes=n.nodes_up, machine=slow, usual_mbit=usual) as struck, ExitStack() as troubles:
+        for machine in range(n.shape.machines):
+            mbit = round(usual * (its_link if machine == slow else other_links))
+            troubles.enter_context(n.cluster.network.throttled(machine, mbit))
+        if stops:
+            troubles.enter_context(_starved(n, slow, stops))
+        struck()
+        yield
+
+
+def _strike_in_move(
+    n: Nemesis, move: str, slow: int, trouble: AbstractContextManager[None], verdict: Callable[[], object]
+) -> None:
+    """A second fault once the verdict on the machine changes: as memory leaves it, or as it comes back."""
+
+    def await_change(what: str, old: object) -> None:
+        began = time.monotonic()
+        came = wait_until(lambda: verdict() != old, 2 * n.shape.expel, every=0.1)
+        n.log(note="move", what=what, came=came, seconds=time.monotonic() - began)
+        time.sleep(n.random.choice([0, n.random.uniform(0, 0.5), n.random.uniform(0, 4)]))
+
+    second, on_the_way_back, at_first = SecondFault(n), n.random.random() < 0.3, verdict()
+    victims: list[int | None] = [n.cluster.nodes_on(slow)[0], any_node(n), any_node(n)]
+    with trouble:
+        await_change(move, at_first)
+        if not on_the_way_back:
+            second.any(f"in_{move}", victims)
+        in_trouble = verdict()
+    if on_the_way_back and in_trouble != at_first:
+        await_change(f"return from {move}", in_trouble)
+        second.any(f"after_{move}", victims)
+    second.await_end()
 
 
 def trouble_in_deal(n: Nemesis) -> None:
-    """A second fault while mirrors leave a slower machine, or come back to it."""
-    assert n.cluster.network, "it needs machines"
-    slow, *others = shuffled_machines(n)
-    mbit, on_the_way_back = n.random.choice([300, 500]), n.random.random() < 0.3
-    second = SecondFault(n)
-    victims: list[int | None] = [n.cluster.nodes_on(slow)[0], any_node(n), any_node(n)]
-    with n.fault("uneven_links", "slow", nodes=n.nodes_up, mbit=mbit) as struck, ExitStack() as links:
-        for machine in slow, *others:
-            links.enter_context(n.cluster.network.throttled(machine, mbit if machine == slow else 2 * mbit))
-        struck()
-        _await_deal(n, slow)
-        if not on_the_way_back:
-            second.any("in_deal", victims)
-    if on_the_way_back:
-        _await_deal(n, slow)
-        second.any("after_deal", victims)
-    second.await_end()
+    slow = shuffled_machines(n)[0]
+    log = n.cluster.directory / f"machine-{slow}.log"
+    _strike_in_move(n, "deal", slow, _uneven(n, "uneven_links", slow, 0.5, 1.2), lambda: DEAL.findall(log.read_text()))
+
+
+def _trouble_in_shedding(n: Nemesis, kind: str, its_link: float, stops: float) -> None:
+    slow = min(shuffled_machines(n), key=lambda machine: n.cluster.nodes_on(machine)[0] in n.vacating)
+
+    def sheds() -> bool:
+        n.note_shards()
+        return n.cluster.nodes_on(slow)[0] in n.vacating
+
+    _strike_in_move(n, f"shedding_by_{kind}", slow, _uneven(n, kind, slow, its_link, 2, stops), sheds)
+
+
+def trouble_with_slow_link(n: Nemesis) -> None:
+    _trouble_in_shedding(n, "slow_link", its_link=0.15, stops=0)
+
+
+def trouble_with_starved_machine(n: Nemesis) -> None:
+    """Its link is slowed too, since the kernel of a machine that lacks cores would be."""
+    _trouble_in_shedding(n, "starved_machine", its_link=0.3, stops=0.9)
