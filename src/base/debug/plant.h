@@ -50,13 +50,8 @@ enum class Bug {
 
 #ifdef FERRY_PLANT
 // One build has them all. PLANTED_BUG, a number in the list above, says which of them is in force.
-inline bool planted(Bug bug) {
-  static const Bug chosen = [] {
-    const char* number = std::getenv("PLANTED_BUG");
-    return number ? static_cast<Bug>(std::atoi(number)) : Bug::none;
-  }();
-  return bug == chosen;
-}
+inline const int kPlantedBug = std::getenv("PLANTED_BUG") ? std::atoi(std::getenv("PLANTED_BUG")) : 0;
+inline bool planted(Bug bug) { return static_cast<int>(bug) == kPlantedBug; }
 #else
 constexpr bool planted(Bug) { return false; }
 #endif
