@@ -39,7 +39,7 @@ class Laggards : public Scenario {
       for (const Process& process : job->processes) {
         if (!process.is_idle()) continue;
         for (int i = 0; i < 4; ++i) issue(process.rank, Order::put, target(process.rank, puts_[raw(process.rank)]++));
-        if (all_read_from) issue(process.rank, Order::get, *all_read_from);
+        if (all_read_from) job->process(process.rank).give({Order::get, read_segment, *all_read_from});
       }
       pass(kLease / 8);
       for (NodeId node{0}; raw(node) < kNodes; node = NodeId{raw(node) + 1}) {
@@ -75,6 +75,7 @@ class Laggards : public Scenario {
 
   bool is_n1_busy = true;
   std::optional<Rank> all_read_from;
+  Segment read_segment = segment;
   NodeId carries_like_n1 = kNoNode;
   // Of a rank's put with that number.
   std::function<Rank(Rank, std::uint32_t)> target = [](Rank, std::uint32_t put) { return Rank{put % kRanks}; };
@@ -121,6 +122,15 @@ TEST_P(Laggards, AHotShardsMirrorStays) {
   start_six();
   set_lag(16);
   EXPECT_EQ(work_for(12, {10, 90, 20}), 0);
+}
+
+TEST_P(Laggards, OneWhoseRanksFillItsLinkWithTheirOwnGetsStays) {
+  start_six();
+  set_lag(16);
+  for (int step = 0; step < 8 * 12; ++step) {
+    job->agent(n1).memory.header().ranks_received += 85 * 64 * KiB;
+    EXPECT_EQ(work_for(0.125, {10, 10, 20}), 0);
+  }
 }
 
 TEST_P(Laggards, ALinkOfHalfTheSpeedStays) {
@@ -211,6 +221,17 @@ TEST_P(Laggards, OneIsFoundThoughOthersOnlyReadFromIt) {
   all_read_from = r2;
   shed_n1();
   EXPECT_TRUE(job->view().is_vacating(n1));
+}
+
+TEST_P(Laggards, OneStaysIfOthersReadOnlyWhatCannotMove) {
+  target = [](Rank rank, std::uint32_t) { return rank; };
+  start_six();
+  read_segment = {.id = SegmentId{kSegmentSlots + 2}, .unmirrored = true};
+  job->give_all({Order::alloc, read_segment});
+  all_read_from = r2;
+  ASSERT_EQ(work_for(2, kEven), 0);
+  set_lag(16);
+  EXPECT_EQ(work_for(8, kStarved), 0);
 }
 
 TEST_P(Laggards, OneThatKeepsFallingSilentGetsItsShardsBackOnlyWhenThatEnds) {

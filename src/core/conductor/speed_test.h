@@ -19,14 +19,14 @@ Value median(std::vector<Value> values) {
   return values[(values.size() - 1) / 2];
 }
 
-// The bytes that a node's lanes had sent and received by some time, and how long each had worked.
+// The bytes that a node had sent and received by some time, and how long each lane had worked.
 struct Traffic {
   Instant at;
   std::uint64_t sent = 0, received = 0;
   std::array<std::uint64_t, kMaxLanes> busy_ns{};
 
   static Traffic of(const NodeHeader& header, Instant now) {
-    Traffic traffic{now};
+    Traffic traffic{.at = now, .received = header.ranks_received.load(std::memory_order_relaxed)};
     for (std::uint32_t lane = 0; lane < header.lanes; ++lane) {
       traffic.sent += header.inboxes[lane].bytes_sent.get();
       traffic.received += header.inboxes[lane].bytes_received.get();

@@ -472,7 +472,7 @@ bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
     context_.send(from, reply);
   } else {
     context_.inbox.requests_served += 1;
-    context_.inbox.remote_gets += from != context_.self;
+    context_.inbox.remote_gets += from != context_.self && !is_unmirrored(shard_);
     Payload data = replica_.read(action, runs);
     if (from != context_.self && get.rank_connection == 0 && action.bytes >= context_.limits.pack_images_from)
       data = wire::pack_image(std::move(data), replica_.quantum_of(action.segment), reply.format);

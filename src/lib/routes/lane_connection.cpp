@@ -118,7 +118,10 @@ bool LaneConnection::read_some() {
   std::byte ahead[kLookAhead];
   const Reception reception = encryption_ ? receive_encrypted(encryption_->tls, encryption_->room, decoder_, *this)
                                           : receive_plain(socket_.get(), ahead, decoder_, *this);
-  if (reception.bytes > 0) heard_at_ = Clock::now();
+  if (reception.bytes > 0) {
+    heard_at_ = Clock::now();
+    attachment_.memory().header().ranks_received.fetch_add(reception.bytes, std::memory_order_relaxed);
+  }
   if (decoder_.found_damage() || (encryption_ && encryption_->tls.found_damage()))
     ++attachment_.memory().entry(node_).damaged;
   if (reception.has_ended) hang_up();

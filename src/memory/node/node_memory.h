@@ -32,7 +32,7 @@ struct Inbox {
   std::atomic<std::uint32_t> answered_call;             // The last NodeHeader::roll_call that the lane has seen.
   Counter requests_served, bytes_sent, bytes_received, merges, retries;
   Counter busy_ns;      // How long a lane has worked, page faults included. Polling and sleeping do not count.
-  Counter remote_gets;  // That it has served to other nodes as a primary.
+  Counter remote_gets;  // Of mirrored memory, that it has served to other nodes as a primary.
   Counter bulk_writes;  // That it has taken from ranks, and not finished.
   MirrorLag mirror_lag;
 };
@@ -185,6 +185,7 @@ struct NodeHeader {
   std::atomic<std::uint64_t> cache_sets, cache_sets_wanted;
   std::atomic<Instant> cache_grows_at;
   alignas(64) std::atomic<std::uint64_t> cache_clock;
+  alignas(64) std::atomic<std::uint64_t> ranks_received;   // Bytes, on sockets of their own. No lane sees those.
   alignas(64) std::atomic<std::uint32_t> sightings[4096];  // Of blocks, by ranks that look for hot ones. Only hints.
   Inbox inboxes[kMaxLanes + 1];
 
