@@ -29,8 +29,12 @@ def death():
         with raises(ferry.RanksFailed):
             ferry.admit()
         assert ferry.failed_ranks() == [1]
-        state = {"energy": ferry.alloc(1), "forces": ferry.alloc((2, 3))}
+        state = {"energy": ferry.alloc(1), "forces": ferry.alloc((2, 3)), "uneven": ferry.alloc(ferry.rank())}
     await_newcomers(state)
+
+    with state["uneven"][0].access(write=True) as empty:  # That rank has asked for no elements.
+        empty += 1.5
+    state["uneven"][0].accumulate(1.5)
 
     energy, forces = state["energy"][1], state["forces"][1]  # That rank is back at work, and has no parts.
     raises(ferry.BoundsError, energy.accumulate, 1.5)
@@ -74,6 +78,25 @@ def passed_over():
     ferry.admit()
 
 
+def in_place():
+    """The first newcomer stores on its way in, which ends it. The second keeps its view for later."""
+    state = ferry.catch_up() or {"counter": ferry.alloc(2, mirrored=False)}
+    mine = state["counter"][ferry.rank()].in_place()[1:]
+    if not ferry.is_newcomer():
+        mine[...] = 5
+        ferry.admit(**state)
+        die_if(ferry.rank() == 1)
+        raises(ferry.RanksFailed, ferry.admit, **state)
+        raises(ferry.RanksFailed, await_newcomers, state)
+    elif not os.path.exists("tried"):
+        os.mkdir("tried")
+        mine[...] = 0
+    await_newcomers(state)
+    mine += 1
+    ferry.barrier()
+    assert state["counter"][1].get().tolist() == [0, 6]
+
+
 def short():
     ferry.catch_up()
     raises(ferry.RanksFailed, ferry.admit)
@@ -87,5 +110,5 @@ def unprepared():
 
 
 with ferry.session():
-    {"death": death, "passed_over": passed_over, "short": short, "unprepared": unprepared}[sys.argv[1]]()
+    globals()[sys.argv[1]]()
 os.write(1, b"right\n")

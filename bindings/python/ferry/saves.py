@@ -53,6 +53,8 @@ def load(path: str | os.PathLike, *, missing_ok: bool = False) -> Any:
     options, are not sealed, and keep their tiles unless those were the default. Segments need as many ranks as before.
     A global array comes back in this machine's byte order.
     """
+    with job.reading_arguments(mistakes=job.MISTAKES):
+        _c.path(path)
     survival.collective(job.barrier)
     # `missing_ok` suits a program that starts afresh if it finds no save. It is off because it hides a mistyped path.
     # It has no gain to measure, and no journal entry of its own.
@@ -80,19 +82,25 @@ def open_save(path: str | os.PathLike) -> Any:
 
 
 def write(path: str | os.PathLike, contents: Any) -> None:
-    handles, state = described(contents)
-    arguments = handles, len(handles), state, len(state), _c.path(path)
+    with job.reading_arguments(mistakes=job.MISTAKES if _is_of_whole_job(contents) else ()):
+        handles, state = described(contents)
+        arguments = handles, len(handles), state, len(state), _c.path(path)
     survival.collective(lambda: check(lib.ferry_save_all(*arguments)))
 
 
 def described(contents: Any) -> tuple[Any, bytes]:
     """The segments and the state, as the library takes them."""
     stored: list = []
-    with job.reading_arguments():
-        tree = _encode(contents, stored)
+    tree = _encode(contents, stored)
     state = MARK + json.dumps([list(map(_describe, stored)), tree]).encode()
     segments = [getattr(item, "_segment", item) for item in stored]
     return (_c.Handle * len(segments))(*(segment._handle for segment in segments)), state
+
+
+def _is_of_whole_job(contents: Any) -> bool:
+    """Unless an item shows it, the save may be a group's, whose mistakes must not disturb the other ranks."""
+    items = contents.values() if isinstance(contents, dict) else [contents]
+    return any(type(item) is GlobalArray or (type(item) is Segment and item._away is not None) for item in items)
 
 
 def _load_array(stored: SavedArray) -> GlobalArray:
@@ -104,7 +112,8 @@ def _load_array(stored: SavedArray) -> GlobalArray:
 def _describe(item: GlobalArray | Segment) -> dict:
     dtype = _encode(np.empty(0, item.dtype), [])
     if isinstance(item, Segment):  # Ranks may differ in the first length, which follows from the size of the part.
-        return {"dtype": dtype, "shape": (0, *item._shape[1:]) if item._shape and all(item._shape[1:]) else item._shape}
+        shape = (0, *item._shape[1:]) if item._shape and all(item._shape[1:]) else item._shape
+        return {"dtype": dtype, "shape": shape, "away": item._away}
     present = item._tiling.present
     return {"dtype": dtype, "shape": item.shape, "tile": item.tile, "owners": list(item._owners),
             "padded": item._tiling.padded, "present": None if present is None else _encode(present, [])}
@@ -131,7 +140,7 @@ def contents_of(path: Any, saved: OpenSave, use: Callable) -> Any:
         if "tile" in description:
             stored.append(use(SavedArray(saved, index, dtype, _tiling_of(description), description["owners"])))
         else:
-            stored.append(use(SavedSegment(saved, index, dtype, shape)))
+            stored.append(use(SavedSegment(saved, index, dtype, shape, description.get("away"))))
     return _decode(tree, stored)
 
 
