@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "faults/agent_memory.h"
 #include "faults/job.h"
 #include "faults/steps.h"
 
@@ -43,6 +44,13 @@ TEST(DirectGets, AJobBeyondTheBudgetRelays) {
       std::this_thread::sleep_for(1ms);
     }
   });
+}
+
+// Or a node whose ranks fill its link would take that link for a slow one.
+TEST(DirectGets, CountAsTrafficOfTheNodesLink) {
+  Job job(with_direct_gets(2, 1));
+  await_connection(job, 0, filled(job, 1, 8));
+  with_memory_of(job.agent(0), [](const NodeMemory& memory) { EXPECT_GE(memory.header().ranks_received, 8u); });
 }
 
 TEST(DirectGets, WindowsOfSmallGetsAreLeftToTheAgent) {

@@ -1,15 +1,11 @@
 // A call has one timeout, however many things it waits for in turn.
-#include <fcntl.h>
-#include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include <filesystem>
 #include <thread>
 
-#include "base/sys/fd.h"
+#include "faults/agent_memory.h"
 #include "faults/job.h"
 #include "faults/steps.h"
-#include "memory/node/node_memory.h"
 
 namespace ferry::test {
 namespace {
@@ -116,15 +112,7 @@ TEST(OneClock, ForAThreadBehindAWriteThatWaitsForAnotherShard) {
 }
 
 void change_entry(pid_t agent, Rank owner, void (*change)(RankEntry&)) {
-  for (const auto& entry : std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", agent))) {
-    std::error_code closed;
-    if (std::filesystem::read_symlink(entry, closed) != "/memfd:ferry (deleted)") continue;
-    const Fd file(open(entry.path().c_str(), O_RDWR));
-    Window window(file.get(), std::filesystem::file_size(entry), AddressRange::Access::write);
-    change(NodeMemory::open(window).entry(owner));
-    return;
-  }
-  FAIL() << "the agent has no memory";
+  with_memory_of(agent, [&](const NodeMemory& memory) { change(memory.entry(owner)); });
 }
 
 // Tells the ranks of that agent what it would if a repair had advanced. No real fault ends a repair at a set time.
