@@ -156,3 +156,7 @@ Each machine streamed to the next for 3 s, with no protocol. Six more machines t
 
 **So we had it wrong: the limit is mostly that of a connection.** No option of a socket lifted it, but four connections give 1.5 times as much. A repair's bytes travel in order with
 the log of later writes, so to spread them over connections is a change of protocol. It would take a stall of 7.7 s to about 5.5, and is not built.
+
+## The same 32 again
+
+[The rule was rewritten](laggards.md), and deals come later. Does a starved machine still shed, and do the defaults now cost healthy machines nothing?
