@@ -26,18 +26,27 @@ class Laggards : public Scenario {
       for (NodeId to{0}; raw(to) < kNodes; to = NodeId{raw(to) + 1})
         job->network.slow_down(from, to, (from == n1 || to == n1 ? of_n1 : of_others) * kDelay);
   }
-  // Keeps every shard's log busy. Returns how often any node became or ceased to be vacating.
+  void slow_down(NodeId slow) {
+    for (NodeId other{0}; raw(other) < kNodes; other = NodeId{raw(other) + 1}) {
+      job->network.slow_down(slow, other, 16 * kDelay);
+      job->network.slow_down(other, slow, 16 * kDelay);
+    }
+  }
+  // Ranks keep writing. Returns how often any node became or ceased to be vacating.
   int work_for(double leases, Load load) {
     int changes = 0;
     for (int step = 0; step < 8 * leases; ++step) {
-      for (const Process& process : job->processes)
-        if (process.is_idle())
-          for (int i = 0; i < 4; ++i) issue(process.rank, Order::put, target(process.rank, puts_[raw(process.rank)]++));
+      for (const Process& process : job->processes) {
+        if (!process.is_idle()) continue;
+        for (int i = 0; i < 4; ++i) issue(process.rank, Order::put, target(process.rank, puts_[raw(process.rank)]++));
+        if (all_read_from) job->process(process.rank).give({Order::get, read_segment, *all_read_from});
+      }
       pass(kLease / 8);
       for (NodeId node{0}; raw(node) < kNodes; node = NodeId{raw(node) + 1}) {
         Inbox& lane = job->agent(node).memory.header().inboxes[0];
-        lane.bytes_sent += (node == n1 ? load.sent : load.of_others) * 64 * KiB;
-        lane.bytes_received += (node == n1 ? load.received : load.of_others) * 64 * KiB;
+        const bool has_load = node == n1 || node == carries_like_n1;
+        lane.bytes_sent += (has_load ? load.sent : load.of_others) * 64 * KiB;
+        lane.bytes_received += (has_load ? load.received : load.of_others) * 64 * KiB;
         if (node == n1 && is_n1_busy) lane.busy_ns += kLease / 8 / 1ns;
         const bool is_vacating = job->view().is_vacating(node);
         changes += std::exchange(was_vacating_[raw(node)], is_vacating) != is_vacating;
@@ -52,6 +61,12 @@ class Laggards : public Scenario {
     set_lag(16);
     ASSERT_EQ(work_for(8, kStarved), 1);
   }
+  void fall_silent(int times) {
+    for (int time = 0; time < times; ++time) {
+      job->pause(n1, 2 * kLease);
+      pass(6 * kLease);
+    }
+  }
   bool was_any_link_tested() {
     for (NodeId node{0}; raw(node) < kNodes; node = NodeId{raw(node) + 1})
       if (job->agent(node).memory.header().link.saturate_until.load() != Instant{}) return true;
@@ -59,6 +74,9 @@ class Laggards : public Scenario {
   }
 
   bool is_n1_busy = true;
+  std::optional<Rank> all_read_from;
+  Segment read_segment = segment;
+  NodeId carries_like_n1 = kNoNode;
   // Of a rank's put with that number.
   std::function<Rank(Rank, std::uint32_t)> target = [](Rank, std::uint32_t put) { return Rank{put % kRanks}; };
 
@@ -104,6 +122,15 @@ TEST_P(Laggards, AHotShardsMirrorStays) {
   start_six();
   set_lag(16);
   EXPECT_EQ(work_for(12, {10, 90, 20}), 0);
+}
+
+TEST_P(Laggards, OneWhoseRanksFillItsLinkWithTheirOwnGetsStays) {
+  start_six();
+  set_lag(16);
+  for (int step = 0; step < 8 * 12; ++step) {
+    job->agent(n1).memory.header().ranks_received += 85 * 64 * KiB;
+    EXPECT_EQ(work_for(0.125, {10, 10, 20}), 0);
+  }
 }
 
 TEST_P(Laggards, ALinkOfHalfTheSpeedStays) {
@@ -154,26 +181,61 @@ TEST_P(Laggards, NoLinkIsTestedDuringCollectives) {
 TEST_P(Laggards, ANodeIsNotBlamedForItsSlowWriters) {
   is_n1_busy = false;
   start_six();
-  target = [](Rank rank, std::uint32_t put) { return raw(rank) >= 8 ? Rank{put % 4 * 2} : rank; };
-  for (const NodeId slow : {NodeId{4}, NodeId{5}})
-    for (NodeId other{0}; raw(other) < kNodes; other = NodeId{raw(other) + 1}) {
-      job->network.slow_down(slow, other, 16 * kDelay);
-      job->network.slow_down(other, slow, 16 * kDelay);
-    }
+  const auto is_slow = [](Rank rank) { return raw(rank) < 2 || raw(rank) >= 10; };
+  slow_down(n0);
+  slow_down(NodeId{5});
+  target = [&](Rank rank, std::uint32_t put) { return is_slow(rank) ? Rank{2 + put % 4 * 2} : rank; };
   EXPECT_EQ(work_for(2, kStarved), 0);
-  target = [](Rank rank, std::uint32_t) { return raw(rank) >= 8 ? r2 : rank; };
+  target = [&](Rank rank, std::uint32_t) { return is_slow(rank) ? r2 : rank; };
   EXPECT_EQ(work_for(12, kStarved), 0);
   EXPECT_FALSE(was_any_link_tested());
 }
 
+TEST_P(Laggards, ANodeIsNotBlamedForItsSlowMirror) {
+  start({.node_of = {0, 1, 2, 3, 4, 5}, .latency = 20us});
+  target = [](Rank, std::uint32_t put) { return Rank{put % kNodes}; };
+  set_lag(1);
+  ASSERT_EQ(work_for(3, kEven), 0);
+  const NodeId mirror = placement(r1).mirror;
+  slow_down(mirror);
+  carries_like_n1 = mirror;
+  EXPECT_EQ(work_for(12, kStarved), 1);
+  EXPECT_TRUE(job->view().is_vacating(mirror));
+}
+
+// Writes to the shards that it mirrors take over half as long as writes to its own.
+TEST_P(Laggards, OneIsFoundThoughAllWritesWaitForIt) {
+  is_n1_busy = false;
+  start_six();
+  std::vector<Rank> held;
+  for (const Process& process : job->processes)
+    if (placement(process.rank).needs(n1)) held.push_back(process.rank);
+  target = [&](Rank, std::uint32_t put) { return held[put % held.size()]; };
+  set_lag(16);
+  EXPECT_EQ(work_for(8, {5, 5, 5}), 1);
+  EXPECT_TRUE(job->view().is_vacating(n1));
+}
+
+TEST_P(Laggards, OneIsFoundThoughOthersOnlyReadFromIt) {
+  target = [](Rank rank, std::uint32_t) { return rank; };
+  all_read_from = r2;
+  shed_n1();
+  EXPECT_TRUE(job->view().is_vacating(n1));
+}
+
+TEST_P(Laggards, OneStaysIfOthersReadOnlyWhatCannotMove) {
+  target = [](Rank rank, std::uint32_t) { return rank; };
+  start_six();
+  read_segment = {.id = SegmentId{kSegmentSlots + 2}, .unmirrored = true};
+  job->give_all({Order::alloc, read_segment});
+  all_read_from = r2;
+  ASSERT_EQ(work_for(2, kEven), 0);
+  set_lag(16);
+  EXPECT_EQ(work_for(8, kStarved), 0);
+}
+
 TEST_P(Laggards, OneThatKeepsFallingSilentGetsItsShardsBackOnlyWhenThatEnds) {
   start({.node_of = {0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5}, .latency = 20us});
-  const auto fall_silent = [&](int times) {
-    for (int time = 0; time < times; ++time) {
-      job->pause(n1, 2 * kLease);
-      pass(6 * kLease);
-    }
-  };
   fall_silent(2);
   EXPECT_EQ(placement(r2).primary, n1);
   fall_silent(1);
@@ -186,6 +248,16 @@ TEST_P(Laggards, OneThatKeepsFallingSilentGetsItsShardsBackOnlyWhenThatEnds) {
   pass(32 * kLease);
   fall_silent(1);
   EXPECT_EQ(placement(r2).primary, n1);
+}
+
+TEST_P(Laggards, OneThatKeptFallingSilentGetsThemAtOnceIfAnAllocationWaits) {
+  start_six();
+  fall_silent(5);
+  ASSERT_EQ(job->view().roles_of(n1), 0U);
+  for (NodeId node{0}; raw(node) < kNodes; node = NodeId{raw(node) + 1})
+    job->agent(node).memory.header().link.room_is_awaited = true;
+  pass(3 * kLease);
+  EXPECT_EQ(job->agent(n0).memory.header().shards_astray.get(), 0U);
 }
 
 TEST_P(Laggards, NothingMovesIfAllLag) {
