@@ -134,7 +134,7 @@ was right, and every public call has a row or an excuse in `calls_test.py`. `fer
 | Python | 262 | 169 | 117 | 18 |
 | `libarmci` | 203 | 29 | 3 | 76 |
 
-The goal was no row over 3 without a measured reason. **Of 289 such rows, 265 have one, and [24 have none](#rows-without-a-measured-reason).**
+The goal was no row over 3 without a measured reason. **Of 289 such rows, 285 have one, and [4 have only a guess](#rows-without-a-measured-reason).**
 Beside MPI, a barrier is at 1.3, a small allreduce 1.3, broadcast 1.6, allgather 1.1 and allocation 1.1. The large ones are at 1.9, 2.2, 1.4 and 4.3.
 
 ### What had become slower
@@ -203,23 +203,66 @@ A **floor** shows why a row is over 3, but not where all of its time goes.
 | `files` | 11 | A save is whole or absent, and checked. **Floor** | A save takes 7 rounds, and 3 syncs on each rank but 15 on the first, beside 1 and 1. Reading one makes 81 calls on files |
 | `mirror` | 7 | A signal shows only once it is mirrored | A ping-pong takes 61 µs, and 26 in unmirrored memory, beside MPI's 25. A halo step was not timed unmirrored in C; `libarmci`'s is, and takes 2.0 times MPI's in the longer run, where C's takes 2.8. **Floor** for Python |
 | `pages` | 6 | A registered buffer is fresh shared pages, while `malloc` reuses its own | The five system calls alone take 14 µs of 20 for a page, and 975 of 1,000 for 1.1 MiB |
-| `pool` | 6 | A pool makes and frees two hidden segments. **Floor** | An empty one is 13 rounds, and has in it a phase, which takes 2.2 ms by itself. Its agents punch 64 holes, and fill 32. That leaves most of its 12 ms unexplained. Products with a vector and `sum_over` run one, and take 10 to 13 ms |
+| `pool` | 6 | Three are [a pool of 7 tasks](#a-short-pool). Three are products with a vector and `sum_over`, which make an array for their partial sums. **Floor** for those | We first wrote that those run a pool too. They run none: a large `a.dot(v)` makes 4 allreduces, an allocation and a free, has 32 tasks, and takes 4.4 ms of CPU on each rank† |
 | `zeroing` | 9 | Two copies are cleared | Making and freeing 1.1 MiB a rank takes 1.2 to 2.0 ms, and unmirrored 0.54 to 0.58, beside MPI's 0.53. **Floor** for a large restore, whose reference takes 0.28 ms and allocates nothing |
 | `trip` | 4 | One far element needs a round trip, and NumPy none | In C a far get takes 24 µs, and a put with its flush 62. Python takes 34 to 39, and 82 to 93 |
 | `clock` | 3 | They read a clock, and stand beside `MPI_Comm_rank` | Another process's CPU time takes 671 ns†, of 681. The time of day takes 27, of 37 |
 
+### The rows marked `?`
+
+These were measured later, at `a6a5092d` and just after, and all on a busy machine. So they rest on counts, CPU time, shares of a profile and the least of many
+tries. Where ranks wait for each other and CPU time is given, `FERRY_SPIN=0` kept polling out of it.
+
+| Rows | Ratios | Cause | Measurement |
+|---|--:|---|---|
+| `einsum("ki,kj", w, w)` | 47 | It is one task, and fixed costs outweigh it. **Floor** | `w` is only 1528×64, which NumPy does in 0.2 ms. Every rank spends 0.7 ms of CPU on checks, the plan and two rounds. One rank also spends 1.1 on 32 gets, 0.33 on the product and 0.34 on 16 puts. In the table the same call on 65×64 takes 7.1 of the 9.4 ms |
+| `array(x)` | 18 | Each rank checksums all of `x`, so that ranks with different values get an error. The rest is as in the next row. **Floor** | The CRC of 18 MiB takes 3 to 4.5 ms, and a copy 0.8. The 16 ranks use 113 ms of CPU, against 29 for `from_dataset` |
+| `from_dataset`; `load` | 7.3; 6.9 | `bytes`, and memory that must be fresh | Each node sends 4.7 MB, as in `a.copy()`, which takes 8.2 ms. Each call also allocates and frees, which a copy does not and `zeros` does in 3.6. That makes 11.8 of 12.8. `load` takes 2.7 ms more, and uses 2.4 more of CPU on a rank |
+| Python's access for writing | 9.3 | A block is a copy, whose old bytes are kept and compared | It takes 137 µs, of which 37% is copying and 20% comparing, beside 24 for one copy. **In a process that does nothing else it takes 1,480,** with 603 page faults each time, which go when `malloc`'s thresholds are raised |
+| Fortran's names of statuses and errors | 16 | Two allocated strings, which the row joins and searches | 36% is `malloc` and `free`, and 11% is libgfortran's work on strings and arrays |
+| Fortran's other questions | 6.9 | Seven calls of the library beside one of MPI | C's rows for the same calls add up to 48 ns. The row takes 42 |
+| `libarmci`'s histogram | 8.8 | Its memory is unmirrored, where [sums may not be batched](small-transfers.md) | The same in C: a node serves 27,400 requests for unmirrored memory, and 450 to 580 for mirrored. That takes 32 to 34 ms, against 4.5 to 6.9 |
+| `ferry_wait_any` and `ferry_wait_all`, six rows | 4.6 to 7.7 | `call`, three to five times | Two gets take 77 to 86 ns, `ferry_wait_all` 39, and three of `ferry_wait_any` 104 to 111. MPI's one get takes 39 |
+| Python's `admit` | 6.5 | It describes its items anew each time. **Floor** | 76 Python functions, where a barrier has 9. They add 55 to 100 µs to a barrier's 113 |
+| Fortran's short scatter | 5.6 | Lists are allocated and sorted by rank, for 7 words | 31% is `malloc` and `free`, and 20% sorting, surveying, cutting and packing |
+| Fortran's accumulate of a section | 4.6 | It reads every second element, by a loop for any strides, while the reference's are contiguous | A loop takes 26 µs, with a stride of 2 it takes 40, and one element at a time 52. The same shape from C takes 104 |
+| 18,250 open accesses | 3.9 | Each searches [the index](crowds.md) of the others | A third of the profile, which includes the reference, is in the index and its checks for overlap. No function has over 9% |
+| `ferry_combine_strided` of short rows | 3.7 | A maximum of doubles minds NaN and the sign of zero, and the reference does not | 204 µs, against 113 for the same as integers, 121 for a sum and 87 for the reference |
+| `ARMCI_Access_begin` | 3.3 | Two calls beside none | Both functions are empty. The row is 7.9 ns over its reference, and the table's quickest call takes 4.4 |
+
+**One of them was made cheaper.** Where both factors are one array and a task's rows are its columns, the task fetched the same panel twice. It fetches it once, so
+the `einsum` has 16 gets for 32, and gives the same bits. In three runs by turns, the least CPU time of the rank with the task went from 2.40, 2.46 and 2.40 ms to 1.67, 1.95
+and 2.29. The row stays far over 3, and has not been timed again on a quiet machine.
+
+**Wrong guesses.** The product itself first seemed to take 2 to 4 ms. That NumPy had the reference BLAS; with OpenBLAS it gives the table's 0.2, and the figures above are with that.
+`array(x)` could checksum only each rank's own tile, but then nothing would compare the ranks' values. That was not built.
+
+### A short pool
+
+We had called the row's pool empty. It has 7 tasks, which each add to one word, and **partial sums are two thirds of its cost.** These are the ranges of four runs by turns,
+on 4 nodes of 4 ranks, without polling and on a busy machine, where the row takes twice its 12 ms. `FERRY_PHASE_NODES=99` turns partial sums off.
+
+| | CPU of ranks and agents, ms | Median time, ms | System calls | Of them `sendmsg` |
+|---|--:|--:|--:|--:|
+| No task and no output | 6.1 to 7.0 | 3.3 to 4.3 | 900 | 91 |
+| An output, without partial sums | 12 to 16 | 5.9 to 7.5 | | |
+| That, and 7 tasks | 15 to 18 | 7.0 to 9.5 | | |
+| An output, with partial sums | 21 to 25 | 9.5 to 12 | 3,280 | 239 |
+| That, and 7 tasks: the row | 42 to 50 | 20 to 25 | 5,980 | 762 |
+
+So of the row's CPU time, the counter and its rounds are 14%, an output with its receipts 15% and the tasks 5%. Making and freeing the room for partial sums is 20%. Taking slots and
+folding them is 46%: once one slot is used, the fold reads the keys of every set on every node, and takes three more rounds. A rank that meets another which is taking
+a slot also sleeps for 2 ms, and the row has 4 sleeps that the others lack. In all, 73% of the profile is in the kernel.
+
+The remedy would be to take no slot for a block's first few sums, or to fold only the sets that were used. Both change how sums survive a failure, so neither is a small change.
+
 ### Rows without a measured reason
 
-| Rows | Ratios |
-|---|--:|
-| Python, large: `einsum("ki,kj", w, w)`; `array(x)`; an access for writing within the node; `from_dataset`; `load` | 47; 18; 9.3; 7.3; 6.9 |
-| Fortran's two rows of questions, each of which makes several calls beside MPI's one | 16; 6.9 |
-| `libarmci`'s histogram, which [another run](small-transfers.md) had at 3.5 | 8.8 |
-| C's halo step by a loop of gets | 8.4 |
-| `ferry_wait_any` and `ferry_wait_all` within a node: six rows, each with two gets beside MPI's one | 4.6 to 7.7 |
-| Python's `admit`; a short `accumulate_at` to a far rank | 6.5; 4.9 |
-| `ARMCI_Malloc_group`, large | 5.4 |
-| 18,250 open accesses, which were at 390 | 3.9 |
-| Within 3 in their best run: Fortran's short scatter and large accumulate of a section, `ferry_combine_strided` of short rows, `ARMCI_Access_begin`, `armci_msg_sel` | 5.6; 4.6; 3.7; 3.3; 3.0 |
+**These are guesses.**
 
-The empty pool is what to mend next, since large products pay for it.
+| Row | Ratio | Guess | What is known |
+|---|--:|---|---|
+| C's halo step by a loop of gets | 8.4 | `mirror` and `asleep`, and gets that meet a write which is not yet mirrored go through the agent | The longer run had 4.0. A node serves 19 requests a step, against 11 with signals |
+| `ARMCI_Malloc_group`, large | 5.4 | A group keeps no slab, so each step is a real allocation and free, with two reductions of MPI | The longer run had 3.1, and the small row has 2.9. The part is also cleared just before it is freed, but that is only 80 µs of CPU |
+| Python's short `accumulate_at` to a far rank | 4.9 | `asleep`, as C's row for the same call, and `python` | In a loop of its own it takes 69 µs, or 2.2 times MPI's, of which 20 are in 54 Python functions. But the longer run had 121 |
+| `armci_msg_sel` | 3.0 | It is a fence, an allreduce and a broadcast, beside one allreduce | Only read in the code |
