@@ -38,6 +38,7 @@ class CountingJob final : public Crew::Job {
   std::atomic<double> load = 0;     // That it pretends to have.
   std::atomic<Duration> delay{};    // From a request's first turn until a timer makes its last one due.
   std::atomic<pthread_t> thread{};  // That served the last request.
+  std::atomic<int> sleeps_within = 0;
   std::atomic<bool> blocks = false, is_blocked = false, has_overlapped = false;
 
  private:
@@ -58,6 +59,15 @@ class CountingJob final : public Crew::Job {
     ++done_;
   }
   Instant next_turn() const override { return timer_ != kNever || is_done() ? timer_ : Instant{}; }
+  void sleep(Duration limit) override {
+    pollfd bell{.fd = bell_.get(), .events = POLLIN};
+    const timespec timeout{limit / 1s, (limit % 1s).count()};
+    if (is_in_turn_.exchange(true, std::memory_order_relaxed)) has_overlapped = true;
+    ++sleeps_within;
+    ppoll(&bell, 1, &timeout, nullptr);
+    is_in_turn_.store(false, std::memory_order_relaxed);
+  }
+  void wake() override { eventfd_write(bell_.get(), 1); }
   int descriptor() const override { return bell_.get(); }
   void count_sleeper(bool is_asleep) override { sleepers_ += is_asleep ? 1 : -1; }
   Duration busy_time() const override {
@@ -152,6 +162,25 @@ TEST(Crew, EveryRequestAndTimerIsServedByOneThreadAtATimeWhileJobsChangeHands) {
         }
       });
     callers.clear();
+    shift.await_sleep();
+    for (const CountingJob& job : shift.jobs) EXPECT_FALSE(job.has_overlapped);
+    EXPECT_TRUE(shift.crew.stop(kPatience));
+  }
+}
+
+TEST(Crew, NoRequestIsLostWhileRanksComputeAndTransferByTurns) {
+  for (const Duration spin : {0us, 100us}) {
+    Shift shift(3, {.spin = spin});
+    for (int phase = 0; phase < 12; ++phase) {
+      const bool ranks_compute = phase % 3 == 1, threads_share = phase % 2 == 0;
+      shift.pace.note_wait({}, Clock::now() + 1h, ranks_compute ? 1ms : 0ms);
+      for (CountingJob& job : shift.jobs) job.load = threads_share ? 0.1 : 1, job.delay = 200us, job.sleeps_within = 0;
+      const Instant end = Clock::now() + 20ms;
+      await("a thread to sleep within its job", [&] {
+        for (CountingJob& job : shift.jobs) job.ask_and_wait();
+        return Clock::now() > end && (ranks_compute || threads_share || shift.jobs[1].sleeps_within > 0);
+      });
+    }
     shift.await_sleep();
     for (const CountingJob& job : shift.jobs) EXPECT_FALSE(job.has_overlapped);
     EXPECT_TRUE(shift.crew.stop(kPatience));
