@@ -29,6 +29,7 @@ class ReplyCopies {
   static constexpr std::uint32_t kHotAt = 6;  // More requests than for all other ranges that share its sighting.
   static constexpr std::uint64_t kRequestsPerPage = 4096;  // At least. So copies that never pay cost next to nothing.
   static constexpr Duration kLifeOfAPage = 2s;
+  static constexpr std::size_t kLargest = 128 * KiB;  // Larger ones lose by it (journal/plain-transfers.md).
 
   struct Reply {
     Message message;
@@ -52,7 +53,8 @@ class ReplyCopies {
 
   // As Outbox::kept_copy_of.
   Payload copy_of(Bytes range) {
-    const bool can_be_kept = range.size() >= kLendFrom && is_in_words(range.data(), range.size());
+    const bool can_be_kept =
+        range.size() >= kLendFrom && range.size() <= kLargest && is_in_words(range.data(), range.size());
     const Sighting* const seen = can_be_kept ? copy_equal_to(range) : nullptr;
     if (seen == nullptr) return {};
     Payload copy(Bytes(seen->copy, range.size()));
