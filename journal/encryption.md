@@ -89,3 +89,23 @@ As one machine, Halcyon made 415, 484 and 472 thousand before the change, and 44
 
 **A faster AES was expected to help, and hardly did,** though `openssl speed` gives 11.5 GB/s with 3.6. That is not explained. On and off make the same number of packets, and on makes fewer system calls. But off
 lends 63% of its bytes to the kernel without a copy, where on copies each byte three times at either end. And a reply is encrypted whole, then sent, then decrypted, while its rank waits. Sending each record at once was not tried.
+
+## Where the added time goes
+
+A profile of Halcyon on 4 machines of 4 ranks, without polling and on a crowded host, has 26 µs more in user space for each operation. **AES-GCM is under two fifths of that.** Copies are a tenth. The other half is what OpenSSL 3.0
+does around each record: it looks parameters up by name, allocates, and sets the nonce, in dozens of functions of which none stands out. Lanes pay for no checksum, ranks keep their own sockets, and the records of a message share one system call.
+
+Three runs by turns at 4×8 on a quiet host (`01862026`), in thousands of operations a second:
+
+| | Rate |
+|---|---|
+| Off, under `perf` | 405, 411, 421 |
+| **On;** under `perf` | **224, 227, 227;** 227, 227, 238 |
+| A header shares a record with its payload's odd bytes (`dc35c71a`), for about a seventh fewer records | 218, 231, 233 |
+| Each record is sent at once | 237, 229, 237 |
+| OpenSSL keeps its buffers, at 33 KiB for each connection | 231, 240, 236 |
+| `FERRY_SPIN=4ms` | 237, 233, 249 |
+| ChaCha20-Poly1305, which `openssl speed` finds a quarter quicker | 206, 204, 208 |
+
+No median is outside the range of the six runs without a change, so none was kept. There an operation takes 58 µs more, and only about 30 are in OpenSSL and in copies. We infer that the rest is polling while each hop takes longer.
+Only records of our own, or the kernel's, would remove the cost of a record. The first is a protocol that we do not want to own, and the second cannot have the lengths that check themselves.

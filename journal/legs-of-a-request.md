@@ -127,3 +127,14 @@ The last two rows are worse than on earlier hosts, by more than the runs by turn
 
 - **A waiting rank that serves gets.** A blocking get of 4 KiB takes 50 µs, and such a rank would save its two switches of thread. But a rank that stops after it has read a request holds up the one that asked, for the 100 ms until that turns to its agent.
 - **Gets that name the checksum of a cached copy,** and are answered with "unchanged". Unsealed hot blocks would then cross the network once. We estimate 7% for `libarmci` on one machine, and half of its gets' bytes on a network.
+
+## Each missed goal, and its cause
+
+| Goal | Cause |
+|---|---|
+| Halcyon at 3 times the best peer at 4×8, and at 1.6 rooflines | The cores work for four fifths of the time, and half of the lanes' share is the price of packets. [Free additions would give 2.4](cost-of-an-operation.md) |
+| At 2.2 times at 16×16 | The lanes are 90 to 100% busy, and more of them find only hyperthreads |
+| `libarmci` at 2 and 1.7 times | With [its load spread](any-lane.md), the cores are the limit, and [TCP takes two fifths of them](crew.md#wrong-guesses) |
+| Small blocking gets level with the best peer | [Two threads for each get](shapes-against-peers.md), where the peer has one. The figure for 1 KiB also has [a slow first 40 ms](plain-transfers.md) |
+| Large puts at 0.9 | Five passes over the bytes. They are [no slower than in the release](plain-transfers.md) |
+| The agent's p99 under 10 ms on 6 cores | A request costs 65 µs where 6 cores allow 50, and the offered rate is nine tenths of the most, so a late sender hardly catches up |
