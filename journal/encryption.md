@@ -107,5 +107,5 @@ Three runs by turns at 4×8 on a quiet host (`01862026`), in thousands of operat
 | `FERRY_SPIN=4ms` | 237, 233, 249 |
 | ChaCha20-Poly1305, which `openssl speed` finds a quarter quicker | 206, 204, 208 |
 
-No median is outside the range of the six runs without a change, so none was kept. There an operation takes 58 µs more, and only about 30 are in OpenSSL and in copies. We infer that the rest is polling while each hop takes longer.
+No median is above the range of the six runs without a change, so none was kept. There an operation takes 58 µs more, and only about 30 are in OpenSSL and in copies. We infer that the rest is polling while each hop takes longer.
 Only records of our own, or the kernel's, would remove the cost of a record. The first is a protocol that we do not want to own, and the second cannot have the lengths that check themselves.
