@@ -56,6 +56,7 @@ ROWS = {
     "4x8-50us": Row(4, 8, MIX, WITH_HALCYON, ("mpich", "mpi-pr2"), compute_us=50),
     "4x8-200us": Row(4, 8, MIX, WITH_HALCYON, ("mpich", "mpi-pr2"), compute_us=200),
     "4x8-2ms": Row(4, 8, MIX, ARMCI, ("mpi-pr",), compute_us=2000),
+    "4x8-uniform": Row(4, 8, [*MIX, "--zipf", 0], ("uniform", *ARMCI), PEERS),
     "4x4": Row(4, 4, MIX, WITH_HALCYON, ("mpi-pr4",)),
     "4x4-50us": Row(4, 4, MIX, WITH_HALCYON, ("mpi-pr4",), compute_us=50),
     "4x4-200us": Row(4, 4, MIX, WITH_HALCYON, ("mpi-pr4",), compute_us=200),
