@@ -3,6 +3,7 @@
 #include "cli/bench_calls.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <filesystem>

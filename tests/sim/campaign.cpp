@@ -1,5 +1,7 @@
 #include "sim/campaign.h"
 
+#include <fmt/ranges.h>
+
 #include <numeric>
 
 #include "sim/library/pool_load.h"
