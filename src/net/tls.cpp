@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <cstdlib>
 #include <new>
+#include <utility>
 
 #include "net/libssl.h"
 
@@ -22,6 +23,36 @@ void* allocate_as_new(void* old, std::size_t bytes, const char* /*file*/, int /*
     std::get_new_handler()();
   }
 }
+
+// A record costs OpenSSL as much as some KiB of its contents do. So where a part would need a short record besides its
+// full ones, those odd bytes share one with what comes before them.
+class RecordCutter {
+ public:
+  explicit RecordCutter(std::span<const iovec> parts) : parts_(parts) {}
+
+  // Valid until the next call.
+  Bytes next() {
+    const Bytes first = take(piece_bytes());
+    std::size_t size = first.size();
+    for (std::size_t more = 0; (more = piece_bytes()) > 0 && size + more <= shared_.size(); size += more)
+      std::memcpy(&shared_[size], take(more).data(), more);
+    if (size == first.size()) return first;
+    std::memcpy(shared_.data(), first.data(), first.size());
+    return Bytes(shared_).first(size);
+  }
+
+ private:
+  std::size_t piece_bytes() {
+    for (; rest_.empty() && !parts_.empty(); parts_ = parts_.subspan(1))
+      rest_ = {static_cast<const std::byte*>(parts_[0].iov_base), parts_[0].iov_len};
+    return rest_.empty() ? 0 : (rest_.size() - 1) % Tls::kRecordBytes + 1;
+  }
+  Bytes take(std::size_t bytes) { return std::exchange(rest_, rest_.subspan(bytes)).first(bytes); }
+
+  std::span<const iovec> parts_;
+  Bytes rest_;  // Of the part before those.
+  std::array<std::byte, Tls::kRecordBytes> shared_;
+};
 
 }  // namespace
 
@@ -158,19 +189,17 @@ ssize_t Tls::send(std::span<const iovec> parts) {
   if (unsent() > 0) return 0;
   std::size_t offered = 0, taken = 0;
   for (const iovec& part : parts) offered += part.iov_len;
-  for (const iovec& part : parts)
-    for (Bytes rest(static_cast<const std::byte*>(part.iov_base), part.iov_len); !rest.empty();) {
-      if (out_.empty())
-        out_.reserve(std::min(offered - taken, kSendTogether + kRecordBytes) +
-                     (parts.size() + kSendTogether / kRecordBytes) * kAroundARecord);
-      const Bytes record = rest.first(std::min(rest.size(), kRecordBytes));
-      if (!encrypt(record)) return errno = EPROTO, -1;
-      rest = rest.subspan(record.size());
-      taken += record.size();
-      if (out_.size() < kSendTogether) continue;
-      if (!flush()) return -1;
-      if (unsent() > 0) return ssize_t(taken);
-    }
+  for (RecordCutter cutter(parts); taken < offered;) {
+    if (out_.empty())
+      out_.reserve(std::min(offered - taken, kSendTogether + kRecordBytes) +
+                   (parts.size() + kSendTogether / kRecordBytes) * kAroundARecord);
+    const Bytes record = cutter.next();
+    if (!encrypt(record)) return errno = EPROTO, -1;
+    taken += record.size();
+    if (out_.size() < kSendTogether) continue;
+    if (!flush()) return -1;
+    if (unsent() > 0) return ssize_t(taken);
+  }
   return flush() ? ssize_t(taken) : -1;
 }
 
