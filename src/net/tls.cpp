@@ -13,7 +13,9 @@
 namespace ferry {
 namespace {
 
-constexpr std::size_t kSendTogether = 8 * Tls::kRecordBytes;  // And so the most that is unsent, but for one record.
+int trial(const char* name, int usual) { return getenv(name) ? atoi(getenv(name)) : usual; }
+const bool kGathers = trial("X_G", 1);
+const std::size_t kSendTogether = trial("X_T", 8) * Tls::kRecordBytes;  // And so the most that is unsent, but for one record.
 constexpr std::size_t kAroundARecord = 26;                    // Its length, its header, its type and its tag.
 
 void* allocate_as_new(void* old, std::size_t bytes, const char* /*file*/, int /*line*/) {
@@ -34,7 +36,7 @@ class RecordCutter {
   Bytes next() {
     const Bytes first = take(piece_bytes());
     std::size_t size = first.size();
-    for (std::size_t more = 0; (more = piece_bytes()) > 0 && size + more <= shared_.size(); size += more)
+    for (std::size_t more = 0; kGathers && (more = piece_bytes()) > 0 && size + more <= shared_.size(); size += more)
       std::memcpy(&shared_[size], take(more).data(), more);
     if (size == first.size()) return first;
     std::memcpy(shared_.data(), first.data(), first.size());
@@ -98,11 +100,11 @@ struct Tls::Library {
     libssl::SSL_CTX_set_num_tickets(context, 0);
     libssl::SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
     set(SSL_CTRL_SET_SESS_CACHE_MODE, SSL_SESS_CACHE_OFF);
-    set(SSL_CTRL_MODE, SSL_MODE_RELEASE_BUFFERS);
+    if (!trial("X_K", 0)) set(SSL_CTRL_MODE, SSL_MODE_RELEASE_BUFFERS);
     int group = NID_X25519;
     return set(SSL_CTRL_SET_MIN_PROTO_VERSION, TLS1_3_VERSION) && set(SSL_CTRL_SET_MAX_PROTO_VERSION, TLS1_3_VERSION) &&
            set(SSL_CTRL_SET_GROUPS, 1, &group) &&
-           libssl::SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 0;
+           libssl::SSL_CTX_set_ciphersuites(context, trial("X_CHA", 0) ? "TLS_CHACHA20_POLY1305_SHA256" : "TLS_AES_128_GCM_SHA256") != 0;
   }
 
   static Tls& owner_of(BIO* bio) { return *static_cast<Tls*>(libssl::BIO_get_data(bio)); }
