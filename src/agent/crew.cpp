@@ -14,7 +14,9 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kNeglected = 40us;  // A job that has had no turn for so long gets a stand-in.
+int trial(const char* name, int usual) { return getenv(name) ? atoi(getenv(name)) : usual; }
+const int kStandsIn = trial("X_IN", 1), kShort = trial("X_SHORT", 0), kShares = trial("X_SHARE", 1), kSticks = trial("X_STICK", 1);
+const Duration kNeglected = 1us * trial("X_NEG", 40);  // A job that has had no turn for so long gets a stand-in.
 constexpr Duration kRest = 10ms;       // A thread whose job is with another looks so often whether that is held up.
 constexpr Duration kBetweenReviews = 2ms, kMemory = 8ms;
 constexpr double kIdle = 0.05;  // Of a core. Below that, to wake from each rest would cost more than it saves.
@@ -98,8 +100,8 @@ void Crew::run(Seat& self, ReadSet& watched) {
   pthread_setname_np(pthread_self(), fmt::format("ferry-lane-{}", self.index).c_str());
   bool is_polling = false;  // It has polled since it last slept, and has the slice that ranks have.
   const auto finds_work = [&] {
-    if (!std::exchange(is_polling, true)) ask_for_short_slices(false);
-    return run_own_jobs(self) || stand_in(self) || is_stopping_ || !may_poll_;
+    if (!std::exchange(is_polling, true)) ask_for_short_slices(kShort);
+    return run_own_jobs(self) || (kStandsIn && stand_in(self)) || is_stopping_ || !may_poll_;
   };
   Spinner spinner;
   while (!is_stopping_) {
@@ -139,7 +141,7 @@ bool Crew::stand_in(Seat& self) {
   for (std::size_t step = 1; step < seats_.size(); ++step) {
     Seat& seat = *seats_[(self.index + step) % seats_.size()];
     if (seat.runner == &self) continue;
-    if ((seat.seen_by == &self || now - seat.seen_at.load() > kNeglected) && take_turn(self, seat, now)) return true;
+    if (((kSticks && seat.seen_by == &self) || now - seat.seen_at.load() > kNeglected) && take_turn(self, seat, now)) return true;
   }
   return false;
 }
@@ -211,7 +213,7 @@ void Crew::review(Instant now) {
   }
   // A rank that waits leaves its core, and nobody knows which will. So each core should have a thread that polls.
   const bool all_poll = wait && may_poll_ && seats_.size() <= options_.cores;
-  if (all_poll || total < kIdle)
+  if (!kShares || all_poll || total < kIdle)
     for (const auto& seat : seats_) rota_[seat->index].runner = seat->index;
   else
     share_threads(rota_);
