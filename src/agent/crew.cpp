@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/eventfd.h>
+#include <sys/epoll.h>
 
 #include <algorithm>
 #include <bitset>
@@ -180,7 +181,11 @@ void Crew::sleep(Seat& self, ReadSet& watched) {
     seat->let_go();
   }
   if (!counted[self.index]) due = std::min(due, now + kRest);
-  if (due > now) {
+  if (TRIAL(EP, 0) && due > now && counted.count() == 1 && counted[self.index]) {
+    epoll_event event;
+    const timespec limit{0, std::min<Duration>(due - now, 20ms).count()};
+    epoll_pwait2(self.job.descriptor(), &event, 1, &limit, nullptr);
+  } else if (due > now) {
     watched.wait(due - now);
     if (eventfd_t rings = 0; watched.has(self.bell.get())) eventfd_read(self.bell.get(), &rings);
   }

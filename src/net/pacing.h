@@ -9,6 +9,8 @@
 
 #include "base/sys/fd.h"
 
+#include "base/time/trial.h"
+
 namespace ferry {
 
 // BBR keeps a connection to the small share of the link that it has had so far, and takes seconds to find out that the
@@ -24,6 +26,8 @@ inline void send_unpaced(const Fd& socket) {
 // BBR cannot be told not to pace, but the kernel takes a rate of 0 for none. The window still applies.
 inline void skip_pacing_without_a_wire(const Fd& socket) {
   constexpr int kLargerThanOnAWire = 32 * 1024;
+  if (TRIAL(PACE, 0) == 1) return;
+  if (TRIAL(PACE, 0) == 2) return send_unpaced(socket);
   int packet_bytes = 0;
   char control[16] = {};
   socklen_t size = sizeof packet_bytes, control_size = sizeof control - 1;

@@ -8,6 +8,8 @@
 
 #include "base/time/pace.h"
 
+#include "base/time/trial.h"
+
 namespace ferry {
 
 inline void relax_cpu() {
@@ -35,7 +37,7 @@ class Spinner {
   // own it polls beside longer waits too, since it takes that core from nobody.
   template <class Ready, class Sleep>
   void wait(Duration spin, Pace& pace, Duration limit, Ready ready, Sleep sleep) {
-    const bool pays = 2 * pace.round_trip.load() < spin / 3 && usual_wait_ < (pace.ranks_have_cores ? spin : spin / 3);
+    const bool pays = 2 * pace.round_trip.load() < spin / 3 && usual_wait_ < (TRIAL(LONG, 1) && pace.ranks_have_cores ? spin : spin / 3);
     const Instant ended = poll_or_sleep(pays, spin, limit, ready, sleep);
     pace.note_wait(mean_wait_, ended);
   }
