@@ -184,7 +184,7 @@ void Crew::sleep(Seat& self, ReadSet& watched) {
   if (TRIAL(EP, 0) && due > now && counted.count() == 1 && counted[self.index]) {
     epoll_event event;
     const timespec limit{0, std::min<Duration>(due - now, 20ms).count()};
-    epoll_pwait2(self.job.descriptor(), &event, 1, &limit, nullptr);
+    if (epoll_pwait2(self.job.descriptor(), &event, 1, &limit, nullptr) > 0) self.job.woke();
   } else if (due > now) {
     watched.wait(due - now);
     if (eventfd_t rings = 0; watched.has(self.bell.get())) eventfd_read(self.bell.get(), &rings);

@@ -30,6 +30,7 @@ class Crew {
 
     virtual int descriptor() const = 0;  // It becomes readable when work arrives while a sleeper is counted.
     virtual void count_sleeper(bool is_asleep) = 0;
+    virtual void woke() {}
     virtual Duration busy_time() const = 0;  // Of all its turns.
 
    protected:

@@ -20,6 +20,7 @@ class LaneShell final : public Worker, public Crew::Job {
   Instant next_turn() const override { return lane_.has_work() ? Instant{} : due_; }
   int descriptor() const override { return poller_.descriptor(); }
   void count_sleeper(bool is_asleep) override { is_asleep ? ++inbox_.asleep : --inbox_.asleep; }
+  void woke() override { ring_for_tasks(); }
   Duration busy_time() const override { return Duration(inbox_.busy_ns.get()); }
 
   void fit_queues(Instant now);

@@ -19,6 +19,7 @@ class Worker : public Outbox, protected AgentTransport::Listener {
   // These three may be called from any thread.
   int doorbell() const { return doorbell_.get(); }
   void ring() const { eventfd_write(doorbell_.get(), 1); }
+  void ring_for_tasks() { const std::lock_guard lock(mutex_); if (!tasks_.empty()) ring(); }
   // Runs the task in this worker's next turn. Tasks keep their order.
   void post(std::function<void()> task) {
     const std::lock_guard lock(mutex_);
