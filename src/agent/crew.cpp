@@ -14,8 +14,9 @@
 namespace ferry {
 namespace {
 
-constexpr Duration kNeglected = 40us;  // A job that has had no turn for so long gets a stand-in.
-constexpr Duration kRest = 10ms;       // A thread whose job is with another looks so often whether that is held up.
+constexpr Duration kNeglected = 40us;   // A job that has had no turn for so long gets a stand-in.
+constexpr Duration kComputing = 100us;  // A rank that only moves data waits more often than that.
+constexpr Duration kRest = 10ms;        // A thread whose job is with another looks so often whether that is held up.
 constexpr Duration kBetweenReviews = 2ms, kMemory = 8ms;
 constexpr double kIdle = 0.05;  // Of a core. Below that, to wake from each rest would cost more than it saves.
 
@@ -27,7 +28,11 @@ struct Crew::Seat {
 
   Seat(Job& job, std::size_t index) : job(job), index(index) {}
 
-  void wake() const { eventfd_write(bell.get(), 1); }
+  void wake() {
+    is_woken = true;
+    eventfd_write(bell.get(), 1);
+    if (sleeps_in_job) job.wake();
+  }
   void give_to(Seat& thread) {
     if (runner == &thread) return;
     runner.exchange(&thread)->wake();
@@ -50,6 +55,7 @@ struct Crew::Seat {
   const std::size_t index;
   const Fd bell{or_throw(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")};  // Wakes the thread.
   std::atomic<Instant> present_at = Clock::now();                              // When the thread last ran, roughly.
+  std::atomic<bool> is_woken = false, sleeps_in_job = false;                   // There it cannot hear the bell.
   std::atomic<Seat*> runner = this;
   Duration busy_before{};  // At the last review.
 
@@ -63,7 +69,7 @@ struct Crew::Seat {
 };
 
 Crew::Crew(const std::vector<Job*>& jobs, const Options& options, const Pace& pace)
-    : options_(options), pace_(pace), rota_(jobs.size()) {
+    : options_(options), pace_(pace), rota_(jobs.size()), work_of_ranks_(2 * kComputing) {
   int highest_fd = 0;
   for (Job* job : jobs) {
     seats_.push_back(std::make_unique<Seat>(*job, seats_.size()));
@@ -99,7 +105,7 @@ void Crew::run(Seat& self, ReadSet& watched) {
   bool is_polling = false;  // It has polled since it last slept, and has the slice that ranks have.
   const auto finds_work = [&] {
     if (!std::exchange(is_polling, true)) ask_for_short_slices(false);
-    return run_own_jobs(self) || stand_in(self) || is_stopping_ || !may_poll_;
+    return run_own_jobs(self) || (ranks_compute_ && stand_in(self)) || is_stopping_ || !may_poll_;
   };
   Spinner spinner;
   while (!is_stopping_) {
@@ -107,7 +113,7 @@ void Crew::run(Seat& self, ReadSet& watched) {
     const Duration limit = may_poll_ && self.runner == &self ? options_.spin : Duration{};
     spinner.wait(options_.spin, pace_.round_trip, limit, finds_work, [&] {
       if (std::exchange(is_polling, false)) ask_for_short_slices();
-      sleep(self, watched);
+      if (ranks_compute_ || !sleep_in_own_job(self)) sleep(self, watched);
     });
   }
 }
@@ -186,6 +192,22 @@ void Crew::sleep(Seat& self, ReadSet& watched) {
     if (counted[seat->index]) seat->job.count_sleeper(false);
 }
 
+// Linux tells a thread that sleeps in an epoll that its waker is about to wait, and so lets the two share a core and
+// its cache. It does not tell one that watches the epoll from outside. But nobody can stand in for this one.
+bool Crew::sleep_in_own_job(Seat& self) {
+  const auto is_as_at_first = [&](const auto& seat) { return (seat->runner == &self) == (seat.get() == &self); };
+  self.is_woken = false;
+  if (is_stopping_ || !std::ranges::all_of(seats_, is_as_at_first) || !self.try_hold()) return false;
+  self.sleeps_in_job = true;
+  self.job.count_sleeper(true);
+  const Instant now = Clock::now(), due = std::min(self.job.next_turn(), now + 1h);
+  if (due > now && !self.is_woken) self.job.sleep(due - now);
+  self.job.count_sleeper(false);
+  self.sleeps_in_job = false;
+  self.let_go();
+  return true;
+}
+
 void Crew::review(Instant now) {
   if (now - reviewed_at_.load() < kBetweenReviews) return;
   const std::unique_lock lock(reviewing_, std::try_to_lock);
@@ -198,6 +220,10 @@ void Crew::review(Instant now) {
   const Duration sample = std::clamp(wait.value_or(Duration{}), Duration{}, Spinner::kLongestWait * options_.spin);
   wait_of_ranks_ += std::chrono::duration_cast<Duration>((sample - wait_of_ranks_) * weight);
   may_poll_ = wait_of_ranks_ < options_.spin * 3 / 2;
+  // Otherwise a runner has lost its core only for a moment, and a stand-in would drag the lane's data to another cache.
+  const Duration work = wait ? std::clamp(pace_.usual_work(), Duration{}, 2 * kComputing) : 2 * kComputing;
+  work_of_ranks_ += std::chrono::duration_cast<Duration>((work - work_of_ranks_) * weight);
+  ranks_compute_ = work_of_ranks_ > kComputing;
 
   double total = 0;
   for (const auto& seat : seats_) {

@@ -2,7 +2,7 @@
 //
 // Each lane has a thread of its own, but any thread may take its turns, one at a time.
 // - Its runner watches it, awake or asleep. Lanes with little to do share a runner, and their threads rest (rota.h).
-// - A thread that polls stands in for a runner that sleeps, or has lost its core.
+// - While ranks compute, a thread that polls stands in for a runner that sleeps, or has lost its core.
 //
 // A thread that stops in a turn leaves that lane stuck. One that stops elsewhere leaves its own, which nobody else then
 // runs: served only now and then, it would be slow for ever, and never be found stuck.
@@ -24,11 +24,13 @@ class Crew {
  public:
   class Job {
    public:
-    // These two are never called by two threads at once.
+    // These three are never called by two threads at once.
     virtual bool take_turn(Instant now) = 0;  // Returns false if there was nothing to do.
     virtual Instant next_turn() const = 0;    // When one is due, even if the descriptor stays silent.
+    virtual void sleep(Duration limit) = 0;   // Until the descriptor is readable.
 
     virtual int descriptor() const = 0;  // It becomes readable when work arrives while a sleeper is counted.
+    virtual void wake() = 0;             // Makes it so.
     virtual void count_sleeper(bool is_asleep) = 0;
     virtual Duration busy_time() const = 0;  // Of all its turns.
 
@@ -58,6 +60,7 @@ class Crew {
   bool stand_in(Seat& self);
   bool take_turn(Seat& self, Seat& seat, Instant& now);
   void sleep(Seat& self, ReadSet& watched);
+  bool sleep_in_own_job(Seat& self);
   void review(Instant now);
   void ask_to_stop();
 
@@ -65,12 +68,12 @@ class Crew {
   const Pace& pace_;
   std::vector<std::unique_ptr<Seat>> seats_;
   std::atomic<bool> is_stopping_ = false;
-  std::atomic<bool> may_poll_ = true;
+  std::atomic<bool> may_poll_ = true, ranks_compute_ = true;
   std::atomic<Instant> reviewed_at_ = Clock::now();
 
-  std::mutex reviewing_;  // Guards the next two. Nobody waits for it.
+  std::mutex reviewing_;  // Guards the next three. Nobody waits for it.
   std::vector<RotaEntry> rota_;
-  Duration wait_of_ranks_{};
+  Duration wait_of_ranks_{}, work_of_ranks_;
 
   std::vector<std::future<void>> threads_;  // Last, since it waits for them.
 };

@@ -17,9 +17,11 @@ class LaneShell final : public Worker, public Crew::Job {
 
  private:
   bool take_turn(Instant now) override;
-  Instant next_turn() const override { return lane_.has_work() ? Instant{} : due_; }
+  Instant next_turn() const override { return poller_.has_collected() || lane_.has_work() ? Instant{} : due_; }
   int descriptor() const override { return poller_.descriptor(); }
   void count_sleeper(bool is_asleep) override { is_asleep ? ++inbox_.asleep : --inbox_.asleep; }
+  void sleep(Duration limit) override { poller_.sleep(limit); }
+  void wake() override { ring(); }
   Duration busy_time() const override { return Duration(inbox_.busy_ns.get()); }
 
   void fit_queues(Instant now);

@@ -2,8 +2,10 @@
 
 #include <sys/epoll.h>
 
+#include <array>
 #include <functional>
 #include <map>
+#include <utility>
 
 #include "base/sys/fd.h"
 #include "base/sys/newer_linux.h"
@@ -34,6 +36,12 @@ class Poller {
   int descriptor() const { return epoll_.get(); }
   Instant next_offer() const { return unwatched_.empty() ? kNever : Clock::now() + kBetweenOffers; }
 
+  // Sleeps until something is ready, and leaves its handlers to `wait`, which must be the next call.
+  void sleep(Duration limit) {
+    if (collected_ <= 0) collected_ = collect(limit);
+  }
+  bool has_collected() const { return collected_ > 0; }
+
   // Runs the handlers of what is ready, and returns whether anything was. `awake` is called before them.
   template <class Awake>
   bool wait(Duration limit, Awake awake) {
@@ -41,10 +49,10 @@ class Poller {
       std::erase_if(unwatched_, [this](auto& one) { return try_control(EPOLL_CTL_ADD, one.first, one.second); });
       limit = std::min(limit, kBetweenOffers);
     }
-    epoll_event ready[64];
-    const int count = collect(ready, std::size(ready), std::max(limit, Duration{}));
+    sleep(std::max(limit, Duration{}));
+    const int count = std::exchange(collected_, 0);
     awake();
-    for (int i = 0; i < count; ++i) (*static_cast<Handler*>(ready[i].data.ptr))(ready[i].events);
+    for (int i = 0; i < count; ++i) (*static_cast<Handler*>(ready_[i].data.ptr))(ready_[i].events);
     return count > 0;
   }
 
@@ -65,7 +73,9 @@ class Poller {
     or_throw(result, "epoll_ctl");
     return true;
   }
-  int collect(epoll_event* ready, int room, Duration limit) {
+  int collect(Duration limit) {
+    epoll_event* const ready = ready_.data();
+    const int room = std::ssize(ready_);
     if (limit > Duration{} && precise_) {
       const timespec timeout{limit / 1s, (limit % 1s).count()};
       const int count = newer_linux::epoll_pwait2(epoll_.get(), ready, room, timeout);
@@ -78,6 +88,8 @@ class Poller {
 
   Fd epoll_;
   std::map<int, epoll_event> unwatched_;
+  std::array<epoll_event, 64> ready_;
+  int collected_ = 0;
   bool precise_ = true;
 };
 

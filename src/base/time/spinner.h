@@ -5,6 +5,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/time/pace.h"
 
@@ -36,8 +37,9 @@ class Spinner {
   template <class Ready, class Sleep>
   void wait(Duration spin, Pace& pace, Duration limit, Ready ready, Sleep sleep) {
     const bool pays = 2 * pace.round_trip.load() < spin / 3 && usual_wait_ < (pace.ranks_have_cores ? spin : spin / 3);
-    const Instant ended = poll_or_sleep(pays, spin, limit, ready, sleep);
-    pace.note_wait(mean_wait_, ended);
+    const auto [began, ended] = poll_or_sleep(pays, spin, limit, ready, sleep);
+    usual_work_ += (std::min(began - std::exchange(works_since_, ended), kTimeSlice) - usual_work_) / 16;
+    pace.note_wait(mean_wait_, ended, usual_work_);
   }
 
  private:
@@ -45,15 +47,16 @@ class Spinner {
       1ms;  // Longer than a turn of a lane, and shorter than the kernel's usual slice.
   static constexpr Duration kShortestPause = 200us, kLongestPause = 500ms;
 
-  // Returns when the wait ended.
+  // Returns when the wait began and ended.
   template <class Ready, class Sleep>
-  Instant poll_or_sleep(bool polling_pays, Duration spin, Duration limit, Ready ready, Sleep sleep) {
+  std::pair<Instant, Instant> poll_or_sleep(bool polling_pays, Duration spin, Duration limit, Ready ready,
+                                            Sleep sleep) {
     const Instant began = Clock::now();
     if (!polling_pays || began < resume_at_ || !poll(began, began + std::min(spin, limit), ready)) sleep();
     const Instant ended = Clock::now();
     usual_wait_ += (std::min(ended - began, 2 * spin) - usual_wait_) / 16;
     mean_wait_ += (std::min(ended - began, kLongestWait * spin) - mean_wait_) / 16;
-    return ended;
+    return {began, ended};
   }
 
   // A yield costs far less than a wake-up, so threads that hand work to each other can share a core this way. If one
@@ -78,6 +81,8 @@ class Spinner {
   }
 
   Duration usual_wait_{}, mean_wait_{};  // A few long waits hardly move the first.
+  Duration usual_work_{};
+  static inline thread_local Instant works_since_;  // A thread has a spinner for each route.
   Instant resume_at_;
   Duration pause_ = kShortestPause;
 };
