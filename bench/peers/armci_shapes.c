@@ -159,7 +159,7 @@ static void run_transfers(const char* mode) {
   for (Verb verb = GET; verb <= ACCUMULATE; verb++)
     for (int strided = 0; strided < 2; strided++)
       for (int blocking = 1; blocking >= 0; blocking--)
-        for (int bytes = KIB; bytes <= 16 * MIB; bytes *= 4) measure(verb, strided, blocking, bytes, seconds / 50);
+        for (int bytes = KIB; bytes <= 1 * MIB; bytes *= 4) measure(verb, strided, blocking, bytes, seconds / 50);
   ARMCI_Barrier();
   ARMCI_Free(parts[me]);
 }

@@ -11,11 +11,13 @@
 #include "base/sys/time_slice.h"
 #include "base/time/spinner.h"
 
+#include "base/time/trial.h"
+
 namespace ferry {
 namespace {
 
 constexpr Duration kNeglected = 40us;   // A job that has had no turn for so long gets a stand-in.
-constexpr Duration kComputing = 100us;  // A rank that only moves data waits more often than that.
+const Duration kComputing = 1us * TRIAL(C, 100);  // A rank that only moves data waits more often than that.
 constexpr Duration kRest = 10ms;        // A thread whose job is with another looks so often whether that is held up.
 constexpr Duration kBetweenReviews = 2ms, kMemory = 8ms;
 constexpr double kIdle = 0.05;  // Of a core. Below that, to wake from each rest would cost more than it saves.
@@ -223,7 +225,8 @@ void Crew::review(Instant now) {
   // Otherwise a runner has lost its core only for a moment, and a stand-in would drag the lane's data to another cache.
   const Duration work = wait ? std::clamp(pace_.usual_work(), Duration{}, 2 * kComputing) : 2 * kComputing;
   work_of_ranks_ += std::chrono::duration_cast<Duration>((work - work_of_ranks_) * weight);
-  ranks_compute_ = work_of_ranks_ > kComputing;
+  ranks_compute_ = work_of_ranks_ >= kComputing;
+  if (TRIAL(SHOW, 0)) { static int n, y; y += ranks_compute_; if (++n % 100 == 0) fprintf(stderr, "W%ld/%d ", pace_.usual_work() / 1us, std::exchange(y, 0)); }
 
   double total = 0;
   for (const auto& seat : seats_) {

@@ -22,6 +22,8 @@
 #include "wire/message.h"
 #include "wire/payload.h"
 
+#include "base/time/trial.h"
+
 namespace ferry {
 
 class ReplyCopies {
@@ -52,7 +54,7 @@ class ReplyCopies {
 
   // As Outbox::kept_copy_of.
   Payload copy_of(Bytes range) {
-    const bool can_be_kept = range.size() >= kLendFrom && is_in_words(range.data(), range.size());
+    const bool can_be_kept = range.size() <= TRIAL(KEPT, 4096) * KiB && range.size() >= kLendFrom && is_in_words(range.data(), range.size());
     const Sighting* const seen = can_be_kept ? copy_equal_to(range) : nullptr;
     if (seen == nullptr) return {};
     Payload copy(Bytes(seen->copy, range.size()));
