@@ -124,7 +124,7 @@ void Crew::show_presence(Seat& self, Instant now) const {
   const Duration absence = now - self.present_at.load();
   if (absence < kRest / 2) return;
   self.present_at = now;
-  const Seat* runner = self.runner;
+  Seat* const runner = self.runner;
   if (absence > options_.stopped_after / 2 && runner != &self) runner->wake();  // It may have given the job up.
 }
 
