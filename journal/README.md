@@ -64,6 +64,8 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 |---|---|
 | [baseline](baseline.md) | The first version that ran, `ab4fde2`, for comparison |
 | [sixteen-machines](sixteen-machines.md) | The crew, the mended verdict and ranks that come back, on real machines |
+| [plain-transfers](plain-transfers.md) | What the crew had cost plain transfers |
+| [laggards](laggards.md) | A node that lags far behind stops serving |
 | [python-review](python-review.md) | What went wrong where the new Python calls meet |
 | [signals](signals.md) | Signals and waits |
 | [packets-of-a-loss](packets-of-a-loss.md) | The collapse was made of small packets |

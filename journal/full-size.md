@@ -160,3 +160,13 @@ the log of later writes, so to spread them over connections is a change of proto
 ## The same 32 again
 
 [The rule was rewritten](laggards.md), and deals come later. Does a starved machine still shed, and do the defaults now cost healthy machines nothing?
+
+This was `97b4ce60`, on links of 295 MB/s. The file is `machines/starved`.
+
+| Operations/s a machine, by turns | Healthy, 20 s | One loses 94% of each core, 35 s |
+|---|---|---|
+| The defaults | 5,540, 5,070, 5,970 | 4,360, 4,080 |
+| `FERRY_SHED=off` | 5,810, 5,960, 5,380 | 2,080 |
+
+The starved node began to shed after 6 s both times, and the job was back at its healthy rate after 10. No healthy node shed. The healthy runs overlap, so a cost of a twentieth would not show.
+What is left is the end: the starved machine's ranks take 3 to 4 s over their last claims, and the fold waits for it too.
