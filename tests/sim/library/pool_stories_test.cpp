@@ -162,6 +162,28 @@ TEST_P(PoolStory, AVisitorsLongTaskCountsOnceThoughOneTargetLagged) {
   expect_ending(FERRY_OK);
 }
 
+// The task's other parts go to its own node, and it dies before a failover lets the one for rank 1 through.
+TEST_P(PoolStory, AWindowDoesNotMovePastAPartThatIsStuck) {
+  prepare({0, 1, 2, 3}, 4, {});
+  std::vector<PoolScript::Output>& outputs = record->script.outputs;
+  outputs[0].type = FERRY_DOUBLE;
+  outputs.push_back(outputs[0]);
+  outputs[0].options.sums = FERRY_SUMS_RELAXED;  // These may be diverted, and so move the window.
+  outputs[1].options.sums = FERRY_SUMS_SERIAL;   // These must go to their home.
+  for (std::vector<PoolScript::Term>& terms : record->script.tasks) {
+    terms.assign(600, {0, 3, 1, false, {}});
+    terms.front() = {1, 1, 1, false, 2 * kLease};
+    terms.back().thinking = 10 * kLease;
+  }
+  launch_all();
+  await_run(3, 1);
+  pass(7 * kLease / 4);
+  job->cut(NodeId{3}, n1, kLong);
+  pass(kLease);
+  job->crash(NodeId{3}, true);
+  expect_ending(FERRY_OK);
+}
+
 // Rank 2 is in repair for some of a long task's parts, and serves again for the rest.
 TEST_P(PoolStory, PartsThatWereHeldBackAreNotTakenForAdded) {
   prepare({0, 1, 2, 3}, 4, {});
