@@ -138,6 +138,25 @@ That is a trade, since links that *stay* uneven gain later. These are operations
 
 Without the tests' traffic, a simulated link that had mended got only some of its mirrors back. It was compared with its partners' best, as if it were at its own. That holds only for a full link.
 
+## What a review found
+
+The load was a small program on the rig: six machines at 200 Mbit/s, whose ranks repeat a few gets and puts and a fence. The host was busy, and each rate is one run.
+
+| Load | What happened | Why, and what was done |
+|---|---|---|
+| Even links. One node's ranks get 128 to 512 KiB at a time, and all put 8 bytes anywhere | **That healthy node shed in 8 of 9 runs** | Gets on a rank's own socket were in no count, so its full link seemed idle, to the proof and to the test. With `ranks_received`, 0 of 9. `12cdf7df` had the same gap, but did not shed in two runs. |
+| A link of an eighth. Ranks read unmirrored memory and write their own | It shed, and the job fell from 70 steps/s to 47 | That memory never moves, so its gets are no demand. |
+| Two of five nodes propose to shed at once, in the simulator | Both did | Each counted the third before it proposed. The view counts it. |
+| Two slow links of five | 3 to 7 steps/s after one had shed, against 35 with `FERRY_SHED=off` and 1 at `12cdf7df` | Not mended. We suppose that the other is a reference in the tests for a return. |
+
+No other healthy node shed: not a rank's that all write to, its mirror on a link of 55%, a counter's while all links slowed, nor the primary of a slow mirror.
+
+**Nine of ten guards could be deleted with every story of shedding still passing,** since most stories of healthy nodes no longer came as far as a test of the link.
+A node that all write to does, so new stories use one. Four of the nine still have none: the wait of a write that has not ended, the single writer, and `may_shed`'s checks of an ailing agent and of the third.
+
+**A wrong guess.** Jobs stood for over 30 s after a shed, at `12cdf7df` too, and we took that for the last shard's hang. The link's queue held 62,500 bytes, which is less than one of TCP's
+large packets, and the sockets sat in their persist timers. With 300,000 bytes every job ended.
+
 ## What is left
 
 1. A node that passes its tests and lags only while it serves still comes back, after 8, 16, 32 leases and so on. That is damped, and not at rest.
@@ -146,5 +165,5 @@ Without the tests' traffic, a simulated link that had mended got only some of it
 4. A shed node's own ranks stay slow, and the fold took 7 to 8 s with or without the first rule.
 5. Let the mirror send a third copy if the primary is the slower.
 6. A node with busy lanes is never tested. So if it was slow before the job carried anything, and no fill showed the others' speed, it only deals.
-7. A link of 55% that its own ranks filled with gets was shed in two of three runs, by the proof of traffic. The job then ran four times as fast.
+7. A link of 55% that its own ranks filled with gets was shed in two of three runs, before those were counted. The job then ran four times as fast. The rule still allows it.
 8. No random campaign of the simulator aims at the rule.
