@@ -118,6 +118,9 @@ class Launcher : Caller {
     return line ? run_agent(line->get<AgentConfig>(), settings_of(lanes), lifeline, std::move(rank_listener)) : 1;
   } catch (const Json::exception&) {
     return 1;
+  } catch (const std::invalid_argument& error) {
+    if (!std::string_view(error.what()).starts_with("--zone ")) throw;
+    return 1;
   } catch (const std::runtime_error&) {
     return 1;
   }
