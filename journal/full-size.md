@@ -170,3 +170,11 @@ This was `97b4ce60`, on links of 295 MB/s. The file is `machines/starved`.
 
 The starved node began to shed after 6 s both times, and the job was back at its healthy rate after 10. No healthy node shed. The healthy runs overlap, so a cost of a twentieth would not show.
 What is left is the end: the starved machine's ranks take 3 to 4 s over their last claims, and the fold waits for it too.
+
+## Questions for the last runs
+
+The manual must give this code's figures, with the frozen job's 16 GiB on each node.
+
+1. On 64 machines, by turns with `6bee394d`: the rate, uniform popularity, full precision, and the rate through the loss of a machine.
+2. On the same: do 1,024 nodes still have needless failovers in a loss?
+3. On 16: does the loss of one stall 256 nodes for under 5 s *in every run*? And how long do collectives wait if its processes are killed?
