@@ -106,4 +106,13 @@ Where cores limit, it is under 0.1 s. All moves start at once, whatever their li
 | The job's own | 17.9 to 19.2 | 147 to 163 | 0.76 to 0.84 |
 
 Every launcher and agent remembers the whole log, which would explain those 12 to 16 KiB a loss. A keeper also holds the connections of a machine that has lost power until TCP
-gives them up: by Linux's defaults after a quarter of an hour, or two hours for an idle one to its member of etcd. A whole hour was not run, nor real machines.
+gives them up: by Linux's defaults after a quarter of an hour, or two hours for an idle one to its member of etcd.
+
+**An hour, at `12cdf7df`,** on links of 300 Mbit/s and a host with a load of 25 to 140. We had spaced the 400 losses too closely, so all fell in its first 28 minutes. The result was verified, and no healthy node was expelled.
+
+```sh
+scripts/rig --machines 5..6 --at 0:arrive:5 --new-addresses --mbit 300 --losses 400 --kinds warn,cut,kill --gap 2 --down 2 --seed 8 -- halcyon --mib-per-rank 2 --seconds 3600
+```
+
+From the second quarter to the last, the lasting machine went from 51.4 to 53.9 MiB, and from 224 descriptors to 168. The mean time to work went from 0.83 s to 0.75. So memory still grows with the log.
+One cut of the 133 was noticed only after 30 s, and its replacement waited that long, though the job stalled for only 1.7 s. We did not find out why.
