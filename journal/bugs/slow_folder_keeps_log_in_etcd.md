@@ -27,3 +27,14 @@ than that cannot be told from one that the failed machine served, and the job mu
 
 **Attack.** A reviewer who did not write it read the shorter trial, and wrote the script. With syncs of three leases the job stopped in every run, and
 without the delay it went on.
+
+**Later: the test misses its minute now and then.** It failed once in CI, and in 1 of 24 runs side by side. We logged each sync with the kinds of its events. A batch takes two syncs, of the file and of its name,
+and its writer hears nothing meanwhile. If two launchers write at once, the loser syncs again. A failover, a new mirror and the repair's end follow from each other, so each costs 13 to 19 s, and an unlucky order needs five batches.
+
+The events from etcd are no longer synced, since every machine has them. That took 6 s off: the last sync began after 16 to 59 s, where it had been 22 to 58. **One run of 40 still failed,** at a load of 95.
+
+| Not done | Why |
+|---|---|
+| Do not wait for the name's sync | A launcher on the folder's own server could act on an event that its crash then takes back |
+| Link first, and make both syncs at once | A crash could leave an empty last file that nobody can mend |
+| Put a batch into a symbolic link's text, which appears with its name | One sync and no loser, so it is the one to try. It changes the folder's format |
