@@ -755,6 +755,153 @@ bound as before. On four cores of that busy computer a round took, in seconds:
 That is within the noise, though letters add about a third to the bytes written. Linux's autogroups give a whole suite the share of one login, and the same ten jobs
 passed at a load of 100 to 430 when they had a share of their own. No limit was changed.
 
+## From 6bee394d to b89b9074
+
+This is what `check/RESULTS.md` said of those runs, at a load of 10 to 480. The alarms of `arrivals` 72 and 74 have since been mended.
+
+### With scatters, signals, vectors, deals and encryption
+
+**No run gave a wrong value, or lost memory that it should have kept.** Three jobs raised other alarms, which are not mended. All jobs but the local ones were encrypted.
+
+| Commit | Run | Seeds | Jobs | Faults | Calls, in millions | Jobs with alarms |
+|---|---|---|--:|--:|--:|--:|
+| 95eda75b | `short --mode local` | 1 to 5 | 5 | 33 | 2.2 | 0 |
+| | `short` | 1 to 5 | 5 | 28 | 2.4 | 0 |
+| | `long` | 6000 to 6003 | 4 | 72 | 5.2 | 1 |
+| | `long --faults 0 --first`, with `trouble_in_deal` four times | 6100, 6101 | 2 | 14 | 1.2 | 0 |
+| | `long --watched-pools` | 6200, 6201 | 2 | 24 | 2.9 | 0 |
+| | `arrivals` | 70 to 78 | 9 | 96 | 2.2 | 2 |
+| b89b9074 | `long`, with 6 or 8 faults | 7000, 7003, 7004 | 3 | 22 | 0.6 | 0 |
+| | `long --faults 0 --first`, with `trouble_in_deal` twice | 7100 | 1 | 4 | 0.4 | 0 |
+| | `long --watched-pools --faults 8` | 7204 | 1 | 8 | 0.2 | 0 |
+| | `arrivals` | 80 to 82 | 3 | 36 | 0.7 | 0 |
+| All | | | 35 | 337 | 18.0 | 3 |
+
+The parts of P72 and P110 to P122 that [the rules](../check/PROMISES.md#scatters-signals-vectors-deals-encryption-and-contractions) see held.
+Only three of those ten uneven links led to a deal within 12 s. A fault followed one deal, and the return of the other two. P113 and P123 to P126 were not exercised.
+
+- **`progress`, `long` 6001: two rounds took more than 57 s on two machines at 50 Mbit/s.** About 900 calls a second returned throughout, and collectives
+  went on ending. The same shape on those links gave the same alarm at 9243b656, before these features. So the load asks more than such links carry.
+- **`progress`, `arrivals` 72, against P69 or P106: `ferry status` said for 50 s that a zone would take the log.** A machine with a member of the job's etcd had been
+  replaced alive, and its old launcher had woken. Probably that member still votes, while the status counts only the votes of nodes that are up, and so errs on the safe side.
+  The record does not show the votes. 9243b656 does the same with that seed.
+- **`old-news`, `arrivals` 74, against P96: two deaths were reported twice.** The ranks died inside `ferry_tasks_begin`, which reported them, and so did `ferry_tasks_end`.
+  All survivors agreed, and the sums were right. Probably they died in the round that opens the pool to newcomers, which comes after the pool has noted who has failed.
+
+### With arrivals and zones
+
+**No run gave a wrong value, or lost memory that it should have kept.** The `long` runs on 394d4d80 had `FERRY_TALLIES=4`.
+
+| Commit | Run | Seeds | Jobs | Faults | Calls, in millions | Jobs with alarms |
+|---|---|---|--:|--:|--:|--:|
+| 8a6be62f | `long --first stick_lane expel_by_sticking_lane` | 4000 | 1 | 17 | 0.2 | 0 |
+| 394d4d80 | `long` | 4001 to 4006 | 6 | 101 | 3.8 | 1 |
+| | `long --watched-pools` | 4100, 4101 | 2 | 26 | 0.7 | 0 |
+| | `arrivals` | 1 to 3, 10 to 21 | 15 | 162 | 2.9 | 0 |
+| 3185aea4 | `arrivals` | 30 to 41 | 12 | 144 | 3.0 | 1 |
+| 79244479 | `arrivals` | 50 to 53 | 4 | 48 | 1.0 | 0 |
+| | `long --per-job 8` | 4200 to 4202 | 3 | 36 | 0.7 | 0 |
+| b564ce78 | `arrivals` | 60 to 63 | 4 | 48 | 0.7 | 0 |
+| | `long` | 5100 to 5105 | 6 | 104 | 3.7 | 0 |
+| | `long --watched-pools` | 5200 to 5203 | 4 | 43 | 1.1 | 0 |
+| All | | | 57 | 729 | 17.9 | 2 |
+
+`arrivals` judged 806 newcomers, 629 of them in open pools; 1,201 pools, of which 581 ran ahead; 241 mutexes of the dead, 28 of them taken by the
+same rank's next process; 26 lost zones; and at least 27 machines that woke beside their replacements. The parts of P95 to P108 that
+[its rules](../check/PROMISES.md#ranks-that-come-back-and-zones) see held.
+
+- **`old-news`, 40, was a fault of the rule.** The death was real: a newcomer had died before its first call, and the rule dated that to an earlier
+  fault of its rank. The mended rule passes the same record.
+- **`needless-timeout`, 4005, is a fault of the rule too.** Both holders of some memory lost power, so the job had to wait (P37) for `ferry drain --gone`,
+  which returned 29 s later. The rule takes every crashed node for expelled after `FERRY_EXPEL`, and so excuses only calls that began within 21 s.
+  Of the 26 later ones, 25 name one of the two nodes, and one is an unlock's fence. Each ended before the order for its node had returned, and
+  the first `FERRY_ERR_LOST` came 0.6 s after the first order. The rule is unchanged, so `give_up_both_holders` can raise this alarm again.
+
+### Before arrivals and zones
+
+The rest of this section is about these runs.
+
+**No run gave a wrong value, or lost mirrored memory to one crash.** Five jobs raised other alarms, and in one of them two ranks failed that should not have.
+These runs miss much: testers who read the code have found far more bugs than they have.
+
+| Commit | Run | Seeds | Jobs | Faults | Calls, in millions | Jobs with alarms |
+|---|---|---|--:|--:|--:|--:|
+| 5a8ec2da | `known` | all | 32 | 244 | 7.1 | 0 |
+| | `long` | 1000 to 1013 | 14 | 199 | 9.3 | 0 |
+| | `long --watched-pools` | 1100 to 1114 | 15 | 207 | 5.8 | 1 |
+| d37fce8d | `known` | 18, 23, 26, 30 to 32 | 6 | 53 | 1.2 | 0 |
+| | `long` | 1504 to 1511 | 8 | 106 | 3.0 | 0 |
+| | `long --large-machines` | 1201 to 1206 | 6 | 96 | 1.3 | 0 |
+| | `long --watched-pools` | 1300 to 1303, with cuts aimed at tasks; 1604 to 1607 | 8 | 100 | 2.2 | 0 |
+| | `storms` | 1400 to 1402 | 3 | 674 | 1.7 | 0 |
+| c7caf8f5 | `known` | 18, 26, 30 to 32 | 5 | 50 | 1.2 | 0 |
+| | `long` | 2000 to 2005 | 6 | 81 | 2.0 | 1 |
+| | `long --watched-pools` | 2100 to 2103 | 4 | 49 | 1.3 | 0 |
+| | `storms` | 2200, 2201 | 2 | 437 | 1.6 | 1 |
+| f760a9eb | `known` | 18, 26, 30 to 32 | 5 | 50 | 1.2 | 0 |
+| | `long` | 3000 to 3005 | 6 | 73 | 2.3 | 2 |
+| | `long --watched-pools` | 3100 to 3103 | 4 | 52 | 1.5 | 0 |
+| All | | | 124 | 2,471 | 42.6 | 5 |
+
+The log was in an etcd outside the job, in the job's own, or in the folder. A restart counts as a fault, and most of a storm's are short.
+A time limit ended 1013 after three faults. Its record breaks no rule but that its ranks never finished.
+
+The runs judged over 310,000 blocks that were put, and 70,000 with a conflict. They judged the sums of over 1,000 watched pools: 424 had met a fault,
+31 a death, and 12 a task's call that outlasted its timeout.
+
+### The alarms
+
+1. **A node that returns from a pause can receive more than all that it holds** (`return`, 2002, against P43). It got 881 MB in about a second,
+   though nothing was written, and two other nodes got about as much. This is the product, and 6bee394d does it too:
+   `scripts/check long --faults 0 --seed 2002 --first`, with `quiet_return` eight times, showed it in five returns at c7caf8f5, in three at 5cad743a,
+   and in three on that release. What is sent has not been found. It comes in the lease after the return, and to several nodes, so it may be the probes
+   of a node that examines itself, and no repair. No data was wrong.
+2. **A fence took 9.3 s to give a timeout of 6 s** (`deadline`, 2200, against P17). Memory was at risk nearly throughout, and the storm caused over 30 failovers
+   meanwhile. That fits [a repair that restarts the timeout](bugs/stuck_repair_restarts_timeout.md), which is a known issue.
+3. **Two calls timed out after 1.5 s, before any fault** (`needless-timeout`, 1102). Eleven jobs had just started at once, at a load of 180, and gets of
+   every node took over a second. The two first rounds took 26 s. Started alone, the same job took 1.3 s for them, and 0.04 s for its slowest get.
+   So the cause is taken to be the computer.
+4. **A node was expelled 4 s into a pause, with `FERRY_EXPEL` at 12 s** (`needless-failure`, 3001, against P36). Its agent had had no descriptors for 16.3 s,
+   and was then well for one lease, in which its ranks finished collectives. That fits [two faults that count as one](bugs/short_respite_joins_two_faults.md),
+   which is a known issue. The same two faults, aimed at that node with a pause of 6 s, expelled it in three jobs of three at f760a9eb, and in three of three
+   at 6bee394d. Those jobs are not in the table. The job's `group` and `progress` alarms follow from it: the check still counted on the expelled ranks.
+5. **No get of mirrored memory was served to a healthy node for the 5 s that etcd was down** (`carry-on`, 3004, against P48). Two nodes were left, and etcd was killed
+   under 0.2 s after one of them returned from a pause. Near the end of the outage all ten shards were listed as repairing, with that node as their mirror.
+   The calls gave their results once etcd was back. That fits N21, a new mirror that has not reached the store, which the rule does not excuse.
+   The record does not show whether the mirror had reached it, and this was not tried on 6bee394d.
+
+Where writes wait for a silent node, [gets waited too](bugs/get_waits_behind_own_held_write.md) (`held-gets`, N22). That is printed, and fails no job.
+
+### The promises
+
+*Held* means that no run broke the part which [the rules](../check/PROMISES.md) see, and no more. [The known issues](../docs/known-issues.md) break others.
+
+| Result | Promises |
+|---|---|
+| Held | B1 to B4, B6, B7, B10 to B12; P1 to P4, P6, P7, P9 to P16, P18 to P20, P23 to P35, P37 to P42, P44, P46, P47, P49, P50, P53, P54, P56 to P60, P63 to P65, P70, P71, P86 to P88, P91, P93, P94 |
+| Broken | B5 and P17, by alarm 2; P43, by alarm 1, if that is a repair; P36, by alarm 4; P48, by alarm 5, unless that is N21 |
+| Seen only in passing | P21, P55, P66, P68, P69 |
+| Not exercised | B8, B9; P5, P8, P22, P61, P62, P67, P72 to P85, P89, P90, P92. So neither buffers that go back, nor standard error that is not read, nor Python itself |
+
+## Slow machines, contractions, and one build for all plants
+
+**Deals were seldom provoked.** With links of 300 or 500 Mbit/s, three tries of ten led to one. The load sends under 100 to over 400 Mbit/s from each machine, as the cores allow, so
+those links were often not full. The faults measure the traffic first, and cap links at a share of it. They also wait 24 s for a verdict, where they had waited 12. At 951c9099, 11 tries of 13 led
+to a deal, and all 27 slow or starved machines shed.
+
+**`confirmed` had two gaps.** It took the first call that covers a write, and a collective excuses more than a flush, since it may wait long after its fence. So a collective hid a later flush.
+Leaving out the calls of groups mended that for them, but then no write was judged that only a group's call had confirmed. The rule judges both kinds, apart. Each gap has a story.
+
+**Contractions.** Reading every result would put most deaths into gets. So each result feeds the next modulo a prime, and ranks read one array a round.
+
+**Plants.** A build for each of 39 takes 25 minutes of a core, so they were seldom run. One build holds them all, and `scripts/sim-plants` takes 31 minutes of a core with it.
+
+- Its first run "caught" 16 bugs by one abort, which came without any plant too: a fault of the simulator's teardown. So each search must also pass without a bug.
+- `window_without_fence` survived 7,000 pools and every story. Three stories for it failed with it in only one or two seeds of ten. We suppose that their stuck part went to a partial sum.
+  The one that was kept makes that part a serial sum, and fails in three seeds of ten. Why the other seven miss it was not found.
+
+**Many jobs at once.** Eleven jobs on 24 cores inject about 100 faults a minute. Sixteen on 28 made fewer, since their threads starved the single thread that judges each record.
+
 ## Wrong guesses, and changes to the check
 
 - I expected `no_direct_lease_check` to need quiet phases in the load. It was caught without them.
