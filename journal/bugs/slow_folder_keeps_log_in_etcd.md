@@ -31,7 +31,8 @@ without the delay it went on.
 **Later: the test misses its minute now and then.** It failed once in CI, and in 1 of 24 runs side by side. We logged each sync with the kinds of its events. A batch takes two syncs, of the file and of its name,
 and its writer hears nothing meanwhile. If two launchers write at once, the loser syncs again. A failover, a new mirror and the repair's end follow from each other, so each costs 13 to 19 s, and an unlucky order needs five batches.
 
-The events from etcd are no longer synced, since every machine has them. That took 6 s off: the last sync began after 16 to 59 s, where it had been 22 to 58. **One run of 40 still failed,** at a load of 95.
+In `dde0ebd5` the events from etcd were not synced, since every machine has them. That took 6 s off: the last sync began after 16 to 59 s, where it had been 22 to 58. **One run of 40 still failed,** at a load of 95.
+A review then showed that a machine which rejoins does need that file, and that nobody mends it once another follows it. So we took the change back.
 
 | Not done | Why |
 |---|---|

@@ -55,16 +55,15 @@ int read_file(const fs::path& path, LogBatch& batch) {
   return encode(batch) == bytes ? 0 : EBADMSG;
 }
 
-// The contents are synced before they get the name.
-int write_as(const LogBatch& batch, const fs::path& path, int (*give_name)(const char*, const char*),
-             int (*sync)(int) = fsync) {
+// The contents are on the server's disk before they get the name.
+int write_as(const LogBatch& batch, const fs::path& path, int (*give_name)(const char*, const char*)) {
   const fs::path draft = path.parent_path() / (".draft-" + random_name());
   Fd file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file) return errno;
   const std::vector<std::byte> bytes = encode(batch);
   errno = ENOSPC;  // That is what a short write means.
   const bool is_written = write(file.get(), bytes.data(), bytes.size()) == std::ssize(bytes) &&
-                          (sync(file.get()) == 0 || errno == EINVAL) && close(file.release()) == 0;
+                          (fsync(file.get()) == 0 || errno == EINVAL) && close(file.release()) == 0;
   int error = is_written && give_name(draft.c_str(), path.c_str()) == 0 ? 0 : errno;
   unlink(draft.c_str());
   // If NFS has to send its request again, it may find the name taken by this very file.
@@ -111,9 +110,7 @@ int LogFiles::read(std::uint64_t place, LogBatch& batch) const {
 
 int LogFiles::add(const LogBatch& batch) const { return publish(batch, name_of(batch.place), link); }
 
-int LogFiles::add_past(const LogBatch& batch) const {
-  return write_as(batch, name_of(batch.place), link, [](int) { return 0; });
-}
+int LogFiles::add_past(const LogBatch& batch) const { return write_as(batch, name_of(batch.place), link); }
 
 int LogFiles::mend(const LogBatch& batch) const { return publish(batch, name_of(batch.place), rename); }
 

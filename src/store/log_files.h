@@ -35,8 +35,7 @@ class LogFiles {
   int read(std::uint64_t place, LogBatch& batch) const;  // Gives EBADMSG if it is damaged or cut.
   // Gives EEXIST if another batch has its place. It may be there after any other error.
   int add(const LogBatch& batch) const;
-  // For the events of an earlier store, which every machine has. They are not synced: whoever has read them
-  // mends the file while it is the last, and nobody needs it after that.
+  // For the events of an earlier store, which any machine can write again. The next batch syncs its name too.
   int add_past(const LogBatch& batch) const;
   int mend(const LogBatch& batch) const;  // Replaces what has its place.
   // Ends the log there. That needs no room, if try_out() has succeeded.

@@ -400,18 +400,6 @@ TEST_F(FolderLog, IsTriedAgainWithOneSync) {
   EXPECT_FALSE(can_still_keep_log_in(folder));
 }
 
-// Repairs wait for the move. A crash of the folder's server may then leave that file empty.
-TEST_F(FolderLog, TakesItsPastWithoutASyncAndOutlivesItsLoss) {
-  syncs = 0;
-  Recorder keeper(client({.past = past, .is_keeper = true}));
-  ASSERT_EQ(keeper.confirm(), 2u);
-  EXPECT_EQ(syncs, 0);
-  fs::resize_file(folder / ".log-0", 0);
-  write_three(keeper);
-  fs::resize_file(folder / ".log-0", 0);
-  EXPECT_EQ(Recorder(client({.known = 2, .past = past})).confirm(), 3u);
-}
-
 TEST_F(FolderLog, NeedsHardLinks) {
   links_are_refused = true;
   EXPECT_FALSE(can_keep_log_in(folder));
