@@ -64,6 +64,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 |---|---|
 | [baseline](baseline.md) | The first version that ran, `ab4fde2`, for comparison |
 | [sixteen-machines](sixteen-machines.md) | The crew, the mended verdict and ranks that come back, on real machines |
+| [as-users-install-it](as-users-install-it.md) | ferry as users install it |
 | [plain-transfers](plain-transfers.md) | What the crew had cost plain transfers |
 | [laggards](laggards.md) | A node that lags far behind stops serving |
 | [python-review](python-review.md) | What went wrong where the new Python calls meet |

@@ -178,3 +178,20 @@ The manual must give this code's figures, with the frozen job's 16 GiB on each n
 1. On 64 machines, by turns with `6bee394d`: the rate, uniform popularity, full precision, and the rate through the loss of a machine.
 2. On the same: do 1,024 nodes still have needless failovers in a loss?
 3. On 16: does the loss of one stall 256 nodes for under 5 s *in every run*? And how long do collectives wait if its processes are killed?
+
+The code was `e609ddb1`, and the files are `machines/64` and `machines/16`. Every run that ended was verified. [The manual](../docs/scaling.md) has the figures; here is the rest.
+
+| 64 machines, by turns | Operations/s a machine | Allocating, s | Filling, s | Nodes that began to shed |
+|---|---|---|---|---|
+| This code, encrypted | 3,510; 3,930; **1,560** | 42; 40; 42 | 49; 44; 54 | 1; 0; 3, all at work |
+| `6bee394d` with `--prefetch 15`, not encrypted | 3,320; 4,180; **none** | 28; 18; 52 | 49; 38; 107 | 1; 1; 4, all while allocating |
+
+**So on real machines we are level with the release, and not 1.25 times as fast.** We do it with encryption and without `--prefetch`. The hosts grew much worse in the third pair, and our limit of 200 s ended the old code's run in its fold.
+It then ended the uniform run, and one of 170 s the loss among 1,024 nodes, which had needed 54 s to start. So question 2 has no answer. That was the second time that our own limits were too short.
+
+**Shedding is too quick for a node of 16 GiB.** On 16 machines a node shed in three of six runs, and the job ran at a third of its rate for 5 s or more while its memory moved. We took that for a false verdict, and sampled one of them.
+The verdict was true: the host had just taken four of its eight cores, and it sent 70 MB/s where it had sent 360. But that lasted only 7 s, and had cost the job an eighth. The rule waits for four leases whatever the node holds.
+It should wait, as deals do, until the spell has cost what the move will. The trials on 32 machines could not show this, since their nodes held 2 GiB and their starving never ended.
+
+**256 nodes on 16 machines** stalled for 5.8 s when a machine was cut off, and for 4.7 when it was killed, whose ranks had then failed after 0.6 s. When its processes were only *stopped*, the longest waits were 13, 19 and 30 s,
+though the repairs ended after 4, 9 and 10. We do not know why. Those three runs also had the slowest fills, so a starved machine may have had a part in it.
