@@ -1,5 +1,6 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
+include(support/script_tests.cmake)
 set(CMAKE_GTEST_DISCOVER_TESTS_DISCOVERY_MODE PRE_TEST)  # The build itself runs no sanitized program.
 set(without_descriptors "UBSAN_OPTIONS=suppressions=${CMAKE_CURRENT_SOURCE_DIR}/support/no_descriptors.ubsan")
 if(FERRY_SANITIZE MATCHES undefined)
@@ -36,5 +37,6 @@ add_subdirectory(mpi)
 add_subdirectory(docs)
 add_subdirectory(portability)
 add_subdirectory(schedule)
+add_subdirectory(stories)
 add_subdirectory(bounds)
 add_subdirectory(open)

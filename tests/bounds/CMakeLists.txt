@@ -1,18 +1,6 @@
-# Each script asserts what happens in a case of docs/not-promised.md. It runs on an installed ferry, and skips with 77.
+# Each script asserts what happens in a case of docs/not-promised.md.
 if(FERRY_SANITIZE)
   return()
 endif()
 
-set(prefix ${CMAKE_CURRENT_BINARY_DIR}/prefix)
-add_test(NAME bounds.install COMMAND ${CMAKE_COMMAND} --install ${PROJECT_BINARY_DIR} --prefix ${prefix})
-set_tests_properties(bounds.install PROPERTIES FIXTURES_SETUP installed_for_bounds)
-
-set(installed PATH=path_list_prepend:${prefix}/bin PKG_CONFIG_PATH=set:${prefix}/lib/pkgconfig
-              LD_LIBRARY_PATH=set:${prefix}/lib PYTHONPATH=set:${prefix}/lib/python3/dist-packages)
-file(GLOB scripts CONFIGURE_DEPENDS *.sh)
-foreach(script ${scripts})
-  get_filename_component(name ${script} NAME_WE)
-  add_test(NAME bounds.${name} COMMAND ${script})
-  set_tests_properties(bounds.${name} PROPERTIES ENVIRONMENT_MODIFICATION "${installed}" SKIP_RETURN_CODE 77
-                                                 FIXTURES_REQUIRED installed_for_bounds TIMEOUT 300)
-endforeach()
+add_script_tests(bounds)

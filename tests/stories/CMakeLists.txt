@@ -1,0 +1,6 @@
+# Each script tells the story of a mended bug, on an installed ferry and real processes. README.md explains.
+if(FERRY_SANITIZE)
+  return()
+endif()
+
+add_script_tests(stories)
