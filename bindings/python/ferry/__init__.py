@@ -11,6 +11,7 @@ ferry.h says what each call guarantees.
 """
 
 from ._library import VERSION as __version__
+from .agreement import agree
 from .collectives import allgather, broadcast
 from .contraction import einsum, sum_over
 from .datasets import from_dataset, to_hdf5, to_zarr
@@ -29,7 +30,6 @@ from .saved import SavedArray, SavedSegment
 from .saves import load, open_save, save
 from .segment import Segment, alloc, buffer, restore
 from .signals import dead_ranks
-from .survival import agree
 
 __all__ = ["ArgumentError", "BoundsError", "DiskError", "Error", "Expelled", "GlobalArray", "Inexact", "Lost",
            "NoMemory", "RanksFailed", "Reading", "RemoteArray", "Request", "Segment", "StateError", "TaskError",

@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from . import job, shortage, survival
+from . import agreement, job, shortage
 from .indices import REDUCTIONS
 from .late_warnings import after_the_work
 from .opening import checking_arguments
@@ -286,7 +286,7 @@ def _describe(*items):
     """What the ranks must agree on. How NumPy prints a number depends on its version, and may leave out digits."""
     return tuple(("global", item._name) if isinstance(item, Arithmetic)
                  else item.item() if isinstance(item, np.generic) and item.dtype.char not in "gG"
-                 else survival.fingerprint(item) if isinstance(item, (np.ndarray, np.generic)) else item
+                 else agreement.fingerprint(item) if isinstance(item, (np.ndarray, np.generic)) else item
                  for item in items)
 
 

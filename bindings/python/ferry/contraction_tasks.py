@@ -9,7 +9,7 @@ from typing import Any, Callable, Sequence
 
 import numpy as np
 
-from . import contraction_plan, scratch, shortage, stealing, survival
+from . import contraction_plan, scratch, sharing, shortage, stealing, survival
 from .contraction_plan import BATCH, COLUMNS, INNER, ROWS, Plan, Side, Sides, extent
 from .global_array import Blueprint
 from .panels import Accesses, Array, Panels
@@ -117,17 +117,17 @@ def number_of(plan: Plan, dtype: np.dtype[Any]) -> Any:
     owners = [rank for _, rank in sorted((task, rank) for rank, queue in zip(ranks, queues) for task in queue)]
     with scratch.rooms() as rooms:
         multiplier = Multiplier(plan, dtype, rooms)
-        return survival.share_out(len(tasks), lambda task: multiplier.product(tasks[task].sides)[0, 0, 0],
+        return sharing.share_out(len(tasks), lambda task: multiplier.product(tasks[task].sides)[0, 0, 0],
                                   owners=owners, description=None, dtype=dtype).sum(dtype=dtype)
 
 
 def fill_result(plan: Plan, dtype: np.dtype[Any], scale: Array | None, addend: Any, *, may_refuse: bool) -> None:
     """Collective, once the ranks have agreed. Sets every element of the result, which is neither a factor nor the
     `addend`. Partial sums go into an array of their own, and are then added in a fixed order."""
-    tasks, sharing = plan.tasks, collections.defaultdict(list)
+    tasks, by_result = plan.tasks, collections.defaultdict(list)
     for number, task in enumerate(tasks):
-        sharing[task.sides[:INNER]].append(number)
-    sums = [numbers for numbers in sharing.values() if len(numbers) > 1]
+        by_result[task.sides[:INNER]].append(number)
+    sums = [numbers for numbers in by_result.values() if len(numbers) > 1]
     places, end = {}, 0
     for number in sorted((number for numbers in sums for number in numbers), key=lambda number: tasks[number].home):
         places[number] = slice(end, end := end + math.prod(map(extent, tasks[number].sides[:INNER])))

@@ -12,7 +12,7 @@ from typing import Any, Iterator
 
 import numpy as np
 
-from . import files, job, survival
+from . import files, job, sharing
 from .errors import ArgumentError, DiskError
 from .global_array import GlobalArray, zeros
 from .late_warnings import after_the_work
@@ -93,12 +93,12 @@ def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
         for folder, _folders, _names in os.walk(draft):
             files.sync(folder)
 
-    token, = survival.share_out(1, choose_draft, description=("to_zarr", a._name), dtype=np.dtype(np.int64))
+    token, = sharing.share_out(1, choose_draft, description=("to_zarr", a._name), dtype=np.dtype(np.int64))
     draft = _draft(path, token)
-    survival.share_out(1, create)
-    survival.share_out(job.size(), write)
-    survival.share_out(1, sync_names)
-    survival.share_out(1, lambda _: _publish(draft, path))
+    sharing.share_out(1, create)
+    sharing.share_out(job.size(), write)
+    sharing.share_out(1, sync_names)
+    sharing.share_out(1, lambda _: _publish(draft, path))
 
 
 @after_the_work
@@ -126,9 +126,9 @@ def to_hdf5(a: GlobalArray, path: str | os.PathLike, name: str, **options: Any) 
         files.sync(_draft(path, token))
         return token
 
-    survival.share_out(1, lambda _: _require_absent(path), description=("to_hdf5", a._name, name))
-    token, = survival.share_out(1, write, dtype=np.dtype(np.int64))
-    survival.share_out(1, lambda _: _publish(_draft(path, token), path))
+    sharing.share_out(1, lambda _: _require_absent(path), description=("to_hdf5", a._name, name))
+    token, = sharing.share_out(1, write, dtype=np.dtype(np.int64))
+    sharing.share_out(1, lambda _: _publish(_draft(path, token), path))
 
 
 def _draft(path: str, token: int) -> str:

@@ -12,7 +12,7 @@ from typing import Any, Callable, ContextManager, Iterator, Sequence
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from . import _c, blocks, job, lost_stores, segment, shortage, statements, survival, unused
+from . import _c, agreement, blocks, job, lost_stores, segment, sharing, shortage, statements, survival, unused
 from .arithmetic import Arithmetic
 from .errors import ArgumentError, StateError, TaskError, check
 from .indices import REDUCTIONS, has_arrays
@@ -252,7 +252,7 @@ class GlobalArray(Arithmetic):
             shortage.outlast(lambda region: survival.finished(survival.started(part[region].fill, element)),
                              shortage.whole(part.shape))
 
-        self._share_out(("fill", survival.fingerprint(element)), store)
+        self._share_out(("fill", agreement.fingerprint(element)), store)
 
     def fill_tiles(self, values_of: Callable[[tuple[slice, ...]], ArrayLike]) -> None:
         """Does a[index] = values_of(index) for each tile that is there, on the rank that holds it. If that rank fails,
@@ -268,8 +268,8 @@ class GlobalArray(Arithmetic):
         return Blueprint(*arguments, **options)
 
     def _share_out(self, description: tuple | None, work: Callable[[int], Any], dtype: np.dtype | None = None) -> Any:
-        """Calls work(holder) for each holder of tiles, as survival.share_out does."""
-        return survival.share_out(len(self._owners), work, owners=self._owners,
+        """Calls work(holder) for each holder of tiles, as sharing.share_out does."""
+        return sharing.share_out(len(self._owners), work, owners=self._owners,
                                   description=description and (self._name, description), dtype=dtype)
 
     def seal(self) -> None:

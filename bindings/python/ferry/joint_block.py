@@ -9,7 +9,7 @@ import contextlib
 
 import numpy as np
 
-from . import blocks, job, shortage, survival
+from . import agreement, blocks, job, sharing, shortage, survival
 from ._c import lib
 from .errors import (ArgumentError, BoundsError, Conflict, Error, GaveUp, Inexact, Lost, NoMemory, RanksFailed,
                      StateError, check, class_of)
@@ -23,8 +23,8 @@ _TOO_MANY = 2**62  # No array has as many elements.
 def joint_block(name, owners, open_accesses):
     """Yields open_accesses(stack, workers). `workers` has the survivor that stands for each of `owners`."""
     losses = []  # Of earlier writes. The block's end raises them.
-    _before_the_work(losses, survival.require_agreement, "local_tiles", name)
-    workers = survival.workers_of(owners)
+    _before_the_work(losses, agreement.require_agreement, "local_tiles", name)
+    workers = sharing.workers_of(owners)
     with contextlib.ExitStack() as accesses:
         opened, error = _outcome(open_accesses, accesses, workers)
         if worst := _before_the_work(losses, blocks.without_checking, _worst, error, may_refuse=True):

@@ -11,7 +11,7 @@ from typing import Callable, Sequence
 
 import numpy as np
 
-from . import job, shortage, survival
+from . import job, sharing, shortage, survival
 from .global_array import zeros
 
 CLAIMS = 16  # The most parts in which a queue is handed out. Each costs a round trip to a mirror.
@@ -29,7 +29,7 @@ def run(homes: Sequence[int], costs: Sequence[int], work: Callable[[int], object
             return
         ranks = survival.survivors()
         queues = [left[position::len(ranks)] for position in range(len(ranks))]
-    survival.share_out(len(ranks), lambda position: list(map(work, queues[position])), owners=ranks, description=None)
+    sharing.share_out(len(ranks), lambda position: list(map(work, queues[position])), owners=ranks, description=None)
 
 
 def queues_of(homes: Sequence[int], costs: Sequence[int], ranks: Sequence[int]) -> list[list[int]]:
@@ -72,7 +72,7 @@ def _with_stealing(queues: list[list[int]], ranks: list[int], work: Callable[[in
                     done[task] = 1
 
     with counters:
-        survival.share_out(len(ranks), drain, owners=ranks, description=None)
+        sharing.share_out(len(ranks), drain, owners=ranks, description=None)
     if survival.survivors() == ranks:
         return []
     return [int(task) for task in np.flatnonzero(survival.collective(shortage.repeated, job.allreduce, done) == 0)]

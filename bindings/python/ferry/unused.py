@@ -6,7 +6,7 @@ they are about to make another array. If that is of the same kind as an unreacha
 
 import weakref
 
-from . import _c, job, survival
+from . import _c, agreement, job, survival
 from ._c import lib
 from .errors import check
 from .segment import Segment, layout
@@ -51,7 +51,7 @@ def agree_and_free(description, kind=None):
         return FITS if _reusable.get(key, ())[:2] == (kind, owners) else UNREACHABLE
 
     keys, owners, spare = [key for key in reversed(_watched) if key[0] == job.jobs_joined], survival.survivors(), None
-    for key, verdict in zip(keys, survival.require_agreement(description, votes=list(map(vote, keys)))):
+    for key, verdict in zip(keys, agreement.require_agreement(description, votes=list(map(vote, keys)))):
         if verdict == FITS and spare is None and survival.survivors() == owners:
             memory = Segment(*layout(0, "uint8")[:2])
             memory._handle.id = key[1]
