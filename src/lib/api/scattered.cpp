@@ -26,7 +26,7 @@ Status check_share(const Client& client, const Share& share, std::size_t alignme
   const ShardId shard = share.target.shard;
   if (const Status status = check(share.target, share.patch, 1, alignment))
     return elaborate(status, ("that is on rank " + std::to_string(raw(owner_of(shard)))).c_str());
-  if (!client.attachment.is_lost(shard)) return FERRY_OK;
+  if (!client.attachment.is_lost(*share.target.segment, owner_of(shard))) return FERRY_OK;
   return explain_if_possible(FERRY_ERR_LOST, [&] { return client.attachment.describe(shard); });
 }
 

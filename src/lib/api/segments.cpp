@@ -128,6 +128,7 @@ Status try_to_create(Client& client, const Team& team, Rounds& rounds, SegmentKi
     segment->team = team;
   });
   static_cast<SegmentKind&>(*segment) = kind;
+  segment->failures_before = client.history.failures;
   segment->sealing = 0;
   segment->seal = Seal{};
   segment->accumulating = false;

@@ -128,7 +128,7 @@ Status join_pool(Client& client, Entrance::OpenPool open, Pool::Plan plan) try {
 void warn_of_lost_parts(Client& client, Rounds& rounds, const Segment& output) {
   for (std::uint32_t rank = 0; rank < client.attachment.ranks(); ++rank) {
     const ShardId shard = shard_of(Rank{rank}, output.unmirrored);
-    if (client.attachment.is_lost(shard) && output.sizes.of(Rank{rank}) > 0)
+    if (client.attachment.is_lost(output, Rank{rank}) && output.sizes.of(Rank{rank}) > 0)
       return rounds.warn(explain_if_possible(FERRY_ERR_LOST, [&] { return client.attachment.describe(shard); }));
   }
 }

@@ -76,6 +76,7 @@ PendingOp& InFlight::prepare(const OpSlot& slot) {
   pending.op = &pool_.op(slot);
   pending.buffer = pool_.buffer(slot);
   pending.destination = slot.shard;
+  pending.node_failed_at = attachment_.node_failed_at(owner_of(slot.shard));
   pending.rows.clear();
   pending.handler = nullptr;
   pending.transport = nullptr;
@@ -116,7 +117,10 @@ void InFlight::track(PendingOp& pending, PendingOp::Kind kind, RequestId request
   pending.kind = kind;
   pending.request = request;
   pending.serial = ++last_serial_;
-  if (request != RequestId::none) ++requests_[request].unfinished_ops;
+  if (request != RequestId::none) {
+    ++requests_[request].unfinished_ops;
+    requests_[request].node_failed_at = pending.node_failed_at;
+  }
   if (pending.is_get()) ++gets_;
   if (pending.is_diverted()) ++diverted_writes_;
   if (pending.is_write()) writes_.add(raw(pending.slot.shard), 1);

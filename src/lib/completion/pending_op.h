@@ -59,7 +59,8 @@ struct PendingOp {
   Kind kind;
   std::uint64_t serial;  // Counts up, in the order in which ops were issued.
   RequestId request;
-  ShardId destination;  // As Write::destination. A flush of its owner covers this op.
+  ShardId destination;           // As Write::destination. A flush of its owner covers this op.
+  std::uint32_t node_failed_at;  // Of its shard's owner, before it was issued.
 
   std::vector<Rows> rows;  // Empty, and without a handler, if nobody wants the data any more.
   GetHandler* handler;     // Or null, for a plain copy.

@@ -21,6 +21,7 @@ struct Request {
   std::int64_t* old = nullptr;       // Only a wait stores `value` there, so a caller that never waits may free it.
   std::uint64_t list = 0;            // See Requests::number_list.
   std::optional<ShardId> unflushed;  // See Requests::leave_atomic.
+  std::uint32_t node_failed_at = 0;  // As in PendingOp, of that shard.
 };
 
 class RequestTable {

@@ -21,6 +21,7 @@ class WrittenShards {
     bool mirrored : 1, unmirrored : 1;
     bool diverted : 1;  // One for this owner went to a partial sum.
     bool hosted : 1;    // One went to a partial sum in this owner's shard. Only a fence covers all of those.
+    std::uint32_t node_failed_at : 27;  // As in PendingOp, the least among the `unmirrored` writes.
   };
 
   void note(const PendingOp& pending) {
@@ -29,7 +30,7 @@ class WrittenShards {
     marks.ever |= !is_unmirrored(pending.slot.shard);
     const Verb verb = pending.op->action.verb;
     if (verb != Verb::put && verb != Verb::accumulate && !pending.drops_old_value) return;
-    if (!pending.is_diverted()) return note(pending.slot.shard);
+    if (!pending.is_diverted()) return note(pending.slot.shard, pending.node_failed_at);
     marks.hosted = marks_[raw(owner_of(pending.destination))].diverted = true;
     may_have_unflushed_.store(true, std::memory_order_release);
   }
@@ -41,7 +42,7 @@ class WrittenShards {
     may_have_unflushed_.store(true, std::memory_order_release);
   }
   void note(Request& request) {
-    if (const auto shard = std::exchange(request.unflushed, {})) note(*shard);
+    if (const auto shard = std::exchange(request.unflushed, {})) note(*shard, request.node_failed_at);
   }
   void note(RequestTable& requests) {
     if (std::exchange(requests_may_have_marks_, false)) requests.for_each_open([this](Request& open) { note(open); });
@@ -64,12 +65,14 @@ class WrittenShards {
   bool may_have_unflushed() const { return may_have_unflushed_.load(std::memory_order_acquire); }  // Needs no lock.
 
  private:
-  void note(ShardId shard) {
+  void note(ShardId shard, std::uint32_t node_failed_at) {
     Marks& marks = marks_[raw(owner_of(shard))];
-    if (is_unmirrored(shard))
+    if (is_unmirrored(shard)) {
+      if (!marks.unmirrored || node_failed_at < marks.node_failed_at) marks.node_failed_at = node_failed_at;
       marks.unmirrored = true;
-    else
+    } else {
       marks.mirrored = true;
+    }
     may_have_unflushed_.store(true, std::memory_order_release);
   }
 

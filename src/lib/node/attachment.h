@@ -7,6 +7,7 @@
 
 #include "base/config/settings.h"
 #include "base/sys/fd.h"
+#include "lib/node/segment.h"
 #include "lib/startup/bootstrap.h"
 #include "lib/status.h"
 #include "memory/node/node_memory.h"
@@ -54,7 +55,16 @@ class Attachment {
   }
   // Costs a system call, but also notices an agent that was killed.
   bool has_lost_agent() const;
+  // Whether it can be used no more. An unmirrored one serves again once its rank is back, but without its old parts.
   bool is_lost(ShardId shard) const { return memory_->entry(owner_of(shard)).lost[is_unmirrored(shard)]; }
+  // Whether what it held after the first so many failures is gone. That never becomes false again.
+  bool is_lost_since(ShardId shard, std::uint32_t failures) const {
+    return is_lost(shard) || (is_unmirrored(shard) && node_failed_at(owner_of(shard)) > failures);
+  }
+  bool is_lost(const Segment& segment, Rank owner) const {
+    return is_lost_since(shard_of(owner, segment.unmirrored), segment.failures_before);
+  }
+  std::uint32_t node_failed_at(Rank rank) const { return memory_->entry(rank).node_failed_at; }
   // Whether the last round did not count the rank, given that round's count of failures.
   bool has_failed(Rank rank, std::uint32_t failures) const {
     const std::uint32_t failed_at = memory_->entry(rank).failed_at;

@@ -84,6 +84,7 @@ struct SegmentKind {
   std::uint64_t backed = kMaxSegmentBytes;  // Only so much of this rank's part gets memory at first.
   // If this has cells, the segment is a pool's own, and each part is the room for its shard's tallies.
   TallyPlan tallies;
+  std::uint32_t failures_before = 0;  // The job's count. A node that fails later takes its unmirrored parts along.
 
   bool has_tallies() const { return tallies.cells > 0; }
 };

@@ -67,7 +67,7 @@ void Fold::note_lost_blocks(Rank home) {
   if (marks.size == 0) return;
   const bool has_marks = rma_.reader.get_between_rounds(marks, 0, {room_.part.get(), kMarkBytes}) == FERRY_OK;
   // A part that is lost says so by itself. One of its blocks is enough to make the segment count as spoilt.
-  const bool is_lost = attachment_.is_lost(shard_of(home, segment_.unmirrored));
+  const bool is_lost = attachment_.is_lost(segment_, home);
   for (std::uint64_t block = 0; block * kBlockBytes < segment_.sizes.of(home); ++block) {
     const bool is_marked = !has_marks || load<Mark>(&room_.part[offset_of_mark(block)]) != 0;
     if (!is_marked || !is_broken(SlotKey{.block = block, .rank = raw(home)}.set(sums_.plan().sets))) continue;

@@ -86,7 +86,8 @@ Status Block::end(const Attachment& attachment) {
     if (puts_.front().was_refused != 0) note_conflict();
   }
   // Nothing is asked of the target after a conflict, which would say that the other rank's writes are kept.
-  if (has_conflict() && attachment.is_lost(range_.shard))
+  const Segment* segment = rma_.segments.find(range_.segment);
+  if (has_conflict() && segment != nullptr && attachment.is_lost(*segment, owner_of(range_.shard)))
     return explain_if_possible(FERRY_ERR_LOST, [&] { return attachment.describe(range_.shard); });
   return status;
 }

@@ -65,7 +65,7 @@ Status Flusher::check_copies(Lock& lock, std::optional<Rank> target, bool report
   for (Rank owner{first}; raw(owner) < end; owner = Rank{raw(owner) + 1}) {
     const WrittenShards::Marks marks = written.of(owner);
     const bool is_covered = target.value_or(owner) == owner, has_sums = marks.hosted && !is_narrow;
-    if (is_covered && marks.unmirrored && attachment_.is_lost(shard_of(owner, true)))
+    if (is_covered && marks.unmirrored && attachment_.is_lost_since(shard_of(owner, true), marks.node_failed_at))
       errors.add(shard_of(owner, true), FERRY_ERR_LOST);
     if (!(is_covered && marks.ever) && !has_sums) continue;
     const RankEntry& entry = memory.entry(owner);

@@ -106,9 +106,9 @@ class ValueWait {
 
 Status put_with_signal(const Attachment& attachment, Writer& writer, const Target& target, const Patch& data,
                        const Signal& signal) {
-  for (const ShardId shard : {target.shard, signal.target.shard})
-    if (attachment.is_lost(shard))
-      return explain_if_possible(FERRY_ERR_LOST, [&] { return attachment.describe(shard); });
+  for (const Target& part : {target, signal.target})
+    if (attachment.is_lost(*part.segment, owner_of(part.shard)))
+      return explain_if_possible(FERRY_ERR_LOST, [&] { return attachment.describe(part.shard); });
   const Write put{target.shard, describe_put(*target.segment)};
   Write raise{signal.target.shard, describe_put(*signal.target.segment)};
   if (signal.op == FERRY_SIGNAL_ADD)  // Not mergeable, since such a sum is held back for others to join it.
