@@ -39,3 +39,13 @@ A review then showed that a machine which rejoins does need that file, and that 
 | Do not wait for the name's sync | A launcher on the folder's own server could act on an event that its crash then takes back |
 | Link first, and make both syncs at once | A crash could leave an empty last file that nobody can mend |
 | Put a batch into a symbolic link's text, which appears with its name | One sync and no loser, so it is the one to try. It changes the folder's format |
+
+**Mended: one sync for all that waits.** Once a write has taken a quarter of a lease, a writer puts its batches into the text of symbolic links, four events to each, and syncs
+the folder once for up to 32 of them. A link appears with its contents, so a writer that loses its place has synced nothing. And the log's thread keeps looking at the folder
+while another thread writes, so a slow write no longer counts as an absence, which had cost a canvass after each batch. With syncs of 6 s, the repair of the test ended 14, 15 and 15 s after the power cut,
+of the 60 that it may take. The test is unchanged.
+
+We first wrote every small batch as a link. That lost: tools that copy or clean a folder treat dangling links in their own ways, and only a journalling file system promises that the sync of a folder covers
+the text of a new link. So a quick folder has plain files, as before. A folder that refuses symbolic links gets files too.
+
+**Tests.** `store.FolderLog.ThatIsSlowTakesOneSyncForAllThatWaits`, `ThatIsSlowNeedsNoSymbolicLinks` and `NorFromADamagedLink`. **Cost.** A second form of batch, and a short-lived thread for each write.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
+#include <future>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -17,6 +18,7 @@ using End = FolderLogOptions::End;
 constexpr Duration kShortAbsence = 2s;
 constexpr int kSlowLooksToAsk = 12;
 constexpr std::size_t kMostQuestions = 64;
+constexpr std::size_t kMostLinksAtOnce = 32;  // Each costs every reader some calls, so more events go into one file.
 
 class FolderLog final : public EventLog {
  public:
@@ -104,7 +106,7 @@ class FolderLog final : public EventLog {
     const std::vector<Event>& past = options_.past;
     if (places.empty() && !past.empty() && next_ <= past.size()) {
       const LogBatch first{0, past, extended({}, past)};
-      return is_put(first, files_.add_past(first)) && take(first);
+      return is_put(first, attend([&] { return files_.add(first); })) && take(first);
     }
     LogBatch batch;
     const int error = read_before_next(places, batch);
@@ -155,8 +157,9 @@ class FolderLog final : public EventLog {
                         {history_.begin() + left.end(), history_.end()},
                         digest_,
                         options_.is_keeper && !has_other_writers_};
-    const int error = files_.add(lost);
+    const int error = attend([&] { return files_.add(lost); });
     if (error == 0) {
+      sync_names();
       logger_->warn("the job's folder had lost {} events of its log, which have been put back", lost.events.size());
       last_ = lost;
     } else if (error != EEXIST && error != ENOENT) {
@@ -173,11 +176,45 @@ class FolderLog final : public EventLog {
   bool write_all() {
     if (unwritten_.empty()) return true;
     has_other_writers_ |= !options_.is_keeper;
-    const LogBatch batch{next_, unwritten_, extended(digest_, unwritten_), options_.is_keeper};
-    if (!is_put(batch, files_.add(batch)) || !check_last()) return false;
-    unwritten_.clear();
-    refused_at_.reset();
-    return take(batch);
+    const std::vector<LogBatch> added = add_unwritten();
+    if (!added.empty()) sync_names();
+    for (const LogBatch& batch : added) {
+      if (place_ != Place::folder || batch.place != next_ || !check_last()) return false;
+      unwritten_.erase(unwritten_.begin(), unwritten_.begin() + std::ssize(batch.events));
+      refused_at_.reset();
+      if (!take(batch)) return false;
+    }
+    return unwritten_.empty();
+  }
+
+  // Returns the batches that have got their places.
+  std::vector<LogBatch> add_unwritten() {
+    const bool uses_links = are_writes_slow_ && unwritten_.size() <= kMostLinksAtOnce * LogFiles::kEventsInLink;
+    const std::size_t most = uses_links ? LogFiles::kEventsInLink : unwritten_.size();
+    std::vector<LogBatch> added;
+    LogBatch batch{next_, {}, digest_};
+    for (std::span<const Event> rest = unwritten_; !rest.empty(); rest = rest.subspan(batch.events.size())) {
+      const std::span events = rest.first(std::min(most, rest.size()));
+      batch = {batch.end(), {events.begin(), events.end()}, extended(batch.digest, events), options_.is_keeper};
+      const auto add = [&] { return uses_links ? files_.add_as_link(batch) : files_.add(batch); };
+      if (!(added.empty() || check_last()) || !is_put(batch, attend(add))) break;
+      added.push_back(batch);
+    }
+    return added;
+  }
+
+  void sync_names() {
+    attend([this] { return files_.sync_names(), 0; });
+  }
+
+  // A folder that is slow to write has not been away, as long as it shows itself meanwhile.
+  int attend(const std::function<int()>& write) {
+    const Instant began = Clock::now();
+    std::future<int> error = std::async(std::launch::async | std::launch::deferred, write);
+    while (error.wait_for(options_.look_every) == std::future_status::timeout)
+      if (files_.refresh() == 0) note_contact();
+    are_writes_slow_ |= Clock::now() - began >= options_.slow_look;
+    return error.get();
   }
 
   // Then reading goes on as usual, or a machine with something to append would seem to have lost the log alone.
@@ -281,6 +318,7 @@ class FolderLog final : public EventLog {
   Instant look_began_;
   std::stop_token stop_;
   bool has_other_writers_ = false;  // Than a keeper.
+  bool are_writes_slow_ = false;
   bool is_closed_ = false, has_warned_ = false;
 
   std::mutex mutex_;

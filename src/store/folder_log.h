@@ -1,8 +1,8 @@
 // A log in a folder that the machines share, so that it outlives any of them.
 //
 // Each batch of events is a file, named after the place of its first event in the log. It gets that name through
-// link(2), which fails if the name is taken. So the file system puts the batches in order, and any number of launchers
-// may append side by side. Nobody hears of an event before its file is on the disk and has that name.
+// link(2) or symlink(2), which fail if the name is taken. So the file system puts the batches in order, and any number
+// of launchers may append side by side. A writer tells nobody of an event before that name is on the disk.
 // Each also has a digest of the log so far, so nobody goes on from a history that is not its own.
 //
 // A folder may come back in an older state. What it has lost is then put back as one batch (store/trust.h).

@@ -1,6 +1,7 @@
 #include "store/log_files.h"
 
 #include <fcntl.h>
+#include <sodium.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -26,6 +27,11 @@ struct Trailer {
   std::uint64_t checksum;  // Of all before it.
 };
 
+using LinkText = std::array<char, 1024>;  // XFS takes no more.
+constexpr int kBase64 = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
+static_assert(sodium_base64_ENCODED_LEN(LogFiles::kEventsInLink * sizeof(Event) + sizeof(Trailer), kBase64) <=
+              sizeof(LinkText));
+
 std::vector<std::byte> encode(const LogBatch& batch) {
   const Bytes events = std::as_bytes(std::span(batch.events));
   std::vector<std::byte> bytes(events.size() + sizeof(Trailer));
@@ -39,20 +45,51 @@ std::vector<std::byte> encode(const LogBatch& batch) {
 
 Fd open_folder(const fs::path& folder) { return Fd(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)); }
 
+int decode(Bytes bytes, LogBatch& batch) {
+  if (bytes.size() < sizeof(Event) + sizeof(Trailer)) return EBADMSG;
+  const auto trailer = load<Trailer>(&bytes[bytes.size() - sizeof(Trailer)]);
+  batch.events = load_all<Event>(bytes.first(bytes.size() - sizeof(Trailer)));
+  batch.digest = trailer.digest;
+  batch.is_keepers = trailer.is_keepers;
+  return std::ranges::equal(encode(batch), bytes) ? 0 : EBADMSG;
+}
+
+int read_link(const fs::path& path, LogBatch& batch) {
+  LinkText text;
+  const ssize_t length = readlink(path.c_str(), text.data(), text.size());
+  if (length < 0) return errno;
+  if (std::string_view(text.data(), length) == kClosing) return 0;
+  std::array<unsigned char, sizeof text> bytes;
+  std::size_t size = 0;
+  if (sodium_base642bin(bytes.data(), bytes.size(), text.data(), length, nullptr, &size, nullptr, kBase64) != 0)
+    return EBADMSG;
+  return decode(std::as_bytes(std::span(bytes).first(size)), batch);
+}
+
 int read_file(const fs::path& path, LogBatch& batch) {
   batch.events.clear();
   const Fd file(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
   struct stat status;
-  if (!file || fstat(file.get(), &status) != 0) return errno == ELOOP ? 0 : errno;
+  if (!file || fstat(file.get(), &status) != 0) return errno == ELOOP ? read_link(path, batch) : errno;
   std::vector<std::byte> bytes(status.st_size);
   const ssize_t count = read(file.get(), bytes.data(), bytes.size());
   if (count < 0) return errno;
-  if (count != status.st_size || bytes.size() < sizeof(Event) + sizeof(Trailer)) return EBADMSG;
-  const auto trailer = load<Trailer>(&bytes[bytes.size() - sizeof(Trailer)]);
-  batch.events = load_all<Event>(Bytes(bytes).first(bytes.size() - sizeof(Trailer)));
-  batch.digest = trailer.digest;
-  batch.is_keepers = trailer.is_keepers;
-  return encode(batch) == bytes ? 0 : EBADMSG;
+  return count == status.st_size ? decode(bytes, batch) : EBADMSG;
+}
+
+// If NFS has to send its request again, it may find the name taken by this very batch.
+int unless_there(int error, const LogBatch& batch, const fs::path& path) {
+  LogBatch there{batch.place};
+  return error == EEXIST && read_file(path, there) == 0 && there == batch ? 0 : error;
+}
+
+int write_link(const LogBatch& batch, const fs::path& path) {
+  if (batch.events.size() > LogFiles::kEventsInLink) return ENAMETOOLONG;
+  const std::vector<std::byte> bytes = encode(batch);
+  LinkText text;
+  sodium_bin2base64(text.data(), text.size(), reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
+                    kBase64);
+  return symlink(text.data(), path.c_str()) == 0 ? 0 : unless_there(errno, batch, path);
 }
 
 // The contents are on the server's disk before they get the name.
@@ -64,11 +101,9 @@ int write_as(const LogBatch& batch, const fs::path& path, int (*give_name)(const
   errno = ENOSPC;  // That is what a short write means.
   const bool is_written = write(file.get(), bytes.data(), bytes.size()) == std::ssize(bytes) &&
                           (fsync(file.get()) == 0 || errno == EINVAL) && close(file.release()) == 0;
-  int error = is_written && give_name(draft.c_str(), path.c_str()) == 0 ? 0 : errno;
+  const int error = is_written && give_name(draft.c_str(), path.c_str()) == 0 ? 0 : errno;
   unlink(draft.c_str());
-  // If NFS has to send its request again, it may find the name taken by this very file.
-  if (LogBatch there{batch.place}; error == EEXIST && read_file(path, there) == 0 && there == batch) error = 0;
-  return error;
+  return unless_there(error, batch, path);
 }
 
 // So is the name, before this returns.
@@ -108,9 +143,14 @@ int LogFiles::read(std::uint64_t place, LogBatch& batch) const {
   return read_file(name_of(place), batch);
 }
 
-int LogFiles::add(const LogBatch& batch) const { return publish(batch, name_of(batch.place), link); }
+int LogFiles::add(const LogBatch& batch) const { return write_as(batch, name_of(batch.place), link); }
 
-int LogFiles::add_past(const LogBatch& batch) const { return write_as(batch, name_of(batch.place), link); }
+int LogFiles::add_as_link(const LogBatch& batch) const {
+  const int error = write_link(batch, name_of(batch.place));
+  return error == 0 || error == EEXIST ? error : add(batch);
+}
+
+void LogFiles::sync_names() const { fsync(open_folder(folder_).get()); }
 
 int LogFiles::mend(const LogBatch& batch) const { return publish(batch, name_of(batch.place), rename); }
 

@@ -1,4 +1,6 @@
 // The files of a log in a folder (folder_log.h). Each is one batch, and is named after the place of its first event.
+// A file must be synced before it gets its name. Where that is slow, a batch is the text of a symbolic link instead,
+// which appears with its name.
 //
 // All of these functions may hang with the folder. Those that give a number give an errno, or 0.
 #pragma once
@@ -25,6 +27,8 @@ struct LogBatch {
 
 class LogFiles {
  public:
+  static constexpr std::size_t kEventsInLink = 4;
+
   explicit LogFiles(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
   // Before the others, since an NFS client remembers that a name was missing. Gives ENOENT only if the folder has gone
@@ -35,8 +39,8 @@ class LogFiles {
   int read(std::uint64_t place, LogBatch& batch) const;  // Gives EBADMSG if it is damaged or cut.
   // Gives EEXIST if another batch has its place. It may be there after any other error.
   int add(const LogBatch& batch) const;
-  // For the events of an earlier store, which any machine can write again. The next batch syncs its name too.
-  int add_past(const LogBatch& batch) const;
+  int add_as_link(const LogBatch& batch) const;  // If it fits, and the folder takes those. Otherwise as add().
+  void sync_names() const;  // Until then, a crash of the folder's server may take new batches back.
   int mend(const LogBatch& batch) const;  // Replaces what has its place.
   // Ends the log there. That needs no room, if try_out() has succeeded.
   int close_at(std::uint64_t place) const;

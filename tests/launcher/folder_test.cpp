@@ -733,7 +733,7 @@ TEST_F(FolderWithEtcd, AMachineThatItSendsBackLateDoesNotTakeTheKeeperForDead) {
   machines[0].signal(SIGSTOP);
   const fs::path run = *fs::directory_iterator(private_folder);
   std::vector<fs::path> pipes;
-  for (int place = 99; !fs::exists(run / fmt::format(".log-{}", place)); --place)
+  for (int place = 99; !fs::exists(fs::symlink_status(run / fmt::format(".log-{}", place))); --place)
     mkfifo(pipes.emplace_back(run / fmt::format(".log-{}", place)).c_str(), S_IRWXU);
   std::this_thread::sleep_for(9s);
   for (const fs::path& pipe : pipes) {

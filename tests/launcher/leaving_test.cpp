@@ -502,7 +502,8 @@ TEST_F(Leaving, NorIfTheFolderIsThenRestored) {
   machines[0].signal_node(0, SIGSTOP);
   machines[0].signal(SIGSTOP);
   fs::create_directory(shared / "backup");
-  for (const char* name : {".call", ".log-0"}) fs::copy(run / name, fs::path(shared / "backup") / name);
+  for (const char* name : {".call", ".log-0"})
+    fs::copy(run / name, fs::path(shared / "backup") / name, fs::copy_options::copy_symlinks);
   expect_success_on({1});
   fs::rename(shared / "backup", run);
   machines[0].signal(SIGCONT);
@@ -538,7 +539,7 @@ TEST_F(Leaving, NorIfItSeesTheLossFirst) {
   machines[0].signal(SIGSTOP);
   const fs::path backup = shared / "backup";
   fs::create_directory(backup);
-  for (const char* name : {".call", ".log-0"}) fs::copy(run / name, backup / name);
+  for (const char* name : {".call", ".log-0"}) fs::copy(run / name, backup / name, fs::copy_options::copy_symlinks);
   machines[1].await_output("node 0 has been expelled");
   machines[1].signal(SIGSTOP);
   await("its pause",

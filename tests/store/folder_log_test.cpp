@@ -13,9 +13,9 @@
 
 // The linker sends this program's calls here, so that a folder can misbehave as one on NFS does.
 namespace {
-std::atomic<bool> links_are_sent_twice = false, links_are_refused = false;
+std::atomic<bool> links_are_sent_twice = false, links_are_refused = false, symbolic_links_are_refused = false;
 std::atomic<int> error_of_opening = 0, error_of_creating = 0;
-std::atomic<int> failing_listings = 0, syncs = 0, milliseconds_to_open = 0;
+std::atomic<int> failing_listings = 0, syncs = 0, milliseconds_to_open = 0, milliseconds_to_sync = 0;
 }  // namespace
 
 extern "C" int __wrap_link(const char* from, const char* to) {
@@ -24,13 +24,20 @@ extern "C" int __wrap_link(const char* from, const char* to) {
   return linkat(AT_FDCWD, from, AT_FDCWD, to, 0);
 }
 
+extern "C" int __wrap_symlink(const char* text, const char* to) {
+  if (error_of_creating != 0) return errno = error_of_creating, -1;
+  if (symbolic_links_are_refused) return errno = EPERM, -1;
+  if (links_are_sent_twice) std::ignore = symlinkat(text, AT_FDCWD, to);
+  return symlinkat(text, AT_FDCWD, to);
+}
+
 extern "C" int __wrap_open(const char* path, int flags, mode_t mode) {
   usleep(1000 * milliseconds_to_open);
   const int error = flags & O_CREAT ? error_of_creating.load() : error_of_opening.load();
   return error ? (errno = error, -1) : openat(AT_FDCWD, path, flags, mode);
 }
 
-extern "C" int __wrap_fsync(int fd) { return ++syncs, fdatasync(fd); }
+extern "C" int __wrap_fsync(int fd) { return ++syncs, usleep(1000 * milliseconds_to_sync), fdatasync(fd); }
 
 // The C++ library makes this call, which the linker cannot wrap.
 extern "C" [[gnu::visibility("default")]] dirent* readdir(DIR* folder) {
@@ -49,6 +56,7 @@ class FolderLog : public testing::Test {
  protected:
   FolderLog() { fs::create_directory(folder); }
   ~FolderLog() override {
+    symbolic_links_are_refused = false, milliseconds_to_sync = 0;
     links_are_sent_twice = links_are_refused = false, error_of_opening = error_of_creating = milliseconds_to_open = 0;
   }
 
@@ -86,7 +94,7 @@ class FolderLog : public testing::Test {
   void go_back() const {
     const fs::path old = scratch / "old";
     fs::create_directory(old);
-    for (const char* name : {".call", ".log-0"}) fs::copy(folder / name, old / name);
+    for (const char* name : {".call", ".log-0"}) fs::copy(folder / name, old / name, fs::copy_options::copy_symlinks);
     ASSERT_EQ(renameat2(AT_FDCWD, old.c_str(), AT_FDCWD, folder.c_str(), RENAME_EXCHANGE), 0);
   }
   void expect_to_go_on(Recorder& one) {
@@ -195,6 +203,41 @@ TEST_F(FolderLog, NobodyGoesOnFromADamagedFileOrAGap) {
   expect_to_be_sent_to_keeper();
   fs::remove(folder / ".log-3");
   expect_to_be_sent_to_keeper();
+}
+
+TEST_F(FolderLog, NorFromADamagedLink) {
+  milliseconds_to_sync = 20;
+  {
+    Recorder keeper(client({.past = past, .is_keeper = true, .slow_look = 10ms}));
+    write_three(keeper);
+  }
+  std::string damaged = fs::read_symlink(folder / ".log-3");
+  damaged[8] = damaged[8] == 'A' ? 'B' : 'A';
+  fs::remove(folder / ".log-3");
+  fs::create_symlink(damaged, folder / ".log-3");
+  expect_to_be_sent_to_keeper();
+}
+
+TEST_F(FolderLog, ThatIsSlowTakesOneSyncForAllThatWaits) {
+  constexpr std::uint32_t kEvents = 32;
+  milliseconds_to_sync = 300;
+  Recorder keeper(client({.past = past, .is_keeper = true}));
+  keeper.confirm();
+  syncs = 0;
+  keeper->append(numbered(1, 0));
+  keeper.await_size(3);
+  EXPECT_EQ(syncs.exchange(0), 1);
+  for (std::uint32_t i = 0; i < kEvents; ++i) keeper->append(numbered(0, i));
+  keeper.await_size(3 + kEvents);
+  EXPECT_LE(syncs, 3);  // It may have begun before it had them all.
+  EXPECT_EQ(Recorder(client({})).confirm(), 3 + kEvents);
+}
+
+TEST_F(FolderLog, ThatIsSlowNeedsNoSymbolicLinks) {
+  symbolic_links_are_refused = true, milliseconds_to_sync = 20;
+  Recorder keeper(client({.past = past, .is_keeper = true, .slow_look = 10ms}));
+  write_three(keeper);
+  EXPECT_EQ(Recorder(client({})).confirm(), 5u);
 }
 
 TEST_F(FolderLog, AFileThatIsCutIsMended) {
@@ -414,6 +457,7 @@ TEST_F(FolderLog, ALinkThatIsSentTwiceCountsOnce) {
 }
 
 TEST_F(FolderLog, AKeeperGoesOnThoughNoFileCanBeMade) {
+  ASSERT_TRUE(can_keep_log_in(folder));
   Recorder keeper(client({.past = past, .is_keeper = true}));
   keeper.confirm();
   error_of_creating = EDQUOT;
