@@ -170,6 +170,7 @@ _PARAMETERS = {
     "allreduce": [c_void_p, c_size_t, c_int, c_int],
     "barrier_group": [POINTER(c_int), c_int],
     "allreduce_group": [POINTER(c_int), c_int, c_void_p, c_size_t, c_int, c_int],
+    "allreduce_typed": [POINTER(c_int), c_int, ctypes.c_uint64, c_void_p, c_size_t, c_int, c_int],
     "broadcast_typed": [POINTER(c_int), c_int, ctypes.c_uint64, c_void_p, c_size_t, c_int],
     "allgather_typed": [POINTER(c_int), c_int, ctypes.c_uint64, c_void_p, c_void_p, c_size_t],
     "rank_failed": [c_int],
@@ -229,7 +230,7 @@ def _passing_on_unheard_status(call):
 
 COLLECTIVES = ("finalize", "alloc", "alloc_group", "free", "seal", "unseal", "accumulate_begin", "accumulate_end", "save",
                "save_all", "restore", "tasks_begin", "barrier", "allreduce", "admit",
-               "barrier_group", "allreduce_group", "broadcast_typed", "allgather_typed")
+               "barrier_group", "allreduce_group", "allreduce_typed", "broadcast_typed", "allgather_typed")
 for _name in {*COLLECTIVES, "flush", "fence", "tasks_end", "saved_open", "saved_restore"} - {"finalize"}:
     setattr(lib, "ferry_" + _name, _passing_on_unheard_status(getattr(lib, "ferry_" + _name)))
 for _name in COLLECTIVES:

@@ -10,10 +10,10 @@ from typing import Any
 
 import numpy as np
 
-from . import agreement, job, shortage
+from . import shortage
+from .bad_calls import refused_together
 from .indices import REDUCTIONS
 from .late_warnings import after_the_work
-from .opening import checking_arguments
 from .read_only import Collective
 from .reading import Reading
 from .selection import Selection
@@ -79,21 +79,25 @@ class Arithmetic(NoValue, Collective):
             return getattr(arguments[0], method)(*arguments[1:], **options)
         raise TypeError(f"numpy.{function.__name__} would fetch the whole array: if that is meant, pass np.asarray(a)")
 
+    @refused_together
     def dot(self, other: Any) -> Any:
         """self @ other, for vectors and matrices."""
         return self._product(self, other)
 
     # ---- Numbers. Their bits depend on the tiling, but not on who has failed. ----
 
+    @refused_together
     def sum(self) -> Any:
         """The sum of all elements."""
         return self._total("sum", np.sum, self)
 
+    @refused_together
     def vdot(self, other: Any) -> Any:
         """The sum of conj(self) * other, for arrays of one shape. For real arrays, that is Global Arrays' dot."""
         return self._total("vdot", np.vdot, self, other)
 
     @after_the_work
+    @refused_together
     def norm(self) -> Any:
         """The Euclidean or Frobenius norm."""
         def squares(block):
@@ -104,11 +108,10 @@ class Arithmetic(NoValue, Collective):
 
     @after_the_work
     def _total(self, name, function, *operands):
-        with job.reading_arguments(mistakes=job.MISTAKES):
-            operands = list(map(_operand, operands))
-            if any(x.shape != self.shape for x in operands):
-                raise ValueError(f"the shapes {' and '.join(str(x.shape) for x in operands)} differ")
-            dtype = function(*(np.zeros(1, x.dtype) for x in operands)).dtype
+        operands = list(map(_operand, operands))
+        if any(x.shape != self.shape for x in operands):
+            raise ValueError(f"the shapes {' and '.join(str(x.shape) for x in operands)} differ")
+        dtype = function(*(np.zeros(1, x.dtype) for x in operands)).dtype
 
         def partial(holder):
             return np.sum([function(*_parts(operands, block)) for block in self._blocks(holder)], dtype=dtype)
@@ -118,11 +121,11 @@ class Arithmetic(NoValue, Collective):
     # ---- Arrays ----
 
     @after_the_work
+    @refused_together
     def assign(self, values: Any) -> None:
         """Does self[...] = values once, where `values` may be a global array too."""
-        with job.reading_arguments(mistakes=job.MISTAKES):
-            values = values if isinstance(values, Arithmetic) else assigned(values, self.dtype)
-            self._require_room(values)
+        values = values if isinstance(values, Arithmetic) else assigned(values, self.dtype)
+        self._require_room(values)
         self._require_zeros_where_absent(lambda block: _parts([values], block)[0], values)
 
         def copy(block):
@@ -135,21 +138,21 @@ class Arithmetic(NoValue, Collective):
         self._share_out(_describe("assign", values), store)
 
     @after_the_work
+    @refused_together
     def copy(self, **options: Any) -> Any:
         """The options are those of zeros(), with the same defaults. But without a `tile`, the tiles stay as they are,
         and so do the absent ones."""
-        with checking_arguments():
-            kept = {} if "tile" in options else {"tile": self.tile, "present": self._tiling.present}
-            blueprint = self._new(self.shape, self.dtype, **{**kept, **options})
+        kept = {} if "tile" in options else {"tile": self.tile, "present": self._tiling.present}
+        blueprint = self._new(self.shape, self.dtype, **{**kept, **options})
         result = blueprint.made(zeroed=False)
         result.assign(self)
         return result
 
     @after_the_work
+    @refused_together
     def transpose(self, *axes: Any) -> Any:
         """A copy, where NumPy gives a view. It is sealed, since a store into it would not reach this array."""
-        with job.reading_arguments(mistakes=job.MISTAKES):
-            order = np.empty(range(self.ndim)).transpose(*axes).shape  # NumPy reads and checks the arguments.
+        order = np.empty(range(self.ndim)).transpose(*axes).shape  # NumPy reads and checks the arguments.
         present = None if self._tiling.present is None else self._tiling.present.transpose(order)
         result = self._new([self.shape[axis] for axis in order], self.dtype, tile=[self.tile[axis] for axis in order],
                            present=present).made(_describe("transpose", self, *order), zeroed=False)
@@ -164,43 +167,43 @@ class Arithmetic(NoValue, Collective):
     T = property(transpose)
 
     @after_the_work
+    @refused_together
     def _elementwise(self, function, *operands, dtype=None):
         """The result has the tiles of the first operand of its shape with absent ones, or else this array's."""
-        with checking_arguments():
-            operands = [x if isinstance(x, numbers.Number) else _operand(x) for x in operands]
-            if any(isinstance(x, Arithmetic) and not x.shape for x in operands):  # Its value could decide the type.
-                raise TypeError("a global array without dimensions is no operand: read it first, with a[()]")
-            shape = np.broadcast_shapes(*map(_shape, operands))
-            samples = [np.empty(0, x.dtype) if _shape(x) else x for x in operands]
-            if not isinstance(sample := function(*samples), np.ndarray) or sample.shape != (0,):
-                raise TypeError("the function must give one array, with an element for each element of its operands")
-            _operand(sample)
-            if dtype is not None:
-                function(*samples, out=np.empty(0, dtype))  # NumPy checks the cast.
-            model = next((x for x in operands if _is_sparse(x) and x.shape == shape), self)
-            present = _present_in(function, operands, model._tiling) if model.shape == shape else None
-            blueprint = self._new(shape, sample.dtype if dtype is None else dtype, present=present,
-                                  tile=model.tile if model.shape == shape else None)
+        operands = [x if isinstance(x, numbers.Number) else _operand(x) for x in operands]
+        if any(isinstance(x, Arithmetic) and not x.shape for x in operands):  # Its value could decide the type.
+            raise TypeError("a global array without dimensions is no operand: read it first, with a[()]")
+        shape = np.broadcast_shapes(*map(_shape, operands))
+        samples = [np.empty(0, x.dtype) if _shape(x) else x for x in operands]
+        if not isinstance(sample := function(*samples), np.ndarray) or sample.shape != (0,):
+            raise TypeError("the function must give one array, with an element for each element of its operands")
+        _operand(sample)
+        if dtype is not None:
+            function(*samples, out=np.empty(0, dtype))  # NumPy checks the cast.
+        model = next((x for x in operands if _is_sparse(x) and x.shape == shape), self)
+        present = _present_in(function, operands, model._tiling) if model.shape == shape else None
+        blueprint = self._new(shape, sample.dtype if dtype is None else dtype, present=present,
+                              tile=model.tile if model.shape == shape else None)
         result = blueprint.made(_describe(getattr(function, "__name__", ""), sample.dtype.str, *operands), zeroed=False)
         result._compute(lambda block: function(*_parts(operands, block)).astype(sample.dtype, casting="safe", copy=False))
         return result
 
     @after_the_work
+    @refused_together
     def _in_place(self, ufunc, other):
         """Goes through a second array. Otherwise nobody could tell which elements a failed rank had changed."""
-        with job.reading_arguments(mistakes=job.MISTAKES):
-            self._require_room(other)
+        self._require_room(other)
         with self._elementwise(ufunc, self, other, dtype=self.dtype)._for_a_moment() as result:
             self.assign(result)
         return self
 
     @after_the_work
+    @refused_together
     def _product(self, left, right):
         from .contraction import einsum  # It imports this file.
-        with checking_arguments():
-            left, right = _operand(left), _operand(right)
-            if not {left.ndim, right.ndim} <= {1, 2} or left.shape[-1] != right.shape[0]:
-                raise ValueError(f"a product takes vectors and matrices that fit, and not {left.shape} and {right.shape}")
+        left, right = _operand(left), _operand(right)
+        if not {left.ndim, right.ndim} <= {1, 2} or left.shape[-1] != right.shape[0]:
+            raise ValueError(f"a product takes vectors and matrices that fit, and not {left.shape} and {right.shape}")
         if left.ndim == right.ndim == 1:  # Each rank takes its own tiles, and so sees the stores of its open block.
             return self._total("dot", np.dot, left, right)
         return einsum(f"{'ij'[-left.ndim:]},{'jk'[:right.ndim]}", left, right)
@@ -245,10 +248,10 @@ class Arithmetic(NoValue, Collective):
 _METHODS = {np.sum: "sum", np.vdot: "vdot", np.linalg.norm: "norm", np.transpose: "transpose", np.copy: "copy"}
 
 
+@refused_together
 def _fetched(operand):
     """A remote element becomes a number, and so agrees with that number on another rank."""
-    with job.reading_arguments():
-        return operand.get() if isinstance(operand, RemoteValues) else operand
+    return operand.get() if isinstance(operand, RemoteValues) else operand
 
 
 def _operand(operand):
@@ -283,11 +286,8 @@ def _shape(operand):
 
 
 def _describe(*items):
-    """What the ranks must agree on. How NumPy prints a number depends on its version, and may leave out digits."""
-    return tuple(("global", item._name) if isinstance(item, Arithmetic)
-                 else item.item() if isinstance(item, np.generic) and item.dtype.char not in "gG"
-                 else agreement.fingerprint(item) if isinstance(item, (np.ndarray, np.generic)) else item
-                 for item in items)
+    """What the ranks must agree on."""
+    return tuple(("global", item._name) if isinstance(item, Arithmetic) else item for item in items)
 
 
 def _start(operand, index):

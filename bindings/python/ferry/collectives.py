@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-import ctypes
-import zlib
 from typing import Any, Sequence
 
 import numpy as np
@@ -12,12 +10,9 @@ from numpy.typing import ArrayLike, NDArray
 from . import _c, job
 from ._c import lib
 from .bad_calls import refused_together
+from .digests import digest
 from .errors import Lost, check, class_of
 from .values import unmasked
-
-
-def _among(ranks: ctypes.Array[ctypes.c_int] | None) -> tuple[Any, int]:
-    return ranks, -1 if ranks is None else len(ranks)
 
 
 def _plain(values: ArrayLike) -> NDArray[Any]:
@@ -28,7 +23,7 @@ def _plain(values: ArrayLike) -> NDArray[Any]:
 
 
 def _kind_of(array: NDArray[Any]) -> int:
-    return zlib.crc32(repr((array.dtype if array.dtype.names else array.dtype.str, array.shape)).encode())
+    return digest((array.dtype, array.shape))
 
 
 @refused_together
@@ -36,9 +31,8 @@ def broadcast(values: ArrayLike, root: int = 0, *, group: Sequence[int] | None =
     """Collective, among all ranks or those in `group`. Returns the values of `root`, as a new array or a scalar.
     Every rank passes values of that shape and type. If the root has failed, all raise Lost, with no result."""
     ranks = job.members_of(group)
-    with job.reading_arguments(ranks, job.MISTAKES):
-        result, root = _plain(values), _c.integer(root)
-    status = lib.ferry_broadcast_typed(*_among(ranks), _kind_of(result), result.ctypes.data, result.nbytes, root)
+    result, root = _plain(values), _c.integer(root)
+    status = lib.ferry_broadcast_typed(*job.among(ranks), _kind_of(result), result.ctypes.data, result.nbytes, root)
     lacks_root = class_of(status) is Lost and lib.ferry_rank_failed(root)
     return check(status, None if lacks_root else result[()])
 
@@ -48,8 +42,7 @@ def allgather(values: ArrayLike, *, group: Sequence[int] | None = None) -> Any:
     """Collective, among all ranks or those in `group`. Returns an array with one more axis, the first, along which lie
     the values of each in turn. Those of a failed rank are zeros. Every rank passes the same shape and type."""
     ranks = job.members_of(group)
-    with job.reading_arguments(ranks, job.MISTAKES):
-        mine = _plain(values)
-        result = np.empty((job.size() if ranks is None else len(ranks), *mine.shape), mine.dtype)
-    return check(lib.ferry_allgather_typed(*_among(ranks), _kind_of(mine), mine.ctypes.data, result.ctypes.data,
+    mine = _plain(values)
+    result = np.empty((job.size() if ranks is None else len(ranks), *mine.shape), mine.dtype)
+    return check(lib.ferry_allgather_typed(*job.among(ranks), _kind_of(mine), mine.ctypes.data, result.ctypes.data,
                                            mine.nbytes), result)

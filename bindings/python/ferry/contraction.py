@@ -17,7 +17,6 @@ from .contraction_tasks import fill_result, number_of
 from .errors import ArgumentError
 from .global_array import Blueprint, GlobalArray
 from .late_warnings import after_the_work
-from .opening import checking_arguments
 from .panels import Array
 from .subscripts import STRETCHED, parse
 from .tiling import checked_tile, starts_of
@@ -34,18 +33,17 @@ def einsum(subscripts: str, *operands: Any, out: GlobalArray | None = None, scal
     the options of zeros(), or a number on every rank. Or it replaces the values of `out`, or with `add` is added to
     them. `out` may be an operand. Absent tiles cost no work, and a new result lacks the tiles that get no term.
     """
-    with checking_arguments():
-        if len(operands) not in (1, 2):
-            raise TypeError(f"einsum() takes one operand or two, and not {len(operands)}: contract a pair at a time")
-        arrays = list(map(_operand, operands))
-        if out is not None and not isinstance(out, GlobalArray):
-            raise TypeError(f"`out` must be a global array, and not a {type(out).__name__}")
-        if out is None and add:
-            raise TypeError("`add` needs an array in `out` to add to")
-        if out is not None and options:
-            raise TypeError(f"einsum() takes no {' or '.join(options)} with `out`, which has its options already")
-        dtype = _type_of(*arrays, *([] if out is None else [out]))
-        call = Contraction(subscripts, arrays, dtype, out, scale, bool(add), options)
+    if len(operands) not in (1, 2):
+        raise TypeError(f"einsum() takes one operand or two, and not {len(operands)}: contract a pair at a time")
+    arrays = list(map(_operand, operands))
+    if out is not None and not isinstance(out, GlobalArray):
+        raise TypeError(f"`out` must be a global array, and not a {type(out).__name__}")
+    if out is None and add:
+        raise TypeError("`add` needs an array in `out` to add to")
+    if out is not None and options:
+        raise TypeError(f"einsum() takes no {' or '.join(options)} with `out`, which has its options already")
+    dtype = _type_of(*arrays, *([] if out is None else [out]))
+    call = Contraction(subscripts, arrays, dtype, out, scale, bool(add), options)
     return call.run()
 
 
@@ -53,16 +51,15 @@ def einsum(subscripts: str, *operands: Any, out: GlobalArray | None = None, scal
 @refused_together
 def sum_over(a: GlobalArray, axis: int | Sequence[int], **options: Any) -> Any:
     """Collective. np.sum(a, axis), as a new global array with the options of zeros(). Over all axes it is a number."""
-    with checking_arguments():
-        if not isinstance(a, GlobalArray):
-            raise TypeError(f"sum_over() takes a global array, and not a {type(a).__name__}")
-        given: Any = axis if np.iterable(axis) else [axis]
-        axes, labels = list(map(operator.index, given)), string.ascii_lowercase[:a.ndim]
-        summed = {labels[each] for each in axes if -a.ndim <= each < a.ndim}
-        if len(summed) != len(axes):
-            raise ValueError(f"an array of the shape {a.shape} cannot be summed over the axes {axes}")
-        kept = "".join(label for label in labels if label not in summed)
-        call = Contraction(f"{labels}->{kept}", [a], np.zeros(0, _type_of(a)).sum().dtype, None, None, False, options)
+    if not isinstance(a, GlobalArray):
+        raise TypeError(f"sum_over() takes a global array, and not a {type(a).__name__}")
+    given: Any = axis if np.iterable(axis) else [axis]
+    axes, labels = list(map(operator.index, given)), string.ascii_lowercase[:a.ndim]
+    summed = {labels[each] for each in axes if -a.ndim <= each < a.ndim}
+    if len(summed) != len(axes):
+        raise ValueError(f"an array of the shape {a.shape} cannot be summed over the axes {axes}")
+    kept = "".join(label for label in labels if label not in summed)
+    call = Contraction(f"{labels}->{kept}", [a], np.zeros(0, _type_of(a)).sum().dtype, None, None, False, options)
     return call.run()
 
 

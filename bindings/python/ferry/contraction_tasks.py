@@ -118,7 +118,7 @@ def number_of(plan: Plan, dtype: np.dtype[Any]) -> Any:
     with scratch.rooms() as rooms:
         multiplier = Multiplier(plan, dtype, rooms)
         return sharing.share_out(len(tasks), lambda task: multiplier.product(tasks[task].sides)[0, 0, 0],
-                                  owners=owners, description=None, dtype=dtype).sum(dtype=dtype)
+                                 owners=owners, description=None, dtype=dtype).sum(dtype=dtype)
 
 
 def fill_result(plan: Plan, dtype: np.dtype[Any], scale: Array | None, addend: Any, *, may_refuse: bool) -> None:

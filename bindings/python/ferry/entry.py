@@ -8,6 +8,7 @@ from typing import Any
 
 from . import _c, job, saves, survival, unused, windows
 from ._c import lib
+from .bad_calls import refused_together
 from .errors import RanksFailed, check
 from .global_array import GlobalArray
 from .patience import persist
@@ -15,6 +16,7 @@ from .saved import OpenSave, SavedArray, SavedSegment
 from .segment import Segment, layout
 
 
+@refused_together
 def admit(**items: Any) -> None:
     """Collective. Names all that a newcomer needs to go on from here, as save() does, and lets in those that wait.
     Before a pool, pass the items to tasks() instead.
@@ -29,8 +31,7 @@ def admit(**items: Any) -> None:
         survival.collective(job.barrier)
         job.has_untold_failure = False
         raise RanksFailed("ranks have failed since the last entry point, so work that was shared out may be undone")
-    with job.reading_arguments(mistakes=job.MISTAKES):
-        handles, state = saves.described({"items": items, "watched": unused.watched_ids()})
+    handles, state = saves.described({"items": items, "watched": unused.watched_ids()})
     was_newcomer = is_newcomer()
     try:
         check(persist(lib.ferry_admit, handles, len(handles), state, len(state)))

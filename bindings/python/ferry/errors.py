@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import sys
 import threading
 import warnings
 
@@ -118,13 +119,23 @@ def check(status, result=None):
     error = kind(with_message(status).message)
     if kind is Unprotected:
         if held.warnings is None:
-            warnings.warn(error, stacklevel=3)
+            warnings.warn(error, stacklevel=_level_of_the_program())
         else:  # A filter may make an exception of it.
             held.warnings[kind] = error
         return result
     if kind in (Inexact, RanksFailed, Lost):  # Only collectives pass a result, and Lost does not stop those.
         error.result = result
-    raise error
+    try:
+        raise error
+    finally:
+        del error  # Its traceback has this frame. The cycle would keep the callers' arrays from being freed.
+
+
+def _level_of_the_program():
+    frame, level = sys._getframe(1), 1
+    while frame.f_back and frame.f_globals.get("__package__") == __package__:
+        frame, level = frame.f_back, level + 1
+    return level
 
 
 def status_of(error):

@@ -11,7 +11,6 @@ from . import job
 from .bad_calls import refused_together
 from .global_array import GlobalArray
 from .late_warnings import after_the_work
-from .opening import checking_arguments
 from .selection import Selection
 
 
@@ -24,12 +23,11 @@ def elementwise(function: Callable[..., Any], *operands: Any) -> GlobalArray:
     NumPy arrays with matching blocks of them, perhaps more than once, and first empty ones to learn the type. It must
     treat each element by itself. A tile that is absent from all arrays stays so, if the function makes zero of zeros.
     """
-    with checking_arguments():
-        arrays = [operand for operand in operands if isinstance(operand, GlobalArray)]
-        if not callable(function) or not arrays:
-            raise TypeError("elementwise() takes a function, and then its operands, with a global array among them")
-        if isinstance(function, np.ufunc) and function.nin != len(operands):  # NumPy would store into the next.
-            raise TypeError(f"{function.__name__} takes {function.nin} operand(s), and not {len(operands)}")
+    arrays = [operand for operand in operands if isinstance(operand, GlobalArray)]
+    if not callable(function) or not arrays:
+        raise TypeError("elementwise() takes a function, and then its operands, with a global array among them")
+    if isinstance(function, np.ufunc) and function.nin != len(operands):  # NumPy would store into the next.
+        raise TypeError(f"{function.__name__} takes {function.nin} operand(s), and not {len(operands)}")
     result: GlobalArray = max(arrays, key=lambda array: array.size)._elementwise(function, *operands)
     return result
 

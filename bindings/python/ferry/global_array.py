@@ -12,13 +12,13 @@ from typing import Any, Callable, ContextManager, Iterator, Sequence
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from . import _c, agreement, blocks, job, lost_stores, segment, sharing, shortage, statements, survival, unused
+from . import _c, blocks, job, lost_stores, segment, sharing, shortage, statements, survival, unused
 from .arithmetic import Arithmetic
+from .bad_calls import refused_together
 from .errors import ArgumentError, StateError, TaskError, check
 from .indices import REDUCTIONS, has_arrays
 from .joint_block import joint_block
 from .late_warnings import after_the_work
-from .opening import checking_arguments
 from .patience import persist
 from .points import Points, gathered
 from .read_only import read_only
@@ -204,6 +204,7 @@ class GlobalArray(Arithmetic):
 
     # ---- Collectives: every rank calls them, with the same arguments, and each is a barrier ----
 
+    @refused_together
     @contextlib.contextmanager
     def local_tiles(self, write: bool = False, *,
                     snapshot: bool = False) -> Iterator[list[tuple[tuple[slice, ...], np.ndarray]]]:
@@ -240,10 +241,10 @@ class GlobalArray(Arithmetic):
         with joint_block(self._name, self._owners, open_tiles) as tiles:
             yield tiles
 
+    @refused_together
     def fill(self, value: complex) -> None:
         """Sets every element."""
-        with job.reading_arguments(mistakes=job.MISTAKES):
-            element = assigned(value, self.dtype).reshape(())
+        element = assigned(value, self.dtype).reshape(())
 
         def store(holder: int) -> None:
             if self._tiling.stored() < self.size and has_values(element):
@@ -252,8 +253,9 @@ class GlobalArray(Arithmetic):
             shortage.outlast(lambda region: survival.finished(survival.started(part[region].fill, element)),
                              shortage.whole(part.shape))
 
-        self._share_out(("fill", agreement.fingerprint(element)), store)
+        self._share_out(("fill", element), store)
 
+    @refused_together
     def fill_tiles(self, values_of: Callable[[tuple[slice, ...]], ArrayLike]) -> None:
         """Does a[index] = values_of(index) for each tile that is there, on the rank that holds it. If that rank fails,
         another does it again. So the function must not read this array."""
@@ -270,22 +272,26 @@ class GlobalArray(Arithmetic):
     def _share_out(self, description: tuple | None, work: Callable[[int], Any], dtype: np.dtype | None = None) -> Any:
         """Calls work(holder) for each holder of tiles, as sharing.share_out does."""
         return sharing.share_out(len(self._owners), work, owners=self._owners,
-                                  description=description and (self._name, description), dtype=dtype)
+                                 description=description and (self._name, description), dtype=dtype)
 
+    @refused_together
     def seal(self) -> None:
         """From now on writes are refused, and each node may cache what it reads."""
         unused.never_reuse(self._segment)
         survival.collective(self._segment.seal)
 
+    @refused_together
     def unseal(self) -> None:
         survival.collective(self._segment.unseal)
 
+    @refused_together
     def save(self, path: str | os.PathLike) -> None:
         """Writes the array under a folder that all machines share, in place of its last save. load() reads it.
         It may raise NotSaved, as ferry.save() does."""
         from .saves import write  # It imports this file.
         write(path, self)
 
+    @refused_together
     def free(self) -> None:
         is_refused = False
         try:
@@ -394,6 +400,7 @@ class Blueprint:
 # `mirrored=False` and `sums` are ferry_alloc_options' `unmirrored` and `sums`. ferry.h says what each gains, why it is
 # off, when to choose it, and where the journal has it.
 @after_the_work
+@refused_together
 def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequence[int | Sequence[int]] | None = None,
           present: ArrayLike | None = None, mirrored: bool = True, sums: str = "serial",
           quantum: float = 0.0) -> GlobalArray:
@@ -402,16 +409,15 @@ def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequenc
 
     `sums` is "serial", "relaxed" or "exact", which rounds to multiples of `quantum`: see ferry_sums in ferry.h.
     """
-    with checking_arguments():
-        blueprint = Blueprint(shape, dtype, tile=tile, present=present, mirrored=mirrored, sums=sums, quantum=quantum)
+    blueprint = Blueprint(shape, dtype, tile=tile, present=present, mirrored=mirrored, sums=sums, quantum=quantum)
     return blueprint.made(zeroed=True)
 
 
 @after_the_work
+@refused_together
 def array(values: ArrayLike, dtype: DTypeLike | None = None, **options: Any) -> GlobalArray:
     """Collective. A global array with these values, which every rank must pass alike. The options are zeros()'s."""
-    with job.reading_arguments(mistakes=job.MISTAKES):
-        whole = np.asarray(_local(values), dtype)
+    whole = np.asarray(_local(values), dtype)
     result = zeros(whole.shape, whole.dtype, **options)
     result.assign(whole)
     return result

@@ -12,13 +12,13 @@ from numpy.typing import ArrayLike
 
 from . import _c, failing, lost_stores
 from ._c import lib
-from .errors import Lost, RanksFailed, check
+from .bad_calls import refused_together
+from .digests import digest
+from .errors import RanksFailed, check
 from .patience import persist, persist_in_a_pool
 from .read_only import Collective
 from .values import RemoteValues, unmasked
 
-# What reading a bad argument may raise. NumPy hands some names of types to Python's parser.
-MISTAKES = (TypeError, ValueError, OverflowError, MemoryError, SyntaxError)
 jobs_joined = 0
 has_caught_up = False  # In this job. Ranks that are at work may then lack their parts of a segment.
 has_untold_failure = False  # A call has carried on through one, since the last entry point. All ranks agree on it.
@@ -124,35 +124,27 @@ def members_of(group: Sequence[int] | None) -> ctypes.Array[ctypes.c_int] | None
     return (ctypes.c_int * len(ranks))(*ranks)
 
 
+def among(ranks: ctypes.Array[ctypes.c_int] | None) -> tuple[Any, int]:
+    """As the library's typed collectives take them."""
+    return ranks, -1 if ranks is None else len(ranks)
+
+
+@refused_together
 def barrier(*, group: Sequence[int] | None = None) -> None:
     """Collective, among all ranks or those in `group`. Like every collective, it begins with a fence."""
     ranks = members_of(group)
     check(lib.ferry_barrier() if ranks is None else lib.ferry_barrier_group(ranks, len(ranks)))
 
 
-@contextlib.contextmanager
-def reading_arguments(group: ctypes.Array[ctypes.c_int] | None = None,
-                      mistakes: tuple[type[Exception], ...] = ()) -> Iterator[None]:
-    """Those of a collective, which may lie in lost memory on this rank alone, or raise one of the `mistakes`. The others
-    would take its next collective for this one. So it enters one that is refused, on every rank. After a timeout it may
-    still make the call again."""
-    try:
-        yield
-    except (Lost, *mistakes):
-        if group is None:
-            persist(lib.ferry_allreduce, None, 1, 0, 0)
-        else:
-            persist(lib.ferry_allreduce_group, group, len(group), None, 1, 0, 0)
-        raise
-
-
+@refused_together
 def allreduce(values: ArrayLike, reduction: str = "sum", *, group: Sequence[int] | None = None) -> Any:
     """Collective, among all ranks or those in `group`. Returns the "sum", "min" or "max" of the survivors' values, as a
     new array or a scalar."""
     ranks = members_of(group)
-    with reading_arguments(ranks, MISTAKES):
-        result = np.array(unmasked(values), order="C")
-        arguments = result.ctypes.data, result.size, _c.type_of(result.dtype), _c.choice(reduction, ("sum", "min", "max"))
+    result = np.array(unmasked(values), order="C")
+    arguments = result.ctypes.data, result.size, _c.type_of(result.dtype), _c.choice(reduction, ("sum", "min", "max"))
+    if result.ndim > 1:  # The count alone does not tell its shape.
+        return check(lib.ferry_allreduce_typed(*among(ranks), digest(result.shape), *arguments), result)
     if ranks is None:
         return check(lib.ferry_allreduce(*arguments), result[()])
     return check(lib.ferry_allreduce_group(ranks, len(ranks), *arguments), result[()])

@@ -9,6 +9,7 @@ from typing import Any, Callable, Iterator, Mapping, Sequence
 
 from . import _c, entry, job, survival
 from ._c import lib
+from .bad_calls import refused_together
 from .errors import OK, Error, Inexact, Lost, RanksFailed, StateError, TaskError, check, class_of
 from .global_array import GlobalArray
 from .late_warnings import postpone, with_postponed
@@ -16,6 +17,7 @@ from .patience import persist
 from .segment import Segment
 
 
+@refused_together
 def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: Callable | None = None, *,
           admit: Mapping[str, Any] | None = None) -> Pool:
     """Collective. Shares out the numbers below `count`: `for task in ferry.tasks(count, outputs=[a]):`.
@@ -34,11 +36,10 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
 
     With the items of an entry point in `admit`, newcomers join the pool for as long as it lasts: see ferry.admit().
     """
-    with job.reading_arguments(mistakes=job.MISTAKES):
-        count, admit = _c.integer(count, ctypes.c_int64), None if admit is None else dict(**admit)
-        segments = [output._segment if isinstance(output, GlobalArray) else output for output in outputs]
-        if not all(isinstance(segment, Segment) for segment in segments):
-            raise TypeError("a pool's outputs must be global arrays or whole segments")
+    count, admit = _c.integer(count, ctypes.c_int64), None if admit is None else dict(**admit)
+    segments = [output._segment if isinstance(output, GlobalArray) else output for output in outputs]
+    if not all(isinstance(segment, Segment) for segment in segments):
+        raise TypeError("a pool's outputs must be global arrays or whole segments")
     handles = (_c.Handle * len(segments))(*(segment._handle for segment in segments))
     if admit is not None:  # Inexact cannot wait for the pool's end, where no rank that has heard of it may be left.
         job.has_untold_failure = False

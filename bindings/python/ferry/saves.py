@@ -16,6 +16,7 @@ import numpy as np
 
 from . import _c, job, survival
 from ._c import lib
+from .bad_calls import refused_by_its_team, refused_together
 from .datasets import from_dataset
 from .errors import ArgumentError, DiskError, NoMemory, check
 from .format_1 import labelled_array
@@ -33,6 +34,7 @@ PLAIN = (type(None), bool, int, float, str)
 SURROGATE_PAIR = re.compile("[\ud800-\udbff][\udc00-\udfff]")  # JSON would make one character of the two.
 
 
+@refused_by_its_team
 def save(path: str | os.PathLike, /, **items: Any) -> None:
     """Collective. Writes the items under a folder that all machines share, in place of its last save. Whatever
     happens, the folder holds all of the old items or all of the new. If ranks have failed and no exception has said
@@ -46,6 +48,7 @@ def save(path: str | os.PathLike, /, **items: Any) -> None:
 
 
 @after_the_work
+@refused_together
 def load(path: str | os.PathLike, *, missing_ok: bool = False) -> Any:
     """Collective, in a job of any size. The dict of items that save() wrote, or the array that a.save() wrote.
 
@@ -53,8 +56,7 @@ def load(path: str | os.PathLike, *, missing_ok: bool = False) -> Any:
     options, are not sealed, and keep their tiles unless those were the default. Segments need as many ranks as before.
     A global array comes back in this machine's byte order.
     """
-    with job.reading_arguments(mistakes=job.MISTAKES):
-        _c.path(path)
+    _c.path(path)
     survival.collective(job.barrier)
     # `missing_ok` suits a program that starts afresh if it finds no save. It is off because it hides a mistyped path.
     # It has no gain to measure, and no journal entry of its own.
@@ -82,9 +84,8 @@ def open_save(path: str | os.PathLike) -> Any:
 
 
 def write(path: str | os.PathLike, contents: Any) -> None:
-    with job.reading_arguments(mistakes=job.MISTAKES if _is_of_whole_job(contents) else ()):
-        handles, state = described(contents)
-        arguments = handles, len(handles), state, len(state), _c.path(path)
+    handles, state = described(contents)
+    arguments = handles, len(handles), state, len(state), _c.path(path)
     survival.collective(lambda: check(lib.ferry_save_all(*arguments)))
 
 
@@ -95,13 +96,6 @@ def described(contents: Any) -> tuple[Any, bytes]:
     state = MARK + json.dumps([list(map(_describe, stored)), tree]).encode()
     segments = [getattr(item, "_segment", item) for item in stored]
     return (_c.Handle * len(segments))(*(segment._handle for segment in segments)), state
-
-
-def _is_of_whole_job(contents: Any) -> bool:
-    """Unless an item shows it, the save may be a group's, whose mistakes must not disturb the other ranks."""
-    if type(contents) in (list, tuple, dict):
-        return any(map(_is_of_whole_job, contents.values() if type(contents) is dict else contents))
-    return type(contents) is GlobalArray or (type(contents) is Segment and contents._away is not None)
 
 
 def _load_array(stored: SavedArray) -> GlobalArray:

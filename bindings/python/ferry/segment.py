@@ -14,6 +14,7 @@ from numpy.typing import DTypeLike
 
 from . import _c, blocks, job
 from ._c import lib
+from .bad_calls import refused_by_its_team, refused_together
 from .errors import check, with_message
 from .missing_part import MissingPart
 from .remote import RemoteArray, strides_of
@@ -48,29 +49,34 @@ class Segment(NoValue, Scattering):
     def __iter__(self) -> Iterator[RemoteArray]:
         return (self[rank] for rank in range(lib.ferry_size() or 1))  # Outside a job the first one raises.
 
+    @refused_by_its_team
     def seal(self) -> None:
         """Collective. From now on writes are refused, and each node may cache what it reads."""
         check(lib.ferry_seal(self._handle))
 
+    @refused_by_its_team
     def unseal(self) -> None:
         """Collective."""
         check(lib.ferry_unseal(self._handle))
 
+    @refused_by_its_team
     def accumulate_begin(self) -> None:
         """Collective. From now on only accumulates are allowed, and each node may add up those to hot blocks."""
         check(lib.ferry_accumulate_begin(self._handle))
 
+    @refused_by_its_team
     def accumulate_end(self) -> None:
         """Collective. Makes the sums visible."""
         check(lib.ferry_accumulate_end(self._handle))
 
+    @refused_by_its_team
     def save(self, path: str | os.PathLike) -> None:
         """Collective. Writes every rank's array under a folder that all machines share, in place of its last save.
         It may raise NotSaved, as ferry.save() does."""
-        with job.reading_arguments(mistakes=() if self._away is None else job.MISTAKES):  # It may be a group's.
-            folder = _c.path(path)
+        folder = _c.path(path)
         check(lib.ferry_save(self._handle, folder))
 
+    @refused_by_its_team
     def free(self) -> None:
         """Collective."""
         blocks.check_blocks(self._handle.id)  # Their ends will find nothing to compare with.
@@ -100,6 +106,7 @@ def layout(shape, dtype):
 
 # `mirrored=False` and `sums` are ferry_alloc_options' `unmirrored` and `sums`. ferry.h says what each gains, why it is
 # off, when to choose it, and where the journal has it.
+@refused_together
 def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: bool = True, sums: str = "serial",
           quantum: float = 0.0, group: Sequence[int] | None = None) -> Segment:
     """Collective, among all ranks or those in `group`. Returns a Segment of zeros. Ranks may differ in shape[0].
@@ -108,9 +115,8 @@ def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: boo
     `group` cannot be a remote view or a global array.
     """
     ranks = job.members_of(group)
-    with job.reading_arguments(ranks, job.MISTAKES):
-        shape, dtype, nbytes = layout(shape, dtype)
-        options = _c.AllocOptions(ctypes.sizeof(_c.AllocOptions), not mirrored, _c.choice(sums, _c.SUMS), quantum)
+    shape, dtype, nbytes = layout(shape, dtype)
+    options = _c.AllocOptions(ctypes.sizeof(_c.AllocOptions), not mirrored, _c.choice(sums, _c.SUMS), quantum)
     segment = Segment(shape, dtype)
     status = with_message(lib.ferry_alloc(nbytes, options, segment._handle) if ranks is None
                           else lib.ferry_alloc_group(ranks, len(ranks), nbytes, options, segment._handle))
@@ -120,11 +126,11 @@ def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: boo
     return check(status, segment)
 
 
+@refused_together
 def restore(path: str | os.PathLike, shape: int | Sequence[int] = 0, dtype: DTypeLike = float) -> Segment:
     """Collective, in a job of as many ranks. A saved Segment. A save holds bytes, so name the shape and type again;
     shape[0] does not matter, since each rank's follows from the size of its part."""
-    with job.reading_arguments(mistakes=job.MISTAKES):
-        folder, segment = _c.path(path), Segment(*layout(shape, dtype)[:2])
+    folder, segment = _c.path(path), Segment(*layout(shape, dtype)[:2])
     return check(lib.ferry_restore(folder, segment._handle), segment)
 
 

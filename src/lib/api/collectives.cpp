@@ -38,15 +38,15 @@ Status barrier(const char* call, const Group* group) {
   });
 }
 
-Status allreduce(const char* call, const Group* group, void* values, size_t count, const ferry_type& type,
-                 const ferry_reduction& reduction) {
+Status allreduce(const char* call, const Group* group, std::uint64_t kind, void* values, size_t count,
+                 const ferry_type& type, const ferry_reduction& reduction) {
   return among(call, group, [&](Client& client, const Team& team) {
     const bool known = is_known(type, FERRY_COMPLEX_DOUBLE) && is_known(reduction, FERRY_MAX) &&
                        (type < FERRY_COMPLEX_FLOAT || reduction == FERRY_SUM);
     Status refusal = require(known, "no such reduction of such a type");
     if (known) refusal = require(values || count == 0, "the values are null");
     if (known && count > kMaxSegmentBytes) refusal = explain(FERRY_ERR_BOUNDS, "the count overflows");
-    const std::uint64_t signature = known ? signature_of("allreduce", count, type, reduction) : 0;
+    const std::uint64_t signature = known ? signature_of("allreduce", count, type, reduction, kind) : 0;
     return unless_refused(refusal, client, team, signature, [&](Vectors vectors) {
       return vectors.allreduce({static_cast<std::byte*>(values), count * size_of(type)}, type, reduction);
     });
@@ -90,13 +90,19 @@ ferry_status ferry_barrier_group(const int* ranks, int members) {
 }
 
 ferry_status ferry_allreduce(void* values, size_t count, ferry_type type, ferry_reduction reduction) {
-  return allreduce(__func__, nullptr, values, count, type, reduction);
+  return allreduce(__func__, nullptr, 0, values, count, type, reduction);
 }
 
 ferry_status ferry_allreduce_group(const int* ranks, int members, void* values, size_t count, ferry_type type,
                                    ferry_reduction reduction) {
   const Group group{ranks, members};
-  return allreduce(__func__, &group, values, count, type, reduction);
+  return allreduce(__func__, &group, 0, values, count, type, reduction);
+}
+
+ferry_status ferry_allreduce_typed(const int* ranks, int members, uint64_t kind, void* values, size_t count,
+                                   ferry_type type, ferry_reduction reduction) {
+  const Group group{ranks, members};
+  return allreduce("ferry_allreduce", members < 0 ? nullptr : &group, kind, values, count, type, reduction);
 }
 
 ferry_status ferry_broadcast(void* data, size_t bytes, int root) {

@@ -1,4 +1,4 @@
-// Broadcast and allgather for the bindings, whose arrays have types. These are no part of the public interface.
+// Collectives for the bindings, whose arrays have types. These are no part of the public interface.
 #pragma once
 
 #include "ferry.h"
@@ -8,6 +8,8 @@ extern "C" {
 
 // With negative `members`, it is for the whole job. `kind` stands for the type and the shape, and must be the same on
 // all ranks.
+ferry_status ferry_allreduce_typed(const int* ranks, int members, uint64_t kind, void* values, size_t count,
+                                   ferry_type type, ferry_reduction reduction);
 ferry_status ferry_broadcast_typed(const int* ranks, int members, uint64_t kind, void* data, size_t bytes, int root);
 ferry_status ferry_allgather_typed(const int* ranks, int members, uint64_t kind, const void* mine, void* all,
                                    size_t bytes);
