@@ -10,14 +10,14 @@ from typing import Any
 
 import numpy as np
 
-from . import shortage
+from . import job, sharing, shortage
 from .bad_calls import refused_together
 from .indices import REDUCTIONS
 from .late_warnings import after_the_work
 from .read_only import Collective
 from .reading import Reading
 from .selection import Selection
-from .sparsity import has_values
+from .sparsity import digest_of, has_values
 from .swallowed import noting_failure
 from .tiling import Tiling, blocks_of
 from .values import NoValue, RemoteValues, assigned
@@ -112,11 +112,19 @@ class Arithmetic(NoValue, Collective):
         if any(x.shape != self.shape for x in operands):
             raise ValueError(f"the shapes {' and '.join(str(x.shape) for x in operands)} differ")
         dtype = function(*(np.zeros(1, x.dtype) for x in operands)).dtype
+        tiling = self._tiling.spread_over(job.size())
+        sources = _readable(operands, tiling.shape, tiling.tile, tiling.present, range(job.size()))
+        # Each share goes to the rank that has its first tile.
+        owners = self._owners if tiling is self._tiling else [
+            self._owners[self._tiling.place_of(tiles[0])[0] if (tiles := tiling.tiles_of(share)) else 0]
+            for share in range(job.size())]
 
-        def partial(holder):
-            return np.sum([function(*_parts(operands, block)) for block in self._blocks(holder)], dtype=dtype)
+        def partial(share):
+            blocks = (block for tile in tiling.tiles_of(share) for block in blocks_of(tiling.region_of(tile), BLOCK))
+            return np.sum([function(*_parts(sources, block)) for block in blocks], dtype=dtype)
 
-        return self._share_out(_describe(name, *operands), partial, dtype).sum(dtype=dtype)
+        return sharing.share_out(job.size(), partial, owners=owners, description=_describe(name, self, *operands),
+                                 dtype=dtype).sum(dtype=dtype)
 
     # ---- Arrays ----
 
@@ -126,6 +134,7 @@ class Arithmetic(NoValue, Collective):
         """Does self[...] = values once, where `values` may be a global array too."""
         values = values if isinstance(values, Arithmetic) else assigned(values, self.dtype)
         self._require_room(values)
+        values, = _readable([values], self.shape, self.tile, self._tiling.present, self._owners)
         self._require_zeros_where_absent(lambda block: _parts([values], block)[0], values)
 
         def copy(block):
@@ -136,6 +145,7 @@ class Arithmetic(NoValue, Collective):
                 shortage.outlast(copy, block)
 
         self._share_out(_describe("assign", values), store)
+        self._follow_where_absent(np.asarray, [values])
 
     @after_the_work
     @refused_together
@@ -144,6 +154,8 @@ class Arithmetic(NoValue, Collective):
         and so do the absent ones."""
         kept = {} if "tile" in options else {"tile": self.tile, "present": self._tiling.present}
         blueprint = self._new(self.shape, self.dtype, **{**kept, **options})
+        if kept and "present" not in options:
+            blueprint.derived_from(self._tiling)
         result = blueprint.made(zeroed=False)
         result.assign(self)
         return result
@@ -154,13 +166,15 @@ class Arithmetic(NoValue, Collective):
         """A copy, where NumPy gives a view. It is sealed, since a store into it would not reach this array."""
         order = np.empty(range(self.ndim)).transpose(*axes).shape  # NumPy reads and checks the arguments.
         present = None if self._tiling.present is None else self._tiling.present.transpose(order)
-        result = self._new([self.shape[axis] for axis in order], self.dtype, tile=[self.tile[axis] for axis in order],
-                           present=present).made(_describe("transpose", self, *order), zeroed=False)
+        blueprint = self._new([self.shape[axis] for axis in order], self.dtype, tile=[self.tile[axis] for axis in order],
+                              present=present).derived_from(self._tiling)
+        result, source = blueprint.made(_describe("transpose", self, *order), zeroed=False), self._settled()
 
         def turned(block):
-            return self.get((*(block[order.index(axis)] for axis in range(self.ndim)), ...)).transpose(order)
+            return source.get((*(block[order.index(axis)] for axis in range(self.ndim)), ...)).transpose(order)
 
         result._compute(turned)
+        result._tiling.zero = self._tiling.zero
         result.seal()
         return result
 
@@ -183,9 +197,11 @@ class Arithmetic(NoValue, Collective):
         model = next((x for x in operands if _is_sparse(x) and x.shape == shape), self)
         present = _present_in(function, operands, model._tiling) if model.shape == shape else None
         blueprint = self._new(shape, sample.dtype if dtype is None else dtype, present=present,
-                              tile=model.tile if model.shape == shape else None)
+                              tile=model.tile if model.shape == shape else None).derived_from(model._tiling)
         result = blueprint.made(_describe(getattr(function, "__name__", ""), sample.dtype.str, *operands), zeroed=False)
-        result._compute(lambda block: function(*_parts(operands, block)).astype(sample.dtype, casting="safe", copy=False))
+        sources = _readable(operands, shape, result.tile, result._tiling.present, result._owners)
+        result._compute(lambda block: function(*_parts(sources, block)).astype(sample.dtype, casting="safe", copy=False))
+        result._follow_where_absent(function, operands)
         return result
 
     @after_the_work
@@ -204,7 +220,7 @@ class Arithmetic(NoValue, Collective):
         left, right = _operand(left), _operand(right)
         if not {left.ndim, right.ndim} <= {1, 2} or left.shape[-1] != right.shape[0]:
             raise ValueError(f"a product takes vectors and matrices that fit, and not {left.shape} and {right.shape}")
-        if left.ndim == right.ndim == 1:  # Each rank takes its own tiles, and so sees the stores of its open block.
+        if left.ndim == right.ndim == 1:
             return self._total("dot", np.dot, left, right)
         return einsum(f"{'ij'[-left.ndim:]},{'jk'[:right.ndim]}", left, right)
 
@@ -233,6 +249,13 @@ class Arithmetic(NoValue, Collective):
         if number >= 0:
             raise self._no_room([side.start for side in self._tiling.region_of(number)])
 
+    def _follow_where_absent(self, function, operands):
+        """Once this array is function(*operands). The sign of a zero decides that of a quotient, a root or an angle."""
+        if self._tiling.present is not None and self.dtype.kind in "fc":
+            value = np.asarray(_of_zeros(function, operands))
+            value = value if value.dtype.kind in "fc" else np.zeros(())
+            self._tiling.set_absent_value(value.astype(complex) if self.dtype.kind == "c" else value.real)
+
     def _blocks(self, holder):
         return (block for region in self._regions(holder) for block in blocks_of(region, BLOCK))
 
@@ -260,6 +283,15 @@ def _operand(operand):
     return operand if isinstance(operand, Arithmetic) else np.asarray(operand)
 
 
+def _readable(operands, shape, tile, present, owners):
+    """Collective. The operands for work that is shared out by such tiles. One that has just those is read where it lies."""
+    def is_alike(x):
+        return (x.shape, x.tile, list(x._owners), digest_of(x._tiling.present)) == (shape, tile, list(owners),
+                                                                                    digest_of(present))
+
+    return [x._settled() if isinstance(x, Arithmetic) and x._write_blocks and not is_alike(x) else x for x in operands]
+
+
 def _is_sparse(operand):
     return isinstance(operand, Arithmetic) and operand._tiling.present is not None
 
@@ -275,10 +307,18 @@ def _present_in(function, operands, tiling):
         return there[0] & there[1]
     if function is np.true_divide:
         return there[0]
-    with np.errstate(all="ignore"):
-        if has_values(function(*(np.zeros(1, x.dtype) if _shape(x) else x for x in operands))):
-            return None
+    if has_values(_of_zeros(function, operands)):
+        return None
     return np.any([tiles for tiles, x in zip(there, operands) if _shape(x)], axis=0)
+
+
+def _of_zeros(function, operands):
+    """What the function makes of an element that is absent from all arrays."""
+    def zero(x):
+        return x._tiling.absent_value(x.dtype).reshape(1) if isinstance(x, Arithmetic) else np.zeros(1, x.dtype)
+
+    with np.errstate(all="ignore"):
+        return function(*(zero(x) if isinstance(x, Arithmetic) or _shape(x) else x for x in operands))
 
 
 def _shape(operand):

@@ -16,8 +16,10 @@ import numpy as np
 from ._c import COLLECTIVES, Address, lib, pass_on
 from .attempts import Attempts
 from .errors import OK, UNPROTECTED, UNREACHABLE, ArgumentError, Conflict, GaveUp, Lost, check, with_message
+from .lost_stores import Loan, for_reading
 from .patience import persist_even_without_memory
 from .read_only import freeze
+from .ufunc_at import WAS_TAKEN_EARLIER
 
 ADVICE = ("another rank has written these elements while a block had them open, so the block's values may be old and "
           "its stores missing. Read shared elements with get(), and add to them with accumulate(); or end the block "
@@ -32,8 +34,10 @@ _orders_work = contextvars.ContextVar("orders_work", default=True)
 def block(address: Address, shape: tuple[int, ...], dtype: np.dtype, write: bool, *,
           patient: bool) -> Iterator[np.ndarray]:
     """The end always waits out a silent node, and so does the beginning of a `patient` block."""
-    array, conflict = np.empty(shape, dtype), ctypes.c_int(0)  # A view may outlast the block, so NumPy owns the memory.
-    start = array.ctypes.data
+    copy, conflict = np.empty(shape, dtype), ctypes.c_int(0)  # A view may outlast the block, so NumPy owns the memory.
+    loan = Loan(copy)
+    array = loan.array()
+    start = copy.ctypes.data
     beginning = Attempts(lib.ferry_block_begin, address, array.nbytes, bool(write), start, conflict)
     ending = Attempts(lib.ferry_access_end, start)
     is_outranked = False
@@ -41,7 +45,7 @@ def block(address: Address, shape: tuple[int, ...], dtype: np.dtype, write: bool
     def end() -> None:
         if beginning.is_done:
             ending.repeat_while(None, UNREACHABLE)
-        freeze(array)
+        loan.end(array) if beginning.is_done and (write or WAS_TAKEN_EARLIER) else freeze(array)
         open_blocks.pop(start, None)
 
     try:
@@ -80,7 +84,7 @@ def snapshot(get: Callable[[], Any], write: bool) -> Iterator[np.ndarray]:
     """
     if write:
         raise ArgumentError("a snapshot is never put back, so it cannot be written: leave out snapshot=True")
-    yield freeze(get())
+    yield for_reading(get())
 
 
 def detached(array: np.ndarray) -> np.ndarray:

@@ -19,7 +19,7 @@ from .global_array import Blueprint, GlobalArray
 from .late_warnings import after_the_work
 from .panels import Array
 from .subscripts import STRETCHED, parse
-from .tiling import checked_tile, starts_of
+from .tiling import checked_tile, even_tile, starts_of
 from .values import converted, unmasked
 
 
@@ -91,7 +91,8 @@ class Contraction:
         # A task could not be repeated if it read what it writes. And values for absent tiles must be seen to be zeros.
         is_short = out._tiling.present is not None and (
             self._structure.pattern().on(shape, out._tiling.starts) & ~out._tiling.present).any()
-        if add or is_short or any(array is out for array in arrays):
+        # Inside a block, only a tile's own rank may write it.
+        if add or is_short or out._write_blocks or any(array is out for array in arrays):
             self._blueprint = _blueprint_of(self._structure, dtype, tile=out.tile)
             if add and self._blueprint.present is not None:
                 self._blueprint = Blueprint(shape, dtype, tile=out.tile, present=self._blueprint.present | out.present)
@@ -100,10 +101,15 @@ class Contraction:
         if self._blueprint is None:
             unused.agree_and_free(self._description)
         filled = self._out if self._blueprint is None else self._blueprint.made(self._description, zeroed=False)
-        terms = [self._summed(term, other) for term, other in zip(self._terms, self._terms[::-1])]
+        read = [term.array for term in self._terms] + [self._out] * self._add
+        settled = {key: array._settled() for key, array in {id(array): array for array in read}.items()
+                   if isinstance(array, GlobalArray) and array._write_blocks}
+        terms = [term._replace(array=settled[id(term.array)]) if id(term.array) in settled else term
+                 for term in self._terms]
+        terms = [self._summed(term, other) for term, other in zip(terms, terms[::-1])]
         is_same = all(map(operator.is_, terms, self._terms))
         structure = self._structure if is_same else _structure_of(terms, self._output, self._lengths)
-        addend = self._out if self._add else None
+        addend = settled.get(id(self._out), self._out) if self._add else None
         result = _compute(structure, filled, self._dtype, self._scale, addend, may_refuse=filled is not self._out)
         if self._out is None or self._blueprint is None:
             return result
@@ -126,7 +132,8 @@ def _type_of(*arrays: Any) -> np.dtype[Any]:
     for array in arrays:
         if array.dtype.kind not in "biufc":
             raise TypeError(f"only numbers can be multiplied and summed, and not an array of {array.dtype}")
-    return np.result_type(bool, *(array.dtype for array in arrays))
+    # Before NumPy 2, the value of a local number decides too.
+    return np.result_type(bool, *(array.dtype if isinstance(array, GlobalArray) else array for array in arrays))
 
 
 def _checked_scale(scale: Any, dtype: np.dtype[Any]) -> Array | None:
@@ -152,11 +159,16 @@ def _blueprint_of(structure: Structure, dtype: np.dtype[Any], tile: Any = None, 
                         "to choose more, make the array, and pass it as `out` to einsum()")
     shape = tuple(structure.lengths[label] for label in structure.output)
     pattern = structure.pattern() if structure.sparse else None
-    if pattern is None or pattern.mask.all():
-        return Blueprint(shape, dtype, tile=_tile_near(structure) if tile is None else tile, **options)
-    tile = _tile_like(structure, *structure.sparse, structure.left, structure.right) if tile is None else tile
-    present = pattern.on(shape, starts_of(shape, checked_tile(shape, tile)))
-    return Blueprint(shape, dtype, tile=tile, present=present, **options)
+    present, edges = None, tile
+    if pattern is not None and not pattern.mask.all():
+        edges = _tile_like(structure, *structure.sparse, structure.left, structure.right) if tile is None else tile
+        present = pattern.on(shape, starts_of(shape, checked_tile(shape, edges)))
+    elif tile is None:  # The tiles decide the bits, so they must not follow the survivors.
+        edges = _tile_near(structure)
+    blueprint = Blueprint(shape, dtype, tile=even_tile(shape, job.size()) if edges is None else edges, present=present,
+                          **options)
+    models = [] if edges is None else [structure.left, *structure.sparse]
+    return blueprint.derived_from(*(term.tiling for term in models if term.tiling)) if tile is None else blueprint
 
 
 def _tile_like(structure: Structure, *terms: Term) -> list[Any]:
@@ -169,7 +181,7 @@ def _tile_near(structure: Structure) -> list[Any] | None:
     """The larger factor's tiles, if they spread over all ranks and are cut only along axes that the result keeps.
     Each rank can then fill its own tiles from its own."""
     left = structure.left
-    if not left.tiling or math.prod(left.tiling.grid) < left.tiling.holders:
+    if not left.tiling or math.prod(left.tiling.grid) < job.size():
         return None
     is_kept = all(label in structure.output for label, count in zip(left.labels, left.tiling.grid) if count > 1)
     return _tile_like(structure, left) if is_kept else None
@@ -183,4 +195,5 @@ def _compute(structure: Structure, result: GlobalArray | None, dtype: np.dtype[A
             number = number_of(plan, dtype)
             return number if scale is None else number * scale[()]
         fill_result(plan, dtype, scale, addend, may_refuse=may_refuse)
+    result._tiling.zero = None
     return result

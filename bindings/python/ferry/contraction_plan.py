@@ -152,6 +152,7 @@ class Plan:
 
     def __init__(self, structure: Structure, result: Term, ranks: int) -> None:
         self.groups, self.left, self.right, self.result = structure.groups, structure.left, structure.right, result
+        self._ranks = ranks
         key = ranks, self.left.identity, self.right.identity, result.identity
         self.tasks = remembered.get(key) or self._cut(structure, ranks)
         if key not in remembered and len(self.tasks) < REMEMBERED:
@@ -214,19 +215,18 @@ class Plan:
             yield sides
 
     def _by_holder(self, sides: Sides) -> list[Sides]:
-        """A part for each rank that has enough of the left factor to be worth a partial sum."""
+        """A part for each rank that has enough of the left factor to be worth a partial sum, or would in a whole job."""
         batch, rows, columns, _ = map(extent, sides)
         enough = max(PARTIAL * columns, PIECE // (batch * rows))
         held: dict[int, list[Box]] = {}
-
-        def deal(part: Sides) -> None:
+        tiling, left = self.left.stored and self.left.tiling.spread_over(self._ranks), [sides]
+        while left:
+            part = left.pop()
             if extent(part[INNER]) > enough and self._spans(self.left, part, INNER):
-                for half in self._halves(part, INNER, [self.left]):
-                    deal(half)
+                left += self._halves(part, INNER, [self.left])[::-1]
             else:
-                held.setdefault(self._home([self.left], part), []).extend(part[INNER])
-
-        deal(sides)
+                holder = tiling.locate(self._middle(self.left, part))[0] if tiling else -1
+                held.setdefault(holder, []).extend(part[INNER])
         shares = sorted((tuple(boxes) for boxes in held.values()), key=extent, reverse=True)
         while len(shares) > 1 and extent(shares[-1]) < enough:
             shares[0] += shares.pop()
@@ -234,12 +234,15 @@ class Plan:
 
     def _home(self, terms: Sequence[Term], sides: Sides) -> int:
         """The owner of the element in the middle, in the first of the terms that has it."""
-        middle = {label: span[len(span) // 2] for labels, side in zip(self.groups, sides) if side
-                  for label, span in zip(labels, side[len(side) // 2])}
         for term in terms:
-            if term.stored and (holder := term.tiling.locate([middle.get(label, 0) for label in term.labels])[0]) >= 0:
+            if term.stored and (holder := term.tiling.locate(self._middle(term, sides))[0]) >= 0:
                 return int(term.array._owners[holder])
         return -1
+
+    def _middle(self, term: Term, sides: Sides) -> list[int]:
+        middle = {label: span[len(span) // 2] for labels, side in zip(self.groups, sides) if side
+                  for label, span in zip(labels, side[len(side) // 2])}
+        return [middle.get(label, 0) for label in term.labels]
 
     def _spans(self, term: Term, sides: Sides, group: int) -> bool:
         """Whether that side lies in more than one tile of the term."""

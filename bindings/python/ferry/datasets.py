@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import contextlib
+import errno
+import functools
 import inspect
 import itertools
 import math
@@ -12,25 +14,34 @@ from typing import Any, Iterator
 
 import numpy as np
 
-from . import files, job, sharing
+from . import files, job, lost_stores, sharing
+from .agreement import require_agreement
+from .bad_calls import refused_together
 from .errors import ArgumentError, DiskError
 from .global_array import GlobalArray, zeros
 from .late_warnings import after_the_work
+from .saved import SavedArray
 from .tiling import Tiling
 from .unfailing_file import UnfailingFile
 
 PIECE_BYTES = 32 << 20
+_export_step = functools.partial(sharing.share_out, fails_alike=True)
 
 
 @after_the_work
+@refused_together
 def from_dataset(source: Any, **options: Any) -> GlobalArray:
     """Collective. A global array with the elements of a Zarr array, an h5py dataset, a NumPy memmap or a SavedArray,
     which every rank has opened for itself. Each reads only its own tiles, or its share of the source's chunks if those
     are longer, or the tiles irregular or absent. The options are zeros()'s."""
     if source.dtype.hasobject:
         raise TypeError("a global array cannot hold Python objects; convert text or lists to a fixed length first")
-    result = zeros(source.shape, source.dtype.newbyteorder("="), **options)
-    chunk = _chunk_of(source) or ()
+    axes, own_chunk = len(source.shape), _chunk_of(source) or ()
+    result = zeros(source.shape, _type_read_from(source).newbyteorder("="), **options)
+    # The ranks' copies may be chunked differently, and all must divide the work alike.
+    edges = require_agreement("chunks", votes=(*own_chunk, *[0] * axes)[:axes])
+    chunk = (*edges, *(max(length, 1) for length in result.shape[axes:])) if axes and all(edges) else ()
+    source = source._settled() if isinstance(source, GlobalArray) else source
     by_chunks = any(not result._tiling.is_regular or edge > length for edge, length in zip(chunk, result.tile))
 
     def pieces_of(holder: int) -> Iterator[tuple[slice, ...]]:
@@ -38,13 +49,22 @@ def from_dataset(source: Any, **options: Any) -> GlobalArray:
             return itertools.islice(_whole_chunks(result, chunk), holder, None, len(result._owners))
         return (piece for region in result._regions(holder) for piece in _pieces(region, result.dtype.itemsize))
 
+    def read(piece: tuple[slice, ...]) -> Any:
+        """The axes of an element that is an array come last, and the source knows nothing of them."""
+        values = source[piece[:axes]]
+        if np.ma.is_masked(values):
+            raise ValueError("the source has masked elements, which have no value: turn its masking off, or fill them")
+        if (values := np.asarray(values)).dtype.kind in "biufc" and not np.can_cast(values.dtype, result.dtype):
+            raise TypeError(f"the source gives values of {values.dtype}, though its type is {result.dtype}")
+        return values[(..., *piece[axes:])]
+
     def copy(holder: int) -> None:
         for piece in pieces_of(holder):
-            result[piece] = source[piece]
+            result[piece] = read(piece)
 
     try:
         if not by_chunks:  # Those cover the absent tiles too, and a write checks them.
-            result._require_zeros_where_absent(source.__getitem__, source)
+            result._require_zeros_where_absent(read, source)
         result._share_out(("from_dataset",), copy)
     except (ArgumentError, DiskError):  # Every rank gets these.
         result.free()
@@ -53,6 +73,7 @@ def from_dataset(source: Any, **options: Any) -> GlobalArray:
 
 
 @after_the_work
+@refused_together
 def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
     """Collective, and needs the package zarr. Writes a new Zarr array in a folder that all machines share. The options,
     such as `chunks`, Zarr 2's `compressor` or Zarr 3's `compressors` and `shards`, go to Zarr. Each chunk is written by
@@ -64,6 +85,8 @@ def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
     import zarr
 
     path = files.absolute(path)
+    if options.get("chunk_store") is not None:
+        raise ValueError("an export writes nothing outside its own folder, so it takes no `chunk_store`")
     options.pop("overwrite", None)  # The draft is new. But a rank that wakes late in create() would empty it.
     # Zarr 3 has two functions, and neither takes all of the other's options.
     is_classic = options.keys() <= inspect.signature(zarr.create).parameters.keys()
@@ -83,7 +106,7 @@ def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
 
     def write(share: int) -> None:
         files.fill_closed_standard_streams()
-        target = zarr.open_array(_folder_store(draft), mode="r+")
+        target = _reopened(draft, options)
         chunks = Tiling(a.shape, getattr(target, "shards", None) or target.chunks, job.size())
         for region in map(chunks.region_of, chunks.tiles_of(share)):
             target[region] = a.get(region)
@@ -93,15 +116,17 @@ def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
         for folder, _folders, _names in os.walk(draft):
             files.sync(folder)
 
-    token, = sharing.share_out(1, choose_draft, description=("to_zarr", a._name), dtype=np.dtype(np.int64))
+    a = _exported(a)
+    token, = _export_step(1, choose_draft, description=("to_zarr", a._name), dtype=np.dtype(np.int64))
     draft = _draft(path, token)
-    sharing.share_out(1, create)
-    sharing.share_out(job.size(), write)
-    sharing.share_out(1, sync_names)
-    sharing.share_out(1, lambda _: _publish(draft, path))
+    _export_step(1, create)
+    _export_step(job.size(), write)
+    _export_step(1, sync_names)
+    _export_step(1, lambda _: _publish(draft, path))
 
 
 @after_the_work
+@refused_together
 def to_hdf5(a: GlobalArray, path: str | os.PathLike, name: str, **options: Any) -> None:
     """Collective, and needs the package h5py. Writes a new HDF5 file with one dataset of that name. The options, such
     as `chunks` and `compression`, go to h5py.
@@ -113,6 +138,10 @@ def to_hdf5(a: GlobalArray, path: str | os.PathLike, name: str, **options: Any) 
     import h5py
 
     path = files.absolute(path)
+    properties = options.get("dcpl")
+    if options.get("external") or (properties is not None and (
+            properties.get_external_count() or properties.get_layout() == h5py.h5d.VIRTUAL)):
+        raise ValueError("an export writes nothing outside its own file, so its dataset cannot be external or virtual")
 
     def write(_: int) -> int:
         files.fill_closed_standard_streams()
@@ -126,9 +155,41 @@ def to_hdf5(a: GlobalArray, path: str | os.PathLike, name: str, **options: Any) 
         files.sync(_draft(path, token))
         return token
 
-    sharing.share_out(1, lambda _: _require_absent(path), description=("to_hdf5", a._name, name))
-    token, = sharing.share_out(1, write, dtype=np.dtype(np.int64))
-    sharing.share_out(1, lambda _: _publish(_draft(path, token), path))
+    a = _exported(a)
+    _export_step(1, lambda _: _require_absent(path), description=("to_hdf5", a._name, name))
+    token, = _export_step(1, write, dtype=np.dtype(np.int64))
+    _export_step(1, lambda _: _publish(_draft(path, token), path))
+
+
+def _type_read_from(source: Any) -> np.dtype:
+    """A source may unpack its numbers as it reads them, as netCDF does with a scale factor."""
+    if source.dtype.kind not in "biufc" or isinstance(source, (GlobalArray, SavedArray)):
+        return source.dtype
+    sample = np.asarray(source[(slice(0, 0),) * len(source.shape)])
+    return sample.dtype if sample.dtype.kind in "biufc" else source.dtype
+
+
+def _exported(a: Any) -> GlobalArray:
+    """Collective, once the other arguments are checked."""
+    if not isinstance(a, GlobalArray):
+        raise TypeError(f"an export takes a global array, and not a {type(a).__name__}")
+    lost_stores.raise_any(check_all=True)
+    return a._settled()
+
+
+def _reopened(draft: str, options: dict[str, Any]) -> Any:
+    """With those of the options that Zarr does not keep in the array's metadata."""
+    import zarr
+
+    config = options.get("config")
+    wish = config.get("write_empty_chunks") if isinstance(config, dict) else getattr(config, "write_empty_chunks", None)
+    wish = options.get("write_empty_chunks") if wish is None else wish
+    if wish is None:
+        return zarr.open_array(_folder_store(draft), mode="r+")
+    if zarr.__version__.startswith("2."):
+        return zarr.open_array(_folder_store(draft), mode="r+", write_empty_chunks=wish)
+    with zarr.config.set({"array.write_empty_chunks": wish}):
+        return zarr.open_array(_folder_store(draft), mode="r+")
 
 
 def _draft(path: str, token: int) -> str:
@@ -173,7 +234,7 @@ def _publish(draft: str, path: str) -> None:
 
 def _require_absent(path: str) -> None:
     if os.path.lexists(path):
-        raise FileExistsError(f"{path} exists already")
+        raise FileExistsError(errno.EEXIST, f"{path} exists already")
 
 
 def _chunk_of(dataset: Any) -> tuple[int, ...] | None:

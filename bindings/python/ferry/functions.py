@@ -20,7 +20,7 @@ def elementwise(function: Callable[..., Any], *operands: Any) -> GlobalArray:
     """Collective. A new global array of function(*operands), such as np.exp or `lambda x, y: x / (1 + y)`.
 
     An operand is a global array, or a number or local array that is the same on every rank. The function is given
-    NumPy arrays with matching blocks of them, perhaps more than once, and first empty ones to learn the type. It must
+    copies of matching blocks of them, perhaps more than once, and first empty ones to learn the type. It must
     treat each element by itself. A tile that is absent from all arrays stays so, if the function makes zero of zeros.
     """
     arrays = [operand for operand in operands if isinstance(operand, GlobalArray)]
@@ -28,8 +28,19 @@ def elementwise(function: Callable[..., Any], *operands: Any) -> GlobalArray:
         raise TypeError("elementwise() takes a function, and then its operands, with a global array among them")
     if isinstance(function, np.ufunc) and function.nin != len(operands):  # NumPy would store into the next.
         raise TypeError(f"{function.__name__} takes {function.nin} operand(s), and not {len(operands)}")
-    result: GlobalArray = max(arrays, key=lambda array: array.size)._elementwise(function, *operands)
+    applied = function if isinstance(function, np.ufunc) else _on_copies(function, operands)
+    result: GlobalArray = max(arrays, key=lambda array: array.size)._elementwise(applied, *operands)
     return result
+
+
+def _on_copies(function: Callable[..., Any], operands: tuple[Any, ...]) -> Callable[..., Any]:
+    """The function may work in place. A global operand's block is a copy already, but a local one's is a view."""
+    def applied(*blocks: Any) -> Any:
+        return function(*(block.copy() if isinstance(block, np.ndarray) and not isinstance(operand, GlobalArray)
+                          else block for block, operand in zip(blocks, operands)))
+
+    applied.__name__ = str(getattr(function, "__name__", ""))
+    return applied
 
 
 def owner_of(a: GlobalArray, index: Any) -> int | None:

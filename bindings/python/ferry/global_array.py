@@ -29,7 +29,7 @@ from .selection import Selection, point_of
 from .sparsity import digest_of, has_values
 from .swallowed import never_swallowed
 from .tiling import Tiling, checked_present, checked_tile, even_tile
-from .values import assigned, converted, unmasked
+from .values import assigned, converted, terms_and_scale
 
 MAX_DIMENSIONS = _c.DIMENSIONS - 1
 SMALL = 1 << 20  # Bytes.
@@ -61,6 +61,7 @@ class GlobalArray(Arithmetic):
 
     def __init__(self, memory: segment.Segment, dtype: np.dtype, tiling: Tiling, owners: Sequence[int]) -> None:
         self._segment, self._dtype, self._tiling, self._owners = memory, dtype, tiling, owners
+        self._write_blocks = 0  # Open blocks of local_tiles() in which any rank may write.
         vars(self)["__array_ufunc__"] = None  # Ufuncs ask the class. np.ma asks here, or else fetches the whole array.
 
     @property
@@ -115,17 +116,18 @@ class GlobalArray(Arithmetic):
         itemsize = self._dtype.itemsize
         element = (ctypes.c_char * itemsize)()
         lost_stores.raise_any()
-        if holder >= 0:
-            check(persist(_c.lib.ferry_get_strided, element, self._address(holder, offset), _one_row(itemsize), None))
+        if holder < 0:
+            return self._tiling.absent_value(self._dtype)[()], point
+        check(persist(_c.lib.ferry_get_strided, element, self._address(holder, offset), _one_row(itemsize), None))
         return np.frombuffer(element, self._dtype)[0], point
 
     def __getitem__(self, index: Any) -> Any:
         statements.refuse_update_in_place()
         result, point = self._read(index)
         if isinstance(result, np.void):  # A record is a view too, but cannot be made read-only by itself.
-            return read_only(np.array(result))[()]
+            return read_only(lost_stores.for_reading(np.array(result)))[()]
         if isinstance(result, np.ndarray):  # An array refuses `+=` by being read-only.
-            return read_only(result)
+            return read_only(lost_stores.for_reading(result))
         return statements.watched(result, self._element_at(point))
 
     def __setitem__(self, index: Any, values: ArrayLike) -> None:
@@ -145,7 +147,8 @@ class GlobalArray(Arithmetic):
     def accumulate(self, index: Any, values: ArrayLike, scale: complex | None = None, reduction: str = "sum") -> None:
         """Adds scale * values to a[index], exactly once. It loses no other rank's sum, as `a[index] += values` would.
         `reduction` is as in RemoteArray.accumulate(). np.add.at(), np.minimum.at() and np.maximum.at() come here."""
-        terms = converted(unmasked(_local(values)), self.dtype)
+        values, scale = terms_and_scale(_local(values), scale, reduction, self.dtype)
+        terms = converted(values, self.dtype)
         if (point := point_of(index, self._tiling.shape)) is not None and not terms.shape:
             call, last = call_and_last_argument(_c.lib.ferry_accumulate_strided, _c.lib.ferry_combine_strided,
                                                 self._dtype, scale, reduction)
@@ -205,9 +208,8 @@ class GlobalArray(Arithmetic):
     # ---- Collectives: every rank calls them, with the same arguments, and each is a barrier ----
 
     @refused_together
-    @contextlib.contextmanager
     def local_tiles(self, write: bool = False, *,
-                    snapshot: bool = False) -> Iterator[list[tuple[tuple[slice, ...], np.ndarray]]]:
+                    snapshot: bool = False) -> ContextManager[list[tuple[tuple[slice, ...], np.ndarray]]]:
         """Yields this rank's tiles as pairs: an index into the whole array, and an array of those elements.
 
         Every tile is local to one survivor, since they share out those of the ranks that have failed. The arrays are
@@ -220,6 +222,10 @@ class GlobalArray(Arithmetic):
         If one lacks the memory for its tiles, all get NoMemory before the block. An ArgumentError that ends one rank's
         block is raised on all too, unless there is a worse error.
         """
+        return self._block_of_tiles(bool(write), bool(snapshot))
+
+    @contextlib.contextmanager
+    def _block_of_tiles(self, write: bool, snapshot: bool) -> Iterator[list]:
         def open_part(part: RemoteArray) -> ContextManager[np.ndarray]:
             if snapshot:
                 return blocks.snapshot(lambda: survival.finished(survival.started(part.get)), write)
@@ -238,8 +244,12 @@ class GlobalArray(Arithmetic):
                     tiles.append((region, tile))
             return tiles
 
-        with joint_block(self._name, self._owners, open_tiles) as tiles:
-            yield tiles
+        with joint_block(self._name, self._owners, open_tiles, write) as (tiles, is_written):
+            self._write_blocks += is_written
+            try:
+                yield tiles
+            finally:
+                self._write_blocks -= is_written
 
     @refused_together
     def fill(self, value: complex) -> None:
@@ -254,6 +264,7 @@ class GlobalArray(Arithmetic):
                              shortage.whole(part.shape))
 
         self._share_out(("fill", element), store)
+        self._tiling.set_absent_value(element)
 
     @refused_together
     def fill_tiles(self, values_of: Callable[[tuple[slice, ...]], ArrayLike]) -> None:
@@ -268,6 +279,23 @@ class GlobalArray(Arithmetic):
     @staticmethod
     def _new(*arguments: Any, **options: Any) -> Blueprint:
         return Blueprint(*arguments, **options)
+
+    @after_the_work
+    def _settled(self) -> GlobalArray:
+        """Collective. These values, in an array of which any rank can read any tile. Inside a block that writes, only
+        a tile's own rank sees the stores. So there each puts its tiles into a copy."""
+        if not self._write_blocks:
+            return self
+        blueprint = Blueprint(self.shape, self.dtype, tile=self.tile, present=self._tiling.present)
+        copy = blueprint.derived_from(self._tiling).made(("settled", self._name), zeroed=False)
+
+        def send(holder: int) -> None:
+            for block in self._blocks(holder):
+                copy._store(Selection(block, self.shape), self.get((*block, ...)), may_refuse=True)
+
+        self._share_out(None, send)
+        copy._tiling.zero = self._tiling.zero
+        return copy
 
     def _share_out(self, description: tuple | None, work: Callable[[int], Any], dtype: np.dtype | None = None) -> Any:
         """Calls work(holder) for each holder of tiles, as sharing.share_out does."""
@@ -367,9 +395,15 @@ class Blueprint:
         if len(self.shape) > MAX_DIMENSIONS:
             raise ValueError(f"a global array has at most {MAX_DIMENSIONS} dimensions")
         self.tile = None if tile is None else checked_tile(self.shape, tile)
+        self.is_default = tile is None
         self.present = None if present is None else checked_present(self.shape, self.tile, present)
         self.options = {"mirrored": bool(mirrored), "sums": _c.SUMS[_c.choice(sums, _c.SUMS)],
                         "quantum": _c.AllocOptions(quantum=quantum).quantum}
+
+    def derived_from(self, *tilings: Tiling) -> Blueprint:
+        """For tiles that follow from these, and not from the program's `tile`."""
+        self.is_default |= all(tiling.is_default for tiling in tilings)
+        return self
 
     @after_the_work
     def made(self, description: tuple = (), *, zeroed: bool) -> GlobalArray:
@@ -379,16 +413,17 @@ class Blueprint:
             return even_tile(self.shape, len(owners)) if self.tile is None else self.tile
 
         # The ranks need not agree on the survivors yet: a group hears only of its own members' failures.
-        kind = self.shape, self.dtype, self.options, digest_of(self.present)
+        kind = self.shape, self.dtype, self.options, self.is_default, digest_of(self.present)
         wanted = None if zeroed else (kind, tile_for(survival.survivors()))
         if spare := unused.agree_and_free((kind, self.tile, description), wanted):
             memory, tiling, owners = spare
+            tiling.zero = None
             return GlobalArray(memory, self.dtype, tiling, owners)
 
         # A rank that fails during the allocation gets no memory, so the others then begin again without it.
         while True:
             owners = survival.survivors()
-            tiling = Tiling(self.shape, tile_for(owners), len(owners), self.present)
+            tiling = Tiling(self.shape, tile_for(owners), len(owners), self.present, is_default=self.is_default)
             mine = tiling.room_of(owners.index(job.rank())) * self.dtype.itemsize
             memory = survival.collective(segment.alloc, mine, np.uint8, **self.options)
             if survival.survivors() == owners:

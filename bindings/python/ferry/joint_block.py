@@ -20,10 +20,11 @@ _TOO_MANY = 2**62  # No array has as many elements.
 
 
 @contextlib.contextmanager
-def joint_block(name, owners, open_accesses):
-    """Yields open_accesses(stack, workers). `workers` has the survivor that stands for each of `owners`."""
+def joint_block(name, owners, open_accesses, write):
+    """Yields open_accesses(stack, workers), and whether any rank may `write`. `workers` has the survivor that stands for
+    each of `owners`."""
     losses = []  # Of earlier writes. The block's end raises them.
-    _before_the_work(losses, agreement.require_agreement, "local_tiles", name)
+    is_written, = _before_the_work(losses, agreement.require_agreement, "local_tiles", name, votes=[write])
     workers = sharing.workers_of(owners)
     with contextlib.ExitStack() as accesses:
         opened, error = _outcome(open_accesses, accesses, workers)
@@ -32,7 +33,7 @@ def joint_block(name, owners, open_accesses):
                 postpone(loss)
             _raise(worst, error)
         try:
-            yield opened
+            yield opened, is_written
         except (Lost, ArgumentError) as raised:
             error = raised
         _end(name, workers, accesses, losses, error)

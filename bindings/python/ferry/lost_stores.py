@@ -1,8 +1,9 @@
-"""Notices a store into what np.asarray() gave, which would never reach the remote memory.
+"""Notices a store into a copy that nobody will put back, and which would never reach the remote memory.
 
-That is a plain ndarray, and some versions of NumPy let np.add.at() and its like ignore that it is read-only. ufunc_at.py
-refuses those, unless the program took the method before it imported ferry. Nothing shows such a store as it happens. So
-the copy's checksum is taken again when its last view goes, or when the job ends.
+Such copies are read-only, but that does not stop every store. A view that was made inside a block stays writeable after
+it. And some versions of NumPy let np.add.at() and its like ignore the flag: ufunc_at.py refuses those, unless the program
+took the method before it imported ferry. Nothing shows such a store as it happens. So the copy's checksum is taken
+again when its last view goes, before a save or an export, and when the job ends.
 """
 
 import sys
@@ -11,19 +12,37 @@ import zlib
 
 import numpy as np
 
-from .read_only import read_only
-from .ufunc_at import FLAG_IS_IGNORED
+from .read_only import freeze, read_only
+from .ufunc_at import FLAG_IS_IGNORED, WAS_TAKEN_EARLIER
 
-_checks: dict = {}  # By the id of a copy that is still referred to.
+_watched: dict = {}  # By the id of a copy that is still referred to: the copy, its checksum, and its last check.
 _found: list = []
 
 
-class _Shown:
-    """The base of a watched copy and its views. It is no buffer, so NumPy lets nobody make them writeable."""
+class Loan:
+    """The base of the arrays that show a C-contiguous copy, which lives as long as any of them. It is no buffer, so
+    NumPy lets nobody make them writeable again."""
 
     def __init__(self, values):
         self._values = values
-        self.__array_interface__ = dict(version=3, data=(values.ctypes.data, True), shape=(values.nbytes,), typestr="u1")
+        self.__array_interface__ = dict(version=3, data=(values.ctypes.data, False), shape=(values.nbytes,), typestr="u1")
+
+    def array(self):
+        return np.asarray(self).view(self._values.dtype).reshape(self._values.shape)
+
+    def end(self, array):
+        """From now on a store into that array is refused, or else noticed."""
+        freeze(array).base.flags.writeable = False
+        if (key := id(self._values)) not in _watched:
+            last_check = weakref.finalize(self, _check_for_the_last_time, key)
+            last_check.atexit = False
+            _watched[key] = self._values, _checksum(self._values), last_check
+        return array
+
+
+def for_reading(values):
+    """A copy that the program may only read."""
+    return _under_watch(values) if WAS_TAKEN_EARLIER else freeze(values)
 
 
 def as_array(fetched, dtype, copy):
@@ -33,21 +52,24 @@ def as_array(fetched, dtype, copy):
         return values
     if not FLAG_IS_IGNORED or values.dtype != fetched.dtype or values.size == 0 or _is_for_scipy():
         return read_only(values)
-    values = np.asarray(values, order="C")
-    shown = _Shown(values)
-    _checks[id(values)] = weakref.finalize(shown, _check, values, _checksum(values))
-    _checks[id(values)].atexit = False
-    return read_only(np.asarray(shown).view(values.dtype).reshape(values.shape))
+    return read_only(_under_watch(values))
 
 
 def raise_any(*, check_all=False):
     if check_all:
-        for check in list(_checks.values()):
-            check()
+        for values, checksum, last_check in list(_watched.values()):
+            if _checksum(values) != checksum:
+                last_check()
     if _found:
         _found.clear()
-        raise ValueError("an earlier store into a read-only copy from np.asarray(), as by np.add.at(), never reached the "
-                         "remote memory: use accumulate(), or get() for a copy that may be changed")
+        raise ValueError("an earlier store into a read-only copy never reached the remote memory. It came from np.add.at() "
+                         "or its like, or through a view that was kept past its block: store inside the block, use "
+                         "accumulate(), or get() for a copy that may be changed")
+
+
+def _under_watch(values):
+    loan = Loan(np.asarray(values, order="C"))
+    return loan.end(loan.array())
 
 
 def _is_for_scipy():
@@ -58,9 +80,9 @@ def _is_for_scipy():
     return package == "scipy"
 
 
-def _check(values, checksum):
-    _checks.pop(id(values), None)
-    if _checksum(values) != checksum:
+def _check_for_the_last_time(key):
+    values, checksum, _ = _watched.pop(key, [None] * 3)
+    if values is not None and _checksum(values) != checksum:
         _found.append(True)
 
 

@@ -57,7 +57,7 @@ class Points:
         found: NDArray[Any] = self._patiently(self._elements.get, row)
         if self._present is ...:
             return found
-        result = np.zeros(self._shape + row, self._array.dtype)
+        result = np.full(self._shape + row, self._array._tiling.absent_value(self._array.dtype))
         result[self._present] = found
         return result
 

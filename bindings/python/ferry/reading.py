@@ -51,7 +51,7 @@ class Reading(NoValue):
         while len(self._under_way) < WINDOW and (piece := next(rest, None)):
             remote, part = piece
             if remote is None:
-                self._block[part] = np.zeros((), self._block.dtype)
+                self._block[part] = self._array._tiling.absent_value(self._block.dtype)
             else:
                 self._under_way.append(survival.started(remote._get_into, self._block[part]))
             self._started += 1

@@ -18,7 +18,7 @@ from .indices import REDUCTIONS, coordinates
 from .patience import persist_in_a_pool
 from .request import run, run_get
 from .signals import Signals
-from .values import RemoteValues, converted, unmasked
+from .values import RemoteValues, converted, terms_and_scale, unmasked
 
 
 class RemoteArray(RemoteValues, Signals):
@@ -105,7 +105,8 @@ class RemoteArray(RemoteValues, Signals):
                    wait: bool = True) -> Any:
         """Adds scale * values, exactly once, and atomically for each element. With the reduction "min" or "max", it
         leaves the least or the greatest of each element and its value instead."""
-        data = self._operand(unmasked(values), self.shape)
+        values, scale = terms_and_scale(values, scale, reduction, self.dtype)
+        data = self._operand(values, self.shape)
         call, last = call_and_last_argument(lib.ferry_accumulate_strided, lib.ferry_combine_strided, self.dtype, scale,
                                             reduction)
         arguments = (self._address, self._pointer(data), self._patch(), _c.type_of(self.dtype), last)
@@ -126,7 +127,8 @@ class RemoteArray(RemoteValues, Signals):
     def accumulate_at(self, indices: Any, values: ArrayLike, scale: complex | None = None, reduction: str = "sum", *,
                       wait: bool = True) -> Any:
         offsets = self._offsets(indices)
-        data = self._operand(unmasked(values), offsets.shape)
+        values, scale = terms_and_scale(values, scale, reduction, self.dtype)
+        data = self._operand(values, offsets.shape)
         call, last = call_and_last_argument(lib.ferry_accumulate_vector, lib.ferry_combine_vector, self.dtype, scale,
                                             reduction)
         return run(call, (*self._pieces(offsets, data), _c.type_of(self.dtype), last), data, returns=False, wait=wait)

@@ -15,13 +15,12 @@ from . import _c
 from ._c import lib
 from .errors import check
 from .remote import strides_of
-from .segment import Segment
+from .segment import ALONE, OPTIONAL, Segment
 from .selection import Selection
 from .swallowed import never_swallowed
 from .tiling import Tiling
 from .values import FixedAttributes, NoValue
 
-OPTIONAL, ALONE = 1, 2  # The flags of ferry_saved_open.
 MOST_AT_ONCE = 4 << 20  # Bytes, the gaps between the elements included.
 LONG_GAP = 256 << 10  # One that is quicker to skip than to read.
 
@@ -68,6 +67,8 @@ class SavedArray(NoValue):
             if holder >= 0:
                 self._read(self._owners[holder], self._start + offset * itemsize,
                            [stride * itemsize for stride in strides], block[(*in_block, ...)])
+            else:
+                block[(*in_block, ...)] = self._tiling.absent_value(self.dtype)
         return selection.result_of(block)
 
     @never_swallowed

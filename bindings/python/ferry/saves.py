@@ -1,20 +1,18 @@
 """Checkpoints: several arrays and some of the program's state, saved in one step, for a job of any size or for none.
 
-The library saves the segments, and beside them a description in JSON of what was passed. Nothing is pickled, so
-loading a save runs no code from it.
+The library saves the segments, and beside them a description in JSON of what was passed. After a null come the notes of
+state.py, which the library does not compare (src/lib/saves/compared_state.h).
 """
 
 from __future__ import annotations
 
-import base64
 import json
 import os
-import re
 from typing import Any, Callable
 
 import numpy as np
 
-from . import _c, job, survival
+from . import _c, job, lost_stores, survival
 from ._c import lib
 from .bad_calls import refused_by_its_team, refused_together
 from .datasets import from_dataset
@@ -22,16 +20,14 @@ from .errors import ArgumentError, DiskError, NoMemory, check
 from .format_1 import labelled_array
 from .global_array import GlobalArray
 from .late_warnings import after_the_work
-from .packing import pack, unpack
-from .read_only import ReadOnlyArray
 from .saved import OpenSave, SavedArray, SavedSegment
 from .segment import Segment
-from .tiling import Tiling, even_tile
+from .state import Notes, decode as _decode, encode as _encode
+from .tiling import Tiling
 
-MARK = b"ferry Python save 2\n"
-PADDED_MARK = b"ferry Python save 1\n"  # In these saves every tile has the room of a whole one.
-PLAIN = (type(None), bool, int, float, str)
-SURROGATE_PAIR = re.compile("[\ud800-\udbff][\udc00-\udfff]")  # JSON would make one character of the two.
+MARK = b"ferry Python save 3\n"
+# Neither has notes, or says whether tiles were chosen. In the first, every tile has the room of a whole one.
+EARLIER_MARKS = b"ferry Python save 1\n", b"ferry Python save 2\n"
 
 
 @refused_by_its_team
@@ -66,7 +62,7 @@ def load(path: str | os.PathLike, *, missing_ok: bool = False) -> Any:
     made = []
 
     def bring_back(stored: SavedArray | SavedSegment) -> GlobalArray | Segment:
-        made.append(_load_array(stored) if isinstance(stored, SavedArray) else survival.collective(stored._restore))
+        made.append(_load_array(stored) if isinstance(stored, SavedArray) else _load_segment(stored))
         return made[-1]
 
     try:
@@ -84,51 +80,66 @@ def open_save(path: str | os.PathLike) -> Any:
 
 
 def write(path: str | os.PathLike, contents: Any) -> None:
-    handles, state = described(contents)
+    lost_stores.raise_any(check_all=True)
+    handles, state = described(contents, by_one_team=True)
     arguments = handles, len(handles), state, len(state), _c.path(path)
     survival.collective(lambda: check(lib.ferry_save_all(*arguments)))
 
 
-def described(contents: Any) -> tuple[Any, bytes]:
-    """The segments and the state, as the library takes them."""
+def described(contents: Any, *, by_one_team: bool = False) -> tuple[Any, bytes]:
+    """The segments and the state, as the library takes them. At an entry point several groups describe their own
+    segments, and must do so alike."""
     stored: list = []
-    tree = _encode(contents, stored)
-    state = MARK + json.dumps([list(map(_describe, stored)), tree]).encode()
+    tree = _encode(contents, stored, notes := Notes())
+    values = json.dumps([[_describe(item, by_one_team) for item in stored], tree])
+    state = MARK + f"{values}\0{json.dumps(notes.taken)}".encode()
     segments = [getattr(item, "_segment", item) for item in stored]
     return (_c.Handle * len(segments))(*(segment._handle for segment in segments)), state
 
 
 def _load_array(stored: SavedArray) -> GlobalArray:
     tiling = stored._tiling
-    was_default = tiling.is_regular and tiling.tile == even_tile(tiling.shape, tiling.holders)
-    return from_dataset(stored, tile=None if was_default else tiling.tile, present=tiling.present, **stored._options())
+    array = from_dataset(stored, tile=None if tiling.is_default else tiling.tile, present=tiling.present,
+                         **stored._options())
+    array._tiling.zero = tiling.zero
+    return array
 
 
-def _describe(item: GlobalArray | Segment) -> dict:
+def _load_segment(stored: SavedSegment) -> Segment:
+    segment = survival.collective(stored._restore)
+    segment._note_away(job.failed_ranks())
+    return segment
+
+
+def _describe(item: GlobalArray | Segment, by_one_team: bool) -> dict:
     dtype = _encode(np.empty(0, item.dtype), [])
     if isinstance(item, Segment):  # Ranks may differ in the first length, which follows from the size of the part.
         shape = (0, *item._shape[1:]) if item._shape and all(item._shape[1:]) else item._shape
-        return {"dtype": dtype, "shape": shape, "away": item._away}
+        return {"dtype": dtype, "shape": shape, "away": item._away if by_one_team or not item._is_of_a_group else None}
     present = item._tiling.present
     return {"dtype": dtype, "shape": item.shape, "tile": item.tile, "owners": list(item._owners),
-            "padded": item._tiling.padded, "present": None if present is None else _encode(present, [])}
+            "padded": item._tiling.padded, "present": None if present is None else _encode(present, []),
+            "default": item._tiling.is_default, "zero": _encode(item._tiling.zero, [])}
 
 
 def _tiling_of(description: dict) -> Tiling:
     tile = tuple(tuple(edge) if isinstance(edge, list) else edge for edge in description["tile"])
-    return Tiling(tuple(description["shape"]), tile, len(description["owners"]), _decode(description.get("present"), []),
-                  description.get("padded", True))
+    tiling = Tiling(tuple(description["shape"]), tile, len(description["owners"]), _decode(description.get("present"), []),
+                    description.get("padded", True), description.get("default", False))
+    tiling.zero = _decode(description.get("zero"), [])
+    return tiling
 
 
 def contents_of(path: Any, saved: OpenSave, use: Callable) -> Any:
-    if (mark := bytes(saved.state[:len(MARK)])) not in (MARK, PADDED_MARK):
+    if (mark := bytes(saved.state[:len(MARK)])) not in (MARK, *EARLIER_MARKS):
         if mark.startswith(MARK[:-2]):
             raise DiskError(f"{path} was written by a later version of ferry")
         if (array := labelled_array(saved)) is not None:
             return use(array)
         raise ValueError(f"{path} holds a segment and not a global array; use ferry.restore()")
+    values, _, notes = str(saved.state[len(MARK):], "ascii").partition("\0")
     # By default all NaNs would be one object, and so one key.
-    descriptions, tree = json.loads(str(saved.state[len(MARK):], "ascii"), parse_constant=float)
+    descriptions, tree = json.loads(values, parse_constant=float)
     stored = []
     for index, description in enumerate(descriptions):
         dtype, shape = _decode(description["dtype"], []).dtype, tuple(description["shape"])
@@ -136,50 +147,4 @@ def contents_of(path: Any, saved: OpenSave, use: Callable) -> Any:
             stored.append(use(SavedArray(saved, index, dtype, _tiling_of(description), description["owners"])))
         else:
             stored.append(use(SavedSegment(saved, index, dtype, shape, description.get("away"))))
-    return _decode(tree, stored)
-
-
-def _encode(value: Any, stored: list) -> Any:
-    """Plain values stand for themselves, and any other for a pair of its kind and its contents. A subclass is refused,
-    since it would come back as something else."""
-    kind = type(value)
-    if kind is str and SURROGATE_PAIR.search(value):
-        return ["text", base64.b64encode(value.encode(errors="surrogatepass")).decode()]
-    if kind in PLAIN:
-        return value
-    if kind in (GlobalArray, Segment):
-        if not any(item is value for item in stored):
-            stored.append(value)
-        return ["stored", [item is value for item in stored].index(True)]
-    if kind in (list, tuple):
-        return [kind.__name__, [_encode(item, stored) for item in value]]
-    if kind is dict:
-        return ["dict", [_encode(pair, stored) for pair in value.items()]]
-    if kind is complex:
-        return ["complex", [value.real, value.imag]]
-    if kind is bytes:
-        return ["bytes", base64.b64encode(value).decode()]
-    if kind in (np.str_, np.bytes_) and len(np.array(value)[()]) != len(value):
-        raise ValueError("a NumPy string would lose the nulls at its end; use a str or bytes")
-    is_scalar = isinstance(value, np.generic) and kind is value.dtype.type
-    if is_scalar or kind is np.ndarray or isinstance(value, ReadOnlyArray):
-        return ["scalar" if is_scalar else "array", base64.b64encode(pack(value)).decode()]
-    raise TypeError(f"a {kind.__name__} cannot be saved; use numbers, strings, arrays, lists, tuples and dicts")
-
-
-def _decode(tree: Any, stored: list) -> Any:
-    if not isinstance(tree, list):
-        return tree
-    kind, contents = tree
-    if kind == "stored":
-        return stored[contents]
-    if kind in ("list", "tuple", "dict"):
-        return {"list": list, "tuple": tuple, "dict": dict}[kind](_decode(item, stored) for item in contents)
-    if kind == "complex":
-        return complex(*contents)
-    if kind == "bytes":
-        return base64.b64decode(contents)
-    if kind == "text":
-        return base64.b64decode(contents).decode(errors="surrogatepass")
-    values = unpack(base64.b64decode(contents))
-    return values if kind == "array" else values[()]
+    return _decode(tree, stored, json.loads(notes or "[]"))

@@ -13,7 +13,7 @@ from ._c import lib
 from .indices import integers
 from .remote import call_and_last_argument, operand
 from .request import run, run_get
-from .values import unmasked
+from .values import terms_and_scale
 
 
 class Elements:
@@ -38,9 +38,10 @@ class Elements:
         return self._write(lib.ferry_scatter, values, self._dtype.itemsize, wait=wait)
 
     def accumulate(self, values: ArrayLike, scale: complex | None, reduction: str, *, wait: bool = True) -> Any:
+        values, scale = terms_and_scale(values, scale, reduction, self._dtype)
         call, last = call_and_last_argument(lib.ferry_scatter_accumulate, lib.ferry_scatter_combine, self._dtype, scale,
                                             reduction)
-        return self._write(call, unmasked(values), _c.type_of(self._dtype), last, wait=wait)
+        return self._write(call, values, _c.type_of(self._dtype), last, wait=wait)
 
     def _write(self, call: Callable[..., int], values: ArrayLike, *rest: Any, wait: bool) -> Any:
         data = operand(values, self._dtype, self.shape)

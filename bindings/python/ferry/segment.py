@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import ctypes
+import json
 import math
 import operator
 import os
@@ -12,7 +13,7 @@ from typing import Iterator, Sequence
 import numpy as np
 from numpy.typing import DTypeLike
 
-from . import _c, blocks, job
+from . import _c, blocks, job, lost_stores
 from ._c import lib
 from .bad_calls import refused_by_its_team, refused_together
 from .errors import check, with_message
@@ -20,6 +21,9 @@ from .missing_part import MissingPart
 from .remote import RemoteArray, strides_of
 from .scattering import Scattering
 from .values import NoValue
+
+OPTIONAL, ALONE = 1, 2  # The flags of ferry_saved_open.
+AWAY_MARK = b"ferry Python segment, made without the ranks "
 
 
 class Segment(NoValue, Scattering):
@@ -29,6 +33,7 @@ class Segment(NoValue, Scattering):
     __array_function__ = NoValue._refuse
     _handle: _c.Handle
     _away: list[int] | None  # The ranks that missed its allocation. If that is unknown, any with an empty part may have.
+    _is_of_a_group = False
 
     def __init__(self, shape, dtype, away=None):
         vars(self).update(_handle=_c.Handle(), _shape=shape, dtype=dtype, _away=away)
@@ -42,9 +47,13 @@ class Segment(NoValue, Scattering):
             if nbytes.value % strides[0]:
                 raise ValueError(f"rank {rank}'s {nbytes.value} bytes are not rows of {self.dtype} {shape[1:]}")
             shape = (nbytes.value // strides[0], *shape[1:])
-        is_missing = job.has_caught_up and not nbytes.value and (self._away is None or rank in self._away)
+        is_missing = not nbytes.value and (self._away is None or rank in self._away)
         kind = MissingPart if is_missing else RemoteArray
         return kind(_c.Address(self._handle, rank, 0), self.dtype, shape, strides)
+
+    def _note_away(self, ranks: list[int]) -> None:
+        if self._away is not None:
+            self._away = sorted({*self._away, *ranks})
 
     def __iter__(self) -> Iterator[RemoteArray]:
         return (self[rank] for rank in range(lib.ferry_size() or 1))  # Outside a job the first one raises.
@@ -73,8 +82,9 @@ class Segment(NoValue, Scattering):
     def save(self, path: str | os.PathLike) -> None:
         """Collective. Writes every rank's array under a folder that all machines share, in place of its last save.
         It may raise NotSaved, as ferry.save() does."""
-        folder = _c.path(path)
-        check(lib.ferry_save(self._handle, folder))
+        state = b"" if self._away is None else AWAY_MARK + json.dumps(self._away).encode()
+        lost_stores.raise_any(check_all=True)
+        check(lib.ferry_save_all(self._handle, 1, state, len(state), _c.path(path)))
 
     @refused_by_its_team
     def free(self) -> None:
@@ -120,9 +130,9 @@ def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: boo
     segment = Segment(shape, dtype)
     status = with_message(lib.ferry_alloc(nbytes, options, segment._handle) if ranks is None
                           else lib.ferry_alloc_group(ranks, len(ranks), nbytes, options, segment._handle))
-    # Who is away differs between smaller groups, whose segments an entry point must describe alike.
-    if ranks is None or len(ranks) == job.size():
-        segment._away = job.failed_ranks()
+    segment._is_of_a_group = ranks is not None and len(ranks) < job.size()
+    segment._away = [] if ranks is None else list(set(range(job.size())) - set(ranks))
+    segment._note_away(job.failed_ranks())
     return check(status, segment)
 
 
@@ -131,7 +141,28 @@ def restore(path: str | os.PathLike, shape: int | Sequence[int] = 0, dtype: DTyp
     """Collective, in a job of as many ranks. A saved Segment. A save holds bytes, so name the shape and type again;
     shape[0] does not matter, since each rank's follows from the size of its part."""
     folder, segment = _c.path(path), Segment(*layout(shape, dtype)[:2])
-    return check(lib.ferry_restore(folder, segment._handle), segment)
+    status = with_message(lib.ferry_restore(folder, segment._handle))
+    if segment._handle.id:
+        segment._away = _away_from(folder) if _has_empty_part(segment) else []
+        segment._note_away(job.failed_ranks())
+    return check(status, segment)
+
+
+def _has_empty_part(segment: Segment) -> bool:
+    nbytes = ctypes.c_size_t()
+    return any(lib.ferry_segment_size(segment._handle, rank, nbytes) or not nbytes.value for rank in range(job.size()))
+
+
+def _away_from(folder: bytes) -> list[int] | None:
+    """What Segment.save() has noted there."""
+    saved = ctypes.POINTER(_c.Saved)()
+    if lib.ferry_saved_open(folder, ALONE, saved) or not saved:
+        return None
+    size = saved.contents.state_bytes
+    is_noted = size > len(AWAY_MARK) and ctypes.string_at(saved.contents.state, len(AWAY_MARK)) == AWAY_MARK
+    note = ctypes.string_at(saved.contents.state, size)[len(AWAY_MARK):] if is_noted else b"null"
+    lib.ferry_saved_close(saved)
+    return json.loads(note)
 
 
 def buffer(shape: int | Sequence[int], dtype: DTypeLike = float) -> np.ndarray:

@@ -1,8 +1,12 @@
 """Work that the survivors share out, and do again for a rank that fails."""
 
+from __future__ import annotations
+
+from typing import Any, Callable, Sequence
+
 import numpy as np
 
-from . import job, shortage
+from . import job, joint_errors, shortage
 from .agreement import require_agreement
 from .errors import Error, Inexact, class_of, status_of
 from .late_warnings import after_the_work, hold
@@ -10,7 +14,7 @@ from .survival import collective, survivors
 from .swallowed import Unswallowable
 
 
-def workers_of(owners):
+def workers_of(owners: Sequence[int]) -> list[int]:
     """The survivor that stands for each of `owners`: itself, unless it has failed."""
     alive = survivors()
     failed = set(owners) - set(alive)
@@ -18,21 +22,25 @@ def workers_of(owners):
 
 
 @after_the_work
-def share_out(count, work, *, owners=None, description=(), dtype=None):
+def share_out(count: int, work: Callable[[int], Any], *, owners: Sequence[int] | None = None, description: Any = (),
+              dtype: np.dtype[Any] | None = None, fails_alike: bool = False) -> Any:
     """Collective. Calls work(i) for each i below `count`, on owners[i] if it lives, and again if its rank fails.
 
     So `work` must be safe to repeat. It begins after every rank has entered with the same description, and its writes
-    are visible on return. If it raises on one rank, this raises on all. With a `dtype`, every rank gets the array of
-    what `work` returned, bit for bit, whoever computed it. The description is None if the ranks have just agreed.
+    are visible on return. With a `dtype`, every rank gets the array of what `work` returned, bit for bit, whoever
+    computed it. The description is None if the ranks have just agreed.
+
+    If `work` raises on one rank, this raises on all. That rank keeps its own error, unless the call `fails_alike`.
     """
     if description is not None:
         require_agreement(count, description)
     owners = owners or [item % job.size() for item in range(count)]
     itemsize = 0 if dtype is None else dtype.itemsize
     results = np.zeros(1 + -(-count * itemsize // 8), np.int64)  # The first word counts the ranks that raised.
-    left = range(count)
+    left: Sequence[int] = range(count)
+    error: Exception | None = None
     while left:
-        workers, mine, error = workers_of(owners), np.zeros_like(results), None
+        workers, mine = workers_of(owners), np.zeros_like(results)
         try:
             for item in left:
                 if workers[item] == job.rank():
@@ -46,10 +54,19 @@ def share_out(count, work, *, owners=None, description=(), dtype=None):
             mine[0], error = 1, raised.error
         except Exception as raised:
             mine[0], error = 1, raised
-        results += collective(shortage.repeated, job.allreduce, mine)  # Each byte comes from one survivor, or from none.
-        if results[0]:
-            status = collective(shortage.repeated, job.allreduce, status_of(error), "max")
-            raise error or class_of(status)("another rank could not do its share of this call")
+        try:
+            results += collective(shortage.repeated, job.allreduce, mine)  # Each byte comes from one survivor at most.
+            if results[0] and fails_alike:
+                raise joint_errors.error_for(_highest(joint_errors.code_of(error)), error) from error
+            if results[0]:
+                status = _highest(status_of(error))
+                raise error or class_of(status)(joint_errors.ELSEWHERE)
+        finally:
+            error = None  # Its traceback has this frame. The cycle would keep the callers' arrays from being freed.
         alive = set(survivors())
         left = [item for item in left if workers[item] not in alive]
     return results[1:].view(np.uint8)[:count * itemsize].view(dtype) if itemsize else None
+
+
+def _highest(vote: int) -> int:
+    return int(collective(shortage.repeated, job.allreduce, vote, "max"))

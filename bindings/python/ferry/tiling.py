@@ -21,16 +21,35 @@ class Tiling:
     Of any other, each holder gets one run of tiles, with about as many elements as the others. A holder stores its
     tiles one after another, each in C order. If they are `padded`, each has the room and the strides of a whole one.
     Saves hold the holders' parts as they are, so none of these rules may change.
+
+    A tiling `is_default` if the program has not chosen it, for this array or for one from which it was computed.
     """
 
-    def __init__(self, shape, tile, holders, present=None, padded=False):
+    def __init__(self, shape, tile, holders, present=None, padded=False, is_default=False):
         self.shape, self.tile, self.holders, self.present = shape, tile, holders, present
+        self.is_default, self._spread = is_default, {}
+        self.zero = None  # What absent tiles read as, if that has a negative sign.
         self.starts = starts_of(shape, tile)
         self.grid = tuple(map(len, self.starts))
         self.is_regular = present is None and not any(isinstance(edge, tuple) for edge in tile)
         # Then addresses are a matter of arithmetic, and need no table.
         self.padded = padded or self.is_regular and (not any(map(operator.mod, shape, tile))
                                                      or math.prod(self.grid) > MOST_TILES)
+
+    def absent_value(self, dtype):
+        return np.zeros((), dtype) if self.zero is None else np.array(self.zero, dtype)
+
+    def set_absent_value(self, value):
+        """From an array of one element. Anything but a zero of floats stands for the plain zero."""
+        is_signed = self.present is not None and value.dtype.kind in "fc" and not value.any() and (
+            np.signbit(value.real) | np.signbit(value.imag)).any()
+        self.zero = value.astype(complex if value.dtype.kind == "c" else float).item() if is_signed else None
+
+    def spread_over(self, ranks):
+        """The same tiles as a job of that size holds them if no rank has failed. Sums are grouped by that."""
+        if ranks != self.holders and ranks not in self._spread:
+            self._spread[ranks] = Tiling(self.shape, self.tile, ranks, self.present)
+        return self._spread.get(ranks, self)
 
     def tiles_of(self, holder):
         """The numbers of the tiles of the holder with that position, in the order in which it stores them."""

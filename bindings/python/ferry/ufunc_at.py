@@ -10,11 +10,13 @@ import contextlib
 import ctypes
 import gc
 import sys
+import types
 import weakref
 
 import numpy as np
 
 ADVICE = "this array is read-only: add to remote memory with accumulate()"
+FROZEN_BY_PYTHON = 1000  # Python 3.12 starts with some hundreds of frozen objects. gc.freeze() adds many thousands.
 
 _guarded: weakref.WeakValueDictionary = weakref.WeakValueDictionary()  # By id: arrays that are no view of another.
 
@@ -91,6 +93,14 @@ def _replace_method(kind, name, method):
         ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyType_Modified", ctypes.pythonapi))(kind)
 
 
+def _was_taken_earlier():
+    """Whether anything may still refer to NumPy's own method, bound or not. Frozen objects cannot be searched."""
+    methods = (item for item in gc.get_objects() if issubclass(type(item), types.BuiltinMethodType))
+    is_bound = (method.__name__ == "at" and isinstance(method.__self__, np.ufunc) for method in methods)
+    return any(is_bound) or len(gc.get_referrers(np.ufunc.at)) > 1 or gc.get_freeze_count() > FROZEN_BY_PYTHON
+
+
 FLAG_IS_IGNORED = _flag_is_ignored()
+WAS_TAKEN_EARLIER = FLAG_IS_IGNORED and _was_taken_earlier()
 if FLAG_IS_IGNORED:
     _replace_method(np.ufunc, "at", _Checked(np.ufunc.at))

@@ -130,6 +130,20 @@ def converted(values, dtype):
     return result
 
 
+def terms_and_scale(values, scale, reduction, dtype):
+    """Those of an accumulate. The library multiplies in the target's type. So where NumPy would use a wider one, the
+    product is taken here: a factor need not fit where the product does."""
+    values = unmasked(values)
+    if scale is None or reduction != "sum" or dtype.kind not in "fc":
+        return values, scale
+    values, factor = np.asarray(values), np.broadcast_to(unmasked(scale), ())
+    number = scale if type(scale) in (int, float, complex) else factor[()]
+    are_numbers = values.dtype.kind in "biufc" and factor.dtype.kind in "biufc"
+    if not are_numbers or np.can_cast(widest := np.result_type(values.dtype, dtype, number), dtype):
+        return values, factor
+    return np.multiply(values, number, dtype=widest), None
+
+
 def assigned(values, dtype):
     """What an ndarray of that type stores for them. It checks NumPy's scalars, which np.asarray() would only cast."""
     if values is np.ma.masked:

@@ -4,6 +4,7 @@
 #include "lib/api/saves.h"
 #include "lib/api/segments.h"
 #include "lib/api/watched.h"
+#include "lib/saves/compared_state.h"
 
 namespace ferry {
 namespace {
@@ -28,7 +29,7 @@ struct EntryCall {
     if (refusal != FERRY_OK) return;
     handles = {segments, std::size_t(count)};
     state = {static_cast<const std::byte*>(own), own_bytes};
-    signature = signature_of("admit", count, checksum_of(state));
+    signature = signature_of("admit", count, checksum_of(compared_part(state)));
     for (const ferry_segment handle : handles) {
       Segment* segment = nullptr;
       if (handle.id != 0) refusal = std::max(refusal, client.find(handle, segment));

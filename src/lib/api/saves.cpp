@@ -7,6 +7,7 @@
 #include "lib/api/collective.h"
 #include "lib/api/segments.h"
 #include "lib/api/watched.h"
+#include "lib/saves/compared_state.h"
 #include "lib/saves/missed_saves.h"
 #include "lib/saves/restore.h"
 #include "lib/saves/save.h"
@@ -54,7 +55,7 @@ Status save(Client& client, const char* path, const ferry_segment* handles, int 
   if (const Status status = listed.empty() ? FERRY_OK : find_together(client, listed[0], first)) return status;
   const Team& team = first ? first->team : client.world;
   const std::uint64_t signature =
-      signature_of("save", hash_of(path), checksum_of(std::as_bytes(listed)), checksum_of(own));
+      signature_of("save", hash_of(path), checksum_of(std::as_bytes(listed)), checksum_of(compared_part(own)));
   return collective(client, team, signature, [&](Rounds& rounds) {
     rounds.refuse(std::max(check_path(path), require(is_sound, "a pointer is null, or the count is negative")));
     std::vector<const Segment*> segments;

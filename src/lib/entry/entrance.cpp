@@ -1,6 +1,7 @@
 #include "lib/entry/entrance.h"
 
 #include "lib/entry/group_records.h"
+#include "lib/saves/compared_state.h"
 
 namespace ferry {
 namespace {
@@ -196,7 +197,8 @@ Status Entrance::take_over_record() try {
 }
 
 Status Entrance::enter(const Luggage& luggage, const Team& world) {
-  if (!has_caught_up_ || luggage != luggage_)
+  if (!has_caught_up_ || luggage.named != luggage_.named ||
+      !std::ranges::equal(compared_part(luggage.state), compared_part(luggage_.state)))
     return turn_away(
         explain(FERRY_ERR_ARGUMENT, "a newcomer must pass the very segments and state that ferry_catch_up gave it"));
   if (pool_has_door_) {

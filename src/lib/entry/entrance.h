@@ -23,7 +23,6 @@ class Entrance {
   struct Luggage {
     std::vector<SegmentId> named;
     std::vector<std::byte> state;
-    bool operator==(const Luggage&) const = default;
   };
   struct OpenPool {
     Bytes plan;
