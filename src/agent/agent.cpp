@@ -207,8 +207,12 @@ void Agent::on_rank_exit(std::uint32_t local_rank) {
   for (const auto& lane : lanes_) lane->ring();
 }
 
+// The answer is for the process that asks, and not for the next one in its seat.
 void Agent::dial_for(Rank rank, DialRequest request) {
-  const auto answer = [=, this](Fd socket, const auto& key) { rank_listener_.answer(rank, request, socket, key); };
+  const LocalRank* seat = &file_.memory().local_rank(conductor_.view().layout().local_rank(rank));
+  const auto answer = [=, this, asker = seat->reuses.load()](Fd socket, const auto& key) {
+    if (!seat->exited && seat->reuses == asker) rank_listener_.answer(rank, request, socket, key);
+  };
   if (!conductor_.view().is_live(request.node) || request.lane >= lanes_.size()) return answer({}, std::nullopt);
   const NodeInfo& node = conductor_.view().node(request.node);
   dialler_.dial(node.endpoint, {name_.node, request.lane, name_.incarnation},

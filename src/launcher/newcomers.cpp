@@ -10,7 +10,7 @@ namespace ferry {
 
 // A process that has exited of its own accord has had its say.
 bool Supervisor::lacks_process(const Node& node, Rank rank) const {
-  return view_.is_vacant(rank) && !rank_starts_.is_given_up(rank) && !outcome_.survived(rank, view_) &&
+  return view_.is_vacant(rank) && !node.rank_starts.is_given_up(rank) && !outcome_.survived(rank, view_) &&
          !node.has_quit(rank) && std::ranges::none_of(nodes_, [rank](const Node& any) { return any.has_rank(rank); });
 }
 
@@ -27,7 +27,7 @@ void Supervisor::tend_newcomers() {
   if (vacancies.empty()) return;
   if (const std::string objection = arrival_.objection_to_program(); !objection.empty()) {
     inspect::Ranks ranks;
-    for (const auto& [node, rank] : vacancies) rank_starts_.give_up(rank), ranks.insert(raw(rank));
+    for (const auto& [node, rank] : vacancies) node->rank_starts.give_up(rank), ranks.insert(raw(rank));
     return spdlog::error("not starting {}: {}", inspect::named("rank", ranks), objection);
   }
   add_to_oom_score(-oom_points_);  // Ranks would inherit them.
@@ -37,12 +37,16 @@ void Supervisor::tend_newcomers() {
 }
 
 void Supervisor::start_newcomer(Node& node, Rank rank) try {
-  if (!rank_starts_.allow(rank, Clock::now()))
+  if (!view_.may_come_back(rank)) {
+    node.rank_starts.give_up(rank);
+    return spdlog::error("not starting {}: its mirrored memory is lost", name_of(rank));
+  }
+  if (!node.rank_starts.allow(rank, Clock::now()))
     return spdlog::error("{} has been started again {} times in {} minutes, and is given up", name_of(rank),
                          RankStarts::kMostRestarts, RankStarts::kPeriod / 1min);
   newcomers_.emplace(rank, start_rank(node, rank, no_input_));
 } catch (const std::system_error& error) {
-  rank_starts_.give_up(rank);
+  node.rank_starts.give_up(rank);
   spdlog::error("{}; the job goes on without {}", error.what(), name_of(rank));
 }
 

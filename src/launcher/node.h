@@ -8,6 +8,7 @@
 #include "core/view/event.h"
 #include "launcher/janitor.h"
 #include "launcher/process.h"
+#include "launcher/rank_starts.h"
 #include "memory/node/liveness_lock.h"
 
 namespace ferry {
@@ -47,6 +48,7 @@ class Node {
   std::optional<LivenessLock> take_liveness_lock() { return std::exchange(liveness_lock_, std::nullopt); }
 
   std::optional<Instant> lost_at;  // When the agent died or the node was expelled.
+  RankStarts rank_starts;
 
  private:
   struct Process {

@@ -1,4 +1,5 @@
 // How often a launcher starts a process for one rank, so that a program which always crashes is given up.
+// Each agent has its own count, since a rank that goes down with its node has not crashed.
 #pragma once
 
 #include <deque>

@@ -189,7 +189,7 @@ void Supervisor::start_all() {
       const Rank rank{raw(plan_.first_rank(node.id())) + local_rank};
       const Fd input = rank == Rank{0} ? forward_standard_input() : Fd();
       if (input) input_pipe_ = pipe_at(fmt::format("/proc/self/fd/{}", input.get()));
-      rank_starts_.allow(rank, Clock::now());
+      node.rank_starts.allow(rank, Clock::now());
       start_rank(node, rank, input ? input : no_input_);
     }
     node.finish_starting();

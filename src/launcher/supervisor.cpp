@@ -342,13 +342,15 @@ void Supervisor::settle() {
   store_.close(view_, aborted_ || (over_at_ && farewells_.are_complete()));
 }
 
-// The job has done without a machine that has had no ranks in it, and can do so again.
+// The job has done without a machine that has had no ranks in it, and can do so again. Whether it ends is for the log
+// to say, since this launcher may not know yet that it has been replaced.
 void Supervisor::abort_job(int status, const std::string& cause, Event event, Duration grace) {
   if (ending_) return;
-  if (!has_had_ranks_) return end_here(status, cause + "; the job goes on without this machine");
+  if (!has_had_ranks_ || is_replaced_) return end_here(status, cause + "; the job goes on without this machine");
   end_here(status, cause + "; ending the job", grace, blames_rank(event));
-  aborted_ |= event.epoch != kUnlessStarted;
   event.kind = EventKind::abort;
+  event.author = plan_.first_node();
+  event.incarnation = first_incarnation_of(store_.term());
   event.status = status;
   event.machine = plan_.machine;
   store_.append(event);

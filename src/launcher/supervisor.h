@@ -11,7 +11,6 @@
 #include "launcher/node.h"
 #include "launcher/outcome.h"
 #include "launcher/predecessor.h"
-#include "launcher/rank_starts.h"
 #include "launcher/signals.h"
 
 namespace ferry {
@@ -108,7 +107,6 @@ class Supervisor {
   };
   std::list<Remains> remains_;
   std::map<NodeId, Instant> restarts_;
-  RankStarts rank_starts_;
   std::map<Rank, pid_t> newcomers_;  // Those not yet admitted, nor reaped.
   bool has_had_ranks_ = !plan_.rejoin;
   int oom_points_ = 0;                  // What this process has added to its score.
@@ -129,7 +127,7 @@ class Supervisor {
   Instant leftovers_since_ = kNever;
   std::optional<Instant> over_at_;
   bool is_log_gone_ = false;
-  bool aborted_ = false;  // The log holds an abort, or will.
+  bool aborted_ = false;  // The log holds an abort.
   // Ranks that left without ferry_finalize. That is no error of ours if they exit with 0, but it may explain one.
   std::optional<Rank> first_deserter_;
   std::deque<std::pair<Rank, Instant>> deserters_;

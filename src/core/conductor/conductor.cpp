@@ -191,7 +191,7 @@ void Conductor::take_orders() {
     if (taken == OperatorOrder::give_up)
       expulsions_.give_up(node);
     else
-      outbox_.propose({.kind = kind, .subject = node, .status = raw(Vacancy::drained)});
+      outbox_.propose({.kind = kind, .subject = node, .epoch = view_.node(node).term, .status = raw(Vacancy::drained)});
   }
 }
 

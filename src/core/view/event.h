@@ -35,13 +35,14 @@ enum class EventKind : std::uint32_t {
   agent_exited,  // The agent of `subject` has exited. Its ranks may still be reading its memory.
   node_gone,     // No process has its memory any more: nobody needs to wait out its leases.
   abort,         // The job must end everywhere with `status`, because of `rank` or else of `subject`.
+                 // Void unless `incarnation` is of the term of `author`, the first node of the launcher's machine.
   // Appended by agents that have no launcher.
   deserted,  // Every rank of the author has exited, though it may still be delivering their writes.
   // Appended by agents.
   rejoin,    // The author's dormant copy equals the primary's, so it is the mirror again.
   turn,      // It may have more than the primary's instead, so the two change places and try again.
   vacate,    // `subject` should neither serve nor mirror any shard, for the Vacancy in `status`.
-  reoccupy,  // That reason no longer holds.
+  reoccupy,  // That reason no longer holds. Said of another node, both are void unless `epoch` is its term.
   // Appended by launchers for each other, and no part of the view.
   // The first is void unless its `incarnation` is of the term of `subject`, the machine's first node.
   launcher,   // `machine` answers observers at `endpoint`, has seen `epoch` moves, and has an Intent and a Seat.
@@ -60,7 +61,7 @@ enum class EventKind : std::uint32_t {
   // Appended by agents, for ranks that come back.
   ranks_wanted,  // The program has opened a door, so vacant ranks should get new processes.
   rank_waits,    // The vacant `rank` has a process that follows its incarnation `epoch`, and is not yet in the job.
-  admit,         // All that wait are in the job. See admit_event.
+  admit,         // All that wait, and may come back, are in the job. See admit_event.
   // Appended by agents. See core/view/deal.h.
   deal,       // The author's NodeInfo::dealt becomes `status`.
   end_deals,  // An allocation lacks room. All mirrors go back to their buddies, and stay there.
@@ -73,7 +74,8 @@ inline Incarnation first_incarnation_of(std::uint32_t term) {
 }
 inline std::uint32_t term_of(Incarnation incarnation) { return raw(incarnation) >> kBitsBelowTerm; }
 
-// Why a node should hold no roles. Each is a bit, so that the end of one reason leaves the others.
+// Why a node should hold no roles. Each is a bit, so that the end of one reason leaves the others. All end with the
+// term of its launcher.
 enum class Vacancy : std::int32_t {
   drained = 1,  // Its operator wants it so.
   slow = 2,     // It holds up the others.

@@ -49,7 +49,7 @@ bool View::admit(const Event& event) {
   last_admission_.failures = failures_;
   for (std::uint32_t index = 0; index < ranks_.size(); ++index) {
     RankInfo& info = ranks_[index];
-    if (!std::exchange(info.waits, false)) continue;
+    if (!std::exchange(info.waits, false) || !may_come_back(Rank{index})) continue;
     if (info.admission.rounds != last_admission_.rounds) info.earlier_failed_at = info.failed_at;
     info.failed_at = 0;
     info.admitted_in = roster();

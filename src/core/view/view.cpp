@@ -92,9 +92,10 @@ bool View::apply(const Event& event) {
       effective = authorised && end_deals();
       break;
     case EventKind::abort:
-      return event.epoch != kUnlessStarted || !started();
+      return is_of_present_term(event.author, event.incarnation) && (event.epoch != kUnlessStarted || !started());
     case EventKind::claim:
-      return claim(event);
+      effective = claim(event);
+      break;
     case EventKind::launcher:
       return is_of_present_term(event.subject, event.incarnation);
     case EventKind::log_moves:
@@ -114,7 +115,10 @@ bool View::claim(const Event& event) {
     return info.state == NodeState::failed && info.term == event.epoch;
   };
   if (!std::ranges::all_of(machine, is_free)) return false;
-  for (NodeInfo& info : machine) ++info.term;
+  for (NodeInfo& info : machine) {
+    ++info.term;
+    info.vacancies = 0;  // They were said of another machine.
+  }
   return true;
 }
 
@@ -312,6 +316,7 @@ bool View::end_transfer(const Event& event) {
 
 bool View::set_vacancy(const Event& event) {
   if (raw(event.subject) >= nodes_.size()) return false;
+  if (event.subject != event.author && event.epoch != node(event.subject).term) return false;
   const bool sheds = event.kind == EventKind::vacate && event.status == raw(Vacancy::slow);
   if (sheds && count_takers(event.subject) == 0) return false;
   std::uint32_t& reasons = nodes_[raw(event.subject)].vacancies;

@@ -114,6 +114,8 @@ class View {
   // The same as that round of the whole job has it, which knows of no process that was admitted for a later one.
   std::uint32_t failed_before(Rank id, std::uint64_t round) const;
   bool is_vacant(Rank id) const { return failed_at(id) != 0 && !rank(id).waits; }
+  // A mirrored shard that is lost stays so. A rank without one could hold no part of anything that it is counted for.
+  bool may_come_back(Rank id) const { return placements_[raw(id)].state != PlacementState::lost; }
   bool wants_ranks() const { return wants_ranks_; }
   bool has_waiting_ranks() const { return waiting_ranks_ > 0; }
   const RankAdmission& last_admission() const { return last_admission_; }

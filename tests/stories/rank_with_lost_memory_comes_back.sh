@@ -1,0 +1,56 @@
+#!/bin/bash
+# Nodes 0 and 1 of five crash together, which loses rank 0's mirrored memory, and are started again. The job goes on from its
+# save and finishes, with rank 1 back and without rank 0. With CONTROL=1 the nodes are not started again.
+# shellcheck source=tests/support/scene.sh
+source "$(dirname "$0")/../support/scene.sh"
+in_own_namespaces "$@"
+find_python
+cat >steps.py <<'PY'
+import os, pathlib, time
+import ferry
+
+def say(text):
+    os.write(1, f"{text}\n".encode())
+
+def load():
+    for tries_left in 2, 1, 0:  # The first may only end the pool, or report a lost write.
+        try:
+            return ferry.load("save")
+        except ferry.Lost:
+            if not tries_left:
+                raise
+
+with ferry.session():
+    state = ferry.catch_up()
+    if state is None:
+        state = {"sums": ferry.zeros(40), "step": 0}
+        ferry.save("save", **state)
+    while state["step"] < 20:
+        try:
+            for task in ferry.tasks(40, [state["sums"]], admit=state):
+                if state["step"] == 1 and task == 20:
+                    pathlib.Path("ready").touch()
+                    while not os.path.exists("crashed"):
+                        time.sleep(0.02)
+                time.sleep(0.02)
+                state["sums"].accumulate(task, 1)
+            state["step"] += 1
+            if state["step"] == 1 and os.path.exists("ready"):
+                say("recovered")
+        except (ferry.Lost, ferry.NoMemory) as error:
+            say(f"step {state['step']}: {error}")
+            state = load()
+    say(f"sum {state['sums'][...].sum():.0f}")
+PY
+options=(--nodes 5 --survive --pid-file pids)
+((CONTROL)) || options+=(--restart-agents)
+timeout 200 ferry run "${options[@]}" -- "$python" steps.py >log 2>&1 </dev/null &
+job=$!
+await 60 "[[ -e ready && -e pids ]]" || broken "the job did not begin"
+mapfile -t agents < <(grep -o '"agent":[0-9]*' pids | sed -n '1,2s/.*://p')
+kill -STOP "${agents[@]}"
+kill -KILL "${agents[@]}"
+touch crashed
+wait "$job"
+grep -q '^step .*FERRY_ERR_LOST' log || broken "no memory was lost"
+(($(grep -c '^sum 800' log) >= 3)) || fail "the job did not finish"
