@@ -1,6 +1,6 @@
 add_library(ferry_fortran SHARED arrays.F90 c_interface.f90 core.f90 saves.f90 typed.F90 ferry.f90
   sections.cpp signals.F90)
-target_sources(ferry_fortran PRIVATE collectives.F90 collective_sections.cpp)
+target_sources(ferry_fortran PRIVATE allocation.F90 collectives.F90 collective_sections.cpp)
 # The layout of an array's descriptor is the Fortran compiler's own, so the C++ compiler's header will not do.
 find_file(FERRY_FORTRAN_DESCRIPTORS ISO_Fortran_binding.h REQUIRED NO_DEFAULT_PATH
   PATHS ${CMAKE_Fortran_IMPLICIT_INCLUDE_DIRECTORIES} ${CMAKE_Fortran_IMPLICIT_LINK_DIRECTORIES}

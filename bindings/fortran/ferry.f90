@@ -18,7 +18,8 @@
 !    gfortran passes a packed copy of components such as atoms%charge, so their request completes before it is returned.
 !  - Five faults of gfortran 12 remain. It cannot compile z%im as the array of a call: use an associate name. A pointer
 !    to components that was set in another procedure may arrive with a wrong address, so it gives FERRY_ERR_ARGUMENT:
-!    pass the components themselves. So does the empty a(n + 2:n), which looks like an array of assumed size.
+!    pass the components themselves. So does the empty a(n + 2:n), which looks like an array of assumed size,
+!    and an expression whose last axis is empty, such as 2*a(1:0): assign that to a variable first.
 !    So does transpose(cells%charge), which arrives as the cells themselves: write (transpose(cells%charge)), a copy.
 !    The fifth is silent: an associate name for such a pointer, or for a section of it, stands for the wrong elements, in
 !    plain Fortran too. No call can tell, so it moves those. Never make such a name. The same goes for a name or a pointer
@@ -26,6 +27,7 @@
 !  - As in C, ranks count from 0, and so do offsets, which are in bytes.
 !  - A save's state is an array of bytes, and its segments count from 1, as in the array that was saved (saves.f90).
 module ferry
+  use ferry_allocation, only: ferry_alloc
   use ferry_core, only: ferry_segment, ferry_request, ferry_address, ferry_piece, ferry_bootstrap, ferry_counters, &
     FERRY_OK, FERRY_ERR_ARGUMENT, FERRY_ERR_BOUNDS, FERRY_ERR_STATE, FERRY_ERR_NO_MEMORY, FERRY_ERR_UNREACHABLE, &
     FERRY_ERR_TIMEOUT, FERRY_ERR_UNPROTECTED, FERRY_ERR_INEXACT, FERRY_ERR_RANKS_FAILED, FERRY_ERR_LOST, &
@@ -33,7 +35,7 @@ module ferry
     FERRY_INT32, FERRY_INT64, FERRY_SUM, FERRY_MIN, FERRY_MAX, FERRY_READ, FERRY_WRITE, &
     FERRY_SUMS_SERIAL, FERRY_SUMS_EXACT, FERRY_SUMS_RELAXED, &
     ferry_status_name, ferry_last_error, ferry_init, ferry_init_with, ferry_finalize, ferry_rank, ferry_size, &
-    ferry_node_of, ferry_alloc, ferry_free, ferry_seal, ferry_unseal, ferry_segment_size, ferry_at, ferry_is_far, &
+    ferry_node_of, ferry_free, ferry_seal, ferry_unseal, ferry_segment_size, ferry_at, ferry_is_far, &
     ferry_accumulate_begin, ferry_accumulate_end, ferry_save, ferry_restore, &
     ferry_tasks, ferry_tasks_report, ferry_tasks_begin, ferry_tasks_next, ferry_tasks_end, ferry_tasks_give_back, &
     ferry_tasks_stop, ferry_tasks_progress, ferry_tasks_unwatch, ferry_tasks_run_ahead, &

@@ -110,7 +110,7 @@ struct GfortranArray {
   signed char rank, type;
   short attribute;
   std::ptrdiff_t span;  // The bytes that a stride of 1 stands for.
-  std::ptrdiff_t first_stride, first_lower_bound;
+  std::ptrdiff_t first_stride, first_lower_bound, first_upper_bound;
 };
 
 }  // namespace
@@ -127,6 +127,21 @@ extern "C" int ferry_fortran_points_to_components_(const GfortranArray* values, 
 // gfortran numbers the elements of a packed copy from 0, and those of the caller's own array from 1.
 extern "C" int ferry_fortran_looks_packed_(const GfortranArray* values) {
   return values->rank > 0 && values->first_lower_bound != 1;
+}
+
+// For allocation.F90. The first is core.f90's ferry_alloc, which only gfortran names so.
+[[gnu::weak]] void core_alloc(const void*, void*, const void*, const void*, const void*, const void*,
+                              int*) __asm__("__ferry_core_MOD_ferry_alloc");
+extern "C" [[gnu::visibility("default")]] void ferry_fortran_alloc_(const void* bytes, void* segment,
+                                                                    const void* mirrored, const void* sums,
+                                                                    const void* quantum, const GfortranArray* group,
+                                                                    int* stat) {
+  if (group == nullptr || group->base != nullptr)
+    return core_alloc(bytes, segment, mirrored, sums, quantum, group, stat);
+  GfortranArray empty = *group;
+  empty.base = &empty;
+  empty.first_upper_bound = empty.first_lower_bound - 1;
+  core_alloc(bytes, segment, mirrored, sums, quantum, &empty, stat);
 }
 
 // What typed.inc declares, for one type. An optional argument that is absent is null.

@@ -136,6 +136,14 @@ set_tests_properties(Bindings.PythonTilesForANewcomer PROPERTIES PASS_REGULAR_EX
 set_tests_properties(Bindings.PythonEinsum Bindings.PythonEinsumSurvives Bindings.PythonTiles Bindings.PythonTilesForANewcomer
   PROPERTIES ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 
+foreach(suite Agreement Lending Exchange)
+  string(TOLOWER ${suite} file)
+  add_test(NAME Bindings.Python${suite} COMMAND ${in_a_new_folder} ${run} ${PYTHON} -B
+    ${CMAKE_CURRENT_SOURCE_DIR}/${file}_test.py)
+  set_tests_properties(Bindings.Python${suite} PROPERTIES TIMEOUT 300
+    ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
+endforeach()
+
 add_test(NAME Example.PrintsThroughACrash COMMAND sh -c [[export SCRATCH=$(mktemp -d) && "$@" && rm -r "$SCRATCH"]] sh
   ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
   -- ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/example_crash_test.py ${PROJECT_SOURCE_DIR}/examples/power.py)

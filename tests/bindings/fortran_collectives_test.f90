@@ -1,9 +1,11 @@
 ! Broadcast, allgather and groups in Fortran, on four ranks.
 program collectives
+  use, intrinsic :: iso_c_binding, only: c_size_t
   use ferry
   implicit none
   integer :: me, half(2), stat, word, table(2, 4), wide(3, 4), none(0)
   real :: other
+  type(ferry_segment) :: segment
   complex(kind(1d0)) :: z(5)
 
   call ferry_init()
@@ -42,5 +44,7 @@ program collectives
   if (stat /= FERRY_ERR_ARGUMENT .or. word /= me) error stop 9
   call ferry_allgather(me, table(1, :), [integer ::], stat)
   if (stat /= FERRY_ERR_ARGUMENT .or. any(table /= -1)) error stop 10
+  call ferry_alloc(8_c_size_t, segment, group=[integer ::], stat=stat)
+  if (stat /= FERRY_ERR_ARGUMENT) error stop 11
   call ferry_finalize()
 end program

@@ -24,6 +24,8 @@ def load_arrays():
         assert_array_equal(np.asarray(loaded[name]), model)
         assert loaded[name].dtype == model.dtype
     assert loaded["cube"].tile == (2, 4, 5)
+    if "python-3" not in os.environ["ARCHIVE"]:  # These do not say whether the tiles were chosen.
+        assert loaded["square"].tile == (10, 20)
     assert_raises_regex(ValueError, "holds a segment", ferry.load, "uneven")
 
 
@@ -67,6 +69,7 @@ class Format1(unittest.TestCase):
         folder = tempfile.TemporaryDirectory()
         self.addCleanup(folder.cleanup)
         os.chdir(folder.name)
+        os.environ["ARCHIVE"] = self.archive
         with tarfile.open(HERE.with_name(self.archive)) as archive:
             archive.extractall()
 
@@ -108,6 +111,14 @@ class SecondFormatOfPython(Format2):
 
     def test_irregular_and_absent_tiles_load(self):
         self.run_job(2, load_tiles)
+
+
+class LastOfTheSecondFormatOfPython(SecondFormatOfPython):
+    archive = "format-2-python-2-9c759a98.tar.xz"
+
+
+class ThirdFormatOfPython(SecondFormatOfPython):
+    archive = "python-3.tar.xz"
 
 
 if __name__ == "__main__":

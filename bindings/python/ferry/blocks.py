@@ -19,7 +19,6 @@ from .errors import OK, UNPROTECTED, UNREACHABLE, ArgumentError, Conflict, GaveU
 from .lost_stores import Loan, for_reading
 from .patience import persist_even_without_memory
 from .read_only import freeze
-from .ufunc_at import WAS_TAKEN_EARLIER
 
 ADVICE = ("another rank has written these elements while a block had them open, so the block's values may be old and "
           "its stores missing. Read shared elements with get(), and add to them with accumulate(); or end the block "
@@ -45,7 +44,9 @@ def block(address: Address, shape: tuple[int, ...], dtype: np.dtype, write: bool
     def end() -> None:
         if beginning.is_done:
             ending.repeat_while(None, UNREACHABLE)
-        loan.end(array) if beginning.is_done and (write or WAS_TAKEN_EARLIER) else freeze(array)
+        freeze(array)
+        if write and beginning.is_done:
+            loan.end(array)
         open_blocks.pop(start, None)
 
     try:

@@ -36,8 +36,12 @@ def from_dataset(source: Any, **options: Any) -> GlobalArray:
     are longer, or the tiles irregular or absent. The options are zeros()'s."""
     if source.dtype.hasobject:
         raise TypeError("a global array cannot hold Python objects; convert text or lists to a fixed length first")
+    return copy_of(source, _type_read_from(source).newbyteorder("="), options)
+
+
+def copy_of(source: Any, dtype: np.dtype, options: dict[str, Any]) -> GlobalArray:
     axes, own_chunk = len(source.shape), _chunk_of(source) or ()
-    result = zeros(source.shape, _type_read_from(source).newbyteorder("="), **options)
+    result = zeros(source.shape, dtype, **options)
     # The ranks' copies may be chunked differently, and all must divide the work alike.
     edges = require_agreement("chunks", votes=(*own_chunk, *[0] * axes)[:axes])
     chunk = (*edges, *(max(length, 1) for length in result.shape[axes:])) if axes and all(edges) else ()
@@ -54,7 +58,8 @@ def from_dataset(source: Any, **options: Any) -> GlobalArray:
         values = source[piece[:axes]]
         if np.ma.is_masked(values):
             raise ValueError("the source has masked elements, which have no value: turn its masking off, or fill them")
-        if (values := np.asarray(values)).dtype.kind in "biufc" and not np.can_cast(values.dtype, result.dtype):
+        values = np.asarray(values, None if hasattr(values, "dtype") else result.dtype)
+        if values.dtype.kind in "biufc" and not np.can_cast(values.dtype, result.dtype):
             raise TypeError(f"the source gives values of {values.dtype}, though its type is {result.dtype}")
         return values[(..., *piece[axes:])]
 
@@ -165,8 +170,10 @@ def _type_read_from(source: Any) -> np.dtype:
     """A source may unpack its numbers as it reads them, as netCDF does with a scale factor."""
     if source.dtype.kind not in "biufc" or isinstance(source, (GlobalArray, SavedArray)):
         return source.dtype
-    sample = np.asarray(source[(slice(0, 0),) * len(source.shape)])
-    return sample.dtype if sample.dtype.kind in "biufc" else source.dtype
+    with contextlib.suppress(Exception):  # It need not take an empty slice. Each piece is checked again.
+        if (dtype := source[(slice(0, 0),) * len(source.shape)].dtype).kind in "biufc":
+            return dtype
+    return source.dtype
 
 
 def _exported(a: Any) -> GlobalArray:

@@ -402,7 +402,7 @@ class Blueprint:
 
     def derived_from(self, *tilings: Tiling) -> Blueprint:
         """For tiles that follow from these, and not from the program's `tile`."""
-        self.is_default |= all(tiling.is_default for tiling in tilings)
+        self.is_default |= self.present is None and all(tiling.is_default for tiling in tilings)
         return self
 
     @after_the_work

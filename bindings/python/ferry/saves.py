@@ -1,7 +1,7 @@
 """Checkpoints: several arrays and some of the program's state, saved in one step, for a job of any size or for none.
 
 The library saves the segments, and beside them a description in JSON of what was passed. After a null come the notes of
-state.py, which the library does not compare (src/lib/saves/compared_state.h).
+state.py and each segment's absent ranks, which the library does not compare (src/lib/saves/compared_state.h).
 """
 
 from __future__ import annotations
@@ -15,13 +15,13 @@ import numpy as np
 from . import _c, job, lost_stores, survival
 from ._c import lib
 from .bad_calls import refused_by_its_team, refused_together
-from .datasets import from_dataset
+from .datasets import copy_of
 from .errors import ArgumentError, DiskError, NoMemory, check
 from .format_1 import labelled_array
 from .global_array import GlobalArray
 from .late_warnings import after_the_work
 from .saved import OpenSave, SavedArray, SavedSegment
-from .segment import Segment
+from .segment import AWAY_MARK, Segment
 from .state import Notes, decode as _decode, encode as _encode
 from .tiling import Tiling
 
@@ -50,7 +50,6 @@ def load(path: str | os.PathLike, *, missing_ok: bool = False) -> Any:
 
     With `missing_ok`, a folder without a save gives None; a damaged save always raises DiskError. Arrays keep their
     options, are not sealed, and keep their tiles unless those were the default. Segments need as many ranks as before.
-    A global array comes back in this machine's byte order.
     """
     _c.path(path)
     survival.collective(job.barrier)
@@ -87,20 +86,20 @@ def write(path: str | os.PathLike, contents: Any) -> None:
 
 
 def described(contents: Any, *, by_one_team: bool = False) -> tuple[Any, bytes]:
-    """The segments and the state, as the library takes them. At an entry point several groups describe their own
-    segments, and must do so alike."""
+    """The segments and the state, as the library takes them. At an entry point one rank's description stands for
+    the segments of several groups."""
     stored: list = []
     tree = _encode(contents, stored, notes := Notes())
-    values = json.dumps([[_describe(item, by_one_team) for item in stored], tree])
-    state = MARK + f"{values}\0{json.dumps(notes.taken)}".encode()
     segments = [getattr(item, "_segment", item) for item in stored]
+    away = [segment._away if by_one_team or not segment._is_of_a_group else None for segment in segments]
+    state = MARK + "\0".join(map(json.dumps, ([list(map(_describe, stored)), tree], [notes.taken, away]))).encode()
     return (_c.Handle * len(segments))(*(segment._handle for segment in segments)), state
 
 
 def _load_array(stored: SavedArray) -> GlobalArray:
     tiling = stored._tiling
-    array = from_dataset(stored, tile=None if tiling.is_default else tiling.tile, present=tiling.present,
-                         **stored._options())
+    tiles = {"tile": None if tiling.is_default else tiling.tile, "present": tiling.present}
+    array = copy_of(stored, stored.dtype, tiles | stored._options())
     array._tiling.zero = tiling.zero
     return array
 
@@ -111,11 +110,11 @@ def _load_segment(stored: SavedSegment) -> Segment:
     return segment
 
 
-def _describe(item: GlobalArray | Segment, by_one_team: bool) -> dict:
+def _describe(item: GlobalArray | Segment) -> dict:
     dtype = _encode(np.empty(0, item.dtype), [])
     if isinstance(item, Segment):  # Ranks may differ in the first length, which follows from the size of the part.
         shape = (0, *item._shape[1:]) if item._shape and all(item._shape[1:]) else item._shape
-        return {"dtype": dtype, "shape": shape, "away": item._away if by_one_team or not item._is_of_a_group else None}
+        return {"dtype": dtype, "shape": shape}
     present = item._tiling.present
     return {"dtype": dtype, "shape": item.shape, "tile": item.tile, "owners": list(item._owners),
             "padded": item._tiling.padded, "present": None if present is None else _encode(present, []),
@@ -132,19 +131,20 @@ def _tiling_of(description: dict) -> Tiling:
 
 def contents_of(path: Any, saved: OpenSave, use: Callable) -> Any:
     if (mark := bytes(saved.state[:len(MARK)])) not in (MARK, *EARLIER_MARKS):
-        if mark.startswith(MARK[:-2]):
+        if mark.startswith(MARK[:-2]) and not AWAY_MARK.startswith(mark):
             raise DiskError(f"{path} was written by a later version of ferry")
         if (array := labelled_array(saved)) is not None:
             return use(array)
         raise ValueError(f"{path} holds a segment and not a global array; use ferry.restore()")
-    values, _, notes = str(saved.state[len(MARK):], "ascii").partition("\0")
+    values, _, rest = str(saved.state[len(MARK):], "ascii").partition("\0")
     # By default all NaNs would be one object, and so one key.
     descriptions, tree = json.loads(values, parse_constant=float)
+    notes, away = json.loads(rest) if rest else ([], [description.get("away") for description in descriptions])
     stored = []
     for index, description in enumerate(descriptions):
         dtype, shape = _decode(description["dtype"], []).dtype, tuple(description["shape"])
         if "tile" in description:
             stored.append(use(SavedArray(saved, index, dtype, _tiling_of(description), description["owners"])))
         else:
-            stored.append(use(SavedSegment(saved, index, dtype, shape, description.get("away"))))
-    return _decode(tree, stored, json.loads(notes or "[]"))
+            stored.append(use(SavedSegment(saved, index, dtype, shape, away[index])))
+    return _decode(tree, stored, notes)

@@ -23,7 +23,7 @@ from .scattering import Scattering
 from .values import NoValue
 
 OPTIONAL, ALONE = 1, 2  # The flags of ferry_saved_open.
-AWAY_MARK = b"ferry Python segment, made without the ranks "
+AWAY_MARK = b"ferry Python save of one segment\0"  # The ranks that were away follow. A newcomer may not know them.
 
 
 class Segment(NoValue, Scattering):
@@ -82,7 +82,7 @@ class Segment(NoValue, Scattering):
     def save(self, path: str | os.PathLike) -> None:
         """Collective. Writes every rank's array under a folder that all machines share, in place of its last save.
         It may raise NotSaved, as ferry.save() does."""
-        state = b"" if self._away is None else AWAY_MARK + json.dumps(self._away).encode()
+        state = AWAY_MARK + json.dumps(self._away).encode()
         lost_stores.raise_any(check_all=True)
         check(lib.ferry_save_all(self._handle, 1, state, len(state), _c.path(path)))
 

@@ -1,0 +1,15 @@
+# Fortran's empty group stood for the whole job
+
+**Found by.** A lead from an independent test of the bindings.
+
+**How it showed.** `ferry_alloc(..., group=[integer ::])` gave `FERRY_OK`.
+
+**Cause.** gfortran's `present()` is false for a descriptor without an address.
+
+**Fix.** The call passes through C++, which sees that there is a descriptor, and gives it an address.
+
+**What lost.** Two specific procedures, as the other collectives have, would break callers that hand on an absent `group` of their own.
+
+**Test.** `Bindings.FortranCollectives`.
+
+**Cost.** `ferry_alloc` is a generic name, so it cannot be passed as an argument.
