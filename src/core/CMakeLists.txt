@@ -12,5 +12,6 @@ add_library(ferry_core STATIC
   replication/archiver.cpp replication/receipts.cpp replication/shadow.cpp
   lane/get_window.cpp lane/sealed_gets.cpp replication/lender.cpp replication/sealed_copy.cpp
   replication/partial_copy.cpp replication/tail_bytes.cpp
+  arrival/approach.cpp
   canvass/canvass.cpp view/buddies.cpp view/zones.cpp view/mirrors.cpp view/placement.cpp view/repair_shares.cpp view/view.cpp)
 target_link_libraries(ferry_core PUBLIC ferry_wire PRIVATE PkgConfig::sodium)

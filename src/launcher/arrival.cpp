@@ -3,8 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "launcher/fingerprint.h"
-#include "net/secret.h"
-#include "store/etcd_place.h"
 #include "store/folder_place.h"
 
 namespace ferry {
@@ -21,33 +19,31 @@ Arrival::Arrival(Plan& plan, const std::function<bool()>& is_interrupted)
              .machines = plan.machines,
              .shape = plan.shape(),
              .limit = plan.start_timeout,
-             .is_interrupted = [=, this] { return !insists_ || is_interrupted(); },
+             .is_interrupted = is_interrupted,
              .least = plan.least_machines,
-             .program = plan.survive ? fingerprint_of(plan.program) : "",
-             .name = random_name(),
+             .program = plan.survive || plan.meets_others() ? fingerprint_of(plan.program) : "",
+             .has_number = plan.has_number,
              .founders = &founders_} {
   if (!plan.meets_others()) founders_ = {{0}, {terms_.program}};
-  if (plan.may_grow() || (plan.rejoin && plan.meet_in))
-    place_ = plan.etcd ? make_etcd_place(*plan.etcd, terms_) : make_folder_place(plan.meet_in.value_or(""), plan.job);
   if (plan.may_grow()) {
-    badge_.emplace(plan, terms_, *place_);
-    plan.machine = terms_.machine = badge_->machine();
-    plan.rejoin |= badge_->is_job_running();
-    terms_.past_run = badge_->past_run();
-    spdlog::info("this is machine {} of job {}", plan.machine, plan.job);
+    terms_.gathering = &usher_.emplace(plan, terms_);
+    terms_.waits_since = Clock::now();
   }
-  insists_ = false;
   terms_.is_interrupted = [=, this] { return is_interrupted() || has_job_gone(); };
 }
 
-// A job that has ended leaves nothing, but the next may be gathering already.
-Arrival::~Arrival() {
-  give_up_place();
-  try {
-    if (badge_ && has_place_ && !place_->read_call()) badge_->remove_those_of_the_dead();
-  } catch (const std::runtime_error& error) {
-    spdlog::debug("{}", error.what());
+void Arrival::find_way() {
+  if (usher_) {
+    const Usher::Way way = usher_->find_way();
+    plan_.machine = terms_.machine = way.machine;
+    plan_.rejoin = !way.run.empty();
+    terms_.name = way.name;
+    terms_.run = way.run;
+    founders_ = {};
+    has_job_gone_ = false;
+    spdlog::info("this is machine {} of job {}", plan_.machine, plan_.job);
   }
+  if (plan_.rejoin && plan_.meet_in) place_ = make_folder_place(*plan_.meet_in, plan_.job);
 }
 
 std::string Arrival::objection_to_program() const {
@@ -62,15 +58,6 @@ bool Arrival::has_job_gone() {
     looked_at_ = Clock::now();
   }
   return has_job_gone_;
-}
-
-void Arrival::on_place() {
-  has_place_ = true;
-  if (badge_) badge_->on_place();
-}
-
-void Arrival::give_up_place() {
-  if (badge_) badge_->take_off();
 }
 
 }  // namespace ferry

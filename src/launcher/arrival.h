@@ -1,35 +1,35 @@
 // A launcher's way into its job: the terms on which it meets the others, and what it learns of them there.
 #pragma once
 
-#include "launcher/badge.h"
+#include "launcher/usher.h"
 
 namespace ferry {
 
 class Arrival {
  public:
-  // In a job that may grow, this settles the plan's `machine` and `rejoin`. Throws std::runtime_error.
   Arrival(Plan& plan, const std::function<bool()>& is_interrupted);
-  ~Arrival();
   Arrival(const Arrival&) = delete;
   Arrival& operator=(const Arrival&) = delete;
 
+  // Before each try. In a job that may grow, this settles the plan's `machine` and `rejoin`. Throws std::runtime_error.
+  void find_way();
   const MeetingTerms& terms() const { return terms_; }
   const Founders& founders() const { return founders_; }  // After the meeting.
   std::string objection_to_program() const;               // As it is on the disk now. Empty if it is the job's.
+  Usher* usher() { return usher_ ? &*usher_ : nullptr; }  // If the job may grow.
 
   // Asked again and again until on_place, since a job takes its store with it. The meeting place may hang.
   bool has_job_gone();
-  void on_place();
-  void give_up_place();
+  void on_place() { has_place_ = true; }
 
  private:
-  const Plan& plan_;
+  Plan& plan_;
   Founders founders_;
   MeetingTerms terms_;
   std::unique_ptr<MeetingPlace> place_;
-  std::optional<Badge> badge_;
+  std::optional<Usher> usher_;
   Instant looked_at_ = Clock::now();
-  bool insists_ = true, has_job_gone_ = false, has_place_ = false;
+  bool has_job_gone_ = false, has_place_ = false;
 };
 
 }  // namespace ferry

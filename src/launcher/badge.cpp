@@ -6,201 +6,90 @@
 #include <sstream>
 
 #include "net/secret.h"
-#include "net/socket.h"
-#include "store/etcd_place.h"
 
 namespace ferry {
 
-using Answer = BeaconCall::Answer;
+BadgeText BadgeText::parse(const std::string& text) {
+  BadgeText parsed;
+  std::string who;
+  std::istringstream(text) >> who >> parsed.beacon.address >> parsed.beacon.port;
+  parsed.name = who.substr(0, who.find('/'));
+  parsed.run = who.substr(std::min(who.size(), parsed.name.size() + 1));
+  return parsed;
+}
 
-namespace {
+std::string BadgeText::format() const { return fmt::format("{}/{} {} {}\n", name, run, beacon.address, beacon.port); }
 
-constexpr char kQuestion[] = "question";
-constexpr Duration kTendEvery = 1s, kTimeToAnswer = 3 * kTendEvery;
+std::string badge_name(BadgeId id) { return fmt::format("{}-{}", id.machine, id.generation); }
 
-// One that stays empty is of a launcher that died as it wrote.
-std::map<std::string, std::string> read_badges(MeetingPlace& place, Duration patience) {
-  for (const Instant until = Clock::now() + patience;; std::this_thread::sleep_for(5ms)) {
-    auto badges = place.badges();
-    const auto is_empty = [](const auto& badge) { return badge.second.empty(); };
-    if (Clock::now() > until || std::ranges::none_of(badges, is_empty)) return badges;
+std::optional<BadgeId> badge_named(const std::string& name) {
+  BadgeId id;
+  char dash = 0;
+  if (std::istringstream(name) >> id.machine >> dash >> id.generation) return id;
+  return {};
+}
+
+void remove_badge_of(MeetingPlace& place, BadgeId id, const std::string& launcher) try {
+  const std::optional<std::string> text = place.read_badge(badge_name(id));
+  if (text && BadgeText::parse(*text).name == launcher) place.remove_badge(badge_name(id));
+} catch (const std::runtime_error& error) {
+  spdlog::debug("{}", error.what());
+}
+
+Badge::Badge(std::unique_ptr<MeetingPlace> place, Endpoint listen) : place_(std::move(place)), beacon_(listen) {
+  take_off();
+}
+
+std::optional<std::uint32_t> Badge::put_on(const std::vector<BadgeId>& choices, const std::string& run) {
+  text_.run = run;
+  tell_of({});
+  for (const BadgeId choice : choices) {
+    id_ = choice;
+    is_worn_ = true;  // A write that fails may have landed.
+    if (place_->add_badge(badge_name(id_), text_.format())) return id_.machine;
   }
+  return {};
 }
 
-// All who ask share one. Another may put the next as soon as that has been taken away, so each has a text of its own.
-class Question {
- public:
-  explicit Question(MeetingPlace& place) : place_(place) {}
-
-  // Since the last look. Asks again if so.
-  bool was_answered(const std::map<std::string, std::string>& badges) {
-    const std::optional<std::string> last = std::exchange(text_, std::nullopt);
-    if (badges.contains(kQuestion))
-      text_ = badges.at(kQuestion);
-    else if (const std::string text = random_name(); place_.add_badge(kQuestion, text))
-      text_ = text;
-    if (!last || last != text_) asked_at_ = Clock::now();
-    return last && last != text_;
-  }
-  Duration age() const { return Clock::now() - asked_at_; }
-
- private:
-  MeetingPlace& place_;
-  std::optional<std::string> text_;
-  Instant asked_at_;
-};
-
-}  // namespace
-
-// The launchers of a job that has started are given as long as its nodes, before another job takes its name.
-Badge::Badge(const Plan& plan, const MeetingTerms& terms, MeetingPlace& place) : plan_(plan), place_(place) {
-  std::map<std::string, std::string> badges = read_badges(place, plan.settings.lease);
-  const bool follows_etcd = plan.etcd && plan.settings.interface.empty();
-  beacon_.emplace(
-      Endpoint{follows_etcd ? address_for_agents(place.local_address()) : interface_address(plan.settings.interface),
-               plan.settings.port != 0 ? plan.settings.port + plan.ports() - 1 : 0},
-      terms.name);
-  text_ = fmt::format("{} {} {}\n", terms.name, beacon_->endpoint().address, beacon_->endpoint().port);
-  Question question(place);
-  bool has_seen_job = false;
-  for (StartWait wait(terms);; badges = read_badges(place, plan.settings.lease)) {
-    call_holders(badges);
-    look_for_job(terms);
-    if (has_seen_job && !is_job_running_ && past_run_.empty())
-      throw std::runtime_error("the job has ended before this machine could join it");
-    has_seen_job |= is_job_running_ || (!past_run_.empty() && question.was_answered(badges));
-    const Duration patience = does_anybody_say(Answer::silent) ? plan.settings.expel : 0s;
-    const bool is_in_doubt = !past_run_.empty() && question.age() < std::max(patience, kTimeToAnswer);
-    if (!is_in_doubt && take_number()) break;
-    const auto awaited = [&] {
-      if (is_in_doubt && has_seen_job) return fmt::format("a way to the machines of job {}, which runs", plan.job);
-      return is_in_doubt ? fmt::format("the silent machines of an earlier job named {}", plan.job)
-                         : fmt::format("one of the {} machines of job {} to leave", plan.machines, plan.job);
-    };
-    if (wait.is_late())
-      throw std::runtime_error(
-          fmt::format("this machine has waited {:g} s (--start-timeout) for {}", terms.limit / 1.0s, awaited()));
-    wait.pause(awaited);
-  }
-  holders_.clear();
+// The launcher is never without a badge meanwhile.
+void Badge::name_run(const std::string& run) {
+  if (std::exchange(text_.run, run) == run) return;
+  tell_of({});
+  const BadgeId before = id_;
+  add_next_generation();
+  remove_badge_of(*place_, before, text_.name);
 }
 
-// In a job that is running and has a number to spare, the silent are not waited for.
-void Badge::call_holders(const std::map<std::string, std::string>& badges) {
-  holders_.clear();
-  for (const auto& [badge, text] : badges) {
-    std::uint32_t machine = 0, generation = 0;
-    char dash = 0;
-    std::string name;
-    Endpoint beacon;
-    std::istringstream(text) >> name >> beacon.address >> beacon.port;
-    if (std::istringstream(badge) >> machine >> dash >> generation)
-      holders_.push_back({badge, name, machine, generation, {beacon, name, plan_.settings.lease}});
-  }
-  is_job_running_ = true;
-  while (does_anybody_say(Answer::awaited) &&
-         !(does_anybody_say(Answer::has_place) && (plan_.has_number || std::ranges::min(uses()) < Use::doubtful)))
-    std::this_thread::sleep_for(5ms);
-}
-
-// The call is read after the beacons, so a launcher with a place and no call is of a job that has ended.
-void Badge::look_for_job(const MeetingTerms& terms) {
-  const std::optional<MeetingPlace::Call> call = place_.read_decided_call();
-  const auto is_in_job = [&](Holder& holder) {
-    const Answer answer = holder.call.answer();
-    return answer == Answer::has_place || answer == Answer::paused ||
-           (answer == Answer::has_no_place && call->has_ticket(holder.machine, holder.name));
-  };
-  is_job_running_ = call && (plan_.rejoin || std::ranges::any_of(holders_, is_in_job));
-  past_run_ = call && !is_job_running_ ? call->run : "";
-  if (call && is_job_running_ && call->shape != terms.whole_shape())
-    throw std::runtime_error(
-        fmt::format("the machines disagree: this one has {}, but the job has {}", terms.whole_shape(), call->shape));
-}
-
-bool Badge::does_anybody_say(Answer answer) {
-  return std::ranges::count_if(holders_, [answer](Holder& holder) { return holder.call.answer() == answer; }) > 0;
-}
-
-std::vector<Badge::Use> Badge::uses() {
-  std::vector<Use> all(plan_.machines, Use::none);
-  for (Holder& holder : holders_) {
-    const Answer answer = holder.call.answer();
-    if (holder.machine >= all.size() || (answer == Answer::has_place && !is_job_running_)) continue;
-    const Use use = answer == Answer::gone ? Use::unlikely : answer == Answer::silent ? Use::doubtful : Use::sure;
-    all[holder.machine] = std::max(all[holder.machine], use);
-  }
-  return all;
-}
-
-// A job cannot start without machine 0. In one that runs, the number of a silent machine is free only after a wait.
-std::vector<std::uint32_t> Badge::choices() {
-  if (plan_.has_number) return {plan_.machine};
-  const std::vector<Use> all = uses();
-  std::vector<std::uint32_t> numbers;
-  for (std::uint32_t machine = 0; machine < all.size(); ++machine)
-    if (all[machine] != Use::sure) numbers.push_back(machine);
-  if (is_job_running_) std::ranges::stable_sort(numbers, {}, [&](std::uint32_t machine) { return all[machine]; });
-  return numbers;
-}
-
-// Those who saw the same badges want the same generation, which only one gets. Any others see each other afterwards.
-bool Badge::take_number() {
-  for (const std::uint32_t machine : choices()) {
-    std::uint32_t generation = 0;
-    earlier_badges_.clear();
-    for (const Holder& holder : holders_) {
-      if (holder.machine != machine) continue;
-      generation = std::max(generation, holder.generation + 1);
-      earlier_badges_.push_back(holder.badge);
-    }
-    const std::string number = fmt::format("{}-", machine);
-    name_ = number + std::to_string(generation);
-    if (!place_.add_badge(name_, text_)) continue;
-    const auto is_rival = [&](const auto& badge) {
-      return badge.first.starts_with(number) && badge.first != name_ &&
-             std::ranges::count(earlier_badges_, badge.first) == 0;
-    };
-    machine_ = machine;
-    if (plan_.has_number || std::ranges::none_of(place_.badges(), is_rival)) return true;
-    place_.remove_badge(name_);
-    break;
-  }
-  return false;
-}
-
-void Badge::on_place() {
-  beacon_->on_place();
-  for (const std::string& badge : std::exchange(earlier_badges_, {})) place_.remove_badge(badge);
+void Badge::keep_up() {
   tender_ = std::jthread(std::bind_front(&Badge::tend, this));
+}
+
+void Badge::add_next_generation() {
+  ++id_.generation;
+  while (!place_->add_badge(badge_name(id_), text_.format())) ++id_.generation;
 }
 
 void Badge::tend(const std::stop_token& stop) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any sleeper;
-  do {
+  for (Duration rest = kTendBadgeEvery; !sleeper.wait_for(lock, stop, rest, [&] { return stop.stop_requested(); });) {
     try {
-      if (!place_.has_badge(name_)) place_.add_badge(name_, text_);
-      if (place_.has_badge(kQuestion)) place_.remove_badge(kQuestion);
+      const std::optional<std::string> found = place_->read_badge(badge_name(id_));
+      if (!found || BadgeText::parse(*found).name != text_.name) add_next_generation();
+      rest = kTendBadgeEvery;
     } catch (const std::exception& error) {
       spdlog::debug("{}", error.what());
+      rest = kTendBadgeEvery / 4;
     }
-  } while (!sleeper.wait_for(lock, stop, kTendEvery, [&] { return stop.stop_requested(); }));
+  }
 }
 
 void Badge::take_off() {
   tender_ = {};
-  if (!name_.empty()) place_.remove_badge(std::exchange(name_, ""));
-}
-
-void Badge::remove_those_of_the_dead() {
-  call_holders(read_badges(place_, plan_.settings.lease));
-  while (does_anybody_say(Answer::awaited)) std::this_thread::sleep_for(5ms);
-  for (Holder& holder : holders_)
-    if (holder.call.answer() == Answer::gone || holder.call.answer() == Answer::silent)
-      place_.remove_badge(holder.badge);
-  place_.remove_badge(kQuestion);
+  if (std::exchange(is_worn_, false)) remove_badge_of(*place_, id_, text_.name);
+  text_ = {.name = random_name(), .beacon = beacon_.endpoint()};
+  tell_of({});
 }
 
 }  // namespace ferry

@@ -1,60 +1,54 @@
-// All machines of a job that may grow run the same command, whenever they come. So each must find out whether the job
-// is running, and which number is free. For that it leaves a badge in the meeting place, named NUMBER-GENERATION, which
-// says where its beacon is. It calls the beacons of the badges that are there.
-//
-// Neither silence nor a refusal proves that a job is dead. So before another takes its name, a question is left among
-// the badges, which any launcher of the job takes away. Each also puts its own badge back if the place has lost that.
-//
-// Badges only keep launchers out of each other's way. If two take one number all the same, the meeting or the log
-// refuses one of them, as if the user had given it to both.
+// A launcher's note in the meeting place of a job that may grow. It is named NUMBER-GENERATION, and says where the
+// launcher's beacon is and which run it is in. core/arrival/approach.h has the rules.
 #pragma once
 
 #include "launcher/beacon.h"
-#include "launcher/launcher.h"
 #include "store/meeting.h"
 
 namespace ferry {
 
+struct BadgeText {
+  std::string name;
+  Endpoint beacon;
+  std::string run;
+
+  static BadgeText parse(const std::string& text);  // As much of it as has been written.
+  [[nodiscard]] std::string format() const;
+};
+
+std::string badge_name(BadgeId id);
+std::optional<BadgeId> badge_named(const std::string& name);
+
+// Names of badges are used again, so this leaves that of any other launcher alone. It does what it can.
+void remove_badge_of(MeetingPlace& place, BadgeId id, const std::string& launcher);
+
 class Badge {
  public:
-  // Waits until it has a number. Throws std::runtime_error.
-  Badge(const Plan& plan, const MeetingTerms& terms, MeetingPlace& place);
+  // The place is this badge's alone, since a thread of its own uses it.
+  Badge(std::unique_ptr<MeetingPlace> place, Endpoint listen);
   ~Badge() { take_off(); }
   Badge(const Badge&) = delete;
   Badge& operator=(const Badge&) = delete;
 
-  std::uint32_t machine() const { return machine_; }
-  bool is_job_running() const { return is_job_running_; }
-  const std::string& past_run() const { return past_run_; }  // See MeetingTerms.
+  [[nodiscard]] const std::string& name() const { return text_.name; }
+  [[nodiscard]] const std::string& run() const { return text_.run; }
 
-  void on_place();  // In the job, so that those who had this number before have lost theirs.
-  void take_off();  // From on_place() until then, nobody else may use the meeting place.
-  void remove_those_of_the_dead();
+  // These two throw std::runtime_error. The first returns the number, if it could have one of them.
+  std::optional<std::uint32_t> put_on(const std::vector<BadgeId>& choices, const std::string& run);
+  void name_run(const std::string& run);
+  void keep_up();  // From now on it puts the badge back if the place loses it.
+  void tell_of(const std::set<std::uint32_t>& free) { beacon_.say(text_.name, text_.run, free); }
+  void take_off();  // The launcher then has a new name.
 
  private:
-  struct Holder {
-    std::string badge, name;
-    std::uint32_t machine, generation;
-    BeaconCall call;
-  };
-  enum class Use { none, unlikely, doubtful, sure };  // A refusal may be a firewall's.
-
-  void call_holders(const std::map<std::string, std::string>& badges);
-  void look_for_job(const MeetingTerms& terms);
-  bool does_anybody_say(BeaconCall::Answer answer);
-  std::vector<Use> uses();  // By number.
-  std::vector<std::uint32_t> choices();
-  bool take_number();
+  void add_next_generation();
   void tend(const std::stop_token& stop);
 
-  const Plan& plan_;
-  MeetingPlace& place_;
-  std::optional<Beacon> beacon_;
-  std::vector<Holder> holders_;
-  std::vector<std::string> earlier_badges_;  // With this number.
-  std::string name_, text_, past_run_;
-  std::uint32_t machine_ = 0;
-  bool is_job_running_ = true;
+  const std::unique_ptr<MeetingPlace> place_;
+  Beacon beacon_;
+  BadgeText text_;
+  bool is_worn_ = false;
+  BadgeId id_;           // The tender's, while that runs.
   std::jthread tender_;  // The place may hang.
 };
 

@@ -1,59 +1,82 @@
 #include "launcher/beacon.h"
 
+#include <fmt/ranges.h>
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <functional>
+#include <sstream>
 
 #include "net/socket.h"
 
 namespace ferry {
 namespace {
 
-constexpr char kHasPlace = '+', kHasNoPlace = '-';
+constexpr std::string_view kGreeting = "ferry-launcher";
 constexpr int kMostDials = 2;
+constexpr std::size_t kMostNumbers = 1024, kLongestWords = 8 * kMostNumbers;  // They fit a new socket's buffer.
 
 }  // namespace
 
-Beacon::Beacon(Endpoint listen, std::string name)
-    : listener_(listen_tcp(listen)), name_(std::move(name)), thread_(std::bind_front(&Beacon::run, this)) {}
+Beacon::Beacon(Endpoint listen) : listener_(listen_tcp(listen)), thread_(std::bind_front(&Beacon::run, this)) {}
 
 Endpoint Beacon::endpoint() const { return local_endpoint(listener_.get()); }
 
-void Beacon::run(const std::stop_token& stop) const {
+void Beacon::say(const std::string& name, const std::string& run, const std::set<std::uint32_t>& free) {
+  const auto last = std::next(free.begin(), static_cast<std::ptrdiff_t>(std::min(free.size(), kMostNumbers)));
+  const std::scoped_lock lock(mutex_);
+  words_ = fmt::format("{} {} {} {}\n", kGreeting, name, run, fmt::join(free.begin(), last, " "));
+}
+
+void Beacon::run(const std::stop_token& stop) {
   const std::stop_callback wake(stop, [this] { shutdown(listener_.get(), SHUT_RDWR); });
   while (!stop.stop_requested()) {
     pollfd ready{listener_.get(), POLLIN};
     poll(&ready, 1, -1);
-    const std::string words = name_ + (has_place_ ? kHasPlace : kHasNoPlace);
-    if (const Fd caller = accept_tcp(listener_.get()))
-      send(caller.get(), words.data(), words.size(), MSG_NOSIGNAL);
-    else
+    if (const Fd caller = accept_tcp(listener_.get())) {
+      const std::scoped_lock lock(mutex_);
+      send(caller.get(), words_.data(), words_.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+    } else {
       std::this_thread::sleep_for(10ms);  // Without a free descriptor, the listener stays ready.
+    }
   }
 }
 
-BeaconCall::Answer BeaconCall::answer() {
-  if (answer_ == Answer::awaited) answer_ = listen();
-  return answer_;
+bool BeaconCall::hear(BadgeHolder& holder) {
+  const std::optional<Presence> presence = listen();
+  if (!presence) return false;
+  holder.presence = *presence;
+  if (!holder.answers()) return true;
+  std::istringstream words(words_);
+  std::string greeting, name;
+  words >> greeting >> name;
+  if (greeting != kGreeting || name != holder.name) {  // Another has its port.
+    holder.presence = greeting == kGreeting ? Presence::ended : Presence::refuses;
+    return true;
+  }
+  words >> holder.run;
+  for (std::uint32_t number = 0; words >> number;) holder.free.insert(number);
+  return true;
 }
 
-BeaconCall::Answer BeaconCall::listen() {
+std::optional<Presence> BeaconCall::listen() {
   const Duration waited = Clock::now() - dialled_at_;
   if (probe_.is_unanswered()) {
-    if (waited < lease_ / 4) return Answer::awaited;
-    if (dials_++ == kMostDials) return Answer::silent;
+    if (waited < lease_ / 4) return {};
+    if (dials_++ == kMostDials) return Presence::silent;
     probe_ = Probe(to_);  // The kernel would try again only after a second.
     dialled_at_ = Clock::now();
-    return Answer::awaited;
+    return {};
   }
-  if (probe_.was_reset()) return Answer::gone;
-  std::string words(name_.size() + 1, '\0');
-  const ssize_t size = recv(probe_.socket(), words.data(), words.size(), MSG_DONTWAIT);
-  if (size < 0 && errno == EAGAIN) return waited < lease_ ? Answer::awaited : Answer::paused;
-  if (size <= 0) return Answer::silent;
-  if (!words.starts_with(name_)) return Answer::gone;  // Another has its port.
-  return words.back() == kHasPlace ? Answer::has_place : Answer::has_no_place;
+  if (probe_.was_reset()) return is_free_here(to_) ? Presence::ended : Presence::refuses;
+  std::array<char, kLongestWords> part{};
+  const ssize_t size = recv(probe_.socket(), part.data(), part.size(), MSG_DONTWAIT);
+  if (size == 0 || (size < 0 && errno != EAGAIN)) return Presence::silent;
+  if (size > 0) words_.append(part.data(), size);
+  if (words_.ends_with('\n') || words_.size() >= kLongestWords) return Presence::answers;
+  if (waited < lease_) return {};
+  return Presence::paused;  // Its kernel has accepted for it.
 }
 
 }  // namespace ferry

@@ -1,49 +1,46 @@
-// How a launcher that knows no secret yet finds out whether another one is still there (launcher/badge.h). The beacon
-// tells each caller its launcher's name and whether that has a place in a job, and hangs up. It reads nothing.
+// How a launcher that knows no secret yet hears from another one. The beacon tells each caller its launcher's name, the
+// run that it is in, and the numbers that the run's log has freed, and hangs up. It reads nothing.
 #pragma once
 
-#include <atomic>
-#include <string>
+#include <mutex>
+#include <optional>
 #include <thread>
 
-#include "base/time/clock.h"
+#include "core/arrival/look.h"
 #include "net/probe.h"
 
 namespace ferry {
 
 class Beacon {
  public:
-  Beacon(Endpoint listen, std::string name);
-  Endpoint endpoint() const;
-  void on_place() { has_place_ = true; }
+  explicit Beacon(Endpoint listen);
+  [[nodiscard]] Endpoint endpoint() const;
+  void say(const std::string& name, const std::string& run, const std::set<std::uint32_t>& free = {});
 
  private:
-  void run(const std::stop_token& stop) const;
+  void run(const std::stop_token& stop);
 
   const Fd listener_;
-  const std::string name_;
-  std::atomic<bool> has_place_ = false;
+  std::mutex mutex_;
+  std::string words_;
   std::jthread thread_;
 };
 
 class BeaconCall {
  public:
-  // The kernel of a paused launcher accepts for it. A silent one has lost power, or is cut off.
-  enum class Answer { awaited, has_place, has_no_place, paused, gone, silent };
-
-  BeaconCall(Endpoint to, std::string name, Duration lease) : to_(to), name_(std::move(name)), lease_(lease) {}
-  Answer answer();  // It never waits, and changes only from `awaited`.
+  BeaconCall(Endpoint to, Duration lease) : to_(to), lease_(lease) {}
+  // It never waits. Once the call has ended, it fills in what it has learnt of the holder, and returns true.
+  bool hear(BadgeHolder& holder);
 
  private:
-  Answer listen();
+  std::optional<Presence> listen();
 
   Endpoint to_;
-  std::string name_;
   Duration lease_;
   Probe probe_{to_};
   Instant dialled_at_ = Clock::now();
   int dials_ = 1;
-  Answer answer_ = Answer::awaited;
+  std::string words_;
 };
 
 }  // namespace ferry

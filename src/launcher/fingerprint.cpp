@@ -48,12 +48,4 @@ std::string fingerprint_of(const std::vector<std::string>& command) {
   return digest_of(words) + '-' + digest_of(contents);
 }
 
-std::string difference_from(const std::set<std::string>& known, const std::string& fingerprint) {
-  if (known.contains(fingerprint)) return "";
-  const std::string words = fingerprint.substr(0, fingerprint.find('-'));
-  return std::ranges::any_of(known, [&](const std::string& one) { return one.starts_with(words); })
-             ? "the job was started with another version of this program or script"
-             : "the job was started with another program, or with other arguments";
-}
-
 }  // namespace ferry

@@ -41,7 +41,7 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, const MeetingTe
   terms_.proof = secret.derive("a proof for the meeting");
   terms_.signing_key = secret.derive("a key for what goes into etcd");
   if (etcd_) {
-    const Admission admission = plan.rejoin ? find_running_job(*etcd_, terms_) : meet(*etcd_, terms_);
+    const Admission admission = (own_ ? open_only_run : plan.rejoin ? find_running_job : meet)(*etcd_, terms_);
     run_ = admission.run;
     if (!own_ && plan.settings.interface.empty()) agents_address_ = address_for_agents(admission.local_address);
   }

@@ -1,20 +1,9 @@
 #include "launcher/predecessor.h"
 
-#include "net/socket.h"
-
 namespace ferry {
 namespace {
 
 constexpr std::uint32_t kNoChannel = kMaxLanes + 1;  // An agent proves itself to such a caller, and hangs up.
-
-// Whether the address is this machine's, and nobody listens at the port.
-bool is_free_here(Endpoint endpoint) {
-  try {
-    return bool(listen_tcp(endpoint));
-  } catch (const std::system_error&) {
-    return false;
-  }
-}
 
 // A node that has been drained has no roles, however well it is.
 bool can_do_without(const View& view, NodeId node) {

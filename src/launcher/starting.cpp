@@ -63,7 +63,7 @@ int launch(Plan plan) {
   const Command rank_command{.path = plan.program.empty() ? "" : find_program(plan.program[0]),
                              .arguments = plan.program,
                              .additions = environment_of_ranks(plan)};
-  if (!plan.rejoin && rank_command.path.empty()) {
+  if (!plan.program.empty() && rank_command.path.empty()) {
     spdlog::error("cannot run {}: there is no such executable program", plan.program[0]);
     return 127;
   }
@@ -80,14 +80,15 @@ int launch(Plan plan) {
   Janitor janitor(plan.pid_file);
   try {
     Arrival arrival(plan, [&] { return signals.stop_request() != 0; });
-    for (;; plan.rejoin = true) {
+    while (true) {
+      arrival.find_way();
       try {
         return Supervisor(plan, arrival, rank_command, agent_path, signals, janitor).run();
-      } catch (const Meeting::Missed&) {
+      } catch (const Meeting::StartOver&) {
         continue;
       } catch (const std::runtime_error&) {
-        if (arrival.has_job_gone()) throw std::runtime_error(kNothingToRejoin);
-        throw;
+        if (!arrival.has_job_gone()) throw;
+        if (!plan.may_grow()) throw std::runtime_error(kNothingToRejoin);
       }
     }
   } catch (const std::exception& error) {
@@ -115,14 +116,15 @@ Supervisor::Supervisor(const Plan& plan, Arrival& arrival, Command rank_command,
     spdlog::warn("this job has one node, so its memory has one copy; it can outlive ranks, but not that node");
 }
 
-// If a node has never joined, the empty agent would pass for the one with the ranks. Otherwise these events are void.
-// They are unlike those of any earlier launcher, so once they have landed the view is no older than this one.
+// If a node has never joined, the empty agent would pass for the one with the ranks. Otherwise these events are void, as
+// they always are unless the operator has named the machine. They are unlike those of any earlier launcher, so once they
+// have landed the view is no older than this one.
 void Supervisor::ask_for_place() {
   for (std::uint32_t i = 0; i < plan_.nodes; ++i) {
     const NodeId id{raw(plan_.first_node()) + i};
     store_.append({.kind = EventKind::agent_exited,
                    .incarnation = load<Incarnation>(random_nonce().data()),
-                   .subject = id,
+                   .subject = plan_.has_number ? id : kNoNode,
                    .subject_incarnation = kNeverStarted});
   }
   spdlog::info("looking for earlier agents of this machine");
@@ -134,6 +136,7 @@ void Supervisor::seek_place() try {
   if (store_.has_place() || ending_) return;
   if (is_finished() || arrival_.has_job_gone()) {
     store_.on_end();
+    if (!is_finished() && plan_.may_grow()) throw Meeting::StartOver();
     return end_here(1, kNothingToRejoin);
   }
   if (!store_.is_settled()) return;
@@ -154,6 +157,10 @@ void Supervisor::seek_place() try {
   if (!store_.roster().is_live(plan_.machine, view_)) return store_.append(rejoining_->claim);
   for (NodeId id = plan_.first_node(); plan_.is_here(id); id = NodeId{raw(id) + 1}) {
     const Predecessor::Fate fate = rejoining_->predecessors[id].call(view_, id, secret_);
+    if (!plan_.has_number && fate != Predecessor::Fate::gone) {  // Nobody has said that this machine has gone.
+      if (fate == Predecessor::Fate::unknown && Clock::now() - rejoining_->since < plan_.settings.lease) continue;
+      throw Meeting::StartOver();
+    }
     if (fate == Predecessor::Fate::alive)
       return end_here(
           1, fmt::format("node {} is still running, so machine {} cannot rejoin until its launcher has ended", raw(id),
@@ -164,6 +171,8 @@ void Supervisor::seek_place() try {
                      .subject_incarnation = view_.node(id).incarnation,
                      .status = fate == Predecessor::Fate::gone ? 0 : kUnlessNeeded});
   }
+} catch (const Meeting::StartOver&) {
+  throw;
 } catch (const std::exception& error) {
   abort_job(1, error.what(), {.rank = kNoRank});
 }
@@ -172,11 +181,23 @@ void Supervisor::seek_place() try {
 void Supervisor::on_claim(const Event& claim) {
   if (rejoining_ ? claim == rejoining_->claim : !store_.has_place()) return;
   const std::string news = fmt::format("another launcher has rejoined as machine {}", plan_.machine);
+  if (!store_.has_place() && !plan_.has_number && !ending_) throw Meeting::StartOver();
   if (!store_.has_place()) return end_here(1, news);
   if (!std::exchange(is_replaced_, true)) spdlog::warn("{}; this one starts no more agents", news);
   for (Node& node : nodes_)
     if (!node.lost_at) node.lost_at = Clock::now(), node.signal(SIGKILL);
-  arrival_.give_up_place();
+  if (Usher* usher = arrival_.usher()) usher->give_up_place();
+}
+
+// A launcher that stays only to keep the log needs no number for that, unless nothing else has the log.
+void Supervisor::tend_badge() {
+  Usher* usher = arrival_.usher();
+  if (!usher || !store_.has_place()) return;
+  if (is_finished()) return usher->on_end_of_job();
+  const bool is_idle = nodes_.empty() && restarts_.empty() && plan_.settings.keepers == "etcd";
+  for (const std::uint32_t machine : usher->tend(view_, is_idle))
+    for (std::uint32_t node = machine * plan_.nodes; node < (machine + 1) * plan_.nodes; ++node)
+      store_.append({.kind = EventKind::agent_exited, .subject = NodeId{node}, .subject_incarnation = kNeverStarted});
 }
 
 // Nothing is reaped meanwhile, so a node's process group exists even if its agent has died already.

@@ -90,6 +90,7 @@ void Supervisor::step() {
   check_arrivals();
   check_deserters();
   seek_place();
+  tend_badge();
   restart_agents();
   // Empty agents would be started for ever.
   if (plan_.restart_agents && plan_.machines > 1 && view_.started() && !is_finished() &&

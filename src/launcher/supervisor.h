@@ -35,6 +35,7 @@ class Supervisor {
   void restart_agents();
   void seek_place();
   void on_claim(const Event& claim);
+  void tend_badge();
   void on_join(const Event& join);
   void check_arrivals();
   void write_pid_file();
@@ -114,6 +115,7 @@ class Supervisor {
   struct Rejoining {
     Event claim;  // For the term that the log had when this launcher first caught up with it.
     std::map<NodeId, Predecessor> predecessors;
+    Instant since = Clock::now();
   };
   std::optional<Rejoining> rejoining_;
   bool is_replaced_ = false;  // Another launcher has claimed this machine since.

@@ -36,4 +36,12 @@ bool Probe::is_held_open() const {
   return was_accepted() && poll(&closed, 1, 0) <= 0;
 }
 
+bool is_free_here(Endpoint endpoint) {
+  try {
+    return endpoint.port != 0 && listen_tcp(endpoint);
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
 }  // namespace ferry

@@ -24,4 +24,7 @@ class Probe {
   int error_ = 0;
 };
 
+// Whether the address is this machine's, and nobody listens at the port. Unlike a reset, no firewall can feign that.
+bool is_free_here(Endpoint endpoint);
+
 }  // namespace ferry

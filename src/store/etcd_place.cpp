@@ -26,6 +26,10 @@ EtcdRun run_named(const std::string& job, const std::string& name, std::int64_t 
   return {kRoot + job + '/' + name + '/', std::strtoll(name.c_str(), nullptr, 16), revision};
 }
 
+struct RunHasGone : std::runtime_error {
+  RunHasGone() : runtime_error("the job has ended before it could start") {}
+};
+
 class EtcdPlace final : public MeetingPlace {
  public:
   EtcdPlace(const EtcdAccess& access, const MeetingTerms& terms)
@@ -44,7 +48,6 @@ class EtcdPlace final : public MeetingPlace {
 
   std::optional<Call> read_call() override {
     const auto opened = get(kRoot + job_ + "/run");
-    if (!opened && has_answered_) throw std::runtime_error("machine 0 has left before the job could start here");
     if (!opened) return {};
     return decode(get(run_named(job_, decode(*opened).run).prefix + "decision").value_or(*opened));
   }
@@ -54,14 +57,19 @@ class EtcdPlace final : public MeetingPlace {
     return started ? std::optional(decode(*started)) : std::nullopt;
   }
 
-  void write_answer(const std::string& run, const std::string& ticket, const std::string& text) override {
+  std::optional<Call> read_decision(const std::string& run) override {
+    const auto entry = get(run_named(job_, run).prefix + "decision");
+    const Call call = entry ? decode(*entry) : Call{};
+    return call.run == run && !call.decision.is_null() ? std::optional(call) : std::nullopt;
+  }
+
+  void write_answer(const std::string& run, const std::string& ticket, const std::string& text) override try {
     put(answers_of(run) + ticket, text, run_named(job_, run));
-    has_answered_ = true;
+  } catch (const RunHasGone&) {  // Machine 0 has just left, and another may come.
   }
 
   std::optional<std::string> read_answer(const std::string& run, const std::string& ticket) override {
-    const auto entry = get(answers_of(run) + ticket);
-    return entry ? std::optional(entry->value) : std::nullopt;
+    return value_of(answers_of(run) + ticket);
   }
 
   std::vector<std::string> tickets(const std::string& run) override {
@@ -73,11 +81,11 @@ class EtcdPlace final : public MeetingPlace {
 
   bool add_badge(const std::string& name, const std::string& text) override {
     insist([&] { return etcd_.create(badge_prefix() + name, text, 0); });
-    const auto entry = get(badge_prefix() + name);
-    return entry && entry->value == text;
+    return read_badge(name) == text;
   }
 
-  bool has_badge(const std::string& name) override { return get(badge_prefix() + name).has_value(); }
+  std::optional<std::string> read_badge(const std::string& name) override { return value_of(badge_prefix() + name); }
+  std::string command_to_remove_badges() const override { return "etcdctl del --prefix " + badge_prefix(); }
 
   std::map<std::string, std::string> badges() override {
     std::map<std::string, std::string> texts;
@@ -102,6 +110,21 @@ class EtcdPlace final : public MeetingPlace {
   std::int64_t put(const std::string& key, const std::string& value, const EtcdRun& run) {
     return insist([&] { return etcd_.put(key, value, run.lease); });
   }
+  // Returns the revision of the key, as whoever came first has made it.
+  std::int64_t create(const std::string& key, const EtcdRun& run) {
+    insist([&] {
+      try {
+        return etcd_.create(key, "", run.lease);
+      } catch (const EtcdError& error) {
+        if (error.kind != EtcdError::Kind::no_lease) throw;
+      }
+      etcd_.grant_lease(EtcdRun::kLeaseLife, run.lease);
+      return etcd_.create(key, "", run.lease);
+    });
+    const auto entry = get(key);
+    if (!entry) throw RunHasGone();
+    return entry->revision;
+  }
   EtcdRun describe(const std::string& name, std::int64_t revision) {
     EtcdRun run = run_named(job_, name, revision);
     run.signing_key = signing_key_;
@@ -125,6 +148,11 @@ class EtcdPlace final : public MeetingPlace {
     return entries.empty() ? std::nullopt : std::optional(entries.front());
   }
 
+  std::optional<std::string> value_of(const std::string& key) {
+    const auto entry = get(key);
+    return entry ? std::optional(entry->value) : std::nullopt;
+  }
+
   // Tries until the limit, and every member at least once. Members may be set up differently, so all must refuse.
   template <class Request>
   std::invoke_result_t<Request> insist(Request request) {
@@ -132,8 +160,7 @@ class EtcdPlace final : public MeetingPlace {
       try {
         return request();
       } catch (const EtcdError& error) {
-        if (error.kind == EtcdError::Kind::no_lease)
-          throw std::runtime_error("the job has ended before it could start");
+        if (error.kind == EtcdError::Kind::no_lease) throw RunHasGone();
         if (tries >= access_.urls.size() && (wait_.is_late() || error.kind == EtcdError::Kind::refused)) throw;
         wait_.pause([&] { return error.what(); });
       }
@@ -144,7 +171,6 @@ class EtcdPlace final : public MeetingPlace {
   const std::string job_, signing_key_;
   StartWait wait_;
   EtcdClient etcd_;
-  bool has_answered_ = false;
 };
 
 }  // namespace
@@ -169,6 +195,15 @@ Admission find_running_job(const EtcdAccess& access, const MeetingTerms& terms) 
   Meeting meeting(place, terms);
   const std::int64_t revision = meeting.rejoin();
   return {place.describe(meeting.run(), revision), place.local_address()};
+}
+
+Admission open_only_run(const EtcdAccess& access, const MeetingTerms& terms) {
+  EtcdPlace place(access, terms);
+  EtcdRun run = run_named(terms.job, "1");
+  run.signing_key = terms.signing_key;
+  place.create(run.head(), run);
+  run.revision = place.create(run.prefix + "begun", run);
+  return {run, place.local_address()};
 }
 
 std::uint32_t address_for_agents(const std::string& towards_etcd) {

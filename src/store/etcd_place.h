@@ -21,9 +21,11 @@ struct Admission {
 
 std::unique_ptr<MeetingPlace> make_etcd_place(const EtcdAccess& access, const MeetingTerms& terms);
 
-// These three throw std::runtime_error with a message for the user.
+// These four throw std::runtime_error with a message for the user.
 Admission meet(const EtcdAccess& access, const MeetingTerms& terms);
 Admission find_running_job(const EtcdAccess& access, const MeetingTerms& terms);
+// An etcd that is the job's own holds one run, which any of its machines begins or finds. None waits for another.
+Admission open_only_run(const EtcdAccess& access, const MeetingTerms& terms);
 void publish_contact(const EtcdAccess& access, const MeetingTerms& terms, const EtcdRun& run);  // From its notes.
 
 // The way to etcd is the best guess at the way to the other machines, unless etcd is on this one.

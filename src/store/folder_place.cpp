@@ -14,6 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kMostTries = 100;
+constexpr std::size_t kLongestBadge = 256;
 
 class FolderPlace final : public MeetingPlace {
  public:
@@ -22,40 +23,42 @@ class FolderPlace final : public MeetingPlace {
         path_(parent + "/.ferry-" + std::to_string(geteuid())),
         prefix_("job-" + job + '.'),
         badge_prefix_("badge-" + job + '.') {
-    if (mkdir(path_.c_str(), S_IRWXU) != 0 && errno != EEXIST)
-      or_throw(-1, "the machines cannot meet in " + parent + " (--meet-in)");
-    folder_ = Fd(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-    struct stat status;
-    if (!folder_ || fstat(folder_.get(), &status) != 0 || status.st_uid != geteuid() ||
-        (status.st_mode & (S_IRWXG | S_IRWXO)) != 0)
-      throw std::runtime_error(path_ + " is to hold the job's secret, so it must be a folder of yours that nobody " +
-                               "else can enter; remove it, or choose another place with --meet-in");
+    folder_ = open_folder();
   }
 
+  // It removes nothing, since a run that shows no decision just now may have one.
   std::string open_run() override {
-    const std::optional<Call> decided = read_decided_call();
-    remove_runs_but(decided ? decided->run : "");
+    for (const std::string& earlier : runs())
+      Fd(open((folder_of(earlier) / ".earlier").c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
     const std::string run = random_name();
     or_throw(mkdir(folder_of(run).c_str(), S_IRWXU), "cannot make a folder in " + path_);
     return run;
   }
 
-  // So there is at most one run with a decision, and one without, which is the later.
-  void write_call(const Call& call) override {
-    if (!call.decision.is_null()) remove_runs_but(call.run);
-    write(call.run, ".call", nlohmann::json(call).dump());
+  void write_call(const Call& call) override { write(call.run, ".call", nlohmann::json(call).dump()); }
+
+  void remove_runs_but(const std::string& kept) override {
+    for (const std::string& run : runs())
+      if (run != kept) remove_run(run);
   }
 
   std::optional<Call> read_call() override {
     std::optional<Call> latest;
-    for (const std::string& run : runs())
+    for (const std::string& run : runs()) {
+      if (std::error_code ignored; fs::exists(folder_of(run) / ".earlier", ignored)) continue;
       if (auto call = call_of(run); call && (!latest || call->decision.is_null())) latest = std::move(call);
+    }
     return latest;
+  }
+
+  std::optional<Call> read_decision(const std::string& run) override {
+    const std::optional<Call> call = run.find('/') == run.npos ? call_of(run) : std::nullopt;
+    return call && !call->decision.is_null() ? call : std::nullopt;
   }
 
   std::optional<Call> read_decided_call() override {
     for (const std::string& run : runs())
-      if (auto call = call_of(run); call && !call->decision.is_null()) return call;
+      if (auto call = read_decision(run)) return call;
     return {};
   }
 
@@ -84,18 +87,27 @@ class FolderPlace final : public MeetingPlace {
     return false;
   }
 
-  bool has_badge(const std::string& name) override {
-    return std::ranges::count(list_folder(root()), badge_prefix_ + name) > 0;
+  std::optional<std::string> read_badge(const std::string& name) override {
+    follow_path();
+    const Fd refreshed(open((root() / "").c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    return text_of_badge(name);
   }
 
   // One with another dot is of a job with a longer name.
   std::map<std::string, std::string> badges() override {
+    follow_path();
     std::map<std::string, std::string> texts;
-    for (const std::string& file : list_folder(root()))
-      if (file.starts_with(badge_prefix_) && file.find('.', badge_prefix_.size()) == file.npos)
-        texts[file.substr(badge_prefix_.size())] = contents_of(root() / file).value_or("");
+    std::error_code error;
+    for (const std::string& file : list_folder(root(), error)) {
+      if (!file.starts_with(badge_prefix_) || file.find('.', badge_prefix_.size()) != file.npos) continue;
+      const std::string name = file.substr(badge_prefix_.size());
+      texts[name] = text_of_badge(name).value_or("");
+    }
+    if (error) throw std::system_error(error, "cannot read " + path_);
     return texts;
   }
+
+  std::string command_to_remove_badges() const override { return "rm " + path_ + '/' + badge_prefix_ + "[0-9]*"; }
 
   void remove_badge(const std::string& name) override { unlink((root() / (badge_prefix_ + name)).c_str()); }
 
@@ -116,6 +128,23 @@ class FolderPlace final : public MeetingPlace {
   std::string advice() const override { return " Do all machines share " + parent_ + " (--meet-in)?"; }
 
  private:
+  Fd open_folder() const {
+    if (mkdir(path_.c_str(), S_IRWXU) != 0 && errno != EEXIST)
+      or_throw(-1, "the machines cannot meet in " + parent_ + " (--meet-in)");
+    Fd folder(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+    struct stat status;
+    if (!folder || fstat(folder.get(), &status) != 0 || status.st_uid != geteuid() ||
+        (status.st_mode & (S_IRWXG | S_IRWXO)) != 0)
+      throw std::runtime_error(path_ + " is to hold the job's secret, so it must be a folder of yours that nobody " +
+                               "else can enter; remove it, or choose another place with --meet-in");
+    return folder;
+  }
+
+  // Badges must be where a launcher that comes now would look.
+  void follow_path() {
+    if (std::error_code ignored; !fs::equivalent(root(), path_, ignored)) folder_ = open_folder();
+  }
+
   // The folder is checked once and then held open, so nobody can swap it for another.
   fs::path root() const { return "/proc/self/fd/" + std::to_string(folder_.get()); }
   fs::path folder_of(const std::string& run) const { return root() / (prefix_ + run); }
@@ -129,17 +158,21 @@ class FolderPlace final : public MeetingPlace {
     return runs;
   }
 
-  void remove_runs_but(const std::string& kept) {
-    for (const std::string& run : runs())
-      if (run != kept) remove_run(run);
-  }
-
   // One that cannot be understood is an earlier job's, from another version or cut short by a crash.
   std::optional<Call> call_of(const std::string& run) const try {
     const auto text = read(run, ".call");
     return text ? std::optional(nlohmann::json::parse(*text).get<Call>()) : std::nullopt;
   } catch (const nlohmann::json::exception&) {
     return {};
+  }
+
+  std::optional<std::string> text_of_badge(const std::string& name) const {
+    const Fd file(open((root() / (badge_prefix_ + name)).c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file && errno == ENOENT) return {};
+    std::string text(kLongestBadge, '\0');
+    const ssize_t size = file ? ::read(file.get(), text.data(), text.size()) : -1;
+    text.resize(or_throw(size, "cannot read " + path_ + '/' + badge_prefix_ + name));
+    return text;
   }
 
   static void fill(const fs::path& path, int flag, std::string_view rest, const std::string& failure) {

@@ -8,7 +8,8 @@
 // That job may still be running, and machine 0 may have been started without --rejoin by mistake. So the earlier
 // decision stays until every machine has come to the new meeting.
 //
-// A job that may grow starts without some of its machines. Those rejoin it.
+// A job that may grow starts without some of its machines, which rejoin it. Who is there, and whether it may begin, is
+// not for the meeting to say (core/arrival/approach.h).
 //
 // Everything here throws std::runtime_error with a message for the user.
 #pragma once
@@ -29,6 +30,8 @@ struct Founders {
   std::set<std::string> programs;
 };
 
+class Gathering;
+
 struct MeetingTerms {
   std::string job;
   std::uint32_t machine = 0, machines = 1;
@@ -39,26 +42,32 @@ struct MeetingTerms {
   std::string signing_key;  // From that secret too, but never written down.
   std::uint32_t least = 0;  // If the job may grow, the machines that it needs to start.
   std::string program;
-  std::string name;      // Of this launcher alone, for its ticket. If there is none, one is made up.
-  std::string past_run;  // It has a decision, and yet no launcher.
-  // Filled in by the first meeting of these machines. If they meet again, in their own etcd, it says who will come.
-  Founders* founders = nullptr;
+  bool has_number = true;        // From the operator. Machines that draw theirs must all run the same command.
+  Founders* founders = nullptr;  // Filled in by the meeting.
+
+  // These are for a job that may grow.
+  Gathering* gathering = nullptr;
+  std::string name;                    // Of this launcher alone, for its ticket. If there is none, one is made up.
+  std::string run;                     // The one to rejoin, by the word of its launchers.
+  std::optional<Instant> waits_since;  // The limit covers all its meetings.
 
   std::string whole_shape() const;
+  std::string nothing_to_rejoin() const;
   std::string objection_to_shape(std::uint32_t other, const std::string& its_shape) const;  // If any.
 };
 
 // A machine's wait for the job to start.
 class StartWait {
  public:
-  explicit StartWait(const MeetingTerms& terms) : limit_(terms.limit), is_interrupted_(terms.is_interrupted) {}
+  explicit StartWait(const MeetingTerms& terms, Instant began = Clock::now())
+      : limit_(terms.limit), is_interrupted_(terms.is_interrupted), began_(began) {}
   bool is_late() const { return Clock::now() - began_ > limit_; }
   void pause(const std::function<std::string()>& for_whom);  // Tells the user once, if it takes long.
 
  private:
   const Duration limit_;
   const std::function<bool()> is_interrupted_;
-  const Instant began_ = Clock::now();
+  const Instant began_;
   bool has_told_ = false;
 };
 
@@ -71,6 +80,7 @@ class MeetingPlace {
     nlohmann::json decision;
     std::string signature;  // Of a decision, where strangers may be able to write.
     std::set<std::string> programs;
+    std::map<std::string, std::string> turned_away;  // Why, by ticket. A job that may grow begins without those.
     bool has_ticket(std::uint32_t machine, const std::string& name) const;
     friend void to_json(nlohmann::json& json, const Call& call);
     friend void from_json(const nlohmann::json& json, Call& call);
@@ -81,20 +91,37 @@ class MeetingPlace {
   virtual void write_call(const Call& call) = 0;
   virtual std::optional<Call> read_call() = 0;          // The latest for a job of this name.
   virtual std::optional<Call> read_decided_call() = 0;  // That of the latest such job that has started.
+  virtual std::optional<Call> read_decision(const std::string& run) = 0;
   virtual void write_answer(const std::string& run, const std::string& ticket, const std::string& text) = 0;
   virtual std::optional<std::string> read_answer(const std::string& run, const std::string& ticket) = 0;
   virtual std::vector<std::string> tickets(const std::string& run) = 0;
   // Badges belong to no run (launcher/badge.h).
   virtual bool add_badge(const std::string& name, const std::string& text) = 0;  // False if it finds another there.
-  virtual bool has_badge(const std::string& name) = 0;
+  // These two throw if they cannot tell.
+  virtual std::optional<std::string> read_badge(const std::string& name) = 0;
   virtual std::map<std::string, std::string> badges() = 0;  // A text is empty while it is being written.
+  virtual std::string command_to_remove_badges() const = 0;
   // These three do what they can, and do not throw.
   virtual void remove_badge(const std::string& name) = 0;
   virtual void remove_answer(const std::string& run, const std::string& ticket) = 0;
   virtual void remove_run(const std::string& run) = 0;
+  virtual void remove_runs_but(const std::string& /*kept*/) {}  // Nor does this. In etcd they stay.
   virtual std::string path_of(const std::string& /*run*/) const { return ""; }  // If the place is a folder.
   virtual std::string local_address() const { return ""; }  // From which this machine reaches it, if it is etcd.
   virtual std::string advice() const { return ""; }         // Follows a sentence that says who has not come.
+};
+
+// What a meeting asks in a job that may grow. The first two throw Meeting::StartOver.
+class Gathering {
+ public:
+  struct Attendance {
+    std::map<std::uint32_t, std::string> names;  // By machine.
+    bool may_begin = false;
+  };
+  virtual ~Gathering() = default;
+  virtual Attendance attendance(const std::string& run) = 0;  // Asked again and again.
+  virtual void before_decision(const MeetingPlace::Call& call) = 0;
+  virtual void on_decision(const MeetingPlace::Call& call) = 0;
 };
 
 class Meeting {
@@ -109,7 +136,7 @@ class Meeting {
   struct Refusal : std::runtime_error {
     using runtime_error::runtime_error;
   };
-  struct Missed : std::exception {};  // A job that may grow has started without this machine.
+  struct StartOver : std::exception {};  // In a job that may grow, this machine must look for a number again.
   using Decide = std::function<Json(const std::vector<Json>& offers)>;
   Json meet(const Json& offer, const Decide& decide);
   Json rejoin();                            // What was decided for the job that is running.
@@ -129,20 +156,22 @@ class Meeting {
   using Call = MeetingPlace::Call;
   Json host(const Json& offer, const Decide& decide);
   Json attend(const Json& offer);
+  using Answers = std::map<std::string, Json>;  // By ticket.
   std::vector<Json> gather(Call& call);
+  bool read_answers(Answers& answers, const Call& call, const Gathering::Attendance& attendance) const;
+  std::map<std::string, std::string> objections_to(const Answers& answers) const;
   void answer(const std::string& run, const Json& offer);
   void remove_earlier_answers(const std::string& run);
   std::string signature_of(const Call& call) const;
   Json decision_in(const Call& call) const;
   std::string objection_to(std::uint32_t machine, const std::string& shape, const std::string& proof) const;
-  std::string absentees() const;
-  bool is_second() const { return terms_.founders && !terms_.founders->machines.empty(); }
+  std::string absentees(const std::vector<std::string>& tickets) const;
   std::string never_came(const std::string& who) const;
 
   MeetingPlace& place_;
   const MeetingTerms terms_;
   const std::string shape_, ticket_;
-  StartWait wait_{terms_};
+  StartWait wait_{terms_, terms_.waits_since.value_or(Clock::now())};
   std::string run_;  // The one that we have answered, if any.
 };
 

@@ -69,6 +69,7 @@ target_sources(sim_scenarios PRIVATE repair_shares_test.cpp right_of_way_test.cp
 target_sources(sim_scenarios PRIVATE crowding_test.cpp strain_test.cpp exits_test.cpp)
 target_sources(sim_scenarios PRIVATE blocks_test.cpp frozen_clocks_test.cpp placements_test.cpp zones_test.cpp)
 target_sources(sim_scenarios PRIVATE expulsions_test.cpp machines_test.cpp service_test.cpp tail_bytes_test.cpp)
+target_sources(sim_scenarios PRIVATE fleet.cpp fleet_test.cpp)
 # In six parts of four processes each, since TSan makes them twenty times as slow.
 foreach(part RANGE 5)
   set(scenarios sh -c "seq ${part} 6 23 | xargs -P 4 -I % env GTEST_TOTAL_SHARDS=24 GTEST_SHARD_INDEX=% \"$0\" --gtest_brief=1"

@@ -1,0 +1,26 @@
+// Compares the fingerprints of commands (launcher/fingerprint.h). Each is a digest of the words, a dash, and a digest
+// of the contents of the files.
+#pragma once
+
+#include <algorithm>
+#include <set>
+#include <string>
+
+namespace ferry {
+
+// Whether one of those has the same words, and none the same files.
+inline bool is_other_version(const std::set<std::string>& known, const std::string& fingerprint) {
+  const std::string words = fingerprint.substr(0, fingerprint.find('-'));
+  return !known.contains(fingerprint) &&
+         std::ranges::any_of(known, [&](const std::string& one) { return one.starts_with(words); });
+}
+
+// How it differs from all of those, in words for the user. Empty if it is among them.
+inline std::string difference_from(const std::set<std::string>& known, const std::string& fingerprint) {
+  if (known.contains(fingerprint)) return "";
+  return is_other_version(known, fingerprint)
+             ? "the job was started with another version of this program or script, or of its libraries or inputs"
+             : "the job was started with another program, or with other arguments";
+}
+
+}  // namespace ferry
