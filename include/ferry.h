@@ -311,11 +311,13 @@ ferry_status ferry_put_signal_vector(ferry_address to, const ferry_piece* pieces
 /* Sleeps until an aligned FERRY_INT32 or FERRY_INT64, on any rank, compares so with `value`. It sees what a get would,
  * and fails as one does. *seen is the last value that it saw, unless that is NULL. It gives FERRY_ERR_TIMEOUT after
  * `seconds`, so 0 looks once. It gives FERRY_ERR_DEAD_RANK if `sender` is dead and nothing that it wrote has brought
- * the value. FERRY_ANY_RANK stands for all that have the segment, but those that ferry_rank_failed names already.
+ * the value. FERRY_ANY_RANK stands for all that have the segment, but those whose death the program has been shown, by
+ * a collective's status or by asking ferry_rank_failed. In a pool that newcomers may join, it may take a quarter of a
+ * lease, whatever the limit, to make sure that a sender is not back.
  * FERRY_ERR_STATE refuses a sealed word, or one under a write access of this rank. */
 ferry_status ferry_wait_until(ferry_address word, ferry_type type, ferry_comparison comparison, int64_t value,
                               int sender, double seconds, int64_t* seen);
-/* As ferry_rank_failed, or the rank has died since, as far as this node has heard. Ranks may differ on that. */
+/* Whether the rank has no process in the job, as far as this node has heard. Ranks may differ on that. */
 int ferry_rank_dead(int rank);
 
 /* ---- Completion ---- */
@@ -351,8 +353,8 @@ ferry_status ferry_allreduce_group(const int* ranks, int members, void* values, 
                                    ferry_reduction reduction);
 ferry_status ferry_broadcast_group(const int* ranks, int members, void* data, size_t bytes, int root);
 ferry_status ferry_allgather_group(const int* ranks, int members, const void* mine, void* all, size_t bytes);
-/* Whether the last collective went without that rank. A newcomer that joins a pool is first counted at the pool's end.
- */
+/* Whether the last collective that the rank belongs to went without it. A newcomer that joins a pool is first counted
+ * at the pool's end. */
 int ferry_rank_failed(int rank);
 
 /* ---- Tasks that count exactly once, whoever fails ----
@@ -397,12 +399,12 @@ ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int 
  * it if tasks make up for lost input or a lack of memory, or if other threads go on after their errors. See
  * journal/errors-in-tasks.md. */
 ferry_status ferry_tasks_unwatch(ferry_tasks pool);
-/* Lets each thread of this rank go on while the writes of up to `depth` of its earlier tasks are not yet durable, at most
- * 1024. ferry_tasks_next is then no fence, and no flush waits for accumulates into the outputs. Those for memory that
- * does not answer are kept back, in at most four times FERRY_STAGING. That hides fences, and keeps the rank at work
- * during a repair. It is not collective. It is off by default because a rank that fails leaves all those tasks to be
- * run again, and a repair takes longer on links that stay full. Call it if tasks take less than a second, with as many
- * as a thread runs in ten. See journal/running-ahead.md. */
+/* Lets each thread of this rank go on while the writes of up to `depth` of its earlier tasks are not yet durable, at
+ * most 1024. ferry_tasks_next is then no fence, and no flush waits for accumulates into the outputs. Those for memory
+ * that does not answer are kept back, in at most four times FERRY_STAGING. That hides fences, and keeps the rank at
+ * work during a repair. It is not collective. It is off by default because a rank that fails leaves all those tasks to
+ * be run again, and a repair takes longer on links that stay full. Call it if tasks take less than a second, with as
+ * many as a thread runs in ten. See journal/running-ahead.md. */
 ferry_status ferry_tasks_run_ahead(ferry_tasks pool, int depth);
 /* Fences the thread's last task, and claims another from the pool's shared counter. Gives -1 once every task has
  * counted; until then it waits, like a collective, for the other ranks and threads, and hands out what they left

@@ -116,8 +116,9 @@ module ferry_c_interface
       type(ferry_segment), value :: segment
       character(kind=c_char), intent(in) :: path(*)
     end function
-    integer(c_int) function c_refuse_next_save() bind(c, name='ferry_refuse_next_save')
+    integer(c_int) function c_pass_over(at_entry) bind(c, name='ferry_pass_over')
       import
+      integer(c_int), value :: at_entry
     end function
     integer(c_int) function c_restore(path, segment) bind(c, name='ferry_restore')
       import

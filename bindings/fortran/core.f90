@@ -165,12 +165,12 @@ contains
     call report(c_accumulate_end(segment), stat)
   end subroutine
 
-  ! A pool exists to outlive ranks. So without `stat`, failed ones are no error. The next save tells of them, since their
-  ! other work may be half done.
+  ! A pool exists to outlive ranks. So without `stat`, failed ones are no error. The next save and entry point tell of
+  ! them, since their other work may be half done.
   subroutine report_of_pool(status, stat)
     integer(c_int), value :: status
     integer, intent(out), optional :: stat
-    if (status == FERRY_ERR_RANKS_FAILED .and. .not. present(stat)) status = c_refuse_next_save()
+    if (status == FERRY_ERR_RANKS_FAILED .and. .not. present(stat)) status = c_pass_over(0)
     call report(status, stat)
   end subroutine
 

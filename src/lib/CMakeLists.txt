@@ -8,7 +8,7 @@ add_library(ferry SHARED
   rma/access.cpp rma/accesses.cpp rma/deferred_writes.cpp rma/flush.cpp rma/get.cpp rma/in_place_writes.cpp
   rma/mutexes.cpp rma/outcome.cpp rma/piece_writer.cpp rma/plain_writes.cpp rma/spill.cpp rma/under_accesses.cpp
   rma/block.cpp rma/open_accesses.cpp rma/write.cpp
-  collectives/allocation.cpp collectives/passing_shortage.cpp collectives/rounds.cpp collectives/untold_sums.cpp
+  collectives/allocation.cpp collectives/failure_news.cpp collectives/passing_shortage.cpp collectives/rounds.cpp collectives/untold_sums.cpp
   collectives/scratch.cpp collectives/slices.cpp collectives/vectors.cpp api/groups.cpp
   partial_sums/fold.cpp partial_sums/range_shares.cpp partial_sums/redirect.cpp partial_sums/slots.cpp
   entry/entrance.cpp entry/group_records.cpp entry/record.cpp entry/segment_record.cpp

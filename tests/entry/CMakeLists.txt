@@ -49,3 +49,12 @@ add_test(NAME Entry.ShortStart COMMAND ${check} 2 sh -c [["$@" short && "$@" unp
   env FERRY_KEEPERS=one ${run} --job short --meet-in . --interface lo --machines 1..2 -- ${shares})
 set_tests_properties(Entry.Python Entry.PythonShares Entry.ShortStart PROPERTIES LABELS unsanitized
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1")
+
+add_executable(entry_mixed_steps mixed_steps.cpp)
+target_link_libraries(entry_mixed_steps PRIVATE ferry)
+set(mixed ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/mixed_programs.py)
+add_test(NAME Entry.Mixed.C COMMAND ${mixed} 1 40 ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry $<TARGET_FILE:entry_mixed_steps>)
+add_test(NAME Entry.Mixed.Python COMMAND ${mixed} 1 24 ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry
+  ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/mixed_steps.py)
+set_tests_properties(Entry.Mixed.C Entry.Mixed.Python PROPERTIES TIMEOUT 900 PROCESSORS 3)
+set_tests_properties(Entry.Mixed.Python PROPERTIES LABELS unsanitized ENVIRONMENT PYTHONPATH=${PROJECT_BINARY_DIR}/python)

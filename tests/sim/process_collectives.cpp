@@ -34,10 +34,12 @@ Task Process::agree(RankSet team, RankSet holders, std::uint32_t refusal, std::s
   const std::size_t round = ++rounds_entered[team];
   if (team == everybody_) rounds_of_era_.clear();
   const std::uint64_t era = rounds_entered[everybody_] + 1;
-  const CollectiveCall call{.tally = {.signature = round, .combine = combine, .type = FERRY_INT64, .refusal = refusal},
-                            .team = team,
-                            .runs = std::uint32_t(runs.size()),
-                            .length = sizeof(Given)};
+  CollectiveCall call{.tally = {.signature = round, .combine = combine, .type = FERRY_INT64, .refusal = refusal},
+                      .team = team,
+                      .runs = std::uint32_t(runs.size()),
+                      .length = sizeof(Given)};
+  const auto reported = outcomes[team].empty() ? std::nullopt : std::optional(outcomes[team].back().failures);
+  call.tally.set_reported(reported, admission, team == everybody_);
   const Values values{set_of(rank), holders};
   const Given given{{std::uint32_t(raw(rank) * sizeof values), sizeof values}, values};
   const bool joins = combine == Combine::join;

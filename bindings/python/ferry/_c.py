@@ -116,6 +116,9 @@ _PARAMETERS = {
     "restore": [c_char_p, _handle],
     "save_all": [_handle, c_int, c_char_p, c_size_t, c_char_p],
     "refuse_next_save": [],
+    "pass_over": [c_int],
+    "job_went_without": [c_int],
+    "admit_in_passing": [_handle, c_int, c_char_p, c_size_t],
     "admit": [_handle, c_int, c_char_p, c_size_t],
     "catch_up": [c_char_p, POINTER(POINTER(Saved))],
     "is_newcomer": [],
@@ -229,7 +232,7 @@ def _passing_on_unheard_status(call):
 
 
 COLLECTIVES = ("finalize", "alloc", "alloc_group", "free", "seal", "unseal", "accumulate_begin", "accumulate_end", "save",
-               "save_all", "restore", "tasks_begin", "barrier", "allreduce", "admit",
+               "save_all", "restore", "tasks_begin", "barrier", "allreduce", "admit", "admit_in_passing",
                "barrier_group", "allreduce_group", "allreduce_typed", "broadcast_typed", "allgather_typed")
 for _name in {*COLLECTIVES, "flush", "fence", "tasks_end", "saved_open", "saved_restore"} - {"finalize"}:
     setattr(lib, "ferry_" + _name, _passing_on_unheard_status(getattr(lib, "ferry_" + _name)))

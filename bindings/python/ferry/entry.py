@@ -4,12 +4,12 @@ from __future__ import annotations
 
 import ctypes
 import os
-from typing import Any
+from typing import Any, Callable
 
 from . import _c, job, saves, survival, unused, windows
 from ._c import lib
 from .bad_calls import refused_together
-from .errors import RanksFailed, check
+from .errors import check
 from .global_array import GlobalArray
 from .patience import persist
 from .saved import OpenSave, SavedArray, SavedSegment
@@ -27,14 +27,23 @@ def admit(**items: Any) -> None:
     Like barrier(), this raises RanksFailed, and also for a failure that a pool or an array has carried on through.
     Ranks that were missing before the call are then still among failed_ranks(), and their newcomers wait for the next.
     """
-    if job.has_untold_failure:
-        survival.collective(job.barrier)
-        job.has_untold_failure = False
-        raise RanksFailed("ranks have failed since the last entry point, so work that was shared out may be undone")
+    _enter(lib.ferry_admit, items)
+
+
+def admit_before_pool(items: dict[str, Any]) -> None:
+    """For a caller that carries on through RanksFailed."""
+    try:
+        _enter(lib.ferry_admit_in_passing, items)
+    except RanksFailed:
+        survival.pass_over(at_entry=True)
+        raise
+
+
+def _enter(admit: Callable[..., int], items: dict[str, Any]) -> None:
     handles, state = saves.described({"items": items, "watched": unused.watched_ids()})
     was_newcomer = is_newcomer()
     try:
-        check(persist(lib.ferry_admit, handles, len(handles), state, len(state)))
+        check(persist(admit, handles, len(handles), state, len(state)))
     finally:
         if was_newcomer and not is_newcomer():
             windows.renew()
@@ -45,7 +54,6 @@ def catch_up(path: str | os.PathLike[str] | None = None) -> Any:
     arrays that the others use. Other ranks get load(path, missing_ok=True), or None if there is no `path`."""
     pointer = ctypes.POINTER(_c.Saved)()
     check(lib.ferry_catch_up(None, pointer))
-    job.has_caught_up = True
     if not pointer:
         return None if path is None else saves.load(path, missing_ok=True)
     segments: dict[int, Segment] = {}

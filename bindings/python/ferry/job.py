@@ -20,17 +20,14 @@ from .read_only import Collective
 from .values import RemoteValues, unmasked
 
 jobs_joined = 0
-has_caught_up = False  # In this job. Ranks that are at work may then lack their parts of a segment.
-has_untold_failure = False  # A call has carried on through one, since the last entry point. All ranks agree on it.
 
 
 def init(comm: Any = None) -> None:
     """Joins the job that `ferry run` started, or makes one of the processes of an mpi4py communicator."""
-    global jobs_joined, has_caught_up, has_untold_failure
+    global jobs_joined
     failing.leave()
     check(lib.ferry_init() if comm is None else _init_with(comm))
     jobs_joined += 1
-    has_caught_up = has_untold_failure = False
 
 
 def _init_with(comm):

@@ -62,12 +62,12 @@ def with_postponed(status, outranked=(OK, UNPROTECTED)):
 
 
 def _keep_unheard(status):
-    """Failed ranks cannot be reported again, as the other ranks may have heard. But the next save can be refused."""
+    """Failed ranks cannot be reported again, as the other ranks may have heard. So they are passed over."""
     kind = class_of(status)
     if kind in (Inexact, Lost, TaskError):
         postpone(kind(with_message(status).message))
     if kind in (RanksFailed, NotSaved, TaskError):
-        lib.ferry_refuse_next_save()
+        lib.ferry_pass_over(False)
 
 
 on_unheard_status.append(_keep_unheard)

@@ -42,8 +42,7 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
         raise TypeError("a pool's outputs must be global arrays or whole segments")
     handles = (_c.Handle * len(segments))(*(segment._handle for segment in segments))
     if admit is not None:  # Inexact cannot wait for the pool's end, where no rank that has heard of it may be left.
-        job.has_untold_failure = False
-        survival.collective(lambda: entry.admit(**admit))
+        survival.collective(entry.admit_before_pool, admit)
     handle = _c.Handle()
     try:
         survival.collective(lambda: check(lib.ferry_tasks_begin(count, handles, len(handles), handle)))
@@ -58,8 +57,6 @@ def tasks(count: int, outputs: Sequence[GlobalArray | Segment] = (), progress: C
             elif kind is Inexact:
                 postpone(Inexact(Inexact.__doc__))
         raise
-    if admit is not None:  # Newcomers that join the pool know of none either.
-        job.has_untold_failure = False
     pool = Pool(handle)
     if progress is not None and job.rank() in survival.survivors()[:1]:
         pool._bar = progress(total=count)

@@ -44,7 +44,7 @@ class Signals:
         """Sleeps until this view of one int32 or int64 is "==", "!=", ">", ">=", "<" or "<=" `value`, and returns it.
 
         Raises Timeout after `timeout` seconds, and DeadRank once `sender` is dead. Without a sender, that is any rank
-        whose death no collective has reported yet."""
+        whose death neither an exception of a collective nor failed_ranks() has shown yet."""
         view = cast(Any, self)
         if timeout is not None and not timeout >= 0:
             raise ValueError(f"timeout is 0 or more seconds, or None for no limit, and not {timeout}")
@@ -83,5 +83,5 @@ def _put_signal(*arguments: object) -> int:
 
 
 def dead_ranks() -> list[int]:
-    """failed_ranks(), and those that have died since, as far as this node has heard. Other ranks may differ."""
+    """The ranks that have no process in the job, as far as this node has heard. Other ranks may differ."""
     return [rank for rank in range(lib.ferry_size()) if lib.ferry_rank_dead(rank)]

@@ -13,9 +13,8 @@ from .patience import Patience, persist
 
 
 def survivors():
-    """The ranks that had not failed at the last collective. Every rank has the same list."""
-    failed = set(job.failed_ranks())
-    return [rank for rank in range(job.size()) if rank not in failed]
+    """The ranks that the whole job's last collective has counted. Every rank has the same list."""
+    return [rank for rank in range(job.size()) if not lib.ferry_job_went_without(rank)]
 
 
 @after_the_work
@@ -39,10 +38,9 @@ def collective(call, *arguments, **options):
     return collective(lambda: check(persist(lib.ferry_fence), result))
 
 
-def pass_over():
-    """The library tells of a failure once, so if a call here keeps that from the program, the next save must tell it."""
-    job.has_untold_failure = True
-    check(lib.ferry_refuse_next_save())
+def pass_over(*, at_entry=False):
+    """A call here keeps the library's report from the program, so saves, entry points and waits must tell of it."""
+    check(lib.ferry_pass_over(at_entry))
 
 
 def started(operation, *arguments):

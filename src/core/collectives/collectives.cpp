@@ -10,7 +10,6 @@ constexpr std::size_t kFanOut = 8;
 constexpr std::size_t kLargeFrom = 96;   // With less, a message is not much larger than the pings that vouch for it.
 constexpr std::uint64_t kLastRound = 3;  // Of a series that closes.
 constexpr int kSerialBits = 44;          // Those above count the node's agents, so that its serials never go back.
-constexpr std::size_t kMostReporters = 4096;  // Beyond so many groups with failed members, one may report them again.
 
 std::uint32_t count_ranks(const std::vector<RankRun>& runs) {
   std::uint32_t ranks = 0;
@@ -199,18 +198,6 @@ void Collectives::forget_past_eras() {
     open_.erase(at->first);
 }
 
-void Collectives::note_told(std::uint64_t team, std::uint32_t failures) {
-  const auto next = std::next(told_.insert_or_assign(team, failures).first);
-  if (told_.size() > kMostReporters) told_.erase(next == told_.end() ? told_.begin() : next);
-}
-
-// As of the team's last round.
-std::uint32_t Collectives::failures_told(Series id, const Team& team) const {
-  if (team.finished > 0 && !team.closing) return team.outcome.tally.failures;
-  const auto known = told_.find(id.team);
-  return known != told_.end() ? known->second : 0;
-}
-
 // The whole job hears of every process that has failed, since its work may be half done. A group hears whom it lacks.
 bool Collectives::has_failure_since(Series id, const Team& team, std::uint32_t failures) const {
   if (failures == view_.failures()) return false;
@@ -275,8 +262,8 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
   auto sum = settled && !team.arrived && !holds_door ? collect(id, team) : std::nullopt;
   if (sum && id.era == 0) door_.reset();
   if (sum && tree.parent == kNoNode) {
-    // A round that no survivor has entered tells nobody of a failure, so the next one must.
-    if (sum->tally.attended && has_failure_since(id, team, std::exchange(sum->tally.failures, view_.failures())))
+    const std::uint32_t reported = std::exchange(sum->tally.failures, view_.failures());
+    if (has_failure_since(id, team, sum->tally.remembered ? reported : 0))
       sum->tally.warning = std::max<std::uint32_t>(sum->tally.warning, FERRY_ERR_RANKS_FAILED);
     return finish(id, team, std::move(*sum), kNoNode);
   }
@@ -328,17 +315,13 @@ std::optional<Contribution> Collectives::collect(Series id, const Team& team) co
   if (!std::ranges::all_of(team.tree.local_ranks, has_entered)) return std::nullopt;
   Contribution sum;
   for (std::uint32_t local_rank : team.tree.local_ranks) {
-    const RankAdmission& admission = view_.rank(view_.layout().ranks_on(self_)[local_rank]).admission;
-    const std::uint32_t told = std::max(failures_told(id, team), admission.failures);
     if (!team.entered.contains(local_rank)) {
-      sum.add({.refusal = FERRY_ERR_ARGUMENT, .survivors = 1, .failures = told}, {});
+      sum.add({.refusal = FERRY_ERR_ARGUMENT, .survivors = 1, .failures = kNobody}, {});
       continue;
     }
     const Entry& entry = team.entered.at(local_rank);
     Tally one = entry.call.tally;
     one.survivors = 1;
-    one.failures = told;
-    one.attended = true;
     sum.add(one, given_in(entry.call, entry.values));
   }
   for (NodeId child : team.tree.children) {
@@ -359,9 +342,7 @@ void Collectives::finish(Series id, Team& team, Contribution outcome, NodeId sou
   team.waiters.clear();
   team.deadlocked.clear();
   team.fewest_strays = kNobody;
-  const Tally& tally = team.outcome.tally;
   if (id.era == 0) begin_era();
-  if (id.era != 0 && tally.attended && tally.survivors < count_ranks(team.members)) note_told(id.team, tally.failures);
   stamp_ = std::max<std::uint64_t>(stamp_, team.outcome.tally.stamp);
   const std::vector<std::byte> encoded = team.outcome.encode();
   team.outcome_serials = {{source, UINT64_MAX}};

@@ -13,6 +13,9 @@
 // The root holds its own ranks back until another node has the outcome. So no single failure takes back an outcome that
 // a rank has acted on, even if that rank has failed since.
 //
+// No node remembers who has been told of a failure. Each rank brings its own count, and the root warns of any failure
+// since the lowest.
+//
 // Any message may be lost, so whoever has waited for a while sends small queries. An Arrive or an Outcome may be large,
 // and is sent again only to a node which lacks it though it has heard that message or a later one. So it is not on its
 // way. Nor is it sent again to a node that large messages do not reach just now.
@@ -138,9 +141,7 @@ class Collectives : ConductorPart {
   void begin_era();
   void forget_past_eras();
   void skip_to_newcomers();
-  std::uint32_t failures_told(Series id, const Team& team) const;
   bool has_failure_since(Series id, const Team& team, std::uint32_t failures) const;
-  void note_told(std::uint64_t team, std::uint32_t failures);
   std::uint64_t members_as_of(Series id) const;
   bool is_admitting() const { return admitting_in_ == view_.roster(); }
   void follow_roster(Series id, Team& team, Instant now) const;
@@ -169,8 +170,6 @@ class Collectives : ConductorPart {
   std::optional<std::uint32_t> admitting_in_;  // The roster of the last admission that it has proposed.
   bool has_asked_for_ranks_ = false;
   std::uint32_t shown_failures_ = 0;
-  // By team, the failures that groups with failed members have been told of, so that no later series reports them.
-  std::map<std::uint64_t, std::uint32_t> told_;
   std::map<SegmentId, Table> tables_;
   std::vector<Place> rooms_;  // For the longest table each: one for every open round that may need it.
   std::map<NodeId, std::size_t> large_receivers_;

@@ -55,7 +55,7 @@ void Contribution::add(const Tally& other, Bytes others) {
   tally.view = std::max(tally.view, other.view);
   tally.stamp = std::max<std::uint64_t>(tally.stamp, other.stamp);
   tally.closes |= other.closes;
-  tally.attended |= other.attended;
+  tally.remembered |= other.remembered;
   tally.warning = std::max(tally.warning, other.warning);
   tally.refusal = std::max(tally.refusal, other.refusal);
 

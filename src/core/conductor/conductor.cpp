@@ -241,6 +241,7 @@ void Conductor::publish_view() {
     for (const bool unmirrored : {false, true})
       entry.epoch[unmirrored].store(view_.placement(shard_of(Rank{rank}, unmirrored)).epoch, std::memory_order_relaxed);
     entry.lost[false].store(shard.state == PlacementState::lost, std::memory_order_relaxed);
+    entry.admitted.store(view_.rank(Rank{rank}).admission.incarnation, std::memory_order_relaxed);
     entry.node_failed_at.store(view_.node(entry.home).failed_at, std::memory_order_relaxed);
     entry.lost[true].store(!view_.node(entry.home).has_ranks, std::memory_order_release);
     const bool unprotected = shard.is_unprotected() && view_.layout().nodes() > 1;

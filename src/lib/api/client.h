@@ -22,7 +22,7 @@ struct Client {
   Rma rma{attachment, segments, buffers};
   Accesses accesses{attachment, rma};
   Mutexes mutexes{attachment, rma, accesses};
-  CollectiveHistory history;
+  CollectiveHistory history{attachment};
   Scratch scratch{attachment, rma};
   const Team world{{{0, attachment.ranks()}}};
   Team group;  // That of the call in hand. A rank must be able to name it even without heap, to refuse there.

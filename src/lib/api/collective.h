@@ -14,12 +14,6 @@ std::uint64_t signature_of(std::string_view call, Arguments... arguments) {
   return signature;
 }
 
-inline Status note_if_told(Client& client, const Team& team, Status status) {
-  if (status == FERRY_ERR_RANKS_FAILED || status == FERRY_ERR_NOT_SAVED)
-    client.history.news.note_told(team, client.history.failures);
-  return status;
-}
-
 // Runs body(Rounds&) between the opening fence and the closing verdict. It must not throw after its last round.
 template <class Body>
 Status collective(Client& client, const Team& team, std::uint64_t signature, Body body) {
@@ -27,7 +21,7 @@ Status collective(Client& client, const Team& team, std::uint64_t signature, Bod
   const Patience patience;
   Rounds rounds(client.attachment, client.rma, client.history, team, signature);
   if (const Status status = rounds.begin()) return status;
-  return note_if_told(client, team, rounds.conclude(rounds.guard([&] { return body(rounds); })));
+  return rounds.conclude(rounds.guard([&] { return body(rounds); }));
 }
 
 }  // namespace ferry

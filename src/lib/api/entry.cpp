@@ -1,6 +1,7 @@
 // The C interface: ranks that come back.
 #include "base/data/checksum.h"
 #include "lib/api/collective.h"
+#include "lib/api/for_bindings.h"
 #include "lib/api/saves.h"
 #include "lib/api/segments.h"
 #include "lib/api/watched.h"
@@ -68,7 +69,22 @@ Status admit(Client& client, Rounds& rounds, const EntryCall& call) {
 Status enter(Client& client, const EntryCall& call) {
   if (call.refusal != FERRY_OK) return client.entrance.turn_away(call.refusal);
   const Patience patience;
-  return note_if_told(client, client.world, client.entrance.enter(call.pack(), client.world));
+  return client.entrance.enter(call.pack(), client.world);
+}
+
+// The bindings make both kinds as one call, so their messages name that.
+Status pass_entry(bool tells_all, const ferry_segment* segments, int count, const void* state, size_t state_bytes) {
+  return outlasting_timeouts("ferry_admit", [&](Client& client) {
+    const EntryCall call(client, segments, count, state, state_bytes);
+    if (client.entrance.is_before_entry()) return enter(client, call);
+    FailureNews& news = client.history.news;
+    const Status status = collective(client, client.world, call.signature, [&](Rounds& rounds) {
+      if (tells_all && news.is_due_at_entry(client.world)) rounds.warn(FERRY_ERR_RANKS_FAILED);
+      return admit(client, rounds, call);
+    });
+    if (tells_all && status == FERRY_ERR_RANKS_FAILED) news.note_reported_at_entry();
+    return status;
+  });
 }
 
 }  // namespace
@@ -91,10 +107,9 @@ ferry_status ferry_catch_up(const char* path, const ferry_saved** saved) {
 }
 
 ferry_status ferry_admit(const ferry_segment* segments, int count, const void* state, size_t state_bytes) {
-  return outlasting_timeouts(__func__, [&](Client& client) {
-    const EntryCall call(client, segments, count, state, state_bytes);
-    if (client.entrance.is_before_entry()) return enter(client, call);
-    return collective(client, client.world, call.signature,
-                      [&](Rounds& rounds) { return admit(client, rounds, call); });
-  });
+  return pass_entry(true, segments, count, state, state_bytes);
+}
+
+ferry_status ferry_admit_in_passing(const ferry_segment* segments, int count, const void* state, size_t state_bytes) {
+  return pass_entry(false, segments, count, state, state_bytes);
 }

@@ -1,4 +1,4 @@
-// How the bindings tell a pool who sees a call's status. These are no part of the public interface.
+// How the bindings tell the library who sees a call's status. These are no part of the public interface.
 #pragma once
 
 #include "ferry.h"
@@ -13,5 +13,16 @@ void* ferry_unwatched(const char* name);
 // While this is on, the thread is a caller that stops at any error. So its calls repeat themselves as in a task
 // whenever a pool is open, even after ferry_tasks_unwatch, and its locks do at any time.
 void ferry_insist(int on);
+
+// The caller keeps the last collective's report of failed ranks from the program. So the next save is refused, the next
+// ferry_admit reports them, and they still end a wait for any sender. The ranks need not agree on this.
+// A report `at_entry`, where the program has asked to have the ranks replaced, is repeated only while they are away.
+ferry_status ferry_pass_over(int at_entry);
+
+// As ferry_admit, for a caller that could not show the program what was passed over. That stays due.
+ferry_status ferry_admit_in_passing(const ferry_segment* segments, int count, const void* state, size_t state_bytes);
+
+// As ferry_rank_failed, but of the whole job's last collective, so all ranks agree. It shows the program nothing.
+int ferry_job_went_without(int rank);
 }
 #pragma GCC visibility pop

@@ -7,8 +7,8 @@
 #include "base/sys/programs.h"
 #include "base/sys/standard_streams.h"
 #include "lib/api/collective.h"
+#include "lib/api/for_bindings.h"
 #include "lib/api/for_python.h"
-#include "lib/rma/signals.h"
 #include "memory/pages/process_limits.h"
 
 namespace ferry {
@@ -156,13 +156,31 @@ int ferry_node_of(int rank) {
 }
 
 int ferry_rank_failed(int rank) {
+  const auto show = [=](Client& client) {
+    const std::uint32_t failures = client.history.absentees.count_for(Rank(rank));
+    const bool has_failed = client.attachment.has_failed(Rank(rank), failures);
+    if (has_failed) client.history.news.note_shown(Rank(rank), failures);
+    return has_failed;
+  };
+  return ask_of_rank(rank, show, 0);
+}
+
+int ferry_job_went_without(int rank) {
   return ask_of_rank(
-      rank, [=](Client& client) { return client.attachment.has_failed(Rank(rank), client.history.failures); }, 0);
+      rank, [=](Client& client) { return client.attachment.has_failed(Rank(rank), client.history.absentees.of_job()); },
+      0);
 }
 
 int ferry_rank_dead(int rank) {
   return ask_of_rank(
-      rank, [=](Client& client) { return is_dead(client.attachment, client.history.failures, Rank(rank)); }, 0);
+      rank, [=](Client& client) { return client.attachment.is_dead(Rank(rank)); }, 0);
+}
+
+ferry_status ferry_pass_over(int at_entry) {
+  return in_job(__func__, [=](Client& client) {
+    client.history.news.pass_over(at_entry ? FailureNews::Due::while_away : FailureNews::Due::always);
+    return FERRY_OK;
+  });
 }
 
 int ferry_is_newcomer() {

@@ -65,7 +65,7 @@ Status save(Client& client, const char* path, const ferry_segment* handles, int 
       if (segment) refuse_while_writing(client, rounds, *segment);
       segments.push_back(segment);
     }
-    rounds.flags = client.history.news.is_refusal_due(client.attachment, team, client.world);
+    rounds.flags = client.history.news.is_refusal_due(team);
     if (const Status status = rounds.run()) return status;
     // The loss is reported as the call's warning. That tells of no failed ranks, so a refusal stays due.
     if (rounds.warning() == FERRY_ERR_LOST) return FERRY_OK;

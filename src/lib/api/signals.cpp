@@ -55,8 +55,9 @@ Status wait_until(Client& client, ferry_address word, const ferry_type& type, co
     return explain(FERRY_ERR_STATE, "the segment is sealed, so the word cannot change");
   if (client.accesses.may_cover_with_stores(awaited.target, patch))
     return explain(FERRY_ERR_STATE, "this rank has a write access open on the word; end it first");
+  awaited.is_in_pool = client.watch.is_pool_open();
   const Metered metered(CallKind::wait);
-  return await_value(client.attachment, client.rma, client.history.failures, awaited, seen);
+  return await_value(client.attachment, client.rma, client.history.news, awaited, seen);
 }
 
 // Runs body(the rank's Requests, the list, a timeout).

@@ -1,57 +1,86 @@
-// Which failures the program has heard of, so that work that may be half done replaces no save.
+// The one record of which failures the program has heard of. Collectives, saves, entry points and waits all ask it.
+// Thread-safe.
 //
-// The whole job and each group hear by themselves: what a group is told makes nobody finish the work of another.
+// Every entry is a count of the job's failures. None rises because a round has run: only a status that is given uses
+// news up. The whole job and each group hear by themselves, since what one is told makes nobody finish another's work.
+//
+// Ranks may differ in all of this, so it never chooses a collective. It is only ever a rank's vote in a round.
+// Without heap an entry stays as it was, and the program hears of a failure once more than it had to.
+// journal/news-of-failures.md has the reasoning.
 #pragma once
 
 #include <atomic>
 #include <map>
+#include <mutex>
 
 #include "lib/node/attachment.h"
-#include "lib/node/segment.h"
 
 namespace ferry {
 
 class FailureNews {
  public:
-  // From any thread. A failure was kept from the program, and nobody knows whose work it has left undone.
+  explicit FailureNews(const Attachment& attachment);
+
+  // ---- Collectives ----
+
+  // Sets what a round needs in order to warn of the failures that no call of the team has reported to this rank.
+  void vote(const Team& team, Tally& tally) const;
+  // A call of the team is about to give `status`, and its last round had counted so many failures.
+  void note_status(const Team& team, std::uint32_t failures, Status status) noexcept;
+
+  // ---- Bindings that carry on through failures ----
+
+  // When an entry point must report what the whole job has passed over.
+  enum class Due : std::uint8_t { never, while_away, always };
+  void pass_over(Due due);  // The last collective's status is kept from the program.
+  [[nodiscard]] bool is_due_at_entry(const Team& world) const {
+    return due_ == Due::always || (due_ == Due::while_away && unshown_death(world));
+  }
+  void note_reported_at_entry() { due_ = Due::never; }
+
+  // ---- Saves ----
+
+  // A failure was kept from the program, and nobody knows whose work it has left undone.
   void ask_for_refusal() { ++refusals_asked_; }
-
-  // A call of the team has said that ranks have failed, when the job's count was `failures`.
-  void note_told(const Team& team, std::uint32_t failures) noexcept { note(team, &Heard::failures, failures); }
-  void note_refused(const Team& team) noexcept { note(team, &Heard::refusals, refusals_asked_); }
-
-  // A call of the team could not say so, and leaves that to the team's next. This fails only for want of memory.
-  bool owe_report(const Team& team) noexcept { return note(team, &Heard::is_owed, 1); }
-  bool take_owed_report(const Team& team) noexcept {
-    return heard_by(team).is_owed != 0 && note(team, &Heard::is_owed, 0);
-  }
-
+  void note_refused(const Team& team) noexcept;
   // Whether the team's next save must be refused. It does not matter which status has hidden a failure.
-  bool is_refusal_due(const Attachment& attachment, const Team& team, const Team& world) const {
-    const Heard heard = heard_by(team);
-    if (refusals_asked_ > std::max(heard.refusals, heard_by(world).refusals)) return true;
-    const std::uint32_t known = std::max(heard.failures, attachment.admission().failures);
-    for (const RankRun& run : team.runs)
-      for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank)
-        if (attachment.has_failed_since(Rank{rank}, known)) return true;
-    return false;
-  }
+  [[nodiscard]] bool is_refusal_due(const Team& team) const;
+
+  // ---- Waits ----
+
+  // The program has asked about the rank, and learnt that it is among the first so many failures.
+  void note_shown(Rank rank, std::uint32_t failures) noexcept;
+  // A member that has died, and that no round has counted since, though the program has been shown nothing of that.
+  [[nodiscard]] std::optional<Rank> unshown_death(const Team& team) const;
+  // A wait has ended for that death. The program will look to its next collective to tell all ranks alike.
+  void report_again(Rank rank);
 
  private:
   struct Heard {
-    std::uint32_t failures = 0, refusals = 0, is_owed = 0;
+    std::optional<std::uint32_t> reported;  // By a status, or else outranked by one that names the failed ranks too.
+    std::uint32_t named = 0;                // By a status that says nothing else.
+    std::uint32_t refusals = 0;
+  };
+  struct Shown {
+    std::uint32_t earlier = 0;
+    std::uint32_t latest = 0;  // By the last collective, whose status a binding may yet pass over.
   };
 
-  Heard heard_by(const Team& team) const { return heard_.contains(team.id) ? heard_.at(team.id) : Heard{}; }
-  bool note(const Team& team, std::uint32_t Heard::*count, std::uint32_t value) noexcept try {
-    heard_[team.id].*count = value;
-    return true;
-  } catch (const std::bad_alloc&) {
-    return false;  // The team's next save may be refused once more than it had to be.
-  }
+  [[nodiscard]] bool is_world(const Team& team) const { return team.is_all_of(attachment_.ranks()); }
+  [[nodiscard]] Heard heard_by(const Team& team) const;
+  Heard& entry_of(const Team& team) { return is_world(team) ? world_ : groups_[team.id]; }
+  [[nodiscard]] std::uint32_t failure_of(Rank rank) const;
 
+  const Attachment& attachment_;
+  const std::uint32_t before_life_;  // The failures before this process came, which the others have dealt with.
   std::atomic<std::uint32_t> refusals_asked_ = 0;
-  std::map<std::uint64_t, Heard> heard_;  // By the team's id. Only teams that have been told anything are here.
+  std::atomic<Due> due_ = Due::never;
+
+  mutable std::mutex mutex_;  // Guards the rest.
+  Heard world_;
+  std::map<std::uint64_t, Heard> groups_;  // By id. Only those that have been told anything are here.
+  Shown shown_of_all_;
+  std::map<Rank, Shown> shown_;  // What groups and questions have added to that.
 };
 
 }  // namespace ferry

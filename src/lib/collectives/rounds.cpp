@@ -1,6 +1,7 @@
 #include "lib/collectives/rounds.h"
 
 #include "base/debug/check.h"
+#include "lib/collectives/late_writes.h"
 #include "lib/collectives/untold_sums.h"
 
 namespace ferry {
@@ -39,7 +40,6 @@ Status Rounds::begin() {
   if (is_world()) history_.entered = history_.era;
   warn(status);
   warn(std::exchange(history_.unreported_warning, FERRY_OK));
-  if (history_.news.take_owed_report(team_)) warn(FERRY_ERR_RANKS_FAILED);
   return FERRY_OK;
 }
 
@@ -49,29 +49,25 @@ void Rounds::warn(Status status) {
 }
 
 Status Rounds::conclude(Status status) {
-  if (status == FERRY_OK && inexact_first_ && inexact_ && warning_ == FERRY_ERR_RANKS_FAILED) {
-    keep_warning();
-    return FERRY_ERR_INEXACT;
-  }
+  status = choose_status(status);
+  history_.news.note_status(team_, failures(), status);
+  return status;
+}
+
+// Failed ranks that this leaves out need no keeping, since the team's next round warns of them again.
+Status Rounds::choose_status(Status status) {
+  if (status == FERRY_OK && inexact_first_ && inexact_ && warning_ == FERRY_ERR_RANKS_FAILED) return FERRY_ERR_INEXACT;
   if (inexact_ && warning_ != FERRY_ERR_INEXACT)
     rma_.flusher.report_later(shard_of(attachment_.rank(), false), FERRY_ERR_INEXACT);
   if (status == FERRY_OK) return warning_;
   if (status != warning_) rma_.flusher.report_later(found_at_start_);  // A flush may come before the next collective.
-  const bool shows_failed_ranks = status == FERRY_ERR_LOST || status == FERRY_ERR_NOT_SAVED;
-  if (!shows_failed_ranks || warning_ != FERRY_ERR_RANKS_FAILED) keep_warning();
+  if (warning_ != FERRY_ERR_RANKS_FAILED) history_.unreported_warning = warning_;
   return status;
 }
 
-// Each team hears of failures by itself, so no other may use up that report.
-void Rounds::keep_warning() {
-  if (warning_ != FERRY_ERR_RANKS_FAILED || !history_.news.owe_report(team_)) history_.unreported_warning = warning_;
-}
-
+// If there is none, this rank has been expelled, so nothing that it does counts.
 Rank Rounds::first_survivor_of(const Team& team) const {
-  for (const RankRun& run : team.runs)
-    for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank)
-      if (!went_without(Rank{rank})) return Rank{rank};
-  return attachment_.rank();  // It has been expelled, so nothing that it does counts.
+  return team.find([&](Rank rank) { return !went_without(rank); }).value_or(attachment_.rank());
 }
 
 Status Rounds::fence(Status* found) {
@@ -131,6 +127,33 @@ void Rounds::read_table(SegmentId segment, Sizes& sizes) const {
     sizes.steps = {static_cast<const SizeStep*>(table), last_.length};
 }
 
+// What newly failed ranks may have left behind. An outsider's failure makes a group wait for no other outsider.
+void Rounds::look_into_failures(std::uint32_t at_last_round) {
+  const auto bit_of = [&](Rank rank) {
+    return attachment_.has_failed_since(rank, history_.warned_of) ? writer_bit(rank) : 0;
+  };
+  std::uint32_t members = 0, outsiders = 0;
+  bool has_lost_node = false;
+  history_.absentees.note_round(team_, failures(), [&](Rank rank, std::uint32_t earlier) {
+    members |= bit_of(rank);
+    has_lost_node |= attachment_.node_failed_at(rank) > earlier;
+  });
+  for (Rank rank{0}; failures() != at_last_round && raw(rank) < attachment_.ranks(); rank = Rank{raw(rank) + 1})
+    if (!team_.has(rank) && attachment_.has_failed_since(rank, at_last_round)) outsiders |= bit_of(rank);
+  // A round has waited only for the nodes that take part in it. A rank that fails alone has its writes delivered first.
+  if (has_lost_node && !is_world()) shut_out_late_writes(attachment_, rma_);
+  const auto have_left_range = [&](std::uint32_t writers, const Team* owners) {
+    return have_failed_ranks_left_range(writers, owners, history_.told_before, attachment_, rma_);
+  };
+  if (inexact_ || !(have_left_range(members, nullptr) || have_left_range(outsiders, &team_))) return;
+  history_.warned_of = failures();
+  // Only this rank may have found that, and a group need not have a failed member whose report outranks it.
+  if (is_world())
+    warn(FERRY_ERR_INEXACT);
+  else
+    rma_.flusher.report_later(shard_of(attachment_.rank(), false), FERRY_ERR_INEXACT);
+}
+
 Status Rounds::run(CollectiveCall call, const Values& values) {
   const std::uint64_t signature = scramble(signature_ + scramble(++rounds_run_)) | 1;  // 0 says that some differed.
   const Status own_refusal = std::exchange(refusal_, FERRY_OK);
@@ -138,6 +161,7 @@ Status Rounds::run(CollectiveCall call, const Values& values) {
   call.tally.refusal = own_refusal;
   call.tally.warning = warning_;
   call.tally.flags = flags | (inexact_ ? kSomeInexact : 0);
+  history_.news.vote(team_, call.tally);
   call.team = team_.id;
   call.runs = team_.runs.size();
   call.timeout = attachment_.settings().timeout;
@@ -155,15 +179,7 @@ Status Rounds::run(CollectiveCall call, const Values& values) {
   flags = call.tally.flags & ~kSomeInexact;
   inexact_ = (call.tally.flags & kSomeInexact) != 0;
   warning_ = std::max(warning_, Status(call.tally.warning));
-  const std::uint32_t earlier = history_.failures.exchange(call.tally.failures);
-  if (failures() != earlier && !inexact_ &&
-      have_failed_ranks_left_range(earlier, history_.told_before, attachment_, rma_)) {
-    // Only this rank may have found that, and a group need not have a failed member whose report outranks it.
-    if (is_world())
-      warn(FERRY_ERR_INEXACT);
-    else
-      rma_.flusher.report_later(shard_of(attachment_.rank(), false), FERRY_ERR_INEXACT);
-  }
+  look_into_failures(history_.failures.exchange(failures()));
   if (is_world()) history_.world_round = call.round, history_.told_before = history_.entered;
   const auto refusal = Status(call.tally.refusal);
   if (call.tally.signature != signature)

@@ -4,6 +4,7 @@
 // a round in which it can be refused, before anything has been changed.
 #pragma once
 
+#include "lib/collectives/absentees.h"
 #include "lib/collectives/failure_news.h"
 #include "lib/rma/rma.h"
 
@@ -11,13 +12,17 @@ namespace ferry {
 
 // What a rank remembers from one collective to the next.
 struct CollectiveHistory {
+  explicit CollectiveHistory(const Attachment& attachment) : absentees(attachment), news(attachment) {}
+
   std::atomic<std::uint32_t> failures = 0;  // The count as of the last collective.
   std::uint64_t world_round = 0;
   // As in untold_sums.h. Invariant: told_before <= entered <= era, and every rank has told of the earlier eras' sums.
   std::atomic<std::uint64_t> era = 1;
   std::uint64_t entered = 1, told_before = 1;
+  std::uint32_t warned_of = 0;  // The count of failures when it last found a failed rank's inexact sum.
   // A warning that a collective could not give, which the next one gives instead.
   Status unreported_warning = FERRY_OK;
+  Absentees absentees;
   FailureNews news;
 };
 
@@ -90,7 +95,8 @@ class Rounds {
  private:
   std::size_t header_bytes() const { return sizeof(CollectiveCall) + team_.runs.size() * sizeof(RankRun); }
   bool is_world() const { return team_.is_all_of(attachment_.ranks()); }
-  void keep_warning();
+  Status choose_status(Status status);
+  void look_into_failures(std::uint32_t at_last_round);
   struct Values {
     Bytes head, given;  // They are sent joined.
     std::size_t room;   // For those, and then for the outcome.

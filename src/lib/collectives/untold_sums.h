@@ -13,8 +13,9 @@ namespace ferry {
 // Ranks share these, so a warning may be given for a survivor too.
 inline std::uint32_t writer_bit(Rank rank) { return 1u << raw(rank) % 32; }
 
-// Whether a rank that failed after the first `failures` has made such a sum in `era` or later. It waits for as long as
-// it takes, and needs no heap.
-bool have_failed_ranks_left_range(std::uint32_t failures, std::uint64_t era, const Attachment& attachment, Rma& rma);
+// Whether one of the `writers` has made such a sum in `era` or later, in a part that one of the `owners` has of a
+// segment of this rank's. Null stands for all. It waits for as long as it takes, and needs no heap.
+bool have_failed_ranks_left_range(std::uint32_t writers, const Team* owners, std::uint64_t era,
+                                  const Attachment& attachment, Rma& rma);
 
 }  // namespace ferry

@@ -74,6 +74,11 @@ class Attachment {
   bool has_failed_since(Rank rank, std::uint32_t failures) const {
     return memory_->entry(rank).last_failure > failures;
   }
+  // Whether its last process to be in the job has ended, as far as this node has heard.
+  bool is_dead(Rank rank) const {
+    const std::uint32_t ended = memory_->entry(rank).ended;
+    return ended > memory_->entry(rank).admitted;
+  }
   // The shard's primary and its mirror, as last published: for messages and estimates, never for safety.
   std::array<NodeId, 2> holders_of(ShardId shard) const {
     const RankEntry& entry = memory_->entry(owner_of(shard));

@@ -5,6 +5,7 @@
 #include <array>
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "lib/node/lost_blocks.h"
@@ -26,6 +27,16 @@ struct Team {
 
   bool is_all_of(std::uint32_t ranks) const { return runs.size() == 1 && runs[0].count == ranks; }
   bool has(Rank rank) const { return is_among(runs, rank); }
+  // The lowest member that passes the test.
+  std::optional<Rank> find(auto test) const {
+    for (const RankRun& run : runs)
+      for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank)
+        if (test(Rank{rank})) return Rank{rank};
+    return std::nullopt;
+  }
+  void for_each(auto visit) const {
+    find([&](Rank rank) { return visit(rank), false; });
+  }
 
   // Takes ranks in any order, and gives false if one is repeated. It needs no heap if `runs` has room for half the job.
   bool assign(std::span<const int> ranks) {

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/time/spinner.h"
+#include "core/liveness/liveness.h"
 #include "lib/node/meters.h"
 
 namespace ferry {
@@ -18,24 +19,31 @@ bool is_met(const AwaitedValue& awaited, std::int64_t seen) {
 // than one nap.
 class ValueWait {
  public:
-  ValueWait(const Attachment& attachment, Rma& rma, std::uint32_t reported, const AwaitedValue& awaited)
-      : attachment_(attachment), rma_(rma), awaited_(awaited), reported_(reported) {}
+  ValueWait(const Attachment& attachment, Rma& rma, FailureNews& news, const AwaitedValue& awaited)
+      : attachment_(attachment), rma_(rma), awaited_(awaited), news_(news), ended_before_(senders_ended()) {}
 
   Status run(std::int64_t& seen) {
     const Instant began = Clock::now();
     for (Timeout agent_watch = Timeout::never();;) {
       // In this order: a look that begins after the news of a death shows all that the dead rank will ever have
       // written.
+      const bool is_in_doubt = may_be_back_unheard(began);
       const std::optional<Rank> dead = dead_sender();
       LocalPath path = rma_.routes.shared_memory.path_to(shard(), segment().id, awaited_.offset + bytes());
       const std::uint64_t version = path ? stripe_of(path).version.load() : 0;
       if (const Status status = look(seen)) return status;
       if (is_met(awaited_, seen)) return FERRY_OK;
-      if (dead)
+      if (dead && !is_in_doubt) {
+        if (!awaited_.sender) news_.report_again(*dead);
         return explain_if_possible(FERRY_ERR_DEAD_RANK, [&] {
           return "rank " + std::to_string(raw(*dead)) + " is dead, and " + describe(seen);
         });
+      }
       if (const Status status = agent_watch.check(attachment_)) return status;
+      if (dead) {
+        std::this_thread::sleep_for(2ms);
+        continue;
+      }
       const Duration waited = Clock::now() - began;
       if (waited >= awaited_.limit) return explain_if_possible(FERRY_ERR_TIMEOUT, [&] { return describe(seen); });
       rest(path, version, waited);
@@ -65,13 +73,22 @@ class ValueWait {
     return FERRY_OK;
   }
 
+  [[nodiscard]] std::uint32_t senders_ended() const {
+    return awaited_.sender ? attachment_.memory().entry(*awaited_.sender).ended.load() : 0;
+  }
+
+  // A sender is the process that had the rank when the wait began.
   [[nodiscard]] std::optional<Rank> dead_sender() const {
-    if (awaited_.sender) return is_dead(attachment_, reported_, *awaited_.sender) ? awaited_.sender : std::nullopt;
-    if (attachment_.memory().header().failures <= reported_) return std::nullopt;
-    for (const RankRun& run : segment().team.runs)
-      for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank)
-        if (attachment_.has_failed_since(Rank{rank}, reported_)) return Rank{rank};
-    return std::nullopt;
+    if (!awaited_.sender) return news_.unshown_death(segment().team);
+    return attachment_.is_dead(*awaited_.sender) || senders_ended() != ended_before_ ? awaited_.sender : std::nullopt;
+  }
+
+  // Only in a pool can a newcomer be at work before this node has heard of it. The log's next answer settles that.
+  [[nodiscard]] bool may_be_back_unheard(Instant began) const {
+    if (!awaited_.sender || !awaited_.is_in_pool || !attachment_.expects_newcomers()) return false;
+    const NodeHeader& header = attachment_.memory().header();
+    return header.in_job_until.load() < began + trusted_part(header.agent.lease) &&
+           Clock::now() - began < attachment_.settings().timeout;
   }
 
   // Only a write through an open gate of this node wakes anybody.
@@ -98,7 +115,8 @@ class ValueWait {
   const Attachment& attachment_;
   Rma& rma_;
   const AwaitedValue& awaited_;
-  const std::uint32_t reported_;
+  FailureNews& news_;
+  const std::uint32_t ended_before_;
   alignas(std::int64_t) std::array<std::byte, sizeof(std::int64_t)> word_{};
 };
 
@@ -132,9 +150,9 @@ Status put_with_signal(const Attachment& attachment, Writer& writer, const Targe
   return whole.status();
 }
 
-Status await_value(const Attachment& attachment, Rma& rma, std::uint32_t reported, const AwaitedValue& awaited,
+Status await_value(const Attachment& attachment, Rma& rma, FailureNews& news, const AwaitedValue& awaited,
                    std::int64_t& seen) {
-  return ValueWait(attachment, rma, reported, awaited).run(seen);
+  return ValueWait(attachment, rma, news, awaited).run(seen);
 }
 
 }  // namespace ferry

@@ -4,6 +4,7 @@
 // get shows only what is in both. So whoever sees the signal sees the data, whichever copy answers.
 #pragma once
 
+#include "lib/collectives/failure_news.h"
 #include "lib/rma/rma.h"
 
 namespace ferry {
@@ -29,16 +30,11 @@ struct AwaitedValue {
   std::int64_t value = 0;
   std::optional<Rank> sender;  // Or else any rank that has the segment.
   Duration limit{};
+  bool is_in_pool = false;
 };
 
-// As ferry_wait_until. `reported` is the count of failures as of the last collective. `seen` is set by each look at the
-// word.
-Status await_value(const Attachment& attachment, Rma& rma, std::uint32_t reported, const AwaitedValue& awaited,
+// As ferry_wait_until. `seen` is set by each look at the word.
+Status await_value(const Attachment& attachment, Rma& rma, FailureNews& news, const AwaitedValue& awaited,
                    std::int64_t& seen);
-
-// As ferry_rank_dead.
-inline bool is_dead(const Attachment& attachment, std::uint32_t reported, Rank rank) {
-  return attachment.has_failed(rank, reported) || attachment.has_failed_since(rank, reported);
-}
 
 }  // namespace ferry

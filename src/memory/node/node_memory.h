@@ -79,6 +79,7 @@ struct RankEntry {
   // failed until its first round has finished.
   std::atomic<std::uint32_t> failed_at;
   std::atomic<std::uint32_t> ended, last_failure;  // As in RankInfo, from the same moment, and whatever the round.
+  std::atomic<std::uint32_t> admitted;             // The incarnation of its last process to be in the job.
   std::atomic<std::uint32_t> node_failed_at;       // As NodeInfo::failed_at, of its home. Set before `lost`.
   std::atomic<NodeId> primary, mirror;       // Of its mirrored shard: for messages and estimates, never for safety.
   std::atomic<NodeId> standby;               // Likewise, as Placement::standby.
@@ -158,7 +159,7 @@ struct NodeHeader {
   AgentInfo agent;
   alignas(64) NodeShape shape;
   std::uint32_t lanes;
-  std::uint32_t cores;               // This node's share of its machine's, which may be less than one.
+  std::uint32_t cores;  // This node's share of its machine's, which may be less than one.
   Pace pace;
   std::int32_t agent_pid;
   bool clock_may_stop;  // A lease then proves nothing: the node may have been frozen for longer than it seems.

@@ -2,6 +2,8 @@
 // The op's action.bytes is the size of all three. The agent writes the outcome over the header and the values.
 #pragma once
 
+#include <optional>
+
 #include "base/time/clock.h"
 #include "memory/ops/door.h"
 #include "memory/ops/op.h"
@@ -45,12 +47,18 @@ struct Tally {
   std::uint32_t warning = FERRY_OK;  // The worst that a fence met.
   std::uint64_t flags = 0;           // Or-ed together.
   std::uint32_t survivors = 0;
-  std::uint32_t failures = 0;      // View::failures when it was decided. Before, the fewest that a member knows of.
-  std::uint64_t view = 0;          // The newest View::version that any node had seen when it arrived.
-  std::uint64_t stamp : 62 = 0;    // Above that of every round that any of the team's nodes had finished.
-  std::uint64_t closes : 1 = 0;    // Some node cannot afford to remember the group.
-  std::uint64_t attended : 1 = 0;  // Some survivor has entered the round, and does not just count as refusing.
+  std::uint32_t failures = 0;        // View::failures when it was decided. Before, the fewest reported to a member.
+  std::uint64_t view = 0;            // The newest View::version that any node had seen when it arrived.
+  std::uint64_t stamp : 62 = 0;      // Above that of every round that any of the team's nodes had finished.
+  std::uint64_t closes : 1 = 0;      // Some node cannot afford to remember the group.
+  std::uint64_t remembered : 1 = 0;  // Some member knows what the team has been told. If none does, it is told all.
 
+  // A rank's vote, from the count of failures that the team's calls have `reported` to it, if any have. The whole job
+  // needs no more of a newcomer: some rank lived when it came, and either votes or is news.
+  void set_reported(std::optional<std::uint32_t> reported, const RankAdmission& admission, bool is_whole_job) {
+    failures = reported.value_or(admission.failures);
+    remembered = reported || admission.incarnation == 0 || is_whole_job;
+  }
   Seal seal() const { return {std::uint32_t(view), failures}; }
 };
 

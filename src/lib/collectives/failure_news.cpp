@@ -1,0 +1,98 @@
+#include "lib/collectives/failure_news.h"
+
+namespace ferry {
+
+FailureNews::FailureNews(const Attachment& attachment)
+    : attachment_(attachment), before_life_(attachment.incarnation() == 0 ? 0 : attachment.admission().failures) {}
+
+FailureNews::Heard FailureNews::heard_by(const Team& team) const {
+  if (is_world(team)) return world_;
+  const auto found = groups_.find(team.id);
+  return found != groups_.end() ? found->second : Heard{};
+}
+
+// The count that first included the rank's last failure, or 0. One that the job began without is among the first.
+std::uint32_t FailureNews::failure_of(Rank rank) const {
+  const RankEntry& entry = attachment_.memory().entry(rank);
+  const std::uint32_t at_start = entry.ended != 0 ? 1 : 0;
+  return std::max(at_start, entry.last_failure.load());
+}
+
+void FailureNews::vote(const Team& team, Tally& tally) const {
+  const std::scoped_lock lock(mutex_);
+  tally.set_reported(heard_by(team).reported, attachment_.admission(), is_world(team));
+}
+
+void FailureNews::note_status(const Team& team, std::uint32_t failures, Status status) noexcept try {
+  const std::scoped_lock lock(mutex_);
+  const auto settle = [](Shown& shown) { shown = {.earlier = std::max(shown.earlier, shown.latest)}; };
+  settle(shown_of_all_);
+  for (auto& [rank, shown] : shown_) settle(shown);
+  std::erase_if(shown_, [&](const auto& entry) { return entry.second.earlier <= shown_of_all_.earlier; });
+
+  const bool names = status == FERRY_ERR_RANKS_FAILED || status == FERRY_ERR_NOT_SAVED;
+  if (failures == 0 || (!names && status != FERRY_ERR_LOST && status != FERRY_ERR_TASK)) return;
+  Heard& heard = entry_of(team);
+  heard.reported = failures;
+  if (names) heard.named = failures;
+  if (is_world(team)) {
+    shown_of_all_.latest = failures;
+    return;
+  }
+  team.for_each([&](Rank rank) {
+    if (failure_of(rank) > shown_of_all_.earlier) shown_[rank].latest = failures;
+  });
+} catch (const std::bad_alloc&) {
+  return;
+}
+
+void FailureNews::pass_over(Due due) {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(shown_of_all_.latest, 0) != 0) due_ = std::max(due_.load(), due);
+  for (auto& [rank, shown] : shown_) shown.latest = 0;
+  ask_for_refusal();
+}
+
+void FailureNews::note_refused(const Team& team) noexcept try {
+  const std::scoped_lock lock(mutex_);
+  entry_of(team).refusals = refusals_asked_;
+} catch (const std::bad_alloc&) {
+  return;
+}
+
+bool FailureNews::is_refusal_due(const Team& team) const {
+  const std::scoped_lock lock(mutex_);
+  const Heard heard = heard_by(team);
+  if (refusals_asked_ > std::max(heard.refusals, world_.refusals)) return true;
+  return team.find([&](Rank rank) { return failure_of(rank) > std::max(heard.named, before_life_); }).has_value();
+}
+
+void FailureNews::note_shown(Rank rank, std::uint32_t failures) noexcept try {
+  const std::scoped_lock lock(mutex_);
+  if (failure_of(rank) > shown_of_all_.earlier) shown_[rank].earlier = failures;
+} catch (const std::bad_alloc&) {
+  return;
+}
+
+std::optional<Rank> FailureNews::unshown_death(const Team& team) const {
+  const std::uint32_t failures = attachment_.memory().header().failures;
+  if (failures <= before_life_) return std::nullopt;
+  const std::scoped_lock lock(mutex_);
+  const std::uint32_t of_all = std::max({before_life_, shown_of_all_.earlier, shown_of_all_.latest});
+  if (failures <= of_all) return std::nullopt;
+  return team.find([&](Rank rank) {
+    const std::uint32_t failure = failure_of(rank);
+    if (failure <= of_all || !attachment_.has_failed(rank, UINT32_MAX)) return false;
+    const auto own = shown_.find(rank);
+    return own == shown_.end() || failure > std::max(own->second.earlier, own->second.latest);
+  });
+}
+
+// Only a report that was passed over can have come before the program has been shown the death.
+void FailureNews::report_again(Rank rank) {
+  const std::scoped_lock lock(mutex_);
+  const std::uint32_t failure = attachment_.memory().entry(rank).last_failure;
+  if (failure != 0 && world_.reported >= failure) world_.reported = failure - 1;
+}
+
+}  // namespace ferry
