@@ -45,6 +45,7 @@ add_test(NAME sim.mixed COMMAND ferry-sim --seeds ${mixed_seeds} -j 4 --mixed)
 add_test(NAME sim.machines COMMAND ferry-sim --seeds ${mixed_seeds} -j 4 --machines)
 add_test(NAME sim.zones COMMAND ferry-sim --seeds ${zone_seeds} -j 4 --zones)
 add_test(NAME sim.returns COMMAND ferry-sim --seeds ${mixed_seeds} -j 4 --returns)
+add_test(NAME sim.newcomer_after_round_decided_afresh COMMAND ferry-sim --seeds 6227009..6227009 --returns)
 add_test(NAME sim.seeds_without_datagrams COMMAND ferry-sim --seeds ${seeds} -j 4 --no-datagrams)
 # A seed of the whole library takes five times as long. ThreadSanitizer knows nothing of its fibers.
 if(NOT FERRY_SANITIZE)
