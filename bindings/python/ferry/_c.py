@@ -117,7 +117,7 @@ _PARAMETERS = {
     "save_all": [_handle, c_int, c_char_p, c_size_t, c_char_p],
     "refuse_next_save": [],
     "pass_over": [c_int],
-    "job_went_without": [c_int],
+    "went_without": [c_int, c_int],
     "admit_in_passing": [_handle, c_int, c_char_p, c_size_t],
     "admit": [_handle, c_int, c_char_p, c_size_t],
     "catch_up": [c_char_p, POINTER(POINTER(Saved))],

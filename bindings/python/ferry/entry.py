@@ -6,10 +6,10 @@ import ctypes
 import os
 from typing import Any, Callable
 
-from . import _c, job, saves, survival, unused, windows
+from . import _c, saves, survival, unused, windows
 from ._c import lib
 from .bad_calls import refused_together
-from .errors import check
+from .errors import RanksFailed, check
 from .global_array import GlobalArray
 from .patience import persist
 from .saved import OpenSave, SavedArray, SavedSegment

@@ -97,6 +97,11 @@ def failed_ranks() -> list[int]:
     return [rank for rank in range(size()) if lib.ferry_rank_failed(rank)]
 
 
+def absentees() -> list[int]:
+    """The same for this package's own use, which shows the program nothing."""
+    return [rank for rank in range(size()) if lib.ferry_went_without(rank, False)]
+
+
 def flush(rank: int) -> None:
     """Returns when this rank's writes to `rank` are visible to everyone, and mirrored."""
     check(persist_in_a_pool(lib.ferry_flush, _c.integer(rank)))

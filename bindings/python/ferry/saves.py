@@ -106,7 +106,7 @@ def _load_array(stored: SavedArray) -> GlobalArray:
 
 def _load_segment(stored: SavedSegment) -> Segment:
     segment = survival.collective(stored._restore)
-    segment._note_away(job.failed_ranks())
+    segment._note_away(job.absentees())
     return segment
 
 

@@ -132,7 +132,7 @@ def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: boo
                           else lib.ferry_alloc_group(ranks, len(ranks), nbytes, options, segment._handle))
     segment._is_of_a_group = ranks is not None and len(ranks) < job.size()
     segment._away = [] if ranks is None else list(set(range(job.size())) - set(ranks))
-    segment._note_away(job.failed_ranks())
+    segment._note_away(job.absentees())
     return check(status, segment)
 
 
@@ -144,7 +144,7 @@ def restore(path: str | os.PathLike, shape: int | Sequence[int] = 0, dtype: DTyp
     status = with_message(lib.ferry_restore(folder, segment._handle))
     if segment._handle.id:
         segment._away = _away_from(folder) if _has_empty_part(segment) else []
-        segment._note_away(job.failed_ranks())
+        segment._note_away(job.absentees())
     return check(status, segment)
 
 

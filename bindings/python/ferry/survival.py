@@ -14,7 +14,7 @@ from .patience import Patience, persist
 
 def survivors():
     """The ranks that the whole job's last collective has counted. Every rank has the same list."""
-    return [rank for rank in range(job.size()) if not lib.ferry_job_went_without(rank)]
+    return [rank for rank in range(job.size()) if not lib.ferry_went_without(rank, True)]
 
 
 @after_the_work

@@ -22,7 +22,7 @@ ferry_status ferry_pass_over(int at_entry);
 // As ferry_admit, for a caller that could not show the program what was passed over. That stays due.
 ferry_status ferry_admit_in_passing(const ferry_segment* segments, int count, const void* state, size_t state_bytes);
 
-// As ferry_rank_failed, but of the whole job's last collective, so all ranks agree. It shows the program nothing.
-int ferry_job_went_without(int rank);
+// As ferry_rank_failed, but it shows the program nothing. With `whole_job` no group's collective counts, so all agree.
+int ferry_went_without(int rank, int whole_job);
 }
 #pragma GCC visibility pop

@@ -165,10 +165,12 @@ int ferry_rank_failed(int rank) {
   return ask_of_rank(rank, show, 0);
 }
 
-int ferry_job_went_without(int rank) {
-  return ask_of_rank(
-      rank, [=](Client& client) { return client.attachment.has_failed(Rank(rank), client.history.absentees.of_job()); },
-      0);
+int ferry_went_without(int rank, int whole_job) {
+  const auto was_absent = [=](Client& client) {
+    const Absentees& absentees = client.history.absentees;
+    return client.attachment.has_failed(Rank(rank), whole_job ? absentees.of_job() : absentees.count_for(Rank(rank)));
+  };
+  return ask_of_rank(rank, was_absent, 0);
 }
 
 int ferry_rank_dead(int rank) {
