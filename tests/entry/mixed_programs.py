@@ -1,10 +1,10 @@
-"""Generates programs that mix every kind of step, and kills ranks and nodes between and inside those, with and without return.
+"""Generates programs of mixed steps, and kills ranks and nodes between and inside those, with and without return.
 
     mixed_programs.py FIRST_SEED COUNT FERRY INTERPRETER...
 
 The interpreters are mixed_steps.py and mixed_steps.cpp. Each is a program that follows the documents, and checks its own
-results. They take the steps, and then for each death: its step, its rank, its kind, and its delay in microseconds. This
-script checks that the job ends, and that its ranks were told the same.
+results. They take the steps, and then for each death: its step, its rank, its kind, and its delay in microseconds.
+This script checks that the job ends, and that its ranks were told the same.
 """
 import collections
 import dataclasses
@@ -27,8 +27,8 @@ class Death:
     delay: int
 
     def victims(self) -> set[int]:
-        per_node = RANKS // NODES
-        return {rank for rank in range(RANKS) if rank // per_node == self.rank // per_node} if self.kind == "node" else {self.rank}
+        together = RANKS // NODES if self.kind == "node" else 1
+        return {rank for rank in range(RANKS) if rank // together == self.rank // together}
 
 
 def make_steps(dice: random.Random, returns: bool) -> list[str]:
@@ -61,7 +61,7 @@ def complaints(output: str, deaths: list[Death]) -> list[str]:
     found += [f"rank {line[1]} was taken for dead" for line in lines if line[0] == "dead" and int(line[1]) not in victims]
     told = collections.defaultdict(set)
     for _, rank, call, *news in (line for line in lines if line[0] == "told"):
-        if int(rank) not in victims or len(victims) <= 2:  # Two failures can take back what only the dead have heard.
+        if int(rank) not in victims:  # Two failures can take back what only the dead have heard.
             told[call].add(" ".join(news))
     return found + [f"the ranks differ on {call}: {news}" for call, news in told.items() if len(news) > 1]
 
@@ -70,8 +70,8 @@ def is_right(seed: int, ferry: str, interpreter: list[str]) -> bool:
     dice, returns = random.Random(seed), seed % 3 != 0
     steps = make_steps(dice, returns)
     deaths = make_deaths(dice, len(steps), returns)
-    command = ["timeout", "-k", "5", "120", ferry, "run", "--nodes", str(NODES), "--ranks-per-node", str(RANKS // NODES),
-               "--survive", *["--restart-agents"] * returns, "--", *interpreter, ",".join(steps),
+    command = ["timeout", "-k", "5", "120", ferry, "run", "--nodes", str(NODES), "--ranks-per-node",
+               str(RANKS // NODES), "--survive", *["--restart-agents"] * returns, "--", *interpreter, ",".join(steps),
                *(str(field) for death in deaths for field in dataclasses.astuple(death))]
     with tempfile.TemporaryDirectory() as folder:
         job = subprocess.run(command, cwd=folder, text=True, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,

@@ -133,8 +133,10 @@ class Program {
     for (int step = 0; step < step_; ++step) do_shares_of(team.absent & ~earlier, step);
     return status;
   }
+  // Then this newcomer has passed the entry point by itself.
+  [[nodiscard]] bool is_joining_pool() const { return (job_.absent & set_of(me_)) != 0; }
   void publish(const Team& team, ferry_status status) const {
-    say("told", me_, std::to_string(step_) + team.name, ferry_status_name(status), team.absent);
+    if (!is_joining_pool()) say("told", me_, std::to_string(step_) + team.name, ferry_status_name(status), team.absent);
   }
 
   void do_shares_of(RankSet ranks, int step) const {
@@ -221,7 +223,7 @@ class Program {
 
   void await_all() {
     ferry_status status = admit();
-    for (; job_.absent != 0; status = admit()) std::this_thread::sleep_for(20ms);
+    for (; job_.absent != 0 && !is_joining_pool(); status = admit()) std::this_thread::sleep_for(20ms);
     publish(job_, status);
   }
 

@@ -28,8 +28,9 @@ class Program:
         self.me, self.size = ferry.rank(), ferry.size()
         self.members = list(range(self.me % 2, self.size, 2))
         self.state = ferry.catch_up() or {
-            "step": 0, "shares": ferry.zeros((len(STEPS), self.size)), "sums": ferry.zeros(TASKS), "counts": ferry.zeros(12),
-            "flags": ferry.alloc((len(STEPS), 2), "int64"), "ours": ferry.alloc(100, group=self.members)}
+            "step": 0, "shares": ferry.zeros((len(STEPS), self.size)), "sums": ferry.zeros(TASKS),
+            "counts": ferry.zeros(12), "flags": ferry.alloc((len(STEPS), 2), "int64"),
+            "ours": ferry.alloc(100, group=self.members)}
         self.absent = ferry.failed_ranks()
 
     @property
@@ -126,6 +127,8 @@ class Program:
             is_told, earlier = self.is_told_by(ferry.admit, **self.state), self.absent
             self.absent = ferry.failed_ranks()
             assert set(self.absent) <= set(earlier), "an entry point has kept a death from the program"
+            if self.me in self.absent:  # It has passed by itself, and joins the pool that comes next.
+                return
             if not awaits_all or not self.absent:
                 return say("told", self.me, self.step, is_told, self.absent)
             time.sleep(0.02)
