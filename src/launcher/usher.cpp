@@ -166,7 +166,7 @@ void Usher::on_decision(const MeetingPlace::Call& call) {
     spdlog::debug("{}", error.what());  // The decision names this launcher until its badge has been put back.
   }
   badge_.keep_up();
-  muster_.emplace(call.run);
+  muster_.emplace(call.run, badge_.name());
 }
 
 std::set<std::uint32_t> Usher::tend(const View& view, bool is_idle) {

@@ -102,7 +102,7 @@ void Fleet::join(Launcher& one) {
   }
   seat.heard_at = now_;
   one.phase = Phase::is_in;
-  one.muster.emplace(one.run);
+  one.muster.emplace(one.run, one.name);
 }
 
 void Fleet::tend(Launcher& one) {

@@ -11,11 +11,11 @@ namespace ferry {
 
 class Muster {
  public:
-  explicit Muster(std::string run) : run_(std::move(run)) {}
+  Muster(std::string run, std::string name) : run_(std::move(run)), name_(std::move(name)) {}
 
   // Whether the badge may be removed. `released` are the numbers that the log has taken from their holders.
   [[nodiscard]] bool is_stale(const BadgeHolder& one, const std::set<std::uint32_t>& released) const {
-    if (one.answers()) return false;
+    if (one.answers() || one.name == name_) return false;
     return one.presence == Presence::ended || one.run.empty() ||
            (one.run == run_ && released.contains(one.badge.machine));
   }
@@ -39,7 +39,7 @@ class Muster {
   }
 
  private:
-  std::string run_;
+  std::string run_, name_;
   std::map<std::uint32_t, Instant> missed_since_;
 };
 
