@@ -21,7 +21,7 @@ No sequence of calls shows whether a program has looked. So it must say.
 
 If a marked rank dies first, every term that it had added came before the failure, its task is still in its cell, and whatever it had kept has died
 with it. So the others finish with right sums. At first the mark was therefore written nowhere. But [what the rank puts does not die with it](bugs/marked_rank_leaves_wrong_input.md),
-so its next write records the mark first.
+so its next write records the mark first. Nor do its stores and files, so [a mark now always outlives its rank](bugs/pool_ends_well_with_wrong_shared_value.md).
 
 ## Options
 

@@ -24,10 +24,10 @@ write for it, so a healthy pool of single-threaded ranks sends nothing more than
 machine were warned in between, the meeting would excuse the task, and take the stop for the program's wish to end early: `FERRY_OK`, with
 tasks never begun. So such a rank now writes its verdict into the cell.
 
-**What it cannot tell.** A task that takes its whole node down, say by exhausting the machine's memory, looks like a lost machine. It goes on
-until no node is left. And a warning that reaches the log over a second after the rank's death counts, if two real deaths came before it.
+**What it cannot tell.** A task that takes its whole node down, say by exhausting the machine's memory, looks like a lost machine. It used to go on
+until no node was left, and [now has limits of its own](bugs/task_that_kills_its_node.md), which the model does not cover. And a warning that reaches the log over a second after the rank's death counts, if two real deaths came before it.
 
 **How it is checked.** `model/blame.pml` holds in 111,147 states, and fails without each of five safeguards. In the simulator,
-`PoolStory.ATaskOutlivesAnyNumberOfNodes` crashes five nodes under one task; its plant is `task_blamed_for_lost_node`. Random jobs hardly
+`PoolStory.ATaskOutlivesFiveNodes` crashes five nodes under one task; its plant is `task_blamed_for_lost_node`. Random jobs hardly
 ever aim three faults at one task. `tests/faults/pool_blame.cpp` warns four real machines in turn, crashes four nodes, lets each rank die
 well before its node, and shows that a lost node among three real deaths saves nothing.

@@ -56,11 +56,18 @@ std::vector<pid_t> launchers_of(Job& job) {
   return launchers;
 }
 
-TEST(Blame, AnyNumberOfNodesMayBeLostUnderOneTask) {
+TEST(Blame, FourNodesOfSixMayBeLostUnderOneTask) {
   Job job({6, 1, {}});
   OneTask one(job);
   EXPECT_STATUS(one.interrupt(4, [&](int rank) { job.crash_node(rank); }), FERRY_ERR_RANKS_FAILED);
   EXPECT_EQ(one.sum(), 11);
+}
+
+TEST(Blame, ATaskThatWasOnFourLostNodesIsKeptFromTheLast) {
+  Job job({5, 1, {}});
+  OneTask one(job);
+  EXPECT_STATUS(one.interrupt(4, [&](int rank) { job.crash_node(rank); }), FERRY_ERR_TASK);
+  job.on(0, [] { EXPECT_THAT(ferry_last_error(), testing::HasSubstr("what kills")); });
 }
 
 TEST(Blame, AnyNumberOfMachinesMayBeWarnedUnderOneTask) {

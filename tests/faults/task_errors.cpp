@@ -100,7 +100,7 @@ TEST_F(TaskWithLostInput, FailsItsPoolIfItWasReadAheadOfTheLoop) {
 }
 
 // The first task is neither finished nor followed by another, and the term without its input is refused.
-TEST_F(TaskWithLostInput, LeavesRightSumsIfItsRankThenDies) {
+TEST_F(TaskWithLostInput, FailsItsPoolThoughItsRankThenDies) {
   begin(job, sum.segment, 2);
   job.on(2, [sum = sum, input = input, mutex = mutex] {
     EXPECT_OK(ferry_lock(mutex));
@@ -116,10 +116,10 @@ TEST_F(TaskWithLostInput, LeavesRightSumsIfItsRankThenDies) {
   // The rank has entered the meeting with its mark, and counts there until its death is known. A takeover shows that.
   job.on(0, [mutex = mutex] { EXPECT_STATUS(ferry_lock(mutex), FERRY_ERR_RANKS_FAILED); });
   job.on_all([sum = sum] {
-    while (next())
+    while (ask() == FERRY_OK && task >= 0)
       for (const int64_t term : {100, 5}) EXPECT_OK(add(sum, term));
-    EXPECT_STATUS(end(), FERRY_ERR_RANKS_FAILED);
-    EXPECT_EQ(get(sum), 210u);
+    EXPECT_STATUS(end(), FERRY_ERR_LOST);
+    EXPECT_EQ(get(sum), 205u);
   });
 }
 
@@ -200,6 +200,14 @@ TEST_F(TaskWithoutRoom, FailsItsPoolThoughItsNextCallIsTheSame) {
     EXPECT_OK(patiently([=] { return get_twice(input); }));
     EXPECT_STATUS(add(sum, first + word), FERRY_ERR_TASK);
   });
+  expect_failure(job(), FERRY_ERR_TASK, FERRY_ERR_NO_MEMORY);
+}
+
+// Without heap, the rank may be unable to tell the ledger.
+TEST_F(TaskWithoutRoom, FailsItsPoolThoughItsRankThenDies) {
+  begin(job(), sum.segment, 0);
+  job().on(0, [input = input] { EXPECT_STATUS(get_without_heap(input, true), FERRY_ERR_NO_MEMORY); });
+  job().crash_rank(0);
   expect_failure(job(), FERRY_ERR_TASK, FERRY_ERR_NO_MEMORY);
 }
 

@@ -84,7 +84,8 @@ add_test(NAME sim.trusted_clock_stands_still
 set_tests_properties(sim.trusted_clock_stands_still PROPERTIES WILL_FAIL ON)
 
 add_test(NAME sim.deals COMMAND ferry-sim --seeds ${mixed_seeds} -j 4)
-set_tests_properties(sim.deals PROPERTIES ENVIRONMENT SIM_DEALS=1)
+add_test(NAME sim.moves_that_compete COMMAND ferry-sim --seeds 6078231..6078231)
+set_tests_properties(sim.deals sim.moves_that_compete PROPERTIES ENVIRONMENT SIM_DEALS=1)
 
 add_test(NAME sim.closed_groups COMMAND ferry-sim --seeds ${mixed_seeds} -j 4)
 set_tests_properties(sim.closed_groups PROPERTIES ENVIRONMENT SIM_CLOSE_GROUPS=1)

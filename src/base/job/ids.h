@@ -32,4 +32,7 @@ enum class Incarnation : std::uint64_t {};
 inline constexpr std::uint32_t kMaxRanks = 1 << 20;
 inline constexpr std::uint32_t kMaxLanes = 16;
 
+// A node's agents are numbered from 1, and each has one stay. A set of stays holds the last 64.
+constexpr std::uint64_t stay_bit(std::uint32_t stay) { return std::uint64_t{1} << stay % 64; }
+
 }  // namespace ferry

@@ -256,7 +256,8 @@ void Conductor::publish_view() {
   std::size_t ranks_on_machine = 0, nodes_here = 0;
   for (NodeId node{0}; raw(node) < view_.layout().nodes(); node = NodeId{raw(node) + 1}) {
     const NodeInfo& info = view_.node(node);
-    memory_.entry(node).stay = view_.is_live(node) && !view_.is_leaving(node) ? info.joins : 0;
+    memory_.entry(node).warned_stays = info.warned_stays;
+    memory_.entry(node).stay = view_.is_live(node) ? info.joins : 0;
     memory_.entry(node).same_machine = info.kernel == join_.kernel;
     nodes_here += info.kernel == join_.kernel;
     if (info.has_ranks && info.machine == join_.machine) ranks_on_machine += view_.layout().ranks_on(node).size();
@@ -265,6 +266,7 @@ void Conductor::publish_view() {
   if (const std::uint32_t cores = join_.cores / std::max<std::size_t>(nodes_here, 1); cores != header.cores)
     header.cores = cores;
   header.unprotected = any_unprotected;
+  header.can_spare_a_node = !any_unprotected && view_.has_ranks_apart();
   header.shards_at_risk.set(at_risk);
   header.shards_astray.set(astray);
   if (astray > 0) header.views_with_strays.set(header.views_with_strays.get() + 1);
@@ -281,6 +283,8 @@ bool Conductor::settle_failures(Instant now) {
     for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank) {
       RankEntry& entry = memory_.entry(Rank{rank});
       entry.last_failure = view_.rank(Rank{rank}).last_failure;
+      entry.mark = view_.rank(Rank{rank}).mark;
+      entry.marked_at = view_.rank(Rank{rank}).marked_at;
       entry.ended = view_.rank(Rank{rank}).ended();
     }
     collectives_.show_failures(published_failures_);

@@ -30,7 +30,9 @@ void Moves::consider(Rank rank, const Placement& shard, Instant now) {
     node = choose_replacement(rank, shard.mirror, now);
   else if (distance(view_, shard.mirror, self_) < widest_)
     node = choose_farther(rank, shard.mirror, now);
-  if (node == kNoNode || is_room_needed(node, now)) return;
+  if (node == kNoNode) return;
+  const std::uint64_t too_large = view_.node(node).may_regain_room ? kNeverDeclined : view_.node(node).too_large;
+  if (is_room_needed(node, too_large, now)) return;
 
   Attempt& attempt = attempts_[rank];
   // On the way home, a try that fails may have taken a swap, and a swap back.
@@ -38,14 +40,16 @@ void Moves::consider(Rank rank, const Placement& shard, Instant now) {
   if (is_repeat && now < attempt.again_at) return;
   // A move that keeps failing, say because the node cannot keep up, is tried ever more rarely.
   const Duration pause = is_repeat ? std::min(2 * attempt.pause, view_.rules().expel) : lease() / 2;
-  attempt = {shard.epoch, shard.mirror, pause, now + pause};
+  attempt = {shard.epoch, shard.mirror, pause, now + pause, too_large};
   outbox_.propose({.kind = EventKind::invite, .subject = node, .rank = rank, .epoch = shard.epoch});
 }
 
 void Moves::review(Rank rank, const Placement& shard, Instant now) {
   const bool has_purpose = shard.invited == view_.layout().home(rank) || shard.invited == view_.buddy(rank) ||
                            view_.is_vacating(shard.mirror) || !protects_as_well(shard.mirror, shard.invited);
-  const bool is_in_the_way = view_.node(shard.invited).may_regain_room && is_room_needed(shard.invited, now);
+  const NodeInfo& invited = view_.node(shard.invited);
+  const std::uint64_t too_large = std::max(invited.too_large, attempts_[rank].too_large);
+  const bool is_in_the_way = invited.may_regain_room && is_room_needed(shard.invited, too_large, now);
   const bool is_fit = view_.may_relieve(shard.invited, shard.mirror) && !liveness_.is_silent(shard.invited, now);
   if (has_purpose && !is_in_the_way && is_fit) return;
   if (std::exchange(attempts_[rank].withdrawn, shard.transfer()) == shard.transfer()) return;
@@ -102,12 +106,11 @@ bool Moves::protects_as_well(NodeId node, NodeId mirror) const {
 // Moving is optional, and protection is not. So a node's room goes first to any shard that it could protect.
 // One that is too large for it holds up no move, which may well be what frees the room for it elsewhere.
 // Nor do repairs of which none has begun or ended for long: they have their room by then, or their senders are silent.
-bool Moves::is_room_needed(NodeId node, Instant now) const {
+bool Moves::is_room_needed(NodeId node, std::uint64_t too_large, Instant now) const {
   const bool repairs_count = now < repairs_changed_at_ + RightOfWay::kMostLeases * lease();
-  const NodeInfo& info = view_.node(node);
   return std::ranges::any_of(sole_holders_, [&](const auto& sole) {
     if (sole.second == 0 && !repairs_count) return false;
-    return sole.first != node && (sole.second < info.too_large || info.may_regain_room);
+    return sole.first != node && sole.second < too_large;
   });
 }
 

@@ -39,13 +39,14 @@ class Moves : ConductorPart {
     NodeId mirror = kNoNode;
     Duration pause{};
     Instant again_at;             // No other invitation follows with that mirror before then.
+    std::uint64_t too_large = kNeverDeclined;  // For the invited node, even before this move took any of its room.
     std::uint32_t withdrawn = 0, retired = 0;  // Transfers.
   };
 
   bool is_ready(NodeId node, Rank rank, Instant now) const;
   NodeId choose_farther(Rank rank, NodeId mirror, Instant now) const;
   bool protects_as_well(NodeId node, NodeId mirror) const;
-  bool is_room_needed(NodeId node, Instant now) const;
+  bool is_room_needed(NodeId node, std::uint64_t too_large, Instant now) const;
 
   const Liveness& liveness_;
   const SoleHolders& sole_holders_;

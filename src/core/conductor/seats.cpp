@@ -70,7 +70,8 @@ bool Seats::see_out(std::uint32_t local_rank) {
   if (const LocalRank& place = memory_.local_rank(local_rank); !place.finalised) {
     if (place.lanes_cleared < view_.rules().lanes) return false;
     if (view_.rank(rank).incarnation != seat.incarnation) return true;
-    outbox_.propose({.kind = EventKind::rank_failed, .rank = rank, .epoch = seat.incarnation});
+    const auto mark = std::int32_t(place.mark.load());
+    outbox_.propose({.kind = EventKind::rank_failed, .rank = rank, .epoch = seat.incarnation, .status = mark});
   }
   seat.state = Seat::empty;
   return true;
@@ -86,7 +87,7 @@ void Seats::clear(std::uint32_t local_rank) {
   place.stray_calls.forget_on_entering(0, true);
   if (place.extra_buffers.state.exchange(ExtraBuffers::being_discarded) != ExtraBuffers::being_discarded)
     discard_extra_buffers(memory_, local_rank);
-  place.lanes_cleared = place.lanes_done = 0;
+  place.lanes_cleared = place.lanes_done = place.mark = 0;
   place.exited = false;
   ++place.reuses;
   ++memory_.header().reuses;

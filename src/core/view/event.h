@@ -20,6 +20,7 @@ enum class EventKind : std::uint32_t {
   expel,        // `subject` has been silent for too long. Void if it holds the last copy of a shard, or if
                 // `epoch` is not the author's NodeInfo::neighbours_expelled.
   rank_failed,  // Incarnation `epoch` of `rank` exited without finalising, and all that it wrote is delivered.
+                // `status` is its LocalRank::mark.
   node_done,    // Every rank of the author has gone. Void unless `epoch` is its NodeInfo::newcomers.
   promote,      // The author takes over the shard of `rank`, and `subject` (or nobody) becomes its mirror.
   remirror,     // The author, its primary, makes `subject` (or nobody) the mirror.

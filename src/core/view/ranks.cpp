@@ -22,7 +22,19 @@ bool View::end_process(const Event& event) {
   if (event.epoch != rank(event.rank).incarnation || is_vacant(event.rank)) return false;
   failures_ += failed_at(event.rank) == 0;
   fail_rank(event.rank);
+  if (RankInfo& info = ranks_[raw(event.rank)]; event.status != 0) {
+    info.mark = event.status;
+    info.marked_at = info.failed_at;
+  }
   return true;
+}
+
+bool View::has_ranks_apart() const {
+  const auto first = std::ranges::find_if(nodes_, &NodeInfo::is_busy);
+  if (busy_ < 2) return false;
+  const auto is_apart = [&](const NodeInfo& info) { return info.joins > 0 && info.machine != first->machine; };
+  return std::ranges::none_of(nodes_, is_apart) ||
+         std::ranges::any_of(nodes_, [&](const NodeInfo& info) { return info.is_busy() && is_apart(info); });
 }
 
 void View::end_processes_on(NodeId id) {

@@ -146,6 +146,7 @@ bool View::join(const Event& event) {
   info.too_large = kNeverDeclined;
   info.may_regain_room = false;
   ++info.joins;
+  info.warned_stays &= ~stay_bit(info.joins);
   if (first) {
     if (!std::exchange(has_rules_, true) || event.author == NodeId{0}) rules_ = event.rules;
     ++busy_;
@@ -319,7 +320,10 @@ bool View::set_vacancy(const Event& event) {
   if (event.subject != event.author && event.epoch != node(event.subject).term) return false;
   const bool sheds = event.kind == EventKind::vacate && event.status == raw(Vacancy::slow);
   if (sheds && count_takers(event.subject) == 0) return false;
-  std::uint32_t& reasons = nodes_[raw(event.subject)].vacancies;
+  NodeInfo& info = nodes_[raw(event.subject)];
+  if (event.kind == EventKind::vacate && event.status == raw(Vacancy::leaving))
+    info.warned_stays |= stay_bit(info.joins);
+  std::uint32_t& reasons = info.vacancies;
   const std::uint32_t wanted = event.kind == EventKind::vacate ? reasons | event.status : reasons & ~event.status;
   return std::exchange(reasons, wanted) != wanted;
 }

@@ -25,6 +25,7 @@ struct NodeInfo {
   std::uint32_t agents_with_ranks = 1, newcomers = 0;  // So far.
   std::uint32_t failed_at = 0;                         // View::failures when it last failed with ranks, or 0.
   std::uint32_t joins = 0;
+  std::uint64_t warned_stays = 0;  // A stay_bit for each of its agents that was leaving, or is.
   // How many launchers have rejoined for its machine. Only the last of them counts, and only its agents can join.
   std::uint32_t term = 0;
   Incarnation incarnation{}, first_incarnation{};  // The second is set when the original agent fails.
@@ -53,6 +54,7 @@ struct RankInfo {
   std::uint32_t last_failure = 0;       // Of the last that was in the job and has ended.
   std::uint32_t admitted_in = 0;        // The View::roster that first included the last to be in the job.
   RankAdmission admission;              // Of that process.
+  std::uint32_t mark = 0, marked_at = 0;  // Of the last process that died with a LocalRank::mark, and its failed_at.
 
   // How many of its incarnations have ended.
   std::uint32_t ended() const { return incarnation + (failed_at != 0 && !waits); }
@@ -116,6 +118,8 @@ class View {
   bool is_vacant(Rank id) const { return failed_at(id) != 0 && !rank(id).waits; }
   // A mirrored shard that is lost stays so. A rank without one could hold no part of anything that it is counted for.
   bool may_come_back(Rank id) const { return placements_[raw(id)].state != PlacementState::lost; }
+  // Whether some rank would outlive the loss of any one machine, or of any one node if the job has had one machine.
+  bool has_ranks_apart() const;
   bool wants_ranks() const { return wants_ranks_; }
   bool has_waiting_ranks() const { return waiting_ranks_ > 0; }
   const RankAdmission& last_admission() const { return last_admission_; }

@@ -32,7 +32,7 @@ struct Client {
   };
   std::array<Freed, 256> freed{};  // The segments of groups that were freed last, so that a stale handle tells whose.
   Entrance entrance{attachment, rma, segments, history};
-  Watch watch;
+  Watch watch{attachment.memory().local_rank(attachment.local_rank()).mark};
   std::optional<Pool> pool;
 
   Status check_rank(int rank) const {

@@ -46,6 +46,10 @@ Status choose_id(Client& client, const Team& team, Rounds& rounds, SegmentId& id
   }
   std::array<std::uint64_t, kHalf / 64> used{};
   for (std::uint32_t i = 0; i < kHalf; ++i) used[i / 64] |= std::uint64_t{client.segments.is_used(kHalf + i)} << i % 64;
+  for (const SegmentRecord& record : client.entrance.groups())  // A member that has failed cannot speak for itself.
+    if (const std::uint32_t i = slot_of(record.facts.id) - kHalf;
+        !record.is_for(client.attachment.rank()) && record.is_for_any_of(team))
+      used[i / 64] |= std::uint64_t{1} << i % 64;
   const Status status = rounds.run(Combine::bitwise_or, std::as_writable_bytes(std::span(used)));
   const std::uint64_t serial = scramble(scramble(first_serial(client)) + team.id + rounds.number());
   for (std::uint32_t i = 0; kHalf + i < SegmentTable::kScratchSlot && id == SegmentId{}; ++i)
@@ -205,8 +209,10 @@ void refuse_unless_phase_can_begin(Client& client, Rounds& rounds, const Segment
 // round can be refused, and the end of the phase has all the memory that it needs.
 Status begin_phase(Client& client, Rounds& rounds, Segment& segment) {
   refuse_unless_phase_can_begin(client, rounds, segment);
+  // Newcomers may inherit a group's segment from members that have all died, and would not know of its partial sums.
+  rounds.flags = segment.team.id != client.world.id && client.entrance.has_caught_up();
   if (const Status status = rounds.run()) return status;
-  if (std::exchange(segment.accumulating, true)) return FERRY_OK;
+  if (std::exchange(segment.accumulating, true) || rounds.flags != 0) return FERRY_OK;
   if (!has_nodes_for_partial_sums(client.attachment, segment.team, rounds.failures())) return FERRY_OK;
   std::shared_ptr<PartialSums> sums;
   rounds.prepare([&] {

@@ -58,11 +58,13 @@ bool Repeats::go_on(Status status) {
   return true;
 }
 
-// A rank that is expelled adds nothing more, and FERRY_ERR_TASK is the pool's own word.
+// A caller that raises or insists never goes on after an error. A rank that is expelled adds nothing more, and
+// FERRY_ERR_TASK is the pool's own word.
 Status mark_rank(const char* call, Status failure) {
-  if (caller == Caller::raises || failure == FERRY_ERR_EXPELLED || failure == FERRY_ERR_TASK) return failure;
+  if (caller != Caller::may_not_look || failure == FERRY_ERR_EXPELLED || failure == FERRY_ERR_TASK) return failure;
   if (is_failing || the_client == nullptr || !the_client->watch.is_on()) return failure;
   the_client->watch.mark(call, failure);
+  if (the_client->record_mark() != FERRY_OK) explain(FERRY_OK, "");  // That explains no later error.
   add_to_report("until its loop is over, that fails the open pool");
   add_to_report(kHowToUnwatch);
   return failure;

@@ -79,7 +79,7 @@ Status Entrance::before_pointer(std::byte* part, std::size_t bytes) {
 
 Status Entrance::agree(Rounds& rounds, Luggage luggage) {
   const auto is_of_group = [&](const Segment& segment) { return !segment.team.is_all_of(attachment_.ranks()); };
-  rounds.flags = segments_.any_of(is_of_group) ? kSomeHaveGroups : 0;
+  rounds.flags = !groups_.empty() || segments_.any_of(is_of_group) ? kSomeHaveGroups : 0;
   if (const Status status = rounds.run()) return status;
   std::vector<SegmentRecord> groups;
   if (rounds.flags == kSomeHaveGroups) {
@@ -87,6 +87,9 @@ Status Entrance::agree(Rounds& rounds, Luggage luggage) {
       return status;
     std::vector<SegmentId> mine = luggage.named;
     const auto is_of_job = [&](SegmentId id) { return id != SegmentId{} && !is_of_group(*segments_.find(id)); };
+    std::vector<bool> is_for_groups;
+    for (const SegmentId id : mine) is_for_groups.push_back(!is_of_job(id));
+    keep_orphans(rounds, groups_, is_for_groups, groups);
     std::ranges::replace_if(mine, is_of_job, SegmentId{});
     if (mine != named_for(attachment_.rank(), groups, mine.size()))
       rounds.refuse(explain(FERRY_ERR_ARGUMENT, "the members of a group must name its segment in the same position"));

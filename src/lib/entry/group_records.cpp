@@ -1,6 +1,7 @@
 #include "lib/entry/group_records.h"
 
 #include <numeric>
+#include <set>
 
 namespace ferry {
 namespace {
@@ -29,6 +30,23 @@ Status join_all(const Attachment& attachment, Rounds& rounds, Bytes mine, std::v
   return status;
 }
 
+bool is_orphan(const Rounds& rounds, const SegmentRecord& record) {
+  for (const RankRun& run : record.members)
+    for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank)
+      if (!rounds.went_without(Rank{rank})) return false;
+  return true;
+}
+
+using Naming = std::set<std::pair<std::uint32_t, SegmentId>>;
+
+Naming naming_of_survivors(const Rounds& rounds, std::span<const SegmentRecord> records) {
+  Naming naming;
+  for (const SegmentRecord& record : records)
+    if (!is_orphan(rounds, record))
+      for (const std::uint32_t position : record.positions) naming.emplace(position, record.facts.id);
+  return naming;
+}
+
 }  // namespace
 
 Status gather_group_records(const Attachment& attachment, const SegmentTable& segments, Rounds& rounds,
@@ -46,6 +64,27 @@ Status gather_group_records(const Attachment& attachment, const SegmentTable& se
   } while (failures != rounds.failures());
   for (FieldReader reader(all); !reader.is_at_end();) records.emplace_back(reader);
   return FERRY_OK;
+}
+
+// Where the survivors have come to name other segments, so might the dead have. An orphan must not pass for those.
+// One that was sealed may have been changed and sealed again, so no cache may answer for it.
+void keep_orphans(const Rounds& rounds, std::span<const SegmentRecord> earlier, const std::vector<bool>& is_for_groups,
+                  std::vector<SegmentRecord>& records) {
+  Naming changes;
+  std::ranges::set_symmetric_difference(naming_of_survivors(rounds, earlier), naming_of_survivors(rounds, records),
+                                        std::inserter(changes, changes.end()));
+  const auto has_other_use = [&](std::uint32_t position) {
+    return position >= is_for_groups.size() || !is_for_groups[position] ||
+           std::ranges::count(changes, position, &Naming::value_type::first) > 0;
+  };
+  for (const SegmentRecord& record : earlier) {
+    if (!is_orphan(rounds, record)) continue;
+    SegmentRecord& kept = records.emplace_back(record);
+    std::erase_if(kept.positions, has_other_use);
+    if (kept.facts.sealing == 0) continue;
+    kept.facts.sealing = rounds.number();
+    kept.facts.seal = rounds.seal();
+  }
 }
 
 }  // namespace ferry

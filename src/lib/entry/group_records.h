@@ -11,4 +11,10 @@ namespace ferry {
 Status gather_group_records(const Attachment& attachment, const SegmentTable& segments, Rounds& rounds,
                             std::span<const SegmentId> named, std::vector<SegmentRecord>& records);
 
+// Adds to what has just been gathered the `earlier` entry point's records of groups that have no member left, so that
+// their newcomers get those segments back. `is_for_groups` has a flag for each position that is named now.
+// Throws std::bad_alloc.
+void keep_orphans(const Rounds& rounds, std::span<const SegmentRecord> earlier, const std::vector<bool>& is_for_groups,
+                  std::vector<SegmentRecord>& records);
+
 }  // namespace ferry

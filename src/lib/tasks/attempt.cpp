@@ -9,24 +9,6 @@ namespace {
 // The most parts that a patch can have. Rows that share a piece share a part.
 std::uint64_t most_parts(const Patch& patch) { return 1 + 8 * (patch.bytes() / kBlockBytes) + patch.runs() / 1024; }
 
-// Values are left out, so that a task may round differently when it is run again, as threaded libraries do.
-Receipt receipt_after(Receipt receipt, const Write& write, const Piece& piece) {
-  std::uint64_t hash = receipt.check;
-  const auto mix = [&hash](std::uint64_t word) { hash = scramble(hash + word); };
-  mix(raw(write.model.segment));
-  mix(std::uint64_t{raw(write.destination)} << 8 | write.model.type);
-  for (const Rows& rows : piece.rows) {
-    mix(rows.remote.offset);
-    mix(rows.remote.stride);
-    mix(std::uint64_t{rows.remote.bytes} << 32 | rows.remote.count);
-  }
-  receipt.first = receipt.end();
-  receipt.parts = 1;
-  receipt.check = hash;
-  const std::uint64_t start = piece.rows[0].remote.offset;
-  return piece.is_contiguous() ? receipt.of_blocks(start, start, start + piece.bytes) : receipt;
-}
-
 }  // namespace
 
 // ---- Counted ----
@@ -101,8 +83,31 @@ Status Attempt::accumulate(PartialSums* sums, const Write& write, const Patch& g
   if (status == FERRY_ERR_UNREACHABLE) status = defer(numbered, patch);
   if (differs_) return FERRY_ERR_TASK;
   if (status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_NO_MEMORY) return status;
-  if (has_receipts_) last_ = numbered.model.receipt;
+  if (has_receipts_) accept(numbered.model.receipt);
   return status;
+}
+
+// Values are left out, so that a task may round differently when it is run again, as threaded libraries do.
+Receipt Attempt::receipt_after(Receipt receipt, const Write& write, const Piece& piece) {
+  std::uint64_t hash = receipt.end() == last_.end() ? last_hash_ : next_hash_;
+  const auto mix = [&hash](std::uint64_t word) { hash = scramble(hash + word); };
+  mix(raw(write.model.segment));
+  mix(std::uint64_t{raw(write.destination)} << 8 | write.model.type);
+  for (const Rows& rows : piece.rows) {
+    mix(rows.remote.offset);
+    mix(rows.remote.stride);
+    mix(std::uint64_t{rows.remote.bytes} << 32 | rows.remote.count);
+  }
+  receipt.first = receipt.end();
+  receipt.parts = 1;
+  receipt.check = next_hash_ = hash;
+  const std::uint64_t start = piece.rows[0].remote.offset;
+  return piece.is_contiguous() ? receipt.of_blocks(start, start, start + piece.bytes) : receipt;
+}
+
+void Attempt::accept(const Receipt& latest) {
+  if (latest.end() != last_.end()) last_hash_ = next_hash_;
+  last_ = latest;
 }
 
 bool Attempt::must_hold(ShardId shard) const {
@@ -121,7 +126,7 @@ bool Attempt::hold(PartialSums* sums, Write& write, const Patch& patch) {
   });
   if (!has_room) return false;
   backlog_->append(call);
-  last_ = receipt;
+  accept(receipt);
   return true;
 }
 

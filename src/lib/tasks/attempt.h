@@ -54,6 +54,8 @@ class Attempt {
  private:
   Status issue(PartialSums* sums, Write& write, const Patch& patch);
   Status defer(Write& write, const Patch& patch);
+  Receipt receipt_after(Receipt receipt, const Write& write, const Piece& piece);
+  void accept(const Receipt& latest);  // The call that ended with it counts.
   bool must_hold(ShardId shard) const;
   bool hold(PartialSums* sums, Write& write, const Patch& patch);
   Status move_window();
@@ -68,6 +70,8 @@ class Attempt {
   const Laggards* laggards_ = nullptr;
   Receipt last_;                // Of the latest piece, but with the present window.
   std::uint64_t next_try_ = 0;  // The window stays where it is until this part.
+  // All 64 bits of the check of `last_`, and of the piece in hand. With fewer, runs that differed could meet again.
+  std::uint64_t last_hash_ = 0, next_hash_ = 0;
   bool differs_ = false;
 };
 

@@ -98,6 +98,9 @@ Status Meetings::read_orphans(Survey& survey) {
   };
   if (status == FERRY_OK) status = ledger_.for_each_cell(head, consider);
   if (status == FERRY_OK) status = ledger_.read_highest_mark(survey.mark);
+  for (Rank rank{0}; raw(rank) < attachment_.ranks(); rank = Rank{raw(rank) + 1})
+    if (const RankEntry& entry = attachment_.memory().entry(rank); entry.marked_at > failures_)
+      survey.mark = std::max(survey.mark, mark_of(raw(rank), Status(entry.mark.load())));
   if (status == FERRY_ERR_EXPELLED) return status;
   survey.counter = head.counter;
   survey.inexact = head.inexact;
@@ -129,7 +132,7 @@ Meetings::Verdict Meetings::judge(const Survey& survey, bool any_stopped) const 
     if (cell.differs) return blame(cell.task(), "did not make the same accumulates when it was run again");
     if (!can_repeat_) return blame(cell.task(), "was left unfinished, and cannot be run again on an unmirrored output");
     static_assert(kMostAttempts == 3);
-    return blame(cell.task(), "was begun 3 times and never finished; it may be what kills its ranks");
+    return blame(cell.task(), "was begun 3 times or more and never finished; it may be what kills its ranks or nodes");
   }
   if (survey.listed > 0)
     return blame(survey.orphans[0].value.task(), "was left unfinished, and every rank has left the loop");

@@ -210,6 +210,12 @@ Status Pool::gather(Worker& me) {
     return FERRY_OK;
   }
   if (status != FERRY_OK) return status;
+  // Every shard has answered, so only now is it known what the last crash has left unprotected.
+  if (bool has_waited = false; me.held.runners.condemn(attachment_, has_waited)) {
+    me.held.value.condemned = true;
+    me.step = Worker::releasing;
+    return FERRY_OK;
+  }
   if (plan_.hidden->has_tallies() && me.receipts.counted.is_inexact()) {  // Otherwise that was in an earlier pool.
     const std::lock_guard lock(mutex_);
     inexact_ = true;

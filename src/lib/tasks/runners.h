@@ -1,10 +1,11 @@
 // Who has taken up the task in a cell. That says whose the cell is, and whether the task is what ends its runs.
 //
-// A run that was left unfinished counts against its task, unless its node has since been warned, lost or replaced. A
-// warning often kills a rank before the job hears of it. So no run is judged for good: each is looked at anew whenever
-// the task is to be run again. journal/preempted-tasks.md has the reasoning.
+// A run that was left unfinished is excused if its node was warned. Otherwise the task may have ended it, or its node.
+// A warning often kills a rank before the job hears of it. So no run is judged for good: each is looked at anew
+// whenever the task is to be run again. journal/preempted-tasks.md has the reasoning.
 #pragma once
 
+#include <functional>
 #include <thread>
 
 #include "base/debug/plant.h"
@@ -12,8 +13,10 @@
 
 namespace ferry {
 
-// A task that has been begun this often in vain is taken to be what kills its ranks.
+// A task that has been begun this often in vain on healthy nodes is taken to be what kills its ranks.
 inline constexpr std::uint32_t kMostAttempts = 3;
+// Nodes also vanish by themselves, so a task gets this many runs in all, as long as the job can afford to lose them.
+inline constexpr std::uint32_t kMostUnexcusedRuns = 6;
 
 class Runners {
  public:
@@ -32,40 +35,54 @@ class Runners {
   // These need every run to be over.
   Runners joined_by(const Attachment& me) const {
     Runners next;
-    next.runs_[0] = {raw(me.rank()) + 1, stay_of(me, me.rank())};
+    next.runs_[0] = {raw(me.rank()) + 1, node_of(me, me.rank()).stay % kStays};
     std::uint32_t kept = 1;
-    for (const Run run : runs_)
-      if (kept < kMostAttempts && counts(me, run)) next.runs_[kept++] = run;
+    for (Run run : runs_) {
+      run.is_outlived |= run == next.runs_[0];
+      if (kept < kMostUnexcusedRuns && end_of(me, run) != End::excused) next.runs_[kept++] = run;
+    }
     return next;
   }
   // Before it says yes, it gives a warning the time to arrive, unless the caller `has_waited` for one already.
   bool condemn(const Attachment& judge, bool& has_waited) const {
-    const auto all_count = [&] { return std::ranges::all_of(runs_, [&](Run run) { return counts(judge, run); }); };
-    if (all_count() && !std::exchange(has_waited, true))
+    if (are_too_many(judge) && !std::exchange(has_waited, true))
       std::this_thread::sleep_for(std::min<Duration>(judge.settings().lease, 1s));
-    return all_count();
+    return are_too_many(judge);
   }
 
  private:
-  static constexpr int kStayBits = 11;
+  static constexpr int kStayBits = 10;
+  static constexpr std::uint32_t kStays = 1 << kStayBits;
   struct Run {
-    std::uint32_t rank_after : 32 - kStayBits;  // The rank plus one, or 0 if there is no such run.
+    std::uint32_t rank_after : 31 - kStayBits;  // The rank plus one, or 0 if there is no such run.
     std::uint32_t stay : kStayBits;             // Of its node, as the run began.
+    std::uint32_t is_outlived : 1;              // Its rank took the task up again, so no warning had ended it.
     bool operator==(const Run&) const = default;
   };
+  enum class End : std::uint8_t { excused, alone, with_node };
 
-  // 0 only for a node that is going or gone.
-  static std::uint32_t stay_of(const Attachment& attachment, Rank rank) {
-    const std::uint32_t stay = attachment.memory().entry(attachment.memory().entry(rank).home).stay;
-    return stay == 0 ? 0 : (stay - 1) % ((1 << kStayBits) - 1) + 1;
+  static const NodeEntry& node_of(const Attachment& attachment, Rank rank) {
+    return attachment.memory().entry(attachment.memory().entry(rank).home);
   }
-  static bool counts(const Attachment& judge, Run run) {
-    if (run.rank_after == 0) return false;
-    if (planted(Bug::task_blamed_for_lost_node)) return true;
-    return run.stay != 0 && run.stay == stay_of(judge, Rank(run.rank_after - 1));
+  static End end_of(const Attachment& judge, Run run) {
+    if (run.rank_after == 0) return End::excused;
+    if (planted(Bug::task_blamed_for_lost_node)) return End::alone;
+    const NodeEntry& node = node_of(judge, Rank(run.rank_after - 1));
+    const std::uint32_t stay = node.stay;
+    const bool was_warned = (node.warned_stays & stay_bit(run.stay)) != 0;
+    if (stay != 0 && stay % kStays == run.stay) return was_warned && !run.is_outlived ? End::excused : End::alone;
+    return was_warned ? End::excused : End::with_node;
+  }
+  bool are_too_many(const Attachment& judge) const {
+    const auto count = [&](End end) {
+      return std::ranges::count(runs_, end, std::bind_front(end_of, std::cref(judge)));
+    };
+    const auto alone = count(End::alone), with_node = count(End::with_node);
+    return alone >= kMostAttempts || alone + with_node >= kMostUnexcusedRuns ||
+           (with_node >= kMostAttempts && !judge.memory().header().can_spare_a_node);
   }
 
-  std::array<Run, kMostAttempts> runs_{};  // The latest first.
+  std::array<Run, kMostUnexcusedRuns> runs_{};  // The latest first.
 };
 
 }  // namespace ferry

@@ -2,8 +2,10 @@
 //
 // A pool's loop need not look at statuses, and one that does not goes on with bytes that never came. Nothing can tell
 // what it has made of them, or kept. So the failure marks the rank before the call returns, and a marked rank adds
-// nothing more. If it lives, the pool ends with an error. If it dies, all that it had added was right. So the mark need
-// outlive it only if something else does that it has written since: then it is recorded in the pool's ledger first.
+// nothing more. The pool then ends with an error even if the rank dies, since it may have shared what it made, by a
+// pointer or a file. So the mark lies in the node's memory, where the agent finds it and reports it with the death.
+// To outlive the node too, it is recorded in the pool's ledger: before the call returns, or if the ledger is silent for
+// the rest of the call's timeout, before any write.
 // journal/errors-in-tasks.md has the reasoning.
 #pragma once
 
@@ -17,6 +19,8 @@ namespace ferry {
 
 class Watch {
  public:
+  explicit Watch(std::atomic<std::uint32_t>& mark) : failure_(mark) {}
+
   void begin() { failure_ = FERRY_OK, call_ = "a call", record_ = unwritten, is_open_ = is_on_ = true; }
   // The program looks at every status itself, and so at earlier ones. Calls erase() if one may be on record.
   template <class Erase>
@@ -26,7 +30,8 @@ class Watch {
       record_ = begun;
       if (const Status status = erase()) return status;
     }
-    record_ = needless, is_on_ = false;
+    record_ = needless;
+    switch_off();
     return FERRY_OK;
   }
   // The pool has its verdict. Once this returns, no thread is at its ledger for a record.
@@ -34,16 +39,17 @@ class Watch {
     const std::lock_guard lock(recording_);
     record_ = needless;
   }
-  void end() { is_open_ = is_on_ = false; }
+  void end() { switch_off(), is_open_ = false; }
 
   bool is_pool_open() const { return is_open_; }
   bool is_on() const { return is_on_; }
 
   // Only the first counts.
   void mark(const char* call, Status status) {
-    if (Status none = FERRY_OK; failure_.compare_exchange_strong(none, status)) call_ = call;
+    const std::lock_guard lock(marking_);
+    if (is_on_ && failure_ == FERRY_OK) call_ = call, failure_ = status;
   }
-  Status failure() const { return is_on_ ? failure_.load() : FERRY_OK; }
+  Status failure() const { return Status(failure_.load()); }
   const char* failed_call() const { return call_; }
 
   // Calls write(), unless the mark is on record or need not be.
@@ -60,8 +66,14 @@ class Watch {
  private:
   enum Record { unwritten, begun, written, needless };
 
+  void switch_off() {
+    const std::lock_guard lock(marking_);
+    is_on_ = false, failure_ = FERRY_OK;
+  }
+
   std::atomic<bool> is_open_ = false, is_on_ = false;
-  std::atomic<Status> failure_ = FERRY_OK;
+  std::mutex marking_;                   // So that there is no mark while the watch is off.
+  std::atomic<std::uint32_t>& failure_;  // LocalRank::mark.
   std::atomic<const char*> call_ = "";
   std::shared_mutex recording_;  // Shared, so that each thread has a timeout of its own.
   std::atomic<Record> record_ = needless;

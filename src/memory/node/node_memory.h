@@ -56,6 +56,7 @@ struct alignas(64) LocalRank {
   std::atomic<std::uint32_t> lanes_done;     // And that have finished its gets too.
   std::atomic<std::uint32_t> reuses;         // Rises once `exited` and those two are cleared, for another process.
   RankAdmission admission;                   // Written before the Welcome.
+  std::atomic<std::uint32_t> mark;           // The error that fails its open pool, if any (lib/tasks/watch.h).
   StrayCalls stray_calls;
   std::atomic<std::uint64_t> cache_hits, cache_misses;
   Exposure exposure[2];                      // Indexed by is_unmirrored. For observers.
@@ -81,6 +82,7 @@ struct RankEntry {
   std::atomic<std::uint32_t> ended, last_failure;  // As in RankInfo, from the same moment, and whatever the round.
   std::atomic<std::uint32_t> admitted;             // The incarnation of its last process to be in the job.
   std::atomic<std::uint32_t> node_failed_at;       // As NodeInfo::failed_at, of its home. Set before `lost`.
+  std::atomic<std::uint32_t> mark, marked_at;      // As in RankInfo, from the same moment as `ended`.
   std::atomic<NodeId> primary, mirror;       // Of its mirrored shard: for messages and estimates, never for safety.
   std::atomic<NodeId> standby;               // Likewise, as Placement::standby.
   std::atomic<std::uint8_t> state;           // A PlacementState, for observers.
@@ -105,7 +107,8 @@ struct NodeEntry {
   std::atomic<Instant> lease;          // Until then, that node will not take over any shard from this one.
   std::atomic<std::uint64_t> damaged;  // Messages from that node that failed their checksum here.
   std::atomic<std::uint32_t> roles;    // For observers, while it is vacating: as View::roles_of.
-  std::atomic<std::uint32_t> stay;     // As NodeInfo::joins, but 0 while it has failed or is leaving.
+  std::atomic<std::uint32_t> stay;     // As NodeInfo::joins, but 0 while it has failed.
+  std::atomic<std::uint64_t> warned_stays;  // As in NodeInfo. Set before `stay`.
   std::atomic<bool> same_machine;
   std::atomic<std::uint8_t> state;      // A NodeState, for observers.
   std::atomic<bool> has_joined;         // For observers: it has or had an agent.
@@ -166,6 +169,7 @@ struct NodeHeader {
   std::atomic<bool> expelled;
   std::atomic<bool> short_of_memory;         // The agent is living on its slack (agent/slack.h).
   std::atomic<bool> unprotected;             // Some RankEntry says so.
+  std::atomic<bool> can_spare_a_node;        // No RankEntry says so, and View::has_ranks_apart.
   std::atomic<std::uint32_t> exits, reuses;  // How often a local rank's `exited` has been set, and cleared.
   std::atomic<std::uint32_t> failures;       // As View::failures, before any rank can learn of one.
   std::atomic<Instant> in_job_until;         // Until then, no collective will complete without this node.

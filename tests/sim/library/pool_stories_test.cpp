@@ -96,7 +96,7 @@ class PoolStory : public Scenario {
 };
 INSTANTIATE_TEST_SUITE_P(, PoolStory, testing::Combine(kSeeds, testing::Values(true)));
 
-TEST_P(PoolStory, ATaskOutlivesAnyNumberOfNodes) {
+TEST_P(PoolStory, ATaskOutlivesFiveNodes) {
   prepare({0, 1, 2, 3, 4, 5, 6}, 1, kLease);
   launch_all();
   for (std::uint32_t run = 1; run <= 5; ++run) {
@@ -105,6 +105,14 @@ TEST_P(PoolStory, ATaskOutlivesAnyNumberOfNodes) {
     job->crash(job->view().layout().home(runner), run % 2 == 0);
   }
   expect_ending(FERRY_OK);
+}
+
+TEST_P(PoolStory, ATaskThatKillsSixNodesEndsThePool) {
+  prepare({0, 1, 2, 3, 4, 5, 6, 7}, 1, kLease);
+  launch_all();
+  for (std::uint32_t run = 1; run <= 6; ++run) job->crash(job->view().layout().home(await_run(0, run)), run % 2 == 0);
+  expect_ending(FERRY_ERR_TASK);
+  EXPECT_EQ(record->begun[0], 6);
 }
 
 TEST_P(PoolStory, ATaskThatKillsThreeRanksEndsThePool) {

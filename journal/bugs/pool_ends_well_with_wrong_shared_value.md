@@ -1,0 +1,21 @@
+# A pool vouched for a wrong sum, after a rank had shared a bad value and died
+
+**How it showed.** It was a listed limit, which an independent test of pools reproduced: a task passed over a failed get, kept the result
+for its neighbours by a pointer or in a file, and was killed. The sum was 0 for 50.
+
+**Cause.** [A mark](../errors-in-tasks.md) was in private memory until the rank's [next write](marked_rank_leaves_wrong_input.md).
+
+**Fix.** The mark lies in the node's memory, and the agent reports it in the event of the rank's death. That needs no heap, no room and no
+other node. The failing call also records it in the ledger before it returns, so that it outlives the node. That wait goes by the call's own
+clock.
+
+**What lost.** The ledger alone: the likeliest errors are a lack of heap and a silent node, and just then the record may fail too. To hold
+the error back until the ledger has it: a call must fail within its timeout. So one case is left. The rank cannot reach the ledger, shares
+its value by a file with another node, and its whole node is then lost or expelled. Only ending the process would prevent that.
+
+**Test.** `tests/stories/pool_ends_well_with_wrong_shared_value.sh`, and `FailsItsPoolThoughItsRankThenDies` in
+`tests/faults/task_errors.cpp`, with and without heap.
+
+**Cost.** A watched C rank that exits at an error now fails a pool that the others could have finished. Such a program looks at statuses,
+and should call `ferry_tasks_unwatch`. Fortran's calls without `stat` stop the program, so they no longer mark. A rank's first failure takes
+one more round trip.

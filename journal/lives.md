@@ -1,0 +1,50 @@
+# A number is not a life
+
+**The problem.** Most of ferry is older than ranks and machines that come back, and keeps its state by their numbers. Five bugs had that one cause: a successor
+got its predecessor's [socket](bugs/newcomer_gets_predecessors_socket.md), [drain](bugs/replacement_inherits_drain.md) or
+[count of crashes](bugs/node_deaths_use_up_restarts.md), a predecessor [spoke for its successor](bugs/replaced_launcher_ends_job.md), and a number came back
+[without its memory](bugs/rank_with_lost_memory_comes_back.md).
+
+**The rule.** Whatever is asked, answered, recorded or ordered names the life that it belongs to, and is void for any other. There are three kinds of life:
+a launcher's *term*, an agent's *incarnation*, and a rank's *incarnation*, which its node counts as the *reuses* of its seat.
+
+## What a return does to each piece of state
+
+This is from a search for tables by number, and from reading. Rows in bold were wrong.
+
+| State | By | At a return |
+|---|---|---|
+| Events of agents; `expel`, `miss`, `agent_exited`, `node_gone` | Node | They name incarnations |
+| Announcements, joins, `Roster` | Machine | They name terms |
+| **`abort`** | Machine | It names its term |
+| **`vacate`, `reoccupy`, `NodeInfo::vacancies`** | Node | They end with the term; `leaving` with the agent |
+| `too_large`, `may_regain_room`, `dealt`, zone, endpoint | Node | A join sets them anew |
+| `done` | Node | An admission clears it, and `node_done` names the count of newcomers |
+| `deserted`, `OrphanDetector`, the agents' tethers | Node | Only without a launcher, where nothing returns |
+| **A lost mirrored shard** | Rank | It stays lost, so the rank is not admitted |
+| An unmirrored shard | Rank | A new epoch with each agent that has ranks |
+| `Liveness`, `PathMonitor`, `Links`, `Datagrams`, absences, orders to give up | Node | Each holds the incarnation. A lease that was granted still binds, on purpose |
+| `Canvass::given_up_` | Node | A join clears it |
+| Filters of writes; serials of collectives | Node | A new agent numbers above the old |
+| `ExitWatch` | Node | Its verdict names the incarnation. Its pause after a failed dial does not, so a new agent may go unwatched for `FERRY_EXPEL` |
+| Estimates of speed: `Laggard`, `Dealing`, `Crowding`, `SealedGets`, `TypicalWait` | Node | They name no life. They choose only between safe ways |
+| `Moves`, `Failover`, `Stragglers` | Shard | They name epochs |
+| A seat: holds, ops, strays, extra buffers, the mark | Local rank | `Seats::clear`, once every lane has done with the last process |
+| **A dial for a rank** | Rank | It names the seat's reuses |
+| A lane's connection from a rank | Rank | The later dial replaces it |
+| **`RankStarts`**; those that have quit | Rank | They are the agent's |
+| `Outcome` | Rank | The last process that was in the job, with its agent's incarnation |
+| A pool's cells and marks | Rank | A newcomer inherits them, on purpose |
+| **A task's runners** | Rank | Each names its agent, and the view says which agents [were warned](bugs/task_that_kills_its_node.md) |
+| **Groups' segments** | Rank | [The job keeps them](bugs/group_segment_outlives_its_members.md) while no member lives |
+
+## Still open: the last admitted rank
+
+A job ends when no admitted rank is left, though its memory is whole and a newcomer may be waiting
+([the script](../tests/open/last_admitted_rank_takes_memory_along.sh)). These were designed, and none was built:
+
+| Option | Why not yet |
+|---|---|
+| Let newcomers go on from the last entry point | The memory holds a part of the step that followed, and nobody is left who knows which. Running it again adds terms twice: a wrong answer in place of a clear end |
+| Let them in only to read, and fail their `ferry_admit` | It can be made right, and is the one to try. Every entry point would have to write the record, which today it does only while a rank is missing. So would every free, seal and phase: a reader that does not know of a phase misses the fenced terms in its partial sums. The log would need the launchers' word that no newcomer will come before it ends a job. And a program would need new code to gain anything |
+| Keep the agents running | Nobody could read them, and the job would never end |
