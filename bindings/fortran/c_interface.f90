@@ -116,9 +116,9 @@ module ferry_c_interface
       type(ferry_segment), value :: segment
       character(kind=c_char), intent(in) :: path(*)
     end function
-    integer(c_int) function c_pass_over(at_entry) bind(c, name='ferry_pass_over')
+    integer(c_int) function c_pass_over(while_away) bind(c, name='ferry_pass_over')
       import
-      integer(c_int), value :: at_entry
+      integer(c_int), value :: while_away
     end function
     integer(c_int) function c_restore(path, segment) bind(c, name='ferry_restore')
       import

@@ -167,10 +167,10 @@ contains
 
   ! A pool exists to outlive ranks. So without `stat`, failed ones are no error. The next save and entry point tell of
   ! them, since their other work may be half done.
-  subroutine report_of_pool(status, stat)
-    integer(c_int), value :: status
+  subroutine report_of_pool(status, while_away, stat)
+    integer(c_int), value :: status, while_away
     integer, intent(out), optional :: stat
-    if (status == FERRY_ERR_RANKS_FAILED .and. .not. present(stat)) status = c_pass_over(0)
+    if (status == FERRY_ERR_RANKS_FAILED .and. .not. present(stat)) status = c_pass_over(while_away)
     call report(status, stat)
   end subroutine
 
@@ -179,7 +179,7 @@ contains
     type(ferry_segment), intent(in) :: outputs(:)
     type(ferry_tasks), intent(out) :: pool
     integer, intent(out), optional :: stat
-    call report_of_pool(c_tasks_begin(count, outputs, size(outputs), pool), stat)
+    call report_of_pool(c_tasks_begin(count, outputs, size(outputs), pool), 0, stat)
   end subroutine
 
   subroutine ferry_tasks_next(pool, task, stat)
@@ -194,7 +194,7 @@ contains
     type(ferry_tasks), intent(in) :: pool
     integer, intent(out), optional :: stat
     call insist_without(stat)
-    call report_of_pool(c_tasks_end(pool), stat)
+    call report_of_pool(c_tasks_end(pool), 1, stat)
   end subroutine
 
   subroutine ferry_tasks_unwatch(pool, stat)

@@ -65,7 +65,6 @@ module ferry_saves
       type(c_ptr), value :: saved
     end subroutine
   end interface
-  procedure(c_admit), bind(c, name='ferry_admit_in_passing') :: c_admit_in_passing
 
 contains
 
@@ -115,11 +114,7 @@ contains
     logical, intent(out), optional :: failed
     integer, intent(out), optional :: stat
     integer(c_int) :: status
-    if (present(failed) .or. present(stat)) then
-      status = c_admit(segments, size(segments), state, size(state, kind=c_size_t))
-    else
-      status = c_admit_in_passing(segments, size(segments), state, size(state, kind=c_size_t))
-    end if
+    status = c_admit(segments, size(segments), state, size(state, kind=c_size_t))
     if (present(failed)) then
       failed = status == FERRY_ERR_RANKS_FAILED
       if (failed) status = FERRY_OK

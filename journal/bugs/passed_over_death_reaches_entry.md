@@ -10,9 +10,11 @@ through.
 members had set it, or only those whose pool had ended, and never a newcomer.
 
 **Fix.** The flag is gone. Every rank enters `ferry_admit`, and one that has passed a death over warns in its first round. Fortran's pools hid deaths from the
-entry point too, and now tell one that has `failed` or `stat`. Without those the report would stop programs that are right. [The news of
+entry point too, which an independent test of the clients showed with a wrong sum. They now pass them over likewise. A rank that dies and comes back within
+one pool leaves no share undone, and is not reported: that would stop right programs, such as that of `Entry.Fortran`. [The news of
 failures](../news-of-failures.md) has the rule, and the options that lost.
 
-**Test.** `tests/stories/passed_over_death_reaches_entry.sh` has all four ways, and `Entry.Mixed.Python` the kind.
+**Test.** `tests/stories/passed_over_death_reaches_entry.sh` has all four ways, `fortran_pool_hides_death_from_admit.sh` Fortran,
+and `Entry.Mixed.Python` the kind.
 
 **Cost.** An entry point that reports lets nobody in, so a newcomer may wait one step longer.

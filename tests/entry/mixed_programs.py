@@ -2,7 +2,7 @@
 
     mixed_programs.py FIRST_SEED COUNT FERRY INTERPRETER...
 
-The interpreters are mixed_steps.py and mixed_steps.cpp. Each is a program that follows the documents, and checks its own
+The interpreters are mixed_steps.py and mixed_steps.cpp. Each follows the documents, and checks its own
 results. They take the steps, and then for each death: its step, its rank, its kind, and its delay in microseconds.
 This script checks that the job ends, and that its ranks were told the same.
 """
@@ -58,7 +58,8 @@ def complaints(output: str, deaths: list[Death]) -> list[str]:
     found = [" ".join(line) for line in lines if line[0] in ("WRONG", "Traceback")]
     finished = {int(line[1]) for line in lines if line[0] == "finished"}
     found += [f"rank {rank} did not finish" for rank in set(range(RANKS)) - victims - finished]
-    found += [f"rank {line[1]} was taken for dead" for line in lines if line[0] == "dead" and int(line[1]) not in victims]
+    found += [f"rank {line[1]} was taken for dead" for line in lines
+              if line[0] == "dead" and int(line[1]) not in victims]
     told = collections.defaultdict(set)
     for _, rank, call, *news in (line for line in lines if line[0] == "told"):
         if int(rank) not in victims:  # Two failures can take back what only the dead have heard.

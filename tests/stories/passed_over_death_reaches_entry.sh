@@ -7,7 +7,7 @@
 #   open_pool    it dies before ferry.agree(), and a pool with admit= comes next
 source "$(dirname "$0")/../support/scene.sh"
 in_own_folder
-find_python
+find_python numpy
 cat >test.py <<'END'
 import os, signal, sys, threading, time
 import ferry

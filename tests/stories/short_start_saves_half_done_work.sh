@@ -5,7 +5,7 @@
 # CONTROL=1: the second job has four machines too, and rank 3 exits before its share.
 source "$(dirname "$0")/../support/scene.sh"
 in_own_folder
-find_python
+find_python numpy
 cat >test.py <<'END'
 import contextlib, os, ferry, numpy as np
 with ferry.session():

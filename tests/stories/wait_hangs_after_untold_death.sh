@@ -4,7 +4,7 @@
 # the death ends no wait.
 source "$(dirname "$0")/../support/scene.sh"
 in_own_folder
-find_python
+find_python numpy
 cat >test.py <<'END'
 import os, sys, ferry
 

@@ -16,8 +16,8 @@ void ferry_insist(int on);
 
 // The caller keeps the last collective's report of failed ranks from the program. So the next save is refused, the next
 // ferry_admit reports them, and they still end a wait for any sender. The ranks need not agree on this.
-// A report `at_entry`, where the program has asked to have the ranks replaced, is repeated only while they are away.
-ferry_status ferry_pass_over(int at_entry);
+// With `while_away`, ferry_admit says nothing of ranks that a pool has let in again.
+ferry_status ferry_pass_over(int while_away);
 
 // As ferry_admit, for a caller that could not show the program what was passed over. That stays due.
 ferry_status ferry_admit_in_passing(const ferry_segment* segments, int count, const void* state, size_t state_bytes);

@@ -178,9 +178,9 @@ int ferry_rank_dead(int rank) {
       rank, [=](Client& client) { return client.attachment.is_dead(Rank(rank)); }, 0);
 }
 
-ferry_status ferry_pass_over(int at_entry) {
+ferry_status ferry_pass_over(int while_away) {
   return in_job(__func__, [=](Client& client) {
-    client.history.news.pass_over(at_entry ? FailureNews::Due::while_away : FailureNews::Due::always);
+    client.history.news.pass_over(while_away ? FailureNews::Due::while_away : FailureNews::Due::always);
     return FERRY_OK;
   });
 }

@@ -120,6 +120,7 @@ Status join_pool(Client& client, Entrance::OpenPool open, Pool::Plan plan) try {
   enter_pool(client, {terms, std::move(plan.outputs), client.segments.find(terms.id)},
              Meetings::Room(client.attachment));
   client.entrance.note_pool_joined();
+  client.history.has_joined_pool = true;
   return client.pool->succeed_predecessor(open.stage != 0);
 } catch (const std::bad_alloc&) {
   return explain(FERRY_ERR_NO_MEMORY, "no heap is left");

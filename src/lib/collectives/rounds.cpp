@@ -138,6 +138,7 @@ void Rounds::look_into_failures(std::uint32_t at_last_round) {
     members |= bit_of(rank);
     has_lost_node |= attachment_.node_failed_at(rank) > earlier;
   });
+  if (std::exchange(history_.has_joined_pool, false)) team_.for_each([&](Rank rank) { members |= bit_of(rank); });
   for (Rank rank{0}; failures() != at_last_round && raw(rank) < attachment_.ranks(); rank = Rank{raw(rank) + 1})
     if (!team_.has(rank) && attachment_.has_failed_since(rank, at_last_round)) outsiders |= bit_of(rank);
   // A round has waited only for the nodes that take part in it. A rank that fails alone has its writes delivered first.

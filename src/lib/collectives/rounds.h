@@ -19,7 +19,8 @@ struct CollectiveHistory {
   // As in untold_sums.h. Invariant: told_before <= entered <= era, and every rank has told of the earlier eras' sums.
   std::atomic<std::uint64_t> era = 1;
   std::uint64_t entered = 1, told_before = 1;
-  std::uint32_t warned_of = 0;  // The count of failures when it last found a failed rank's inexact sum.
+  bool has_joined_pool = false;  // And run no round since. All who have looked into the pool's failures may be gone.
+  std::uint32_t warned_of = 0;   // The count of failures when it last found a failed rank's inexact sum.
   // A warning that a collective could not give, which the next one gives instead.
   Status unreported_warning = FERRY_OK;
   Absentees absentees;
