@@ -82,7 +82,8 @@ class Lending(unittest.TestCase):
 
         gc.disable()
         self.addCleanup(gc.enable)
-        for call in lambda a: a.fill_tiles(refuse), leave_a_block, lambda a: a + ferry.rank(), lambda a: a.save("/"*9999):
+        for call in (lambda a: a.fill_tiles(refuse), leave_a_block, lambda a: a + ferry.rank(),
+                     lambda a: a.save("/dev/null/save")):
             memory = weakref.ref((a := ferry.zeros(8))._segment)
             with contextlib.suppress(ferry.Error):
                 call(a)

@@ -25,7 +25,7 @@ def require_agreement(*description: Any, votes: Sequence[int] = ()) -> list[int]
         raise ArgumentError("the ranks made different calls, or another rank's arguments are wrong") from refusal
     if highest != -negated_lowest:
         raise ArgumentError("the ranks made different calls, or passed different shapes, types, tiles or values")
-    return outcome
+    return list(outcome)
 
 
 @after_the_work

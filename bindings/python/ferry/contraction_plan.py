@@ -215,7 +215,7 @@ class Plan:
             yield sides
 
     def _by_holder(self, sides: Sides) -> list[Sides]:
-        """A part for each rank that has enough of the left factor to be worth a partial sum, or would in a whole job."""
+        """A part for each rank of a whole job that would have enough of the left factor to be worth a partial sum."""
         batch, rows, columns, _ = map(extent, sides)
         enough = max(PARTIAL * columns, PIECE // (batch * rows))
         held: dict[int, list[Box]] = {}

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import functools
 import os
+from typing import Any
 
 from .errors import DiskError, Error, class_of, status_of
 
@@ -32,7 +33,8 @@ def error_for(code: int, own: Exception | None) -> Exception:
         return own or class_of(position - len(_BUILT_IN))(ELSEWHERE)
     if not number:
         return _also_ferrys(_BUILT_IN[position])(str(own or ELSEWHERE))
-    kind = _also_ferrys(type(OSError(number, "")))
+    of_that_number: Any = type(OSError(number, ""))
+    kind = _also_ferrys(of_that_number)
     if isinstance(own, OSError):
         return kind(number, own.strerror, own.filename)
     return kind(number, f"{ELSEWHERE}: {os.strerror(number)}")

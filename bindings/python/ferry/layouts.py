@@ -1,4 +1,4 @@
-"""How a NumPy array lies in memory. NumPy and the BLAS add in that order, so it decides the bits of what is computed."""
+"""How a NumPy array lies in memory. NumPy and the BLAS add in that order, so it decides the bits of results."""
 
 from __future__ import annotations
 
@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-# For each axis of several elements, the fastest first: its number, the sign of its stride, and whether that leaves a gap.
+# For each axis of several elements, the fastest first: its number, the sign of its stride, and whether it has a gap.
 Layout = list[tuple[int, int, bool]]
 
 
