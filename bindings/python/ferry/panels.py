@@ -56,7 +56,8 @@ class Panels:
         if others or piece is None or (self._term.tiling and (piece := accesses.begin(piece)) is None):
             return None
         panel: Array = piece.transpose([self._own.index(x) for x in self._labels]).reshape(list(map(extent, sides)))
-        return panel if panel.itemsize in panel.strides else None  # Or NumPy would do without the BLAS.
+        # It must lie as a fetched one would. With gaps between its rows, the BLAS may add in another order.
+        return panel if (panel.swapaxes(1, 2) if self.is_turned else panel).flags.c_contiguous else None
 
     def start(self, sides: Sequence[Side], panel: Array) -> Callable[[], Array]:
         """Begins to fill the panel, and returns the function that waits for it."""
