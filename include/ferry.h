@@ -448,8 +448,9 @@ ferry_status ferry_tasks_progress(ferry_tasks pool, ferry_tasks_report* report);
  * made if need be. All ranks pass the same path, all machines must reach it, and one job at a time may use it. Unless
  * the call gives an error the save is synced to disk, and has replaced the folder's earlier one. Whatever happens, the
  * folder holds one of the two, whole; so for a moment it needs room for both. Nothing else in the folder is touched.
- * Where a rank has found no save, or another folder under that name, as when its disk was not mounted, a save that the
- * job has not made is replaced only once that rank has opened it. Until then every rank gets FERRY_ERR_DISK.
+ * Where a rank has found no save, has failed to get one, or has found another folder under that name, as when its disk
+ * was not mounted, a save that the job has not made is replaced only once that rank has opened it. Until then every
+ * rank gets FERRY_ERR_DISK. So does a group that would replace a save which other ranks of its job have made.
  * Like other collectives this waits for ranks that have not failed, and for their disks. It is refused during an
  * accumulate-only phase, and while a FERRY_WRITE access to the segment is open.
  * Work that may be half done never replaces a save. If ranks have failed since the previous collective, every rank gets

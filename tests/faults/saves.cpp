@@ -63,31 +63,43 @@ static std::string missed_name;
 // NFS may have to send a rename again, and then reports that the old name is missing.
 static bool renames_twice;
 
-extern "C" [[gnu::visibility("default")]] int stat(const char* path, struct stat* status) noexcept {
-  return path == missed_name ? (errno = ENOENT, -1) : fstatat(AT_FDCWD, path, status, 0);
+static std::string path_of(int folder, const char* name) {
+  namespace fs = std::filesystem;
+  if (folder == AT_FDCWD) return name;
+  const fs::path base = fs::read_symlink("/proc/self/fd/" + std::to_string(folder));
+  return name == std::string_view(".") ? base : base / name;
 }
 
-extern "C" [[gnu::visibility("default")]] int open(const char* path, int flags, ...) {
+extern "C" [[gnu::visibility("default")]] int fstatat(int folder, const char* name, struct stat* status,
+                                                      int flags) noexcept {
+  if (!missed_name.empty() && path_of(folder, name) == missed_name) return errno = ENOENT, -1;
+  return syscall(SYS_newfstatat, folder, name, status, flags);
+}
+
+extern "C" [[gnu::visibility("default")]] int openat(int folder, const char* name, int flags, ...) {
   va_list rest;
   va_start(rest, flags);
   const mode_t mode = flags & O_CREAT ? va_arg(rest, mode_t) : 0;
   va_end(rest);
-  if (!missed_name.empty() && std::string_view(path).starts_with(missed_name + '/')) return errno = ENOENT, -1;
-  if (!missed_name.empty() && path == missed_name.substr(0, missed_name.rfind('/'))) missed_name.clear();
-  return reinterpret_cast<int (*)(const char*, int, ...)>(dlsym(RTLD_NEXT, "open"))(path, flags, mode);
+  if (!missed_name.empty()) {
+    const std::string path = path_of(folder, name);
+    if ((path + '/').starts_with(missed_name + '/')) return errno = ENOENT, -1;
+    if (path == missed_name.substr(0, missed_name.rfind('/'))) missed_name.clear();
+  }
+  return reinterpret_cast<decltype(&openat)>(dlsym(RTLD_NEXT, "openat"))(folder, name, flags, mode);
 }
 
-extern "C" [[gnu::visibility("default")]] int rename(const char* from, const char* to) noexcept {
+extern "C" [[gnu::visibility("default")]] int renameat(int in, const char* from, int into, const char* to) noexcept {
   if (std::exchange(stops_before_removing, false)) std::raise(SIGSTOP);
   take_step();
-  if (std::exchange(renames_twice, false)) renameat(AT_FDCWD, from, AT_FDCWD, to), missed_name = to;
-  return renameat(AT_FDCWD, from, AT_FDCWD, to);
+  if (std::exchange(renames_twice, false)) renameat2(in, from, into, to, 0), missed_name = path_of(into, to);
+  return renameat2(in, from, into, to, 0);
 }
 
-extern "C" [[gnu::visibility("default")]] int remove(const char* path) noexcept {
+extern "C" [[gnu::visibility("default")]] int unlinkat(int folder, const char* name, int flags) noexcept {
   if (std::exchange(stops_before_removing, false)) std::raise(SIGSTOP);
   take_step();
-  return unlink(path) == 0 || rmdir(path) == 0 ? 0 : -1;
+  return syscall(SYS_unlinkat, folder, name, flags);
 }
 
 // A folder that appears only when this rank tries to make one, as on a file system that caches its listings.
@@ -96,12 +108,12 @@ static std::string unseen_folder;
 static bool stops_before_beginning, fills_disk_by_beginning;
 static std::string leaves_no_room_for_folders;  // A file, as long as it exists.
 
-extern "C" [[gnu::visibility("default")]] int mkdir(const char* path, mode_t mode) noexcept {
+extern "C" [[gnu::visibility("default")]] int mkdirat(int folder, const char* name, mode_t mode) noexcept {
   if (std::exchange(stops_before_beginning, false)) std::raise(SIGSTOP);
   if (fills_disk_by_beginning) disk = Disk::full;
   if (access(leaves_no_room_for_folders.c_str(), F_OK) == 0) return errno = ENOSPC, -1;
-  if (!unseen_folder.empty()) rename(std::exchange(unseen_folder, "").c_str(), path);
-  return mkdirat(AT_FDCWD, path, mode);
+  if (!unseen_folder.empty()) renameat(AT_FDCWD, std::exchange(unseen_folder, "").c_str(), folder, name);
+  return syscall(SYS_mkdirat, folder, name, mode);
 }
 
 // This rank lists this many more folders, and stops just after the next.
@@ -471,6 +483,22 @@ TEST_F(Saves, LeaveTheEarlierOneWhenAFileCannotBeWritten) {
   });
   EXPECT_EQ(folders(), 2u);
   EXPECT_THAT(names_in("save-2"), testing::ElementsAre("ferry-2.begun"));
+  expect_restored(job, 10);
+}
+
+TEST_F(Saves, ThatFailLeaveAWholeOneBelowACopyThatWasCutShort) {
+  Job job({.nodes = 2, .ranks_per_node = 2});
+  const ferry_segment segment = allocate(job);
+  write(job, segment, 10);
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+  fs::copy(file("save-1"), file("backup"));
+  EXPECT_EQ(save(job, segment), FERRY_OK);
+  fs::rename(file("backup"), file("save-1"));
+  std::ofstream{file("save-1/ferry-1.begun")};  // As from a backup that deletes nothing.
+  fs::remove(file("save-2/rank-2"));
+  job.on(3, [] { disk = Disk::full; });
+  EXPECT_EQ(save(job, segment), FERRY_ERR_DISK);
+  fs::remove_all(file("save-2"));
   expect_restored(job, 10);
 }
 

@@ -93,6 +93,22 @@ TEST_P(Formats, WithNoiseForAManifestAreNeverTakenForNoSave) {
   }
 }
 
+TEST_P(Formats, WithOnlyTheirPartsAreNeverTakenForNoSave) {
+  shell("find " + folder / "long" + " -type f ! -name 'rank-*' -delete");
+  open("long", FERRY_SAVED_OPTIONAL, FERRY_ERR_DISK);
+}
+
+TEST_P(Formats, DoNotStandInForALaterSaveThatWasRenamed) {
+  EXPECT_EQ(save_state("ours"), FERRY_OK);
+  shell("cp -r " + folder / "ours/save-1" + ' ' + folder / "older");
+  EXPECT_EQ(save_state("ours"), FERRY_OK);
+  open("ours/save-2", FERRY_SAVED_OPTIONAL, FERRY_ERR_DISK);
+  shell("cd " + folder / "ours" + " && cp -r ../older save-1 && cp -r ../older save-9");
+  EXPECT_TRUE(open("ours", 0));
+  std::filesystem::rename(folder / "ours/save-2", folder / "ours/save-8");
+  open("ours", FERRY_SAVED_OPTIONAL, FERRY_ERR_DISK);
+}
+
 TEST_P(Formats, OfALaterVersionAreNamed) {
   std::ofstream(folder / manifest()) << "frysav3 and whatever it may hold";
   for (const int flags : {0, int{FERRY_SAVED_ALONE}}) {

@@ -77,6 +77,15 @@ TEST_P(MissedSaves, AreNotReplacedByAJobThatBeginsAfterTheLook) {
   expect_refusal("point");
 }
 
+TEST_P(MissedSaves, IncludeOneThatCouldNotBeRestored) {
+  fs::rename(folder / "long/save-2/rank-0", folder / "late");
+  mount();
+  ferry_segment segment{};
+  EXPECT_EQ(ferry_restore((folder / "point").c_str(), &segment), FERRY_ERR_DISK);
+  fs::rename(folder / "late", folder / "point/save-2/rank-0");
+  expect_refusal("point");
+}
+
 TEST_P(MissedSaves, ProtectNoOtherFolder) {
   EXPECT_FALSE(open("point", FERRY_SAVED_OPTIONAL));
   EXPECT_EQ(save_state("long"), FERRY_OK);

@@ -16,7 +16,7 @@ namespace ferry {
 namespace {
 
 struct OpenSave : ferry_saved, Saved {
-  explicit OpenSave(const char* path) : ferry_saved{}, Saved{SaveFolder(path)} {}
+  explicit OpenSave(const char* path) : ferry_saved{}, Saved{anchored(path)} {}
   std::optional<std::vector<SegmentId>> live;  // If it stands for the running job: the segments themselves.
 };
 const OpenSave& opened(const ferry_saved* saved) { return *static_cast<const OpenSave*>(saved); }
@@ -70,7 +70,7 @@ Status save(Client& client, const char* path, const ferry_segment* handles, int 
     // The loss is reported as the call's warning. That tells of no failed ranks, so a refusal stays due.
     if (rounds.warning() == FERRY_ERR_LOST) return FERRY_OK;
     if (rounds.warning() != FERRY_ERR_RANKS_FAILED && !rounds.flags)
-      return save_segments(client.attachment, client.rma, rounds, team, segments, own, SaveFolder(path));
+      return save_segments(client.attachment, client.rma, rounds, team, segments, own, anchored(path));
     client.history.news.note_refused(team);
     return FERRY_ERR_NOT_SAVED;
   });
@@ -109,8 +109,9 @@ Status with_save(Client& client, const char* call, const char* path, int flags, 
 }
 
 Status hand_out(std::unique_ptr<OpenSave> saved, int flags, const ferry_saved** handle) {
+  if (!saved->live) note_found(*saved);
   if (saved->attempt == 0 && !saved->live)
-    return flags & FERRY_SAVED_OPTIONAL ? FERRY_OK : missing(saved->folder.path().c_str());
+    return flags & FERRY_SAVED_OPTIONAL ? FERRY_OK : missing(saved->path.c_str());
   const Manifest& manifest = saved->manifest;
   static_cast<ferry_saved&>(*saved) = {int(manifest.header.ranks), int(manifest.header.segments), manifest.state.data(),
                                        manifest.state.size()};
@@ -180,9 +181,11 @@ ferry_status ferry_restore(const char* path, ferry_segment* segment) {
   return in_job(__func__, [&](Client& client) {
     const Status refusal = require(segment, "the pointer to the segment is null");
     return with_save(client, "restore", path, 0, refusal, [&](Rounds& rounds, std::unique_ptr<OpenSave> saved) {
-      if (saved->attempt == 0) return missing(path);
-      if (saved->manifest.header.segments == 1) return restore(client, rounds, *saved, 0, *segment);
-      return explain(FERRY_ERR_ARGUMENT, "the save is not of one segment; use ferry_saved_open");
+      if (saved->attempt != 0 && saved->manifest.header.segments != 1)
+        return explain(FERRY_ERR_ARGUMENT, "the save is not of one segment; use ferry_saved_open");
+      const Status status = saved->attempt == 0 ? missing(path) : restore(client, rounds, *saved, 0, *segment);
+      if (saved->attempt == 0 || segment->id != 0) note_found(*saved);
+      return status;
     });
   });
 }
@@ -194,17 +197,7 @@ ferry_status ferry_saved_open(const char* path, int flags, const ferry_saved** h
   return guarded(__func__, [&] {
     if (const Status status = std::max(check_path(path), check_opening(flags, handle))) return status;
     auto saved = std::make_unique<OpenSave>(path);
-    const Status status = alone([&] {
-      while ((saved->attempt = saved->folder.newest_save()) != 0) {
-        try {
-          saved->read_manifest();
-          break;
-        } catch (const std::system_error&) {
-          if (saved->folder.newest_save() == saved->attempt) throw;  // Or else a job has just replaced it.
-        }
-      }
-      note_found(saved->folder, saved->attempt);
-    });
+    const Status status = alone([&] { open_alone(*saved); });
     return status != FERRY_OK ? status : hand_out(std::move(saved), flags, handle);
   });
 }

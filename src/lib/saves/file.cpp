@@ -14,25 +14,27 @@ constexpr std::uint64_t kMostUnwritten =
 
 }  // namespace
 
-File::File(std::filesystem::path path, int flags, const char* verb) : path_(std::move(path)) {
+File::File(const Directory& in, const Directory::Name& name, int flags, const char* verb) : path_(in.path() / name) {
   fill_closed_standard_streams();
   const std::string complaint = std::string("cannot ") + verb + ' ' + path_.string();
   // Opening a named pipe would wait for its other end. A file heeds the flag only if a file server has leased it.
-  int fd = ::open(path_.c_str(), flags | O_CLOEXEC | O_NONBLOCK, 0666);
-  if (fd < 0 && errno == EWOULDBLOCK) fd = ::open(path_.c_str(), flags | O_CLOEXEC, 0666);
+  int fd = openat(in.fd(), name.c_str(), flags | O_CLOEXEC | O_NONBLOCK, 0666);
+  if (fd < 0 && errno == EWOULDBLOCK) fd = openat(in.fd(), name.c_str(), flags | O_CLOEXEC, 0666);
   fd_ = Fd(or_throw(fd, complaint));
   if (struct stat status; fstat(fd, &status) == 0 && S_ISFIFO(status.st_mode)) reject("is a named pipe");
   if (fd_.get() <= STDERR_FILENO && (flags & O_WRONLY)) reject("took the place of a stream that was closed just now");
 }
 
-File File::write(std::filesystem::path path, std::uint64_t bytes, int flags) {
+File File::write(const Directory& in, const Directory::Name& name, std::uint64_t bytes, int flags) {
   // Writing beyond this limit would end the process with a signal.
   if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && bytes > limit.rlim_cur)
-    throw std::runtime_error(path.string() + " would be larger than ulimit -f allows");
-  return File(std::move(path), O_WRONLY | O_NOFOLLOW | flags, "write");
+    throw std::runtime_error((in.path() / name).string() + " would be larger than ulimit -f allows");
+  return File(in, name, O_WRONLY | O_NOFOLLOW | flags, "write");
 }
 
-File File::open(std::filesystem::path path, int flags) { return File(std::move(path), O_RDONLY | flags, "read"); }
+File File::open(const Directory& in, const Directory::Name& name, int flags) {
+  return File(in, name, O_RDONLY | flags, "read");
+}
 
 void File::append_lazily(Bytes bytes) {
   const std::string complaint = "cannot write " + path_.string();
@@ -76,7 +78,5 @@ void File::read(std::uint64_t position, MutableBytes into) const {
     position += count;
   }
 }
-
-void sync_folder(const std::filesystem::path& folder) { File::open(folder).sync(); }
 
 }  // namespace ferry

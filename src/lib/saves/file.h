@@ -4,15 +4,15 @@
 #include <filesystem>
 
 #include "base/data/bytes.h"
-#include "base/sys/fd.h"
+#include "lib/saves/directory.h"
 
 namespace ferry {
 
 class File {
  public:
   // It will be that long. No link is followed, since others may be able to put one in the folder.
-  static File write(std::filesystem::path path, std::uint64_t bytes, int flags);
-  static File open(std::filesystem::path path, int flags = 0);
+  static File write(const Directory& in, const Directory::Name& name, std::uint64_t bytes, int flags);
+  static File open(const Directory& in, const Directory::Name& name, int flags = 0);
 
   // The disk starts on these bytes at once, so that it works while the caller prepares the next.
   void append(Bytes bytes);
@@ -25,14 +25,11 @@ class File {
   [[noreturn]] void reject(const std::string& fault) const { throw std::runtime_error(path_.string() + ' ' + fault); }
 
  private:
-  File(std::filesystem::path path, int flags, const char* verb);
+  File(const Directory& in, const Directory::Name& name, int flags, const char* verb);
 
   std::filesystem::path path_;
   Fd fd_;
   std::uint64_t written_ = 0;
 };
-
-// A new or renamed file outlasts a power cut only once its folder has been synced.
-void sync_folder(const std::filesystem::path& folder);
 
 }  // namespace ferry

@@ -14,7 +14,8 @@
 // old attempt can therefore touch only folders that no longer count.
 //
 // That file is also the proof that ferry made the folder. One without it is neither read nor touched, whatever its
-// name, and from one with it ferry removes only the files that are named above.
+// name, and from one with it ferry removes only the files that are named above. The proof comes first and goes last, so
+// those files without it are what is left of a save: an error, unless a higher one is saved.
 //
 // The identity shows each rank that its folder is the first rank's, and a reader that a manifest is missing or belongs
 // to another save. Saves of earlier versions have none, and are read without it.
@@ -32,6 +33,7 @@
 
 #include "base/data/bytes.h"
 #include "base/job/ids.h"
+#include "lib/saves/file.h"
 
 namespace ferry {
 
@@ -41,38 +43,52 @@ inline constexpr std::string_view kManifestMark = "frysav";
 
 class SaveFolder {
  public:
-  explicit SaveFolder(const char* path);  // It stays the same folder if the program changes its own.
+  using Name = Directory::Name;
+  explicit SaveFolder(Directory directory) : directory_(std::move(directory)) {}
+  static std::optional<SaveFolder> find(const std::filesystem::path& path);
 
-  const std::filesystem::path& path() const { return path_; }
-  std::filesystem::path file_of(std::uint64_t attempt, Rank rank) const;
-  std::filesystem::path manifest(std::uint64_t attempt) const { return proof(attempt, "saved"); }
-  std::optional<std::filesystem::path> manifest_of_format_1(std::uint64_t attempt) const;
-  std::uint64_t newest_save() const;  // 0 if there is none. Throws if the only one has lost its manifest.
+  const Directory& directory() const { return directory_; }
+  const std::filesystem::path& path() const { return directory_.path(); }
+
+  struct Newest {
+    std::uint64_t attempt = 0;  // 0 if there is none.
+    bool lacks_manifest = false;
+  };
+  Newest newest() const;              // What is a save, was one, or cannot be searched.
+  std::uint64_t newest_save() const;  // The same, but it throws if that lacks its manifest.
+  bool leads_nowhere(std::uint64_t attempt) const;
   std::optional<std::uint64_t> identity_of(std::uint64_t attempt) const;
+  File open_manifest(std::uint64_t attempt) const;
+  File open_part(std::uint64_t attempt, Rank rank) const;
 
   std::uint64_t highest_number() const;  // Of any attempt; 0 if there is none.
   std::uint64_t begin_attempt() const;
   void write_identity(std::uint64_t attempt, std::uint64_t identity) const;
+  File begin_part(std::uint64_t attempt, Rank rank, std::uint64_t bytes) const;
   // Every part must have been synced. Once this returns, the attempt is the save, whatever happens.
   void commit(std::uint64_t attempt, Bytes manifest) const;
-  // Removes the lower attempts, but for the one that is the save. A rank that was given up for dead may call these
-  // three at any later time, so a round of the collective must have shown that `attempt` was the job's latest.
-  enum class Commit { unknown, has_returned };  // That of `attempt`, on any rank.
-  void remove_obsolete(std::uint64_t attempt, Commit state) const noexcept;
-  void make_room(std::uint64_t attempt) const noexcept;  // Also removes this one's parts, unless it is saved.
-  void withdraw(std::uint64_t attempt) const noexcept;   // One that has failed, even if its manifest is in place.
+
+  // A rank that was given up for dead may call these four at any later time, so a round of the collective must have
+  // shown that `attempt` was the job's latest.
+  using IsWhole = bool (*)(const SaveFolder&, std::uint64_t attempt);
+  // Removes the lower attempts, but for the highest that is saved and whole.
+  void tidy_below(std::uint64_t attempt, IsWhole is_whole) const noexcept;
+  void make_room(std::uint64_t attempt, IsWhole is_whole) const noexcept;  // Also this one's parts, unless it is saved.
+  void remove_replaced(std::uint64_t attempt) const noexcept;  // All lower ones, once its commit has returned.
+  void withdraw(std::uint64_t attempt) const noexcept;         // One that has failed, even if its manifest is in place.
 
  private:
-  std::filesystem::path folder_of(std::uint64_t attempt) const;
-  std::filesystem::path proof(std::uint64_t attempt, const char* state) const;
   std::set<std::uint64_t> numbers() const;  // Of everything called save-N, with a proof or without.
-  bool has_lost_manifest(std::uint64_t attempt) const;
+  bool may_be_saved(std::uint64_t attempt) const;
+  bool is_of_format_1(std::uint64_t attempt) const;
+  bool has_lost_manifest(std::uint64_t attempt, std::uint64_t saved) const;
+  File add_file(std::uint64_t attempt, const Name& name, std::uint64_t bytes) const;
   void commit_again(std::uint64_t attempt) const;
   void remove_parts(std::uint64_t attempt) const;                  // And the identity.
   bool empty_out(std::uint64_t attempt, bool is_outranked) const;  // Gives false if it stays.
   void discard(std::uint64_t attempt, bool is_outranked) const;
 
-  std::filesystem::path path_;
+  Directory directory_;
 };
 
 }  // namespace ferry

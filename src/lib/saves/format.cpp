@@ -33,11 +33,15 @@ void refuse_later_format(const File& file, Bytes bytes) {
     file.reject("is a save of format " + format + ", which needs a later version of ferry; this one reads 1 and 2");
 }
 
-File open_part(const Saved& saved, Rank rank) try {
-  return File::open(saved.folder.file_of(saved.attempt, rank));
-} catch (const std::system_error& error) {
-  if (error.code() != std::errc::no_such_file_or_directory || saved.folder.newest_save() <= saved.attempt) throw;
-  throw std::runtime_error("a later save has replaced this one in " + saved.folder.path().string() + "; open it again");
+File open_part(const Saved& saved, Rank rank) {
+  const std::optional<SaveFolder> folder = SaveFolder::find(saved.path);
+  if (!folder) throw std::runtime_error(saved.path.string() + " is no longer there");
+  try {
+    return folder->open_part(saved.attempt, rank);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_such_file_or_directory || folder->newest_save() <= saved.attempt) throw;
+    throw std::runtime_error("a later save has replaced this one in " + saved.path.string() + "; open it again");
+  }
 }
 
 }  // namespace
@@ -55,8 +59,13 @@ std::vector<std::byte> Manifest::encode() const {
   return bytes;
 }
 
-Manifest Manifest::read(const std::filesystem::path& path) {
-  const File file = File::open(path);
+std::uint64_t Manifest::identity_in(const File& file) {
+  Header header{};
+  file.read(0, std::as_writable_bytes(std::span(&header, 1)));
+  return header.identity;
+}
+
+Manifest Manifest::read(const File& file) {
   std::vector<std::byte> bytes(file.size());
   file.read(0, bytes);
   refuse_later_format(file, bytes);
@@ -102,10 +111,20 @@ void Manifest::add_checksums(Bytes blocks, Rank rank, std::uint64_t position,
                         scramble(scramble(header.identity + raw(rank)) + position + at));
 }
 
-void Saved::read_manifest() {
-  manifest = Manifest::read(folder.manifest_of_format_1(attempt).value_or(folder.manifest(attempt)));
+void Manifest::expect_parts(const SaveFolder& folder, std::uint64_t attempt) const {
+  for (std::uint32_t rank = 0; rank < header.ranks; ++rank) {
+    const std::uint64_t bytes = file_bytes(Rank{rank});
+    if (bytes == 0) continue;
+    if (const File file = folder.open_part(attempt, Rank{rank}); file.size() != bytes) file.reject("is cut short");
+  }
+}
+
+void Saved::read_manifest(const SaveFolder& folder) {
+  const File file = folder.open_manifest(attempt);
+  manifest = Manifest::read(file);
   if (folder.identity_of(attempt).value_or(manifest.header.identity) != manifest.header.identity)
-    throw std::runtime_error(folder.manifest(attempt).string() + " belongs to another save than its folder does");
+    file.reject("belongs to another save than its folder does");
+  sight = {manifest.header.identity, folder.directory().identity()};
 }
 
 SavedPart::SavedPart(const Saved& saved, std::size_t segment, Rank rank)

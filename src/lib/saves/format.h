@@ -11,7 +11,6 @@
 #include <map>
 #include <mutex>
 
-#include "lib/saves/file.h"
 #include "lib/saves/folder.h"
 
 namespace ferry {
@@ -35,7 +34,8 @@ struct Manifest {
   std::vector<std::byte> state;
 
   bool is_of_format_1() const;
-  static Manifest read(const std::filesystem::path& path);
+  static Manifest read(const File& file);
+  static std::uint64_t identity_in(const File& file);  // Without checking the rest.
   std::vector<std::byte> encode() const;
 
   std::uint64_t size(std::size_t segment, Rank rank) const { return sizes[segment * header.ranks + raw(rank)]; }
@@ -44,19 +44,28 @@ struct Manifest {
   // Appends those of the blocks that lie at `position` in a rank's file. They also differ if the right bytes are in
   // another place, or in the file of another rank or another save.
   void add_checksums(Bytes blocks, Rank rank, std::uint64_t position, std::vector<std::uint64_t>& checksums) const;
+  // Throws unless that very folder has each rank's file, at its full length.
+  void expect_parts(const SaveFolder& folder, std::uint64_t attempt) const;
 };
 
-// A finished save.
+// Which save was found, and in which folder. All are 0 if there was none.
+struct Sight {
+  std::uint64_t identity = 0;
+  Directory::Identity folder{};
+};
+
+// A finished save. It does not hold its folder open: the checksums show whether a part is its own.
 struct Saved {
-  SaveFolder folder;
+  std::filesystem::path path;
   std::uint64_t attempt = 0;
   Manifest manifest{};
+  Sight sight{};
 
   // Format 1 has none for blocks. They are worked out, by rank, when a part is first read and checked as a whole.
   mutable std::map<Rank, std::vector<std::uint64_t>> block_checksums{};
   mutable std::mutex mutex{};  // For those.
 
-  void read_manifest();  // That of `attempt`.
+  void read_manifest(const SaveFolder& folder);  // That of `attempt`.
 };
 
 // One part of it, which must not be empty.

@@ -1,7 +1,5 @@
 #include "lib/saves/missed_saves.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 #include <mutex>
 #include <random>
@@ -18,13 +16,6 @@ std::uint64_t identity_from(std::uint64_t run, std::uint32_t chance) {
   return scramble(scramble(run) + chance) << 32 | chance;
 }
 
-Sight sight_of(const SaveFolder& folder, std::uint64_t attempt) {
-  struct stat about {};
-  if (attempt == 0) return {};
-  or_throw(stat(folder.path().c_str(), &about), "cannot look at " + folder.path().string());
-  return {folder.identity_of(attempt).value_or(attempt), about.st_ino};
-}
-
 struct Notes {
   Sights sights;
   std::set<std::uint64_t> runs;  // Of the jobs in which this process has saved.
@@ -39,14 +30,19 @@ auto with_notes(const auto& use) {
   return use();
 }
 
-// Nothing, if there is no save that could be replaced. What cannot be read may be one.
-std::optional<Sight> sight_of_newest(const SaveFolder& folder) try {
-  const std::uint64_t newest = folder.newest_save();
-  // A link that leads nowhere holds none, and no save removes what is behind it.
-  if (newest == 0 || !(fs::exists(folder.manifest(newest)) || folder.manifest_of_format_1(newest))) return {};
-  return sight_of(folder, newest);
-} catch (const std::runtime_error&) {
-  return sight_of(folder, UINT64_MAX);
+// Two files have it, and either may be damaged.
+std::vector<std::uint64_t> identities_of(const SaveFolder& folder, std::uint64_t attempt) {
+  std::vector<std::uint64_t> found;
+  const auto add = [&](const auto& read) {
+    try {
+      if (const std::optional<std::uint64_t> identity = read()) found.push_back(*identity);
+    } catch (const std::runtime_error&) {
+      return;
+    }
+  };
+  add([&] { return folder.identity_of(attempt); });
+  add([&] { return Manifest::identity_in(folder.open_manifest(attempt)); });
+  return found;
 }
 
 }  // namespace
@@ -55,9 +51,12 @@ std::uint64_t choose_identity(const Attachment& attachment) {
   return identity_from(run_of(attachment), std::random_device()());
 }
 
-void note_found(const SaveFolder& folder, std::uint64_t attempt) {
-  const Sight sight = sight_of(folder, attempt);
-  with_notes([&] { notes->sights[folder.path()] = sight; });
+void note_look(const Saved& saved) {
+  with_notes([&] { notes->sights.try_emplace(saved.path); });
+}
+
+void note_found(const Saved& saved) {
+  with_notes([&] { notes->sights[saved.path] = saved.sight; });
 }
 
 Sights all_found() {
@@ -70,10 +69,17 @@ void note_found(Sights sights) {
 
 void refuse_to_replace_missed_save(const Attachment& attachment, const SaveFolder& folder) {
   if (with_notes([&] { return notes->runs.insert(run_of(attachment)), notes->sights.empty(); })) return;
-  const std::optional<Sight> now = sight_of_newest(folder);
-  if (!now) return;
-  const auto has_chosen = [&](std::uint64_t run) { return now->identity == identity_from(run, now->identity); };
-  const auto has_seen = [&](const Sight& then) { return then.identity == now->identity || then.folder == now->folder; };
+  // A link that leads nowhere holds none, and no save removes what is behind it.
+  const std::uint64_t newest = folder.newest().attempt;
+  if (newest == 0 || folder.leads_nowhere(newest)) return;
+  const std::vector<std::uint64_t> identities = identities_of(folder, newest);
+  const Directory::Identity here = folder.directory().identity();
+  const auto has_chosen = [&](std::uint64_t run) {
+    return std::ranges::any_of(identities, [&](std::uint64_t each) { return each == identity_from(run, each); });
+  };
+  const auto has_seen = [&](const Sight& then) {
+    return then.folder == here || (then.identity != 0 && std::ranges::count(identities, then.identity) > 0);
+  };
   const auto is_known = [&] {
     const auto named = notes->sights.find(folder.path());
     return std::ranges::any_of(notes->runs, has_chosen) || (named != notes->sights.end() && has_seen(named->second));
@@ -86,8 +92,25 @@ void refuse_to_replace_missed_save(const Attachment& attachment, const SaveFolde
   std::erase_if(sights, [&](const auto& named) { return !fs::equivalent(named.first, folder.path(), ignored); });
   if (sights.empty() || std::ranges::any_of(sights, has_seen, [](const auto& named) { return named.second; })) return;
   throw std::runtime_error(folder.path().string() +
-                           " holds a save that this job has not made, and that was not there when it looked. Was its "
+                           " holds a save that this job has not made, and that it did not get when it looked. Was its "
                            "disk not mounted? It is kept: open it, move it away, or save elsewhere");
+}
+
+void refuse_to_replace_other_group(const Attachment& attachment, const Team& team, const SaveFolder& folder) {
+  if (team.runs.front().count == attachment.ranks()) return;
+  Manifest old{};
+  try {
+    old = Manifest::read(folder.open_manifest(folder.newest().attempt));
+  } catch (const std::runtime_error&) {
+    return;  // There is none to lose.
+  }
+  if (old.header.identity != identity_from(run_of(attachment), old.header.identity)) return;
+  if (std::ranges::all_of(old.sizes, std::logical_not{})) return;
+  for (const RankRun& run : team.runs)
+    for (std::uint32_t rank = run.first; rank < std::min(run.first + run.count, old.header.ranks); ++rank)
+      if (old.file_bytes(Rank{rank}) > 0) return;
+  throw std::runtime_error(folder.path().string() +
+                           " holds a save of other ranks of this job. It is kept: give each group a path of its own");
 }
 
 }  // namespace ferry

@@ -38,14 +38,20 @@ bool is_lost(Rma& rma, const Target& part) {
 
 Status open_together(Steps& steps, Rounds& rounds, Saved& saved) {
   // A shared file system may show one machine a new folder later than another, so the highest that any sees counts.
+  std::optional<SaveFolder> folder;
   const auto look = [&] {
-    if ((saved.attempt = saved.folder.newest_save()) == 0) note_found(saved.folder, 0);
+    note_look(saved);
+    folder = SaveFolder::find(saved.path);
+    if (folder) saved.attempt = folder->newest_save();
   };
   if (const Status status = steps.together(look)) return status;
   if (const Status status = rounds.run(Combine::max, std::as_writable_bytes(std::span(&saved.attempt, 1))))
     return status;
   if (saved.attempt == 0) return FERRY_OK;
-  const Status status = steps.together([&] { saved.read_manifest(); });
+  const Status status = steps.together([&] {
+    if (!folder) throw std::runtime_error(saved.path.string() + " is missing, though other ranks find a save there");
+    saved.read_manifest(*folder);
+  });
   if (status != FERRY_OK) return status;
 
   // Machines that do not share the folder may each have a whole save of their own there.
@@ -54,8 +60,19 @@ Status open_together(Steps& steps, Rounds& rounds, Saved& saved) {
   return steps.together([&] {
     if (highest != saved.manifest.header.identity)
       throw std::runtime_error("the folder holds another save than elsewhere");
-    note_found(saved.folder, saved.attempt);
   });
+}
+
+void open_alone(Saved& saved) {
+  note_look(saved);
+  const std::optional<SaveFolder> folder = SaveFolder::find(saved.path);
+  while (folder && (saved.attempt = folder->newest_save()) != 0) {
+    try {
+      return saved.read_manifest(*folder);
+    } catch (const std::system_error&) {
+      if (folder->newest_save() == saved.attempt) throw;  // Or else a job has just replaced it.
+    }
+  }
 }
 
 Status restore_segment(const Attachment& attachment, Rma& rma, Rounds& rounds, const Saved& saved, std::size_t index,

@@ -6,8 +6,9 @@
 
 namespace ferry {
 
-// Gives every rank the same save from `saved.folder`, or leaves `saved.attempt` at 0 if there is none.
+// Gives every rank the same save from `saved.path`, or leaves `saved.attempt` at 0 if there is none.
 Status open_together(Steps& steps, Rounds& rounds, Saved& saved);
+void open_alone(Saved& saved);  // The same without a job. It throws what goes wrong.
 
 // Every rank reads its own part at the same time, and the survivors those of the failed. The segment has just been
 // allocated as the manifest says. After an error it holds garbage, and must be freed.

@@ -1,7 +1,5 @@
 #include "lib/saves/save.h"
 
-#include <fcntl.h>
-
 #include "lib/saves/missed_saves.h"
 
 namespace ferry {
@@ -17,7 +15,7 @@ Attempt begin_attempt(const Attachment& attachment, const SaveFolder& folder, bo
   return {folder.begin_attempt(), choose_identity(attachment)};
 } catch (const std::system_error& error) {
   const bool is_full = error.code().value() == ENOSPC || error.code().value() == EDQUOT;
-  if (!is_full || !may_lack_room || !std::filesystem::exists(folder.path())) throw;
+  if (!is_full || !may_lack_room) throw;
   return {.number = folder.highest_number(), .lacks_room = 1};
 }
 
@@ -50,53 +48,69 @@ Manifest describe(std::span<const Segment* const> segments, Bytes state, std::ui
   return manifest;
 }
 
+bool is_whole(const SaveFolder& folder, std::uint64_t attempt) try {
+  Manifest::read(folder.open_manifest(attempt)).expect_parts(folder, attempt);
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+// What the path leads to at this moment, which must be where the attempt was begun.
+SaveFolder folder_with(const Attempt& attempt, const std::filesystem::path& path) {
+  std::optional<SaveFolder> folder = SaveFolder::find(path);
+  if (folder && folder->identity_of(attempt.number) == attempt.identity) return std::move(*folder);
+  throw std::runtime_error(path.string() +
+                           " is another folder than the one where the first rank began the save. All must share it, "
+                           "and no disk may be mounted there meanwhile");
+}
+
 }  // namespace
 
 Status save_segments(const Attachment& attachment, Rma& rma, Rounds& rounds, const Team& team,
-                     std::span<const Segment* const> segments, Bytes state, const SaveFolder& folder) {
+                     std::span<const Segment* const> segments, Bytes state, const std::filesystem::path& path) {
   Steps steps(attachment, rounds, team);
   for (bool has_made_room = false;;) {
     steps.deal();
     Attempt attempt;
+    std::optional<SaveFolder> folder;  // Only once this rank knows that the attempt is there. It touches no other.
     Status status = steps.together([&] {
-      if (steps.is_first()) attempt = begin_attempt(attachment, folder, !has_made_room);
+      if (steps.is_first()) attempt = begin_attempt(attachment, folder.emplace(Directory::make(path)), !has_made_room);
     });
     if (status == FERRY_OK) status = steps.spread(std::as_writable_bytes(std::span(&attempt, 1)));
     if (status != FERRY_OK) return status;
     if (steps.must_deal_again()) continue;
     if (attempt.lacks_room) {
-      if ((status = steps.by_first([&] { folder.make_room(attempt.number); })) != FERRY_OK) return status;
-      has_made_room = true;
+      status = steps.together([&] { folder ? folder->make_room(attempt.number, is_whole) : void(); });
+      if (status != FERRY_OK) return status;
+      has_made_room = !steps.must_deal_again();
       continue;
     }
 
     // Every survivor waits for this, so that a rank which sleeps through it finds nothing left to withdraw.
     const auto give_up = [&](Status reason) {
       if (reason == FERRY_ERR_EXPELLED) return reason;
-      return steps.by_first([&] { folder.withdraw(attempt.number); }) == FERRY_ERR_EXPELLED ? FERRY_ERR_EXPELLED
-                                                                                            : reason;
+      const Status outcome = steps.by_first([&] { folder ? folder->withdraw(attempt.number) : void(); });
+      return outcome == FERRY_ERR_EXPELLED ? outcome : reason;
     };
 
     status = steps.together([&] {
       if (!steps.is_first()) return;
       // What a crash left behind may keep this attempt from fitting.
-      folder.remove_obsolete(attempt.number, SaveFolder::Commit::unknown);
-      folder.write_identity(attempt.number, attempt.identity);
+      folder->tidy_below(attempt.number, is_whole);
+      folder->write_identity(attempt.number, attempt.identity);
     });
     if (status != FERRY_OK) return give_up(status);
     if (steps.must_deal_again()) continue;
 
     Manifest manifest{};
     status = steps.together([&] {
-      if (folder.identity_of(attempt.number) != attempt.identity)
-        throw std::runtime_error(folder.path().string() +
-                                 " is another folder than on the first rank; all must share it");
-      // Only now, when the attempt is tied to one disk: if another is mounted later, it cannot be committed there.
-      refuse_to_replace_missed_save(attachment, folder);
+      if (!folder) folder = folder_with(attempt, path);
+      refuse_to_replace_missed_save(attachment, *folder);
+      if (steps.is_first()) refuse_to_replace_other_group(attachment, team, *folder);
       manifest = describe(segments, state, attachment.ranks(), attempt.identity);
       for (const Rank rank : steps.parts()) {
         if (manifest.file_bytes(rank) == 0) continue;
-        File file = File::write(folder.file_of(attempt.number, rank), manifest.file_bytes(rank), O_CREAT | O_EXCL);
+        File file = folder->begin_part(attempt.number, rank, manifest.file_bytes(rank));
         for (std::size_t i = 0; i < segments.size(); ++i) append_part(rma, *segments[i], i, rank, manifest, file);
         file.sync();
       }
@@ -105,11 +119,12 @@ Status save_segments(const Attachment& attachment, Rma& rma, Rounds& rounds, con
     if (steps.must_deal_again()) continue;
 
     status = steps.together([&] {
-      if (steps.is_first()) folder.commit(attempt.number, manifest.encode());
+      if (!steps.is_first()) return;
+      manifest.expect_parts(folder_with(attempt, path), attempt.number);  // A save that a mount hides is of no use.
+      folder->commit(attempt.number, manifest.encode());
     });
     if (status != FERRY_OK) return give_up(status);
-    if (!steps.must_deal_again())
-      return steps.by_first([&] { folder.remove_obsolete(attempt.number, SaveFolder::Commit::has_returned); });
+    if (!steps.must_deal_again()) return steps.by_first([&] { folder->remove_replaced(attempt.number); });
   }
 }
 

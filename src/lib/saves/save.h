@@ -8,6 +8,6 @@ namespace ferry {
 
 // Collective in the team, after a round in which all of it fenced. If a rank fails meanwhile, the others begin again.
 Status save_segments(const Attachment& attachment, Rma& rma, Rounds& rounds, const Team& team,
-                     std::span<const Segment* const> segments, Bytes state, const SaveFolder& folder);
+                     std::span<const Segment* const> segments, Bytes state, const std::filesystem::path& path);
 
 }  // namespace ferry

@@ -1,0 +1,12 @@
+# A job could not replace its own damaged save
+
+**How it showed.** An independent test of the saves deleted the manifest of a job's save, or cut its identity. Every later save was refused as if the
+damaged one were a stranger's.
+
+**Cause.** Any error while reading made the save's identity unknown.
+
+**Fix.** The identity is in two files, and either is enough. If both are gone, the save is still refused, and the message says what to do.
+
+**Test.** `stories.own_damaged_save_bars_all_later_saves`, which fails on `9c759a98`.
+
+**Cost.** None.
