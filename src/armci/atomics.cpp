@@ -77,8 +77,7 @@ armcix_mutex_hdl_t ARMCIX_Create_mutexes_hdl(int count, ARMCI_Group* group) {
 }
 
 int ARMCIX_Destroy_mutexes_hdl(armcix_mutex_hdl_t set) {
-  barrier(set->group);
-  patiently([&] { return ferry_free(set->words); });
+  free_segment(set->words, set->group);
   ARMCI_Group_free(&set->group);
   delete set;
   return 0;

@@ -4,7 +4,7 @@
 #include <numeric>
 #include <vector>
 
-#include "armci/job.h"
+#include "armci/completion.h"
 
 namespace ferry::armci {
 namespace {
@@ -18,6 +18,15 @@ int* world_ranks(MPI_Group group, int size) {
   MPI_Group_translate_ranks(group, size, ranks.data(), world, members);
   MPI_Group_free(&world);
   return members;
+}
+
+// Like every collective it begins with a fence. It also meets, since MPI need not wait for all to make a communicator.
+template <class... Choices>
+ARMCI_Group derive(const ARMCI_Group& parent, auto make, Choices... choices) {
+  barrier(parent);
+  MPI_Comm comm;
+  make(parent.comm, choices..., &comm);
+  return adopt_group(comm);
 }
 
 }  // namespace
@@ -34,6 +43,12 @@ ARMCI_Group adopt_group(MPI_Comm comm) {
   return group;
 }
 
+void drop_group(ARMCI_Group& group) {
+  if (group.comm != MPI_COMM_NULL) MPI_Comm_free(&group.comm);
+  delete[] group.members;
+  group = adopt_group(MPI_COMM_NULL);
+}
+
 }  // namespace ferry::armci
 
 using namespace ferry::armci;
@@ -44,12 +59,10 @@ void ARMCI_Group_create(int size, int* ranks, ARMCI_Group* group) {
 
 void ARMCI_Group_create_child(int size, int* ranks, ARMCI_Group* group, ARMCI_Group* parent) {
   MPI_Group all, chosen;
-  MPI_Comm comm;
   MPI_Comm_group(parent->comm, &all);
   MPI_Group_incl(all, size, ranks, &chosen);
-  MPI_Comm_create(parent->comm, chosen, &comm);
-  *group = adopt_group(comm);
-  if (comm == MPI_COMM_NULL) {  // Outsiders may still ask who is in it.
+  *group = derive(*parent, MPI_Comm_create, chosen);
+  if (group->comm == MPI_COMM_NULL) {  // Outsiders may still ask who is in it.
     group->size = size;
     group->members = world_ranks(chosen, size);
   }
@@ -58,23 +71,19 @@ void ARMCI_Group_create_child(int size, int* ranks, ARMCI_Group* group, ARMCI_Gr
 }
 
 int ARMCIX_Group_split(ARMCI_Group* parent, int color, int key, ARMCI_Group* group) {
-  MPI_Comm comm;
-  MPI_Comm_split(parent->comm, color, key, &comm);
-  *group = adopt_group(comm);
+  *group = derive(*parent, MPI_Comm_split, color, key);
   return 0;
 }
 
 int ARMCIX_Group_dup(ARMCI_Group* parent, ARMCI_Group* group) {
-  MPI_Comm comm;
-  MPI_Comm_dup(parent->comm, &comm);
-  *group = adopt_group(comm);
+  *group = derive(*parent, MPI_Comm_dup);
   return 0;
 }
 
+// It waits for nobody, since programs free their groups in any order, and even after ARMCI_Finalize.
 void ARMCI_Group_free(ARMCI_Group* group) {
-  if (group->comm != MPI_COMM_NULL) MPI_Comm_free(&group->comm);
-  delete[] group->members;
-  *group = adopt_group(MPI_COMM_NULL);
+  if (job.depth > 0) fence_all();
+  drop_group(*group);
 }
 
 int ARMCI_Group_rank(ARMCI_Group* group, int* rank) {

@@ -103,7 +103,7 @@ void stop() {
   forget_memory();
   patiently(ferry_finalize);
   MPI_Comm_free(&job.silent);
-  for (ARMCI_Group* group : {&job.masters, &job.domain, &job.world}) ARMCI_Group_free(group);
+  for (ARMCI_Group* group : {&job.masters, &job.domain, &job.world}) drop_group(*group);
 }
 
 }  // namespace

@@ -28,5 +28,6 @@ extern Job job;
 
 // Takes over `comm`, which may be MPI_COMM_NULL.
 ARMCI_Group adopt_group(MPI_Comm comm);
+void drop_group(ARMCI_Group& group);
 
 }  // namespace ferry::armci

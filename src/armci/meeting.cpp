@@ -55,7 +55,6 @@ void gather(const ARMCI_Group& group, std::span<std::byte> values, auto add, aut
 
 void open_meeting_place() {
   if (job.domain_size == 1) return;
-  meet(job.world);
   const ferry_segment segment = allocate_segment(sizeof(Place), job.world);
   for (const int rank : std::span(job.domain.members, job.domain.size)) {
     void* place;

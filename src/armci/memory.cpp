@@ -95,13 +95,13 @@ void* name_part(std::size_t index, int rank) {
 }
 
 // The ranks have met, so nobody uses the array any more.
-void free_array(std::size_t index) {
+void free_array(std::size_t index, const ARMCI_Group& group) {
   const Array array = std::exchange(arrays[index], {});
   for (const NearPart& part : near_parts)
     if (array.is_in_slab() && part.index == index && part.start.rank == job.world.rank)
       std::memset(reinterpret_cast<void*>(part.base), 0, part.bytes);
   std::erase_if(near_parts, [&](const NearPart& part) { return part.index == index; });
-  give_back_block(array.block);
+  give_back_block(group, array.block);
 }
 
 Array make_array(std::size_t bytes, const ARMCI_Group& group) {
@@ -122,7 +122,7 @@ int allocate(void** bases, armci_size_t bytes, const ARMCI_Group& group) {
   arrays.resize(std::max(arrays.size(), index + 1));
   arrays[index] = make_array(bytes, group);
   for (int i = 0; i < group.size; ++i) bases[i] = name_part(index, group.members[i]);
-  if (std::count(bases, bases + group.size, nullptr) == group.size) free_array(index);  // It has no name.
+  if (std::count(bases, bases + group.size, nullptr) == group.size) free_array(index, group);  // It has no name.
   return 0;
 }
 
@@ -135,7 +135,7 @@ int release(void* own_base, const ARMCI_Group& group) {
   if (name[0] == 0) return 0;
   const std::size_t index = index_of(name[0], name[1]);
   if (index == arrays.size() || (own_base && index != own.index)) fail("the ranks are freeing different allocations");
-  free_array(index);
+  free_array(index, group);
   return 0;
 }
 
@@ -158,6 +158,7 @@ std::optional<ferry_segment> try_segment(std::size_t bytes, const ARMCI_Group& g
   const ferry_alloc_options options = segment_options();
   ferry_segment segment;
   ferry_status status;
+  barrier(group);
   patiently([&] {
     status = ferry_alloc_group(group.members, group.size, bytes, &options, &segment);
     return status == FERRY_ERR_NO_MEMORY ? FERRY_OK : status;
@@ -171,6 +172,11 @@ ferry_segment allocate_segment(std::size_t bytes, const ARMCI_Group& group) {
   if (!segment && group.size == job.world.size && free_empty_slabs()) segment = try_segment(bytes, group);
   if (!segment) fail(ferry_last_error());
   return *segment;
+}
+
+void free_segment(ferry_segment segment, const ARMCI_Group& group) {
+  barrier(group);
+  patiently([&] { return ferry_free(segment); });
 }
 
 ferry_address locate(const void* pointer, std::size_t bytes, int rank) {

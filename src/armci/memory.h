@@ -10,10 +10,11 @@
 
 namespace ferry::armci {
 
-// Both are collective over the group. Its members must have met, since MPI makes no progress inside ferry.
+// These are collective over the group. They fence and meet first, since MPI makes no progress inside ferry.
 // If there is no room, the first ends the job, and the second gives nothing on every member.
 ferry_segment allocate_segment(std::size_t bytes, const ARMCI_Group& group);
 std::optional<ferry_segment> try_segment(std::size_t bytes, const ARMCI_Group& group);
+void free_segment(ferry_segment segment, const ARMCI_Group& group);
 
 // Ends the job unless `pointer` and the `bytes` from there on lie in one of the rank's arrays.
 ferry_address locate(const void* pointer, std::size_t bytes, int rank);

@@ -8,7 +8,6 @@
 
 #include "armci/meeting.h"
 #include "armci/memory.h"
-#include "armci/waiting.h"
 #include "base/data/range_set.h"
 #include "base/job/ids.h"
 
@@ -25,6 +24,11 @@ constexpr std::size_t kMostBytes = 256 * MiB, kShareOfMemory = 16;
 constexpr std::size_t kMostWholeSegments = 1024;
 
 std::uint64_t budget = 0;
+
+// Of one rank, in all its groups together.
+struct Usage {
+  std::uint64_t slab_bytes = 0, whole_segments = 0;
+} own_usage;
 
 }  // namespace
 
@@ -44,18 +48,19 @@ class Slabs {
           return ++slab.blocks, Block{slab.segment, *offset, largest};
       if (add_slab(group, largest)) return take(group, bytes, largest);
     }
-    ++whole_segments_;
+    ++whole_segments_, ++own_usage.whole_segments;
     return {allocate_segment(bytes, group)};
   }
 
-  void give_back(const Block& block);
+  void give_back(const ARMCI_Group& group, const Block& block);
 
   // The newest go first. Returns whether any has gone.
-  bool keep_empty_at_most(std::size_t bytes) {
+  bool keep_empty_at_most(const ARMCI_Group& group, std::size_t bytes) {
     const std::size_t before = slabs_.size();
     for (std::size_t i = before; i-- > 0;) {
       if (slabs_[i].blocks > 0 || total_bytes(true) <= bytes) continue;
-      patiently([&] { return ferry_free(slabs_[i].segment); });
+      free_segment(slabs_[i].segment, group);
+      own_usage.slab_bytes -= slabs_[i].bytes;
       slabs_.erase(slabs_.begin() + i);
     }
     return slabs_.size() < before;
@@ -81,13 +86,17 @@ class Slabs {
     const std::size_t held = total_bytes(false);
     const std::size_t wanted =
         members_.empty() ? round_up(std::max(2 * block_bytes, held), kSlabUnit) : std::max(block_bytes, held);
-    const std::size_t room =
-        whole_segments_ >= kMostWholeSegments ? SIZE_MAX : (budget - std::min(budget, held)) / kSlabUnit * kSlabUnit;
+    Usage most = own_usage;
+    combine(group, &most, 2, MPI_UINT64_T, MPI_MAX);
+    const std::size_t left = (budget - std::min(budget, most.slab_bytes)) / kSlabUnit * kSlabUnit;
+    const std::size_t room = most.whole_segments >= kMostWholeSegments ? SIZE_MAX : left;
     const std::size_t bytes = std::min({wanted, kLargestSlab, room});
     if (bytes < block_bytes) return false;
     const std::optional<ferry_segment> segment = try_segment(bytes, group);
-    if (segment) slabs_.push_back({*segment, bytes, RangeSet(0, bytes)});
-    return segment.has_value();
+    if (!segment) return false;
+    slabs_.push_back({*segment, bytes, RangeSet(0, bytes)});
+    own_usage.slab_bytes += bytes;
+    return true;
   }
 
   std::vector<int> members_;  // Sorted. The world has none.
@@ -109,15 +118,15 @@ std::shared_ptr<Slabs> Slabs::of(const ARMCI_Group& group) {
   return slabs;
 }
 
-void Slabs::give_back(const Block& block) {
+void Slabs::give_back(const ARMCI_Group& group, const Block& block) {
   if (block.bytes == 0) {
-    patiently([&] { return ferry_free(block.segment); });
-    --whole_segments_;
+    free_segment(block.segment, group);
+    --whole_segments_, --own_usage.whole_segments;
   } else {
     Slab& slab = *std::ranges::find(slabs_, block.segment.id, [](const Slab& slab) { return slab.segment.id; });
     slab.free.give(block.offset, block.bytes);
     --slab.blocks;
-    keep_empty_at_most(members_.empty() ? kMostEmptyBytes : 0);
+    keep_empty_at_most(group, members_.empty() ? kMostEmptyBytes : 0);
   }
   if (slabs_.empty() && whole_segments_ == 0) by_members.erase(members_);
 }
@@ -132,6 +141,7 @@ void open_slabs() {
 
 void close_slabs() {
   by_members.clear();
+  own_usage = {};
   budget = 0;
 }
 
@@ -142,8 +152,8 @@ Block take_block(const ARMCI_Group& group, std::size_t bytes, std::size_t larges
   return block;
 }
 
-void give_back_block(const Block& block) { block.slabs->give_back(block); }
+void give_back_block(const ARMCI_Group& group, const Block& block) { block.slabs->give_back(group, block); }
 
-bool free_empty_slabs() { return Slabs::of(job.world)->keep_empty_at_most(0); }
+bool free_empty_slabs() { return Slabs::of(job.world)->keep_empty_at_most(job.world, 0); }
 
 }  // namespace ferry::armci

@@ -274,6 +274,57 @@ TEST(Armci, MpiMakesProgressInCollectives) {
   MPI_Wait(&request, MPI_STATUS_IGNORE);
 }
 
+// Each of these is made by all ranks, and follows the one before it.
+std::vector<std::function<void()>> every_collective() {
+  static int all[] = {0, 1, 2, 3};
+  static ARMCI_Group world, made[3];
+  static void *small[kRanks], *large[kRanks];
+  static double value;
+  ARMCI_Group_get_world(&world);
+  return {[] { ARMCI_Group_create(kRanks, all, &made[0]); },
+          [] { ARMCIX_Group_split(&world, me % 2, 0, &made[1]); },
+          [] { ARMCIX_Group_dup(&world, &made[2]); },
+          [] { ARMCI_Create_mutexes(1); },
+          [] { ARMCI_Destroy_mutexes(); },
+          [] { ARMCI_Malloc_group(small, 8, &made[0]); },
+          [] { ARMCI_Malloc(large, 33 << 20); },
+          [] { ARMCI_Free_group(small[me], &made[0]); },
+          [] { ARMCI_Free(large[me]); },
+          [] { armci_msg_dgop(&value, 1, "+"); },
+          [] { armci_msg_sel(&value, sizeof value, "min", ARMCI_DOUBLE, 1); },
+          [] { armci_msg_bcast(&value, sizeof value, 0); },
+          [] {
+            for (ARMCI_Group& group : made) ARMCI_Group_free(&group);
+            MPI_Barrier(MPI_COMM_WORLD);
+          }};
+}
+
+TEST(Armci, EveryCollectiveBeginsWithAFence) {
+  constexpr int kLength = 1 << 18;
+  const Shared<int> memory(kLength);
+  int step = 0, seen = 0;
+  for (int round = 0; round < 3; ++round)
+    for (const auto& collective : every_collective()) {
+      std::vector<int> values(kLength, ++step);
+      if (me == 0) ARMCI_Put(values.data(), memory[3], kLength * sizeof step, 3);
+      collective();
+      if (me == 3) ARMCI_Get(memory[3] + kLength - 1, &seen, sizeof seen, 3);
+      EXPECT_TRUE(me != 3 || seen == step) << step;
+      ARMCI_Barrier();
+    }
+}
+
+TEST(Armci, MpiMakesProgressInEveryCollective) {
+  std::vector<char> large(1 << 20);
+  for (const auto& collective : every_collective()) {
+    MPI_Request request = MPI_REQUEST_NULL;
+    if (me == 3) MPI_Irecv(large.data(), large.size(), MPI_CHAR, 0, 0, MPI_COMM_WORLD, &request);
+    if (me == 0) usleep(100'000), MPI_Send(large.data(), large.size(), MPI_CHAR, 3, 0, MPI_COMM_WORLD);
+    collective();
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+  }
+}
+
 TEST(Armci, MpiMakesProgressThoughAMessageWaitsUnread) {
   std::vector<char> large(1 << 24, me);
   char note = 1;
