@@ -277,7 +277,7 @@ void Links::put(NodeId to, const Message& message, Bytes bytes, const NodeFile* 
 
   if (peer.mask != 0 && Clock::now() >= peer.mask_until) peer.mask = 0;
   const bool is_shared = file_.offset_of(bytes.data()).has_value();
-  const auto [header, payload] = connection->tls ? framer_.frame_unsummed(message, bytes, is_shared)
+  const auto [header, payload] = connection->tls ? framer_.frame_for_tls(message, bytes, is_shared)
                                                  : framer_.frame(message, bytes, is_shared, peer.mask);
   if (!connection->is_controlled || flow_control_.admit(*connection, header, payload, Clock::now()))
     write(*connection, header, payload, lender);

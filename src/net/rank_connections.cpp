@@ -96,7 +96,7 @@ void RankConnections::put(const Message& reply, Bytes bytes, const NodeFile* len
   if (connection.queue.size() + sizeof reply + bytes.size() > kDirectGetWindow) return drop(connection);
   const bool is_shared = file_.offset_of(bytes.data()).has_value();
   const auto [header, payload] =
-      connection.tls ? framer_.frame_unsummed(reply, bytes, is_shared) : framer_.frame(reply, bytes, is_shared);
+      connection.tls ? framer_.frame_for_tls(reply, bytes, is_shared) : framer_.frame(reply, bytes, is_shared);
   connection.queue.append(bytes_of(header));
   if (connection.full || (connection.is_gathering && payload.size() < kGatherBelow))
     connection.queue.append(payload);

@@ -41,7 +41,6 @@ bool Decoder::begin_payload(Bytes& bytes, Sink& sink) {
   }
   payload_bytes_ = 0;
   unwanted_ = false;
-  // Two replies may land in one place at once, which does no harm only if they are the same bytes.
   lands_in_place_ = handling.lands_in_place && message_.mask == 0;
   if (!lands_in_place_) payload_ = sink.allocate(message_);
   return true;
@@ -71,7 +70,8 @@ bool Decoder::filled(std::size_t bytes, Sink& sink) {
 }
 
 bool Decoder::deliver(Payload payload, Sink& sink) {
-  found_damage_ = !trusts_payloads_ && message_.payload_checksum != payload_checksum_of(payload.bytes());
+  const bool is_summed = !trusts_payloads_ || message_.handling().lands_in_place;
+  found_damage_ = is_summed && message_.payload_checksum != payload_checksum_of(payload.bytes());
   if (found_damage_) return false;
   sink.deliver(message_, std::move(payload));
   return true;

@@ -28,7 +28,7 @@ class Decoder {
   MutableBytes window(Sink& sink);
   [[nodiscard]] bool filled(std::size_t bytes, Sink& sink);
 
-  // For bytes that have been verified already, whose sender need not sum them.
+  // For bytes that have been verified already, whose sender need sum only those that land in place.
   void trust_payloads() { trusts_payloads_ = true; }
 
   // Whether the reason for a failure was a wrong checksum.

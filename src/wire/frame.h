@@ -51,8 +51,10 @@ class Framer {
     return {header, copy};
   }
 
-  // The same for an encrypted connection, which needs neither a sum nor a mask. The copy keeps each word whole.
-  Frame frame_unsummed(const Message& message, Bytes payload, bool is_in_shared_memory) {
+  // The same for an encrypted connection, which needs no mask. The copy keeps each word whole. Only what lands in place
+  // needs a sum, since TLS cannot know what else has stored there by the time that it is complete.
+  Frame frame_for_tls(const Message& message, Bytes payload, bool is_in_shared_memory) {
+    if (message.handling().lands_in_place) return frame(message, payload, is_in_shared_memory);
     const bool is_copied = !payload.empty() && may_change(message, is_in_shared_memory);
     return {unsummed_header_for(message, payload), is_copied ? copy_of(payload) : payload};
   }

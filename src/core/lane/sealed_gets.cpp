@@ -160,11 +160,15 @@ void SealedGets::on_alarm(Instant now) {
 
 // ---- Replies ----
 
-// Two replies may land at once. Each is checked against its checksum when it is complete, and ends the other's landing.
+// Both holders' replies may be arriving at once. They never share a buffer, or damage to one would spoil the other.
 MutableBytes SealedGets::landing(NodeId from, const wire::Data& data, std::size_t bytes) {
-  const auto fetch = find(data.shard, data.tag);
-  if (!fetch) take_reply(from, data.tag);  // The decoder skips it, so it will not be delivered.
-  return fetch && (*fetch)->work.landing.size() == bytes ? (*fetch)->work.landing : MutableBytes();
+  const auto found = find(data.shard, data.tag);
+  if (!found) take_reply(from, data.tag);  // The decoder skips it, so it will not be delivered.
+  if (!found || (*found)->work.landing.size() != bytes) return {};
+  Fetch& fetch = **found;
+  if (fetch.lands_in_place == kNoNode) fetch.lands_in_place = from;
+  if (fetch.lands_in_place == from) return fetch.work.landing;
+  return fetch.other_landings.try_emplace(from, bytes).first->second;
 }
 
 void SealedGets::on_data(NodeId from, const wire::Data& data, Bytes payload) {

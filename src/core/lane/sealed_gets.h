@@ -12,6 +12,7 @@
 
 #include <deque>
 #include <list>
+#include <map>
 #include <unordered_map>
 
 #include "base/time/response_time.h"
@@ -49,6 +50,8 @@ class SealedGets {
     int awaited = 0;                           // How many of them may still answer.
     bool may_be_refused = false;               // By the first, and only once.
     std::optional<std::uint32_t> counted_for;  // The local rank for which it is in the window.
+    NodeId lands_in_place = kNoNode;           // Whose reply began first.
+    std::map<NodeId, std::vector<std::byte>> other_landings;
 
     bool is_waiting() const { return first == kNoNode; }
     std::size_t weight() const { return weight_of(work.landing.size()); }
