@@ -28,12 +28,12 @@ void ExitWatch::watch(NodeId node, Instant now) {
 void ExitWatch::dial(NodeId node, Line& line) {
   const NodeInfo& info = view_.node(node);
   line.look_at = kNever;
-  dialler_.dial(info.endpoint, {self_, kChannel, view_.node(self_).incarnation}, {node, kChannel, info.incarnation},
-                Rank{}, [this, &line, incarnation = info.incarnation](Fd socket) {
-                  line.look_at = Clock::now() + (socket ? view_.rules().lease : view_.rules().expel);
-                  line.failed_after_close = !socket && news_of(line.socket) == POLLRDHUP;
-                  if (socket) line.incarnation = incarnation, line.socket = std::move(socket);
-                });
+  const AgentName from{self_, kChannel, view_.node(self_).incarnation}, to{node, kChannel, info.incarnation};
+  dialler_.dial_directly(info.endpoint, from, to, [this, &line, incarnation = info.incarnation](Fd socket) {
+    line.look_at = Clock::now() + (socket ? view_.rules().lease : view_.rules().expel);
+    line.failed_after_close = !socket && news_of(line.socket) == POLLRDHUP;
+    if (socket) line.incarnation = incarnation, line.socket = std::move(socket);
+  });
 }
 
 bool ExitWatch::has_dialled(NodeId node) const { return lines_.contains(node) && lines_.at(node).look_at != kNever; }

@@ -2,7 +2,8 @@
 //
 // It keeps an idle connection to that agent, whose kernel closes it in good order when the process ends. Nothing else
 // does: a cut, a pause or a loss of power leaves it open, and a firewall can forge only a reset.
-// A proxy may close what is idle, though, so a new call must fail as well.
+// A proxy's close would only show the proxy's end, so that connection is made only where there is none. Elsewhere
+// nothing is proved. A firewall may close what is idle, so a new call must fail as well.
 #pragma once
 
 #include <map>

@@ -54,6 +54,7 @@ void Acceptor::listen_to(Caller& caller) {
   const bool proved = count > 0 && hello.version == kProtocolVersion && hello.challenge == caller.challenge &&
                       secret_.verify(hello.signed_part(), hello.signature) && is_agreed(hello.protection, secret_);
   if (!proved || hello.to != AgentName{self_, hello.from.channel, incarnation_}) return;
+  if (hello.only_from != Endpoint{} && hello.only_from != peer_endpoint(socket.get())) return;
   const Signature proof = secret_.sign(bytes_of(hello));
   if (send(socket.get(), &proof, sizeof proof, MSG_NOSIGNAL) == sizeof proof) deliver_(std::move(socket), hello);
 }

@@ -10,9 +10,18 @@ constexpr Duration kPatience = 5s;
 }  // namespace
 
 void Dialler::dial(Endpoint endpoint, AgentName from, AgentName to, Rank rank, DeliverWithKey deliver) {
+  begin(dial_tcp(endpoint), {.from = from, .to = to, .rank_connection = raw(rank) + 1}, std::move(deliver));
+}
+
+void Dialler::dial_directly(Endpoint endpoint, AgentName from, AgentName to, Deliver deliver) {
   Fd socket = dial_tcp(endpoint);
+  const Hello hello{.from = from, .to = to, .only_from = local_endpoint(socket.get())};
+  begin(std::move(socket), hello, [=](Fd connected, const auto& /*key*/) { deliver(std::move(connected)); });
+}
+
+void Dialler::begin(Fd socket, Hello hello, DeliverWithKey deliver) {
   if (!socket) return deliver({}, {});
-  const Hello hello{.from = from, .to = to, .dial = ++dials_, .rank_connection = raw(rank) + 1};
+  hello.dial = ++dials_;
   Call& call = calls_.emplace_back(Call{std::move(socket), Clock::now(), Handshake(hello), std::move(deliver)});
   call.handler = [this, &call](std::uint32_t events) {
     if ((events & EPOLLERR) != 0) return end(call, false);  // As in Links::on_ready.

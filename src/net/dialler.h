@@ -22,6 +22,8 @@ class Dialler {
   void dial(Endpoint endpoint, AgentName from, AgentName to, Rank rank, Deliver deliver) {
     dial(endpoint, from, to, rank, [=](Fd socket, const auto& /*key*/) { deliver(std::move(socket)); });
   }
+  // The same, but it fails unless the other agent sees this very socket at its far end, and so no proxy is between.
+  void dial_directly(Endpoint endpoint, AgentName from, AgentName to, Deliver deliver);
   void tidy(Instant now);  // Not from a handler.
 
  private:
@@ -32,6 +34,7 @@ class Dialler {
     DeliverWithKey deliver;
     Poller::Handler handler;
   };
+  void begin(Fd socket, Hello hello, DeliverWithKey deliver);
   void end(Call& call, bool succeeded);
 
   Poller& poller_;

@@ -28,6 +28,7 @@ struct Hello {
   Nonce challenge;                // The acceptor's.
   Nonce counter_challenge;
   Protection protection;
+  Endpoint only_from;   // If set, the acceptor refuses a connection that comes from elsewhere, as through a proxy.
   Signature signature;  // Of all the above.
 
   Bytes signed_part() const { return bytes_of(*this).first(offsetof(Hello, signature)); }

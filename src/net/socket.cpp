@@ -53,12 +53,15 @@ Fd hold_port(Endpoint at) {
 
 Fd listen_on_held_port(Endpoint at) { return listen_with(at, {SO_REUSEADDR, SO_REUSEPORT}); }
 
-Endpoint local_endpoint(int fd) {
+static Endpoint endpoint_by(decltype(getsockname) ask, int fd) {
   sockaddr_in address{};
   socklen_t size = sizeof address;
-  getsockname(fd, reinterpret_cast<sockaddr*>(&address), &size);
+  ask(fd, reinterpret_cast<sockaddr*>(&address), &size);
   return {ntohl(address.sin_addr.s_addr), ntohs(address.sin_port)};
 }
+
+Endpoint local_endpoint(int fd) { return endpoint_by(getsockname, fd); }
+Endpoint peer_endpoint(int fd) { return endpoint_by(getpeername, fd); }
 
 Fd dial_tcp(Endpoint to) {
   Fd fd(socket(AF_INET, SOCK_STREAM | kSocketFlags, 0));
@@ -80,10 +83,8 @@ bool is_established(int fd) {
 }
 
 bool stays_in_machine(int dialled) {
-  sockaddr_in peer{};
-  socklen_t size = sizeof peer;
-  return getpeername(dialled, reinterpret_cast<sockaddr*>(&peer), &size) == 0 &&
-         ntohl(peer.sin_addr.s_addr) == local_endpoint(dialled).address;
+  const Endpoint peer = peer_endpoint(dialled);
+  return peer != Endpoint{} && peer.address == local_endpoint(dialled).address;
 }
 
 Fd accept_tcp(int listener) {

@@ -16,6 +16,7 @@ Fd listen_tcp(Endpoint at);  // Port 0 lets the system choose. Throws std::syste
 Fd hold_port(Endpoint at);  // Both throw std::system_error.
 Fd listen_on_held_port(Endpoint at);
 Endpoint local_endpoint(int fd);
+Endpoint peer_endpoint(int fd);  // Zeros if it is not connected.
 // The connection is still in progress: the socket becomes writable, or fails, later. Empty if it has failed already.
 Fd dial_tcp(Endpoint to);
 bool is_established(int fd);

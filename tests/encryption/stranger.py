@@ -9,7 +9,7 @@ PORT, FIRST_PORT, STATUS_PORT = 6000, 7000, 7003
 RULE = f"ip daddr 127.0.0.2-127.0.0.3 meta l4proto tcp mark != 1 redirect to :{PORT}"
 SO_ORIGINAL_DST, CONDUCTOR = 80, 16
 # What each end says before its first message: so many bytes in each step, and then so many steps of TLS.
-OPENINGS = {("agent", "dialler"): [128], ("log", "dialler"): [64], ("agent", "acceptor"): [16, 32],
+OPENINGS = {("agent", "dialler"): [136], ("log", "dialler"): [64], ("agent", "acceptor"): [16, 32],
             ("log", "acceptor"): [16, 32], ("status", "dialler"): [], ("status", "acceptor"): [16]}
 HANDSHAKES = {"dialler": 2, "acceptor": 1}
 PROTECTION_AT = {"agent": 88, "log": 56}
