@@ -10,4 +10,6 @@ at the start of an attempt if a higher one had a manifest, even without parts.
 
 **Test.** `stories.full_disk_destroys_save_that_was_copied_twice`, which fails on `9c759a98`. `Saves.ThatFailLeaveAWholeOneBelowACopyThatWasCutShort`.
 
+The finder met the second way too, which is `stories.refused_save_deletes_only_whole_one`.
+
 **Cost.** None.

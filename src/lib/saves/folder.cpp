@@ -80,12 +80,20 @@ std::uint64_t SaveFolder::newest_save() const {
   return attempt;
 }
 
-bool SaveFolder::leads_nowhere(std::uint64_t attempt) const { return directory_.leads_nowhere(manifest(attempt)); }
+// A link that leads nowhere holds none, and no save removes what is behind a link.
+std::set<std::uint64_t> SaveFolder::saves_at_stake() const {
+  std::set<std::uint64_t> found;
+  if (const std::uint64_t top = newest().attempt; top != 0 && !directory_.leads_nowhere(manifest(top)))
+    found.insert(top);
+  for (const std::uint64_t number : numbers())
+    if (!directory_.has_link(folder_of(number)) && directory_.has_file(manifest(number))) found.insert(number);
+  return found;
+}
 
 // A folder that cannot be searched may be the save, so reading it reports that, unless a higher one is saved.
 bool SaveFolder::may_be_saved(std::uint64_t attempt) const try {
   directory_.refresh(folder_of(attempt));
-  return directory_.has(manifest(attempt)) || leads_nowhere(attempt) || is_of_format_1(attempt);
+  return directory_.has(manifest(attempt)) || directory_.leads_nowhere(manifest(attempt)) || is_of_format_1(attempt);
 } catch (const std::system_error&) {
   return true;
 }

@@ -54,9 +54,9 @@ class SaveFolder {
     std::uint64_t attempt = 0;  // 0 if there is none.
     bool lacks_manifest = false;
   };
-  Newest newest() const;              // What is a save, was one, or cannot be searched.
-  std::uint64_t newest_save() const;  // The same, but it throws if that lacks its manifest.
-  bool leads_nowhere(std::uint64_t attempt) const;
+  Newest newest() const;                           // What is a save, was one, or cannot be searched.
+  std::uint64_t newest_save() const;               // The same, but it throws if that lacks its manifest.
+  std::set<std::uint64_t> saves_at_stake() const;  // What a new save would outrank or remove.
   std::optional<std::uint64_t> identity_of(std::uint64_t attempt) const;
   File open_manifest(std::uint64_t attempt) const;
   File open_part(std::uint64_t attempt, Rank rank) const;

@@ -45,6 +45,28 @@ std::vector<std::uint64_t> identities_of(const SaveFolder& folder, std::uint64_t
   return found;
 }
 
+bool may_replace(const SaveFolder& folder, std::uint64_t attempt) {
+  const std::vector<std::uint64_t> identities = identities_of(folder, attempt);
+  const Directory::Identity here = folder.directory().identity();
+  const auto has_chosen = [&](std::uint64_t run) {
+    return std::ranges::any_of(identities, [&](std::uint64_t each) { return each == identity_from(run, each); });
+  };
+  const auto has_seen = [&](const Sight& then) {
+    return then.folder == here || (then.identity != 0 && std::ranges::count(identities, then.identity) > 0);
+  };
+  const auto is_known = [&] {
+    const auto named = notes->sights.find(folder.path());
+    return std::ranges::any_of(notes->runs, has_chosen) || (named != notes->sights.end() && has_seen(named->second));
+  };
+  if (with_notes(is_known)) return true;
+
+  // Only now are other names followed, since there may be many, and their disks may hang.
+  Sights sights = all_found();
+  std::error_code ignored;
+  std::erase_if(sights, [&](const auto& named) { return !fs::equivalent(named.first, folder.path(), ignored); });
+  return sights.empty() || std::ranges::any_of(sights, has_seen, [](const auto& named) { return named.second; });
+}
+
 }  // namespace
 
 std::uint64_t choose_identity(const Attachment& attachment) {
@@ -69,31 +91,12 @@ void note_found(Sights sights) {
 
 void refuse_to_replace_missed_save(const Attachment& attachment, const SaveFolder& folder) {
   if (with_notes([&] { return notes->runs.insert(run_of(attachment)), notes->sights.empty(); })) return;
-  // A link that leads nowhere holds none, and no save removes what is behind it.
-  const std::uint64_t newest = folder.newest().attempt;
-  if (newest == 0 || folder.leads_nowhere(newest)) return;
-  const std::vector<std::uint64_t> identities = identities_of(folder, newest);
-  const Directory::Identity here = folder.directory().identity();
-  const auto has_chosen = [&](std::uint64_t run) {
-    return std::ranges::any_of(identities, [&](std::uint64_t each) { return each == identity_from(run, each); });
-  };
-  const auto has_seen = [&](const Sight& then) {
-    return then.folder == here || (then.identity != 0 && std::ranges::count(identities, then.identity) > 0);
-  };
-  const auto is_known = [&] {
-    const auto named = notes->sights.find(folder.path());
-    return std::ranges::any_of(notes->runs, has_chosen) || (named != notes->sights.end() && has_seen(named->second));
-  };
-  if (with_notes(is_known)) return;
-
-  // Only now are other names followed, since there may be many, and their disks may hang.
-  Sights sights = all_found();
-  std::error_code ignored;
-  std::erase_if(sights, [&](const auto& named) { return !fs::equivalent(named.first, folder.path(), ignored); });
-  if (sights.empty() || std::ranges::any_of(sights, has_seen, [](const auto& named) { return named.second; })) return;
-  throw std::runtime_error(folder.path().string() +
-                           " holds a save that this job has not made, and that it did not get when it looked. Was its "
-                           "disk not mounted? It is kept: open it, move it away, or save elsewhere");
+  for (const std::uint64_t attempt : folder.saves_at_stake())
+    if (!may_replace(folder, attempt))
+      throw std::runtime_error(folder.path().string() + " holds a save that this job has not made, save-" +
+                               std::to_string(attempt) +
+                               ", and that it did not get when it looked. Was its disk not mounted? It is kept: open "
+                               "it, move it away, or save elsewhere");
 }
 
 void refuse_to_replace_other_group(const Attachment& attachment, const Team& team, const SaveFolder& folder) {

@@ -95,6 +95,7 @@ Status save_segments(const Attachment& attachment, Rma& rma, Rounds& rounds, con
 
     status = steps.together([&] {
       if (!steps.is_first()) return;
+      refuse_to_replace_missed_save(attachment, *folder);
       // What a crash left behind may keep this attempt from fitting.
       folder->tidy_below(attempt.number, is_whole);
       folder->write_identity(attempt.number, attempt.identity);
@@ -105,7 +106,7 @@ Status save_segments(const Attachment& attachment, Rma& rma, Rounds& rounds, con
     Manifest manifest{};
     status = steps.together([&] {
       if (!folder) folder = folder_with(attempt, path);
-      refuse_to_replace_missed_save(attachment, *folder);
+      refuse_to_replace_missed_save(attachment, *folder);  // Each rank goes by its own looks.
       if (steps.is_first()) refuse_to_replace_other_group(attachment, team, *folder);
       manifest = describe(segments, state, attachment.ranks(), attempt.identity);
       for (const Rank rank : steps.parts()) {
@@ -121,6 +122,7 @@ Status save_segments(const Attachment& attachment, Rma& rma, Rounds& rounds, con
     status = steps.together([&] {
       if (!steps.is_first()) return;
       manifest.expect_parts(folder_with(attempt, path), attempt.number);  // A save that a mount hides is of no use.
+      refuse_to_replace_missed_save(attachment, *folder);                 // One may have arrived meanwhile.
       folder->commit(attempt.number, manifest.encode());
     });
     if (status != FERRY_OK) return give_up(status);
