@@ -41,6 +41,9 @@ A wrong guess: that a passed-over death should end waits until it is shown. If t
 array calls or allocations, and entry points. Two ranks, or a rank and a node, die at a step's start or up to 10 ms into it. In two jobs of three they come back. The programs finish a dead
 rank's work only when they are told. Saves must be whole, sums exact, no wait may hang, and all ranks must hear the same. CI runs 40 seeds in C and 24 in Python.
 
+On the mended code, 500 further seeds in C and 280 in Python found nothing in the product. Two showed a mistake in the programs: a newcomer that joins a pool passes the entry point
+by itself, so its status there is its own. One failed because the program was rebuilt under it. On the code before, the Python run had a wrong seed, and both runs were still going after twice their usual time.
+
 ## Costs
 
 A round takes one uncontended lock more, and a call another. Neither was timed. The pages of the bugs have the costs in waiting.
