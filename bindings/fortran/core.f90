@@ -16,14 +16,18 @@ contains
     integer(c_int), value :: status
     integer(c_int), intent(out), optional :: stat
     logical, save :: warned = .false.
+    character(:), allocatable :: name, message
     call c_insist(0)
     if (present(stat)) then
       stat = status
     else if (status == FERRY_ERR_UNPROTECTED) then
-      if (.not. warned) write (error_unit, '(2a)') 'ferry: warning: ', ferry_last_error()
+      call from_c(c_last_error(), message)
+      if (.not. warned) write (error_unit, '(2a)') 'ferry: warning: ', message
       warned = .true.
     else if (status /= FERRY_OK) then
-      write (error_unit, '(4a)') 'ferry: ', ferry_status_name(status), ': ', ferry_last_error()
+      call from_c(c_status_name(status), name)
+      call from_c(c_last_error(), message)
+      write (error_unit, '(4a)') 'ferry: ', name, ': ', message
       error stop
     end if
   end subroutine
@@ -34,24 +38,25 @@ contains
     if (.not. present(stat)) call c_insist(1)
   end subroutine
 
-  function from_c(text) result(string)
+  ! No function, since gfortran would keep the length of its result in a variable that all threads share.
+  subroutine from_c(text, string)
     type(c_ptr), intent(in) :: text
-    character(:), allocatable :: string
+    character(:), allocatable, intent(out) :: string
     character(kind=c_char), pointer :: letters(:)
     call c_f_pointer(text, letters, [c_strlen(text)])
     allocate (character(size(letters)) :: string)
     if (len(string) > 0) string = transfer(letters, string)
-  end function
+  end subroutine
 
   function ferry_status_name(status) result(name)
     integer, intent(in) :: status
     character(:), allocatable :: name
-    name = from_c(c_status_name(status))
+    call from_c(c_status_name(status), name)
   end function
 
   function ferry_last_error() result(message)
     character(:), allocatable :: message
-    message = from_c(c_last_error())
+    call from_c(c_last_error(), message)
   end function
 
   logical function ferry_is_far(from)

@@ -208,8 +208,7 @@ class Values(unittest.TestCase):
         self.assertRaises(IndexError, self.remote.accumulate_at, ([0, 1], [True, True]), 7)
 
     def test_rows_that_do_not_fit_another_ranks_part(self):
-        with ferry.alloc((1, 5 + ferry.rank())) as uneven:
-            self.assertRaises(ValueError, lambda: uneven[(ferry.rank() + 1) % 4])
+        self.assertRaises(ferry.ArgumentError, ferry.alloc, (1, 5 + ferry.rank()))
 
     def test_nothing_is_pickled_without_its_data(self):
         with ferry.zeros(3) as a:

@@ -111,6 +111,9 @@ _PARAMETERS = {
     "node_of": [c_int],
     "alloc": [c_size_t, POINTER(AllocOptions), _handle],
     "alloc_group": [POINTER(c_int), c_int, c_size_t, POINTER(AllocOptions), _handle],
+    "alloc_typed": [POINTER(c_int), c_int, c_uint64, c_size_t, POINTER(AllocOptions), _handle],
+    "restore_typed": [c_uint64, c_char_p, _handle],
+    "settle": [],
     "free": [Handle],
     "save": [Handle, c_char_p],
     "restore": [c_char_p, _handle],
@@ -233,7 +236,8 @@ def _passing_on_unheard_status(call):
 
 COLLECTIVES = ("finalize", "alloc", "alloc_group", "free", "seal", "unseal", "accumulate_begin", "accumulate_end", "save",
                "save_all", "restore", "tasks_begin", "barrier", "allreduce", "admit", "admit_in_passing",
-               "barrier_group", "allreduce_group", "allreduce_typed", "broadcast_typed", "allgather_typed")
+               "barrier_group", "allreduce_group", "allreduce_typed", "broadcast_typed", "allgather_typed",
+               "alloc_typed", "restore_typed")
 for _name in {*COLLECTIVES, "flush", "fence", "tasks_end", "saved_open", "saved_restore"} - {"finalize"}:
     setattr(lib, "ferry_" + _name, _passing_on_unheard_status(getattr(lib, "ferry_" + _name)))
 for _name in COLLECTIVES:

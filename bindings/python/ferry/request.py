@@ -32,6 +32,7 @@ class Request(NoValue):
         self._last_status = collections.deque([OK], maxlen=1)
         self._failure = None
         self._was_reported = False  # By wait_any().
+        self._is_unsettled = False  # A write whose call timed out. It may not be applied, though its buffer is free.
 
     def wait(self) -> Any:
         """Returns what a get or an atomic fetched. After Timeout, wait again."""
@@ -43,7 +44,12 @@ class Request(NoValue):
     def test(self) -> bool:
         """Whether wait() would return at once."""
         done = ctypes.c_int(1)
-        self._advance(lib.ferry_test, done)
+        try:
+            self._advance(lib.ferry_test, done)
+        except Timeout:
+            if self._handle.id:
+                raise
+            return False
         return bool(done.value)
 
     def abandon(self) -> None:
@@ -62,6 +68,9 @@ class Request(NoValue):
             if self._handle.id:
                 persist_in_a_pool(self._noting_status, call, self._handle, *arguments)
             check(self._last_status[0])
+            if self._is_unsettled and not self._handle.id:
+                check(persist_in_a_pool(lib.ferry_settle))
+                self._is_unsettled = False
         except Timeout as timeout:
             timeout.request = self
             raise
@@ -116,9 +125,9 @@ def _issue(request, call, arguments, wait):
     patience = Patience() if _c.open_pools else None  # As in persist_in_a_pool.
     while (status := call(*arguments, handle)) == UNREACHABLE and patience:
         patience.bear()
-    # Being accepted is all that a request promises. A task's writes are confirmed before it counts.
     if status != TIMEOUT or (handle is None and not patience):
         check(status)
+    request._is_unsettled = status == TIMEOUT and not request._returns
     if status == TIMEOUT and wait and request._handle.id and not patience:  # The call has waited for an atomic.
         request._raise_timeout()
     return request.wait() if wait else request
@@ -139,8 +148,12 @@ def wait_any(requests: Iterable[Request]) -> int | None:
     If that one has failed, this raises its error, whose `result` is the index. After Timeout, wait again."""
     index = ctypes.c_int(-1)
     try:
-        check(_wait_for_list(list(requests), lib.ferry_wait_any, index))
+        check(_wait_for_list(listed := list(requests), lib.ferry_wait_any, index))
+        if index.value >= 0 and listed[index.value]._is_unsettled:
+            listed[index.value].wait()
     except Error as error:
+        if isinstance(error, Timeout) and index.value >= 0:
+            listed[index.value]._was_reported, index.value = False, -1
         error.result = index.value if index.value >= 0 else None
         raise
     return index.value if index.value >= 0 else None

@@ -16,6 +16,7 @@ from numpy.typing import DTypeLike
 from . import _c, blocks, job, lost_stores
 from ._c import lib
 from .bad_calls import refused_by_its_team, refused_together
+from .digests import digest
 from .errors import check, with_message
 from .missing_part import MissingPart
 from .remote import RemoteArray, strides_of
@@ -128,8 +129,9 @@ def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: boo
     shape, dtype, nbytes = layout(shape, dtype)
     options = _c.AllocOptions(ctypes.sizeof(_c.AllocOptions), not mirrored, _c.choice(sums, _c.SUMS), quantum)
     segment = Segment(shape, dtype)
-    status = with_message(lib.ferry_alloc(nbytes, options, segment._handle) if ranks is None
-                          else lib.ferry_alloc_group(ranks, len(ranks), nbytes, options, segment._handle))
+    kind = _kind_of(segment)
+    status = with_message(lib.ferry_alloc(nbytes, options, segment._handle) if ranks is None and not kind
+                          else lib.ferry_alloc_typed(*job.among(ranks), kind, nbytes, options, segment._handle))
     segment._is_of_a_group = ranks is not None and len(ranks) < job.size()
     segment._away = [] if ranks is None else list(set(range(job.size())) - set(ranks))
     segment._note_away(job.absentees())
@@ -141,11 +143,17 @@ def restore(path: str | os.PathLike, shape: int | Sequence[int] = 0, dtype: DTyp
     """Collective, in a job of as many ranks. A saved Segment. A save holds bytes, so name the shape and type again;
     shape[0] does not matter, since each rank's follows from the size of its part."""
     folder, segment = _c.path(path), Segment(*layout(shape, dtype)[:2])
-    status = with_message(lib.ferry_restore(folder, segment._handle))
+    status = with_message(lib.ferry_restore_typed(_kind_of(segment), folder, segment._handle))
     if segment._handle.id:
         segment._away = _away_from(folder) if _has_empty_part(segment) else []
         segment._note_away(job.absentees())
     return check(status, segment)
+
+
+def _kind_of(segment: Segment) -> int:
+    """Each rank applies its own type and rows to the others' parts, so all must agree on them. 0 is for plain bytes."""
+    rows = segment._shape[1:]
+    return digest((segment.dtype, rows)) if rows or segment.dtype != np.uint8 else 0
 
 
 def _has_empty_part(segment: Segment) -> bool:

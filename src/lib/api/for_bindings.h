@@ -14,6 +14,10 @@ void* ferry_unwatched(const char* name);
 // whenever a pool is open, even after ferry_tasks_unwatch, and its locks do at any time.
 void ferry_insist(int on);
 
+// Waits until the rank's writes that have timed out are as far as FERRY_OK would have said. Unlike a flush, this takes
+// no warning from the next fence.
+ferry_status ferry_settle();
+
 // The caller keeps the last collective's report of failed ranks from the program. So the next save is refused, the next
 // ferry_admit reports them, and they still end a wait for any sender. The ranks need not agree on this.
 // With `while_away`, ferry_admit says nothing of ranks that a pool has let in again.

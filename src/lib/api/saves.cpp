@@ -7,6 +7,7 @@
 #include "lib/api/collective.h"
 #include "lib/api/segments.h"
 #include "lib/api/watched.h"
+#include "lib/api/typed_collectives.h"
 #include "lib/saves/compared_state.h"
 #include "lib/saves/missed_saves.h"
 #include "lib/saves/restore.h"
@@ -97,8 +98,8 @@ Status restore(Client& client, Rounds& rounds, const Saved& saved, std::size_t i
 
 // The collective that opens a save, and goes on with use(rounds, save).
 template <class Use>
-Status with_save(Client& client, const char* call, const char* path, int flags, Status refusal, Use use) {
-  return collective(client, client.world, signature_of(call, hash_of(path), flags), [&](Rounds& rounds) {
+Status with_save(Client& client, const char* call, const char* path, std::uint64_t choices, Status refusal, Use use) {
+  return collective(client, client.world, signature_of(call, hash_of(path), choices), [&](Rounds& rounds) {
     rounds.refuse(std::max(check_path(path), refusal));
     if (const Status status = rounds.run()) return status;
     auto saved = std::make_unique<OpenSave>(path);
@@ -176,11 +177,13 @@ ferry_status ferry_refuse_next_save(void) {
   });
 }
 
-ferry_status ferry_restore(const char* path, ferry_segment* segment) {
+ferry_status ferry_restore(const char* path, ferry_segment* segment) { return ferry_restore_typed(0, path, segment); }
+
+ferry_status ferry_restore_typed(uint64_t kind, const char* path, ferry_segment* segment) {
   if (segment) *segment = {};
-  return in_job(__func__, [&](Client& client) {
+  return in_job("ferry_restore", [&](Client& client) {
     const Status refusal = require(segment, "the pointer to the segment is null");
-    return with_save(client, "restore", path, 0, refusal, [&](Rounds& rounds, std::unique_ptr<OpenSave> saved) {
+    return with_save(client, "restore", path, kind, refusal, [&](Rounds& rounds, std::unique_ptr<OpenSave> saved) {
       if (saved->attempt != 0 && saved->manifest.header.segments != 1)
         return explain(FERRY_ERR_ARGUMENT, "the save is not of one segment; use ferry_saved_open");
       const Status status = saved->attempt == 0 ? missing(path) : restore(client, rounds, *saved, 0, *segment);

@@ -5,6 +5,7 @@
 
 #include "lib/api/collective.h"
 #include "lib/api/groups.h"
+#include "lib/api/typed_collectives.h"
 #include "lib/collectives/allocation.h"
 #include "lib/collectives/passing_shortage.h"
 #include "lib/partial_sums/fold.h"
@@ -63,12 +64,12 @@ Exposure& exposure_of(Client& client, const Segment& segment) {
 }
 
 Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry_alloc_options* given,
-                ferry_segment* handle) {
+                ferry_segment* handle, std::uint64_t kind = 0) {
   ferry_alloc_options options;
   const Status refusal = std::max(read_options(given, options), require(handle, "the pointer to the segment is null"));
   const int exponent = options.sums == FERRY_SUMS_EXACT ? std::ilogb(options.quantum) : 0;
   return collective(
-      client, team, signature_of("alloc", options.unmirrored != 0, options.sums, exponent), [&](Rounds& rounds) {
+      client, team, signature_of("alloc", options.unmirrored != 0, options.sums, exponent, kind), [&](Rounds& rounds) {
         rounds.refuse(refusal);
         Segment* segment;
         if (const Status status =
@@ -257,6 +258,14 @@ ferry_status ferry_alloc_group(const int* ranks, int count, size_t bytes, const 
   return in_job(__func__, [&](Client& client) {
     if (const Status refusal = enter_group(client, ranks, count)) return refusal;
     return allocate(client, client.group, bytes, options, segment);
+  });
+}
+
+ferry_status ferry_alloc_typed(const int* ranks, int members, uint64_t kind, size_t bytes,
+                               const ferry_alloc_options* options, ferry_segment* segment) {
+  return in_job("ferry_alloc", [&](Client& client) {
+    if (const Status refusal = members < 0 ? FERRY_OK : enter_group(client, ranks, members)) return refusal;
+    return allocate(client, members < 0 ? client.world : client.group, bytes, options, segment, kind);
   });
 }
 

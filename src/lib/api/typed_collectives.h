@@ -8,6 +8,9 @@ extern "C" {
 
 // With negative `members`, it is for the whole job. `kind` stands for the type and the shape, and must be the same on
 // all ranks.
+ferry_status ferry_alloc_typed(const int* ranks, int members, uint64_t kind, size_t bytes,
+                               const ferry_alloc_options* options, ferry_segment* segment);
+ferry_status ferry_restore_typed(uint64_t kind, const char* path, ferry_segment* segment);
 ferry_status ferry_allreduce_typed(const int* ranks, int members, uint64_t kind, void* values, size_t count,
                                    ferry_type type, ferry_reduction reduction);
 ferry_status ferry_broadcast_typed(const int* ranks, int members, uint64_t kind, void* data, size_t bytes, int root);

@@ -76,6 +76,10 @@ using namespace ferry;
 
 void ferry_insist(int on) { caller = on != 0 ? Caller::insists : Caller::may_not_look; }
 
+ferry_status ferry_settle() {
+  return in_job("a write", [](Client& client) { return client.rma.flusher.settle(); });
+}
+
 void* ferry_unwatched(const char* name) {
 #define FERRY_TWIN(call) \
   if (std::string_view(name) == #call) return reinterpret_cast<void*>(Unwatched<ferry_##call>::twin)

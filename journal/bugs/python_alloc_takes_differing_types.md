@@ -1,0 +1,15 @@
+# Ranks allocated one segment with different types
+
+**Found by.** An independent test of the clients.
+
+**How it showed.** One rank's empty array was of doubles, and it read another's `[1, 2, 3]` as denormal numbers.
+
+**Cause.** Only the number of bytes went into the collective, in `alloc` and in `restore`.
+
+**Fix.** A digest of the type and the rows is part of each call's signature.
+
+**What lost.** A round of its own would pass over a failure that these calls must report.
+
+**Cost.** A Python rank that allocates with ranks in another language must ask for `uint8`, or call the library itself.
+
+**Test.** `stories.python_alloc_needs_one_type`.
