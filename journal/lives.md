@@ -36,6 +36,8 @@ This is from a search for tables by number, and from reading. Rows in bold were 
 | `Outcome` | Rank | The last process that was in the job, with its agent's incarnation |
 | A pool's cells and marks | Rank | A newcomer inherits them, on purpose |
 | **A task's runners** | Rank | Each names its agent, and the view says which agents [were warned](bugs/task_that_kills_its_node.md) |
+| **The slots of groups' segments** | Rank | A newcomer may have [two in one](bugs/groups_share_a_dead_ranks_slot.md) |
+| **The entry point's record** | Rank | It [stays in its part](bugs/admit_on_full_nodes_ends_job.md), whoever writes it |
 | **Groups' segments** | Rank | [The job keeps them](bugs/group_segment_outlives_its_members.md) while no member lives |
 
 ## Still open: the last admitted rank

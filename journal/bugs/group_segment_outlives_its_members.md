@@ -7,8 +7,8 @@ group of one. The newcomer got the id 0.
 
 **Fix.** Every rank had the last entry point's records anyway, and now keeps those of groups without a member. The dead may have changed
 things since, so: a sealed segment gets a new sealing, which no cache knows; a group's phase has no partial sums in a program that calls
-`ferry_catch_up`, since nobody would know of them; an allocation avoids the slots of its dead members; and a segment keeps its index only
-while the survivors name the same there as before. One that the dead had freed gives an error when it is used.
+`ferry_catch_up`, since nobody would know of them; and a segment keeps its index only while the survivors name the same there as before. One
+that the dead had freed gives an error when it is used.
 
 **What lost.** To keep the index in any case. A program that swaps two buffers in each step would be handed the wrong one, with no error.
 

@@ -6,7 +6,9 @@ Then rank 0 came back, and every pool, load and entry point failed.
 **Cause.** A mirrored shard that is lost stays lost. But the rank counted again, and as the first survivor was to hold each pool's counter,
 the entry point's record, and tiles.
 
-**Fix.** The log admits no rank whose mirrored shard is lost (`View::may_come_back`), and its launcher says why it starts none.
+**Fix.** The log admits no rank whose mirrored shard is lost (`View::may_come_back`), and its launcher says why it starts none. That first
+fix missed a second holder that stalls, and dies only once the rank is back. So a newcomer also waits until its shard no longer awaits a
+second copy.
 
 **What lost.** To make the shard anew, as the unmirrored one is. That would keep the rank, but receipts, partial sums, saves and mutexes all
 rely on such a loss being for good, and each would turn a forgotten loss into a wrong answer. To choose hosts among the ranks that have

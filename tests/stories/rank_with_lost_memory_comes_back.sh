@@ -1,6 +1,6 @@
 #!/bin/bash
-# Nodes 0 and 1 of five crash together, which loses rank 0's mirrored memory, and are started again. The job goes on from its
-# save and finishes, with rank 1 back and without rank 0. With CONTROL=1 the nodes are not started again.
+# Both holders of a rank's mirrored memory crash, and are started again. The job goes on from its save, and finishes. The second time, one
+# holder only stalls until the other is back. With CONTROL=1 the nodes are not started again.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
@@ -44,13 +44,18 @@ with ferry.session():
 PY
 options=(--nodes 5 --survive --pid-file pids)
 ((CONTROL)) || options+=(--restart-agents)
-timeout 200 ferry run "${options[@]}" -- "$python" steps.py >log 2>&1 </dev/null &
-job=$!
-await 60 "[[ -e ready && -e pids ]]" || broken "the job did not begin"
-mapfile -t agents < <(grep -o '"agent":[0-9]*' pids | sed -n '1,2s/.*://p')
-kill -STOP "${agents[@]}"
-kill -KILL "${agents[@]}"
-touch crashed
-wait "$job"
-grep -q '^step .*FERRY_ERR_LOST' log || broken "no memory was lost"
-(($(grep -c '^sum 800' log) >= 3)) || fail "the job did not finish"
+for first in 0 2; do
+  rm -rf ready crashed save
+  timeout 120 ferry run "${options[@]}" -- "$python" steps.py >log 2>&1 </dev/null &
+  job=$!
+  await 60 "[[ -e ready && -e pids ]]" || broken "the job did not begin"
+  mapfile -t agents < <(grep -o '"agent":[0-9]*' pids | cut -d: -f2)
+  kill -STOP "${agents[@]:first:2}"
+  kill -KILL "${agents[first]}"
+  ((first == 0)) || await 5 "grep -q 'rank 2 has joined' log"
+  kill -KILL "${agents[first + 1]}"
+  touch crashed
+  wait "$job"
+  grep -q '^step .*FERRY_ERR_LOST' log || broken "no memory was lost"
+  (($(grep -c '^sum 800' log) >= 3)) || fail "the job did not finish without the memory of rank $first"
+done

@@ -47,10 +47,6 @@ Status choose_id(Client& client, const Team& team, Rounds& rounds, SegmentId& id
   }
   std::array<std::uint64_t, kHalf / 64> used{};
   for (std::uint32_t i = 0; i < kHalf; ++i) used[i / 64] |= std::uint64_t{client.segments.is_used(kHalf + i)} << i % 64;
-  for (const SegmentRecord& record : client.entrance.groups())  // A member that has failed cannot speak for itself.
-    if (const std::uint32_t i = slot_of(record.facts.id) - kHalf;
-        !record.is_for(client.attachment.rank()) && record.is_for_any_of(team))
-      used[i / 64] |= std::uint64_t{1} << i % 64;
   const Status status = rounds.run(Combine::bitwise_or, std::as_writable_bytes(std::span(used)));
   const std::uint64_t serial = scramble(scramble(first_serial(client)) + team.id + rounds.number());
   for (std::uint32_t i = 0; kHalf + i < SegmentTable::kScratchSlot && id == SegmentId{}; ++i)
@@ -129,7 +125,7 @@ Status try_to_create(Client& client, const Team& team, Rounds& rounds, SegmentKi
   Segment stand_in;  // For the rounds in which a rank without room for the real one refuses.
   segment = &stand_in;
   rounds.prepare([&] {
-    segment = &client.segments.entry(slot_of(id));
+    segment = &client.segments.free_entry(slot_of(id));
     segment->team = team;
   });
   static_cast<SegmentKind&>(*segment) = kind;

@@ -125,7 +125,7 @@ Status Allocation::reserve(SegmentId id, const Segment& segment, ShardId shard, 
 // out are left to the next fence, which unlike this call can say so.
 Status Allocation::destroy(SegmentId id, const Segment& segment) {
   if (const Status status = rounds_.release_sizes(id)) return status;
-  attachment_.memory().give_back(id);
+  if (!rma_.segments.shares_slot(id)) attachment_.memory().give_back(id);  // Mappings go slot by slot.
   drop(id, segment, attachment_.rank());
   std::uint32_t failures;
   do {

@@ -102,13 +102,17 @@ Status Entrance::agree(Rounds& rounds, Luggage luggage) {
 
 // The first door also tells the launchers that the program wants ranks back. After that, a job that lacks none needs
 // none. A program that has yet to hear of a failure must still find that rank failed, to finish its work.
+// A lack of room is an error only on the first day. Later the job goes on without the rank.
 Status Entrance::let_in(Rounds& rounds) {
+  bool is_published = false;
   const bool has_bad_news = rounds.warning() >= FERRY_ERR_RANKS_FAILED;
   if (entry_era_ == 0 && began_short()) rounds.warn(FERRY_ERR_RANKS_FAILED);  // Or it might give those ranks work.
   if (!has_bad_news && (door_round_ == 0 || rounds.survivors() < attachment_.ranks())) {
-    bool is_published = false;
     if (const Status status = publish(rounds, {}, is_published)) return status;
-    if (!is_published) return explain(FERRY_ERR_NO_MEMORY, "there is no room for the state in mirrored memory");
+    if (!is_published && door_round_ == 0)
+      return explain(FERRY_ERR_NO_MEMORY, "there is no room for the state in mirrored memory");
+  }
+  if (is_published) {
     if (const Status status = open_door(rounds, 0)) return status;
     rounds.begin_anew(kWelcomeSignature);
     if (const Status status = rounds.run()) return status;
@@ -130,22 +134,27 @@ Status Entrance::confirm_and_reopen(Rounds& rounds, std::uint8_t stage) {
   return pool_has_door_ ? open_door(rounds, stage) : rounds.confirm();
 }
 
-// One rank writes. If it fails, the next does, by when nothing more of the first can land.
+// One rank writes. If it fails, the next does, by when nothing more of the first can land. The record moves to the
+// writer's own part only if its present place is lost or too small.
 Status Entrance::publish(Rounds& rounds, Bytes pool, bool& is_published) {
   const auto has_pointer = [](const Segment& segment) { return segment.has_pointer.load(); };
   const bool has_moved_on = !pool.empty() && (stage_ != Stage::after_entry || segments_.any_of(has_pointer));
   record_era_ = history_.entered;
-  do {
-    memory_.move_to(rounds.first_survivor());
+  for (;;) {
+    memory_.hand_to(rounds.first_survivor());
     bool has_written = false;
     try {
-      has_written = memory_.host() == attachment_.rank() && memory_.write(rounds, make_record(pool));
+      has_written = memory_.writer() == attachment_.rank() && memory_.write(rounds, make_record(pool));
     } catch (const std::bad_alloc&) {
       has_written = false;
     }
     rounds.flags = (has_written ? kWritten : 0) | (has_moved_on ? kSomeHaveMovedOn : 0);
     if (const Status status = rounds.run()) return status;
-  } while (rounds.flags == 0 && memory_.host() != rounds.first_survivor());
+    if (rounds.flags != 0) break;
+    if (memory_.writer() != rounds.first_survivor()) continue;
+    if (memory_.writer() == memory_.host()) break;
+    memory_.move_to_writer();
+  }
   is_published = rounds.flags == kWritten;
   return FERRY_OK;
 }

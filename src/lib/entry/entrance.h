@@ -47,7 +47,6 @@ class Entrance {
 
   // ---- Those that are in the job ----
 
-  std::span<const SegmentRecord> groups() const { return groups_; }  // Their segments, at the last entry point.
   bool has_memory() const { return memory_.segment() != SegmentId{}; }
   void keep_record_in(const Segment& segment) { memory_.keep_in(segment.id); }
   // The first round of an entry point, which all may refuse, and then its others. They throw only before a round.

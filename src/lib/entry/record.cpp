@@ -39,26 +39,38 @@ Record decode(Bytes bytes) {
 
 }  // namespace
 
-void RecordMemory::move_to(Rank host) {
-  if (host == host_) return;
-  if (host == attachment_.rank())
-    rma_.routes.via_agent.send_control(shard_of(host_, false), {.segment = segment(), .verb = Verb::drop}, {});
+void RecordMemory::hand_to(Rank writer) {
+  if (std::exchange(writer_, writer) == writer) return;
   attachment_.memory().give_back(segment());
-  host_ = host;
   room_ = 0;
+}
+
+void RecordMemory::move_to_writer() {
+  if (writer_ == attachment_.rank()) drop_part();
+  host_ = writer_;
+}
+
+void RecordMemory::drop_part() {
+  attachment_.memory().give_back(segment());
+  rma_.routes.via_agent.send_control(shard_of(host_, false), {.segment = segment(), .verb = Verb::drop}, {});
+  room_ = 0;
+}
+
+// The old part goes first, since its room may be all that there is.
+bool RecordMemory::make_room(Rounds& rounds, std::uint64_t bytes) {
+  drop_part();
+  const std::uint64_t room = round_up(bytes, kPageBytes);
+  Allocation allocation(attachment_, rma_, rounds);
+  if (allocation.reserve(segment(), segment_, shard_of(host_, false), room, room) == FERRY_OK) room_ = room;
+  return room_ != 0;
 }
 
 bool RecordMemory::write(Rounds& rounds, const Record& record) {
   std::vector<std::byte> bytes = encode(record);
   const Target to = part(bytes.size());
-  if (bytes.size() > room_) {
-    attachment_.memory().give_back(segment());
-    room_ = 0;
-    const std::uint64_t room = round_up(bytes.size() + bytes.size() / 4, kPageBytes);
-    if (Allocation(attachment_, rma_, rounds).reserve(segment(), segment_, to.shard, room, room) != FERRY_OK)
-      return false;
-    room_ = room;
-  }
+  if (attachment_.is_lost(to.shard)) return false;
+  if (bytes.size() > room_ && !make_room(rounds, bytes.size() + bytes.size() / 4) && !make_room(rounds, bytes.size()))
+    return false;
   Status status = FERRY_ERR_UNREACHABLE;
   while (status == FERRY_ERR_UNREACHABLE) status = rma_.writer.put(to, Patch(bytes.data(), 0, bytes.size()));
   const bool is_accepted = is_done(status) || status == FERRY_ERR_TIMEOUT;

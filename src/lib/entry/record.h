@@ -17,7 +17,7 @@ struct Record {
   std::vector<SegmentRecord> segments;
 };
 
-// The segment is made without parts. Only the rank that last wrote the record, its host, has one.
+// The segment is made without parts. Only one rank, its host, gets one, which stays in use if that rank fails.
 class RecordMemory {
  public:
   RecordMemory(const Attachment& attachment, Rma& rma) : attachment_(attachment), rma_(rma) {}
@@ -25,22 +25,26 @@ class RecordMemory {
   void keep_in(SegmentId segment) { segment_.id = segment; }
   SegmentId segment() const { return segment_.id; }
   Rank host() const { return host_; }
+  Rank writer() const { return writer_; }
 
-  // Every rank must hear of it. The new host frees the part of the old.
-  void move_to(Rank host);
-  // For the host. Gives whether the record is durable. What its fence finds becomes a warning of the rounds.
+  // Every rank must hear of both. In the second, the writer frees the part of the old host.
+  void hand_to(Rank writer);
+  void move_to_writer();
+  // For the writer. Gives whether the record is durable. What its fence finds becomes a warning of the rounds.
   bool write(Rounds& rounds, const Record& record);
   // For a newcomer. It waits for as long as it takes. Both throw std::bad_alloc.
   Status read(Rank host, Record& record);
 
  private:
   Target part(std::uint64_t bytes) const { return {&segment_, shard_of(host_, false), bytes}; }
+  void drop_part();
+  bool make_room(Rounds& rounds, std::uint64_t bytes);
   Status get(std::uint64_t offset, MutableBytes into);
 
   const Attachment& attachment_;
   Rma& rma_;
   Segment segment_;
-  Rank host_{};
+  Rank host_{}, writer_{};
   std::uint64_t room_ = 0;  // In the part that this process has made.
 };
 

@@ -68,11 +68,6 @@ void SegmentRecord::write(FieldWriter& to) const {
 
 bool SegmentRecord::is_for(Rank rank) const { return is_among(members, rank); }
 
-bool SegmentRecord::is_for_any_of(const Team& team) const {
-  return std::ranges::any_of(team.runs, [&](RankRun run) { return is_for(Rank{run.first}); }) ||
-         std::ranges::any_of(members, [&](RankRun run) { return is_among(team.runs, Rank{run.first}); });
-}
-
 std::vector<SegmentId> named_for(Rank rank, std::span<const SegmentRecord> records, std::size_t count) {
   std::vector<SegmentId> named(count);
   for (const SegmentRecord& record : records)
@@ -83,7 +78,7 @@ std::vector<SegmentId> named_for(Rank rank, std::span<const SegmentRecord> recor
 
 void adopt(std::span<const SegmentRecord> records, const Attachment& attachment, Rma& rma, SegmentTable& segments) {
   for (const SegmentRecord& record : records)
-    if (record.is_for(attachment.rank())) adopt(record, segments.entry(slot_of(record.facts.id)));
+    if (record.is_for(attachment.rank())) adopt(record, segments.free_entry(slot_of(record.facts.id)));
   for (const SegmentRecord& record : records) {
     const SegmentRecord::Facts& facts = record.facts;
     Segment* scratch = segments.find(facts.scratch);

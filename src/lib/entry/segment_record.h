@@ -14,7 +14,6 @@ struct SegmentRecord {
   void write(FieldWriter& to) const;
 
   bool is_for(Rank rank) const;
-  bool is_for_any_of(const Team& team) const;
 
   struct Facts {
     SegmentId id;

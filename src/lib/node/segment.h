@@ -6,6 +6,7 @@
 #include <atomic>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "lib/node/lost_blocks.h"
@@ -132,28 +133,49 @@ class SegmentTable {
   static constexpr std::uint32_t kScratchSlot = kSegmentSlots - 1;  // See lib/collectives/scratch.h.
 
   ~SegmentTable() {
-    for (auto& slot : slots_) delete slot.load();
+    for (auto& slot : slots_)
+      for (Entry* entry = slot; entry != nullptr;) delete std::exchange(entry, entry->next);
   }
-  Segment* find(SegmentId id) const {
-    Segment* segment = slots_[slot_of(id)].load(std::memory_order_acquire);
-    return segment != nullptr && id != SegmentId{} && segment->id == id ? segment : nullptr;
+  Segment* find(SegmentId id) const { return id != SegmentId{} ? find_in(slot_of(id), id) : nullptr; }
+  bool is_used(std::uint32_t slot) const {
+    return any_in(slot, [](const Segment&) { return true; });
   }
-  bool is_used(std::uint32_t slot) const { return slots_[slot] != nullptr && slots_[slot].load()->id != SegmentId{}; }
+  bool shares_slot(SegmentId id) const {
+    return any_in(slot_of(id), [id](const Segment& segment) { return segment.id != id; });
+  }
   bool any_of(auto test) const {
     for (std::uint32_t slot = 0; slot < kSegmentSlots; ++slot)
-      if (is_used(slot) && test(*slots_[slot].load())) return true;
+      if (any_in(slot, test)) return true;
     return false;
   }
   void for_each(auto visit) const {
     any_of([&](const Segment& segment) { return visit(segment), false; });
   }
-  Segment& entry(std::uint32_t slot) {
-    if (slots_[slot] == nullptr) slots_[slot] = new Segment;
-    return *slots_[slot];
+  Segment& free_entry(std::uint32_t slot) {
+    if (Segment* segment = find_in(slot, SegmentId{})) return *segment;
+    auto* entry = new Entry;
+    entry->next = slots_[slot];
+    return *(slots_[slot] = entry);
   }
 
  private:
-  std::array<std::atomic<Segment*>, kSegmentSlots> slots_{};
+  // Two groups whose only common members have failed may choose the same slot. A newcomer then has both segments,
+  // though a part in at most one.
+  struct Entry : Segment {
+    Entry* next = nullptr;
+  };
+  Segment* find_in(std::uint32_t slot, SegmentId id) const {
+    Entry* entry = slots_[slot].load(std::memory_order_acquire);
+    while (entry != nullptr && entry->id != id) entry = entry->next;
+    return entry;
+  }
+  bool any_in(std::uint32_t slot, auto&& test) const {
+    for (Entry* entry = slots_[slot]; entry != nullptr; entry = entry->next)
+      if (entry->id != SegmentId{} && test(*entry)) return true;
+    return false;
+  }
+
+  std::array<std::atomic<Entry*>, kSegmentSlots> slots_{};
 };
 
 }  // namespace ferry

@@ -1,7 +1,7 @@
 // A pool's shared state: one rank's part of a hidden segment.
 //
-//   the counter | how many extra cells are taken | whether a sum was inexact | a cell for each rank
-//   | extra cells, for ranks that hold several tasks at once | a mark for each rank (watch.h)
+//   the counter | how many extra cells are taken | whether a sum was inexact | whether a fence met a loss
+//   | a cell for each rank | extra cells, for ranks that hold several tasks at once | a mark for each rank (watch.h)
 //   | the runners of each cell (runners.h)
 //
 // A claim takes a task from the counter and writes it into the claimer's cell, in one step. A cell is claimed with
@@ -44,7 +44,7 @@ struct HeldTask {
   Cell value;
 };
 
-inline constexpr std::uint64_t kCounterOffset = 0, kExtraCellsOffset = 8, kInexactOffset = 16;
+inline constexpr std::uint64_t kCounterOffset = 0, kExtraCellsOffset = 8, kInexactOffset = 16, kLossOffset = 20;
 constexpr std::uint64_t offset_of_cell(std::uint64_t cell) { return 24 + cell * sizeof(Cell); }
 constexpr std::uint64_t offset_of_mark(std::uint64_t cells, std::uint32_t rank) { return offset_of_cell(cells + rank); }
 constexpr std::uint64_t offset_of_runners(std::uint64_t cells, std::uint32_t ranks, std::uint64_t cell) {

@@ -24,9 +24,9 @@ void Ledger::measure_shards(const Attachment& attachment, SegmentTable& segments
     const bool is_here = std::ranges::count(holders, memory.shape().node) > 0;
     bytes[rank] = is_here && Rank{rank} != attachment.rank() ? memory.entry(Rank{rank}).copy_bytes.load() : 0;
   }
-  for (std::uint32_t slot = 0; slot < kSegmentSlots; ++slot)
-    if (segments.is_used(slot) && !segments.entry(slot).unmirrored)
-      bytes[raw(attachment.rank())] += round_up(segments.entry(slot).sizes.of(attachment.rank()), kPageBytes);
+  segments.for_each([&](const Segment& segment) {
+    if (!segment.unmirrored) bytes[raw(attachment.rank())] += round_up(segment.sizes.of(attachment.rank()), kPageBytes);
+  });
 }
 
 // Tallies get only a sixteenth of what the node has left, and none that a repair would need; but at least enough for
@@ -90,7 +90,9 @@ Status Ledger::put(std::uint64_t offset, Bytes bytes) {
   return rma_.writer.write(put, Patch(bytes.data(), offset, bytes.size()));
 }
 
-Status Ledger::record_inexact() { return put(kInexactOffset, bytes_of(std::uint64_t{1})); }
+Status Ledger::record_inexact() { return put(kInexactOffset, bytes_of(std::uint32_t{1})); }
+
+Status Ledger::record_loss() { return put(kLossOffset, bytes_of(std::uint32_t{1})); }
 
 Status Ledger::clear(std::uint64_t cell) { return put(offset_of_cell(cell), bytes_of(Cell{})); }
 
@@ -102,12 +104,13 @@ Status Ledger::read(Head& head) {
   struct {
     std::uint64_t counter;
     CellRequests extra_cells;
-    std::uint64_t inexact;
+    std::uint32_t inexact, loss;
   } raw;
   const Status status =
       rma_.reader.get_between_rounds(host_, kCounterOffset, std::as_writable_bytes(std::span(&raw, 1)));
   if (status == FERRY_OK)
-    head = {raw.counter, raw.inexact != 0, std::min<std::uint64_t>(attachment_.ranks() + raw.extra_cells.all, cells_)};
+    head = {raw.counter, raw.inexact != 0, raw.loss != 0,
+            std::min<std::uint64_t>(attachment_.ranks() + raw.extra_cells.all, cells_)};
   return status;
 }
 

@@ -18,7 +18,7 @@ class Ledger {
   };
   struct Head {
     std::uint64_t counter = 0;
-    bool inexact = false;
+    bool inexact = false, has_met_loss = false;
     std::uint64_t cells = 0;  // That may be in use.
   };
 
@@ -59,8 +59,9 @@ class Ledger {
 
   // These may be called again after FERRY_ERR_UNREACHABLE.
   Status record_mark(Status failure);  // Or erases it. After FERRY_OK, a survey finds that or the ledger lost.
-  // These three apply before this rank's next claim or store.
+  // These four apply before this rank's next claim or store.
   Status record_inexact();
+  Status record_loss();
   Status clear(std::uint64_t cell);
   Status record_runners(std::uint64_t cell, const Runners& runners);
   // Only once nothing more can arrive from the task's earlier runs. Gives FERRY_ERR_LOST if an archive is.

@@ -15,7 +15,7 @@ struct Meetings::Survey {
   std::uint64_t taken = false;  // Not if that rank has failed.
   std::uint64_t counter_lost = false;
   std::uint64_t counter = 0;
-  std::uint64_t inexact = false;
+  std::uint64_t inexact = false, has_met_loss = false;
   std::uint64_t mark = 0;
   Cell hopeless;  // A task that will not be run again, if there is one.
   std::uint64_t listed = 0;
@@ -45,6 +45,7 @@ Status Meetings::meet(Rounds& rounds, const Report& mine, std::span<const HeldTa
       if (const Status status = take_survey(rounds, mine.willing, survey)) return status;
   }
   if (survey.inexact) rounds.warn(FERRY_ERR_INEXACT);
+  if (survey.has_met_loss) rounds.warn(FERRY_ERR_LOST);
   mark = std::max(mark, survey.mark);
   claimed_ = std::min(count_, std::max(claimed, survey.counter));
   const std::uint64_t volunteers = survey.listed > 0 ? volunteers_below(attachment_.ranks()) : 0;
@@ -104,6 +105,7 @@ Status Meetings::read_orphans(Survey& survey) {
   if (status == FERRY_ERR_EXPELLED) return status;
   survey.counter = head.counter;
   survey.inexact = head.inexact;
+  survey.has_met_loss = head.has_met_loss;
   if (status != FERRY_OK) survey = {.counter_lost = true};
   survey.taken = true;
   return FERRY_OK;

@@ -70,8 +70,9 @@ Status Pool::succeed_predecessor(bool has_met) {
     const bool is_unfinished = held.value.holds_task(plan_.count) && !planted(Bug::newcomer_claims_over_task);
     (is_unfinished ? inherited_ : spare_).push_back(held);
   };
-  stopped_ = mark != 0 || (has_met && !planted(Bug::newcomer_inherits_dealt_task));
-  if (status == FERRY_OK && !stopped_) status = ledger_.for_each_cell(head, inherit);
+  stopped_ = mark != 0;
+  came_late_ = has_met && !planted(Bug::newcomer_inherits_dealt_task);
+  if (status == FERRY_OK && !stopped_ && !came_late_) status = ledger_.for_each_cell(head, inherit);
   if (mark != 0) watch_.stop_recording();
   stopped_ |= status != FERRY_OK;
   return status == FERRY_ERR_LOST ? FERRY_OK : status;
@@ -240,17 +241,21 @@ void Pool::start_attempt(Worker& me, Counted counted) {
   me.attempt.emplace(rma_, name, plan_.hidden->tallies.is_visitor(me.held.cell), std::move(counted));
 }
 
-// Once a task has left its cell nobody runs it again, so its inexact sum must be on record by then, even if another
-// fence has taken the warning.
+// Once a task has left its cell nobody runs it again, so what its fence has lost must be on record by then. So must
+// its inexact sum, even if another fence has taken the warning.
 Status Pool::keep_warnings(Status fenced) {
   std::unique_lock lock(mutex_);
   warning_ = std::max(warning_, fenced);
   inexact_ |= fenced == FERRY_ERR_INEXACT || rma_.flusher.inexact_sums() != earlier_inexact_sums_;
-  if (!inexact_ || inexact_is_recorded_) return FERRY_OK;
+  const bool records_inexact = inexact_ && !inexact_is_recorded_;
+  const bool records_loss = warning_ == FERRY_ERR_LOST && !loss_is_recorded_;
+  if (!records_inexact && !records_loss) return FERRY_OK;
   lock.unlock();
-  if (const Status status = ledger_.record_inexact()) return status;
+  if (const Status status = records_inexact ? ledger_.record_inexact() : FERRY_OK) return status;
+  if (const Status status = records_loss ? ledger_.record_loss() : FERRY_OK) return status;
   lock.lock();
-  inexact_is_recorded_ = true;
+  inexact_is_recorded_ |= records_inexact;
+  loss_is_recorded_ |= records_loss;
   return FERRY_OK;
 }
 

@@ -117,7 +117,7 @@ class Pool {
   bool hire();
   Status await_work(std::unique_lock<std::mutex>& lock);
   Status meet(std::unique_lock<std::mutex>& lock);
-  bool may_claim() const { return !stopped_ && !leaving_ && claimed_ < plan_.count; }
+  bool may_claim() const { return !stopped_ && !came_late_ && !leaving_ && claimed_ < plan_.count; }
   bool has_idle_cell() const { return !given_back_.empty() || !spare_.empty() || !left_open_.is_empty(); }
 
   const Attachment& attachment_;
@@ -142,12 +142,13 @@ class Pool {
   std::span<const HeldTask> share_;         // What a meeting has given this rank to run again.
   OpenTasks left_open_{attachment_, rma_};  // By workers that have gone. It is the meeting's, while there is one.
   bool meeting_ = false, done_ = false, stopped_ = false, leaving_ = false, gave_back_ = false;
+  bool came_late_ = false;     // After a meeting, which has shared out its predecessor's cells.
   std::uint64_t claimed_ = 0;  // Tasks that this rank knows to have been handed out.
   std::uint64_t repeated_ = 0, retaken_ = 0;
   Duration waited_{};
   Status warning_ = FERRY_OK;
   std::uint64_t earlier_inexact_sums_ = 0;  // Those of this rank before it took its first task.
-  bool inexact_ = false, inexact_is_recorded_ = false;
+  bool inexact_ = false, inexact_is_recorded_ = false, loss_is_recorded_ = false;
 };
 
 }  // namespace ferry
