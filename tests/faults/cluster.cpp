@@ -129,6 +129,11 @@ pid_t Cluster::process_of(int rank) const {
   return entry(rank / shape_.ranks_per_node).at("ranks").at(rank % shape_.ranks_per_node);
 }
 
+// A process can be at work before the pid file has it. A fault would then be aimed at the one before.
+void Cluster::note_return(int rank) {
+  if (killed_ranks_.erase(rank) > 0) await("the pid file", [&] { return !is_in(process_of(rank), "ZX"); });
+}
+
 void Cluster::note_crash(int node) {
   killed_agents_.insert(agent(node));
   for (int i = 0; i < shape_.ranks_per_node; ++i) killed_ranks_.insert(node * shape_.ranks_per_node + i);

@@ -59,7 +59,7 @@ class Cluster {
 
  protected:
   const std::string& directory() const { return directory_; }
-  void note_return(int rank) { killed_ranks_.erase(rank); }
+  void note_return(int rank);
   // --survive would hide an agent that dies of a bug.
   void expect_no_other_deaths() const;
 
