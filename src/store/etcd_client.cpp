@@ -302,7 +302,7 @@ Json EtcdClient::exchange(const std::string& path, const Json& request) {
     const std::string message = said.is_string() ? said.get<std::string>() : transfer->received.substr(0, 200);
     if (code == kGrpcNotFound && message.find("lease") != message.npos) throw EtcdError(Kind::no_lease, message);
     if (message.find("has been compacted") != message.npos) throw EtcdError(Kind::compacted, message);
-    if (message.find("space exceeded") != message.npos) fail(Kind::full, message);
+    if (message.find("space exceeded") != message.npos) throw EtcdError(Kind::full, message);
     const bool refused = code == kGrpcPermissionDenied || message.find("authentication") != message.npos ||
                          message.find("user name") != message.npos;
     fail(refused ? Kind::refused : Kind::unavailable, message);

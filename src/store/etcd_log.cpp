@@ -229,7 +229,7 @@ class EtcdLog final : public EventLog {
   void note_refusal(const EtcdError& error) {
     logger_->debug("{}", error.what());
     const Instant now = Clock::now();
-    next_send_ = now + kPause;
+    next_send_ = kNever;  // Until a read has been answered, since each failed write may cost a canvass.
     if (refused_since_ == kNever) refused_since_ = now, warned_of_refusal_ = false;
     if (last_contact_ > refused_since_ + kWarnAfter && !std::exchange(warned_of_refusal_, true))
       logger_->warn("etcd takes no writes; failovers and the end of the job wait for it ({})", error.what());
@@ -266,6 +266,7 @@ class EtcdLog final : public EventLog {
       if (!may_act() && readings_.size() == 1) return;  // A later answer says all that an earlier would.
       if (!may_act()) continue;
       for (Instant asked : readings_.front().questions) listener_.on_confirmed(asked);
+      next_send_ = std::min(next_send_, Clock::now() + kPause);
     }
   }
 
