@@ -45,7 +45,7 @@ typedef enum ferry_status {
   FERRY_ERR_TIMEOUT,
   /* Done, and results are valid, but with a warning. A later one in this list outranks an earlier one, but an inexact
    * sum is never forgotten: if it is outranked, the next fence or collective reports it. */
-  FERRY_ERR_UNPROTECTED,  /* no second node is left to mirror on, or none has room */
+  FERRY_ERR_UNPROTECTED,  /* no second node is left to mirror on, or none has room, or a crash could end the log */
   FERRY_ERR_INEXACT,      /* an exact sum left its range */
   FERRY_ERR_RANKS_FAILED, /* a collective completed among the survivors; ranks have failed since the previous one */
   /* Final. */
@@ -325,7 +325,8 @@ int ferry_rank_dead(int rank);
 /* On FERRY_OK every earlier write of this rank to the target is visible to everyone, and in two whole copies. So the
  * call waits for a repair of that memory, or for a silent node if no other has room. A warning, or
  * FERRY_ERR_LOST, about such a write is reported by the first flush, fence or collective that covers it. Flushes,
- * fences and collectives go on giving FERRY_ERR_UNPROTECTED until the memory has a mirror again. */
+ * fences and collectives go on giving FERRY_ERR_UNPROTECTED until the memory has a mirror again, and while one more
+ * crash could take the job's event log away. */
 ferry_status ferry_flush(int rank);
 ferry_status ferry_fence(void); /* every target */
 

@@ -16,5 +16,7 @@ machine's ports refuse in both. Whatever that machine could have left behind, it
 [Asking the other launchers](../recall.md) changes nothing here. The other machine refuses the question in both stories. The paused machine sees no loss, since the
 backup has all that it knows, so no majority is demanded of it. To demand one after every absence would stop the survivor of any crash of one of two machines.
 
-**Test.** [`bounds.etcd_comes_back_old_to_nobody`](../../tests/bounds/etcd_comes_back_old_to_nobody.sh) asserts both what happens then, and that the machine
+**Test.** A script asserted both what happens then, and that the machine
 learns of its expulsion if etcd keeps its disk.
+
+**Later** it was [mended, at a cost in availability](restored_etcd_revives_expelled_machine.md).

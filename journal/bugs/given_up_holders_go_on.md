@@ -17,7 +17,9 @@ to switch the node off first. That is no fix.
 **Test.** `tests/open/given_up_holders_go_on.sh`.
 
 **How it ended.** The argument above was read again, and holds. The case is [not promised](../../docs/not-promised.md). The script that was
-expected to fail has gone, and [`bounds.given_up_holders_harm_no_survivor`](../../tests/bounds/given_up_holders_harm_no_survivor.sh) asserts what is documented.
+expected to fail has gone, and another asserted what is documented.
 
 **A second look,** by a tester who wrote neither. The argument holds. The script did not look at the status of the two holders' put and fence, so it
 could have passed without a write. It now demands that both succeed.
+
+**Later** it was [mended for writes](given_up_holders_confirm_lost_writes.md).

@@ -23,7 +23,7 @@ So give that etcd passwords or certificates, or leave out `--etcd`.
 
 **Test.** `EtcdLog.IsPutBackIfAStrangerDeletesIt`, `IsPutBackIfAStrangerSpoilsSingleBatchesWhileAllWrite`, `TakesNoEventFromAStranger` and
 `Machines.OutliveAStrangerWhoDeletesOneBatchOfTheirLog` for the fixes.
-[`open.stranger_deletes_log_in_etcd`](../../tests/open/stranger_deletes_log_in_etcd.sh), which is expected to fail, for the compaction.
+`stories.stranger_deletes_log_in_etcd` for the compaction, which was [mended later](folder_back_empty_ends_job.md).
 
 **Cost.** One more write at the end of a job. Deleting its keys is no longer a way to end one. After a deletion, failovers wait for 3 s.
 

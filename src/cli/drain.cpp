@@ -15,6 +15,7 @@ namespace {
 using inspect::DrainOrder;
 using inspect::Snapshot;
 
+constexpr Duration kTimeToGiveUp = 75s;  // A last holder takes twice FERRY_EXPEL.
 constexpr Duration kPatience = 30s;  // Without any sign of progress.
 
 struct Options {
@@ -62,10 +63,13 @@ int give_up(Observer& observer, const Snapshot& job, std::uint32_t node) {
     throw std::runtime_error(fmt::format("node {} has not gone: its agent is still there", node));
   observer.order({node, DrainOrder::give_up, healthy_node(job)}, job);
   // The job may end at once, for the memory that it has lost.
-  for (const Instant until = Clock::now() + kPatience; Clock::now() < until; std::this_thread::sleep_for(200ms))
+  for (const Instant until = Clock::now() + kTimeToGiveUp; Clock::now() < until; std::this_thread::sleep_for(200ms))
     if (const std::optional<Snapshot> now = observer.look(); !now || has_failed(*now))
       return fmt::print("node {} has been given up\n", node), 0;
-  throw std::runtime_error(fmt::format("node {} has not been given up: it answers, or the view store is down", node));
+  throw std::runtime_error(
+      fmt::format("node {} has not been given up: it answers, or the view store is down, or it has a last copy and has "
+                  "not been silent for twice FERRY_EXPEL; the order stands while it is silent",
+                  node));
 }
 
 int drain(Options& options) {
@@ -111,7 +115,7 @@ Action define_drain(CLI::App& command) {
   // copies, or the others may all be on one machine. Use it if the node is failing, and a part is better than nothing.
   command.add_flag("--force", options->force, "Move what can be moved, even if that may not be all");
   // Ends a wait that has no other end, so there is no gain to measure. It is off because it gives up memory, and
-  // holders that were only cut off go on answering their own ranks. Use it only once the node is switched off for good.
+  // holders that were only cut off still answer their own gets. Use it only once the node is switched off for good.
   // See journal/bugs/last_holders_lose_power.md and journal/bugs/given_up_holders_go_on.md.
   command.add_flag("--gone", options->gone, "The node is switched off for good: give it up, even with the last copies")
       ->excludes("--undo");

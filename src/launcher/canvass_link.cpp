@@ -31,6 +31,13 @@ Trust CanvassLink::trust() {
                 canvass_.on_comparison(has_lost);
                 poll();
                 return canvass_.may_act();
+              },
+          .fate_of_run =
+              [this] {
+                const std::lock_guard lock(mutex_);
+                canvass_.on_removal();
+                poll();
+                return canvass_.fate();
               }};
 }
 

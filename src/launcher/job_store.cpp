@@ -67,6 +67,7 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, const MeetingTe
     gate_ = gate.get();
     return gate;
   });
+  asked_at_ = answered_at_ = present_at_ = Clock::now();
   if (canvass_) canvass_thread_ = std::jthread(std::bind_front(&CanvassLink::run, &*canvass_));
   if (!plan.rejoin) take_place(0);
 }
@@ -170,6 +171,7 @@ void JobStore::seek_log(bool has_left_folder) {
   if (is_in_folder_ || std::max<int>(unanswered_, stalls_) <= kQuestionsBeforeALook) return;
   const OwnStore::Clue clue = own_->look_for_log();
   if (clue.keeper) keeper_ = *clue.keeper;
+  if (has_folder_failed_ && !is_keeper_there_) use_folder_at_ = {};
   if (may_use_folder_ && Clock::now() >= use_folder_at_ && (clue.is_in_folder || (!own_->etcd() && received_ > 0)))
     go_on_in(std::bind_front(&JobStore::open_folder, this, false));
   else if (clue.keeper)
@@ -192,7 +194,7 @@ void JobStore::announce(Intent intent) {
 }
 
 void JobStore::tell_of_machine(const View& view) {
-  const std::uint32_t votes = !own_ ? 0 : has_only_copy_ && own_->has_vote() ? 1 : own_->votes();
+  const std::uint32_t votes = own_ ? own_->votes() : 0;
   if (plaque_) plaque_->show({plan_.machine, plan_.zone, votes > 0 && own_->has_vote(), votes});
   if (plan_.machine != 0 || plan_.rejoin || !view.started() || std::exchange(has_judged_zones_, true)) return;
   if (const std::string doubt = doubt_about_zones(view); !doubt.empty()) spdlog::warn("{}", doubt);
@@ -203,6 +205,7 @@ void JobStore::tend_etcd(const View& view) {
   tell_of_machine(view);
   gate_->tend(view, own_ && own_->etcd());
   if (!own_ || !own_->etcd() || is_given_up_ || !has_place_) return;
+  own_->let_trial_make_folder(absence() == 0s);
   own_->tend_etcd(roster_, view, tethers_, std::exchange(may_retire_, false));
   if (const std::optional<Event> word = own_->vouch(*gate_, roster_, view)) append(*word);
   if (intent_ == Intent::leaves && own_->is_vote_needed()) announce(Intent::leaves_with_a_vote);
@@ -236,8 +239,8 @@ void JobStore::offer_to_keep(const View& view) {
     return;
   if (view.over() || !roster_.stays(plan_.machine, view) || !own_->should_move(roster_, view)) return;
   offer_ = {.kind = EventKind::log_moves, .epoch = moves() + 1, .endpoint = endpoint(), .machine = plan_.machine};
+  offer_.status = may_use_folder_ ? 0 : kLogIsExposed;
   offer_.incarnation = load<Incarnation>(random_nonce().data());  // Unlike that of an earlier launcher here.
-  offered_at_ = Clock::now();
   append(offer_);
 }
 
@@ -272,19 +275,33 @@ std::unique_ptr<EventLog> JobStore::connect_to_keeper(EventLog::Listener listene
   return connect_to_log(keeper_, Secret(secret_, plan_.job, plan_.encrypts()), std::move(listener), received_);
 }
 
+// The usual wait for a silent keeper is none, or the crash of that keeper would always need the answers of others.
+Duration JobStore::absence() const {
+  if (received_ == 0) return {};
+  const Duration usual_wait =
+      std::min<int>(unanswered_ + 2, 2 * (kQuestionsBeforeALook + 1)) * (kAskEvery + kAskEvery / 4);
+  return std::max<Duration>(Clock::now() - std::max(present_at_, trusted_folder_at_.load()) - usual_wait, 0s);
+}
+
 std::unique_ptr<EventLog> JobStore::open_folder(bool is_keeper, EventLog::Listener listener) {
   is_in_folder_ = true;
-  has_folder_failed_ = has_only_copy_ = false;
+  has_folder_failed_ = false;
   FolderLogOptions options{.folder = own_->log_folder(), .known = received_, .digest = digest_, .is_keeper = is_keeper};
   if (!past_.empty() && MovableLog::is_move(past_.back(), 0)) options.past = past_;
-  if (offer_.epoch > 0) options.sure_at = offered_at_;
+  options.sure_at = Clock::now() - absence();
   if (!is_keeper) options.look_every = std::max<Duration>(options.look_every, kLookPerMachine * plan_.machines);
   options.slow_look = plan_.settings.lease / 4;
   options.look_every = std::min(options.look_every, options.slow_look);
   options.history = history_;
   options.trust = canvass_->trust();
+  options.trust.may_act = [this, may_act = options.trust.may_act](bool has_lost) {
+    const bool may = may_act(has_lost);
+    if (may && !has_lost) trusted_folder_at_ = Clock::now();
+    return may;
+  };
   options.is_keeper_there = [this] { return is_keeper_there_.load(); };
-  options.on_move_to_memory = [this] { has_only_copy_ = true, wakeup_.signal(); };
+  options.find_folder = [this] { own_->find_folder(); };
+  options.make_folder = [this] { own_->make_folder(); };
   options.on_end = [this](FolderLogOptions::End end) {
     const std::lock_guard lock(mutex_);
     has_folder_failed_ = end == FolderLogOptions::End::failing;
@@ -310,9 +327,11 @@ bool JobStore::is_needed_by_others(const View& view) const {
 
 // Questions are counted, and not time, so that a launcher that has been paused does not blame the store.
 // Keepers that answer nothing may only be cut off, so a machine that `holds_data` waits for them without limit. So it
-// does for a folder that hangs or fails.
+// does for a folder that hangs or fails. Without --survive, a crash must end the job, so there is a limit.
 bool JobStore::is_lost(bool holds_data, bool is_over) {
   if (!(own_ || (etcd_ && is_over)) || is_given_up_ || Clock::now() - asked_at_ < kAskEvery) return false;
+  // One answer may have waited in a socket while this launcher was paused, so only the next makes it count.
+  if (unanswered_ == 0) present_at_ = std::exchange(answered_at_, asked_at_);
   asked_at_ = Clock::now();
   stalls_ = own_ && !own_->etcd() && log_->is_stalled() ? stalls_ + 1 : 0;
   // Only the last questions come with calls, which wait in a queue at a keeper that is paused.
@@ -326,7 +345,7 @@ bool JobStore::is_lost(bool holds_data, bool is_over) {
     const OwnStore::Fate fate = own_->fate_of_keepers(roster_, tethers_);
     is_calling_keepers_ = true;
     if (fate == paused) unanswered_ = 0;
-    const bool waits_on = holds_data && (fate == unreachable || has_folder_failed_);
+    const bool waits_on = holds_data && plan_.survive && (fate == unreachable || has_folder_failed_);
     if (waits_on && unanswered_ == most_for(fate))
       spdlog::warn("the job's log has long been out of reach; this machine waits for it, until you end its launcher");
     is_given_up_ = has_called && !waits_on && unanswered_ > most_for(fate);

@@ -74,6 +74,7 @@ class JobStore {
   void tell_of_machine(const View& view);
   void go_on_in(const LogFactory& next);
   void seek_log(bool has_left_folder);
+  Duration absence() const;  // From the log.
   // These three are for when no other store runs.
   std::unique_ptr<EventLog> connect_to_keeper(EventLog::Listener listener);
   std::unique_ptr<EventLog> open_folder(bool is_keeper, EventLog::Listener listener);
@@ -103,7 +104,7 @@ class JobStore {
   std::atomic<std::uint64_t> received_ = 0;  // Events.
   LogDigest digest_{};                       // Of those. It is read only while no store runs.
   std::vector<Event> history_;               // Those themselves, for the folder. Likewise.
-  Instant offered_at_, use_folder_at_;
+  Instant use_folder_at_;
   std::vector<Event> past_;  // What the job's own etcd has had.
   Endpoint keeper_;          // The last single one that this launcher knows of.
   bool may_use_folder_ = false, is_in_folder_ = false;
@@ -111,11 +112,12 @@ class JobStore {
   std::atomic<bool> is_keeper_there_ = false;    // Another machine's launcher, which is not known to have ended.
   std::atomic<bool> has_folder_failed_ = false;  // At its last use. It may still have the log.
   std::atomic<bool> has_forked_ = false;         // Then the job must end for those who sleep, too.
-  std::atomic<bool> has_only_copy_ = false;      // It keeps the log, and has had to give up the folder.
   bool is_calling_keepers_ = false;
   std::deque<Event> unlanded_;
   bool is_given_up_ = false, is_removed_ = false, has_told_of_wait_ = false;
-  Instant asked_at_;
+  // When it asked its last question, the last that was answered, and the one before that.
+  Instant asked_at_, answered_at_, present_at_;
+  std::atomic<Instant> trusted_folder_at_;
   std::atomic<int> unanswered_ = 0;  // Questions to the log since its last answer.
   int stalls_ = 0;                   // Questions since it last took an event from here, while some were waiting.
 

@@ -138,6 +138,7 @@ OwnStore::OwnStore(const Plan& plan, std::uint32_t address, const std::string& s
 
 // The certificate is copied to this machine, so that a shared folder that hangs does not stop the job.
 void OwnStore::take_up(const Json& decision, const std::string& scratch) {
+  call_ = place_->read_decision(meeting_.run());
   secret_ = decision.at("secret");
   keepers_ = decision.at("keepers").get<std::vector<Keeper>>();
   moves_ = decision.value("moves", 0);
@@ -151,6 +152,17 @@ void OwnStore::take_up(const Json& decision, const std::string& scratch) {
   etcd_->spares = spares_.size();
   for (const auto& some : {keepers_, spares_})
     for (const Keeper& keeper : some) etcd_->urls.push_back(etcd_url(keeper, keeper.port));
+}
+
+void OwnStore::make_folder() try {
+  std::unique_lock lock(call_mutex_);
+  const std::optional<MeetingPlace::Call> call = call_;
+  lock.unlock();
+  find_folder();
+  mkdir(log_folder().c_str(), S_IRWXU);
+  if (call && meeting_.decision().is_null()) place_->write_call(*call);
+} catch (const std::runtime_error& error) {
+  spdlog::debug("{}", error.what());
 }
 
 Endpoint OwnStore::embedded() const { return {interface_address(keepers_.front().address), keepers_.front().port}; }
@@ -191,6 +203,7 @@ OwnStore::Fate OwnStore::fate_of_keepers(const Roster& roster, const LauncherTet
 }
 
 OwnStore::Sight OwnStore::look_in_folder(bool has_member_ended) const {
+  find_folder();
   const std::string folder = place_->path_of(meeting_.run()), mark = ".ended-";
   const std::string own_mark = fmt::format("{}/{}{}", folder, mark, plan_.machine);
   if (has_member_ended)
@@ -230,8 +243,8 @@ std::vector<Candidate> OwnStore::candidates(const Roster& roster, const View& vi
 // Once a repair has finished, the memory could outlive another crash. So the log moves as soon as the failover begins.
 // A member whose files have been removed ends itself within 30 s, and what has removed them may do so on every machine.
 bool OwnStore::should_move(const Roster& roster, const View& view) const {
-  const bool is_failing_over = awaited_since_ != kNever;
-  return (etcd_ && is_folder_safer_ == true && (is_failing_over || membership_->lacks_slack() || is_removed(key_))) ||
+  const bool holds_up_fences = awaited_since_ != kNever || view.is_log_exposed();
+  return (etcd_ && is_folder_safer_ == true && (holds_up_fences || membership_->lacks_slack() || is_removed(key_))) ||
          are_keepers_leaving(roster, view);
 }
 
@@ -256,14 +269,27 @@ std::optional<Event> OwnStore::vouch(const RepairGate& gate, const Roster& roste
   if (std::exchange(failovers_, gate.failovers()) != gate.failovers())
     failed_over_at_ = now, awaited_since_ = std::min(awaited_since_, now);
   if (!gate.awaits_word()) awaited_since_ = kNever;
-  if (awaited_since_ == kNever) return {};
+  const bool is_awaited = awaited_since_ != kNever;
+  if (!is_awaited && (now - vouched_at_ < kLookEvery || view.over())) return {};
 
   // A machine that is failed over has been silent for most of a lease, so no new calls are needed as a rule.
-  const bool is_safe = membership_->has_slack_since(failed_over_at_ - view.rules().lease / 2) && !is_removed(key_);
+  const Instant since = std::max(failed_over_at_ - view.rules().lease / 2, now - kLookEvery);
+  const bool is_safe = membership_->has_slack_since(since) && !is_removed(key_);
   const Duration patience = uses_folder_ && is_folder_safer_ != false ? kLeasesToMove * plan_.settings.lease : 0s;
-  if (!is_safe && doubted_since_ > now - patience && roster.has_anybody_staying(view)) return {};
+  const bool is_hopeless = doubted_since_ <= now - patience || !roster.has_anybody_staying(view);
+  const bool is_news = is_safe ? may_end_exposure(roster, view) : !view.is_log_exposed() && membership_->lacks_slack();
+  if (!(is_awaited || is_news) || !(is_safe || is_hopeless)) return {};
   awaited_since_ = kNever;
-  return Event{.kind = EventKind::vouch, .epoch = failovers_, .machine = plan_.machine};
+  vouched_at_ = now;
+  return Event{
+      .kind = EventKind::vouch, .epoch = failovers_, .status = is_safe ? 0 : kLogIsExposed, .machine = plan_.machine};
+}
+
+// That is left to the member which has found it, or two that hear different machines would contradict each other for
+// ever.
+bool OwnStore::may_end_exposure(const Roster& roster, const View& view) const {
+  const std::optional<std::uint32_t> finder = view.log_exposed_by();
+  return finder && (finder == plan_.machine || !roster.is_live(*finder, view) || roster.seat(*finder) != Seat::member);
 }
 
 std::uint32_t OwnStore::votes() const {
@@ -280,12 +306,13 @@ void OwnStore::on_move(const Event& move, bool is_keeper) {
   moves_ = move.epoch;
   moves_found_ = 0;  // The log is now followed to that keeper, which may have gone too.
   is_keeper_ = is_keeper;
+  const Json decision = {{"secret", secret_}, {"keepers", keepers_}, {"moves", moves_}, {"uses_folder", uses_folder_}};
+  if (const std::lock_guard lock(call_mutex_); call_) call_->decision = decision;
   if (!is_keeper_) return;
   if (uses_folder_)
     spdlog::warn("this job now relies on {}, where {} has taken over its log", *plan_.meet_in, names_of(keepers_));
   else
     spdlog::warn("from now on this job cannot outlive {}, which has taken over its log", names_of(keepers_));
-  const Json decision = {{"secret", secret_}, {"keepers", keepers_}, {"moves", moves_}, {"uses_folder", uses_folder_}};
   note_ = in_background([this, decision] {
     try {
       meeting_.revise(decision);
@@ -306,11 +333,14 @@ void OwnStore::tend_etcd(const Roster& roster, const View& view, const LauncherT
   membership_->tend(candidates(roster, view), tethers, spans_zones(view), may_retire);
   if (trial_.valid() && trial_.wait_for(0s) == std::future_status::ready) is_folder_safer_ = trial_.get();
   const bool is_in_doubt = membership_->lacks_slack() || membership_->may_lack_slack() || is_removed(key_) ||
-                           awaited_since_ < Clock::now() - kLongestStepIn;
+                           view.is_log_exposed() || awaited_since_ < Clock::now() - kLongestStepIn;
   if (!is_in_doubt) doubted_since_ = kNever, is_folder_safer_.reset();
   if (uses_folder_ && is_in_doubt && !trial_.valid() && Clock::now() - tried_at_ >= kLookEvery) {
     tried_at_ = Clock::now();
-    trial_ = in_background(std::bind_front(can_still_keep_log_in, log_folder()));
+    trial_ = in_background([this, makes_folder = may_make_folder_] {
+      makes_folder ? make_folder() : find_folder();
+      return can_still_keep_log_in(log_folder());
+    });
   }
 }
 

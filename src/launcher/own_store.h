@@ -6,6 +6,7 @@
 #pragma once
 
 #include <future>
+#include <mutex>
 
 #include "base/job/endpoint.h"
 #include "core/view/view.h"
@@ -34,6 +35,10 @@ class OwnStore {
   std::uint32_t noted_moves() const;  // One less, while this machine is still noting the last in the folder.
   // Where a single keeper writes the log. Empty if it has it only in memory.
   std::string log_folder() const { return uses_folder_ ? place_->path_of(meeting_.run()) : ""; }
+  // These are for a folder that has come back empty. Any thread may call the first two, which may hang with it.
+  void find_folder() const { place_->reopen(); }
+  void make_folder();
+  void let_trial_make_folder(bool may) { may_make_folder_ = may; }  // Only while the job is known to run.
   bool was_keeper() const { return plan_.rejoin && !etcd_ && keepers_.front().machine == plan_.machine; }
   bool has_missed_move() const { return has_missed_move_; }  // It rejoins, and finds no keeper of the folder.
   std::vector<Keeper> keepers(const Roster& roster) const;   // As they are now.
@@ -55,8 +60,8 @@ class OwnStore {
 
   // Whether etcd could not outlive another crash, or a single keeper is leaving.
   bool should_move(const Roster& roster, const View& view) const;
-  // Asked again and again. A member lets repairs end if etcd could outlive another crash, or if no safer store can be
-  // had.
+  // Asked again and again. A member says whether etcd could outlive another crash, which lets repairs end. It says no
+  // only if no safer store can be had.
   std::optional<Event> vouch(const RepairGate& gate, const Roster& roster, const View& view);
   void on_move(const Event& move, bool is_keeper);
   // Called again and again: a spare steps in for a missing member, and a machine that `may_retire` withdraws its own.
@@ -82,25 +87,28 @@ class OwnStore {
   };
   Sight look_in_folder(bool has_member_ended) const;  // In a thread.
   bool are_keepers_leaving(const Roster& roster, const View& view) const;
+  bool may_end_exposure(const Roster& roster, const View& view) const;
   void take_up(const nlohmann::json& decision, const std::string& scratch);
 
   const Plan& plan_;
   const std::unique_ptr<MeetingPlace> place_;
   Meeting meeting_;
+  std::mutex call_mutex_;
+  std::optional<MeetingPlace::Call> call_;  // With the latest decision.
   std::string secret_;
   std::vector<Keeper> keepers_, spares_;  // As they were at the start, or since the last move.
   Fd port_, scratch_lock_, certificate_, key_;
   std::optional<EtcdAccess> etcd_;
   std::optional<Membership> membership_;
   bool is_keeper_ = false;  // Of the embedded store.
-  bool uses_folder_ = false, has_missed_move_ = false;
+  bool uses_folder_ = false, has_missed_move_ = false, may_make_folder_ = false;
   std::uint32_t moves_ = 0;
   std::future<void> note_;  // These three use threads, because a shared folder may hang.
   std::future<Sight> look_;
   std::set<std::uint32_t> ended_members_;  // Their machines, as of the last look.
   std::future<bool> trial_;                // Of the folder, which may be on the machine that etcd misses.
   std::optional<bool> is_folder_safer_;    // What that has shown, while etcd is in doubt.
-  Instant looked_at_, tried_at_, doubted_since_ = kNever;
+  Instant looked_at_, tried_at_, vouched_at_, doubted_since_ = kNever;
   std::uint32_t failovers_ = 0;  // As RepairGate counts them.
   // When this machine saw the last of them, and the first for which neither it nor another has vouched.
   Instant failed_over_at_, awaited_since_ = kNever;

@@ -1,6 +1,7 @@
 // Fences after a failover wait for the end of a repair, and then promise that another crash loses nothing. That must
 // hold for the log too. So while it is in the job's own etcd, a repair ends only once some member has vouched for the
 // log, in the log, after the failover that began it. Until then the agents' events stop here, on every machine alike.
+// If it can only say that the log is exposed, the repair ends too, and fences give FERRY_ERR_UNPROTECTED.
 #pragma once
 
 #include <map>

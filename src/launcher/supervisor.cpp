@@ -189,6 +189,12 @@ void Supervisor::on_event(const Event& event) {
     case EventKind::admit:
       on_admission();
       break;
+    case EventKind::vouch:
+      if (event.machine == plan_.machine && view_.is_log_exposed())
+        spdlog::warn(
+            "one more crash could end the job's etcd, and its folder does not take the log; until one of them "
+            "recovers, fences give FERRY_ERR_UNPROTECTED");
+      break;
     case EventKind::deal:
       if (plan_.is_here(event.author))
         spdlog::info("for the speed of its link, node {} leaves {}% of its mirrors to others", raw(event.author),

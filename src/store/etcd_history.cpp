@@ -91,15 +91,15 @@ EtcdHistory::Finding EtcdHistory::compare(EtcdClient::Listing& news) {
   return Finding::intact;
 }
 
-// A job that has ended must stay so. The head is put back here only if the store shows that it never had the log.
+// A job that has ended must stay so. The log is merely lacking only if the store shows that it never had it.
 EtcdHistory::Finding EtcdHistory::without_head(std::int64_t store_revision) {
+  batches_left_.reset();
   try {
     if (store_revision >= revision_ && etcd_.had_keys(run_.log(), revision_)) return Finding::ending;
   } catch (const EtcdError& error) {
     if (error.kind != EtcdError::Kind::compacted) throw;
     return Finding::removed;
   }
-  batches_left_.reset();
   return Finding::lacking;
 }
 
@@ -128,7 +128,8 @@ void EtcdHistory::put_back_notes() {
 void EtcdHistory::put_back() {
   if (!batches_left_) return create_with_lease(run_.head());
   if (is_disordered_) return void(etcd_.erase_all(run_.log(), run_.head(), compared_head_.revision));
-  put_back_notes();
+  // An old disk may have those of an earlier run.
+  for (const auto& [key, value] : run_.notes) etcd_.put(key, value, run_.lease);
   for (std::size_t i = *batches_left_; i < batches_.size(); ++i) {
     const std::string after = i == 0 ? run_.head() : batches_[i - 1].key;
     if (!etcd_.create(batches_[i].key, batches_[i].value, run_.lease, after, run_.head())) return;

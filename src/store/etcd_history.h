@@ -23,7 +23,7 @@ class EtcdHistory {
     intact,   // The store has all of this history, and perhaps more.
     lacking,  // It has lost some, or a stranger has spoilt them.
     ending,   // The run's keys have been deleted, and a watch can still show its last events.
-    removed,  // They have been deleted, and those are gone.
+    removed,  // They are missing, and the store has forgotten why.
     forked,   // The store had lost some, and has gone on without them.
   };
   struct Tip {

@@ -137,10 +137,19 @@ class EtcdLog final : public EventLog {
     EtcdClient::Listing news;
     const std::int64_t known = history_.revision();
     const Finding finding = history_.compare(news);
-    if (std::exchange(may_have_restarted_, false) || has_lost_watch() || is_long_away())
+    if (std::exchange(may_have_restarted_, false) || has_lost_watch() || is_long_away()) {
+      options_.trust.on_contact(Clock::now() - in_step_at_);
       options_.trust.on_contact(Duration::max());
+    }
+    in_step_at_ = Clock::now();
     last_contact_ = Clock::now();
     if (finding != Finding::intact || news.revision < known || !etcd_.is_watching()) forget_store();
+    if (finding == Finding::removed) {
+      const RunFate fate = options_.trust.fate_of_run();
+      removed_ = fate == RunFate::ended;
+      next_comparison_ = Clock::now() + kPause;
+      return fate == RunFate::goes_on ? history_.put_back() : void();
+    }
     const bool has_lost = finding == Finding::lacking || finding == Finding::forked;
     if (!std::exchange(has_lost_, has_lost) && finding == Finding::lacking)
       logger_->warn("etcd has lost part of the job's log; putting it back");
@@ -151,7 +160,7 @@ class EtcdLog final : public EventLog {
           "etcd has lost part of the job's log, and other machines have gone on without that; ending the job");
       end_run(etcd_, run_);
     }
-    removed_ |= finding == Finding::removed || finding == Finding::forked;
+    removed_ |= finding == Finding::forked;
     if (finding == Finding::ending) await_end(kLongestLag);
     is_in_doubt_ = false;
     if (finding != Finding::intact) return;
@@ -257,6 +266,7 @@ class EtcdLog final : public EventLog {
       if (questions_.empty()) questions_.swap(questions);  // A later question's answer says all that theirs would.
       throw;
     }
+    if (is_in_step()) in_step_at_ = Clock::now();
     last_contact_ = Clock::now();
     if (std::exchange(warned_, false)) logger_->warn("etcd answers again");
   }
@@ -311,6 +321,7 @@ class EtcdLog final : public EventLog {
   bool is_batch_sent_ = false, has_batch_landed_ = false;
   std::deque<Reading> readings_;
   Instant last_read_, next_watch_, next_comparison_, last_contact_ = Clock::now();
+  Instant in_step_at_ = last_contact_;  // An absence counts from then.
   Instant next_probe_, next_send_, refused_since_ = kNever;
   bool warned_of_refusal_ = false, warned_of_tampering_ = false;
 

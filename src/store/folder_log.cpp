@@ -14,8 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 using End = FolderLogOptions::End;
 
-// A job cannot do without its keeper, end and remove its folder, in less than this.
-constexpr Duration kShortAbsence = 2s;
+constexpr Duration kShortAbsence = 2s;  // Nobody both adds a file and purges it in less than this.
 constexpr int kSlowLooksToAsk = 12;
 constexpr std::size_t kMostQuestions = 64;
 constexpr std::size_t kMostLinksAtOnce = 32;  // Each costs every reader some calls, so more events go into one file.
@@ -39,8 +38,6 @@ class FolderLog final : public EventLog {
   }
 
  private:
-  enum class Place { folder, memory, nowhere };
-
   void run(std::stop_token stop) {
     stop_ = stop;
     std::vector<Instant> questions;
@@ -51,22 +48,17 @@ class FolderLog final : public EventLog {
         if (questions.size() > kMostQuestions) questions.clear();
         std::ranges::copy(std::exchange(asked_, {}), std::back_inserter(questions));
       }
-      bool is_current =
-          place_ == Place::folder && catch_up() && is_trusted(false) && (write_all() || may_refuse_everybody());
-      if (place_ == Place::memory) is_current = is_closed_ || close_old_log();
-      if (is_current && place_ == Place::memory && !unwritten_.empty())
-        listener_.on_events(std::exchange(unwritten_, {}));
-      if (is_current)
+      if (catch_up() && is_trusted(false) && (write_all() || may_refuse_everybody()))
         for (Instant asked : std::exchange(questions, {})) listener_.on_confirmed(asked);
       std::unique_lock lock(mutex_);
       changed_.wait_for(lock, stop, options_.look_every, [&] { return !appended_.empty() || !asked_.empty(); });
-    } while (!stop.stop_requested() && place_ != Place::nowhere);
+    } while (!stop.stop_requested() && !has_ended_);
   }
 
   // Returns whether it has reached the end of the log.
   bool catch_up() {
     const Instant began = look_began_ = Clock::now();
-    if (const int error = files_.refresh()) return error == ENOENT ? on_removal() : on_trouble(error);
+    if (const int error = refresh()) return error == ENOENT ? on_removal() : on_trouble(error);
     // Over a longer time, files may have been both added and removed. A gap must not pass for the end.
     std::set<std::uint64_t> places;
     if (!last_ || began - sure_at_ >= kShortAbsence)
@@ -82,11 +74,17 @@ class FolderLog final : public EventLog {
     return true;
   }
 
+  int refresh() const {
+    if (files_.refresh() == 0) return 0;
+    options_.find_folder();
+    return files_.refresh();
+  }
+
   // After a call to the folder, which may have hung, and before what it gave is used.
   void note_contact() {
     const Instant now = Clock::now();
-    options_.trust.on_contact(contact_at_ ? now - *contact_at_ : Duration::max());
-    contact_at_ = now;
+    options_.trust.on_contact(now - std::exchange(contact_at_, now));
+    if (!std::exchange(has_had_contact_, true)) options_.trust.on_contact(Duration::max());
   }
 
   // Whether the other machines have heard what this one knows, and none knows more.
@@ -114,7 +112,7 @@ class FolderLog final : public EventLog {
     if (places.contains(next_) || (next_ == 0 && options_.is_keeper)) return true;
     if (places.lower_bound(next_) == places.begin()) return on_loss();
     if (error != 0) return on_trouble(error);
-    return batch.is_closing() || batch.end() == next_ ? take(batch) : on_loss();
+    return batch.end() == next_ ? take(batch) : on_loss();
   }
 
   // The last batch that begins among the known events. It stays as it is if there is none.
@@ -139,12 +137,22 @@ class FolderLog final : public EventLog {
     std::set<std::uint64_t> places;
     if (const int error = files_.list(places)) return error == ENOENT ? on_removal() : on_trouble(error);
     LogBatch left;
-    if (const int error = read_before_next(places, left))
-      return error == ENOENT || error == EBADMSG ? on_removal() : on_trouble(error);
-    if (left.is_closing() && places.contains(left.place)) return on_removal();
+    const int error = read_before_next(places, left);
+    if (error == EBADMSG && history_.size() == next_) return mend(left.place);
+    if (error != 0) return error != ENOENT && on_trouble(error);
     if (left.end() < next_ || next_ == 0) return put_back(left);
     take(left);
     return false;
+  }
+
+  LogBatch history_from(std::uint64_t place) const {
+    return {place, {history_.begin() + std::ptrdiff_t(place), history_.end()}, digest_};
+  }
+
+  bool mend(std::uint64_t place) {
+    if (!has_told_of_loss()) return false;
+    const int error = files_.mend(history_from(place));
+    return error != 0 && on_trouble(error);
   }
 
   // `left` is the last batch that the folder still has.
@@ -153,10 +161,7 @@ class FolderLog final : public EventLog {
     if (extended({}, std::span(history_).first(left.end())) != left.digest) return on_fork();
     if (const int error = files_.find_call()) return error == ENOENT ? on_removal() : on_trouble(error);
     if (!has_told_of_loss()) return false;
-    const LogBatch lost{left.end(),
-                        {history_.begin() + left.end(), history_.end()},
-                        digest_,
-                        options_.is_keeper && !has_other_writers_};
+    const LogBatch lost = history_from(left.end());
     const int error = attend([&] { return files_.add(lost); });
     if (error == 0) {
       sync_names();
@@ -169,17 +174,14 @@ class FolderLog final : public EventLog {
   }
 
   bool is_away() const { return Clock::now() - sure_at_ >= kShortAbsence; }
-  // The keeper's memory has the whole log only if nobody else can have added to it.
-  bool is_keeper_in_doubt() const { return has_other_writers_ || (options_.is_keeper && is_away()); }
 
   // Returns whether it has not fallen behind meanwhile.
   bool write_all() {
     if (unwritten_.empty()) return true;
-    has_other_writers_ |= !options_.is_keeper;
     const std::vector<LogBatch> added = add_unwritten();
     if (!added.empty()) sync_names();
     for (const LogBatch& batch : added) {
-      if (place_ != Place::folder || batch.place != next_ || !check_last()) return false;
+      if (has_ended_ || batch.place != next_ || !check_last()) return false;
       unwritten_.erase(unwritten_.begin(), unwritten_.begin() + std::ssize(batch.events));
       refused_at_.reset();
       if (!take(batch)) return false;
@@ -189,13 +191,13 @@ class FolderLog final : public EventLog {
 
   // Returns the batches that have got their places.
   std::vector<LogBatch> add_unwritten() {
-    const bool uses_links = are_writes_slow_ && unwritten_.size() <= kMostLinksAtOnce * LogFiles::kEventsInLink;
+    const bool uses_links = prefers_links_ && unwritten_.size() <= kMostLinksAtOnce * LogFiles::kEventsInLink;
     const std::size_t most = uses_links ? LogFiles::kEventsInLink : unwritten_.size();
     std::vector<LogBatch> added;
     LogBatch batch{next_, {}, digest_};
     for (std::span<const Event> rest = unwritten_; !rest.empty(); rest = rest.subspan(batch.events.size())) {
       const std::span events = rest.first(std::min(most, rest.size()));
-      batch = {batch.end(), {events.begin(), events.end()}, extended(batch.digest, events), options_.is_keeper};
+      batch = {batch.end(), {events.begin(), events.end()}, extended(batch.digest, events)};
       const auto add = [&] { return uses_links ? files_.add_as_link(batch) : files_.add(batch); };
       if (!(added.empty() || check_last()) || !is_put(batch, attend(add))) break;
       added.push_back(batch);
@@ -213,18 +215,17 @@ class FolderLog final : public EventLog {
     std::future<int> error = std::async(std::launch::async | std::launch::deferred, write);
     while (error.wait_for(options_.look_every) == std::future_status::timeout)
       if (files_.refresh() == 0) note_contact();
-    are_writes_slow_ |= Clock::now() - began >= options_.slow_look;
+    prefers_links_ |= Clock::now() - began >= options_.slow_look;
     return error.get();
   }
 
   // Then reading goes on as usual, or a machine with something to append would seem to have lost the log alone.
-  bool may_refuse_everybody() const { return place_ == Place::folder && refused_at_ == next_; }
+  bool may_refuse_everybody() const { return !has_ended_ && refused_at_ == next_; }
 
   // Whatever is at that place after a failure, the next look finds it.
   bool is_put(const LogBatch& batch, int error) {
     if (error == 0) return true;
-    const bool is_full = error == ENOSPC || error == EDQUOT || error == EFBIG;
-    if (options_.is_keeper && is_full && files_.close_at(batch.place) == 0) return false;
+    if (error == EFBIG && !std::exchange(prefers_links_, true)) return false;  // ulimit -f does not bind those.
     if (error == EEXIST) refused_at_.reset();
     if (error == EEXIST || error == ENOENT) return false;
     refused_at_ = refused_at_.value_or(batch.place);
@@ -234,8 +235,6 @@ class FolderLog final : public EventLog {
 
   // The batch reaches at least to next_. Returns whether the log goes on in the folder.
   bool take(const LogBatch& batch) {
-    is_closed_ = batch.is_closing();
-    if (is_closed_) return leave_folder("the folder has refused a write");
     const std::span news = std::span(batch.events).last(batch.end() - next_);
     if (extended(digest_, news) != batch.digest) return on_fork();
     note_contact();
@@ -244,7 +243,6 @@ class FolderLog final : public EventLog {
     digest_ = batch.digest;
     last_ = batch;
     if (news.empty()) return true;
-    has_other_writers_ |= !batch.is_keepers;
     listener_.on_events(news);
     return true;
   }
@@ -252,7 +250,7 @@ class FolderLog final : public EventLog {
   // A keeper may have what cannot be read here.
   bool on_trouble(int error) {
     if (!is_away()) return false;
-    if (!options_.is_keeper && error == EBADMSG) return leave_folder("");
+    if (!options_.is_keeper && error == EBADMSG) return end(End::ask_keeper);
     on_refusal(error);
     return false;
   }
@@ -260,44 +258,27 @@ class FolderLog final : public EventLog {
   void on_refusal(int error) {
     if (!options_.is_keeper && options_.is_keeper_there()) {
       logger_->debug("the folder fails this machine, which turns to the keeper ({})", std::strerror(error));
-      place_ = Place::nowhere;
-      return options_.on_end(End::failing);
+      return void(end(End::failing));
     }
     if (!std::exchange(has_warned_, true))
       logger_->warn("cannot use the job's log in its folder; failovers and the end of the job wait for it ({})",
                     error == EBADMSG ? "a file is damaged or missing" : std::strerror(error));
   }
 
-  bool on_fork() { return has_told_of_loss() && end_with_folder(End::forked); }
+  bool on_fork() { return has_told_of_loss() && end(End::forked); }
 
-  bool on_removal() { return is_keeper_in_doubt() ? end_with_folder() : leave_folder("its folder has been removed"); }
-
-  // The folder may come back, in any older state, and must not be believed then. Returns whether nobody can go on
-  // there.
-  bool close_old_log() {
-    if (const int error = files_.refresh()) return error == ENOENT || on_trouble(error);
-    std::set<std::uint64_t> places;
-    if (const int error = files_.list(places)) return on_trouble(error);
-    LogBatch batch;
-    const int error = places.empty() ? 0 : files_.read(*places.rbegin(), batch);
-    if (error != 0 && error != EBADMSG) return false;
-    if (error == 0 && !places.empty() && batch.is_closing()) return is_closed_ = true;
-    if (error == 0 && !batch.is_keepers && batch.end() > options_.known) return end_with_folder();
-    return is_closed_ = files_.close_at(error == 0 ? batch.end() : batch.place + 1) == 0;
+  // The folder is as the end of the run would have left it.
+  bool on_removal() {
+    if (!options_.is_keeper && (next_ == 0 || history_.size() != next_)) return end(End::ask_keeper);
+    note_contact();
+    const RunFate fate = options_.trust.fate_of_run();
+    if (fate == RunFate::goes_on) options_.make_folder();
+    return fate == RunFate::ended && end(End::removed);
   }
 
-  bool end_with_folder(End end = End::removed) {
-    place_ = Place::nowhere;
-    options_.on_end(end);
-    return false;
-  }
-
-  bool leave_folder(const char* reason) {
-    options_.trust.may_act(false);  // Nothing is to be put back any more.
-    if (!options_.is_keeper) return end_with_folder(End::ask_keeper);
-    place_ = Place::memory;
-    options_.on_move_to_memory();
-    logger_->warn("from now on this job cannot outlive this machine, which keeps its log: {}", reason);
+  bool end(End how) {
+    has_ended_ = true;
+    options_.on_end(how);
     return false;
   }
 
@@ -306,20 +287,18 @@ class FolderLog final : public EventLog {
   const LogFiles files_{options_.folder};
   const std::shared_ptr<spdlog::logger> logger_ = spdlog::default_logger();
 
-  Place place_ = Place::folder;
   std::uint64_t next_ = options_.known;  // The listener has had all events before this place,
   LogDigest digest_ = options_.digest;   // which are these.
   std::vector<Event> history_ = options_.history;
   std::optional<LogBatch> last_;
   std::vector<Event> unwritten_;
   std::optional<std::uint64_t> refused_at_;  // The place where the folder began to refuse those.
-  Instant sure_at_ = options_.sure_at;
-  std::optional<Instant> contact_at_ = options_.is_keeper ? std::optional(sure_at_) : std::nullopt;
+  Instant sure_at_ = options_.sure_at, contact_at_ = sure_at_;
+  bool has_had_contact_ = options_.is_keeper;
   Instant look_began_;
   std::stop_token stop_;
-  bool has_other_writers_ = false;  // Than a keeper.
-  bool are_writes_slow_ = false;
-  bool is_closed_ = false, has_warned_ = false;
+  bool prefers_links_ = false;
+  bool has_ended_ = false, has_warned_ = false;
 
   std::mutex mutex_;
   std::condition_variable_any changed_;

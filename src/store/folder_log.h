@@ -5,9 +5,8 @@
 // of launchers may append side by side. A writer tells nobody of an event before that name is on the disk.
 // Each also has a digest of the log so far, so nobody goes on from a history that is not its own.
 //
-// A folder may come back in an older state. What it has lost is then put back as one batch (store/trust.h).
-//
-// A closing batch is the last. With it a keeper that cannot write says that the log goes on in its memory alone.
+// A folder may come back in an older state, or empty. What it has lost is then put back as one batch (store/trust.h).
+// One that takes no writes is waited for: no event counts that a crash of its writer would take along.
 #pragma once
 
 #include <filesystem>
@@ -27,18 +26,19 @@ struct FolderLogOptions {
   std::vector<Event> past;     // If the log began in another store: all that it had there.
   std::vector<Event> history;  // The known events themselves. Without them nothing is put back.
   bool is_keeper = false;
-  Instant sure_at = Clock::now();  // For a keeper: when nobody can have been doing without it yet.
+  Instant sure_at = Clock::now();  // When nobody can have been doing without this machine yet.
   Duration look_every = 50ms;
   Duration slow_look = 250ms;  // With the rest before it, a longer one may count as an absence.
   Trust trust;
 
   std::function<bool()> is_keeper_there = [] { return false; };  // If not, a folder that fails is waited for.
-  std::function<void()> on_move_to_memory = [] {};               // The keeper has the only copy from then on.
+  std::function<void()> find_folder = [] {};                     // The way to it may have been removed, and made anew.
+  std::function<void()> make_folder = [] {};                     // Anew, with the meeting's call.
 
   enum class End {
     ask_keeper,  // The folder does not have the log. The keeper may.
     failing,     // The folder fails this machine, perhaps only for now. The keeper may do better.
-    removed,     // It has been removed, perhaps with events that not everybody has had.
+    removed,     // The run has ended, perhaps with events that this machine has not had.
     forked,      // It has gone back, and has taken other events in place of those.
   };
   std::function<void(End)> on_end = [](End) {};  // Nothing follows it.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include "base/sys/fd.h"
 #include "base/sys/files.h"
@@ -15,6 +16,11 @@ namespace fs = std::filesystem;
 
 constexpr int kMostTries = 100;
 constexpr std::size_t kLongestBadge = 256;
+
+std::int64_t kind_of_disk(const std::string& path) {
+  struct statfs disk;
+  return statfs(path.c_str(), &disk) == 0 ? disk.f_type : 0;
+}
 
 class FolderPlace final : public MeetingPlace {
  public:
@@ -124,6 +130,15 @@ class FolderPlace final : public MeetingPlace {
       if (fs::remove_all(folder_of(run), error); !error) return;
   }
 
+  // Paths lead through the descriptor, so that keeps its number. A bare mount point is shared with nobody.
+  void reopen() override try {
+    struct stat status;
+    const bool is_removed = fstat(folder_.get(), &status) == 0 ? status.st_nlink == 0 : errno == ESTALE;
+    if (is_removed && kind_of_disk(parent_) == kind_of_disk_) dup3(open_folder().get(), folder_.get(), O_CLOEXEC);
+  } catch (const std::runtime_error&) {
+    return;  // The folder stays missing, and the caller tries again.
+  }
+
   std::string path_of(const std::string& run) const override { return folder_of(run); }
   std::string advice() const override { return " Do all machines share " + parent_ + " (--meet-in)?"; }
 
@@ -196,6 +211,7 @@ class FolderPlace final : public MeetingPlace {
   }
 
   const std::string parent_, path_, prefix_, badge_prefix_;
+  const std::int64_t kind_of_disk_ = kind_of_disk(parent_);
   Fd folder_;
 };
 

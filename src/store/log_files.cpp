@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sodium.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 
@@ -17,13 +18,12 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kPrefix = ".log-";
-constexpr char kClosing[] = ".closing";  // A symbolic link, which no cut file can look like.
+constexpr std::size_t kReservedFiles = 64, kReservedBytes = 8 * KiB;  // In each.
 
 // Follows the events.
 struct Trailer {
   std::uint64_t place;
   LogDigest digest;
-  std::uint64_t is_keepers;
   std::uint64_t checksum;  // Of all before it.
 };
 
@@ -36,7 +36,7 @@ std::vector<std::byte> encode(const LogBatch& batch) {
   const Bytes events = std::as_bytes(std::span(batch.events));
   std::vector<std::byte> bytes(events.size() + sizeof(Trailer));
   std::ranges::copy(events, bytes.begin());
-  Trailer trailer{batch.place, batch.digest, batch.is_keepers, 0};
+  Trailer trailer{batch.place, batch.digest, 0};
   std::memcpy(&bytes[events.size()], &trailer, sizeof trailer);
   trailer.checksum = checksum_of(Bytes(bytes).first(bytes.size() - sizeof trailer.checksum));
   std::memcpy(&bytes[events.size()], &trailer, sizeof trailer);
@@ -50,7 +50,6 @@ int decode(Bytes bytes, LogBatch& batch) {
   const auto trailer = load<Trailer>(&bytes[bytes.size() - sizeof(Trailer)]);
   batch.events = load_all<Event>(bytes.first(bytes.size() - sizeof(Trailer)));
   batch.digest = trailer.digest;
-  batch.is_keepers = trailer.is_keepers;
   return std::ranges::equal(encode(batch), bytes) ? 0 : EBADMSG;
 }
 
@@ -58,7 +57,6 @@ int read_link(const fs::path& path, LogBatch& batch) {
   LinkText text;
   const ssize_t length = readlink(path.c_str(), text.data(), text.size());
   if (length < 0) return errno;
-  if (std::string_view(text.data(), length) == kClosing) return 0;
   std::array<unsigned char, sizeof text> bytes;
   std::size_t size = 0;
   if (sodium_base642bin(bytes.data(), bytes.size(), text.data(), length, nullptr, &size, nullptr, kBase64) != 0)
@@ -92,14 +90,22 @@ int write_link(const LogBatch& batch, const fs::path& path) {
   return symlink(text.data(), path.c_str()) == 0 ? 0 : unless_there(errno, batch, path);
 }
 
-// The contents are on the server's disk before they get the name.
-int write_as(const LogBatch& batch, const fs::path& path, int (*give_name)(const char*, const char*)) {
+// Only the write after a short one says why.
+bool write_whole(const Fd& file, Bytes rest) {
+  for (ssize_t count = 0; !rest.empty(); rest = rest.subspan(count))
+    if ((count = write(file.get(), rest.data(), rest.size())) < 0) return false;
+  return true;
+}
+
+// The contents are on the server's disk before they get the name. They overwrite the file `room`, if one is named.
+int write_as(const LogBatch& batch, const fs::path& path, int (*give_name)(const char*, const char*),
+             const fs::path& room = {}) {
   const fs::path draft = path.parent_path() / (".draft-" + random_name());
-  Fd file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!room.empty() && rename(room.c_str(), draft.c_str()) != 0) return ENOSPC;
+  Fd file(open(draft.c_str(), O_WRONLY | (room.empty() ? O_CREAT | O_EXCL : 0) | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file) return errno;
   const std::vector<std::byte> bytes = encode(batch);
-  errno = ENOSPC;  // That is what a short write means.
-  const bool is_written = write(file.get(), bytes.data(), bytes.size()) == std::ssize(bytes) &&
+  const bool is_written = write_whole(file, bytes) && (room.empty() || ftruncate(file.get(), std::ssize(bytes)) == 0) &&
                           (fsync(file.get()) == 0 || errno == EINVAL) && close(file.release()) == 0;
   const int error = is_written && give_name(draft.c_str(), path.c_str()) == 0 ? 0 : errno;
   unlink(draft.c_str());
@@ -143,7 +149,14 @@ int LogFiles::read(std::uint64_t place, LogBatch& batch) const {
   return read_file(name_of(place), batch);
 }
 
-int LogFiles::add(const LogBatch& batch) const { return write_as(batch, name_of(batch.place), link); }
+// The reserved files are used from the first on, so that one shows whether any are missing.
+int LogFiles::add(const LogBatch& batch) const {
+  int error = write_as(batch, name_of(batch.place), link);
+  if (error == 0 && access(reserved(0).c_str(), F_OK) != 0) reserve_room();
+  for (std::size_t index = 0; index < kReservedFiles && (error == ENOSPC || error == EDQUOT); ++index)
+    error = write_as(batch, name_of(batch.place), link, reserved(index));
+  return error;
+}
 
 int LogFiles::add_as_link(const LogBatch& batch) const {
   const int error = write_link(batch, name_of(batch.place));
@@ -154,17 +167,20 @@ void LogFiles::sync_names() const { fsync(open_folder(folder_).get()); }
 
 int LogFiles::mend(const LogBatch& batch) const { return publish(batch, name_of(batch.place), rename); }
 
-void LogFiles::prepare_closing() const { std::ignore = symlink(kClosing, (folder_ / kClosing).c_str()); }
+fs::path LogFiles::reserved(std::size_t index) const { return folder_ / (".reserve-" + std::to_string(index)); }
 
-int LogFiles::close_at(std::uint64_t place) const {
-  prepare_closing();
-  const fs::path closing = folder_ / kClosing, name = name_of(place);
-  // NFS can only link, and tmpfs counts a link as one more file.
-  if (link(closing.c_str(), name.c_str()) != 0 &&
-      (errno != ENOSPC || renameat2(AT_FDCWD, closing.c_str(), AT_FDCWD, name.c_str(), RENAME_NOREPLACE) != 0))
-    return errno;
-  fsync(open_folder(folder_).get());
-  return 0;
+// It takes at most a quarter of what is free. A file system without a limit on files says that it has none.
+void LogFiles::reserve_room() const {
+  struct statvfs disk;
+  if (statvfs(folder_.c_str(), &disk) != 0) return;
+  std::uint64_t count = std::min<std::uint64_t>(kReservedFiles, disk.f_bavail * disk.f_frsize / kReservedBytes / 4);
+  if (disk.f_files != 0) count = std::min<std::uint64_t>(count, disk.f_favail / 4);
+  std::array<std::byte, kReservedBytes> noise;  // Which cannot be compressed.
+  randombytes_buf(noise.data(), noise.size());
+  for (std::size_t index = 0; index < count; ++index) {
+    const Fd file(open(reserved(index).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    if (file ? write(file.get(), noise.data(), noise.size()) < 0 : errno != EEXIST) return;
+  }
 }
 
 void LogFiles::remove_all() const {
@@ -178,7 +194,6 @@ bool LogFiles::try_out() const {
   const bool works = publish({.events = std::vector<Event>(64)}, trial, link) == 0 &&
                      publish({.events = std::vector<Event>(1)}, trial, link) == EEXIST;
   unlink(trial.c_str());
-  if (works) prepare_closing();
   return works;
 }
 

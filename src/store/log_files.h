@@ -18,10 +18,8 @@ struct LogBatch {
   std::uint64_t place = 0;
   std::vector<Event> events;
   LogDigest digest{};  // Up to its end.
-  bool is_keepers = true;
 
   std::uint64_t end() const { return place + events.size(); }
-  bool is_closing() const { return events.empty(); }
   bool operator==(const LogBatch&) const = default;
 };
 
@@ -38,20 +36,20 @@ class LogFiles {
   int find_call() const;  // That of the meeting, which goes first when a run is removed (folder_place.h).
   int read(std::uint64_t place, LogBatch& batch) const;  // Gives EBADMSG if it is damaged or cut.
   // Gives EEXIST if another batch has its place. It may be there after any other error.
+  // In a folder that is full it takes the room of a reserved file.
   int add(const LogBatch& batch) const;
   int add_as_link(const LogBatch& batch) const;  // If it fits, and the folder takes those. Otherwise as add().
-  void sync_names() const;  // Until then, a crash of the folder's server may take new batches back.
+  void sync_names() const;                // Until then, a crash of the folder's server may take new batches back.
   int mend(const LogBatch& batch) const;  // Replaces what has its place.
-  // Ends the log there. That needs no room, if try_out() has succeeded.
-  int close_at(std::uint64_t place) const;
-  void remove_all() const;  // From the start, so that no batch passes for the last if this is cut short.
+  void remove_all() const;                // From the start, so that no batch passes for the last if this is cut short.
 
   bool try_out() const;        // Whether there is room, and a name can be taken only once.
   bool takes_a_batch() const;  // Whether it still does. This waits for the disk only once, since it races a repair.
 
  private:
   std::filesystem::path name_of(std::uint64_t place) const;
-  void prepare_closing() const;
+  std::filesystem::path reserved(std::size_t index) const;
+  void reserve_room() const;
 
   const std::filesystem::path folder_;
 };

@@ -636,8 +636,8 @@ void expect_job_to_outlive_full_folder(const std::string& limit, const std::stri
   job.await_output("filled");
   program.finish();
   job.wait();
-  for (const char* text : {"cannot outlive this machine", "rank 0 is done", "rank 1 is done"})
-    EXPECT_THAT(job.output(), HasSubstr(text));
+  for (const char* text : {"rank 0 is done", "rank 1 is done"}) EXPECT_THAT(job.output(), HasSubstr(text));
+  EXPECT_THAT(job.output(), Not(HasSubstr("cannot outlive")));
 }
 
 TEST_F(FolderWithEtcd, AFolderThatFillsUpDoesNotStopTheLog) {

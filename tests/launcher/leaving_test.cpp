@@ -553,17 +553,16 @@ TEST_F(Leaving, NorIfItSeesTheLossFirst) {
   expect_success_on({1});
 }
 
-TEST_F(Leaving, AKeeperThatHasLeftTheFolderYieldsToAMachineThatWentOnThere) {
+TEST_F(Leaving, TheJobOutlivesItsKeeperAfterTheFolderHasBeenRemoved) {
   start_all(2, "FERRY_LEASE=2s FERRY_EXPEL=4s");
   const fs::path run = *fs::directory_iterator(shared / fmt::format(".ferry-{}", geteuid()));
   fs::rename(run, shared / "away");
-  machines[0].await_output("cannot outlive this machine");
+  machines[0].await_output("have been put back");
   machines[0].signal(SIGSTOP);
   machines[0].signal_node(0, SIGSTOP);
-  fs::rename(shared / "away", run);
   machines[1].await_output("node 0 has been expelled");
   machines[0].signal(SIGCONT);
-  machines[0].expect_end(1, "it has ended without this machine");
+  machines[0].await_output("node 0 has been expelled");
   expect_success_on({1});
 }
 
@@ -579,13 +578,14 @@ TEST_F(Leaving, StatusFindsEveryVoteAgainAfterALivingMemberWasReplaced) {
 }
 
 // The keeper's limit on files does what a full folder does, at the next event.
-TEST_F(Leaving, StatusSaysThatAJobNeedsTheKeeperWhoseFolderIsFull) {
+TEST_F(Leaving, AJobDoesNotComeToNeedAKeeperThatCanWriteNoFile) {
   start_all(2);
   await_outlook("machine");
   shell(fmt::format("prlimit --fsize=100: --pid {}", machines[0].pid()));
   machines[1].signal_rank(0, 0, SIGKILL);
-  await_outlook("nothing");
-  EXPECT_EQ(status()["outlives"]["log_needs"]["machines"], json::array({0}));
+  await("its event",
+        [&] { return !shell(fmt::format("find {} -name '.log-*' -type l || true", shared.path())).empty(); });
+  await_outlook("machine");
   shell(fmt::format("prlimit --fsize=unlimited: --pid {}", machines[0].pid()));
   expect_success_on({0, 1});
 }

@@ -41,5 +41,7 @@ int main(int argc, char** argv) {
     if (order[0] == 'e') break;
     obey(order, at);
   }
-  return ferry_finalize() != FERRY_OK;
+  const ferry_status status = ferry_finalize();
+  dprintf(1, "has ended with %s\n", ferry_status_name(status));
+  return status != FERRY_OK;
 }

@@ -176,6 +176,48 @@ TEST(AStoreThatForgets, AndTakesAWriteThatWasUnderWayLetsNoAgentSeeIt) {
   EXPECT_EQ(job.world.violation(), "");
 }
 
+// The store has just what machine 0 knows, and all who know more are silent.
+TEST(AStoreThatForgets, DoesNotMisleadAMinorityThatHasSlept) {
+  for (const auto& [machines, pause] : {std::pair(3U, 3 * JobRules().lease), std::pair(2U, JobRules().expel)}) {
+    Launchers job(1, machines);
+    const std::size_t backup = job.store.size();
+    job.pause(0, pause);
+    job[1].append(kNews);
+    job.run_for(kLease);
+    for (std::uint32_t machine = 1; machine < machines; ++machine) job.pause(machine, pause + 50 * kLease);
+    job.restore(backup, kLease);
+    job.run_for(pause + 40 * kLease);
+    EXPECT_FALSE(job.is_confirmed(0));
+    job.run_for(20 * kLease);
+    EXPECT_TRUE(job.is_confirmed(0));
+    EXPECT_EQ(job.world.violation(), "");
+  }
+}
+
+// Machine 0 finds no trace of the run. Each letter says whether another answers, has exited or is silent.
+RunFate fate_after(Duration absence, std::string_view others) {
+  Launchers job(1, 1 + others.size());
+  for (std::uint32_t machine = 1; machine <= others.size(); ++machine)
+    if (others[machine - 1] != 'a') job[machine].crash(others[machine - 1] == 'e');
+  job[0].lacks_store_until = kForever;
+  job[0].canvass.on_contact(absence);
+  job[0].canvass.on_removal();
+  job.run_for(20 * kLease);
+  return job[0].canvass.fate();
+}
+
+TEST(AnEmptyStore, EndsNoJobThatCannotHaveEnded) {
+  for (const char* others : {"", "a", "ae", "as"}) EXPECT_EQ(fate_after(kLease, others), RunFate::goes_on) << others;
+  for (const char* others : {"e", "s", "ee"}) EXPECT_EQ(fate_after(kLease, others), RunFate::unknown) << others;
+}
+
+TEST(AnEmptyStore, RevivesNoJobThatMayHaveEnded) {
+  const Duration absence = JobRules().expel;
+  for (const char* others : {"", "a", "aa"}) EXPECT_EQ(fate_after(absence, others), RunFate::goes_on) << others;
+  for (const char* others : {"s", "ae", "as", "es"}) EXPECT_EQ(fate_after(absence, others), RunFate::unknown) << others;
+  for (const char* others : {"e", "ee", "aee"}) EXPECT_EQ(fate_after(absence, others), RunFate::ended) << others;
+}
+
 TEST(AnAbsence, BesideAPowerCutOfOneOfTwoMachinesCostsALease) {
   Launchers job(1, 2);
   job[0].crash(false);

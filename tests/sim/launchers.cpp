@@ -88,7 +88,7 @@ void Launchers::Launcher::look() {
   World& world = job_.world;
   std::vector<Event>& store = job_.store;
   if (job_.forks > 0) return crash(true);
-  canvass.on_contact(contact_at_ ? world.now() - *contact_at_ : kForever);
+  canvass.on_contact(contact_at_ ? world.now() - *contact_at_ : Duration::max());
   contact_at_ = world.now();
   const auto [ours, theirs] = std::ranges::mismatch(log, store);
   const bool has_lost = ours != log.end();

@@ -146,17 +146,6 @@ TEST_F(FolderLog, AClientGoesOnFromWithinABatch) {
   EXPECT_TRUE(late.events().front() == past.back());
 }
 
-TEST_F(FolderLog, AfterAClosingBatchOnlyTheKeeperGoesOn) {
-  Recorder(client({.past = past, .is_keeper = true})).confirm();
-  LogFiles(folder).close_at(2);
-  Recorder keeper(client({.is_keeper = true})), other(client({}));
-  other->append(numbered(1, 0));
-  keeper->append(numbered(0, 0));
-  keeper.await_size(3);
-  await("the other to be sent to the keeper", [&] { return referrals == 1; });
-  EXPECT_TRUE(other.events() == past);
-}
-
 TEST_F(FolderLog, AClientNeverStartsASecondLog) {
   Recorder other(client({.known = 5}));
   other->append(numbered(1, 0));
@@ -164,32 +153,31 @@ TEST_F(FolderLog, AClientNeverStartsASecondLog) {
   EXPECT_TRUE(fs::is_empty(folder));
 }
 
-TEST_F(FolderLog, AKeeperThatAloneHasWrittenOutlivesTheFolder) {
-  Recorder keeper(client({.known = 2, .past = past, .is_keeper = true}));
-  keeper.confirm();
-  remove_folder();
-  keeper->append(numbered(0, 0));
-  keeper.await_size(1);
-
-  fs::rename(scratch / "removed", folder);
-  await("the old log to be closed", [&] { return fs::is_symlink(folder / ".log-2"); });
-  const Recorder other(client({.known = 2}));
-  await("the other to be sent to the keeper", [&] { return referrals == 1; });
+TEST_F(FolderLog, ThatHasBeenRemovedTakesNothingUntilTheRunIsKnownToGoOn) {
+  for (const bool is_keeper : {true, false}) {
+    fs::remove_all(scratch / "old"), fs::remove_all(folder), fs::create_directory(folder);
+    FolderLogOptions options = lose_three(is_keeper);
+    fs::remove_all(folder);
+    std::atomic<RunFate> fate = RunFate::unknown;
+    std::atomic<int> questions = 0;
+    options.trust.fate_of_run = [&] { return ++questions, fate.load(); };
+    options.make_folder = [&] { fs::create_directory(folder), scratch.write("run/.call", ""); };
+    Recorder one(client(options));
+    await("it to keep asking", [&] { return one->confirm(Clock::now()), questions > 5; });
+    EXPECT_FALSE(fs::exists(folder) || one.has_confirmation_since({}));
+    fate = RunFate::goes_on;
+    expect_to_go_on(one);
+  }
 }
 
-// The others may have finished the job without it.
-TEST_F(FolderLog, AKeeperThatWasAwayDoesNot) {
+TEST_F(FolderLog, ThatHasBeenRemovedEndsIfTheRunHas) {
+  FolderLogOptions options = lose_three(true);
   remove_folder();
-  Recorder keeper(client({.known = 2, .is_keeper = true, .sure_at = Clock::now() - 1min}));
-  await("its end", [&] { return removals == 1; });
-}
-
-TEST_F(FolderLog, NorDoesOneThatWasNotAlone) {
-  Recorder keeper(client({.known = 2, .past = past, .is_keeper = true})), other(client({.known = 2, .past = past}));
-  other->append(numbered(1, 0));
-  keeper.await_size(1);
-  remove_folder();
+  const Recorder keeper(client(options));
+  options.is_keeper = false;
+  const Recorder other(client(options));
   await("the end of both", [&] { return removals == 2; });
+  EXPECT_FALSE(fs::exists(folder));
 }
 
 TEST_F(FolderLog, NobodyGoesOnFromADamagedFileOrAGap) {
@@ -257,15 +245,6 @@ TEST_F(FolderLog, OldFilesMayBePurged) {
   Recorder other(client({.known = 2}));
   await("the other's answer", [&] { return referrals > 0 || other.size() == 3; });
   EXPECT_EQ(referrals, 0);
-}
-
-// It lacks the meeting's call, so the log is not put back.
-TEST_F(FolderLog, AnOlderStateIsClosedWhereItEnds) {
-  Recorder keeper(client({.past = past, .is_keeper = true}));
-  write_three(keeper);
-  for (const char* name : {".log-2", ".log-3", ".log-4"}) fs::remove(folder / name);
-  keeper.confirm();
-  expect_to_be_sent_to_keeper();
 }
 
 TEST_F(FolderLog, WhatAnOlderStateLacksIsPutBackByAnotherWriter) {
@@ -357,7 +336,7 @@ TEST_F(FolderLog, AJobThatIsBeingRemovedIsNotRevived) {
 TEST_F(FolderLog, NothingIsPutBackAfterAnotherHistory) {
   const FolderLogOptions options = lose_three(true);
   const std::vector other{numbered(5, 0)};
-  LogFiles(folder).add({2, other, extended(extended({}, past), other), false});
+  LogFiles(folder).add({2, other, extended(extended({}, past), other)});
   expect_to_end(options);
   EXPECT_FALSE(fs::exists(folder / ".log-3"));
 }
@@ -367,7 +346,7 @@ TEST_F(FolderLog, ABatchWithinOneThatWasPutBackDoesNotCount) {
   const FolderLogOptions all = lose_three(true);
   const std::vector known(all.history.begin(), all.history.begin() + 3), stray{numbered(5, 0)};
   LogFiles(folder).add({2, {all.history.begin() + 2, all.history.end()}, all.digest});
-  LogFiles(folder).add({3, stray, extended(extended({}, known), stray), false});
+  LogFiles(folder).add({3, stray, extended(extended({}, known), stray)});
   Recorder other(client({.known = 3, .digest = extended({}, known)}));
   ASSERT_EQ(other.confirm(), 2u);
   EXPECT_TRUE(other.events().front() == all.history[3]);
@@ -379,21 +358,6 @@ TEST_F(FolderLog, NobodyGoesOnFromAnotherHistory) {
   Recorder other(client({.known = 3, .digest = extended({}, std::vector{past[0], past[1], numbered(5, 0)})}));
   await("the other's answer", [&] { return removals > 0 || other.size() > 0; });
   EXPECT_EQ(other.size(), 0u);
-}
-
-TEST_F(FolderLog, AKeeperEndsIfAnotherHasGoneOnInAFolderThatComesBack) {
-  Recorder keeper(client({.past = past, .is_keeper = true}));
-  keeper.confirm();
-  remove_folder();
-  keeper.confirm();
-  {
-    const FolderLogOptions options{.folder = scratch / "removed"};
-    Recorder other(std::bind_front(make_folder_log, options));
-    other->append(numbered(1, 0));
-    other.await_size(3);
-  }
-  fs::rename(scratch / "removed", folder);
-  await("its end", [&] { return removals == 1; });
 }
 
 // The others may still reach the folder, and go on there.
@@ -456,15 +420,26 @@ TEST_F(FolderLog, ALinkThatIsSentTwiceCountsOnce) {
   EXPECT_EQ(keeper.confirm(), 5u);
 }
 
-TEST_F(FolderLog, AKeeperGoesOnThoughNoFileCanBeMade) {
-  ASSERT_TRUE(can_keep_log_in(folder));
+TEST_F(FolderLog, ThatTakesNoFileAtAllIsWaitedFor) {
+  Recorder keeper(client({.past = past, .is_keeper = true}));
+  keeper.confirm();
+  for (const fs::path& file : std::vector<fs::path>(fs::directory_iterator(folder), {}))
+    if (file.filename().string().starts_with(".reserve")) fs::remove(file);
+  error_of_creating = EDQUOT;
+  keeper->append(numbered(0, 0));
+  for (int question = 0; question < 3; ++question) EXPECT_EQ(keeper.confirm(), 2u);
+  error_of_creating = 0;
+  keeper.await_size(3);
+  EXPECT_EQ(Recorder(client({})).confirm(), 3u);
+}
+
+TEST_F(FolderLog, GoesOnInReservedRoomThoughNoFileCanBeMade) {
   Recorder keeper(client({.past = past, .is_keeper = true}));
   keeper.confirm();
   error_of_creating = EDQUOT;
-  keeper->append(numbered(0, 0));
-  keeper.await_size(3);
-  error_of_creating = 0;
-  expect_to_be_sent_to_keeper();
+  write_three(keeper);
+  Recorder other(client({}));
+  expect_to_go_on(other);
 }
 
 }  // namespace

@@ -40,7 +40,7 @@ class Timeout(Error):
 
 
 class Unprotected(RuntimeWarning):
-    """Done, but no second node is left to mirror on. This is a warning, and is not raised."""
+    """Done, but no second node is left to mirror on, or a crash could end the log. A warning, which is not raised."""
 
 
 class Inexact(Error):

@@ -26,13 +26,16 @@ Canvass::Canvass(const Terms& terms)
 }
 
 void Canvass::on_contact(Duration absence) {
-  if (absence >= terms_.lease / 2 && !planted(Bug::trust_after_absence)) doubt();
+  if (absence < terms_.lease / 2 || planted(Bug::trust_after_absence)) return;
+  if (absence != Duration::max()) absence_ = std::max(absence_, absence);
+  doubt();
 }
 
 void Canvass::on_events(std::span<const Event> events) {
   for (const Event& event : events) {
     const bool was_asked = is_asked();
     const bool is_effective = view_.apply(event);
+    is_aborted_ |= is_effective && event.kind == EventKind::abort;
     if (is_effective && event.kind == EventKind::join) given_up_[raw(event.author)] = false;
     if (is_effective && event.kind == EventKind::launcher && peers_.at(event.machine).endpoint != event.endpoint) {
       introductions_.on_replacement(std::exchange(peers_[event.machine], {event.endpoint}).endpoint);
@@ -49,6 +52,12 @@ void Canvass::on_events(std::span<const Event> events) {
 
 void Canvass::on_comparison(bool has_lost) {
   if (!std::exchange(has_lost_, has_lost) && has_lost) doubt();
+  is_removed_ = false;
+}
+
+void Canvass::on_removal() {
+  has_lost_ = true;
+  if (!std::exchange(is_removed_, true)) doubt();
 }
 
 // Deputies get their lease and half as much again. Then this machine asks for itself.
@@ -119,7 +128,7 @@ Canvass::Effects Canvass::poll(Instant now) {
     }
     const std::vector<std::uint32_t> all = members();
     if (own_) mark_the_silent(*own_, all);
-    if (own_ && is_complete(*own_, all) && (!has_lost_ || has_majority(*own_, all))) own_.reset();
+    if (own_ && is_complete(*own_, all)) conclude(*own_, all);
     std::erase_if(for_others_, [&](const auto& entry) {
       const Inquiry& inquiry = entry.second;
       mark_the_silent(inquiry, all);
@@ -132,6 +141,7 @@ Canvass::Effects Canvass::poll(Instant now) {
     });
     ask(all);
   }
+  if (may_act()) absence_ = {};
   const Instant next_introduction = introduce(now);
   return {std::exchange(notes_, {}), may_act() ? std::exchange(withheld_, {}) : std::vector<Event>(),
           std::min(next_introduction, own_ || !for_others_.empty() ? next_round_ : kNever)};
@@ -192,10 +202,43 @@ bool Canvass::is_complete(const Inquiry& inquiry, const std::vector<std::uint32_
          });
 }
 
-bool Canvass::has_majority(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const {
-  const std::size_t answers = std::ranges::count_if(
+std::size_t Canvass::answers_to(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const {
+  return std::ranges::count_if(
       members, [&](std::uint32_t machine) { return is_self(machine) || peers_[machine].answered >= inquiry.round; });
-  return members.empty() || 2 * answers > members.size() || planted(Bug::put_back_without_majority);
+}
+
+bool Canvass::has_majority(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const {
+  return members.empty() || 2 * answers_to(inquiry, members) > members.size() ||
+         planted(Bug::put_back_without_majority);
+}
+
+bool Canvass::has_enough_answers(const Inquiry& own, const std::vector<std::uint32_t>& members) const {
+  if (is_removed_ && was_long_absent()) return answers_to(own, members) == members.size();
+  const bool has_copies = is_asked() && view_.started() && !has_log_ended();  // That could have become old.
+  if (has_lost_ || (has_copies && was_long_absent())) return has_majority(own, members);
+  return !has_copies || absence_ < view_.rules().lease || 2 * answers_to(own, members) >= members.size();
+}
+
+bool Canvass::shows_end(const Inquiry& own, const std::vector<std::uint32_t>& members) const {
+  const auto is_accounted_for = [&](std::uint32_t machine) {
+    return is_self(machine) || std::max(peers_[machine].answered, peers_[machine].refused) >= own.round;
+  };
+  return is_removed_ && (was_long_absent() || !ahead_.empty() || !is_asked()) && !has_majority(own, members) &&
+         std::ranges::all_of(members, is_accounted_for);
+}
+
+// One who knows more of a removed log either puts it back, or has removed it and is about to exit.
+void Canvass::conclude(const Inquiry& own, const std::vector<std::uint32_t>& members) {
+  have_others_ended_ = shows_end(own, members);
+  if (is_removed_ && !ahead_.empty() && !have_others_ended_)
+    doubt();
+  else if (has_enough_answers(own, members))
+    own_.reset();
+}
+
+RunFate Canvass::fate() const {
+  if (has_log_ended() || have_others_ended_ || length() == 0) return RunFate::ended;
+  return may_act() ? RunFate::goes_on : RunFate::unknown;
 }
 
 bool Canvass::may_act() const { return !own_ && (ahead_.empty() || planted(Bug::trust_shorter_log)) && !has_forked_; }
@@ -204,7 +247,7 @@ std::vector<std::uint32_t> Canvass::awaited() const {
   std::vector<std::uint32_t> machines;
   for (std::uint32_t machine = 0; machine < peers_.size(); ++machine)
     if (ahead_.contains(machine) ||
-        (own_ && is_member(machine) && !is_self(machine) && peers_[machine].answered < own_->round))
+        (own_ && ahead_.empty() && is_member(machine) && !is_self(machine) && peers_[machine].answered < own_->round))
       machines.push_back(machine);
   return machines;
 }

@@ -4,12 +4,18 @@
 // 1. After an absence, ask. Nothing is appended, confirmed or shown to the agents until every other machine has said
 //    how much of the log it knows, or has been silent for a lease, and the store has delivered the most that was named.
 //    Once most have answered, one that was silent the last time too has only a quarter of a lease.
+//    But the silent may have gone on without this machine. So after a lease of absence, in which its shards can be
+//    taken over, half of the machines must answer. After a long one, in which it can be expelled, more than half must.
 // 2. After a loss, wait. More than half of the machines must answer, however long that takes. The longest log is put
 //    back.
 // 3. Logs that differ never both go on. Whoever finds that ends the job in the store, for those who sleep too.
 // 4. Who would not be asked, tells. A launcher that has come since the start is unknown to one that has slept. So while
 //    the store confirms nothing to it, it introduces itself in each round to all who may lack its arrival, until they
 //    nod. Whoever asks also listens for a quarter of a lease, however soon the answers come.
+// 5. An empty store proves no end. It is a loss like any other, but after a long absence all machines must answer,
+// since
+//    any one could have finished the job. The run has ended if its log says so, or if it could have, and half of the
+//    launchers have exited while none is merely silent.
 //
 // In a large job a launcher has a few others ask for it, so that an absence of all costs only a few notes for each.
 #pragma once
@@ -18,6 +24,7 @@
 #include <optional>
 
 #include "core/canvass/introductions.h"
+#include "core/canvass/run_fate.h"
 #include "core/view/log_digest.h"
 #include "core/view/view.h"
 
@@ -55,10 +62,12 @@ class Canvass {
   explicit Canvass(const Terms& terms);
 
   // The store has just answered, for the first time in so long. This comes before the events that it gave.
+  // Duration::max() stands for a break of no known length.
   void on_contact(Duration absence);
   void on_events(std::span<const Event> events);
   // Whether the store lacks events that it has delivered, or has others in their place.
   void on_comparison(bool has_lost);
+  void on_removal();  // In place of that: the store looks as it would after the end of the run.
   void on_confirmation(Instant now) { confirmed_at_ = now; }  // The store has all of this log, and no more.
   void on_note(const Note& note);
   void on_refusal(const Note& sent);  // Nobody listens there, so nobody need wait.
@@ -67,10 +76,11 @@ class Canvass {
 
   // Whether to append and confirm, or after a loss to put the log back.
   bool may_act() const;
+  RunFate fate() const;                        // After a removal.
   bool wants_confirmation(Instant now) const;  // Without one it would soon begin to introduce itself.
   bool withholds_events() const { return !withheld_.empty(); }
   bool has_forked() const { return has_forked_; }  // Another machine of the job knows another history.
-  std::vector<std::uint32_t> awaited() const;      // The machines that have not answered, or that know more.
+  std::vector<std::uint32_t> awaited() const;      // The machines that know more, or else that have not answered.
 
  private:
   struct Peer {
@@ -95,6 +105,12 @@ class Canvass {
   void ask(const std::vector<std::uint32_t>& members);
   bool is_complete(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const;
   bool has_majority(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const;
+  std::size_t answers_to(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const;
+  bool has_enough_answers(const Inquiry& own, const std::vector<std::uint32_t>& members) const;
+  bool shows_end(const Inquiry& own, const std::vector<std::uint32_t>& members) const;
+  void conclude(const Inquiry& own, const std::vector<std::uint32_t>& members);
+  bool was_long_absent() const { return absence_ >= view_.rules().expel / 2; }  // Its silence may have begun earlier.
+  bool has_log_ended() const { return is_aborted_ || view_.over(); }
   void send(Note::Kind kind, Endpoint to, std::uint64_t round, std::uint64_t length);
   std::vector<std::uint32_t> members() const;
   bool is_member(std::uint32_t machine) const;
@@ -117,7 +133,9 @@ class Canvass {
   Instant round_began_, next_round_;
   Introductions introductions_;
   Instant confirmed_at_, introduced_at_;
+  Duration absence_{};  // The longest since it last could act.
   bool has_lost_ = false, has_forked_ = false;
+  bool is_removed_ = false, is_aborted_ = false, have_others_ended_ = false;
   std::vector<Note> notes_;
 };
 

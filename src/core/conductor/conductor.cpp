@@ -141,6 +141,7 @@ void Conductor::poll(Instant now) {
     collectives_.add_partners(partners);
     expulsions_.add_watched(others, now);
     store_monitor_.add_watched(others, now);
+    if (now - confirmed_at_ > view_.rules().expel / 2) store_monitor_.add_far_nodes(others);
     liveness_.set_partners(partners, now, others);
     Duration round_trip{};
     for (NodeId node : liveness_.watched()) round_trip = std::max(round_trip, outbox_.packets(node).least_round_trip);
@@ -150,6 +151,7 @@ void Conductor::poll(Instant now) {
   liveness_.poll(now, lanes_at);
   if (tick) {
     hearing_.poll(now, store_is_up(now), std::max(answered_at_, events_at_));
+    renew_right_to_confirm();
     failover_.poll(now);
     expulsions_.poll(now, elapsed, store_is_up(now), store_lag());
     room_offers_.poll(now);
@@ -180,6 +182,13 @@ void Conductor::watch_progress(Instant now, Duration elapsed) {
   AgentInfo& agent = memory_.header().agent;
   agent.stuck_lane = watchdog_.slowest_lane();
   agent.ailment = !watchdog_.is_unfit() && paths_.is_mostly_blocked() ? Ailment::moves_no_data : watchdog_.ailment();
+}
+
+// Last holders are given up only by a node that has not heard them, and has asked in the log, FERRY_EXPEL ago.
+void Conductor::renew_right_to_confirm() {
+  std::atomic<Instant>& until = memory_.header().confirms_until;
+  const Instant in_touch_at = std::max(confirmed_at_, liveness_.all_answered_at());
+  until = in_touch_at == kNever ? kNever : in_touch_at + trusted_part(view_.rules().expel);
 }
 
 void Conductor::take_orders() {
@@ -244,7 +253,7 @@ void Conductor::publish_view() {
     entry.admitted.store(view_.rank(Rank{rank}).admission.incarnation, std::memory_order_relaxed);
     entry.node_failed_at.store(view_.node(entry.home).failed_at, std::memory_order_relaxed);
     entry.lost[true].store(!view_.node(entry.home).has_ranks, std::memory_order_release);
-    const bool unprotected = shard.is_unprotected() && view_.layout().nodes() > 1;
+    const bool unprotected = (shard.is_unprotected() || view_.is_log_exposed()) && view_.layout().nodes() > 1;
     entry.unprotected.store(unprotected, std::memory_order_relaxed);
     entry.awaits_second_copy.store(shard.awaits_second_copy(), std::memory_order_relaxed);
     entry.awaits_holder.store(shard.holds_writes || (!shard.serves() && shard.state != PlacementState::lost),

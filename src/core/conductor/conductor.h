@@ -68,6 +68,7 @@ class Conductor {
   bool store_is_up(Instant now) const;
   bool follows_log() const;
   void watch_progress(Instant now, Duration elapsed);
+  void renew_right_to_confirm();
   void take_orders();
   void publish_view();
   bool settle_failures(Instant now);

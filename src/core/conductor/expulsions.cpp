@@ -50,7 +50,8 @@ void Expulsions::add_watched(std::set<NodeId>& others, Instant now) {
     fellows_.clear();
     // No sooner, or the whole job would ping the few nodes whose repairs lag.
     const auto is_long_silent = [&](NodeId node) {
-      return liveness_.silence(node, now) >= std::max(view_.rules().expel - lease() / 2, lease());
+      return given_up_.contains(node) ||
+             liveness_.silence(node, now) >= std::max(view_.rules().expel - lease() / 2, lease());
     };
     for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank) {
       const Placement shard = view_.placement(shard_of(Rank{rank}, false));
@@ -118,7 +119,9 @@ bool Expulsions::has_last_copies(Instant now) const {
 
 void Expulsions::judge(NodeId node, Absence& absence, Instant now, Duration limit) {
   const NodeInfo& info = view_.node(node);
-  if (given_up_.contains(node)) return expel(node, kLastResort);
+  const bool is_given_up = given_up_.contains(node);
+  const bool confirms_no_more = absence.question == Absence::asked && absence.unseen >= kExpelsInDoubt * limit;
+  if (is_given_up && (confirms_no_more || !may_confirm_in_vain(node, now))) return expel(node, kLastResort);
   // Such a node's silence is expected, so this one need not doubt its own hearing. And nothing is lost with it.
   if (view_.is_leaving(node) && !info.is_busy() && view_.roles_of(node) == 0) return expel(node, kSparesOnlyCopies);
 
@@ -136,8 +139,7 @@ void Expulsions::judge(NodeId node, Absence& absence, Instant now, Duration limi
     const bool spares = spares_only_copies(node, now);
     if (!spares || !view_.holds_only_copy(node)) expel(node, spares ? kSparesOnlyCopies : 0);
   } else if (absence.question == Absence::asked) {
-    if (absence.unseen >= kExpelsInDoubt * limit && (!is_needed || outbox_.has_exited(node)))
-      expel(node, is_needed ? kLastResort : 0);
+    if (confirms_no_more && (!is_needed || outbox_.has_exited(node))) expel(node, is_needed ? kLastResort : 0);
   } else if (absence.question == Absence::not_asked && absence.unseen >= limit) {
     absence.question = Absence::asking;
     absence.unseen = limit;
@@ -173,6 +175,17 @@ std::vector<NodeId> Expulsions::silent_nodes() const {
   std::vector<NodeId> nodes;
   for (const auto& [node, absence] : absent_) nodes.push_back(node);
   return nodes;
+}
+
+// That takes two holders which may both be running. A node that has been expelled may be one of them.
+bool Expulsions::may_confirm_in_vain(NodeId node, Instant now) const {
+  std::vector<NodeId> unheard;
+  bool may_failed_node_run = false;
+  for (NodeId other{0}; raw(other) < view_.layout().nodes(); other = NodeId{raw(other) + 1}) {
+    if (other != self_ && !liveness_.is_connected(other, now)) unheard.push_back(other);
+    may_failed_node_run |= !view_.is_live(other) && !view_.node(other).gone;
+  }
+  return view_.is_last_holder(node) ? may_failed_node_run : view_.is_among_last_holders(node, unheard);
 }
 
 void Expulsions::expel(NodeId node, std::int32_t status) {

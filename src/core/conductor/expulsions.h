@@ -9,6 +9,7 @@
 //
 // No length of silence expels the last holders of a shard, since nothing tells a cut from a loss of power. They go only
 // when their end is known: from their launcher, their kernel, a new agent in their place, or the job's operator.
+// The operator may be wrong. So they are first asked for in the log, until they can confirm no write any more.
 #pragma once
 
 #include <map>
@@ -47,6 +48,7 @@ class Expulsions : ConductorPart {
   bool must_give_way(NodeId node, Instant now) const;
   bool spares_only_copies(NodeId node, Instant now) const;
   std::vector<NodeId> silent_nodes() const;
+  bool may_confirm_in_vain(NodeId node, Instant now) const;  // Writes that would be lost with it.
   void expel(NodeId node, std::int32_t status);
 
   const Liveness& liveness_;

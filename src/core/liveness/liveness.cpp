@@ -197,6 +197,13 @@ std::vector<NodeId> Liveness::partners() const {
   return nodes;
 }
 
+Instant Liveness::all_answered_at() const {
+  Instant oldest = kNever;
+  for (const auto& [node, peer] : peers_)
+    if (peer.watched) oldest = std::min(oldest, peer.has_connected ? peer.answered : peer.connected_at);
+  return oldest;
+}
+
 std::vector<NodeId> Liveness::watched() const {
   std::vector<NodeId> nodes;
   for (const auto& [node, peer] : peers_)

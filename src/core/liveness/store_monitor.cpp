@@ -18,4 +18,11 @@ bool StoreMonitor::on_pong(NodeId from, bool lacks_store, bool store_is_up, Inst
   return lost == 1 || 2 * lost <= witnesses.size();
 }
 
+void StoreMonitor::add_far_nodes(std::set<NodeId>& others) const {
+  constexpr std::uint32_t kParts = 8;
+  const std::uint32_t nodes = view_.layout().nodes();
+  for (std::uint32_t part = 1; part < kParts; ++part)
+    others.insert(NodeId{(raw(self_) + part * nodes / kParts) % nodes});
+}
+
 }  // namespace ferry

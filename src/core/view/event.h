@@ -111,6 +111,8 @@ inline constexpr std::int32_t kSparesOnlyCopies = 2;
 inline constexpr std::int32_t kLastResort = 3;
 // Marks one whose subject has been seen to exit. It is void once the job is over, since all agents then do.
 inline constexpr std::int32_t kHasExited = 4;
+// Marks a vouch or a log_moves after which one crash could take the log away.
+inline constexpr std::int32_t kLogIsExposed = 1;
 // Marks an agent_exited that is void if some shard needs the subject's copy.
 inline constexpr std::int32_t kUnlessNeeded = 1;
 

@@ -100,12 +100,24 @@ bool View::apply(const Event& event) {
       return is_of_present_term(event.subject, event.incarnation);
     case EventKind::log_moves:
     case EventKind::vouch:
+      effective = note_safety_of_log(event);
+      break;
     case EventKind::miss:
     case EventKind::present:
       return false;
   }
   version_ += effective;
   return effective;
+}
+
+// What a member says of etcd may land after the log has left that.
+bool View::note_safety_of_log(const Event& event) {
+  const bool is_move = event.kind == EventKind::log_moves;
+  if (is_move ? event.epoch != log_moves_ + 1 : log_moves_ > 0) return false;
+  log_moves_ += is_move;
+  const bool was_exposed = is_log_exposed();
+  log_exposed_by_ = event.status == kLogIsExposed ? std::optional<std::uint32_t>(event.machine) : std::nullopt;
+  return is_log_exposed() != was_exposed;
 }
 
 bool View::claim(const Event& event) {

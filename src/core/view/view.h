@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/job/layout.h"
@@ -121,6 +122,9 @@ class View {
   // Whether some rank would outlive the loss of any one machine, or of any one node if the job has had one machine.
   bool has_ranks_apart() const;
   bool wants_ranks() const { return wants_ranks_; }
+  // A launcher has said that the log, which was to outlive any one crash, would not just now.
+  bool is_log_exposed() const { return log_exposed_by_.has_value(); }
+  std::optional<std::uint32_t> log_exposed_by() const { return log_exposed_by_; }  // Its machine.
   bool has_waiting_ranks() const { return waiting_ranks_ > 0; }
   const RankAdmission& last_admission() const { return last_admission_; }
   std::uint64_t failovers() const { return failovers_; }
@@ -132,6 +136,7 @@ class View {
 
  private:
   bool join(const Event& event);
+  bool note_safety_of_log(const Event& event);
   bool claim(const Event& event);
   bool is_of_present_term(NodeId id, Incarnation incarnation) const;
   bool expel(const Event& event);
@@ -164,6 +169,8 @@ class View {
   std::vector<RankInfo> ranks_;
   RankAdmission last_admission_;
   JobRules rules_;
+  std::uint32_t log_moves_ = 0;
+  std::optional<std::uint32_t> log_exposed_by_;
   bool has_rules_ = false, wants_ranks_ = false, may_deal_ = true;
   std::uint64_t version_ = 0, failovers_ = 0, moves_decided_ = 0;
   std::uint32_t failures_ = 0, admissions_ = 0, waiting_ranks_ = 0;

@@ -1,5 +1,7 @@
 #include "lib/rma/flush.h"
 
+#include <thread>
+
 namespace ferry {
 
 // A write passes from each of these to the next, and always joins that before it leaves the last.
@@ -48,8 +50,21 @@ Status Flusher::flush(std::optional<Rank> target, bool reports_old_loss, WriteEr
     if (const Status status = in_flight_.write_errors().take(target, attachment_, taken)) return status;
   }
   if (!writer_.has_written_mirrored_memory()) return FERRY_OK;
+  if (const Status status = wait_for_right_to_confirm()) return status;
   const bool unprotected = target ? memory.entry(*target).unprotected : memory.header().unprotected;
   return unprotected ? FERRY_ERR_UNPROTECTED : FERRY_OK;
+}
+
+// Holders that are cut off together still confirm each other's writes, which the job may have given up.
+Status Flusher::wait_for_right_to_confirm() const {
+  Timeout timeout = Timeout::usual(attachment_);
+  while (Clock::now() >= attachment_.memory().header().confirms_until.load()) {
+    const Status status = timeout.check(attachment_);
+    if (status == FERRY_ERR_TIMEOUT) return explain(status, "this node has long missed the log and some other node");
+    if (status != FERRY_OK) return status;
+    std::this_thread::sleep_for(nap_after(timeout.waited()));
+  }
+  return FERRY_OK;
 }
 
 // A silent node may be dead. So its copy is enough for what has been flushed, but no flush vouches for it anew.

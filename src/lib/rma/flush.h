@@ -37,6 +37,7 @@ class Flusher {
   Status settle(Lock& lock, std::optional<Rank> target);
   Status check_copies(Lock& lock, std::optional<Rank> target, bool reports_old_loss, bool& has_asked);
   Status ask_for_two_copies(Lock& lock, ShardId shard, ShardId destination, bool reports_loss);
+  Status wait_for_right_to_confirm() const;
   Status wait_for_writes(Lock& lock, std::optional<Rank> target);
 
   const Attachment& attachment_;

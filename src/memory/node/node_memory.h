@@ -173,6 +173,7 @@ struct NodeHeader {
   std::atomic<std::uint32_t> exits, reuses;  // How often a local rank's `exited` has been set, and cleared.
   std::atomic<std::uint32_t> failures;       // As View::failures, before any rank can learn of one.
   std::atomic<Instant> in_job_until;         // Until then, no collective will complete without this node.
+  std::atomic<Instant> confirms_until = kNever;  // Until then, no operator can have given its memory up.
   std::atomic<std::uint32_t> roll_call;      // Counts the times that the conductor has asked the lanes to answer.
   std::atomic<Duration> least_timeout;       // Of the ranks that have attached, or 0.
   LinkGauge link;
