@@ -136,11 +136,12 @@ extern "C" [[gnu::visibility("default")]] void ferry_fortran_alloc_(const void* 
                                                                     const void* mirrored, const void* sums,
                                                                     const void* quantum, const GfortranArray* group,
                                                                     int* stat) {
-  if (group == nullptr || group->base != nullptr)
-    return core_alloc(bytes, segment, mirrored, sums, quantum, group, stat);
+  // An unallocated array and a null pointer have no address either, and are absent. Only a constructor's bounds are 0:-1.
+  const bool is_empty_constructor = group != nullptr && group->base == nullptr && group->first_stride == 1 &&
+                                    group->first_lower_bound == 0 && group->first_upper_bound == -1;
+  if (!is_empty_constructor) return core_alloc(bytes, segment, mirrored, sums, quantum, group, stat);
   GfortranArray empty = *group;
   empty.base = &empty;
-  empty.first_upper_bound = empty.first_lower_bound - 1;
   core_alloc(bytes, segment, mirrored, sums, quantum, &empty, stat);
 }
 

@@ -74,7 +74,9 @@ def check_case(seed):
     if shapes[0] == shapes[-1] and chance.random() < 0.5:
         pairs[-1] = pairs[0]
     operands = [values if chance.random() < 0.15 else a for a, values in pairs]
-    dtype = np.result_type(bool, *(x if isinstance(x, np.ndarray) else x.dtype for x in operands))
+    dtype = np.result_type(bool, *(values.dtype for _, values in pairs))
+    if all(x.shape or isinstance(x, np.ndarray) for x in operands):  # A global array's value never decides a type.
+        dtype = np.einsum(subscripts, *(values for _, values in pairs)).dtype.newbyteorder("=")
     shape, options, old = np.einsum(subscripts, *map(np.zeros, shapes)).shape, {}, None
     if fitting := [pair for pair in pairs if (pair[1].shape, pair[1].dtype) == (shape, dtype)]:
         options["out"], old = chance.choice(fitting)

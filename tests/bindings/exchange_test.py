@@ -1,6 +1,7 @@
 """What is saved, imported or exported comes out as it went in."""
 import glob
 import os
+import pickle
 import random
 import unittest
 
@@ -128,6 +129,8 @@ class Files(unittest.TestCase):
             with self.assertRaises(kind) as raised:
                 call()
             self.assertIsInstance(raised.exception, ferry.Error)
+            sent = pickle.loads(pickle.dumps(raised.exception))
+            self.assertEqual((type(sent), str(sent)), (type(raised.exception), str(raised.exception)))
 
 
 if __name__ == "__main__":

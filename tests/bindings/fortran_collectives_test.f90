@@ -4,6 +4,8 @@ program collectives
   use ferry
   implicit none
   integer :: me, half(2), stat, word, table(2, 4), wide(3, 4), none(0)
+  integer, allocatable :: unallocated(:)
+  integer, pointer :: nowhere(:) => null()
   real :: other
   type(ferry_segment) :: segment
   complex(kind(1d0)) :: z(5)
@@ -46,5 +48,15 @@ program collectives
   if (stat /= FERRY_ERR_ARGUMENT .or. any(table /= -1)) error stop 10
   call ferry_alloc(8_c_size_t, segment, group=[integer ::], stat=stat)
   if (stat /= FERRY_ERR_ARGUMENT) error stop 11
+  call ferry_alloc(8_c_size_t, segment, group=[(word, word=1, me - 4)], stat=stat)
+  if (stat /= FERRY_ERR_ARGUMENT) error stop 12
+
+  ! To Fortran these are absent arguments, and so stand for the whole job.
+  call ferry_alloc(8_c_size_t, segment, group=unallocated)
+  call ferry_alloc(8_c_size_t, segment, group=nowhere)
+  unallocated = none
+  deallocate (unallocated)
+  call ferry_alloc(8_c_size_t, segment, group=unallocated)
+  call ferry_put(ferry_at(segment, 3 - me), me)
   call ferry_finalize()
 end program

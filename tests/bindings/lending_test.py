@@ -129,6 +129,11 @@ class Lending(unittest.TestCase):
             self.assertEqual(ferry.einsum("i,->i", ferry.array(model), number).dtype,
                              np.einsum("i,->i", model, number).dtype)
 
+    def test_a_product_of_two_numbers_has_the_wider_type(self):
+        self.assertEqual(ferry.einsum(",", ferry.array(np.int8(100)), 100), 10000)
+        self.assertEqual(ferry.einsum(",", 1.1, ferry.array(np.float32(3))), 3 * 1.1)
+        self.assertRaises(TypeError, ferry.einsum, ",", 100, 100, out=ferry.zeros((), np.int8))
+
 
 if __name__ == "__main__":
     with ferry.session():

@@ -42,7 +42,7 @@ def einsum(subscripts: str, *operands: Any, out: GlobalArray | None = None, scal
         raise TypeError("`add` needs an array in `out` to add to")
     if out is not None and options:
         raise TypeError(f"einsum() takes no {' or '.join(options)} with `out`, which has its options already")
-    dtype = _type_of(*arrays, *([] if out is None else [out]))
+    dtype = _type_of(*arrays) if out is None else _type_of(*arrays, outs=[out])
     call = Contraction(subscripts, arrays, dtype, out, scale, bool(add), options)
     return call.run()
 
@@ -128,12 +128,14 @@ class Contraction:
         return Term(_operand(_compute(structure, result, self._dtype, may_refuse=True)), kept)
 
 
-def _type_of(*arrays: Any) -> np.dtype[Any]:
+def _type_of(*operands: Any, outs: Sequence[GlobalArray] = ()) -> np.dtype[Any]:
+    arrays = [*operands, *outs]
     for array in arrays:
         if array.dtype.kind not in "biufc":
             raise TypeError(f"only numbers can be multiplied and summed, and not an array of {array.dtype}")
-    # Before NumPy 2, the value of a local number decides too.
-    return np.result_type(bool, *(array.dtype if isinstance(array, GlobalArray) else array for array in arrays))
+    # Before NumPy 2, the value of a local number decides too, but only beside an operand that has axes.
+    has_axes = any(operand.shape for operand in operands)
+    return np.result_type(bool, *(x if has_axes and not isinstance(x, GlobalArray) else x.dtype for x in arrays))
 
 
 def _checked_scale(scale: Any, dtype: np.dtype[Any]) -> Array | None:

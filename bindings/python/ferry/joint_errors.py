@@ -44,4 +44,14 @@ def error_for(code: int, own: Exception | None) -> Exception:
 def _also_ferrys(kind: type[Exception]) -> type[Exception]:
     if kind is Exception:
         return Error
-    return type(kind.__name__, (kind, DiskError if issubclass(kind, OSError) else Error), {"__module__": "ferry"})
+
+    def pickled(error: Exception) -> tuple[Any, ...]:
+        _, arguments, *state = kind.__reduce__(error)
+        return _unpickled, (kind, arguments), *state
+
+    bases = kind, DiskError if issubclass(kind, OSError) else Error
+    return type(kind.__name__, bases, {"__module__": "ferry", "__reduce__": pickled})
+
+
+def _unpickled(kind: type[Exception], arguments: tuple[Any, ...]) -> Exception:
+    return _also_ferrys(kind)(*arguments)

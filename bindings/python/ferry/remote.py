@@ -10,7 +10,7 @@ from typing import Any, ContextManager, Iterator
 import numpy as np
 from numpy.typing import ArrayLike
 
-from . import _c, blocks, windows
+from . import _c, blocks, statements, windows
 from ._c import lib
 from .attempts import Attempts
 from .errors import OK, RANKS_FAILED, TIMEOUT, UNREACHABLE, check
@@ -67,7 +67,12 @@ class RemoteArray(RemoteValues, Signals):
         if isinstance(values, RemoteArray) and not values.shape:
             # In `a[0], a[1] = a[1], a[0]` the second element would be read after the first store.
             raise TypeError("a remote element is a view, and not the value that it had: assign its get()")
+        if isinstance(values, RemoteArray) and isinstance(index, int) and self._may_have_row(values):
+            statements.refuse_compiled_swap()
         self[index].put(values)
+
+    def _may_have_row(self, view: RemoteArray) -> bool:
+        return (view._address.segment.id, view.rank, view.shape) == (self._address.segment.id, self.rank, self.shape[1:])
 
     # ---- Transfers ----
 
@@ -234,7 +239,7 @@ class RemoteArray(RemoteValues, Signals):
             if [index.shape for index in indices] != [self.shape] or not self.shape:
                 raise IndexError(f"a mask must be the only index, and have the shape {self.shape}")
             indices = indices[0].nonzero()
-        positions = np.ravel_multi_index(indices, self.shape)
+        positions = np.ravel_multi_index([index if index.size else index.astype(int) for index in indices], self.shape)
         if self.strides == strides_of(self.shape, self.dtype):
             return np.asarray(positions * self.dtype.itemsize)
         return np.asarray(sum(map(np.multiply, np.unravel_index(positions, self.shape), self.strides)))

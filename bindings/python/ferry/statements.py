@@ -70,6 +70,13 @@ def refuse_writing_back(values, element):
         raise TypeError(f"{ADVICE}; or, if no other rank writes this element, read it with a.get(index)")
 
 
+def refuse_compiled_swap():
+    """For a __setitem__ of one row to another. NumPy's shuffle() swaps the rows of whatever is no ndarray as if they
+    were copies."""
+    if _instruction(sys._getframe(1).f_back)[0] != ASSIGN:
+        raise TypeError("a remote row is a view, so a swap or a shuffle would lose rows: work on its get()")
+
+
 @functools.lru_cache(maxsize=None)
 def _watching(kind):
     """A subclass of that scalar type. What is computed from it is plain."""

@@ -93,6 +93,9 @@ class RemoteValues(FixedAttributes, SeenBySciPy, np.lib.mixins.NDArrayOperatorsM
         rows = range(len(self))
         return iter(self.get()) if len(self.shape) == 1 else (self[row] for row in rows)
 
+    def __reversed__(self):
+        return reversed(list(self))
+
     def __contains__(self, value):
         return _fetched(value) in np.asarray(self)
 
@@ -123,11 +126,22 @@ for _name in "eq ne lt le gt ge".split():
 def converted(values, dtype):
     """The values as an array of that type, unless that would change more than their rounding."""
     given = np.asarray(values)
+    if isinstance(values, Sequence) and not given.size:  # To NumPy, an empty list is one of floats.
+        return np.empty(given.shape, dtype)
     are_integers = given.dtype.kind in "iu" and dtype.kind in "iu"  # To NumPy, signed and unsigned are two kinds.
     result = given.astype(dtype, casting="unsafe" if are_integers else "same_kind", copy=False)
-    if dtype.kind in "iu" and not np.can_cast(given.dtype, dtype) and np.any(result != given):
+    if _has_wrapped(given, result):
         raise OverflowError(f"the values do not fit into {dtype}")
     return result
+
+
+def _has_wrapped(given, result):
+    """NumPy casts records field by field, in their order."""
+    if given.dtype == result.dtype:
+        return False
+    if given.dtype.names and result.dtype.names:
+        return any(_has_wrapped(given[old], result[new]) for old, new in zip(given.dtype.names, result.dtype.names))
+    return result.dtype.kind in "iu" and not np.can_cast(given.dtype, result.dtype) and np.any(result != given)
 
 
 def terms_and_scale(values, scale, reduction, dtype):
