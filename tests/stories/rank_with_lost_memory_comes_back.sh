@@ -4,7 +4,7 @@
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
-find_python
+find_python numpy
 cat >steps.py <<'PY'
 import os, pathlib, time
 import ferry
