@@ -19,3 +19,9 @@ A disk that is mounted after the commit hides the new save, as it would any file
 
 **Wrong turns.** The first version trusted `errno` after `fdopendir`, and crashed under a `malloc` that fails without setting it. The fault tests replaced
 `rename`, `remove`, `mkdir`, `stat` and `open` with versions that stop or fail. Those would have gone quiet without failing, so they now replace the calls that take a descriptor.
+
+**Attack.** An independent test read all the fixes of the saves. It killed a job that saved without a pause 50 times, while another process opened the
+folder 350,000 times: no confirmed save was lost, and no opening failed or went back. It found two bugs that the fixes had brought,
+[one after a new mount](bugs/outranked_save_bars_later_saves.md) and [one for survivors](bugs/survivors_cannot_replace_their_save.md), and a third where
+[a job's own save had lost both small files](bugs/own_damaged_save_bars_all_later_saves.md). The guard had missed
+[a load that fails at a part](bugs/save_that_failed_to_load_is_replaced.md) and [three more cases](bugs/missed_save_is_deleted_in_other_ways.md).

@@ -10,3 +10,5 @@ inside ferry.
 **Test.** `Armci.MpiMakesProgressInEveryCollective`.
 
 **Cost.** One more barrier for each segment. Arrays in a slab need none.
+
+**Attack.** An independent test read the change, and [churned groups and their arrays](armci_group_slabs_outgrow_bound.md). It found nothing.

@@ -11,3 +11,5 @@ waited, so programs free groups in any order.
 **Test.** `Armci.EveryCollectiveBeginsWithAFence`.
 
 **Cost.** A barrier for each new group.
+
+**Attack.** An independent test read the change, and [churned groups and their arrays](armci_group_slabs_outgrow_bound.md). It found nothing.

@@ -10,3 +10,6 @@ an array that should have fitted ended the job.
 **Test.** `stories.armci_group_slabs_outgrow_bound`, which fails on `9c759a98`.
 
 **Cost.** A reduction for each array that finds no room in a slab.
+
+**Attack.** An independent test made 3,000 random allocations and frees in all 15 groups of four ranks, with a put into each array, and freed the groups in
+opposite orders. Nothing hung, and every value was right.

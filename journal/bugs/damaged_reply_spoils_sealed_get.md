@@ -12,3 +12,6 @@ are summed and checked there too. Either change alone mends the story. Streams t
 **Test.** `stories.damaged_reply_spoils_sealed_get`, which fails on `9c759a98`. `Decoder.NoticesAStoreIntoTheBufferOfAnEncryptedReply`.
 
 **Cost.** A copy for a second reply that wins, and a pass of XXH3 at each end of an encrypted get.
+
+**Attack.** An independent test ran the story, and read the code for a reply that lands after the other has won, and for a buffer that is freed before it is
+copied. It found neither.

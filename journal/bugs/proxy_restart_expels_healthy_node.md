@@ -22,3 +22,6 @@ way is cut.
 
 **Cost.** Behind a proxy or address translation, the ranks of a machine that is killed with its launcher count as failed after `FERRY_EXPEL`, and its
 last copies need `ferry drain --gone`.
+
+**Attack.** An independent test ran both stories, and read the code for a refused call that passes for a death, or that keeps ranks from starting. It found
+neither.

@@ -14,7 +14,8 @@ with ferry.session():
     state = ferry.catch_up() or {"mine": ferry.alloc(4, group=[me // 2 * 2, me // 2 * 2 + 1]), "step": 0}
     ferry.admit(**state)
     state["mine"][me].put(me + 1.0)
-    time.sleep(me // 2 * 2)  # The second group has more work.
+    while me >= 2 and not os.path.exists("confirmed-0"):  # The second group has more work.
+        time.sleep(0.02)
     try:
         ferry.save(path, **state)
         pathlib.Path(f"confirmed-{me}").write_text(path)

@@ -1,13 +1,14 @@
 #!/bin/bash
-# A job finds no save, and makes one, of which the manifest is then deleted or the identity cut. The job's later saves
-# must replace it. CONTROL=1 opens the save before the damage.
+# A job finds no save, and makes one, of which the manifest is then deleted, the identity cut, or both deleted. The
+# job's later saves must replace it. CONTROL=1 opens the save before the damage.
 source "$(dirname "$0")/../support/scene.sh"
 in_own_folder
 find_python ""
 cat >test.py <<'END'
-import os, ferry
+import glob, os, ferry
+unlink_both = lambda file: list(map(os.unlink, glob.glob("both/save-1/ferry-*")))
 with ferry.session():
-    for name, damage in ("saved", os.unlink), ("identity", lambda file: os.truncate(file, 0)):
+    for name, damage in ("saved", os.unlink), ("identity", lambda file: os.truncate(file, 0)), ("both", unlink_both):
         a = ferry.load(name, missing_ok=True) or ferry.zeros(6)
         a.save(name)
         if os.environ["CONTROL"] == "1":

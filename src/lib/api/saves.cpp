@@ -215,7 +215,10 @@ ferry_status ferry_saved_restore(const ferry_saved* saved, int index, ferry_segm
     return collective(client, client.world, signature_of("restore one", identity, index), [&](Rounds& rounds) {
       rounds.refuse(std::max(check_part(saved, index, 0), require(segment, "the pointer to the segment is null")));
       if (const Status status = rounds.run()) return status;
-      return restore(client, rounds, opened(saved), index, *segment);
+      const Status status = restore(client, rounds, opened(saved), index, *segment);
+      if (status == FERRY_ERR_DISK) note_failed_read(opened(saved), {index});
+      if (segment->id != 0) note_read(opened(saved), {index});
+      return status;
     });
   });
 }
@@ -250,9 +253,11 @@ ferry_status ferry_saved_read(const ferry_saved* saved, int index, int rank, siz
     if (offset > size || bytes > size - offset)
       return explain(FERRY_ERR_BOUNDS, "the saved part has " + std::to_string(size) + " bytes");
     if (bytes == 0) return FERRY_OK;
-    return alone([&] {
+    const Status status = alone([&] {
       SavedPart(opened(saved), index, Rank(rank)).read(offset, {static_cast<std::byte*>(into), bytes});
     });
+    (status == FERRY_OK ? note_read : note_failed_read)(opened(saved), {index, rank, offset});
+    return status;
   });
   return watched(__func__, outcome);
 }

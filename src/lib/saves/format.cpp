@@ -124,7 +124,7 @@ void Saved::read_manifest(const SaveFolder& folder) {
   manifest = Manifest::read(file);
   if (folder.identity_of(attempt).value_or(manifest.header.identity) != manifest.header.identity)
     file.reject("belongs to another save than its folder does");
-  sight = {manifest.header.identity, folder.directory().identity()};
+  sight = {manifest.header.identity, attempt, folder.directory().identity()};
 }
 
 SavedPart::SavedPart(const Saved& saved, std::size_t segment, Rank rank)

@@ -50,8 +50,16 @@ struct Manifest {
 
 // Which save was found, and in which folder. All are 0 if there was none.
 struct Sight {
-  std::uint64_t identity = 0;
+  std::uint64_t identity = 0, attempt = 0;
   Directory::Identity folder{};
+};
+
+// Where a read of a save begins. A restore has no rank.
+struct SavedPlace {
+  int segment = 0;
+  std::optional<int> rank{};
+  std::uint64_t offset = 0;
+  bool operator==(const SavedPlace&) const = default;
 };
 
 // A finished save. It does not hold its folder open: the checksums show whether a part is its own.
@@ -59,7 +67,10 @@ struct Saved {
   std::filesystem::path path;
   std::uint64_t attempt = 0;
   Manifest manifest{};
+  // These three are for missed_saves.h.
   Sight sight{};
+  bool is_first_look = false;
+  mutable std::optional<SavedPlace> unread{};
 
   // Format 1 has none for blocks. They are worked out, by rank, when a part is first read and checked as a whole.
   mutable std::map<Rank, std::vector<std::uint64_t>> block_checksums{};

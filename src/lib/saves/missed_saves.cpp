@@ -19,6 +19,11 @@ std::uint64_t identity_from(std::uint64_t run, std::uint32_t chance) {
 struct Notes {
   Sights sights;
   std::set<std::uint64_t> runs;  // Of the jobs in which this process has saved.
+  Sights last_made;              // The last save under each name in which it took part.
+
+  bool is_own(std::uint64_t identity) const {
+    return std::ranges::any_of(runs, [&](std::uint64_t run) { return identity == identity_from(run, identity); });
+  }
 };
 
 // `use` must not wait for a disk. The notes are never destroyed, since a program may save in an exit handler.
@@ -45,26 +50,38 @@ std::vector<std::uint64_t> identities_of(const SaveFolder& folder, std::uint64_t
   return found;
 }
 
-bool may_replace(const SaveFolder& folder, std::uint64_t attempt) {
+// Under any name. There may be many, and their disks may hang, so this is a last resort.
+std::vector<Sight> sights_of(const SaveFolder& folder) {
+  std::vector<Sight> sights;
+  std::error_code ignored;
+  for (const auto& [name, sight] : all_found())
+    if (fs::equivalent(name, folder.path(), ignored)) sights.push_back(sight);
+  return sights;
+}
+
+bool may_replace(const SaveFolder& folder, std::uint64_t attempt, bool is_highest) {
   const std::vector<std::uint64_t> identities = identities_of(folder, attempt);
   const Directory::Identity here = folder.directory().identity();
-  const auto has_chosen = [&](std::uint64_t run) {
-    return std::ranges::any_of(identities, [&](std::uint64_t each) { return each == identity_from(run, each); });
-  };
   const auto has_seen = [&](const Sight& then) {
-    return then.folder == here || (then.identity != 0 && std::ranges::count(identities, then.identity) > 0);
+    return then.folder == here || (then.identity != 0 && std::ranges::count(identities, then.identity) > 0) ||
+           (!is_highest && attempt < then.attempt);
   };
   const auto is_known = [&] {
+    const Sight& made = notes->last_made[folder.path()];
+    if (identities.empty() && made.attempt == attempt && made.folder == here) return true;
     const auto named = notes->sights.find(folder.path());
-    return std::ranges::any_of(notes->runs, has_chosen) || (named != notes->sights.end() && has_seen(named->second));
+    return std::ranges::any_of(identities, [](std::uint64_t each) { return notes->is_own(each); }) ||
+           (named != notes->sights.end() && has_seen(named->second));
   };
   if (with_notes(is_known)) return true;
+  const std::vector<Sight> sights = sights_of(folder);
+  return sights.empty() || std::ranges::any_of(sights, has_seen);
+}
 
-  // Only now are other names followed, since there may be many, and their disks may hang.
-  Sights sights = all_found();
-  std::error_code ignored;
-  std::erase_if(sights, [&](const auto& named) { return !fs::equivalent(named.first, folder.path(), ignored); });
-  return sights.empty() || std::ranges::any_of(sights, has_seen, [](const auto& named) { return named.second; });
+bool is_inherited(const Attachment& attachment, const SaveFolder& folder, const Manifest& old) {
+  for (std::uint32_t rank = 0; rank < old.header.ranks; ++rank)
+    if (old.file_bytes(Rank{rank}) > 0 && !attachment.has_failed(Rank{rank}, UINT32_MAX)) return false;
+  return std::ranges::count(sights_of(folder), old.header.identity, &Sight::identity) > 0;
 }
 
 }  // namespace
@@ -73,12 +90,37 @@ std::uint64_t choose_identity(const Attachment& attachment) {
   return identity_from(run_of(attachment), std::random_device()());
 }
 
-void note_look(const Saved& saved) {
-  with_notes([&] { notes->sights.try_emplace(saved.path); });
+void note_look(Saved& saved) {
+  saved.is_first_look = with_notes([&] { return notes->sights.try_emplace(saved.path).second; });
 }
 
+// A job that has begun afresh learns nothing by going back to its own save.
 void note_found(const Saved& saved) {
-  with_notes([&] { notes->sights[saved.path] = saved.sight; });
+  with_notes([&] {
+    Sight& sight = notes->sights[saved.path];
+    if (saved.is_first_look || sight.attempt != 0 || !notes->is_own(saved.sight.identity)) sight = saved.sight;
+  });
+}
+
+void note_failed_read(const Saved& saved, SavedPlace place) {
+  with_notes([&] {
+    Sight& sight = notes->sights[saved.path];
+    if (sight.identity != saved.sight.identity || notes->is_own(sight.identity)) return;
+    sight = {};
+    saved.unread = place;
+  });
+}
+
+void note_read(const Saved& saved, SavedPlace place) {
+  with_notes([&] {
+    if (!saved.unread || (place != saved.unread && place != SavedPlace{saved.unread->segment})) return;
+    saved.unread.reset();
+    notes->sights[saved.path] = saved.sight;
+  });
+}
+
+void note_saved(const SaveFolder& folder, const Sight& made) {
+  with_notes([&] { notes->last_made[folder.path()] = made; });
 }
 
 Sights all_found() {
@@ -90,9 +132,11 @@ void note_found(Sights sights) {
 }
 
 void refuse_to_replace_missed_save(const Attachment& attachment, const SaveFolder& folder) {
-  if (with_notes([&] { return notes->runs.insert(run_of(attachment)), notes->sights.empty(); })) return;
-  for (const std::uint64_t attempt : folder.saves_at_stake())
-    if (!may_replace(folder, attempt))
+  with_notes([&] { notes->runs.insert(run_of(attachment)), notes->last_made.try_emplace(folder.path()); });
+  if (with_notes([] { return notes->sights.empty(); })) return;
+  const std::set<std::uint64_t> at_stake = folder.saves_at_stake();
+  for (const std::uint64_t attempt : at_stake)
+    if (!may_replace(folder, attempt, attempt == *at_stake.rbegin()))
       throw std::runtime_error(folder.path().string() + " holds a save that this job has not made, save-" +
                                std::to_string(attempt) +
                                ", and that it did not get when it looked. Was its disk not mounted? It is kept: open "
@@ -112,6 +156,8 @@ void refuse_to_replace_other_group(const Attachment& attachment, const Team& tea
   for (const RankRun& run : team.runs)
     for (std::uint32_t rank = run.first; rank < std::min(run.first + run.count, old.header.ranks); ++rank)
       if (old.file_bytes(Rank{rank}) > 0) return;
+  if (with_notes([&] { return notes->last_made[folder.path()].identity == old.header.identity; })) return;
+  if (is_inherited(attachment, folder, old)) return;
   throw std::runtime_error(folder.path().string() +
                            " holds a save of other ranks of this job. It is kept: give each group a path of its own");
 }

@@ -74,6 +74,8 @@ Status save_segments(const Attachment& attachment, Rma& rma, Rounds& rounds, con
     Attempt attempt;
     std::optional<SaveFolder> folder;  // Only once this rank knows that the attempt is there. It touches no other.
     Status status = steps.together([&] {
+      // Each rank goes by its own looks, and must have its say before anything is removed.
+      if (const auto found = SaveFolder::find(path)) refuse_to_replace_missed_save(attachment, *found);
       if (steps.is_first()) attempt = begin_attempt(attachment, folder.emplace(Directory::make(path)), !has_made_room);
     });
     if (status == FERRY_OK) status = steps.spread(std::as_writable_bytes(std::span(&attempt, 1)));
@@ -104,10 +106,12 @@ Status save_segments(const Attachment& attachment, Rma& rma, Rounds& rounds, con
     if (steps.must_deal_again()) continue;
 
     Manifest manifest{};
+    Sight made;
     status = steps.together([&] {
       if (!folder) folder = folder_with(attempt, path);
-      refuse_to_replace_missed_save(attachment, *folder);  // Each rank goes by its own looks.
+      refuse_to_replace_missed_save(attachment, *folder);  // It may be another than at first.
       if (steps.is_first()) refuse_to_replace_other_group(attachment, team, *folder);
+      made = {attempt.identity, attempt.number, folder->directory().identity()};
       manifest = describe(segments, state, attachment.ranks(), attempt.identity);
       for (const Rank rank : steps.parts()) {
         if (manifest.file_bytes(rank) == 0) continue;
@@ -126,6 +130,7 @@ Status save_segments(const Attachment& attachment, Rma& rma, Rounds& rounds, con
       folder->commit(attempt.number, manifest.encode());
     });
     if (status != FERRY_OK) return give_up(status);
+    note_saved(*folder, made);
     if (!steps.must_deal_again()) return steps.by_first([&] { folder->remove_replaced(attempt.number); });
   }
 }
