@@ -534,6 +534,7 @@ ferry_status ferry_catch_up(const char* path, const ferry_saved** saved);
  * A newcomer must come here with the segments and state that it was given. On the way it may read, and its barriers
  * return at once, as does a seal or a phase that changes nothing. Any write or other collective gives it
  * FERRY_ERR_STATE, and other arguments FERRY_ERR_ARGUMENT. It has then failed, and the job goes on without it.
+ * FERRY_ERR_STATE also comes if it has read a file that its command names, and that has changed since the job began.
  * A store through a ferry_pointer kills it with SIGSEGV. */
 ferry_status ferry_admit(const ferry_segment* segments, int count, const void* state, size_t state_bytes);
 /* Whether the caller is a newcomer that has not passed ferry_admit yet, and should skip what the others did before. */

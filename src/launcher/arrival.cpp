@@ -24,7 +24,12 @@ Arrival::Arrival(Plan& plan, const std::function<bool()>& is_interrupted)
              .program = plan.survive || plan.meets_others() ? fingerprint_of(plan.program) : "",
              .has_number = plan.has_number,
              .founders = &founders_} {
-  if (!plan.meets_others()) founders_ = {{0}, {terms_.program}};
+  if (plan.survive)
+    for (const std::string& path : data_named_by(plan.program)) terms_.data.insert(fingerprint_of_data(path));
+  if (!plan.meets_others()) {
+    founders_ = {{0}, terms_.data};
+    founders_.programs.insert(terms_.program);
+  }
   if (plan.may_grow()) {
     terms_.gathering = &usher_.emplace(plan, terms_);
     terms_.waits_since = Clock::now();
@@ -46,8 +51,10 @@ void Arrival::find_way() {
   if (plan_.rejoin && plan_.meet_in) place_ = make_folder_place(*plan_.meet_in, plan_.job);
 }
 
-std::string Arrival::objection_to_program() const {
+std::string Arrival::objection_to_program() const try {
   return difference_from(founders_.programs, fingerprint_of(plan_.program));
+} catch (const std::system_error& error) {
+  return error.what();
 }
 
 // An etcd of the user's outlives the job, and tells of its end.

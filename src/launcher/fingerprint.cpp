@@ -1,51 +1,66 @@
 #include "launcher/fingerprint.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
-#include <algorithm>
-#include <filesystem>
 #include <fstream>
 
 #include "base/data/checksum.h"
-#include "base/sys/programs.h"
+#include "launcher/code_files.h"
 
 namespace ferry {
 namespace {
 
 namespace fs = std::filesystem;
 
+// Every machine reads these at its start, and the launcher's loop does so for newcomers. A library's build id lies in
+// its first page.
+constexpr std::size_t kMostOfData = 64 * MiB, kMostOfInstalled = MiB;
+
 std::string digest_of(const std::string& text) {
   return fmt::format("{:016x}", checksum_of(std::as_bytes(std::span(text))));
 }
 
-std::string next_part(std::ifstream& file, std::size_t most) {
-  std::string part(most, '\0');
-  part.resize(file.read(part.data(), std::ssize(part)).gcount());
-  return part;
+// Of its size, and of its start.
+std::string digest_of_file(const fs::path& path, std::size_t most) {
+  std::error_code ignored;
+  const std::size_t size = fs::file_size(path, ignored);
+  std::string digests = std::to_string(size);
+  std::ifstream file(path);
+  for (std::size_t done = 0; file && done < std::min(size, most); done += MiB) {
+    std::string part(std::min<std::size_t>(size, MiB), '\0');
+    part.resize(file.read(part.data(), std::ssize(part)).gcount());
+    digests += digest_of(part);
+  }
+  return digest_of(digests);
 }
 
-// Some file systems call every file executable, even the program's output.
-bool is_code(const fs::path& path) {
-  if (std::error_code ignored; !fs::is_regular_file(path, ignored)) return false;
-  std::ifstream file(path);
-  const std::string start = next_part(file, 4);
-  return start == "\177ELF" || start.starts_with("#!") || path.extension() == ".py" || path.extension() == ".sh";
+std::string digest_of_files(const std::set<fs::path>& paths, std::size_t most) {
+  std::set<std::string> digests;
+  for (const fs::path& path : paths) digests.insert(path.filename().string() + digest_of_file(path, most));
+  return digest_of(fmt::format("{}", digests));
 }
 
 }  // namespace
 
 std::string fingerprint_of(const std::vector<std::string>& command) {
-  std::string words, contents;
-  for (const std::string& word : command) {
-    std::error_code ignored;
-    const std::string program = find_program(word);
-    const fs::path path = fs::canonical(program.empty() ? word : program, ignored);
-    const bool names_code = is_code(path);
-    words += (names_code ? fs::path(word).filename().string() : word) + '\0';
-    if (!names_code || path.parent_path() == "/usr/bin" || path.parent_path() == "/bin") continue;
-    for (std::ifstream file(path); file;) contents += digest_of(next_part(file, MiB));
-  }
-  return digest_of(words) + '-' + digest_of(contents);
+  std::string words;
+  for (const std::string& word : command)
+    words += (code_named_by(word).empty() ? word : fs::path(word).filename().string()) + '\0';
+  const CodeFiles files = code_files_of(command);
+  return fmt::format("{}-{}+{}", digest_of(words), digest_of_files(files.own, SIZE_MAX),
+                     digest_of_files(files.installed, kMostOfInstalled));
+}
+
+std::set<std::string> data_named_by(const std::vector<std::string>& command) {
+  std::set<std::string> paths;
+  for (const std::string& word : command)
+    for (const std::string& path : {word, word.substr(word.find('=') + 1)})
+      if (std::error_code ignored; fs::is_regular_file(path, ignored) && code_named_by(word).empty()) paths.insert(path);
+  return paths;
+}
+
+std::string fingerprint_of_data(const std::string& path) {
+  return digest_of(path) + '-' + digest_of_file(path, kMostOfData);
 }
 
 }  // namespace ferry

@@ -1,4 +1,5 @@
 // What tells one command's program from another's. A newcomer that computed something else would spoil the answer.
+// core/arrival/programs.h compares them.
 #pragma once
 
 #include <string>
@@ -8,8 +9,11 @@
 
 namespace ferry {
 
-// It covers the words, and the contents of the programs and scripts that they name, wherever those lie. The system's
-// own, in /bin and /usr/bin, count only by their names, since machines get updates.
+// It covers the words, and the contents of the command's code (code_files.h), wherever that lies.
 std::string fingerprint_of(const std::vector<std::string>& command);
+
+// The other files that the command names, alone or after an equals sign. Some may be its output.
+std::set<std::string> data_named_by(const std::vector<std::string>& command);
+std::string fingerprint_of_data(const std::string& path);
 
 }  // namespace ferry

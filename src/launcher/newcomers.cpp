@@ -30,6 +30,7 @@ void Supervisor::tend_newcomers() {
     for (const auto& [node, rank] : vacancies) node->rank_starts.give_up(rank), ranks.insert(raw(rank));
     return spdlog::error("not starting {}: {}", inspect::named("rank", ranks), objection);
   }
+  input_watch_.renew(plan_.program, arrival_.founders().programs);
   add_to_oom_score(-oom_points_);  // Ranks would inherit them.
   for (const auto& [node, rank] : vacancies) start_newcomer(*node, rank);
   add_to_oom_score(oom_points_);

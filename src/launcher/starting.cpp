@@ -203,6 +203,7 @@ void Supervisor::tend_badge() {
 // Nothing is reaped meanwhile, so a node's process group exists even if its agent has died already.
 void Supervisor::start_all() {
   arrival_.on_place();
+  if (!plan_.has_number && !plan_.rejoin) input_watch_.renew(plan_.program, arrival_.founders().programs);
   for (std::uint32_t i = 0; i < plan_.nodes && !signals_.stop_request(); ++i) {
     const NodeId id{raw(plan_.first_node()) + i};
     Node& node = start_agent(id);
@@ -223,6 +224,7 @@ void Supervisor::start_all() {
 pid_t Supervisor::start_rank(Node& node, Rank rank, const Fd& input) {
   Command command = rank_command_;
   command.descriptors = {{input.get(), STDIN_FILENO}};
+  input_watch_.hand_to(command);
   const pid_t pid = node.start_rank(rank, std::move(command));
   owners_[pid] = &node;
   pid_records_[node.id()]["ranks"][view_.layout().local_rank(rank)] = pid;
@@ -264,6 +266,10 @@ void Supervisor::restart_agents() {
   for (const auto& [node, due] : std::exchange(restarts_, {})) {
     if (Clock::now() < due) {
       restarts_[node] = due;
+      continue;
+    }
+    if (is_program(agent_path_) && fingerprint_of_data(agent_path_) != agent_version_) {
+      spdlog::error("not starting node {} again: another version of {} has been installed", raw(node), agent_path_);
       continue;
     }
     try {

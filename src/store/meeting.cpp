@@ -133,6 +133,8 @@ std::vector<Meeting::Json> Meeting::gather(Call& call) {
   for (const auto& [ticket, answer] : answers) {
     call.tickets.insert(ticket);
     call.programs.insert(answer.value("program", ""));
+    for (const std::string& file : answer.value("data", std::set<std::string>()))
+      if (answer.value("has_number", true) || !is_other_version(call.programs, file)) call.programs.insert(file);
     offers.emplace(machine_of(ticket), answer.at("offer"));
   }
   std::vector<Json> in_order;
@@ -172,7 +174,7 @@ std::map<std::string, std::string> Meeting::objections_to(const Answers& answers
     std::string objection = objection_to(machine, answer.at("shape"), answer.value("proof", ""));
     if (objection.empty() && !machines.insert(machine).second)
       objection = fmt::format("two launchers were both given --machine {}", machine);
-    if (objection.empty() && is_other_version(programs, program))
+    if (objection.empty() && is_other_version(programs, without_installed(program)))
       objection = fmt::format("machine {} differs: {}", machine, difference_from(programs, program));
     if (objection.empty() && !has_number && !of_the_unnumbered.empty())
       objection = difference_from(of_the_unnumbered, program);
@@ -180,7 +182,7 @@ std::map<std::string, std::string> Meeting::objections_to(const Answers& answers
       objections[ticket] = objection;
       continue;
     }
-    programs.insert(program);
+    programs.insert(without_installed(program));
     if (!has_number) of_the_unnumbered.insert(program);
   }
   return objections;
@@ -243,6 +245,7 @@ void Meeting::answer(const std::string& run, const Json& offer) {
   const Json answer = {{"shape", shape_},
                        {"proof", terms_.proof},
                        {"program", terms_.program},
+                       {"data", terms_.data},
                        {"has_number", terms_.has_number},
                        {"offer", offer}};
   place_.write_answer(run_, ticket_, answer.dump());

@@ -25,7 +25,7 @@ struct Settings {
   bool merge, phase_exact;
   Switch pack, encrypt;
   bool separate_jobs, accept_cpu_limit;
-  std::string sums, keepers, interface, agent, log, connect;
+  std::string sums, keepers, interface, agent, log, connect, changed_files;
 
   bool encrypts(bool has_launcher) const { return encrypt == Switch::automatic ? has_launcher : encrypt == Switch::on; }
 

@@ -1,5 +1,5 @@
-// Compares the fingerprints of commands (launcher/fingerprint.h). Each is a digest of the words, a dash, and a digest
-// of the contents of the files.
+// Compares the fingerprints of commands (launcher/fingerprint.h). Each is WORDS-OWN+INSTALLED, with digests of the
+// words and of the two kinds of code. That of a file with data is PATH-CONTENTS.
 #pragma once
 
 #include <algorithm>
@@ -7,6 +7,11 @@
 #include <string>
 
 namespace ferry {
+
+// Machines of different kinds may have libraries that were built for each.
+inline std::string without_installed(const std::string& fingerprint) {
+  return fingerprint.substr(0, fingerprint.find('+'));
+}
 
 // Whether one of those has the same words, and none the same files.
 inline bool is_other_version(const std::set<std::string>& known, const std::string& fingerprint) {
@@ -19,7 +24,7 @@ inline bool is_other_version(const std::set<std::string>& known, const std::stri
 inline std::string difference_from(const std::set<std::string>& known, const std::string& fingerprint) {
   if (known.contains(fingerprint)) return "";
   return is_other_version(known, fingerprint)
-             ? "the job was started with another version of this program or script, or of its libraries or inputs"
+             ? "the job was started with another version of this program or script, or of its modules or libraries"
              : "the job was started with another program, or with other arguments";
 }
 

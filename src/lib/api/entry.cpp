@@ -1,5 +1,6 @@
 // The C interface: ranks that come back.
 #include "base/data/checksum.h"
+#include "base/job/changed_files.h"
 #include "lib/api/collective.h"
 #include "lib/api/for_bindings.h"
 #include "lib/api/saves.h"
@@ -23,6 +24,14 @@ void expose_adopted(Client& client) {
   if (has_sealed && memory.shape().nodes > 1) client.rma.routes.cache.grow();
 }
 
+// What the process reads after its first entry point may be the job's own output.
+Status refusal_for_inputs(const Client& client) {
+  const std::string& files = client.attachment.settings().changed_files;
+  static const bool has_read_any = !files.empty() && may_have_read_changed_files();
+  if (!has_read_any) return FERRY_OK;
+  return explain(FERRY_ERR_STATE, "the job began with another version of " + files + ", which has been read here");
+}
+
 struct EntryCall {
   EntryCall(Client& client, const ferry_segment* segments, int count, const void* own, std::size_t own_bytes)
       : refusal(require(count >= 0 && (segments != nullptr || count == 0) && (own != nullptr || own_bytes == 0),
@@ -31,6 +40,7 @@ struct EntryCall {
     handles = {segments, std::size_t(count)};
     state = {static_cast<const std::byte*>(own), own_bytes};
     signature = signature_of("admit", count, checksum_of(compared_part(state)));
+    refusal = refusal_for_inputs(client);
     for (const ferry_segment handle : handles) {
       Segment* segment = nullptr;
       if (handle.id != 0) refusal = std::max(refusal, client.find(handle, segment));

@@ -1,0 +1,140 @@
+#include "launcher/code_files.h"
+
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/sys/files.h"
+#include "base/sys/programs.h"
+#include "launcher/process.h"
+
+namespace ferry {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool is_file(const fs::path& path) {
+  std::error_code ignored;
+  return fs::is_regular_file(path, ignored);
+}
+
+fs::path real(const fs::path& path) {
+  std::error_code ignored;
+  return fs::canonical(path, ignored);
+}
+
+bool is_systems(const fs::path& path) {
+  const std::string text = real(path);
+  return std::ranges::any_of(std::array{"/bin/", "/usr/bin/", "/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/"},
+                             [&](const char* folder) { return text.starts_with(folder); });
+}
+
+bool begins_with(const fs::path& path, std::string_view start) {
+  std::string found(start.size(), '\0');
+  return is_file(path) && std::ifstream(path).read(found.data(), std::ssize(found)) && found == start;
+}
+
+// Those of ferry itself are compared by their version.
+void add_libraries(const fs::path& program, std::set<fs::path>& files) {
+  const std::string ldd = "/usr/bin/ldd";
+  if (!begins_with(program, "\177ELF") || !is_program(ldd)) return;
+  const Fd output(or_throw(memfd_create("libraries", MFD_CLOEXEC), "cannot list the program's libraries"));
+  const pid_t pid = spawn({.path = ldd,
+                           .arguments = {ldd, real(program)},
+                           .descriptors = {{output.get(), STDOUT_FILENO}, {output.get(), STDERR_FILENO}}});
+  waitpid(pid, nullptr, 0);
+  std::ifstream lines("/proc/self/fd/" + std::to_string(output.get()));
+  for (std::string line; std::getline(lines, line);) {
+    const std::size_t arrow = line.find(" => ");
+    if (arrow == line.npos) continue;
+    const fs::path library = line.substr(arrow + 4, line.rfind(" (") - arrow - 4);
+    if (is_file(library) && !is_systems(library) && !library.filename().string().starts_with("libferry"))
+      files.insert(library);
+  }
+}
+
+// The first parts of the names in its import statements, wherever those stand.
+std::set<std::string> imports_of(const fs::path& script) {
+  std::set<std::string> names;
+  std::string text = contents_of(script).value_or("");
+  std::ranges::replace_if(text, [](char c) { return c == ';' || c == ':'; }, '\n');
+  std::istringstream statements(text);
+  for (std::string statement; std::getline(statements, statement);) {
+    std::istringstream words(statement);
+    std::string keyword;
+    words >> keyword;
+    if (keyword != "import" && (keyword != "from" || statement.find(" import") == statement.npos)) continue;
+    for (std::string clause, name; std::getline(words, clause, keyword == "from" ? '\n' : ',');)
+      if (std::istringstream(clause) >> name) names.insert(name.substr(0, name.find('.')));
+  }
+  return names;
+}
+
+// A module's file, or all of a package.
+std::vector<fs::path> files_of_module(const fs::path& folder, const std::string& name) {
+  std::vector<fs::path> files;
+  if (name.empty() || name == "ferry" || is_systems(folder)) return files;
+  for (const std::string& file : list_folder(folder))
+    if (file == name + ".py" || (file.starts_with(name + '.') && file.ends_with(".so"))) files.push_back(folder / file);
+  std::error_code error;
+  for (fs::recursive_directory_iterator at(folder / name, error), end; !error && at != end; at.increment(error)) {
+    if (at->path().filename() == "tests" || at->path().filename() == "__pycache__") at.disable_recursion_pending();
+    if (at->path().extension() == ".py" || at->path().extension() == ".so") files.push_back(at->path());
+  }
+  return files;
+}
+
+void add_modules(std::set<std::string> names, const std::vector<fs::path>& folders, const std::vector<fs::path>& sites,
+                 CodeFiles& found) {
+  for (std::set<std::string> done; !names.empty();) {
+    const std::string name = names.extract(names.begin()).value();
+    if (!done.insert(name).second) continue;
+    for (const fs::path& folder : folders)
+      for (const fs::path& file : files_of_module(folder, name))
+        if (found.own.insert(file).second && file.extension() == ".py") names.merge(imports_of(file));
+    for (const fs::path& site : sites)
+      for (const fs::path& file : files_of_module(site, name)) found.installed.insert(file);
+  }
+}
+
+}  // namespace
+
+// Some file systems call every file executable, even the program's output.
+fs::path code_named_by(const std::string& word) {
+  const std::string program = find_program(word);
+  const fs::path path = program.empty() ? word : program;
+  const bool is_script = is_file(path) && (path.extension() == ".py" || path.extension() == ".sh");
+  return is_script || begins_with(path, "\177ELF") || begins_with(path, "#!") ? path : fs::path();
+}
+
+CodeFiles code_files_of(const std::vector<std::string>& command) {
+  CodeFiles found;
+  std::set<std::string> modules;
+  std::vector<fs::path> folders, sites;
+  for (std::string before; const std::string& word : command) {
+    if (std::exchange(before, word) == "-m") {
+      modules.insert(word.substr(0, word.find_first_of("./")));
+      folders.emplace_back(".");
+    }
+    const fs::path path = code_named_by(word);
+    if (path.empty()) continue;
+    const fs::path lib = path.parent_path() / "../lib";
+    for (const std::string& name : list_folder(lib))
+      if (name.starts_with("python3")) sites.push_back(lib / name / "site-packages");
+    if (is_systems(path)) continue;
+    found.own.insert(path);
+    add_libraries(path, found.installed);
+    if (path.extension() != ".py" && !begins_with(path, "#!")) continue;
+    modules.merge(imports_of(path));
+    folders.push_back(real(path).parent_path());
+  }
+  const char* const python_path = std::getenv("PYTHONPATH");
+  std::istringstream entries(python_path ? python_path : "");
+  for (std::string entry; std::getline(entries, entry, ':');) folders.emplace_back(entry.empty() ? "." : entry);
+  add_modules(modules, folders, sites, found);
+  return found;
+}
+
+}  // namespace ferry
