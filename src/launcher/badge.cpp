@@ -60,9 +60,7 @@ void Badge::name_run(const std::string& run) {
   remove_badge_of(*place_, before, text_.name);
 }
 
-void Badge::keep_up() {
-  tender_ = std::jthread(std::bind_front(&Badge::tend, this));
-}
+void Badge::keep_up() { tender_ = std::jthread(std::bind_front(&Badge::tend, this)); }
 
 void Badge::add_next_generation() {
   ++id_.generation;

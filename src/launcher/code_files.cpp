@@ -59,7 +59,8 @@ void add_libraries(const fs::path& program, std::set<fs::path>& files) {
 std::set<std::string> imports_of(const fs::path& script) {
   std::set<std::string> names;
   std::string text = contents_of(script).value_or("");
-  std::ranges::replace_if(text, [](char c) { return c == ';' || c == ':'; }, '\n');
+  std::ranges::replace_if(
+      text, [](char c) { return c == ';' || c == ':'; }, '\n');
   std::istringstream statements(text);
   for (std::string statement; std::getline(statements, statement);) {
     std::istringstream words(statement);

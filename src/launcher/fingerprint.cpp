@@ -55,7 +55,8 @@ std::set<std::string> data_named_by(const std::vector<std::string>& command) {
   std::set<std::string> paths;
   for (const std::string& word : command)
     for (const std::string& path : {word, word.substr(word.find('=') + 1)})
-      if (std::error_code ignored; fs::is_regular_file(path, ignored) && code_named_by(word).empty()) paths.insert(path);
+      if (std::error_code ignored; fs::is_regular_file(path, ignored) && code_named_by(word).empty())
+        paths.insert(path);
   return paths;
 }
 

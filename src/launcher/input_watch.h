@@ -20,7 +20,8 @@ class InputWatch {
     if (changed_.empty()) return;
     watch_ = Fd(inotify_init1(IN_CLOEXEC));
     for (const std::string& path : changed_)
-      if (inotify_add_watch(watch_.get(), path.c_str(), IN_ACCESS | IN_CLOSE_NOWRITE | IN_ONESHOT) < 0 && errno != ENOENT)
+      if (inotify_add_watch(watch_.get(), path.c_str(), IN_ACCESS | IN_CLOSE_NOWRITE | IN_ONESHOT) < 0 &&
+          errno != ENOENT)
         watch_ = {};
   }
 

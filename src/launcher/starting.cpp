@@ -116,9 +116,9 @@ Supervisor::Supervisor(const Plan& plan, Arrival& arrival, Command rank_command,
     spdlog::warn("this job has one node, so its memory has one copy; it can outlive ranks, but not that node");
 }
 
-// If a node has never joined, the empty agent would pass for the one with the ranks. Otherwise these events are void, as
-// they always are unless the operator has named the machine. They are unlike those of any earlier launcher, so once they
-// have landed the view is no older than this one.
+// If a node has never joined, the empty agent would pass for the one with the ranks. Otherwise these events are void,
+// as they always are unless the operator has named the machine. They are unlike those of any earlier launcher, so once
+// they have landed the view is no older than this one.
 void Supervisor::ask_for_place() {
   for (std::uint32_t i = 0; i < plan_.nodes; ++i) {
     const NodeId id{raw(plan_.first_node()) + i};

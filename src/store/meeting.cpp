@@ -116,7 +116,8 @@ std::vector<Meeting::Json> Meeting::gather(Call& call) {
     if (!objections.empty()) place_.write_call(call);
 
     const bool is_batch_over = Clock::now() - last_came >= kSameBatch || wait_.is_late();
-    if (attendance.may_begin && answers.contains(ticket_) && answers.size() >= (is_batch_over ? least : terms_.machines))
+    if (attendance.may_begin && answers.contains(ticket_) &&
+        answers.size() >= (is_batch_over ? least : terms_.machines))
       break;
     if (!answers.contains(ticket_) && terms_.gathering) throw StartOver();
     std::vector<std::string> tickets;
@@ -242,12 +243,8 @@ Meeting::Json Meeting::decision() const try {
 void Meeting::answer(const std::string& run, const Json& offer) {
   leave();
   run_ = run;
-  const Json answer = {{"shape", shape_},
-                       {"proof", terms_.proof},
-                       {"program", terms_.program},
-                       {"data", terms_.data},
-                       {"has_number", terms_.has_number},
-                       {"offer", offer}};
+  const Json answer = {{"shape", shape_},     {"proof", terms_.proof},           {"program", terms_.program},
+                       {"data", terms_.data}, {"has_number", terms_.has_number}, {"offer", offer}};
   place_.write_answer(run_, ticket_, answer.dump());
 }
 

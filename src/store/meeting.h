@@ -106,7 +106,7 @@ class MeetingPlace {
   virtual void remove_badge(const std::string& name) = 0;
   virtual void remove_answer(const std::string& run, const std::string& ticket) = 0;
   virtual void remove_run(const std::string& run) = 0;
-  virtual void remove_runs_but(const std::string& /*kept*/) {}  // Nor does this. In etcd they stay.
+  virtual void remove_runs_but(const std::string& /*kept*/) {}  // In etcd they stay.
   virtual void reopen() {}  // If the place is a folder that has been removed. Any thread may call this.
   virtual std::string path_of(const std::string& /*run*/) const { return ""; }  // If the place is a folder.
   virtual std::string local_address() const { return ""; }  // From which this machine reaches it, if it is etcd.

@@ -118,7 +118,8 @@ TEST_F(Newcomers, AJobKeepsItsNameThoughItCannotBeCalled) {
   launch("--machines 1..2").await_output(" works");
   shell("sed -i 's/[0-9]*$/0/' " + shared / ".ferry-*/badge-*");
   for (int late = 1; late <= 3; ++late) launch("--machines 1..2 --start-timeout 4s");
-  for (int late = 1; late <= 3; ++late) machines[late].expect_end(1, "a way to the machines of job job, which has not ended");
+  for (int late = 1; late <= 3; ++late)
+    machines[late].expect_end(1, "a way to the machines of job job, which has not ended");
   expect_success_on({0});
 }
 

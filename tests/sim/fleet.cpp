@@ -135,7 +135,8 @@ bool Fleet::has_seat(const Launcher& one) const {
 }
 
 void Fleet::take_off(Launcher& one) {
-  std::erase_if(place.badges, [&](const auto& worn) { return worn.first == one.badge && worn.second.name == one.name; });
+  std::erase_if(place.badges,
+                [&](const auto& worn) { return worn.first == one.badge && worn.second.name == one.name; });
 }
 
 void Fleet::start_over(Launcher& one) {

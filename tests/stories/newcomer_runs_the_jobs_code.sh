@@ -22,7 +22,7 @@ with ferry.session():
 END
 library() { echo "int term = $1;" | cc -shared -fPIC -x c - -o draft && mv draft libterm.so; }
 read -ra flags < <(pkg-config --cflags --libs ferry)
-library 1 && cc "$support/steps.c" -Wl,--no-as-needed,-rpath,"$PWD" -L. -lterm "${flags[@]}" -o steps ||
+library 1 && cc "${support:?}/steps.c" -Wl,--no-as-needed,-rpath,"$PWD" -L. -lterm "${flags[@]}" -o steps ||
   broken "there is no library"
 
 for changed in module input output library; do

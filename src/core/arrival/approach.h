@@ -57,7 +57,8 @@ class Approach {
   Duration quiet_for_{};  // The meeting place has answered, and has shown no job.
   bool has_seen_job_ = false;
   std::map<std::string, Instant> unheard_since_;  // By name.
-  std::set<std::uint32_t> orphaned_;  // Numbers whose launchers have ended. The log may not know yet, so each gets a try.
+  std::set<std::uint32_t>
+      orphaned_;  // Numbers whose launchers have ended. The log may not know yet, so each gets a try.
 };
 
 }  // namespace ferry

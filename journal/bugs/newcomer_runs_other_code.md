@@ -1,0 +1,21 @@
+# A machine or a newcomer adds sums from other code
+
+**Found by** an independent test of the pools.
+
+**How it showed.** A first machine with an old image, or a newcomer that came after a module or an input had been edited, added to the same sums. The job exited with 0 and a wrong total.
+
+**Cause.** The first machines' fingerprints were collected and never compared. A fingerprint covered only what the command named as code.
+
+**Fix.** The meeting compares them. A fingerprint also covers shared libraries, and the modules that import statements name. Any other named file may be output, so the launcher watches those that have changed, and a rank is refused at its first entry point if one has been read.
+
+| What lost | Why |
+|---|---|
+| Digests of `sys.modules` in the state of an entry point | Ranks import different things and the state must be the same. It also misses an import inside a task. |
+| An audit hook that sees what Python opens | It cannot be removed, slows calls through ctypes, and sees nothing of C or HDF5. |
+| Every named file must be unchanged | A job would shut out all newcomers by writing its output. |
+
+Files that the command does not name, code that is loaded by a computed name, and the environment are still not compared: `tests/open/newcomer_reads_unnamed_input.sh`.
+
+**Test.** `stories.first_machines_run_one_program` and `stories.newcomer_runs_the_jobs_code`.
+
+**Cost.** A run of `ldd` and a read of those files, at the start and for each batch of newcomers. If somebody reads a named output on that machine just as a newcomer starts, and it was there before the job, the newcomer is refused for nothing.
