@@ -195,7 +195,9 @@ void Supervisor::tend_badge() {
   if (!usher || !store_.has_place()) return;
   if (is_finished()) return usher->on_end_of_job();
   const bool is_idle = nodes_.empty() && restarts_.empty() && plan_.settings.keepers == "etcd";
-  for (const std::uint32_t machine : usher->tend(view_, is_idle))
+  const std::set<std::uint32_t> dropouts = usher->tend(view_, is_idle);
+  if (!dropouts.empty()) pass_over_absent_machines();  // Machine 0 may have gone before it did.
+  for (const std::uint32_t machine : dropouts)
     for (std::uint32_t node = machine * plan_.nodes; node < (machine + 1) * plan_.nodes; ++node)
       store_.append({.kind = EventKind::agent_exited, .subject = NodeId{node}, .subject_incarnation = kNeverStarted});
 }
