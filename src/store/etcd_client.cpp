@@ -167,7 +167,7 @@ std::int64_t EtcdClient::put(const std::string& key, const std::string& value, s
 }
 
 bool EtcdClient::create(const std::string& key, const std::string& value, std::int64_t lease, const std::string& after,
-                        const std::string& marker) {
+                        const std::string& marker, const Entry* guard) {
   const auto creation = [](const std::string& of, const char* relation) -> Json {
     return {{"key", to_base64(of)}, {"target", "CREATE"}, {"result", relation}, {"create_revision", "0"}};
   };
@@ -176,6 +176,9 @@ bool EtcdClient::create(const std::string& key, const std::string& value, std::i
   request["success"].push_back(Json{{"request_put", put_request(key, value, lease)}});
   request["failure"].push_back(Json{{"request_range", {{"key", to_base64(key)}, {"count_only", true}}}});
   if (!after.empty()) request["compare"].push_back(creation(after, "GREATER"));
+  if (guard)
+    request["compare"].push_back(
+        {{"key", to_base64(guard->key)}, {"target", "VALUE"}, {"result", "EQUAL"}, {"value", to_base64(guard->value)}});
   if (!marker.empty()) request["success"].push_back(Json{{"request_put", put_request(marker, key, lease)}});
   return decode(call("kv/txn", request), [](const Json& reply) {
     return reply.value("succeeded", false) || reply.contains("/responses/0/response_range/count"_json_pointer);

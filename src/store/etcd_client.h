@@ -70,9 +70,10 @@ class EtcdClient {
   Listing list(const std::string& prefix, std::int64_t from_revision = 0);
   std::int64_t put(const std::string& key, const std::string& value, std::int64_t lease);  // Returns the revision.
   // Does nothing if `key` exists, so a try that arrives late is harmless. With `after`, that key must exist, and
-  // any `marker` is set to `key` in the same revision. Returns whether `key` exists now.
+  // any `marker` is set to `key` in the same revision. Any `guard` must have its value. Returns whether `key` exists
+  // now.
   bool create(const std::string& key, const std::string& value, std::int64_t lease, const std::string& after = "",
-              const std::string& marker = "");
+              const std::string& marker = "", const Entry* guard = nullptr);
   void erase(const std::string& key);
   // Only if `marker` exists, and has not changed since that revision. Returns whether that was so.
   bool erase_all(const std::string& prefix, const std::string& marker, std::int64_t revision);

@@ -210,6 +210,7 @@ class EtcdLog final : public EventLog {
   }
 
   // A batch keeps its key and its contents until it has been read back, so it lands once and before the next.
+  // Each try depends on a note that is written just before it, so no older backup takes one that arrives late.
   void send_batch() {
     if (std::exchange(has_batch_landed_, false)) {
       batch_.clear();
@@ -225,7 +226,10 @@ class EtcdLog final : public EventLog {
     }
     if (is_batch_sent_ || !may_act() || Clock::now() < next_send_) return;
     try {
-      is_batch_sent_ = etcd_.create(batch_key_, batch_, run_.lease, history_.last_key(), run_.head());
+      const EtcdClient::Entry intent{intent_key_, random_name()};
+      etcd_.put(intent.key, intent.value, run_.lease);
+      if (!may_act()) return;
+      is_batch_sent_ = etcd_.create(batch_key_, batch_, run_.lease, history_.last_key(), run_.head(), &intent);
     } catch (const EtcdError& error) {
       // A full etcd refuses writes and answers reads. Without those, this machine would seem to have lost it alone.
       if (error.kind != EtcdError::Kind::no_lease) return note_refusal(error);
@@ -317,6 +321,7 @@ class EtcdLog final : public EventLog {
   bool is_in_doubt_ = true;  // The store must be compared with the history before anything else is done.
   bool is_ending_ = false, removed_ = false, warned_ = false;
   bool has_lost_ = false;  // As of the last comparison.
+  const std::string intent_key_ = run_.prefix + "intents/" + random_name();
   std::string batch_key_, batch_;
   bool is_batch_sent_ = false, has_batch_landed_ = false;
   std::deque<Reading> readings_;

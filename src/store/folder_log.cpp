@@ -15,6 +15,7 @@ namespace fs = std::filesystem;
 using End = FolderLogOptions::End;
 
 constexpr Duration kShortAbsence = 2s;  // Nobody both adds a file and purges it in less than this.
+constexpr Duration kAskTrustEvery = 2ms;
 constexpr int kSlowLooksToAsk = 12;
 constexpr std::size_t kMostQuestions = 64;
 constexpr std::size_t kMostLinksAtOnce = 32;  // Each costs every reader some calls, so more events go into one file.
@@ -94,8 +95,11 @@ class FolderLog final : public EventLog {
   bool is_trusted(bool has_lost) {
     const bool was_slow = Clock::now() - look_began_ >= options_.slow_look;
     const Instant until = Clock::now() + (was_slow ? kSlowLooksToAsk * options_.slow_look : 0s);
-    for (; !options_.trust.may_act(has_lost); std::this_thread::sleep_for(2ms))
+    for (; !options_.trust.may_act(has_lost); std::this_thread::sleep_for(kAskTrustEvery)) {
       if (Clock::now() >= until || stop_.stop_requested()) return false;
+      // This wait raises a new doubt, but adds nothing to the number of machines that must answer.
+      contact_at_ += kAskTrustEvery, has_had_contact_ = false;
+    }
     return true;
   }
 
@@ -193,12 +197,16 @@ class FolderLog final : public EventLog {
   std::vector<LogBatch> add_unwritten() {
     const bool uses_links = prefers_links_ && unwritten_.size() <= kMostLinksAtOnce * LogFiles::kEventsInLink;
     const std::size_t most = uses_links ? LogFiles::kEventsInLink : unwritten_.size();
+    const auto may_count = [this] {  // The draft may have been held up until after a restore.
+      const std::lock_guard lock(contact_mutex_);
+      return note_contact(), is_trusted(false);
+    };
     std::vector<LogBatch> added;
     LogBatch batch{next_, {}, digest_};
     for (std::span<const Event> rest = unwritten_; !rest.empty(); rest = rest.subspan(batch.events.size())) {
       const std::span events = rest.first(std::min(most, rest.size()));
       batch = {batch.end(), {events.begin(), events.end()}, extended(batch.digest, events)};
-      const auto add = [&] { return uses_links ? files_.add_as_link(batch) : files_.add(batch); };
+      const auto add = [&] { return uses_links ? files_.add_as_link(batch, may_count) : files_.add(batch, may_count); };
       if (!(added.empty() || check_last()) || !is_put(batch, attend(add))) break;
       added.push_back(batch);
     }
@@ -214,7 +222,7 @@ class FolderLog final : public EventLog {
     const Instant began = Clock::now();
     std::future<int> error = std::async(std::launch::async | std::launch::deferred, write);
     while (error.wait_for(options_.look_every) == std::future_status::timeout)
-      if (files_.refresh() == 0) note_contact();
+      if (const std::lock_guard lock(contact_mutex_); files_.refresh() == 0) note_contact();
     prefers_links_ |= Clock::now() - began >= options_.slow_look;
     return error.get();
   }
@@ -300,6 +308,7 @@ class FolderLog final : public EventLog {
   bool prefers_links_ = false;
   bool has_ended_ = false, has_warned_ = false;
 
+  std::mutex contact_mutex_;  // Between the two threads of attend().
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::vector<Event> appended_;

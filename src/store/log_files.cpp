@@ -81,13 +81,27 @@ int unless_there(int error, const LogBatch& batch, const fs::path& path) {
   return error == EEXIST && read_file(path, there) == 0 && there == batch ? 0 : error;
 }
 
-int write_link(const LogBatch& batch, const fs::path& path) {
+using Naming = std::function<int(const char* draft, const char* name)>;  // As link(2).
+
+Naming link_if(const LogFiles::Condition& may_count) {
+  return [may_count](const char* draft, const char* name) {
+    if (may_count && !may_count()) return errno = ENOENT, -1;
+    return link(draft, name);
+  };
+}
+
+fs::path draft_of(const fs::path& path) { return path.parent_path() / (".draft-" + random_name()); }
+
+int write_link(const LogBatch& batch, const fs::path& path, const Naming& give_name) {
   if (batch.events.size() > LogFiles::kEventsInLink) return ENAMETOOLONG;
   const std::vector<std::byte> bytes = encode(batch);
   LinkText text;
   sodium_bin2base64(text.data(), text.size(), reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
                     kBase64);
-  return symlink(text.data(), path.c_str()) == 0 ? 0 : unless_there(errno, batch, path);
+  const fs::path draft = draft_of(path);
+  const int error = symlink(text.data(), draft.c_str()) == 0 && give_name(draft.c_str(), path.c_str()) == 0 ? 0 : errno;
+  unlink(draft.c_str());
+  return unless_there(error, batch, path);
 }
 
 // Only the write after a short one says why.
@@ -98,9 +112,8 @@ bool write_whole(const Fd& file, Bytes rest) {
 }
 
 // The contents are on the server's disk before they get the name. They overwrite the file `room`, if one is named.
-int write_as(const LogBatch& batch, const fs::path& path, int (*give_name)(const char*, const char*),
-             const fs::path& room = {}) {
-  const fs::path draft = path.parent_path() / (".draft-" + random_name());
+int write_as(const LogBatch& batch, const fs::path& path, const Naming& give_name, const fs::path& room = {}) {
+  const fs::path draft = draft_of(path);
   if (!room.empty() && rename(room.c_str(), draft.c_str()) != 0) return ENOSPC;
   Fd file(open(draft.c_str(), O_WRONLY | (room.empty() ? O_CREAT | O_EXCL : 0) | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file) return errno;
@@ -113,7 +126,7 @@ int write_as(const LogBatch& batch, const fs::path& path, int (*give_name)(const
 }
 
 // So is the name, before this returns.
-int publish(const LogBatch& batch, const fs::path& path, int (*give_name)(const char*, const char*)) {
+int publish(const LogBatch& batch, const fs::path& path, const Naming& give_name) {
   const int error = write_as(batch, path, give_name);
   if (error == 0) fsync(open_folder(path.parent_path()).get());
   return error;
@@ -150,17 +163,17 @@ int LogFiles::read(std::uint64_t place, LogBatch& batch) const {
 }
 
 // The reserved files are used from the first on, so that one shows whether any are missing.
-int LogFiles::add(const LogBatch& batch) const {
-  int error = write_as(batch, name_of(batch.place), link);
+int LogFiles::add(const LogBatch& batch, const Condition& may_count) const {
+  int error = write_as(batch, name_of(batch.place), link_if(may_count));
   if (error == 0 && access(reserved(0).c_str(), F_OK) != 0) reserve_room();
   for (std::size_t index = 0; index < kReservedFiles && (error == ENOSPC || error == EDQUOT); ++index)
-    error = write_as(batch, name_of(batch.place), link, reserved(index));
+    error = write_as(batch, name_of(batch.place), link_if(may_count), reserved(index));
   return error;
 }
 
-int LogFiles::add_as_link(const LogBatch& batch) const {
-  const int error = write_link(batch, name_of(batch.place));
-  return error == 0 || error == EEXIST ? error : add(batch);
+int LogFiles::add_as_link(const LogBatch& batch, const Condition& may_count) const {
+  const int error = write_link(batch, name_of(batch.place), link_if(may_count));
+  return error == 0 || error == EEXIST || error == ENOENT ? error : add(batch, may_count);
 }
 
 void LogFiles::sync_names() const { fsync(open_folder(folder_).get()); }

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <set>
 #include <span>
 #include <vector>
@@ -37,8 +38,10 @@ class LogFiles {
   int read(std::uint64_t place, LogBatch& batch) const;  // Gives EBADMSG if it is damaged or cut.
   // Gives EEXIST if another batch has its place. It may be there after any other error.
   // In a folder that is full it takes the room of a reserved file.
-  int add(const LogBatch& batch) const;
-  int add_as_link(const LogBatch& batch) const;  // If it fits, and the folder takes those. Otherwise as add().
+  // It is first a draft, which no older backup has. If that then `may_count` no more, this gives ENOENT.
+  using Condition = std::function<bool()>;
+  int add(const LogBatch& batch, const Condition& may_count = {}) const;
+  int add_as_link(const LogBatch& batch, const Condition& may_count) const;  // As add(), if that cannot be done.
   void sync_names() const;                // Until then, a crash of the folder's server may take new batches back.
   int mend(const LogBatch& batch) const;  // Replaces what has its place.
   void remove_all() const;                // From the start, so that no batch passes for the last if this is cut short.

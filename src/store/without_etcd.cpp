@@ -26,7 +26,8 @@ EtcdClient::Listing EtcdClient::get(const std::string&) { refuse(); }
 bool EtcdClient::had_keys(const std::string&, std::int64_t) { refuse(); }
 EtcdClient::Listing EtcdClient::list(const std::string&, std::int64_t) { refuse(); }
 std::int64_t EtcdClient::put(const std::string&, const std::string&, std::int64_t) { refuse(); }
-bool EtcdClient::create(const std::string&, const std::string&, std::int64_t, const std::string&, const std::string&) {
+bool EtcdClient::create(const std::string&, const std::string&, std::int64_t, const std::string&, const std::string&,
+                        const Entry*) {
   refuse();
 }
 void EtcdClient::erase(const std::string&) { refuse(); }

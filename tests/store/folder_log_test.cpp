@@ -16,6 +16,12 @@ namespace {
 std::atomic<bool> links_are_sent_twice = false, links_are_refused = false, symbolic_links_are_refused = false;
 std::atomic<int> error_of_opening = 0, error_of_creating = 0;
 std::atomic<int> failing_listings = 0, syncs = 0, milliseconds_to_open = 0, milliseconds_to_sync = 0;
+std::atomic<int> milliseconds_to_create = 0;  // Once. The folder is away meanwhile.
+
+void hold_up_creation() {
+  if (const int time = milliseconds_to_create.exchange(0))
+    error_of_opening = EIO, usleep(1000 * time), error_of_opening = 0;
+}
 }  // namespace
 
 extern "C" int __wrap_link(const char* from, const char* to) {
@@ -25,6 +31,7 @@ extern "C" int __wrap_link(const char* from, const char* to) {
 }
 
 extern "C" int __wrap_symlink(const char* text, const char* to) {
+  hold_up_creation();
   if (error_of_creating != 0) return errno = error_of_creating, -1;
   if (symbolic_links_are_refused) return errno = EPERM, -1;
   if (links_are_sent_twice) std::ignore = symlinkat(text, AT_FDCWD, to);
@@ -33,6 +40,7 @@ extern "C" int __wrap_symlink(const char* text, const char* to) {
 
 extern "C" int __wrap_open(const char* path, int flags, mode_t mode) {
   usleep(1000 * milliseconds_to_open);
+  if (flags & O_CREAT) hold_up_creation();
   const int error = flags & O_CREAT ? error_of_creating.load() : error_of_opening.load();
   return error ? (errno = error, -1) : openat(AT_FDCWD, path, flags, mode);
 }
@@ -311,6 +319,23 @@ TEST_F(FolderLog, AnAbsenceIsToldBeforeAnyEventAndNothingIsDoneWithoutTrust) {
   EXPECT_FALSE(other.has_confirmation_since({}));
   trust.is_given = true;
   other.await_size(3);
+}
+
+TEST_F(FolderLog, AWriteThatSpansAnAbsenceDoesNotCount) {
+  ScriptedTrust trust;
+  trust.is_given = true;
+  Recorder keeper(client({.past = past, .is_keeper = true, .trust = trust.trust()}));
+  keeper.confirm();
+  trust.forgiven = trust.absences.load();
+  trust.is_given = false;
+  keeper->append(numbered(0, 0));
+  milliseconds_to_create = 2 * ScriptedTrust::kAbsence / 1ms;
+  trust.is_given = true;
+  await("the absence", [&] { return trust.absences > trust.forgiven; });
+  std::this_thread::sleep_for(300ms);  // If it did not ask, it would write meanwhile.
+  EXPECT_FALSE(fs::exists(fs::symlink_status(folder / ".log-2")));
+  milliseconds_to_create = 0, trust.forgiven = INT_MAX;
+  keeper.await_size(3);
 }
 
 // Each look counts as an absence, and a silent machine makes each question take longer than a look.

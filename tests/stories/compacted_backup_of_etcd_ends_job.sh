@@ -13,6 +13,6 @@ start_job 3 0 --survive
 for disk in empty backup; do
   kill_etcd
   start_etcd "$disk"
-  await 30 'etcdctl get --prefix --keys-only /ferry/ | grep -q /log/head' || fail "the log is not put back: $disk"
+  appends || fail "the log is not put back: $disk"
 done
 ends_well 0 1 2 || fail "the job has not finished"

@@ -8,7 +8,7 @@ machines 2
 mount -t tmpfs -o size=4m none folder || broken "there is no small disk"
 FERRY_EXPEL=8s start_job 2 0 --survive
 ((CONTROL)) || cat /dev/zero >folder/ballast 2>/dev/null
-on_machine 0 ferry drain job 1 --force --no-wait && on_machine 0 ferry drain job 1 --undo || fail "the log takes no event"
+appends || fail "the log takes no event"
 order 1 put 2
 says 60 1 'the fence gave FERRY_OK' || broken "nothing was fenced"
 power_off 0

@@ -12,4 +12,4 @@ nft 'table ip cut { chain out { type filter hook output priority 0; oifname hub 
 etcdctl compact "$(etcdctl put other key -w fields | sed -n 's/"Revision" : //p')" || broken "etcd was not compacted"
 sleep 5
 nft delete table ip cut
-ends_well 0 1 || fail "a stranger has ended the job"
+appends && ends_well 0 1 || fail "a stranger has ended the job"

@@ -48,6 +48,9 @@ power_off() { ip link set "port$1" nomaster && signal_machine KILL "$1"; }
 # on_machine MACHINE COMMAND...
 on_machine() { nsenter -t "$(pgrep -of "^ferry run --job job --machine $1 ")" --net --pid --mount "${@:2}"; }
 
+# Whether the job's log takes two more events.
+appends() { on_machine 0 ferry drain job 1 --force --no-wait && on_machine 0 ferry drain job 1 --undo; }
+
 # ends_well MACHINE...
 ends_well() {
   local m
