@@ -50,6 +50,7 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, const MeetingTe
   if (plan.survive && plan.machines > 1) plaque_.emplace();
   if (plan.etcd)
     run_.notes[contact_key(run_, plan.machine)] = nlohmann::json(respondent_->contact().for_looking()).dump();
+  run_.speaks_for_machine = [this] { return is_in_roster_.load(); };
   if (plan.etcd || may_use_folder_) {
     canvass_.emplace(plan, respondent_->contact(), Secret(secret_, "notes of " + plan.job + run_.prefix));
     respondent_->pass_on_to({.on_note = std::bind_front(&CanvassLink::on_note, &*canvass_),
@@ -139,6 +140,7 @@ JobStore::News JobStore::take_news() {
     if (event.kind == EventKind::launcher && respondent_ && roster_.on_announcement(event))
       respondent_->introduce(event.machine * plan_.nodes, event.endpoint);
   }
+  is_in_roster_ = respondent_ && roster_.endpoint(plan_.machine) == respondent_->contact().endpoint;
   if (own_ && !is_given_up_) seek_log(news.has_left_folder);
   if (own_ && !is_given_up_ && own_->noted_moves() > announced_moves_) announce(intent_);
   if (news.removed) unlanded_.clear();

@@ -244,8 +244,10 @@ std::vector<Candidate> OwnStore::candidates(const Roster& roster, const View& vi
 // A member whose files have been removed ends itself within 30 s, and what has removed them may do so on every machine.
 bool OwnStore::should_move(const Roster& roster, const View& view) const {
   const bool holds_up_fences = awaited_since_ != kNever || view.is_log_exposed();
-  return (etcd_ && is_folder_safer_ == true && (holds_up_fences || membership_->lacks_slack() || is_removed(key_))) ||
-         are_keepers_leaving(roster, view);
+  if (!etcd_ || !uses_folder_) return are_keepers_leaving(roster, view);
+  return is_folder_safer_ == true &&
+         (are_keepers_leaving(roster, view) ||
+          (membership_ && (holds_up_fences || membership_->lacks_slack() || is_removed(key_))));
 }
 
 // Two members would need both their machines, and the embedded store needs only one. A keeper announces the move to it
@@ -277,7 +279,9 @@ std::optional<Event> OwnStore::vouch(const RepairGate& gate, const Roster& roste
   const bool is_safe = membership_->has_slack_since(since) && !is_removed(key_);
   const Duration patience = uses_folder_ && is_folder_safer_ != false ? kLeasesToMove * plan_.settings.lease : 0s;
   const bool is_hopeless = doubted_since_ <= now - patience || !roster.has_anybody_staying(view);
-  const bool is_news = is_safe ? may_end_exposure(roster, view) : !view.is_log_exposed() && membership_->lacks_slack();
+  const bool wants_move = membership_->lacks_slack() ||
+                          (uses_folder_ && roster.has_anybody_staying(view) && are_keepers_leaving(roster, view));
+  const bool is_news = is_safe ? may_end_exposure(roster, view) : !view.is_log_exposed() && wants_move;
   if (!(is_awaited || is_news) || !(is_safe || is_hopeless)) return {};
   awaited_since_ = kNever;
   vouched_at_ = now;
@@ -327,13 +331,14 @@ std::uint32_t OwnStore::noted_moves() const {
 }
 
 void OwnStore::tend_etcd(const Roster& roster, const View& view, const LauncherTethers& tethers, bool may_retire) {
-  if (!etcd_ || !membership_ || !view.started() || view.over()) return;
+  if (!etcd_ || !view.started() || view.over()) return;
   doubted_since_ = std::min(doubted_since_, Clock::now());
-  if (are_keepers_leaving(roster, view)) return;
-  membership_->tend(candidates(roster, view), tethers, spans_zones(view), may_retire);
+  const bool is_left = are_keepers_leaving(roster, view);
+  if (membership_ && !is_left) membership_->tend(candidates(roster, view), tethers, spans_zones(view), may_retire);
   if (trial_.valid() && trial_.wait_for(0s) == std::future_status::ready) is_folder_safer_ = trial_.get();
-  const bool is_in_doubt = membership_->lacks_slack() || membership_->may_lack_slack() || is_removed(key_) ||
-                           view.is_log_exposed() || awaited_since_ < Clock::now() - kLongestStepIn;
+  const bool is_in_doubt =
+      is_left || (membership_ && (membership_->lacks_slack() || membership_->may_lack_slack() || is_removed(key_) ||
+                                  view.is_log_exposed() || awaited_since_ < Clock::now() - kLongestStepIn));
   if (!is_in_doubt) doubted_since_ = kNever, is_folder_safer_.reset();
   if (uses_folder_ && is_in_doubt && !trial_.valid() && Clock::now() - tried_at_ >= kLookEvery) {
     tried_at_ = Clock::now();

@@ -17,6 +17,7 @@ using Kind = EtcdError::Kind;
 constexpr Duration kFirstLimit = 1500ms;
 constexpr Duration kScoutEvery = 400ms;
 constexpr int kHttpOk = 200, kHttpServerError = 500, kGrpcNotFound = 5, kGrpcPermissionDenied = 7;
+constexpr char kAuthenticate[] = "auth/authenticate";
 constexpr char kTransferLeadership[] = "maintenance/transfer-leadership";  // Only its reply has no header.
 
 std::string to_base64(std::string_view bytes) {
@@ -279,7 +280,7 @@ Json EtcdClient::call(const std::string& path, const Json& request) {
 
 void EtcdClient::log_in() {
   if (access_.user.empty() || !token_.empty()) return;
-  token_ = decode(exchange("auth/authenticate", {{"name", access_.user}, {"password", access_.password}}),
+  token_ = decode(exchange(kAuthenticate, {{"name", access_.user}, {"password", access_.password}}),
                   [](const Json& reply) { return reply.value("token", ""); });
 }
 
@@ -304,6 +305,8 @@ Json EtcdClient::exchange(const std::string& path, const Json& request) {
     const Json said = error.value("message", Json()), code = error.value("code", Json());
     const std::string message = said.is_string() ? said.get<std::string>() : transfer->received.substr(0, 200);
     if (code == kGrpcNotFound && message.find("lease") != message.npos) throw EtcdError(Kind::no_lease, message);
+    // As after the loss of its disk. What the job keeps there is signed.
+    if (path == kAuthenticate && message.ends_with("authentication is not enabled")) return Json::object();
     if (message.find("has been compacted") != message.npos) throw EtcdError(Kind::compacted, message);
     if (message.find("space exceeded") != message.npos) throw EtcdError(Kind::full, message);
     const bool refused = code == kGrpcPermissionDenied || message.find("authentication") != message.npos ||

@@ -121,15 +121,26 @@ void EtcdHistory::put_back_head() {
   etcd_.create(run_.head(), "", run_.lease, std::exchange(probe_, ""));
 }
 
-void EtcdHistory::put_back_notes() {
-  for (const auto& [key, value] : run_.notes) etcd_.create(key, value, run_.lease);
+// Those outside the run may be a later run's. A full etcd must still be read.
+void EtcdHistory::put_back_notes() try {
+  for (const auto& [key, value] : run_.notes) {
+    const std::vector<Entry> there = etcd_.get(key).entries;
+    if (there.empty())
+      etcd_.create(key, value, run_.lease);
+    else if (there.front().value != value && key.starts_with(run_.prefix) && run_.speaks_for_machine())
+      etcd_.put(key, value, run_.lease);
+  }
+} catch (const EtcdError& error) {
+  if (error.kind != EtcdError::Kind::full) throw;
 }
 
 void EtcdHistory::put_back() {
   if (!batches_left_) return create_with_lease(run_.head());
   if (is_disordered_) return void(etcd_.erase_all(run_.log(), run_.head(), compared_head_.revision));
   // An old disk may have those of an earlier run.
-  for (const auto& [key, value] : run_.notes) etcd_.put(key, value, run_.lease);
+  for (const auto& [key, value] : run_.notes)
+    if (!key.starts_with(run_.prefix)) etcd_.put(key, value, run_.lease);
+  put_back_notes();
   for (std::size_t i = *batches_left_; i < batches_.size(); ++i) {
     const std::string after = i == 0 ? run_.head() : batches_[i - 1].key;
     if (!etcd_.create(batches_[i].key, batches_[i].value, run_.lease, after, run_.head())) return;

@@ -19,6 +19,8 @@ struct EtcdRun {
   std::int64_t revision = 0;                 // No event is as old as this.
   std::map<std::string, std::string> notes;  // Keys beside the log, to be put back if etcd loses them.
   std::string signing_key;                   // For its batches. It is never in etcd.
+  // If so, this launcher's notes replace those of its machine's earlier launchers.
+  std::function<bool()> speaks_for_machine = [] { return true; };
 
   static constexpr std::chrono::seconds kLeaseLife = std::chrono::years(10);
   std::string log() const { return prefix + "log/"; }
