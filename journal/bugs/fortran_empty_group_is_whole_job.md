@@ -13,3 +13,7 @@
 **Test.** `Bindings.FortranCollectives`.
 
 **Cost.** `ferry_alloc` is a generic name, so it cannot be passed as an argument.
+
+**Attack.** An independent test passed unallocated arrays, null pointers, `pack` and forwarded arguments. The fix had [refused the first
+two](fortran_refuses_absent_group.md). A program's own procedure that hands on `[integer ::]` as its optional argument still gets the whole
+job: the compiler drops the argument there, before the call.

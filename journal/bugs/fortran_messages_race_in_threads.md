@@ -14,3 +14,5 @@ that are linked already.
 **Cost.** None.
 
 **Test.** `stories.fortran_names_in_threads`.
+
+**Attack.** An independent test read the change and ran its story again, and found nothing.

@@ -15,3 +15,6 @@ of 16 ranks, and for each mixture of ranks in a scatter. That was not built: it 
 refusal rests on today's descriptor.
 
 **Test.** `tests/open/fortran_refuses_empty_expression.sh`.
+
+**Attack.** A second reader found no other way, and built none. The error is loud and changes nothing, whereas a wrong guess would drop a
+put in silence.

@@ -16,3 +16,6 @@ allgathers use it too. The digest has 62 bits, where it had 32.
 **Test.** `stories.python_types_agree_by_value`, `Bindings.PythonAgreement`.
 
 **Cost.** A walk over the description in each collective, which was not timed.
+
+**Attack.** An independent test read the change, and ran the previous version's Python tests on it, with NumPy 1.24 and 2. It found nothing
+here.

@@ -13,3 +13,6 @@
 **Cost.** A Python rank that allocates with ranks in another language must ask for `uint8`, or call the library itself.
 
 **Test.** `stories.python_alloc_needs_one_type`.
+
+**Attack.** An independent test mixed ranks in C and in Python. Bytes take no sums and no atomics, so such a job had no way on. That is
+[mended](python_cannot_share_segments_with_c.md), and the cost above is gone.

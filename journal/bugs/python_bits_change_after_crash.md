@@ -15,3 +15,6 @@ by the survivors' would change the bits of the next product.
 
 **Cost.** After a crash, some survivors hold two tiles of a result, and the sum of an array of many tiles that was made since reads some
 from other ranks.
+
+**Attack.** An independent test read the change, and ran the previous version's Python tests on it, with NumPy 1.24 and 2. It found nothing
+here.

@@ -18,3 +18,6 @@ story keeps the shapes that failed.
 
 **Cost.** With a matrix of 3,000 squared on four ranks, by turns on a busy machine, `v @ a` took 34.5, 39.0 and 32.7 ms, against 18.8, 19.7
 and 30.2. `a @ v` and a matrix product did not change.
+
+**Attack.** An independent test read the change, and ran the previous version's Python tests on it, with NumPy 1.24 and 2. It found nothing
+here.

@@ -15,3 +15,6 @@ calls](stray_call_is_misread.md) and its limits apply.
 **Test.** `Bindings.PythonAgreement`, with 36 mistakes.
 
 **Cost.** The other ranks now always get `ArgumentError`, which is a `ValueError`.
+
+**Attack.** An independent test caught a mistake in a collective inside a task, which ends the pool loudly, as before. The previous
+version's Python tests and its documents' programs met no new hang.

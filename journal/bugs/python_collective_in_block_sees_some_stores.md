@@ -17,3 +17,6 @@ fail half way.
 **Test.** `Bindings.PythonLending`.
 
 **Cost.** Room for one more copy of the array, in such calls alone.
+
+**Attack.** An independent test took a norm, a product with a local vector, a copy in other tiles, a sum over an axis and a broadcast
+product inside a block, and contracted into an open array without axes. All were right.

@@ -13,3 +13,6 @@
 **Test.** `stories.python_dropped_arrays_are_freed`, and `Bindings.PythonLending` with the collector off.
 
 **Cost.** None.
+
+**Attack.** An independent test read the change, and ran the previous version's Python tests on it, with NumPy 1.24 and 2. It found nothing
+here.

@@ -13,3 +13,5 @@
 **Test.** `Bindings.PythonLending`.
 
 **Cost.** One copy of each block of a local operand.
+
+**Attack.** An independent test let a function negate the blocks of a sparse array in place. The operand was unchanged.

@@ -15,3 +15,6 @@ both that and a `ferry.Error`.
 **Test.** `Bindings.PythonExchange`.
 
 **Cost.** An exception of Zarr's own class is now the cause of the one that is raised.
+
+**Attack.** An independent test sent the errors on, as a program with mpi4py might. Their new classes [could not be
+pickled](python_export_error_cannot_be_pickled.md).

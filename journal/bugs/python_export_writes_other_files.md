@@ -14,3 +14,6 @@ was accepted and ignored.
 **Test.** `Bindings.PythonExchange`.
 
 **Cost.** Those options are gone. `h5repack` can change a finished file's layout.
+
+**Attack.** An independent test read the change, and ran the previous version's Python tests on it, with NumPy 1.24 and 2. It found nothing
+here.

@@ -17,3 +17,6 @@ the first chunk.
 **Test.** `Bindings.PythonExchange`. Its packed source is a stand-in: netCDF4 itself was not tried.
 
 **Cost.** One more round.
+
+**Attack.** An independent test read the change, and ran the previous version's Python tests on it, with NumPy 1.24 and 2. It found nothing
+here.

@@ -14,3 +14,6 @@ so their tiles are kept. The type is kept too.
 **Test.** `stories.python_load_keeps_chosen_tiles`, `Bindings.PythonExchange`, and `saves.Python` with archives of both versions.
 
 **Cost.** An earlier save's default tiles are not spread anew. `a.copy(tile=None)` does that.
+
+**Attack.** An independent test read the change, and ran the previous version's Python tests on it, with NumPy 1.24 and 2. It found nothing
+here.

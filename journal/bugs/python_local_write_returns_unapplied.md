@@ -13,3 +13,6 @@
 **Cost.** After such a timeout, `test()` may take a timeout too.
 
 **Test.** `stories.python_local_write_is_applied`.
+
+**Attack.** An independent test paused another node under a put of 64 MB with a request. `test()` and `wait_any` did not block, and the data
+was whole after a fence. That request is done as soon as its buffer is free, as before.

@@ -15,7 +15,10 @@ ranks that are dead then. Where it is not known, as in a save from C or from an 
 **What lost.** Sparing the parts of ranks that are dead now would keep loops over all parts working, but it drops their writes in silence.
 
 **Test.** `stories.python_missing_part_refuses_writes`. The first version put the list among what the ranks compare, so a newcomer, which
-lacks it, could not save with its group: `stories.python_newcomer_saves_with_its_group`. Still open: a newcomer refuses every empty part of
-a group's segment, `tests/open/newcomer_refuses_groups_empty_part.sh`.
+lacks it, could not save with its group: `stories.python_newcomer_saves_with_its_group`. A newcomer still
+[refused every empty part of a group's segment](newcomer_refuses_groups_empty_part.md).
 
 **Cost.** A loop that writes to every part must skip ranks that had failed before the allocation.
+
+**Attack.** An independent test found that the list beside the bytes kept `Segment.save` from [meeting
+`ferry_save`](python_cannot_share_segments_with_c.md).

@@ -13,3 +13,6 @@
 **Cost.** Such a write waits for the silent node, as in C.
 
 **Test.** `stories.python_signal_in_pool_is_sent`.
+
+**Attack.** An independent test read the change, and ran the previous version's Python tests on it, with NumPy 1.24 and 2. It found nothing
+here.

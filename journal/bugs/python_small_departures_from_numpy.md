@@ -19,3 +19,7 @@ leave one sign for all absent tiles, as docs/einsum.md has it.
 NumPy's.
 
 **Cost.** None was measured.
+
+**Attack.** An independent test compared small integers, operands without axes and remote scales with NumPy 1.24 and 2. [A product of two
+numbers wrapped](python_product_of_numbers_wraps.md). The one sign has a price: after `b = -a`, the absent tiles of `b * negatives`, or of
+`b` once a rank has put zeros there, read as -0.0. They were +0.0 before, as in NumPy.

@@ -18,3 +18,7 @@ different orders, as after one has computed a matrix and sent it round. A round 
 and the bits of each sum.
 
 **Cost.** The description has a new mark, which earlier versions refuse. Views of one buffer still come back with memory of their own.
+
+**Attack.** An independent test let ranks differ in which items are one object, and [one rank's were forced on
+all](python_state_joins_distinct_objects.md). A view with gaps now comes back with gaps, and a broadcast one read-only, where both were
+plain arrays.

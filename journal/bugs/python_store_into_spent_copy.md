@@ -18,3 +18,6 @@ the tile itself. Checksumming all reads in all programs, or at every collective,
 
 **Cost.** Two passes of CRC-32 over each write block: a block of 8 MiB a rank, on two nodes, took 22.3, 19.4 and 18.5 ms, against 18.7, 14.3
 and 13.1, by turns at a load of 45. The search takes 12 to 26 ms at the import, with SciPy, h5py and Zarr loaded.
+
+**Attack.** An independent test gave a block's tile to `memoryview`, ctypes and pickle, and stored unchanged values through a kept view.
+Nothing was refused wrongly.

@@ -56,6 +56,13 @@ class Saves(unittest.TestCase):
         assert_array_equal(ferry.load("differently")["y"], VALUES)
         ferry.admit(**items)
 
+    def test_two_objects_of_any_rank_never_become_one(self):
+        for joiner in range(ferry.size()):
+            x = np.zeros(3)
+            ferry.save("apart", x=x, y=x if ferry.rank() == joiner else x.copy())
+            x, y = ferry.load("apart").values()
+            self.assertTrue(x is not y or ferry.rank() == joiner)
+
     def test_one_object_comes_back_as_one(self):
         x, history = np.ones(3), [[]]
         ferry.save("shared", best=x, now=(x, x.copy()), history=history, again={1: history, 2: history[0], 3: []})

@@ -425,7 +425,7 @@ class Blueprint:
             owners = survival.survivors()
             tiling = Tiling(self.shape, tile_for(owners), len(owners), self.present, is_default=self.is_default)
             mine = tiling.room_of(owners.index(job.rank())) * self.dtype.itemsize
-            memory = survival.collective(segment.alloc, mine, np.uint8, **self.options)
+            memory = survival.collective(segment.alloc_bytes, mine, **self.options)
             if survival.survivors() == owners:
                 unused.watch(memory, (kind, tiling.tile), tiling, owners)
                 return GlobalArray(memory, self.dtype, tiling, owners)

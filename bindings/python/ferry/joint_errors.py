@@ -46,12 +46,12 @@ def _also_ferrys(kind: type[Exception]) -> type[Exception]:
         return Error
 
     def pickled(error: Exception) -> tuple[Any, ...]:
-        _, arguments, *state = kind.__reduce__(error)
-        return _unpickled, (kind, arguments), *state
+        parts = kind.__reduce__(error)
+        return _unpickled, (kind, parts[1]), *parts[2:]
 
     bases = kind, DiskError if issubclass(kind, OSError) else Error
     return type(kind.__name__, bases, {"__module__": "ferry", "__reduce__": pickled})
 
 
-def _unpickled(kind: type[Exception], arguments: tuple[Any, ...]) -> Exception:
+def _unpickled(kind: Any, arguments: tuple[Any, ...]) -> Exception:
     return _also_ferrys(kind)(*arguments)

@@ -21,6 +21,7 @@ from .swallowed import never_swallowed
 from .tiling import Tiling
 from .values import FixedAttributes, NoValue
 
+OF_A_GROUP = "of a group"  # At an entry point, in place of the ranks that were away. The library knows those.
 MOST_AT_ONCE = 4 << 20  # Bytes, the gaps between the elements included.
 LONG_GAP = 256 << 10  # One that is quicker to skip than to read.
 
@@ -100,7 +101,7 @@ class SavedSegment(FixedAttributes):
     """segment[r] is the SavedArray of rank r of the job that saved it, and len(segment) is that job's size."""
 
     def __init__(self, saved: OpenSave, index: int, dtype: np.dtype, shape: tuple[int, ...],
-                 away: list[int] | None = None) -> None:
+                 away: list[int] | str | None = None) -> None:
         vars(self).update(_saved=saved, _index=index, dtype=dtype, _shape=shape, _away=away)
 
     def __len__(self) -> int:
@@ -116,4 +117,8 @@ class SavedSegment(FixedAttributes):
 
     def _restore(self) -> Segment:
         segment = Segment(self._shape, self.dtype, self._away)
-        return check(lib.ferry_saved_restore(self._saved.pointer, self._index, segment._handle), segment)
+        check(lib.ferry_saved_restore(self._saved.pointer, self._index, segment._handle), segment)
+        if self._away == OF_A_GROUP:
+            segment._is_of_a_group = True
+            segment._away = [rank for rank in range(len(self)) if lib.ferry_lacks_part(segment._handle, rank)]
+        return segment

@@ -20,9 +20,9 @@ from .errors import ArgumentError, DiskError, NoMemory, check
 from .format_1 import labelled_array
 from .global_array import GlobalArray
 from .late_warnings import after_the_work
-from .saved import OpenSave, SavedArray, SavedSegment
+from .saved import OF_A_GROUP, OpenSave, SavedArray, SavedSegment
 from .segment import AWAY_MARK, Segment
-from .state import Notes, decode as _decode, encode as _encode
+from .state import Notes, decode as _decode, encode as _encode, without_identities
 from .tiling import Tiling
 
 MARK = b"ferry Python save 3\n"
@@ -91,8 +91,9 @@ def described(contents: Any, *, by_one_team: bool = False) -> tuple[Any, bytes]:
     stored: list = []
     tree = _encode(contents, stored, notes := Notes())
     segments = [getattr(item, "_segment", item) for item in stored]
-    away = [segment._away if by_one_team or not segment._is_of_a_group else None for segment in segments]
-    state = MARK + "\0".join(map(json.dumps, ([list(map(_describe, stored)), tree], [notes.taken, away]))).encode()
+    away = [segment._away if by_one_team or not segment._is_of_a_group else OF_A_GROUP for segment in segments]
+    parts = [list(map(_describe, stored)), tree], [notes.taken, away], notes.identities()
+    state = MARK + "\0".join(map(json.dumps, parts)).encode()
     return (_c.Handle * len(segments))(*(segment._handle for segment in segments)), state
 
 
@@ -136,10 +137,10 @@ def contents_of(path: Any, saved: OpenSave, use: Callable) -> Any:
         if (array := labelled_array(saved)) is not None:
             return use(array)
         raise ValueError(f"{path} holds a segment and not a global array; use ferry.restore()")
-    values, _, rest = str(saved.state[len(MARK):], "ascii").partition("\0")
+    values, *rest = str(saved.state[len(MARK):], "ascii").split("\0")
     # By default all NaNs would be one object, and so one key.
     descriptions, tree = json.loads(values, parse_constant=float)
-    notes, away = json.loads(rest) if rest else ([], [description.get("away") for description in descriptions])
+    notes, away = json.loads(rest[0]) if rest else ([], [description.get("away") for description in descriptions])
     stored = []
     for index, description in enumerate(descriptions):
         dtype, shape = _decode(description["dtype"], []).dtype, tuple(description["shape"])
@@ -147,4 +148,4 @@ def contents_of(path: Any, saved: OpenSave, use: Callable) -> Any:
             stored.append(use(SavedArray(saved, index, dtype, _tiling_of(description), description["owners"])))
         else:
             stored.append(use(SavedSegment(saved, index, dtype, shape, away[index])))
-    return _decode(tree, stored, notes)
+    return _decode(tree, stored, without_identities(notes) if len(rest) > 1 else notes)

@@ -8,7 +8,7 @@ import math
 import operator
 import os
 import weakref
-from typing import Iterator, Sequence
+from typing import Any, Iterator, Sequence
 
 import numpy as np
 from numpy.typing import DTypeLike
@@ -127,15 +127,23 @@ def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: boo
     """
     ranks = job.members_of(group)
     shape, dtype, nbytes = layout(shape, dtype)
-    options = _c.AllocOptions(ctypes.sizeof(_c.AllocOptions), not mirrored, _c.choice(sums, _c.SUMS), quantum)
-    segment = Segment(shape, dtype)
-    kind = _kind_of(segment)
-    status = with_message(lib.ferry_alloc(nbytes, options, segment._handle) if ranks is None and not kind
-                          else lib.ferry_alloc_typed(*job.among(ranks), kind, nbytes, options, segment._handle))
+    segment, options = Segment(shape, dtype), _options(mirrored, sums, quantum)
+    status = with_message(lib.ferry_alloc_typed(*job.among(ranks), _kind_of(segment), nbytes, options, segment._handle))
     segment._is_of_a_group = ranks is not None and len(ranks) < job.size()
     segment._away = [] if ranks is None else list(set(range(job.size())) - set(ranks))
     segment._note_away(job.absentees())
     return check(status, segment)
+
+
+@refused_together
+def alloc_bytes(nbytes: int, **options: Any) -> Segment:
+    """Collective. The memory of a global array, on whose type the ranks have agreed."""
+    segment = Segment(*layout(nbytes, np.uint8)[:2], away=[])
+    return check(lib.ferry_alloc(nbytes, _options(**options), segment._handle), segment)
+
+
+def _options(mirrored: bool, sums: str, quantum: float) -> _c.AllocOptions:
+    return _c.AllocOptions(ctypes.sizeof(_c.AllocOptions), not mirrored, _c.choice(sums, _c.SUMS), quantum)
 
 
 @refused_together
@@ -151,9 +159,8 @@ def restore(path: str | os.PathLike, shape: int | Sequence[int] = 0, dtype: DTyp
 
 
 def _kind_of(segment: Segment) -> int:
-    """Each rank applies its own type and rows to the others' parts, so all must agree on them. 0 is for plain bytes."""
-    rows = segment._shape[1:]
-    return digest((segment.dtype, rows)) if rows or segment.dtype != np.uint8 else 0
+    """Each rank applies its own type and rows to the others' parts, so all must agree on them."""
+    return digest((segment.dtype, segment._shape[1:]))
 
 
 def _has_empty_part(segment: Segment) -> bool:

@@ -36,6 +36,14 @@ class Notes:
         else:
             self.taken.append(layout_of(value) if isinstance(value, np.ndarray) else [])
 
+    def identities(self) -> list[tuple[int, int]]:
+        return [(number, note) for number, note in enumerate(self.taken) if isinstance(note, int)]
+
+
+def without_identities(notes: list[Any]) -> list[Any]:
+    """For ranks that differed in them. Where there were two objects, a store into one must not change the other."""
+    return [notes[note] if isinstance(note, int) else note for note in notes]
+
 
 def encode(value: Any, stored: list[Any], notes: Notes | None = None) -> Any:
     """Adds the global arrays and segments that it meets to `stored`."""

@@ -22,6 +22,9 @@ ferry_status ferry_block_begin(ferry_address at, size_t bytes, ferry_access acce
 // Looks for a conflict now, as the end would.
 ferry_status ferry_block_check(void* copy);
 
+// Of a group's segment: whether the rank is no member, or had failed when that was made.
+int ferry_lacks_part(ferry_segment handle, int rank);
+
 // Puts the shared pages at `from` in place of those at `to` as well. It needs no job. Gives 0, or else an errno.
 int ferry_map_again(void* from, void* to, size_t bytes);
 }

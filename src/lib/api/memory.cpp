@@ -29,6 +29,16 @@ ferry_status ferry_segment_size(ferry_segment segment, int rank, size_t* bytes) 
   });
 }
 
+int ferry_lacks_part(ferry_segment handle, int rank) {
+  bool has_part = false;
+  const Status status = in_job(__func__, [&](Client& client) {
+    const Segment* segment = client.segments.find(SegmentId{handle.id});
+    has_part = segment && segment->team.has(Rank(rank)) && std::ranges::count(segment->absent, Rank(rank)) == 0;
+    return FERRY_OK;
+  });
+  return status != FERRY_OK || !has_part;
+}
+
 ferry_status ferry_buffer_alloc(size_t bytes, void** buffer) {
   return await_watched(__func__, [&](Client& client) {
     return buffer ? client.buffers.allocate(bytes, buffer) : require(false, "the pointer to the buffer is null");

@@ -67,11 +67,13 @@ Status save(Client& client, const char* path, const ferry_segment* handles, int 
       segments.push_back(segment);
     }
     rounds.flags = client.history.news.is_refusal_due(team);
+    rounds.compare(checksum_of(identities_in(own)));
     if (const Status status = rounds.run()) return status;
     // The loss is reported as the call's warning. That tells of no failed ranks, so a refusal stays due.
     if (rounds.warning() == FERRY_ERR_LOST) return FERRY_OK;
     if (rounds.warning() != FERRY_ERR_RANKS_FAILED && !rounds.flags)
-      return save_segments(client.attachment, client.rma, rounds, team, segments, own, anchored(path));
+      return save_segments(client.attachment, client.rma, rounds, team, segments, kept_part(own, rounds),
+                           anchored(path));
     client.history.news.note_refused(team);
     return FERRY_ERR_NOT_SAVED;
   });
@@ -98,10 +100,13 @@ Status restore(Client& client, Rounds& rounds, const Saved& saved, std::size_t i
 
 // The collective that opens a save, and goes on with use(rounds, save).
 template <class Use>
-Status with_save(Client& client, const char* call, const char* path, std::uint64_t choices, Status refusal, Use use) {
-  return collective(client, client.world, signature_of(call, hash_of(path), choices), [&](Rounds& rounds) {
+Status with_save(Client& client, const char* call, const char* path, int flags, Status refusal, Use use,
+                 std::uint64_t kind = 0) {
+  return collective(client, client.world, signature_of(call, hash_of(path), flags), [&](Rounds& rounds) {
     rounds.refuse(std::max(check_path(path), refusal));
+    if (kind != 0) rounds.compare(kind);
     if (const Status status = rounds.run()) return status;
+    if (rounds.numbers_differ()) return types_differ();
     auto saved = std::make_unique<OpenSave>(path);
     Steps steps(client.attachment, rounds, client.world);
     const Status status = open_together(steps, rounds, *saved);
@@ -183,13 +188,14 @@ ferry_status ferry_restore_typed(uint64_t kind, const char* path, ferry_segment*
   if (segment) *segment = {};
   return in_job("ferry_restore", [&](Client& client) {
     const Status refusal = require(segment, "the pointer to the segment is null");
-    return with_save(client, "restore", path, kind, refusal, [&](Rounds& rounds, std::unique_ptr<OpenSave> saved) {
+    const auto use = [&](Rounds& rounds, std::unique_ptr<OpenSave> saved) {
       if (saved->attempt != 0 && saved->manifest.header.segments != 1)
         return explain(FERRY_ERR_ARGUMENT, "the save is not of one segment; use ferry_saved_open");
       const Status status = saved->attempt == 0 ? missing(path) : restore(client, rounds, *saved, 0, *segment);
       if (saved->attempt == 0 || segment->id != 0) note_found(*saved);
       return status;
-    });
+    };
+    return with_save(client, "restore", path, 0, refusal, use, kind);
   });
 }
 

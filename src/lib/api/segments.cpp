@@ -65,12 +65,15 @@ Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry
   const Status refusal = std::max(read_options(given, options), require(handle, "the pointer to the segment is null"));
   const int exponent = options.sums == FERRY_SUMS_EXACT ? std::ilogb(options.quantum) : 0;
   return collective(
-      client, team, signature_of("alloc", options.unmirrored != 0, options.sums, exponent, kind), [&](Rounds& rounds) {
+      client, team, signature_of("alloc", options.unmirrored != 0, options.sums, exponent), [&](Rounds& rounds) {
         rounds.refuse(refusal);
+        if (kind != 0) rounds.compare(kind);
         Segment* segment;
         if (const Status status =
                 create(client, team, rounds, {options.unmirrored != 0, options.sums, exponent}, bytes, segment))
           return status;
+        if (rounds.numbers_differ())
+          return destroy(client, rounds, *segment) == FERRY_ERR_EXPELLED ? FERRY_ERR_EXPELLED : types_differ();
         *handle = expose(client, *segment);
         return FERRY_OK;
       });
@@ -127,6 +130,8 @@ Status try_to_create(Client& client, const Team& team, Rounds& rounds, SegmentKi
   rounds.prepare([&] {
     segment = &client.segments.free_entry(slot_of(id));
     segment->team = team;
+    segment->absent.clear();
+    if (team.id != client.world.id) team.for_each([&](Rank rank) { segment->absent.push_back(rank); });
   });
   static_cast<SegmentKind&>(*segment) = kind;
   segment->failures_before = client.history.failures;
@@ -135,6 +140,7 @@ Status try_to_create(Client& client, const Team& team, Rounds& rounds, SegmentKi
   segment->accumulating = false;
   segment->lost = {};
   const Status status = Allocation(client.attachment, client.rma, rounds).create(id, *segment, bytes);
+  std::erase_if(segment->absent, [&](Rank rank) { return !rounds.went_without(rank); });
   if (status == FERRY_OK) segment->id = id;
   if (status != FERRY_OK) segment = nullptr;
   lacks_room = status == FERRY_ERR_NO_MEMORY;
@@ -153,6 +159,8 @@ Status create(Client& client, const Team& team, Rounds& rounds, SegmentKind kind
     if (const Status verdict = shortage.wait_out(client.scratch.give_up())) return verdict;
   }
 }
+
+Status types_differ() { return explain(FERRY_ERR_ARGUMENT, "the ranks passed different types, or rows"); }
 
 ferry_segment expose(Client& client, const Segment& segment) {
   const std::uint64_t bytes = segment.sizes.of(client.attachment.rank());

@@ -7,7 +7,7 @@
 extern "C" {
 
 // With negative `members`, it is for the whole job. `kind` stands for the type and the shape, and must be the same on
-// all ranks.
+// all ranks. In the first two, others may make the public call, which knows no types.
 ferry_status ferry_alloc_typed(const int* ranks, int members, uint64_t kind, size_t bytes,
                                const ferry_alloc_options* options, ferry_segment* segment);
 ferry_status ferry_restore_typed(uint64_t kind, const char* path, ferry_segment* segment);

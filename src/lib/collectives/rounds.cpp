@@ -8,6 +8,9 @@ namespace ferry {
 namespace {
 
 constexpr std::uint64_t kSomeInexact = std::uint64_t{1} << 63;  // A flag of every round.
+// Below it lie the number of compare() and its complement. Or-ed with another's, they have a bit in common.
+constexpr int kFreeBits = 13, kNumberBits = 25;
+constexpr std::uint64_t kNumberMask = (1 << kNumberBits) - 1;
 
 // Where the outcome of a round goes. The team lies between the two, and comes back unchanged.
 struct Outcome final : GetHandler {
@@ -96,6 +99,16 @@ Status Rounds::join(std::size_t offset, Bytes part, std::size_t givers, MutableB
              {head, part, whole.size() + givers * sizeof(Parcel), whole, is_in_place ? offset : SIZE_MAX});
 }
 
+void Rounds::compare(std::uint64_t number) {
+  const std::uint64_t bits = scramble(number) & kNumberMask;
+  compared_ = (bits << kNumberBits | (bits ^ kNumberMask)) << kFreeBits;
+}
+
+bool Rounds::numbers_differ() const {
+  const std::uint64_t both = last_.tally.flags >> kFreeBits;
+  return (both & both >> kNumberBits & kNumberMask) != 0;
+}
+
 Status Rounds::release_sizes(SegmentId segment) { return run({.segment = segment}, {}); }
 
 Status Rounds::gather_sizes(SegmentId segment, std::uint64_t mine, Sizes& sizes) {
@@ -161,7 +174,7 @@ Status Rounds::run(CollectiveCall call, const Values& values) {
   call.tally.signature = signature;
   call.tally.refusal = own_refusal;
   call.tally.warning = warning_;
-  call.tally.flags = flags | (inexact_ ? kSomeInexact : 0);
+  call.tally.flags = flags | compared_ | (inexact_ ? kSomeInexact : 0);
   history_.news.vote(team_, call.tally);
   call.team = team_.id;
   call.runs = team_.runs.size();
@@ -177,7 +190,7 @@ Status Rounds::run(CollectiveCall call, const Values& values) {
   if (const Status status = rma_.requests.wait(request, Timeout::never())) return status;
 
   last_ = call;
-  flags = call.tally.flags & ~kSomeInexact;
+  flags = call.tally.flags % (1 << kFreeBits);
   inexact_ = (call.tally.flags & kSomeInexact) != 0;
   warning_ = std::max(warning_, Status(call.tally.warning));
   look_into_failures(history_.failures.exchange(failures()));

@@ -78,7 +78,12 @@ class Rounds {
   Status gather_sizes(SegmentId segment, std::uint64_t mine, Sizes& sizes);
   Status release_sizes(SegmentId segment);
 
-  std::uint64_t flags = 0;  // Or-ed among the ranks in each round. The highest bit is taken.
+  // For what may differ, or what only some ranks know. Each later round finds whether those that have called this gave
+  // one number. It misses a difference once in 2^25.
+  void compare(std::uint64_t number);
+  bool numbers_differ() const;
+
+  std::uint64_t flags = 0;  // Or-ed among the ranks in each round. Only the lowest 13 bits are free.
   std::size_t room() const { return (kMaxPayload - header_bytes()) / 64 * 64; }
   std::size_t most_steps() const { return std::max<std::size_t>(kInlineSteps, attachment_.ranks() + 2); }
   const Team& team() const { return team_; }
@@ -112,7 +117,7 @@ class Rounds {
   CollectiveHistory& history_;
   const Team& team_;
   std::uint64_t signature_;
-  std::uint64_t rounds_run_ = 0;
+  std::uint64_t rounds_run_ = 0, compared_ = 0;
   Status refusal_ = FERRY_OK, warning_ = FERRY_OK;
   bool inexact_ = false, inexact_first_ = false;
   WriteErrors::Taken found_at_start_;

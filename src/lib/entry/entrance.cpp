@@ -1,5 +1,6 @@
 #include "lib/entry/entrance.h"
 
+#include "base/data/checksum.h"
 #include "lib/entry/group_records.h"
 #include "lib/saves/compared_state.h"
 
@@ -80,6 +81,7 @@ Status Entrance::before_pointer(std::byte* part, std::size_t bytes) {
 Status Entrance::agree(Rounds& rounds, Luggage luggage) {
   const auto is_of_group = [&](const Segment& segment) { return !segment.team.is_all_of(attachment_.ranks()); };
   rounds.flags = !groups_.empty() || segments_.any_of(is_of_group) ? kSomeHaveGroups : 0;
+  rounds.compare(checksum_of(identities_in(luggage.state)));
   if (const Status status = rounds.run()) return status;
   std::vector<SegmentRecord> groups;
   if (rounds.flags == kSomeHaveGroups) {
@@ -96,6 +98,7 @@ Status Entrance::agree(Rounds& rounds, Luggage luggage) {
     if (const Status status = rounds.run()) return status;
   }
   groups_ = std::move(groups);
+  luggage.state.resize(kept_part(luggage.state, rounds).size());
   luggage_ = std::move(luggage);
   return FERRY_OK;
 }

@@ -16,6 +16,7 @@ void adopt(const SegmentRecord& record, Segment& segment) {
   const SegmentRecord::Facts& facts = record.facts;
   static_cast<SegmentKind&>(segment) = facts.kind;
   segment.team = Team(record.members);
+  segment.absent = record.absent;
   segment.sizes.own = record.sizes;
   segment.sizes.steps = segment.sizes.own;
   segment.lost = LostBlocks(record.lost, facts.has_lost_all);
@@ -37,6 +38,7 @@ SegmentRecord::SegmentRecord(const Segment& segment, std::span<const SegmentId> 
             .in_pool = segment.in_pool,
             .has_lost_all = segment.lost.are_all()},
       members(segment.team.runs),
+      absent(segment.absent),
       sizes(steps_of(segment.sizes)),
       lost(segment.lost.listed()) {
   for (std::uint32_t position = 0; position < named.size(); ++position)
@@ -52,6 +54,7 @@ SegmentRecord::SegmentRecord(const Segment& segment, std::span<const SegmentId> 
 SegmentRecord::SegmentRecord(FieldReader& from)
     : facts(from.take<Facts>()),
       members(from.take_list<RankRun>()),
+      absent(from.take_list<Rank>()),
       sizes(from.take_list<SizeStep>()),
       lost(from.take_list<LostBlocks::Block>()),
       hosts(from.take_list<Rank>()),
@@ -60,6 +63,7 @@ SegmentRecord::SegmentRecord(FieldReader& from)
 void SegmentRecord::write(FieldWriter& to) const {
   to.add(facts);
   to.add_list(members);
+  to.add_list(absent);
   to.add_list(sizes);
   to.add_list(lost);
   to.add_list(hosts);

@@ -25,6 +25,7 @@ struct SegmentRecord {
     std::uint32_t failures, sets;
   } facts;
   std::vector<RankRun> members;
+  std::vector<Rank> absent;
   std::vector<SizeStep> sizes;
   std::vector<LostBlocks::Block> lost;
   std::vector<Rank> hosts;               // Of its partial sums.

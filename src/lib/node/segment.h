@@ -112,6 +112,7 @@ struct Segment : SegmentKind {
   LostBlocks lost;
   Sizes sizes;
   Team team;
+  std::vector<Rank> absent;  // If it is a group's: the members without which it was made.
 
   // Whether accumulates of that type may be added to each other before they reach their target.
   bool sums_in_any_order(ferry_type type) const { return type <= FERRY_INT64 || sums != FERRY_SUMS_SERIAL; }
