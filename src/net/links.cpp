@@ -320,6 +320,11 @@ PacketCounts Links::packets(NodeId node) {
   return dialled ? tcp_packets(dialled->socket.get()) : PacketCounts{};
 }
 
+bool Links::awaits_turn(NodeId node) {
+  const auto& dialled = peers_[node].dialled;
+  return dialled && !dialled->socket;
+}
+
 bool Links::congested(NodeId node) {
   const bool is_short = file_.memory().header().short_of_memory.load(std::memory_order_relaxed);
   const std::uint64_t most_backlog = std::min<std::uint64_t>(kTotalBacklog, file_.room_for_queues() / 8 / lanes_);

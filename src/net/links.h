@@ -45,6 +45,7 @@ class Links {
   bool is_link_full() const { return flow_control_.is_link_full(); }
   std::uint64_t bytes_moved(NodeId node);  // As Outbox::bytes_moved.
   PacketCounts packets(NodeId node);
+  bool awaits_turn(NodeId node);  // Whether its requests are queued for a call that has yet to be made.
   // Also reports resets, and returns whether there were any. Not to be called from a handler.
   bool flush();
   Instant next_flush() const { return std::min({flow_control_.next_poll(), call_at_, open_by_}); }

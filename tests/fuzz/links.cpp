@@ -155,7 +155,7 @@ class Host : Links::Listener {
     settle(poller_);
     links_.flush();
     for (const NodeId peer : {NodeId{1}, NodeId{2}})
-      FERRY_CHECK(resets_[peer] ==
+      FERRY_CHECK(resets_[peer] - never_called_[peer] ==
                   std::ranges::count_if(ends_, [&](const End& end) { return end.node == peer && !end.refused; }));
   }
 
@@ -206,6 +206,7 @@ class Host : Links::Listener {
   }
 
   void expel(NodeId peer) {
+    never_called_[peer] += links_.awaits_turn(peer);
     view_.apply({.kind = EventKind::node_gone, .subject = peer, .subject_incarnation = Incarnation{1}});
     links_.on_view(view_);
     for (End& end : ends_)
@@ -373,6 +374,7 @@ class Host : Links::Listener {
   std::deque<End> ends_;
   std::map<NodeId, std::uint64_t> newest_dial_;
   std::map<NodeId, std::uint32_t> resets_;
+  std::map<NodeId, std::uint32_t> never_called_;  // Connections that ended before the peer could see them.
   std::map<std::uint64_t, End*> askers_;  // By the index of a reply.
   std::set<const End*> answered_;         // These two, since the last flush.
   std::set<NodeId> asked_;
