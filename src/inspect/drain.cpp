@@ -18,18 +18,19 @@ std::string obstacle_to_draining(const Snapshot& job, std::uint32_t node) {
     return found != job.view.vacating.end() && (found->second.reasons & raw(Vacancy::leaving)) != 0;
   };
   Ranks staying, unseen;
-  std::set<std::string> hosts, staying_hosts, zones, staying_zones;
+  std::set<NodeReport::Place> hosts, staying_hosts;
+  std::set<std::string> zones, staying_zones;
   for (std::uint32_t id = 0; id < job.view.nodes; ++id) {
     const Health health = health_of(job, id);
     if (health == Health::joining) return "the job has not started yet";
     if (health == Health::unseen) unseen.insert(id);
     if (health != Health::up) continue;
-    hosts.insert(job.nodes.at(id).host);
+    hosts.insert(job.nodes.at(id).place());
     zones.insert(job.nodes.at(id).machine.zone);
     if (id == node || (is_leaving(node) ? is_leaving(id) : job.view.vacating.contains(id))) continue;
     staying.insert(id);
     staying_zones.insert(job.nodes.at(id).machine.zone);
-    staying_hosts.insert(job.nodes.at(id).host);
+    staying_hosts.insert(job.nodes.at(id).place());
   }
   if (!unseen.empty()) return fmt::format("no word of their room has come from {}", named("node", unseen));
   if (staying.size() < 2) return "two other nodes are needed to hold the two copies of each shard";

@@ -15,7 +15,7 @@ class Holdings {
   explicit Holdings(bool keeps_zones_apart = false) : keeps_zones_apart_(keeps_zones_apart) {}
 
   void add(std::uint32_t id, const NodeReport& report) {
-    const auto host = hosts_.try_emplace(report.host, hosts_.size()).first;
+    const auto host = hosts_.try_emplace(report.place(), hosts_.size()).first;
     spare_.resize(hosts_.size());
     spare_[host->second] = report.spare_bytes;
     nodes_[id] = {host->second, zones_.try_emplace(report.machine.zone, zones_.size()).first->second,
@@ -100,7 +100,8 @@ class Holdings {
   }
 
   bool keeps_zones_apart_;
-  std::map<std::string, std::size_t> hosts_, zones_;
+  std::map<NodeReport::Place, std::size_t> hosts_;
+  std::map<std::string, std::size_t> zones_;
   std::vector<std::uint64_t> spare_;  // By host. Its nodes share it.
   std::map<std::uint32_t, Node> nodes_;
   std::map<std::uint32_t, Shard> shards_;

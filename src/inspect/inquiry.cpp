@@ -131,9 +131,10 @@ struct Call {
   }
 };
 
+// That others miss a node does not say why. Its launcher may still tell.
 bool is_complete(const Snapshot& job) {
   for (std::uint32_t node = 0; node < job.view.nodes; ++node)
-    if (!job.nodes.contains(node) && health_of(job, node) < Health::silent) return false;
+    if (!job.nodes.contains(node) && health_of(job, node) <= Health::silent) return false;
   return !job.nodes.empty();
 }
 

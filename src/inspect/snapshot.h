@@ -127,6 +127,10 @@ struct NodeReport {
   std::map<std::uint32_t, std::uint64_t> damaged;  // Messages that failed their checksum here, by the sending node.
   std::uint64_t damaged_log_records = 0;
   MachineReport machine;
+
+  // Equal for the nodes of one machine. Two machines may have one name, and not every job gives them numbers.
+  using Place = std::pair<std::uint32_t, std::string>;
+  Place place() const { return {machine.number, host}; }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, host, pid, agent, age, silent, ailment, stuck_lane, no_data_with,
                                    silent_nodes, held_by_silent, ranks, waiters, held_stripes, repairs, copies,
