@@ -320,6 +320,7 @@ contains
     integer, intent(out), optional :: stat
     integer(c_int) :: flag
     flag = 0
+    call insist_without(stat)
     call report(c_test(request, flag), stat)
     done = flag /= 0
   end subroutine

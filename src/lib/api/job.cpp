@@ -95,6 +95,11 @@ Status join(const ferry_bootstrap* bootstrap) {
   return FERRY_OK;
 }
 
+Status finish_gets(Client& client) {
+  const Patience patience;
+  return client.rma.requests.wait_for_gets(std::nullopt, Timeout::usual(client.attachment));
+}
+
 }  // namespace
 }  // namespace ferry
 
@@ -121,6 +126,7 @@ ferry_status ferry_finalize() {
     return guarded(__func__, [] { return FERRY_ERR_EXPELLED; });
   }
   const Status status = in_job(__func__, [](Client& client) {
+    if (const Status status = finish_gets(client)) return status;
     return collective(client, client.world, signature_of("finalize"), [&](Rounds& rounds) {
       rounds.put_inexact_first();
       // A rank may find a failed one's inexact sum alone, after the round that reports it. The next tells the others.

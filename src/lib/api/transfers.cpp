@@ -197,6 +197,9 @@ Status issue_atomic(Client& client, Verb verb, ferry_address at, const ferry_typ
   Target target;
   if (const Status status = require(is_known(type, FERRY_INT64), "atomics are on FERRY_INT32 or FERRY_INT64"))
     return status;
+  const bool is_narrow = std::in_range<std::int32_t>(operands.value) && std::in_range<std::int32_t>(operands.expected);
+  if (const Status status = require(type != FERRY_INT32 || is_narrow, "the value does not fit into a FERRY_INT32"))
+    return status;
   if (const Status status = find_word(client, at, size_of(type), target)) return status;
   const Metered metered(CallKind::atomic, &at, size_of(type));
   const Action action{.segment = target.segment->id,
@@ -438,11 +441,8 @@ ferry_status ferry_wait(ferry_request* request) {
 
 ferry_status ferry_test(ferry_request* request, int* done) {
   if (done == nullptr) return await_watched(__func__, [](Client&) { return require(false, "done is null"); });
-  const Status status = with_request(__func__, request, [](Client& client, RequestId id) {
-    if (client.rma.requests.is_complete(id)) return client.rma.requests.wait(id, Timeout::never());
-    thread_local unsigned calls = 0;  // A caller that only ever tests must still learn that its agent has died.
-    return ++calls % 1024 == 0 && client.attachment.has_lost_agent() ? FERRY_ERR_EXPELLED : FERRY_OK;
-  });
+  const Status status = with_request(
+      __func__, request, [](Client& client, RequestId id) { return client.rma.requests.test(id, client.attachment); });
   *done = request != nullptr && !is_live(*request);
   return status;
 }

@@ -41,6 +41,8 @@ class InFlight {
   Status wait(Lock& lock, Timeout timeout, IsAwaited is_awaited, IsEnough is_enough = nullptr);
   // Waits once, until that op is done or the limit has passed.
   void sleep_on(Lock& lock, const PendingOp& pending, Duration limit);
+  Awaiting awaiting(const PendingOp& pending) const;
+  Status report_silence(ShardId shard) const;
 
   // ---- What is in flight ----
 
@@ -69,11 +71,9 @@ class InFlight {
   PendingOp& prepare(const OpSlot& slot);
   bool ask_for_sign_of_life(ShardId shard);
   bool has_any(const Counts& counts, ShardId shard);
-  Awaiting awaiting(const PendingOp& pending) const;
   void reap();
   void finish(PendingOp& pending);
   void deliver_data(const PendingOp& pending) const;
-  Status report_silence(ShardId shard) const;
 
   const Attachment& attachment_;
   std::mutex mutex_;

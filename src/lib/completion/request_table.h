@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/job/ids.h"
+#include "lib/completion/poll_clock.h"
 #include "lib/status.h"
 
 namespace ferry {
@@ -22,6 +23,7 @@ struct Request {
   std::uint64_t list = 0;            // See Requests::number_list.
   std::optional<ShardId> unflushed;  // See Requests::leave_atomic.
   std::uint32_t node_failed_at = 0;  // As in PendingOp, of that shard.
+  PollClock polls;
 };
 
 class RequestTable {

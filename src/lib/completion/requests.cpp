@@ -43,6 +43,17 @@ bool Requests::is_complete(RequestId id) {
   return request.unfinished_ops == 0;
 }
 
+Status Requests::test(RequestId id, const Attachment& attachment) {
+  const Lock lock = in_flight_.lock();
+  Request& request = in_flight_.requests()[id];
+  if (request.unfinished_ops > 0) in_flight_.poll();
+  if (request.unfinished_ops == 0) return conclude(id);
+  const PendingOp& oldest = **std::ranges::find(in_flight_.ops(), id, &PendingOp::request);
+  const Status status =
+      request.polls.check(attachment, oldest.slot.shard, in_flight_.awaiting(oldest), request.unfinished_ops);
+  return status == FERRY_ERR_TIMEOUT ? in_flight_.report_silence(oldest.slot.shard) : status;
+}
+
 void Requests::leave_atomic(RequestId id, ShardId shard) {
   const Lock lock = in_flight_.lock();
   const auto ops = in_flight_.ops();
@@ -81,10 +92,11 @@ void Requests::abandon(Lock& lock, RequestId id) {
   in_flight_.requests().close(id);
 }
 
-Status Requests::wait_for_gets(SegmentId segment, Timeout timeout) {
+Status Requests::wait_for_gets(std::optional<SegmentId> segment, Timeout timeout) {
   Lock lock = in_flight_.lock();
   return in_flight_.wait(lock, timeout, [segment](const PendingOp& pending) {
-    return pending.is_get() && pending.request != RequestId::none && pending.op->action.segment == segment;
+    return pending.is_get() && pending.request != RequestId::none &&
+           (!segment || pending.op->action.segment == segment);
   });
 }
 

@@ -16,10 +16,12 @@ class Requests {
   RequestId open_spare();  // See RequestTable.
   bool is_open(RequestId id);
 
-  // These two need an open request.
+  // These need an open request.
   // Unless it times out, this closes the request and gives the worst status of its ops.
   Status wait(RequestId id, Timeout timeout);
   bool is_complete(RequestId id);
+  // The same as a wait if it is complete. Otherwise its tests together count as one wait, and so may time out.
+  Status test(RequestId id, const Attachment& attachment);
   // As ferry_wait_any and ferry_wait_all. The first leaves `index` alone unless it has one to give.
   Status wait_any(std::span<ferry_request> list, Timeout timeout, int& index);
   Status wait_all(std::span<ferry_request> list, Timeout timeout, Status* statuses);
@@ -30,8 +32,8 @@ class Requests {
 
   // Closes the request if it is open. Its ops go on, but touch none of the caller's memory.
   void abandon(RequestId id);
-  // Waits for the gets from that segment whose data somebody still wants. Their requests stay open.
-  Status wait_for_gets(SegmentId segment, Timeout timeout);
+  // Waits for the gets from that segment, or from any, whose data somebody still wants. Their requests stay open.
+  Status wait_for_gets(std::optional<SegmentId> segment, Timeout timeout);
 
  private:
   // These need InFlight's lock.

@@ -1,0 +1,11 @@
+# ferry_finalize dropped an unfinished get from another node
+
+**How it showed.** An independent test of the clients started two gets and finalised. The near one had its bytes, and the far one never got them.
+
+**Cause.** `ferry_free` and `ferry_unseal` wait for the caller's gets, but `ferry_finalize`, which frees every segment, did not.
+
+**Fix.** It does, and sits out a failover as its barrier does.
+
+**Test.** [`stories.finalize_finishes_gets`](../../tests/stories/finalize_finishes_gets.sh).
+
+**Cost.** A get from silent unmirrored memory makes it time out, unless that was abandoned.
