@@ -7,7 +7,7 @@ set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME armci)
 function(add_armci suffix mpi_target mpi_module)
   set(target ferry-armci${suffix})
   add_library(${target}-objects OBJECT
-    atomics.cpp completion.cpp groups.cpp job.cpp meeting.cpp memory.cpp messages.cpp slabs.cpp transfers.cpp
+    atomics.cpp completion.cpp groups.cpp in_flight.cpp job.cpp meeting.cpp memory.cpp messages.cpp slabs.cpp transfers.cpp
     waiting.cpp watch.cpp)
   target_link_libraries(${target}-objects PRIVATE ferry_base)
 

@@ -21,6 +21,7 @@ namespace {
 using Atomic = decltype(ferry_swap);
 
 std::int64_t update(Atomic atomic, ferry_address at, ferry_type type, std::int64_t operand) {
+  keep_mpi_moving();
   std::int64_t old;
   ferry_request request{};
   exactly_once(at.rank, [&] { return atomic(at, type, operand, &old, &request); });
@@ -29,14 +30,6 @@ std::int64_t update(Atomic atomic, ferry_address at, ferry_type type, std::int64
 }
 
 armcix_mutex_hdl_t default_mutexes;
-
-// At any lower level, the main thread may be in MPI meanwhile. Every thread may ask these two.
-bool may_call_mpi() {
-  int level, is_main;
-  MPI_Query_thread(&level);
-  MPI_Is_thread_main(&is_main);
-  return is_main || level == MPI_THREAD_MULTIPLE;
-}
 
 std::int64_t swap_mutex(armcix_mutex_hdl_t set, int mutex, int rank, std::int64_t value) {
   if (!set) fail("no mutexes have been created");

@@ -44,6 +44,7 @@ Completion later(armci_hdl_t* handle) { return {false, handle}; }
 // Makes whichever of the three calls `operation` asks for.
 [[gnu::always_inline]] inline int issue(const Operation& operation, int rank, Completion completion, auto put, auto get,
                                         auto add) {
+  if (operation.kind == Operation::kGet) keep_mpi_moving();
   ferry_request request{};
   ferry_request* out = completion.blocking ? nullptr : &request;
   if (operation.kind == Operation::kGet)

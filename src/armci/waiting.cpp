@@ -11,6 +11,15 @@
 #include "base/sys/futex.h"
 
 namespace ferry::armci {
+namespace {
+
+int thread_level() {
+  int level = MPI_THREAD_SINGLE;
+  MPI_Query_thread(&level);
+  return level;
+}
+
+}  // namespace
 
 void Patience::endure(ferry_status status) {
   std::string what = ferry_last_error();
@@ -46,6 +55,25 @@ void Backoff::pause() {
 
 void Backoff::pause(std::atomic<std::uint32_t>& word, std::uint32_t value) {
   if (!yield(job.settings.spin)) sleep_while(word, value, kLongestNap);
+}
+
+// Every thread may ask these. At any lower level, the main thread may be in MPI meanwhile.
+bool may_call_mpi() {
+  int has_ended = 0, is_main = 0;
+  MPI_Finalized(&has_ended);
+  if (job.depth == 0 || has_ended) return false;
+  MPI_Is_thread_main(&is_main);
+  return is_main || thread_level() == MPI_THREAD_MULTIPLE;
+}
+
+// With MPI_THREAD_SERIALIZED, the program may have let another thread into MPI while the main one transfers.
+void keep_mpi_moving() {
+  thread_local Instant due;
+  const Instant now = Clock::now();
+  if (now < due) return;
+  if (may_call_mpi() && thread_level() != MPI_THREAD_SERIALIZED) let_mpi_progress();
+  // On a crowded machine MPI gives away a whole time slice. That must stay a small part of the time.
+  due = now + std::clamp<Duration>(32 * (Clock::now() - now), 1ms, 100ms);
 }
 
 }  // namespace ferry::armci

@@ -58,6 +58,11 @@ inline void let_mpi_progress() {
   MPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, job.silent, &found, MPI_STATUS_IGNORE);
 }
 
+bool may_call_mpi();  // Whether this thread may, now.
+
+// For every call with which a program can poll for what another rank does. It lets MPI progress now and then.
+void keep_mpi_moving();
+
 // Completes the non-blocking MPI call that `start` makes with the request that it is given.
 template <class Start>
 MPI_Status await(Start start) {
