@@ -89,9 +89,12 @@ class HeldSignals {
 
 // With calloc, only the part of the table that is used takes memory.
 SharedBuffers::SharedBuffers(std::byte* window, std::size_t bytes)
-    : window_(window),
+    : owner_(static_cast<pid_t*>(map_private(kPageBytes)), [](pid_t* page) { munmap(page, kPageBytes); }),
+      window_(window),
       lengths_(static_cast<std::uint32_t*>(std::calloc(bytes / kPageBytes + 1, sizeof(std::uint32_t))), std::free) {
-  if (!lengths_) throw std::bad_alloc();
+  if (!owner_ || !lengths_) throw std::bad_alloc();
+  madvise(owner_.get(), kPageBytes, MADV_WIPEONFORK);
+  *owner_ = getpid();
   current = this;
 }
 
@@ -146,7 +149,7 @@ void SharedBuffers::before_fork() noexcept {
   const HeldSignals held;
   ++forks_under_way;
   ++readers;
-  if (const SharedBuffers* const self = current; self && self->owner_ == getpid()) self->copy_all();
+  if (const SharedBuffers* const self = current; self && *self->owner_ == getpid()) self->copy_all();
   --readers;
 }
 

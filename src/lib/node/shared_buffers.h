@@ -35,7 +35,8 @@ class SharedBuffers {
   void for_each(Visit visit) const;
   void copy_all() const;
 
-  const pid_t owner_ = getpid();  // Only that process has the shared pages.
+  // Only that process has the shared pages. A child, which may have the same number in another namespace, reads 0.
+  const std::unique_ptr<pid_t, void (*)(pid_t*)> owner_;
   std::byte* const window_;
   const std::unique_ptr<std::uint32_t[], void (*)(void*)> lengths_;  // One for each page of the window.
   std::atomic<std::size_t> bytes_ever_used_ = 0;
