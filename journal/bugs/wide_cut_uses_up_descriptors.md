@@ -17,4 +17,4 @@ strangers. But a conductor watches every node of a silent partner's machine, and
 **Attack.** A reviewer who did not write it looked for ordinary jobs that are now refused, and found none. By the formula nothing changes below 65 nodes,
 or below 2,000 with four lanes or more, so no older test or reproducer that sets a limit meets the change. With one lane, a hard limit of 1,024 now admits 166 nodes of one rank,
 and one of 4,096 admits 780; on one machine it was 191 and 831. Jobs of 32 and 64 ranks started under 1,024, and those of 167 and 781 nodes were refused with
-the number that they need. The fix does not reach a job without a launcher, where [nothing is counted at all](mpi_job_outgrows_descriptors.md).
+the number that they need. A job without a launcher [got the same count later](mpi_job_outgrows_descriptors.md).

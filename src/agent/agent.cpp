@@ -245,7 +245,7 @@ std::optional<int> Agent::exit_status(Instant now) {
 
 int run_agent(AgentConfig config, const Settings& settings, Lifeline& lifeline, Fd rank_listener) {
   if (!has_sound_layout(config)) throw std::runtime_error("its configuration names a node without ranks");
-  const Secret secret(config.secret, config.job, settings.encrypts(config.supervised));
+  const Secret secret(config.secret, config.job, settings.encrypts());
   if (secret.encrypts() && config.listen.address != kLoopback) Tls::prepare_with_new_handler();
   std::optional<LogServer> store;
   if (config.store.port == 0)

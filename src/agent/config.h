@@ -5,6 +5,9 @@
 //       to the agent:   first the AgentConfig; then {"exited": RANK} for each of its ranks that exits.
 //       from the agent: if it is supervised, an empty line with a descriptor for memory/node/liveness_lock.h. Otherwise
 //                       {"store": {"address": A, "port": P}} once it has joined, since nobody would miss it before.
+//       Where the secret must cross a network that others may read, two questions come before the AgentConfig:
+//           {"make_key": true} gives {"key": KEY}, and the AgentConfig then has a box for that key as its secret;
+//           {"seal": SECRET, "for": KEY} gives {"box": BOX}. See net/sealed_box.h.
 //   descriptor 4: a listening SOCK_SEQPACKET Unix socket with an abstract name, on which its ranks arrive.
 // A rank finds that socket through FERRY_CONNECT=RANK@NAME (without the leading NUL), and must be of the same user.
 //

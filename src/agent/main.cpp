@@ -9,6 +9,7 @@
 #include <new>
 
 #include "agent/agent.h"
+#include "agent/sealed_secret.h"
 #include "agent/slack.h"
 #include "base/sys/queued_stderr.h"
 #include "base/sys/thread_stacks.h"
@@ -57,16 +58,15 @@ void prepare_process() {
 
 int run() {
   Lifeline lifeline{Fd(kLifelineFd)};
-  const auto first_line = lifeline.read(true);
-  if (!first_line) throw std::runtime_error("this program is started by `ferry run` and by libferry, not by hand");
-  auto config = first_line->get<AgentConfig>();
+  std::optional<AgentConfig> config = await_config(lifeline);
+  if (!config) return 1;
   const Settings settings = Settings::from_environment();
-  speaker = fmt::format("ferry: node {}", config.node);
+  speaker = fmt::format("ferry: node {}", config->node);
   spdlog::set_pattern(speaker + ": %v");
   spdlog::set_level(spdlog::level::from_str(settings.log));
   prepare_process();
 
-  return run_agent(std::move(config), settings, lifeline, Fd(kRankListenerFd));
+  return run_agent(std::move(*config), settings, lifeline, Fd(kRankListenerFd));
 }
 
 }  // namespace

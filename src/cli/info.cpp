@@ -3,6 +3,7 @@
 
 #include <cstring>
 #include <sstream>
+#include <vector>
 
 #include "base/config/settings.h"
 #include "cli/commands.h"
@@ -18,13 +19,29 @@ void print_paragraph(const std::string& text) {
   fmt::print("   {}\n", line);
 }
 
+// What a setting is if it alone is not set. Some times grow with others.
+std::string default_of(const SettingDefinition& setting) {
+  const auto* field = std::get_if<Duration Settings::*>(&setting.field);
+  if (field == nullptr || (*field != &Settings::expel && *field != &Settings::give_up))
+    return std::string(setting.fallback);
+  std::vector<const char*> others;
+  for (char** entry = environ; *entry != nullptr; ++entry)
+    if (!std::string_view(*entry).starts_with(fmt::format("{}=", setting.name))) others.push_back(*entry);
+  others.push_back(nullptr);
+  const auto in_force = *field == &Settings::give_up ? &Settings::longest_wait : *field;
+  const Duration time = Settings::from(others.data()).*in_force;
+  if (time == Settings::from(nullptr).*in_force) return std::string(setting.fallback);
+  return fmt::format("{}s", std::chrono::duration<double>(time).count());
+}
+
 int print_settings() {
   fmt::print("ferry " VERSION ". Settings are environment variables, and times and sizes take a unit.\n");
   for (const SettingDefinition& setting : setting_definitions()) {
     const char* given = std::getenv(std::string(setting.name).c_str());
     if (given && is_address_of_service(setting.name, given)) given = nullptr;
-    fmt::print("\n{}={}", setting.name, given ? given : setting.fallback);
-    if (given) fmt::print("  (default: {})", setting.fallback.empty() ? "none" : setting.fallback);
+    const std::string fallback = default_of(setting);
+    fmt::print("\n{}={}", setting.name, given ? given : fallback);
+    if (given) fmt::print("  (default: {})", fallback.empty() ? "none" : fallback);
     fmt::print("\n");
     print_paragraph(setting.allowed.empty() ? std::string(setting.meaning)
                                             : fmt::format("{} Allowed: {}.", setting.meaning, setting.allowed));

@@ -34,7 +34,7 @@ struct Plan {
   bool has_number = true;
 
   bool meets_others() const { return etcd || meet_in; }
-  bool encrypts() const { return settings.encrypts(true); }
+  bool encrypts() const { return settings.encrypts(); }
   bool may_grow() const { return least_machines > 0; }
   std::uint32_t ports() const { return nodes + (meet_in ? 4 : etcd ? 1 : 0) + may_grow(); }
   std::string shape() const;  // What else the machines must agree on, in words for the user.

@@ -6,9 +6,8 @@
 
 #include <algorithm>
 #include <fstream>
-#include <thread>
 
-#include "core/view/lane_count.h"
+#include "agent/needs.h"
 #include "memory/node/node_file.h"
 #include "memory/pages/control_groups.h"
 #include "net/strangers.h"
@@ -16,7 +15,7 @@
 namespace ferry {
 namespace {
 
-constexpr std::uint64_t kUnlimited = UINT64_MAX, kSlack = 64;
+constexpr std::uint64_t kUnlimited = UINT64_MAX;
 
 std::uint64_t raise_to_hard_limit(int resource) {
   rlimit limit;
@@ -55,25 +54,15 @@ void secure_limits(const Plan& plan) {
                     "limit (ulimit -Ht), or set only the soft one",
                     time.rlim_max));
 
-  // The view makes the real choice, from what the agents report.
-  const std::uint64_t likely_lanes =
-      default_lanes({.cores = std::thread::hardware_concurrency() / plan.nodes,
-                     .ranks = plan.ranks_per_node,
-                     .links_are_cores = plan.nodes > 1 && plan.nodes == plan.all_nodes(),
-                     .nodes = plan.nodes});
-  const std::uint64_t lanes = plan.settings.lanes ? plan.settings.lanes : likely_lanes;
+  const JobOutline job{.all_nodes = plan.all_nodes(), .nodes_here = plan.nodes, .ranks_per_node = plan.ranks_per_node};
+  const std::uint64_t lanes = likely_lanes(job, plan.settings);
 
-  // Each lane may dial, and be dialled by, every other node. The launcher has two connections with each agent.
-  const std::uint64_t remote_ranks = std::uint64_t{plan.all_nodes() - 1} * plan.ranks_per_node;
-  const std::uint64_t of_ranks = remote_ranks <= plan.settings.direct_gets ? lanes * remote_ranks : 0;
-  const std::uint64_t exit_watches = 2 * std::min<std::uint64_t>(plan.all_nodes(), 4 * plan.settings.mirror_width);
-  const std::uint64_t in_agent = exit_watches + lanes * (2 * plan.all_nodes() + 1) + 2 * plan.ranks_per_node + of_ranks;
+  // The launcher has two connections with each agent.
   // Each machine may hold two calls to a launcher, and two that it passes on to its member of etcd.
   const std::uint64_t in_launcher = 3 * plan.nodes + (plan.meet_in && plan.survive ? 6 : 2) * plan.machines;
-  // Conductors have few partners. But around a wide cut each may call every node twice, and be called by it.
-  const std::uint64_t in_cut = in_agent + 3 * plan.all_nodes() + kSlack;
-  require(std::max(in_cut, with_strangers(std::max(in_agent, in_launcher) + kSlack)), "file descriptors in one process",
-          raise_to_hard_limit(RLIMIT_NOFILE), 0, "the hard limit on open files (ulimit -Hn)");
+  require(std::max(descriptors_of_agent(job, plan.settings), with_strangers(in_launcher + kSpareDescriptors)),
+          "file descriptors in one process", raise_to_hard_limit(RLIMIT_NOFILE), 0,
+          "the hard limit on open files (ulimit -Hn)");
 
   const std::uint64_t threads = plan.nodes * (plan.ranks_per_node + lanes + 3) + 5;
   const auto require_threads = [&](std::uint64_t limit, std::uint64_t used, std::string_view knob) {

@@ -12,5 +12,5 @@ else()
 endif()
 
 add_library(ferry_net STATIC acceptor.cpp datagrams.cpp dialler.cpp rank_connections.cpp flow_control.cpp handshake.cpp links.cpp probe.cpp secret.cpp
-            send_queue.cpp tcp_transport.cpp)
+            sealed_box.cpp send_queue.cpp tcp_transport.cpp)
 target_link_libraries(ferry_net PUBLIC ferry_core ferry_socket PRIVATE PkgConfig::sodium)

@@ -173,7 +173,7 @@ TEST_F(Unlaunched, AHardLimitOnOneAgentsTimeFailsEveryRank) {
 }
 
 TEST_F(Unlaunched, RanksThatDisagreeOnEncryptionAllFail) {
-  start_rank(2, "FERRY_ENCRYPT=on");
+  start_rank(2, "FERRY_ENCRYPT=off");
   start_rank(2);
   for (int rank : {0, 1}) tell(rank, "read");
   for (Child& rank : ranks) {

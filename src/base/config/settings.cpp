@@ -69,10 +69,8 @@ const SettingDefinition kDefinitions[] = {
     // no --etcd. See journal/bugs/crash_of_machine_with_log.md.
     {"FERRY_KEEPERS", &Settings::keepers, "etcd", "etcd|one",
      "Who keeps the log of a job on several machines with --survive. With one, machine 0 alone does, in its memory."},
-    // Under MPI, `on` keeps the data from whoever is on the path between machines. It is off there because the job's
-    // secret travels by MPI. Turn it on if MPI's own traffic is safe from them. See journal/encryption.md.
-    {"FERRY_ENCRYPT", &Settings::encrypt, "auto", "auto|on|off",
-     "Whether connections between machines are encrypted. auto is on under ferry run, and off under MPI."},
+    {"FERRY_ENCRYPT", &Settings::encrypt, "on", "auto|on|off",
+     "Whether connections between machines are encrypted. auto means on."},
     {"FERRY_INTERFACE", &Settings::interface, "", "",
      "The network interface or IPv4 address that agents use in a job on several machines."},
     {"FERRY_PORT", &Settings::port, "0", "0..65535",
@@ -218,7 +216,7 @@ Settings Settings::from_environment() { return from(environ); }
 
 Settings Settings::from(const char* const* environment) {
   Settings settings{};
-  bool expel_was_given = false;
+  bool expel_was_given = false, give_up_was_given = false;
   for (const auto& definition : kDefinitions) assign(settings, definition, definition.fallback);
   for (; environment && *environment; ++environment) {
     const std::string_view entry = *environment, name = entry.substr(0, entry.find('='));
@@ -231,8 +229,10 @@ Settings Settings::from(const char* const* environment) {
       assign(settings, *known, value);
     settings.lease_was_given |= name == "FERRY_LEASE";
     expel_was_given |= name == "FERRY_EXPEL";
+    give_up_was_given |= name == "FERRY_GIVE_UP";
   }
   if (!expel_was_given) settings.expel = std::max<Duration>(settings.expel, 4 * settings.lease);
+  settings.longest_wait = give_up_was_given ? settings.give_up : std::max(settings.give_up, 4 * settings.expel);
   // A node is pinged four times in a lease, and the time between two answers counts as silence.
   if (settings.expel < 2 * settings.lease)
     throw std::invalid_argument("FERRY_EXPEL must be at least twice FERRY_LEASE, or healthy nodes would be expelled");

@@ -17,6 +17,7 @@ enum class Switch { off, on, automatic };
 
 struct Settings {
   Duration timeout, lease, expel, spin, give_up;
+  Duration longest_wait;  // give_up, whose default here leaves time for a silent node to be expelled.
   Size staging, cache, memory;
   std::uint32_t lanes, direct_gets, mirror_width, ranks_per_node, port, phase_nodes, tallies;
   bool lease_was_given;
@@ -27,7 +28,7 @@ struct Settings {
   bool separate_jobs, accept_cpu_limit;
   std::string sums, keepers, interface, agent, log, connect, changed_files;
 
-  bool encrypts(bool has_launcher) const { return encrypt == Switch::automatic ? has_launcher : encrypt == Switch::on; }
+  bool encrypts() const { return encrypt != Switch::off; }
 
   // Both throw std::invalid_argument with a message for the user. Module files, build systems and Kubernetes set
   // FERRY_* variables too, so one that is not in the table is an error only if its name is a slip away from one that

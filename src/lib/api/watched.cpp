@@ -14,11 +14,6 @@ enum class Caller { may_not_look, raises, insists };
 
 constexpr Duration kNap = 10ms;  // A refusal for lack of memory comes at once.
 
-// The default must leave time for a silent node to be expelled.
-Duration longest_wait(const Settings& settings) {
-  return std::getenv("FERRY_GIVE_UP") != nullptr ? settings.give_up : std::max(settings.give_up, 4 * settings.expel);
-}
-
 template <auto call>
 struct Unwatched;
 template <class... Arguments, Status (*call)(Arguments...)>
@@ -49,7 +44,7 @@ bool Repeats::go_on(Status status) {
   if (!std::exchange(has_begun_, true)) last_ = now, waited_ = {}, said_ = -settings.timeout;
   waited_ += std::min(now - std::exchange(last_, now), 2 * settings.timeout + kNap);
   if (status == FERRY_ERR_NO_MEMORY && waited_ >= settings.timeout) return false;
-  if (waited_ >= longest_wait(settings)) return add_to_report("ferry gave up after FERRY_GIVE_UP"), false;
+  if (waited_ >= settings.longest_wait) return add_to_report("ferry gave up after FERRY_GIVE_UP"), false;
   if (waited_ - said_ >= settings.timeout / 2 && settings.log != "error" && settings.log != "off") {
     said_ = waited_;
     std::fprintf(stderr, "ferry: rank %d still waits: %s\n", ferry_rank(), ferry_last_error());

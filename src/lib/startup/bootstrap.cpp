@@ -1,6 +1,5 @@
 #include "lib/startup/bootstrap.h"
 
-#include <poll.h>
 #include <sys/random.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -8,7 +7,6 @@
 
 #include <algorithm>
 #include <cstdio>
-#include <cstdlib>
 #include <fstream>
 #include <map>
 #include <span>
@@ -17,16 +15,18 @@
 #include <thread>
 #include <vector>
 
+#include "agent/needs.h"
 #include "base/time/clock.h"
+#include "lib/startup/new_agent.h"
 #include "lib/startup/spawn.h"
 #include "memory/node/welcome.h"
 #include "net/local.h"
 #include "net/socket.h"
+#include "net/tls.h"
 
 namespace ferry {
 namespace {
 
-constexpr int kAgentStartMs = 60'000;
 constexpr Duration kLongestAgentExit = 10s;
 
 // All that ranks learn about each other.
@@ -38,7 +38,8 @@ struct Whereabouts {
 
 // What rank 0 decides for everyone.
 struct Charter {
-  char job[17], secret[65];
+  std::array<char, 16> job;
+  SecretText secret;  // Blank if this crosses a network.
   std::uint32_t ranks_per_node;
   bool encrypts;
 };
@@ -46,10 +47,12 @@ struct Charter {
 struct Placement {
   std::vector<std::uint32_t> node_of;  // Nodes are numbered in the order of their first ranks.
   std::uint32_t node = 0;
-  std::size_t leader = 0;         // The first rank of this node.
-  bool leads = false;             // That is this rank.
-  bool one_network = true;        // All nodes can reach each other on loopback.
-  std::uint32_t port_offset = 0;  // How many earlier nodes share this one's ports.
+  std::size_t leader = 0;            // The first rank of this node.
+  bool leads = false;                // That is this rank.
+  bool one_network = true;           // All nodes can reach each other on loopback.
+  std::vector<std::size_t> leaders;  // The first rank of each node.
+  std::uint32_t nodes_here = 0;      // On this machine.
+  std::uint32_t port_offset = 0;     // How many earlier nodes share this one's ports.
 };
 
 // The other launcher's callbacks. No rank may leave alone, so whatever can throw, or needs the heap, is done
@@ -66,6 +69,11 @@ class Peers {
   template <class Value>
   void broadcast(Value& value, int root = 0) const {
     require(bootstrap_.broadcast(bootstrap_.context, &value, sizeof value, root));
+  }
+
+  template <class Value>
+  void broadcast(std::vector<Value>& values) const {
+    require(bootstrap_.broadcast(bootstrap_.context, values.data(), values.size() * sizeof(Value), 0));
   }
 
   // Runs `step` here if `mine`. If it throws on any rank, every rank throws the first such message, or std::bad_alloc.
@@ -107,11 +115,8 @@ std::uint64_t random_word() {
   return word;
 }
 
-template <std::size_t kSize>
-void fill_with_random_hex(char (&text)[kSize]) {
-  static_assert(kSize % 16 == 1);
-  for (std::size_t at = 0; at + 1 < kSize; at += 16)
-    std::snprintf(text + at, 17, "%016llx", static_cast<unsigned long long>(random_word()));
+void fill_with_random_hex(std::span<char> digits) {
+  for (char& digit : digits) digit = "0123456789abcdef"[random_word() % 16];
 }
 
 Whereabouts where_am_i() {
@@ -130,8 +135,8 @@ Placement place(const std::vector<Whereabouts>& all, std::size_t me, std::uint32
     std::uint32_t node, ranks;
   };
   std::map<Whereabouts, Filling> newest;  // The node that each host is filling.
-  std::vector<std::size_t> leaders;
   Placement placement;
+  std::vector<std::size_t>& leaders = placement.leaders;
   for (std::size_t rank = 0; rank < all.size(); ++rank) {
     Filling& filling = newest[all[rank]];
     if (filling.ranks == 0 || filling.ranks == ranks_per_node) {
@@ -146,6 +151,7 @@ Placement place(const std::vector<Whereabouts>& all, std::size_t me, std::uint32
   placement.leader = leaders[placement.node];
   placement.leads = placement.leader == me;
   for (std::uint32_t node = 0; node < placement.node; ++node) placement.port_offset += all[leaders[node]] == all[me];
+  for (const std::size_t leader : leaders) placement.nodes_here += all[leader].machine == all[me].machine;
   return placement;
 }
 
@@ -179,17 +185,29 @@ void refuse_cpu_limit() {
                              "run all the same, set FERRY_ACCEPT_CPU_LIMIT=on");
 }
 
+// An agent raises its soft limit to the hard one. That of node 0 has the store too, which every node calls.
+void require_descriptors(const Settings& settings, const Placement& placement) {
+  const JobOutline job{.all_nodes = std::uint32_t(placement.leaders.size()),
+                       .nodes_here = placement.nodes_here,
+                       .ranks_per_node = std::uint32_t(std::ranges::count(placement.node_of, placement.node))};
+  const std::uint64_t needed = descriptors_of_agent(job, settings) + (placement.node == 0 ? job.all_nodes : 0);
+  if (rlimit files{}; getrlimit(RLIMIT_NOFILE, &files) == 0 && files.rlim_max < needed)
+    throw std::runtime_error("this job needs about " + std::to_string(needed) +
+                             " file descriptors in one process, but the limit is " + std::to_string(files.rlim_max) +
+                             "; raise the hard limit on open files (ulimit -Hn)");
+}
+
 std::string json(Endpoint endpoint) {
   return R"({"address":)" + std::to_string(endpoint.address) + R"(,"port":)" + std::to_string(endpoint.port) + '}';
 }
 
 // An AgentConfig.
-std::string json(const Charter& charter, const Placement& placement, std::uint64_t machine, Endpoint listen,
-                 Endpoint store) {
+std::string json(const Charter& charter, const std::string& secret, const Placement& placement, std::uint64_t machine,
+                 Endpoint listen, Endpoint store) {
   std::ostringstream out;
   out.exceptions(std::ios::badbit);
   out.imbue(std::locale::classic());
-  out << R"({"job":")" << charter.job << R"(","secret":")" << charter.secret << R"(","node":)" << placement.node
+  out << R"({"job":")" << text_of(charter.job) << R"(","secret":")" << secret << R"(","node":)" << placement.node
       << R"(,"incarnation":)" << (random_word() | 1) << R"(,"machine":)" << machine << R"(,"listen":)" << json(listen)
       << R"(,"store":)" << json(store) << R"(,"supervised":false,"has_ranks":true,"zone":"","node_of":)";
   char separator = '[';
@@ -198,32 +216,23 @@ std::string json(const Charter& charter, const Placement& placement, std::uint64
   return out.str();
 }
 
-bool send_line(const Fd& lifeline, std::string line) {
-  line += '\n';
-  for (std::string_view rest = line; !rest.empty();) {
-    const ssize_t sent = send(lifeline.get(), rest.data(), rest.size(), MSG_NOSIGNAL);
-    if (sent < 0 && errno != EINTR) return false;
-    rest.remove_prefix(std::max<ssize_t>(sent, 0));
-  }
-  return true;
-}
-
-Endpoint receive_store(const Fd& lifeline) {
-  std::string line;
-  while (!line.ends_with('\n')) {
-    pollfd readable{lifeline.get(), POLLIN};
-    char letter;
-    const int ready = poll(&readable, 1, kAgentStartMs);
-    if (ready < 0 && errno == EINTR) continue;
-    if (ready <= 0 || recv(lifeline.get(), &letter, 1, 0) != 1) throw std::runtime_error("ferry-agent did not start");
-    line += letter;
-  }
-  const auto number = [&](const char* key) -> std::uint32_t {
-    const std::size_t colon = line.find(':', line.find(key));
-    if (colon == line.npos) throw std::runtime_error("ferry-agent is of another version: it said " + line);
-    return std::strtoul(&line[colon + 1], nullptr, 10);
-  };
-  return {number("\"address\""), number("\"port\"")};
+// Gives rank 0's secret, sealed for this node's agent. `agent` gives that, and may be called only where a rank leads.
+SealedSecret pass_sealed(const Peers& peers, const Placement& placement, const SecretText& secret, const auto& agent) {
+  PublicKey key{};
+  std::vector<PublicKey> keys;
+  std::vector<SealedSecret> boxes;
+  peers.together(true, [&] {
+    keys.resize(placement.node_of.size());
+    boxes.resize(placement.leaders.size());
+    if (placement.leads) key = agent().make_key();
+  });
+  peers.allgather(key, keys.data());
+  peers.together(placement.leads && placement.node == 0, [&] {
+    for (std::size_t node = 0; node < boxes.size(); ++node)
+      boxes[node] = agent().seal(secret, keys[placement.leaders[node]]);
+  });
+  peers.broadcast(boxes);
+  return boxes[placement.node];
 }
 
 }  // namespace
@@ -245,14 +254,16 @@ std::shared_ptr<Ticket> start_agents(const ferry_bootstrap& bootstrap, const Set
   const Peers peers(bootstrap);
   Whereabouts here;
   std::vector<Whereabouts> all;
-  Charter charter{.ranks_per_node = settings.ranks_per_node, .encrypts = settings.encrypts(false)};
+  SecretText secret{};  // Only that of rank 0 counts.
+  Charter charter{.ranks_per_node = settings.ranks_per_node, .encrypts = settings.encrypts()};
   peers.together(true, [&] {
     here = where_am_i();
     all.resize(bootstrap.ranks);
     fill_with_random_hex(charter.job);
-    fill_with_random_hex(charter.secret);
+    fill_with_random_hex(secret);
   });
   peers.allgather(here, all.data());
+  if (std::ranges::count(all, here) == bootstrap.ranks) charter.secret = secret;
   peers.broadcast(charter);
 
   Placement placement;
@@ -260,11 +271,13 @@ std::shared_ptr<Ticket> start_agents(const ferry_bootstrap& bootstrap, const Set
   std::uint64_t word = 0;
   std::vector<std::uint64_t> words;
   peers.together(true, [&] {
-    if (settings.encrypts(false) != charter.encrypts)
+    if (settings.encrypts() != charter.encrypts)
       throw std::runtime_error("it disagrees with rank 0 on FERRY_ENCRYPT; give every rank the same value");
     placement = place(all, bootstrap.rank, charter.ranks_per_node);
     const bool has_mirrors = std::ranges::max(placement.node_of) > 0;
     if (placement.leads && has_mirrors && !settings.accept_cpu_limit) refuse_cpu_limit();
+    if (placement.leads && has_mirrors) require_descriptors(settings, placement);
+    if (placement.leads && !placement.one_network && charter.encrypts) Tls::prepare();
     if (placement.leads) listen = choose_endpoint(settings, placement);
     word = random_word();
     words.resize(bootstrap.ranks);
@@ -275,12 +288,16 @@ std::shared_ptr<Ticket> start_agents(const ferry_bootstrap& bootstrap, const Set
     return "ferry-" + std::to_string(words[placement.leader]) + '-' + std::to_string(placement.node);
   };
 
-  Fd lifeline;
+  std::optional<NewAgent> spawned;
+  const auto agent = [&]() -> const NewAgent& {
+    return spawned ? *spawned : spawned.emplace(spawn_agent(settings, socket_name(), bootstrap.ranks > 1));
+  };
+  std::optional<SealedSecret> sealed;
+  if (!placement.one_network) sealed = pass_sealed(peers, placement, secret, agent);
   const auto start_agent = [&] {
-    lifeline = spawn_agent(settings, socket_name(), bootstrap.ranks > 1);
-    if (!send_line(lifeline, json(charter, placement, here.machine, listen, store)))
-      throw std::runtime_error("ferry-agent did not start");
-    store = receive_store(lifeline);
+    std::string config =
+        json(charter, sealed ? text_of(*sealed) : text_of(charter.secret), placement, here.machine, listen, store);
+    store = agent().configure(std::move(config));
   };
   peers.together(bootstrap.rank == 0, start_agent);
   peers.broadcast(store);

@@ -1,14 +1,9 @@
 #!/bin/bash
-# Without a launcher, nobody compares the hard limit on open files with what the job will need. `ferry run` refuses this job.
-# Here it starts, and its agents run out of descriptors once every rank talks to every other. Calls then fail, though no node has.
-# Cause: only secure_limits (src/launcher/limits.cpp) counts descriptors. An agent just raises its soft limit to the hard one.
-# Fix: let ferry_init refuse such a job.
-set -u
-command -v ferry >/dev/null || { echo "set-up failed: no ferry on the PATH"; exit 2; }
-work=$(mktemp -d); cd "$work" || exit 2
-trap 'cd /; rm -rf "$work"' EXIT
-give_up() { tail -n 2 log* 2>/dev/null; echo "set-up failed: $*"; exit 2; }
-cc -x c - -o job $(pkg-config --cflags --libs ferry) -Wl,-rpath,"$(pkg-config --variable=libdir ferry)" <<'C' || give_up "cannot compile"
+# A job without a launcher has a hard limit on open files that its agents would outgrow once every rank talks to every
+# other. Every rank must be refused, with the limit to raise. Under the limit that it then asks for, the job must run.
+source "$(dirname "$0")/../support/scene.sh"
+in_own_folder
+cat >job.c <<'C'
 /* The ranks meet through files, in place of MPI. */
 #include <ferry.h>
 #include <stdio.h>
@@ -47,11 +42,16 @@ int main(int argc, char** argv) {
   return s == FERRY_OK ? puts("done") : printf("failed: %s\n", ferry_last_error()), 0;
 }
 C
+compile job
+
 # Six nodes of eight lanes: each agent needs 80 descriptors for its lanes alone.
-for rank in {0..47}; do
-  (ulimit -n ${LIMIT:-120}; FERRY_RANKS_PER_NODE=8 FERRY_LANES=8 FERRY_DIRECT_GETS=0 FERRY_STAGING=1MiB FERRY_SPIN=0s FERRY_TIMEOUT=3s FERRY_EXPEL=3s \
-    exec timeout 25 ./job $rank >log$rank 2>&1) &
-done
-wait
-if grep -h -m1 '^failed' log* | head -n 1 | grep .; then echo "the job was let in, and then ran out of descriptors"; exit 1; fi
-(($(cat log* | grep -c '^done') == 48)) || grep -q '^refused.*ulimit' log* || give_up "the job neither ran nor was refused"
+export FERRY_RANKS_PER_NODE=8 FERRY_LANES=8 FERRY_DIRECT_GETS=0 FERRY_STAGING=1MiB FERRY_SPIN=0s
+run_under() {
+  rm -f round-*
+  for rank in {0..47}; do prlimit --nofile="$1" timeout 100 ./job "$rank" >"log$rank" 2>&1 & done
+  wait
+}
+run_under 120
+(($(cat log* | grep -c '^refused.*ulimit -Hn') == 48)) || fail "the job was let in"
+run_under "$(grep -oP 'needs about \K[0-9]+' log0)"
+(($(cat log* | grep -c '^done') == 48)) || fail "the limit that was asked for is not enough"
