@@ -132,7 +132,8 @@ typedef struct ferry_bootstrap {
  * rank, every rank gets that error. */
 ferry_status ferry_init_with(const ferry_bootstrap* bootstrap);
 
-/* Collective, and a barrier. Frees every segment. A rank that exits without it has failed. */
+/* Collective, and a barrier. Finishes the caller's gets, and frees every segment. A rank that exits without it has
+ * failed. */
 ferry_status ferry_finalize(void);
 int ferry_rank(void);        /* -1 outside a job */
 int ferry_size(void);        /* failed ranks included; 0 outside a job */
@@ -270,7 +271,7 @@ ferry_status ferry_fill(ferry_address to, size_t bytes, ferry_type type, const v
 
 /* FERRY_INT32 or FERRY_INT64, aligned. The old value is handed out only once the update is mirrored; old may be NULL.
  * If the call leaves a request, only waiting for it or testing it stores *old; a flush does not. The same goes for
- * ferry_resume's request, after a blocking call has returned FERRY_ERR_TIMEOUT. */
+ * ferry_resume's request, after a blocking call has returned FERRY_ERR_TIMEOUT. Operands must fit the type. */
 ferry_status ferry_fetch_add(ferry_address at, ferry_type type, int64_t add, int64_t* old, ferry_request* request);
 ferry_status ferry_swap(ferry_address at, ferry_type type, int64_t value, int64_t* old, ferry_request* request);
 ferry_status ferry_compare_swap(ferry_address at, ferry_type type, int64_t expected, int64_t value, int64_t* old,
@@ -278,6 +279,7 @@ ferry_status ferry_compare_swap(ferry_address at, ferry_type type, int64_t expec
 
 /* A request that completes, or is abandoned, gets the id 0. */
 ferry_status ferry_wait(ferry_request* request); /* after FERRY_ERR_TIMEOUT the request is still live */
+/* Gives FERRY_ERR_TIMEOUT while the request's tests have seen no progress for FERRY_TIMEOUT. It is then still live. */
 ferry_status ferry_test(ferry_request* request, int* done);
 ferry_status ferry_abandon(ferry_request* request); /* gives the buffer back; a write still goes ahead */
 ferry_status ferry_resume(ferry_request* request);  /* the request of this thread's blocking atomic that timed out */
