@@ -453,7 +453,9 @@ ferry_status ferry_tasks_progress(ferry_tasks pool, ferry_tasks_report* report);
  * folder holds one of the two, whole; so for a moment it needs room for both. Nothing else in the folder is touched.
  * Where a rank has found no save, has failed to get one, or has found another folder under that name, as when its disk
  * was not mounted, a save that the job has not made is replaced only once that rank has opened it. Until then every
- * rank gets FERRY_ERR_DISK. So does a group that would replace a save which other ranks of its job have made.
+ * rank gets FERRY_ERR_DISK. So does a group that would replace a save which other ranks of its job have made, unless
+ * they have failed and it has opened that. A read or a restore that gives FERRY_ERR_DISK undoes the opening until the
+ * same call succeeds.
  * Like other collectives this waits for ranks that have not failed, and for their disks. It is refused during an
  * accumulate-only phase, and while a FERRY_WRITE access to the segment is open.
  * Work that may be half done never replaces a save. If ranks have failed since the previous collective, every rank gets

@@ -133,7 +133,8 @@ class FolderPlace final : public MeetingPlace {
   // Paths lead through the descriptor, so that keeps its number. A bare mount point is shared with nobody.
   void reopen() override try {
     struct stat status;
-    const bool is_removed = fstat(folder_.get(), &status) == 0 ? status.st_nlink == 0 : errno == ESTALE;
+    const bool is_removed =
+        fstat(folder_.get(), &status) == 0 ? status.st_nlink == 0 : errno == ESTALE || errno == ENOTCONN;
     if (is_removed && kind_of_disk(parent_) == kind_of_disk_) dup3(open_folder().get(), folder_.get(), O_CLOEXEC);
   } catch (const std::runtime_error&) {
     return;  // The folder stays missing, and the caller tries again.
