@@ -16,10 +16,11 @@ short news_of(const Fd& socket) {
 }  // namespace
 
 // A dial that fails is repeated only rarely, since it may have failed for want of a descriptor.
+// The node's next agent is dialled at once.
 void ExitWatch::watch(NodeId node, Instant now) {
   const NodeInfo& info = view_.node(node);
   Line& line = lines_[node];
-  if (now < line.look_at) return;
+  if (line.look_at == kNever || (line.dialled == info.incarnation && now < line.look_at)) return;
   line.look_at = now + view_.rules().lease;
   if (line.socket && line.incarnation == info.incarnation && news_of(line.socket) == 0) return;
   dial(node, line);
@@ -28,6 +29,7 @@ void ExitWatch::watch(NodeId node, Instant now) {
 void ExitWatch::dial(NodeId node, Line& line) {
   const NodeInfo& info = view_.node(node);
   line.look_at = kNever;
+  line.dialled = info.incarnation;
   const AgentName from{self_, kChannel, view_.node(self_).incarnation}, to{node, kChannel, info.incarnation};
   dialler_.dial_directly(info.endpoint, from, to, [this, &line, incarnation = info.incarnation](Fd socket) {
     line.look_at = Clock::now() + (socket ? view_.rules().lease : view_.rules().expel);

@@ -29,7 +29,8 @@ class ExitWatch {
   struct Line {
     Incarnation incarnation{};
     Fd socket;
-    Instant look_at;  // kNever during a dial.
+    Instant look_at;        // kNever during a dial.
+    Incarnation dialled{};  // Whom the last dial was for, with success or without.
     bool failed_after_close = false;
   };
   void dial(NodeId node, Line& line);
