@@ -7,6 +7,7 @@
 #include <span>
 
 #include "armci/completion.h"
+#include "armci/float_reductions.h"
 #include "armci/meeting.h"
 #include "armci/waiting.h"
 
@@ -57,10 +58,13 @@ MPI_Op reduction_named(std::string_view name) {
 void reduce(const ARMCI_Group& group, void* values, int count, std::string_view name, int type) {
   if (group.rank < 0) return;
   fence_all();
-  with_type(type, values, [&](auto* typed, MPI_Datatype datatype) {
+  with_type(type, values, [&]<class T>(T* typed, MPI_Datatype datatype) {
     if (name.starts_with("abs"))
       for (auto& value : std::span(typed, count)) value = std::abs(value);
-    combine(group, values, count, datatype, reduction_named(name));
+    if constexpr (std::is_floating_point_v<T>)
+      combine_floats(group, std::span(typed, count), reduction_named(name));
+    else
+      combine(group, values, count, datatype, reduction_named(name));
   });
 }
 

@@ -22,6 +22,8 @@ behaviour_job(two_nodes 2 2 -With*:${fill_traffic} FERRY_DIRECT_GETS=64)
 behaviour_job(two_nodes_relayed 2 2 InJob.*:*/other_node*-${fill_traffic} FERRY_DIRECT_GETS=0)
 behaviour_job(three_nodes_small_buffers 3 2 InJob.*:*/other_node*-${fill_traffic}
               FERRY_STAGING=1MiB FERRY_LANES=2 FERRY_SPIN=0)
+# Gets then take the way that they take between machines.
+behaviour_job(doubted_clocks 2 2 -With*:${fill_traffic} FERRY_TRUST_CLOCK=off)
 behaviour_job(partial_sums 4 2 InPhase.*:InPool.* FERRY_PHASE_NODES=2 FERRY_PHASE_EXACT=on)
 behaviour_job(direct_exact_sums 4 2 InPhase.*:InPool.* FERRY_PHASE_NODES=2 FERRY_PACK=on)
 behaviour_job(no_partial_sums 2 2 InPhase.*:InPool.* FERRY_PHASE_NODES=8)
@@ -54,3 +56,7 @@ add_executable(lifetime_test lifetime.cpp)
 target_include_directories(lifetime_test PRIVATE .. ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(lifetime_test PRIVATE ferry GTest::gtest_main)
 gtest_discover_tests(lifetime_test TEST_PREFIX behaviour. DISCOVERY_MODE PRE_TEST)
+
+add_executable(orderless_sum_test orderless_sum.cpp)
+target_link_libraries(orderless_sum_test PRIVATE ferry_base GTest::gtest_main)
+gtest_discover_tests(orderless_sum_test TEST_PREFIX behaviour. DISCOVERY_MODE PRE_TEST)

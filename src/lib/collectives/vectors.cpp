@@ -1,5 +1,7 @@
 #include "lib/collectives/vectors.h"
 
+#include "base/data/orderless_sum.h"
+
 namespace ferry {
 namespace {
 
@@ -71,11 +73,38 @@ Status reduce(Rounds& rounds, Bytes values, ferry_type type, ferry_reduction red
 
 }  // namespace
 
-Status Vectors::allreduce(MutableBytes values, ferry_type type, ferry_reduction reduction) {
+// It groups the terms by node, so it is only for reductions whose result does not depend on their order.
+Status Vectors::combine(Bytes values, ferry_type type, ferry_reduction reduction, MutableBytes result) {
   const bool is_long = values.size() > rounds_.room();
-  const Draft result(scratch_, values, is_long);
-  const auto sliced = is_long ? slices().allreduce(values, type, reduction, result.bytes()) : std::nullopt;
-  if (const Status status = sliced ? *sliced : reduce(rounds_, values, type, reduction, result.bytes())) return status;
+  const auto sliced = is_long ? slices().allreduce(values, type, reduction, result) : std::nullopt;
+  return sliced ? *sliced : reduce(rounds_, values, type, reduction, result);
+}
+
+// Like `reduce`, it starts again if ranks fail meanwhile. Not even the exponent of a failed rank's term may count.
+template <class T>
+Status Vectors::add_floats(MutableBytes values) {
+  OrderlessSum<T> sum(values.size());
+  const Draft result(scratch_, values, values.size() > sum.kMostBytes);
+  std::uint32_t survivors = 0;
+  for (std::size_t at = 0; at < values.size();) {
+    const Bytes terms = values.subspan(at, std::min(sum.kMostBytes, values.size() - at));
+    const Bytes scales = sum.scales_of(terms);
+    if (const Status status = combine(scales, FERRY_INT32, FERRY_MAX, sum.greatest_scales())) return status;
+    if (at == 0) survivors = rounds_.survivors();
+    if (const Status status = combine(sum.digits_of(terms), FERRY_INT64, FERRY_SUM, sum.total_digits())) return status;
+    const bool is_of_same_ranks = rounds_.survivors() == survivors;
+    if (is_of_same_ranks) sum.store(result.bytes().subspan(at));
+    at = is_of_same_ranks ? at + terms.size() : 0;
+  }
+  result.deliver();
+  return FERRY_OK;
+}
+
+Status Vectors::allreduce(MutableBytes values, ferry_type type, ferry_reduction reduction) {
+  if (reduction == FERRY_SUM && type > FERRY_INT64 && !values.empty())
+    return alignment_of(type) == sizeof(float) ? add_floats<float>(values) : add_floats<double>(values);
+  const Draft result(scratch_, values, values.size() > rounds_.room());
+  if (const Status status = combine(values, type, reduction, result.bytes())) return status;
   result.deliver();
   return FERRY_OK;
 }

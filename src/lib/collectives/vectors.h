@@ -9,7 +9,7 @@
 
 namespace ferry {
 
-// Each call throws only before its first round.
+// Each call throws only before a round.
 class Vectors {
  public:
   Vectors(const Attachment& attachment, Rma& rma, Scratch& scratch, Rounds& rounds)
@@ -23,6 +23,9 @@ class Vectors {
   Status allgather(std::span<const int> members, Bytes mine, MutableBytes all);
 
  private:
+  Status combine(Bytes values, ferry_type type, ferry_reduction reduction, MutableBytes result);
+  template <class T>
+  Status add_floats(MutableBytes values);
   Slices slices() { return {attachment_, rma_, scratch_, rounds_}; }
 
   const Attachment& attachment_;

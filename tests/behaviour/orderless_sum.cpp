@@ -1,0 +1,80 @@
+// The arithmetic of a floating-point allreduce, against the processor's.
+#include "base/data/orderless_sum.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <random>
+#include <vector>
+
+namespace ferry {
+namespace {
+
+template <class T>
+class Orderless : public testing::Test {
+ protected:
+  using Fixed = FixedPoint<T>;
+  using Bits = typename Fixed::Bits;
+
+  // As if `times` ranks had each term.
+  static Bits sum_of(const std::vector<T>& terms, std::int64_t times = 1) {
+    std::int32_t scale = 0;
+    for (const T term : terms) scale = std::max(scale, Fixed::scale_of(std::bit_cast<Bits>(term)));
+    typename Fixed::Digits total{};
+    for (const T term : terms) {
+      const auto digits = Fixed::digits_of(std::bit_cast<Bits>(term), scale);
+      for (std::size_t i = 0; i < total.size(); ++i) total[i] += times * digits[i];
+    }
+    return Fixed::rounded(total, scale);
+  }
+  static Bits bits(T sum) { return std::bit_cast<Bits>(std::isnan(sum) ? std::numeric_limits<T>::quiet_NaN() : sum); }
+  std::uint64_t draw() { return random_(); }
+  T any() { return std::bit_cast<T>(static_cast<Bits>(draw())); }
+
+ private:
+  std::mt19937_64 random_{sizeof(T)};  // NOLINT(cert-msc32-c,cert-msc51-cpp): a failure must repeat.
+};
+using Types = testing::Types<float, double>;
+TYPED_TEST_SUITE(Orderless, Types);
+
+TYPED_TEST(Orderless, TwoTermsAtTheEdgesGiveWhatPlusGives) {
+  using Limits = std::numeric_limits<TypeParam>;
+  std::vector<TypeParam> edges;
+  for (const TypeParam edge : {TypeParam{0}, TypeParam{1}, Limits::epsilon() / 2, Limits::epsilon() / 4, Limits::min(),
+                               Limits::denorm_min(), Limits::max(), Limits::infinity(), Limits::quiet_NaN()})
+    for (const TypeParam near : {edge, std::nextafter(edge, TypeParam{0}), std::nextafter(edge, Limits::infinity())})
+      edges.insert(edges.end(), {near, -near});
+  for (const TypeParam a : edges)
+    for (const TypeParam b : edges) ASSERT_EQ(this->sum_of({a, b}), this->bits(a + b)) << a << " + " << b;
+}
+
+TYPED_TEST(Orderless, AnyTwoTermsGiveWhatPlusGives) {
+  for (int i = 0; i < 300000; ++i) {
+    int exponent = 0, unused = 0;
+    const TypeParam a = this->any();
+    std::frexp(a, &exponent);
+    const TypeParam b = std::ldexp(std::frexp(this->any(), &unused), exponent - i % 130);
+    ASSERT_EQ(this->sum_of({a, b}), this->bits(a + b)) << a << " + " << b;
+  }
+}
+
+TYPED_TEST(Orderless, ManyTermsAreRoundedOnce) {
+  for (int i = 0; i < 3000; ++i) {
+    std::vector<TypeParam> terms(100);
+    __int128 exact = 0;
+    for (TypeParam& term : terms) {
+      const auto whole = static_cast<std::int64_t>(this->draw());
+      term = static_cast<TypeParam>(whole >> this->draw() % 64);
+      exact += static_cast<__int128>(term);
+    }
+    ASSERT_EQ(this->sum_of(terms), this->bits(static_cast<TypeParam>(exact)));
+  }
+}
+
+TYPED_TEST(Orderless, TheLargestJobOverflowsNoDigit) {
+  const TypeParam full = std::nextafter(TypeParam{2}, TypeParam{0});
+  for (const TypeParam term : {full, -full}) EXPECT_EQ(this->sum_of({term}, kMaxRanks), this->bits(term * kMaxRanks));
+}
+
+}  // namespace
+}  // namespace ferry
