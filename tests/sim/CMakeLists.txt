@@ -79,9 +79,13 @@ foreach(part RANGE 5)
   add_test(NAME sim.scenarios_with_packed_sums.${part} COMMAND ${scenarios})
   set_tests_properties(sim.scenarios_with_packed_sums.${part} PROPERTIES ENVIRONMENT SIM_EXACT_SUMS=1)
 endforeach()
-add_test(NAME sim.trusted_clock_stands_still
-         COMMAND sim_scenarios --gtest_also_run_disabled_tests --gtest_filter=*FrozenClock.DISABLED_*/0)
-set_tests_properties(sim.trusted_clock_stands_still PROPERTIES WILL_FAIL ON)
+
+add_test(NAME sim.doubted_clocks COMMAND ferry-sim --seeds ${mixed_seeds} -j 4)
+set_tests_properties(sim.doubted_clocks PROPERTIES ENVIRONMENT SIM_DOUBT_CLOCKS=1)
+foreach(campaign mixed machines returns)
+  add_test(NAME sim.doubted_clocks.${campaign} COMMAND ferry-sim --seeds ${zone_seeds} -j 4 --${campaign})
+  set_tests_properties(sim.doubted_clocks.${campaign} PROPERTIES ENVIRONMENT SIM_DOUBT_CLOCKS=1)
+endforeach()
 
 add_test(NAME sim.deals COMMAND ferry-sim --seeds ${mixed_seeds} -j 4)
 add_test(NAME sim.moves_that_compete COMMAND ferry-sim --seeds 6078231..6078231)

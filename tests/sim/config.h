@@ -35,6 +35,9 @@ struct Config {
   // Nodes deal mirrors at random, beside the faults. It is off because it changes what a seed means. Set it after a
   // change to moves. See journal/dealing.md.
   bool deals = std::getenv("SIM_DEALS") != nullptr;
+  // No get relies on a lease from another machine, as in a real job. Otherwise all do, as in a job on one machine. It
+  // is off because it changes what a seed means. See journal/bugs/stale_get_after_frozen_clock.md.
+  bool doubts_clocks = std::getenv("SIM_DOUBT_CLOCKS") != nullptr;
   std::optional<std::uint32_t> library_ops;  // For each rank, if the ranks run the shipped library.
   bool mixes = false;                        // The bytes before a segment's Words take mixed operations, and no others.
   std::size_t staging_per_op = 1 * KiB;

@@ -21,10 +21,7 @@ class FrozenClock : public Scenario {
     job->process(r0).give({.what = get, .segment = segment, .target = r0, .relayed = relayed});
     await([&] { return is_idle(r0); });
   }
-  void start_without_trust() {
-    start();
-    job->agent(n0).memory.header().clock_may_stop = true;
-  }
+  void start_without_trust() { start({.node_of = {0, 0, 1, 1, 2}, .doubts_clocks = true}); }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, FrozenClock, testing::Combine(kSeeds, testing::Bool()));
 
@@ -38,10 +35,23 @@ TEST_P(FrozenClock, ALaneThatDoesNotTrustItSendsNoOldBytes) {
   read_after_waking(true);
 }
 
-// This is expected to fail: see journal/bugs/stale_get_after_frozen_clock.md.
-TEST_P(FrozenClock, DISABLED_ARankThatTrustsItReadsNoOldBytes) {
-  start();
-  read_after_waking(false);
+// The node served alone, beside a dormant copy. For all it knows on waking, it was expelled and that copy took over.
+TEST_P(FrozenClock, ALoneCopyAnswersOnlyOnceItHasHeardFromOthers) {
+  start({.node_of = {0, 0, 1, 1}, .doubts_clocks = true});
+  job->pause(n1, 6 * kLease);
+  await([&] { return placement(r0).dormant && placement(r0).serves(); });
+  pass(kLease);
+  complete(r0, get);
+  constexpr Duration kFrozenFor = 6 * kLease;
+  job->pause(n0, kFrozenFor);
+  job->isolate(n0, kFrozenFor + kLease);
+  job->store.cut_off(n0, kFrozenFor + kLease);
+  pass(kFrozenFor - kLease / 4);
+  job->machines[raw(n0)].watch.offset -= kFrozenFor;
+  issue(r0, get);
+  pass(kLease);
+  EXPECT_FALSE(is_idle(r0)) << "it has answered without hearing from anybody";
+  await([&] { return is_idle(r0); });
 }
 
 }  // namespace

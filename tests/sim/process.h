@@ -117,7 +117,7 @@ class Process : public Actor {
   Task write_directly(LocalPath path, Slot& slot, bool& done);
   Task get(Order order, std::uint64_t sealing, Seal seal);
   Task read_mirror(MirrorPath path, Order order, Read read, bool& done);
-  Task read_directly(LocalPath path, Order order, Read read, bool sealed, bool& done);
+  Task read_directly(LocalPath path, Order order, Read read, bool sealed, Seal seal, bool& done);
   Task access(Order order);
   void stray(const Order& order);
   Slot& prepare(const Order& order, const Write& write);

@@ -148,7 +148,7 @@ Task Process::get(Order order, std::uint64_t sealing, Seal seal) {
                                        .cacheable = !order.relayed,
                                        .behind_unapplied_write = has_relayed_writes(read.part.shard)});
   bool done = false;
-  if (route == GetRoute::shared_memory) co_await read_directly(path, order, read, sealing != 0, done);
+  if (route == GetRoute::shared_memory) co_await read_directly(path, order, read, sealing != 0, seal, done);
   if (route == GetRoute::local_mirror) co_await read_mirror(mirror, order, read, done);
   if (done) co_return;
 
@@ -174,7 +174,7 @@ Task Process::get(Order order, std::uint64_t sealing, Seal seal) {
   relay(slot);
 }
 
-Task Process::read_directly(LocalPath path, Order order, Read read, bool sealed, bool& done) {
+Task Process::read_directly(LocalPath path, Order order, Read read, bool sealed, Seal seal, bool& done) {
   const Segment& segment = order.segment;
   co_await reach(Point::found_gate);
   if (!path.begin_read(stripes_of(segment.id, segment.start, sizeof(Words)), sealed)) co_return;
@@ -186,7 +186,7 @@ Task Process::read_directly(LocalPath path, Order order, Read read, bool sealed,
   std::memcpy(&words[kFirst], path.base() + segment.start + kFirst * kWord, sizeof words - kFirst * kWord);
   if (!path.end_read()) co_return;
   co_await reach(Point::copied);
-  if (!path.may_trust([this] { return now(); })) co_return;
+  if (!path.may_trust([this] { return now(); }, seal)) co_return;
   done = true;
   ++direct_reads;
   world_.trace("rank {} has read directly", raw(rank));

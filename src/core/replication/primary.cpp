@@ -58,6 +58,7 @@ bool Primary::poll() {
     gate_.wanted = 0;
   }
   settle_held_acks();
+  if (!is_logged()) release_held();
   send_confirmations();
   archive_at_ = must_withhold_writes() ? kNever : archiver_.advance();
   poll_at_ = kNever;
@@ -90,6 +91,7 @@ void Primary::start() {
 void Primary::on_view() {
   FERRY_CHECK(context_.view->placement(shard_).epoch == placement_.epoch);
   placement_ = context_.view->placement(shard_);
+  gate_.served_view = context_.view->version();
   if (placement_.state == PlacementState::serving) repair_.reset();
   if (placement_.retiring == kNoNode) release_.reset();
   if (state_ == State::waiting && placement_.serves() && placement_.retiring == kNoNode) serve();
@@ -131,6 +133,7 @@ void Primary::serve() {
   for (auto& [origin, progress] : replica_.filter()) progress.durable = progress.applied;
   unbar_gate();
   gate_.mirror = placement_.mirror;
+  gate_.in_doubt = is_logged() && may_freeze_without(placement_.mirror);
   gate_.unprotected = !is_logged() && !is_unmirrored(shard_) && context_.view->layout().nodes() > 1;
   gate_.cut_off = true;
   context_.memory.gate_of(shard_) = context_.memory.place_of(&gate_);
@@ -468,25 +471,36 @@ bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
   const bool has_lease = holds_lease();
   if (!has_lease && !(found && is_logged())) {
     context_.send(from, retry_of(get));
-  } else if (!found) {
-    context_.send(from, reply);
   } else {
-    context_.inbox.requests_served += 1;
-    context_.inbox.remote_gets += from != context_.self && !is_unmirrored(shard_);
-    Payload data = replica_.read(action, runs);
-    if (from != context_.self && get.rank_connection == 0 && action.bytes >= context_.limits.pack_images_from)
+    context_.inbox.requests_served += found;
+    context_.inbox.remote_gets += found && from != context_.self && !is_unmirrored(shard_);
+    Payload data = found ? replica_.read(action, runs) : Payload();
+    if (found && from != context_.self && get.rank_connection == 0 && action.bytes >= context_.limits.pack_images_from)
       data = wire::pack_image(std::move(data), replica_.quantum_of(action.segment), reply.format);
-    const bool doubts_lease = is_logged() && (!has_lease || context_.memory.header().clock_may_stop);
-    if ((stable && has_lease) || (is_durable(stripes) && !doubts_lease)) {
+    const bool doubts_lease = !has_lease || doubts_clock();
+    if (!doubts_lease && (stable || is_durable(stripes))) {
       context_.send(from, reply, std::move(data));
     } else {
-      if (doubts_lease) ask_followers();
+      if (doubts_lease && is_logged()) ask_followers();
       waiting_weight_ += weight_of(data.bytes().size());
-      held_.push_back({log_.end(), from, reply, std::move(data).keep()});
+      held_.push_back({log_.end(), context_.outbox.now(), from, reply, std::move(data).keep()});
     }
   }
   gate_.unlock(stripes);
   return true;
+}
+
+// A machine can be frozen together with its clocks, and then wakes with leases that seem to hold.
+bool Primary::may_freeze_without(NodeId node) const {
+  return context_.memory.header().clock_may_stop ||
+         (context_.limits.machines_may_freeze && context_.view->are_apart(node, context_.self));
+}
+
+// Whether a node that could take over may have done so, though our clock says that its lease holds.
+bool Primary::doubts_clock() const {
+  if (waits_for_third_copy() && may_freeze_without(third_copy_->log.awaited_node())) return true;
+  if (is_logged()) return may_freeze_without(placement_.mirror);
+  return placement_.dormant && may_freeze_without(placement_.previous);
 }
 
 // These entries say nothing new. But a node that acknowledges one had not taken over when it was sent.
@@ -594,7 +608,18 @@ void Primary::settle(std::uint64_t index, Bytes listed) {
     confirm(write->origin, write->sequence);
   });
   if (!gate_.cut_off.load(std::memory_order_relaxed) && log_.durable() >= cut_off_index_) gate_.cut_off = true;
-  for (; !held_.empty() && held_.front().index <= log_.durable(); held_.pop_front()) {
+  release_held();
+}
+
+// A lease counts from when it was asked for. So this goes only by the order of two instants, which a freeze keeps.
+void Primary::release_held() {
+  const auto is_vouched_for = [this](const HeldReply& reply) {
+    if (is_logged()) return reply.index <= log_.durable();
+    const Instant fresh = reply.read_at + trusted_part(context_.view->rules().lease);
+    return !placement_.dormant || context_.memory.header().in_job_until.load() > fresh ||
+           context_.memory.entry(placement_.previous).lease.load() > fresh;
+  };
+  for (; !held_.empty() && is_vouched_for(held_.front()); held_.pop_front()) {
     HeldReply& reply = held_.front();
     waiting_weight_ -= weight_of(reply.data.bytes().size());
     context_.send(reply.to, reply.message, std::move(reply.data));

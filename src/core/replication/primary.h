@@ -67,6 +67,7 @@ class Primary {
   enum class State { starting, waiting, serving, stopped };
   struct HeldReply {
     std::uint64_t index;  // Goes out once the log is durable this far.
+    Instant read_at;      // Without a log: once a lease has been granted that was asked for after this.
     NodeId to;
     wire::Data message;
     Payload data;
@@ -111,7 +112,10 @@ class Primary {
   std::int64_t reason_to_put_off(NodeId from, std::uint64_t sequence, std::uint64_t acked, const Action& action,
                                  Bytes payload);
   bool holds_lease() const;
+  bool may_freeze_without(NodeId node) const;
+  bool doubts_clock() const;
   void ask_followers();
+  void release_held();
   bool has_lease_from(NodeId node) const { return context_.outbox.now() < context_.memory.entry(node).lease.load(); }
   bool is_durable(StripeSet stripes) const;
 

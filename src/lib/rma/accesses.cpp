@@ -65,7 +65,12 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
   if (const Status status = plain_writes_.await(attachment_, access.range)) return status;
   if (const Status status = refuse_overlap(access, conflict ? *pointer : nullptr)) return status;
   if (conflict) access.copy = {*pointer, [](void*) {}};
-  if (access.copy || bytes == 0 || !open_in_place(access)) {
+  auto path = access.copy || bytes == 0 ? std::nullopt : rma_.reader.path_for_access(target, access.range.end);
+  if (path && path->doubts_lease() && target.segment->sealing == 0) {
+    if (const Status status = rma_.reader.ask_lane(target, offset)) return status;
+    path->end_doubt();
+  }
+  if (!path || !open_in_place(access, *path)) {
     if (const Status status = open_in_copy(access)) return status;
   }
   if (conflict)
@@ -104,11 +109,9 @@ Status Accesses::open_in_copy(Access& access) {
   return rma_.reader.get(access.target, Patch(access.start, access.range.begin, access.range.size()), nullptr);
 }
 
-bool Accesses::open_in_place(Access& access) {
+bool Accesses::open_in_place(Access& access, LocalPath& path) {
   const PartRange& range = access.range;
-  auto path = rma_.reader.path_for_access(access.target, range.end);
-  if (!path) return false;
-  access.start = path->base() + range.begin;
+  access.start = path.base() + range.begin;
   {
     const std::lock_guard lock(mutex_);
     const Access* twin = open_.find(access.start);
@@ -117,7 +120,7 @@ bool Accesses::open_in_place(Access& access) {
   }
   if (is_unmirrored(range.shard)) return true;  // Never replaced, and never mirrored.
 
-  const std::uint64_t mark = raw(attachment_.memory().place_of(&path->gate()));
+  const std::uint64_t mark = raw(attachment_.memory().place_of(&path.gate()));
   LocalRank& local_rank = attachment_.memory().local_rank(attachment_.local_rank());
   for (Access::Hold& hold : local_rank.holds) {
     if (std::uint64_t unused = 0; !hold.compare_exchange_strong(unused, mark)) continue;
@@ -125,11 +128,12 @@ bool Accesses::open_in_place(Access& access) {
     local_rank.describe(hold, {range.segment, range.begin, range.end});
     // Only now, since the bytes of a dead writer are restored, and those of an earlier access may be another's by now.
     // So may the gate, unless it is still open.
-    if (access.writes() && path->is_open()) hold = mark | LocalRank::kHoldForWriting;
-    const StripeSet stripes = path->is_logged() ? stripes_of(range.segment, range.begin, range.size()) : 0;
-    if (path->begin_read(stripes, access.target.segment->sealing != 0) && path->may_trust(Clock::now)) {
+    if (access.writes() && path.is_open()) hold = mark | LocalRank::kHoldForWriting;
+    const StripeSet stripes = path.is_logged() ? stripes_of(range.segment, range.begin, range.size()) : 0;
+    const Segment& segment = *access.target.segment;
+    if (path.begin_read(stripes, segment.sealing != 0) && path.may_trust(Clock::now, segment.seal)) {
       access.hold = &hold;
-      access.path.emplace(*path);
+      access.path.emplace(path);
       return true;
     }
     hold = 0;

@@ -131,7 +131,7 @@ class Accesses {
 
   // These need a turn.
   Status refuse_overlap(const Access& access, const void* block);
-  bool open_in_place(Access& access);
+  bool open_in_place(Access& access, LocalPath& path);
   Status open_in_copy(Access& access);
   Status put_back(Access& access);
   Status end_block(Access& access);

@@ -20,11 +20,22 @@ Status Reader::get(const Target& target, const Patch& patch, RequestId* request)
     *request = id;
     return FERRY_OK;
   }
-  if (id == RequestId::none) return status;
+  return finish(target, id, status);
+}
 
-  if (status == FERRY_OK) status = requests_.wait(id, Timeout::usual(attachment_));
-  if (status != FERRY_OK) requests_.abandon(id);
+Status Reader::finish(const Target& target, RequestId request, Status so_far) {
+  if (request == RequestId::none) return so_far;
+  const Status status = so_far == FERRY_OK ? requests_.wait(request, Timeout::usual(attachment_)) : so_far;
+  if (status != FERRY_OK) requests_.abandon(request);
   return refuse_if_timed_out(status, attachment_, target.shard);
+}
+
+Status Reader::ask_lane(const Target& target, std::uint64_t offset) {
+  std::byte unused{};
+  const Rows row{{offset, 0, 1, 1}, &unused, 0};
+  RequestId request = RequestId::none;
+  const Status status = fetch(target, Piece(row), std::nullopt, request, false);
+  return finish(target, request, status);
 }
 
 Status Reader::get_between_rounds(const Target& target, std::uint64_t offset, MutableBytes into) {
@@ -102,7 +113,8 @@ Place Reader::place_to_land(const Piece& piece) {
   return buffers_.prepare_to_withdraw(in_flight_.gets() + 1) ? registered : Place{};
 }
 
-Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run> line, RequestId& request) {
+Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run> line, RequestId& request,
+                     bool may_use_socket) {
   const std::uint64_t sealing = target.segment->sealing;
   const Rows whole_line{line.value_or(Run{})};
   const Piece asked = line ? Piece(whole_line) : piece;
@@ -133,14 +145,14 @@ Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run
   op.sealing = sealing;
   op.seal = sealing != 0 ? target.segment->seal.load() : Seal{};
   if (request == RequestId::none) request = in_flight_.requests().open();
-  send(*pending, in_place ? PendingOp::Kind::get_in_place : PendingOp::Kind::get, request);
+  send(*pending, in_place ? PendingOp::Kind::get_in_place : PendingOp::Kind::get, request, may_use_socket);
   return FERRY_OK;
 }
 
 // Decides between the routes that need an op.
-void Reader::send(PendingOp& pending, PendingOp::Kind kind, RequestId request) {
+void Reader::send(PendingOp& pending, PendingOp::Kind kind, RequestId request, bool may_use_socket) {
   const Action& get = pending.op->action;
-  GetFacts facts{.sealed = get.has(Action::sealed), .socket_pays = routes_.own_socket.pays(get)};
+  GetFacts facts{.sealed = get.has(Action::sealed), .socket_pays = may_use_socket && routes_.own_socket.pays(get)};
   if (facts.socket_pays && !facts.sealed)
     facts.behind_unfinished_write = !deferred_.is_empty() || in_flight_.has_writes(pending.slot.shard);
   if (route_of_get(facts) == GetRoute::own_socket && routes_.own_socket.send(pending, kind, request)) return;

@@ -38,6 +38,8 @@ class Reader {
 
   // The path to the target's first `reach` bytes, if a get of them would go through shared memory.
   std::optional<LocalPath> path_for_access(const Target& target, std::uint64_t reach);
+  // Gets the byte at `offset` through the agent, which answers only once it knows who serves the shard.
+  Status ask_lane(const Target& target, std::uint64_t offset);
 
  private:
   bool may_have_unapplied_writes() const { return !deferred_.is_empty() || in_flight_.may_have_relayed_writes(); }
@@ -49,8 +51,10 @@ class Reader {
   Status get_from_line(const Target& target, const Piece& piece, RequestId& request);
   Place place_to_land(const Piece& piece);  // Or none, for the op's own buffer. It needs the lock.
   // Sends an op for the piece, or for all of `line` if there is one.
-  Status fetch(const Target& target, const Piece& piece, std::optional<Run> line, RequestId& request);
-  void send(PendingOp& pending, PendingOp::Kind kind, RequestId request);
+  Status fetch(const Target& target, const Piece& piece, std::optional<Run> line, RequestId& request,
+               bool may_use_socket = true);
+  void send(PendingOp& pending, PendingOp::Kind kind, RequestId request, bool may_use_socket);
+  Status finish(const Target& target, RequestId request, Status so_far);
 
   const Attachment& attachment_;
   Buffers& buffers_;

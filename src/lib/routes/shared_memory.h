@@ -36,7 +36,7 @@ class SharedMemoryRoute {
     if (!path.begin_read(piece.stripes(segment.id), segment.sealing != 0)) return false;
     const sanitizer::OptimisticReads optimistic;
     piece.copy_from(path.base(), 0);
-    return path.end_read() && path.may_trust(Clock::now);
+    return path.end_read() && path.may_trust(Clock::now, segment.seal);
   }
 
   // One attempt on a shard without a log. Calls apply(piece, the start of the target's part).

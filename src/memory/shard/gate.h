@@ -67,12 +67,15 @@ struct Extent {
 struct Gate {
   static constexpr std::uint64_t kBarred = 1ull << 63;  // In `opening`: segments can be found, but not used.
 
-  // 0 while closed. Every opening has a new value, and `shard` and `mirror` do not change during one.
+  // 0 while closed. Every opening has a new value, and the next three do not change during one.
   std::atomic<std::uint64_t> opening;
   std::atomic<ShardId> shard;
   std::atomic<NodeId> mirror;     // Grants the lease.
+  std::atomic<bool> in_doubt;     // This node may freeze with its clock while the mirror goes on, so no lease counts.
   std::atomic<bool> unprotected;  // There should be a mirror. Writes are logged if there is one, or should be.
   std::atomic<bool> cut_off;      // All that failed nodes wrote here is durable, so sealed segments are stable.
+  // The newest View::version in which this copy is known to have been the primary.
+  std::atomic<std::uint32_t> served_view;
   // A task of the open pool has taken an exact sum in this copy out of its range. Its rank may not live to tell.
   std::atomic<bool> inexact_task;
   // The latest era in which another write has, by the bit of its writer (lib/collectives/untold_sums.h).

@@ -24,6 +24,7 @@ class LocalPath {
     const Place start = extent.place;
     if (bytes < reach || !memory.borrow(start, bytes, segment, owner_of(shard), reach)) return;
     mirror_ = gate_->mirror;
+    doubts_lease_ = gate_->in_doubt;
     logged_ = mirror_ != kNoNode || gate_->unprotected;
     base_ = memory.at(start);
   }
@@ -32,6 +33,8 @@ class LocalPath {
   std::byte* base() const { return base_; }
   Gate& gate() const { return *gate_; }
   bool is_logged() const { return logged_; }
+  bool doubts_lease() const { return doubts_lease_; }
+  void end_doubt() { doubts_lease_ = false; }  // The lane has answered a get that was sent after this path was made.
   bool is_open() const { return gate_->opening.load() == opening_ && !(opening_ & Gate::kBarred); }
 
   // ---- Reading takes no lock: begin_read, copy, end_read, and then may_trust with a time taken after the copy. ----
@@ -41,7 +44,7 @@ class LocalPath {
   [[nodiscard]] bool begin_read(StripeSet stripes, bool sealed) {
     reading_ = sealed && gate_->cut_off ? 0 : stripes;
     versions_ = 0;
-    bool readable = true;
+    bool readable = !doubts_lease_ || reading_ == 0;
     gate_->each(reading_, [&](Stripe& stripe) {
       const std::uint64_t version = stripe.version.load(std::memory_order_acquire);
       readable &= version % 2 == 0 && (mirror_ == kNoNode || stripe.settled == version);
@@ -56,9 +59,10 @@ class LocalPath {
     return versions == versions_;
   }
   // The lease is read before the gate, since a lease that was granted after a takeover comes after the closing.
+  // A copy that was still the primary when a segment was sealed has its bytes, even if it has been deposed since.
   template <class Now>
-  [[nodiscard]] bool may_trust(Now now) const {
-    if (mirror_ != kNoNode && reading_ != 0 && memory_.header().clock_may_stop) return false;
+  [[nodiscard]] bool may_trust(Now now, Seal seal = {}) const {
+    if (doubts_lease_ && !(reading_ == 0 && seal && gate_->served_view >= seal.view)) return false;
     const bool leased =
         mirror_ == kNoNode || planted(Bug::no_direct_lease_check) || now() < memory_.entry(mirror_).lease.load();
     return leased && is_open();
@@ -130,7 +134,7 @@ class LocalPath {
   std::byte* base_ = nullptr;
   std::uint64_t opening_ = 0;
   NodeId mirror_ = kNoNode;
-  bool logged_ = false;
+  bool logged_ = false, doubts_lease_ = false;
   StripeSet reading_ = 0, locked_ = 0;  // Apart, since a read may be made under the lock, and need fewer stripes.
   std::uint64_t versions_ = 0;
 };
