@@ -1,4 +1,4 @@
-# Bound: a long put can tear a misaligned element
+# Open: a long put can tear a misaligned element
 
 **How it showed.** A tester who attacked [the misaligned accumulates](armci_misaligned_accumulate_undoes_put.md) found it. One rank put
 320,000 bytes of doubles at offset 4, while another added 1 to the double at offset 262,140. It was left as 2.0000000000000018 after a
@@ -18,12 +18,34 @@ Each kept that double whole, but tore an aligned one, which [the model](../../do
 What is left is for the target to keep the stripes at a cut until the next piece comes. That changes the protocol, and a writer that
 stalls there would hold up the others. It was not built.
 
-**Test.** The script shows it.
+**Tests.** [`open.long_transfer_tears_misaligned_element`](../../tests/open/long_transfer_tears_misaligned_element.sh) shows it.
+[`stories.long_put_keeps_aligned_elements`](../../tests/stories/long_put_keeps_aligned_elements.sh) holds a fix to the aligned elements.
 
-**How it ended.** The argument above was read again, and holds. The case is [not promised](../../docs/not-promised.md). The script that was
-expected to fail has gone, and [`bounds.long_put_keeps_aligned_elements`](../../tests/bounds/long_put_keeps_aligned_elements.sh) asserts what is documented.
-
-**A second look,** by a tester who wrote neither. The script can see a tear: moved by 4 bytes onto the cut, its double was torn by 6,241 of 479,153
+**A second look,** by a tester who wrote neither. The second script can see a tear: moved by 4 bytes onto the cut, its double was torn by 6,241 of 479,153
 puts. It tries no long get. But the argument shows only that no other *cut* helps. Holding the stripes at a cut until the next piece has come is a
 fix, and so is gathering a row at its target before storing it. The first lets a stalled writer hold up others, and the second takes memory as long as
 the row. So this bound is a choice, and no proof.
+
+**A second attempt: no cut in shared memory.** A rank took all stripes of the row, and copied it as one piece.
+
+| Job | Puts | Gets |
+|---|---|---|
+| One node | None torn in 80,212 rounds; before, torn in the second | None in 71,170 |
+| Two nodes, the rank's own mirrored memory | Torn in round 175 | None in 32,796 |
+
+A logged write needs an op, and so does any transfer to another node. It was dropped: it mends one path of three, so that a program
+would be right on one node and wrong on two, and every long put would hold all of a shard's stripes for as long as it copies.
+
+**Why the cheaper ways fail.** Between two steps of a put there is a place with new bytes on one side and old ones on the other. Only
+an operation that straddles it matters, but one may come at any time.
+
+- *It waits for the next piece.* A row may be longer than the bounce buffers, so that piece needs the writer to run. A paused rank
+  would hold up healthy mirrored memory, even one that only reads. The wait would also have to outlast a failover.
+- *It moves the cut to its own end,* from spare bytes that each piece brings along. The next one moves it again, so no number of
+  spare bytes is enough.
+- *A get overlaps its pieces, and reads again where they differ.* That never ends beside a busy writer.
+
+**What would work** is a copy of the row at its target. The pieces go into a hidden segment of the same shard, which mirrors and
+repairs carry like any other. One new verb copies the row from there under all stripes, and a get does the reverse. That needs room
+at the target, an owner for that room when a rank dies, and a lane that may take one long turn. Gets would become writes, and wait for
+a repair. Since a row that begins aligned can hold misaligned elements too, all long transfers would pay. It has not been built.

@@ -32,7 +32,7 @@ class Orderless : public testing::Test {
   T any() { return std::bit_cast<T>(static_cast<Bits>(draw())); }
 
  private:
-  std::mt19937_64 random_{sizeof(T)};  // NOLINT(cert-msc32-c,cert-msc51-cpp): a failure must repeat.
+  std::mt19937_64 random_{sizeof(T)};  // NOLINT(bugprone-random-generator-seed): a failure must repeat.
 };
 using Types = testing::Types<float, double>;
 TYPED_TEST_SUITE(Orderless, Types);
