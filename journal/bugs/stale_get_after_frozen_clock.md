@@ -25,6 +25,7 @@ and answers once the mirror has acknowledged it, which a mirror that has taken o
   answer it, while the old gate is still open.
 
 The nodes of one machine have one clock, and freeze together. Between them leases still count, unless `FERRY_TRUST_CLOCK` is off.
+With `on`, all leases count.
 
 **Options that lost.** A second clock would pass the story, whose stand-in stops only one, and help no frozen machine. Distrust
 within a machine too would cost every such job what the table shows, against a fault that takes a preloaded library.

@@ -53,7 +53,8 @@ Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& 
                      std::bind_front(&Agent::dial_for, this)),
       orphan_detector_(name_.node, config.store, join_event().rules, conductor_.view(), *this, tethers_) {
   poller_.add(lifeline_.fd(), on_lifeline_);
-  file.memory().header().clock_may_stop = !settings.trust_clock;
+  file.memory().header().clock_may_stop = settings.trust_clock == Switch::off;
+  file.memory().header().machine_may_freeze = settings.trust_clock != Switch::on;
   file.memory().header().keeps_roles = !settings.shed;
   publish_agent_info(file.memory(), config.job, secret, settings.lease);
   if (!datagrams_.is_open())

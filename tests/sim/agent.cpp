@@ -100,7 +100,6 @@ void AgentThread::sleep_until(Time arrival, Instant alarm) {
 
 LaneThread::LaneThread(Agent& agent, std::uint32_t index) : AgentThread(agent, index), pool(agent.memory, agent.heap) {
   LaneLimits limits = around_.config.limits;
-  limits.machines_may_freeze = around_.config.doubts_clocks;
   limits.lend_from = limits.gives_way_from = 1;
   limits.lending = {.page_bytes = kPageBytes, .most_loans = 3, .copies_per_recall = 0};
   limits.trial_bytes = around_.config.trial_bytes;
@@ -227,6 +226,7 @@ Agent::Agent(Surroundings& around, NodeId node)
       heap(memory, around.config.memory.empty() ? 16 * MiB : around.config.memory[raw(node)]),
       on_done([](Op&) {}),
       conductor(*this) {
+  memory.header().machine_may_freeze = around.config.doubts_clocks;
   for (std::uint32_t lane = 0; lane < around.config.rules.lanes; ++lane) lanes.emplace_back(*this, lane);
 }
 

@@ -30,9 +30,12 @@ const SettingDefinition kDefinitions[] = {
      "crashes."},
     {"FERRY_SHED", &Settings::shed, "on", "",
      "Whether a node with a slower link hands mirrors to others, and one with a far slower or lossy link its shards."},
-    {"FERRY_TRUST_CLOCK", &Settings::trust_clock, "on", "",
-     "Whether the clock keeps running while the machine is frozen. If off, each get of mirrored memory that is not "
-     "sealed asks the mirror."},
+    // `on` cuts a get on the rank's own node from over 30 us to 0.08 us. It is not the default because a machine that
+    // is frozen with its clock then shows old bytes. Choose it on bare metal. See
+    // journal/bugs/stale_get_after_frozen_clock.md.
+    {"FERRY_TRUST_CLOCK", &Settings::trust_clock, "auto", "auto|on|off",
+     "Whether a frozen node's clock keeps running. If off, each get of mirrored memory that is not sealed asks the "
+     "mirror. auto asks a mirror on another machine."},
     {"FERRY_LANES", &Settings::lanes, "0", "0..16",
      "The most threads that move data in each agent. 0 chooses from the cores and ranks of the first machine."},
     {"FERRY_DIRECT_GETS", &Settings::direct_gets, "32", "0..4096",

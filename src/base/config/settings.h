@@ -22,7 +22,7 @@ struct Settings {
   std::uint32_t lanes, direct_gets, mirror_width, ranks_per_node, port, phase_nodes, tallies;
   bool lease_was_given;
   bool shed;
-  bool trust_clock;
+  Switch trust_clock;
   bool merge, phase_exact;
   Switch pack, encrypt;
   bool separate_jobs, accept_cpu_limit;

@@ -28,7 +28,6 @@ struct LaneLimits {
   std::size_t gives_way_from = 4 * KiB;       // A smaller request waits for no repair but its own shard's.
   std::size_t lend_from = kLendFrom;
   Duration holder_patience = 10ms;  // How long a request waits for a stripe before the gate is barred.
-  bool machines_may_freeze = true;  // With their clocks. The simulator turns it off to reach the gets that use leases.
 
   struct {
     std::size_t page_bytes = kHugePageBytes;

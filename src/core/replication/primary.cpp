@@ -492,8 +492,8 @@ bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
 
 // A machine can be frozen together with its clocks, and then wakes with leases that seem to hold.
 bool Primary::may_freeze_without(NodeId node) const {
-  return context_.memory.header().clock_may_stop ||
-         (context_.limits.machines_may_freeze && context_.view->are_apart(node, context_.self));
+  const NodeHeader& header = context_.memory.header();
+  return header.clock_may_stop || (header.machine_may_freeze && context_.view->are_apart(node, context_.self));
 }
 
 // Whether a node that could take over may have done so, though our clock says that its lease holds.

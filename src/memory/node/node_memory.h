@@ -104,10 +104,10 @@ struct RankEntry {
 enum class OperatorOrder : std::uint8_t { none, drain, undo_drain, give_up };
 
 struct NodeEntry {
-  std::atomic<Instant> lease;          // Until then, that node will not take over any shard from this one.
-  std::atomic<std::uint64_t> damaged;  // Messages from that node that failed their checksum here.
-  std::atomic<std::uint32_t> roles;    // For observers, while it is vacating: as View::roles_of.
-  std::atomic<std::uint32_t> stay;     // As NodeInfo::joins, but 0 while it has failed.
+  std::atomic<Instant> lease;               // Until then, that node will not take over any shard from this one.
+  std::atomic<std::uint64_t> damaged;       // Messages from that node that failed their checksum here.
+  std::atomic<std::uint32_t> roles;         // For observers, while it is vacating: as View::roles_of.
+  std::atomic<std::uint32_t> stay;          // As NodeInfo::joins, but 0 while it has failed.
   std::atomic<std::uint64_t> warned_stays;  // As in NodeInfo. Set before `stay`.
   std::atomic<bool> same_machine;
   std::atomic<std::uint8_t> state;      // A NodeState, for observers.
@@ -165,17 +165,18 @@ struct NodeHeader {
   std::uint32_t cores;  // This node's share of its machine's, which may be less than one.
   Pace pace;
   std::int32_t agent_pid;
-  bool clock_may_stop;  // A lease then proves nothing: the node may have been frozen for longer than it seems.
+  bool clock_may_stop;      // A lease then proves nothing: the node may have been frozen for longer than it seems.
+  bool machine_may_freeze;  // The same, but only for leases from other machines.
   std::atomic<bool> expelled;
-  std::atomic<bool> short_of_memory;         // The agent is living on its slack (agent/slack.h).
-  std::atomic<bool> unprotected;             // Some RankEntry says so.
-  std::atomic<bool> can_spare_a_node;        // No RankEntry says so, and View::has_ranks_apart.
-  std::atomic<std::uint32_t> exits, reuses;  // How often a local rank's `exited` has been set, and cleared.
-  std::atomic<std::uint32_t> failures;       // As View::failures, before any rank can learn of one.
-  std::atomic<Instant> in_job_until;         // Until then, no collective will complete without this node.
+  std::atomic<bool> short_of_memory;             // The agent is living on its slack (agent/slack.h).
+  std::atomic<bool> unprotected;                 // Some RankEntry says so.
+  std::atomic<bool> can_spare_a_node;            // No RankEntry says so, and View::has_ranks_apart.
+  std::atomic<std::uint32_t> exits, reuses;      // How often a local rank's `exited` has been set, and cleared.
+  std::atomic<std::uint32_t> failures;           // As View::failures, before any rank can learn of one.
+  std::atomic<Instant> in_job_until;             // Until then, no collective will complete without this node.
   std::atomic<Instant> confirms_until = kNever;  // Until then, no operator can have given its memory up.
-  std::atomic<std::uint32_t> roll_call;      // Counts the times that the conductor has asked the lanes to answer.
-  std::atomic<Duration> least_timeout;       // Of the ranks that have attached, or 0.
+  std::atomic<std::uint32_t> roll_call;          // Counts the times that the conductor has asked the lanes to answer.
+  std::atomic<Duration> least_timeout;           // Of the ranks that have attached, or 0.
   LinkGauge link;
   bool keeps_roles;          // However slow it is.
   Counter allowance;         // What FERRY_MEMORY still lets the node take.
