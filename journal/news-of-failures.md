@@ -47,3 +47,24 @@ by itself, so its status there is its own. One failed because the program was re
 ## Costs
 
 A round takes one uncontended lock more, and a call another. Neither was timed. The pages of the bugs have the costs in waiting.
+
+## Attack
+
+**Attack.** An independent test tried these on real processes, and they held:
+
+- A crashed node's put in the socket of a stalled node, against a wait for that word, in 16 runs. The wait gave the value each time. After `ferry_rank_dead` alone such a put does still land; that call is no report.
+- A waiter cut off from the log while its sender returned. Its node heard from the others. That is now `tests/stories/cut_off_waiter_calls_newcomer_dead.sh`.
+- Every rank, and every node, replaced within one pool. Sums were exact, and groups' saves, the job's save and the entry point each told once.
+- Ctrl-C on one rank in six collectives that reported a death. All ranks stayed in step, and the next save was refused. The others may hear of that death again.
+- Reductions, array calls and groups' saves after a short start.
+
+It found five things. Two are mended: [a group of newcomers saved half-done work](bugs/newcomers_group_saves_half_done_work.md), and
+[a rank that never started ended a wait](bugs/short_start_ends_wait.md). Three are in `tests/open`. The first two of those are the price of right answers.
+
+| Script | What was weighed |
+|---|---|
+| `groups_report_waits_for_paused_outsider.sh` | A limit on the wait lets the late write appear. Asking only the shards that the dead rank could write to needs the segments of all its groups, which a member does not know. A node that stood still could distrust its sockets, but that changes the path of every write. |
+| `wait_for_dead_sender_outlasts_limit.sh` | `FERRY_ERR_DEAD_RANK` at the limit may be false. With `FERRY_ERR_TIMEOUT`, a program that polls, as Python does, might never hear of the death. A newcomer could wait a lease before it works, which slows every return and is no help while the log is down. |
+| `pools_entry_point_hides_death.sh` | The fourth of the options above. |
+
+The generated programs' checker had stopped comparing what was told to ranks that die, and to their newcomers. It compares all ranks again.

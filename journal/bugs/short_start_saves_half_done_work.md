@@ -9,7 +9,8 @@ the save replaced a whole one.
 which only the first entry point told.
 
 **Fix.** To a rank of the first day, a rank that never started is a failure like any other, until a status has named it. So the first save of the job, or of a
-group that lacks a member, is refused. A wait for any sender ends too. [The news of failures](../news-of-failures.md) has the rule, and the options that lost.
+group that lacks a member, is refused. Ending waits for any sender too [was a mistake](short_start_ends_wait.md).
+[The news of failures](../news-of-failures.md) has the rule, and the options that lost.
 
 **Test.** `tests/stories/short_start_saves_half_done_work.sh`.
 

@@ -61,9 +61,8 @@ def complaints(output: str, deaths: list[Death]) -> list[str]:
     found += [f"rank {line[1]} was taken for dead" for line in lines
               if line[0] == "dead" and int(line[1]) not in victims]
     told = collections.defaultdict(set)
-    for _, rank, call, *news in (line for line in lines if line[0] == "told"):
-        if int(rank) not in victims:  # Two failures can take back what only the dead have heard.
-            told[call].add(" ".join(news))
+    for _, _, call, *news in (line for line in lines if line[0] == "told"):
+        told[call].add(" ".join(news))
     return found + [f"the ranks differ on {call}: {news}" for call, news in told.items() if len(news) > 1]
 
 

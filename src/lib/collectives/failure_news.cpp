@@ -67,6 +67,11 @@ bool FailureNews::is_refusal_due(const Team& team) const {
   return team.find([&](Rank rank) { return failure_of(rank) > std::max(heard.named, before_life_); }).has_value();
 }
 
+bool FailureNews::owes_refusal() const {
+  const std::scoped_lock lock(mutex_);
+  return refusals_asked_ > world_.refusals;
+}
+
 void FailureNews::note_shown(Rank rank, std::uint32_t failures) noexcept try {
   const std::scoped_lock lock(mutex_);
   if (failure_of(rank) > shown_of_all_.earlier) shown_[rank].earlier = failures;
@@ -74,11 +79,11 @@ void FailureNews::note_shown(Rank rank, std::uint32_t failures) noexcept try {
   return;
 }
 
-std::optional<Rank> FailureNews::unshown_death(const Team& team) const {
+std::optional<Rank> FailureNews::unshown_since(std::uint32_t known, const Team& team) const {
   const std::uint32_t failures = attachment_.memory().header().failures;
-  if (failures <= before_life_) return std::nullopt;
+  if (failures <= known) return std::nullopt;
   const std::scoped_lock lock(mutex_);
-  const std::uint32_t of_all = std::max({before_life_, shown_of_all_.earlier, shown_of_all_.latest});
+  const std::uint32_t of_all = std::max({known, shown_of_all_.earlier, shown_of_all_.latest});
   if (failures <= of_all) return std::nullopt;
   return team.find([&](Rank rank) {
     const std::uint32_t failure = failure_of(rank);

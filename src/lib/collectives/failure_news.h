@@ -34,7 +34,7 @@ class FailureNews {
   enum class Due : std::uint8_t { never, while_away, always };
   void pass_over(Due due);  // The last collective's status is kept from the program.
   [[nodiscard]] bool is_due_at_entry(const Team& world) const {
-    return due_ == Due::always || (due_ == Due::while_away && unshown_death(world));
+    return due_ == Due::always || (due_ == Due::while_away && unshown_since(before_life_, world));
   }
   void note_reported_at_entry() { due_ = Due::never; }
 
@@ -45,13 +45,18 @@ class FailureNews {
   void note_refused(const Team& team) noexcept;
   // Whether the team's next save must be refused. It does not matter which status has hidden a failure.
   [[nodiscard]] bool is_refusal_due(const Team& team) const;
+  // Whether one was asked for since the whole job's last. Newcomers inherit that, as a group may have no other members.
+  [[nodiscard]] bool owes_refusal() const;
 
   // ---- Waits ----
 
   // The program has asked about the rank, and learnt that it is among the first so many failures.
   void note_shown(Rank rank, std::uint32_t failures) noexcept;
   // A member that has died, and that no round has counted since, though the program has been shown nothing of that.
-  [[nodiscard]] std::optional<Rank> unshown_death(const Team& team) const;
+  // A rank that the job began without has not died.
+  [[nodiscard]] std::optional<Rank> unshown_death(const Team& team) const {
+    return unshown_since(attachment_.admission().failures, team);
+  }
   // A wait has ended for that death. The program will look to its next collective to tell all ranks alike.
   void report_again(Rank rank);
 
@@ -70,6 +75,7 @@ class FailureNews {
   [[nodiscard]] Heard heard_by(const Team& team) const;
   Heard& entry_of(const Team& team) { return is_world(team) ? world_ : groups_[team.id]; }
   [[nodiscard]] std::uint32_t failure_of(Rank rank) const;
+  [[nodiscard]] std::optional<Rank> unshown_since(std::uint32_t known, const Team& team) const;
 
   const Attachment& attachment_;
   const std::uint32_t before_life_;  // The failures before this process came, which the others have dealt with.

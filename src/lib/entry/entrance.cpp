@@ -166,6 +166,7 @@ Record Entrance::make_record(Bytes pool) const {
   Record record{.entered = history_.entered,
                 .told_before = history_.told_before,
                 .named = luggage_.named.size(),
+                .owes_refusal = history_.news.owes_refusal(),
                 .state = luggage_.state,
                 .pool = {pool.begin(), pool.end()},
                 .sights = all_found(),
@@ -198,6 +199,7 @@ Status Entrance::take_over_record() try {
   for (SegmentRecord& segment : record.segments)
     if (!Team(segment.members).is_all_of(attachment_.ranks())) groups_.push_back(std::move(segment));
   note_found(std::move(record.sights));
+  if (record.owes_refusal) history_.news.ask_for_refusal();
   pool_to_join_ = std::move(record.pool);
   pool_has_door_ = !pool_to_join_.empty();
 
