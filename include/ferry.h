@@ -314,8 +314,7 @@ ferry_status ferry_put_signal_vector(ferry_address to, const ferry_piece* pieces
  * and fails as one does. *seen is the last value that it saw, unless that is NULL. It gives FERRY_ERR_TIMEOUT after
  * `seconds`, so 0 looks once. It gives FERRY_ERR_DEAD_RANK if `sender` is dead and nothing that it wrote has brought
  * the value. FERRY_ANY_RANK stands for all that have the segment, but those whose death the program has been shown, by
- * a collective's status or by asking ferry_rank_failed. In a pool that newcomers may join, it may take a quarter of a
- * lease, whatever the limit, to make sure that a sender is not back.
+ * a collective's status or by asking ferry_rank_failed.
  * FERRY_ERR_STATE refuses a sealed word, or one under a write access of this rank. */
 ferry_status ferry_wait_until(ferry_address word, ferry_type type, ferry_comparison comparison, int64_t value,
                               int sender, double seconds, int64_t* seen);

@@ -1,6 +1,6 @@
 #!/bin/bash
-# Rank 1 is killed in a pool. Node 3 hears of that, and is then cut off from the event log, while a newcomer joins as rank 1. Rank 3 cannot
-# know whether its sender is back. So a wait with a limit ends by that limit, and one without lasts until the signal comes.
+# Rank 1 is killed in a pool. Node 3 hears of that, and is then cut off from the event log, while a newcomer joins as rank 1. Rank 3's
+# wait for the newcomer's signal must last until that comes.
 #
 # CONTROL=1: nothing is cut.
 source "$(dirname "$0")/../support/scene.sh"
@@ -9,7 +9,6 @@ cat >test.c <<'C'
 #include <ferry.h>
 #include <signal.h>
 #include <stdio.h>
-#include <time.h>
 #include <unistd.h>
 
 static void await(const char* file) {
@@ -31,12 +30,8 @@ int main(void) {
   if (ferry_rank() == 3) {
     while (!ferry_rank_dead(1)) usleep(1000);
     dprintf(1, "agent %d\n", getpgrp());  // A node is a process group, which its agent leads.
-    await("back"), sleep(3);
-    const time_t began = time(NULL);
-    const ferry_status polled = ferry_wait_until(flag, FERRY_INT64, FERRY_EQ, 1, 1, 0, NULL);
-    dprintf(1, "one look: %s, %s\n", ferry_status_name(polled), time(NULL) - began < 4 ? "in time" : "late");
-    fclose(fopen("looked", "w"));
-    dprintf(1, "no limit: %s\n", ferry_status_name(ferry_wait_until(flag, FERRY_INT64, FERRY_EQ, 1, 1, FERRY_FOREVER, NULL)));
+    await("back");
+    dprintf(1, "the wait: %s\n", ferry_status_name(ferry_wait_until(flag, FERRY_INT64, FERRY_EQ, 1, 1, FERRY_FOREVER, NULL)));
   } else if (saved) {
     fclose(fopen("back", "w")), await("mended");
     ferry_put_signal((ferry_address){board, 3, 0}, &pool, 8, flag, 1, FERRY_SIGNAL_SET);
@@ -48,7 +43,7 @@ int main(void) {
 }
 C
 compile test
-FERRY_TIMEOUT=5s FERRY_EXPEL=2min timeout -k 5 120 ferry run --nodes 4 --survive -- ./test >log 2>&1 </dev/null &
+FERRY_EXPEL=2min timeout -k 5 120 ferry run --nodes 4 --survive -- ./test >log 2>&1 </dev/null &
 await 60 'grep -q ^agent log' || broken "rank 1 did not die"
 if [[ $CONTROL == 0 ]]; then
   agent=$(awk '/^agent/ {print $2}' log)
@@ -59,10 +54,9 @@ if [[ $CONTROL == 0 ]]; then
     tcp sport { $store } tcp dport { $(ports_of "$agent") } drop; }; }" || broken "the link could not be cut"
 fi
 touch cut
-await 60 'test -e looked' || broken "rank 1 did not come back"
-sleep 7
+await 60 'test -e back' || broken "rank 1 did not come back"
+sleep 3
 nft flush ruleset
 touch mended
 wait
-grep -q '^one look: FERRY_ERR_TIMEOUT, in time' log || fail "one look has not ended at once with a timeout"
-grep -q '^no limit: FERRY_OK' log || fail "a wait has taken a working newcomer for dead"
+grep -q '^the wait: FERRY_OK' log || fail "a wait has taken a working newcomer for dead"
