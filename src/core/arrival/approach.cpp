@@ -58,7 +58,7 @@ Approach::Step Approach::join(const Look& look, const std::string& name, const B
   std::vector<std::uint32_t> numbers;
   for (std::uint32_t number = 0; number < config_.most; ++number)
     if (free.contains(number) || (!guide.answers() && !worn.contains(number))) numbers.push_back(number);
-  std::ranges::stable_partition(numbers, [&](std::uint32_t number) { return !worn.contains(number); });
+  std::stable_partition(numbers.begin(), numbers.end(), [&](std::uint32_t number) { return !worn.contains(number); });
   return take(look, numbers, guide.run);
 }
 
@@ -93,7 +93,8 @@ std::vector<std::uint32_t> Approach::open_numbers(const Look& look, const std::s
   std::vector<std::uint32_t> numbers;
   for (std::uint32_t number = 0; number < config_.most; ++number)
     if (!closed.contains(number)) numbers.push_back(number);
-  std::ranges::stable_partition(numbers, [&](std::uint32_t number) { return number == 0 || !worn.contains(number); });
+  std::stable_partition(numbers.begin(), numbers.end(),
+                        [&](std::uint32_t number) { return number == 0 || !worn.contains(number); });
   return numbers;
 }
 
