@@ -8,7 +8,7 @@ outside the group.
 and one flag for `ferry_refuse_next_save`, for the whole job and all groups.
 
 **Fix.** Only `FERRY_ERR_RANKS_FAILED` and `FERRY_ERR_NOT_SAVED` count as telling, and only for the team whose call gave them
-(`lib/collectives/failure_news.h`). A refusal that was asked for stays due for the whole job when a group has had it.
+(`lib/node/failure_news.h`). A refusal that was asked for stays due for the whole job when a group has had it.
 
 **Test.** `Saves.AreNotReplacedWhenALossOutranksTheFailedRanks`, which used to demand the bug;
 `Saves.AreNotReplacedBecauseAGroupHasHeardOfItsOwnFailure`; `Saves.OfAGroupDoNotUseUpARefusalThatWasAskedFor`.

@@ -2,13 +2,13 @@ add_library(ferry SHARED
   patch.cpp status.cpp vector_survey.cpp rma/by_target.cpp api/scattered.cpp
   startup/bootstrap.cpp startup/new_agent.cpp startup/spawn.cpp
   node/attachment.cpp node/buffers.cpp node/meters.cpp node/op_pool.cpp node/shared_buffers.cpp node/silence.cpp
-  node/timeout.cpp
+  node/timeout.cpp node/failure_news.cpp
   completion/in_flight.cpp completion/request_lists.cpp completion/requests.cpp api/signals.cpp rma/signals.cpp
   routes/cache.cpp routes/lane_connection.cpp routes/own_socket.cpp routes/shared_memory.cpp routes/via_agent.cpp
   rma/access.cpp rma/accesses.cpp rma/deferred_writes.cpp rma/flush.cpp rma/get.cpp rma/in_place_writes.cpp
   rma/mutexes.cpp rma/outcome.cpp rma/piece_writer.cpp rma/plain_writes.cpp rma/spill.cpp rma/under_accesses.cpp
   rma/block.cpp rma/open_accesses.cpp rma/write.cpp
-  collectives/allocation.cpp collectives/failure_news.cpp collectives/passing_shortage.cpp collectives/rounds.cpp collectives/untold_sums.cpp
+  collectives/allocation.cpp collectives/passing_shortage.cpp collectives/rounds.cpp collectives/untold_sums.cpp
   collectives/scratch.cpp collectives/slices.cpp collectives/vectors.cpp api/groups.cpp
   partial_sums/fold.cpp partial_sums/range_shares.cpp partial_sums/redirect.cpp partial_sums/slots.cpp
   entry/entrance.cpp entry/frozen_parts.cpp entry/group_records.cpp entry/record.cpp entry/segment_record.cpp

@@ -11,13 +11,13 @@
 #include <map>
 #include <set>
 
+#include "base/time/lease.h"
 #include "core/liveness/crowding.h"
 #include "core/liveness/strain.h"
 #include "core/liveness/witnesses.h"
 
 namespace ferry {
 
-constexpr Duration trusted_part(Duration lease) { return lease - lease / 10; }
 // After a fault has ended, its connections must still time out and be dialled anew.
 inline constexpr int kLeasesToRecover = 4;
 

@@ -5,7 +5,7 @@
 #pragma once
 
 #include "lib/collectives/absentees.h"
-#include "lib/collectives/failure_news.h"
+#include "lib/node/failure_news.h"
 #include "lib/rma/rma.h"
 
 namespace ferry {

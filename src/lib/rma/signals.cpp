@@ -2,8 +2,8 @@
 
 #include <thread>
 
+#include "base/time/lease.h"
 #include "base/time/spinner.h"
-#include "core/liveness/liveness.h"
 #include "lib/node/meters.h"
 
 namespace ferry {

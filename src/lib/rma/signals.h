@@ -4,7 +4,7 @@
 // get shows only what is in both. So whoever sees the signal sees the data, whichever copy answers.
 #pragma once
 
-#include "lib/collectives/failure_news.h"
+#include "lib/node/failure_news.h"
 #include "lib/rma/rma.h"
 
 namespace ferry {

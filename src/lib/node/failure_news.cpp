@@ -1,4 +1,4 @@
-#include "lib/collectives/failure_news.h"
+#include "lib/node/failure_news.h"
 
 namespace ferry {
 
