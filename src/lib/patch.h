@@ -63,6 +63,10 @@ struct Piece {
   explicit Piece(const Rows& only) : rows(&only, 1), bytes(only.remote.bytes * only.remote.count) {}
 
   bool is_contiguous() const { return rows.size() == 1 && rows[0].remote.count == 1; }
+  // Several rows without a stride, as those of a vector are.
+  bool is_scattered() const {
+    return rows.size() > 1 && std::ranges::all_of(rows, [](const Rows& some) { return some.remote.stride == 0; });
+  }
   // Whether the caller's rows follow each other without gaps, as they do when they travel.
   bool is_dense_locally() const {
     const std::byte* next = rows[0].local;

@@ -63,7 +63,8 @@ Status PieceWriter::write(const Write& write, const Piece& piece) {
     if (join_batch(write, piece, action)) return FERRY_OK;
     if (follows_its_like(write.shard, action)) return open_batch(lock, write, piece, action);
   }
-  if (needs_no_op(path, write.shard, action)) {
+  // A rank announces one range, and all of that waits if it is stopped. So the agent makes a scattered write.
+  if (needs_no_op(path, write.shard, action) && !piece.is_scattered()) {
     lock.unlock();
     if (const auto status = routes_.shared_memory.write(path, write, piece)) return *status;
     lock.lock();

@@ -11,14 +11,14 @@ class Writer {
   Writer(const Attachment& attachment, PieceWriter& pieces, DeferredWrites& deferred)
       : attachment_(attachment), pieces_(pieces), deferred_(deferred) {}
 
-  // As PieceWriter::try_write, if the patch can be taken whole. Its source may overlap its target.
+  // As PieceWriter::try_write, if the patch is one run. Its source may overlap its target.
   template <class Apply>
   bool try_write(const Target& target, const Patch& patch, Apply apply) {
     if (!deferred_.is_empty() || attachment_.is_lost(target.shard)) return false;
-    return patch.try_whole([&](const auto& whole) {
-      note_write_to(target.shard);
-      return pieces_.try_write(target.shard, target.segment->id, whole, apply);
-    });
+    const std::optional<Rows> run = patch.as_one_run();
+    if (!run) return false;
+    note_write_to(target.shard);
+    return pieces_.try_write(target.shard, target.segment->id, Piece(*run), apply);
   }
 
   // For stores that need no put: waits as one would, so that they count after earlier writes to the same target.
