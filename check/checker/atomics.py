@@ -1,6 +1,7 @@
 """Counters (fetch-add and compare-swap), swaps and mutexes."""
 
 from collections import defaultdict
+from collections.abc import Iterator
 from itertools import combinations, islice
 
 from .floor import Floor
@@ -75,9 +76,17 @@ def check_swaps(history: History):
                 yield Violation("swap", "a swap took out a value that nobody put in", (call,))
 
 
+def check_tries(history: History) -> Iterator[Violation]:
+    """Only one thread uses a lone mutex, and unlocks it before it tries again."""
+    for call in history.of("try_lock"):
+        if call.lone and call.status in DONE and (not call.taken or call.status == "RANKS_FAILED"):
+            yield Violation("mutex", "a try found a holder of a mutex that was free", (call,))
+
+
 def check_mutexes(history: History):
     locks = group(history.of("lock"), lambda call: call.target)
-    unlocks = defaultdict(float, {call.rank: call.start for call in history.of("unlock")})  # Each rank's last.
+    shared = (call for call in history.of("unlock") if not call.lone)
+    unlocks = defaultdict(float, {call.rank: call.start for call in shared})  # Each rank's last.
     for mutex, sections in group(history.of("section"), lambda call: call.mutex).items():
         floor, holder = Floor(), None
         for section in sections:

@@ -22,6 +22,7 @@ def count(history: History) -> Counter[str]:
     counts.update("signalled letters read" for _ in history.notes["letter"])
     counts.update("waits ended by a death" for wait in history.of("wait_until") if wait.status == "DEAD_RANK")
     counts.update("mutexes taken by a try" for lock in history.of("lock") if lock.only_tries and lock.status in DONE)
+    counts.update("tries of a free mutex" for lock in history.of("try_lock") if lock.lone and lock.status in DONE)
     counts.update("gathers" for call in history.of("mixed") if str(call.verb) == "gather" and call.status in DONE)
     for call in filter(carried_out, history.of("collective", "group")):
         if call.absent is not None:

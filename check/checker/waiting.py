@@ -1,5 +1,7 @@
 """The promises about time. A process is never blamed for time in which it did not run."""
 
+from collections.abc import Iterator
+
 from .failures import maybe_gone
 from .history import DONE, GIVE_UP, HARMLESS, NEVER, SECOND, SLACK, TIMED_OUT, Call, History, Violation, group
 from .holds import KeptMutexes
@@ -29,6 +31,17 @@ def check_deadlines(history: History):
         if call.status in TIMED_OUT and history.knows_faults and not _explains_timeout(history, call):
             if not (call.op == "lock" and call.status == "UNREACHABLE" and kept.explain(call)):
                 yield Violation("needless-timeout", "the faults should have cost no more than a delay", (call,))
+
+
+def check_own_limits(history: History) -> Iterator[Violation]:
+    """A wait for a value ends at its caller's limit, unless a fault or a starved machine holds up its last look."""
+    running = _last_seen_running(history)
+    for wait in history.of("wait_until") if history.knows_faults else ():
+        end = wait.end if wait.end < NEVER else running.get(wait.rank, 0)
+        if end - wait.start > wait.seconds * SECOND + SLACK and not history.stalled(wait.start, end):
+            since = wait.start - history.settings.repair
+            if not any(fault.start < end and since < _felt_until(history, fault) for fault in history.faults):
+                yield Violation("deadline", f"it outlasted its limit of {wait.seconds} s without a fault", (wait,))
 
 
 def _check_repeats(history, call, end, limit):

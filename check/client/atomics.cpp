@@ -61,6 +61,16 @@ bool increment(Worker& worker, const Segment& segment, int target, std::chrono::
   return true;
 }
 
+// No other thread of the job uses this mutex, so every try must take it.
+void try_lone_mutex(const Segment& segment) {
+  const ferry_address mutex = Memory::at(segment, opposite(ferry_rank()), Slot::lone_mutex);
+  int taken = 0;
+  const Call call("try_lock", describe(segment, mutex.rank));
+  const ferry_status status = ferry_try_lock(mutex, &taken);
+  call.returned(status, {{"lone", true}, {"taken", taken != 0}});
+  if (taken != 0) insist("unlock", {{"lone", true}}, [&] { return ferry_unlock(mutex); });
+}
+
 }  // namespace
 
 // A counter's low 32 bits count its updates, and the rest sums their random identities.
@@ -115,6 +125,7 @@ void use_mutex(Worker& worker, const Segment& segment) {
 void try_mutex(Worker& worker, const Segment& segment) {
   const int target = worker.one_in(2) ? 0 : std::min(1, ferry_size() - 1);
   increment(worker, segment, target, {}, [&] { worker.nap(2000); }, true);
+  if (worker.one_in(2)) try_lone_mutex(segment);
 }
 
 // It never returns if a lock that gave up has left one of them held.

@@ -70,7 +70,8 @@ struct Range {
 };
 
 // Single words at the start of the mirrored and the unmirrored segment.
-enum class Slot : std::size_t { counter, swapped, mutex, guarded, count };
+// Their number is even, so that the blocks behind them are aligned for every type.
+enum class Slot : std::size_t { counter, swapped, mutex, guarded, lone_mutex, unused, count };
 
 inline constexpr const char* kOwnedInPieces = "in-pieces";  // The other owned sums are put in one step.
 inline constexpr int kTiles = 16;  // The sealed segment begins with so many blocks whose cells are 64 KiB.

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "rest.h"
+#include "signals.h"
 
 namespace check {
 namespace {
@@ -189,9 +190,11 @@ void Pools::run_one(std::size_t pace_us) {
   const std::int64_t count = dice % (kMostTasks + 1);
   constexpr Plot kPlots[] = {Plot::all_stop, Plot::one_leaves, Plot::hopeless, Plot::long_task,
                              Plot::watched,  Plot::watched,    Plot::plain};
-  plot_ = kPlots[std::min<std::uint64_t>(6, (dice >> 16) % 10)];
+  const auto plot_of = [&](std::uint64_t roll) { return kPlots[std::min<std::uint64_t>(6, (roll >> 16) % 10)]; };
+  plot_ = plot_of(dice);
   const bool leaves = plot_ == Plot::one_leaves && static_cast<int>((dice >> 32) % ferry_size()) == ferry_rank();
   watched_ = watches_all_ || plot_ == Plot::watched;
+  let_waits_spare_pool(watched_ || plot_of(mix(mix(seed_) + pool_ + 1)) == Plot::watched);
   stray_task_ = watches_all_ && mix(dice) % 12 == 0 ? (mix(dice) >> 8) % (count + 1) : -1;
   std::optional<Rest> rest;
   if (watches_all_ && (mix(dice) >> 32) % 4 != 0) rest.emplace();

@@ -1,5 +1,7 @@
 #include "signals.h"
 
+#include <atomic>
+
 #include "lib/api/for_bindings.h"
 
 namespace check {
@@ -7,6 +9,8 @@ namespace {
 
 constexpr int kParts = 4;
 constexpr double kSeconds = 0.05;
+
+std::atomic<bool> spares_pool = true;
 
 ferry_address word_of(const Segment& segment, int sender, const Mailbox& box, std::size_t word) {
   return {segment.handle, opposite(sender), (box.first_word + word) * sizeof(Word)};
@@ -50,6 +54,8 @@ std::optional<Json> open_letter(Worker& worker, const Segment& segment, int send
 
 }  // namespace
 
+void let_waits_spare_pool(bool spare) { spares_pool = spare; }
+
 void send_letter(Worker& worker, const Segment& segment, LetterNumbers& sent) {
   const int me = ferry_rank();
   const std::size_t index = worker.one_in(8) ? 1 : 0;
@@ -78,9 +84,9 @@ void read_letter(Worker& worker, const Segment& segment, int sender, LetterNumbe
     return call.returned(status, {{"number", number}});
   };
   // Most waits run out of time, or find their sender dead, which would fail every watched pool and leave no sums to
-  // judge. So they are made as Python's are, and only now and then is a death asked about again in earnest.
+  // judge. So near one they are made as Python's are, and only now and then is a death asked about again in earnest.
   static const auto unwatched = reinterpret_cast<decltype(&ferry_wait_until)>(ferry_unwatched("wait_until"));
-  const ferry_status status = wait(unwatched);
+  const ferry_status status = wait(spares_pool ? unwatched : ferry_wait_until);
   if (status == FERRY_ERR_DEAD_RANK && worker.one_in(100)) wait(ferry_wait_until);
   if (status != FERRY_OK) return;
   if (std::optional<Json> letter = open_letter(worker, segment, sender, index)) {

@@ -17,6 +17,8 @@ struct Mailbox {
 inline constexpr std::array<Mailbox, 2> kMailboxes{{{0, 500, FERRY_SIGNAL_SET}, {501, 33'000, FERRY_SIGNAL_ADD}}};
 using LetterNumbers = std::array<Word, kMailboxes.size()>;  // The last of each box.
 
+// Whether waits must leave a watched pool alone. Otherwise they are made by the public call.
+void let_waits_spare_pool(bool spare);
 void send_letter(Worker& worker, const Segment& segment, LetterNumbers& sent);
 // `sender` is the one that writes to the boxes which it reads. They need not be the caller's own.
 void read_letter(Worker& worker, const Segment& segment, int sender, LetterNumbers& seen);

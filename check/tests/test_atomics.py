@@ -92,3 +92,15 @@ class Mutexes(Story):
         self.breaks("mutex")
         self.call(2, "lock", 2, None, target=0)
         self.breaks()
+
+
+class LoneMutexes(Story):
+    def test_a_try_takes_it_or_gives_an_error(self):
+        self.call(0, "try_lock", 1, 2, target=2, lone=True, taken=True)
+        self.crash(0, 3)
+        self.call(0, "try_lock", 3, 4, "EXPELLED", target=2, lone=True, taken=False)
+        self.breaks()
+
+    def test_a_try_that_takes_nothing(self):
+        self.call(0, "try_lock", 1, 2, target=2, lone=True, taken=False)
+        self.breaks("mutex")

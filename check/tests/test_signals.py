@@ -21,6 +21,24 @@ class Signals(Story):
         self.wait(5, 1, 1, "DEAD_RANK")
         self.breaks()
 
+    def wait_too_long(self, start):
+        self.call(2, "wait_until", start, start + 4, "TIMEOUT", target=2, sender=0, box=0, above=0, number=0, seconds=0)
+
+    def test_a_wait_that_outlasts_its_limit(self):
+        self.fault("drain", 1, 2, nodes=[2])
+        self.wait_too_long(1)
+        self.breaks("deadline")
+
+    def test_a_fault_may_hold_up_its_last_look(self):
+        self.fault("reset", 1, 2, nodes=[2])
+        self.wait_too_long(1)
+        self.breaks()
+
+    def test_and_so_may_a_starved_machine(self):
+        self.rank_notes(1, "stall", 4, **{"from": 0})
+        self.wait_too_long(1)
+        self.breaks()
+
     def test_a_signal_before_its_data(self):
         self.put(1, 1)
         self.put(2, 2)
