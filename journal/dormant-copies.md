@@ -52,6 +52,9 @@ confirmed write in both, and kept it with what was there already:
 
 ## What remains
 
+**This is gone.** `0bf904ae` removed the mechanism, and `TwoCopiesNeverEachHaveAWriteOfTheirOwn` tests that. An independent test of `9c759a98` then
+tried to lose a copy by pauses alone, and could not, in 48 jobs with 768 pauses. What follows is how it stood before.
+
 If each copy is ahead of the other, one is given up, with `FERRY_ERR_UNPROTECTED`. That takes two pauses with a broken-off repair, and at each
 a write that nobody sends again, or an open access. Either copy could still serve by itself, so this does break the rule. But no way to keep it is small:
 

@@ -917,6 +917,7 @@ Leaving out the calls of groups mended that for them, but then no write was judg
   one block, flushed neither, and its node crashed 1 ms later. The second accumulate counted and the first did not.
   "Each of its later writes is there whole, in part or not at all" allows that, and so did the rule from the start. But
   "writes to one target apply in the order issued" suggests otherwise, and outside phases `order` demands the prefix.
+  **`e2578218` has fixed this since.** An independent test showed it in 11 of 14 runs before that commit, and in 0 of 14 with it.
 - **A group's allocation reports old failures again.** With a member whom the job had already reported, 5,754 calls gave
   `FERRY_ERR_RANKS_FAILED` and 350 gave `FERRY_OK`. A group's survivors always agreed. The header says "since the previous"
   collective, and not whose.

@@ -43,7 +43,8 @@ TEST(AWarning, ReachesTheRanksAndLeavesThemTheirAgents) {
 
 // The launcher's messages go to a full pipe. That makes a copy no second warning, and a second warning no copy.
 TEST(AWarning, IsCountedRightlyThoughNobodyReadsOfIt) {
-  for (const bool is_repeated : {false, true}) {
+  for (int scenes = 0, tries = 0; scenes < 2; ++tries) {
+    ASSERT_LT(tries, 30) << "no second signal could be sent soon enough to be a copy";
     const Barriers program{};
     const Scratch scratch;
     shell("mkfifo " + scratch / "pipe");
@@ -57,7 +58,8 @@ TEST(AWarning, IsCountedRightlyThoughNobodyReadsOfIt) {
     const std::string status = fmt::format("/proc/{}/status", job.pid());
     while (read_file(status).find("ShdPnd:\t0000000000000000") == std::string::npos) continue;
     job.signal(SIGTERM);
-    if (Clock::now() - began >= 50ms) GTEST_SKIP() << "the second signal was sent too late to be a copy";
+    if (Clock::now() - began >= 50ms) continue;  // That may have been a second warning, so this job shows nothing.
+    const bool is_repeated = scenes++ == 1;
     std::this_thread::sleep_for(200ms);
     if (is_repeated) {
       await("the job to end", [&] { return job.processes() <= 1 || (job.signal(SIGTERM), false); });

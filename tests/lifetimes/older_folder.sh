@@ -170,8 +170,7 @@ case $3 in
     never 1 0 "the get gave"
     chmod 700 "$run"
     signal CONT 1
-    await 60 0 "node 0 has been expelled"
-    never 1 0 "the get gave FERRY_OK"
+    await 60 0 "the get gave FERRY_ERR_EXPELLED"
     ;;
   *) exit 2 ;;
 esac

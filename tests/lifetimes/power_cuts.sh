@@ -51,10 +51,10 @@ cut_power() { cut_off "$1" && kill -9 "${pids[$1]}"; }
 if [ -v next ]; then
   touch go
   for machine in "${!pids[@]}"; do await "$machine" ready; done
+  touch slow
   if [ "$3" = spare_steps_in ]; then
     kill -9 "${pids[first]}"
   else
-    touch slow
     (await '?' "taken over its log" && rm slow) &
     for machine in $first; do cut_power "$machine"; done
   fi

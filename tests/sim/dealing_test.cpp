@@ -143,16 +143,14 @@ TEST_P(Dealing, NothingComesBackToALinkThatStillLags) {
   EXPECT_EQ(work_for(8), 0);
 }
 
-// A speed test may take up the first swing.
 TEST_P(Dealing, MirrorsComeToRestThoughTheSpeedSwings) {
   start_four();
-  int changes = 0;
-  for (int swing = 0; swing < 6; ++swing) {
+  for (int swing = 0; swing < 5; ++swing) {
     set_link(55, 2);
-    changes += work_for(5);
+    int changes = work_for(5);
     set_link(100, 1);
     changes += work_for(5);
-    EXPECT_TRUE(changes == 2 || (swing == 0 && changes == 0)) << changes;
+    EXPECT_EQ(changes, swing == 0 ? 2 : 0);
   }
 }
 

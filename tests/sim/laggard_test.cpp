@@ -191,6 +191,41 @@ TEST_P(Laggards, ANodeIsNotBlamedForItsSlowWriters) {
   EXPECT_FALSE(was_any_link_tested());
 }
 
+TEST_P(Laggards, ANodeIsNotBlamedOnTheWordOfOneWriter) {
+  is_n1_busy = false;
+  start_six();
+  target = [](Rank rank, std::uint32_t put) { return raw(rank) < 2 ? Rank{put % kRanks} : rank; };
+  job->network.slow_down(n0, n1, 32 * kDelay);
+  EXPECT_EQ(work_for(12, kStarved), 0);
+  EXPECT_FALSE(was_any_link_tested());
+}
+
+TEST_P(Laggards, AWriteThatIsStuckCountsBeforeItEnds) {
+  start_six();
+  pass(kLease);
+  job->pause(n1, kLease);
+  issue(r0, Order::put, r2);
+  TypicalWait& wait = job->agent(n0).memory.entry(n1).write_wait;
+  EXPECT_TRUE(job->run_until(
+      [&, longest = Duration{}]() mutable {
+        longest = std::max(longest, wait.take().value_or(Duration{}));
+        return longest >= kLease / 8;
+      },
+      kLease * 3 / 4));
+}
+
+// Its lag may be the fault of what ails it, and not of its link.
+TEST_P(Laggards, OneThatLacksDescriptorsStaysMeanwhile) {
+  start_six();
+  set_lag(16);
+  EXPECT_EQ(work_for(2, kStarved), 0);
+  for (int step = 0; step < 10; ++step) {
+    job->network.refuse_descriptor(n1);
+    EXPECT_EQ(work_for(0.5, kStarved), 0);
+  }
+  EXPECT_EQ(work_for(2, kStarved), 1);
+}
+
 TEST_P(Laggards, ANodeIsNotBlamedForItsSlowMirror) {
   start({.node_of = {0, 1, 2, 3, 4, 5}, .latency = 20us});
   target = [](Rank, std::uint32_t put) { return Rank{put % kNodes}; };

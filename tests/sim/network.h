@@ -92,6 +92,7 @@ class Network {
   }
   // The node keeps the connections that it has, and gets no more.
   void deny_descriptors(NodeId node, bool denied) { denied_[raw(node)] = denied; }
+  void refuse_descriptor(NodeId node) { refused_[raw(node)] = true; }
   bool take_refusal(NodeId node) { return std::exchange(refused_[raw(node)], false); }
   // One packet in `one_in` has a bit flipped. 0 ends that.
   void damage(NodeId from, NodeId to, std::uint32_t one_in) { damage_[raw(from)][raw(to)] = one_in; }

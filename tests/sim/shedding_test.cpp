@@ -258,7 +258,7 @@ TEST_P(Shedding, OneInquirySparesAllLinksThatAreFastEnough) {
   const auto work_hard_for = [this](int leases) {
     for (int step = 0; step < 8 * leases; ++step, work_for(0.125))
       for (NodeId node{0}; raw(node) < kNodes; node = NodeId{raw(node) + 1})
-        job->agent(node).memory.header().inboxes[0].bytes_received += 2 * MiB;  // About half of what tests find.
+        job->agent(node).memory.header().inboxes[0].bytes_received += 768 * KiB;
   };
   work_hard_for(6);
   for (const NodeId slowest : {n1, n0}) {
@@ -381,6 +381,16 @@ TEST_P(Shedding, NoMoreThanAThirdShed) {
   for (const NodeId node : {n1, n2})
     job->agent(node).conductor.propose({.kind = EventKind::vacate, .subject = node, .status = raw(Vacancy::slow)});
   EXPECT_EQ(work_for(1), 1);
+}
+
+TEST_P(Shedding, ANodeBeyondTheThirdIsNotEvenTested) {
+  start_six();
+  for (const NodeId node : {NodeId{4}, NodeId{5}})
+    job->agent(node).conductor.propose({.kind = EventKind::vacate, .subject = node, .status = raw(Vacancy::drained)});
+  ASSERT_EQ(work_for(4), 2);
+  set_delays(6 * kDelay);
+  EXPECT_EQ(work_for(12), 0);
+  EXPECT_EQ(end_of_test(n1), Instant{});
 }
 
 TEST_P(Shedding, LossesThatAreCommonBeginNoTest) {

@@ -65,3 +65,9 @@ find_python() {
   done
   broken "no python3 can import ferry${1:+, $1}"
 }
+
+# in_control_group BYTES: shows jobs the files of a control group with so much memory. It needs in_own_namespaces.
+in_control_group() {
+  mount -t tmpfs none /sys/fs/cgroup && mkdir /sys/fs/cgroup/memory || broken "no control group can be shown"
+  echo "$1" | tee /sys/fs/cgroup/memory.max >/sys/fs/cgroup/memory/memory.limit_in_bytes
+}

@@ -21,7 +21,7 @@ if(NOT FERRY_SANITIZE MATCHES thread)
   target_link_libraries(sim_pool_stories PRIVATE sim_library sim_rig GTest::gtest_main)
   add_test(NAME sim.pool_stories COMMAND sim_pool_stories --gtest_brief=1)
   if(FERRY_SANITIZE)  # Each is ten times as slow there.
-    set_tests_properties(sim.pool_stories PROPERTIES ENVIRONMENT "GTEST_FILTER=*/0:*/1:*/1?")
+    set_tests_properties(sim.pool_stories PROPERTIES TIMEOUT 900)
   endif()
 endif()
 
