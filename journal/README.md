@@ -20,6 +20,11 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [background-repair](background-repair.md) | Serving while a shard is copied, cheap returns, and draining a node |
 | [whole-blocks](whole-blocks.md) | Rebuilding the copy that is being made: whole or absent blocks, a keyed digest, and a pace for repairs |
 | [task-pools](task-pools.md) | Tasks that count exactly once, and a tally for each cell in place of sweeps and deposits; how every copy has room for them |
+| [lives](lives.md) | A number is not a life |
+| [news-of-failures](news-of-failures.md) | The news of failures is kept once |
+| [pinned-folders](pinned-folders.md) | A save holds its folder open |
+| [secret-under-mpi](secret-under-mpi.md) | Handing out the secret under MPI |
+| [who-belongs](who-belongs.md) | Who belongs to a job |
 | [errors-in-tasks](errors-in-tasks.md) | A pool's sums are right, or its end says that they are not |
 | [cold-memory](cold-memory.md) | Allocating with all cores, when the host must first find the pages |
 | [little-memory](little-memory.md) | Going home without a second copy, and finding room for mirrors |

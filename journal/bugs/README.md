@@ -7,22 +7,28 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 
 These are the [known issues](../../docs/known-issues.md).
 
+- [Open: the zeros of absent tiles have one sign](absent_tiles_have_one_sign.md)
 - [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
 - [A dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
-- [A child in a new PID namespace crashes if it forks](fork_in_new_pid_namespace_crashes.md)
+- [Not promised: etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
+- [Open: Fortran refuses an empty expression](fortran_refuses_empty_expression.md)
 - [A get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
 - [Gets wait if a rank fails while one node of two is paused](gets_wait_after_failure_in_pause.md)
+- [Bound: holders that were wrongly given up go on answering their own ranks](given_up_holders_go_on.md)
 - [If both holders lose power, the job waits for an operator](last_holders_lose_power.md)
 - [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
-- [A job without a launcher is let in though it will run out of descriptors](mpi_job_outgrows_descriptors.md)
+- [Open: a long put can tear a misaligned element](long_put_tears_misaligned_element.md)
 - [Without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
 - [A read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
+- [Open: repairs can leave no room for the next pool](repair_leaves_no_room_for_next_pool.md)
 - [A sealed get waits for etcd's election](sealed_get_waits_for_election.md)
 - [Faults with only a short respite between them count as one](short_respite_joins_two_faults.md)
 - [A stranger can spoil the log in etcd](stranger_deletes_log_in_etcd.md)
 - [Stray call is misread](stray_call_is_misread.md)
 - [A repair that soon sticks gives a call another whole timeout](stuck_repair_restarts_timeout.md)
 - [Third copy stops healthy memory](third_copy_stops_healthy_memory.md)
+- [Bound: two of three members die together](two_members_die_together.md)
+- [Open: a disk that is not mounted passes for no save](unmounted_disk_passes_for_no_save.md)
 - [A launcher that never reaches its etcd again waits for good](unreachable_etcd_is_waited_for.md)
 - [One answer gives a withheld get another whole timeout](withheld_get_gets_second_timeout.md)
 
@@ -32,14 +38,9 @@ Each page has the argument. Users find these under [what is not promised](../../
 
 - [Armci has one copy](armci_has_one_copy.md)
 - [An atomic makes a store outlive its rank](atomic_keeps_dead_ranks_store.md)
-- [Not promised: etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [Fence returns with one copy](fence_returns_with_one_copy.md)
 - [Not promised: an associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
-- [Holders that were wrongly given up go on answering their own ranks](given_up_holders_go_on.md)
-- [A long put can tear a misaligned element](long_put_tears_misaligned_element.md)
 - [Not promised: with FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
-- [A node whose clock had stood still answered a get with old bytes (K20)](stale_get_after_frozen_clock.md)
-- [Two of three members die together](two_members_die_together.md)
 
 ## Mended, in whole or as far as the page says
 
@@ -49,17 +50,24 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An access lost another thread's write](access_loses_other_threads_write.md)
 - [An access undid another thread's lock or unlock](access_undoes_other_threads_lock.md)
 - [An entry point in Python or Fortran hid a death](admit_hides_a_death.md)
+- [On full nodes, the death of rank 0 failed every entry point](admit_on_full_nodes_ends_job.md)
 - [An agent's queues ignored how little its machine had to spare](agent_memory_is_not_counted.md)
 - [A paused mirror used up the memory of its primary (K38)](agent_without_memory_exits.md)
 - [Without a launcher, an agent whose ranks ended during a long cut ended too](agent_without_ranks_ends_in_cut.md)
 - [Every rank was killed, and every launcher exited with 0](all_ranks_killed_exit_0.md)
 - [An allocation was refused after a pause](alloc_refused_after_pause.md)
+- [A floating-point allreduce depended on which ranks shared a node](allreduce_depends_on_who_shares_a_node.md)
 - [An allreduce flooded a slow link](allreduce_floods_slow_link.md)
 - [An atomic that was done timed out, with nothing to resume](applied_atomic_times_out.md)
+- [Creating mutexes hung beside an MPI transfer](armci_create_mutexes_stops_mpi.md)
+- [libarmci's group calls did not fence](armci_group_create_does_not_fence.md)
+- [Each group's slabs took the whole bound](armci_group_slabs_outgrow_bound.md)
 - [Local memory of middling size ended with `ARMCI_Finalize` (K36)](armci_local_memory_after_finalize.md)
 - [ARMCI_Lock called MPI from any thread](armci_lock_calls_mpi_from_any_thread.md)
 - [A misaligned accumulate of libarmci undid a put](armci_misaligned_accumulate_undoes_put.md)
 - [libarmci ended the job at a negative stride](armci_negative_stride.md)
+- [Polling through libarmci kept MPI from making progress](armci_polling_stops_mpi.md)
+- [One thread's ARMCI_Wait held up all others](armci_wait_freezes_other_threads.md)
 - [An atomic under an access gave its new value for the old](atomic_under_access_gives_new_value.md)
 - [An outage of all links ended the README's loop](bad_links_end_pool_loop.md)
 - [A Python block that only read raised `BoundsError` if another thread was freeing its segment](block_ends_during_free.md)
@@ -75,6 +83,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A collective hung on damaged contents](collective_hangs_on_damaged_contents.md)
 - [A colon in the name of a control group hid its memory limit](colon_hides_memory_limit.md)
 - [`ferry status`, `metrics`, `info` and `bench` exited with 0 though their output was lost](commands_hide_lost_output.md)
+- [A compacted backup of etcd ended a healthy job](compacted_backup_of_etcd_ends_job.md)
 - [An error in a comparison took one rank out of `fill_tiles` alone](comparison_error_leaves_ranks_behind.md)
 - [`a[0] += 1` went ahead in a compiled operator or subscript](compiled_iadd_in_an_operator.md)
 - [`a[0] += 1` lost updates in compiled code (K21)](compiled_iadd_loses_updates.md)
@@ -84,14 +93,18 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A chunk of equal bytes passed for zeros](copy_takes_chunk_for_zeros.md)
 - [On a full machine, one paused mirror held up transfers to healthy nodes](cramped_buffers_block_healthy_nodes.md)
 - [A large pool that was cramped refused its first op](cramped_large_pool_refuses_first_op.md)
+- [One crash ended a job whose folder had been full](crash_after_full_folder_ends_job.md)
 - [The crash of the machine that kept the log ended the job (K3)](crash_of_machine_with_log.md)
 - [Machines that crashed in turn ended the job with its log](crashes_in_turn_cost_etcd.md)
 - [The least bounce buffers of many ranks overfilled a small machine](crowded_machine_overfills.md)
 - [One cut between two machines lost fenced data](cut_machine_loses_data.md)
 - [A short cut after the job's end made one launcher give 1](cut_machine_misses_last_words.md)
+- [A damaged reply spoiled a sealed get](damaged_reply_spoils_sealed_get.md)
 - [A link to a disk that was away passed for a folder without a save](dangling_link_passes_for_no_save.md)
 - [A launcher said of a node that had died that it had left](dead_node_said_to_have_left.md)
 - [Giving memory back aborted a process that was out of mappings](discard_at_max_map_count.md)
+- [A disk that was mounted during a save lost its own](disk_mounted_during_save_loses_its_save.md)
+- [ferry drain took two machines of one name for one](drain_confuses_machines_of_one_name.md)
 - [A double crash just after the start was waited for without end](early_double_crash_is_waited_for.md)
 - [A copy that was accepted could not be filled](earmarked_memory_is_refused.md)
 - [An election costs a healthy member its vote](election_costs_a_member_its_vote.md)
@@ -100,7 +113,9 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A short pause expelled a warned machine whose ranks still ran](emptied_machine_expelled_in_pause.md)
 - [An empty agent expelled a node with ranks](empty_agent_expels_healthy_node.md)
 - [An agent without ranks was refused for want of their buffers](empty_agent_needs_ranks_memory.md)
+- [An empty etcd refused the job's password](empty_etcd_refuses_password_and_stalls_job.md)
 - [A round that nobody was in used up a group's news of a failure](empty_round_hides_failure.md)
+- [A store that comes back empty starts a second job](empty_store_makes_second_job.md)
 - [After a failover, an access that had ended still undid an atomic](ended_access_is_put_twice.md)
 - [The end of an access to unmirrored memory passed an earlier put](ended_access_passes_write.md)
 - [An access that had ended undid another rank's atomic](ended_access_undoes_atomic.md)
@@ -119,16 +134,21 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A save that filled the disk at its manifest kept the room](failed_manifest_keeps_its_room.md)
 - [A rank failed after `ferry_finalize`, and other machines exited with 0](failed_rank_exit_0_elsewhere.md)
 - [A rank that failed lost its last output](failed_rank_loses_its_output.md)
+- [One failed read deletes a running job](failed_read_deletes_running_job.md)
 - [A machine that the folder had failed ended with the keeper](failing_folder_and_dead_keeper.md)
+- [A fence forgot a lost put once its node was back](fence_forgets_lost_put_once_node_is_back.md)
 - [A fence gave `FERRY_OK` while its data had one whole copy](fence_ok_with_one_copy.md)
 - [A fence gave `FERRY_OK` for a confirmed write that had lost a copy](fence_overlooks_lost_copy.md)
+- [A fence gave OK while one more crash would end the job's etcd](fence_vouches_while_etcd_has_bare_majority.md)
 - [Under mpirun, an agent ended in a long cut if its ranks and the filter of their errors had](filter_ends_agent_in_cut.md)
 - [Survivors got different statuses from `ferry_finalize`](finalize_differs_on_inexact_sum.md)
+- [ferry_finalize dropped an unfinished get from another node](finalize_drops_far_get.md)
 - [A flag that had been cleared was raised again](flag_raised_twice.md)
 - [A link that was up only for moments counted as cut throughout](flapping_link_counts_as_one_cut.md)
 - [A machine whose link flapped expelled healthy nodes](flapping_machine_expels_others.md)
 - [The end of a phase lost sums when one rank was short of memory](fold_short_of_memory_loses_sums.md)
 - [The fold took a failed allocation for a loss](fold_takes_failed_malloc_for_loss.md)
+- [An empty folder or a compacted etcd ended a healthy job](folder_back_empty_ends_job.md)
 - [A folder that misbehaved gave the log two histories](folder_log_forks.md)
 - [A folder that took no more files stopped the job](folder_log_stalls.md)
 - [A folder that took no writes expelled healthy nodes](folder_without_writes_expels_healthy_node.md)
@@ -137,11 +157,15 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Forgotten rejoin deletes meeting](forgotten_rejoin_deletes_meeting.md)
 - [A fork hung in a program that stops its threads with signals](fork_deadlocks_with_collector.md)
 - [A child that had no copies yet crashed if it forked](fork_in_new_child_crashes.md)
+- [A child in a new PID namespace crashed if it forked](fork_in_new_pid_namespace_crashes.md)
 - [A fork waited for the buffers' mutexes](fork_waits_for_buffers.md)
 - [A fork in a signal handler crashed a rank that was forking](fork_within_fork_crashes_rank.md)
 - [A forked child crashed under UCX](forked_child_crashes_under_ucx.md)
 - [Fortran gave a pointer that reached beyond its part](fortran_count_is_not_checked.md)
+- [Fortran's empty group stood for the whole job](fortran_empty_group_is_whole_job.md)
+- [Fortran's threads got messages of each other's length](fortran_messages_race_in_threads.md)
 - [A refused accumulate still stopped a Fortran pool](fortran_refused_accumulate_stops_task.md)
+- [Fortran refused an unallocated group](fortran_refuses_absent_group.md)
 - [A pool failed if a task was run again from a larger scratch array](fortran_rerun_from_larger_scratch.md)
 - [A Fortran section that ran backwards ended its rank when memory was short](fortran_section_ends_rank.md)
 - [A pause stopped a Fortran pool](fortran_task_stops_in_pause.md)
@@ -151,22 +175,30 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A write access to a freed segment kept a node from being drained](freed_access_blocks_drain.md)
 - [A freed part stayed for ever](freed_part_stays_for_ever.md)
 - [With /dev/shm full, one crash ended the job](full_dev_shm_ends_members.md)
+- [A failed save destroyed one that had come from a backup](full_disk_destroys_save_that_was_copied_twice.md)
 - [A full etcd expelled healthy nodes](full_etcd_expels_healthy_nodes.md)
 - [A full link got healthy nodes expelled](full_link_expels_healthy_nodes.md)
 - [With almost no memory left, one paused mirror held up transfers to healthy nodes](full_machine_blocks_healthy_nodes.md)
 - [A machine that stayed out of memory had its agents killed before smaller processes](full_machine_kills_agents.md)
 - [A machine that was full for a moment left writes with one copy](full_machine_unprotects_at_once.md)
+- [One machine's fault ends all that gather](gathering_ends_with_one_machine.md)
 - [A get passed an unconfirmed write to other bytes of its word](get_passes_write_to_its_word.md)
 - [A get from an odd offset tore a word that was being stored](get_tears_stored_word.md)
 - [A get waited behind a write to other bytes that was under way at a pause](get_waits_behind_unconfirmed_write.md)
 - [Gets waited behind another rank's held write](gets_wait_behind_held_write.md)
+- [Holders that had been given up confirmed writes](given_up_holders_confirm_lost_writes.md)
 - [A global array refused a `ctypes.c_double` as its quantum](global_array_refuses_a_c_double_quantum.md)
 - [`ferry drain --gone` expelled a node that answered](gone_said_of_a_living_node.md)
 - [The examples `gram.py` and `gram.f90` stopped at a fault](gram_examples_stop_at_a_fault.md)
+- [A group's collective hid an outsider's death from a wait](group_collective_hides_death_from_wait.md)
 - [Members of a group got different statuses from one collective](group_members_differ_on_inexact_sum.md)
+- [A group's segment was out of reach once all its members had died](group_segment_outlives_its_members.md)
 - [A group used up the report of a failure that the whole job was owed](group_uses_up_report_of_failure.md)
+- [A group waited for a paused node that it had never used](group_waits_for_paused_outsider.md)
 - [A group waited for a member whose call had been refused](group_waits_for_refused_member.md)
 - [Groups grew the agent](groups_grow_the_agent.md)
+- [Two groups on one path replaced each other's saves](groups_on_one_path_replace_each_others_saves.md)
+- [Two groups took the same slot of a dead rank, which cost data or its newcomers](groups_share_a_dead_ranks_slot.md)
 - [Halcyon gave up a checkpoint before it had a new one](halcyon_drops_checkpoint_first.md)
 - [Halcyon refused its own checkpoint of format 1](halcyon_refuses_its_older_checkpoint.md)
 - [Halcyon replaced the input of a checkpoint whose disk was mounted late](halcyon_replaces_missed_input.md)
@@ -193,6 +225,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Idle connections to the log's port ended a job](idle_connections_end_mpi_job.md)
 - [Idle connections kill etcd](idle_connections_kill_etcd.md)
 - [An inexact sum under an access was forgotten when its writer died](inexact_sum_under_access_is_forgotten.md)
+- [ferry info showed defaults that were not in force](info_shows_wrong_defaults.md)
 - [A rank that ran out of heap in `ferry_init` could never join](init_without_heap_cannot_be_repeated.md)
 - [A rank without heap left ferry_init_mpi alone](init_without_heap_leaves_alone.md)
 - [A kernel without memory would kill the agent first](kernel_kills_agent_first.md)
@@ -205,9 +238,12 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [The last machine went on with a job that a rejoiner had ended](last_machine_revives_ended_job.md)
 - [A launcher gave 0 for a job in which nothing was alive](last_nodes_die_exit_0.md)
 - [A copy of a warning that was read late counted as a second one](late_copy_of_warning.md)
+- [A look that failed did not guard the save](late_disk_behind_link_loses_its_save.md)
+- [A late disk passed for the folder that it hid](late_disk_with_same_inode_loses_its_save.md)
 - [A rank that woke late emptied a Zarr export](late_rank_empties_zarr.md)
 - [A rejoin that was held up deposed an agent that came after it](late_rejoin_deposes_younger_agent.md)
 - [A failed holder's put landed after its mutex had been taken over](late_write_after_mutex_takeover.md)
+- [A write that was under way at a restore ended the job](late_write_forks_restored_log.md)
 - [A rank that took no mutex could see a failed holder's write land after the takeover](late_write_seen_without_the_mutex.md)
 - [A conflict after an exact sum hid that it had left its range](later_conflict_hides_inexact_sum.md)
 - [A failed malloc or a limit's signal ended the launcher, and all its nodes with it](launcher_dies_of_a_limit.md)
@@ -217,6 +253,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Warned machines handed nothing to a drained node](leavers_shun_drained_node.md)
 - [One crash after a leaving ended the job with its log (K7)](leaving_costs_etcd.md)
 - [A Python collective was skipped after a pool that was left](left_pool_skips_collective.md)
+- [The fuzzer of the links counted one connection too few](links_fuzzer_miscounts_resets.md)
 - [NumPy could no longer compare a list of remote elements](listed_element_is_refused.md)
 - [NumPy called an unfinished read in a list unequal to its own data](listed_handle_is_called_unequal.md)
 - [A machine took a live keeper for dead](live_keeper_is_taken_for_dead.md)
@@ -234,6 +271,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A long lease ended a healthy job](long_lease_ends_the_job.md)
 - [A long outage ended the README's loop](long_outage_ends_pool_loop.md)
 - [A long pause of a last holder lost its data](long_pause_of_last_holder_loses_data.md)
+- [A long task could forget that it had differed from its last run](long_task_forgets_that_it_differed.md)
 - [An argument in lost memory took one rank out of a Python collective alone](lost_argument_leaves_ranks_behind.md)
 - [A failed allocation turned some lost blocks into a lost segment](lost_blocks_without_heap.md)
 - [A group that lay in lost memory took one rank out of a Python `alloc` alone](lost_group_leaves_ranks_behind.md)
@@ -241,8 +279,10 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Lost partial sums spoilt their whole segment (K14)](lost_partial_sums_spoil_segment.md)
 - [An agent took the end of a filter, or of its machine's step, for the end of the job](lost_reader_ends_agent_in_cut.md)
 - [Half-done work replaced a save, because its refusal had been used up](lost_save_uses_up_refusal.md)
+- [A machine that was killed twice was waited for](machine_killed_twice_is_waited_for.md)
 - [A machine that had lost its way to etcd hung the job](machine_without_etcd_hangs_job.md)
 - [A deleted manifest looked like no save, and another save's was believed](manifest_deleted_or_exchanged.md)
+- [Beyond 4,096 groups, an old death was reported again](many_groups_report_old_death_again.md)
 - [Many paused nodes used up a rank's buffers](many_paused_nodes_use_up_buffers.md)
 - [Under ulimit -d, a pause stopped the healthy agents of nodes with many ranks](many_ranks_exhaust_agent.md)
 - [Many readers never finished](many_readers_never_finish.md)
@@ -255,23 +295,39 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Merging rounded an exact sum that stayed in its range](merge_takes_exact_sum_out_of_range.md)
 - [A merge into a node without memory never ended](merge_without_memory_hangs.md)
 - [Both copies stayed on one machine](mirror_stays_on_own_machine.md)
+- [A missed save was deleted in three more ways](missed_save_is_deleted_in_other_ways.md)
+- [A missed save with a lower number was deleted](missed_save_with_lower_number_is_deleted.md)
 - [Locking memory in a phase filled in its partial sums](mlockall_fills_partial_sums.md)
 - [A move that landed just after a death cost the healthy mirror](move_lands_just_after_death.md)
 - [A move gave up a healthy mirror for a dead node](move_lands_on_dead_node.md)
+- [Two moves were begun and withdrawn for ever](moves_are_withdrawn_for_ever.md)
+- [A job without a launcher was let in though it would run out of descriptors](mpi_job_outgrows_descriptors.md)
+- [An MPI job applied bytes that a relay had changed](mpi_job_takes_changed_traffic.md)
 - [Under MPICH, an agent took the end of its machine's proxy for the end of the job](mpich_proxy_ends_agent_in_cut.md)
 - [Ranks that waited for a mutex kept the agents busy](mutex_waiters_burn_cores.md)
 - [A sum of NaNs had different bits on the two paths](nan_bits_differ_by_path.md)
+- [A 32-bit compare-and-swap stored though the values differed](narrow_compare_swap_stores_on_mismatch.md)
 - [A neighbour's gets kept a stuck call from timing out](neighbours_gets_stop_the_clock.md)
 - [An outage of the network ended the job](network_outage_ends_the_job.md)
+- [New machines take a suspended job for dead](new_machines_start_second_job.md)
 - [A new mirror without the store stopped healthy memory](new_mirror_loses_store.md)
 - [Memory stopped answering for a mirror that lacked the store](new_mirror_without_store.md)
 - [A new partner made a sick node trust itself](new_partner_clears_sick_node.md)
 - [A new thread was told that it held a mutex](new_thread_told_it_holds_mutex.md)
+- [A newcomer that stored through a pointer too early died without a word](newcomer_dies_without_a_word.md)
+- [A newcomer was sent the socket that its predecessor had asked for](newcomer_gets_predecessors_socket.md)
+- [A newcomer's first collective left dead ranks out in silence](newcomer_is_not_told_of_deaths.md)
+- [A newcomer refused a group's empty part](newcomer_refuses_groups_empty_part.md)
 - [A newcomer repeated a store through a pointer](newcomer_repeats_pointer_store.md)
+- [A machine or a newcomer adds sums from other code](newcomer_runs_other_code.md)
+- [Newcomers forgot a failed rank's inexact sum](newcomers_forget_inexact_sum.md)
+- [A group of newcomers saved half-done work](newcomers_group_saves_half_done_work.md)
+- [Newcomers took a pool that the dead had stopped for a whole one](newcomers_take_stopped_pool_for_whole.md)
 - [A task's next call was taken for another try](next_call_is_taken_for_a_retry.md)
 - [Nobody took over from one of two machines](no_failover_for_a_machine.md)
 - [A rank without heap left a collective alone (K19)](no_heap_between_rounds.md)
 - [A table of sizes, or a repair's gate, ended agents](no_room_for_tables_or_gates.md)
+- [A rank was given up because its agent had died four times](node_deaths_use_up_restarts.md)
 - [Noise in place of a manifest of format 1 passed for no save](noise_for_a_manifest_passes_for_no_save.md)
 - [Unsigned memory refused Python's integers](numpy2_refuses_int_for_unsigned.md)
 - [`np.add.at(np.asarray(a), ...)` changed nothing, and raised nothing (K24)](numpy_add_at.md)
@@ -295,9 +351,13 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Other fences overlooked a lost write](other_fences_overlook_lost_write.md)
 - [`Outlives` misjudged the job's log, both ways](outlives_misjudges_the_log.md)
 - [The launcher killed a filter of the output, and exited with 0](output_filter_is_killed.md)
+- [A replaced save that a crash had left barred all later ones](outranked_save_bars_later_saves.md)
+- [A job could not replace its own damaged save](own_damaged_save_bars_all_later_saves.md)
 - [A rank read its own write, and a failover then reordered it (K17)](own_write_seen_then_reordered.md)
 - [A rank's own write under its access was kept in place and lost in a copy](own_write_under_access_differs.md)
 - [A partial sum that began as a copy of its block was rounded for what the block no longer held](partial_sum_begins_at_stale_copy.md)
+- [What was left of a save passed for none](partly_copied_save_passes_for_none.md)
+- [One death ended a Python job at its next entry point](passed_over_death_reaches_entry.md)
 - [A passing lack of room left writes with one copy](passing_lack_of_room_unprotects.md)
 - [A pause made the README's loop fail](pause_fails_call_of_task.md)
 - [A long pause of the log's keeper ended the job (K3)](pause_of_machine_with_log.md)
@@ -310,18 +370,27 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A phase's sums showed in a read access in place, and not in a copy](phase_shows_in_read_access.md)
 - [Another user could have `--pid-file` overwrite a file](pid_file_follows_symlink.md)
 - [On a fresh Debian, `pip install .` and `scripts/test` failed for want of make](pip_needs_make.md)
+- [A job without `--survive` waited for ever for its first machine](plain_job_outwaits_its_first_machine.md)
+- [A request that was only tested never timed out](polled_request_never_times_out.md)
 - [A refused epoll_ctl ended the agent](poller_without_watches.md)
 - [A lane that was polling missed a recall, and an allocation that would have fitted was refused](polling_lane_misses_recall.md)
+- [A pool vouched for a wrong sum, after a rank had shared a bad value and died](pool_ends_well_with_wrong_shared_value.md)
+- [A pool forgot a lost write when the rank that had found it died](pool_forgets_loss_when_its_finder_dies.md)
 - [A pool's end reported a death that its beginning had reported](pool_reports_a_death_twice.md)
 - [A pool took the room that the repair of a group's segment needed](pool_takes_room_of_group.md)
 - [A pool's tallies took the room that a repair needed](pool_takes_room_of_repair.md)
 - [A task's sum was wrong if it only logged an error, or read in another thread](pool_trusts_whoever_asks.md)
 - [What a program printed went into a save](printing_into_a_save.md)
 - [A test of packing failed now and then](probes_count_as_packed_data.md)
+- [A proxy's outage passed for the death of the nodes behind it](proxy_restart_expels_healthy_node.md)
 - [A proxy's error crashed every launcher](proxys_error_crashes_launchers.md)
 - [An expelled machine put back its own history, and went on](put_back_makes_two_histories.md)
 - [One expelled machine's put-back let another revive an ended job](put_back_revives_ended_job.md)
 - [A stale request that Python dropped failed the open pool](python_abandon_marks_its_rank.md)
+- [Equal types passed for different calls](python_agreement_compared_reprs.md)
+- [Ranks allocated one segment with different types](python_alloc_takes_differing_types.md)
+- [Contractions and sums gave other bits after a crash](python_bits_change_after_crash.md)
+- [A contraction's bits depended on which rank took a task](python_bits_depend_on_gaps_in_a_panel.md)
 - [A Python block whose memory was lost went on giving its old values](python_block_hides_a_loss.md)
 - [A Python block got wrong values when its segment was freed](python_block_is_fetched_while_freed.md)
 - [`Generator.permuted(tile, out=tile)` raised `TypeError`](python_block_is_refused_by_permuted.md)
@@ -334,8 +403,17 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A statement in a Python block raised `Unreachable` when it was half done](python_block_refuses_half_a_statement.md)
 - [A pause had a Python task run twice if it used a block](python_block_reruns_its_task.md)
 - [A buffer that was read after its job crashed the rank](python_buffer_after_session.md)
+- [Ranks in Python could not share a segment with ranks in C](python_cannot_share_segments_with_c.md)
 - [A collective that was done raised `NoMemory` on one rank](python_catching_up_refuses_done_call.md)
+- [One rank's caught mistake hung the others](python_caught_mistake_hangs_job.md)
+- [A collective inside a write block saw only some of its stores](python_collective_in_block_sees_some_stores.md)
+- [Arrays that nobody referred to were not freed](python_cycles_keep_arrays.md)
+- [`elementwise` lent out the caller's own array](python_elementwise_lends_operand.md)
 - [An exception in one rank hung the job](python_exception_hangs_mpi_job.md)
+- [`to_zarr` ignored `write_empty_chunks`, and a failed export's errors differed](python_export_drops_option_and_splits_errors.md)
+- [A failed export's error could not be pickled](python_export_error_cannot_be_pickled.md)
+- [An export overwrote an earlier one's data](python_export_writes_other_files.md)
+- [`from_dataset` left holes, truncated packed numbers, and refused arrays as elements](python_from_dataset_trusts_its_source.md)
 - [Python said "done" before the work (K18), and could swallow an inexact sum (K25)](python_inexact_before_work.md)
 - [A signal could leave a Python block open, or hang a pool](python_interrupt_at_an_end.md)
 - [A signal at a Python pool's end hid its failure, or left it open](python_interrupt_forgets_pool.md)
@@ -343,18 +421,29 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An interruption left a mutex held, or a write access open](python_interrupt_keeps_mutex.md)
 - [A Python read that was interrupted gave uninitialised memory](python_interrupt_leaves_holes.md)
 - [A `TaskError` that one rank heard late cut a collective in half](python_late_task_error_splits_collective.md)
+- [A load dropped tiles that the program had chosen](python_load_guesses_tiles.md)
+- [A Python write returned before it was applied](python_local_write_returns_unapplied.md)
 - [In a task, Python's lock() and unlock() raised during a pause](python_lock_in_a_task_raises_in_a_pause.md)
 - [The end of `local_tiles()` was taken for a collective of the program's](python_lost_argument_splits_block.md)
 - [A lost tile took one rank out of `local_tiles()` alone](python_lost_tile_leaves_ranks_behind.md)
+- [Writes to a missing part vanished after a load](python_missing_part_drops_writes.md)
 - [Python's global arrays and pools never timed out (K34)](python_never_times_out.md)
 - [After a block, deep copies of `generator.permuted` all drew the same numbers](python_permuted_is_copied_with_its_generator.md)
 - [A pickled array held no data, and named another in the next job](python_pickled_array.md)
+- [A contraction of two numbers wrapped](python_product_of_numbers_wraps.md)
 - [A Python block gave old values after a write that was ordered outside ferry](python_read_block_misses_write_behind_message.md)
+- [A put of records wrapped an integer](python_record_put_wraps.md)
 - [A write to a global array was called refused when it was half done](python_refused_accumulate_is_half_done.md)
 - [A global array stored a scalar that NumPy refuses](python_scalar_is_cast_blindly.md)
 - [A segment had no parts after its job](python_segment_seems_empty_after_job.md)
+- [Shuffling a remote view lost rows](python_shuffle_loses_rows.md)
+- [A signal in a Python pool stayed with its sender](python_signal_in_pool_stays_with_sender.md)
+- [Four answers that were not NumPy's](python_small_departures_from_numpy.md)
 - [Odd state came back changed from a Python save](python_state_comes_back_changed.md)
+- [Two arrays of one rank came back as one](python_state_joins_distinct_objects.md)
+- [A newcomer's arrays were in another order, and its return ended the job](python_state_loses_its_layout.md)
 - [Equal state was refused as different](python_state_with_gaps_refused.md)
+- [Stores through a kept view, or by an early `np.add.at`, vanished](python_store_into_spent_copy.md)
 - [A Python block's store was sent though the rank's put had replaced it](python_store_outlives_own_put.md)
 - [Two ranks drew the same ticket under a Python block](python_store_undoes_atomics.md)
 - [A Python task was run again for a wait that it had sat out](python_task_runs_again_for_a_wait.md)
@@ -368,6 +457,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Assigning to a view's shape garbled its transfers](python_view_shape_assigned.md)
 - [A rank died in a failing sync, and a power cut left no save](rank_dies_in_failed_sync.md)
 - [A rank joined another user's agent](rank_joins_strangers_agent.md)
+- [A rank that came back without its memory ended a job that had recovered](rank_with_lost_memory_comes_back.md)
 - [Ranks agreed on a number by how NumPy prints it](ranks_agree_on_printed_number.md)
 - [A read access showed the next segment's bytes](read_access_shows_next_segment.md)
 - [An open read access turned to zeros after a pause](read_access_turns_to_zeros.md)
@@ -385,29 +475,38 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A machine that rejoined waited for its old port, and did not say so](rejoiner_waits_for_its_port.md)
 - [A rank that locked again soon after unlocking starved those who waited](relocking_rank_starves_waiter.md)
 - [A remote element to the left of a global array disagreed with its own number](remote_element_disagrees_with_its_number.md)
+- [A folder that is mounted again is never used again](remounted_folder_stalls_job.md)
 - [After /dev/shm was emptied, members of etcd could not be called again](removed_socket_cuts_member_off.md)
 - [Repaired memory waited for the store](repaired_memory_waits_for_store.md)
 - [A repeat with another local stride failed its pool](repeat_with_other_local_stride.md)
 - [The second drain of drain, undo, drain was dropped while etcd was down](repeated_event_dropped_in_outage.md)
 - [A keeper that a rejoin had replaced did not leave when it was warned](replaced_keeper_ignores_warning.md)
+- [A launcher that had been replaced ended the job](replaced_launcher_ends_job.md)
 - [A replaced save stayed on the disk](replaced_save_stays_readable.md)
+- [A new machine inherited the drain of the one that it replaced](replacement_inherits_drain.md)
 - [A rank died after adding what it could not read, and the pool ended well](rerun_hides_missed_input.md)
 - [A firewall's resets and one crash ended the job](resets_cost_a_member_its_vote.md)
 - [A launcher kept empty agents running for a job that had vanished](restart_agents_never_ends.md)
 - [A replaced machine that came back deposed its replacement](restarted_agent_deposes_replacement.md)
 - [A restarted agent took back memory over a link that still lost packets](restarted_agent_forgets_losses.md)
+- [An agent of another version is restarted for ever](restarted_agent_of_other_version.md)
 - [Restarted agents made the log leave a healthy etcd](restarted_agents_cost_etcd.md)
 - [Restarted launcher refuses job](restarted_launcher_refuses_job.md)
 - [A restore that fitted was refused when a second rank failed](restore_refused_after_second_failure.md)
 - [A restore was refused for another thread's lost write](restore_takes_another_threads_loss.md)
+- [A restored etcd hid a machine that had rejoined](restored_etcd_hides_rejoined_machine.md)
+- [A restored store let an expelled machine go on](restored_etcd_revives_expelled_machine.md)
 - [A mutex that was locked in a save could never be locked again](restored_mutex_of_dead_rank.md)
+- [A restored store bars new machines](restored_store_bars_new_machines.md)
 - [The fault tests ignored what a rank's other threads found](rig_ignores_other_threads.md)
 - [The room for bounce buffers was kept from repairs and pools](room_for_buffers_refuses_repairs.md)
 - [Running ahead left no room for a thread that came late](running_ahead_refuses_threads.md)
 - [A failed allocation in a save aborted its rank](save_aborts_on_failed_malloc.md)
+- [A save across a mount was confirmed without its parts](save_across_a_mount_is_confirmed_without_parts.md)
 - [Another user could have a save overwrite, empty or copy a file](save_follows_symlink.md)
 - [A save on the bare mount point let the next job replace the real one](save_on_bare_mount_point_lifts_refusal.md)
 - [A save was confirmed with its parts in different folders](save_split_between_machines.md)
+- [A save that had failed to load was replaced](save_that_failed_to_load_is_replaced.md)
 - [A named pipe in a save's folder stalled the save](save_waits_for_named_pipe.md)
 - [Saves believed that a name was missing](saves_believe_a_missing_name.md)
 - [Saves failed on machines that had looked for their folder too early](saves_miss_their_new_folder.md)
@@ -426,6 +525,8 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A machine that was cut off during a move of the log never found it again](short_cut_misses_move_of_log.md)
 - [A short pause of a mirror ended its primary](short_pause_fills_receive_pool.md)
 - [After a short pause, a machine put back a log that lacked its own failover](short_pause_puts_back_too_little.md)
+- [A rank that never started ended a wait](short_start_ends_wait.md)
+- [A job that began short saved half-done work](short_start_saves_half_done_work.md)
 - [A job that began without some ranks never said so](short_start_skips_work.md)
 - [A pause ended the README's loop if the timeout was short](short_timeout_ends_pool_loop.md)
 - [A new child's signal handler wrote to its parent's buffer](signal_in_new_child_writes_to_rank.md)
@@ -442,12 +543,15 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [With a slow store, a blackout expelled a healthy node](slow_store_hides_blackout.md)
 - [Small segments used up the slack of a machine with many nodes](small_segments_use_up_slack.md)
 - [A spare that was sent a snapshot had no room for its database](snapshot_takes_databases_room.md)
+- [A spare ends a machine that is cut off for 4 s](spare_ends_machine_in_short_cut.md)
 - [The fourth machine of four ended a repair before the log was safe](spare_ends_repair_before_log_moves.md)
 - [Speed tests in a row hid a lossy link](speed_tests_hide_losses.md)
 - [A spoilt head in etcd stopped all confirmations](spoilt_head_stops_confirmations.md)
+- [A node whose clock had stood still answered a get with old bytes (K20)](stale_get_after_frozen_clock.md)
 - [A launcher that stood by for one node ended another's last copies](standby_rejoiner_takes_last_copy.md)
 - [A launcher that stood by spoke for a healthy machine](standby_speaks_for_machine.md)
 - [A starved job nearly stopped](starved_job_nearly_stops.md)
+- [ferry status called a machine down without asking it](status_calls_answering_machine_down.md)
 - [While the log was down, `ferry status` counted a dead node's copies](status_counts_dead_copy.md)
 - [`ferry status` left out the memory of a failed node](status_omits_failed_nodes_memory.md)
 - [A stopped rank blocked other bytes](stopped_rank_blocks_other_bytes.md)
@@ -463,6 +567,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A sum under an access warned falsely](sum_under_copy_warns_falsely.md)
 - [The surviving holder was expelled by a node that had not noticed the other's crash](survivor_expelled_before_crash_is_noticed.md)
 - [The survivor of two nodes gave up while the store was away](survivor_gives_up_without_store.md)
+- [Survivors could not replace their own save](survivors_cannot_replace_their_save.md)
 - [A job that was suspended for an hour lost its log](suspended_for_an_hour.md)
 - [A barrier of `libarmci` stopped MPI's progress](sync_stops_mpi_progress.md)
 - [Tallies grew with the job](tallies_grow_with_the_job.md)
@@ -472,10 +577,12 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A task went on without its lock, and the pool ended well](task_goes_on_without_its_lock.md)
 - [A task went on without a mutex that lay in a spoilt block](task_goes_on_without_lock_in_lost_block.md)
 - [A task went on without a mutex that was lost, and the pool ended well](task_goes_on_without_lost_lock.md)
+- [A task was given back and run again for ever on a warned machine](task_is_given_back_on_warned_machine.md)
 - [A task kept its mutex, and the pool never ended](task_keeps_mutex_and_pool_never_ends.md)
 - [A task passed over the refused end of an access, and its stores never arrived](task_leaves_access_unended.md)
 - [On one node, a stopped rank got a task's other accumulates refused](task_refused_behind_stopped_rank.md)
 - [A task was refused for another target](task_refused_for_another_target.md)
+- [A task that took its node down was run on every node in turn](task_that_kills_its_node.md)
 - [A pool ended well, with sums made of bytes that never came](task_uses_bytes_that_never_came.md)
 - [A task's vector took three to four times the memory of its list](task_vector_is_copied_twice.md)
 - [Tasks that passed over a refused unlock could wait for each other](task_waits_for_mutex_that_rerun_keeps.md)
@@ -504,13 +611,17 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A rank that had stopped could be unwatched in the middle of a task](unwatched_amid_a_task.md)
 - [A remote view could not be compared with a sparse matrix](view_compares_by_ufunc.md)
 - [A speed test that measured nothing kept a mended node idle](void_test_keeps_node_shed.md)
+- [A wait took a working newcomer for dead](wait_calls_working_newcomer_dead.md)
 - [A wait for another thread's access could be followed by a whole timeout](wait_for_access_adds_timeout.md)
 - [A wait for buffers did not time out](wait_for_room_never_ends.md)
+- [A wait hung after a call had carried on through the sender's death](wait_hangs_after_untold_death.md)
 - [A thread that waited behind another watched the wrong shard](waiter_watches_wrong_shard.md)
 - [A long repair ended every rank's loop over a pool](waiting_for_repair_ends_pool.md)
 - [A get that had waited for an op landed in pages that were withdrawn](waiting_get_lands_in_withdrawn_pages.md)
 - [A warning ended agents that ranks had started](warning_kills_mpi_agents.md)
+- [A warning moved the log into a read-only folder](warning_moves_log_into_read_only_folder.md)
 - [Two warnings that were read together counted twice](warnings_read_together_count_twice.md)
 - [A wide cut used up the descriptors of a large job](wide_cut_uses_up_descriptors.md)
+- [A write appeared after a group had reported its rank](write_appears_after_group_has_reported_its_rank.md)
 - [A write under the rank's own access waited without limit](write_under_access_never_times_out.md)
 - [A write waited for two timeouts](write_waits_two_timeouts.md)
