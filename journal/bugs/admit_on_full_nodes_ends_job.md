@@ -14,3 +14,6 @@ would leave that wrong.
 **Test.** `tests/stories/admit_on_full_nodes_ends_job.sh`.
 
 **Cost.** A job whose state outgrows its full nodes goes on short of a rank, with no status to say why.
+
+**Attack.** An independent test killed ranks and nodes at random while the state grew and shrank between 4 bytes and 3 MB, on nodes with
+room. In 4,155 steps with 108 returns and 14 crashed nodes, every state, sum and segment of a group was right.

@@ -19,3 +19,8 @@ its value by a file with another node, and its whole node is then lost or expell
 **Cost.** A watched C rank that exits at an error now fails a pool that the others could have finished. Such a program looks at statuses,
 and should call `ferry_tasks_unwatch`. Fortran's calls without `stat` stop the program, so they no longer mark. A rank's first failure takes
 one more round trip.
+
+**Attack.** An independent test failed a call while the counter's agent was paused, and then killed the rank, or its node. It also let a
+rank exit at an error, watched and unwatched. Each pool ended as documented, and no mark reached the next two. A call that fails at once
+takes one timeout if the counter is paused. The case that is left looks to the survivors just like a plain crash of the node, so no rule of
+theirs can mend it.

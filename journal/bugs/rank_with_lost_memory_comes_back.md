@@ -18,3 +18,6 @@ memory: every program that divides an array among living ranks would still meet 
 
 **Cost.** After a double loss the job stays short of those ranks. A machine that takes their place only mirrors. A rank that *lives* through
 the loss of both its copies, as on a drained node, is still counted, and what is put in its parts gives `FERRY_ERR_LOST`.
+
+**Attack.** An independent test confirmed the last case: if the lowest rank lives through that loss, [every later pool
+fails](../../tests/open/living_rank_without_memory_fails_pools.sh), with a clear error.

@@ -17,3 +17,6 @@ one task, as one of three ranks can to a task that kills its rank.
 `Blame.ATaskThatWasOnFourLostNodesIsKeptFromTheLast`.
 
 **Cost.** An innocent task under which six machines vanish without a warning fails its pool. A cell's runners take 24 bytes in place of 12.
+
+**Attack.** An independent test found that [one bad node now failed a sound pool](one_bad_node_fails_pool.md). It saw no way to save a job
+of three nodes either: the last node cannot tell such a task from two accidents, after which it must finish the pool.

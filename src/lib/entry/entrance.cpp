@@ -194,10 +194,13 @@ Status Entrance::take_over_record() try {
   Record record;
   if (const Status status = memory_.read(Rank(signpost.host), record))
     return turn_away(explain(status, "the record of the job's segments and state"));
+  for (const SegmentRecord& segment : record.segments)
+    if (!Team(segment.members).is_all_of(attachment_.ranks())) groups_.push_back(segment);
+  std::erase_if(record.segments, [&](const SegmentRecord& segment) {
+    return segment.is_for(attachment_.rank()) && was_freed(rma_, segment);
+  });
   adopt(record.segments, attachment_, rma_, segments_);
   luggage_ = {named_for(attachment_.rank(), record.segments, record.named), std::move(record.state)};
-  for (SegmentRecord& segment : record.segments)
-    if (!Team(segment.members).is_all_of(attachment_.ranks())) groups_.push_back(std::move(segment));
   note_found(std::move(record.sights));
   if (record.owes_refusal) history_.news.ask_for_refusal();
   pool_to_join_ = std::move(record.pool);

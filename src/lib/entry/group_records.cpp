@@ -81,10 +81,29 @@ void keep_orphans(const Rounds& rounds, std::span<const SegmentRecord> earlier, 
     if (!is_orphan(rounds, record)) continue;
     SegmentRecord& kept = records.emplace_back(record);
     std::erase_if(kept.positions, has_other_use);
+    kept.facts.is_orphan = true;
     if (kept.facts.sealing == 0) continue;
     kept.facts.sealing = rounds.number();
     kept.facts.seal = rounds.seal();
   }
+}
+
+// They may have died halfway through, so every part is asked for.
+bool was_freed(Rma& rma, const SegmentRecord& record) {
+  if (!record.facts.is_orphan) return false;
+  Segment segment;
+  static_cast<SegmentKind&>(segment) = record.facts.kind;
+  segment.id = record.facts.id;
+  segment.sizes.steps = record.sizes;
+  for (const RankRun& run : record.members)
+    for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank) {
+      const Target part{&segment, shard_of(Rank{rank}, segment.unmirrored), segment.sizes.of(Rank{rank})};
+      std::byte first{};
+      Status status = part.size > 0 ? FERRY_ERR_UNREACHABLE : FERRY_OK;
+      while (status == FERRY_ERR_UNREACHABLE) status = rma.reader.get(part, Patch(&first, 0, 1), nullptr);
+      if (status == FERRY_ERR_BOUNDS) return true;
+    }
+  return false;
 }
 
 }  // namespace ferry

@@ -17,4 +17,7 @@ Status gather_group_records(const Attachment& attachment, const SegmentTable& se
 void keep_orphans(const Rounds& rounds, std::span<const SegmentRecord> earlier, const std::vector<bool>& is_for_groups,
                   std::vector<SegmentRecord>& records);
 
+// Whether the members of such a group freed its segment before they died. It waits for as long as it takes.
+bool was_freed(Rma& rma, const SegmentRecord& record);
+
 }  // namespace ferry

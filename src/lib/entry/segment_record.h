@@ -21,6 +21,7 @@ struct SegmentRecord {
     std::uint64_t sealing;
     Seal seal;
     bool accumulating, in_pool, has_lost_all;
+    bool is_orphan;     // No member was left to vouch for the rest (group_records.h).
     SegmentId scratch;  // That of its partial sums, if it has any. The rest is as in their PartialPlan.
     std::uint32_t failures, sets;
   } facts;

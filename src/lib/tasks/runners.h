@@ -1,11 +1,12 @@
 // Who has taken up the task in a cell. That says whose the cell is, and whether the task is what ends its runs.
 //
 // A run that was left unfinished is excused if its node was warned. Otherwise the task may have ended it, or its node.
+// Of one node's crashes in a row only two count: its newcomers inherit the task, whichever of the two is to blame.
 // A warning often kills a rank before the job hears of it. So no run is judged for good: each is looked at anew
 // whenever the task is to be run again. journal/preempted-tasks.md has the reasoning.
 #pragma once
 
-#include <functional>
+#include <span>
 #include <thread>
 
 #include "base/debug/plant.h"
@@ -39,7 +40,8 @@ class Runners {
     std::uint32_t kept = 1;
     for (Run run : runs_) {
       run.is_outlived |= run == next.runs_[0];
-      if (kept < kMostUnexcusedRuns && end_of(me, run) != End::excused) next.runs_[kept++] = run;
+      if (kept < kMostUnexcusedRuns && end_of(me, run, std::span(next.runs_).first(kept)) != End::excused)
+        next.runs_[kept++] = run;
     }
     return next;
   }
@@ -64,20 +66,24 @@ class Runners {
   static const NodeEntry& node_of(const Attachment& attachment, Rank rank) {
     return attachment.memory().entry(attachment.memory().entry(rank).home);
   }
-  static End end_of(const Attachment& judge, Run run) {
+  static End end_of(const Attachment& judge, Run run, std::span<const Run> later) {
     if (run.rank_after == 0) return End::excused;
     if (planted(Bug::task_blamed_for_lost_node)) return End::alone;
     const NodeEntry& node = node_of(judge, Rank(run.rank_after - 1));
     const std::uint32_t stay = node.stay;
     const bool was_warned = (node.warned_stays & stay_bit(run.stay)) != 0;
     if (stay != 0 && stay % kStays == run.stay) return was_warned && !run.is_outlived ? End::excused : End::alone;
-    return was_warned ? End::excused : End::with_node;
+    const auto is_here = [&](Run other) { return &node_of(judge, Rank(other.rank_after - 1)) == &node; };
+    const bool has_stayed = later.size() >= 2 && std::ranges::all_of(later.last(2), is_here);
+    return was_warned || has_stayed ? End::excused : End::with_node;
   }
   bool are_too_many(const Attachment& judge) const {
-    const auto count = [&](End end) {
-      return std::ranges::count(runs_, end, std::bind_front(end_of, std::cref(judge)));
-    };
-    const auto alone = count(End::alone), with_node = count(End::with_node);
+    std::uint32_t alone = 0, with_node = 0;
+    for (std::size_t i = 0; i < runs_.size(); ++i) {
+      const End end = end_of(judge, runs_[i], std::span(runs_).first(i));
+      alone += end == End::alone;
+      with_node += end == End::with_node;
+    }
     return alone >= kMostAttempts || alone + with_node >= kMostUnexcusedRuns ||
            (with_node >= kMostAttempts && !judge.memory().header().can_spare_a_node);
   }
