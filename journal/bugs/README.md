@@ -315,6 +315,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A new partner made a sick node trust itself](new_partner_clears_sick_node.md)
 - [A new thread was told that it held a mutex](new_thread_told_it_holds_mutex.md)
 - [A newcomer that stored through a pointer too early died without a word](newcomer_dies_without_a_word.md)
+- [A newcomer was given a segment that its group had freed](newcomer_gets_freed_segment.md)
 - [A newcomer was sent the socket that its predecessor had asked for](newcomer_gets_predecessors_socket.md)
 - [A newcomer's first collective left dead ranks out in silence](newcomer_is_not_told_of_deaths.md)
 - [A newcomer refused a group's empty part](newcomer_refuses_groups_empty_part.md)
@@ -340,6 +341,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An old shadow overwrote a segment that had been reused](old_shadow_overwrites_reused_segment.md)
 - [A slow link was cleared by what it had carried before it slowed](old_traffic_clears_slow_node.md)
 - [One answer gave a held write another whole timeout](one_answer_restarts_timeout.md)
+- [One node that kept crashing failed a sound pool](one_bad_node_fails_pool.md)
 - [One bad speed test kept a mended node idle for twice as long](one_bad_test_delays_return.md)
 - [One node expelled both holders of a shard](one_node_expels_both_holders.md)
 - [One put ended both holders](one_put_ends_both_holders.md)
@@ -555,6 +557,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [While the log was down, `ferry status` counted a dead node's copies](status_counts_dead_copy.md)
 - [`ferry status` left out the memory of a failed node](status_omits_failed_nodes_memory.md)
 - [A stopped rank blocked other bytes](stopped_rank_blocks_other_bytes.md)
+- [A rank that was stopped in a scatter held up its target's whole part](stopped_scatter_freezes_whole_part.md)
 - [A rank's own write landed on top of its later stores](store_lost_after_own_write.md)
 - [Stranger forges log in etcd](stranger_forges_log_in_etcd.md)
 - [A stranger on the path changes data](stranger_on_path_changes_data.md)
