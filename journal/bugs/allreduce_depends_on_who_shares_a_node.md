@@ -33,3 +33,9 @@ The slow way of long vectors gives the same bits as the fast one, which it did n
 **Tests.** [`stories.allreduce_depends_on_who_shares_a_node`](../../tests/stories/allreduce_depends_on_who_shares_a_node.sh),
 [`stories.armci_reduction_depends_on_who_shares_a_node`](../../tests/stories/armci_reduction_depends_on_who_shares_a_node.sh), and
 `behaviour.Orderless*` for the arithmetic.
+
+**Attack.** An independent test compared the sums with fractions: any exponents, ties, subnormals, infinities, NaN and signed zeros, in
+complex and long vectors, in a group, and with little memory. The 0 for 1e300, -1e300 and 1 was a step back from the release's 1, and
+[has been mended](allreduce_loses_small_terms.md). After that, 50 ranks that died at random moments of long sums each counted wholly or
+not at all, and one rank's lack of memory changed no value
+([`stories.float_sum_outlives_a_death`](../../tests/stories/float_sum_outlives_a_death.sh)).

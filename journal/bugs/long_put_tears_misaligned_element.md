@@ -49,3 +49,7 @@ an operation that straddles it matters, but one may come at any time.
 repairs carry like any other. One new verb copies the row from there under all stripes, and a get does the reverse. That needs room
 at the target, an owner for that room when a rank dies, and a lane that may take one long turn. Gets would become writes, and wait for
 a repair. Since a row that begins aligned can hold misaligned elements too, all long transfers would pay. It has not been built.
+
+**Attack.** An independent reader went through the second attempt, and built nothing. It was a real one, and was rightly dropped, since it
+left the paths between nodes torn. The cases against the cheaper ways hold. But the copy at the target is a fix that is left to try, so
+this is an open bug, and not an impossible one.

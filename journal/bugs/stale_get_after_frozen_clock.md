@@ -57,3 +57,15 @@ shard. The script then passed. Halcyon on 4 nodes of 2 ranks fell from 166, 207 
 60. It was dropped because every sealed get then waits for one particular node, and [the model](../../docs/model.md#order) promises
 that it waits for no lease when a holder is silent. A fix that keeps both must take the word of whichever answers first, the event
 log or any node without which there is no unsealing, and let one answer serve all gets that wait.
+
+**Verdict** of an independent reader. The attempt was real, and the argument holds: no get without a message can be right here. But the
+last sentence describes a fix that nobody has built. It would cost every sealed get a round trip, so this is a choice, and no proof.
+
+## The attack on the fix
+
+**Attack.** An independent test froze one of three machines with its clock, 20 times for 0.3 to 2.2 s. The gaps were from 0 to 2.5 s, so
+as to meet repairs and moves home. Ranks checked each get, access and wait against the fenced puts, and took a mutex. None saw old
+bytes. With `FERRY_TRUST_CLOCK=on` two did in 11 freezes, so the check can see them, and with `off` none in 8. Nor did any in 28 freezes
+amid 3,500 sealings. Gets kept going with the event log stopped, and after one of two nodes was killed. Sealed gets waited 150 ms for a
+silent holder, as before. It found [a wait that polled for too long](signal_ends_a_spinning_wait.md). The cost for a lone copy is steep:
+while one of two machines is silent, a rank that waits for each get makes about four a second.

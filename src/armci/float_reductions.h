@@ -13,16 +13,18 @@ namespace ferry::armci {
 template <class T>
 void add_floats(const ARMCI_Group& group, MutableBytes values) {
   OrderlessSum<T> sum(values.size());
-  const auto combine_into = [&](Bytes own, MutableBytes all, std::size_t size, MPI_Datatype type, MPI_Op reduction) {
-    std::ranges::copy(own, all.begin());
-    combine(group, all.data(), static_cast<int>(all.size() / size), type, reduction);
+  const auto by = [&group](std::size_t size, MPI_Datatype type, MPI_Op reduction) {
+    return [=, &group](Bytes own, MutableBytes all) {
+      std::ranges::copy(own, all.begin());
+      combine(group, all.data(), static_cast<int>(all.size() / size), type, reduction);
+      return true;
+    };
   };
+  const auto maximize = by(sizeof(std::int32_t), MPI_INT32_T, MPI_MAX);
+  const auto total = by(sizeof(std::int64_t), MPI_INT64_T, MPI_SUM);
   for (std::size_t at = 0; at < values.size(); at += sum.kMostBytes) {
     const MutableBytes terms = values.subspan(at, std::min(sum.kMostBytes, values.size() - at));
-    const Bytes scales = sum.scales_of(terms);
-    combine_into(scales, sum.greatest_scales(), sizeof(std::int32_t), MPI_INT32_T, MPI_MAX);
-    combine_into(sum.digits_of(terms), sum.total_digits(), sizeof(std::int64_t), MPI_INT64_T, MPI_SUM);
-    sum.store(terms);
+    if (const auto sums = sum.add(terms, maximize, total)) std::ranges::copy(*sums, terms.begin());
   }
 }
 

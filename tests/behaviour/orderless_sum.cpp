@@ -20,12 +20,16 @@ class Orderless : public testing::Test {
   static Bits sum_of(const std::vector<T>& terms, std::int64_t times = 1) {
     std::int32_t scale = 0;
     for (const T term : terms) scale = std::max(scale, Fixed::scale_of(std::bit_cast<Bits>(term)));
-    typename Fixed::Digits total{};
-    for (const T term : terms) {
-      const auto digits = Fixed::digits_of(std::bit_cast<Bits>(term), scale);
-      for (std::size_t i = 0; i < total.size(); ++i) total[i] += times * digits[i];
-    }
-    return Fixed::rounded(total, scale);
+    const auto total_of = [&](auto digits_of) {
+      decltype(digits_of(0)) total{};
+      for (const T term : terms) {
+        const auto digits = digits_of(std::bit_cast<Bits>(term));
+        for (std::size_t i = 0; i < total.size(); ++i) total[i] += times * digits[i];
+      }
+      return total;
+    };
+    const auto sum = Fixed::rounded(total_of([&](Bits term) { return Fixed::digits_of(term, scale); }), scale);
+    return sum ? *sum : Fixed::rounded(total_of(Fixed::all_digits_of));
   }
   static Bits bits(T sum) { return std::bit_cast<Bits>(std::isnan(sum) ? std::numeric_limits<T>::quiet_NaN() : sum); }
   std::uint64_t draw() { return random_(); }

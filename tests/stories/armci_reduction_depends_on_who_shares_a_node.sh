@@ -1,6 +1,6 @@
 #!/bin/bash
 # Under libarmci four ranks reduce doubles, among them zeros of both signs and NaNs. Each kind of reduction gives the same bits
-# however the ranks are spread over nodes.
+# however the ranks are spread over nodes. A sum keeps a small term beside large ones that cancel.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_folder
@@ -27,6 +27,9 @@ int main(int argc, char** argv) {
     for (int i = 0; i < count; ++i) hash = hash * 1000003 + all[i].bits + (all[i].bits >> 32);
     if (me == 0) printf("%s: %lx\n", names[kind], hash);
   }
+  double sum = (double[]){1e300, -1e300, 1, 0}[me];
+  armci_msg_dgop(&sum, 1, "+");
+  if (me == 0) printf("what is left: %g\n", sum);
   ARMCI_Finalize(), MPI_Finalize();
 }
 END
@@ -35,5 +38,6 @@ mpicc.mpich program.c "${flags[@]}" -o program || broken "the program does not c
 for each in 4 2 1; do
   FERRY_RANKS_PER_NODE=$each timeout -s KILL 120 mpirun.mpich -n 4 ./program >"results$each" 2>log </dev/null ||
     broken "the job failed"
+  grep -qx 'what is left: 1' "results$each" || fail "1e300 - 1e300 + 1 is not 1"
   diff results4 "results$each" || fail "the results with $each ranks on a node are not those with 4"
 done

@@ -85,16 +85,22 @@ template <class T>
 Status Vectors::add_floats(MutableBytes values) {
   OrderlessSum<T> sum(values.size());
   const Draft result(scratch_, values, values.size() > sum.kMostBytes);
-  std::uint32_t survivors = 0;
+  std::optional<std::uint32_t> survivors;
+  Status status = FERRY_OK;
+  const auto by = [&](ferry_type type, ferry_reduction reduction) {
+    return [&, type, reduction](Bytes own, MutableBytes all) {
+      status = combine(own, type, reduction, all);
+      if (!survivors) survivors = rounds_.survivors();
+      return status == FERRY_OK && survivors == rounds_.survivors();
+    };
+  };
   for (std::size_t at = 0; at < values.size();) {
+    if (at == 0) survivors.reset();
     const Bytes terms = values.subspan(at, std::min(sum.kMostBytes, values.size() - at));
-    const Bytes scales = sum.scales_of(terms);
-    if (const Status status = combine(scales, FERRY_INT32, FERRY_MAX, sum.greatest_scales())) return status;
-    if (at == 0) survivors = rounds_.survivors();
-    if (const Status status = combine(sum.digits_of(terms), FERRY_INT64, FERRY_SUM, sum.total_digits())) return status;
-    const bool is_of_same_ranks = rounds_.survivors() == survivors;
-    if (is_of_same_ranks) sum.store(result.bytes().subspan(at));
-    at = is_of_same_ranks ? at + terms.size() : 0;
+    const auto sums = sum.add(terms, by(FERRY_INT32, FERRY_MAX), by(FERRY_INT64, FERRY_SUM));
+    if (status != FERRY_OK) return status;
+    if (sums) std::ranges::copy(*sums, &result.bytes()[at]);
+    at = sums ? at + terms.size() : 0;
   }
   result.deliver();
   return FERRY_OK;
