@@ -12,3 +12,5 @@ With `MPI_THREAD_SERIALIZED` they do not, since another thread may be in MPI; su
 **Test.** [`stories.armci_polling_lets_mpi_progress`](../../tests/stories/armci_polling_lets_mpi_progress.sh).
 
 **Cost.** Each of those calls reads the clock. That was not measured.
+
+**Attack.** An independent test polled from four threads at once, with `MPI_THREAD_FUNNELED` and `MPI_THREAD_MULTIPLE`, and ran Global Arrays' tests and NWChem. Nothing failed.

@@ -10,3 +10,6 @@ Issuing never waits: when the table has doubled, requests that are complete are 
 **Test.** [`stories.armci_wait_holds_up_no_other_thread`](../../tests/stories/armci_wait_holds_up_no_other_thread.sh).
 
 **Cost.** One allocation for each transfer that leaves a request. That was not measured.
+
+**Attack.** In an independent test, four threads on each of four ranks put and got through copied handles and none, and completed each in one of six ways, with bursts
+of 6,000 requests. All 262,000 rounds read the right values. Global Arrays' own tests passed in 134 runs of 134.

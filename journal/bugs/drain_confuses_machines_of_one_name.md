@@ -9,3 +9,5 @@
 **Test.** [`stories.drain_tells_machines_of_one_name_apart`](../../tests/stories/drain_tells_machines_of_one_name_apart.sh).
 
 **Cost.** Where several launchers share one computer, each counts its free memory.
+
+**Attack.** An independent reading of the change and its story found no fault. No other scene was tried.

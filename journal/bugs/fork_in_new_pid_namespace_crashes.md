@@ -10,3 +10,5 @@ PID namespace, without the fork handlers. That child crashed when it forked. The
 **Test.** [`stories.fork_in_new_pid_namespace`](../../tests/stories/fork_in_new_pid_namespace.sh).
 
 **Cost.** One page for each rank.
+
+**Attack.** An independent reading of the change and its story found no fault. No other scene was tried.

@@ -9,3 +9,5 @@
 **Test.** [`stories.info_shows_defaults_in_force`](../../tests/stories/info_shows_defaults_in_force.sh).
 
 **Cost.** None.
+
+**Attack.** An independent test gave it four wrong settings. Each is refused as before, with nothing else printed.

@@ -15,3 +15,6 @@ the callers of its store. Every rank gets the error, with the limit that is need
 
 **Cost.** The count is for the worst case, so some jobs that ran are refused, such as 300 nodes of four lanes under a hard limit of 4,096.
 By the formula, 256 nodes of 16 ranks and four lanes need 3,897.
+
+**Attack.** An independent test ran MPI jobs under a hard limit of 1,024. Two nodes of eight ranks, and eight of four, run as before. 66 nodes of four lanes, which used to
+finish a put from all to all, are now told to raise it to 1,227.

@@ -9,3 +9,5 @@
 **Test.** [`stories.narrow_atomics_refuse_wide_values`](../../tests/stories/narrow_atomics_refuse_wide_values.sh).
 
 **Cost.** A program that passes a large `uint32_t` must cast it to `int32_t`.
+
+**Attack.** An independent reading looked for the same mistake in signals, Python and `libarmci`. The first two check the range, and the last passes an `int`.

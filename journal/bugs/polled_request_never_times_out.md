@@ -12,3 +12,8 @@ whole job may have been suspended. So a program that tests rarely learns of the 
 **Test.** [`stories.polled_request_times_out`](../../tests/stories/polled_request_times_out.sh).
 
 **Cost.** A test of an unfinished request reads the clock. In a pool and in `libarmci`, a test waits once it has timed out.
+
+**Attack.** An independent test polled 19,000 atomics through two suspensions of the whole job, a killed agent and a paused one. None timed out, and each counted once.
+A task's tests sat out a pause. The fix had brought two bugs: [a healthy node was called silent](seldom_tested_get_times_out.md), and
+[a global array raised `Timeout`](tested_reading_raises_timeout.md). It also has two costs, both as for `ferry_wait`: the timeout stops a Fortran program that gives no
+`stat`, and in a thread without a task it fails a watched pool.

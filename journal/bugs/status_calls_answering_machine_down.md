@@ -9,3 +9,5 @@
 **Test.** [`stories.status_asks_machine_of_missed_node`](../../tests/stories/status_asks_machine_of_missed_node.sh).
 
 **Cost.** While a machine is frozen or cut off and not yet expelled, each look takes the full 3 s.
+
+**Attack.** An independent reading of the change and its story found no fault. No other scene was tried.

@@ -9,6 +9,8 @@ from typing import Any
 import numpy as np
 
 from . import survival
+from .errors import Timeout
+from .patience import Patience
 from .values import NoValue
 
 WINDOW = 256  # Gets under way at a time.
@@ -28,6 +30,7 @@ class Reading(NoValue):
         self._selection, self._block = selection, np.empty(selection.block_shape, array.dtype)
         self._under_way, self._started = collections.deque(), 0
         self._rest = None  # The pieces after those that were started, unless an exception may have dropped some.
+        self._patience = None  # For the tests of the first get under way.
         self._start_more()
 
     def wait(self) -> Any:
@@ -39,8 +42,13 @@ class Reading(NoValue):
 
     def test(self) -> bool:
         """Whether wait() would return at once."""
-        while self._start_more() and self._under_way[0].test():
-            self._under_way.popleft()
+        self._patience = self._patience or Patience()
+        try:
+            while self._start_more() and self._under_way[0].test():
+                self._under_way.popleft()
+                self._patience = Patience()
+        except Timeout as timeout:
+            self._patience.bear(timeout)
         return not self._under_way
 
     def _start_more(self):

@@ -18,6 +18,8 @@ class Transport {
  public:
   // Does what can be done without waiting.
   virtual void progress() = 0;
+  // If so, the op moves only during the rank's calls. One that meets silence is passed to the agent.
+  virtual bool has(const Op& op) const = 0;
   // Returns false at once if the op is not here any more. Otherwise waits for at most `limit`, without the lock.
   virtual bool wait(Lock& lock, Op& op, Duration limit) = 0;
   // Returns whether the op was here. If so, nothing will touch it or its buffers again.

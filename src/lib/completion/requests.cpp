@@ -49,6 +49,8 @@ Status Requests::test(RequestId id, const Attachment& attachment) {
   if (request.unfinished_ops > 0) in_flight_.poll();
   if (request.unfinished_ops == 0) return conclude(id);
   const PendingOp& oldest = **std::ranges::find(in_flight_.ops(), id, &PendingOp::request);
+  // Until the agent has it, the time between two tests is the caller's own.
+  if (oldest.transport != nullptr && oldest.transport->has(*oldest.op)) return FERRY_OK;
   const Status status =
       request.polls.check(attachment, oldest.slot.shard, in_flight_.awaiting(oldest), request.unfinished_ops);
   return status == FERRY_ERR_TIMEOUT ? in_flight_.report_silence(oldest.slot.shard) : status;

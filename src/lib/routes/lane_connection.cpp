@@ -97,6 +97,8 @@ bool LaneConnection::send(std::span<iovec> parts) try {
   return false;
 }
 
+bool LaneConnection::has(const Op& op) const { return std::ranges::find(gets_, &op, &Get::op) != gets_.end(); }
+
 bool LaneConnection::cancel(Op& op) {
   const auto get = std::ranges::find(gets_, &op, &Get::op);
   if (get == gets_.end()) return false;
@@ -171,9 +173,8 @@ void LaneConnection::end_get(std::uint64_t tag, Bytes data) {
 // ---- Waiting ----
 
 bool LaneConnection::wait(Lock& lock, Op& op, Duration limit) {
-  const auto is_here = [&] { return std::ranges::find(gets_, &op, &Get::op) != gets_.end(); };
   if (watched_ && cancel(op)) pass_to_agent(op);
-  if (!is_here()) return false;
+  if (!has(op)) return false;
   const Instant began = Clock::now();
   sleep(lock, std::min(limit, silence_limit_));
   waited_ += Clock::now() - began;

@@ -37,6 +37,7 @@ class LaneConnection final : public Transport, Decoder::Sink {
   bool start(Op& op, std::uint32_t epoch, MutableBytes into);
 
   void progress() override;  // Takes what has arrived, and finishes ops or passes them to the agent.
+  bool has(const Op& op) const override;
   bool wait(Lock& lock, Op& op, Duration limit) override;
   bool cancel(Op& op) override;
 
