@@ -28,12 +28,14 @@ Fd listen_tcp(Endpoint) {
   return fd;
 }
 
-Endpoint local_endpoint(int fd) {
+static Endpoint endpoint_by(decltype(getsockname) ask, int fd) {
   AbstractName name;
   socklen_t size = sizeof name;
-  getsockname(fd, name.address(), &size);
-  return name.endpoint;
+  return ask(fd, name.address(), &size) == 0 ? name.endpoint : Endpoint{};
 }
+
+Endpoint local_endpoint(int fd) { return endpoint_by(getsockname, fd); }
+Endpoint peer_endpoint(int fd) { return endpoint_by(getpeername, fd); }
 
 Fd dial_tcp(Endpoint to) {
   Fd fd(socket(AF_UNIX, SOCK_STREAM | kSocketFlags, 0));
