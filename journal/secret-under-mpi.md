@@ -22,3 +22,7 @@ There is no cure without something that the machines share beforehand, and that 
 
 **Cost.** Four more exchanges at the start, with 64 bytes for each rank and 224 for each node. Each node's first rank loads OpenSSL, so that every rank hears if it is missing.
 MPI jobs now pay [what encryption costs](encryption.md#what-it-costs); that was not measured again under MPI.
+
+**Attack.** An independent test killed either agent, and then either rank, of a job on two machines, before each of six collectives of the exchange. After each of the 12
+deaths of an agent both ranks got an error within 2 s, and a second `ferry_init_with` on the same port succeeded. No agent outlived the 24 runs. A build without OpenSSL
+ran on one machine, and refused two until it had `FERRY_ENCRYPT=off`. Three inputs of NWChem gave the right energies on four machines, also through 4,561 resets.
