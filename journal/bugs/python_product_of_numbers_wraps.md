@@ -12,3 +12,5 @@ The random test had been given the same formula, so it could not notice.
 **Test.** `Bindings.PythonLending`, `Bindings.PythonEinsum`.
 
 **Cost.** None.
+
+**Attack.** An independent test compared 48 products of an array and a number with those of NumPy 1 and 2. All types and values agreed.

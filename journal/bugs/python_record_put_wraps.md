@@ -14,3 +14,5 @@ refused as integers or indices.
 **Test.** `stories.python_put_converts_or_refuses`.
 
 **Cost.** None, unless the types differ.
+
+**Attack.** An independent test put nested fields and fields with axes, with NumPy 1 and 2. Nothing wrapped, but [one good put was refused](python_record_put_refuses_fitting_values.md).

@@ -17,3 +17,6 @@ Keeping the pairs on which all ranks agree needs a reduction as long as the stat
 **Test.** `Bindings.PythonExchange`, `stories.python_newcomer_knows_groups_parts`.
 
 **Cost.** Ranks that differ in one pair lose those that they share too.
+
+**Attack.** An independent test saved and loaded 30 random nests of shared lists and arrays on three ranks, half of them drawn apart for each rank.
+No two objects became one, and where the ranks agreed, none became two.

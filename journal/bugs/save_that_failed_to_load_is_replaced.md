@@ -13,3 +13,5 @@ be read would refuse one that needs only some.
 **Test.** `stories.save_that_failed_to_load_is_replaced`, which fails on `9c759a98`.
 
 **Cost.** A program that does without a damaged part must open the save once more before it replaces it.
+
+**Attack.** An independent test found that [another read could stand for the one that had failed](other_read_vouches_for_failed_one.md).

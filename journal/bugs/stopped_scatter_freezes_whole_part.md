@@ -30,3 +30,10 @@ These are µs for a scatter of sums in a job of one node, by turns, at a load of
 | 8,000 | 509, 439, 471 | 798, 751, 657 |
 
 A gate that could announce a list of rows would win that back.
+
+**Attack.** An independent test compared 21,600 random scatters and vectors with a model: under open accesses, from sources that overlap their targets,
+through `ferry_pointer`, with each kind of sums, and packed. It ran phases, and 40 pools in jobs of one node whose ranks were killed at random moments.
+It scattered around a stopped rank's put, and while a paused node held all the ops and bounce buffers that it could. Nothing was wrong.
+
+It found one more cost. While the rank's own agent is paused, such a write gives `FERRY_ERR_TIMEOUT`, and later writes to that target `FERRY_ERR_UNREACHABLE`.
+At `9c759a98` all of them succeeded. The first counts once when the agent wakes, and libarmci waits for that.

@@ -16,6 +16,9 @@ with ferry.session():
     for values in (2**40, (0, [0, 0])), (0, (0, [0, -2**40])):
         np.testing.assert_raises(OverflowError, view.put, np.array([values], record("i8")))
     assert view.get()["inner"]["pair"].tolist() == [[-8, 9]]
+    pairs = ferry.alloc(3, [("pair", "i1", 2)])[ferry.rank()]
+    pairs.put(np.array([(1,), (2,), (3,)], [("one for both", "i8")]))
+    assert pairs.get()["pair"].tolist() == [[1, 1], [2, 2], [3, 3]]
 
     counts = ferry.alloc(3, int)
     counts[0][:0].put([])

@@ -136,11 +136,12 @@ def converted(values, dtype):
 
 
 def _has_wrapped(given, result):
-    """NumPy casts records field by field, in their order."""
+    """NumPy casts records field by field, in their order. A field may change its shape too."""
     if given.dtype == result.dtype:
         return False
     if given.dtype.names and result.dtype.names:
-        return any(_has_wrapped(given[old], result[new]) for old, new in zip(given.dtype.names, result.dtype.names))
+        fields = zip(given.dtype.names, result.dtype.names)
+        return any(_has_wrapped(given[old], given[old].astype(result[new].dtype, copy=False)) for old, new in fields)
     return result.dtype.kind in "iu" and not np.can_cast(given.dtype, result.dtype) and np.any(result != given)
 
 

@@ -262,7 +262,7 @@ ferry_status ferry_saved_read(const ferry_saved* saved, int index, int rank, siz
     const Status status = alone([&] {
       SavedPart(opened(saved), index, Rank(rank)).read(offset, {static_cast<std::byte*>(into), bytes});
     });
-    (status == FERRY_OK ? note_read : note_failed_read)(opened(saved), {index, rank, offset});
+    (status == FERRY_OK ? note_read : note_failed_read)(opened(saved), {index, rank, offset, bytes});
     return status;
   });
   return watched(__func__, outcome);

@@ -10,6 +10,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "lib/saves/folder.h"
 
@@ -54,12 +55,12 @@ struct Sight {
   Directory::Identity folder{};
 };
 
-// Where a read of a save begins. A restore has no rank.
+// What a read of a save asks for. A restore has no rank.
 struct SavedPlace {
   int segment = 0;
   std::optional<int> rank{};
-  std::uint64_t offset = 0;
-  bool operator==(const SavedPlace&) const = default;
+  std::uint64_t offset = 0, bytes = 0;
+  auto operator<=>(const SavedPlace&) const = default;
 };
 
 // A finished save. It does not hold its folder open: the checksums show whether a part is its own.
@@ -70,7 +71,7 @@ struct Saved {
   // These three are for missed_saves.h.
   Sight sight{};
   bool is_first_look = false;
-  mutable std::optional<SavedPlace> unread{};
+  mutable std::set<SavedPlace> unread{};
 
   // Format 1 has none for blocks. They are worked out, by rank, when a part is first read and checked as a whole.
   mutable std::map<Rank, std::vector<std::uint64_t>> block_checksums{};

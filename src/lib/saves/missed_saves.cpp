@@ -105,17 +105,25 @@ void note_found(const Saved& saved) {
 void note_failed_read(const Saved& saved, SavedPlace place) {
   with_notes([&] {
     Sight& sight = notes->sights[saved.path];
-    if (sight.identity != saved.sight.identity || notes->is_own(sight.identity)) return;
-    sight = {};
-    saved.unread = place;
+    if (sight.identity == saved.sight.identity && !notes->is_own(sight.identity)) {
+      sight = {};
+      saved.unread.clear();
+    } else if (saved.unread.empty()) {
+      return;
+    }
+    try {
+      saved.unread.insert(place);
+    } catch (const std::bad_alloc&) {
+      saved.unread.clear();
+    }
   });
 }
 
 void note_read(const Saved& saved, SavedPlace place) {
   with_notes([&] {
-    if (!saved.unread || (place != saved.unread && place != SavedPlace{saved.unread->segment})) return;
-    saved.unread.reset();
-    notes->sights[saved.path] = saved.sight;
+    const auto is_of_segment = [&](const SavedPlace& other) { return other.segment == place.segment; };
+    const std::size_t mended = place.rank ? saved.unread.erase(place) : std::erase_if(saved.unread, is_of_segment);
+    if (mended > 0 && saved.unread.empty()) notes->sights[saved.path] = saved.sight;
   });
 }
 

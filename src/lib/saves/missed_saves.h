@@ -23,7 +23,7 @@ std::uint64_t choose_identity(const Attachment& attachment);
 void note_look(Saved& saved);
 // After that, once the program has got the save, or has heard that there is none. It needs no heap.
 void note_found(const Saved& saved);
-// An open save counts as missed from a read that fails until that read succeeds. These need no heap either.
+// An open save counts as missed until each read that has failed succeeds. Without heap, it must be opened again.
 void note_failed_read(const Saved& saved, SavedPlace place);
 void note_read(const Saved& saved, SavedPlace place);
 // Once a save in which this rank took part is committed. It needs no heap after refuse_to_replace_missed_save.
