@@ -18,3 +18,5 @@ It replaces them when there is room again. Without any, the log waits, and a cra
 **Tests.** `stories.crash_after_full_folder_ends_job`, `store.FolderLog.GoesOnInReservedRoomThoughNoFileCanBeMade` and `ThatTakesNoFileAtAllIsWaitedFor`.
 
 **Cost.** 512 KiB in the folder, or a quarter of what is free. A disk that stays full stops failovers once the reserve is used up, which may be sooner where a file system never overwrites in place.
+
+**Attack.** An independent test kept the disk full until the reserve was used up, fenced a word, and cut the power of the keeper. The job waited, and read that word once there was room.

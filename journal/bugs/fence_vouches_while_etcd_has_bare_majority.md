@@ -18,3 +18,5 @@ makes only if its folder allows no hard links, is exposed for good.
 **Test.** `stories.fence_vouches_while_etcd_has_bare_majority`.
 
 **Cost.** A program may get that warning while all its memory has two copies. Without a failover, it comes only once the member has been missed for 4 s and the folder has been tried.
+
+**Attack.** An independent test cut one member off in one direction for 16 s, with the folder read-only. Fences warned, and gave `FERRY_OK` again when the cut healed.

@@ -17,3 +17,5 @@ Both need the launchers to agree that nobody has acted on a batch, and to take i
 **Tests.** `stories.late_write_forks_restored_log`, and `store.FolderLog.AWriteThatSpansAnAbsenceDoesNotCount`.
 
 **Cost.** Two writes to etcd for each batch, and one more key for each launcher.
+
+**Attack.** An independent test showed the launcher that nobody can ask on real machines: `open.unknown_launcher_forks_restored_log`.

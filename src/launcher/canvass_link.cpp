@@ -14,7 +14,7 @@ CanvassLink::CanvassLink(const Plan& plan, const inspect::Contact& own, const Se
       own_(own),
       secret_(secret),
       canvass_({plan.nodes_of_ranks(), plan.nodes, plan.machine, own.endpoint, lease_,
-                load<std::uint64_t>(random_nonce().data()) / 2, plan.rejoin}) {}
+                load<std::uint64_t>(random_nonce().data()) / 2, plan.rejoin, plan.survive}) {}
 
 void CanvassLink::listen(Listener listener) { listener_ = std::move(listener); }
 

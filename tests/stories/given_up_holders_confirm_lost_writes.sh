@@ -8,12 +8,7 @@ in_own_namespaces "$@"
 machines 3
 FERRY_KEEPERS=one FERRY_MIRROR_WIDTH=1 FERRY_EXPEL=8s start_job 3 1 --survive
 ip link set port0 nomaster
-for node in 1 2; do
-  for _ in {1..30}; do on_machine 0 ferry drain job "$node" --gone && break || sleep 1; done
-  says 10 0 "node $node has been expelled" || broken "the order was not taken"
-done
-order 0 get
-says 30 0 'the get gave FERRY_ERR_LOST' || fail "the word is not lost"
+give_up 1 2 || fail "the word is not lost"
 order 1 put 2
 says 5 1 'the fence gave' && fail "a fence has returned on a node that was given up"
 ip link set port0 master hub

@@ -11,6 +11,7 @@ export ETCDCTL_API=3 ETCDCTL_ENDPOINTS=$etcd_url no_proxy='*'
 start_etcd() {
   type etcd etcdctl >/dev/null || exit 77
   [[ -e secret ]] || (umask 077 && head -c 32 /dev/urandom >secret && ip address add 192.0.2.254/24 dev hub)
+  ip link set hub address 02:00:00:00:00:fe # Or it has that of some port, and loses it when that is cut.
   store=(--etcd "$etcd_url" --secret-file secret)
   etcd --data-dir "$1" --listen-client-urls "$etcd_url" --advertise-client-urls "$etcd_url" &>/dev/null &
   etcd=$!
@@ -56,4 +57,15 @@ ends_well() {
   local m
   for m; do order "$m" end; done
   for m; do says 60 "$m" 'has ended with FERRY_(OK|ERR_RANKS_FAILED)' && says 60 "$m" 'exits with' || return; done
+}
+
+# give_up NODE...: from machine 0, as soon as the job allows. The word is then lost there.
+give_up() {
+  local node
+  for node; do
+    for _ in {1..30}; do on_machine 0 ferry drain job "$node" --gone && break || sleep 1; done
+    says 10 0 "node $node has been expelled" || broken "the order was not taken"
+  done
+  order 0 get
+  says 30 0 'the get gave FERRY_ERR_LOST'
 }

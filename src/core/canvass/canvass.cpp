@@ -215,7 +215,7 @@ bool Canvass::has_majority(const Inquiry& inquiry, const std::vector<std::uint32
 bool Canvass::has_enough_answers(const Inquiry& own, const std::vector<std::uint32_t>& members) const {
   if (is_removed_ && was_long_absent()) return answers_to(own, members) == members.size();
   const bool has_copies = is_asked() && view_.started() && !has_log_ended();  // That could have become old.
-  if (has_lost_ || (has_copies && was_long_absent())) return has_majority(own, members);
+  if (has_lost_ || (has_copies && terms_.survives && was_long_absent())) return has_majority(own, members);
   return !has_copies || absence_ < view_.rules().lease || 2 * answers_to(own, members) >= members.size();
 }
 

@@ -13,9 +13,8 @@
 //    the store confirms nothing to it, it introduces itself in each round to all who may lack its arrival, until they
 //    nod. Whoever asks also listens for a quarter of a lease, however soon the answers come.
 // 5. An empty store proves no end. It is a loss like any other, but after a long absence all machines must answer,
-// since
-//    any one could have finished the job. The run has ended if its log says so, or if it could have, and half of the
-//    launchers have exited while none is merely silent.
+//    since any one could have finished the job. The run has ended if its log says so, or if it could have, and half of
+//    the launchers have exited while none is merely silent.
 //
 // In a large job a launcher has a few others ask for it, so that an absence of all costs only a few notes for each.
 #pragma once
@@ -52,6 +51,7 @@ class Canvass {
     Duration lease{};
     std::uint64_t first_round = 0;  // Far from that of any earlier launcher.
     bool rejoins = false;
+    bool survives = true;  // Whether the job goes on after an expulsion.
   };
   struct Effects {
     std::vector<Note> notes;

@@ -141,7 +141,8 @@ void Conductor::poll(Instant now) {
     collectives_.add_partners(partners);
     expulsions_.add_watched(others, now);
     store_monitor_.add_watched(others, now);
-    if (now - confirmed_at_ > view_.rules().expel / 2) store_monitor_.add_far_nodes(others);
+    if (const Instant since = now - view_.rules().expel / 2; confirmed_at_ < since)
+      store_monitor_.add_long_unheard(others, since);
     liveness_.set_partners(partners, now, others);
     Duration round_trip{};
     for (NodeId node : liveness_.watched()) round_trip = std::max(round_trip, outbox_.packets(node).least_round_trip);

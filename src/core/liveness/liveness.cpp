@@ -197,10 +197,15 @@ std::vector<NodeId> Liveness::partners() const {
   return nodes;
 }
 
+Instant Liveness::answered_at(NodeId node) const {
+  const auto found = peers_.find(node);
+  return found != peers_.end() ? found->second.answered : Instant{};
+}
+
 Instant Liveness::all_answered_at() const {
   Instant oldest = kNever;
-  for (const auto& [node, peer] : peers_)
-    if (peer.watched) oldest = std::min(oldest, peer.has_connected ? peer.answered : peer.connected_at);
+  for (NodeId node{0}; raw(node) < view_.layout().nodes() && oldest != Instant{}; node = NodeId{raw(node) + 1})
+    if (node != self_ && view_.is_live(node)) oldest = std::min(oldest, answered_at(node));
   return oldest;
 }
 

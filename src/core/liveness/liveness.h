@@ -56,7 +56,8 @@ class Liveness : ConductorPart {
   bool is_steady(NodeId node, Instant now) const;     // It has answered for a while, and follows the log.
   bool lacks_store(NodeId node) const;                // It is watched, and its last answer said so.
   bool is_connected(NodeId node, Instant now) const;  // It has answered over the connection just now.
-  Instant all_answered_at() const;  // Each watched node has answered a ping of that time or later. kNever for none.
+  Instant answered_at(NodeId node) const;             // The time in the newest ping that it has answered.
+  Instant all_answered_at() const;                    // The oldest of those, of all other live nodes, or kNever.
   std::vector<NodeId> watched() const;
   std::vector<NodeId> partners() const;  // Those of the watched that are, or were when they fell silent.
   Witnesses witnesses() const { return {view_, self_, partners()}; }
