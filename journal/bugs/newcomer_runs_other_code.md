@@ -19,3 +19,7 @@ Files that the command does not name, code that is loaded by a computed name, an
 **Test.** `stories.first_machines_run_one_program` and `stories.newcomer_runs_the_jobs_code`.
 
 **Cost.** A run of `ldd` and a read of those files, at the start and for each batch of newcomers. If somebody reads a named output on that machine just as a newcomer starts, and it was there before the job, the newcomer is refused for nothing.
+
+**Attack.** An independent test found four ways in which this fix refused a sound newcomer, and an input that it missed. Wrappers, a second newcomer and that input are [mended](output_keeps_newcomer_out.md).
+Another reader of the output, such as `tail -f`, and a module that the job writes itself are not: `tests/open/reader_of_output_keeps_newcomer_out.sh` and `generated_module_keeps_newcomer_out.sh`.
+Leaving out modules that were missing at the start would let one in that shadows another.

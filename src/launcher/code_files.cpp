@@ -102,12 +102,17 @@ void add_modules(std::set<std::string> names, const std::vector<fs::path>& folde
 
 }  // namespace
 
-// Some file systems call every file executable, even the program's output.
+// Some file systems call every file executable, even the program's output. A file of data is opened only once, since
+// a newcomer that is just starting would take that for its own reading (input_watch.h).
 fs::path code_named_by(const std::string& word) {
+  thread_local std::set<fs::path> data;
   const std::string program = find_program(word);
   const fs::path path = program.empty() ? word : program;
-  const bool is_script = is_file(path) && (path.extension() == ".py" || path.extension() == ".sh");
-  return is_script || begins_with(path, "\177ELF") || begins_with(path, "#!") ? path : fs::path();
+  if (!is_file(path) || data.contains(path)) return {};
+  const bool is_script = path.extension() == ".py" || path.extension() == ".sh";
+  const bool is_code = is_script || begins_with(path, "\177ELF") || begins_with(path, "#!");
+  if (!is_code) data.insert(path);
+  return is_code ? path : fs::path();
 }
 
 CodeFiles code_files_of(const std::vector<std::string>& command) {

@@ -51,11 +51,13 @@ std::string fingerprint_of(const std::vector<std::string>& command) {
                      digest_of_files(files.installed, kMostOfInstalled));
 }
 
+// A file may have the name of a program in PATH, such as `test`.
 std::set<std::string> data_named_by(const std::vector<std::string>& command) {
   std::set<std::string> paths;
   for (const std::string& word : command)
     for (const std::string& path : {word, word.substr(word.find('=') + 1)})
-      if (std::error_code ignored; fs::is_regular_file(path, ignored) && code_named_by(word).empty())
+      if (std::error_code ignored;
+          fs::is_regular_file(path, ignored) && !fs::equivalent(path, code_named_by(word), ignored))
         paths.insert(path);
   return paths;
 }

@@ -19,20 +19,22 @@ class InputWatch {
       if (!changed_.contains(path) && is_other_version(known, fingerprint_of_data(path))) changed_.insert(path);
     if (changed_.empty()) return;
     watch_ = Fd(inotify_init1(IN_CLOEXEC));
-    for (const std::string& path : changed_)
-      if (inotify_add_watch(watch_.get(), path.c_str(), IN_ACCESS | IN_CLOSE_NOWRITE | IN_ONESHOT) < 0 &&
-          errno != ENOENT)
-        watch_ = {};
+    watched_.clear();
+    std::set<int> marks;  // Two names of one file get the same.
+    for (const std::string& path : changed_) {
+      const int mark = inotify_add_watch(watch_.get(), path.c_str(), IN_ACCESS | IN_CLOSE_NOWRITE | IN_ONESHOT);
+      if (mark < 0 ? errno != ENOENT : marks.insert(mark).second) watched_.insert(path);
+    }
   }
 
   void hand_to(Command& rank) const {
-    if (changed_.empty()) return;
-    rank.additions.push_back(fmt::format("FERRY_CHANGED_FILES={}", fmt::join(changed_, " or ")));
+    if (watched_.empty()) return;
+    rank.additions.push_back(fmt::format("FERRY_CHANGED_FILES={}", fmt::join(watched_, kBetweenChangedFiles)));
     if (watch_) rank.descriptors.emplace_back(watch_.get(), kChangedFilesWatch);
   }
 
  private:
-  std::set<std::string> changed_;
+  std::set<std::string> changed_, watched_;
   Fd watch_;
 };
 

@@ -3,21 +3,35 @@
 // entry point whether any has been read since that rank was started.
 #pragma once
 
-#include <poll.h>
-
 #include <filesystem>
+#include <ranges>
 #include <string>
+
+#include "base/sys/files.h"
 
 namespace ferry {
 
 inline constexpr int kChangedFilesWatch = 7;  // A rank's descriptor, if it has FERRY_CHANGED_FILES.
+inline constexpr std::string_view kBetweenChangedFiles = " or ";
 
-// Ranks share the watch, so none takes anything from it. A wrapper may have closed it.
-inline bool may_have_read_changed_files() {
-  std::error_code ignored;
-  const auto kind = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(kChangedFilesWatch), ignored);
-  pollfd watch{.fd = kChangedFilesWatch, .events = POLLIN};
-  return kind != "anon_inode:inotify" || poll(&watch, 1, 0) != 0;
+// Ranks share the watch, so none takes anything from it. It drops each file once that has been read, and the kernel
+// lists the rest. A wrapper may have kept the descriptor to itself.
+inline bool may_have_read_any_of(const std::string& changed_files) {
+  const auto parts = [](const std::string& text, std::string_view separator) {
+    return std::ranges::distance(std::views::split(text, separator));
+  };
+  const std::string descriptor = std::to_string(kChangedFilesWatch), label = "\nPPid:\t";
+  const std::string setting = "FERRY_CHANGED_FILES=" + changed_files + '\0';
+  for (std::filesystem::path process = "/proc/self";;) {
+    if (std::error_code ignored; read_symlink(process / "fd" / descriptor, ignored) == "anon_inode:inotify")
+      return parts(contents_of(process / "fdinfo" / descriptor).value_or(""), "\ninotify wd:") - 1 !=
+             parts(changed_files, kBetweenChangedFiles);
+    const std::string status = contents_of(process / "status").value_or("");
+    const std::size_t parent = status.find(label);
+    if (parent == std::string::npos) return true;
+    process.replace_filename(std::to_string(std::stoi(status.substr(parent + label.size()))));
+    if (contents_of(process / "environ").value_or("").find(setting) == std::string::npos) return true;
+  }
 }
 
 }  // namespace ferry

@@ -27,7 +27,7 @@ void expose_adopted(Client& client) {
 // What the process reads after its first entry point may be the job's own output.
 Status refusal_for_inputs(const Client& client) {
   const std::string& files = client.attachment.settings().changed_files;
-  static const bool has_read_any = !files.empty() && may_have_read_changed_files();
+  static const bool has_read_any = !files.empty() && may_have_read_any_of(files);
   if (!has_read_any) return FERRY_OK;
   return explain(FERRY_ERR_STATE, "the job began with another version of " + files + ", which has been read here");
 }
