@@ -69,3 +69,29 @@ So the first row has been 3 to 6% lower in each of the last four comparisons. Th
 
 Not measured: ranks on a full machine, real networks, exact sums in a phase without `FERRY_PHASE_EXACT`,
 and a get of a rank's own latest write, which now waits for the mirror.
+
+## The fixes after `9c759a98`
+
+This compares `9c759a98` with `bf6b7e78`, by turns on a quiet machine of 32 cores. Halcyon ran with `--mib-per-rank 16 --seconds 3`, and every run verified.
+The four machines are addresses on loopback, so they encrypt, and do not trust their clocks. All three runs are shown.
+
+| | Before | After |
+|---|--:|--:|
+| Thousands of operations a second, 4 nodes of 8 ranks | 477, 515, 506 | 508, 518, 494 |
+| 16 nodes of 16 ranks | 274, 304, 299 | 291, 290, 295 |
+| 4 machines of 8 ranks | 283, 286, 274 | 284, 270, 280 |
+| A fence with nothing to complete, ns | 17, 17, 18 | 49, 48, 49 |
+
+Halcyon stayed within its spread, and so did the other rows of `ferry bench latency`. Halcyon reads sealed memory, and so does not pay the larger prices.
+Those were timed on a busy machine, and each page has its method:
+
+| | Before | After |
+|---|--:|--:|
+| [A get of 8 unsealed bytes on the rank's own node](bugs/stale_get_after_frozen_clock.md), with the mirror on another machine, µs | 0.08 | 31 |
+| The same from another node | 19 | 48 |
+| [A scatter of 8 elements on the rank's own node](bugs/stopped_scatter_freezes_whole_part.md), without a mirror, µs | 0.9 | 14 to 50 |
+| [A sum of one double](bugs/allreduce_depends_on_who_shares_a_node.md), µs | 35 | 92 |
+| A sum of a million doubles, ms | 13 | 55 |
+| [A Python write block](bugs/python_store_into_spent_copy.md) of 8 MiB, ms | 13 to 19 | 19 to 22 |
+
+Jobs under MPI now pay for [encryption](encryption.md#what-it-costs) between machines. That was not timed again.

@@ -58,6 +58,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An allocation was refused after a pause](alloc_refused_after_pause.md)
 - [A floating-point allreduce depended on which ranks shared a node](allreduce_depends_on_who_shares_a_node.md)
 - [An allreduce flooded a slow link](allreduce_floods_slow_link.md)
+- [A floating-point sum lost small terms beside large ones that cancel](allreduce_loses_small_terms.md)
 - [An atomic that was done timed out, with nothing to resume](applied_atomic_times_out.md)
 - [Creating mutexes hung beside an MPI transfer](armci_create_mutexes_stops_mpi.md)
 - [libarmci's group calls did not fence](armci_group_create_does_not_fence.md)
@@ -94,6 +95,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [On a full machine, one paused mirror held up transfers to healthy nodes](cramped_buffers_block_healthy_nodes.md)
 - [A large pool that was cramped refused its first op](cramped_large_pool_refuses_first_op.md)
 - [One crash ended a job whose folder had been full](crash_after_full_folder_ends_job.md)
+- [A crash during an outage of etcd left a job without `--survive` waiting for ever](crash_in_outage_hangs_plain_job.md)
 - [The crash of the machine that kept the log ended the job (K3)](crash_of_machine_with_log.md)
 - [Machines that crashed in turn ended the job with its log](crashes_in_turn_cost_etcd.md)
 - [The least bounce buffers of many ranks overfilled a small machine](crowded_machine_overfills.md)
@@ -187,6 +189,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A get waited behind a write to other bytes that was under way at a pause](get_waits_behind_unconfirmed_write.md)
 - [Gets waited behind another rank's held write](gets_wait_behind_held_write.md)
 - [Holders that had been given up confirmed writes](given_up_holders_confirm_lost_writes.md)
+- [Holders that had been given up still confirmed writes, in a larger job or after a pause](given_up_holders_hear_only_each_other.md)
 - [A global array refused a `ctypes.c_double` as its quantum](global_array_refuses_a_c_double_quantum.md)
 - [`ferry drain --gone` expelled a node that answered](gone_said_of_a_living_node.md)
 - [The examples `gram.py` and `gram.f90` stopped at a fault](gram_examples_stop_at_a_fault.md)
@@ -351,8 +354,10 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An open access had its whole part fetched again](open_access_refetches_whole_part.md)
 - [An open save could not be read after chdir](open_save_after_chdir.md)
 - [Other fences overlooked a lost write](other_fences_overlook_lost_write.md)
+- [One read that succeeded vouched for another that had failed](other_read_vouches_for_failed_one.md)
 - [`Outlives` misjudged the job's log, both ways](outlives_misjudges_the_log.md)
 - [The launcher killed a filter of the output, and exited with 0](output_filter_is_killed.md)
+- [A job's own output keeps a newcomer out](output_keeps_newcomer_out.md)
 - [A replaced save that a crash had left barred all later ones](outranked_save_bars_later_saves.md)
 - [A job could not replace its own damaged save](own_damaged_save_bars_all_later_saves.md)
 - [A rank read its own write, and a failover then reordered it (K17)](own_write_seen_then_reordered.md)
@@ -434,6 +439,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A pickled array held no data, and named another in the next job](python_pickled_array.md)
 - [A contraction of two numbers wrapped](python_product_of_numbers_wraps.md)
 - [A Python block gave old values after a write that was ordered outside ferry](python_read_block_misses_write_behind_message.md)
+- [A put of records was refused though its values fitted](python_record_put_refuses_fitting_values.md)
 - [A put of records wrapped an integer](python_record_put_wraps.md)
 - [A write to a global array was called refused when it was half done](python_refused_accumulate_is_half_done.md)
 - [A global array stored a scalar that NumPy refuses](python_scalar_is_cast_blindly.md)
@@ -522,6 +528,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [With `--meet-in`, a second task of `srun` on a machine was not refused](second_task_of_srun_is_not_refused.md)
 - [A second thread waited for two timeouts](second_thread_waits_two_timeouts.md)
 - [A handle of an earlier job named a segment of the next](segment_ids_reused_in_next_job.md)
+- [ferry_test called a healthy node silent](seldom_tested_get_times_out.md)
 - [A machine that was cut off for two seconds forked an etcd with an old disk](short_cut_forks_restored_etcd.md)
 - [A short cut at the job's end had a rank killed](short_cut_misses_end_of_job.md)
 - [A machine that was cut off during a move of the log never found it again](short_cut_misses_move_of_log.md)
@@ -531,6 +538,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A job that began short saved half-done work](short_start_saves_half_done_work.md)
 - [A job that began without some ranks never said so](short_start_skips_work.md)
 - [A pause ended the README's loop if the timeout was short](short_timeout_ends_pool_loop.md)
+- [A wait for a signal polled on after the signal had come](signal_ends_a_spinning_wait.md)
 - [A new child's signal handler wrote to its parent's buffer](signal_in_new_child_writes_to_rank.md)
 - [The first SIGTERM counted as a second one if a SIGHUP had come before](sigterm_after_hang_up_counts_twice.md)
 - [A silent node kept the room of bounce buffers from repairs](silent_node_keeps_room_from_repairs.md)
@@ -590,6 +598,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A task's vector took three to four times the memory of its list](task_vector_is_copied_twice.md)
 - [Tasks that passed over a refused unlock could wait for each other](task_waits_for_mutex_that_rerun_keeps.md)
 - [A task's accumulates had no timeout](task_waits_without_timeout.md)
+- [Testing a read of a global array raised Timeout](tested_reading_raises_timeout.md)
 - [A test's cut let one connection through](tests_cut_leaks_a_connection.md)
 - [The launcher asked for fewer threads than a job has](threads_were_undercounted.md)
 - [After a reset, a get could wait behind another rank's held writes again](throttle_stays_shut_behind_held_writes.md)

@@ -39,7 +39,8 @@ in_own_namespaces() {
 # `ip link set port0 master hub` brings it back.
 machines() {
   local i
-  ip link add hub type bridge && ip link set hub up || broken "there is no bridge"
+  # A bridge without an address of its own has that of some port, and loses it when that port is cut.
+  ip link add hub address 02:00:00:00:00:fe type bridge && ip link set hub up || broken "there is no bridge"
   for ((i = 0; i < $1; ++i)); do
     ip netns add "m$i" && ip link add "port$i" type veth peer name eth0 netns "m$i" &&
       ip link set "port$i" master hub up && ip -n "m$i" address add "192.0.2.$((i + 1))/24" dev eth0 &&

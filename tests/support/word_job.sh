@@ -11,7 +11,6 @@ export ETCDCTL_API=3 ETCDCTL_ENDPOINTS=$etcd_url no_proxy='*'
 start_etcd() {
   type etcd etcdctl >/dev/null || exit 77
   [[ -e secret ]] || (umask 077 && head -c 32 /dev/urandom >secret && ip address add 192.0.2.254/24 dev hub)
-  ip link set hub address 02:00:00:00:00:fe # Or it has that of some port, and loses it when that is cut.
   store=(--etcd "$etcd_url" --secret-file secret)
   etcd --data-dir "$1" --listen-client-urls "$etcd_url" --advertise-client-urls "$etcd_url" &>/dev/null &
   etcd=$!
