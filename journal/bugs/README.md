@@ -355,6 +355,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An open save could not be read after chdir](open_save_after_chdir.md)
 - [Other fences overlooked a lost write](other_fences_overlook_lost_write.md)
 - [One read that succeeded vouched for another that had failed](other_read_vouches_for_failed_one.md)
+- [Asking all nodes in an outage ended a job, and missed the far ones](outage_makes_harmless_cut_end_job.md)
 - [`Outlives` misjudged the job's log, both ways](outlives_misjudges_the_log.md)
 - [The launcher killed a filter of the output, and exited with 0](output_filter_is_killed.md)
 - [A job's own output keeps a newcomer out](output_keeps_newcomer_out.md)

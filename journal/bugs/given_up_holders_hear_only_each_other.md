@@ -16,4 +16,4 @@ And a node that was newly watched counted as if it had just answered. After a pa
 
 **Tests.** `stories.given_up_holders_in_large_job_confirm` and `stories.given_up_holders_wake_and_confirm`.
 
-**Cost.** In a long outage each node calls every other, twice in `FERRY_EXPEL`. With the default settings a round is in time for about 1,500 nodes, by calculation; beyond that fences would wait for its end. One silent node now stops the fences of all nodes that have long lacked the store, and not only of those that watch it.
+**Cost.** In a long outage each node calls every other, twice in `FERRY_EXPEL`. The first way of asking [brought two bugs](outage_makes_harmless_cut_end_job.md). One silent node now stops the fences of all nodes that have long lacked the store, and not only of those that watch it.

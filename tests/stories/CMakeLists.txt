@@ -4,3 +4,4 @@ if(FERRY_SANITIZE)
 endif()
 
 add_script_tests(stories)
+set_tests_properties(stories.outage_stops_fences_of_large_job PROPERTIES PROCESSORS 8)

@@ -141,9 +141,8 @@ void Conductor::poll(Instant now) {
     collectives_.add_partners(partners);
     expulsions_.add_watched(others, now);
     store_monitor_.add_watched(others, now);
-    if (const Instant since = now - view_.rules().expel / 2; confirmed_at_ < since)
-      store_monitor_.add_long_unheard(others, since);
     liveness_.set_partners(partners, now, others);
+    if (const Instant since = now - view_.rules().expel / 2; confirmed_at_ < since) liveness_.ask_unheard(since, now);
     Duration round_trip{};
     for (NodeId node : liveness_.watched()) round_trip = std::max(round_trip, outbox_.packets(node).least_round_trip);
     memory_.header().pace.round_trip = round_trip;

@@ -79,6 +79,20 @@ void Liveness::poll(Instant now, std::uint64_t lanes_version) {
   }
 }
 
+// Every node has a turn in each eighth of FERRY_EXPEL, and so several before its last answer is too old.
+void Liveness::ask_unheard(Instant since, Instant now) {
+  const std::uint32_t nodes = view_.layout().nodes();
+  const std::int64_t ticks = std::max<std::int64_t>(1, 2 * view_.rules().expel / lease());
+  for (std::int64_t turns = 8 + nodes / ticks; turns > 0; --turns) {
+    asked_last_ = NodeId{(raw(asked_last_) + 1) % nodes};
+    if (asked_last_ == self_ || !view_.is_live(asked_last_)) continue;
+    Peer& known = peer(asked_last_);
+    if (known.watched || known.answered >= since || now < known.ping_at) continue;
+    known.ping_at = now + lease() / 4;
+    ping(asked_last_, now, false);
+  }
+}
+
 // A node's partners are spread over the machines, so it may watch no other on that one.
 void Liveness::ask_for_voucher(NodeId node, Instant now) {
   if (!view_.are_apart(node, self_)) return;

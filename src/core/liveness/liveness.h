@@ -39,6 +39,9 @@ class Liveness : ConductorPart {
   void set_events_known(std::uint32_t count, bool is_flooded) { events_known_ = count, is_flooded_ = is_flooded; }
   // `lanes_version` is the newest view that every lane has acted on.
   void poll(Instant now, std::uint64_t lanes_version);
+  // At each tick of a node that has long lacked the store: any one that it does not hear may have that, and give it up.
+  // Those who are asked are not watched, so their silence counts against nobody.
+  void ask_unheard(Instant since, Instant now);
   void on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool follows_log, bool store_is_up);
   void on_pong(NodeId from, const wire::Pong& pong);
 
@@ -92,6 +95,7 @@ class Liveness : ConductorPart {
   Strain strain_{*this};
   std::uint32_t examining_ = 0, events_known_ = 0;
   std::uint64_t pings_ = 0;
+  NodeId asked_last_ = self_;  // Each node begins elsewhere, so none is asked by all at once.
   bool is_flooded_ = false;
   wire::LinkSigns link_signs_;
   wire::LinkLoad link_load_;

@@ -18,15 +18,4 @@ bool StoreMonitor::on_pong(NodeId from, bool lacks_store, bool store_is_up, Inst
   return lost == 1 || 2 * lost <= witnesses.size();
 }
 
-// One that answers makes room for the next. Each node begins elsewhere, so none is asked by all at once.
-void StoreMonitor::add_long_unheard(std::set<NodeId>& others, Instant since) const {
-  constexpr int kAtOnce = 8;
-  const std::uint32_t nodes = view_.layout().nodes();
-  int wanted = kAtOnce;
-  for (std::uint32_t step = 1; step < nodes && wanted > 0; ++step) {
-    const NodeId node{(raw(self_) + step) % nodes};
-    if (view_.is_live(node) && liveness_.answered_at(node) < since) others.insert(node), --wanted;
-  }
-}
-
 }  // namespace ferry

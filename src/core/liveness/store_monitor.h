@@ -20,8 +20,6 @@ class StoreMonitor : ConductorPart {
     for (const auto& [node, stray] : strays_)
       if (!liveness_.strain().vouches_for(node, 2 * lease(), now)) others.insert(node);
   }
-  // For a node that has long lacked the store. Any one node that it does not hear may have that, and give it up.
-  void add_long_unheard(std::set<NodeId>& others, Instant since) const;
 
  private:
   struct Stray {
