@@ -922,3 +922,21 @@ Leaving out the calls of groups mended that for them, but then no write was judg
   `FERRY_ERR_RANKS_FAILED` and 350 gave `FERRY_OK`. A group's survivors always agreed. The header says "since the previous"
   collective, and not whose.
 - They do not say whether a collective that is refused reports failed ranks.
+
+## At `ee315013`
+
+Somebody who had written none of the code ran two checks side by side, at a load of 30 to 78. Neither found a wrong value, or memory that should not have been lost.
+
+| Run | Seeds | Jobs | Faults | Alarms |
+|---|---|--:|--:|--:|
+| A load and a checker written apart from this check | | 42 | 567 | 0 |
+| `arrivals` | 91001 to 91012, 91101 to 91104 | 24 | 288 | 0 |
+| `long`, half of them with `--watched-pools` | 90001 to 90006, 90101 to 90104, and those plus 2,000 | 20 | 265 | 0 |
+| Outages of the store | 93001, 93002, 93101, 93102, 94009, 94020, 94031, 94032 | 8 | 112 | 1 |
+| `long --large-machines` | 95001, 95002 | 2 | 23 | 1 |
+
+- **`long --large-machines --seed 95002 --faults 8 --per-job 8`.** Two of three machines lose power, the second while the last is paused for 5 s. That one then waits
+  for `ferry drain --gone`, where `9c759a98` goes on. It is the price of [not going on alone after an absence](bugs/restored_etcd_revives_expelled_machine.md), and a known issue.
+  A store that could prove that it has not been restored would spare it.
+- **`known --seed 94001 --only 94032`.** A cut of 0.9 s is followed by a restore of the folder, and a shard is unserved for 5.2 s after that. Aimed runs showed it
+  in 2 of 18 restores, and in 1 of 18 at `9c759a98`. So regular a delay suggests a timer, which was not found.
