@@ -4,7 +4,6 @@
 #pragma once
 
 #include <filesystem>
-#include <ranges>
 #include <string>
 
 #include "base/sys/files.h"
@@ -18,7 +17,9 @@ inline constexpr std::string_view kBetweenChangedFiles = " or ";
 // lists the rest. A wrapper may have kept the descriptor to itself.
 inline bool may_have_read_any_of(const std::string& changed_files) {
   const auto parts = [](const std::string& text, std::string_view separator) {
-    return std::ranges::distance(std::views::split(text, separator));
+    std::ptrdiff_t count = text.empty() ? 0 : 1;
+    for (std::size_t at = 0; (at = text.find(separator, at)) != std::string::npos; at += separator.size()) ++count;
+    return count;
   };
   const std::string descriptor = std::to_string(kChangedFilesWatch), label = "\nPPid:\t";
   const std::string setting = "FERRY_CHANGED_FILES=" + changed_files + '\0';
