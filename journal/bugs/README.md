@@ -145,6 +145,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Under mpirun, an agent ended in a long cut if its ranks and the filter of their errors had](filter_ends_agent_in_cut.md)
 - [Survivors got different statuses from `ferry_finalize`](finalize_differs_on_inexact_sum.md)
 - [ferry_finalize dropped an unfinished get from another node](finalize_drops_far_get.md)
+- [A job's first fence could wait for a sixteenth of a lease](first_fence_waits_for_a_tick.md)
 - [A flag that had been cleared was raised again](flag_raised_twice.md)
 - [A link that was up only for moments counted as cut throughout](flapping_link_counts_as_one_cut.md)
 - [A machine whose link flapped expelled healthy nodes](flapping_machine_expels_others.md)

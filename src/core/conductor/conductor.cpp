@@ -149,9 +149,9 @@ void Conductor::poll(Instant now) {
   }
   liveness_.set_events_known(gossip_.known(), between_views(view_) > Duration{} && now - events_at_ < lease / 4);
   liveness_.poll(now, lanes_at);
+  renew_right_to_confirm();  // Not only at a tick, which may be further off than a fence can wait.
   if (tick) {
     hearing_.poll(now, store_is_up(now), std::max(answered_at_, events_at_));
-    renew_right_to_confirm();
     failover_.poll(now);
     expulsions_.poll(now, elapsed, store_is_up(now), store_lag());
     room_offers_.poll(now);
