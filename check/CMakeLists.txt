@@ -6,7 +6,7 @@ add_executable(ferry-check-client client/atomics.cpp client/blocks.cpp client/ch
 target_include_directories(ferry-check-client PRIVATE ${PROJECT_SOURCE_DIR}/src)  # For lib/api/for_python.h alone.
 target_link_libraries(ferry-check-client PRIVATE ferry CLI11::CLI11 nlohmann_json::nlohmann_json Threads::Threads)
 add_executable(ferry-check-arrivals arrivals/client/cells.cpp arrivals/client/main.cpp arrivals/client/tasks.cpp
-                                    client/record.cpp)
+                                    arrivals/client/mail.cpp client/record.cpp)
 target_link_libraries(ferry-check-arrivals PRIVATE ferry CLI11::CLI11 nlohmann_json::nlohmann_json Threads::Threads)
 
 # All that the check runs.

@@ -126,12 +126,16 @@ def kill_rank_during_arrival(fleet: Fleet) -> None:
     _kill(fleet, rank)
 
 
+def _paths_of(fleet: Fleet, place: int) -> list[tuple[End, End]]:
+    ends: list[End] = ["store", *(other for other in fleet.places if other != place)]
+    return [*product([place], ends), *product(ends, [place])]
+
+
 def replace_living(fleet: Fleet) -> None:
     """A machine is cut off with writes under way. Once its replacement works, it reaches the others again."""
     number = fleet.random.choice(fleet.present)
     place, old, ranks = fleet.places[number], fleet.machine(number), fleet.ranks_on([number])
-    ends: list[End] = ["store", *(other for other in fleet.places if other != place)]
-    paths = [*product([place], ends), *product(ends, [place])]
+    paths = _paths_of(fleet, place)
     lives = fleet.lives_of(ranks[0])
 
     def strike() -> None:
@@ -149,6 +153,26 @@ def replace_living(fleet: Fleet) -> None:
     fleet.await_steps(fleet.present)
     fleet.await_safety()
     fleet.cut_power([place])
+
+
+def trouble_beside_spare(fleet: Fleet) -> None:
+    """A spare waits for a number, while a machine is cut off or paused for too short a time to lose its own."""
+    if not fleet.shape.first_machines < fleet.shape.machines == len(fleet.present):
+        raise NoVictim
+    spare, place = fleet.places[-1], fleet.places[fleet.random.choice(fleet.present)]
+    fleet.boot([spare])
+    time.sleep(fleet.random.uniform(0, 4))
+    seconds = fleet.random.uniform(0.5 * LEASE, 0.4 * EXPEL)
+    if fleet.random.random() < 0.5:
+        fleet.network.cut("brief", _paths_of(fleet, place))
+        time.sleep(seconds)
+        fleet.network.heal("brief", _paths_of(fleet, place))
+    else:
+        fleet.machines[place].freeze(True)
+        time.sleep(seconds)
+        fleet.machines[place].freeze(False)
+    fleet.await_steps(fleet.present)
+    fleet.cut_power([spare])
 
 
 def replace_all(fleet: Fleet) -> None:
@@ -187,6 +211,7 @@ WEIGHTS: dict[Callable[[Fleet], None], float] = {
     pause_during_arrival: 2,
     kill_rank_during_arrival: 2,
     replace_living: 2,
+    trouble_beside_spare: 4,
     replace_all: 0.7,
     lose_zone: 6,
 }

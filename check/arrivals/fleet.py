@@ -66,7 +66,8 @@ class Fleet(Job):
         shape, number = self.shape, self.places.index(machine)
         may_grow = shape.first_machines < shape.machines
         command: list[object] = [self.ferry, "run", "--survive", "--restart-agents", "--pid-file", _PID_FILE]
-        command += ["--job", self.name, "--machine", number, "--interface", INTERFACE, *self._store]
+        command += ["--job", self.name, "--interface", INTERFACE, *self._store]
+        command += ["--machine", number] * (number < shape.machines)  # A spare takes any that is free.
         command += ["--machines", f"{shape.first_machines}..{shape.machines}" if may_grow else shape.machines]
         command += ["--nodes", shape.nodes, "--ranks-per-node", shape.ranks_per_node]
         command += ["--rejoin"] * (self._has_begun and not may_grow)

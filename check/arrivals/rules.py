@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from ..checker.history import DONE, NEVER, TIMED_OUT, Call, History, Violation, group
-from . import cells, roster
+from . import cells, groups, mail, roster
 from .lives import doomed_since, rank_of
 
 
@@ -14,6 +14,7 @@ def check_statuses(history: History) -> Iterator[Violation]:
     for call in history.calls:
         is_expelled = call.status == "EXPELLED" and doomed.get(call.rank, NEVER) < call.end
         allowed = {"STATE"} if call.op == "trespass" else DONE | TIMED_OUT
+        allowed = allowed | {"DEAD_RANK"} if call.op == "receive" else allowed  # `dead-sender` judges that.
         if call.status and call.status not in allowed and not is_expelled:
             yield Violation("status", "nothing allows this status", (call,))
 
@@ -61,6 +62,7 @@ def check_progress(history: History) -> Iterator[Violation]:
 
 RULES = [check_statuses, check_mutexes, check_pools, check_progress, cells.check, roster.check_agreement]
 RULES += [roster.check_counting, roster.check_deaths, roster.check_news, roster.check_entries]
+RULES += [mail.check_signals, mail.check_dead_senders, groups.check]
 
 
 def judge(history: History) -> list[Violation]:
@@ -79,6 +81,9 @@ def coverage(history: History) -> Counter[str]:
         "pools": len({note["step"] for note in history.notes["sums"]}),
         "pools that ran ahead": len({note["step"] for note in history.notes["sums"] if note["depth"]}),
         "repeated tasks": len(_repeats(history)),
+        "signals of newcomers": sum(call.signal >> 32 > 0 for call in history.of("open")),
+        "waits for dead senders": sum(call.status == "DEAD_RANK" for call in history.of("receive")),
+        "deaths in groups": len({call.step for call in history.of("meet") if call.status == "RANKS_FAILED"}),
         "early writes": len(history.of("trespass")),
     }
     return Counter(counts)

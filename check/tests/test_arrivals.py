@@ -205,3 +205,30 @@ class Arrivals(unittest.TestCase):
     def test_ranks_must_come_back_and_launchers_end_well(self):
         self.faults += [{"note": "stuck", "for": "a newcomer"}, {"note": "exits", "codes": [0, 1]}]
         self.breaks("progress", "exit")
+
+    def test_a_signal_comes_after_its_data_and_never_goes_back(self):
+        self.call(OLD, "send", 2, stamp=1)
+        self.call(0, "receive", 3, sender=1, above=0, seen=1)
+        self.call(0, "open", 4, sender=1, signal=1, oldest=1)
+        self.breaks()
+        clean = copy.deepcopy(self.records)
+        for op, fields in (("open", {"signal": 1, "oldest": 0}), ("receive", {"seen": 0}), ("wait", {"seen": 2})):
+            self.records = copy.deepcopy(clean)
+            self.call(0, op, 5, sender=1, above=-1, **fields)
+            self.breaks("signal")
+
+    def test_a_newcomer_at_work_is_no_dead_sender(self):
+        self.come_back()
+        self.call(0, "receive", 15, "DEAD_RANK", sender=1, above=0, seen=0)
+        self.breaks()
+        self.call(NEW, "send", 14, stamp=1 << 32)
+        self.breaks("dead-sender")
+
+    def test_a_group_counts_the_living_and_tells_of_the_dead(self):
+        clean = copy.deepcopy(self.records)
+        cases = [(5, "OK", [1, 1], ()), (5, "RANKS_FAILED", [1, 0], ["group"]), (5, "OK", [1, 2], ["group"])]
+        for start, status, values, broken in [*cases, (10, "RANKS_FAILED", [1, 0], ()), (10, "OK", [1, 0], ["group"])]:
+            self.records = copy.deepcopy(clean)
+            self.call(0, "meet", start, status, step=1, members=[0, 1], values=values)
+            self.call(OLD, "meet", 4, "TIMEOUT", step=1, members=[0, 1], values=[0, 1])
+            self.breaks(*broken)

@@ -47,6 +47,25 @@ class Cells {
   std::vector<std::int64_t> versions_;  // By target.
 };
 
+// Each rank has a box, to which all its lives send letters with signals, and at which anybody may wait.
+class Mail {
+ public:
+  static std::size_t bytes();
+  Mail(ferry_segment segment, Life life);
+
+  void exchange(const std::stop_token& stop, unsigned seed);  // For one thread at a time.
+
+ private:
+  ferry_address box_of(int sender, std::size_t field) const;
+  void send();
+  std::int64_t receive(int sender, std::int64_t above) const;  // Gives the signal, or `above` if none has come.
+
+  ferry_segment segment_;
+  Life life_;
+  std::vector<int> holders_;
+  std::int64_t version_ = 0;
+};
+
 struct PoolPlan {
   int step = 0;
   std::int64_t count = 0;

@@ -17,7 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 using std::filesystem::path;
 
-constexpr std::size_t kCells = 0, kBulk = 1, kSums = 2;
+constexpr std::size_t kCells = 0, kBulk = 1, kMail = 2, kSums = 3;
 constexpr std::size_t kBulkBytes = 4 << 20;  // So that repairs and homecomings last.
 
 class Process {
@@ -35,10 +35,11 @@ class Process {
     catch_up();
     die_if_fated("catch_up");
     Cells cells(segments_[kCells], life_);
+    Mail mail(segments_[kMail], life_);
     if (fate_ == "trespass") cells.trespass();
     die_if_fated("trespass");
     if (life_.number % 2 == 1) cells.read_all();
-    while (run_step(cells)) {
+    while (run_step(cells, mail)) {
       ++step_;
       publish_progress();
     }
@@ -90,6 +91,7 @@ class Process {
       return;
     }
     collective("alloc_cells", [&] { return ferry_alloc(Cells::bytes(), nullptr, &segments_[kCells]); });
+    collective("alloc_mail", [&] { return ferry_alloc(Mail::bytes(), nullptr, &segments_[kMail]); });
     collective("alloc_bulk", [&] { return ferry_alloc(kBulkBytes, nullptr, &segments_[kBulk]); });
     std::vector<std::uint64_t> noise(kBulkBytes / sizeof(std::uint64_t));
     std::ranges::generate(noise, std::mt19937_64(seed_));
@@ -98,15 +100,31 @@ class Process {
     });
   }
 
-  std::array<std::jthread, 3> start_load(Cells& cells) const {
-    const unsigned seed = seed_ + 1'000'003U * step_ + 3U * life_.id();
+  std::array<std::jthread, 4> start_load(Cells& cells, Mail& mail) const {
+    const unsigned seed = seed_ + 1'000'003U * step_ + 4U * life_.id();
     return {std::jthread([&cells, seed](const std::stop_token& stop) { cells.write(stop, seed); }),
             std::jthread([&cells, seed](const std::stop_token& stop) { cells.read(stop, seed + 1); }),
-            std::jthread([&cells, seed](const std::stop_token& stop) { cells.lock(stop, seed + 2); })};
+            std::jthread([&cells, seed](const std::stop_token& stop) { cells.lock(stop, seed + 2); }),
+            std::jthread([&mail, seed](const std::stop_token& stop) { mail.exchange(stop, seed + 3); })};
+  }
+
+  // The dice split the ranks in two groups, in each of which every life adds its number plus one.
+  void meet_in_group(std::mt19937& dice) const {
+    std::array<std::vector<int>, 2> groups;
+    for (int rank = 0; rank < ferry_size(); ++rank) groups.at(dice() % 2).push_back(rank);
+    const std::vector<int>& members = std::ranges::binary_search(groups[0], life_.rank) ? groups[0] : groups[1];
+    std::vector<std::int64_t> roll(ferry_size());
+    roll[life_.rank] = life_.number + 1;
+    for (ferry_status status = FERRY_ERR_TIMEOUT; timed_out(status);) {
+      const Call call("meet", {{"step", step_}, {"members", members}});
+      status = ferry_allreduce_group(members.data(), static_cast<int>(members.size()), roll.data(), roll.size(),
+                                     FERRY_INT64, FERRY_SUM);
+      call.returned(status, {{"values", roll}});
+    }
   }
 
   // Returns false after the last.
-  bool run_step(Cells& cells) {
+  bool run_step(Cells& cells, Mail& mail) {
     std::mt19937 dice(seed_ * 7919 + step_);  // The same on all ranks.
     const PoolPlan plan{.step = step_,
                         .count = 600,
@@ -121,12 +139,13 @@ class Process {
     collective("admit", [&] { return ferry_admit(segments_.data(), kSums + 1, &step_, sizeof step_); });
 
     const auto kind = dice() % 4;
-    if (kind != 0) run_pool(cells, plan, kind == 1);
+    if (kind != 0) run_pool(cells, mail, plan, kind == 1);
     // Each life's number plus one, and then the wishes to stop.
     std::vector<std::int64_t> roll(ferry_size() + 1);
     {
-      const auto load = start_load(cells);
+      const auto load = start_load(cells, mail);
       std::this_thread::sleep_for(kind == 0 ? 200ms : 20ms);
+      meet_in_group(dice);
       roll[life_.rank] = life_.number + 1;
       roll.back() = exists(records_ / "stop") ? 1 : 0;
       collective(
@@ -136,14 +155,14 @@ class Process {
     return roll.back() == 0;
   }
 
-  void run_pool(Cells& cells, const PoolPlan& plan, bool is_watched) {
+  void run_pool(Cells& cells, Mail& mail, const PoolPlan& plan, bool is_watched) {
     ferry_tasks pool{};
     collective("begin", [&] { return ferry_tasks_begin(plan.count, &segments_[kSums], 1, &pool); });
     if (plan.depth > 0) recorded("run_ahead", Json::object(), [&] { return ferry_tasks_run_ahead(pool, plan.depth); });
-    std::array<std::jthread, 3> load;  // Its timeouts would fail a watched pool.
+    std::array<std::jthread, 4> load;  // Its timeouts would fail a watched pool.
     if (!is_watched) {
       recorded("unwatch", Json::object(), [&] { return ferry_tasks_unwatch(pool); });
-      load = start_load(cells);
+      load = start_load(cells, mail);
     }
     std::vector<std::jthread> workers(plan.threads);
     for (std::jthread& worker : workers) worker = std::jthread([&] { run_tasks(pool, segments_[kSums], plan); });
