@@ -84,19 +84,19 @@ ferry_counters node_counters() {
 }
 
 // Two read accesses of one range have the same pointer if both are in place.
-void await_in_place(ferry_address memory) {
+void await_in_place(ferry_address memory, void** place) {
   for (void *first = nullptr, *second = &first; first != second;) {
     ASSERT_OK(patiently([&] { return ferry_access_begin(memory, 8, FERRY_READ, &first); }));
     ASSERT_OK(patiently([&] { return ferry_access_begin(memory, 8, FERRY_READ, &second); }));
     EXPECT_OK(ferry_access_end(second));
     EXPECT_OK(ferry_access_end(first));
+    if (place) *place = first;
   }
 }
 
 void stop_at_first_store(ferry_address page) {
-  void* address;
-  EXPECT_OK(patiently([&] { return ferry_access_begin(page, 4096, FERRY_READ, &address); }));
-  EXPECT_OK(ferry_access_end(address));
+  void* address = nullptr;
+  await_in_place(page, &address);  // Without a lease, an access lends a copy and the agent makes the write.
   stop_at_first_store(address);
 }
 

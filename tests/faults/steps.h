@@ -45,7 +45,7 @@ void expect_timeout(ferry_status expected, auto call) {
 }
 
 // Until accesses to this memory of the caller's node are in place. None is before the node has its first lease.
-void await_in_place(ferry_address memory);
+void await_in_place(ferry_address memory, void** place = nullptr);
 
 uint32_t failed_ranks();  // One bit for each.
 ferry_counters node_counters();
