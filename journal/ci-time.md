@@ -105,3 +105,18 @@ allocator. No test failed of it. The guess, which is not proven, is that another
 
 `scripts/test conda` was at first no default, because its result changes without a commit. But then nobody ran it, and users meet those packages first. So it is one on a large machine. Its first run, on NumPy 2.5 and Zarr 3.4, failed
 three cases in 33 tests.
+
+## A slower machine
+
+A run at `bfd952c3` took 2,962 s where about 1,700 were expected, and failed three tests. Only their names were kept, so each was made to fail again under load.
+
+| Test | How it failed again | What was done |
+|---|---|---|
+| `behaviour.doubted_clocks@tsan` | It met its 900 s after 510 of its 537 cases, with none stuck. It takes 210 to 310 s in a full run here, and `two_nodes` nearly as long. | Both run in three parts, with the same cases. Each part has the whole limit, which only guards against hangs. |
+| `StoppedHolder.AWriteWithinTheNodeSaysSo…@tsan` | In 9 runs on one crowded core, the rank never stopped. Just after a pause its node has no lease, so `stop_at_first_store` protected an access's copy, and the agent made the write. | That step waits until accesses are in place. |
+| `check.machines` | In all of 25 jobs at a load of 200, before their first fault. Its five jobs need seven cores, and their load does not let up, so with less they fall behind for good. The losses that it reported came after it had given up and was killing the job. | It and `check.local` run alone. They had begun beside the heaviest tests, and at their low priority. |
+
+That shows how `check.machines` can fail, and not that it failed so there. The pool also books only three quarters of the cores now, since a test that
+mostly sleeps needs more of a slower core. Both changes together cost about five minutes.
+
+**`nice` ranks tests only within one session** where the kernel groups by session. Against other work on the machine, the whole pool counts as one process.

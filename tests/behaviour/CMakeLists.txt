@@ -18,12 +18,16 @@ endfunction()
 set(fill_traffic *OnlyTheElementOfAFillTravels*)
 add_test(NAME behaviour.no_launcher COMMAND behaviour_test --gtest_filter=-With*)
 behaviour_job(one_node 1 3 -With*)
-behaviour_job(two_nodes 2 2 -With*:${fill_traffic} FERRY_DIRECT_GETS=64)
+# These two run nearly all cases, which is too much for one test under ThreadSanitizer.
+foreach(part 0 1 2)
+  set(third GTEST_TOTAL_SHARDS=3 GTEST_SHARD_INDEX=${part})
+  behaviour_job(two_nodes.${part} 2 2 -With*:${fill_traffic} FERRY_DIRECT_GETS=64 ${third})
+  # Gets then take the way that they take between machines.
+  behaviour_job(doubted_clocks.${part} 2 2 -With*:${fill_traffic} FERRY_TRUST_CLOCK=off ${third})
+endforeach()
 behaviour_job(two_nodes_relayed 2 2 InJob.*:*/other_node*-${fill_traffic} FERRY_DIRECT_GETS=0)
 behaviour_job(three_nodes_small_buffers 3 2 InJob.*:*/other_node*-${fill_traffic}
               FERRY_STAGING=1MiB FERRY_LANES=2 FERRY_SPIN=0)
-# Gets then take the way that they take between machines.
-behaviour_job(doubted_clocks 2 2 -With*:${fill_traffic} FERRY_TRUST_CLOCK=off)
 behaviour_job(partial_sums 4 2 InPhase.*:InPool.* FERRY_PHASE_NODES=2 FERRY_PHASE_EXACT=on)
 behaviour_job(direct_exact_sums 4 2 InPhase.*:InPool.* FERRY_PHASE_NODES=2 FERRY_PACK=on)
 behaviour_job(no_partial_sums 2 2 InPhase.*:InPool.* FERRY_PHASE_NODES=8)

@@ -15,7 +15,8 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 SLOTS_PER_CORE = 10
 LEAST_CORES = 0.3  # A test that mostly sleeps still works in bursts.
-SPARE_CORES = 1  # On two cores, this leaves all but the lightest tests to run alone.
+# A slower machine than that of costs.tsv needs the rest. On two cores, all but the lightest tests then run alone.
+BOOKED_SHARE = 0.75
 LINT_CORES = 4
 NAMES_OF_OTHERS = "DEPENDS", "FIXTURES_SETUP", "FIXTURES_REQUIRED", "FIXTURES_CLEANUP"
 
@@ -75,11 +76,12 @@ def main(folder, cores, *flavours):
     folder = Path(folder).resolve()
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "costs.tsv").unlink(missing_ok=True)
-    slots = {"cores": max(1, int(cores) - SPARE_CORES) * SLOTS_PER_CORE, "memory": available_mib() * 3 // 4}
+    slots = {"cores": max(1, int(int(cores) * BOOKED_SHARE)) * SLOTS_PER_CORE, "memory": available_mib() * 3 // 4}
     resources = {kind: [{"id": "0", "slots": count}] for kind, count in slots.items()}
     (folder / "resources.json").write_text(json.dumps({"version": {"major": 1, "minor": 0}, "local": [resources]}))
 
     needs, timed, apart = measured_needs(), re.compile("|".join(lines_of(HERE / "timed"))), if_it_works(HERE / "apart")
+    alone = lines_of(HERE / "alone")
     with open(folder / "CTestTestfile.cmake", "w") as plan:
         print(f"set(CTEST_RESOURCE_SPEC_FILE {quoted(folder / 'resources.json')})", file=plan)
         for flavour in flavours:
@@ -90,6 +92,8 @@ def main(folder, cores, *flavours):
                 need, priority = needs.get(name + suffix, unmeasured), ["nice", "-n", "5"]
                 if timed.match(name):
                     need, priority = need._replace(cores=need.cores + 1), []
+                if name in alone:
+                    need = need._replace(cores=int(cores))
                 wanted = {"cores": math.ceil(need.cores * SLOTS_PER_CORE), "memory": max(256, need.mib)}
                 properties |= {key: [other + shown for other in properties[key]]
                                for key in NAMES_OF_OTHERS if key in properties}
