@@ -401,8 +401,13 @@ class Blueprint:
                         "quantum": _c.AllocOptions(quantum=quantum).quantum}
 
     def derived_from(self, *tilings: Tiling) -> Blueprint:
-        """For tiles that follow from these, and not from the program's `tile`."""
-        self.is_default |= self.present is None and all(tiling.is_default for tiling in tilings)
+        """For tiles that follow from these, and not from the program's `tile`. They are default ones only if zeros()
+        would have chosen the same, since a load cuts those anew."""
+        def passes_on_default(model: Tiling) -> bool:
+            is_same = (self.shape, self.tile) == (model.shape, model.tile)
+            return model.is_default and (is_same or self.tile == even_tile(self.shape, model.holders))
+
+        self.is_default |= self.present is None and all(map(passes_on_default, tilings))
         return self
 
     @after_the_work

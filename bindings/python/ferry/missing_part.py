@@ -43,4 +43,6 @@ class MissingPart(RemoteArray):
         return values
 
     def _refusal(self) -> BoundsError:
-        return BoundsError(f"rank {self.rank} has no part in this segment, as when it was away at alloc()")
+        return BoundsError(f"rank {self.rank} has no part in this segment, as when it was away at alloc(). "
+                           "Saves from C or from earlier versions do not tell that from an empty part: "
+                           "write only `if len(part)`")

@@ -125,9 +125,19 @@ def _describe(item: GlobalArray | Segment) -> dict:
 def _tiling_of(description: dict) -> Tiling:
     tile = tuple(tuple(edge) if isinstance(edge, list) else edge for edge in description["tile"])
     tiling = Tiling(tuple(description["shape"]), tile, len(description["owners"]), _decode(description.get("present"), []),
-                    description.get("padded", True), description.get("default", False))
+                    description.get("padded", True), description["default"])
     tiling.zero = _decode(description.get("zero"), [])
     return tiling
+
+
+def _keep_equal_tiles_equal(arrays: list[dict]) -> None:
+    """A program that says `tile=a.tile` has chosen the tiles of `a` too."""
+    def cut_of(array: dict) -> str:
+        return json.dumps([array["shape"], array["tile"]])
+
+    chosen = {cut_of(array) for array in arrays if not array.get("default")}
+    for array in arrays:
+        array["default"] = cut_of(array) not in chosen
 
 
 def contents_of(path: Any, saved: OpenSave, use: Callable) -> Any:
@@ -141,6 +151,7 @@ def contents_of(path: Any, saved: OpenSave, use: Callable) -> Any:
     # By default all NaNs would be one object, and so one key.
     descriptions, tree = json.loads(values, parse_constant=float)
     notes, away = json.loads(rest[0]) if rest else ([], [description.get("away") for description in descriptions])
+    _keep_equal_tiles_equal([description for description in descriptions if "tile" in description])
     stored = []
     for index, description in enumerate(descriptions):
         dtype, shape = _decode(description["dtype"], []).dtype, tuple(description["shape"])

@@ -22,7 +22,7 @@ class Tiling:
     tiles one after another, each in C order. If they are `padded`, each has the room and the strides of a whole one.
     Saves hold the holders' parts as they are, so none of these rules may change.
 
-    A tiling `is_default` if the program has not chosen it, for this array or for one from which it was computed.
+    A tiling `is_default` if it is even_tile()'s, and the program has not chosen it for this array or an operand.
     """
 
     def __init__(self, shape, tile, holders, present=None, padded=False, is_default=False):
