@@ -212,7 +212,7 @@ class Arrivals(unittest.TestCase):
         self.call(0, "open", 4, sender=1, signal=1, oldest=1)
         self.breaks()
         clean = copy.deepcopy(self.records)
-        for op, fields in (("open", {"signal": 1, "oldest": 0}), ("receive", {"seen": 0}), ("wait", {"seen": 2})):
+        for op, fields in (("open", {"signal": 1, "oldest": 0}), ("receive", {"seen": 0}), ("receive", {"seen": 2})):
             self.records = copy.deepcopy(clean)
             self.call(0, op, 5, sender=1, above=-1, **fields)
             self.breaks("signal")

@@ -4,7 +4,7 @@
 # CONTROL=1: the program names the operand's tiles, which are the default ones.
 source "$(dirname "$0")/../support/scene.sh"
 in_own_folder
-find_python
+find_python numpy
 cat >main.py <<'END'
 import os, ferry, numpy as np
 with ferry.session():

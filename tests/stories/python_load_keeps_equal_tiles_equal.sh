@@ -4,7 +4,7 @@
 # CONTROL=1: the same number of ranks.
 source "$(dirname "$0")/../support/scene.sh"
 in_own_folder
-find_python
+find_python numpy
 cat >main.py <<'END'
 import ferry, numpy as np
 with ferry.session():
