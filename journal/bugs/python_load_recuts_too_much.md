@@ -16,3 +16,7 @@ values would disagree. So an array with default tiles that is saved apart from i
 **Tests.** `stories.python_load_keeps_computed_tiles` and `stories.python_load_keeps_equal_tiles_equal`.
 
 **Cost.** Such arrays are not spread over a larger job until they are copied with `tile=None`.
+
+**Not changed.** The same test showed that a save of `9c759a98` keeps its tiles on another number of ranks, so they no longer pair up with a new array's. Such a
+save does not say whether they were chosen, and to guess was the first bug. The changelog has the step. So it has for the empty parts of a segment that C or that release has
+saved: they cannot be told from those of ranks that were away, so a write to one raises.

@@ -19,6 +19,7 @@ from .agreement import require_agreement
 from .bad_calls import refused_together
 from .errors import ArgumentError, DiskError
 from .global_array import GlobalArray, zeros
+from .joint_block import require_all_stores
 from .late_warnings import after_the_work
 from .saved import SavedArray
 from .tiling import Tiling
@@ -181,7 +182,9 @@ def _exported(a: Any) -> GlobalArray:
     if not isinstance(a, GlobalArray):
         raise TypeError(f"an export takes a global array, and not a {type(a).__name__}")
     lost_stores.raise_any(check_all=True)
-    return a._settled()
+    settled = a._settled()
+    require_all_stores()
+    return settled
 
 
 def _reopened(draft: str, options: dict[str, Any]) -> Any:

@@ -17,6 +17,7 @@ from .late_warnings import after_the_work, hold, postpone
 
 _BY_SEVERITY = None, ArgumentError, BoundsError, StateError, Conflict, Error, NoMemory, Lost
 _TOO_MANY = 2**62  # No array has as many elements.
+_writers = []  # The ranks that stand for the owners, for each open block that writes.
 
 
 @contextlib.contextmanager
@@ -32,11 +33,19 @@ def joint_block(name, owners, open_accesses, write):
             for loss in losses:
                 postpone(loss)
             _raise(worst, error)
+        _writers.append(writers := workers if is_written else [])
         try:
             yield opened, is_written
         except (Lost, ArgumentError) as raised:
             error = raised
+        finally:
+            _writers.remove(writers)
         _end(name, workers, accesses, losses, error)
+
+
+def require_all_stores() -> None:
+    """After a collective, raises on every rank if an open block has lost a rank's stores, as its end will."""
+    _require_alive([rank for writers in _writers for rank in writers])
 
 
 def _outcome(call, *arguments):
@@ -105,5 +114,9 @@ def _end(name, workers, accesses, losses, error):
     error = max(_outcome(accesses.close)[1], error, key=_severity)
     if worst := _worst(error, may_refuse=False):
         _raise(worst, error)
+    _require_alive(workers)
+
+
+def _require_alive(workers: list[int]) -> None:
     if failed := sorted(set(workers) - set(survival.survivors())):
         raise RanksFailed(f"the ranks {failed} failed inside local_tiles(), with any part of their work done")

@@ -74,7 +74,7 @@ class ValueWait {
   }
 
   [[nodiscard]] std::uint32_t senders_ended() const {
-    return awaited_.sender ? attachment_.memory().entry(*awaited_.sender).ended.load() : 0;
+    return awaited_.sender ? attachment_.memory().entry(*awaited_.sender).last_failure.load() : 0;
   }
 
   // A sender is the process that had the rank when the wait began.
