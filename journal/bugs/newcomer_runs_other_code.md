@@ -21,5 +21,5 @@ Files that the command does not name, code that is loaded by a computed name, an
 **Cost.** A run of `ldd` and a read of those files, at the start and for each batch of newcomers. If somebody reads a named output on that machine just as a newcomer starts, and it was there before the job, the newcomer is refused for nothing.
 
 **Attack.** An independent test found four ways in which this fix refused a sound newcomer, and an input that it missed. Wrappers, a second newcomer and that input are [mended](output_keeps_newcomer_out.md).
-Another reader of the output, such as `tail -f`, and a module that the job writes itself are not: `tests/open/reader_of_output_keeps_newcomer_out.sh` and `generated_module_keeps_newcomer_out.sh`.
+Another reader of the output, such as `tail -f`, and a module that the job writes itself were [mended later](stranger_keeps_newcomer_out.md).
 Leaving out modules that were missing at the start would let one in that shadows another.

@@ -14,7 +14,7 @@
 | A file that has only grown is output | So is a table with more rows. |
 | `fanotify`, which says who has read | It tells that only to a privileged process. |
 
-**Still open.** A read by any other process counts: `tests/open/reader_of_output_keeps_newcomer_out.sh`. So does a watch that no wrapper in sight holds any more.
+**Later.** A read by any other process still counted, so [the watch moved into the launcher](stranger_keeps_newcomer_out.md).
 
 **Test.** `stories.output_keeps_no_newcomer_out`.
 

@@ -24,6 +24,7 @@ Arrival::Arrival(Plan& plan, const std::function<bool()>& is_interrupted)
              .program = plan.survive || plan.meets_others() ? fingerprint_of(plan.program) : "",
              .has_number = plan.has_number,
              .founders = &founders_} {
+  if (plan.survive) first_code_ = code_files_of(plan.program);
   if (plan.survive)
     for (const std::string& path : data_named_by(plan.program)) terms_.data.insert(fingerprint_of_data(path));
   if (!plan.meets_others()) {
@@ -51,8 +52,20 @@ void Arrival::find_way() {
   if (plan_.rejoin && plan_.meet_in) place_ = make_folder_place(*plan_.meet_in, plan_.job);
 }
 
+// A file that was there before may have been edited just after the ranks read it. So only new ones are adopted.
+void Arrival::adopt_generated_code() try {
+  if (!first_code_) return;
+  const CodeFiles first = *std::exchange(first_code_, std::nullopt), present = code_files_of(plan_.program);
+  if (present.own == first.own) return;
+  const std::string fingerprint = fingerprint_of(plan_.program, present);
+  if (founders_.programs.contains(fingerprint_of(plan_.program, first))) with_generated_code_ = fingerprint;
+} catch (const std::system_error& error) {
+  spdlog::warn("{}", error.what());
+}
+
 std::string Arrival::objection_to_program() const try {
-  return difference_from(founders_.programs, fingerprint_of(plan_.program));
+  const std::string fingerprint = fingerprint_of(plan_.program);
+  return fingerprint == with_generated_code_ ? "" : difference_from(founders_.programs, fingerprint);
 } catch (const std::system_error& error) {
   return error.what();
 }

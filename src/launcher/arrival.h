@@ -1,6 +1,7 @@
 // A launcher's way into its job: the terms on which it meets the others, and what it learns of them there.
 #pragma once
 
+#include "launcher/code_files.h"
 #include "launcher/usher.h"
 
 namespace ferry {
@@ -16,6 +17,8 @@ class Arrival {
   const MeetingTerms& terms() const { return terms_; }
   const Founders& founders() const { return founders_; }  // After the meeting.
   std::string objection_to_program() const;               // As it is on the disk now. Empty if it is the job's.
+  // A rank has come to its entry point. Modules that have appeared on the first one's way there are the job's own.
+  void adopt_generated_code();
   Usher* usher() { return usher_ ? &*usher_ : nullptr; }  // If the job may grow.
 
   // Asked again and again until on_place, since a job takes its store with it. The meeting place may hang.
@@ -30,6 +33,8 @@ class Arrival {
   std::optional<Usher> usher_;
   Instant looked_at_ = Clock::now();
   bool has_job_gone_ = false, has_place_ = false;
+  std::optional<CodeFiles> first_code_;
+  std::string with_generated_code_;  // A fingerprint.
 };
 
 }  // namespace ferry

@@ -5,7 +5,6 @@
 #include <fstream>
 
 #include "base/data/checksum.h"
-#include "launcher/code_files.h"
 
 namespace ferry {
 namespace {
@@ -42,11 +41,10 @@ std::string digest_of_files(const std::set<fs::path>& paths, std::size_t most) {
 
 }  // namespace
 
-std::string fingerprint_of(const std::vector<std::string>& command) {
+std::string fingerprint_of(const std::vector<std::string>& command, const CodeFiles& files) {
   std::string words;
   for (const std::string& word : command)
     words += (code_named_by(word).empty() ? word : fs::path(word).filename().string()) + '\0';
-  const CodeFiles files = code_files_of(command);
   return fmt::format("{}-{}+{}", digest_of(words), digest_of_files(files.own, SIZE_MAX),
                      digest_of_files(files.installed, kMostOfInstalled));
 }

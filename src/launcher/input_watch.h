@@ -1,41 +1,52 @@
-// The launcher's side of base/job/changed_files.h.
+// A file that the command names may differ from what the job began with. That is harmless if it is the job's output,
+// and spoils the answer if it is an input. An input is what ranks read between their start and their first entry point.
+// So the launcher watches the files meanwhile, and each rank calls it from there (lib/entry/changed_inputs.h).
+//
+// The kernel does not say who has read a file. But all ranks run one program, so a file without which earlier ranks got
+// to their entry point is no input, whoever reads it now.
 #pragma once
 
-#include <fmt/ranges.h>
-#include <sys/inotify.h>
+#include <cstdint>
+#include <list>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
 
-#include "base/job/changed_files.h"
-#include "launcher/fingerprint.h"
+#include "base/job/ids.h"
 #include "launcher/process.h"
 
 namespace ferry {
 
 class InputWatch {
  public:
-  // Before ranks are started. `known` has the fingerprints that the job began with. A file that has changed is not read
-  // again, since ranks that were started earlier would take that for their own reading.
-  void renew(const std::vector<std::string>& command, const std::set<std::string>& known) {
-    for (const std::string& path : data_named_by(command))
-      if (!changed_.contains(path) && is_other_version(known, fingerprint_of_data(path))) changed_.insert(path);
-    if (changed_.empty()) return;
-    watch_ = Fd(inotify_init1(IN_CLOEXEC));
-    watched_.clear();
-    std::set<int> marks;  // Two names of one file get the same.
-    for (const std::string& path : changed_) {
-      const int mark = inotify_add_watch(watch_.get(), path.c_str(), IN_ACCESS | IN_CLOSE_NOWRITE | IN_ONESHOT);
-      if (mark < 0 ? errno != ENOENT : marks.insert(mark).second) watched_.insert(path);
-    }
-  }
+  explicit InputWatch(std::string socket_name) : socket_name_(std::move(socket_name)) {}
 
-  void hand_to(Command& rank) const {
-    if (watched_.empty()) return;
-    rank.additions.push_back(fmt::format("FERRY_CHANGED_FILES={}", fmt::join(watched_, kBetweenChangedFiles)));
-    if (watch_) rank.descriptors.emplace_back(watch_.get(), kChangedFilesWatch);
-  }
+  // Before newcomers are started. `known` has the fingerprints that the job began with.
+  void find_changes(const std::vector<std::string>& command, const std::set<std::string>& known);
+  // Just before the process is started. Throws std::system_error.
+  void see_off(Rank rank, const std::vector<std::string>& command, Command& process);
+  // Call often. Returns whether a rank has come to its first entry point.
+  bool answer_calls();
 
  private:
-  std::set<std::string> changed_, watched_;
-  Fd watch_;
+  struct Use {
+    bool is_changed = false, is_opened = false, is_written = false, is_read = false;
+  };
+
+  void take_events();
+  void note(const std::string& path, std::uint32_t event);
+  [[nodiscard]] bool is_harmless(const std::string& path) const {
+    return done_without_.contains(path) && !inputs_.contains(path);
+  }
+  std::string end_way(Rank rank);
+
+  const std::string socket_name_;
+  Fd listener_, events_;
+  std::list<Fd> callers_;
+  std::map<int, std::set<std::string>> watched_;     // Two names of one file have the same number.
+  std::map<Rank, std::map<std::string, Use>> ways_;  // What has been done to each file since that rank's start.
+  std::set<std::string> changed_, done_without_, inputs_;
 };
 
 }  // namespace ferry

@@ -15,6 +15,7 @@ bool Supervisor::lacks_process(const Node& node, Rank rank) const {
 }
 
 void Supervisor::tend_newcomers() {
+  if (input_watch_.answer_calls()) arrival_.adopt_generated_code();
   const bool is_open = !ending_ && !warning_ && !is_finished();
   for (const auto& [rank, pid] : newcomers_)
     if (!is_open || owners_.at(pid)->lost_at) kill(pid, SIGKILL);
@@ -30,7 +31,7 @@ void Supervisor::tend_newcomers() {
     for (const auto& [node, rank] : vacancies) node->rank_starts.give_up(rank), ranks.insert(raw(rank));
     return spdlog::error("not starting {}: {}", inspect::named("rank", ranks), objection);
   }
-  input_watch_.renew(plan_.program, arrival_.founders().programs);
+  input_watch_.find_changes(plan_.program, arrival_.founders().programs);
   add_to_oom_score(-oom_points_);  // Ranks would inherit them.
   for (const auto& [node, rank] : vacancies) start_newcomer(*node, rank);
   add_to_oom_score(oom_points_);

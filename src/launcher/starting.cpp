@@ -205,7 +205,7 @@ void Supervisor::tend_badge() {
 // Nothing is reaped meanwhile, so a node's process group exists even if its agent has died already.
 void Supervisor::start_all() {
   arrival_.on_place();
-  if (!plan_.has_number && !plan_.rejoin) input_watch_.renew(plan_.program, arrival_.founders().programs);
+  if (!plan_.has_number && !plan_.rejoin) input_watch_.find_changes(plan_.program, arrival_.founders().programs);
   for (std::uint32_t i = 0; i < plan_.nodes && !signals_.stop_request(); ++i) {
     const NodeId id{raw(plan_.first_node()) + i};
     Node& node = start_agent(id);
@@ -226,7 +226,7 @@ void Supervisor::start_all() {
 pid_t Supervisor::start_rank(Node& node, Rank rank, const Fd& input) {
   Command command = rank_command_;
   command.descriptors = {{input.get(), STDIN_FILENO}};
-  input_watch_.hand_to(command);
+  if (plan_.survive) input_watch_.see_off(rank, plan_.program, command);
   const pid_t pid = node.start_rank(rank, std::move(command));
   owners_[pid] = &node;
   pid_records_[node.id()]["ranks"][view_.layout().local_rank(rank)] = pid;

@@ -6,6 +6,7 @@
 
 #include "core/view/view.h"
 #include "launcher/arrival.h"
+#include "launcher/fingerprint.h"
 #include "launcher/input_watch.h"
 #include "launcher/job_store.h"
 #include "launcher/neighbours.h"
@@ -99,7 +100,7 @@ class Supervisor {
   Neighbours neighbours_{plan_};
   Outcome outcome_;
   const Fd no_input_;
-  InputWatch input_watch_;
+  InputWatch input_watch_{janitor_.mark() + "-inputs"};
   ino_t input_pipe_ = 0;  // That of rank 0, if any.
 
   std::list<Node> nodes_;  // Oldest first. A node that has been restarted may be here twice.

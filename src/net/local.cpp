@@ -29,11 +29,15 @@ Fd listen_for_ranks(const std::string& name) {
 
 Fd connect_to_agent(const std::string& name) {
   Fd fd = socket_at(name, connect, "cannot reach this node's agent");
-  ucred listener{};
-  socklen_t size = sizeof listener;
-  if (getsockopt(fd.get(), SOL_SOCKET, SO_PEERCRED, &listener, &size) != 0 || listener.uid != geteuid())
+  if (!is_of_same_user(fd))
     throw std::system_error(EACCES, std::generic_category(), "another user listens in the place of this node's agent");
   return fd;
+}
+
+bool is_of_same_user(const Fd& connection) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  return getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 && peer.uid == geteuid();
 }
 
 std::pair<Fd, Fd> make_lifeline() {

@@ -16,6 +16,7 @@ inline constexpr int kRankBacklog = 4096;  // The kernel lets at most one more c
 // The name is abstract, and is given without the leading NUL.
 Fd listen_for_ranks(const std::string& name);
 Fd connect_to_agent(const std::string& name);  // Anybody can take such a name, so this trusts only the same user.
+bool is_of_same_user(const Fd& connection);
 
 std::pair<Fd, Fd> make_lifeline();  // Its two ends.
 

@@ -16,9 +16,10 @@ status=$?
 ((status < 128)) || kill -KILL $$
 exit $status
 END
+echo 'exec ./steps 7<&-' >closer.sh
 echo 'cat test; source ./wrapper.sh' >reader.sh
 
-for script in slow.sh wrapper.sh reader.sh; do
+for script in slow.sh wrapper.sh closer.sh reader.sh; do
   rm -f stop log
   file=output.txt
   [[ $script != reader.sh ]] || file="test"
@@ -35,7 +36,7 @@ for script in slow.sh wrapper.sh reader.sh; do
     done
     rm held
   else
-    kill -KILL "$(pgrep -P "${ranks[1]}")"
+    kill -KILL "$(pgrep -P "${ranks[1]}" || echo "${ranks[1]}")"
   fi
   says 'another version of\|ranks\? 1.* joined the job' || fail "no newcomer comes behind $script"
   touch stop

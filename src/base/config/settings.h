@@ -26,7 +26,7 @@ struct Settings {
   bool merge, phase_exact;
   Switch pack, encrypt;
   bool separate_jobs, accept_cpu_limit;
-  std::string sums, keepers, interface, agent, log, connect, changed_files;
+  std::string sums, keepers, interface, agent, log, connect, changed_files, input_watch;
 
   bool encrypts() const { return encrypt != Switch::off; }
 

@@ -1,11 +1,11 @@
 // The C interface: ranks that come back.
 #include "base/data/checksum.h"
-#include "base/job/changed_files.h"
 #include "lib/api/collective.h"
 #include "lib/api/for_bindings.h"
 #include "lib/api/saves.h"
 #include "lib/api/segments.h"
 #include "lib/api/watched.h"
+#include "lib/entry/changed_inputs.h"
 #include "lib/saves/compared_state.h"
 
 namespace ferry {
@@ -26,10 +26,9 @@ void expose_adopted(Client& client) {
 
 // What the process reads after its first entry point may be the job's own output.
 Status refusal_for_inputs(const Client& client) {
-  const std::string& files = client.attachment.settings().changed_files;
-  static const bool has_read_any = !files.empty() && may_have_read_any_of(files);
-  if (!has_read_any) return FERRY_OK;
-  return explain(FERRY_ERR_STATE, "the job began with another version of " + files + ", which has been read here");
+  static const std::string file = ask_for_changed_input(client.attachment);
+  if (file.empty()) return FERRY_OK;
+  return explain(FERRY_ERR_STATE, "the job began with another version of " + file + ", which has been read here");
 }
 
 struct EntryCall {

@@ -1,0 +1,108 @@
+#include "launcher/input_watch.h"
+
+#include <fcntl.h>
+#include <fmt/ranges.h>
+#include <sys/inotify.h>
+#include <sys/socket.h>
+
+#include <array>
+
+#include "base/data/bytes.h"
+#include "launcher/fingerprint.h"
+#include "net/local.h"
+
+namespace ferry {
+
+// No file is read without need, since ranks that are on their way would take that for their own reading.
+void InputWatch::find_changes(const std::vector<std::string>& command, const std::set<std::string>& known) {
+  for (const std::string& path : data_named_by(command))
+    if (!changed_.contains(path) && !is_harmless(path) && is_other_version(known, fingerprint_of_data(path)))
+      changed_.insert(path);
+}
+
+// A file that cannot be watched counts as read.
+void InputWatch::see_off(Rank rank, const std::vector<std::string>& command, Command& process) {
+  if (!listener_) {
+    listener_ = listen_for_ranks(socket_name_);
+    or_throw(fcntl(listener_.get(), F_SETFL, O_NONBLOCK), "the ranks' socket");
+  }
+  take_events();
+  ways_.erase(rank);
+  std::vector<std::string> suspects;
+  for (const std::string& path : data_named_by(command)) {
+    if (is_harmless(path)) continue;
+    ways_[rank][path].is_changed = changed_.contains(path);
+    if (changed_.contains(path)) suspects.push_back(path);
+    if (!events_) events_ = Fd(inotify_init1(IN_CLOEXEC | IN_NONBLOCK));
+    const int mark = inotify_add_watch(events_.get(), path.c_str(), IN_OPEN | IN_ACCESS | IN_MODIFY | IN_CLOSE_NOWRITE);
+    watched_[mark].insert(path);
+    if (mark < 0) note(path, IN_CLOSE_NOWRITE);
+  }
+  process.additions.push_back("FERRY_INPUT_WATCH=" + socket_name_);
+  if (!suspects.empty())
+    process.additions.push_back(fmt::format("FERRY_CHANGED_FILES={}", fmt::join(suspects, " or ")));
+}
+
+bool InputWatch::answer_calls() {
+  for (int calls = 0; calls <= kRankBacklog; ++calls) {
+    Fd caller(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
+    if (!caller) break;
+    if (is_of_same_user(caller)) callers_.push_back(std::move(caller));
+  }
+  take_events();
+  bool has_any_come = false;
+  callers_.remove_if([&](const Fd& caller) {
+    Rank rank{};
+    const ssize_t size = recv(caller.get(), &rank, sizeof rank, 0);
+    if (size != sizeof rank) return size >= 0 || errno != EAGAIN;
+    const std::string answer = end_way(rank);
+    send(caller.get(), answer.c_str(), answer.size() + 1, MSG_NOSIGNAL);
+    has_any_come = true;
+    return true;
+  });
+  if (ways_.empty()) {
+    events_ = {};
+    watched_.clear();
+  }
+  return has_any_come;
+}
+
+// Events of single files have no names, and so all have one size.
+void InputWatch::take_events() {
+  std::array<std::byte, 1024 * sizeof(inotify_event)> bytes{};
+  for (ssize_t size = bytes.size(); events_ && size == std::ssize(bytes);) {
+    size = read(events_.get(), bytes.data(), bytes.size());
+    for (ssize_t at = 0; at < size; at += sizeof(inotify_event)) {
+      const auto number = load<int>(&bytes.at(at + offsetof(inotify_event, wd)));
+      const auto event = load<std::uint32_t>(&bytes.at(at + offsetof(inotify_event, mask)));
+      const bool are_some_lost = event == IN_Q_OVERFLOW;
+      for (const auto& [mark, paths] : watched_)
+        for (const std::string& path : paths)
+          if (are_some_lost || mark == number) note(path, are_some_lost ? IN_CLOSE_NOWRITE : event);
+    }
+  }
+}
+
+// Whoever follows an output, as `tail -f` does, keeps it open and reads only once it has grown.
+void InputWatch::note(const std::string& path, std::uint32_t event) {
+  for (auto& [rank, uses] : ways_) {
+    if (!uses.contains(path)) continue;
+    Use& use = uses.at(path);
+    use.is_opened |= event == IN_OPEN;
+    use.is_written |= event == IN_MODIFY;
+    use.is_read |= event == IN_CLOSE_NOWRITE || (event == IN_ACCESS && use.is_opened && !use.is_written);
+    if (use.is_read && !use.is_changed) inputs_.insert(path);
+  }
+}
+
+std::string InputWatch::end_way(Rank rank) {
+  std::string changed_input;
+  for (const auto& [path, use] : ways_[rank]) {
+    if (!use.is_read && !use.is_changed) done_without_.insert(path);
+    if (use.is_read && use.is_changed && !is_harmless(path)) changed_input = path;
+  }
+  ways_.erase(rank);
+  return changed_input;
+}
+
+}  // namespace ferry
