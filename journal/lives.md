@@ -40,13 +40,21 @@ This is from a search for tables by number, and from reading. Rows in bold were 
 | **The entry point's record** | Rank | It [stays in its part](bugs/admit_on_full_nodes_ends_job.md), whoever writes it |
 | **Groups' segments** | Rank | [The job keeps them](bugs/group_segment_outlives_its_members.md) while no member lives |
 
-## Still open: the last admitted rank
+## Heirs: when no admitted rank is left
 
-A job ends when no admitted rank is left, though its memory is whole and a newcomer may be waiting
-([the script](../tests/open/last_admitted_rank_takes_memory_along.sh)). These were designed, and none was built:
+A job [ended when no admitted rank was left](bugs/last_admitted_rank_takes_memory_along.md), though its memory was whole. Two things had been one:
+that nobody can carry the program on, and that nobody wants the memory. `View::has_no_rank_left` is now the first, and `over` the second.
 
-| Option | Why not yet |
+An agent without ranks says in the log whether it expects a newcomer, before it says that it is done. It has that from its launcher, which reports a rank's
+process as gone only once it has decided against another. So there is no timer, and ranks that die together are covered. If any rank has finalised, nobody is waited for.
+An heir is never admitted: it stays failed, no round counts it, and the exit status ignores it. So the collectives know nothing of heirs.
+
+| Option | Why it lost |
 |---|---|
-| Let newcomers go on from the last entry point | The memory holds a part of the step that followed, and nobody is left who knows which. Running it again adds terms twice: a wrong answer in place of a clear end |
-| Let them in only to read, and fail their `ferry_admit` | It can be made right, and is the one to try. Every entry point would have to write the record, which today it does only while a rank is missing. So would every free, seal and phase: a reader that does not know of a phase misses the fenced terms in its partial sums. The log would need the launchers' word that no newcomer will come before it ends a job. And a program would need new code to gain anything |
+| Let newcomers go on from the last entry point | The memory holds a part of the step that followed, and nobody is left who knows which. Running it again adds terms twice |
+| Fail an heir's `ferry_admit` | A program that ignores statuses would read the half-done sums, and print them as its result |
+| Let heirs call `ferry_save` | Half a step would replace a whole save, and pass for one at the next start |
+| Only newcomers that wait already | It needs no word of the launchers, but two deaths within a program's start-up time would still lose the memory |
+| Write the record only while a rank is missing, as before | Heirs of ranks that die together would get the first step's state, and segments long freed |
+| Write it at every free and seal too | Not needed: a freed segment gives an error, and an heir reads all as unsealed. Only partial sums hide fenced bytes |
 | Keep the agents running | Nobody could read them, and the job would never end |

@@ -17,5 +17,5 @@ that the dead had freed gives an error when it is used.
 **Cost.** In such programs, accumulates into a hot block of a group's segment all go to its primary. That has not been timed.
 
 **Attack.** An independent test had groups seal, reseal, end a phase, free and swap just before they died. No value was stale. But [a freed
-segment came back](newcomer_gets_freed_segment.md). And segments that every rank swaps [stay out of
-reach](../../tests/open/swapped_group_segments_out_of_reach.sh), as before.
+segment came back](newcomer_gets_freed_segment.md). And segments that every rank swaps [stayed out of
+reach](swapped_group_segments_out_of_reach.md), as before.

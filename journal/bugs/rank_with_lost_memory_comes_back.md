@@ -20,4 +20,4 @@ memory: every program that divides an array among living ranks would still meet 
 the loss of both its copies, as on a drained node, is still counted, and what is put in its parts gives `FERRY_ERR_LOST`.
 
 **Attack.** An independent test confirmed the last case: if the lowest rank lives through that loss, [every later pool
-fails](../../tests/open/living_rank_without_memory_fails_pools.sh), with a clear error.
+failed](living_rank_without_memory_fails_pools.md), with a clear error.

@@ -20,7 +20,7 @@ if all the older code is unchanged. The launcher now sees the events in order, s
 
 **Test.** `stories.reader_of_output_keeps_newcomer_out`, `stories.generated_module_keeps_newcomer_out` and `stories.output_keeps_no_newcomer_out`.
 
-**Cost.** Under `--survive`, two more runs of `ldd`, and one call of the launcher by each rank. A newcomer waits up to 0.1 s for the answer if a file has changed.
+**Cost.** Under `--survive`, two more searches for the program's own modules, and one call of the launcher by each rank. A newcomer waits up to 0.1 s for the answer if a file has changed.
 
 **What is left.** A machine that joins later has seen no first ranks. A `cat` of the output on it, just as its ranks start, still gets them refused, and so does a
 generated module in a shared folder. A job that rewrites an older module with other text gets no rank back. In the other direction, an input that is written again during the newcomer's start,

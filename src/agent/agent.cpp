@@ -222,8 +222,11 @@ void Agent::dial_for(Rank rank, DialRequest request) {
 
 void Agent::read_lifeline() {
   if (lifeline_.is_cut()) return;
-  while (const auto line = lifeline_.read(false))
+  while (const auto line = lifeline_.read(false)) {
     if (line->contains("exited")) rank_listener_.report_exit(Rank{line->at("exited").get<std::uint32_t>()});
+    if (line->contains("expected"))
+      conductor_.expect_rank(Rank{line->at("rank").get<std::uint32_t>()}, line->at("expected").get<bool>());
+  }
   if (!lifeline_.is_cut()) return;
   poller_.remove(lifeline_.fd());
   if (!config_.supervised) rank_listener_.expect_no_more();

@@ -33,7 +33,7 @@ class Arrival {
   std::optional<Usher> usher_;
   Instant looked_at_ = Clock::now();
   bool has_job_gone_ = false, has_place_ = false;
-  std::optional<CodeFiles> first_code_;
+  std::optional<std::set<std::filesystem::path>> first_code_;
   std::string with_generated_code_;  // A fingerprint.
 };
 

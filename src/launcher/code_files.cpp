@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
 #include "base/sys/files.h"
 #include "base/sys/programs.h"
@@ -87,17 +88,81 @@ std::vector<fs::path> files_of_module(const fs::path& folder, const std::string&
   return files;
 }
 
-void add_modules(std::set<std::string> names, const std::vector<fs::path>& folders, const std::vector<fs::path>& sites,
-                 CodeFiles& found) {
-  for (std::set<std::string> done; !names.empty();) {
+// Also those that they import from those folders. Gives the names of all that were looked for.
+std::set<std::string> add_modules(std::set<std::string> names, const std::set<fs::path>& folders,
+                                  std::set<fs::path>& files) {
+  std::set<std::string> done;
+  while (!names.empty()) {
     const std::string name = names.extract(names.begin()).value();
     if (!done.insert(name).second) continue;
     for (const fs::path& folder : folders)
       for (const fs::path& file : files_of_module(folder, name))
-        if (found.own.insert(file).second && file.extension() == ".py") names.merge(imports_of(file));
-    for (const fs::path& site : sites)
-      for (const fs::path& file : files_of_module(site, name)) found.installed.insert(file);
+        if (files.insert(file).second && file.extension() == ".py") names.merge(imports_of(file));
   }
+  return done;
+}
+
+// Those of the environment that has this file in its bin, and the folders of its editable packages.
+void add_sites(const fs::path& file, std::set<fs::path>& sites) {
+  const fs::path lib = file.parent_path() / "../lib";
+  for (const std::string& name : list_folder(lib)) {
+    const fs::path site = name.starts_with("python3") ? real(lib / name / "site-packages") : "";
+    if (site.empty() || !sites.insert(site).second) continue;
+    for (const std::string& entry : list_folder(site)) {
+      if (!entry.ends_with(".pth")) continue;
+      std::ifstream lines(site / entry);
+      for (std::string line; std::getline(lines, line);)
+        if (const fs::path folder = real(site / line); !folder.empty()) sites.insert(folder);
+    }
+  }
+}
+
+// The interpreter that its first line names, and if that is a shell, every word that it has.
+std::vector<std::string> words_run_by(const fs::path& script) {
+  std::vector<std::string> words;
+  bool is_shell = script.extension() == ".sh";
+  if (!is_shell && !begins_with(script, "#!")) return words;
+  std::ifstream lines(script);
+  for (std::string line; (words.empty() || is_shell) && std::getline(lines, line);) {
+    line = line.starts_with("#!") ? line.substr(2) : line.substr(0, line.find('#'));
+    std::ranges::replace_if(
+        line, [](char c) { return std::strchr("\"';&|()", c) != nullptr; }, ' ');
+    std::istringstream rest(line);
+    for (std::string word; rest >> word; words.push_back(word)) is_shell |= word.ends_with("sh");
+  }
+  return words;
+}
+
+struct Sources {
+  std::set<fs::path> named, own, sites;
+  std::set<std::string> modules;
+};
+
+Sources sources_of(std::vector<std::string> words) {
+  Sources found;
+  std::set<fs::path> folders;
+  for (std::size_t i = 0; i < words.size(); ++i) {
+    const std::string word = words[i];
+    if (i > 0 && words[i - 1] == "-m") {
+      found.modules.insert(word.substr(0, word.find_first_of("./")));
+      folders.emplace(".");
+    }
+    if (word.ends_with("bin/activate")) add_sites(word, found.sites);
+    const fs::path path = code_named_by(word);
+    if (path.empty()) continue;
+    add_sites(path, found.sites);
+    if (is_systems(path) || !found.named.insert(path).second) continue;
+    std::ranges::copy(words_run_by(path), std::back_inserter(words));
+    if (path.extension() != ".py" && !begins_with(path, "#!")) continue;
+    found.modules.merge(imports_of(path));
+    folders.insert(real(path).parent_path());
+  }
+  const char* const python_path = std::getenv("PYTHONPATH");
+  std::istringstream entries(python_path ? python_path : "");
+  for (std::string entry; std::getline(entries, entry, ':');) folders.emplace(entry.empty() ? "." : entry);
+  found.own = found.named;
+  found.modules = add_modules(found.modules, folders, found.own);
+  return found;
 }
 
 }  // namespace
@@ -115,31 +180,13 @@ fs::path code_named_by(const std::string& word) {
   return is_code ? path : fs::path();
 }
 
+std::set<fs::path> own_code_of(const std::vector<std::string>& command) { return sources_of(command).own; }
+
 CodeFiles code_files_of(const std::vector<std::string>& command) {
-  CodeFiles found;
-  std::set<std::string> modules;
-  std::vector<fs::path> folders, sites;
-  for (std::string before; const std::string& word : command) {
-    if (std::exchange(before, word) == "-m") {
-      modules.insert(word.substr(0, word.find_first_of("./")));
-      folders.emplace_back(".");
-    }
-    const fs::path path = code_named_by(word);
-    if (path.empty()) continue;
-    const fs::path lib = path.parent_path() / "../lib";
-    for (const std::string& name : list_folder(lib))
-      if (name.starts_with("python3")) sites.push_back(lib / name / "site-packages");
-    if (is_systems(path)) continue;
-    found.own.insert(path);
-    add_libraries(path, found.installed);
-    if (path.extension() != ".py" && !begins_with(path, "#!")) continue;
-    modules.merge(imports_of(path));
-    folders.push_back(real(path).parent_path());
-  }
-  const char* const python_path = std::getenv("PYTHONPATH");
-  std::istringstream entries(python_path ? python_path : "");
-  for (std::string entry; std::getline(entries, entry, ':');) folders.emplace_back(entry.empty() ? "." : entry);
-  add_modules(modules, folders, sites, found);
+  const Sources sources = sources_of(command);
+  CodeFiles found{.own = sources.own};
+  for (const fs::path& program : sources.named) add_libraries(program, found.installed);
+  add_modules(sources.modules, sources.sites, found.installed);
   return found;
 }
 

@@ -17,6 +17,7 @@ struct CodeFiles {
 };
 
 CodeFiles code_files_of(const std::vector<std::string>& command);
+std::set<std::filesystem::path> own_code_of(const std::vector<std::string>& command);  // Far quicker than all.
 std::filesystem::path code_named_by(const std::string& word);  // Empty if it names no program or script.
 
 }  // namespace ferry

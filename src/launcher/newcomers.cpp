@@ -19,8 +19,14 @@ void Supervisor::tend_newcomers() {
   const bool is_open = !ending_ && !warning_ && !is_finished();
   for (const auto& [rank, pid] : newcomers_)
     if (!is_open || owners_.at(pid)->lost_at) kill(pid, SIGKILL);
-  if (!is_open || !view_.wants_ranks() || plan_.program.empty()) return;
+  if (is_open && view_.wants_ranks() && !plan_.program.empty()) fill_vacancies();
+  for (const auto& [rank, pid] : newcomers_)
+    if (view_.has_no_rank_left()) owners_.at(pid)->rank_starts.give_up(rank);  // A rank has only one heir.
+  for (Node& node : nodes_)
+    if (plan_.survive) node.report_ranks();
+}
 
+void Supervisor::fill_vacancies() {
   std::vector<std::pair<Node*, Rank>> vacancies;
   for (Node& node : nodes_)
     for (const Rank rank : view_.layout().ranks_on(node.id()))

@@ -52,6 +52,18 @@ bool Node::has_rank(Rank rank) const {
   return std::ranges::any_of(processes_, [&](const auto& entry) { return entry.second.rank == rank; });
 }
 
+void Node::report_ranks() {
+  std::set<Rank> present;
+  for (const auto& [pid, process] : processes_)
+    if (process.rank) present.insert(*process.rank);
+  std::vector<Rank> changes;
+  std::ranges::set_symmetric_difference(present, reported_, std::back_inserter(changes));
+  for (const Rank rank : changes)
+    unsent_ += nlohmann::json{{"rank", raw(rank)}, {"expected", present.contains(rank)}}.dump() + '\n';
+  reported_ = std::move(present);
+  feed_lifeline();
+}
+
 bool Node::is_stopped() const {
   return std::ranges::any_of(processes_, [](const auto& entry) { return entry.second.stopped; });
 }

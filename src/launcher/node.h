@@ -38,6 +38,7 @@ class Node {
   bool has_quit(Rank rank) const { return quitters_.contains(rank); }  // It has exited, and not by a signal.
   bool has_had_ranks() const { return has_had_ranks_; }
 
+  void report_ranks();            // Tells the agent which have a process. Call it once the dead have been replaced.
   void signal(int number) const;  // The agent ignores those that warn.
   void terminate() const;
   // Call often. Serves the lifeline, and returns true once the agent and the ranks have exited. Whatever they left in
@@ -68,7 +69,7 @@ class Node {
   pid_t group_;
   std::map<pid_t, Process> processes_;  // Those not yet reaped.
   bool has_had_ranks_ = false;
-  std::set<Rank> quitters_;
+  std::set<Rank> quitters_, reported_;
 };
 
 }  // namespace ferry

@@ -45,6 +45,7 @@ class Supervisor {
   // newcomers.cpp
   bool lacks_process(const Node& node, Rank rank) const;
   void tend_newcomers();
+  void fill_vacancies();
   void start_newcomer(Node& node, Rank rank);
   void on_admission();
 

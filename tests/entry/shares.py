@@ -75,6 +75,8 @@ def passed_over():
     for _ in pool:
         while not state["back"][0]:
             time.sleep(0.01)
+    raises(ferry.RanksFailed, ferry.admit)
+    assert ferry.failed_ranks() == []
     ferry.admit()
 
 

@@ -35,7 +35,7 @@ def admit_before_pool(items: dict[str, Any]) -> None:
     try:
         _enter(lib.ferry_admit_in_passing, items)
     except RanksFailed:
-        survival.pass_over(while_away=True)
+        survival.pass_over()
         raise
 
 

@@ -38,9 +38,9 @@ def collective(call, *arguments, **options):
     return collective(lambda: check(persist(lib.ferry_fence), result))
 
 
-def pass_over(*, while_away=False):
+def pass_over():
     """A call here keeps the library's report from the program, so saves, entry points and waits must tell of it."""
-    check(lib.ferry_pass_over(while_away))
+    check(lib.ferry_pass_over(False))
 
 
 def started(operation, *arguments):

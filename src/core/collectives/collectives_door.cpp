@@ -10,8 +10,11 @@ void Collectives::mind_door(Instant now, bool store_is_up) {
   if (!door_ || !has_news || !store_is_up || whole_job_.withheld || is_admitting()) return;
   follow_roster(kWholeJob, whole_job_, now);
   if (!whole_job_.tree.minds_door) return;
-  if (!view_.wants_ranks() && !std::exchange(has_asked_for_ranks_, true))
-    outbox_.propose({.kind = EventKind::ranks_wanted});
+  if (!view_.wants_ranks() && !std::exchange(has_asked_for_ranks_, true)) {
+    Event wish = admit_event(0, 0, *door_);
+    wish.kind = EventKind::ranks_wanted;
+    outbox_.propose(wish);
+  }
   if (!view_.has_waiting_ranks()) return;
   admitting_in_ = view_.roster();
   outbox_.propose(admit_event(view_.roster(), whole_job_.finished, *door_));

@@ -27,6 +27,10 @@ class Conductor {
   void on_confirmed(Instant asked);
   void on_message(NodeId from, const Message& message, Bytes payload);
   SeatAnswer ask_for_seat(std::uint32_t local_rank) { return seats_.ask(local_rank, confirmed_at_); }  // As Seats::ask.
+  void expect_rank(Rank rank, bool has_process) {  // As Seats::expect.
+    if (raw(rank) < view_.layout().ranks() && view_.layout().home(rank) == self_)
+      seats_.expect(view_.layout().local_rank(rank), has_process);
+  }
   // The process is gone. The shell then wakes every lane.
   void on_rank_exit(std::uint32_t local_rank) { seats_.on_exit(local_rank); }
   // A connection could not be made or accepted for want of a descriptor.

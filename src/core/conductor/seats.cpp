@@ -37,13 +37,35 @@ bool Seats::poll(bool lanes_are_current) {
       const RankAdmission& admission = view_.rank(rank_of(index)).admission;
       memory_.local_rank(index).admission = admission;
       if (collectives_.has_finished(admission.rounds)) seat.state = Seat::taken;
+    } else if (seat.state == Seat::waiting && is_heir(index) && lanes_are_current) {
+      memory_.local_rank(index).admission = {seat.incarnation, view_.failures(), 0, view_.first_door()};
+      seat.state = Seat::taken;
     }
     has_ranks |= is_admitted(index);
   }
   const NodeInfo& self = view_.node(self_);
-  if (!has_ranks && self.is_busy() && std::exchange(done_after_, self.newcomers) != self.newcomers)
+  if (has_ranks || !publish_expectation()) return is_up_to_date;
+  if (self.is_busy() && std::exchange(done_after_, self.newcomers) != self.newcomers)
     outbox_.propose({.kind = EventKind::node_done, .epoch = self.newcomers});
   return is_up_to_date;
+}
+
+// Returns whether the log has it. It must before the node is done, or the job might end in between.
+bool Seats::publish_expectation() {
+  bool expects = false;
+  for (std::uint32_t index = 0; index < seats_.size() && view_.wants_ranks(); ++index)
+    expects |= seats_[index].is_expected && !memory_.local_rank(index).finalised && view_.may_come_back(rank_of(index));
+  const NodeInfo& self = view_.node(self_);
+  if (expects == self.expects_newcomer()) return true;
+  if (std::exchange(expected_after_, self.expectations) != self.expectations)
+    outbox_.propose({.kind = EventKind::expect, .epoch = self.expectations});
+  return false;
+}
+
+bool Seats::is_heir(std::uint32_t local_rank) const {
+  const RankInfo& info = view_.rank(rank_of(local_rank));
+  return view_.has_no_rank_left() && !view_.over() && view_.node(self_).expects_newcomer() && info.waits &&
+         info.incarnation == seats_[local_rank].incarnation && view_.may_come_back(rank_of(local_rank));
 }
 
 bool Seats::is_admitted(std::uint32_t local_rank) const {

@@ -6,7 +6,8 @@
 //       ▲                                         │                                             │
 //       └──────────────── it has exited, and its writes are delivered: rank_failed ─────────────┘
 //
-// The processes that the job begins with start as admitted.
+// The processes that the job begins with start as admitted. Once the job has no rank left, one that waits takes its
+// place unadmitted, as an heir.
 #pragma once
 
 #include "core/collectives/collectives.h"
@@ -24,6 +25,8 @@ class Seats : ConductorPart {
   // A process asks until it is told to come in or is refused. No other may ask for that seat before its on_exit.
   SeatAnswer ask(std::uint32_t local_rank, Instant view_is_as_of);
   void on_exit(std::uint32_t local_rank);
+  // Whether the launcher has a process for the seat. It does not say no between a process and its replacement.
+  void expect(std::uint32_t local_rank, bool has_process) { seats_[local_rank].is_expected = has_process; }
   // Returns false while it waits for the lanes.
   bool poll(bool lanes_are_current);
 
@@ -32,11 +35,14 @@ class Seats : ConductorPart {
     enum State : std::uint8_t { empty, waiting, taken } state = empty;
     std::uint32_t incarnation = 0;
     Instant called_at = kNever;  // By the process that asks for it or has it, if any.
+    bool is_expected = false;
   };
 
   bool see_in(std::uint32_t local_rank);
   bool see_out(std::uint32_t local_rank);
   void clear(std::uint32_t local_rank);
+  bool publish_expectation();
+  bool is_heir(std::uint32_t local_rank) const;
   bool is_admitted(std::uint32_t local_rank) const;
   Rank rank_of(std::uint32_t local_rank) const { return view_.layout().ranks_on(self_)[local_rank]; }
 
@@ -44,6 +50,7 @@ class Seats : ConductorPart {
   Collectives& collectives_;
   std::vector<Seat> seats_;
   std::optional<std::uint32_t> done_after_;  // NodeInfo::newcomers when it last said that the node is done.
+  std::optional<std::uint32_t> expected_after_;  // NodeInfo::expectations when it last asked to change that.
 };
 
 }  // namespace ferry

@@ -60,12 +60,14 @@ enum class EventKind : std::uint32_t {
   // Appended by launchers.
   pass_over,  // The job starts without those of the `status` nodes from `subject` on that have not joined.
   // Appended by agents, for ranks that come back.
-  ranks_wanted,  // The program has opened a door, so vacant ranks should get new processes.
+  ranks_wanted,  // The program has opened a door, so vacant ranks should get new processes. See admit_event.
   rank_waits,    // The vacant `rank` has a process that follows its incarnation `epoch`, and is not yet in the job.
   admit,         // All that wait, and may come back, are in the job. See admit_event.
   // Appended by agents. See core/view/deal.h.
   deal,       // The author's NodeInfo::dealt becomes `status`.
   end_deals,  // An allocation lacks room. All mirrors go back to their buddies, and stay there.
+  // Appended by agents that have no rank in the job.
+  expect,  // The author begins or ceases to expect a newcomer. Void unless `epoch` is its NodeInfo::expectations.
 };
 
 // An agent's incarnation begins with the term of its launcher (NodeInfo::term).

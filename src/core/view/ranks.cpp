@@ -43,6 +43,19 @@ void View::end_processes_on(NodeId id) {
   for (const Rank rank : layout_->ranks_on(id)) fail_rank(rank);
 }
 
+bool View::end_work(const Event& event) {
+  NodeInfo& info = nodes_[raw(event.author)];
+  if (!info.is_busy() || event.epoch != info.newcomers) return false;
+  info.done = true;
+  --busy_;
+  for (const Rank rank : layout_->ranks_on(event.author)) has_finalised_ |= failed_at(rank) == 0;
+  return true;
+}
+
+bool View::over() const {
+  return has_no_rank_left() && (has_finalised_ || std::ranges::none_of(nodes_, &NodeInfo::expects_newcomer));
+}
+
 bool View::let_wait(const Event& event) {
   RankInfo& info = ranks_[raw(event.rank)];
   if (event.author != layout_->home(event.rank) || event.epoch != info.incarnation || !is_vacant(event.rank))
@@ -55,7 +68,7 @@ bool View::let_wait(const Event& event) {
 
 // It takes effect even if all who waited have gone, since its author waits for the roster to change.
 bool View::admit(const Event& event) {
-  if ((event.epoch != roster() && !planted(Bug::admit_in_any_roster)) || !started() || over()) return false;
+  if ((event.epoch != roster() && !planted(Bug::admit_in_any_roster)) || !started() || has_no_rank_left()) return false;
   ++admissions_;
   last_admission_ = admission_in(event);
   last_admission_.failures = failures_;

@@ -44,7 +44,13 @@ bool View::apply(const Event& event) {
       effective = authorised && names_rank && end_process(event);
       break;
     case EventKind::ranks_wanted:
-      return authorised && !std::exchange(wants_ranks_, true);
+      if (!authorised || std::exchange(wants_ranks_, true)) return false;
+      first_door_ = admission_in(event).door;
+      return true;
+    case EventKind::expect:
+      if (!authorised || over() || event.epoch != node(event.author).expectations) return false;
+      ++nodes_[raw(event.author)].expectations;
+      return true;
     case EventKind::rank_waits:
       return authorised && names_rank && let_wait(event);
     case EventKind::admit:
@@ -54,9 +60,7 @@ bool View::apply(const Event& event) {
       effective = pass_over(event);
       break;
     case EventKind::node_done:
-      effective = authorised && node(event.author).is_busy() && event.epoch == node(event.author).newcomers;
-      if (effective) nodes_[raw(event.author)].done = true, --busy_;
-      return effective;
+      return authorised && end_work(event);
     case EventKind::deserted:
       if (authorised) nodes_[raw(event.author)].deserted = true;
       return authorised;
@@ -157,6 +161,7 @@ bool View::join(const Event& event) {
   info.cores = event.cores;
   info.too_large = kNeverDeclined;
   info.may_regain_room = false;
+  info.expectations = 0;
   ++info.joins;
   info.warned_stays &= ~stay_bit(info.joins);
   if (first) {

@@ -42,7 +42,9 @@ struct NodeInfo {
   std::uint32_t neighbours_expelled = 0;  // How many nodes of its machine or zone other ones have expelled.
   std::int32_t dealt = 0;      // How many sixteenths of its mirrors it hands to others, since its link is slower.
   bool has_slow_link = false;  // Its machine hands over most, so repairs avoid it.
+  std::uint32_t expectations = 0;  // How often its agent has begun or ceased to expect a newcomer.
 
+  bool expects_newcomer() const { return state == NodeState::live && expectations % 2 == 1; }
   bool is_busy() const { return state == NodeState::live && has_ranks && !done; }
 };
 
@@ -72,7 +74,10 @@ class View {
   const JobRules& rules() const { return rules_; }
   std::uint64_t version() const { return version_; }  // Events that changed a node or a shard.
   bool started() const { return absent_ == 0; }       // Shards have placements from here on.
-  bool over() const { return started() && busy_ == 0; }
+  // No rank is in the job, and none can be admitted any more. Both of these are for good.
+  bool has_no_rank_left() const { return started() && busy_ == 0; }
+  // If all have failed, the memory stays for the newcomers that are on their way. They are heirs, and may only read.
+  bool over() const;
 
   const NodeInfo& node(NodeId id) const { return nodes_[raw(id)]; }
   bool is_live(NodeId id) const { return raw(id) < nodes_.size() && node(id).state == NodeState::live; }
@@ -122,6 +127,7 @@ class View {
   // Whether some rank would outlive the loss of any one machine, or of any one node if the job has had one machine.
   bool has_ranks_apart() const;
   bool wants_ranks() const { return wants_ranks_; }
+  Door first_door() const { return first_door_; }
   // A launcher has said that the log, which was to outlive any one crash, would not just now.
   bool is_log_exposed() const { return log_exposed_by_.has_value(); }
   std::optional<std::uint32_t> log_exposed_by() const { return log_exposed_by_; }  // Its machine.
@@ -144,6 +150,7 @@ class View {
   bool end_process(const Event& event);
   void end_processes_on(NodeId id);
   void fail_rank(Rank id);
+  bool end_work(const Event& event);
   bool let_wait(const Event& event);
   bool admit(const Event& event);
   bool pass_over(const Event& event);
@@ -168,6 +175,8 @@ class View {
   std::vector<NodeId> buddies_, hosts_;
   std::vector<RankInfo> ranks_;
   RankAdmission last_admission_;
+  Door first_door_;
+  bool has_finalised_ = false;  // Some rank has.
   JobRules rules_;
   std::uint32_t log_moves_ = 0;
   std::optional<std::uint32_t> log_exposed_by_;

@@ -86,6 +86,7 @@ void refuse_while_in_pool(Rounds& rounds, const Segment& segment) {
 Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
   Segment* segment;
   if (const Status status = find_together(client, handle, segment)) return status;
+  if (client.entrance.is_heir()) return FERRY_OK;
   if (client.entrance.is_before_entry() && sealed == (segment->sealing != 0)) return FERRY_OK;
   // A sealed get takes no lock. If it outlived the seal, it could show an unmirrored write.
   if (!sealed && segment->sealing != 0) {
@@ -107,6 +108,7 @@ Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
 Status set_accumulating(Client& client, ferry_segment handle, bool begin) {
   Segment* segment;
   if (const Status status = find_together(client, handle, segment)) return status;
+  if (client.entrance.is_heir()) return FERRY_OK;
   if (client.entrance.is_before_entry() && begin == segment->accumulating) return FERRY_OK;
   const std::uint64_t signature = signature_of("phase", handle.id, begin, client.attachment.settings().phase_nodes);
   return collective(client, segment->team, signature, [&](Rounds& rounds) {
@@ -236,6 +238,7 @@ Status begin_phase(Client& client, Rounds& rounds, Segment& segment) {
   client.attachment.memory().borrow_in_pieces(scratch->id);
   sums->keep_in(*scratch);
   segment.partial_sums = std::move(sums);
+  if (const Status recorded = client.entrance.record_partial_sums(rounds, segment)) return recorded;
   return rounds.confirm();  // Or the survivors could take a part that holds sums for one that was never made.
 }
 
@@ -246,7 +249,9 @@ Status end_phase(Client& client, Rounds& rounds, Segment& segment) {
   segment.accumulating = false;
   if (segment.lost) rounds.warn(explain(FERRY_ERR_LOST, "partial sums of the segment"));
   const auto partial_sums = std::exchange(segment.partial_sums, {});
-  return partial_sums ? destroy(client, rounds, partial_sums->scratch()) : FERRY_OK;
+  if (!partial_sums) return FERRY_OK;
+  if (const Status destroyed = destroy(client, rounds, partial_sums->scratch())) return destroyed;
+  return client.entrance.record_partial_sums(rounds, segment);
 }
 
 }  // namespace ferry

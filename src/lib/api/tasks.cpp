@@ -3,6 +3,7 @@
 #include "lib/api/segments.h"
 #include "lib/api/watched.h"
 #include "lib/collectives/allocation.h"
+#include "lib/collectives/host.h"
 
 namespace ferry {
 namespace {
@@ -36,17 +37,20 @@ Status make_room_for_the_failed(Client& client, Rounds& rounds, const Pool::Plan
 }
 
 // Each part is the room for its shard's tallies (core/replication/receipts.h), and the host's begins with the counter
-// and the cells. If the host fails meanwhile, the next survivor takes its place.
+// and the cells. If the host fails meanwhile, another rank takes its place.
 Status create_segment(Client& client, Rounds& rounds, SegmentKind kind, Pool::Plan& plan) {
   const std::uint64_t room = kind.tallies.room(Ledger::job_of(client.attachment)) * kTallyRoom;
+  const std::uint64_t own_room = client.attachment.is_lost(shard_of(client.attachment.rank(), false)) ? 0 : room;
   for (;;) {
-    plan.host = rounds.first_survivor();
+    if (rounds.went_without(plan.host)) {
+      if (const Status status = choose_host(client.attachment, rounds, plan.host)) return status;
+    }
     kind.backed = plan.host == client.attachment.rank() ? ledger_bytes(plan.cells, client.attachment.ranks()) : 0;
-    if (const Status status = create(client, client.world, rounds, kind, kind.backed + room, plan.hidden))
+    if (const Status status = create(client, client.world, rounds, kind, kind.backed + own_room, plan.hidden))
       return status;
     const bool lacks_parts = room > 0 && rounds.survivors() < client.attachment.ranks();
     const Status refusal = lacks_parts ? make_room_for_the_failed(client, rounds, plan, room) : FERRY_OK;
-    if (refusal == FERRY_OK && plan.host == rounds.first_survivor()) return FERRY_OK;
+    if (refusal == FERRY_OK && !rounds.went_without(plan.host)) return FERRY_OK;
     if (const Status status = destroy(client, rounds, *plan.hidden)) return status;
     if (refusal != FERRY_OK) return refusal;
   }
@@ -55,6 +59,7 @@ Status create_segment(Client& client, Rounds& rounds, SegmentKind kind, Pool::Pl
 struct Offer {
   std::uint64_t tallies;   // That a copy may have room for.
   std::uint64_t resident;  // As FERRY_TALLIES, or 0 for a pool that needs none.
+  std::uint64_t bid;       // To be the host.
 };
 
 // It was only an offer: a node with no rank left has had no say, and a repair may have begun since.
@@ -95,8 +100,9 @@ Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
     rest = rest.subspan(some.size());
   }
   Offer offer{Ledger::affordable_tallies(client.attachment, shard_bytes),
-              has_tallies ? client.attachment.settings().tallies : 0};
+              has_tallies ? client.attachment.settings().tallies : 0, bid_to_host(client.attachment)};
   if (const Status status = rounds.run(Combine::min, std::as_writable_bytes(std::span(&offer, 1)))) return status;
+  plan.host = bidder_of(offer.bid);
   if (const Status status = create_segment_that_fits(client, rounds, kind, offer, plan)) return status;
   // The last round may be decided afresh, and then counts ranks as failed that have already claimed tasks.
   plan.failures_before_claims = rounds.failures();

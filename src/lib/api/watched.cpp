@@ -26,6 +26,13 @@ struct Unwatched<call> {
   }
 };
 
+// The pool will never hear of the failure, and the program might pass on what it makes of it, as by a file.
+[[noreturn]] void end_unheard() {
+  std::fprintf(stderr, "ferry: rank %d ends: %s; %s\n", ferry_rank(), ferry_last_error(), kHowToUnwatch);
+  std::fflush(stdout);
+  std::_Exit(1);
+}
+
 }  // namespace
 
 bool Repeats::is_wanted() const {
@@ -53,13 +60,15 @@ bool Repeats::go_on(Status status) {
   return true;
 }
 
-// A caller that raises or insists never goes on after an error. A rank that is expelled adds nothing more, and
-// FERRY_ERR_TASK is the pool's own word.
+// A caller that raises or insists never goes on after an error, and FERRY_ERR_TASK is the pool's own word.
 Status mark_rank(const char* call, Status failure) {
-  if (caller != Caller::may_not_look || failure == FERRY_ERR_EXPELLED || failure == FERRY_ERR_TASK) return failure;
+  if (caller != Caller::may_not_look || failure == FERRY_ERR_TASK) return failure;
   if (is_failing || the_client == nullptr || !the_client->watch.is_on()) return failure;
+  if (failure == FERRY_ERR_EXPELLED) end_unheard();
   the_client->watch.mark(call, failure);
-  if (the_client->record_mark() != FERRY_OK) explain(FERRY_OK, "");  // That explains no later error.
+  const Status recorded = the_client->record_mark();
+  if (recorded == FERRY_ERR_EXPELLED) end_unheard();
+  if (recorded != FERRY_OK) explain(FERRY_OK, "");  // That explains no later error.
   add_to_report("until its loop is over, that fails the open pool");
   add_to_report(kHowToUnwatch);
   return failure;

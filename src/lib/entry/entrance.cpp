@@ -1,6 +1,10 @@
 #include "lib/entry/entrance.h"
 
+#include <cstdio>
+#include <cstdlib>
+
 #include "base/data/checksum.h"
+#include "lib/collectives/host.h"
 #include "lib/entry/group_records.h"
 #include "lib/saves/compared_state.h"
 
@@ -17,6 +21,21 @@ struct Signpost {
 };
 
 Signpost signpost_of(const Attachment& attachment) { return std::bit_cast<Signpost>(attachment.admission().door.word); }
+
+// Seals and phases may have ended since. Only partial sums keep a plain get from the fenced bytes.
+void open_for_heir(SegmentRecord::Facts& facts) {
+  facts.accumulating = std::exchange(facts.scratch, {}) != SegmentId{};
+  facts.in_pool = false;
+  facts.sealing = 0;
+  facts.seal = {};
+}
+
+// With an error instead, a program that looks at no status would go on, and give half-done work as its result.
+[[noreturn]] void end_heir(Rank rank) {
+  std::fprintf(stderr, "ferry: rank %u cannot go on: all ranks have failed, and nobody knows how far they came\n",
+               raw(rank));
+  std::exit(0);
+}
 
 }  // namespace
 
@@ -84,6 +103,7 @@ Status Entrance::agree(Rounds& rounds, Luggage luggage) {
   rounds.compare(checksum_of(identities_in(luggage.state)));
   if (const Status status = rounds.run()) return status;
   std::vector<SegmentRecord> groups;
+  bool keeps_door_shut = false;
   if (rounds.flags == kSomeHaveGroups) {
     if (const Status status = gather_group_records(attachment_, segments_, rounds, luggage.named, groups))
       return status;
@@ -91,13 +111,14 @@ Status Entrance::agree(Rounds& rounds, Luggage luggage) {
     const auto is_of_job = [&](SegmentId id) { return id != SegmentId{} && !is_of_group(*segments_.find(id)); };
     std::vector<bool> is_for_groups;
     for (const SegmentId id : mine) is_for_groups.push_back(!is_of_job(id));
-    keep_orphans(rounds, groups_, is_for_groups, groups);
+    keeps_door_shut = keep_orphans(rounds, groups_, is_for_groups, groups);
     std::ranges::replace_if(mine, is_of_job, SegmentId{});
     if (mine != named_for(attachment_.rank(), groups, mine.size()))
       rounds.refuse(explain(FERRY_ERR_ARGUMENT, "the members of a group must name its segment in the same position"));
     if (const Status status = rounds.run()) return status;
   }
   groups_ = std::move(groups);
+  keeps_door_shut_ = keeps_door_shut;
   luggage.state.resize(kept_part(luggage.state, rounds).size());
   luggage_ = std::move(luggage);
   return FERRY_OK;
@@ -110,12 +131,11 @@ Status Entrance::let_in(Rounds& rounds) {
   bool is_published = false;
   const bool has_bad_news = rounds.warning() >= FERRY_ERR_RANKS_FAILED;
   if (entry_era_ == 0 && began_short()) rounds.warn(FERRY_ERR_RANKS_FAILED);  // Or it might give those ranks work.
-  if (!has_bad_news && (door_round_ == 0 || rounds.survivors() < attachment_.ranks())) {
-    if (const Status status = publish(rounds, {}, is_published)) return status;
-    if (!is_published && door_round_ == 0)
-      return explain(FERRY_ERR_NO_MEMORY, "there is no room for the state in mirrored memory");
-  }
-  if (is_published) {
+  const bool wants_door = !has_bad_news && (door_round_ == 0 || rounds.survivors() < attachment_.ranks());
+  if (const Status status = publish(rounds, {}, is_published)) return status;
+  if (wants_door && !is_published && door_round_ == 0)
+    return explain(FERRY_ERR_NO_MEMORY, "there is no room for the state in mirrored memory");
+  if (wants_door && is_published && !keeps_door_shut_) {
     if (const Status status = open_door(rounds, 0)) return status;
     rounds.begin_anew(kWelcomeSignature);
     if (const Status status = rounds.run()) return status;
@@ -125,9 +145,17 @@ Status Entrance::let_in(Rounds& rounds) {
   return FERRY_OK;
 }
 
+Status Entrance::record_partial_sums(Rounds& rounds, const Segment& segment) {
+  if (!has_memory() || std::ranges::count(luggage_.named, segment.id.load()) == 0) return FERRY_OK;
+  bool is_published = false;
+  const Status status = publish(rounds, {}, is_published);
+  rounds.flags = 0;
+  return status;
+}
+
 Status Entrance::open_pool(Rounds& rounds, Bytes plan) {
   pool_has_door_ = false;
-  if (history_.entered != entry_era_ + 1) return FERRY_OK;
+  if (history_.entered != entry_era_ + 1 || keeps_door_shut_) return FERRY_OK;
   if (const Status status = publish(rounds, plan, pool_has_door_)) return status;
   stage_ = Stage::at_work;
   return pool_has_door_ ? open_door(rounds, 0) : FERRY_OK;
@@ -137,8 +165,8 @@ Status Entrance::confirm_and_reopen(Rounds& rounds, std::uint8_t stage) {
   return pool_has_door_ ? open_door(rounds, stage) : rounds.confirm();
 }
 
-// One rank writes. If it fails, the next does, by when nothing more of the first can land. The record moves to the
-// writer's own part only if its present place is lost or too small.
+// One rank writes. If it fails, the next does, by when nothing more of the first can land. The record moves to
+// another part only if its present place is lost or too small.
 Status Entrance::publish(Rounds& rounds, Bytes pool, bool& is_published) {
   const auto has_pointer = [](const Segment& segment) { return segment.has_pointer.load(); };
   const bool has_moved_on = !pool.empty() && (stage_ != Stage::after_entry || segments_.any_of(has_pointer));
@@ -149,14 +177,16 @@ Status Entrance::publish(Rounds& rounds, Bytes pool, bool& is_published) {
     try {
       has_written = memory_.writer() == attachment_.rank() && memory_.write(rounds, make_record(pool));
     } catch (const std::bad_alloc&) {
-      has_written = false;
+      memory_.drop_part();
     }
     rounds.flags = (has_written ? kWritten : 0) | (has_moved_on ? kSomeHaveMovedOn : 0);
     if (const Status status = rounds.run()) return status;
     if (rounds.flags != 0) break;
     if (memory_.writer() != rounds.first_survivor()) continue;
-    if (memory_.writer() == memory_.host()) break;
-    memory_.move_to_writer();
+    Rank host{};
+    if (const Status status = choose_host(attachment_, rounds, host)) return status;
+    if (host == memory_.host()) break;
+    memory_.move_to(host);
   }
   is_published = rounds.flags == kWritten;
   return FERRY_OK;
@@ -192,8 +222,12 @@ Status Entrance::take_over_record() try {
   const Signpost signpost = signpost_of(attachment_);
   memory_.keep_in(attachment_.admission().door.segment);
   Record record;
-  if (const Status status = memory_.read(Rank(signpost.host), record))
+  if (const Status status = is_heir() ? memory_.search(record) : memory_.read(Rank(signpost.host), record))
     return turn_away(explain(status, "the record of the job's segments and state"));
+  if (is_heir()) {
+    record.pool.clear();
+    for (SegmentRecord& segment : record.segments) open_for_heir(segment.facts);
+  }
   for (const SegmentRecord& segment : record.segments)
     if (!Team(segment.members).is_all_of(attachment_.ranks())) groups_.push_back(segment);
   std::erase_if(record.segments, [&](const SegmentRecord& segment) {
@@ -217,6 +251,7 @@ Status Entrance::take_over_record() try {
 }
 
 Status Entrance::enter(const Luggage& luggage, const Team& world) {
+  if (is_heir()) end_heir(attachment_.rank());
   if (!has_caught_up_ || luggage.named != luggage_.named ||
       !std::ranges::equal(compared_part(luggage.state), compared_part(luggage_.state)))
     return turn_away(
@@ -240,6 +275,7 @@ std::optional<Entrance::OpenPool> Entrance::pool_to_join() const {
 }
 
 Status Entrance::turn_away(Status status) {
+  if (is_heir()) end_heir(attachment_.rank());
   attachment_.hang_up();
   return elaborate(status, "the job goes on without this rank");
 }

@@ -8,6 +8,10 @@
 //
 // Until it has reached the others, a newcomer runs code that they ran long ago. So it may change nothing. If it tries,
 // or arrives with other arguments, it is turned away: it fails alone, and the others go on.
+//
+// If every rank fails, nobody knows how much of the step is done, so nobody may go on. The newcomers are then heirs:
+// they get the record and may read, and end where they would be turned away or enter. For their sake the record is
+// kept up to date even while no door opens.
 // journal/entry-points.md has the reasoning.
 #pragma once
 
@@ -53,6 +57,9 @@ class Entrance {
   Status agree(Rounds& rounds, Luggage luggage);
   Status let_in(Rounds& rounds);
 
+  // After a segment of the whole job has got or given up partial sums, without which an heir would misread it.
+  Status record_partial_sums(Rounds& rounds, const Segment& segment);
+
   // The last step of a pool's beginning. It has rounds only if the collective before was an entry point.
   // Neither of these throws or is refused. Where memory is short, the door stays shut.
   Status open_pool(Rounds& rounds, Bytes plan);
@@ -64,6 +71,7 @@ class Entrance {
   // For any thread: whether it has yet to pass the entry point, and whether it has yet to reach the others.
   bool is_before_entry() const { return stage_ == Stage::before_entry; }
   bool is_behind() const { return stage_ <= Stage::before_pool; }
+  bool is_heir() const { return attachment_.admission().is_of_heir(); }
   Status enter(const Luggage& luggage, const Team& world);
   std::optional<OpenPool> pool_to_join() const;
   void note_pool_joined() { stage_ = Stage::at_work; }
@@ -97,6 +105,7 @@ class Entrance {
   Luggage luggage_;
   std::vector<SegmentRecord> groups_;
   std::uint64_t entry_era_ = 0;
+  bool keeps_door_shut_ = false;  // As keep_orphans advises.
 
   std::uint64_t record_era_ = 0;  // Record::entered, of the last one.
   std::uint64_t door_round_ = 0;  // The last round that had a door.

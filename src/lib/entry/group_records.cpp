@@ -68,11 +68,13 @@ Status gather_group_records(const Attachment& attachment, const SegmentTable& se
 
 // Where the survivors have come to name other segments, so might the dead have. An orphan must not pass for those.
 // One that was sealed may have been changed and sealed again, so no cache may answer for it.
-void keep_orphans(const Rounds& rounds, std::span<const SegmentRecord> earlier, const std::vector<bool>& is_for_groups,
+bool keep_orphans(const Rounds& rounds, std::span<const SegmentRecord> earlier, const std::vector<bool>& is_for_groups,
                   std::vector<SegmentRecord>& records) {
+  const Naming before = naming_of_survivors(rounds, earlier), now = naming_of_survivors(rounds, records);
   Naming changes;
-  std::ranges::set_symmetric_difference(naming_of_survivors(rounds, earlier), naming_of_survivors(rounds, records),
-                                        std::inserter(changes, changes.end()));
+  std::ranges::set_symmetric_difference(before, now, std::inserter(changes, changes.end()));
+  const auto is_named = [&](SegmentId id) { return std::ranges::count(now, id, &Naming::value_type::second) > 0; };
+  bool has_witness_moved = false, has_regained_all = false;
   const auto has_other_use = [&](std::uint32_t position) {
     return position >= is_for_groups.size() || !is_for_groups[position] ||
            std::ranges::count(changes, position, &Naming::value_type::first) > 0;
@@ -80,12 +82,26 @@ void keep_orphans(const Rounds& rounds, std::span<const SegmentRecord> earlier, 
   for (const SegmentRecord& record : earlier) {
     if (!is_orphan(rounds, record)) continue;
     SegmentRecord& kept = records.emplace_back(record);
+    for (const std::uint32_t position : kept.positions)
+      if (const auto at = before.lower_bound({position, {}});
+          at != before.end() && at->first == position && !now.contains(*at))
+        kept.claims.push_back({position, at->second});
     std::erase_if(kept.positions, has_other_use);
+    const auto regained = std::erase_if(kept.claims, [&](const SegmentRecord::Claim& claim) {
+      const bool is_due = now.contains({claim.position, claim.witness});
+      if (is_due) kept.positions.push_back(claim.position);
+      return is_due;
+    });
+    std::erase_if(kept.claims, [&](const SegmentRecord::Claim& claim) { return !is_named(claim.witness); });
+    for (const SegmentRecord::Claim& claim : kept.claims)
+      has_witness_moved |= std::ranges::count(changes, claim.witness, &Naming::value_type::second) > 0;
+    has_regained_all |= regained > 0 && kept.claims.empty();
     kept.facts.is_orphan = true;
     if (kept.facts.sealing == 0) continue;
     kept.facts.sealing = rounds.number();
     kept.facts.seal = rounds.seal();
   }
+  return has_witness_moved && !has_regained_all;
 }
 
 // They may have died halfway through, so every part is asked for.

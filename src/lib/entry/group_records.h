@@ -13,8 +13,9 @@ Status gather_group_records(const Attachment& attachment, const SegmentTable& se
 
 // Adds to what has just been gathered the `earlier` entry point's records of groups that have no member left, so that
 // their newcomers get those segments back. `is_for_groups` has a flag for each position that is named now.
-// Throws std::bad_alloc.
-void keep_orphans(const Rounds& rounds, std::span<const SegmentRecord> earlier, const std::vector<bool>& is_for_groups,
+// Returns whether newcomers had better wait, since the survivors are swapping their segments round, and do not have
+// them in the order that the dead knew. Throws std::bad_alloc.
+bool keep_orphans(const Rounds& rounds, std::span<const SegmentRecord> earlier, const std::vector<bool>& is_for_groups,
                   std::vector<SegmentRecord>& records);
 
 // Whether the members of such a group freed its segment before they died. It waits for as long as it takes.

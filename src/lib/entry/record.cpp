@@ -1,15 +1,19 @@
 #include "lib/entry/record.h"
 
+#include "base/data/checksum.h"
 #include "lib/collectives/allocation.h"
 
 namespace ferry {
 namespace {
 
-using Length = std::uint64_t;  // It comes first, and counts the bytes after it.
+// Of the bytes after it. The last rank may have died while it wrote them.
+struct Head {
+  std::uint64_t length, checksum;
+};
 
 std::vector<std::byte> encode(const Record& record) {
   FieldWriter out;
-  out.add(Length{});
+  out.add(Head{});
   out.add(record.entered);
   out.add(record.told_before);
   out.add(record.named);
@@ -19,7 +23,8 @@ std::vector<std::byte> encode(const Record& record) {
   out.add(std::uint64_t{record.sights.size()});
   for (const auto& [path, sight] : record.sights) out.add_list(path.native()), out.add(sight);
   for (const SegmentRecord& segment : record.segments) segment.write(out);
-  std::ranges::copy(bytes_of(Length{out.bytes.size() - sizeof(Length)}), out.bytes.begin());
+  const Bytes body = Bytes(out.bytes).subspan(sizeof(Head));
+  std::ranges::copy(bytes_of(Head{body.size(), checksum_of(body)}), out.bytes.begin());
   return std::move(out.bytes);
 }
 
@@ -47,9 +52,9 @@ void RecordMemory::hand_to(Rank writer) {
   room_ = 0;
 }
 
-void RecordMemory::move_to_writer() {
+void RecordMemory::move_to(Rank host) {
   if (writer_ == attachment_.rank()) drop_part();
-  host_ = writer_;
+  host_ = host;
 }
 
 void RecordMemory::drop_part() {
@@ -81,13 +86,21 @@ bool RecordMemory::write(Rounds& rounds, const Record& record) {
 
 Status RecordMemory::read(Rank host, Record& record) {
   host_ = host;
-  Length length = 0;
-  if (const Status status = get(0, std::as_writable_bytes(std::span(&length, 1)))) return status;
-  std::vector<std::byte> bytes(length);
-  if (const Status status = get(sizeof length, bytes)) return status;
+  Head head{};
+  if (const Status status = get(0, std::as_writable_bytes(std::span(&head, 1)))) return status;
+  std::vector<std::byte> bytes(head.length);
+  if (const Status status = bytes.empty() ? FERRY_ERR_LOST : get(sizeof head, bytes)) return status;
+  if (checksum_of(bytes) != head.checksum) return FERRY_ERR_LOST;
   attachment_.memory().give_back(segment());
   record = decode(bytes);
   return FERRY_OK;
+}
+
+Status RecordMemory::search(Record& record) {
+  for (std::uint32_t host = 0; host < attachment_.ranks(); ++host)
+    if (const Status status = read(Rank{host}, record); status != FERRY_ERR_BOUNDS && status != FERRY_ERR_LOST)
+      return status;
+  return FERRY_ERR_LOST;
 }
 
 Status RecordMemory::get(std::uint64_t offset, MutableBytes into) {

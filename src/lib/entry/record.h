@@ -30,15 +30,16 @@ class RecordMemory {
 
   // Every rank must hear of both. In the second, the writer frees the part of the old host.
   void hand_to(Rank writer);
-  void move_to_writer();
+  void move_to(Rank host);
   // For the writer. Gives whether the record is durable. What its fence finds becomes a warning of the rounds.
   bool write(Rounds& rounds, const Record& record);
+  void drop_part();  // For the writer, so that nobody takes an old record for the latest.
   // For a newcomer. It waits for as long as it takes. Both throw std::bad_alloc.
   Status read(Rank host, Record& record);
+  Status search(Record& record);  // The same, for one that does not know the host.
 
  private:
   Target part(std::uint64_t bytes) const { return {&segment_, shard_of(host_, false), bytes}; }
-  void drop_part();
   bool make_room(Rounds& rounds, std::uint64_t bytes);
   Status get(std::uint64_t offset, MutableBytes into);
 

@@ -58,7 +58,8 @@ SegmentRecord::SegmentRecord(FieldReader& from)
       sizes(from.take_list<SizeStep>()),
       lost(from.take_list<LostBlocks::Block>()),
       hosts(from.take_list<Rank>()),
-      positions(from.take_list<std::uint32_t>()) {}
+      positions(from.take_list<std::uint32_t>()),
+      claims(from.take_list<Claim>()) {}
 
 void SegmentRecord::write(FieldWriter& to) const {
   to.add(facts);
@@ -68,6 +69,7 @@ void SegmentRecord::write(FieldWriter& to) const {
   to.add_list(lost);
   to.add_list(hosts);
   to.add_list(positions);
+  to.add_list(claims);
 }
 
 bool SegmentRecord::is_for(Rank rank) const { return is_among(members, rank); }

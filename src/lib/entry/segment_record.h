@@ -31,6 +31,12 @@ struct SegmentRecord {
   std::vector<LostBlocks::Block> lost;
   std::vector<Rank> hosts;               // Of its partial sums.
   std::vector<std::uint32_t> positions;  // Where it is among the named.
+  // A position that an orphan gets back once the survivors name that segment of theirs there again.
+  struct Claim {
+    std::uint64_t position;
+    SegmentId witness;
+  };
+  std::vector<Claim> claims;
 };
 
 // The named segments, as that rank has them. Where it has none, the id is 0.

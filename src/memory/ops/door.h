@@ -19,6 +19,9 @@ struct RankAdmission {
   std::uint32_t failures = 0;     // As View::failures. None of these is news to it.
   std::uint64_t rounds = 0;       // That the whole job has finished. The next one counts this process.
   Door door;
+
+  // It came when no rank was left, and no round counts it. Its door is the first that the job had.
+  bool is_of_heir() const { return incarnation != 0 && rounds == 0; }
 };
 
 }  // namespace ferry

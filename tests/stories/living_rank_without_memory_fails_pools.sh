@@ -1,8 +1,6 @@
 #!/bin/bash
-# Node 0 is drained, and both holders of rank 0's mirrored memory crash. Rank 0 lives on. Every later pool then gives FERRY_ERR_LOST,
-# even one whose output is new and has no part there.
-# Cause: a pool's counter goes to the lowest rank that has not failed, whether or not it has memory.
-# With CONTROL=1 rank 0 is killed too.
+# Node 0 is drained, and both holders of rank 0's mirrored memory crash. Rank 0 lives on. A later pool whose output has no part
+# there must give the right sum. With CONTROL=1 rank 0 is killed too.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
@@ -27,6 +25,7 @@ int main(void) {
   for (int64_t task; ferry_tasks_next(pool, &task) == FERRY_OK && task >= 0;)
     ferry_accumulate((ferry_address){sum, 4, 0}, &task, 8, FERRY_INT64, NULL, NULL);
   dprintf(1, "the pool gave %s\n", ferry_status_name(ferry_tasks_end(pool)));
+  if (!ferry_get(&word, (ferry_address){sum, 4, 0}, 8, NULL)) dprintf(1, "the sum is %ld\n", word);
   ferry_finalize();
 }
 END
@@ -41,3 +40,4 @@ touch crashed
 wait "$job"
 ! grep -q '^the pool gave FERRY_ERR_LOST' log || fail "no pool can run any more"
 grep -q '^the pool gave' log || broken "rank 0's memory was not lost"
+grep -qx 'the sum is 190' log || fail "the sum is wrong"

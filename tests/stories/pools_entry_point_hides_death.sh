@@ -1,11 +1,6 @@
 #!/bin/bash
-# In Python, rank 1 is killed before its share of work. The entry point of ferry.tasks(admit=) is the first to meet that, and the newcomer
-# joins the pool. The next ferry.admit() raises nothing, so only a save would tell of the undone share.
-# Breaks coming-back.md: it raises "even if an earlier call ... has carried on through that death".
-# Cause: admit_before_pool passes the death over only while the rank is away.
-# Fix: pass it over for good. But Entry.PythonShares demands that this ferry.admit() raises nothing.
-#
-# CONTROL=1: ferry.agree() meets the death first.
+# In Python, rank 1 is killed before its share of work. The entry point of ferry.tasks(admit=) is the first to meet that, and the
+# newcomer joins the pool. The next ferry.admit() must raise on every rank. With CONTROL=1 ferry.agree() meets the death first.
 source "$(dirname "$0")/../support/scene.sh"
 in_own_folder
 find_python numpy

@@ -1,8 +1,6 @@
 #!/bin/bash
-# A task passes over a get that fails because its own agent has died, and keeps the wrong value in a file. Other nodes' tasks read that, and
-# the pool vouches for a wrong sum.
-# Cause: such a rank can tell its pool nothing. Only ending its process in place of returning the error would mend it.
-# With CONTROL=1 the agent lives.
+# A task would pass over a get that fails because its own agent has died, and keep the wrong value in a file that other nodes'
+# tasks read. The pool must not vouch for a wrong sum. With CONTROL=1 the agent lives.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_folder
@@ -19,7 +17,7 @@ int main(void) {
   int64_t value = 5;
   if (ferry_init() || ferry_alloc(8, NULL, &input) || ferry_alloc(8, NULL, &sum)) return 2;
   if (ferry_put((ferry_address){input, 0, 0}, &value, 8, NULL) || ferry_tasks_begin(1, &sum, 1, &pool)) return 2;
-  while (ferry_rank() != 2 && access("shared", F_OK)) usleep(10000);
+  while (ferry_rank() != 2 && !ferry_rank_dead(2) && access("shared", F_OK)) usleep(10000);
   for (int64_t task; ferry_tasks_next(pool, &task) == FERRY_OK && task >= 0;) {
     if (access("shared", F_OK)) {
       if (!atoi(getenv("CONTROL"))) kill(getpgrp(), SIGKILL), sleep(1); /* The agent leads the group. */

@@ -1,0 +1,22 @@
+// Which rank's part holds what the whole job keeps in one place: a pool's counter, or an entry point's record.
+#pragma once
+
+#include "lib/collectives/rounds.h"
+
+namespace ferry {
+
+// The lowest bid wins: that of the first rank whose mirrored memory is not lost, if there is one.
+inline std::uint64_t bid_to_host(const Attachment& attachment) {
+  return raw(attachment.rank()) + (attachment.is_lost(shard_of(attachment.rank(), false)) ? kMaxRanks : 0);
+}
+inline Rank bidder_of(std::uint64_t bid) { return static_cast<Rank>(bid % kMaxRanks); }
+
+// One round.
+inline Status choose_host(const Attachment& attachment, Rounds& rounds, Rank& host) {
+  std::uint64_t bid = bid_to_host(attachment);
+  const Status status = rounds.run(Combine::min, std::as_writable_bytes(std::span(&bid, 1)));
+  host = bidder_of(bid);
+  return status;
+}
+
+}  // namespace ferry
