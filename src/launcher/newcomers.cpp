@@ -23,7 +23,7 @@ void Supervisor::tend_newcomers() {
   for (const auto& [rank, pid] : newcomers_)
     if (view_.has_no_rank_left()) owners_.at(pid)->rank_starts.give_up(rank);  // A rank has only one heir.
   for (Node& node : nodes_)
-    if (plan_.survive) node.report_ranks();
+    if (plan_.survive) node.report_ranks(view_);
 }
 
 void Supervisor::fill_vacancies() {

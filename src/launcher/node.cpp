@@ -52,10 +52,10 @@ bool Node::has_rank(Rank rank) const {
   return std::ranges::any_of(processes_, [&](const auto& entry) { return entry.second.rank == rank; });
 }
 
-void Node::report_ranks() {
+void Node::report_ranks(const View& view) {
   std::set<Rank> present;
-  for (const auto& [pid, process] : processes_)
-    if (process.rank) present.insert(*process.rank);
+  for (const Rank rank : view.layout().ranks_on(id_))
+    if (!view.is_vacant(rank) || has_rank(rank)) present.insert(rank);
   std::vector<Rank> changes;
   std::ranges::set_symmetric_difference(present, reported_, std::back_inserter(changes));
   for (const Rank rank : changes)

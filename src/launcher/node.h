@@ -5,7 +5,7 @@
 #include <set>
 
 #include "agent/config.h"
-#include "core/view/event.h"
+#include "core/view/view.h"
 #include "launcher/janitor.h"
 #include "launcher/process.h"
 #include "launcher/rank_starts.h"
@@ -38,7 +38,8 @@ class Node {
   bool has_quit(Rank rank) const { return quitters_.contains(rank); }  // It has exited, and not by a signal.
   bool has_had_ranks() const { return has_had_ranks_; }
 
-  void report_ranks();            // Tells the agent which have a process. Call it once the dead have been replaced.
+  // Tells the agent which have a process, or may yet get one. Call it once the vacancies have been filled.
+  void report_ranks(const View& view);
   void signal(int number) const;  // The agent ignores those that warn.
   void terminate() const;
   // Call often. Serves the lifeline, and returns true once the agent and the ranks have exited. Whatever they left in

@@ -20,7 +20,7 @@ int main(void) {
   while (ferry_rank() != 2 && !ferry_rank_dead(2) && access("shared", F_OK)) usleep(10000);
   for (int64_t task; ferry_tasks_next(pool, &task) == FERRY_OK && task >= 0;) {
     if (access("shared", F_OK)) {
-      if (!atoi(getenv("CONTROL"))) kill(getpgrp(), SIGKILL), sleep(1); /* The agent leads the group. */
+      if (ferry_rank() == 2 && !atoi(getenv("CONTROL"))) kill(getpgrp(), SIGKILL), sleep(1); /* The agent leads the group. */
       value = 0;
       ferry_get(&value, (ferry_address){input, 0, 0}, 8, NULL);
       file = fopen("draft", "w"), fwrite(&value, 8, 1, file), fclose(file), rename("draft", "shared");

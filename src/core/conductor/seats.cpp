@@ -53,7 +53,7 @@ bool Seats::poll(bool lanes_are_current) {
 // Returns whether the log has it. It must before the node is done, or the job might end in between.
 bool Seats::publish_expectation() {
   bool expects = false;
-  for (std::uint32_t index = 0; index < seats_.size() && view_.wants_ranks(); ++index)
+  for (std::uint32_t index = 0; index < seats_.size(); ++index)
     expects |= seats_[index].is_expected && !memory_.local_rank(index).finalised && view_.may_come_back(rank_of(index));
   const NodeInfo& self = view_.node(self_);
   if (expects == self.expects_newcomer()) return true;

@@ -53,7 +53,8 @@ bool View::end_work(const Event& event) {
 }
 
 bool View::over() const {
-  return has_no_rank_left() && (has_finalised_ || std::ranges::none_of(nodes_, &NodeInfo::expects_newcomer));
+  return has_no_rank_left() &&
+         (!wants_ranks_ || has_finalised_ || std::ranges::none_of(nodes_, &NodeInfo::expects_newcomer));
 }
 
 bool View::let_wait(const Event& event) {

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "lib/api/for_bindings.h"
+#include "lib/tasks/unheard.h"
 
 namespace ferry {
 namespace {
@@ -25,13 +26,6 @@ struct Unwatched<call> {
     return status;
   }
 };
-
-// The pool will never hear of the failure, and the program might pass on what it makes of it, as by a file.
-[[noreturn]] void end_unheard() {
-  std::fprintf(stderr, "ferry: rank %d ends: %s; %s\n", ferry_rank(), ferry_last_error(), kHowToUnwatch);
-  std::fflush(stdout);
-  std::_Exit(1);
-}
 
 }  // namespace
 
@@ -64,7 +58,7 @@ bool Repeats::go_on(Status status) {
 Status mark_rank(const char* call, Status failure) {
   if (caller != Caller::may_not_look || failure == FERRY_ERR_TASK) return failure;
   if (is_failing || the_client == nullptr || !the_client->watch.is_on()) return failure;
-  if (failure == FERRY_ERR_EXPELLED) end_unheard();
+  if (failure == FERRY_ERR_EXPELLED) return end_unheard(), failure;
   the_client->watch.mark(call, failure);
   const Status recorded = the_client->record_mark();
   if (recorded == FERRY_ERR_EXPELLED) end_unheard();

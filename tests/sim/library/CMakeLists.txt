@@ -1,6 +1,7 @@
 # libferry from its own sources, with system_calls.cpp in place of the kernel. They are compiled with a call in each basic
 # block, so that a thread can be stopped there; and so is the arithmetic, so that it can be stopped in mid-write.
 get_target_property(sources ferry SOURCES)
+list(REMOVE_ITEM sources tasks/unheard.cpp)
 list(TRANSFORM sources PREPEND ${PROJECT_SOURCE_DIR}/src/lib/)
 list(APPEND sources ${PROJECT_SOURCE_DIR}/src/memory/ops/arithmetic.cpp)
 set_source_files_properties(${sources} PROPERTIES COMPILE_OPTIONS "-O1;-fsanitize-coverage=trace-pc")

@@ -73,6 +73,7 @@ std::uint64_t spare_memory(std::uint64_t) { return UINT64_MAX; }
 std::uint64_t installed_memory() { return UINT64_MAX; }
 std::uint64_t slack_of_memory() { return UINT64_MAX; }
 int add_to_oom_score(int) { return 0; }
+void end_unheard() {}  // Every simulated rank runs to its end, so that the library frees its memory.
 
 }  // namespace ferry
 

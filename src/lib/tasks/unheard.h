@@ -1,0 +1,9 @@
+// The end of a rank whose failed call its pool can never hear of. The simulator has another, which returns.
+#pragma once
+
+namespace ferry {
+
+// Says why, and ends the process. The program might pass on what it makes of the failure, as by a file.
+void end_unheard();
+
+}  // namespace ferry
