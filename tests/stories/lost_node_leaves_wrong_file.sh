@@ -9,6 +9,7 @@ cat >share.c <<'END'
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/file.h>
 #include <unistd.h>
 int main(void) {
   ferry_segment input, sum;
@@ -16,8 +17,10 @@ int main(void) {
   FILE* file;
   int64_t value = 5;
   if (ferry_init() || ferry_alloc(8, NULL, &input) || ferry_alloc(8, NULL, &sum)) return 2;
+  const int life = fileno(fopen("life", "a"));
+  if (ferry_rank() == 2) flock(life, LOCK_EX);
   if (ferry_put((ferry_address){input, 0, 0}, &value, 8, NULL) || ferry_tasks_begin(1, &sum, 1, &pool)) return 2;
-  while (ferry_rank() != 2 && !ferry_rank_dead(2) && access("shared", F_OK)) usleep(10000);
+  while (ferry_rank() != 2 && access("shared", F_OK) && flock(life, LOCK_SH | LOCK_NB)) usleep(10000);
   for (int64_t task; ferry_tasks_next(pool, &task) == FERRY_OK && task >= 0;) {
     if (access("shared", F_OK)) {
       if (ferry_rank() == 2 && !atoi(getenv("CONTROL"))) kill(getpgrp(), SIGKILL), sleep(1); /* The agent leads the group. */
