@@ -25,6 +25,7 @@ for script in slow.sh wrapper.sh closer.sh reader.sh; do
   [[ $script != reader.sh ]] || file="test"
   echo old >$file
   ferry run --nodes 3 --survive --pid-file pids -- bash $script $file &>log </dev/null &
+  job=$!
   says "a job begins" || broken "the job does not start"
   mapfile -t ranks < <(grep -oP '"ranks": *\[\K[0-9]+' pids)
   echo new >>$file
@@ -41,9 +42,9 @@ for script in slow.sh wrapper.sh closer.sh reader.sh; do
   says 'another version of\|ranks\? 1.* joined the job' || fail "no newcomer comes behind $script"
   touch stop
   if [[ $script == reader.sh ]]; then
-    wait $!
+    wait $job
     grep -q "another version of" log || fail "a wrapper hides a changed input"
   else
-    wait $! && ! grep -q "another version of" log || fail "a newcomer is refused for nothing behind $script"
+    wait $job && ! grep -q "another version of" log || fail "a newcomer is refused for nothing behind $script"
   fi
 done
