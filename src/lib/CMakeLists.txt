@@ -7,7 +7,7 @@ add_library(ferry SHARED
   routes/cache.cpp routes/lane_connection.cpp routes/own_socket.cpp routes/shared_memory.cpp routes/via_agent.cpp
   rma/access.cpp rma/accesses.cpp rma/deferred_writes.cpp rma/flush.cpp rma/get.cpp rma/in_place_writes.cpp
   rma/mutexes.cpp rma/outcome.cpp rma/piece_writer.cpp rma/plain_writes.cpp rma/spill.cpp rma/under_accesses.cpp
-  rma/block.cpp rma/open_accesses.cpp rma/write.cpp
+  rma/block.cpp rma/long_gets.cpp rma/open_accesses.cpp rma/write.cpp
   collectives/allocation.cpp collectives/passing_shortage.cpp collectives/rounds.cpp collectives/untold_sums.cpp
   collectives/scratch.cpp collectives/slices.cpp collectives/vectors.cpp api/groups.cpp
   partial_sums/fold.cpp partial_sums/range_shares.cpp partial_sums/redirect.cpp partial_sums/slots.cpp

@@ -36,6 +36,21 @@ constexpr std::uint64_t aligned_cut(std::uint64_t start, std::uint64_t most) {
   return (start + most) - (start + most) % size_of(FERRY_COMPLEX_DOUBLE);
 }
 
+// A get or a put has no type, but it begins and ends with an element. If one of its ends is not at a multiple of 8, then
+// elements may lie across aligned offsets as well as between them, and no cut is safe. Such a row moves in stretches.
+struct OddRow {
+  std::uint64_t begin = 0, end = 0;
+
+  static std::optional<OddRow> of(std::uint64_t begin, std::uint64_t end) {
+    return (begin | end) % 8 == 0 ? std::nullopt : std::optional(OddRow{begin, end});
+  }
+  // The stretch of a put that has the byte at `offset`.
+  OddRow stretch_at(std::uint64_t offset) const {
+    const std::uint64_t start = offset - (offset - aligned_cut(begin, 0)) % kMaxStretch;
+    return {std::max(begin, start), std::min(end, start + kMaxStretch)};
+  }
+};
+
 // A run of remote rows, and where they are in the caller's memory.
 struct Rows {
   Run remote;
@@ -58,6 +73,7 @@ struct Piece {
   std::span<const Rows> rows;
   std::uint32_t bytes;
   bool is_list = false;  // As Action::listed.
+  std::optional<OddRow> cut_from;  // If it is only a part of one.
 
   Piece(std::span<const Rows> some, std::uint32_t total);
   explicit Piece(const Rows& only) : rows(&only, 1), bytes(only.remote.bytes * only.remote.count) {}
@@ -251,7 +267,9 @@ class Patch {
     for (std::size_t at = 0, next; at < bytes_; at = next) {
       next = std::min(bytes_, is_untyped_ ? aligned_cut(offset_ + at, kMaxPayload) - offset_ : at + kMaxPayload);
       const Rows row{{offset_ + at, 0, std::uint32_t(next - at), 1}, local_ + at, 0};
-      if (!emit(Piece(row))) return;
+      Piece piece(row);
+      if (is_untyped_) piece.cut_from = OddRow::of(offset_, offset_ + bytes_);
+      if (!emit(piece)) return;
     }
   }
 

@@ -59,7 +59,7 @@ struct LogBegin {
   }
 };
 
-// In a repair: a write of no origin, which gives the copy some of its receipts. The payload is the action's.
+// In a repair: a write of no origin, which gives the copy receipts or a gathered piece. The payload is the action's.
 struct LogImage {
   LogPosition at;
   Action action;

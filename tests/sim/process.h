@@ -126,6 +126,7 @@ class Process : public Actor {
   // process_mixing.cpp
   Task mix(Order order);
   Task chase(Order order, RankSet holders);
+  Task send_as_stretch(WordHistory::Operation& put, Bytes data);
   Task send_as_batch(Part part, Action list, Bytes payload);
   bool get_mixed_from_any_lane(WordHistory::Operation& get, Bytes runs);
   Task get_mixed_directly(WordHistory::Operation& get, Bytes runs, bool& done);

@@ -33,6 +33,11 @@ Task Process::mix(Order order) {
     if (action.verb == Verb::get && !relayed) co_await get_mixed_directly(operation, drawn.payload, done);
     if (action.verb == Verb::get && !relayed && !done) done = get_mixed_from_any_lane(operation, drawn.payload);
     if (done) continue;
+    const bool is_plain_put = action.verb == Verb::put && action.runs == 0 && !action.has(Action::fill);
+    if (is_plain_put && action.bytes > 1 && world_.random.one_in(3)) {
+      co_await send_as_stretch(operation, drawn.payload);
+      continue;
+    }
 
     Slot& slot = prepare(part.shard, action);
     slot.mixed = &operation;
@@ -44,6 +49,23 @@ Task Process::mix(Order order) {
     if (can_pack(action) && !world_.random.one_in(4))
       (void)pack_in_place(slot.op->action, payload_of(slot).data(), std::vector<std::byte>(kMostMixedBytes).data());
     co_await send(slot, relayed);
+  }
+}
+
+// Cuts a put anywhere, even within a word. The history has it as one operation, which ends with its last piece.
+Task Process::send_as_stretch(WordHistory::Operation& put, Bytes data) {
+  const Action whole = put.action;
+  const RowName name{rank, world_.random.next()};
+  for (std::uint32_t sent = 0; sent < whole.bytes;) {
+    for (reap(); free_slot() == nullptr; reap()) co_await wait();
+    Action piece = whole.on_row(whole.offset + sent, world_.random.between(1, whole.bytes - sent));
+    piece.place_in_stretch(name, whole.offset, whole.offset + whole.bytes);
+    Slot& slot = prepare(put.part.shard, piece);
+    std::ranges::copy(data.subspan(sent, piece.bytes), payload_of(slot).begin());
+    sent += piece.bytes;
+    if (sent == whole.bytes) slot.mixed = &put;
+    relay(slot);
+    if (world_.random.one_in(2)) co_await wait(world_.now() + world_.random.up_to(8 * agent_.around.config.latency));
   }
 }
 

@@ -18,6 +18,7 @@ namespace ferry {
 struct LaneLimits {
   std::size_t stream_window = 4 * MiB;    // Unconfirmed writes from this node to one shard. The rest wait, and merge.
   std::size_t shard_quota = 32 * MiB;     // What a primary holds for one shard. Beyond it, origins are told to retry.
+  std::size_t stretch_quota = SIZE_MAX;   // What it keeps of stretches besides, if the machine has room.
   std::size_t repair_window = 4 * MiB;    // Unacknowledged bytes of one repair. A write waits behind no more than that.
   std::size_t image_bytes = kMaxPayload;  // The most in one chunk of a repair.
   std::size_t third_copy_backlog = 64 * MiB;  // A move is given up if its new copy falls further behind.
@@ -40,6 +41,7 @@ struct LaneLimits {
   static LaneLimits within(std::uint64_t working_memory, std::uint32_t local_ranks) {
     LaneLimits limits;
     limits.shard_quota = std::min<std::uint64_t>(working_memory / 8 / (2 * local_ranks), limits.shard_quota);
+    limits.stretch_quota = limits.shard_quota;
     limits.stream_window = std::min(limits.stream_window, limits.shard_quota / 2);
     limits.repair_window = std::min(limits.repair_window, limits.shard_quota / 2);
     limits.third_copy_backlog = std::max<std::size_t>(2 * limits.shard_quota, 2 * MiB);
@@ -134,6 +136,12 @@ class LaneContext {
 
   // If so, nobody has known for as long as a lease that this node was expelled.
   bool is_in_job() const { return outbox.now() < memory.header().in_job_until.load(); }
+
+  // Whether a shard's stretches may take so much of the agent's heap. A little comes out of the slack, as queues do.
+  bool has_room_for_stretches(std::size_t bytes) const {
+    if (bytes > limits.stretch_quota || memory.header().short_of_memory) return false;
+    return bytes <= 2 * kMaxPayload || bytes <= heap.room().spare;
+  }
 
   // Whether a sealed get may take its bytes from where an earlier one lands.
   bool can_share(const Work& fetch, const Work& get) const {

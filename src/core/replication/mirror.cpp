@@ -33,6 +33,7 @@ Mirror::Step Mirror::on_entry(const wire::LogEntry& entry, Bytes payload) {
     lender_.recall_all();
   if (!std::visit([&](const auto& body) { return apply(body, payload); }, entry)) return fail();
   ++applied_;
+  replica_.gathered().forget_failed(*context_.view, replica_.cut_off());
   if (std::holds_alternative<wire::LogJoin>(entry)) return Step::joined;
   return std::holds_alternative<wire::LogEnd>(entry) ? Step::whole : Step::none;
 }
@@ -57,6 +58,7 @@ bool Mirror::admit(const wire::LogPosition& at) {
 
 bool Mirror::apply(const wire::LogWrite& write, Bytes payload) {
   if (!is_node(write.origin)) return false;
+  if (write.action.awaits_more() && !can_gather_more()) return false;
   const bool differs =
       !is_refusal(write.result.status) && is_refusal(replica_.execute(write.action, payload, write.result).status);
   if (write.dropped_tally != 0) replica_.receipts().drop(write.dropped_tally);
@@ -67,6 +69,12 @@ bool Mirror::apply(const wire::LogWrite& write, Bytes payload) {
   std::erase_if(refusals_,
                 [&](const Refusal& old) { return old.origin == write.origin && old.sequence <= write.acked; });
   return true;
+}
+
+// A copy that cannot keep what its primary keeps fails, before the kernel ends its whole node.
+bool Mirror::can_gather_more() const {
+  const std::size_t bytes = replica_.gathered().bytes();
+  return bytes < context_.limits.shard_quota || (bytes < context_.limits.stretch_quota && context_.heap.room().spare > 0);
 }
 
 // Some of the tail may lack only its acknowledgement. But that of an allocation may have been a refusal.

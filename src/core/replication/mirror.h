@@ -55,6 +55,7 @@ class Mirror {
   }
   bool apply(const wire::LogDigest& digest, Bytes);
   bool apply(const wire::LogEnd&, Bytes);
+  bool can_gather_more() const;
   bool may_be_ahead();
   bool apply(const wire::LogHandOver&, Bytes) { return false; }  // Its holding deals with that.
   bool refuse_allocation(const wire::LogWrite& write);

@@ -45,6 +45,8 @@ bool Primary::poll() {
   take_local_log();
   if (archiver_.is_full()) close_local_log();
   mark_cut_off();
+  replica_.gathered().forget_failed(*context_.view, replica_.cut_off());
+  if (!snapshots_.is_empty()) snapshots_.expire(context_.outbox.now());
   if (bar_at_ != kNever && context_.outbox.now() >= bar_at_) bar_gate();
   for (int left = kParkedPerTurn; left > 0 && !parked_.empty(); --left, parked_.pop_front(), worked = true) {
     const std::size_t weight = weight_of(parked_.front().payload.bytes().size());
@@ -352,8 +354,20 @@ bool Primary::try_request(Request& request) {
     return true;
   }
   if (const auto* write = std::get_if<wire::Write>(&request.message))
-    return try_write(request.from, *write, request.payload);
+    return try_write(request.from, write->action.in_stretch ? as_gathered(*write) : *write, request.payload);
   return try_get(request.from, std::get<wire::Get>(request.message), request.payload.bytes());
+}
+
+// The write is accepted, and room may never come. So without room its stretch ends here, at an aligned offset.
+wire::Write Primary::as_gathered(wire::Write piece) const {
+  piece.action.set_failures_before(context_.view->failures());
+  const std::size_t bytes = replica_.gathered().bytes() + piece.action.payload_bytes();
+  if (piece.action.awaits_more() && !context_.has_room_for_stretches(bytes)) piece.action.end_stretch();
+  return piece;
+}
+
+Payload Primary::read(const Action& get, Bytes runs) {
+  return get.in_stretch ? snapshots_.read(context_, replica_, get) : replica_.read(get, runs);
 }
 
 // With the stripes held, every earlier local write to them is in the local log, and must be logged first.
@@ -474,7 +488,7 @@ bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
   } else {
     context_.inbox.requests_served += found;
     context_.inbox.remote_gets += found && from != context_.self && !is_unmirrored(shard_);
-    Payload data = found ? replica_.read(action, runs) : Payload();
+    Payload data = found ? read(action, runs) : Payload();
     if (found && from != context_.self && get.rank_connection == 0 && action.bytes >= context_.limits.pack_images_from)
       data = wire::pack_image(std::move(data), replica_.quantum_of(action.segment), reply.format);
     const bool doubts_lease = !has_lease || doubts_clock();

@@ -17,6 +17,7 @@
 #include "core/replication/archiver.h"
 #include "core/replication/refetch.h"
 #include "core/replication/repair.h"
+#include "core/replication/row_snapshots.h"
 #include "core/replication/tail_bytes.h"
 
 namespace ferry {
@@ -105,6 +106,8 @@ class Primary {
   bool try_request(Request& request);
   bool try_write(NodeId from, const wire::Write& write, Payload& payload);
   bool try_get(NodeId from, const wire::Get& get, Bytes runs);
+  wire::Write as_gathered(wire::Write piece) const;
+  Payload read(const Action& get, Bytes runs);
   bool finds_other_bytes(const Action& write) const;
   Result execute(NodeId from, const Action& action, Bytes payload);
   bool lock(StripeSet stripes);
@@ -150,6 +153,7 @@ class Primary {
   std::uint32_t last_transfer_ = 0;        // Each invitation is tried once.
   Refetch refetch_{context_, shard_, placement_, replica_};
   Archiver archiver_{context_, shard_, placement_.epoch, replica_.receipts(), log_};
+  RowSnapshots snapshots_;
   std::deque<Request> parked_;
   std::deque<HeldReply> held_;
   std::size_t waiting_weight_ = 0;  // Of parked_ and held_.

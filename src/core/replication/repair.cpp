@@ -38,8 +38,11 @@ Repair::Repair(LaneContext& context, ShardId shard, Replica& replica, Replicatio
   unsent_ = BlockSet(table, limits_.block_bytes());
   progress_.total_kib = unsent_.bytes() / KiB;
   send(wire::LogBegin{.copy_bytes = replica.bytes()}, Payload(std::as_bytes(std::span(table))));
-  replica_.receipts().for_each_image(
-      [this](const Action& action, Bytes some) { log_.append(wire::LogImage{.action = action}, Payload(some)); });
+  const auto send_image = [this](const Action& action, Bytes some) {
+    log_.append(wire::LogImage{.action = action}, Payload(some));
+  };
+  replica_.receipts().for_each_image(send_image);
+  replica_.gathered().for_each_image(send_image);
   if (!planted(Bug::repair_without_filter))
     for (const auto& [origin, progress] : replica.filter())
       send(wire::LogFilter{.origin = origin, .applied = progress.applied},

@@ -56,7 +56,12 @@ Result Replica::execute(const Action& action, Bytes payload, Result elsewhere) {
   if (action.verb == Verb::tallies) receipts_.on_image(action, payload);
   if (action.verb == Verb::drop || action.verb == Verb::tallies) return {};
   std::byte* base = find(action.segment, reach_of(action, payload));
+  if (base != nullptr && action.awaits_more()) return gathered_.keep(action, payload), Result{};
+  const auto earlier = action.in_stretch ? gathered_.take(action) : GatheredRows::KeptPieces();
   if (base == nullptr) return {0, FERRY_ERR_BOUNDS};
+  for (const auto& [put, bytes] : earlier)
+    if (action.stretch().contains({put.segment, put.offset, put.offset + put.bytes}))
+      execute_on_bytes(put, bytes.bytes(), base, {});
   const Result result = execute_on_bytes(action, payload, base, elsewhere);
   receipts_.on_sum(action);
   receipts_.on_result(action, result);
@@ -128,6 +133,7 @@ void Replica::drop(SegmentId segment) {
   backed_.erase(segment);
   quanta_.erase(segment);
   partial_.drop(segment);
+  gathered_.drop(segment);
   unpopulated_.remove(segment);
   bytes_ -= round_up(entry.mapped(), kPageBytes);
   Extent& extent = gate_.extents[slot_of(segment)];

@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "core/replication/gathered_rows.h"
 #include "core/replication/leftovers.h"
 #include "core/replication/partial_copy.h"
 #include "core/replication/receipts.h"
@@ -31,6 +32,7 @@ class Replica {
 
   Gate& gate() const { return gate_; }
   std::unordered_map<NodeId, Progress>& filter() { return filter_; }
+  GatheredRows& gathered() { return gathered_; }
   Receipts& receipts() { return receipts_; }
   const Receipts& receipts() const { return receipts_; }
   const std::map<SegmentId, std::uint64_t>& segments() const { return segments_; }  // With their sizes.
@@ -146,6 +148,7 @@ class Replica {
   std::uint32_t cut_off_ = 0;
   std::unordered_map<NodeId, Progress> filter_;
   Receipts receipts_{gate_};
+  GatheredRows gathered_;
   std::vector<LocalWrite> last_logged_;  // By local rank.
   std::vector<StalledWrite> stalled_;    // They hold their stripes, so no two of them overlap.
   std::vector<MutableBytes> remnants_;   // What `shrink` has left of the segments.

@@ -13,7 +13,7 @@ TailBytes::TailBytes(const Tail& tail) : has_writes_(!tail.empty()) {
       continue;
     }
     for_each_run(action, payload, [&](const Run& run) { rows += run.count; });
-    if (rows > kMostRows)
+    if (rows > kMostRows || action.in_stretch)
       add(range_of(action, payload));
     else
       for_each_row(action, payload, [&](std::uint64_t offset, std::size_t, std::size_t size) {

@@ -10,7 +10,10 @@ Status Reader::get(const Target& target, const Patch& patch, RequestId* request)
   RequestId id = RequestId::none;
   try {
     patch.untyped().cut([&](const Piece& piece) {
-      status = get_piece(target, piece, id);
+      if (!piece.cut_from || target.segment->sealing != 0)
+        status = get_piece(target, piece, id);
+      else if (piece.rows[0].remote.offset == piece.cut_from->begin)
+        status = get_odd_row(target, *piece.cut_from, piece.rows[0].local);
       return status == FERRY_OK;
     });
   } catch (const std::bad_alloc&) {

@@ -56,6 +56,17 @@ class Reader {
   void send(PendingOp& pending, PendingOp::Kind kind, RequestId request, bool may_use_socket);
   Status finish(const Target& target, RequestId request, Status so_far);
 
+  // ---- long_gets.cpp ----
+  struct SeamedRow {
+    OddRow row;
+    std::byte* local;
+    std::vector<std::array<std::byte, kSeamBytes>> seams;  // What each piece but the last has read of the next.
+    std::uint64_t cut(std::uint64_t index) const;
+  };
+  Status get_odd_row(const Target& target, const OddRow& row, std::byte* local);  // It waits.
+  Status send_seamed(const Target& target, SeamedRow& seamed, bool in_stretches, RequestId& request);
+  Status fetch_from_stretch(const Target& target, const Action& get, const Piece& piece, RequestId& request);
+
   const Attachment& attachment_;
   Buffers& buffers_;
   InFlight& in_flight_;

@@ -8,19 +8,22 @@ class Pieces {
  public:
   explicit Pieces(const Patch& patch) : room_(DeferredWrites::room_for(patch)) {
     patch.cut([this](const Piece& piece) {
-      pieces_.push_back({{piece.rows.begin(), piece.rows.end()}, piece.bytes});
+      pieces_.push_back({{piece.rows.begin(), piece.rows.end()}, piece.bytes, piece.cut_from});
       return true;
     });
   }
   std::uint64_t room() const { return room_; }
   void add_to(PiecewiseWrite& whole, const Write& write) const {
-    for (const auto& [rows, bytes] : pieces_)
-      if (!whole.add(write, {rows, bytes})) return;
+    for (const auto& [rows, bytes, cut_from] : pieces_) {
+      Piece piece(rows, bytes);
+      piece.cut_from = cut_from;
+      if (!whole.add(write, piece)) return;
+    }
   }
 
  private:
   std::uint64_t room_;
-  std::vector<std::pair<std::vector<Rows>, std::uint32_t>> pieces_;
+  std::vector<std::tuple<std::vector<Rows>, std::uint32_t, std::optional<OddRow>>> pieces_;
 };
 
 // One outcome, on its way to both copies.

@@ -81,6 +81,17 @@ Status PieceWriter::write(const Write& write, const Piece& piece) {
   }
 }
 
+std::optional<Status> PieceWriter::write_without_op(const Write& write, const Piece& piece) {
+  LocalPath path = routes_.shared_memory.path_to(write.shard, write.model.segment, piece.reach());
+  if (!path || path.is_logged()) return std::nullopt;
+  Lock lock = in_flight_.lock();
+  if (const Status status = wait_for_other_shards(lock, write.shard, write.destination)) return status;
+  if (const Status status = wait_for_writes(lock, write.shard)) return status;
+  if (!needs_no_op(path, write.shard, write.model)) return std::nullopt;
+  lock.unlock();
+  return routes_.shared_memory.write(path, write, piece);
+}
+
 Status PieceWriter::put_if_expected(const Write& put, const Piece& piece, std::int64_t* was_refused,
                                     RequestId& request) {
   Lock lock = in_flight_.lock();
@@ -211,7 +222,8 @@ void PieceWriter::keep_pace(Lock& lock, ShardId shard, const Action& action) {
 
 WriteRoute PieceWriter::route(const LocalPath& path, ShardId shard, const Action& action, bool under_own_access) {
   // A rank saves the old bytes of its own writes, and the range of a claim can be too long for that.
-  if (!path || (action.verb == Verb::claim && action.bytes > kMaxPayload))
+  // Only a lane can gather a stretch.
+  if (!path || action.in_stretch || (action.verb == Verb::claim && action.bytes > kMaxPayload))
     return route_of_write({.served_here = false});
   return route_of_write({
       .served_here = true,

@@ -26,6 +26,8 @@ class PieceWriter {
   }
 
   Status write(const Write& write, const Piece& piece);
+  // The same for a piece of any length. It gives no status, and does nothing, unless the rank can apply it unlogged.
+  std::optional<Status> write_without_op(const Write& write, const Piece& piece);
   // For an Action::conditional put, which only the primary's lane carries out. Its answer comes as an old value does.
   Status put_if_expected(const Write& put, const Piece& piece, std::int64_t* was_refused, RequestId& request);
   // Sets `request` if the old value is still to come. The last is as in Write.

@@ -1,5 +1,7 @@
 #include "lib/rma/write.h"
 
+#include "lib/rma/row_names.h"
+
 namespace ferry {
 
 // ---- Writer ----
@@ -55,7 +57,34 @@ void PiecewiseWrite::turn_to(ShardId destination) {
   if (const Status status = writer_.admit(destination); status != FERRY_ERR_LOST) status_ = status;
 }
 
+// Nobody else may use the bytes of an access, so the puts that follow its stores need no stretch.
 bool PiecewiseWrite::add(const Write& write, const Piece& piece) {
+  if (!piece.cut_from || write.is_in_place || write.model.has(Action::stored)) return issue(write, piece);
+  const Rows& row = piece.rows[0];
+  const OddRow stretch = piece.cut_from->stretch_at(row.remote.offset);
+  if (stretch.end - stretch.begin == piece.bytes) return issue(write, piece);
+  if (row.remote.offset == stretch.begin) {
+    const Rows whole = row.part(stretch.begin, stretch.end);
+    const bool is_done = status_ == FERRY_OK && issue_uncut(write, Piece(whole));
+    stretch_name_ = is_done ? std::nullopt : std::optional(new_row_name(writer_.attachment_));
+  }
+  if (!stretch_name_) return true;
+  Write part = write;
+  part.model = piece.describe(write.model);
+  part.model.place_in_stretch(*stretch_name_, stretch.begin, stretch.end);
+  return issue(part, piece);
+}
+
+bool PiecewiseWrite::issue_uncut(const Write& write, const Piece& stretch) try {
+  const std::optional<Status> status = writer_.pieces_.write_without_op(write, stretch);
+  status_ = status.value_or(FERRY_OK);
+  any_accepted_ |= status == FERRY_OK;
+  return status == FERRY_OK;
+} catch (const std::bad_alloc&) {
+  return false;
+}
+
+bool PiecewiseWrite::issue(const Write& write, const Piece& piece) {
   if (status_ == FERRY_OK) {
     try {
       status_ = writer_.pieces_.write(write, piece);
@@ -74,11 +103,14 @@ bool PiecewiseWrite::add(const Write& write, const Piece& piece) {
 
 bool PiecewiseWrite::add_fill(const Write& fill, std::uint64_t start, std::uint64_t from, std::uint64_t to) {
   Write write = fill;
+  const std::optional<OddRow> odd_row = OddRow::of(from, to);
   for (std::uint64_t next; from < to; from = next) {
     next = std::min(to, aligned_cut(from, kMaxFill));
     std::ranges::rotate_copy(fill.pattern, &fill.pattern[(from - start) % sizeof(Pattern)], write.pattern.begin());
     const Rows row{{from, 0, std::uint32_t(next - from), 1}, nullptr, 0};
-    if (!add(write, Piece(row))) return false;
+    Piece piece(row);
+    piece.cut_from = odd_row;
+    if (!add(write, piece)) return false;
   }
   return true;
 }

@@ -82,10 +82,14 @@ class PiecewiseWrite {
   void time_out(const char* reason) { status_ = explain(FERRY_ERR_UNREACHABLE, reason); }
 
  private:
+  bool issue(const Write& write, const Piece& piece);
+  bool issue_uncut(const Write& write, const Piece& stretch);  // In shared memory, if that can be done.
+
   Writer& writer_;
   ShardId destination_;
   Status status_;  // Of the first piece that was late, or could not be issued. No later one is tried.
   bool any_accepted_ = false, any_deferred_ = false;
+  std::optional<RowName> stretch_name_;  // Of the stretch that is being added, unless that has gone uncut.
   std::optional<DeferredWrites::Reservation> reservation_;
 };
 

@@ -23,11 +23,19 @@ FERRY_VECTORISED Offsets offsets_in(const Action& list, Bytes payload) {
   return {least, greatest, bits};
 }
 
+bool fits_its_stretch(const Action& piece) {
+  const Receipt& place = piece.receipt;
+  return piece.verb <= Verb::put && piece.runs == 0 && (piece.flags & ~(Action::fill | Action::exact)) == 0 &&
+         place.is_empty() && !place.inexact && place.first <= piece.offset &&
+         std::uint64_t{place.first} + piece.bytes + place.window <= kMaxStretch;
+}
+
 }  // namespace
 
 bool is_well_formed(const Action& action, Bytes payload) {
   if (action.verb > Verb::drop || action.type > FERRY_COMPLEX_DOUBLE || action.offset > kMaxSegmentBytes) return false;
   if (payload.size() != action.payload_bytes() || (action.listed && action.runs == 0)) return false;
+  if (action.in_stretch && !fits_its_stretch(action)) return false;
   if (action.reduction != FERRY_SUM && (action.reduction > FERRY_MAX || action.verb != Verb::accumulate ||
                                         action.type > FERRY_DOUBLE || (action.flags & ~Action::mergeable) != 0))
     return false;
@@ -71,7 +79,7 @@ bool is_well_formed(const Action& action, Bytes payload) {
 }
 
 std::uint64_t reach_of(const Action& action, Bytes payload) {
-  if (action.listed) return range_of(action, payload).end;
+  if (action.listed || action.in_stretch) return range_of(action, payload).end;
   std::uint64_t reach = 0;
   for_each_run(action, payload, [&](const Run& run) { reach = std::max(reach, run.offset + run.span()); });
   return reach;
@@ -79,6 +87,7 @@ std::uint64_t reach_of(const Action& action, Bytes payload) {
 
 ByteRange range_of(const Action& action, Bytes payload) {
   if (!touches_bytes(action.verb) || action.has(Action::receipts)) return {};
+  if (action.in_stretch) return action.stretch();
   if (action.listed) {
     const Offsets offsets = offsets_in(action, payload);
     return {action.segment, offsets.least, offsets.greatest + action.bytes / action.runs};
@@ -90,6 +99,7 @@ ByteRange range_of(const Action& action, Bytes payload) {
 
 bool touches(const Action& action, Bytes payload, const ByteRange& range) {
   if (!touches_bytes(action.verb) || action.has(Action::receipts) || action.segment != range.segment) return false;
+  if (action.in_stretch) return range.begin < range.end && action.stretch().overlaps(range);
   bool some = false;
   for_each_run(action, payload, [&](const Run& run) { some = some || run.touches(range.begin, range.end); });
   return some;
@@ -97,7 +107,7 @@ bool touches(const Action& action, Bytes payload, const ByteRange& range) {
 
 StripeSet stripes_of(const Action& action, Bytes payload) {
   if (action.has(Action::receipts)) return ~StripeSet{0};  // A receipt is shown only once its terms are durable.
-  if (action.listed && action.runs > kRowsForAllStripes) {
+  if (action.in_stretch || (action.listed && action.runs > kRowsForAllStripes)) {
     const ByteRange hull = range_of(action, payload);
     return stripes_of(action.segment, hull.begin, hull.end - hull.begin);
   }

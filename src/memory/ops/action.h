@@ -57,6 +57,27 @@ struct Run {
   }
 };
 
+struct ByteRange {
+  SegmentId segment{};
+  std::uint64_t begin = 0, end = 0;
+
+  bool overlaps(const ByteRange& other) const {
+    return segment == other.segment && begin < other.end && other.begin < end;
+  }
+  bool contains(const ByteRange& other) const {
+    return segment == other.segment && begin <= other.begin && other.end <= end;
+  }
+};
+
+// A stretch is as much of a long row as its target reads or writes at one moment, though it travels in pieces.
+inline constexpr std::size_t kMaxStretch = 64 * MiB;
+inline constexpr std::uint32_t kSeamBytes = 16;  // What the pieces of a get have in common there: the longest element.
+struct RowName {
+  Rank rank{};
+  std::uint64_t number = 0;
+  auto operator<=>(const RowName&) const = default;
+};
+
 // A payload holds the runs and then, for a write, the data of all rows, end to end. The scale is already in it.
 struct Action {
   enum Flag : std::uint8_t {
@@ -85,7 +106,9 @@ struct Action {
   std::uint8_t flags = 0;
   std::uint8_t reduction : 2 = FERRY_SUM;  // Of an accumulate. A minimum or a maximum is never `exact`.
   std::uint8_t listed : 1 = 0;  // Each run is one row, all are equally long, and only their offsets are given.
-  std::uint8_t unused : 5 = 0;
+  // A contiguous get or put that is one piece of a stretch. It counts as touching all of that.
+  std::uint8_t in_stretch : 1 = 0;
+  std::uint8_t unused : 4 = 0;
   std::int32_t quantum_exponent = 0;
   Receipt receipt;                 // Empty unless this is an accumulate of a task.
   std::uint64_t packed_bytes = 0;  // What the data takes in the payload if it is packed (packing.h). Otherwise 0.
@@ -94,6 +117,20 @@ struct Action {
   // A put has no other use for a receipt.
   void expect(std::uint64_t checksum) { flags |= conditional, receipt.task = checksum; }
   std::uint64_t expected_checksum() const { return receipt.task; }
+  // Nor has a piece of a stretch. There it holds the name, and how many bytes come before the piece and after it.
+  void place_in_stretch(RowName name, std::uint64_t begin, std::uint64_t end) {
+    in_stretch = 1;
+    receipt = {.task = name.number, .cell = raw(name.rank)};
+    receipt.first = offset - begin, receipt.window = end - (offset + bytes);
+  }
+  RowName row_name() const { return {Rank(receipt.cell), receipt.task}; }
+  ByteRange stretch() const { return {segment, offset - receipt.first, offset + bytes + receipt.window}; }
+  bool awaits_more() const { return in_stretch && receipt.window != 0; }
+  void end_stretch() { receipt.window = 0; }
+  // The View::failures of the primary that took the piece. Its process is not among those.
+  void set_failures_before(std::uint32_t failures) { receipt.check = failures; }
+  std::uint32_t failures_before() const { return receipt.check; }
+
   std::size_t data_offset() const { return listed ? 8 * std::size_t{runs} : round_up(runs * sizeof(Run), 16); }
   std::size_t payload_bytes() const {
     if (is_atomic(verb)) return sizeof(AtomicOperands);
@@ -163,17 +200,6 @@ bool is_well_formed(const Action& action, Bytes payload);
 // One past the last byte that it touches.
 std::uint64_t reach_of(const Action& action, Bytes payload);
 
-struct ByteRange {
-  SegmentId segment{};
-  std::uint64_t begin = 0, end = 0;
-
-  bool overlaps(const ByteRange& other) const {
-    return segment == other.segment && begin < other.end && other.begin < end;
-  }
-  bool contains(const ByteRange& other) const {
-    return segment == other.segment && begin <= other.begin && other.end <= end;
-  }
-};
 // From the first byte that it touches to the last. Empty if it touches none.
 ByteRange range_of(const Action& action, Bytes payload);
 // Whether it has any of those bytes, and not merely some on either side.

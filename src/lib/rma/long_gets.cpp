@@ -1,0 +1,90 @@
+// The part of Reader that gets a row which has no safe cut (OddRow in lib/patch.h).
+//
+// Each piece goes on for kSeamBytes into the next. If the two agree on those bytes, every element is whole in one of
+// them. So the result is right however the pieces were read. If they differ, the rank asks again, and this time has the
+// primary read a whole stretch at one moment, so that a busy writer cannot keep them apart.
+#include "lib/rma/get.h"
+#include "lib/rma/row_names.h"
+
+namespace ferry {
+namespace {
+
+constexpr std::uint64_t kStep = kMaxPayload - 2 * sizeof(Run) - kSeamBytes;
+constexpr std::uint64_t kStepsInStretch = kMaxStretch / kMaxPayload;
+
+}  // namespace
+
+// Where piece `index` begins. Any cut would do for the seams, but an aligned one also suits stores through a pointer.
+std::uint64_t Reader::SeamedRow::cut(std::uint64_t index) const {
+  return index == 0 ? row.begin : aligned_cut(row.begin, index * kStep);
+}
+
+Status Reader::get_odd_row(const Target& target, const OddRow& row, std::byte* local) {
+  const Rows whole{{row.begin, 0, std::uint32_t(row.end - row.begin), 1}, local, 0};
+  if (row.end - row.begin <= kMaxStretch && try_get(target, Piece(whole))) return FERRY_OK;
+
+  SeamedRow seamed{row, local};
+  while (seamed.cut(seamed.seams.size() + 1) + kSeamBytes < row.end) seamed.seams.emplace_back();
+  Timeout timeout = Timeout::usual(attachment_);
+  for (bool in_stretches = false;; in_stretches = true) {
+    RequestId request = RequestId::none;
+    const Status sent = send_seamed(target, seamed, in_stretches, request);
+    if (const Status status = finish(target, request, sent)) return status;
+    bool fits = true;
+    for (std::uint64_t index = 0; const auto& seam : seamed.seams)
+      fits &= std::equal(seam.begin(), seam.end(), local + (seamed.cut(++index) - row.begin));
+    if (fits) return FERRY_OK;
+    if (const Status status = timeout.check(attachment_)) {
+      if (status != FERRY_ERR_TIMEOUT) return status;
+      return explain(FERRY_ERR_UNREACHABLE, "the row keeps changing, and its node cannot copy it at one moment");
+    }
+  }
+}
+
+Status Reader::send_seamed(const Target& target, SeamedRow& seamed, bool in_stretches, RequestId& request) try {
+  const std::uint64_t last = seamed.seams.size();
+  const auto end_of = [&](std::uint64_t index) {
+    return index < last ? seamed.cut(index + 1) + kSeamBytes : seamed.row.end;
+  };
+  RowName name;
+  for (std::uint64_t index = 0; index <= last; ++index) {
+    const std::uint64_t begin = seamed.cut(index);
+    const auto bytes = std::uint32_t(end_of(index) - begin);
+    const bool has_seam = index < last;
+    const std::uint32_t own_bytes = bytes - (has_seam ? kSeamBytes : 0);
+    const std::array rows{Rows{{begin, 0, own_bytes, 1}, seamed.local + (begin - seamed.row.begin), 0},
+                          Rows{{begin + own_bytes, 0, kSeamBytes, 1}, has_seam ? seamed.seams[index].data() : nullptr, 0}};
+    const Piece piece(std::span(rows).first(has_seam ? 2 : 1), bytes);
+    if (!in_stretches) {
+      if (const Status status = get_piece(target, piece, request)) return status;
+      continue;
+    }
+    const std::uint64_t first = index - index % kStepsInStretch;
+    if (index == first) name = new_row_name(attachment_);
+    Action get{.segment = target.segment->id, .offset = begin, .bytes = bytes, .verb = Verb::get};
+    get.place_in_stretch(name, seamed.cut(first), end_of(first + kStepsInStretch - 1));
+    if (const Status status = fetch_from_stretch(target, get, piece, request)) return status;
+  }
+  return FERRY_OK;
+} catch (const std::bad_alloc&) {
+  return FERRY_ERR_NO_MEMORY;  // Earlier pieces must be abandoned while their seams exist.
+}
+
+Status Reader::fetch_from_stretch(const Target& target, const Action& get, const Piece& piece, RequestId& request) {
+  Lock lock = in_flight_.lock();
+  PendingOp* pending = nullptr;
+  const Timeout timeout = Timeout::usual(attachment_);
+  if (const Status status = in_flight_.reserve(lock, target.shard, get.bytes, timeout, pending, OpUse::get))
+    return status;
+  pending->rows.assign(piece.rows.begin(), piece.rows.end());
+  Op& op = *pending->op;
+  op.action = get;
+  op.landing = op.payload;
+  op.sealing = 0;
+  op.seal = {};
+  if (request == RequestId::none) request = in_flight_.requests().open();
+  send(*pending, PendingOp::Kind::get, request, false);
+  return FERRY_OK;
+}
+
+}  // namespace ferry
