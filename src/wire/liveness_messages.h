@@ -87,6 +87,21 @@ struct Echo {
   bool is_valid(Bytes payload) const { return !payload.empty(); }
 };
 
+// The sender wants to hear that it has not been expelled. See core/lane/vouchers.h.
+struct AskVouch {
+  std::uint64_t serial = 0;  // Comes back in the answer.
+
+  Handling handling() const { return {.passes_bulk = true}; }
+  bool is_valid(Bytes payload) const { return payload.empty(); }
+};
+
+struct Vouch {
+  std::uint64_t serial = 0;
+
+  Handling handling() const { return {.is_reply = true, .passes_bulk = true}; }
+  bool is_valid(Bytes payload) const { return payload.empty(); }
+};
+
 // The sender wants to compare its link with the receiver's. See core/conductor/shedding.h.
 struct AskSpeed {
   Handling handling() const { return {}; }

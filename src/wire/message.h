@@ -49,7 +49,8 @@ using Bodies = BodyList<
     Ping, Pong, Probe, Echo, AskSpeed, Speed, Rumour,
     Arrive, Query, Outcome,
     Want, Grant,
-    Archive, Archived>;
+    Archive, Archived,
+    AskVouch, Vouch>;
 // clang-format on
 
 template <class Body>

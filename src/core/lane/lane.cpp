@@ -33,6 +33,7 @@ void Lane::on_view(std::shared_ptr<const View> view) {
   // Deposed primaries have handed their local writes to the streams by now.
   streams_.on_view();
   prober_.on_view();
+  vouchers_.on_view();
   context_.inbox.view_version = context_.view->version();
 }
 
@@ -155,6 +156,10 @@ void Lane::handle(NodeId from, const wire::Echo&, Payload& payload) {
   link_meter_.on_echo(from, payload.bytes());
 }
 
+void Lane::handle(NodeId from, const wire::AskVouch& question, Payload&) { vouchers_.on_question(from, question); }
+
+void Lane::handle(NodeId from, const wire::Vouch& answer, Payload&) { vouchers_.on_answer(from, answer); }
+
 template <class Request>
 Primary* Lane::primary_for(NodeId from, const Request& request) {
   if (!context_.owns(request.shard)) return nullptr;
@@ -199,6 +204,7 @@ bool Lane::poll(Instant now) {
     if (holding.replica() && !is_unmirrored(shard)) publish_size(owner_of(shard), holding.replica()->bytes());
   }
   worked |= deliver_loopback();
+  vouchers_.poll(now);
   worked |= context_.heap.sweep();
   if (next_round_ == kNever && (awaits_peers() || prober_.any_open() || !old_copies_.empty()))
     next_round_ = now + context_.view->rules().lease / 4;
@@ -220,6 +226,7 @@ bool Lane::read_inbox() {
 void Lane::submit(Op& op) {
   prober_.answer_roll_call();
   const auto work = context_.accept(op);
+  if (work && work->action.only_vouches) return context_.finish(*work, {});
   if (!work || sealed_gets_.submit(*work)) return;
   // Even a get must come after the local writes so far, in case it is sent again to another primary.
   if (Holding* mine = holding(work->shard); mine && mine->primary()) {

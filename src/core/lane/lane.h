@@ -8,6 +8,7 @@
 #include "core/lane/link_meter.h"
 #include "core/lane/sealed_gets.h"
 #include "core/lane/streams.h"
+#include "core/lane/vouchers.h"
 #include "core/liveness/path_prober.h"
 
 namespace ferry {
@@ -53,6 +54,8 @@ class Lane {
   void handle(NodeId from, const wire::LogRetry& retry, Payload& payload);
   void handle(NodeId from, const wire::Probe& probe, Payload& payload);
   void handle(NodeId from, const wire::Echo& echo, Payload& payload);
+  void handle(NodeId from, const wire::AskVouch& question, Payload&);
+  void handle(NodeId from, const wire::Vouch& answer, Payload&);
   template <class Body>
   void handle(NodeId, const Body&, Payload&) {}  // The others are the conductor's.
 
@@ -78,6 +81,7 @@ class Lane {
   LinkMeter link_meter_{context_};
   PathProber prober_{context_};
   SealedGets sealed_gets_{context_, [this](const Work& get) { streams_.to(get.shard).submit(get); }};
+  Vouchers vouchers_{context_};
   Streams streams_{context_};
   OldCopies old_copies_{context_};
   std::map<ShardId, Holding> holdings_;

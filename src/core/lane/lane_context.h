@@ -64,6 +64,7 @@ struct Work {
   std::uint64_t checksum;  // As Op::checksum.
   Seal seal;
   std::uint64_t accepted_in;  // LaneContext::round.
+  std::uint64_t serial = 0;   // Counts the ops that its lane has accepted.
 
   // Both work in the op's own buffer, which has room for the plain form. Packing may fail, and then changes nothing.
   void pack(std::byte* scratch);
@@ -122,6 +123,7 @@ class LaneContext {
   Instant alarm = kNever;         // The earliest time at which a stream or a log wants to resend.
   std::uint64_t round = 1;        // Rises four times in a lease, while the lane waits for a peer.
   std::size_t lent_replies = 0;   // By all its Lenders.
+  bool doubts_membership = false;  // As in NodeHeader.
   RepairPace repair_pace;
   RightOfWay right_of_way;
   // For each node that has finished an op in this round after over a round: the least Work::accepted_in of those.
@@ -136,6 +138,14 @@ class LaneContext {
 
   // If so, nobody has known for as long as a lease that this node was expelled.
   bool is_in_job() const { return outbox.now() < memory.header().in_job_until.load(); }
+
+  // If so, no operator can have given up what this node holds.
+  bool is_in_touch() const { return outbox.now() < memory.header().confirms_until.load(); }
+  // A machine can be frozen together with its clocks, and then wakes with leases that seem to hold.
+  bool may_freeze_without(NodeId node) const {
+    const NodeHeader& header = memory.header();
+    return node != self && (header.clock_may_stop || (header.machine_may_freeze && view->are_apart(node, self)));
+  }
 
   // Whether a shard's stretches may take so much of the agent's heap. A little comes out of the slack, as queues do.
   bool has_room_for_stretches(std::size_t bytes) const {
@@ -177,12 +187,20 @@ class LaneContext {
 
   // Every op passes through accept once, and then through finish once. A malformed one is refused here.
   std::optional<Work> accept(Op& op);
-  void finish(const Work& work, Result result);
+  void finish(const Work& work, Result result);  // A sealed get may have to wait for a voucher (vouchers.h).
+  std::uint64_t last_serial() const { return last_serial_; }
+  bool awaits_voucher() const { return !unvouched_.empty(); }
+  void vouch_for(std::uint64_t serial);  // This node was in the job after it had accepted the ops up to that one.
+  void on_get_answered(NodeId from, const Work& get) {
+    if (doubts_membership && may_freeze_without(from)) vouch_for(get.serial);
+  }
   bool has_unfinished() const { return unfinished_ > 0; }
   bool has_unfinished(std::uint32_t local_rank) const { return unfinished_of_[local_rank] > 0; }
   bool has_unfinished_writes(std::uint32_t local_rank) const { return unfinished_writes_[local_rank] > 0; }
 
  private:
+  std::uint64_t last_serial_ = 0, vouched_serial_ = 0;
+  std::map<std::uint64_t, Work> unvouched_;  // By serial.
   std::size_t unfinished_ = 0;
   std::vector<std::uint32_t> unfinished_of_, unfinished_writes_;  // By local rank.
 };

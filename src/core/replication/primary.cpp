@@ -135,7 +135,7 @@ void Primary::serve() {
   for (auto& [origin, progress] : replica_.filter()) progress.durable = progress.applied;
   unbar_gate();
   gate_.mirror = placement_.mirror;
-  gate_.in_doubt = is_logged() && may_freeze_without(placement_.mirror);
+  gate_.in_doubt = is_logged() && context_.may_freeze_without(placement_.mirror);
   gate_.unprotected = !is_logged() && !is_unmirrored(shard_) && context_.view->layout().nodes() > 1;
   gate_.cut_off = true;
   context_.memory.gate_of(shard_) = context_.memory.place_of(&gate_);
@@ -308,6 +308,8 @@ bool Primary::admit(const Request& request) {
   const auto* write = std::get_if<wire::Write>(&request.message);
   const bool is_write = write != nullptr;
   if (must_withhold(request)) return false;
+  // The job may have given this copy up. Other writes show nothing until a fence, which waits by itself.
+  if ((!is_write || is_atomic(write->action.verb)) && !is_unmirrored(shard_) && !context_.is_in_touch()) return false;
   if (is_write && own_.is_full()) close_local_log();
   // An agent that is short of memory has a small quota, and beyond it one write for all other nodes together.
   const bool is_short = context_.memory.header().short_of_memory.load(std::memory_order_relaxed);
@@ -504,17 +506,11 @@ bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
   return true;
 }
 
-// A machine can be frozen together with its clocks, and then wakes with leases that seem to hold.
-bool Primary::may_freeze_without(NodeId node) const {
-  const NodeHeader& header = context_.memory.header();
-  return header.clock_may_stop || (header.machine_may_freeze && context_.view->are_apart(node, context_.self));
-}
-
 // Whether a node that could take over may have done so, though our clock says that its lease holds.
 bool Primary::doubts_clock() const {
-  if (waits_for_third_copy() && may_freeze_without(third_copy_->log.awaited_node())) return true;
-  if (is_logged()) return may_freeze_without(placement_.mirror);
-  return placement_.dormant && may_freeze_without(placement_.previous);
+  if (waits_for_third_copy() && context_.may_freeze_without(third_copy_->log.awaited_node())) return true;
+  if (is_logged()) return context_.may_freeze_without(placement_.mirror);
+  return placement_.dormant && context_.may_freeze_without(placement_.previous);
 }
 
 // These entries say nothing new. But a node that acknowledges one had not taken over when it was sent.

@@ -115,7 +115,6 @@ class Primary {
   std::int64_t reason_to_put_off(NodeId from, std::uint64_t sequence, std::uint64_t acked, const Action& action,
                                  Bytes payload);
   bool holds_lease() const;
-  bool may_freeze_without(NodeId node) const;
   bool doubts_clock() const;
   void ask_followers();
   void release_held();

@@ -16,6 +16,9 @@ Status Reader::get(const Target& target, const Patch& patch, RequestId* request)
         status = get_odd_row(target, *piece.cut_from, piece.rows[0].local);
       return status == FERRY_OK;
     });
+    // Any piece that is fetched brings a voucher along.
+    if (status == FERRY_OK && id == RequestId::none && patch.bytes() > 0 && needs_voucher(target))
+      status = ask_voucher(target, id);
   } catch (const std::bad_alloc&) {
     status = FERRY_ERR_NO_MEMORY;  // Earlier pieces are in flight, and must be abandoned.
   }
@@ -39,6 +42,29 @@ Status Reader::ask_lane(const Target& target, std::uint64_t offset) {
   RequestId request = RequestId::none;
   const Status status = fetch(target, Piece(row), std::nullopt, request, false);
   return finish(target, request, status);
+}
+
+Status Reader::ask_voucher(const Target& target, RequestId& request) {
+  const Action question{
+      .segment = target.segment->id, .bytes = 1, .verb = Verb::get, .flags = Action::sealed, .only_vouches = 1};
+  return fetch_as(target, question, {}, request);
+}
+
+Status Reader::fetch_as(const Target& target, const Action& get, std::span<const Rows> rows, RequestId& request) {
+  Lock lock = in_flight_.lock();
+  PendingOp* pending = nullptr;
+  const OpUse use = get.has(Action::sealed) ? OpUse::sealed_get : OpUse::get;
+  const Timeout timeout = Timeout::usual(attachment_);
+  if (const Status status = in_flight_.reserve(lock, target.shard, get.bytes, timeout, pending, use)) return status;
+  pending->rows.assign(rows.begin(), rows.end());
+  Op& op = *pending->op;
+  op.action = get;
+  op.landing = op.payload;
+  op.sealing = 0;
+  op.seal = {};
+  if (request == RequestId::none) request = in_flight_.requests().open();
+  send(*pending, PendingOp::Kind::get, request, false);
+  return FERRY_OK;
 }
 
 Status Reader::get_between_rounds(const Target& target, std::uint64_t offset, MutableBytes into) {
@@ -148,8 +174,16 @@ Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run
   op.sealing = sealing;
   op.seal = sealing != 0 ? target.segment->seal.load() : Seal{};
   if (request == RequestId::none) request = in_flight_.requests().open();
+  may_use_socket &= !needs_voucher(target) || is_held_elsewhere(target.shard);
   send(*pending, in_place ? PendingOp::Kind::get_in_place : PendingOp::Kind::get, request, may_use_socket);
   return FERRY_OK;
+}
+
+bool Reader::is_held_elsewhere(ShardId shard) const {
+  const NodeMemory& memory = attachment_.memory();
+  return std::ranges::none_of(attachment_.holders_of(shard), [&](NodeId holder) {
+    return holder != kNoNode && (holder == memory.shape().node || memory.entry(holder).same_machine);
+  });
 }
 
 // Decides between the routes that need an op.

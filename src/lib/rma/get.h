@@ -26,7 +26,7 @@ class Reader {
     LocalPath path = routes_.shared_memory.path_to(target.shard, target.segment->id, piece.reach());
     const GetFacts facts{.served_here = bool(path), .behind_unapplied_write = may_have_unapplied_writes()};
     if (route_of_get(facts) != GetRoute::shared_memory) return false;
-    if (attachment_.is_lost(target.shard) || piece.may_overlap(path.base())) return false;
+    if (needs_voucher(target) || attachment_.is_lost(target.shard) || piece.may_overlap(path.base())) return false;
     return SharedMemoryRoute::try_get(path, *target.segment, piece);
   }
 
@@ -40,6 +40,10 @@ class Reader {
   std::optional<LocalPath> path_for_access(const Target& target, std::uint64_t reach);
   // Gets the byte at `offset` through the agent, which answers only once it knows who serves the shard.
   Status ask_lane(const Target& target, std::uint64_t offset);
+  // Whether sealed bytes count only once another machine has vouched for this node (core/lane/vouchers.h).
+  bool needs_voucher(const Target& target) const {
+    return target.segment->sealing != 0 && attachment_.memory().header().doubts_membership;
+  }
 
  private:
   bool may_have_unapplied_writes() const { return !deferred_.is_empty() || in_flight_.may_have_relayed_writes(); }
@@ -49,11 +53,15 @@ class Reader {
   Status get_piece(const Target& target, const Piece& piece, RequestId& request);
   Status get_by_lines(const Target& target, const Piece& piece, RequestId& request);
   Status get_from_line(const Target& target, const Piece& piece, RequestId& request);
+  Status ask_voucher(const Target& target, RequestId& request);
   Place place_to_land(const Piece& piece);  // Or none, for the op's own buffer. It needs the lock.
   // Sends an op for the piece, or for all of `line` if there is one.
   Status fetch(const Target& target, const Piece& piece, std::optional<Run> line, RequestId& request,
                bool may_use_socket = true);
+  // Hands the agent just that get, whose bytes then go to `rows`.
+  Status fetch_as(const Target& target, const Action& get, std::span<const Rows> rows, RequestId& request);
   void send(PendingOp& pending, PendingOp::Kind kind, RequestId request, bool may_use_socket);
+  bool is_held_elsewhere(ShardId shard) const;  // Only on other machines.
   Status finish(const Target& target, RequestId request, Status so_far);
 
   // ---- long_gets.cpp ----
@@ -65,7 +73,6 @@ class Reader {
   };
   Status get_odd_row(const Target& target, const OddRow& row, std::byte* local);  // It waits.
   Status send_seamed(const Target& target, SeamedRow& seamed, bool in_stretches, RequestId& request);
-  Status fetch_from_stretch(const Target& target, const Action& get, const Piece& piece, RequestId& request);
 
   const Attachment& attachment_;
   Buffers& buffers_;

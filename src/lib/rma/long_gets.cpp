@@ -63,28 +63,11 @@ Status Reader::send_seamed(const Target& target, SeamedRow& seamed, bool in_stre
     if (index == first) name = new_row_name(attachment_);
     Action get{.segment = target.segment->id, .offset = begin, .bytes = bytes, .verb = Verb::get};
     get.place_in_stretch(name, seamed.cut(first), end_of(first + kStepsInStretch - 1));
-    if (const Status status = fetch_from_stretch(target, get, piece, request)) return status;
+    if (const Status status = fetch_as(target, get, piece.rows, request)) return status;
   }
   return FERRY_OK;
 } catch (const std::bad_alloc&) {
   return FERRY_ERR_NO_MEMORY;  // Earlier pieces must be abandoned while their seams exist.
-}
-
-Status Reader::fetch_from_stretch(const Target& target, const Action& get, const Piece& piece, RequestId& request) {
-  Lock lock = in_flight_.lock();
-  PendingOp* pending = nullptr;
-  const Timeout timeout = Timeout::usual(attachment_);
-  if (const Status status = in_flight_.reserve(lock, target.shard, get.bytes, timeout, pending, OpUse::get))
-    return status;
-  pending->rows.assign(piece.rows.begin(), piece.rows.end());
-  Op& op = *pending->op;
-  op.action = get;
-  op.landing = op.payload;
-  op.sealing = 0;
-  op.seal = {};
-  if (request == RequestId::none) request = in_flight_.requests().open();
-  send(*pending, PendingOp::Kind::get, request, false);
-  return FERRY_OK;
 }
 
 }  // namespace ferry

@@ -82,6 +82,7 @@ bool SharedMemoryRoute::write_logged(LocalPath& path, PendingOp& pending, Reques
   Op& op = *pending.op;
   const Action action = op.action;
   const Bytes payload(pending.buffer, action.payload_bytes());
+  if (is_atomic(action.verb) && Clock::now() >= attachment_.memory().header().confirms_until.load()) return false;
   if (!try_lock_briefly(path, stripes_of(action, payload))) return false;
   // The op is the agent's once it is in the log, so its result must be there before.
   if (is_atomic(action.verb)) op.result.value = old_value(action, path.base());

@@ -168,6 +168,7 @@ struct NodeHeader {
   bool clock_may_stop;      // A lease then proves nothing: the node may have been frozen for longer than it seems.
   bool machine_may_freeze;  // The same, but only for leases from other machines.
   std::atomic<bool> expelled;
+  std::atomic<bool> doubts_membership;           // Sealed gets need a voucher (core/lane/vouchers.h).
   std::atomic<bool> short_of_memory;             // The agent is living on its slack (agent/slack.h).
   std::atomic<bool> unprotected;                 // Some RankEntry says so.
   std::atomic<bool> can_spare_a_node;            // No RankEntry says so, and View::has_ranks_apart.

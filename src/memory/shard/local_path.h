@@ -63,9 +63,11 @@ class LocalPath {
   template <class Now>
   [[nodiscard]] bool may_trust(Now now, Seal seal = {}) const {
     if (doubts_lease_ && !(reading_ == 0 && seal && gate_->served_view >= seal.view)) return false;
+    if (!logged_) return is_open();
+    const Instant time = now();
     const bool leased =
-        mirror_ == kNoNode || planted(Bug::no_direct_lease_check) || now() < memory_.entry(mirror_).lease.load();
-    return leased && is_open();
+        mirror_ == kNoNode || planted(Bug::no_direct_lease_check) || time < memory_.entry(mirror_).lease.load();
+    return leased && time < memory_.header().confirms_until.load() && is_open();
   }
 
   // ---- Writing: try_lock, begin_logged_write or begin_unlogged_write, apply, end_write. ----
