@@ -63,7 +63,7 @@ Status PieceWriter::write(const Write& write, const Piece& piece) {
     if (join_batch(write, piece, action)) return FERRY_OK;
     if (follows_its_like(write.shard, action)) return open_batch(lock, write, piece, action);
   }
-  // A rank announces one range, and all of that waits if it is stopped. So the agent makes a scattered write.
+  // A rank announces one range, and all of that waits if it is stopped. So a scattered write goes row by row.
   if (needs_no_op(path, write.shard, action) && !piece.is_scattered()) {
     lock.unlock();
     if (const auto status = routes_.shared_memory.write(path, write, piece)) return *status;
@@ -72,7 +72,14 @@ Status PieceWriter::write(const Write& write, const Piece& piece) {
 
   PendingOp* pending;
   const Timeout timeout = Timeout::usual(attachment_);
-  if (const Status status = reserve_and_stage(lock, write, piece, timeout, pending)) return status;
+  // The op comes first, so that nothing can refuse the rest of a piece once some rows have been applied.
+  if (const Status status = reserve(lock, write, piece, timeout, pending)) return status;
+  Piece rest = piece;
+  if (piece.is_scattered() && action.receipt.is_empty() && needs_no_op(path, write.shard, action)) {
+    routes_.shared_memory.write_first_rows(path, write, rest);
+    if (rest.rows.empty()) return FERRY_OK;
+  }
+  stage(write, rest, *pending);
   send(*pending, RequestId::none, write.is_in_place);
   try {
     return at_once ? in_flight_.wait(lock, timeout, is_write_to(write.shard)) : FERRY_OK;
@@ -97,7 +104,8 @@ Status PieceWriter::put_if_expected(const Write& put, const Piece& piece, std::i
   Lock lock = in_flight_.lock();
   if (const Status status = wait_for_other_shards(lock, put.shard, put.shard)) return status;
   PendingOp* pending = nullptr;
-  if (const Status status = reserve_and_stage(lock, put, piece, Timeout::usual(attachment_), pending)) return status;
+  if (const Status status = reserve(lock, put, piece, Timeout::usual(attachment_), pending)) return status;
+  stage(put, piece, *pending);
   request = in_flight_.requests().open();
   in_flight_.requests()[request].old = was_refused;
   relay(*pending, request);
@@ -145,18 +153,19 @@ Status PieceWriter::await_other_shards(ShardId shard) {
   return wait_for_other_shards(lock, shard, shard);
 }
 
-Status PieceWriter::reserve_and_stage(Lock& lock, const Write& write, const Piece& piece, const Timeout& timeout,
-                                      PendingOp*& pending) {
+Status PieceWriter::reserve(Lock& lock, const Write& write, const Piece& piece, const Timeout& timeout,
+                            PendingOp*& pending) {
   const Action action = piece.describe(write.model);
   if (is_bulk_write(action)) keep_pace(lock, write.shard, action);
-  if (const Status status = in_flight_.reserve(lock, write.shard, action.payload_bytes(), timeout, pending))
-    return status;
-  pending->destination = write.destination;
-  pending->is_range_checked = write.is_range_checked;
-  const Action staged = stage(write, piece, action, pending->buffer);
-  pending->op->action = staged;
-  pending->op->checksum = checksum_of({pending->buffer, staged.payload_bytes()});
-  return FERRY_OK;
+  return in_flight_.reserve(lock, write.shard, action.payload_bytes(), timeout, pending);
+}
+
+void PieceWriter::stage(const Write& write, const Piece& piece, PendingOp& pending) {
+  pending.destination = write.destination;
+  pending.is_range_checked = write.is_range_checked;
+  const Action staged = stage(write, piece, piece.describe(write.model), pending.buffer);
+  pending.op->action = staged;
+  pending.op->checksum = checksum_of({pending.buffer, staged.payload_bytes()});
 }
 
 // Packing takes the place of the copy into the bounce buffer where it can, and otherwise follows it.

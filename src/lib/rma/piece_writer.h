@@ -45,8 +45,8 @@ class PieceWriter {
 
  private:
   // These need InFlight's lock.
-  Status reserve_and_stage(Lock& lock, const Write& write, const Piece& piece, const Timeout& timeout,
-                           PendingOp*& pending);
+  Status reserve(Lock& lock, const Write& write, const Piece& piece, const Timeout& timeout, PendingOp*& pending);
+  void stage(const Write& write, const Piece& piece, PendingOp& pending);
   Action stage(const Write& write, const Piece& piece, Action action, std::byte* payload);
   PackingFacts packing_facts(ShardId shard, const Action& action) const;
   Status wait_for_other_shards(Lock& lock, ShardId shard, ShardId destination);

@@ -46,13 +46,38 @@ std::optional<Status> SharedMemoryRoute::write(LocalPath& path, const Write& wri
     applied = apply_for_task(write.shard, piece.describe(write.model), &piece, apply_rows);
   path.end_write();
 
-  if (!in_range && write.is_range_checked) {
-    in_flight_.write_errors().waive_inexact_sum();
-  } else if (!in_range) {
+  if (!in_range) {
     const Lock lock = in_flight_.lock();
-    in_flight_.write_errors().add(write.destination, FERRY_ERR_INEXACT);
+    report_inexact_sum(write);
   }
   return applied ? std::optional(FERRY_OK) : std::nullopt;
+}
+
+void SharedMemoryRoute::write_first_rows(LocalPath& path, const Write& write, Piece& piece) const {
+  const SegmentId segment = write.model.segment;
+  std::span<const Rows> rows = piece.rows;
+  std::uint32_t bytes = piece.bytes;
+  bool in_range = true;
+  for (; !rows.empty(); rows = rows.subspan(1)) {
+    const Piece row(rows.front());
+    if (!try_lock_briefly(path, row.stripes(segment)) || !path.begin_unlogged_write(row.range(segment))) break;
+    if (!apply_piece(write.model, write.scale, row, path.base())) {
+      in_range = false;
+      path.gate().note_inexact(write.model.receipt);
+    }
+    path.end_write();
+    bytes -= row.bytes;
+  }
+  if (!in_range) report_inexact_sum(write);
+  piece.rows = rows, piece.bytes = bytes;
+  piece.is_list &= rows.size() > 1;
+}
+
+void SharedMemoryRoute::report_inexact_sum(const Write& write) const {
+  if (write.is_range_checked)
+    in_flight_.write_errors().waive_inexact_sum();
+  else
+    in_flight_.write_errors().add(write.destination, FERRY_ERR_INEXACT);
 }
 
 std::optional<Status> SharedMemoryRoute::atomic(LocalPath& path, ShardId shard, const Action& action,
