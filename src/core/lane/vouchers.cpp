@@ -10,8 +10,11 @@ void Vouchers::on_view() {
   const NodeId buddy = view.buddy(view.layout().ranks_on(context_.self).front());
   voucher_ = next_from(voucher_ != kNoNode ? voucher_ : buddy);
   context_.doubts_membership = voucher_ != kNoNode;
-  if (context_.lane == 0) context_.memory.header().doubts_membership = context_.doubts_membership;
   if (!context_.doubts_membership) context_.vouch_for(context_.last_serial());
+  if (context_.lane != 0) return;
+  context_.memory.header().doubts_membership = context_.doubts_membership;
+  for (NodeId node{0}; raw(node) < view.layout().nodes(); node = NodeId{raw(node) + 1})
+    context_.memory.entry(node).can_vouch = context_.may_freeze_without(node);
 }
 
 NodeId Vouchers::next_from(NodeId node) const {

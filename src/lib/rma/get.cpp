@@ -181,9 +181,8 @@ Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run
 
 bool Reader::is_held_elsewhere(ShardId shard) const {
   const NodeMemory& memory = attachment_.memory();
-  return std::ranges::none_of(attachment_.holders_of(shard), [&](NodeId holder) {
-    return holder != kNoNode && (holder == memory.shape().node || memory.entry(holder).same_machine);
-  });
+  return std::ranges::all_of(attachment_.holders_of(shard),
+                             [&](NodeId holder) { return holder == kNoNode || memory.entry(holder).can_vouch; });
 }
 
 // Decides between the routes that need an op.
