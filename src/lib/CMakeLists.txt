@@ -13,6 +13,7 @@ add_library(ferry SHARED
   partial_sums/fold.cpp partial_sums/range_shares.cpp partial_sums/redirect.cpp partial_sums/slots.cpp
   entry/entrance.cpp entry/frozen_parts.cpp entry/group_records.cpp entry/record.cpp entry/segment_record.cpp
   saves/file.cpp saves/folder.cpp saves/format.cpp saves/missed_saves.cpp saves/restore.cpp saves/save.cpp
+  saves/known_disks.cpp
   saves/directory.cpp saves/steps.cpp
   tasks/attempt.cpp tasks/backlog.cpp tasks/canonical_patch.cpp tasks/ledger.cpp tasks/meeting.cpp
   tasks/open_tasks.cpp tasks/pool.cpp tasks/pool_ahead.cpp tasks/unheard.cpp

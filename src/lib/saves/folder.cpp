@@ -77,6 +77,8 @@ std::uint64_t SaveFolder::newest_save() const {
                              " is missing. Was its folder renamed, or copied in part? Mend that, or move it away");
   if (attempt == 0 && attempt_named_by(directory_.entries(".")) != 0)
     throw std::runtime_error(path().string() + " has files that belong in a folder save-N. Name the folder above that");
+  if (attempt == 0 && numbers().contains(0) && attempt_named_by(directory_.entries(folder_of(0))) != 0)
+    throw std::runtime_error((path() / folder_of(0)).string() + " has been renamed. Mend that, or move it away");
   return attempt;
 }
 
@@ -152,19 +154,21 @@ std::uint64_t SaveFolder::highest_number() const {
 
 // A folder may be listed late, so only making one shows that its number is free. And only the highest is sure to be
 // new: a lower one may have been used and discarded while this rank slept, and its first owner may still commit it.
+// It must still be the highest once it has its proof, since only then is whoever begins a higher one sure to meet it.
 std::uint64_t SaveFolder::begin_attempt() const {
-  std::uint64_t attempt = 0;
-  do attempt = std::max(attempt, highest_number()) + 1;
-  while (!directory_.make_folder(folder_of(attempt)) || highest_number() > attempt);
-  try {
-    File::write(directory_, proof(attempt, "begun"), 0, O_CREAT | O_EXCL).sync();
-  } catch (const std::exception&) {
-    // Without a proof no later save may remove it, and nobody has its number yet.
-    directory_.remove_folder(folder_of(attempt));
-    throw;
+  for (std::uint64_t attempt = 0;;) {
+    attempt = std::max(attempt, highest_number()) + 1;
+    if (!directory_.make_folder(folder_of(attempt)) || highest_number() > attempt) continue;
+    try {
+      File::write(directory_, proof(attempt, "begun"), 0, O_CREAT | O_EXCL).sync();
+    } catch (const std::exception&) {
+      // Without a proof no later save may remove it, and nobody has its number yet.
+      directory_.remove_folder(folder_of(attempt));
+      throw;
+    }
+    directory_.sync_upwards(folder_of(attempt));  // Now, or a power cut could leave parts that nobody may remove.
+    if (highest_number() <= attempt) return attempt;
   }
-  directory_.sync_upwards(folder_of(attempt));  // Now, or a power cut could leave parts that nobody may remove.
-  return attempt;
 }
 
 // A rank that has slept may find the attempt discarded. Its file must not stay there without a proof.

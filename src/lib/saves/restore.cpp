@@ -1,6 +1,7 @@
 #include "lib/saves/restore.h"
 
 #include "lib/collectives/allocation.h"
+#include "lib/saves/known_disks.h"
 #include "lib/saves/missed_saves.h"
 
 namespace ferry {
@@ -43,6 +44,7 @@ Status open_together(Steps& steps, Rounds& rounds, Saved& saved) {
     note_look(saved);
     folder = SaveFolder::find(saved.path);
     if (folder) saved.attempt = folder->newest_save();
+    if (saved.attempt == 0) refuse_without_its_disk(saved.path);
   };
   if (const Status status = steps.together(look)) return status;
   if (const Status status = rounds.run(Combine::max, std::as_writable_bytes(std::span(&saved.attempt, 1))))
@@ -73,6 +75,7 @@ void open_alone(Saved& saved) {
       if (folder->newest_save() == saved.attempt) throw;  // Or else a job has just replaced it.
     }
   }
+  refuse_without_its_disk(saved.path);
 }
 
 Status restore_segment(const Attachment& attachment, Rma& rma, Rounds& rounds, const Saved& saved, std::size_t index,

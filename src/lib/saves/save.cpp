@@ -1,5 +1,6 @@
 #include "lib/saves/save.h"
 
+#include "lib/saves/known_disks.h"
 #include "lib/saves/missed_saves.h"
 
 namespace ferry {
@@ -75,7 +76,9 @@ Status save_segments(const Attachment& attachment, Rma& rma, Rounds& rounds, con
     std::optional<SaveFolder> folder;  // Only once this rank knows that the attempt is there. It touches no other.
     Status status = steps.together([&] {
       // Each rank goes by its own looks, and must have its say before anything is removed.
-      if (const auto found = SaveFolder::find(path)) refuse_to_replace_missed_save(attachment, *found);
+      const auto found = SaveFolder::find(path);
+      if (found) refuse_to_replace_missed_save(attachment, *found);
+      if (steps.is_first() && (!found || found->highest_number() == 0)) refuse_without_its_disk(path);
       if (steps.is_first()) attempt = begin_attempt(attachment, folder.emplace(Directory::make(path)), !has_made_room);
     });
     if (status == FERRY_OK) status = steps.spread(std::as_writable_bytes(std::span(&attempt, 1)));
@@ -127,10 +130,12 @@ Status save_segments(const Attachment& attachment, Rma& rma, Rounds& rounds, con
       if (!steps.is_first()) return;
       manifest.expect_parts(folder_with(attempt, path), attempt.number);  // A save that a mount hides is of no use.
       refuse_to_replace_missed_save(attachment, *folder);                 // One may have arrived meanwhile.
+      refuse_to_replace_other_group(attachment, team, *folder);
       folder->commit(attempt.number, manifest.encode());
     });
     if (status != FERRY_OK) return give_up(status);
     note_saved(*folder, made);
+    if (steps.is_first()) note_disk_of(path);
     if (!steps.must_deal_again()) return steps.by_first([&] { folder->remove_replaced(attempt.number); });
   }
 }
