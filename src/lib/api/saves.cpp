@@ -106,6 +106,7 @@ Status with_save(Client& client, const char* call, const char* path, int flags, 
     rounds.refuse(std::max(check_path(path), refusal));
     if (kind != 0) rounds.compare(kind);
     if (const Status status = rounds.run()) return status;
+    if (const Status status = rounds.compare_in_full()) return status;
     if (rounds.numbers_differ()) return types_differ();
     auto saved = std::make_unique<OpenSave>(path);
     Steps steps(client.attachment, rounds, client.world);

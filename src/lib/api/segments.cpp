@@ -72,6 +72,7 @@ Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry
         if (const Status status =
                 create(client, team, rounds, {options.unmirrored != 0, options.sums, exponent}, bytes, segment))
           return status;
+        if (const Status status = rounds.compare_in_full()) return status;
         if (rounds.numbers_differ())
           return destroy(client, rounds, *segment) == FERRY_ERR_EXPELLED ? FERRY_ERR_EXPELLED : types_differ();
         *handle = expose(client, *segment);

@@ -100,8 +100,23 @@ Status Rounds::join(std::size_t offset, Bytes part, std::size_t givers, MutableB
 }
 
 void Rounds::compare(std::uint64_t number) {
-  const std::uint64_t bits = scramble(number) & kNumberMask;
+  uncompared_ = scramble(number);
+  compare_next_bits();
+}
+
+void Rounds::compare_next_bits() {
+  if (!uncompared_) return;
+  const std::uint64_t bits = std::exchange(*uncompared_, *uncompared_ >> kNumberBits) & kNumberMask;
   compared_ = (bits << kNumberBits | (bits ^ kNumberMask)) << kFreeBits;
+}
+
+Status Rounds::compare_in_full() {
+  const bool has_any = (last_.tally.flags & ~kSomeInexact) >> kFreeBits != 0;
+  for (int bits = kNumberBits; has_any && bits < 64 && !numbers_differ(); bits += kNumberBits) {
+    compare_next_bits();
+    if (const Status status = run()) return status;
+  }
+  return FERRY_OK;
 }
 
 bool Rounds::numbers_differ() const {

@@ -82,6 +82,8 @@ class Rounds {
   // one number. It misses a difference once in 2^25.
   void compare(std::uint64_t number);
   bool numbers_differ() const;
+  // For all ranks, after such a round. If any has given a number, two more rounds compare the rest of its bits.
+  Status compare_in_full();
 
   std::uint64_t flags = 0;  // Or-ed among the ranks in each round. Only the lowest 13 bits are free.
   std::size_t room() const { return (kMaxPayload - header_bytes()) / 64 * 64; }
@@ -112,12 +114,15 @@ class Rounds {
   Status run(CollectiveCall call, const Values& values);
   void read_table(SegmentId segment, Sizes& sizes) const;
 
+  void compare_next_bits();
+
   const Attachment& attachment_;
   Rma& rma_;
   CollectiveHistory& history_;
   const Team& team_;
   std::uint64_t signature_;
   std::uint64_t rounds_run_ = 0, compared_ = 0;
+  std::optional<std::uint64_t> uncompared_;  // The bits of the number beyond those in compared_.
   Status refusal_ = FERRY_OK, warning_ = FERRY_OK;
   bool inexact_ = false, inexact_first_ = false;
   WriteErrors::Taken found_at_start_;
