@@ -42,6 +42,7 @@ struct Access {
   // The same bytes as `at` after share_stores, but no other thread stores there.
   const std::byte* settled_at(std::uint64_t offset) { return agreed.empty() ? at(offset) : agreed_at(offset); }
 
+  void make_room_for_copy() { copy.reset(std::aligned_alloc(64, round_up(range.size() + 1, 64))); }  // If there is any.
   void begin_sharing();  // Throws std::bad_alloc, and has then changed nothing.
 };
 

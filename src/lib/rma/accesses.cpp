@@ -1,5 +1,7 @@
 #include "lib/rma/accesses.h"
 
+#include "memory/node/surplus.h"
+
 namespace ferry {
 namespace {
 
@@ -70,8 +72,9 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
     if (const Status status = rma_.reader.ask_lane(target, offset)) return status;
     path->end_doubt();
   }
-  if (!path || !open_in_place(access, *path)) {
-    if (const Status status = open_in_copy(access)) return status;
+  if (path && should_keep_stores_apart(access)) access.make_room_for_copy();
+  if (!path || access.copy || !open_in_place(access, *path)) {
+    if (const Status status = open_in_copy(access, path)) return status;
   }
   if (conflict)
     access.block = std::make_unique<Block>(rma_, target, access.range, access.start, access.writes(), *conflict);
@@ -102,11 +105,24 @@ Status Accesses::refuse_overlap(const Access& access, const void* block) {
                  "block's array, or read with get() or snapshot=True, and add with accumulate()");
 }
 
-Status Accesses::open_in_copy(Access& access) {
-  if (!access.copy) access.copy.reset(std::aligned_alloc(64, round_up(access.range.size() + 1, 64)));
+// Stores in place can be undone only from a mirror that is whole and has none of them. Those in a copy die with their
+// rank. All ranks of the machine may be asking at once, and a repair may need its room next.
+bool Accesses::should_keep_stores_apart(const Access& access) const {
+  if (!access.writes() || is_unmirrored(access.range.shard) || attachment_.settings().write_in_place) return false;
+  const NodeMemory& memory = attachment_.memory();
+  const std::uint64_t bytes = access.range.size();
+  return bytes * count_ <= kMaxPayload || 4 * bytes * memory.header().ranks_on_machine.get() <= spare_for_copies(memory);
+}
+
+Status Accesses::open_in_copy(Access& access, std::optional<LocalPath>& path) {
+  if (!access.copy) access.make_room_for_copy();
   if (!access.copy) return explain(FERRY_ERR_NO_MEMORY, "no room for a private copy of the range");
   access.start = static_cast<std::byte*>(access.copy.get());
-  return rma_.reader.get(access.target, Patch(access.start, access.range.begin, access.range.size()), nullptr);
+  const Patch patch(access.start, access.range.begin, access.range.size());
+  bool is_read = false;
+  if (path)  // Its doubt has been ended already, which spares each piece a question to the mirror.
+    patch.cut([&](const Piece& piece) { return is_read = SharedMemoryRoute::try_get(*path, *access.target.segment, piece); });
+  return is_read ? FERRY_OK : rma_.reader.get(access.target, patch, nullptr);
 }
 
 bool Accesses::open_in_place(Access& access, LocalPath& path) {

@@ -132,7 +132,8 @@ class Accesses {
   // These need a turn.
   Status refuse_overlap(const Access& access, const void* block);
   bool open_in_place(Access& access, LocalPath& path);
-  Status open_in_copy(Access& access);
+  bool should_keep_stores_apart(const Access& access) const;
+  Status open_in_copy(Access& access, std::optional<LocalPath>& path);
   Status put_back(Access& access);
   Status end_block(Access& access);
   Status check_blocks(const PartRange& range);  // Each of the rank's own transfers begins with this.
