@@ -1,5 +1,6 @@
-/* torn_row CALL START BYTES ELEMENT SECONDS: rank 0 keeps putting, filling or getting a row of each rank in turn, while rank 1
- * puts and gets the 8 bytes at offset ELEMENT. All that is written there has 8 equal bytes. It prints TORN if any differ. */
+/* torn_row CALL START BYTES ELEMENT SECONDS: rank 0 keeps putting, filling or getting a row of each rank in turn, while
+ * rank 1 puts and gets the 8 bytes at offset ELEMENT. All that is written there has 8 equal bytes. It prints TORN if
+ * any differ. */
 #include <ferry.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -52,7 +53,8 @@ int main(int argc, char** argv) {
   int32_t stop = 0;
   for (int round = 0; !stop; ++round) {
     const int owner = round % ferry_ranks();
-    if (ferry_rank() == 0) stop = race(argv[1][0], (ferry_address){segment, owner, start}, bytes, element - start, buffer);
+    if (ferry_rank() == 0)
+      stop = race(argv[1][0], (ferry_address){segment, owner, start}, bytes, element - start, buffer);
     if (ferry_rank() == 1) stop = race('p', (ferry_address){segment, owner, element}, 8, 0, buffer);
     stop |= round >= 2 * ferry_ranks() && now() > end;
     must(ferry_allreduce(&stop, 1, FERRY_INT32, FERRY_MAX));

@@ -38,9 +38,11 @@ void Vouchers::on_answer(NodeId from, const wire::Vouch& answer) {
   if (std::exchange(is_voucher_late_, false) || (to_node_ && to_node_->serial <= answer.serial)) to_node_.reset();
 }
 
-// A confirmation counts from when it was asked for. So this goes only by the order of two instants, which a freeze keeps.
+// A confirmation counts from when it was asked for. So this goes only by the order of two instants, which a freeze
+// keeps.
 void Vouchers::poll(Instant now) {
-  const Instant confirmed_at = context_.memory.header().in_job_until.load() - trusted_part(context_.view->rules().lease);
+  const Instant confirmed_at =
+      context_.memory.header().in_job_until.load() - trusted_part(context_.view->rules().lease);
   if (to_log_ && confirmed_at >= to_log_->asked_at) context_.vouch_for(std::exchange(to_log_, {})->serial);
   if (!context_.awaits_voucher()) return;
   ask_node(now);

@@ -1,6 +1,6 @@
 // The pieces of puts that a copy has received and not stored yet, since the rest of their stretch is still to come
-// (Action::in_stretch). Both copies keep them by the same log, and a repair sends them along, so they outlive a failover.
-// Nobody waits for them: until its last piece comes, such a put has not happened.
+// (Action::in_stretch). Both copies keep them by the same log, and a repair sends them along, so they outlive a
+// failover. Nobody waits for them: until its last piece comes, such a put has not happened.
 #pragma once
 
 #include <map>

@@ -1,5 +1,6 @@
 // A primary's copies of stretches that are being read (Action::in_stretch), so that all their pieces are of one moment.
-// Any may be missing or go early: the rank sees whether its pieces fit together, and asks again (lib/rma/long_gets.cpp).
+// Any may be missing or go early: the rank sees whether its pieces fit together, and asks again
+// (lib/rma/long_gets.cpp).
 #pragma once
 
 #include <map>

@@ -52,9 +52,10 @@ Status Reader::send_seamed(const Target& target, SeamedRow& seamed, bool in_stre
     const auto bytes = std::uint32_t(end_of(index) - begin);
     const bool has_seam = index < last;
     const std::uint32_t own_bytes = bytes - (has_seam ? kSeamBytes : 0);
-    const std::array rows{Rows{{begin, 0, own_bytes, 1}, seamed.local + (begin - seamed.row.begin), 0},
-                          Rows{{begin + own_bytes, 0, kSeamBytes, 1}, has_seam ? seamed.seams[index].data() : nullptr, 0}};
-    const Piece piece(std::span(rows).first(has_seam ? 2 : 1), bytes);
+    const std::array rows{
+        Rows{{begin, 0, own_bytes, 1}, seamed.local + (begin - seamed.row.begin), 0},
+        Rows{{begin + own_bytes, 0, kSeamBytes, 1}, has_seam ? seamed.seams[index].data() : nullptr, 0}};
+    const Piece piece({rows.data(), has_seam ? 2U : 1U}, bytes);
     if (!in_stretches) {
       if (const Status status = get_piece(target, piece, request)) return status;
       continue;

@@ -41,7 +41,8 @@ bool is_mounted_on(const fs::path& folder) {
   return own.stx_mask != 0 && (is_other_device || (own.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0);
 }
 
-// Machines may share a home, and not their mounts. So a note counts only where the mount point has the very same parent.
+// Machines may share a home, and not their mounts. So a note counts only where the mount point has the very same
+// parent.
 std::string text_for(const fs::path& path, const fs::path& mount_point) {
   const struct statx parent = status_of(mount_point.parent_path());
   return std::to_string(number_of(path)) + ':' + std::to_string(parent.stx_ino) + ':' +
@@ -75,7 +76,8 @@ void refuse_without_its_disk(const fs::path& path) {
   const fs::path mount_point = text.substr(std::min(text.find('/'), text.size()));
   if (mount_point.empty() || text != text_for(path, mount_point) || is_mounted_on(mount_point)) return;
   throw std::runtime_error("the last save in " + path.string() + " was on a disk at " + mount_point.string() +
-                           ", which is not mounted. Mount it, or remove " + note->string() + " if it has gone for good");
+                           ", which is not mounted. Mount it, or remove " + note->string() +
+                           " if it has gone for good");
 }
 
 }  // namespace ferry
