@@ -36,8 +36,9 @@ constexpr std::uint64_t aligned_cut(std::uint64_t start, std::uint64_t most) {
   return (start + most) - (start + most) % size_of(FERRY_COMPLEX_DOUBLE);
 }
 
-// A get or a put has no type, but it begins and ends with an element. If one of its ends is not at a multiple of 8, then
-// elements may lie across aligned offsets as well as between them, and no cut is safe. Such a row moves in stretches.
+// A get or a put has no type, but it begins and ends with an element. If one of its ends is not at a multiple of 8,
+// then elements may lie across aligned offsets as well as between them, and no cut is safe. Such a row moves in
+// stretches.
 struct OddRow {
   std::uint64_t begin = 0, end = 0;
 

@@ -74,7 +74,8 @@ bool Mirror::apply(const wire::LogWrite& write, Bytes payload) {
 // A copy that cannot keep what its primary keeps fails, before the kernel ends its whole node.
 bool Mirror::can_gather_more() const {
   const std::size_t bytes = replica_.gathered().bytes();
-  return bytes < context_.limits.shard_quota || (bytes < context_.limits.stretch_quota && context_.heap.room().spare > 0);
+  return bytes < context_.limits.shard_quota ||
+         (bytes < context_.limits.stretch_quota && context_.heap.room().spare > 0);
 }
 
 // Some of the tail may lack only its acknowledgement. But that of an allocation may have been a refusal.

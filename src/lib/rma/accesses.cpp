@@ -111,7 +111,8 @@ bool Accesses::should_keep_stores_apart(const Access& access) const {
   if (!access.writes() || is_unmirrored(access.range.shard) || attachment_.settings().write_in_place) return false;
   const NodeMemory& memory = attachment_.memory();
   const std::uint64_t bytes = access.range.size();
-  return bytes * count_ <= kMaxPayload || 4 * bytes * memory.header().ranks_on_machine.get() <= spare_for_copies(memory);
+  return bytes * count_ <= kMaxPayload ||
+         4 * bytes * memory.header().ranks_on_machine.get() <= spare_for_copies(memory);
 }
 
 Status Accesses::open_in_copy(Access& access, std::optional<LocalPath>& path) {
@@ -121,7 +122,8 @@ Status Accesses::open_in_copy(Access& access, std::optional<LocalPath>& path) {
   const Patch patch(access.start, access.range.begin, access.range.size());
   bool is_read = false;
   if (path)  // Its doubt has been ended already, which spares each piece a question to the mirror.
-    patch.cut([&](const Piece& piece) { return is_read = SharedMemoryRoute::try_get(*path, *access.target.segment, piece); });
+    patch.cut(
+        [&](const Piece& piece) { return is_read = SharedMemoryRoute::try_get(*path, *access.target.segment, piece); });
   return is_read ? FERRY_OK : rma_.reader.get(access.target, patch, nullptr);
 }
 

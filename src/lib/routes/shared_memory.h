@@ -55,8 +55,8 @@ class SharedMemoryRoute {
   std::optional<Status> atomic(LocalPath& path, ShardId shard, const Action& action, AtomicOperands operands,
                                std::int64_t* old) const;
 
-  // For a write without a log or a receipt. It applies the piece's rows one by one, for as long as nobody is in the way,
-  // and leaves the others in it. InFlight's lock must be held.
+  // For a write without a log or a receipt. It applies the piece's rows one by one, for as long as nobody is in the
+  // way, and leaves the others in it. InFlight's lock must be held.
   void write_first_rows(LocalPath& path, const Write& write, Piece& piece) const;
 
   // Applies a reserved and filled op, pushes it onto the local log, and tracks it. InFlight's lock must be held.
