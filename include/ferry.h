@@ -545,7 +545,8 @@ int ferry_is_newcomer(void);
 
 /* ---- Direct access ---- */
 
-/* Load and store directly: in place where this node serves the range, otherwise in a private copy.
+/* Load and store directly: in place where this node serves the range, otherwise in a private copy. A write access to
+ * mirrored memory takes a copy whenever the machine has ample room, so that its stores die with the rank.
  * Beginning counts as a get of the range, and ending a FERRY_WRITE access as a put. Others may work on
  * neighbouring bytes meanwhile, but not on these: order that with a barrier or a mutex.
  * Ending one in place may wait for the mirror. If ending returns FERRY_ERR_UNREACHABLE the access is still open, though

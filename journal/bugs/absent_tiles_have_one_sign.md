@@ -12,3 +12,12 @@ product with a dense array ends all sparsity.
 **Test.** `open.absent_tiles_have_one_sign`.
 
 **Cost.** None.
+
+**Why no fix keeps absent tiles.** An absent tile of n elements times a dense one has 2^n outcomes in NumPy, one for each choice of signs. So has a put of zeros into it.
+The manual promises that both leave the tile absent, and that it takes no room. What takes no room cannot tell 2^n outcomes apart. That leaves these:
+
+| Way | What it breaks |
+|---|---|
+| Make such a tile present | `a * x` is as large as a dense array wherever `x` has a negative element. A put cannot do it at all, since allocation is collective |
+| Keep a bit for each absent element | An array with a thousandth of its tiles grows sixteen-fold, and absent tiles cost work |
+| Raise | Amplitudes could not be divided by denominators of mixed sign, which is what absent tiles are for |

@@ -27,3 +27,21 @@ The other one needs an access in place. But there were two objections:
 
 **Attack.** A reviewer who did not write it ran the script and its control. This page had called a fix impossible, since another rank may have
 read 42. But no other rank may use the bytes of an open access, so the reviewer rewrote the argument.
+
+## Later: a write access takes a copy
+
+The other two cases were bugs: the store stayed after an accumulate, and all stores stayed if the mirror was lost meanwhile or the job had one node. In a copy none of that happens,
+so the result also depended on the path.
+
+**Fix.** A write access to mirrored memory works on a private copy, if all ranks of the machine could take four such. Small ones always do. `FERRY_WRITE_IN_PLACE=on` turns that off.
+
+| Option that lost | Why |
+|---|---|
+| Always a copy | A program that opens its whole part on a full machine would be killed, or refused |
+| In place, with the old bytes where the agent can find them | It takes the same room, and each accumulate would have to change both in one step |
+
+Without room the access is in place as before, and that cannot be mended. Once the mirror is lost and the store is made, the old bytes exist only if somebody has copied them.
+
+**Tests.** `stories.dead_ranks_stores_go_without_a_mirror`, and the script above now demands 2. The fault tests, and two more jobs of the behaviour suite, set the setting, so that they go on testing accesses in place.
+
+**Cost.** The memory, and one more copy when the access begins. COST_ACCESS

@@ -17,3 +17,7 @@
 **Attack.** An independent test passed unallocated arrays, null pointers, `pack` and forwarded arguments. The fix had [refused the first
 two](fortran_refuses_absent_group.md). A program's own procedure that hands on `[integer ::]` as its optional argument still gets the whole
 job: the compiler drops the argument there, before the call.
+
+**No library can mend that.** For `call ferry_alloc(..., group=g)` with an optional `g(:)`, `gfortran -fdump-tree-original` shows `g.0 != 0B ? &parm : 0B`, where `g.0` is the
+address of the elements. That of `[integer ::]` is null. So the callee gets the same null pointer as for an absent argument, which must mean the whole job. We tried dummies of
+assumed shape, of assumed rank and of `class(*)`. The last is passed a descriptor in both cases, whose bounds were never set. The program's own `present(g)` is false too.

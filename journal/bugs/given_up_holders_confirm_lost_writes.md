@@ -25,4 +25,4 @@ The earlier page argued that no protocol can do this. That holds only if the two
 
 **Cost.** Last holders are given up no sooner than twice `FERRY_EXPEL` after they fell silent. Fences time out on a node that has missed both the store and another node for `FERRY_EXPEL`. A fence reads the clock once.
 
-**Attack.** An independent test broke this in two ways, [both mended since](given_up_holders_hear_only_each_other.md): a node must now hear all others. Holders that had lost only the store could not be given up, which is right. The gets are `open.given_up_holders_answer_own_gets`. The fences that time out break the promise that healthy memory carries on: `open.outage_and_crash_stop_healthy_fences`.
+**Attack.** An independent test broke this in two ways, [both mended since](given_up_holders_hear_only_each_other.md): a node must now hear all others. Holders that had lost only the store could not be given up, which is right. The gets [were mended later](given_up_holders_answer_own_gets.md). The fences that time out break the promise that healthy memory carries on: `open.outage_and_crash_stop_healthy_fences`.

@@ -1,4 +1,4 @@
-# Open: a long put can tear a misaligned element
+# A long put could tear a misaligned element
 
 **How it showed.** A tester who attacked [the misaligned accumulates](armci_misaligned_accumulate_undoes_put.md) found it. One rank put
 320,000 bytes of doubles at offset 4, while another added 1 to the double at offset 262,140. It was left as 2.0000000000000018 after a
@@ -7,7 +7,7 @@ put of 1. Global Arrays aligns its elements, so it takes a program on ARMCI itse
 **Cause.** A row of more than 256 KiB is cut at aligned offsets, and each piece is stored by itself. Another write can come between the
 halves of an element that lies across a cut.
 
-**Fix.** None yet. A put has no type, so it cannot know where elements begin. We tried two other cuts, as wrappers around `ARMCI_Put`.
+**First attempts.** [The fix](#the-fix-stretches) came later. A put has no type, so it cannot know where elements begin. We tried two other cuts, as wrappers around `ARMCI_Put`.
 Each kept that double whole, but tore an aligned one, which [the model](../../docs/model.md#order) promises to keep whole:
 
 | Way | Puts that left an aligned double torn |
@@ -18,7 +18,7 @@ Each kept that double whole, but tore an aligned one, which [the model](../../do
 What is left is for the target to keep the stripes at a cut until the next piece comes. That changes the protocol, and a writer that
 stalls there would hold up the others. It was not built.
 
-**Tests.** [`open.long_transfer_tears_misaligned_element`](../../tests/open/long_transfer_tears_misaligned_element.sh) shows it.
+**Tests.** [`stories.long_transfer_tears_misaligned_element`](../../tests/stories/long_transfer_tears_misaligned_element.sh) showed it.
 [`stories.long_put_keeps_aligned_elements`](../../tests/stories/long_put_keeps_aligned_elements.sh) holds a fix to the aligned elements.
 
 **A second look,** by a tester who wrote neither. The second script can see a tear: moved by 4 bytes onto the cut, its double was torn by 6,241 of 479,153
@@ -53,3 +53,33 @@ a repair. Since a row that begins aligned can hold misaligned elements too, all 
 **Attack.** An independent reader went through the second attempt, and built nothing. It was a real one, and was rightly dropped, since it
 left the paths between nodes torn. The cases against the cheaper ways hold. But the copy at the target is a fix that is left to try, so
 this is an open bug, and not an impossible one.
+
+## The fix: stretches
+
+Where elements may begin at any byte, any two neighbouring bytes may belong to one. So a transfer keeps every element whole only if all of
+it takes effect at one moment. Either others wait for its last piece, or somebody keeps the whole row. We keep it, in the target's agent.
+
+- **A put or a fill** travels in the same pieces as before, each with the name of its *stretch* of up to 64 MiB. Both copies keep the pieces
+  aside (`GatheredRows`), and store them all with the last, under all their stripes. They are ordinary writes of the stream and the log, and a
+  repair sends those that are kept. So failovers needed nothing new, and a writer that stalls holds up nobody. A dead rank's pieces go at its cut-off.
+- **A get** lets each piece run 16 bytes into the next. If the two agree there, every element is whole in one of them. If not, the rank asks
+  again, and the primary answers from one copy of the stretch (`RowSnapshots`). The comparison makes the get right, and the copy only makes it end.
+  So a copy may be lost in a failover. Where there is no room for one and the row keeps changing, the get gives `FERRY_ERR_UNREACHABLE`.
+- **In shared memory without a log,** the rank takes all stripes and does not cut, as in the second attempt.
+
+The hidden segment lost: it needs a slot for each writer, and makes writes of gets.
+
+**Tests.** The story races puts, fills and gets on each path. In the simulator a third of the mixed load's plain puts go as stretches, cut at any byte,
+with pauses between the pieces. Its history judges each as one operation, through crashes, repairs and moves.
+
+**Cost.** Only rows of over 256 KiB with an end off a multiple of 8 pay, which includes floats at odd indices. Such a put is copied once more by each holder, and goes through
+the agent even to the node's own mirrored memory. Such a get is complete when it returns, even with a request. A mirror whose machine has no room left for
+more than a shard's quota of pieces gives up its copy, and is repaired.
+
+## Still open
+
+- **A row whose ends are both aligned** is cut as before, so a misaligned element inside it can tear:
+  [`open.aligned_row_tears_packed_element`](../../tests/open/aligned_row_tears_packed_element.sh). `OddRow::of` alone decides that. To send all rows
+  this way, the get's comparison must first move into its request, or no large get would overlap any work.
+- **A put is cut at 64 MiB, and wherever its primary has no room.** The first bounds a lane's turn. The second comes after the write was accepted, so
+  it cannot be refused any more.

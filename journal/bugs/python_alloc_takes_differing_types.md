@@ -16,3 +16,7 @@
 
 **Attack.** An independent test mixed ranks in C and in Python. Bytes take no sums and no atomics, so such a job had no way on. That is
 [mended](python_cannot_share_segments_with_c.md), and the cost above is gone.
+
+**Later.** A round has room to compare only 25 bits of the digest, and a search of some thousand lengths of rows finds two that agree in those. If any rank has
+given a digest, two more rounds now compare the rest. `stories.python_alloc_compares_whole_digest` has such a pair. A wider field in every round lost: a barrier's
+call fills the 120 bytes that need no bounce buffer. Allocations in C pay nothing.

@@ -46,11 +46,11 @@ the defaults, and [`stories.frozen_clock_is_not_trusted`](../../tests/stories/fr
 setting. There are also `FrozenClock.*` and `sim.doubted_clocks*` in the simulator, where 26,000 seeds passed, and
 `behaviour.doubted_clocks`. The second and third gaps have no test of their own.
 
-## Still open: an expelled rank reads sealed bytes
+## An expelled rank read sealed bytes
 
 A machine is frozen until it is expelled, and the others unseal and write. On waking, its ranks get the sealed bytes until their
 node hears anything, or for a lease. They have been reported as failed by then, and nothing that they write appears.
-[`open.expelled_frozen_rank_reads_sealed_bytes`](../../tests/open/expelled_frozen_rank_reads_sealed_bytes.sh) shows it.
+[`stories.expelled_frozen_rank_reads_sealed_bytes`](../../tests/stories/expelled_frozen_rank_reads_sealed_bytes.sh) showed it.
 
 We built the fix that the argument above leaves: each sealed get, even a hit in the cache, first asked the mirror of the rank's own
 shard. The script then passed. Halcyon on 4 nodes of 2 ranks fell from 166, 207 and 119 thousand operations a second to 108, 87 and
@@ -60,6 +60,7 @@ log or any node without which there is no unsealing, and let one answer serve al
 
 **Verdict** of an independent reader. The attempt was real, and the argument holds: no get without a message can be right here. But the
 last sentence describes a fix that nobody has built. It would cost every sealed get a round trip, so this is a choice, and no proof.
+It [has been built since](expelled_frozen_rank_reads_sealed_bytes.md).
 
 ## The attack on the fix
 

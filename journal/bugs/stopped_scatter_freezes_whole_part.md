@@ -37,3 +37,8 @@ It scattered around a stopped rank's put, and while a paused node held all the o
 
 It found one more cost. While the rank's own agent is paused, such a write gives `FERRY_ERR_TIMEOUT`, and later writes to that target `FERRY_ERR_UNREACHABLE`.
 At `9c759a98` all of them succeeded. The first counts once when the agent wakes, and libarmci waits for that.
+
+**Later** the second option that had lost was built, since ranks of one node are to reach each other without the agent. Its flaw was that the rest of a piece might be refused.
+So the rank now reserves the op first. It then locks, announces and applies one row at a time, and only rows from the first that it cannot lock go to the agent, in that op.
+A stopped rank thus holds up one row. No list in the gate is needed, which would have had to have room for every thread. A task's scatters still go through the agent, since
+one receipt stands for the whole piece. `stories.local_scatter_needs_no_agent` stops the agent meanwhile. COST_SCATTER

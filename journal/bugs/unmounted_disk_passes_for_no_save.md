@@ -1,14 +1,25 @@
-# Open: a disk that is not mounted passes for no save
+# A disk that was not mounted passed for no save
 
-**How it showed.** An independent test of the saves ran a whole job while its disk was not mounted. It began from nothing, and saved on the bare mount
-point. The disk later hid that save. The old one was unharmed.
+**Found by** an independent test of the saves.
 
-**Cause.** An empty mount point looks like any empty folder.
+**How it showed.** A whole job ran while its disk was not mounted. It began from nothing, and saved on the bare mount point. The disk later hid that save. The old one was unharmed.
 
-**Fix.** None yet, and nothing was built. To refuse a path whose parent is missing would stop the first run of programs that follow `ferry.h`, which
-says that the folder is made. A note in the user's home of where each save was mounted could tell, but it is hidden state, is not shared between
-machines, and would refuse a path whose disk has been retired.
+**Cause.** An empty mount point looks like any empty folder. So whatever tells them apart must lie outside the disk.
 
-**Test.** `open.unmounted_disk_passes_for_no_save`.
+**Fix.** Each save on a disk other than the root's leaves a note in the user's folder for state, which says where that disk was mounted (`lib/saves/known_disks.h`).
+A path that has a note and no save is refused while nothing is mounted there, both to a load and to a save. The message names the note, for a disk that has gone for good.
 
-**Cost.** None.
+We had rejected such a note, since machines share a home and not their mounts. So it also has the inode and the time of birth of the mount point's parent, and counts only where those are the same.
+
+| Option that lost | Why |
+|---|---|
+| Refuse a path whose parent is missing | It stops the first run of programs that follow `ferry.h`, which says that the folder is made |
+| Read `/etc/fstab` | It lacks mounts that are made by hand or by a job's prologue |
+| One note for each mount point | A job with a private `/tmp` would bar all later saves in the ordinary one |
+| A note beside the mount point | That folder is usually root's |
+
+**Test.** `stories.unmounted_disk_passes_for_no_save`.
+
+**Cost.** A few system calls for each save, and up to 16,384 symbolic links in the user's home.
+
+**What remains.** A user or a machine that has never saved to that path has no note, nor has one without a home that it may write. Their job sees just what a first run sees, so no fix can refuse it.

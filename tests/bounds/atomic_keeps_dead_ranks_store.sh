@@ -1,7 +1,7 @@
 #!/bin/bash
 # A rank stores 40 in four words through a write access, adds 2 to three of them, fences, and dies in the access.
-# An atomic has given 40, so its word stays 42, even if the rank stores there again. An accumulate counts once, with or without the store.
-# The store that nothing has met is undone. The access is to the rank's own part, which is in place, and then to another node's.
+# An atomic has given 40, so its word stays 42, even if the rank stores there again. An accumulate counts once, and without the store.
+# The store that nothing has met is undone. The access is to the rank's own part, and then to another node's.
 dir=$(mktemp -d); trap 'rm -rf "$dir"' EXIT; cd "$dir" || exit 2
 cat >test.c <<'END'
 #include <ferry.h>
@@ -33,5 +33,5 @@ END
 cc test.c $(pkg-config --cflags --libs ferry) -o test || exit 2
 for owner in 1 0; do
   timeout -s KILL 60 ferry run --nodes 2 --survive -- ./test $owner 2>&1 | tee log
-  grep -q 'old values 40 40$' log && grep -Eq 'words 0 42 42 (2|42)$' log || exit 1
+  grep -q 'old values 40 40$' log && grep -q 'words 0 42 42 2$' log || exit 1
 done

@@ -1,4 +1,4 @@
-/* word RANK: that rank has a word. Each rank obeys the file order-RANK: `put N`, `get` or `end`. */
+/* word RANK: that rank has a word. Each rank obeys the file order-RANK: `put N`, `get`, `add` or `end`. */
 #include <ferry.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -10,6 +10,10 @@ static void obey(const char* order, ferry_address at) {
   if (order[0] == 'g') {
     while ((status = ferry_get(&word, at, sizeof word, NULL)) == FERRY_ERR_UNREACHABLE) continue;
     dprintf(1, "the get gave %s and %ld\n", ferry_status_name(status), word);
+    return;
+  }
+  if (order[0] == 'a') {
+    dprintf(1, "the add gave %s\n", ferry_status_name(ferry_fetch_add(at, FERRY_INT64, 1, &word, NULL)));
     return;
   }
   status = ferry_put(at, &word, sizeof word, NULL);

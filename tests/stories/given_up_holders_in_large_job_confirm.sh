@@ -8,5 +8,7 @@ machines 12
 FERRY_KEEPERS=one FERRY_MIRROR_WIDTH=1 FERRY_EXPEL=8s start_job 12 7 --survive
 ip link set port0 nomaster
 give_up 7 8 || broken "the word is not lost"
-order 7 put 2
+insist 7 put 2
 ! says 5 7 'the fence gave FERRY_(OK|ERR_UNPROTECTED)' || fail "a node that was given up has confirmed a write"
+ip link set port0 master hub
+says 90 7 'the fence gave FERRY_ERR_EXPELLED' || fail "the fence has not ended with the expulsion"

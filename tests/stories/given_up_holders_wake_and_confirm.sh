@@ -11,4 +11,7 @@ for m in {1..7}; do signal_machine STOP "$m"; done
 give_up 5 6 || broken "the word is not lost"
 order 5 put 2
 for m in {1..7}; do signal_machine CONT "$m"; done
+await_order_taken 5
 ! says 8 5 'the fence gave FERRY_(OK|ERR_UNPROTECTED)' || fail "a node that was given up has confirmed a write"
+ip link set port0 master hub
+says 90 5 'the fence gave FERRY_ERR_EXPELLED' || fail "the fence has not ended with the expulsion"

@@ -8,7 +8,8 @@ cat >test.py <<'END'
 import glob, os, ferry
 def remove(pattern):
     return lambda name: [os.unlink(file) for file in glob.glob(f"{name}/save-1/{pattern}")]
-cases = {"cut": remove("ferry-*"), "renamed": lambda name: os.rename(f"{name}/save-1", f"{name}/save-9")}
+cases = {"cut": remove("ferry-*"), "renamed": lambda name: os.rename(f"{name}/save-1", f"{name}/save-9"),
+         "zero": lambda name: os.rename(f"{name}/save-1", f"{name}/save-0")}
 with ferry.session():
     for name, damage in ({"control": remove("*.saved")} if os.environ["CONTROL"] == "1" else cases).items():
         ferry.save(name, a=ferry.zeros(6), step=1000)

@@ -52,11 +52,11 @@ int main(int argc, char** argv) {
   const double end = now() + strtod(argv[5], NULL);
   int32_t stop = 0;
   for (int round = 0; !stop; ++round) {
-    const int owner = round % ferry_ranks();
+    const int owner = round % ferry_size();
     if (ferry_rank() == 0)
       stop = race(argv[1][0], (ferry_address){segment, owner, start}, bytes, element - start, buffer);
     if (ferry_rank() == 1) stop = race('p', (ferry_address){segment, owner, element}, 8, 0, buffer);
-    stop |= round >= 2 * ferry_ranks() && now() > end;
+    stop |= round >= 2 * ferry_size() && now() > end;
     must(ferry_allreduce(&stop, 1, FERRY_INT32, FERRY_MAX));
   }
   free(buffer);

@@ -40,6 +40,10 @@ says() { await "$1" "grep -Eqs '$3' log$2"; }
 # order RANK WORDS...
 order() { echo "${*:2}" >"order-$1"; }
 
+# insist RANK WORDS...: the same, and waits until the rank has taken the order.
+insist() { order "$@" && await_order_taken "$1"; }
+await_order_taken() { await 60 "[ ! -e order-$1 ]" || broken "rank $1 has not taken its order"; }
+
 # signal_machine SIGNAL MACHINE
 signal_machine() { ip netns pids "m$2" | xargs kill "-$1" 2>/dev/null; }
 

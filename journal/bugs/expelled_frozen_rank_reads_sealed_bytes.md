@@ -1,0 +1,24 @@
+# A rank that was frozen until its expulsion read old sealed bytes
+
+**Found by** the author of [the fix for frozen clocks](stale_get_after_frozen_clock.md), whose page has the first attempt.
+
+**How it showed.** A machine was frozen with its clock until it was expelled. The others unsealed a segment, put 42 and fenced. On waking, its rank got 0 with `FERRY_OK`.
+
+**Cause.** A sealed get that found its bytes on the node sent no message. It went by the node's lease from the event log, and so by a clock that had stood still.
+
+**Fix.** In a job of several machines, no sealed get ends until somebody outside the machine has answered something that was sent after the get began (`core/lane/vouchers.h`).
+The bytes still come from shared memory. The rank adds a tiny op to the get's request, so a program that fetches ahead does not wait for it.
+A lane numbers its ops, and one answer releases all up to some number. Any get that another machine answers counts too.
+If the node that is asked stays silent for 50 ms, the lane asks another machine and the event log.
+
+| Option that lost | Why |
+|---|---|
+| Each get asks one particular node | It halved Halcyon's rate, and that node's silence stopped all sealed gets |
+| Only the event log vouches | Every lane would ask etcd thousands of times a second |
+| The rank looks whether its agent or the kernel has unread news | A machine that was really frozen has none yet |
+
+**Test.** `stories.expelled_frozen_rank_reads_sealed_bytes`. `behaviour.doubted_clocks` and the simulator's runs with doubted clocks take the same way.
+
+**Cost.** COST_SEALED A job of one machine pays nothing, and nor does one with `FERRY_TRUST_CLOCK=on`.
+
+**What remains.** Machines that are frozen and expelled together can vouch for each other, as a primary and its mirror can. Only the event log's word would rule that out.
