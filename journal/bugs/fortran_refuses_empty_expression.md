@@ -18,3 +18,7 @@ refusal rests on today's descriptor.
 
 **Attack.** A second reader found no other way, and built none. The error is loud and changes nothing, whereas a wrong guess would drop a
 put in silence.
+
+**Another attempt: a dummy of `class(*)`.** For that, gfortran numbers an expression from 1. So `2*a(1:0)` and an empty `pack` arrive as 1:0, and
+`a(0:*)` still as 0:-1. But `atoms%charge` then arrives as the atoms themselves, with nothing to show the component, and `p(2:3)` of a pointer to it
+with a wrong address. Both work today, and would have to be refused. A generic name cannot have both kinds of dummy. So it was dropped.

@@ -1,0 +1,17 @@
+# Open: after `FERRY_ERR_INEXACT`, the last bits depend on the path
+
+**Found by** an independent test of exact sums, in 7 of 10 random runs, and never after `FERRY_OK`.
+
+**How it showed.** One rank's loop of exact sums left its range. Every path gave `FERRY_ERR_INEXACT`, but the bits differed.
+
+**Cause.** The agent [merges](merge_takes_exact_sum_out_of_range.md) waiting terms while their own sum is exact. Once the target is out of range, adding that sum rounds once, and adding the terms rounds each time.
+
+**No rule at the origin can mend that and still merge a rank's terms.** The origin does not know what the target holds. A float of 2^24 stays so after 1 and 1, and is 2^24 + 2 after their sum.
+One of 0 must be 2 after both. The origin sends the same in the two cases. So the target must get, or be able to ask for, the single terms. That leaves two fixes, and neither was built:
+
+| Fix | Its price |
+|---|---|
+| Merge no two exact terms of one rank | Each repeat into a hot block travels by itself, in runs that never leave the range too |
+| Merge only up to half the range, and have a target that is beyond half put the sum off, for its origin to take apart | Only shards without a mirror can put a write off today. It would have to outlast a failover, and a task's receipt would have to be taken apart too |
+
+**Test.** `open.inexact_bits_differ_by_path`.
