@@ -21,7 +21,8 @@ class RowSnapshots {
       std::size_t bytes = size;
       for (const auto& [name, other] : snapshots_) bytes += other.copy.bytes().size();
       if (!context.has_room_for_stretches(bytes)) return replica.read(get, {});
-      Snapshot snapshot{stretch, replica.read(get.on_row(stretch.begin, size), {}).keep()};
+      const Action whole{.segment = get.segment, .offset = stretch.begin, .bytes = std::uint32_t(size)};
+      Snapshot snapshot{stretch, replica.read(whole, {}).keep()};
       found = snapshots_.emplace(get.row_name(), std::move(snapshot)).first;
     }
     Snapshot& snapshot = found->second;
