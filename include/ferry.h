@@ -260,8 +260,9 @@ ferry_status ferry_scatter_accumulate(ferry_addresses to, const void* from, ferr
 ferry_status ferry_scatter_combine(ferry_addresses to, const void* from, ferry_type type, ferry_reduction reduction);
 
 /* Whether a get from there is worth starting long before its data is needed. It is if the bytes must come from another
- * node, and the network's round trips take over 0.15 ms or ranks outnumber cores. Other gets are quicker if made just
- * in time. This is only a hint, and 0 for an unknown segment or rank. */
+ * node, and the network's round trips take over 0.15 ms or ranks outnumber cores. So it is for sealed bytes on this
+ * node in a job of several machines, which wait for another machine's word. Other gets are quicker if made just in
+ * time. This is only a hint, and 0 for an unknown segment or rank. */
 int ferry_is_far(ferry_address from);
 
 /* A put of one repeated element. Only the element travels, to the target and to its mirror, so this is the quick way to

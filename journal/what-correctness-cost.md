@@ -82,14 +82,17 @@ The four machines are addresses on loopback, so they encrypt, and do not trust t
 | 4 machines of 8 ranks | 283, 286, 274 | 284, 270, 280 |
 | A fence with nothing to complete, ns | 17, 17, 18 | 49, 48, 49 |
 
-Halcyon stayed within its spread, and so did the other rows of `ferry bench latency`. Halcyon reads sealed memory, and so does not pay the larger prices.
+Halcyon stayed within its spread, and so did the other rows of `ferry bench latency`. Since then, sealed gets [wait for another machine](bugs/expelled_frozen_rank_reads_sealed_bytes.md), which cost it 9 to 25% on an overloaded one.
 Those were timed on a busy machine, and each page has its method:
 
 | | Before | After |
 |---|--:|--:|
 | [A get of 8 unsealed bytes on the rank's own node](bugs/stale_get_after_frozen_clock.md), with the mirror on another machine, µs | 0.08 | 31 |
 | The same from another node | 19 | 48 |
-| [A scatter of 8 elements on the rank's own node](bugs/stopped_scatter_freezes_whole_part.md), without a mirror, µs | 0.9 | 14 to 50 |
+| [A get of 8 sealed bytes on the rank's own node](bugs/expelled_frozen_rank_reads_sealed_bytes.md), in a job of several machines, µs | 0.08 | 36 |
+| [A put of 4 MiB at an odd offset](bugs/long_put_tears_misaligned_element.md), ms | 3.9 | 6.5 |
+| [A write access of 4 MiB](bugs/atomic_keeps_dead_ranks_store.md) with its fence, ms | 2.2 | 2.5 |
+| [A scatter of 8 elements on the rank's own node](bugs/stopped_scatter_freezes_whole_part.md), without a mirror, µs | 0.9 | 14 to 50, and later 1.1 |
 | [A sum of one double](bugs/allreduce_depends_on_who_shares_a_node.md), µs | 35 | 92 |
 | A sum of a million doubles, ms | 13 | 55 |
 | [A Python write block](bugs/python_store_into_spent_copy.md) of 8 MiB, ms | 13 to 19 | 19 to 22 |

@@ -19,6 +19,17 @@ If the node that is asked stays silent for 50 ms, the lane asks another machine 
 
 **Test.** `stories.expelled_frozen_rank_reads_sealed_bytes`. `behaviour.doubted_clocks` and the simulator's runs with doubted clocks take the same way.
 
-**Cost.** COST_SEALED A job of one machine pays nothing, and nor does one with `FERRY_TRUST_CLOCK=on`.
+**Cost.** A blocking get of 8 sealed bytes on the rank's own node took 36 µs, against 0.08. The table has Halcyon on 4 nodes of 2 ranks, in thousands of operations a second, by turns.
+`FERRY_TRUST_CLOCK=off` stood in for other machines. The load was 110 to 180 on 32 cores, so each wake-up was dear, and only pairs of one row compare.
+
+| Halcyon fetches ahead | Trusting the clock | With vouchers |
+|---|---|---|
+| Only blocks of other nodes | 23.9, 29.9, 26.8 | 14.1, 12.4, 12.1 |
+| Also those that wait for a voucher | 12.4, 12.3, 10.1 | 9.6, 9.3, 9.2 |
+| All, by 16 tasks | 19.5, 17.0, 19.1 | 20.1, 16.6, 16.1 |
+
+We had expected the requests alone to hide the wait. But Halcyon starts early only what `ferry_is_far` names, so that now names such gets too.
+
+A job of one machine pays nothing, and nor does one with `FERRY_TRUST_CLOCK=on`.
 
 **What remains.** Machines that are frozen and expelled together can vouch for each other, as a primary and its mirror can. Only the event log's word would rule that out.

@@ -74,7 +74,8 @@ with pauses between the pieces. Its history judges each as one operation, throug
 
 **Cost.** Only rows of over 256 KiB with an end off a multiple of 8 pay, which includes floats at odd indices. Such a put is copied once more by each holder, and goes through
 the agent even to the node's own mirrored memory. Such a get is complete when it returns, even with a request. A mirror whose machine has no room left for
-more than a shard's quota of pieces gives up its copy, and is repaired.
+more than a shard's quota of pieces gives up its copy, and is repaired. At a load of 180, such a put of 4 MiB to another node took 7.0, 6.5 and 6.3 ms, against 3.9, 5.2 and 3.3 at `9c759a98`.
+A get took 1.7, 1.8 and 1.8, against 1.8, 1.8 and 3.2.
 
 ## Still open
 

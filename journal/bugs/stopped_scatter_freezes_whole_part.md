@@ -41,4 +41,5 @@ At `9c759a98` all of them succeeded. The first counts once when the agent wakes,
 **Later** the second option that had lost was built, since ranks of one node are to reach each other without the agent. Its flaw was that the rest of a piece might be refused.
 So the rank now reserves the op first. It then locks, announces and applies one row at a time, and only rows from the first that it cannot lock go to the agent, in that op.
 A stopped rank thus holds up one row. No list in the gate is needed, which would have had to have room for every thread. A task's scatters still go through the agent, since
-one receipt stands for the whole piece. `stories.local_scatter_needs_no_agent` stops the agent meanwhile. COST_SCATTER
+one receipt stands for the whole piece. `stories.local_scatter_needs_no_agent` stops the agent meanwhile.
+At a load of 180, 8 elements took 1.05, 1.23 and 1.03 µs, against 0.82, 0.74 and 0.81 at `9c759a98`. For 8,000 it was 706, 897 and 1,417 against 493, 505 and 457.

@@ -6,11 +6,11 @@ namespace {
 
 bool is_far(const Client& client, const Target& target, std::uint64_t offset) {
   const NodeMemory& memory = client.attachment.memory();
-  if (!memory.header().pace.are_other_nodes_far()) return false;
   const auto [primary, mirror] = client.attachment.holders_of(target.shard);
-  if (primary == memory.shape().node) return false;
-  if (target.segment->sealing == 0) return true;
-  return mirror != memory.shape().node && !client.rma.routes.cache.has(target, offset);
+  const bool is_here =
+      primary == memory.shape().node ||
+      (target.segment->sealing != 0 && (mirror == memory.shape().node || client.rma.routes.cache.has(target, offset)));
+  return is_here ? client.rma.reader.needs_voucher(target) : memory.header().pace.are_other_nodes_far();
 }
 
 }  // namespace
