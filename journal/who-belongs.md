@@ -52,5 +52,5 @@ The same holds for launchers that cannot reach an emptied store for 3 s while ne
 - Waiting launchers call all beacons again and again, each at about 50 calls a second, and machine 0 ten times a second. This has not been timed on hundreds of machines.
 
 **Attack.** An independent test began a job again on other machines after `SIGTERM` (at once, and in turn) and `SIGHUP`, and on the same machines after `SIGKILL`. Each began in 4 s.
-A second job of a fixed size still removes the files of a living one of its name: `tests/open/namesake_removes_living_jobs_files.sh`. Such jobs have no badges, so nothing tells their files from those of one that was killed.
+A second job of a fixed size [removed the files](bugs/namesake_removes_living_jobs_files.md) of a living one of its name, since such jobs have no badges.
 Machine 0 or 1 was killed as the decision was made, or 0.15 s later, and the rest ended well in 4 runs of 4. Four spares raced for each of two numbers, twice: one got each, and the others waited on.

@@ -28,4 +28,4 @@ store and the long absence together.
 
 **Cost.** A machine that wakes after the end of its job, when the others are switched off, waits and says so. Deleting a job's files no longer ends it.
 
-**Attack.** An independent test removed the folder within 60 ms of the end or the abort of twelve jobs, and woke a machine after the end of two. All exited, and left no file. What is still inferred now has a script, `open.empty_store_and_crash_pass_for_end`.
+**Attack.** An independent test removed the folder within 60 ms of the end or the abort of twelve jobs, and woke a machine after the end of two. All exited, and left no file. What is still inferred [has been narrowed since](empty_store_and_crash_pass_for_end.md).

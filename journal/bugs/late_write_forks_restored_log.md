@@ -11,11 +11,11 @@ The first step may itself be the one that is held up, so the writer asks the can
 
 We had expected a condition on the preceding digest to do. It cannot: the restored log has just that digest.
 
-**What remains.** The backup is made while the write is being held up (`open.backup_during_write_forks_log`). Then the store is exactly as the writer expects it. A launcher that the others cannot ask, and that hears none of them, may also still write first.
-Both need the launchers to agree that nobody has acted on a batch, and to take it out.
+**What remains.** The backup is made while the write is being held up. Then the store is exactly as the writer expects it. A launcher that the others cannot ask, and that hears none of them, may also still write first.
+Both need the launchers to agree that nobody has acted on a batch, and to take it out. [They now do](restored_store_forks_log.md).
 
 **Tests.** `stories.late_write_forks_restored_log`, and `store.FolderLog.AWriteThatSpansAnAbsenceDoesNotCount`.
 
 **Cost.** Two writes to etcd for each batch, and one more key for each launcher.
 
-**Attack.** An independent test showed the launcher that nobody can ask on real machines: `open.unknown_launcher_forks_restored_log`.
+**Attack.** An independent test showed the launcher that nobody can ask on real machines.

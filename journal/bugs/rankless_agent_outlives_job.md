@@ -11,8 +11,10 @@ were started in another way, [as by `srun`](lost_reader_ends_agent_in_cut.md), o
 need its copies, whenever its own ranks went. Any limit on its wait would let a cut of that length destroy them. The end of the ranks' parent is
 no evidence either, since a wrapper ends with its rank.
 
-**Test.** `lifetimes.unlaunched_cuts.rankless` fails without the fix. [`open.rankless_agent_outlives_job`](../../tests/open/rankless_agent_outlives_job.sh)
-shows what is left, and is expected to fail.
+**Test.** `lifetimes.unlaunched_cuts.rankless` fails without the fix. `stories.rankless_agent_outlives_job` is for the second fix.
+
+**A second fix.** Not every agent's copies are needed. One whose ranks' writes have all been delivered, and of whose memory node 0 has a copy, now ends after `FERRY_GIVE_UP`, and says so. If that was only a cut, the job sees one crash.
+It counts on node 0 alone, since other agents without ranks may be leaving too. Node 0 itself, and agents that share memory with each other, still stay: `open.rankless_host_outlives_job`.
 
 **Cost.** The agent keeps its memory and its port until somebody kills it.
 

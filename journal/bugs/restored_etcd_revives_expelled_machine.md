@@ -23,4 +23,4 @@ Or all of that happens in the 2 to 5 s for which a running launcher waits for it
 
 **Cost.** If one of two machines dies while the other is paused or without the store for half of `FERRY_EXPEL`, the survivor waits for `ferry drain --gone`. So does a minority after a lease.
 
-**Attack.** An independent test found that the wait also [held a job without `--survive`](crash_in_outage_hangs_plain_job.md). Two machines with a `FERRY_EXPEL` of 500 ms outlived their keeper. What remains is `open.restore_misleads_most_machines`, and the cost is `open.crash_in_outage_needs_operator`.
+**Attack.** An independent test found that the wait also [held a job without `--survive`](crash_in_outage_hangs_plain_job.md). Two machines with a `FERRY_EXPEL` of 500 ms outlived their keeper. It also showed [what remained](restore_misleads_most_machines.md), and [the cost](crash_in_outage_needs_operator.md).

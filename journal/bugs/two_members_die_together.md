@@ -42,3 +42,6 @@ expected to fail has gone, and [`bounds.two_members_die_together`](../../tests/b
 
 **A second look,** by a tester who wrote neither. The argument holds only given the choice that two members go on without the folder. So this is a
 trade, and a job without etcd has the other side of it. The script now demands the message of both survivors. It does not check five machines.
+
+**A third way,** which has not been built. Of four machines and the folder, any three could be the quorum: two machines with the folder, or three without it. Any two such sets meet, so that would outlive both this case and the crash of the folder's server.
+But etcd cannot count a folder as a voter, so it takes a log of ferry's own making. The case is therefore open, and not impossible.

@@ -1,12 +1,21 @@
-# Open: a launcher that never reaches its etcd again waits for good
+# A launcher that never reached its log again waited for good
 
-**How it showed.** The etcd of `--etcd` is killed, and then the ranks finalise. Fifteen times `FERRY_EXPEL` later they still wait, and the
-launcher has said why. Once etcd is back, the job ends with 0. Until then only a signal ends it.
+**Found by** an independent test of outages.
 
-**Cause.** The end of a job is an event in its log. An etcd that has gone for good looks like one that is being mended, or is behind a cut.
+**How it showed.** The etcd of `--etcd` was killed, and the ranks ended. Their launchers stayed until they were signalled. A read-only folder had the same effect.
 
-**Fix.** None that loses no data. A machine that gave up would end its agents, and their copies may be the last. It cannot know that the other
-machines have finished too, since the log is where they would say so. So only a launcher that has read the end of the job gives its etcd up.
-The wait for [holders that have lost power](last_holders_lose_power.md) has the same reason.
+**Cause.** The end of a job is an event in its log, and a launcher knew of no other way to learn that nobody needs its memory.
 
-**Test.** [`open.unreachable_etcd_is_waited_for`](../../tests/open/unreachable_etcd_is_waited_for.sh), which is expected to fail.
+**Fix.** A launcher without ranks asks the other launchers for theirs, as `ferry status` does, which needs no store (`launcher/rank_search.h`). Once it has found none for `FERRY_GIVE_UP`, it says what the job waits for, and exits with 1.
+
+Silent machines may have ranks. So it leaves then only if they can do without it: it has no vote in the log, and no memory whose copies are all on machines that answer.
+Otherwise it names them, and stays. [Nothing tells their loss of power from a cut](last_holders_lose_power.md).
+
+| Not done | Why |
+|---|---|
+| End after `FERRY_GIVE_UP` without the log | A healthy job needs no log, and may compute for hours through an outage |
+| End when this machine's ranks have gone | Other machines' ranks may still use its memory |
+
+**Test.** `stories.unreachable_etcd_is_waited_for`.
+
+**Cost.** A machine without ranks calls all launchers four times in `FERRY_GIVE_UP`. One that leaves takes its unmirrored memory along, as a crash would.

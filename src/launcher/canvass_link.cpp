@@ -18,7 +18,7 @@ CanvassLink::CanvassLink(const Plan& plan, const inspect::Contact& own, const Se
 
 void CanvassLink::listen(Listener listener) { listener_ = std::move(listener); }
 
-Trust CanvassLink::trust() {
+Trust CanvassLink::trust(const std::function<bool()>& was_store_emptied) {
   return {.on_contact =
               [this](Duration absence) {
                 const std::lock_guard lock(mutex_);
@@ -33,9 +33,9 @@ Trust CanvassLink::trust() {
                 return canvass_.may_act();
               },
           .fate_of_run =
-              [this] {
+              [this, was_store_emptied] {
                 const std::lock_guard lock(mutex_);
-                canvass_.on_removal();
+                canvass_.on_removal(was_store_emptied());
                 poll();
                 return canvass_.fate();
               }};
@@ -80,7 +80,8 @@ void CanvassLink::poll() {
   unsent_.insert(unsent_.end(), effects.notes.begin(), effects.notes.end());
   if (std::exchange(next_poll_, effects.next_poll) > effects.next_poll || !effects.notes.empty()) wakeup_.signal();
   if (!effects.events.empty()) listener_.on_events(effects.events);
-  if (canvass_.has_forked() && !std::exchange(has_forked_, true)) listener_.on_fork();
+  if ((canvass_.has_forked() || canvass_.has_withdrawn()) && !std::exchange(has_forked_, true))
+    listener_.on_fork(canvass_.has_forked());
   waiting_since_ = canvass_.may_act() ? kNever : std::min(waiting_since_, Clock::now());
 }
 

@@ -20,14 +20,14 @@ class CanvassLink {
  public:
   struct Listener {
     std::function<void(std::span<const Event>)> on_events;  // Once they can be believed.
-    std::function<void()> on_fork;
+    std::function<void(bool ends_job)> on_fork;             // This machine cannot go on.
   };
   // The secret is that of this run alone.
   CanvassLink(const Plan& plan, const inspect::Contact& own, const Secret& secret);
 
   void run(const std::stop_token& stop);  // In a thread that ends before the listener does.
   void listen(Listener listener);         // Before that, and before any store runs.
-  Trust trust();
+  Trust trust(const std::function<bool()>& was_store_emptied = [] { return false; });
   void on_events(std::span<const Event> events);
   bool on_confirmation();  // Returns whether to pass it on, which must not overtake events.
   bool wants_confirmation();

@@ -105,7 +105,11 @@ std::unique_ptr<MovableLog> JobStore::make_backing(EventLog::Listener server) {
     news_.removed = true;
     wakeup_.signal();
   };
-  if (canvass_) canvass_->listen({server.on_events, [=, this] { has_forked_ = true, on_removed(); }});
+  const auto on_fork = [=, this](bool ends_job) {
+    (ends_job ? has_forked_ : has_withdrawn_) = true;
+    on_removed();
+  };
+  if (canvass_) canvass_->listen({server.on_events, on_fork});
   const auto first_store = [&](EventLog::Listener listener) {
     if (own_ && (own_->was_keeper() || own_->has_missed_move())) return open_folder(false, listener);
     if (!etcd_) return own_ && !own_->is_kept_here() ? connect_to_keeper(listener) : keep(listener);
@@ -295,7 +299,7 @@ std::unique_ptr<EventLog> JobStore::open_folder(bool is_keeper, EventLog::Listen
   options.slow_look = plan_.settings.lease / 4;
   options.look_every = std::min(options.look_every, options.slow_look);
   options.history = history_;
-  options.trust = canvass_->trust();
+  options.trust = canvass_->trust([this] { return own_->was_folder_emptied(); });
   options.trust.may_act = [this, may_act = options.trust.may_act](bool has_lost) {
     const bool may = may_act(has_lost);
     if (may && !has_lost) trusted_folder_at_ = Clock::now();

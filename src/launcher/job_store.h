@@ -41,6 +41,7 @@ class JobStore {
   };
   int fd() const { return wakeup_.fd(); }  // Readable when there is news.
   News take_news();
+  bool has_withdrawn() const { return has_withdrawn_; }  // That is why no more will come, and the job may go on.
 
   const Roster& roster() const { return roster_; }
   // The roster, the meeting and observers know one launcher for each machine. One that rejoins tells them nothing
@@ -112,7 +113,7 @@ class JobStore {
   std::atomic<bool> is_keeper_there_ = false;    // Another machine's launcher, which is not known to have ended.
   std::atomic<bool> has_folder_failed_ = false;  // At its last use. It may still have the log.
   std::atomic<bool> has_forked_ = false;         // Then the job must end for those who sleep, too.
-  std::atomic<bool> is_in_roster_ = false;
+  std::atomic<bool> has_withdrawn_ = false, is_in_roster_ = false;
   bool is_calling_keepers_ = false;
   std::deque<Event> unlanded_;
   bool is_given_up_ = false, is_removed_ = false, has_told_of_wait_ = false;

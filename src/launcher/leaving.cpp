@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/sys/background.h"
+#include "inspect/words.h"
 #include "launcher/supervisor.h"
 
 namespace ferry {
@@ -83,6 +84,28 @@ void Supervisor::leave_if_unneeded() {
   // A move stands still while it waits for the log, so etcd is not disturbed until the moves are over.
   if (!store_.let_go(view_, !has_leaving_roles(view_)) || has_ranks || are_leftovers_awaited()) return;
   end_here(128 + warning_->signal, "nothing is left here that the others need, so this machine leaves the job");
+}
+
+// Every machine that answers may come to the same verdict, so the silent must be able to do without all of them.
+void Supervisor::leave_if_abandoned() {
+  if (!plan_.meets_others() || !store_.has_place() || !view_.started() || is_finished() || ending_ ||
+      has_admitted_ranks())
+    return rank_search_.start_over();
+  const auto silent = rank_search_.look(view_, store_.is_tethered_to_others(view_));
+  if (!silent) return;
+  inspect::Ranks names;
+  std::vector<NodeId> answering;
+  for (NodeId node{0}; raw(node) < plan_.all_nodes(); node = NodeId{raw(node) + 1})
+    std::ranges::binary_search(*silent, node) ? void(names.insert(raw(node))) : answering.push_back(node);
+  const auto has_last_copy = [&](const Node& node) { return view_.is_among_last_holders(node.id(), answering); };
+  const bool keeps_log = store_.own() && store_.own()->votes() > 0 && store_.own()->has_vote();
+  const std::string news = fmt::format(
+      "this machine has found no rank for {:g} s (FERRY_GIVE_UP), and the end of the job still waits for {}",
+      plan_.settings.longest_wait / 1.0s, names.empty() ? "its log" : "the silent " + inspect::named("node", names));
+  if (names.empty() || !(keeps_log || std::ranges::any_of(nodes_, has_last_copy))) return end_here(1, news);
+  if (!std::exchange(has_told_why_it_stays_, true))
+    spdlog::error("{}. Ranks there would need its {}, so it stays until you use ferry drain --gone or end it", news,
+                  keeps_log ? "log" : "memory");
 }
 
 // In good order or not: the job has gone on without the ranks of this warned machine, or without its nodes.

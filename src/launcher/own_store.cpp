@@ -10,6 +10,7 @@
 
 #include "base/sys/background.h"
 #include "base/sys/files.h"
+#include "launcher/earlier_runs.h"
 #include "launcher/keeper_calls.h"
 #include "launcher/scratch.h"
 #include "launcher/zoning.h"
@@ -129,7 +130,10 @@ OwnStore::OwnStore(const Plan& plan, std::uint32_t address, const std::string& s
     self.port = local_endpoint(port_.get()).port;
     self.peer_port = local_endpoint(peer_port.get()).port;
     const auto decides = [&](const auto& offers) { return decide(plan, offers, place_->path_of(meeting_.run())); };
-    take_up(meeting_.meet(self, decides), scratch);
+    const auto has_ended = [&](const std::string& run, const std::vector<Json>& offers) {
+      return has_run_ended(*place_, run, Json(offers).get<std::vector<Keeper>>(), plan.settings.lease);
+    };
+    take_up(meeting_.meet(self, decides, has_ended), scratch);
   }
   is_keeper_ = !etcd_ && is_among(keepers_, plan.machine);
   if (!is_keeper_) port_ = {};

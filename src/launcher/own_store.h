@@ -35,9 +35,10 @@ class OwnStore {
   std::uint32_t noted_moves() const;  // One less, while this machine is still noting the last in the folder.
   // Where a single keeper writes the log. Empty if it has it only in memory.
   std::string log_folder() const { return uses_folder_ ? place_->path_of(meeting_.run()) : ""; }
-  // These are for a folder that has come back empty. Any thread may call the first two, which may hang with it.
+  // These are for a folder that has come back empty. Any thread may call the first three, which may hang with it.
   void find_folder() const { place_->reopen(); }
   void make_folder();
+  bool was_folder_emptied() const { return place_->was_emptied(); }
   void let_trial_make_folder(bool may) { may_make_folder_ = may; }  // Only while the job is known to run.
   bool was_keeper() const { return plan_.rejoin && !etcd_ && keepers_.front().machine == plan_.machine; }
   bool has_missed_move() const { return has_missed_move_; }  // It rejoins, and finds no keeper of the folder.

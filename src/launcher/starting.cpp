@@ -189,13 +189,16 @@ void Supervisor::on_claim(const Event& claim) {
   if (Usher* usher = arrival_.usher()) usher->give_up_place();
 }
 
-// A launcher that stays only to keep the log needs no number for that, unless nothing else has the log.
+// A launcher that stays only to keep the log needs no number for that. If nothing else has the log, it hands that on.
 void Supervisor::tend_badge() {
   Usher* usher = arrival_.usher();
   if (!usher || !store_.has_place()) return;
   if (is_finished()) return usher->on_end_of_job();
-  const bool is_idle = nodes_.empty() && restarts_.empty() && plan_.settings.keepers == "etcd";
-  const std::set<std::uint32_t> dropouts = usher->tend(view_, is_idle);
+  const bool is_idle = nodes_.empty() && restarts_.empty(), has_one_keeper = plan_.settings.keepers == "one";
+  if (is_idle && has_one_keeper && store_.own() && store_.own()->is_kept_here() && view_.started() && !ending_ &&
+      store_.is_settled() && !store_.roster().is_leaving(plan_.machine) && !is_replaced_)
+    store_.announce(Intent::leaves);
+  const std::set<std::uint32_t> dropouts = usher->tend(view_, is_idle && !has_one_keeper);
   if (!dropouts.empty()) pass_over_absent_machines();  // Machine 0 may have gone before it did.
   for (const std::uint32_t machine : dropouts)
     for (std::uint32_t node = machine * plan_.nodes; node < (machine + 1) * plan_.nodes; ++node)

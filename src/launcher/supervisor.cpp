@@ -98,6 +98,7 @@ void Supervisor::step() {
     look_for_others();
   store_.offer_to_keep(view_);
   leave_if_unneeded();
+  leave_if_abandoned();
   store_.tend_etcd(view_);
   store_.tend_tethers(view_);
   tend_nodes();
@@ -168,7 +169,9 @@ void Supervisor::read_log() {
     }
   }
   is_log_gone_ |= news.removed;
-  if (news.removed && !is_finished()) {
+  if (news.removed && store_.has_withdrawn()) {
+    end_here(1, "a restored store has shown this machine events that the job never had; it goes on without this one");
+  } else if (news.removed && !is_finished()) {
     aborted_ = true;
     end_here(1, store_.own() ? "the job's log has been removed, so it has ended without this machine"
                              : "the job's keys have gone from etcd, so it has ended without this machine");

@@ -13,6 +13,7 @@
 #include "launcher/node.h"
 #include "launcher/outcome.h"
 #include "launcher/predecessor.h"
+#include "launcher/rank_search.h"
 #include "launcher/signals.h"
 
 namespace ferry {
@@ -54,6 +55,7 @@ class Supervisor {
   void drop_copies();
   void pass_on(int signal) const;
   void leave_if_unneeded();
+  void leave_if_abandoned();
   void check_room();
   bool has_left() const;
 
@@ -99,6 +101,8 @@ class Supervisor {
   View view_;
   Farewells farewells_;
   Neighbours neighbours_{plan_};
+  RankSearch rank_search_{plan_};
+  bool has_told_why_it_stays_ = false;
   Outcome outcome_;
   const Fd no_input_;
   InputWatch input_watch_{janitor_.mark() + "-inputs"};

@@ -3,7 +3,7 @@ target_link_libraries(ferry_store PUBLIC ferry_net)
 
 # Apart, because only the launcher meets other machines, or speaks to etcd.
 add_library(ferry_etcd STATIC etcd_history.cpp etcd_log.cpp etcd_place.cpp etcd_seal.cpp folder_log.cpp
-  folder_place.cpp log_files.cpp meeting.cpp)
+  folder_place.cpp intruders.cpp log_files.cpp meeting.cpp)
 target_link_libraries(ferry_etcd
   PUBLIC ferry_net nlohmann_json::nlohmann_json
   PRIVATE PkgConfig::sodium spdlog::spdlog fmt::fmt)

@@ -3,7 +3,18 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/view/moves_nothing.h"
+
 namespace ferry {
+namespace {
+
+// One without events ends the job.
+bool may_be_taken_out(const EtcdClient::Entry& batch) {
+  const auto events = load_all<Event>(std::as_bytes(std::span(EtcdSeals::events_of(batch.value))));
+  return !events.empty() && std::ranges::all_of(events, moves_nothing, &Event::kind);
+}
+
+}  // namespace
 
 bool EtcdHistory::Tip::may_lead_to(const Entry& head) const {
   if (head == compared_head && head.revision > written) return true;
@@ -61,6 +72,7 @@ bool EtcdHistory::delete_if_spoilt() { return is_spoilt_ && etcd_.erase_all(run_
 
 EtcdHistory::Finding EtcdHistory::compare(EtcdClient::Listing& news) {
   is_tampered_with_ = false;
+  intruder_.clear();
   const auto list = [&](std::int64_t from) {
     news = etcd_.list(run_.log(), from);
     const auto head = std::ranges::find(news.entries, run_.head(), &Entry::key);
@@ -81,7 +93,10 @@ EtcdHistory::Finding EtcdHistory::compare(EtcdClient::Listing& news) {
   const auto [ours, theirs] = std::ranges::mismatch(batches_, news.entries, {}, &Entry::key, &Entry::key);
   is_disordered_ = ours != batches_.end() && (theirs != news.entries.end() || is_spoilt_);
   const bool has_others = !std::all_of(theirs, news.entries.end(), [this](const Entry& one) { return has(one); });
-  if (is_disordered_ && has_others && !is_spoilt_ && is_a_history(news.entries)) return Finding::forked;
+  if (is_disordered_ && has_others && !is_spoilt_ && is_a_history(news.entries)) {
+    if (!std::all_of(theirs, news.entries.end(), may_be_taken_out)) return Finding::forked;
+    intruder_ = news.entries.back().key;
+  }
   batches_left_ = ours - batches_.begin();
   if (ours != batches_.end()) return Finding::lacking;
   if (!batches_.empty()) put_back_notes();
@@ -136,7 +151,8 @@ void EtcdHistory::put_back_notes() try {
 
 void EtcdHistory::put_back() {
   if (!batches_left_) return create_with_lease(run_.head());
-  if (is_disordered_) return void(etcd_.erase_all(run_.log(), run_.head(), compared_head_.revision));
+  if (is_disordered_)
+    return void(etcd_.erase_all(intruder_.empty() ? run_.log() : intruder_, run_.head(), compared_head_.revision));
   // An old disk may have those of an earlier run.
   for (const auto& [key, value] : run_.notes)
     if (!key.starts_with(run_.prefix)) etcd_.put(key, value, run_.lease);

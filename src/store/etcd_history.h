@@ -6,6 +6,8 @@
 //
 // One batch cannot be put back in its place. So a log that a stranger has spoilt is deleted whole, by a client that has
 // all that is in it, and is then put back as after any deletion.
+//
+// Batches that a restored store took in the place of lost ones are deleted, from the last on, if they move nothing.
 #pragma once
 
 #include <optional>
@@ -81,6 +83,7 @@ class EtcdHistory {
   bool is_spoilt_ = false;
   bool is_disordered_ = false;  // As of the last comparison, something is in the way of what the store lacks.
   std::optional<std::size_t> batches_left_;  // In a store that lacks the rest. None if it lacks the head too.
+  std::string intruder_;                     // The last batch that it has taken in their place.
   std::string probe_, own_key_;              // The second is that of the last batch that was sealed here.
   bool has_seen_probe_ = false;
 };

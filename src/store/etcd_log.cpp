@@ -104,6 +104,7 @@ class EtcdLog final : public EventLog {
 
   void on_delete(const std::set<std::string>& keys) {
     history_.on_delete(keys);
+    if (history_.is_spoilt() && !keys.contains(run_.head())) doubt_news();  // Those who know better may have done it.
     if (!is_watch_trusted_)
       is_in_doubt_ = true;
     else if (keys.contains(run_.head()))

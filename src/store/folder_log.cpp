@@ -8,6 +8,9 @@
 #include <optional>
 #include <thread>
 
+#include "core/view/moves_nothing.h"
+#include "store/intruders.h"
+
 namespace ferry {
 namespace {
 
@@ -71,6 +74,7 @@ class FolderLog final : public EventLog {
     if (error != ENOENT) return on_trouble(error);
     if (places.lower_bound(next_) != places.end()) return on_trouble(EBADMSG);
     sure_at_ = began;
+    is_fork_unexplained_ = false;
     note_contact();
     return true;
   }
@@ -273,7 +277,18 @@ class FolderLog final : public EventLog {
                     error == EBADMSG ? "a file is damaged or missing" : std::strerror(error));
   }
 
-  bool on_fork() { return has_told_of_loss() && end(End::forked); }
+  // If there are no intruders, another launcher may just have taken them out. The next look shows that.
+  bool on_fork() {
+    if (!has_told_of_loss()) return false;
+    if (history_.size() != next_) return end(End::forked);
+    const std::vector<LogBatch> intruders = find_intruders(files_, history_);
+    if (intruders.empty()) return std::exchange(is_fork_unexplained_, true) && end(End::forked);
+    for (const LogBatch& batch : intruders)
+      if (!std::ranges::all_of(batch.events, moves_nothing, &Event::kind)) return end(End::forked);
+    for (const LogBatch& batch : intruders)
+      if (const int error = files_.remove(batch)) return error != ENOENT && on_trouble(error);
+    return false;
+  }
 
   // The folder is as the end of the run would have left it.
   bool on_removal() {
@@ -306,7 +321,7 @@ class FolderLog final : public EventLog {
   Instant look_began_;
   std::stop_token stop_;
   bool prefers_links_ = false;
-  bool has_ended_ = false, has_warned_ = false;
+  bool has_ended_ = false, has_warned_ = false, is_fork_unexplained_ = false;
 
   std::mutex contact_mutex_;  // Between the two threads of attend().
   std::mutex mutex_;

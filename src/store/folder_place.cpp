@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
+#include <atomic>
+
 #include "base/sys/fd.h"
 #include "base/sys/files.h"
 #include "net/secret.h"
@@ -34,8 +36,7 @@ class FolderPlace final : public MeetingPlace {
 
   // It removes nothing, since a run that shows no decision just now may have one.
   std::string open_run() override {
-    for (const std::string& earlier : runs())
-      Fd(open((folder_of(earlier) / ".earlier").c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    for (const std::string& earlier : runs()) mark(earlier, ".earlier");
     const std::string run = random_name();
     or_throw(mkdir(folder_of(run).c_str(), S_IRWXU), "cannot make a folder in " + path_);
     return run;
@@ -43,15 +44,17 @@ class FolderPlace final : public MeetingPlace {
 
   void write_call(const Call& call) override { write(call.run, ".call", nlohmann::json(call).dump()); }
 
-  void remove_runs_but(const std::string& kept) override {
-    for (const std::string& run : runs())
-      if (run != kept) remove_run(run);
+  std::vector<std::string> supersede_runs_but(const std::string& kept) override {
+    std::vector<std::string> others = runs();
+    std::erase(others, kept);
+    for (const std::string& run : others) mark(run, ".superseded");
+    return others;
   }
 
   std::optional<Call> read_call() override {
     std::optional<Call> latest;
     for (const std::string& run : runs()) {
-      if (std::error_code ignored; fs::exists(folder_of(run) / ".earlier", ignored)) continue;
+      if (has_mark(run, ".earlier")) continue;
       if (auto call = call_of(run); call && (!latest || call->decision.is_null())) latest = std::move(call);
     }
     return latest;
@@ -64,7 +67,7 @@ class FolderPlace final : public MeetingPlace {
 
   std::optional<Call> read_decided_call() override {
     for (const std::string& run : runs())
-      if (auto call = read_decision(run)) return call;
+      if (auto call = read_decision(run); call && !has_mark(run, ".superseded")) return call;
     return {};
   }
 
@@ -135,11 +138,13 @@ class FolderPlace final : public MeetingPlace {
     struct stat status;
     const bool is_removed =
         fstat(folder_.get(), &status) == 0 ? status.st_nlink == 0 : errno == ESTALE || errno == ENOTCONN;
+    if (is_removed) was_emptied_ = true;
     if (is_removed && kind_of_disk(parent_) == kind_of_disk_) dup3(open_folder().get(), folder_.get(), O_CLOEXEC);
   } catch (const std::runtime_error&) {
     return;  // The folder stays missing, and the caller tries again.
   }
 
+  bool was_emptied() const override { return was_emptied_; }
   std::string path_of(const std::string& run) const override { return folder_of(run); }
   std::string advice() const override { return " Do all machines share " + parent_ + " (--meet-in)?"; }
 
@@ -164,6 +169,14 @@ class FolderPlace final : public MeetingPlace {
   // The folder is checked once and then held open, so nobody can swap it for another.
   fs::path root() const { return "/proc/self/fd/" + std::to_string(folder_.get()); }
   fs::path folder_of(const std::string& run) const { return root() / (prefix_ + run); }
+
+  void mark(const std::string& run, const char* name) const {
+    Fd(open((folder_of(run) / name).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  }
+  bool has_mark(const std::string& run, const char* name) const {
+    std::error_code ignored;
+    return fs::exists(folder_of(run) / name, ignored);
+  }
 
   // Of all jobs of this name.
   std::vector<std::string> runs() const {
@@ -214,6 +227,7 @@ class FolderPlace final : public MeetingPlace {
   const std::string parent_, path_, prefix_, badge_prefix_;
   const std::int64_t kind_of_disk_ = kind_of_disk(parent_);
   Fd folder_;
+  std::atomic<bool> was_emptied_ = false;
 };
 
 }  // namespace

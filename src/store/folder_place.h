@@ -3,6 +3,7 @@
 //
 //   .ferry-UID/job-NAME.RUN/.call             the call, and later the decision
 //   .ferry-UID/job-NAME.RUN/.earlier          another run has been called since
+//   .ferry-UID/job-NAME.RUN/.superseded       another run has begun since, and has the name
 //   .ferry-UID/job-NAME.RUN/MACHINE-TICKET    an answer, which stays until that launcher needs the job's store no more
 //   .ferry-UID/job-NAME.RUN/.log-PLACE        a part of the log, if that is kept here (folder_log.h)
 //   .ferry-UID/job-NAME.RUN/.ended-MACHINE    that launcher runs no member of etcd any more, and misses the log

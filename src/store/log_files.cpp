@@ -196,6 +196,13 @@ void LogFiles::reserve_room() const {
   }
 }
 
+int LogFiles::remove(const LogBatch& batch) const {
+  LogBatch there;
+  if (const int error = read(batch.place, there)) return error;
+  if (there != batch) return ENOENT;
+  return unlink(name_of(batch.place).c_str()) == 0 ? 0 : errno;
+}
+
 void LogFiles::remove_all() const {
   std::set<std::uint64_t> places;
   list(places);

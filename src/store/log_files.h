@@ -42,9 +42,10 @@ class LogFiles {
   using Condition = std::function<bool()>;
   int add(const LogBatch& batch, const Condition& may_count = {}) const;
   int add_as_link(const LogBatch& batch, const Condition& may_count) const;  // As add(), if that cannot be done.
-  void sync_names() const;                // Until then, a crash of the folder's server may take new batches back.
-  int mend(const LogBatch& batch) const;  // Replaces what has its place.
-  void remove_all() const;                // From the start, so that no batch passes for the last if this is cut short.
+  void sync_names() const;                  // Until then, a crash of the folder's server may take new batches back.
+  int mend(const LogBatch& batch) const;    // Replaces what has its place.
+  int remove(const LogBatch& batch) const;  // Unless another has its place.
+  void remove_all() const;  // From the start, so that no batch passes for the last if this is cut short.
 
   bool try_out() const;        // Whether there is room, and a name can be taken only once.
   bool takes_a_batch() const;  // Whether it still does. This waits for the disk only once, since it races a repair.

@@ -70,11 +70,11 @@ Meeting::Meeting(MeetingPlace& place, MeetingTerms terms)
       shape_(terms_.whole_shape()),
       ticket_(ticket_of(terms_.machine, terms_.name.empty() ? random_name() : terms_.name)) {}
 
-Meeting::Json Meeting::meet(const Json& offer, const Decide& decide) {
-  return terms_.machine == 0 ? host(offer, decide) : attend(offer);
+Meeting::Json Meeting::meet(const Json& offer, const Decide& decide, const HasEnded& has_ended) {
+  return terms_.machine == 0 ? host(offer, decide, has_ended) : attend(offer);
 }
 
-Meeting::Json Meeting::host(const Json& offer, const Decide& decide) try {
+Meeting::Json Meeting::host(const Json& offer, const Decide& decide, const HasEnded& has_ended) try {
   Call call{place_.open_run(), shape_, terms_.proof};
   answer(call.run, offer);
   place_.write_call(call);
@@ -87,7 +87,9 @@ Meeting::Json Meeting::host(const Json& offer, const Decide& decide) try {
   }
   call.signature = signature_of(call);
   if (terms_.gathering && call.refusal.empty()) terms_.gathering->before_decision(call);
-  if (call.refusal.empty()) place_.remove_runs_but(run_);
+  if (call.refusal.empty())
+    for (const std::string& earlier : place_.supersede_runs_but(run_))
+      if (has_ended(earlier, offers)) place_.remove_run(earlier);
   place_.write_call(call);
   if (call.refusal.empty()) return decision_in(call);
   leave();

@@ -6,7 +6,7 @@
 // job of the same name left behind is ever believed.
 //
 // That job may still be running, and machine 0 may have been started without --rejoin by mistake. So the earlier
-// decision stays until every machine has come to the new meeting.
+// decision stays until every machine has come to the new meeting, and its files until it is known to have ended.
 //
 // A job that may grow starts without some of its machines, which rejoin it. Who is there, and whether it may begin, is
 // not for the meeting to say (core/arrival/approach.h).
@@ -106,8 +106,10 @@ class MeetingPlace {
   virtual void remove_badge(const std::string& name) = 0;
   virtual void remove_answer(const std::string& run, const std::string& ticket) = 0;
   virtual void remove_run(const std::string& run) = 0;
-  virtual void remove_runs_but(const std::string& /*kept*/) {}  // In etcd they stay.
+  // Nobody finds the other runs by the job's name any more. Returns those that could be cleared away.
+  virtual std::vector<std::string> supersede_runs_but(const std::string& /*kept*/) { return {}; }
   virtual void reopen() {}  // If the place is a folder that has been removed. Any thread may call this.
+  virtual bool was_emptied() const { return false; }  // That has found it so, which the end of no job explains.
   virtual std::string path_of(const std::string& /*run*/) const { return ""; }  // If the place is a folder.
   virtual std::string local_address() const { return ""; }  // From which this machine reaches it, if it is etcd.
   virtual std::string advice() const { return ""; }         // Follows a sentence that says who has not come.
@@ -140,7 +142,8 @@ class Meeting {
   };
   struct StartOver : std::exception {};  // In a job that may grow, this machine must look for a number again.
   using Decide = std::function<Json(const std::vector<Json>& offers)>;
-  Json meet(const Json& offer, const Decide& decide);
+  using HasEnded = std::function<bool(const std::string& earlier_run, const std::vector<Json>& offers)>;
+  Json meet(const Json& offer, const Decide& decide, const HasEnded& has_ended = always);
   Json rejoin();                            // What was decided for the job that is running.
   void revise(const Json& decision) const;  // For those who rejoin, or have missed the change.
   Json decision() const;                    // As last revised. Null if it cannot be read.
@@ -156,7 +159,8 @@ class Meeting {
 
  private:
   using Call = MeetingPlace::Call;
-  Json host(const Json& offer, const Decide& decide);
+  static bool always(const std::string& /*earlier_run*/, const std::vector<Json>& /*offers*/) { return true; }
+  Json host(const Json& offer, const Decide& decide, const HasEnded& has_ended);
   Json attend(const Json& offer);
   using Answers = std::map<std::string, Json>;  // By ticket.
   std::vector<Json> gather(Call& call);

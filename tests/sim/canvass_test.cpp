@@ -194,6 +194,32 @@ TEST(AStoreThatForgets, DoesNotMisleadAMinorityThatHasSlept) {
   }
 }
 
+TEST(AStoreThatForgets, DoesNotMisleadAMajorityThatHasSleptLong) {
+  for (const std::uint32_t machines : {5U, 12U}) {
+    Launchers job(1, machines);
+    const std::size_t backup = job.store.size();
+    const Duration pause = JobRules().expel;
+    for (std::uint32_t machine = 0; machine < machines - 2; ++machine) job.pause(machine, pause);
+    job[machines - 1].append(kNews);
+    job.run_for(kLease);
+    for (const std::uint32_t machine : {machines - 2, machines - 1}) job.pause(machine, pause + 50 * kLease);
+    job.restore(backup, kLease);
+    job.run_for(pause + 40 * kLease);
+    for (std::uint32_t machine = 0; machine < machines; ++machine) EXPECT_FALSE(job.is_confirmed(machine)) << machine;
+    job.run_for(20 * kLease);
+    EXPECT_TRUE(job.is_confirmed(0));
+    EXPECT_EQ(job.world.violation(), "");
+  }
+}
+
+TEST(AnAbsence, OfOneMachineIsMadeUpForByThoseThatHadTheStore) {
+  Launchers job(1, 5);
+  job.pause(0, JobRules().expel);
+  for (const std::uint32_t machine : {3, 4}) job[machine].crash(false);
+  job.run_for(JobRules().expel + 3 * kLease);
+  EXPECT_TRUE(job.is_confirmed(0));
+}
+
 // Machine 0 finds no trace of the run. Each letter says whether another answers, has exited or is silent.
 RunFate fate_after(Duration absence, std::string_view others) {
   Launchers job(1, 1 + others.size());

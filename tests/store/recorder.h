@@ -17,7 +17,7 @@ namespace ferry::test {
 
 // An event with an identity: the `number`th of its writer.
 inline Event numbered(std::uint32_t writer, std::uint32_t number) {
-  return {.author = NodeId{writer}, .epoch = number};
+  return {.kind = EventKind::promote, .author = NodeId{writer}, .epoch = number};
 }
 
 // One client of a log, and all that it has been told.

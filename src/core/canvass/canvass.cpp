@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/debug/plant.h"
+#include "core/view/moves_nothing.h"
 
 namespace ferry {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 using Kind = Canvass::Note::Kind;
 
 constexpr std::size_t kSmallJob = 8, kDeputies = 3;  // Machines.
+constexpr std::uint32_t kWithdrawals = 10;           // Some may be lost.
 constexpr Duration kLongestRound = 100ms;
 constexpr Duration kLongestListening = 1s;  // With a long lease too, a store that often hangs up must be used.
 
@@ -43,6 +45,7 @@ void Canvass::on_events(std::span<const Event> events) {
     }
     if (is_effective && event.kind == EventKind::expel)
       introductions_.on_expulsion(peers_[raw(event.subject) / terms_.nodes_per_machine].endpoint);
+    may_hold_copies_ |= was_asked && !moves_nothing(event.kind);
     digests_.push_back(extended(digests_.back(), {&event, 1}));
     withheld_.push_back(event);
     if (!was_asked || !is_asked()) introductions_.arrive_at(length());
@@ -55,7 +58,8 @@ void Canvass::on_comparison(bool has_lost) {
   is_removed_ = false;
 }
 
-void Canvass::on_removal() {
+void Canvass::on_removal(bool was_emptied) {
+  was_emptied_ = was_emptied;
   has_lost_ = true;
   if (!std::exchange(is_removed_, true)) doubt();
 }
@@ -79,9 +83,16 @@ Canvass::Inquiry Canvass::begin(Duration time, const Note& request) const {
 }
 
 void Canvass::on_note(const Note& note) {
-  if (note.machine >= peers_.size()) return;
-  if (note.kind == Kind::question)
-    send(Kind::answer, note.from, note.round, differs(note.claim) ? note.claim.length : length());
+  if (note.machine >= peers_.size() || std::ranges::count(withdrawn_, note.from) > 0) return;
+  if (note.kind == Kind::question) {
+    const Claim shortest = differs(note.claim.acted()) ? note.claim.acted() : note.claim;
+    send(Kind::answer, note.from, note.round, differs(shortest) ? shortest.length : length());
+  }
+  if (note.kind == Kind::withdrawal) {
+    withdrawn_.push_back(note.from);
+    const bool has_successor = is_member(note.machine) && peers_[note.machine].endpoint != note.from;
+    if (!has_successor && ahead_.erase(note.machine) > 0) hear(note.machine, note.claim);
+  }
   if (note.kind == Kind::request) for_others_.insert_or_assign(note.machine, begin(terms_.lease, note));
   if (note.kind == Kind::nod) return introductions_.on_nod(note.from, note.claim.length);
   if (note.kind == Kind::introduction)
@@ -93,14 +104,21 @@ void Canvass::on_note(const Note& note) {
   std::fill_n(given_up_.begin() + std::ptrdiff_t(note.machine) * terms_.nodes_per_machine, terms_.nodes_per_machine,
               false);
   if (!is_member(note.machine)) return;  // What an expelled machine believes must not stop the others.
+  // That others have the store while this launcher lacks it is no sign of a loss.
+  if (note.kind == Kind::answer && note.round == vigil_.round && note.claim.length > length()) return;
   hear(note.machine, note.claim);
-  if (note.round > round_) return;
-  if (note.kind == Kind::answer) peer.answered = std::max(peer.answered, note.round);
+  if (note.kind == Kind::withdrawal) peer = {.endpoint = note.from, .answered = UINT64_MAX};  // It learns no more.
+  if (note.round > round_ || differs(note.claim)) return;
+  if (note.kind == Kind::answer && note.round >= peer.answered)
+    peer.answered = note.round, peer.was_present = note.was_present != 0;
   if (note.kind == Kind::verdict && own_ && note.round == own_->round && !has_lost_) own_.reset();
 }
 
 void Canvass::hear(std::uint32_t machine, const Claim& claim) {
-  has_forked_ |= differs(claim) && !planted(Bug::go_on_with_other_history);
+  if (differs(claim) && !planted(Bug::go_on_with_other_history)) {
+    if (claim.length > acted_length()) withdrawals_ = withdrawals_.value_or(0);
+    has_forked_ |= claim.acted_length <= acted_length() && differs(claim.acted());
+  }
   if (claim.length > length() && claim.length > ahead_[machine].length) ahead_[machine] = claim;
 }
 
@@ -116,6 +134,7 @@ void Canvass::give_up(NodeId node) {
 }
 
 Canvass::Effects Canvass::poll(Instant now) {
+  if (all_heard_at_) absence_ = std::min<Duration>(absence_, now - *all_heard_at_);
   if (own_ || !for_others_.empty()) {
     if (now >= next_round_) {
       // A far longer round means that this launcher was paused, which is nobody's fault.
@@ -135,16 +154,18 @@ Canvass::Effects Canvass::poll(Instant now) {
       if (!is_complete(inquiry, all)) return false;
       const bool knows_enough = knows_enough_for(inquiry.request);
       // A deputy that hears few may be the one that is cut off.
-      if (knows_enough && !has_forked_ && has_majority(inquiry, all))
+      if (knows_enough && !has_forked_ && !withdrawals_ && has_majority(inquiry, all) &&
+          (inquiry.request.was_present != 0 || was_present(now) || can_miss_no_write(inquiry, all)))
         send(Kind::verdict, inquiry.request.from, inquiry.request.round, length());
       return knows_enough || inquiry.left <= Duration{};
     });
     ask(all);
   }
   if (may_act()) absence_ = {};
-  const Instant next_introduction = introduce(now);
+  const Instant next_note = std::min({introduce(now), keep_vigil(now), withdraw(now)});
+  for (Note& note : notes_) note.was_present = was_present(now);
   return {std::exchange(notes_, {}), may_act() ? std::exchange(withheld_, {}) : std::vector<Event>(),
-          std::min(next_introduction, own_ || !for_others_.empty() ? next_round_ : kNever)};
+          std::min(next_note, own_ || !for_others_.empty() ? next_round_ : kNever)};
 }
 
 // The store may be back for others while it is away for this launcher. It cannot slow down, since a cut may heal at any
@@ -158,6 +179,33 @@ Instant Canvass::introduce(Instant now) {
   introduced_at_ = now;
   return now + spacing();
 }
+
+Instant Canvass::keep_vigil(Instant now) {
+  if (!may_act() || !for_others_.empty() || !is_asked() || !view_.started() || has_log_ended()) return kNever;
+  if (now < confirmed_at_ + terms_.lease) return confirmed_at_ + terms_.lease;
+  const std::vector<std::uint32_t> all = members();
+  if (all.size() > kSmallJob) return kNever;
+  if (vigil_.round != 0 && answers_to({.round = vigil_.round}, all) == all.size()) all_heard_at_ = vigil_.began;
+  if (now >= vigil_.began + terms_.lease / 4) {
+    vigil_ = {++round_, now};
+    for (const std::uint32_t machine : all)
+      if (!is_self(machine) && peers_[machine].endpoint != Endpoint{})
+        send(Kind::question, peers_[machine].endpoint, round_, length());
+  }
+  return vigil_.began + terms_.lease / 4;
+}
+
+Instant Canvass::withdraw(Instant now) {
+  if (!withdrawals_ || has_withdrawn()) return kNever;
+  if (now < next_withdrawal_) return next_withdrawal_;
+  for (const Peer& peer : peers_)
+    if (peer.endpoint != terms_.endpoint && peer.endpoint != Endpoint{})
+      send(Kind::withdrawal, peer.endpoint, 0, acted_length());
+  ++*withdrawals_;
+  return next_withdrawal_ = now + spacing();
+}
+
+bool Canvass::has_withdrawn() const { return withdrawals_ == kWithdrawals; }
 
 // Live agents ask for enough of them.
 bool Canvass::wants_confirmation(Instant now) const { return !is_asked() && now >= confirmed_at_ + terms_.lease / 8; }
@@ -212,10 +260,26 @@ bool Canvass::has_majority(const Inquiry& inquiry, const std::vector<std::uint32
          planted(Bug::put_back_without_majority);
 }
 
+// Both holders of a confirmed write know the events that made them so, and so does whoever has had the store since.
+bool Canvass::can_miss_no_write(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const {
+  std::vector<Zone> silent;
+  for (const std::uint32_t machine : members) {
+    if (is_self(machine)) continue;
+    if (peers_[machine].answered < inquiry.round)
+      silent.push_back(view_.node(NodeId{machine * terms_.nodes_per_machine}).zone);
+    else if (peers_[machine].was_present)
+      return true;
+  }
+  return silent.size() <= 1 || !terms_.survives ||
+         (silent.front() != Zone{} && std::ranges::count(silent, silent.front()) == std::ssize(silent));
+}
+
 bool Canvass::has_enough_answers(const Inquiry& own, const std::vector<std::uint32_t>& members) const {
   if (is_removed_ && was_long_absent()) return answers_to(own, members) == members.size();
   const bool has_copies = is_asked() && view_.started() && !has_log_ended();  // That could have become old.
-  if (has_lost_ || (has_copies && terms_.survives && was_long_absent())) return has_majority(own, members);
+  if (has_copies && terms_.survives && was_long_absent())
+    return has_majority(own, members) && can_miss_no_write(own, members);
+  if (has_lost_) return has_majority(own, members);
   return !has_copies || absence_ < view_.rules().lease || 2 * answers_to(own, members) >= members.size();
 }
 
@@ -223,8 +287,8 @@ bool Canvass::shows_end(const Inquiry& own, const std::vector<std::uint32_t>& me
   const auto is_accounted_for = [&](std::uint32_t machine) {
     return is_self(machine) || std::max(peers_[machine].answered, peers_[machine].refused) >= own.round;
   };
-  return is_removed_ && (was_long_absent() || !ahead_.empty() || !is_asked()) && !has_majority(own, members) &&
-         std::ranges::all_of(members, is_accounted_for);
+  return is_removed_ && !was_emptied_ && (was_long_absent() || !ahead_.empty() || !is_asked()) &&
+         !has_majority(own, members) && std::ranges::all_of(members, is_accounted_for);
 }
 
 // One who knows more of a removed log either puts it back, or has removed it and is about to exit.
@@ -241,7 +305,9 @@ RunFate Canvass::fate() const {
   return may_act() ? RunFate::goes_on : RunFate::unknown;
 }
 
-bool Canvass::may_act() const { return !own_ && (ahead_.empty() || planted(Bug::trust_shorter_log)) && !has_forked_; }
+bool Canvass::may_act() const {
+  return !own_ && (ahead_.empty() || planted(Bug::trust_shorter_log)) && !has_forked_ && !withdrawals_;
+}
 
 std::vector<std::uint32_t> Canvass::awaited() const {
   std::vector<std::uint32_t> machines;

@@ -6,15 +6,20 @@
 //    Once most have answered, one that was silent the last time too has only a quarter of a lease.
 //    But the silent may have gone on without this machine. So after a lease of absence, in which its shards can be
 //    taken over, half of the machines must answer. After a long one, in which it can be expelled, more than half must.
+//    If all of those were long absent too, the silent must be one machine or one zone, which cannot have had both
+//    copies of a write. An absence counts only since all last said that they knew no more, so in a small job the
+//    launchers keep asking each other during an outage.
 // 2. After a loss, wait. More than half of the machines must answer, however long that takes. The longest log is put
 //    back.
-// 3. Logs that differ never both go on. Whoever finds that ends the job in the store, for those who sleep too.
+// 3. Logs that differ never both go on. A launcher that has not acted on its own version withdraws: it takes back its
+//    claim to the rest, and leaves. If both have acted, whoever finds that ends the job, for those who sleep too.
 // 4. Who would not be asked, tells. A launcher that has come since the start is unknown to one that has slept. So while
 //    the store confirms nothing to it, it introduces itself in each round to all who may lack its arrival, until they
 //    nod. Whoever asks also listens for a quarter of a lease, however soon the answers come.
 // 5. An empty store proves no end. It is a loss like any other, but after a long absence all machines must answer,
 //    since any one could have finished the job. The run has ended if its log says so, or if it could have, and half of
-//    the launchers have exited while none is merely silent.
+//    the launchers have exited while none is merely silent. That does not go for a store that has lost more than the
+//    end of a run removes.
 //
 // In a large job a launcher has a few others ask for it, so that an absence of all costs only a few notes for each.
 #pragma once
@@ -34,15 +39,19 @@ class Canvass {
   struct Claim {  // To know the log up to some place.
     std::uint64_t length = 0;
     LogDigest digest{};
+    std::uint64_t acted_length = 0;  // The part that it cannot take back.
+    LogDigest acted_digest{};
+    Claim acted() const { return {acted_length, acted_digest, acted_length, acted_digest}; }
   };
   // It may be lost, late or repeated. A request asks its receiver to ask everybody, and to give its verdict once it
   // knows as much as any of them.
   struct Note {
-    enum class Kind : std::uint32_t { question, answer, request, verdict, introduction, nod } kind{};
+    enum class Kind : std::uint32_t { question, answer, request, verdict, introduction, nod, withdrawal } kind{};
     std::uint32_t machine = 0;  // The sender's.
     Endpoint from, to;
     std::uint64_t round = 0;  // The asker's. In an introduction, Introductions::arrival.
     Claim claim;
+    std::uint64_t was_present = 0;  // Unless 0, the sender has had the store too lately to be long absent.
   };
   struct Terms {
     std::vector<std::uint32_t> node_of;
@@ -67,7 +76,8 @@ class Canvass {
   void on_events(std::span<const Event> events);
   // Whether the store lacks events that it has delivered, or has others in their place.
   void on_comparison(bool has_lost);
-  void on_removal();  // In place of that: the store looks as it would after the end of the run.
+  // In place of that: the store has nothing of the run. If it `was_emptied`, the end of the run is not why.
+  void on_removal(bool was_emptied = false);
   void on_confirmation(Instant now) { confirmed_at_ = now; }  // The store has all of this log, and no more.
   void on_note(const Note& note);
   void on_refusal(const Note& sent);  // Nobody listens there, so nobody need wait.
@@ -80,13 +90,15 @@ class Canvass {
   bool wants_confirmation(Instant now) const;  // Without one it would soon begin to introduce itself.
   bool withholds_events() const { return !withheld_.empty(); }
   bool has_forked() const { return has_forked_; }  // Another machine of the job knows another history.
+  bool has_withdrawn() const;                      // It has told the others, and should leave.
   std::vector<std::uint32_t> awaited() const;      // The machines that know more, or else that have not answered.
 
  private:
   struct Peer {
     Endpoint endpoint;
     std::uint64_t asked = 0, requested = 0, answered = 0, refused = 0;  // The latest rounds.
-    bool is_silent = false;  // It has left unanswered what most have answered, and has said nothing since.
+    bool is_silent = false;    // It has left unanswered what most have answered, and has said nothing since.
+    bool was_present = false;  // By its last answer.
   };
   struct Inquiry {
     std::uint64_t round;  // Only answers to this round or a later one count.
@@ -101,7 +113,12 @@ class Canvass {
   void mark_the_silent(const Inquiry& inquiry, const std::vector<std::uint32_t>& members);
   bool knows_enough_for(const Note& request) const;
   void hear(std::uint32_t machine, const Claim& claim);
-  Instant introduce(Instant now);  // Returns when to do so next.
+  Instant introduce(Instant now);   // Returns when to do so next.
+  Instant keep_vigil(Instant now);  // Likewise.
+  Instant withdraw(Instant now);    // Likewise.
+  bool can_miss_no_write(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const;
+  bool was_present(Instant now) const { return !was_long_absent() && now < confirmed_at_ + view_.rules().expel / 2; }
+  std::uint64_t acted_length() const { return may_hold_copies_ ? length() - withheld_.size() : 0; }
   void ask(const std::vector<std::uint32_t>& members);
   bool is_complete(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const;
   bool has_majority(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const;
@@ -134,6 +151,15 @@ class Canvass {
   Introductions introductions_;
   Instant confirmed_at_, introduced_at_;
   Duration absence_{};  // The longest since it last could act.
+  struct Vigil {
+    std::uint64_t round = 0;
+    Instant began;
+  } vigil_;
+  std::optional<Instant> all_heard_at_;       // No other machine knew more then.
+  std::optional<std::uint32_t> withdrawals_;  // How often it has told the others that it withdraws.
+  Instant next_withdrawal_;
+  std::vector<Endpoint> withdrawn_;  // Other launchers.
+  bool may_hold_copies_ = !terms_.rejoins, was_emptied_ = false;
   bool has_lost_ = false, has_forked_ = false;
   bool is_removed_ = false, is_aborted_ = false, have_others_ended_ = false;
   std::vector<Note> notes_;

@@ -1,8 +1,7 @@
 #!/bin/bash
-# The etcd of --etcd is down for more than half of FERRY_EXPEL, and one of two machines loses power meanwhile. etcd comes
+# The etcd of --etcd is down for more than half of FERRY_EXPEL, and one of two machines loses power early on. etcd comes
 # back whole, but the survivor waits until it is told `ferry drain --gone`. (CONTROL=1: etcd stays up.)
 # Cause: it would see the same if the other machine had expelled it and gone on, and etcd had then been restored.
-# Launchers that kept asking each other during an outage could rule that out if the crash came late in it.
 # shellcheck source=tests/support/word_job.sh
 source "$(dirname "$0")/../support/word_job.sh"
 in_own_namespaces "$@"
@@ -10,8 +9,8 @@ machines 2
 start_etcd disk
 FERRY_EXPEL=6s start_job 2 0 --survive
 ((CONTROL)) || kill_etcd
-sleep 4
 power_off 0
+sleep 4
 ((CONTROL)) || start_etcd disk
 order 1 get
 says 20 1 'the get gave FERRY_OK and 1' && exit 0

@@ -1,10 +1,7 @@
 #!/bin/bash
 # Machine 2 of three has been lost, the etcd of --etcd is backed up, and the job appends more events. While both other
-# machines are paused, the backup is restored, and machine 2 starts with --rejoin. When they wake they find another history,
-# and end the job. (CONTROL=1: etcd keeps its disk.)
-# Cause: nobody answers the newcomer, so it believes the store, and appends. Those who know more have never heard of it.
-# It could wait for answers, but the launchers that a backup names may all have been replaced since. They would have to
-# agree that nobody has acted on its batch, and take that out again.
+# machines are paused, the backup is restored, and machine 2 starts with --rejoin and appends. When they wake, they take
+# its events out and put their own back, and the job finishes. (CONTROL=1: etcd keeps its disk.)
 # shellcheck source=tests/support/word_job.sh
 source "$(dirname "$0")/../support/word_job.sh"
 in_own_namespaces "$@"
@@ -23,6 +20,7 @@ if ((CONTROL)); then start_etcd disk; else start_etcd backup; fi
 before=$(eval "$batches")
 ip netns exec m2 unshare --pid --fork --mount-proc ferry run --job job --machine 2 --machines 3 --interface eth0 \
   "${store[@]}" --survive --rejoin -- ./word 0 &>log2 </dev/null &
-await 30 "((\$($batches) > $before))"
+await 30 "((\$($batches) > $before))" || broken "the newcomer has appended nothing"
 for m in 0 1; do signal_machine CONT $m; done
-! says 20 0 'exits with' || fail "the newcomer has ended the job"
+order 0 get
+says 60 0 'the get gave FERRY_OK and 1' && ends_well 0 1 || fail "the newcomer has ended the job"

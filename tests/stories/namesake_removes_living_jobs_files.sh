@@ -1,6 +1,6 @@
 #!/bin/bash
-# A second job of a fixed size is started under the name of one that runs. It takes the first one's files, which hold
-# its event log, for those of a job that was killed, and removes them. CONTROL=1: it has another name.
+# A second job of a fixed size is started under the name of one that runs. It leaves the first one's files alone, which
+# hold its event log. CONTROL=1: it has another name.
 source "$(dirname "$0")/../support/fleet.sh"
 in_own_namespaces "$@"
 compile steps

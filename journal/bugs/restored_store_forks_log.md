@@ -1,0 +1,28 @@
+# A write to a restored store ended the job
+
+**Found by** an independent test of [the fix for late writes](late_write_forks_restored_log.md).
+
+**How it showed.** A restored store took a batch before the lost ones were put back. It came from a write that had been held up since the backup, or from a newcomer that nobody answered. The launchers found two histories, and ended the job.
+
+**Cause.** Every fork was fatal, even if nobody had acted on one of its branches.
+
+**Wrong guess.** A condition on the preceding digest does not help. The restored store is exactly the one for which the write was made.
+
+**Fix.** Each claim now also names the part of the log that its launcher has shown to agents. For a newcomer that is nothing, until some event has moved memory since its arrival.
+A launcher that differs from another only beyond that part withdraws: it takes back the rest of its claim, and exits. To the job that is a crash.
+Once most machines have answered with the same history, a launcher deletes the intruding batches, from the last on, and puts its own back.
+
+It does so only if those move nothing (`core/view/moves_nothing.h`). A silent machine may have acted on them. After a failover or an expulsion it could have confirmed writes, and to go on would drop those without a word.
+
+| Not done | Why |
+|---|---|
+| Delete the whole log in etcd, as after a stranger's write | The others would take that for the end of the job, and replay the deleted batches to see its last events |
+| Roll the reader back in place | Its supervisor, roster and seals have all applied the events |
+
+**What remains.** A fork in which both sides have moved memory, or have shown their events to agents that hold some, ends the job with a message.
+In a folder, a batch is read and then unlinked, in two steps. A launcher that is paused just between them may remove a good batch, which its readers must then put back.
+`model/canvass.pml` and the simulator's store do not take batches out.
+
+**Tests.** `stories.backup_during_write_forks_log`, `stories.unknown_launcher_forks_restored_log` and `stories.unknown_launcher_forks_restored_folder`.
+
+**Cost.** Each machine that has read the intruding batch is lost, though it was healthy.
