@@ -51,7 +51,8 @@ Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& 
       rank_listener_(poller_, std::move(rank_listener), file.memory(), view.layout(),
                      std::bind_front(&Agent::ask_for_seat, this), std::bind_front(&Agent::on_rank_exit, this),
                      std::bind_front(&Agent::dial_for, this)),
-      orphan_detector_(name_.node, config.store, join_event().rules, conductor_.view(), *this, tethers_) {
+      orphan_detector_(name_.node, config.store, join_event().rules, conductor_.view(), *this, tethers_,
+                       settings.longest_wait) {
   poller_.add(lifeline_.fd(), on_lifeline_);
   file.memory().header().clock_may_stop = settings.trust_clock == Switch::off;
   file.memory().header().machine_may_freeze = settings.trust_clock != Switch::on;

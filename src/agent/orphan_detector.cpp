@@ -60,6 +60,13 @@ std::map<NodeId, Endpoint> OrphanDetector::reasons_to_stay() const {
   return agents;
 }
 
+// All other agents may be leaving for the same reason. The last writes of its ranks must have been delivered.
+bool OrphanDetector::is_dispensable() const {
+  std::vector<NodeId> guests;
+  for (std::uint32_t index = 1; index < view_.layout().nodes(); ++index) guests.push_back(NodeId{index});
+  return self_ != kHost && view_.node(self_).done && !view_.is_among_last_holders(self_, guests);
+}
+
 // Reads the answers to the last probes, and sends the next.
 bool OrphanDetector::have_all_ended(const std::map<NodeId, Endpoint>& agents) {
   const int patience = kExpelsForLastCopies * rules_.expel / kProbeTime + 1;
@@ -71,6 +78,10 @@ bool OrphanDetector::have_all_ended(const std::map<NodeId, Endpoint>& agents) {
     // A firewall can forge the reset, but it cannot close the tether.
     if (probe && probe->was_reset() && !tethers_.holds(node)) continue;
     if (++silence.probes > patience && had_mpirun_gone_ && !silence.has_outlived_mpirun) continue;
+    if (silence.probes > longest_wait_ / kProbeTime && is_dispensable()) {
+      spdlog::warn("this agent has waited for node 0 for FERRY_GIVE_UP, and ends; that node has a copy of its memory");
+      continue;
+    }
     all = false;
     if (silence.probes == patience + 1)
       spdlog::warn("this agent stays for node {}, which is silent; if the job has ended, say `kill -9 {}`", raw(node),

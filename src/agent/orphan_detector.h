@@ -7,6 +7,7 @@
 // A machine that has lost power gives no such evidence, and ranks may end during a mere cut. But mpirun ends the
 // whole job after a loss of power. So once it too has gone, ten times FERRY_EXPEL of silence will do, from a node that
 // has not answered since. srun leaves a machine with its last task there, which says nothing of the job.
+// Otherwise an agent without ranks waits for FERRY_GIVE_UP, and then only if it has memory of which node 0 has no copy.
 #pragma once
 
 #include <map>
@@ -22,8 +23,15 @@ namespace ferry {
 
 class OrphanDetector {
  public:
-  OrphanDetector(NodeId self, Endpoint store, const JobRules& rules, const View& view, Outbox& outbox, Tethers& tethers)
-      : self_(self), store_(store), rules_(rules), view_(view), outbox_(outbox), tethers_(tethers) {}
+  OrphanDetector(NodeId self, Endpoint store, const JobRules& rules, const View& view, Outbox& outbox, Tethers& tethers,
+                 Duration longest_wait)
+      : self_(self),
+        store_(store),
+        rules_(rules),
+        longest_wait_(longest_wait),
+        view_(view),
+        outbox_(outbox),
+        tethers_(tethers) {}
 
   void on_store_answered() { store_silence_ = {}; }
   // To be asked again by next_poll.
@@ -41,11 +49,13 @@ class OrphanDetector {
 
   bool has_host_ended(Instant now);
   std::map<NodeId, Endpoint> reasons_to_stay() const;
+  bool is_dispensable() const;
   bool have_all_ended(const std::map<NodeId, Endpoint>& agents);
 
   const NodeId self_;
   const Endpoint store_;
   const JobRules rules_;
+  const Duration longest_wait_;
   const View& view_;
   Outbox& outbox_;
   Tethers& tethers_;
