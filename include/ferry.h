@@ -8,12 +8,13 @@
  *  - One rank's writes to one target apply in the order issued, exactly once, and its later gets see them.
  *  - A get shows a write, even the rank's own, only once no single crash can take it back.
  *  - Atomicity is per element. A get may see part of a concurrent write, and a rank that dies may leave part of one.
- *  - A wait ends once any one target that it waits for has made no progress for FERRY_TIMEOUT, whatever the others do.
- *    A repair that advances is progress.
+ *  - A call ends once any one target that it waits for has completed no piece of it for FERRY_TIMEOUT, whatever the
+ *    others do. That holds during a repair too. The status says how to go on.
  *
- * Some calls wait longer. Collectives and ferry_tasks_next wait for ranks that have not failed, and for mirrored memory
- * until its silent node is back or expelled. A pool's own calls, and those of its tasks, repeat themselves for
- * FERRY_GIVE_UP.
+ * Some calls wait longer. Collectives and ferry_tasks_next wait without limit for ranks that compute, and for repairs
+ * that advance. After FERRY_GIVE_UP, a rank that holds them up by being stopped is killed, and what is unreachable ends
+ * them with an error: FERRY_ERR_TIMEOUT if the call can be made again, and otherwise FERRY_ERR_EXPELLED. A pool's own
+ * calls, and those of its tasks, may repeat themselves for FERRY_GIVE_UP.
  *
  * Every call may be made from any thread, and all threads of a process count as one rank. The exceptions: collectives
  * are called by one thread at a time, in the same order on every rank; a request belongs to one thread at a time; and
@@ -50,7 +51,7 @@ typedef enum ferry_status {
   FERRY_ERR_RANKS_FAILED, /* a collective completed among the survivors; ranks have failed since the previous one */
   /* Final. */
   FERRY_ERR_LOST,     /* every copy of the target's memory is gone */
-  FERRY_ERR_EXPELLED, /* the job went on without this node; its unfenced operations may be lost */
+  FERRY_ERR_EXPELLED, /* the job went on without this rank; its unfenced operations may be lost */
   /* Refused, by the calls for saves only. */
   FERRY_ERR_DISK, /* a file cannot be written or read, or a save is missing, cut short or altered */
   /* Final, and only in a pool of tasks. */
@@ -280,7 +281,7 @@ ferry_status ferry_compare_swap(ferry_address at, ferry_type type, int64_t expec
 
 /* A request that completes, or is abandoned, gets the id 0. */
 ferry_status ferry_wait(ferry_request* request); /* after FERRY_ERR_TIMEOUT the request is still live */
-/* Gives FERRY_ERR_TIMEOUT while the request's tests have seen no progress for FERRY_TIMEOUT. It is then still live. */
+/* Gives FERRY_ERR_TIMEOUT while the request's tests have seen no piece done for FERRY_TIMEOUT. It is still live. */
 ferry_status ferry_test(ferry_request* request, int* done);
 ferry_status ferry_abandon(ferry_request* request); /* gives the buffer back; a write still goes ahead */
 ferry_status ferry_resume(ferry_request* request);  /* the request of this thread's blocking atomic that timed out */
@@ -376,7 +377,7 @@ int ferry_rank_failed(int rank);
  * The loop need not look at statuses. Either the sums are right, or ferry_tasks_end says that they are not:
  *  - In a thread that has a task, a call that times out repeats itself for FERRY_GIVE_UP, and a transfer, atomic, lock
  *    or access that lacks memory for FERRY_TIMEOUT. The pool's own calls repeat their timeouts too. Other threads'
- *    calls do not.
+ *    calls do not. If FERRY_TIMEOUT is set and FERRY_GIVE_UP is not, nor does a task's call whose target is silent.
  *  - If a transfer, atomic, lock, unlock, wait, test, flush, fence, access, pointer, new buffer or read of a save fails
  *    all the same, in any thread, before the loop is over, the rank adds nothing more and takes no further task. The
  *    pool then ends on every rank with FERRY_ERR_LOST if that was the error, and with FERRY_ERR_TASK otherwise.
@@ -574,8 +575,8 @@ ferry_status ferry_pointer(ferry_address at, void** pointer);
  * Taking it over from a failed rank gives FERRY_ERR_RANKS_FAILED, with the mutex held. So does taking one that was
  * locked when its segment was saved. Any thread of the holder may unlock it.
  * Locking waits while the mutex changes hands. What the caller must do when either call runs out of time:
- *  - ferry_lock gave FERRY_ERR_UNREACHABLE, as it does once every attempt for FERRY_TIMEOUT (up to two, if it relocks)
- *    has found the same live rank, or one has had no answer. Nothing is held, now or later: call again, or give up.
+ *  - ferry_lock gave FERRY_ERR_UNREACHABLE, as it does once every attempt for FERRY_TIMEOUT has found the same live rank,
+ *    or one has had no answer. Nothing is held, now or later: call again, or give up.
  *  - ferry_unlock gave that, or FERRY_ERR_TIMEOUT. The mutex may still be held, but must not be relied on: the same
  *    thread must call ferry_unlock until it gives another status. */
 ferry_status ferry_lock(ferry_address mutex);

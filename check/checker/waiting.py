@@ -22,7 +22,7 @@ def check_deadlines(history: History):
             yield from _check_repeats(history, call, end, limit)
             limit += GIVE_UP
         if limit < end - call.start and (call.op not in MAY_WAIT_FOR_RANKS or call.only_tries):
-            if _time_stuck(history, call.rank, call.start, end) - _time_in_repair(history, call) > limit:
+            if _time_stuck(history, call.rank, call.start, end) > limit:
                 rule = "task-deadline" if call.op in ("task_add", "task_get") else "deadline"
                 rule = "access-deadline" if call.under_access else rule
                 yield Violation(rule, f"it took much longer than the timeout of {timeout / SECOND} s", (call,))
@@ -47,7 +47,7 @@ def check_own_limits(history: History) -> Iterator[Violation]:
 def _check_repeats(history, call, end, limit):
     """A call that has repeated itself has hidden timeouts. The last of them needs a reason, like any other."""
     if limit < end - call.start and history.knows_faults:
-        if _time_stuck(history, call.rank, call.start, end) - _time_in_repair(history, call) > limit:
+        if _time_stuck(history, call.rank, call.start, end) > limit:
             last = Call(call.rank, vars(call) | {"t": end - limit, "end": end})
             if not _explains_timeout(history, last):
                 yield Violation("needless-timeout", "a task's call went on waiting without a fault", (call,))
@@ -59,29 +59,13 @@ def _last_seen_running(history) -> dict[int, float]:
 
 
 def _time_stuck(history, rank, start, end) -> float:
-    """A timeout counts from the last progress, which a full link may stretch for as long as it is full."""
+    """Each piece of a call extends its deadline, and a full link may spread those over as long as it is full."""
     slow = (fault.noticed_over for fault in history.faults if fault.effect == "slow" and fault.start < end)
     return history.time_awake(rank, min(end, max([start, *slow])), end)
 
 
-def _time_at_risk(history, call) -> float:
-    notes = (note for note in history.notes["at_risk"] if note["rank"] == call.rank)
-    at_risk = {note["from"]: note["t"] for note in notes}
-    return sum(max(0, min(call.end, until) - max(call.start, since)) for since, until in at_risk.items())
-
-
-def _time_in_repair(history, call) -> float:
-    """A repair that advances is progress. It must have ended in the call's success, and gets no more than its time."""
-    if call.status not in DONE or call.segment == "unmirrored":
-        return 0
-    room = has_room(history, maybe_gone(history, call)) and not any(
-        history.leaves_one_machine(f) for f in history.faults if f.start < call.end and call.start < f.healed
-    )
-    return min(_time_at_risk(history, call), history.settings.repair) if room else 0
-
-
 def check_locks(history: History):
-    """A lock gives up once one rank has kept the mutex for a timeout. In a fault its last attempt may take another."""
+    """A lock gives up once one rank has kept the mutex for a timeout."""
     timeout, skew = history.settings.timeout, history.settings.skew
     locks = group((lock for lock in history.of("lock") if lock.end < NEVER), lambda lock: lock.target)
     for section in history.of("section"):
@@ -90,8 +74,7 @@ def check_locks(history: History):
         for lock in locks[section.mutex]:
             start, end = max(lock.start, section.start + skew), min(lock.end, section.left - skew)
             if end - start > timeout + SLACK:
-                calm = history.knows_faults and not any(f.start < end and start < f.healed for f in history.faults)
-                if _time_stuck(history, lock.rank, start, end) > (1 if calm else 2) * timeout + SLACK:
+                if _time_stuck(history, lock.rank, start, end) > timeout + SLACK:
                     yield Violation("lock-timeout", "it went on waiting for a mutex that was kept", (section, lock))
 
 

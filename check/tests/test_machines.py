@@ -47,13 +47,11 @@ class Machines(Story):
         self.call(0, "read", 22, 41, "UNREACHABLE", segment="mirrored", target=3)
         self.breaks("deadline")
 
-    def test_but_may_succeed_after_a_repair(self):
+    def test_nor_does_a_repair_extend_the_deadline(self):
         self.crash(3, 1)
         self.call(0, "flush", 1, 16, target=3)
         self.breaks("deadline")
         self.rank_notes(0, "at_risk", 8, **{"from": 3e9})
-        self.breaks()
-        self.call(0, "flush", 1, 16, "TIMEOUT", target=3)
         self.breaks("deadline")
 
     def test_a_write_under_an_access_has_one_timeout_too(self):

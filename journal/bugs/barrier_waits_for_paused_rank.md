@@ -1,14 +1,14 @@
-# Open: barrier waits for paused rank
+# A barrier waited for a stopped rank for good
 
 **How it showed.** N19. A barrier waited for a stopped rank for as long as it was stopped, with no error and no message. So did the other
 collectives, saves, and `ferry_tasks_next`.
 
 **Cause.** A collective cannot be left once it is entered, and nobody looked at the ranks that had not come.
 
-**Fix.** In part. An agent now names a rank of its own that has been stopped for `FERRY_TIMEOUT`, and a neighbour that has been silent for
+**The first fix.** An agent now names a rank of its own that has been stopped for `FERRY_TIMEOUT`, and a neighbour that has been silent for
 as long (`agent/absences.h`). A rank that only computes, or whose control group is frozen, is not named; `ferry status` shows who awaits it.
 
-There is still no error, and each way to give one does more harm than the wait:
+There was still no error, since each way to give one seemed to do more harm than the wait:
 
 - A rank that withdraws must know that the round has not finished without it. The root may be the node that is paused, so that takes as
   long as the wait itself.
@@ -17,7 +17,8 @@ There is still no error, and each way to give one does more harm than the wait:
   barriers would go past one, and read what is not yet written. The pause would then cost a right answer.
 - Taking the rank for failed loses its work because of a pause.
 
-**Test.** `faults.StoppedRank.IsNamed` and `faults.StoppedNode.IsNamed`. For what is left,
-[`open.barrier_waits_for_paused_rank`](../../tests/open/barrier_waits_for_paused_rank.sh), which is expected to fail.
+**Fix.** The third, but only after `FERRY_GIVE_UP`. A paused node loses its ranks far sooner. [The design](../one-deadline.md) also covers nodes that are unreachable.
+
+**Test.** `faults.StoppedRank.IsNamed`, `faults.StoppedNode.IsNamed`, `stories.barrier_waits_for_paused_rank` and `stories.collective_waits_for_unreachable_node`.
 
 **Cost.** An agent reads each rank's state from `/proc` four times in every timeout. Speed was not measured.

@@ -1,4 +1,4 @@
-# Open: a repair that soon sticks gives a call another whole timeout
+# A repair that soon stuck gave a call another whole timeout
 
 **How it showed.** In the check, all links lost their large packets for 28 s. Memory moved meanwhile, and gets and a flush failed after 9.5 s,
 with a timeout of 6 s. In the script a get fails after 8.8 s, with one of 5 s. Their statuses were true.
@@ -17,4 +17,8 @@ lease of 3 s, and the repair's large packets had a link of 550 kbit/s. The get s
 `FERRY_ERR_UNREACHABLE` after 5.1 s, though the repair was sound. That breaks "a repair that advances is progress", so the change was undone.
 Up to that moment a rank sees the same in both runs: some quick steps, and then none.
 
-**Test.** `tests/open/stuck_repair_restarts_timeout.sh`.
+**Fix.** The model was what was wrong. A repair now extends [no deadline](../one-deadline.md), and the get fails after 5.0 s.
+
+**Test.** `faults.OneClock.RunsThroughARepairForAFenceButNotForABarrier`.
+
+**Cost.** A call can time out during a sound repair, and must then be resumed.

@@ -1,4 +1,4 @@
-// Says who has been stopped or silent for FERRY_TIMEOUT. Collectives wait for those without limit, and give no error.
+// Says who has been stopped or silent for FERRY_TIMEOUT.
 // Where nothing but a person can end the wait, it also says how.
 #pragma once
 

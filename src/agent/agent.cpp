@@ -96,6 +96,7 @@ int Agent::run() {
     dialler_.tidy(now);
     rank_listener_.tidy(now);
     absences_.poll(now);
+    stopped_ranks_.poll(now);
     if (const auto status = exit_status(now)) {
       end_lanes(*status);
       return *status;

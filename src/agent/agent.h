@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/absences.h"
+#include "agent/stopped_ranks.h"
 #include "agent/config.h"
 #include "agent/exit_watch.h"
 #include "agent/lane_shell.h"
@@ -64,6 +65,7 @@ class Agent final : public Worker {
   Datagrams datagrams_;
   RankListener rank_listener_;
   Absences absences_{conductor_, rank_listener_, file_.memory().header().agent, settings_.timeout};
+  StoppedRanks stopped_ranks_{conductor_, rank_listener_, file_.memory()};
   Tethers tethers_{name_.node, conductor_.view(), dialler_};
   ExitWatch exit_watch_{name_.node, conductor_.view(), dialler_};
   OrphanDetector orphan_detector_;

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/sys/futex.h"
+#include "lib/api/for_bindings.h"
 
 namespace ferry::armci {
 namespace {
@@ -31,7 +32,9 @@ void Patience::endure(ferry_status status) {
   waited_ += waited_ == Duration{} ? timeout : std::min(gap, 2 * timeout);
   char waited[32];
   std::snprintf(waited, sizeof waited, "%.1f s", std::chrono::duration<double>(waited_).count());
-  if (waited_ >= job.settings.give_up) fail("gave up after " + std::string(waited) + " (FERRY_GIVE_UP): " + what);
+  if (ferry_was_only_queued() != 0) excused_ = waited_;
+  if (waited_ - excused_ >= job.settings.give_up || ferry_has_given_up() != 0)
+    fail("gave up after " + std::string(waited) + " (FERRY_GIVE_UP): " + what);
   std::fprintf(stderr, "ferry: rank %d is still waiting after %s: %s\n", job.world.rank, waited, what.c_str());
 }
 

@@ -16,6 +16,7 @@ class Patience {
 
  private:
   Duration waited_{};
+  Duration excused_{};  // As much of that as had passed when a repair or a queue last advanced.
   Instant last_timeout_{};
 };
 

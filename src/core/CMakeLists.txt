@@ -1,5 +1,6 @@
 add_library(ferry_core STATIC
-  collectives/collectives.cpp collectives/collectives_door.cpp collectives/contribution.cpp
+  collectives/collectives.cpp collectives/collectives_awaited.cpp
+  collectives/collectives_door.cpp collectives/contribution.cpp
   conductor/seats.cpp view/ranks.cpp
   conductor/conductor.cpp conductor/failover.cpp conductor/gossip.cpp
   conductor/laggard.cpp conductor/moves.cpp conductor/room.cpp

@@ -1,7 +1,7 @@
 add_library(ferry SHARED
   patch.cpp status.cpp vector_survey.cpp rma/by_target.cpp api/scattered.cpp
   startup/bootstrap.cpp startup/new_agent.cpp startup/spawn.cpp
-  node/attachment.cpp node/buffers.cpp node/meters.cpp node/op_pool.cpp node/shared_buffers.cpp node/silence.cpp
+  node/attachment.cpp node/buffers.cpp node/meters.cpp node/op_pool.cpp node/shared_buffers.cpp node/deadline.cpp
   node/timeout.cpp node/failure_news.cpp
   completion/in_flight.cpp completion/request_lists.cpp completion/requests.cpp api/signals.cpp rma/signals.cpp
   routes/cache.cpp routes/lane_connection.cpp routes/own_socket.cpp routes/shared_memory.cpp routes/via_agent.cpp

@@ -29,7 +29,7 @@ struct Arrive {
 struct Query {
   Round round;
   Flag lacks_arrival;  // The sender is the receiver's parent, and has no Arrive from it.
-  std::uint32_t unused = 0;
+  Flag is_awaited;     // A rank that runs is waiting for the round, on the sender's side of the tree.
 
   Handling handling() const { return {}; }
   bool is_valid(Bytes payload) const { return is_list_of<std::uint64_t>(payload); }

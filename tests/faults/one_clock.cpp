@@ -120,21 +120,46 @@ void report_repair_step(pid_t agent, Rank owner) {
   change_entry(agent, owner, [](RankEntry& entry) { ++entry.repair_news; });
 }
 
-TEST(OneClock, LeavesOutTheTimeFromTheLastNewsOfARepairToItsEnd) {
-  Job job({3, 1, {"FERRY_TIMEOUT=8s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
+TEST(OneClock, RunsThroughARepairForAFenceButNotForABarrier) {
+  Job job({3, 1, {"FERRY_TIMEOUT=3s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
   const ferry_address word = {job.allocate(8), 1, 0};
   const pid_t agent = job.agent(0);
   job.pause_node(1);
   job.on(0, [=] { put(word, 1); });
   change_entry(agent, Rank{1}, [](RankEntry& entry) { entry.awaits_holder = true; });
-  job.start(0, [] { EXPECT_OK(ferry_fence()); });
-  std::this_thread::sleep_for(4s);
-  report_repair_step(agent, Rank{1});
-  std::this_thread::sleep_for(4s);
-  change_entry(agent, Rank{1}, [](RankEntry& entry) { entry.awaits_holder = false; });
-  std::this_thread::sleep_for(500ms);
-  job.resume(1);
+  job.start(0, [] { expect_end_within(30s, ferry_fence); });
+  for (int step = 0; step < 400 && !job.has_finished(0); ++step)
+    report_repair_step(agent, Rank{1}), std::this_thread::sleep_for(100ms);
   job.finish(0);
+  job.start(0, [] {
+    const auto start = std::chrono::steady_clock::now();
+    if (ferry_barrier() == FERRY_OK) return;
+    EXPECT_GT(std::chrono::steady_clock::now() - start, 3500ms);  // Only once the repair is over.
+    EXPECT_OK(patiently(ferry_barrier));
+  });
+  for (int step = 0; step < 40; ++step) report_repair_step(agent, Rank{1}), std::this_thread::sleep_for(100ms);
+  EXPECT_FALSE(job.has_finished(0));
+  change_entry(agent, Rank{1}, [](RankEntry& entry) { entry.awaits_holder = false; });
+  job.resume(1);
+  for (const int rank : {1, 2}) job.start(rank, [] { EXPECT_OK(ferry_barrier()); });
+  for (const int rank : {0, 1, 2}) job.finish(rank);
+}
+
+TEST(OneClock, ForAGetBehindAnswersWhileAHolderIsAwaited) {
+  Job job({3, 1, {"FERRY_TIMEOUT=3s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
+  const ferry_address word = {job.allocate(8), 1, 0};
+  const pid_t agent = job.agent(0);
+  job.pause_node(1);
+  change_entry(agent, Rank{1}, [](RankEntry& entry) { entry.awaits_holder = true; });
+  job.start(0, [=] {
+    uint64_t value = 0;
+    expect_end_within(30s, [&] { return ferry_get(&value, word, sizeof value, nullptr); });
+  });
+  for (int step = 0; step < 400 && !job.has_finished(0); ++step, std::this_thread::sleep_for(100ms))
+    change_entry(agent, Rank{1}, [](RankEntry& entry) { ++entry.queue_news[0]; });
+  job.finish(0);
+  change_entry(agent, Rank{1}, [](RankEntry& entry) { entry.awaits_holder = false; });
+  job.resume(1);
 }
 
 TEST(OneClock, ForTheSilenceBeforeARepairAndAfterIt) {

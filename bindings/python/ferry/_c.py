@@ -114,6 +114,8 @@ _PARAMETERS = {
     "alloc_typed": [POINTER(c_int), c_int, c_uint64, c_size_t, POINTER(AllocOptions), _handle],
     "restore_typed": [c_uint64, c_char_p, _handle],
     "settle": [],
+    "was_only_queued": [],
+    "has_given_up": [],
     "lacks_part": [Handle, c_int],
     "free": [Handle],
     "save": [Handle, c_char_p],

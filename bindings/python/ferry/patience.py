@@ -1,7 +1,7 @@
 """How long a call that waits out a silent node goes on, and what it says meanwhile.
 
 A silent node is back or expelled after FERRY_EXPEL. But nothing ends the wait for a rank that is stopped in a write, or
-for a job that cannot expel anybody. So FERRY_GIVE_UP does.
+for a job that cannot expel anybody. So FERRY_GIVE_UP does. It does not run while a repair advances.
 """
 
 import logging
@@ -27,6 +27,10 @@ class Patience:
         timeout, now = _seconds("FERRY_TIMEOUT", 10), time.monotonic()
         self._waited += min(now - self._since, timeout)
         self._since = now
+        if lib.ferry_has_given_up():
+            raise GaveUp(f"gave up after FERRY_GIVE_UP: {reason}") from None
+        if lib.ferry_was_only_queued():
+            self._waited, self._said = 0.0, -timeout
         expel = _seconds("FERRY_EXPEL", 4 * _seconds("FERRY_LEASE", 0))
         if self._waited >= _seconds("FERRY_GIVE_UP", max(300, 4 * expel)):
             raise GaveUp(f"gave up after {self._waited:.3g} s (FERRY_GIVE_UP): {reason}") from None

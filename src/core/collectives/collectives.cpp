@@ -129,6 +129,7 @@ void Collectives::on_query(NodeId from, const wire::Query& query, Bytes payload)
   if (team == nullptr || repeat_outcome(from, *team, round) || round.number != team->finished + 1) return;
   const bool is_lost = query.lacks_arrival && round.roster == team->tree.roster && round.heard >= team->arrive_serial;
   if (is_lost && !jammed_.contains(from)) team->arrived = false;
+  if (query.is_awaited) hear_of_waiter(id, *team, from, payload);
   open_for_query(id, *team, round.roster, payload);
 }
 
@@ -273,9 +274,13 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
   }
   if (!overdue) return;
   const std::vector<std::byte> query = id.era == 0 ? std::vector<std::byte>() : query_of(team);
-  if (tree.parent != kNoNode) send<wire::Query>(tree.parent, id, round, query);
+  const bool is_awaited_here = has_running_waiter(team, now);
+  if (is_awaited_here) note_awaited(team, team.members);
+  const bool from_below = is_awaited_here || now < team.awaited_below;
+  const bool from_anywhere = from_below || now < team.awaited_above;
+  if (tree.parent != kNoNode) send(tree.parent, id, round, query, wire::Query{.is_awaited = from_below});
   for (NodeId child : tree.children)
-    send(child, id, round, query, wire::Query{.lacks_arrival = !has_arrived(team, child)});
+    send(child, id, round, query, wire::Query{.lacks_arrival = !has_arrived(team, child), .is_awaited = from_anywhere});
 }
 
 bool Collectives::has_arrived(const Team& team, NodeId child) const {

@@ -65,6 +65,8 @@ class Collectives : ConductorPart {
   void show_failures(std::uint32_t failures);
   bool has_finished(std::uint64_t rounds) const;  // Of the whole job, and has released their ranks.
   void forget(std::uint32_t local_rank);          // Its process has failed, and another is to use its ops.
+  // Whether a rank that runs, on any node, is waiting in a round that this one has not entered.
+  bool is_awaited(std::uint32_t local_rank, Instant now) const;
   void add_partners(std::set<NodeId>& partners) const;
   // Those that have been sent much more than a ping, since the last call, and the most that each was sent.
   std::map<NodeId, std::size_t> take_large_receivers() { return std::exchange(large_receivers_, {}); }
@@ -126,6 +128,7 @@ class Collectives : ConductorPart {
     bool withheld = false;                  // Those who have entered are of the finished round.
     bool closing = false;  // Its one round has finished. Unless withheld, entries are of the next series.
     Instant ask_at = kNever;
+    Instant awaited_above{}, awaited_below{};         // Until then, as wire::Query::is_awaited has said.
     std::uint64_t arrive_serial = 0;                  // Of the last Arrive that was sent.
     std::map<NodeId, std::uint64_t> outcome_serials;  // Likewise, of `outcome`. The highest, for the node that sent it.
   };
@@ -135,6 +138,9 @@ class Collectives : ConductorPart {
   bool repeat_outcome(NodeId to, Team& team, const wire::Round& round);
   bool has_arrived(const Team& team, NodeId child) const;
   void open_for_query(Series id, Team& team, std::uint32_t roster, Bytes payload);
+  void hear_of_waiter(Series id, Team& team, NodeId from, Bytes payload);
+  void note_awaited(const Team& team, const std::vector<RankRun>& members);
+  bool has_running_waiter(const Team& team, Instant now) const;
   void follow_waits(Series id, Team& team);
   void count_strays(Series id, Team& team, Instant now) const;
   static std::vector<std::byte> query_of(const Team& team);
@@ -174,6 +180,7 @@ class Collectives : ConductorPart {
   std::vector<Place> rooms_;  // For the longest table each: one for every open round that may need it.
   std::map<NodeId, std::size_t> large_receivers_;
   std::set<NodeId> jammed_;
+  std::map<std::uint32_t, Instant> awaited_until_;  // By local rank.
   std::uint64_t last_serial_ = 0;
   std::map<NodeId, std::uint64_t> heard_;  // As wire::Round::heard.
 };

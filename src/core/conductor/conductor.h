@@ -49,6 +49,7 @@ class Conductor {
     std::erase_if(nodes, [&](NodeId node) { return !liveness_.is_silent(node, now); });
     return nodes;
   }
+  bool is_awaited(std::uint32_t local_rank, Instant now) const { return collectives_.is_awaited(local_rank, now); }
   std::vector<NodeId> awaited_holders(Instant now) const { return expulsions_.awaited_holders(now); }
 
  private:

@@ -97,7 +97,7 @@ template <class Body>
 Status guarded(const char* call, Body body) noexcept {
   Status status;
   Meters::enter(call);
-  Silence::begin_call();
+  Deadline::begin_call();
   try {
     status = body();
   } catch (const std::bad_alloc&) {

@@ -77,7 +77,7 @@ Status admit(Client& client, Rounds& rounds, const EntryCall& call) {
 
 Status enter(Client& client, const EntryCall& call) {
   if (call.refusal != FERRY_OK) return client.entrance.turn_away(call.refusal);
-  const Patience patience;
+  const AmongRanks among_ranks;
   return client.entrance.enter(call.pack(), client.world);
 }
 

@@ -11,8 +11,14 @@ extern "C" {
 void* ferry_unwatched(const char* name);
 
 // While this is on, the thread is a caller that stops at any error. So its calls repeat themselves as in a task
-// whenever a pool is open, even after ferry_tasks_unwatch, and its locks do at any time.
+// whenever a pool is open, even after ferry_tasks_unwatch, and its locks do at any time. So does a call that was only
+// queued.
 void ferry_insist(int on);
+
+// Why the thread's last call timed out: it was behind a repair that advances, or requests that are being answered; or
+// it has already waited for FERRY_GIVE_UP.
+int ferry_was_only_queued();
+int ferry_has_given_up();
 
 // Waits until the rank's writes that have timed out are as far as FERRY_OK would have said. Unlike a flush, this takes
 // no warning from the next fence.

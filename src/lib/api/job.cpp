@@ -96,7 +96,7 @@ Status join(const ferry_bootstrap* bootstrap) {
 }
 
 Status finish_gets(Client& client) {
-  const Patience patience;
+  const AmongRanks among_ranks;
   return client.rma.requests.wait_for_gets(std::nullopt, Timeout::usual(client.attachment));
 }
 

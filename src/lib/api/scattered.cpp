@@ -66,12 +66,14 @@ Status get_all(Client& client, std::span<const Share> shares) {
   Status status = FERRY_OK;
   for (std::size_t i = 0; i < shares.size() && status == FERRY_OK; ++i)
     status = start_get(client, shares[i], requests[i]);
-  for (std::size_t i = 0; i < shares.size(); ++i) {
-    if (requests[i] == RequestId::none) continue;
-    if (status == FERRY_OK)
-      status = refuse_if_timed_out(client.rma.requests.wait(requests[i], Timeout::usual(client.attachment)),
-                                   client.attachment, shares[i].target.shard);
-    if (status != FERRY_OK) client.rma.requests.abandon(requests[i]);
+  std::ranges::sort(requests);
+  const Timeout timeout = Timeout::usual(client.attachment);
+  if (status == FERRY_OK) status = client.rma.requests.await_together(requests, timeout);
+  if (status == FERRY_ERR_TIMEOUT) status = refuse_if_timed_out(status, client.attachment, Deadline::last_awaited());
+  for (const RequestId request : requests) {
+    if (request == RequestId::none) continue;
+    if (status == FERRY_OK) status = client.rma.requests.wait(request, timeout);
+    if (status != FERRY_OK) client.rma.requests.abandon(request);
   }
   return status;
 }

@@ -209,7 +209,7 @@ ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int 
 ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task) {
   if (task != nullptr) *task = -1;
   return with_pool(__func__, pool, [&](Client&, Pool& open) {
-    const Patience patience;
+    const AmongRanks among_ranks;
     return task != nullptr ? open.next(*task) : require(false, "the pointer to the task is null");
   });
 }
@@ -250,7 +250,7 @@ ferry_status ferry_tasks_progress(ferry_tasks pool, ferry_tasks_report* report) 
 
 ferry_status ferry_tasks_end(ferry_tasks pool) {
   return with_pool(__func__, pool, [](Client& client, Pool& open) {
-    const Patience patience;
+    const AmongRanks among_ranks;
     if (const Status status = open.leave()) return status;
     return collective(client, client.world, signature_of("end of tasks"),
                       [&](Rounds& rounds) { return end_pool(client, rounds); });

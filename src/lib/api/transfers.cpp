@@ -450,7 +450,7 @@ ferry_status ferry_test(ferry_request* request, int* done) {
 ferry_status ferry_abandon(ferry_request* request) {
   return with_request(__func__, request, [](Client& client, RequestId id) {
     client.rma.requests.abandon(id);
-    return FERRY_OK;
+    return client.attachment.has_left() ? FERRY_ERR_EXPELLED : FERRY_OK;
   });
 }
 

@@ -32,8 +32,10 @@ struct Unwatched<call> {
 bool Repeats::is_wanted() const {
   if (caller == Caller::raises) return false;
   const Watch& watch = the_client->watch;
-  if (caller == Caller::insists) return scope_ != in_a_task || watch.is_pool_open();
+  const Delay delay = Deadline::last_delay();
+  if (caller == Caller::insists) return scope_ != in_a_task || watch.is_pool_open() || delay == Delay::queue;
   if (scope_ == always) return watch.is_on() || !watch.is_pool_open();
+  if (delay == Delay::silence && the_client->attachment.settings().timeout_binds_tasks) return false;
   return watch.is_on() && watch.failure() == FERRY_OK && Pool::thread_has_task();
 }
 
@@ -42,10 +44,12 @@ bool Repeats::go_on(Status status) {
   if (!is_wanted()) return false;
   const Settings& settings = the_client->attachment.settings();
   const Instant now = Clock::now();
-  if (!std::exchange(has_begun_, true)) last_ = now, waited_ = {}, said_ = -settings.timeout;
+  if (!std::exchange(has_begun_, true) || Deadline::last_delay() == Delay::queue)
+    last_ = now, waited_ = {}, said_ = -settings.timeout;
   waited_ += std::min(now - std::exchange(last_, now), 2 * settings.timeout + kNap);
   if (status == FERRY_ERR_NO_MEMORY && waited_ >= settings.timeout) return false;
-  if (waited_ >= settings.longest_wait) return add_to_report("ferry gave up after FERRY_GIVE_UP"), false;
+  if (waited_ >= settings.longest_wait || Deadline::last_delay() == Delay::given_up)
+    return add_to_report("ferry gave up after FERRY_GIVE_UP"), false;
   if (waited_ - said_ >= settings.timeout / 2 && settings.log != "error" && settings.log != "off") {
     said_ = waited_;
     std::fprintf(stderr, "ferry: rank %d still waits: %s\n", ferry_rank(), ferry_last_error());
@@ -64,6 +68,8 @@ Status mark_rank(const char* call, Status failure) {
   if (recorded == FERRY_ERR_EXPELLED) end_unheard();
   if (recorded != FERRY_OK) explain(FERRY_OK, "");  // That explains no later error.
   add_to_report("until its loop is over, that fails the open pool");
+  if (Deadline::last_delay() == Delay::silence && the_client->attachment.settings().timeout_binds_tasks)
+    add_to_report("set FERRY_GIVE_UP for tasks to wait longer than FERRY_TIMEOUT");
   add_to_report(kHowToUnwatch);
   return failure;
 }
@@ -73,6 +79,10 @@ Status mark_rank(const char* call, Status failure) {
 using namespace ferry;
 
 void ferry_insist(int on) { caller = on != 0 ? Caller::insists : Caller::may_not_look; }
+
+int ferry_was_only_queued() { return static_cast<int>(Deadline::last_delay() == Delay::queue); }
+
+int ferry_has_given_up() { return static_cast<int>(Deadline::last_delay() == Delay::given_up); }
 
 ferry_status ferry_settle() {
   return in_job("a write", [](Client& client) { return client.rma.flusher.settle(); });

@@ -2,6 +2,7 @@
 
 #include "base/debug/check.h"
 #include "lib/collectives/late_writes.h"
+#include "lib/collectives/round_watch.h"
 #include "lib/collectives/untold_sums.h"
 
 namespace ferry {
@@ -74,9 +75,10 @@ Rank Rounds::first_survivor_of(const Team& team) const {
 }
 
 Status Rounds::fence(Status* found) {
+  const AmongRanks among_ranks(AmongRanks::Stage::midway);
   Status status;
   do status = rma_.flusher.flush(std::nullopt, false);
-  while (status == FERRY_ERR_TIMEOUT);
+  while (status == FERRY_ERR_TIMEOUT);  // A deferred write lacks heap.
   if (found) *found = status;
   if (status == FERRY_ERR_EXPELLED) return status;
   warn(status);
@@ -202,13 +204,15 @@ Status Rounds::run(CollectiveCall call, const Values& values) {
           rma_.routes.via_agent.send_collective({bytes_of(call), std::as_bytes(runs), values.head, values.given},
                                                 header_bytes() + values.room, outcome, request))
     return status;
-  if (const Status status = rma_.requests.wait(request, Timeout::never())) return status;
+  RoundWatch watch(attachment_, team_);
+  if (const Status status = rma_.requests.wait_for_ranks(request, [&] { return watch.check(); })) return status;
 
   last_ = call;
   flags = call.tally.flags % (1 << kFreeBits);
   inexact_ = (call.tally.flags & kSomeInexact) != 0;
   warning_ = std::max(warning_, Status(call.tally.warning));
   look_into_failures(history_.failures.exchange(failures()));
+  if (attachment_.has_left()) return FERRY_ERR_EXPELLED;
   if (is_world()) history_.world_round = call.round, history_.told_before = history_.entered;
   const auto refusal = Status(call.tally.refusal);
   if (call.tally.signature != signature)

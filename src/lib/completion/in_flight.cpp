@@ -38,9 +38,11 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
     // Any op may make room, and the oldest of this shard is the likeliest.
     const auto same = std::ranges::find(tracked_, shard, [](const PendingOp* other) { return other->slot.shard; });
     const std::uint64_t oldest = same != tracked_.end() ? (*same)->serial : 0;
-    if (const auto before = std::exchange(oldest_before, oldest); before != 0 && before != oldest)
-      Silence::note_answer(shard), has_answered = true;
+    if (const auto before = std::exchange(oldest_before, oldest); before != 0 && before != oldest) has_answered = true;
     slot = take_slot(shard, bytes, use, has_answered);
+    // Room for a call's later pieces comes from its earlier ones. If the shard has none, they were for other shards.
+    if (slot && Deadline::has_issued() && (has_answered || oldest == 0))
+      Deadline::note_piece(has_answered ? std::optional(shard) : std::nullopt);
     if (slot) break;
     const bool may_ask = oldest == 0 && !has_answered && needs_sign_of_life(use) && sleeps >= kSleepsBeforeAsking;
     if (may_ask && ask_for_sign_of_life(shard)) {
@@ -51,7 +53,7 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
     // Ops that other threads issue meanwhile give back only what they have taken. So their answers are no progress.
     const bool is_passer_by = has_answered && awaited.serial > last_before_call;
     const PendingOp& timed = is_passer_by ? *tracked_.front() : awaited;
-    const Status status = timeout.check(attachment_, timed.slot.shard, awaiting(timed));
+    const Status status = timeout.check(attachment_, timed.slot.shard);
     if (status == FERRY_ERR_TIMEOUT)
       return explain_if_possible(FERRY_ERR_UNREACHABLE, [&] {
         return "earlier operations on " + attachment_.describe(shard) +
@@ -66,6 +68,7 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
   }
 
   pending = &prepare(*slot);
+  Deadline::note_issue();
   return FERRY_OK;
 }
 
@@ -212,7 +215,10 @@ void InFlight::sleep_on(Lock& lock, const PendingOp& pending, Duration limit) {
 // A dead agent makes every shard silent, and must not be blamed on one of them.
 Status InFlight::report_silence(ShardId shard) const {
   if (attachment_.has_lost_agent()) return FERRY_ERR_EXPELLED;
-  return explain_if_possible(FERRY_ERR_TIMEOUT, [&] { return "no answer from " + attachment_.describe(shard); });
+  return explain_if_possible(FERRY_ERR_TIMEOUT, [&] {
+    const bool has_given_up = Deadline::last_delay() == Delay::given_up;
+    return "no answer from " + attachment_.describe(shard) + (has_given_up ? " for FERRY_GIVE_UP" : "");
+  });
 }
 
 // ---- What is in flight ----
@@ -230,16 +236,6 @@ bool InFlight::has_get_in_place(Bytes pages) const {
     return row.local < pages.data() + pages.size() && pages.data() < row.local + row.remote.bytes &&
            !pending->op->is_done();
   });
-}
-
-// A get follows the earlier writes of its rank.
-Awaiting InFlight::awaiting(const PendingOp& pending) const {
-  if (writes_.of(raw(pending.slot.shard)) == 0) return Awaiting::gets_only;
-  for (const PendingOp* other : tracked_) {
-    if (other->is_write() && other->slot.shard == pending.slot.shard) return Awaiting::write;
-    if (other == &pending) break;
-  }
-  return Awaiting::gets_only;
 }
 
 bool InFlight::last_write_is(ShardId shard, const Action& action) const {

@@ -33,6 +33,7 @@ class InFlight {
   void add_transport(Transport& transport) { transports_.push_back(&transport); }
   // Finishes what can be finished without waiting.
   void poll();
+  void reap();  // The same, but it drives no transport.
   // Waits until no op is left for which is_awaited(const PendingOp&) holds. The timeout counts for each shard apart.
   // Ops that other threads issue meanwhile are not awaited, or it might never end.
   // It does not fail for lack of memory, since the ops go on whatever it says.
@@ -41,7 +42,6 @@ class InFlight {
   Status wait(Lock& lock, Timeout timeout, IsAwaited is_awaited, IsEnough is_enough = nullptr);
   // Waits once, until that op is done or the limit has passed.
   void sleep_on(Lock& lock, const PendingOp& pending, Duration limit);
-  Awaiting awaiting(const PendingOp& pending) const;
   Status report_silence(ShardId shard) const;
 
   // ---- What is in flight ----
@@ -71,7 +71,6 @@ class InFlight {
   PendingOp& prepare(const OpSlot& slot);
   bool ask_for_sign_of_life(ShardId shard);
   bool has_any(const Counts& counts, ShardId shard);
-  void reap();
   void finish(PendingOp& pending);
   void deliver_data(const PendingOp& pending) const;
 
@@ -109,14 +108,16 @@ Status InFlight::wait(Lock& lock, Timeout timeout, IsAwaited is_awaited, IsEnoug
     }
     const auto newest = std::find_if(tracked_.rbegin(), tracked_.rend(), awaits);
     if (newest == tracked_.rend()) {
-      if (slept_on) Silence::note_answer(*slept_on);
+      if (slept_on) Deadline::note_piece(*slept_on);
       return FERRY_OK;
     }
     if (const Status status = elapsed.check(attachment_)) return status;
     if (clocks.are_due(elapsed.waited())) {
       for (const PendingOp* pending : tracked_)
-        if (awaits(pending)) clocks.count(pending->slot.shard, awaiting(*pending));
-      if (const auto silent = clocks.silent_shard(attachment_, elapsed.waited())) return report_silence(*silent);
+        if (awaits(pending)) clocks.count(pending->slot.shard);
+      ShardId late{};
+      if (const Status status = clocks.read(attachment_, elapsed.waited(), late))
+        return status == FERRY_ERR_TIMEOUT ? report_silence(late) : status;
     }
     const PendingOp& chosen = kWantsAll ? **newest : **std::ranges::find_if(tracked_, awaits);
     slept_on = chosen.slot.shard;

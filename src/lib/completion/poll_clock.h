@@ -11,11 +11,11 @@ class PollClock {
  public:
   // For a test that finds so many ops unfinished, the oldest on that shard. Gives FERRY_OK, FERRY_ERR_EXPELLED or
   // FERRY_ERR_TIMEOUT. It repeats that until there is progress, so a pool, which passes over timeouts, can give up.
-  Status check(const Attachment& attachment, ShardId shard, Awaiting awaiting, std::uint32_t ops) {
+  Status check(const Attachment& attachment, ShardId shard, std::uint32_t ops) {
     const Instant now = Clock::now();
     const Duration limit = attachment.settings().timeout;
     if (std::exchange(ops_, ops) != ops) {
-      silence_ = {};
+      deadline_ = {};
       last_test_ = agent_seen_ = now;
     }
     if (now - agent_seen_ >= Timeout::kSlice) {  // Looking costs a system call.
@@ -24,13 +24,13 @@ class PollClock {
     }
     // The whole job may have been stopped between two tests, so one gap is never enough.
     const Duration step = std::min(now - std::exchange(last_test_, now), limit / 2);
-    return silence_.extend(attachment, shard, awaiting, step, limit) < limit ? FERRY_OK : FERRY_ERR_TIMEOUT;
+    return deadline_.advance(attachment, shard, step, limit);
   }
 
  private:
   std::uint32_t ops_ = 0;
   Instant last_test_, agent_seen_;
-  Silence silence_;
+  Deadline deadline_;
 };
 
 }  // namespace ferry

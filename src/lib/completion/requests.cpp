@@ -29,6 +29,13 @@ Status Requests::wait(RequestId id, Timeout timeout) {
   return conclude(id);
 }
 
+Status Requests::await_together(std::span<const RequestId> sorted, Timeout timeout) {
+  Lock lock = in_flight_.lock();
+  return in_flight_.wait(lock, timeout, [sorted](const PendingOp& pending) {
+    return pending.request != RequestId::none && std::ranges::binary_search(sorted, pending.request);
+  });
+}
+
 Status Requests::conclude(RequestId id) {
   const Request finished = in_flight_.requests()[id];
   in_flight_.requests().close(id);
@@ -51,8 +58,7 @@ Status Requests::test(RequestId id, const Attachment& attachment) {
   const PendingOp& oldest = **std::ranges::find(in_flight_.ops(), id, &PendingOp::request);
   // Until the agent has it, the time between two tests is the caller's own.
   if (oldest.transport != nullptr && oldest.transport->has(*oldest.op)) return FERRY_OK;
-  const Status status =
-      request.polls.check(attachment, oldest.slot.shard, in_flight_.awaiting(oldest), request.unfinished_ops);
+  const Status status = request.polls.check(attachment, oldest.slot.shard, request.unfinished_ops);
   return status == FERRY_ERR_TIMEOUT ? in_flight_.report_silence(oldest.slot.shard) : status;
 }
 

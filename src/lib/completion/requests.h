@@ -19,6 +19,17 @@ class Requests {
   // These need an open request.
   // Unless it times out, this closes the request and gives the worst status of its ops.
   Status wait(RequestId id, Timeout timeout);
+  // The same with no deadline, for a request that waits for ranks. Before each sleep, check() may end it for good.
+  Status wait_for_ranks(RequestId id, auto check) {
+    Lock lock = in_flight_.lock();
+    for (in_flight_.reap(); in_flight_.requests()[id].unfinished_ops > 0; in_flight_.reap()) {
+      if (const Status status = check()) return abandon(lock, id), status;
+      in_flight_.sleep_on(lock, **std::ranges::find(in_flight_.ops(), id, &PendingOp::request), Timeout::kSlice);
+    }
+    return conclude(id);
+  }
+  // Waits until all are complete, and leaves them open. `sorted` may hold RequestId::none.
+  Status await_together(std::span<const RequestId> sorted, Timeout timeout);
   bool is_complete(RequestId id);
   // The same as a wait if it is complete. Otherwise its tests together count as one wait, and so may time out.
   Status test(RequestId id, const Attachment& attachment);

@@ -9,8 +9,7 @@
 namespace ferry {
 
 // Times are how long the wait has lasted. The ops are counted only now and then, and not at all in a short wait, so a
-// silence is noticed at most two intervals late, and never early. A wait gains no ops, so fewer means progress.
-// So does a repair that advances.
+// silence is noticed at most two intervals late, and never early. A wait gains no ops, so fewer means a piece.
 class ShardClocks {
  public:
   explicit ShardClocks(Duration limit) : limit_(limit) {}
@@ -18,42 +17,34 @@ class ShardClocks {
   Duration interval() const { return std::min(Timeout::kSlice, limit_ / 16); }
   bool are_due(Duration now) const { return now - read_at_ >= interval(); }
 
-  // To be called for each op that is still awaited, and then `silent_shard`.
-  void count(ShardId shard, Awaiting awaiting) noexcept {
+  // To be called for each op that is still awaited, and then `read`.
+  void count(ShardId shard) noexcept {
     try {
-      clocks_[shard].count(awaiting);
+      ++clocks_[shard].counted;
     } catch (const std::bad_alloc&) {
       last_without_clock_ = shard;
-      shared_clock_.count(awaiting);
+      ++shared_clock_.counted;
     }
   }
-  std::optional<ShardId> silent_shard(const Attachment& attachment, Duration now) {
+  // As Deadline::advance. Any status but FERRY_OK is about the shard `late`.
+  Status read(const Attachment& attachment, Duration now, ShardId& late) {
     const Duration step = now - std::exchange(read_at_, now);
-    std::optional<ShardId> silent;
-    const auto read = [&](ShardId shard, ShardClock& clock) {
+    const auto read_one = [&](ShardId shard, ShardClock& clock) {
       const std::uint32_t before = std::exchange(clock.ops, std::exchange(clock.counted, 0));
-      const Awaiting awaiting = std::exchange(clock.awaiting, Awaiting::gets_only);
-      if (clock.ops < before) clock.silence.end();
-      if (clock.ops == 0) return;
-      const Duration used =
-          clock.silence.extend(attachment, shard, awaiting, clock.ops == before ? step : Duration{}, limit_);
-      if (!silent && used >= limit_) silent = shard;
+      if (clock.ops == 0) return FERRY_OK;
+      if (clock.ops < before) clock.deadline.extend();
+      late = shard;
+      return clock.deadline.advance(attachment, shard, clock.ops < before ? Duration{} : step, limit_);
     };
-    for (auto& [shard, clock] : clocks_) read(shard, clock);
-    read(last_without_clock_, shared_clock_);
-    return silent;
+    for (auto& [shard, clock] : clocks_)
+      if (const Status status = read_one(shard, clock)) return status;
+    return read_one(last_without_clock_, shared_clock_);
   }
 
  private:
   struct ShardClock {
-    void count(Awaiting op) {
-      ++counted;
-      if (op == Awaiting::write) awaiting = op;
-    }
-
     std::uint32_t ops = 0, counted = 0;
-    Awaiting awaiting = Awaiting::gets_only;  // For those counted.
-    Silence silence;
+    Deadline deadline;
   };
 
   const Duration limit_;

@@ -32,6 +32,7 @@ Attachment::Attachment(std::shared_ptr<Ticket> ticket, const Settings& settings)
   memory_ = NodeMemory::open(window_.emplace(memory_file(), welcome.memory_bytes));
   if (!memory_->keep(memory_->staging(local_rank_), kHugePageBytes + memory_->shape().staging_bytes))
     throw std::runtime_error("cannot map this rank's bounce buffers: " + why_mapping_failed());
+  memory_->local_rank(local_rank_).longest_stop = settings.timeout + settings.longest_wait;
   std::atomic<Duration>& least = memory_->header().least_timeout;
   for (Duration known = least; known == Duration{} || settings.timeout < known;)
     if (least.compare_exchange_weak(known, settings.timeout)) break;

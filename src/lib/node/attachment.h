@@ -48,8 +48,9 @@ class Attachment {
   std::optional<DialRequest> take_dialled(DialledSocket& dialled) const;
 
   // From now on this rank alone counts as expelled. The agent hears of it when the attachment ends.
-  void fail() { gave_up_ = true; }
+  void fail() const { gave_up_ = true; }
   void hang_up();  // The same, but the agent hears at once. No thread may be writing.
+  bool has_left() const { return gave_up_; }
   bool is_expelled() const {
     return memory_->header().expelled.load(std::memory_order_relaxed) || gave_up_.load(std::memory_order_relaxed);
   }
@@ -94,7 +95,8 @@ class Attachment {
   Rank rank_;
   std::uint32_t local_rank_ = 0;
   int added_oom_score_ = 0;
-  std::atomic<bool> gave_up_ = false, expects_newcomers_ = false;
+  mutable std::atomic<bool> gave_up_ = false;
+  std::atomic<bool> expects_newcomers_ = false;
   std::shared_ptr<Ticket> ticket_;
   std::optional<Window> window_;
   std::optional<NodeMemory> memory_;

@@ -1,7 +1,7 @@
-// Counts how long a wait has gone without progress. Time for which this process was itself stopped does not count.
+// Measures one wait. Time for which this process was itself stopped does not count.
 #pragma once
 
-#include "lib/node/silence.h"
+#include "lib/node/deadline.h"
 
 namespace ferry {
 
@@ -13,19 +13,24 @@ class Timeout {
   static Timeout usual(const Attachment& attachment) { return Timeout(attachment.settings().timeout); }
   static Timeout never() { return Timeout(Duration::max()); }
 
-  void restart() { waited_ = {}, silence_.end(); }
+  void restart() { waited_ = {}, deadline_.extend(); }
   Duration limit() const { return limit_; }
   Duration waited() const { return waited_; }
-  Duration slice() const { return std::min(kSlice, limit_ - waited_); }
+  Duration slice() const { return std::min(kSlice, limit_ / 16); }
   // To be called before each sleep. Gives FERRY_OK, FERRY_ERR_TIMEOUT or FERRY_ERR_EXPELLED.
-  // A wait for one shard names it, and so goes by the clock of the whole call.
-  Status check(const Attachment& attachment, std::optional<ShardId> shard = {}, Awaiting awaiting = Awaiting::write);
+  // This one goes by the wait's own limit alone.
+  Status check(const Attachment& attachment);
+  // This one goes by the call's deadline too. Without a shard, the wait is for the event log.
+  Status check(const Attachment& attachment, std::optional<ShardId> shard);
 
  private:
+  Duration take_step();
+  Status unless_expelled(const Attachment& attachment, Status status);
+
   Duration limit_, waited_{};
   Duration since_agent_seen_{};
   Instant last_check_ = kNever;
-  Silence silence_;
+  Deadline deadline_;
 };
 
 // For a wait that nothing may wake. It then ends at most a quarter late, and looks seldom if it is long.

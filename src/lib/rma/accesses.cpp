@@ -29,12 +29,10 @@ Accesses::Turn::~Turn() {
 
 Status Accesses::Turn::await() {
   std::unique_lock lock(accesses_.mutex_);
-  std::optional<WaitForThread> wait;
   for (Timeout timeout = Timeout::usual(accesses_.attachment_);;) {
     const Turn* other = earlier_;
     while (other != nullptr && !other->range_.overlaps(range_)) other = other->earlier_;
     if (other == nullptr) return FERRY_OK;
-    if (!wait) wait.emplace();
     const Status status = timeout.check(accesses_.attachment_, range_.shard);
     if (status == FERRY_ERR_TIMEOUT)
       return explain_if_possible(FERRY_ERR_UNREACHABLE, [] { return "another thread's call on those bytes is stuck"; });

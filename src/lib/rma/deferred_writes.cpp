@@ -62,7 +62,7 @@ void DeferredWrites::Reservation::defer(const Write& write, const Piece& piece) 
     entry_.front().issued = last.end;
   }
   Entry& entry = entry_.front();
-  entry.awaited = entry.destination = write.destination;
+  entry.destination = write.destination;
   const Header header{write, std::uint32_t(piece.rows.size()), piece.bytes};
   entry.end = entry.copy->size() + sizeof header + header.body_bytes();
   entry.copy->append(bytes_of(header));
@@ -102,19 +102,16 @@ Status DeferredWrites::issue(std::optional<Rank> target) {
     const auto entry = std::ranges::find_if(entries_, is_covered);
     if (entry == entries_.end()) return FERRY_OK;
     const std::optional<std::uint64_t> before = std::exchange(awaited, entry->piece);
-    if (before && before != awaited) timeout.restart();
+    if (before && before != awaited) timeout.restart(), Deadline::note_piece(entry->destination);
     if (entry->taken) {
-      if (const Status status = timeout.check(attachment_, entry->awaited.load()))
+      if (const Status status = timeout.check(attachment_, entry->destination))
         return refuse_if_timed_out(status, attachment_, entry->destination);
       changed_.wait_for(lock, timeout.slice());
       continue;
     }
-    if (before == awaited) Silence::forget_answer();  // Another thread has given up on this piece.
     entry->taken = true;
     lock.unlock();
-    Silence::show_waits(&entry->awaited);
     const Status status = issue_next(*entry);
-    Silence::show_waits(nullptr);
     lock.lock();
     entry->taken = false;
     changed_.notify_all();

@@ -55,8 +55,6 @@ class DeferredWrites {
     std::uint64_t end = 0;     // And the one after its last.
     std::uint64_t piece = 0;   // A number that no other piece has had.
     bool taken = false;        // A thread is issuing that piece.
-    // The shard that it last had to wait for. An earlier write, or want of room, can make that another than its own.
-    std::atomic<ShardId> awaited{};
   };
   Status issue_next(Entry& entry);
 

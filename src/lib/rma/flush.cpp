@@ -59,7 +59,7 @@ Status Flusher::flush(std::optional<Rank> target, bool reports_old_loss, WriteEr
 Status Flusher::wait_for_right_to_confirm() const {
   Timeout timeout = Timeout::usual(attachment_);
   while (Clock::now() >= attachment_.memory().header().confirms_until.load()) {
-    const Status status = timeout.check(attachment_);
+    const Status status = timeout.check(attachment_, std::nullopt);
     if (status == FERRY_ERR_TIMEOUT) return explain(status, "this node has long missed the log and some other node");
     if (status != FERRY_OK) return status;
     std::this_thread::sleep_for(nap_after(timeout.waited()));

@@ -69,9 +69,8 @@ Status Reader::fetch_as(const Target& target, const Action& get, std::span<const
 
 Status Reader::get_between_rounds(const Target& target, std::uint64_t offset, MutableBytes into) {
   const Patch patch(into.data(), offset, into.size());
-  Status status;
-  do status = get(target, patch, nullptr);
-  while (status == FERRY_ERR_UNREACHABLE);
+  const AmongRanks among_ranks(AmongRanks::Stage::midway);
+  Status status = get(target, patch, nullptr);
   if (status != FERRY_ERR_NO_MEMORY) return status;
 
   struct Copier final : GetHandler {

@@ -31,8 +31,9 @@ Status Mutexes::lock(const Target& target, std::size_t offset, bool* is_busy) {
   if (const auto earlier = find_seat(target, offset, Seat::unlocking, true); earlier != seats_.end()) leave(earlier);
   const auto seat = take_seat(target, offset, Seat::locking);
   lock.unlock();
-  const Status status = acquire(target, offset, word_of(seat->first), is_busy);
+  const Status status = acquire(target, offset, seat, is_busy);
   lock.lock();
+  turn_ended_.notify_all();
   if (!is_done(status) || (is_busy != nullptr && *is_busy)) {
     leave(seat);
     return status;
@@ -40,18 +41,44 @@ Status Mutexes::lock(const Target& target, std::size_t offset, bool* is_busy) {
   // Another thread seems to hold it only if the program has cleared the word meanwhile.
   if (const auto former = find_seat(target, offset, Seat::held, false); former != seats_.end()) leave(former);
   seat->second.state = Seat::held;
+  note_new_holder(target, offset);
   return status;
 }
 
-Status Mutexes::acquire(const Target& target, std::size_t offset, MutexWord mine, bool* is_busy) try {
+// Strict turns would cost a sleep for each of them, so they begin only once a thread has been unlucky.
+// Hence only so many threads can go before this one, and each of them may extend its deadline.
+Status Mutexes::await_turn(const Target& target, std::size_t offset, Seat& seat, Instant& held_since) {
+  constexpr Duration kLongWait = 20ms;
+  const auto goes_first = [&](const Seats::value_type& other) {
+    const Instant since = other.second.since;
+    return other.second.state == Seat::locking && since < seat.since && Clock::now() - since >= kLongWait;
+  };
+  Timeout timeout = Timeout::usual(attachment_);
+  for (std::unique_lock lock(mutex_);; turn_ended_.wait_for(lock, Timeout::kSlice)) {
+    if (std::exchange(seat.has_moved_up, false)) held_since = Clock::now(), timeout.restart();
+    const auto seats = seats_at(target, offset);
+    if (std::none_of(seats[0], seats[1], goes_first)) return FERRY_OK;
+    const Status status = timeout.check(attachment_);
+    if (status == FERRY_ERR_TIMEOUT)
+      return explain(FERRY_ERR_UNREACHABLE, "a thread that came earlier still waits for the mutex");
+    if (status != FERRY_OK) return status;
+  }
+}
+
+Status Mutexes::acquire(const Target& target, std::size_t offset, Seats::iterator seat, bool* is_busy) try {
+  const MutexWord mine = word_of(seat->first);
   const SegmentId segment = target.segment->id;
   const Duration timeout = attachment_.settings().timeout;
   std::int64_t expected = 0, old;
   MutexWord hold(0);
-  Instant held_since{};
+  Instant held_since = seat->second.since;
   bool is_retaken = false;  // The holder's rank has let go and locked again, unseen.
   for (MutexNaps naps(attachment_.ranks(), timeout);;) {
+    if (const Status status = is_busy != nullptr ? FERRY_OK : await_turn(target, offset, seat->second, held_since))
+      return status;
     const Instant asked = Clock::now();
+    // An attempt that finds the mutex held completes nothing. The last one still needs time to be answered.
+    Deadline::begin_call(std::min(asked - held_since, timeout - timeout / 8));
     const Status status = accesses_.on_mutex(target, offset, [&] {
       return attempt(target, offset, {mine.value(), expected}, old);
     });
@@ -79,14 +106,16 @@ Status Mutexes::acquire(const Target& target, std::size_t offset, MutexWord mine
     }
 
     expected = 0;
-    // Only frequent attempts can get in between one rank's holds. So they begin now, and have a whole timeout.
+    // Only frequent attempts can get in between one rank's holds.
     const MutexWord former = std::exchange(hold, found);
-    if (!former.is_locked() || former.rank() != hold.rank()) {
-      if (former.is_locked()) naps.on_another_rank();
+    if (former.is_locked() && former.rank() != hold.rank()) {
+      naps.on_another_rank();
       held_since = Clock::now(), is_retaken = false;
-    } else if (former.value() != hold.value()) {
+      const std::lock_guard lock(mutex_);
+      note_new_holder(target, offset);
+    } else if (former.is_locked() && former.value() != hold.value()) {
       naps.on_same_rank_again();
-      if (!std::exchange(is_retaken, true)) held_since = Clock::now();
+      is_retaken = true;
     }
     naps.on_hold_of(asked - held_since);
     const Duration nap = naps.next(threads_at(target, offset), is_retaken);
@@ -219,10 +248,14 @@ Mutexes::Seats::iterator Mutexes::take_seat(const Target& target, std::size_t of
   for (std::uint32_t tries = 0; tries < MutexWord::kSeats; ++tries) {
     const std::uint32_t number = next_seat_++ % MutexWord::kSeats;
     const auto [at, is_new] =
-        seats_.try_emplace({target.segment->id, target.shard, offset, number}, Seat{state, this_thread()});
+        seats_.try_emplace({target.segment->id, target.shard, offset, number}, Seat{state, this_thread(), {}, Clock::now()});
     if (is_new) return at;
   }
   throw std::bad_alloc();
+}
+
+void Mutexes::note_new_holder(const Target& target, std::size_t offset) {
+  for (auto [at, end] = seats_at(target, offset); at != end; ++at) at->second.has_moved_up = true;
 }
 
 void Mutexes::leave(Seats::iterator seat) {

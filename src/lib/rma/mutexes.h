@@ -1,8 +1,11 @@
 // A mutex is a word that names its holder (mutex_word.h), changed only by compare-and-swap. Thread-safe.
 //
 // A lock that fails leaves nothing held: a swap that is not answered in time is followed by one that undoes it.
+//
+// Waiters poll, in no order. But a thread that has waited for long goes before those of its rank that came later.
 #pragma once
 
+#include <condition_variable>
 #include <map>
 
 #include "lib/rma/accesses.h"
@@ -26,18 +29,22 @@ class Mutexes {
     enum State { locking, held, unlocking } state;
     std::uint64_t thread;  // Whose call it is. While the mutex is held, the one that locked it.
     Resumable swap;        // Under way between calls only after an unlock has timed out.
+    Instant since;         // When it was taken.
+    bool has_moved_up;     // The mutex has changed hands since its thread last looked.
   };
   using Key = std::tuple<SegmentId, ShardId, std::size_t, std::uint32_t>;  // The last is the seat's number.
   using Seats = std::map<Key, Seat>;
 
-  // These four need `mutex_`.
+  // These five need `mutex_`.
   std::array<Seats::iterator, 2> seats_at(const Target& target, std::size_t offset);  // The first, and the end.
   Seats::iterator find_seat(const Target& target, std::size_t offset, Seat::State state, bool of_this_thread);
   Seats::iterator take_seat(const Target& target, std::size_t offset, Seat::State state);
   void leave(Seats::iterator seat);
+  void note_new_holder(const Target& target, std::size_t offset);
 
   std::int64_t threads_at(const Target& target, std::size_t offset);
-  Status acquire(const Target& target, std::size_t offset, MutexWord mine, bool* is_busy);
+  Status await_turn(const Target& target, std::size_t offset, Seat& seat, Instant& held_since);
+  Status acquire(const Target& target, std::size_t offset, Seats::iterator seat, bool* is_busy);
   Status attempt(const Target& target, std::size_t offset, AtomicOperands operands, std::int64_t& old);
   Status release(const Target& target, std::size_t offset, MutexWord mine, Resumable& swap);
   Status await_cut_off(Rank failed);
@@ -52,6 +59,7 @@ class Mutexes {
   Accesses& accesses_;
   std::atomic<std::uint32_t> cut_off_ = 0;  // Every shard knows of this many failures.
   std::mutex mutex_;
+  std::condition_variable turn_ended_;
   Seats seats_;
   std::uint32_t next_seat_ = 0;  // Numbers go round, so that a waiter can tell one hold from the next.
 };

@@ -15,7 +15,6 @@ PlainWrites::Call* PlainWrites::take_any() {
 // A range that is torn has been written by a later call, so the one that matters has left.
 Status PlainWrites::await(const Attachment& attachment, const PartRange& range) const {
   Timeout timeout = Timeout::usual(attachment);
-  std::optional<WaitForThread> wait;
   for (const Call& call : std::span(calls_).first(last_ever_used_ + 1)) {
     const std::uint64_t first = call.steps_;
     if (first % Call::kStages == Call::unused) continue;
@@ -27,7 +26,6 @@ Status PlainWrites::await(const Attachment& attachment, const PartRange& range) 
              (steps == described && range.overlaps({shard, call.segment_, call.begin_, call.end_}));
     };
     for (Duration nap = 5us; is_in_the_way(); nap = std::min<Duration>(2 * nap, 1ms)) {
-      if (!wait) wait.emplace();
       if (const Status status = timeout.check(attachment, range.shard))
         return refuse_if_timed_out(status, attachment, range.shard);
       std::this_thread::sleep_for(nap);

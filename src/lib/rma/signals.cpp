@@ -15,6 +15,15 @@ bool is_met(const AwaitedValue& awaited, std::int64_t seen) {
   return by_comparison.at(awaited.comparison);
 }
 
+// What a thread's wait has been through. If the caller's limit ends it, the next call for the same thing goes on from
+// there. Otherwise a loop of short waits would never hear that the word is out of reach, or the sender dead.
+struct WaitSoFar {
+  std::tuple<SegmentId, ShardId, std::uint64_t, std::int64_t, std::optional<Rank>, std::uint32_t> what;
+  Instant found_dead_at;  // Or 0.
+  Duration unanswered;
+};
+[[gnu::tls_model("initial-exec")]] constinit thread_local WaitSoFar interrupted_wait{};
+
 // Every look is a get. Polling and sleeping only decide when to look again, so no wake-up that is missed costs more
 // than one nap.
 class ValueWait {
@@ -23,15 +32,25 @@ class ValueWait {
       : attachment_(attachment), rma_(rma), awaited_(awaited), news_(news), ended_before_(senders_ended()) {}
 
   Status run(std::int64_t& seen) {
+    so_far_.what = {segment().id, shard(), awaited_.offset, awaited_.value, awaited_.sender, ended_before_};
+    if (interrupted_wait.what == so_far_.what) so_far_ = interrupted_wait;
+    const Status status = look_until_met(seen);
+    interrupted_wait = status == FERRY_ERR_TIMEOUT ? so_far_ : WaitSoFar{};
+    return status;
+  }
+
+ private:
+  Status look_until_met(std::int64_t& seen) {
     const Instant began = Clock::now();
     for (Timeout agent_watch = Timeout::never();;) {
       // In this order: a look that begins after the news of a death shows all that the dead rank will ever have
       // written.
-      const bool is_in_doubt = may_be_back_unheard(began);
+      const Instant asked = so_far_.found_dead_at != Instant{} ? so_far_.found_dead_at : began;
+      const bool is_in_doubt = may_be_back_unheard(asked);
       const std::optional<Rank> dead = dead_sender();
       LocalPath path = rma_.routes.shared_memory.path_to(shard(), segment().id, awaited_.offset + bytes());
       const std::uint64_t version = path ? stripe_of(path).version.load() : 0;
-      if (const Status status = look(seen)) return status;
+      if (const Status status = look(seen, awaited_.limit - (Clock::now() - began))) return status;
       if (is_met(awaited_, seen)) return FERRY_OK;
       if (dead && !is_in_doubt) {
         if (!awaited_.sender) news_.report_again(*dead);
@@ -40,17 +59,23 @@ class ValueWait {
         });
       }
       if (const Status status = agent_watch.check(attachment_)) return status;
+      const Duration waited = Clock::now() - began;
       if (dead) {
+        so_far_.found_dead_at = asked;
+        if (waited >= std::max(awaited_.limit, time_to_answer()))
+          return explain(FERRY_ERR_TIMEOUT, "the sender has died, and the event log has yet to say whether it is back");
         std::this_thread::sleep_for(2ms);
         continue;
       }
-      const Duration waited = Clock::now() - began;
       if (waited >= awaited_.limit) return explain_if_possible(FERRY_ERR_TIMEOUT, [&] { return describe(seen); });
       rest(path, version, waited);
     }
   }
 
- private:
+  // No limit cuts the wait for an answer shorter than this, or a healthy node could not give it.
+  [[nodiscard]] Duration time_to_answer() const {
+    return std::max<Duration>(attachment_.settings().timeout / 8, 1s);
+  }
   [[nodiscard]] const Segment& segment() const { return *awaited_.target.segment; }
   [[nodiscard]] ShardId shard() const { return awaited_.target.shard; }
   [[nodiscard]] std::uint32_t bytes() const { return size_of(awaited_.type); }
@@ -65,10 +90,21 @@ class ValueWait {
     return "the word on " + attachment_.describe(shard()) + " is still " + std::to_string(seen);
   }
 
-  Status look(std::int64_t& seen) {
-    Silence::begin_call();
+  Status look(std::int64_t& seen, Duration left) {
+    const Duration until_unreachable = attachment_.settings().timeout - so_far_.unanswered;
+    const bool looks_once = awaited_.limit == Duration{};
+    const Duration allowed =
+        looks_once ? until_unreachable : std::min(std::max(left, time_to_answer()), until_unreachable);
+    Deadline::begin_call();
+    Deadline::cut_short(allowed);
     const Patch patch(word_.data(), awaited_.offset, bytes());
-    if (const Status status = rma_.reader.get(awaited_.target, patch, nullptr)) return status;
+    const Status status = rma_.reader.get(awaited_.target, patch, nullptr);
+    if (status == FERRY_ERR_UNREACHABLE && allowed < until_unreachable) {
+      so_far_.unanswered += allowed;
+      return explain_if_possible(FERRY_ERR_TIMEOUT, [&] { return "no answer from " + attachment_.describe(shard()); });
+    }
+    if (status != FERRY_OK) return status;
+    so_far_.unanswered = {};
     seen = value();
     return FERRY_OK;
   }
@@ -118,6 +154,7 @@ class ValueWait {
   const AwaitedValue& awaited_;
   FailureNews& news_;
   const std::uint32_t ended_before_;
+  WaitSoFar so_far_{};
   alignas(std::int64_t) std::array<std::byte, sizeof(std::int64_t)> word_{};
 };
 

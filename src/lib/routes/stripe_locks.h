@@ -43,6 +43,7 @@ inline std::optional<Status> lock_or_wait(const Attachment& attachment, LocalPat
     std::this_thread::sleep_for(nap);
     nap = std::min<Duration>(nap + nap / 4, 2ms);
   }
+  Deadline::note_piece(shard);
   return FERRY_OK;
 }
 

@@ -57,6 +57,8 @@ struct alignas(64) LocalRank {
   std::atomic<std::uint32_t> reuses;         // Rises once `exited` and those two are cleared, for another process.
   RankAdmission admission;                   // Written before the Welcome.
   std::atomic<std::uint32_t> mark;           // The error that fails its open pool, if any (lib/tasks/watch.h).
+  std::atomic<Instant> waits_until;          // It has just been seen to wait in a round, and counts as running so long.
+  std::atomic<Duration> longest_stop;        // It may hold up a collective for so long while it is stopped.
   StrayCalls stray_calls;
   std::atomic<std::uint64_t> cache_hits, cache_misses;
   Exposure exposure[2];                      // Indexed by is_unmirrored. For observers.

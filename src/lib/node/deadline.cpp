@@ -1,0 +1,75 @@
+#include "lib/node/deadline.h"
+
+namespace ferry {
+namespace {
+
+// One number that changes with all news of a shard. That of its queue is in the lower half.
+constexpr std::uint32_t kHalf = 1U << 16U;
+std::uint32_t news_of(const RankEntry& entry, bool is_mirrored) {
+  return is_mirrored ? entry.repair_news * kHalf + entry.queue_news[0] % kHalf : entry.queue_news[1] % kHalf;
+}
+
+// A log that is silent cannot say what memory awaits a holder, so all is taken to, for as long as a pause may last.
+bool may_await_holder(const Attachment& attachment, ShardId shard) {
+  if (is_unmirrored(shard)) return false;
+  const Instant now = Clock::now(), until = attachment.memory().header().in_job_until;
+  return attachment.memory().entry(owner_of(shard)).awaits_holder ||
+         (now >= until && now - attachment.settings().expel < until);
+}
+
+}  // namespace
+
+Status Deadline::advance(const Attachment& attachment, std::optional<ShardId> shard, Duration step, Duration limit) {
+  if (!std::exchange(has_begun_, true)) {
+    spent_before_ = call_.spent;
+    if (!shard || call_.answered_last != shard) charged_ = call_.slowest_piece;
+  }
+  waited_ += step;
+  stuck_ += step;
+  const bool is_transfer = AmongRanks::stage() == AmongRanks::Stage::outside && limit != Duration::max();
+  const std::uint32_t earlier_news = news_;
+  if (shard && sees_life(attachment, *shard)) {
+    // A shard that answers the requests ahead of this one, and lacks no holder, is neither paused nor unreachable.
+    if (news_ % kHalf != earlier_news % kHalf && !awaited_holder_) extend(), note_piece(shard);
+    has_seen_life_ = true;
+    stuck_ = {};
+    if (!is_transfer) waited_ = {};
+  }
+  return is_transfer ? judge_transfer(attachment, limit) : judge_collective(attachment, shard, limit);
+}
+
+// News of a repair is rare, so its end counts as a step too.
+bool Deadline::sees_life(const Attachment& attachment, ShardId shard) {
+  call_.awaited = shard;
+  RankEntry& entry = attachment.memory().entry(owner_of(shard));
+  if (stuck_ >= attachment.settings().timeout / 4) entry.wants_repair_news = true;
+  const bool is_mirrored = !is_unmirrored(shard), awaits_holder = is_mirrored && entry.awaits_holder;
+  const std::uint32_t news = news_of(entry, is_mirrored);
+  const bool has_news = std::exchange(news_, news) != news;
+  const bool has_found_holder = std::exchange(awaited_holder_, awaits_holder) && !awaits_holder;
+  return std::exchange(watched_, shard) == shard && (has_news || has_found_holder);
+}
+
+Status Deadline::judge_transfer(const Attachment& attachment, Duration limit) const {
+  call_.spent = std::max(call_.spent, spent_before_ + waited_);
+  const Duration timeout = attachment.settings().timeout;
+  const Duration allowed = call_.limit != Duration{} ? std::min(call_.limit, timeout) : timeout;
+  if (waited_ < limit && charged_ + spent_before_ + waited_ < allowed) return FERRY_OK;
+  call_.delay = has_seen_life_ && stuck_ < timeout ? Delay::queue : Delay::silence;
+  return FERRY_ERR_TIMEOUT;
+}
+
+Status Deadline::judge_collective(const Attachment& attachment, std::optional<ShardId> shard, Duration limit) {
+  const Settings& settings = attachment.settings();
+  if (limit == Duration::max() || AmongRanks::stage() == AmongRanks::Stage::midway) {
+    if (stuck_ < time_to_leave(settings)) return FERRY_OK;
+    return leave_job(attachment, [&] { return shard ? attachment.describe(*shard) : "the event log"; });
+  }
+  if (shard && may_await_holder(attachment, *shard)) waited_ = {};
+  const bool gives_up = stuck_ >= settings.timeout + settings.longest_wait;
+  if (!gives_up && waited_ < limit) return FERRY_OK;
+  call_.delay = gives_up ? Delay::given_up : Delay::silence;
+  return FERRY_ERR_TIMEOUT;
+}
+
+}  // namespace ferry

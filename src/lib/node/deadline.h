@@ -1,0 +1,98 @@
+// A call has one deadline, FERRY_TIMEOUT after it begins, however many things it waits for in turn: another thread,
+// room, the answer. Only a completed piece of that call extends it, and in full only for the shard that completed it.
+// Any other shard may have been silent all along, so it is charged with the longest that a piece has taken.
+//
+// Time is added up in steps, so that a process which was itself stopped blames nobody.
+#pragma once
+
+#include <optional>
+#include <utility>
+
+#include "lib/node/attachment.h"
+
+namespace ferry {
+
+// What was behind a timeout. That extends no deadline, but tells whoever repeats calls whether to go on.
+enum class Delay : std::uint8_t {
+  other,     // Such as a mutex that is held.
+  silence,   // The target has shown no sign of life.
+  queue,     // The call is behind a repair that advances, or behind older requests that are being answered.
+  given_up,  // The call has itself waited for FERRY_GIVE_UP.
+};
+
+// One wait's view of the calling thread's deadline.
+class Deadline {
+ public:
+  static void begin_call(Duration spent = {}) { call_ = {.spent = spent}; }
+  static void note_issue() { call_.has_issued = true; }
+  static bool has_issued() { return call_.has_issued; }
+  static void note_piece(std::optional<ShardId> shard) {
+    call_.slowest_piece = std::max(call_.slowest_piece, std::exchange(call_.spent, {}));
+    call_.answered_last = shard;
+  }
+  // The call ends after so long, if that is sooner.
+  static void cut_short(Duration limit) { call_.limit = limit; }
+  static ShardId last_awaited() { return call_.awaited; }
+  static Delay last_delay() { return call_.delay; }
+
+  // Adds `step` to a wait that may also have a shorter `limit` of its own. If that is Duration::max(), the wait cannot
+  // be left, as in Stage::midway. Gives FERRY_OK, FERRY_ERR_TIMEOUT or FERRY_ERR_EXPELLED.
+  Status advance(const Attachment& attachment, std::optional<ShardId> shard, Duration step, Duration limit);
+  void extend() { waited_ = stuck_ = spent_before_ = charged_ = {}, has_seen_life_ = false; }
+
+ private:
+  struct Call {
+    Duration spent, slowest_piece;  // The first is since the last piece.
+    std::optional<ShardId> answered_last;
+    Duration limit;  // Or 0.
+    ShardId awaited;
+    bool has_issued;
+    Delay delay;
+  };
+  [[gnu::tls_model("initial-exec")]] static inline constinit thread_local Call call_{};
+
+  bool sees_life(const Attachment& attachment, ShardId shard);
+  Status judge_transfer(const Attachment& attachment, Duration limit) const;
+  Status judge_collective(const Attachment& attachment, std::optional<ShardId> shard, Duration limit);
+
+  Duration waited_{}, spent_before_{}, charged_{};
+  Duration stuck_{};  // Since the last sign of life.
+  std::uint32_t news_ = 0;
+  bool has_begun_ = false, has_seen_life_ = false, awaited_holder_ = false;
+  std::optional<ShardId> watched_;  // Whose news those are.
+};
+
+// Marks a call that waits for every rank in any case. Its waits outlast failovers, repairs and queues, and end once a
+// shard has shown no life for FERRY_GIVE_UP.
+class AmongRanks {
+ public:
+  enum class Stage : std::uint8_t {
+    outside,
+    resumable,  // It can be made again, so a silence that no failover will end is a timeout like any other.
+    midway,     // The rank can leave it only by leaving the job.
+  };
+  explicit AmongRanks(Stage stage = Stage::resumable) : outer_(std::exchange(stage_, std::max(stage_, stage))) {}
+  AmongRanks(const AmongRanks&) = delete;
+  AmongRanks& operator=(const AmongRanks&) = delete;
+  ~AmongRanks() { stage_ = outer_; }
+
+  static Stage stage() { return stage_; }
+
+ private:
+  [[gnu::tls_model("initial-exec")]] static inline constinit thread_local Stage stage_ = Stage::outside;
+  Stage outer_;
+};
+
+// For a wait that cannot be left. It always leaves time for a silent node to be expelled, which costs the job far less.
+inline Duration time_to_leave(const Settings& settings) {
+  return std::max({settings.longest_wait, settings.timeout, 4 * settings.expel});
+}
+// Ends such a wait. The rank has then failed, which the others can cope with at any point. Gives FERRY_ERR_EXPELLED.
+Status leave_job(const Attachment& attachment, auto name_awaited) {
+  attachment.fail();
+  return explain_if_possible(FERRY_ERR_EXPELLED, [&] {
+    return "this rank has left the job, after waiting for FERRY_GIVE_UP with no answer from " + name_awaited();
+  });
+}
+
+}  // namespace ferry
