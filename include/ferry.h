@@ -9,7 +9,7 @@
  *  - A get shows a write, even the rank's own, only once no single crash can take it back.
  *  - Atomicity is per element. A get may see part of a concurrent write, and a rank that dies may leave part of one.
  *  - A call ends once any one target that it waits for has completed no piece of it for FERRY_TIMEOUT, whatever the
- *    others do. That holds during a repair too. The status says how to go on.
+ *    others do. Only answers to the requests ahead of it in its node's queue count too. A repair does not.
  *
  * Some calls wait longer. Collectives and ferry_tasks_next wait without limit for ranks that compute, and for repairs
  * that advance. After FERRY_GIVE_UP, a rank that holds them up by being stopped is killed, and what is unreachable ends

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "agent/absences.h"
-#include "agent/stopped_ranks.h"
 #include "agent/config.h"
 #include "agent/exit_watch.h"
 #include "agent/lane_shell.h"
@@ -11,6 +10,7 @@
 #include "agent/rank_listener.h"
 #include "agent/round_polling.h"
 #include "agent/slack.h"
+#include "agent/stopped_ranks.h"
 #include "core/conductor/conductor.h"
 #include "memory/node/node_file.h"
 #include "net/acceptor.h"

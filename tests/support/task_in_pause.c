@@ -1,4 +1,5 @@
-/* task_in_pause SECONDS: a task gets unmirrored memory of a node that is paused until the get returns, or for so long. */
+/* task_in_pause SECONDS: a task gets unmirrored memory of a node that is paused until the get returns, or for so long.
+ */
 #include <ferry.h>
 #include <signal.h>
 #include <stdio.h>
@@ -15,7 +16,8 @@ int main(int argc, char** argv) {
   ferry_tasks pool;
   int64_t task, word;
   paused = getpgrp();
-  if (argc != 2 || ferry_init() || ferry_alloc(sizeof word, &once, &s) || ferry_broadcast(&paused, sizeof paused, 1)) return 2;
+  if (argc != 2 || ferry_init() || ferry_alloc(sizeof word, &once, &s) || ferry_broadcast(&paused, sizeof paused, 1))
+    return 2;
   if (ferry_tasks_begin(1, NULL, 0, &pool)) return 2;
   if (*getenv("CONTROL") == '1') ferry_tasks_unwatch(pool);
   while (ferry_rank() == 0 && ferry_tasks_next(pool, &task) == FERRY_OK && task >= 0) {

@@ -18,7 +18,7 @@ enum class Switch { off, on, automatic };
 struct Settings {
   Duration timeout, lease, expel, spin, give_up;
   bool timeout_binds_tasks;  // FERRY_TIMEOUT is set, and FERRY_GIVE_UP is not.
-  Duration longest_wait;  // give_up, whose default here leaves time for a silent node to be expelled.
+  Duration longest_wait;     // give_up, whose default here leaves time for a silent node to be expelled.
   Size staging, cache, memory;
   std::uint32_t lanes, direct_gets, mirror_width, ranks_per_node, port, phase_nodes, tallies;
   bool lease_was_given;

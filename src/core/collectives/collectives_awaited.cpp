@@ -10,9 +10,8 @@ bool Collectives::is_awaited(std::uint32_t local_rank, Instant now) const {
 }
 
 bool Collectives::has_running_waiter(const Team& team, Instant now) const {
-  return std::ranges::any_of(team.entered, [&](const auto& entry) {
-    return now < memory_.local_rank(entry.first).waits_until.load();
-  });
+  return std::ranges::any_of(
+      team.entered, [&](const auto& entry) { return now < memory_.local_rank(entry.first).waits_until.load(); });
 }
 
 // A parent's number is below its children's. No rank here need have entered, so a group is known only from the query.

@@ -17,9 +17,8 @@ class RoundWatch {
     looked_at_ = clock_.waited();
     const NodeMemory& memory = attachment_.memory();
     memory.local_rank(attachment_.local_rank()).waits_until = Clock::now() + 5 * kLookEvery;
-    const std::optional<Rank> unreachable = team_.find([&](Rank rank) {
-      return memory.entry(memory.entry(rank).home).silent && !attachment_.is_dead(rank);
-    });
+    const std::optional<Rank> unreachable = team_.find(
+        [&](Rank rank) { return memory.entry(memory.entry(rank).home).silent && !attachment_.is_dead(rank); });
     if (!unreachable && Clock::now() < memory.header().in_job_until.load()) all_answered_at_ = looked_at_;
     if (looked_at_ - all_answered_at_ < time_to_leave(attachment_.settings())) return FERRY_OK;
     return leave_job(attachment_, [&] {

@@ -1,6 +1,7 @@
 // A call has one deadline, FERRY_TIMEOUT after it begins, however many things it waits for in turn: another thread,
 // room, the answer. Only a completed piece of that call extends it, and in full only for the shard that completed it.
 // Any other shard may have been silent all along, so it is charged with the longest that a piece has taken.
+// The requests ahead of it in the node's queue count as pieces, unless the shard awaits a holder.
 //
 // Time is added up in steps, so that a process which was itself stopped blames nobody.
 #pragma once

@@ -247,8 +247,8 @@ Mutexes::Seats::iterator Mutexes::find_seat(const Target& target, std::size_t of
 Mutexes::Seats::iterator Mutexes::take_seat(const Target& target, std::size_t offset, Seat::State state) {
   for (std::uint32_t tries = 0; tries < MutexWord::kSeats; ++tries) {
     const std::uint32_t number = next_seat_++ % MutexWord::kSeats;
-    const auto [at, is_new] =
-        seats_.try_emplace({target.segment->id, target.shard, offset, number}, Seat{state, this_thread(), {}, Clock::now()});
+    const auto [at, is_new] = seats_.try_emplace({target.segment->id, target.shard, offset, number},
+                                                 Seat{state, this_thread(), {}, Clock::now()});
     if (is_new) return at;
   }
   throw std::bad_alloc();

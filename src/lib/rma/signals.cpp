@@ -73,9 +73,7 @@ class ValueWait {
   }
 
   // No limit cuts the wait for an answer shorter than this, or a healthy node could not give it.
-  [[nodiscard]] Duration time_to_answer() const {
-    return std::max<Duration>(attachment_.settings().timeout / 8, 1s);
-  }
+  [[nodiscard]] Duration time_to_answer() const { return std::max<Duration>(attachment_.settings().timeout / 8, 1s); }
   [[nodiscard]] const Segment& segment() const { return *awaited_.target.segment; }
   [[nodiscard]] ShardId shard() const { return awaited_.target.shard; }
   [[nodiscard]] std::uint32_t bytes() const { return size_of(awaited_.type); }
