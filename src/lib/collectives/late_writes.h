@@ -7,7 +7,7 @@
 namespace ferry {
 
 // Every shard can give a tally, whichever segments it has, unless it is lost. Neither of these needs the heap, and both
-// wait for as long as it takes.
+// wait until the rank leaves the job.
 inline std::optional<TaskTally> ask_for_tally(ShardId shard, const Receipt& question, Rma& rma) {
   struct Answer final : GetHandler {
     void on_data(const Op& /*op*/, Bytes data, const Piece& /*wanted*/) override {

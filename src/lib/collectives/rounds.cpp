@@ -186,6 +186,7 @@ void Rounds::look_into_failures(std::uint32_t at_last_round) {
 }
 
 Status Rounds::run(CollectiveCall call, const Values& values) {
+  if (attachment_.has_left()) return FERRY_ERR_EXPELLED;  // It must not vouch for a step that it has given up.
   const std::uint64_t signature = scramble(signature_ + scramble(++rounds_run_)) | 1;  // 0 says that some differed.
   const Status own_refusal = std::exchange(refusal_, FERRY_OK);
   call.tally.signature = signature;

@@ -35,7 +35,7 @@ class Rounds {
 
   // The fence that a collective begins with. Unless this gives FERRY_OK, the collective has not been entered.
   Status begin();
-  // A fence between rounds, which waits for as long as it takes. What it has `found` becomes a warning.
+  // A fence between rounds, which gives no timeout. What it has `found` becomes a warning.
   Status fence(Status* found = nullptr);
   void warn(Status status);  // Every rank hears of it in the next round.
   // Makes the next round fail on every rank.

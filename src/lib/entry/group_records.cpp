@@ -116,6 +116,7 @@ bool was_freed(Rma& rma, const SegmentRecord& record) {
       const Target part{&segment, shard_of(Rank{rank}, segment.unmirrored), segment.sizes.of(Rank{rank})};
       std::byte first{};
       Status status = part.size > 0 ? FERRY_ERR_UNREACHABLE : FERRY_OK;
+      const AmongRanks among_ranks(AmongRanks::Stage::midway);
       while (status == FERRY_ERR_UNREACHABLE) status = rma.reader.get(part, Patch(&first, 0, 1), nullptr);
       if (status == FERRY_ERR_BOUNDS) return true;
     }

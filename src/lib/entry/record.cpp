@@ -79,6 +79,7 @@ bool RecordMemory::write(Rounds& rounds, const Record& record) {
   if (bytes.size() > room_ && !make_room(rounds, bytes.size() + bytes.size() / 4) && !make_room(rounds, bytes.size()))
     return false;
   Status status = FERRY_ERR_UNREACHABLE;
+  const AmongRanks among_ranks(AmongRanks::Stage::midway);
   while (status == FERRY_ERR_UNREACHABLE) status = rma_.writer.put(to, Patch(bytes.data(), 0, bytes.size()));
   const bool is_accepted = is_done(status) || status == FERRY_ERR_TIMEOUT;
   return is_accepted && rounds.fence() == FERRY_OK && !attachment_.is_lost(to.shard);
@@ -105,6 +106,7 @@ Status RecordMemory::search(Record& record) {
 
 Status RecordMemory::get(std::uint64_t offset, MutableBytes into) {
   Status status = FERRY_ERR_UNREACHABLE;
+  const AmongRanks among_ranks(AmongRanks::Stage::midway);
   while (status == FERRY_ERR_UNREACHABLE)
     status = rma_.reader.get(part(offset + into.size()), Patch(into.data(), offset, into.size()), nullptr);
   return status;

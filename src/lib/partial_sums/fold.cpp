@@ -237,6 +237,7 @@ void Fold::read(std::size_t count, Source source, Take take) {
 
 // A put that is lost later leaves a shard that says so to whoever reads it.
 void Fold::put(const Target& to, std::uint64_t offset, Bytes bytes) {
+  const AmongRanks among_ranks(AmongRanks::Stage::midway);
   Status status;
   do {
     try {

@@ -70,7 +70,9 @@ Status Reader::fetch_as(const Target& target, const Action& get, std::span<const
 Status Reader::get_between_rounds(const Target& target, std::uint64_t offset, MutableBytes into) {
   const Patch patch(into.data(), offset, into.size());
   const AmongRanks among_ranks(AmongRanks::Stage::midway);
-  Status status = get(target, patch, nullptr);
+  Status status;
+  do status = get(target, patch, nullptr);
+  while (status == FERRY_ERR_UNREACHABLE);  // A deferred write lacks heap.
   if (status != FERRY_ERR_NO_MEMORY) return status;
 
   struct Copier final : GetHandler {

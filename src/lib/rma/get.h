@@ -32,7 +32,7 @@ class Reader {
 
   // If `request` is null, this waits. Otherwise it is set to what remains to be waited for, if anything.
   Status get(const Target& target, const Patch& patch, RequestId* request);
-  // For the thread that is in a collective, and has fenced. It waits for as long as it takes, and does without the heap
+  // For the thread that is in a collective, and has fenced. It waits as AmongRanks says, and does without the heap
   // if it must. So it fails only with FERRY_ERR_LOST or FERRY_ERR_EXPELLED. `into` is at most one piece.
   Status get_between_rounds(const Target& target, std::uint64_t offset, MutableBytes into);
 

@@ -6,7 +6,9 @@ namespace ferry {
 
 // ---- Writer ----
 
+// A rank that has left the job amid a collective may lack some of what it would write.
 Status Writer::admit(ShardId shard) {
+  if (attachment_.has_left()) return FERRY_ERR_EXPELLED;
   note_write_to(shard);
   return deferred_.admit(shard);
 }

@@ -23,6 +23,7 @@ void copy_part(Rma& rma, const SavedPart& from, const Target& to, const std::str
     const MutableBytes chunk = MutableBytes(buffer).first(std::min<std::uint64_t>(kChunkBytes, to.size - at));
     from.read(at, chunk);
     Status status = FERRY_ERR_UNREACHABLE;
+    const AmongRanks among_ranks(AmongRanks::Stage::midway);
     while (status == FERRY_ERR_UNREACHABLE) status = rma.writer.put(to, Patch(chunk.data(), at, chunk.size()));
     if (!is_done(status) && status != FERRY_ERR_TIMEOUT) throw StepFailure{status, whose + " cannot be written"};
   }
@@ -31,6 +32,7 @@ void copy_part(Rma& rma, const SavedPart& from, const Target& to, const std::str
 bool is_lost(Rma& rma, const Target& part) {
   std::byte first;
   Status status = FERRY_ERR_UNREACHABLE;
+  const AmongRanks among_ranks(AmongRanks::Stage::midway);
   while (part.size > 0 && status == FERRY_ERR_UNREACHABLE) status = rma.reader.get(part, Patch(&first, 0, 1), nullptr);
   return status == FERRY_ERR_LOST;
 }

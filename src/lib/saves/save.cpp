@@ -28,6 +28,7 @@ void append_part(Rma& rma, const Segment& segment, std::size_t index, Rank rank,
   for (std::uint64_t at = 0; at < part.size; at += kChunkBytes) {
     const MutableBytes chunk = MutableBytes(buffer).first(std::min<std::uint64_t>(kChunkBytes, part.size - at));
     Status status = FERRY_ERR_UNREACHABLE;
+    const AmongRanks among_ranks(AmongRanks::Stage::midway);
     while (status == FERRY_ERR_UNREACHABLE)
       status = rma.reader.get(part, Patch(chunk.data(), at, chunk.size()), nullptr);
     if (status != FERRY_OK)
