@@ -64,7 +64,7 @@ It found five things. Two are mended: [a group of newcomers saved half-done work
 | Script | What was weighed |
 |---|---|
 | `groups_report_waits_for_paused_outsider.sh` | A limit on the wait lets the late write appear. Asking only the shards that the dead rank could write to needs the segments of all its groups, which a member does not know. A node that stood still could distrust its sockets, but that changes the path of every write. |
-| `wait_for_dead_sender_outlasts_limit.sh` | `FERRY_ERR_DEAD_RANK` at the limit may be false. With `FERRY_ERR_TIMEOUT`, a program that polls, as Python does, might never hear of the death. A newcomer could wait a lease before it works, which slows every return and is no help while the log is down. |
 | `pools_entry_point_hides_death.sh` | The fourth of the options above, which [won after all](bugs/pools_entry_point_hides_death.md). The script is now a story. |
+| `wait_for_dead_sender_outlasts_limit.sh`, [since mended](bugs/wait_for_dead_sender_outlasts_limit.md) | `FERRY_ERR_DEAD_RANK` at the limit may be false. With `FERRY_ERR_TIMEOUT`, a program that polls, as Python does, might never hear of the death. A newcomer could wait a lease before it works, which slows every return and is no help while the log is down. |
 
 The generated programs' checker had stopped comparing what was told to ranks that die, and to their newcomers. It compares all ranks again.

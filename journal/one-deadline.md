@@ -24,6 +24,9 @@ A gather now waits for all its targets at once, since a slow one hid the silence
 share a slow, healthy link, and the last one's turn comes after two timeouts. That target is neither paused nor unreachable, so the promise does not ask for an
 error, and the release had promised none. An answer to an older request of the node therefore still counts, but never while the shard awaits a holder. There are only so many of those.
 
+Two mistakes of the new code were found by old tests. Each shard of a fence began with the time that the one before had just added, so the last timed out first.
+And a wait for another thread was extended by the queue, though that thread was stuck elsewhere. Now only a wait in the queue is.
+
 ## A watched task's calls
 
 The loop need not look at statuses, so a call that gives an error must fail the pool. Three ways to give the error in time were weighed.

@@ -9,7 +9,7 @@ one long hold, and napped through the gaps.
 **Fix.** Each hold takes the next seat, so its word differs from the last. A waiter that sees a new hold by the same rank goes back to naps of at most
 2 ms, and begins its timeout again, once. The same program then gave up in none of 53 calls. The check's rule, which had been loosened to excuse this, is as it was.
 
-**Test.** `faults.Mutexes.ARareAskerDoesNotTakeTwoHoldsForOne` shows that the waiter notices. How often it then asks depends on the machine's load, and has no test.
+**Test.** `faults.Mutexes.ASecondHoldGivesAWaiterNoSecondTimeout`: the second timeout has [since gone](../one-deadline.md). How often it then asks depends on the machine's load, and has no test.
 
 **Cost.** Behind a rank that relocks, waiters keep the agents busy as they used to, and a lock may take two timeouts to give up. The first gap can still be
 missed: the mean wait above was 0.33 s, where it had been 0.15 s.

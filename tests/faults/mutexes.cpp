@@ -193,28 +193,23 @@ TEST(Mutexes, AWaiterAsksRarelyForOneThatIsKept) {
   EXPECT_LT(job.counter(0, &ferry_counters::requests_served) - before, 200u);
 }
 
-// The waiter may get in between the two holds. On a slow machine it may also give up during the first.
-TEST(Mutexes, ARareAskerDoesNotTakeTwoHoldsForOne) {
-  Job job({.nodes = 2, .ranks_per_node = 1, .settings = {"FERRY_TIMEOUT=2s"}});
+// The waiter may get in between the two holds. A second timeout would end after 18 s.
+TEST(Mutexes, ASecondHoldGivesAWaiterNoSecondTimeout) {
+  Job job({.nodes = 2, .ranks_per_node = 1, .settings = {"FERRY_TIMEOUT=10s"}});
   const ferry_address mutex = {job.allocate(8), 0, 0};
   job.on(0, [=] { EXPECT_OK(lock_patiently(mutex)); });
-  const auto began = std::chrono::steady_clock::now();
   job.start(1, [=] {
-    if (ferry_lock(mutex) != FERRY_OK) return true;
-    unlock(mutex);
-    return false;
+    const auto began = std::chrono::steady_clock::now();
+    if (ferry_lock(mutex) == FERRY_OK) return unlock(mutex);
+    EXPECT_GE(std::chrono::steady_clock::now() - began, 10s);
+    EXPECT_LT(std::chrono::steady_clock::now() - began, 17s);
   });
-  std::this_thread::sleep_for(500ms);
-  const auto let_go = std::chrono::steady_clock::now();
+  std::this_thread::sleep_for(8s);
   job.on(0, [=] {
     unlock(mutex);
     EXPECT_OK(lock_patiently(mutex));
   });
-  const bool was_soon = std::chrono::steady_clock::now() - began < 1500ms;
-  const bool gave_up = job.finish(1);
-  if (gave_up && was_soon) {
-    EXPECT_GE(std::chrono::steady_clock::now() - let_go, 2s);
-  }
+  job.finish(1);
 }
 
 }  // namespace

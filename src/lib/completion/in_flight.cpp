@@ -53,7 +53,7 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
     // Ops that other threads issue meanwhile give back only what they have taken. So their answers are no progress.
     const bool is_passer_by = has_answered && awaited.serial > last_before_call;
     const PendingOp& timed = is_passer_by ? *tracked_.front() : awaited;
-    const Status status = timeout.check(attachment_, timed.slot.shard);
+    const Status status = timeout.check(attachment_, timed.slot.shard, Waiting::in_queue);
     if (status == FERRY_ERR_TIMEOUT)
       return explain_if_possible(FERRY_ERR_UNREACHABLE, [&] {
         return "earlier operations on " + attachment_.describe(shard) +

@@ -19,18 +19,17 @@ bool may_await_holder(const Attachment& attachment, ShardId shard) {
 
 }  // namespace
 
-Status Deadline::advance(const Attachment& attachment, std::optional<ShardId> shard, Duration step, Duration limit) {
-  if (!std::exchange(has_begun_, true)) {
-    spent_before_ = call_.spent;
-    if (!shard || call_.answered_last != shard) charged_ = call_.slowest_piece;
-  }
+Status Deadline::advance(const Attachment& attachment, std::optional<ShardId> shard, Duration step, Duration limit,
+                         Waiting waiting) {
+  if (!std::exchange(has_begun_, true) && (!shard || call_.answered_last != shard)) charged_ = call_.slowest_piece;
   waited_ += step;
   stuck_ += step;
   const bool is_transfer = AmongRanks::stage() == AmongRanks::Stage::outside && limit != Duration::max();
   const std::uint32_t earlier_news = news_;
   if (shard && sees_life(attachment, *shard)) {
     // A shard that answers the requests ahead of this one, and lacks no holder, is neither paused nor unreachable.
-    if (news_ % kHalf != earlier_news % kHalf && !awaited_holder_) extend(), note_piece(shard);
+    const bool has_moved_up = waiting == Waiting::in_queue && news_ % kHalf != earlier_news % kHalf;
+    if (has_moved_up && !awaited_holder_) extend(), note_piece(shard);
     has_seen_life_ = true;
     stuck_ = {};
     if (!is_transfer) waited_ = {};

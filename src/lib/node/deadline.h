@@ -21,6 +21,9 @@ enum class Delay : std::uint8_t {
   given_up,  // The call has itself waited for FERRY_GIVE_UP.
 };
 
+// A wait beside the node's queue, as for another thread or a lock, comes no nearer its end when that moves.
+enum class Waiting : bool { beside_queue, in_queue };
+
 // One wait's view of the calling thread's deadline.
 class Deadline {
  public:
@@ -38,7 +41,8 @@ class Deadline {
 
   // Adds `step` to a wait that may also have a shorter `limit` of its own. If that is Duration::max(), the wait cannot
   // be left, as in Stage::midway. Gives FERRY_OK, FERRY_ERR_TIMEOUT or FERRY_ERR_EXPELLED.
-  Status advance(const Attachment& attachment, std::optional<ShardId> shard, Duration step, Duration limit);
+  Status advance(const Attachment& attachment, std::optional<ShardId> shard, Duration step, Duration limit,
+                 Waiting waiting = Waiting::in_queue);
   void extend() { waited_ = stuck_ = spent_before_ = charged_ = {}, has_seen_life_ = false; }
 
  private:
@@ -56,7 +60,7 @@ class Deadline {
   Status judge_transfer(const Attachment& attachment, Duration limit) const;
   Status judge_collective(const Attachment& attachment, std::optional<ShardId> shard, Duration limit);
 
-  Duration waited_{}, spent_before_{}, charged_{};
+  Duration waited_{}, spent_before_ = call_.spent, charged_{};
   Duration stuck_{};  // Since the last sign of life.
   std::uint32_t news_ = 0;
   bool has_begun_ = false, has_seen_life_ = false, awaited_holder_ = false;

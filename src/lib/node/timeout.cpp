@@ -7,8 +7,8 @@ Status Timeout::check(const Attachment& attachment) {
   return unless_expelled(attachment, waited_ >= limit_ ? FERRY_ERR_TIMEOUT : FERRY_OK);
 }
 
-Status Timeout::check(const Attachment& attachment, std::optional<ShardId> shard) {
-  return unless_expelled(attachment, deadline_.advance(attachment, shard, take_step(), limit_));
+Status Timeout::check(const Attachment& attachment, std::optional<ShardId> shard, Waiting waiting) {
+  return unless_expelled(attachment, deadline_.advance(attachment, shard, take_step(), limit_, waiting));
 }
 
 Duration Timeout::take_step() {

@@ -21,7 +21,7 @@ class Timeout {
   // This one goes by the wait's own limit alone.
   Status check(const Attachment& attachment);
   // This one goes by the call's deadline too. Without a shard, the wait is for the event log.
-  Status check(const Attachment& attachment, std::optional<ShardId> shard);
+  Status check(const Attachment& attachment, std::optional<ShardId> shard, Waiting waiting = Waiting::beside_queue);
 
  private:
   Duration take_step();
