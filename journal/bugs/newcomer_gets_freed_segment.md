@@ -17,4 +17,4 @@ the same, since nothing of the dead can land any more.
 
 **Attack.** An independent test let the group make another segment before it died, and crashed a member's node. Both held for mirrored memory.
 But if every part that has bytes is unmirrored and lost, nothing tells that it was freed. The newcomer gets the segment, and `FERRY_ERR_LOST` from it,
-where `9c759a98` gave the id 0. That is open: `tests/open/newcomer_gets_freed_segment_of_crashed_node.sh`.
+where `9c759a98` gave the id 0. That was [mended later](newcomer_gets_freed_segment_of_crashed_node.md).

@@ -298,6 +298,7 @@ ferry_status ferry_free(ferry_segment handle) {
       if (segment->team.id != client.world.id) {
         std::shift_right(client.freed.begin(), client.freed.end(), 1);
         client.freed[0] = {SegmentId{handle.id}, segment->team.id};
+        client.entrance.note_freed(SegmentId{handle.id});
       }
       return FERRY_OK;
     });

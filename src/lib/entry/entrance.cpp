@@ -153,6 +153,11 @@ Status Entrance::record_partial_sums(Rounds& rounds, const Segment& segment) {
   return status;
 }
 
+void Entrance::note_freed(SegmentId id) {
+  for (std::size_t i = 0; i < groups_.size() && has_record_; ++i)
+    if (groups_[i].facts.id == id && groups_[i].facts.kind.unmirrored) memory_.note_freed(i, id);
+}
+
 Status Entrance::open_pool(Rounds& rounds, Bytes plan) {
   pool_has_door_ = false;
   if (history_.entered != entry_era_ + 1 || keeps_door_shut_) return FERRY_OK;
@@ -189,10 +194,11 @@ Status Entrance::publish(Rounds& rounds, Bytes pool, bool& is_published) {
     memory_.move_to(host);
   }
   is_published = rounds.flags == kWritten;
+  has_record_ = (rounds.flags & kWritten) != 0;
   return FERRY_OK;
 }
 
-Record Entrance::make_record(Bytes pool) const {
+Record Entrance::make_record(Bytes pool) {
   Record record{.entered = history_.entered,
                 .told_before = history_.told_before,
                 .named = luggage_.named.size(),
@@ -201,6 +207,11 @@ Record Entrance::make_record(Bytes pool) const {
                 .pool = {pool.begin(), pool.end()},
                 .sights = all_found(),
                 .segments = groups_};
+  const auto is_unmirrored = [](const SegmentRecord& group) { return group.facts.kind.unmirrored; };
+  std::vector<SegmentId> freed;
+  if (has_record_ && std::ranges::any_of(groups_, is_unmirrored)) freed = memory_.read_freed();
+  for (const SegmentRecord& group : groups_)
+    record.freed.push_back(std::ranges::count(freed, group.facts.id) > 0 ? group.facts.id : SegmentId{});
   segments_.for_each([&](const Segment& segment) {
     if (segment.team.is_all_of(attachment_.ranks())) record.segments.emplace_back(segment, luggage_.named);
   });
@@ -231,8 +242,10 @@ Status Entrance::take_over_record() try {
   for (const SegmentRecord& segment : record.segments)
     if (!Team(segment.members).is_all_of(attachment_.ranks())) groups_.push_back(segment);
   std::erase_if(record.segments, [&](const SegmentRecord& segment) {
-    return segment.is_for(attachment_.rank()) && was_freed(rma_, segment);
+    return segment.is_for(attachment_.rank()) &&
+           (std::ranges::count(record.freed, segment.facts.id) > 0 || was_freed(rma_, segment));
   });
+  has_record_ = true;
   adopt(record.segments, attachment_, rma_, segments_);
   luggage_ = {named_for(attachment_.rank(), record.segments, record.named), std::move(record.state)};
   note_found(std::move(record.sights));

@@ -60,6 +60,9 @@ class Entrance {
   // After a segment of the whole job has got or given up partial sums, without which an heir would misread it.
   Status record_partial_sums(Rounds& rounds, const Segment& segment);
 
+  // A group's unmirrored parts may be lost before a newcomer can ask them whether they were freed.
+  void note_freed(SegmentId id);
+
   // The last step of a pool's beginning. It has rounds only if the collective before was an entry point.
   // Neither of these throws or is refused. Where memory is short, the door stays shut.
   Status open_pool(Rounds& rounds, Bytes plan);
@@ -89,7 +92,7 @@ class Entrance {
   bool began_short() const { return attachment_.incarnation() == 0 && attachment_.admission().failures != 0; }
   Status take_over_record();
   Status publish(Rounds& rounds, Bytes pool, bool& is_published);
-  Record make_record(Bytes pool) const;
+  Record make_record(Bytes pool);
   Status open_door(Rounds& rounds, std::uint8_t stage);
 
   Attachment& attachment_;
@@ -109,7 +112,7 @@ class Entrance {
 
   std::uint64_t record_era_ = 0;  // Record::entered, of the last one.
   std::uint64_t door_round_ = 0;  // The last round that had a door.
-  bool pool_has_door_ = false;
+  bool pool_has_door_ = false, has_record_ = false;
   std::vector<std::byte> pool_to_join_;
 };
 

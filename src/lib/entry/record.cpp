@@ -6,14 +6,16 @@
 namespace ferry {
 namespace {
 
-// Of the bytes after it. The last rank may have died while it wrote them.
+// Record::freed follows it, and then the body. The last rank may have died while it wrote that.
 struct Head {
-  std::uint64_t length, checksum;
+  std::uint64_t freed, length, checksum;
 };
 
 std::vector<std::byte> encode(const Record& record) {
   FieldWriter out;
   out.add(Head{});
+  out.append(std::as_bytes(std::span(record.freed)));
+  const std::size_t body_at = out.bytes.size();
   out.add(record.entered);
   out.add(record.told_before);
   out.add(record.named);
@@ -23,8 +25,8 @@ std::vector<std::byte> encode(const Record& record) {
   out.add(std::uint64_t{record.sights.size()});
   for (const auto& [path, sight] : record.sights) out.add_list(path.native()), out.add(sight);
   for (const SegmentRecord& segment : record.segments) segment.write(out);
-  const Bytes body = Bytes(out.bytes).subspan(sizeof(Head));
-  std::ranges::copy(bytes_of(Head{body.size(), checksum_of(body)}), out.bytes.begin());
+  const Bytes body = Bytes(out.bytes).subspan(body_at);
+  std::ranges::copy(bytes_of(Head{record.freed.size(), body.size(), checksum_of(body)}), out.bytes.begin());
   return std::move(out.bytes);
 }
 
@@ -85,15 +87,36 @@ bool RecordMemory::write(Rounds& rounds, const Record& record) {
   return is_accepted && rounds.fence() == FERRY_OK && !attachment_.is_lost(to.shard);
 }
 
+void RecordMemory::note_freed(std::size_t index, SegmentId id) try {
+  const std::uint64_t offset = sizeof(Head) + index * sizeof id;
+  const Target to = part(offset + sizeof id);
+  if (attachment_.is_lost(to.shard) || !is_done(rma_.writer.put(to, Patch(&id, offset, sizeof id)))) return;
+  rma_.flusher.settle();
+  attachment_.memory().give_back(segment());
+} catch (const std::bad_alloc&) {
+  return;  // At worst a newcomer takes it for lost.
+}
+
+std::vector<SegmentId> RecordMemory::read_freed() {
+  Head head{};
+  if (get(0, std::as_writable_bytes(std::span(&head, 1))) != FERRY_OK) return {};
+  std::vector<SegmentId> freed(head.freed);
+  if (!freed.empty() && get(sizeof head, std::as_writable_bytes(std::span(freed))) != FERRY_OK) freed.clear();
+  attachment_.memory().give_back(segment());
+  return freed;
+}
+
 Status RecordMemory::read(Rank host, Record& record) {
   host_ = host;
   Head head{};
   if (const Status status = get(0, std::as_writable_bytes(std::span(&head, 1)))) return status;
   std::vector<std::byte> bytes(head.length);
-  if (const Status status = bytes.empty() ? FERRY_ERR_LOST : get(sizeof head, bytes)) return status;
+  if (const Status status = bytes.empty() ? FERRY_ERR_LOST : get(sizeof head + head.freed * sizeof(SegmentId), bytes))
+    return status;
   if (checksum_of(bytes) != head.checksum) return FERRY_ERR_LOST;
   attachment_.memory().give_back(segment());
   record = decode(bytes);
+  record.freed = read_freed();
   return FERRY_OK;
 }
 

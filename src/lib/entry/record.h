@@ -16,6 +16,8 @@ struct Record {
   std::vector<std::byte> pool;                 // The plan of the pool that is open, if there is one.
   Sights sights;
   std::vector<SegmentRecord> segments;
+  // A word for each of the first so many, which are groups'. Members that free one put its id there.
+  std::vector<SegmentId> freed;
 };
 
 // The segment is made without parts. Only one rank, its host, gets one, which stays in use if that rank fails.
@@ -34,6 +36,8 @@ class RecordMemory {
   // For the writer. Gives whether the record is durable. What its fence finds becomes a warning of the rounds.
   bool write(Rounds& rounds, const Record& record);
   void drop_part();  // For the writer, so that nobody takes an old record for the latest.
+  void note_freed(std::size_t index, SegmentId id);
+  std::vector<SegmentId> read_freed();  // Nothing if there is no record. Throws std::bad_alloc.
   // For a newcomer. It waits for as long as it takes. Both throw std::bad_alloc.
   Status read(Rank host, Record& record);
   Status search(Record& record);  // The same, for one that does not know the host.

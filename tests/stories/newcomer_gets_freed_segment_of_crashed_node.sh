@@ -1,8 +1,6 @@
 #!/bin/bash
 # Rank 1 is a group by itself. It names its unmirrored segment at an entry point, frees it, and its node crashes. Its
-# newcomer is given that segment, which gives FERRY_ERR_LOST, and not the id 0. With CONTROL=1 only the rank is killed.
-# Cause: was_freed asks the parts, and one that is lost cannot tell.
-# A fix: let a group's free be known to a node outside the group.
+# newcomer must get the id 0, and not that segment. With CONTROL=1 only the rank is killed.
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
 cat >test.c <<'END'
