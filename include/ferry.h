@@ -400,7 +400,8 @@ ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int 
  * accepted, unless it gives FERRY_ERR_UNREACHABLE. This is not collective, and must come before the rank's first
  * ferry_tasks_next. It is off by default because an error that is passed over then makes wrong sums. Call
  * it if tasks make up for lost input or a lack of memory, or if other threads go on after their errors. See
- * journal/errors-in-tasks.md. */
+ * journal/errors-in-tasks.md. Without it, a transfer, wait or fence in the pool does not give FERRY_ERR_EXPELLED, but
+ * ends the process with 1. */
 ferry_status ferry_tasks_unwatch(ferry_tasks pool);
 /* Lets each thread of this rank go on while the writes of up to `depth` of its earlier tasks are not yet durable, at
  * most 1024. ferry_tasks_next is then no fence, and no flush waits for accumulates into the outputs. Those for memory
@@ -520,7 +521,8 @@ void ferry_saved_close(const ferry_saved* saved); /* It may be NULL. */
  * Once a program has called ferry_admit, `ferry run` starts it again for a rank that has failed, or whose machine comes
  * late. Such a newcomer waits in ferry_init until there is a way in, or exits there with 0 if the job ends first. It
  * has the rank's number and its memory, but no mutex, access, request or buffer of the earlier process.
- * docs/coming-back.md has examples. */
+ * If all ranks have failed, it is an heir, of which ferry_rank_dead is true: it may read what they left, and exits at
+ * ferry_admit. docs/coming-back.md has examples. */
 
 /* Call it before any other collective. A newcomer gets the job's latest entry point in the form of a save:
  * ferry_saved_restore then gives it the very segments that the others use, sealed or in a phase as they are, and is not
