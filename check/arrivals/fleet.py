@@ -41,6 +41,7 @@ class Shape:
         choices = {"TIMEOUT": ["1500ms", "6s"], "TALLIES": ["2", "8", "1536"], "LANES": ["1", "2", "3"]}
         choices |= {"LEASE": [f"{LEASE}s"], "EXPEL": [f"{EXPEL}s"], "LOG": ["info"]}
         settings = {f"FERRY_{name}": dice.choice(values) for name, values in choices.items()}
+        settings["FERRY_GIVE_UP"] = "5min"
         etcd, new_addresses = dice.random() < 0.4, dice.random() < 0.5
         return Shape(machines, machines - seed % 2, nodes, ranks, zones, etcd, new_addresses, settings)
 

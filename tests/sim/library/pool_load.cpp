@@ -43,6 +43,7 @@ PoolLoad::PoolLoad(Cluster& cluster, std::uint64_t seed, Duration length) : clus
   }
   const std::vector<std::string> settings{
       random.one_of({"FERRY_TIMEOUT=10ms", "FERRY_TIMEOUT=100ms", "FERRY_TIMEOUT=10s"}),
+      "FERRY_GIVE_UP=5min",
       random.one_of({"FERRY_PHASE_NODES=2", "FERRY_PHASE_NODES=100"}),
       random.one_of({"FERRY_MERGE=on", "FERRY_MERGE=on", "FERRY_MERGE=off"}),
       random.one_of({"FERRY_PACK=auto", "FERRY_PACK=on"}),
