@@ -17,8 +17,9 @@ signal_machine KILL 1
 says 60 0 'node 1 has' || broken "node 1 was not expelled"
 eval "$batches" >backup
 rejoin 2
+told=$(grep -c 'node 1 has' log0)
 signal_machine KILL 1
-await 60 "((\$(grep -c 'node 1 has' log0) > 1))" || broken "node 1 was not expelled again"
+await 60 "((\$(grep -c 'node 1 has' log0) > $told))" || broken "node 1 was not expelled again"
 ip link set port0 nomaster && signal_machine STOP 0
 eval "$batches" | comm -13 backup - | xargs rm
 rejoin 3

@@ -12,5 +12,6 @@ on_machine 0 pkill -KILL -x word
 ! says 10 0 'has found no rank' || fail "a machine has given up memory that a rank may need"
 on_machine 1 pkill -KILL -x word
 for m in 0 1; do
-  says 60 $m 'FERRY_GIVE_UP.*waits for its log' && says 60 $m 'exits with 1$' || fail "machine $m waits for good"
+  says 60 $m 'FERRY_GIVE_UP.*still waits for' && says 60 $m 'exits with 1$' || fail "machine $m waits for good"
 done
+grep -q 'FERRY_GIVE_UP.*waits for its log' log0 log1 || fail "the first to leave has not named the log"
