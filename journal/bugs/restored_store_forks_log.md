@@ -24,7 +24,7 @@ In a folder, a batch is read and then unlinked, in two steps. A launcher that is
 `model/canvass.pml` and the simulator's store do not take batches out.
 
 **Tests.** `stories.backup_during_write_forks_log`, `stories.unknown_launcher_forks_restored_log` and `stories.unknown_launcher_forks_restored_folder`.
-The first failed once in three runs with four scenes on one core of a crowded machine: one launcher still found a fork, and left. The cause is not known.
-The lost events there include moves, and a store that has the late batch between two that were put back counts those against it.
+The first failed in 3 runs of 10 once agents had a new event, `expect`, which was missing from those that move nothing. That is the likely cause, and is not proven.
+A launcher also no longer counts its own batches, if they were put back behind an intruder, against taking that out.
 
 **Cost.** Each machine that has read the intruding batch is lost, though it was healthy.

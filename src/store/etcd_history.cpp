@@ -94,8 +94,10 @@ EtcdHistory::Finding EtcdHistory::compare(EtcdClient::Listing& news) {
   is_disordered_ = ours != batches_.end() && (theirs != news.entries.end() || is_spoilt_);
   const bool has_others = !std::all_of(theirs, news.entries.end(), [this](const Entry& one) { return has(one); });
   if (is_disordered_ && has_others && !is_spoilt_ && is_a_history(news.entries)) {
-    if (!std::all_of(theirs, news.entries.end(), may_be_taken_out)) return Finding::forked;
-    intruder_ = news.entries.back().key;
+    // Some of what was lost may have been put back behind them.
+    const auto end = std::find_if(theirs, news.entries.end(), [this](const Entry& one) { return has(one); });
+    if (end == theirs || !std::all_of(theirs, end, may_be_taken_out)) return Finding::forked;
+    intruder_ = std::prev(end)->key;
   }
   batches_left_ = ours - batches_.begin();
   if (ours != batches_.end()) return Finding::lacking;
