@@ -329,7 +329,7 @@ int ferry_rank_dead(int rank);
  * call waits for a repair of that memory, or for a silent node if no other has room. A warning, or
  * FERRY_ERR_LOST, about such a write is reported by the first flush, fence or collective that covers it. Flushes,
  * fences and collectives go on giving FERRY_ERR_UNPROTECTED until the memory has a mirror again, and while one more
- * crash could take the job's event log away. */
+ * crash could take the job's event log away, or both copies share a zone or a machine since the others lack room. */
 ferry_status ferry_flush(int rank);
 ferry_status ferry_fence(void); /* every target */
 
@@ -456,8 +456,8 @@ ferry_status ferry_tasks_progress(ferry_tasks pool, ferry_tasks_report* report);
  * Where a rank has found no save, has failed to get one, or has found another folder under that name, as when its disk
  * was not mounted, a save that the job has not made is replaced only once that rank has opened it. Until then every
  * rank gets FERRY_ERR_DISK. So does a group that would replace a save which other ranks of its job have made, unless
- * they have failed and it has opened that. A read or a restore that gives FERRY_ERR_DISK undoes the opening until the
- * same call succeeds.
+ * they have failed and it has opened that. A read that gives FERRY_ERR_DISK, or a restore that fails for any reason but
+ * its arguments, undoes the opening until the same call succeeds.
  * Like other collectives this waits for ranks that have not failed, and for their disks. It is refused during an
  * accumulate-only phase, and while a FERRY_WRITE access to the segment is open.
  * Work that may be half done never replaces a save. If ranks have failed since the previous collective, every rank gets

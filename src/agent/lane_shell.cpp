@@ -7,6 +7,7 @@ namespace ferry {
 LaneShell::LaneShell(NodeFile& file, const Secret& secret, AgentName name, EventLog& log,
                      std::shared_ptr<const View> view)
     : Worker(file, secret, name), file_(file), log_(log), lane_(file.memory(), file.heap(), *this, name.channel) {
+  file_.count_lane();
   fit_queues(Clock::now());
   transport_->on_view(*view);
   lane_.on_view(std::move(view));

@@ -38,6 +38,8 @@ std::string obstacle_to_draining(const Snapshot& job, std::uint32_t node) {
   const bool keeps_zones_apart = zones.size() > 1 && !is_leaving(node);
   if (keeps_zones_apart && staying_zones.size() < 2) return "both copies of each shard would be in one zone";
   const std::uint64_t lacking = bytes_without_room(job, staying, keeps_zones_apart);
+  if (lacking == 0 && !job.view.vacating.contains(node) && may_run_out_of_places(job, staying, keeps_zones_apart))
+    return "the other nodes have so little room that its last copies may find no place";
   if (lacking == 0) return "";
   return fmt::format("the other nodes have no room for {} of it{}", volume_of(lacking),
                      keeps_zones_apart ? ", with each shard in two zones" : "");

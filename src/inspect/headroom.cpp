@@ -65,6 +65,12 @@ class Holdings {
     return lacking;
   }
 
+  bool may_run_out_of_places() const {
+    return std::ranges::any_of(shards_, [this](const auto& entry) {
+      return entry.second.second == kNobody && entry.second.bytes > 0 && may_be_crowded_out(entry.second);
+    });
+  }
+
  private:
   struct Node {
     std::size_t host, zone;
@@ -76,6 +82,31 @@ class Holdings {
   };
 
   std::uint64_t room_of(const Node& node) const { return std::min(node.allowance, spare_[node.host]); }
+
+  bool may_take(std::uint32_t id, const Shard& shard) const {
+    const Node& node = nodes_.at(id);
+    if (room_of(node) < shard.bytes || id == shard.first) return false;
+    if (shard.first == kNobody) return true;
+    const Node& holder = nodes_.at(shard.first);
+    return keeps_zones_apart_ ? node.zone != holder.zone : hosts_.size() == 1 || node.host != holder.host;
+  }
+
+  // Whether the other copies that must move are many enough, and large enough, to fill all nodes that may take it.
+  bool may_be_crowded_out(const Shard& shard) const {
+    std::uint64_t rivals = 0, bytes = 0, largest = 1;
+    for (const auto& [rank, other] : shards_) {
+      const int copies = (other.first == kNobody) + (other.second == kNobody) - (&other == &shard);
+      if (copies > 0 && other.bytes > 0)
+        rivals += copies, bytes += copies * other.bytes, largest = std::max(largest, other.bytes);
+    }
+    std::uint64_t rivals_to_fill = 0, bytes_to_fill = 0;
+    for (const auto& [id, node] : nodes_) {
+      if (!may_take(id, shard)) continue;
+      rivals_to_fill += (room_of(node) - shard.bytes) / largest + 1;
+      bytes_to_fill += room_of(node) - shard.bytes + 1;
+    }
+    return rivals >= rivals_to_fill && bytes >= bytes_to_fill;
+  }
 
   // Fills one of the shard's two places. Returns the bytes that did not fit.
   std::uint64_t place(std::uint32_t& holder, const Shard& shard) {
@@ -121,6 +152,15 @@ std::uint64_t crash_worst(Holdings& holdings) {
   return most_lacking;
 }
 
+Holdings holdings_of(const Snapshot& job, const Ranks& staying, bool keeps_zones_apart) {
+  Holdings holdings(keeps_zones_apart);
+  for (const auto& [id, report] : job.nodes) {
+    if (staying.contains(id)) holdings.add(id, report);
+    for (const auto& [rank, bytes] : report.copies) holdings.add_elsewhere(rank, bytes);
+  }
+  return holdings;
+}
+
 std::string crashes(std::uint32_t count) { return count == 1 ? "1 crash" : fmt::format("{} crashes", count); }
 
 }  // namespace
@@ -146,15 +186,17 @@ std::optional<Headroom> headroom_of(const Snapshot& job) {
 }
 
 std::uint64_t bytes_without_room(const Snapshot& job, const Ranks& staying, bool keeps_zones_apart) {
-  Holdings holdings(keeps_zones_apart);
+  Holdings holdings = holdings_of(job, staying, keeps_zones_apart);
   std::uint64_t moving = 0;  // Third copies have taken their room already, though nobody reports them as held.
   for (const auto& [id, report] : job.nodes) {
-    if (staying.contains(id)) holdings.add(id, report);
-    for (const auto& [rank, bytes] : report.copies) holdings.add_elsewhere(rank, bytes);
     for (const auto& [rank, repair] : report.repairs)
       if (!job.view.shards.contains(rank) || !repair_of(job, rank)) moving += repair.total_bytes;
   }
   return std::max(holdings.find_mirrors(), moving) - moving;
+}
+
+bool may_run_out_of_places(const Snapshot& job, const Ranks& staying, bool keeps_zones_apart) {
+  return holdings_of(job, staying, keeps_zones_apart).may_run_out_of_places();
 }
 
 std::string describe(const Headroom& headroom) {

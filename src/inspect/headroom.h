@@ -25,5 +25,7 @@ std::string describe(const Headroom& headroom);
 // What would lack a mirror if only these nodes, two or more that have all reported, held the job's copies.
 // To keep the two copies of each shard in different zones, they must be in several.
 std::uint64_t bytes_without_room(const Snapshot& job, const Ranks& staying, bool keeps_zones_apart = false);
+// Each primary chooses by itself. So even if all would fit, the first copies may take the only places of the last.
+bool may_run_out_of_places(const Snapshot& job, const Ranks& staying, bool keeps_zones_apart);
 
 }  // namespace ferry::inspect

@@ -15,6 +15,7 @@
 #include "inspect/processes.h"
 #include "inspect/survey.h"
 #include "net/socket.h"
+#include "net/sources.h"
 #include "net/strangers.h"
 
 namespace ferry::inspect {
@@ -44,12 +45,13 @@ Secret secret_of(const Contact& contact, Kind kind) {
 
 // The launcher's side of one connection. Its socket is readable only once all of the question has come, or never will.
 struct Caller {
-  explicit Caller(Fd accepted) : socket(std::move(accepted)) {
+  Caller(Fd accepted, Sources& sources) : socket(std::move(accepted)), source(sources.of(socket)) {
     const int whole = kQuestionBytes;
     setsockopt(socket.get(), SOL_SOCKET, SO_RCVLOWAT, &whole, sizeof whole);
     send(socket.get(), &nonce, sizeof nonce, MSG_NOSIGNAL);
   }
   Fd socket;
+  Sources::Source source;  // Until it has asked.
   const Nonce nonce = random_nonce();
   const Instant overdue = Clock::now() + kAskWithin;
   std::uint32_t first_node = 0;  // If it stays.
@@ -173,6 +175,7 @@ void Respondent::pass_on_to(Listener listener) {
 
 void Respondent::run(std::stop_token stop) {
   const std::stop_callback wake(stop, [this] { shutdown(listener_.get(), SHUT_RDWR); });
+  Sources sources;
   std::list<Caller> callers;  // Who have yet to ask, oldest first.
   std::list<Caller> staying;
   while (!stop.stop_requested()) {
@@ -187,15 +190,16 @@ void Respondent::run(std::stop_token stop) {
       const auto caller = next++;
       if (ready->revents == 0) continue;
       if (const std::lock_guard lock(mutex_); answer(*caller, contact_, passes_on_to_)) {
+        caller->source.reset();
         staying.splice(staying.end(), callers, caller);
         drop_third_newest(staying, caller->first_node);
       } else {
         callers.erase(caller);
       }
     }
-    if (Fd accepted = accept_tcp(listener_.get())) callers.emplace_back(std::move(accepted));
-    while (!callers.empty() && (callers.size() > most_callers_ || Clock::now() > callers.front().overdue))
-      callers.pop_front();
+    if (Fd accepted = accept_tcp(listener_.get())) callers.emplace_back(std::move(accepted), sources);
+    if (callers.size() > most_callers_) callers.erase(Sources::first_to_go(callers, &Caller::source));
+    while (!callers.empty() && Clock::now() > callers.front().overdue) callers.pop_front();
   }
 }
 

@@ -33,13 +33,24 @@ void Acceptor::accept_some() {
     if (!socket) return;
     const Nonce challenge = random_nonce();
     if (send(socket.get(), &challenge, sizeof challenge, MSG_NOSIGNAL) != sizeof challenge) continue;
-    Caller& caller = callers_.emplace_back(Caller{std::move(socket), Clock::now(), challenge});
-    caller.handler = [this, &caller](std::uint32_t) { listen_to(caller); };
-    poller_.add(caller.socket.get(), caller.handler);
+    const auto caller = callers_.insert(callers_.end(), Caller{std::move(socket), Clock::now(), challenge});
+    caller->handler = [this, caller](std::uint32_t) { listen_to(caller); };
+    caller->source = sources_.of(caller->socket);
+    poller_.add(caller->socket.get(), caller->handler);
+    if (callers_.size() > most_strangers(kSharesOfAgentPort)) dismiss(Sources::first_to_go(callers_, &Caller::source));
   }
 }
 
-void Acceptor::listen_to(Caller& caller) {
+Fd Acceptor::dismiss(Callers::iterator caller) {
+  poller_.remove(caller->socket.get());
+  caller->source.reset();
+  dismissed_.splice(dismissed_.end(), callers_, caller);
+  return std::move(caller->socket);
+}
+
+void Acceptor::listen_to(Callers::iterator place) {
+  Caller& caller = *place;
+  if (!caller.socket) return;
   const Hello& hello = caller.hello;
   const ssize_t count = recv(caller.socket.get(), reinterpret_cast<char*>(&caller.hello) + caller.received,
                              sizeof hello - caller.received, 0);
@@ -49,8 +60,7 @@ void Acceptor::listen_to(Caller& caller) {
     if (caller.received < sizeof hello) return;
   }
 
-  Fd socket = std::move(caller.socket);
-  poller_.remove(socket.get());
+  Fd socket = dismiss(place);
   const bool proved = count > 0 && hello.version == kProtocolVersion && hello.challenge == caller.challenge &&
                       secret_.verify(hello.signed_part(), hello.signature) && is_agreed(hello.protection, secret_);
   if (!proved || hello.to != AgentName{self_, hello.from.channel, incarnation_}) return;
@@ -64,13 +74,8 @@ void Acceptor::tidy(Instant now) {
     resume_at_ = kNever;
     poller_.add(listener_.get(), on_listener_);
   }
-  if (callers_.empty()) return;
-  callers_.remove_if([](const Caller& caller) { return !caller.socket; });
-  const std::size_t most = most_strangers(kSharesOfAgentPort);
-  while (!callers_.empty() && (callers_.size() > most || now - callers_.front().since > kPatience)) {
-    poller_.close(callers_.front().socket);
-    callers_.pop_front();
-  }
+  while (!callers_.empty() && now - callers_.front().since > kPatience) dismiss(callers_.begin());
+  dismissed_.clear();
 }
 
 }  // namespace ferry

@@ -6,6 +6,7 @@
 #include "base/job/endpoint.h"
 #include "net/handshake.h"
 #include "net/poller.h"
+#include "net/sources.h"
 
 namespace ferry {
 
@@ -27,9 +28,12 @@ class Acceptor {
     Hello hello;
     std::size_t received = 0;
     Poller::Handler handler;
+    Sources::Source source;
   };
+  using Callers = std::list<Caller>;
   void accept_some();
-  void listen_to(Caller& caller);
+  void listen_to(Callers::iterator place);
+  Fd dismiss(Callers::iterator caller);
 
   Poller& poller_;
   const Secret& secret_;
@@ -38,7 +42,9 @@ class Acceptor {
   Poller::Handler on_listener_ = [this](std::uint32_t) { accept_some(); };
   NodeId self_{};
   Incarnation incarnation_{};
-  std::list<Caller> callers_;  // Oldest first.
+  Sources sources_;
+  Callers callers_;    // Oldest first.
+  Callers dismissed_;  // The poller may still call their handlers.
   Instant resume_at_ = kNever;
 };
 

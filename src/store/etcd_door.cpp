@@ -14,6 +14,7 @@
 #include "base/sys/wakeup.h"
 #include "net/poller.h"
 #include "net/socket.h"
+#include "net/sources.h"
 #include "net/strangers.h"
 
 namespace ferry {
@@ -61,6 +62,7 @@ struct Call {
   bool is_waiting = false;  // For the next step of its handshake.
   std::string inwards, outwards;
   Poller::Handler handler;
+  Sources::Source source;  // While it is a stranger.
 
   bool must_wait(int result) const {
     const int error = SSL_get_error(tls.get(), result);
@@ -117,8 +119,8 @@ class EtcdDoor::Loop {
       for (int steps = 0; steps < kStepsPerTurn && !waiting_.empty(); ++steps) shake_hands_with_next();
       if (Clock::now() >= accept_at_) accept_one();
       const std::size_t most = most_strangers(kSharesOfOtherPort);
-      while (!strangers_.empty() && (strangers_.size() > most || Clock::now() >= strangers_.front().overdue))
-        end(strangers_, strangers_.begin());
+      while (strangers_.size() > most) end(strangers_, Sources::first_to_go(strangers_, &Call::source));
+      while (!strangers_.empty() && Clock::now() >= strangers_.front().overdue) end(strangers_, strangers_.begin());
       ended_.clear();
     }
   }
@@ -135,6 +137,7 @@ class EtcdDoor::Loop {
     Session tls(SSL_new(context_.get()), SSL_free);
     if (!tls || SSL_set_fd(tls.get(), socket.get()) != 1) return;
     const auto call = strangers_.insert(strangers_.end(), Call{std::move(socket), {}, std::move(tls)});
+    call->source = sources_.of(call->outer);
     call->handler = [this, call](std::uint32_t) { serve(call); };
     poller_.add(call->outer.get(), call->handler, kAnyChange);
   }
@@ -156,6 +159,7 @@ class EtcdDoor::Loop {
     const int result = SSL_accept(call->tls.get());
     if (result != 1 && call->must_wait(result)) return;
     if (result != 1 || !(call->inner = call_member())) return end(strangers_, call);
+    call->source.reset();
     admitted_.splice(admitted_.end(), strangers_, call);
     poller_.add(call->inner.get(), call->handler, kAnyChange);
     serve(call);
@@ -182,6 +186,7 @@ class EtcdDoor::Loop {
   const Fd listener_;
   const Wakeup wakeup_;
   Poller poller_;
+  Sources sources_;
   Calls strangers_, admitted_;  // Oldest first.
   Calls ended_;                 // The poller may still call their handlers.
   // Handshakes take time, so they take turns. Those who have been admitted wait only for a few.

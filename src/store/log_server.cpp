@@ -11,6 +11,7 @@
 
 #include "base/sys/wakeup.h"
 #include "net/socket.h"
+#include "net/sources.h"
 #include "net/strangers.h"
 #include "store/embedded.h"
 #include "store/log_wire.h"
@@ -43,6 +44,11 @@ struct Client {
   std::deque<Question> questions;
   bool blocked = false;  // Its socket is full.
   bool has_signed = false;
+};
+
+struct Stranger {
+  Instant overdue;
+  Sources::Source source;
 };
 
 }  // namespace
@@ -96,7 +102,7 @@ class LogServer::Loop {
         }
       }
       if (has_callers_) accept_callers();
-      while (!strangers_.empty() && strangers_.begin()->second < Clock::now()) drop(strangers_.begin()->first);
+      while (!strangers_.empty() && strangers_.begin()->second.overdue < Clock::now()) drop(strangers_.begin()->first);
       if (std::exchange(has_questions_, false)) backing_->confirm(Instant{Duration{open_round_++}});
       if (has_news_ && Clock::now() >= gather_until_) spread_news();
     }
@@ -115,12 +121,13 @@ class LogServer::Loop {
         return;
       }
       const bool crowded = !fd || strangers_.size() >= most_strangers(kSharesOfLogPort);
-      if (crowded && !strangers_.empty()) drop(strangers_.begin()->first);
+      const auto source_of = [](const auto& entry) -> const Sources::Source& { return entry.second.source; };
+      if (crowded && !strangers_.empty()) drop(Sources::first_to_go(strangers_, source_of)->first);
       if (!fd) return;
       const Key key = next_key_++;
       watch(EPOLL_CTL_ADD, fd.get(), key, EPOLLIN);
+      strangers_[key] = {Clock::now() + kHandshakeLimit, sources_.of(fd)};
       Client& client = clients_.emplace(key, Client{Stream(std::move(fd))}).first->second;
-      strangers_[key] = Clock::now() + kHandshakeLimit;
       client.stream.put(client.challenge);
       client.stream.send();
     }
@@ -232,7 +239,8 @@ class LogServer::Loop {
 
   std::vector<Event> events_;
   std::map<Key, Client> clients_;
-  std::map<Key, Instant> strangers_;  // Clients that still shake hands, oldest first, with their deadlines.
+  Sources sources_;
+  std::map<Key, Stranger> strangers_;  // Clients that still shake hands, oldest first.
   Key next_key_ = kListenerKey + 1;
   Round open_round_ = 1, confirmed_round_ = 0;
   bool has_callers_ = false, has_questions_ = false, has_news_ = false;

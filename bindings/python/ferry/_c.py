@@ -133,6 +133,7 @@ _PARAMETERS = {
     "saved_size": [POINTER(Saved), c_int, c_int, POINTER(c_size_t)],
     "saved_options": [POINTER(Saved), c_int, POINTER(AllocOptions)],
     "saved_read": [POINTER(Saved), c_int, c_int, c_size_t, c_void_p, c_size_t],
+    "saved_missed": [POINTER(Saved)],
     "saved_close": [POINTER(Saved)],
     "tasks_begin": [c_int64, _handle, c_int, _handle],
     "tasks_next": [Handle, POINTER(c_int64)],

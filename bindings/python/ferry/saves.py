@@ -67,6 +67,7 @@ def load(path: str | os.PathLike, *, missing_ok: bool = False) -> Any:
     try:
         return contents_of(path, saved, bring_back)
     except (ArgumentError, DiskError, NoMemory):  # Every rank gets these.
+        lib.ferry_saved_missed(saved.pointer)
         for item in made:
             survival.collective(item.free)
         raise

@@ -253,7 +253,8 @@ void Conductor::publish_view() {
     entry.admitted.store(view_.rank(Rank{rank}).admission.incarnation, std::memory_order_relaxed);
     entry.node_failed_at.store(view_.node(entry.home).failed_at, std::memory_order_relaxed);
     entry.lost[true].store(!view_.node(entry.home).has_ranks, std::memory_order_release);
-    const bool unprotected = (shard.is_unprotected() || view_.is_log_exposed()) && view_.layout().nodes() > 1;
+    const bool unprotected =
+        (shard.is_unprotected() || is_huddled(view_, shard) || view_.is_log_exposed()) && view_.layout().nodes() > 1;
     entry.unprotected.store(unprotected, std::memory_order_relaxed);
     entry.awaits_second_copy.store(shard.awaits_second_copy(), std::memory_order_relaxed);
     entry.awaits_holder.store(shard.holds_writes || (!shard.serves() && shard.state != PlacementState::lost),

@@ -160,7 +160,7 @@ void Primary::propose(EventKind kind, std::uint32_t epoch, std::int32_t status) 
 // it that only that copy has. So if there may be one, nobody is shown its absence while that copy counts.
 bool Primary::must_withhold_all() const {
   const bool may_reappear = replica_.cut_off() < context_.view->failures() && !planted(Bug::serve_past_a_failure);
-  return replica_.is_damaged() || (placement_.dormant && may_reappear);
+  return replica_.is_damaged() || (placement_.dormant && !placement_.previous_has_followed && may_reappear);
 }
 
 // Nor is anybody shown a write that a dormant copy may lack. Gets of its bytes wait: that copy may yet be the last.

@@ -34,6 +34,7 @@ void Placement::serve_on(NodeId new_primary, NodeId new_mirror) {
 
 void Placement::lose_mirror() {
   if (!dormant) previous = successor();
+  if (serves() && mirror != kNoNode) previous_has_followed = !is_moving();
   was_alone = is_unprotected();
   holds_writes = rejoining = false;
   mirror = invited = giver = kNoNode;
@@ -47,12 +48,13 @@ void Placement::promote_successor() {
   lose_mirror();
   primary = previous;
   previous = deposed;
-  dormant = false;
+  dormant = previous_has_followed = false;
 }
 
 void Placement::turn_round() {
   std::swap(primary, mirror);
   previous = mirror;
+  previous_has_followed = false;
   dormant = false;  // The new primary has answered no get.
   ++epoch;
 }

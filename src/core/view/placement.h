@@ -41,6 +41,7 @@ struct Placement {
   NodeId invited = kNoNode;   // While serving: the primary is making a third copy there, which is to replace one.
   // The primary may be answering gets without a lease from any mirror, so `previous` must wait for it to fail.
   bool dormant = false;
+  bool previous_has_followed = false;  // It was the mirror of this very primary, so it has no write that this lacks.
   // That copy is the new mirror, and no blocks are sent. Such an epoch ends with `rejoin`, or with `turn` if that copy
   // is the one that is ahead. Once they have changed places, neither is dormant.
   bool rejoining = false;

@@ -36,6 +36,19 @@ NodeId choose_mirror_by(const Echoes& echoes, const View& view, Rank rank, NodeI
   return best;
 }
 
+bool is_huddled(const View& view, const Placement& shard) {
+  if (!shard.serves() || shard.mirror == kNoNode) return false;
+  const Distance apart = distance(view, shard.mirror, shard.primary);
+  bool has_farther = false;
+  if (apart == Distance::zone || (apart == Distance::machine && view.node(shard.primary).zone == Zone{})) return false;
+  for (NodeId id{0}; raw(id) < view.layout().nodes(); id = NodeId{raw(id) + 1}) {
+    if (!view.is_live(id) || view.is_vacating(id) || distance(view, id, shard.primary) <= apart) continue;
+    if (view.node(id).too_large == kNeverDeclined) return false;
+    has_farther = true;
+  }
+  return has_farther;
+}
+
 void add_witnesses_of_zones(const View& view, NodeId self, std::set<NodeId>& partners) {
   const Zone& own = view.node(self).zone;
   if (own == Zone{}) return;

@@ -25,6 +25,9 @@ ferry_status ferry_block_check(void* copy);
 // Of a group's segment: whether the rank is no member, or had failed when that was made.
 int ferry_lacks_part(ferry_segment handle, int rank);
 
+// The program has not got what is in this open save. So no later save replaces it, until it is opened again.
+void ferry_saved_missed(const ferry_saved* saved);
+
 // Puts the shared pages at `from` in place of those at `to` as well. It needs no job. Gives 0, or else an errno.
 int ferry_map_again(void* from, void* to, size_t bytes);
 }

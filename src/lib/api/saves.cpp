@@ -5,6 +5,7 @@
 
 #include "base/data/checksum.h"
 #include "lib/api/collective.h"
+#include "lib/api/for_python.h"
 #include "lib/api/segments.h"
 #include "lib/api/watched.h"
 #include "lib/api/typed_collectives.h"
@@ -212,6 +213,8 @@ ferry_status ferry_saved_open(const char* path, int flags, const ferry_saved** h
   });
 }
 
+void ferry_saved_missed(const ferry_saved* saved) { note_failed_read(opened(saved), {saved->segments}); }
+
 void ferry_saved_close(const ferry_saved* saved) { delete static_cast<const OpenSave*>(saved); }
 
 ferry_status ferry_saved_restore(const ferry_saved* saved, int index, ferry_segment* segment) {
@@ -223,7 +226,7 @@ ferry_status ferry_saved_restore(const ferry_saved* saved, int index, ferry_segm
       rounds.refuse(std::max(check_part(saved, index, 0), require(segment, "the pointer to the segment is null")));
       if (const Status status = rounds.run()) return status;
       const Status status = restore(client, rounds, opened(saved), index, *segment);
-      if (status == FERRY_ERR_DISK) note_failed_read(opened(saved), {index});
+      if (segment->id == 0 && status != FERRY_ERR_ARGUMENT) note_failed_read(opened(saved), {index});
       if (segment->id != 0) note_read(opened(saved), {index});
       return status;
     });

@@ -75,7 +75,7 @@ Status Allocation::admit(const Segment& segment) const {
                                             " more");
   // What was freed just now may still be on its way back to the kernel, and so may the surplus of this machine's nodes.
   std::optional<std::uint64_t> before;
-  for (std::uint64_t spare; on_machine > (spare = spare_memory()); before = spare) {
+  for (std::uint64_t spare; on_machine > (spare = spare_beside_queues(memory)); before = spare) {
     if (before && spare < *before + 8 * MiB)
       return explain(FERRY_ERR_NO_MEMORY, "this machine needs " + in_mib(on_machine) +
                                               " for it, mirrors included, and can spare " + in_mib(spare));

@@ -88,7 +88,7 @@ bool Heap::reserve(Place place, std::uint64_t bytes, Room& earmarked) {
 
 // Surplus goes back at least as fast as its room is taken.
 bool Heap::can_spare(std::uint64_t bytes, std::uint64_t at_once) {
-  if (spare_memory() < bytes) {
+  if (spare_beside_queues(memory_) < bytes) {
     recall_surplus(memory_);
     for (std::uint64_t freed = 0; freed < at_once + kCheckEvery && give_back_some(memory_);) freed += kHugePageBytes;
     if (spare_with_surplus(memory_) < bytes) {

@@ -10,6 +10,7 @@ namespace ferry {
 namespace {
 
 constexpr std::uint32_t kOpsPerRank = 1024;
+constexpr std::uint64_t kEncryptedEndBytes = 48 * KiB;  // Its state, and a record each way.
 
 // The agent may come to map the whole file, and needs room beside it for its threads, logs and queues.
 std::uint64_t address_space_for_file() {
@@ -17,6 +18,9 @@ std::uint64_t address_space_for_file() {
   if (limit == kNoLimit) return kNoLimit;
   return limit - std::min(limit, address_space_in_use() + own_share_of(limit));
 }
+
+// The logs, two copies of them and the send queues each get an eighth (LaneLimits::within, Links::congested).
+std::uint64_t least_queues(const NodeShape& shape) { return least_working_memory(shape.local_ranks) / 2; }
 
 std::uint64_t round_down(std::uint64_t bytes, std::uint64_t unit) { return bytes / unit * unit; }
 
@@ -89,6 +93,7 @@ NodeFile::NodeFile(NodeId node, const Layout& layout, const Settings& settings)
       memory_(NodeMemory::format(map_fixed_part(window_, plan_.shape), plan_.shape, layout).through(window_)),
       heap_(memory_, plan_.limit) {
   memory_.header().agent_pid = getpid();
+  if (layout.nodes() > 1) memory_.header().queue_bytes.set(least_queues(plan_.shape));
 }
 
 // It may take half of the slack, since nothing works without it.
@@ -133,6 +138,11 @@ bool NodeFile::share_machine(Instant now) {
   const std::uint64_t free = spare_memory(slack_);
   share_of_machine_ =
       std::max(free / 2 / std::max<std::uint64_t>(nodes, 1), least_working_memory(plan_.shape.local_ranks));
+  NodeHeader& header = memory_.header();
+  const std::uint64_t connections = 2 * (lanes_ + 1) * (plan_.shape.nodes - nodes);
+  if (nodes > 0 && plan_.shape.nodes > 1)
+    header.queue_bytes.set(least_queues(plan_.shape) + connections * kEncryptedEndBytes);
+  header.is_machine_full = spare_beside_queues(memory_) == 0;
   if (free < slack_) recall_surplus(memory_);
   if (free < slack_ / 2) window_.begin_to_shed();
   return was_just_left || free < slack_;

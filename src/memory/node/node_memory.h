@@ -186,6 +186,8 @@ struct NodeHeader {
   Counter allowance;         // What FERRY_MEMORY still lets the node take.
   Counter spare;             // What the machine could still give it, when last measured.
   Counter ranks_on_machine;  // Of the nodes that were started with it.
+  Counter queue_bytes;       // What the agent may need beside its segments, even on a full machine.
+  std::atomic<bool> is_machine_full;  // When last measured, it had nothing to spare.
   // These three stop the borrowing of memory (memory/node/surplus.h).
   std::atomic<std::uint64_t> promised;  // To copies that the node has accepted, and not yet taken from the machine.
   std::atomic<bool> is_recalled, repair_lacks_room;

@@ -12,6 +12,7 @@ constexpr std::size_t kBusyFrom = 8 * kHugePageBytes;
 }  // namespace
 
 std::optional<ReceivePool::Buffer> ReceivePool::take(std::size_t bytes) {
+  if (memory_.header().is_machine_full.load(std::memory_order_relaxed)) return std::nullopt;
   Page* const found = page_with_room(round_up(bytes, kSizeStep));
   if (found == nullptr) return std::nullopt;
   Page& page = *found;

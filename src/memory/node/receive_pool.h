@@ -27,7 +27,8 @@ class ReceivePool {
 
   ReceivePool(const NodeMemory& memory, Heap& heap) : memory_(memory), heap_(heap) {}
 
-  // Up to a huge page. Nothing if the heap cannot spare an aligned huge page.
+  // Up to a huge page. Nothing if the heap cannot spare an aligned huge page, or the machine is full: each lane would
+  // keep the most that it has ever held, of each size.
   std::optional<Buffer> take(std::size_t bytes);
   void give_back(Buffer buffer);
 

@@ -14,16 +14,25 @@ std::uint64_t spare_without(const NodeMemory& memory, std::uint64_t buffers) {
   return spare_memory(Cache(memory, {}).bytes() + std::min(buffers, slack_of_memory() / 2));
 }
 
+std::uint64_t less_queues(const NodeMemory& memory, std::uint64_t spare) {
+  std::uint64_t queues = 0;
+  for (std::uint32_t node = 0; node < memory.shape().nodes; ++node)
+    if (memory.entry(NodeId{node}).same_machine) queues += memory.header().queue_bytes.get();
+  return spare - std::min(spare, queues - std::min(queues, slack_of_memory() / 2));
+}
+
 }  // namespace
+
+std::uint64_t spare_beside_queues(const NodeMemory& memory) { return less_queues(memory, spare_memory()); }
 
 // All ranks of the machine may ask at once, and each may then take a huge page. As much again stays free.
 bool may_borrow(const NodeMemory& memory, std::uint64_t bytes) {
   const NodeHeader& header = memory.header();
   return !header.is_recalled && !header.repair_lacks_room &&
-         spare_memory() > bytes + header.promised + header.ranks_on_machine.get() * 2 * kHugePageBytes;
+         spare_beside_queues(memory) > bytes + header.promised + header.ranks_on_machine.get() * 2 * kHugePageBytes;
 }
 
-std::uint64_t spare_with_surplus(const NodeMemory& memory) { return spare_without(memory, 0); }
+std::uint64_t spare_with_surplus(const NodeMemory& memory) { return less_queues(memory, spare_without(memory, 0)); }
 
 std::uint64_t spare_for_copies(const NodeMemory& memory) {
   return spare_without(memory, memory.header().ranks_on_machine.get() * kLeastStaging);

@@ -2,7 +2,8 @@
 //
 //   taken     What progress needs from the start (NodeFile::take_least_memory), and segments and their copies.
 //   surplus   What only saves time: further bounce buffers, the cache, and the heap's shelf.
-//   slack     What neither may take (memory/pages/pages.h). The agents' queues fit themselves into it.
+//   slack     What neither may take (memory/pages/pages.h). The agents' queues fit themselves into half of it.
+//   queues    What their least size exceeds that half by. Only a repair may take it.
 //
 // Surplus is borrowed only while the machine has plenty. It counts as room, and is recalled when an allocation, a
 // repair or another program needs that room. To add a kind, ask may_borrow before it grows, count it in
@@ -13,13 +14,14 @@
 
 namespace ferry {
 
-// For any process of the node.
+// For any process of the node. The first is spare_memory, less the room that is kept for queues.
+std::uint64_t spare_beside_queues(const NodeMemory& memory);
 bool may_borrow(const NodeMemory& memory, std::uint64_t bytes);
 // The lanes then give the surplus back, once they are awake.
 inline void recall_surplus(const NodeMemory& memory) { memory.header().is_recalled = true; }
 // What the machine could spare if this node's cache and further buffers were given back.
 std::uint64_t spare_with_surplus(const NodeMemory& memory);
-// The same, and without the least buffers too. A repair that is refused can lose data, and a full machine only a rank.
+// The same, without the least buffers and queues. A refused repair can lose data, and a full machine only a rank.
 std::uint64_t spare_for_copies(const NodeMemory& memory);
 
 // For the agent. One short step of a recall, if there is one. Returns whether more is left.

@@ -1,9 +1,8 @@
 #!/bin/bash
-# 192 ranks, on 24 nodes of 8 lanes, are shown a control group of 1 GiB that is full. They write to each other while a
-# node is paused. Their nodes grow by more than the slack of 96 MiB, so the kernel would kill a rank. With CONTROL=1
-# each has one lane.
-# Cause: the agents' queues are not taken at the start, and the slack does not grow with ranks or lanes.
-# A fix: take the least queues at the start, as the least bounce buffers are.
+# 192 ranks, on 24 nodes of 8 lanes, are shown a control group of 1 GiB. An allocation must not get the room that their
+# agents' queues need. Then the group is full, and they write to each other while a node is paused. Their nodes' shared
+# memory must grow by less than the slack of 96 MiB. With CONTROL=1 each has one lane.
+# shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
 cat >test.c <<'END'
@@ -28,6 +27,10 @@ int main(void) {
   ferry_segment s;
   if (ferry_init() || ferry_alloc(sizeof data, NULL, &s)) return 2;
   const int me = ferry_rank(), ranks = ferry_size(), is_first = me % (ranks / 24) == 0;
+  if (me == 0 && system("cd /sys/fs/cgroup && echo $((700 << 20)) | tee memory.current >memory/memory.usage_in_bytes")) return 2;
+  PATIENTLY(ferry_barrier());
+  ferry_segment more;
+  if (ferry_alloc(me == 0 ? 32 << 20 : 0, NULL, &more) != FERRY_ERR_NO_MEMORY && me == 0) dprintf(1, "DEFECT: it has fitted\n");
   if (me == 0 && system("cd /sys/fs/cgroup && echo $((1 << 30)) | tee memory.current >memory/memory.usage_in_bytes")) return 2;
   PATIENTLY(ferry_barrier());
   int64_t growth = is_first ? -node_memory() : 0;
