@@ -24,6 +24,9 @@ The node then declined all copies for five leases. Both scripts passed. What we 
 - The room may be held by another shard's mirror, and on the primary's node. So it is not enough that the mirror which refuses gives up.
 - A pause between tries that was longer than the five leases let the mirror come back each time.
 
+**A second attempt** let the parts of a pool's segment overdraw `FERRY_MEMORY` in the agent's heap, once a rank had failed. The script still failed. By reading, `Allocation::admit` refuses
+the segment in the rank, before any agent is asked, so it must know of the overdraft too.
+
 **Test.** `open.repair_leaves_no_room_for_next_pool` and `open.full_nodes_cannot_restore_what_they_freed`.
 
 **Cost.** None.
