@@ -5,16 +5,18 @@
 #include <condition_variable>
 #include <sstream>
 
+#include "launcher/dismissals.h"
 #include "net/secret.h"
 
 namespace ferry {
 
 BadgeText BadgeText::parse(const std::string& text) {
   BadgeText parsed;
-  std::string who;
-  std::istringstream(text) >> who >> parsed.beacon.address >> parsed.beacon.port;
-  parsed.name = who.substr(0, who.find('/'));
-  parsed.run = who.substr(std::min(who.size(), parsed.name.size() + 1));
+  std::string word;
+  std::istringstream(text) >> word >> parsed.beacon.address >> parsed.beacon.port;
+  const Who who = Who::parse(word);
+  parsed.name = who.name;
+  parsed.run = word.empty() ? "" : who.run;
   return parsed;
 }
 
@@ -67,6 +69,17 @@ void Badge::add_next_generation() {
   while (!place_->add_badge(badge_name(id_), text_.format())) ++id_.generation;
 }
 
+void Badge::put_back() {
+  const Dismissals dismissals(*place_, id_.machine);
+  if (dismissals.has(text_.name) && !place_->read_decision(text_.run)) {
+    left_behind_at_ = std::min(left_behind_at_.load(), Clock::now());
+    return;
+  }
+  left_behind_at_ = kNever;
+  dismissals.remove(text_.name);
+  add_next_generation();
+}
+
 void Badge::tend(const std::stop_token& stop) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
@@ -74,7 +87,7 @@ void Badge::tend(const std::stop_token& stop) {
   for (Duration rest = kTendBadgeEvery; !sleeper.wait_for(lock, stop, rest, [&] { return stop.stop_requested(); });) {
     try {
       const std::optional<std::string> found = place_->read_badge(badge_name(id_));
-      if (!found || BadgeText::parse(*found).name != text_.name) add_next_generation();
+      if (!found || BadgeText::parse(*found).name != text_.name) put_back();
       rest = kTendBadgeEvery;
     } catch (const std::exception& error) {
       spdlog::debug("{}", error.what());
@@ -85,7 +98,11 @@ void Badge::tend(const std::stop_token& stop) {
 
 void Badge::take_off() {
   tender_ = {};
-  if (std::exchange(is_worn_, false)) remove_badge_of(*place_, id_, text_.name);
+  left_behind_at_ = kNever;
+  if (std::exchange(is_worn_, false)) {
+    remove_badge_of(*place_, id_, text_.name);
+    Dismissals(*place_, id_.machine).remove(text_.name);
+  }
   text_ = {.name = random_name(), .beacon = beacon_.endpoint()};
   tell_of({});
 }

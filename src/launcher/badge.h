@@ -2,6 +2,8 @@
 // launcher's beacon is and which run it is in. core/arrival/approach.h has the rules.
 #pragma once
 
+#include <atomic>
+
 #include "launcher/beacon.h"
 #include "store/meeting.h"
 
@@ -39,15 +41,19 @@ class Badge {
   void keep_up();  // From now on it puts the badge back if the place loses it.
   void tell_of(const std::set<std::uint32_t>& free) { beacon_.say(text_.name, text_.run, free); }
   void take_off();  // The launcher then has a new name.
+  // When it found that its job has ended without it. kNever if it has not.
+  [[nodiscard]] Instant left_behind_at() const { return left_behind_at_; }
 
  private:
   void add_next_generation();
+  void put_back();
   void tend(const std::stop_token& stop);
 
   const std::unique_ptr<MeetingPlace> place_;
   Beacon beacon_;
   BadgeText text_;
   bool is_worn_ = false;
+  std::atomic<Instant> left_behind_at_ = kNever;
   BadgeId id_;           // The tender's, while that runs.
   std::jthread tender_;  // The place may hang.
 };

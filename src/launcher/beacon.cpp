@@ -8,16 +8,26 @@
 #include <functional>
 #include <sstream>
 
+#include "net/secret.h"
 #include "net/socket.h"
 
 namespace ferry {
 namespace {
 
-constexpr std::string_view kGreeting = "ferry-launcher";
 constexpr int kMostDials = 2;
 constexpr std::size_t kMostNumbers = 1024, kLongestWords = 8 * kMostNumbers;  // They fit a new socket's buffer.
 
+bool is_greeting(const std::string& word) {
+  return word.find_first_not_of("0123456789abcdef") == kRandomNameLength &&
+         (word.ends_with('+') || word.ends_with('-'));
+}
+
 }  // namespace
+
+Who Who::parse(const std::string& word) {
+  const std::size_t slash = word.find('/');
+  return {.name = word.substr(0, slash), .run = slash == std::string::npos ? kUnnamedRun : word.substr(slash + 1)};
+}
 
 Beacon::Beacon(Endpoint listen) : listener_(listen_tcp(listen)), thread_(std::bind_front(&Beacon::run, this)) {}
 
@@ -26,7 +36,7 @@ Endpoint Beacon::endpoint() const { return local_endpoint(listener_.get()); }
 void Beacon::say(const std::string& name, const std::string& run, const std::set<std::uint32_t>& free) {
   const auto last = std::next(free.begin(), static_cast<std::ptrdiff_t>(std::min(free.size(), kMostNumbers)));
   const std::scoped_lock lock(mutex_);
-  words_ = fmt::format("{} {} {} {}\n", kGreeting, name, run, fmt::join(free.begin(), last, " "));
+  words_ = fmt::format("{}/{}{} {}\n", name, run, run.empty() ? '-' : '+', fmt::join(free.begin(), last, " "));
 }
 
 void Beacon::run(const std::stop_token& stop) {
@@ -49,13 +59,15 @@ bool BeaconCall::hear(BadgeHolder& holder) {
   holder.presence = *presence;
   if (!holder.answers()) return true;
   std::istringstream words(words_);
-  std::string greeting, name;
-  words >> greeting >> name;
-  if (greeting != kGreeting || name != holder.name) {  // Another has its port.
-    holder.presence = greeting == kGreeting ? Presence::ended : Presence::refuses;
+  std::string greeting;
+  words >> greeting;
+  const Who who = Who::parse(greeting.substr(0, greeting.size() - 1));
+  if (!is_greeting(greeting) || who.name != holder.name) {  // Another has its port.
+    holder.presence = is_greeting(greeting) ? Presence::ended : Presence::refuses;
     return true;
   }
-  words >> holder.run;
+  if (greeting.ends_with('+')) holder.run = who.run;
+  if (greeting.ends_with('-') && holder.run == kUnnamedRun) holder.run.clear();
   for (std::uint32_t number = 0; words >> number;) holder.free.insert(number);
   return true;
 }
@@ -72,6 +84,7 @@ std::optional<Presence> BeaconCall::listen() {
   if (probe_.was_reset()) return is_free_here(to_) ? Presence::ended : Presence::refuses;
   std::array<char, kLongestWords> part{};
   const ssize_t size = recv(probe_.socket(), part.data(), part.size(), MSG_DONTWAIT);
+  if (size == 0 && is_greeting(words_)) return Presence::answers;
   if (size == 0 || (size < 0 && errno != EAGAIN)) return Presence::silent;
   if (size > 0) words_.append(part.data(), size);
   if (words_.ends_with('\n') || words_.size() >= kLongestWords) return Presence::answers;

@@ -1,5 +1,10 @@
 // How a launcher that knows no secret yet hears from another one. The beacon tells each caller its launcher's name, the
 // run that it is in, and the numbers that the run's log has freed, and hangs up. It reads nothing.
+//
+// Any two versions must see each other's jobs, to refuse them. So these never change, though more may follow them:
+// - A badge is `WHO ADDRESS PORT`. WHO is the launcher's name, of 16 hexadecimal digits, and may go on with `/RUN`.
+// - A beacon says WHO, and then `+` if its launcher is in a job, or else `-`.
+// - A call has the fields that its from_json demands (store/meeting.cpp), and its shape names the version.
 #pragma once
 
 #include <mutex>
@@ -10,6 +15,13 @@
 #include "net/probe.h"
 
 namespace ferry {
+
+inline constexpr const char* kUnnamedRun = "?";  // It stands for the last that has begun.
+
+struct Who {
+  std::string name, run;
+  static Who parse(const std::string& word);
+};
 
 class Beacon {
  public:

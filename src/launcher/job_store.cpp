@@ -7,7 +7,6 @@
 
 #include "launcher/zoning.h"
 #include "net/socket.h"
-#include "store/etcd_place.h"
 
 namespace ferry {
 namespace {
@@ -41,7 +40,7 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, const MeetingTe
   terms_.proof = secret.derive("a proof for the meeting");
   terms_.signing_key = secret.derive("a key for what goes into etcd");
   if (etcd_) {
-    const Admission admission = (own_ ? open_only_run : plan.rejoin ? find_running_job : meet)(*etcd_, terms_);
+    const Admission admission = own_ ? open_own_etcd() : (plan.rejoin ? find_running_job : meet)(*etcd_, terms_);
     run_ = admission.run;
     if (!own_ && plan.settings.interface.empty()) agents_address_ = address_for_agents(admission.local_address);
   }
@@ -52,7 +51,8 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, const MeetingTe
     run_.notes[contact_key(run_, plan.machine)] = nlohmann::json(respondent_->contact().for_looking()).dump();
   run_.speaks_for_machine = [this] { return is_in_roster_.load(); };
   if (plan.etcd || may_use_folder_) {
-    canvass_.emplace(plan, respondent_->contact(), Secret(secret_, "notes of " + plan.job + run_.prefix));
+    // The user's secret serves many runs. A job's own serves one, wherever its log is.
+    canvass_.emplace(plan, respondent_->contact(), Secret(secret_, "notes of " + plan.job + (own_ ? "" : run_.prefix)));
     respondent_->pass_on_to({.on_note = std::bind_front(&CanvassLink::on_note, &*canvass_),
                              .on_order = [this](const inspect::DrainOrder& order) {
                                if (order.what == order.give_up) canvass_->give_up(NodeId{order.node});
@@ -71,6 +71,17 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, const MeetingTe
   asked_at_ = answered_at_ = present_at_ = Clock::now();
   if (canvass_) canvass_thread_ = std::jthread(std::bind_front(&CanvassLink::run, &*canvass_));
   if (!plan.rejoin) take_place(0);
+}
+
+// Whoever waits for that etcd also looks whether the log has left it.
+Admission JobStore::open_own_etcd() {
+  MeetingTerms terms = terms_;
+  terms.is_interrupted = [this] {
+    if (terms_.is_interrupted()) return true;
+    if (const OwnStore::Clue clue = own_->look_for_log(); clue.keeper || clue.is_in_folder) throw Meeting::StartOver();
+    return false;
+  };
+  return open_only_run(*etcd_, terms);
 }
 
 void JobStore::take_place(std::uint32_t term) {
@@ -178,7 +189,8 @@ void JobStore::seek_log(bool has_left_folder) {
   const OwnStore::Clue clue = own_->look_for_log();
   if (clue.keeper) keeper_ = *clue.keeper;
   if (has_folder_failed_ && !is_keeper_there_) use_folder_at_ = {};
-  if (may_use_folder_ && Clock::now() >= use_folder_at_ && (clue.is_in_folder || (!own_->etcd() && received_ > 0)))
+  const bool can_fill_folder = !own_->etcd() && (received_ > 0 || !plan_.rejoin);
+  if (may_use_folder_ && Clock::now() >= use_folder_at_ && (clue.is_in_folder || can_fill_folder))
     go_on_in(std::bind_front(&JobStore::open_folder, this, false));
   else if (clue.keeper)
     call_keeper();
@@ -300,6 +312,7 @@ std::unique_ptr<EventLog> JobStore::open_folder(bool is_keeper, EventLog::Listen
   options.look_every = std::min(options.look_every, options.slow_look);
   options.history = history_;
   options.trust = canvass_->trust([this] { return own_->was_folder_emptied(); });
+  options.is_founder = !plan_.rejoin;
   options.trust.may_act = [this, may_act = options.trust.may_act](bool has_lost) {
     const bool may = may_act(has_lost);
     if (may && !has_lost) trusted_folder_at_ = Clock::now();

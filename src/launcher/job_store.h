@@ -12,6 +12,7 @@
 #include "launcher/own_store.h"
 #include "launcher/repair_gate.h"
 #include "store/etcd_log.h"
+#include "store/etcd_place.h"
 #include "store/folder_log.h"
 #include "store/movable_log.h"
 
@@ -69,6 +70,7 @@ class JobStore {
   void close(const View& view, bool has_job_ended);
 
  private:
+  Admission open_own_etcd();
   std::unique_ptr<MovableLog> make_backing(EventLog::Listener server);
   void follow(const Event& move);
   void tell_of_canvass();

@@ -38,9 +38,11 @@ bool Lookout::hear(BadgeHolder& holder) {
 // They are read last, so that one of a job's first launchers counts as in it even before its badge says so.
 void Lookout::read_decisions(Look& look) {
   decisions_.clear();
-  if (const auto latest = place_->read_decided_call()) decisions_[latest->run] = *latest;
+  const auto latest = place_->read_decided_call();
+  if (latest) decisions_[latest->run] = *latest;
   std::set<std::string> tried = {""};
   for (BadgeHolder& holder : look.holders) {
+    if (holder.run == kUnnamedRun && (latest || !holder.answers())) holder.run = latest ? latest->run : "";
     for (const auto& [run, call] : decisions_)
       if (call.has_ticket(holder.badge.machine, holder.name)) holder.run = run;
     if (decisions_.contains(holder.run) || !tried.insert(holder.run).second) continue;

@@ -13,6 +13,7 @@ class Lookout {
   Look look();
   void remove(const BadgeHolder& holder) { remove_badge_of(*place_, holder.badge, holder.name); }
   MeetingPlace& place() { return *place_; }
+  void move_to(std::unique_ptr<MeetingPlace> place) { place_ = std::move(place); }
   // As of the last look, by run.
   [[nodiscard]] const std::map<std::string, MeetingPlace::Call>& decisions() const { return decisions_; }
 

@@ -193,6 +193,11 @@ void Supervisor::on_claim(const Event& claim) {
 void Supervisor::tend_badge() {
   Usher* usher = arrival_.usher();
   if (!usher || !store_.has_place()) return;
+  if (!is_finished() && usher->is_left_behind()) {
+    aborted_ = is_log_gone_ = true;
+    store_.on_end();
+    end_here(1, "the job's log has been removed, so it has ended without this machine");
+  }
   if (is_finished()) return usher->on_end_of_job();
   const bool is_idle = nodes_.empty() && restarts_.empty(), has_one_keeper = plan_.settings.keepers == "one";
   if (is_idle && has_one_keeper && store_.own() && store_.own()->is_kept_here() && view_.started() && !ending_ &&

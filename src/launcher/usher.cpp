@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/sys/background.h"
+#include "launcher/dismissals.h"
 #include "net/socket.h"
 #include "store/etcd_place.h"
 #include "store/folder_place.h"
@@ -59,7 +60,7 @@ Usher::~Usher() {
 std::unique_ptr<MeetingPlace> Usher::open_place(Duration patience) const {
   MeetingTerms terms = terms_;
   terms.limit = patience;
-  terms.is_interrupted = [=, this] { return patience > 0s && (has_place_ || terms_.is_interrupted()); };
+  terms.is_interrupted = [=, this] { return patience > 0s && terms_.is_interrupted(); };
   return plan_.etcd ? make_etcd_place(*plan_.etcd, terms) : make_folder_place(plan_.meet_in.value_or(""), plan_.job);
 }
 
@@ -167,11 +168,11 @@ void Usher::on_decision(const MeetingPlace::Call& call) {
   }
   badge_.keep_up();
   muster_.emplace(call.run, badge_.name());
+  if (plan_.etcd) lookout_.move_to(open_place(0s));  // No sweep may hold up the launcher's exit.
 }
 
 std::set<std::uint32_t> Usher::tend(const View& view, bool is_idle) {
   if (badge_.run().empty() || has_job_ended_) return {};
-  has_place_ = true;
   std::set<std::uint32_t> released = machines_with(NodeState::failed, false, view, plan_);
   is_first_alive_ = !released.contains(plan_.machine) &&
                     std::cmp_equal(std::distance(released.begin(), released.lower_bound(plan_.machine)), plan_.machine);
@@ -201,8 +202,13 @@ std::set<std::uint32_t> Usher::tend(const View& view, bool is_idle) {
 
 Look Usher::sweep(const Muster& muster, const std::set<std::uint32_t>& released) {
   Look seen = lookout_.look();
-  for (const BadgeHolder& holder : seen.holders)
-    if (muster.is_stale(holder, released)) lookout_.remove(holder);
+  for (const BadgeHolder& holder : seen.holders) {
+    if (!muster.is_stale(holder, released)) continue;
+    const bool may_wake = holder.presence == Presence::silent || holder.presence == Presence::paused;
+    if (may_wake && !holder.run.empty() && lookout_.place().read_badge(badge_name(holder.badge)))
+      Dismissals(lookout_.place(), holder.badge.machine).add(holder.name);
+    lookout_.remove(holder);
+  }
   return seen;
 }
 

@@ -34,6 +34,8 @@ class Usher final : public Gathering {
   // should start. A launcher that `is_idle` lets another have its number.
   std::set<std::uint32_t> tend(const View& view, bool is_idle);
   void on_end_of_job();
+  // The job has ended without this launcher. The last events, if they are on their way, have had the time to come.
+  [[nodiscard]] bool is_left_behind() const { return badge_.left_behind_at() < Clock::now() - kTimeToShowUp; }
   void give_up_place() { badge_.take_off(); }
 
  private:
@@ -49,7 +51,6 @@ class Usher final : public Gathering {
   const MeetingTerms terms_;
   const bool only_joins_;
   StartWait wait_{terms_};
-  std::atomic<bool> has_place_ = false;
   Lookout lookout_;  // The sweep's, while there is one.
   Badge badge_;
   Approach approach_;

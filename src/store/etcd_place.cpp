@@ -156,12 +156,13 @@ class EtcdPlace final : public MeetingPlace {
   // Tries until the limit, and every member at least once. Members may be set up differently, so all must refuse.
   template <class Request>
   std::invoke_result_t<Request> insist(Request request) {
+    const std::size_t least = access_.urls.size() + (access_.user.empty() ? 0 : 1);  // A token may have expired.
     for (std::size_t tries = 1;; ++tries) {
       try {
         return request();
       } catch (const EtcdError& error) {
         if (error.kind == EtcdError::Kind::no_lease) throw RunHasGone();
-        if (tries >= access_.urls.size() && (wait_.is_late() || error.kind == EtcdError::Kind::refused)) throw;
+        if (tries >= least && (wait_.is_late() || error.kind == EtcdError::Kind::refused)) throw;
         wait_.pause([&] { return error.what(); });
       }
     }

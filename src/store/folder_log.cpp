@@ -118,6 +118,7 @@ class FolderLog final : public EventLog {
     const int error = read_before_next(places, batch);
     if (error == 0 && batch.end() > next_) return take(batch);
     if (places.contains(next_) || (next_ == 0 && options_.is_keeper)) return true;
+    if (next_ == 0 && options_.is_founder && files_.find_call() == 0) return true;
     if (places.lower_bound(next_) == places.begin()) return on_loss();
     if (error != 0) return on_trouble(error);
     return batch.end() == next_ ? take(batch) : on_loss();

@@ -26,6 +26,7 @@ struct FolderLogOptions {
   std::vector<Event> past;     // If the log began in another store: all that it had there.
   std::vector<Event> history;  // The known events themselves. Without them nothing is put back.
   bool is_keeper = false;
+  bool is_founder = false;         // It begins the log if the keeper has not.
   Instant sure_at = Clock::now();  // When nobody can have been doing without this machine yet.
   Duration look_every = 50ms;
   Duration slow_look = 250ms;  // With the rest before it, a longer one may count as an absence.

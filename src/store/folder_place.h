@@ -8,6 +8,7 @@
 //   .ferry-UID/job-NAME.RUN/.log-PLACE        a part of the log, if that is kept here (folder_log.h)
 //   .ferry-UID/job-NAME.RUN/.ended-MACHINE    that launcher runs no member of etcd any more, and misses the log
 //   .ferry-UID/badge-NAME.BADGE               of a launcher, in a job that may grow
+//   .ferry-UID/badge-NAME.dismissed.MACHINE   launchers that a job has left behind (launcher/dismissals.h)
 #pragma once
 
 #include <memory>

@@ -26,8 +26,11 @@ Approach::Step Approach::on_look(Look look, const std::string& name, const std::
     has_seen_job_ |= look.decided.contains(guide->run);
     return join(look, name, *guide);
   }
-  // A job that ends takes its decision with it. One that was killed leaves it, and is begun again.
-  if (config_.only_joins || (has_seen_job_ && look.decided.empty()))
+  // A job that ends takes its decision with it. One that was killed leaves it, and is begun again. Machine 0 then
+  // removes it, so those who have answered its call leave this question to it.
+  const auto own = std::ranges::find(look.holders, name, &BadgeHolder::name);
+  const bool is_guest = !attended.empty() && own != look.holders.end() && own->badge.machine != 0;
+  if (config_.only_joins || (has_seen_job_ && look.decided.empty() && !is_guest))
     return {.action = quiet_for_ >= kTimeToShowUp ? Action::give_up : Action::await_decision};
   return gather(look, name);
 }

@@ -79,7 +79,7 @@ class Peers {
   // Runs `step` here if `mine`. If it throws on any rank, every rank throws the first such message, or std::bad_alloc.
   template <class Error = std::runtime_error>
   void together(bool mine, const auto& step) const {
-    char message[512] = "";
+    Message message = "";
     Outcome outcome = Outcome::done;
     try {
       if (mine) step();
@@ -90,6 +90,28 @@ class Peers {
       std::snprintf(message, sizeof message, "rank %d: %s", bootstrap_.rank, error.what());
     }
     allgather(outcome, outcomes_);
+    throw_first_failure<Error>(message);
+  }
+
+  // Every version begins with the exchange of `together`. Here each rank fails in a way that only its version does, and
+  // that counts unless all agree.
+  void require_one_version() const {
+    constexpr auto kThisVersion = Outcome(3 + (kProtocolVersion % 125));
+    allgather(kThisVersion, outcomes_);
+    if (std::count(outcomes_, outcomes_ + bootstrap_.ranks, kThisVersion) == bootstrap_.ranks) return;
+    Message message = "";
+    std::snprintf(message, sizeof message,
+                  "rank %d: it has ferry's protocol %d, but another rank has another version of libferry",
+                  bootstrap_.rank, int(kProtocolVersion & 0xffff));
+    throw_first_failure<std::invalid_argument>(message);
+  }
+
+ private:
+  enum class Outcome : char { done, failed, no_memory };
+  using Message = char[512];
+
+  template <class Error>
+  void throw_first_failure(Message& message) const {
     const std::span all(outcomes_, bootstrap_.ranks);
     const auto first = std::ranges::find_if(all, [](Outcome one) { return one != Outcome::done; });
     if (first == all.end()) return;
@@ -97,9 +119,6 @@ class Peers {
     broadcast(message, first - all.begin());
     throw Error(message);
   }
-
- private:
-  enum class Outcome : char { done, failed, no_memory };
 
   static void require(int result) {
     if (result != 0) throw std::runtime_error("a callback of the ferry_bootstrap failed");
@@ -245,6 +264,7 @@ Ticket greet_agent(Rank rank, const std::string& socket_name) {
 }
 
 Settings read_settings_together(const ferry_bootstrap& bootstrap) {
+  Peers(bootstrap).require_one_version();
   Settings settings{};
   Peers(bootstrap).together<std::invalid_argument>(true, [&] { settings = Settings::from_environment(); });
   return settings;
