@@ -82,8 +82,8 @@ The four machines are addresses on loopback, so they encrypt, and do not trust t
 | 4 machines of 8 ranks | 283, 286, 274 | 284, 270, 280 |
 | A fence with nothing to complete, ns | 17, 17, 18 | 49, 48, 49 |
 
-Halcyon stayed within its spread, and so did the other rows of `ferry bench latency`. Since then, sealed gets [wait for another machine](bugs/expelled_frozen_rank_reads_sealed_bytes.md), which cost it 9 to 25% on an overloaded one.
-Those were timed on a busy machine, and each page has its method:
+Halcyon stayed within its spread, and so did the other rows of `ferry bench latency`.
+Other costs were timed on a busy machine, and each page has its method:
 
 | | Before | After |
 |---|--:|--:|
@@ -98,3 +98,14 @@ Those were timed on a busy machine, and each page has its method:
 | [A Python write block](bugs/python_store_into_spent_copy.md) of 8 MiB, ms | 13 to 19 | 19 to 22 |
 
 Jobs under MPI now pay for [encryption](encryption.md#what-it-costs) between machines. That was not timed again.
+
+The same comparison at `9eb5ece3`, once sealed gets [waited for another machine](bugs/expelled_frozen_rank_reads_sealed_bytes.md):
+
+| Thousands of operations a second | Before | After |
+|---|--:|--:|
+| 4 nodes of 8 ranks | 466, 503, 505 | 528, 499, 516 |
+| 4 machines of 8 ranks | 311, 304, 315 | 246, 237, 227 |
+| The same with `FERRY_TRUST_CLOCK=on` | 307, 303, 324 | 308, 303, 301 |
+
+**So on several machines Halcyon loses 24% where the cores limit it,** all of it to distrust of the clock. An operation takes 131 µs of a core, from 100. Four gets of five had
+been served from the cache without a message. Where the links limit it, the loss should be smaller; that was not measured.
