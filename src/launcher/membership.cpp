@@ -30,6 +30,7 @@ Membership::Membership(const Keeper& self, const std::vector<Keeper>& members, c
       wanted_(members.size()),
       access_(access),
       folder_(folder),
+      watch_(self.machine, access),
       voters_(wanted_),
       may_have_predecessor_(arrival == Arrival::again) {
   become_spare();
@@ -61,6 +62,7 @@ void Membership::tend(std::vector<Candidate> candidates, const LauncherTethers& 
                       bool may_retire) {
   if (step_.valid() && step_.wait_for(0s) == std::future_status::ready) take(step_.get());
   if (member_) member_->keep_room();
+  if (seat() == Seat::member) watch_.tend(candidates);
   // If a member answers though its machine's launcher has no seat, it is that of a replaced one, which withdraws it.
   for (Candidate& one : candidates)
     one.is_leaving |= one.seat == Seat::none || (may_retire && one.keeper.machine == self_.machine);
@@ -123,8 +125,7 @@ void Membership::take_pulses(const std::vector<Candidate>& candidates, const Lau
     if (one.seat != Seat::member || machine == self_.machine) continue;
     const auto last = before.find(machine);
     if (last == before.end() || last->second.was_accepted()) {
-      const Instant accepted_at = last == before.end() ? Instant{} : last->second.called_at;
-      pulses_.emplace(machine, Pulse{.probe = Probe(one.launcher), .accepted_at = accepted_at});
+      pulses_.emplace(machine, Pulse{.probe = Probe(one.launcher)});
       continue;
     }
     Pulse& pulse = pulses_.emplace(machine, std::move(last->second)).first->second;
@@ -149,17 +150,19 @@ void Membership::strike_out_the_dead(std::vector<Candidate>& candidates, const L
     const auto found = pulses_.find(one.keeper.machine);
     if (one.seat != Seat::member || found == pulses_.end()) continue;
     const Pulse& pulse = found->second;
-    if (pulse.was_refused || (pulse.misses >= kCallsToBeSure && !one.is_live)) one.seat = Seat::none;
+    const bool is_silent = pulse.misses >= kCallsToBeSure || watch_.is_late(one.keeper.machine);
+    if (pulse.was_refused || (is_silent && !one.is_live)) one.seat = Seat::none;
   }
 }
 
 // The dead are not counted, since a spare or the others remove their votes. But two members always need each other, and
 // a spare takes long to replace one whose calls all have to time out.
 bool Membership::is_slack_gone(const std::vector<Candidate>& candidates, Lateness lateness) const {
-  const auto is_silent = [=](const auto& entry) {
+  const auto is_silent = [&](const auto& entry) {
     const Pulse& pulse = entry.second;
-    return (pulse.misses >= kCallsToBeSure || (pulse.is_late && lateness == Lateness::is_silence)) &&
-           !pulse.was_refused;
+    const bool is_sure = pulse.misses >= kCallsToBeSure || watch_.is_mute(entry.first);
+    const bool is_late = pulse.is_late || watch_.is_late(entry.first);
+    return (is_sure || (is_late && lateness == Lateness::is_silence)) && !pulse.was_refused;
   };
   std::size_t answering = 0, silent = 0, spares = 0;
   for (const Candidate& one : candidates) {
@@ -173,9 +176,10 @@ bool Membership::is_slack_gone(const std::vector<Candidate>& candidates, Latenes
 }
 
 bool Membership::has_slack_since(Instant since) const {
-  const std::size_t others = std::ranges::count_if(
-      pulses_, [=](const auto& entry) { return entry.second.accepted_at >= since && !entry.second.was_refused; });
-  return 1 + others > std::max<std::size_t>(voters_, 3) / 2 + 1;
+  const std::size_t others = std::ranges::count_if(pulses_, [&](const auto& entry) {
+    return watch_.has_worked_since(entry.first, since) && !entry.second.was_refused;
+  });
+  return watch_.has_worked_since(self_.machine, since) && 1 + others > std::max<std::size_t>(voters_, 3) / 2 + 1;
 }
 
 bool Membership::needs_a_zone(const std::vector<Candidate>& candidates, const std::vector<Keeper>& line) const {

@@ -14,6 +14,7 @@
 
 #include "base/sys/fd.h"
 #include "launcher/etcd_member.h"
+#include "launcher/member_watch.h"
 #include "launcher/roll_call.h"
 #include "launcher/tethers.h"
 #include "net/probe.h"
@@ -36,7 +37,7 @@ class Membership {
   bool lacks_slack() const { return lacks_slack_; }
   // The same, if members that are only late with an answer count as silent.
   bool may_lack_slack() const { return may_lack_slack_; }
-  // More than a majority of the votes have accepted a call since then. One that is paused will be back, and counts.
+  // More than a majority of the votes have been seen to work since then.
   bool has_slack_since(Instant since) const;
   std::size_t most_votes() const { return voters_; }
   EtcdMember* member() { return member_ ? &*member_ : nullptr; }
@@ -72,14 +73,14 @@ class Membership {
   std::optional<EtcdMember> member_;
   bool is_vote_needed_ = false, lacks_slack_ = false, may_lack_slack_ = false;
   Instant stepped_at_, probed_at_;
-  struct Pulse {  // Of another member's launcher.
+  MemberWatch watch_;
+  struct Pulse {  // Of another member's launcher. It soon shows a crash or a cut, but not that the member works.
     Probe probe;
     Instant called_at = Clock::now();
     std::uint32_t misses = 0;  // Calls in a row that it has not accepted.
     bool is_late = false;      // A call has had no answer of any kind.
     bool was_refused = false;
     bool was_reset = false;  // The present call.
-    Instant accepted_at;     // When the call before it was made, if that was accepted.
     std::optional<Probe> repeat;
     bool was_accepted() const { return probe.was_accepted() || (repeat && repeat->was_accepted()); }
   };

@@ -250,8 +250,15 @@ bool OwnStore::should_move(const Roster& roster, const View& view) const {
   const bool holds_up_fences = awaited_since_ != kNever || view.is_log_exposed();
   if (!etcd_ || !uses_folder_) return are_keepers_leaving(roster, view);
   return is_folder_safer_ == true &&
-         (are_keepers_leaving(roster, view) ||
-          (membership_ && (holds_up_fences || membership_->lacks_slack() || is_removed(key_))));
+         (are_keepers_leaving(roster, view) || holds_up_fences || needs_outsider(roster, view) ||
+          (membership_ && (membership_->lacks_slack() || is_removed(key_))));
+}
+
+// Only members know when etcd lacks slack, and only a machine with a node takes the log. One crash must leave a machine
+// that is both.
+bool OwnStore::needs_outsider(const Roster& roster, const View& view) const {
+  const auto could_take_log = [](const Candidate& one) { return one.seat == Seat::member && one.is_live; };
+  return std::ranges::count_if(candidates(roster, view), could_take_log) < 2;
 }
 
 // Two members would need both their machines, and the embedded store needs only one. A keeper announces the move to it
@@ -339,10 +346,14 @@ void OwnStore::tend_etcd(const Roster& roster, const View& view, const LauncherT
   doubted_since_ = std::min(doubted_since_, Clock::now());
   const bool is_left = are_keepers_leaving(roster, view);
   if (membership_ && !is_left) membership_->tend(candidates(roster, view), tethers, spans_zones(view), may_retire);
-  if (trial_.valid() && trial_.wait_for(0s) == std::future_status::ready) is_folder_safer_ = trial_.get();
-  const bool is_in_doubt =
-      is_left || (membership_ && (membership_->lacks_slack() || membership_->may_lack_slack() || is_removed(key_) ||
-                                  view.is_log_exposed() || awaited_since_ < Clock::now() - kLongestStepIn));
+  if (trial_.valid() && trial_.wait_for(0s) == std::future_status::ready) {
+    is_folder_safer_ = trial_.get();
+    // A member may be late for long before the log must move. That is not held against the folder.
+    if (*is_folder_safer_ && !should_move(roster, view)) doubted_since_ = Clock::now();
+  }
+  const bool is_in_doubt = is_left || view.is_log_exposed() || needs_outsider(roster, view) ||
+                           (membership_ && (membership_->lacks_slack() || membership_->may_lack_slack() ||
+                                            is_removed(key_) || awaited_since_ < Clock::now() - kLongestStepIn));
   if (!is_in_doubt) doubted_since_ = kNever, is_folder_safer_.reset();
   if (uses_folder_ && is_in_doubt && !trial_.valid() && Clock::now() - tried_at_ >= kLookEvery) {
     tried_at_ = Clock::now();

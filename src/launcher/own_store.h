@@ -88,6 +88,7 @@ class OwnStore {
   };
   Sight look_in_folder(bool has_member_ended) const;  // In a thread.
   bool are_keepers_leaving(const Roster& roster, const View& view) const;
+  bool needs_outsider(const Roster& roster, const View& view) const;
   bool may_end_exposure(const Roster& roster, const View& view) const;
   void take_up(const nlohmann::json& decision, const std::string& scratch);
 

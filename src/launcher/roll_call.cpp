@@ -11,12 +11,6 @@
 namespace ferry {
 namespace {
 
-EtcdAccess through(EtcdAccess access, const Keeper& keeper) {
-  access.urls = {etcd_url(keeper, keeper.port)};
-  access.spares = 0;
-  return access;
-}
-
 // And is in touch with a majority, and has every change of members that came before.
 bool answers(const EtcdAccess& access) try {
   EtcdClient(access, 0).get("/");
@@ -37,6 +31,12 @@ bool answers_after_all(const EtcdAccess& access, const EtcdAccess& witness) {
 }
 
 }  // namespace
+
+EtcdAccess through(EtcdAccess access, const Keeper& keeper) {
+  access.urls = {etcd_url(keeper, keeper.port)};
+  access.spares = 0;
+  return access;
+}
 
 RollCall::RollCall(const EtcdAccess& common, const std::vector<Candidate>& candidates) {
   std::map<std::uint32_t, std::shared_future<bool>> calls;

@@ -21,6 +21,8 @@ struct Candidate {
   bool stays_as(Seat wanted) const { return seat == wanted && is_live && !is_leaving; }
 };
 
+EtcdAccess through(EtcdAccess access, const Keeper& keeper);  // To that machine's member alone.
+
 struct RollCall {
   using Member = EtcdClient::Member;
 

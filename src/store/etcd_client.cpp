@@ -150,6 +150,12 @@ EtcdClient::Listing EtcdClient::get(const std::string& key) {
   return decode(call("kv/range", {{"key", to_base64(key)}}), listing_of);
 }
 
+void EtcdClient::read_in_large_packets() {
+  constexpr std::size_t kReads = 32;  // Each takes at least 47 bytes, both ways.
+  const Json read = {{"request_range", {{"key", to_base64("/there-is-no-such-key")}}}};
+  call("kv/txn", {{"success", Json(kReads, read)}});
+}
+
 bool EtcdClient::had_keys(const std::string& prefix, std::int64_t as_of_revision) {
   Json request = range_of(prefix);
   request["revision"] = std::to_string(as_of_revision);

@@ -66,6 +66,7 @@ class EtcdClient {
   // Each tries once. If the member does not answer in time, it moves on to the next, ends the watch, and throws
   // EtcdError. Reads are linearizable.
   Listing get(const std::string& key);
+  void read_in_large_packets();  // Of nothing. The request and the reply each fill a packet of Ethernet.
   bool had_keys(const std::string& prefix, std::int64_t as_of_revision);
   Listing list(const std::string& prefix, std::int64_t from_revision = 0);
   std::int64_t put(const std::string& key, const std::string& value, std::int64_t lease);  // Returns the revision.

@@ -27,6 +27,12 @@ says() { await 90 "grep -qs -e '$1' log${2:-*}"; }
 
 crash() { { kill -KILL "${launchers[$1]}" && wait "${launchers[$1]}"; } 2>/dev/null; }
 
+# repaired MACHINE: waits until that machine finds that the job would outlive another crash.
+repaired() {
+  await 90 "ip netns exec m$1 ferry status 2>&1 | tee log-status | grep -q 'Outlives  *any'" ||
+    fail "the job would not outlive another crash"
+}
+
 # finish MACHINE...: lets the program end, and demands that it has begun once, and ends well on those machines.
 finish() {
   local machine

@@ -1,0 +1,27 @@
+# An open port passed for a working member of etcd
+
+**How it showed.** An independent test of the launcher stopped all processes of one machine of four. The job failed over, repaired its
+memory and expelled the machine, but the log stayed in an etcd with two working members, and nothing warned. The next crash stopped the job.
+A machine that lost its large packets had the same effect, and so had [one that booted again](rebooted_machine_passes_for_its_dead_member.md).
+
+**Cause.** A member counted as long as a call to its launcher's port was accepted. The kernel does that for a stopped process too.
+That was meant: "one that is paused will be back". But nothing says when, and the fence after the repair promises that another crash is outlived.
+
+**Fix.** Each member's launcher reads through every member, 2.5 times a second (`MemberWatch`). The read needs the member's process, its door
+and its path to the leader, and fills a packet both ways. A repair is vouched for only by such answers. A member that gives none counts as
+silent at a failover, as gone once its machine has no node, and otherwise as silent after a minute. Silence is counted in answers of the
+launcher's own member, so an election, an outage or its own pause is held against nobody. Calls to the port still find crashes and cuts, which they do sooner.
+
+| Option | Why it lost |
+| --- | --- |
+| Wait for the launcher's greeting | It misses a member that hangs alone, lost large packets, and another launcher at that port. |
+| Never count a member whose machine has no node | Fences would promise too much until the expulsion, and each crash of an agent would move the log. |
+| Count any member as silent after 4 s without a read | The log never comes back, and members that are only slow for seconds should not move it. |
+| Move also when fewer than a majority answer | A half-failed member, which hears nobody, would keep calling the log exposed against the others. |
+
+**Test.** `stories.stopped_machine_counts_as_member_of_etcd`, `stories.member_of_etcd_loses_large_packets`.
+
+**Cost.** A pause of one of three members that causes a failover now moves the log for good, as a cut does. If the folder cannot take it, fences give
+`FERRY_ERR_UNPROTECTED` during the pause. A repair may end about a second later. Each member serves 7 to 12 more small reads a second.
+
+**What is left.** A member that hangs while its node works goes unnoticed for up to a minute. The read does not fill a jumbo frame.

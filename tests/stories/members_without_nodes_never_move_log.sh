@@ -1,0 +1,26 @@
+#!/bin/bash
+# A job has grown from three machines to five. The agents of two of the first die, and the third machine crashes. The log
+# moves to the folder, though no member of etcd has a node any more, and the job outlives another crash.
+# shellcheck source=tests/support/fleet.sh
+source "$(dirname "$0")/../support/fleet.sh"
+in_own_namespaces "$@"
+type etcd &>/dev/null || exit 77
+export FERRY_EXPEL=15s
+machines 5
+compile steps
+boot_in_turn 3..5 0 1 2
+says "a job begins" && says "run etcd" || broken "the job has not begun in etcd"
+for machine in 3 4; do
+  boot $machine 3..5
+  says "joined the job" $machine || broken "machine $machine has not joined"
+done
+for machine in 0 1; do
+  kill -KILL "$(pgrep -x ferry-agent -P "${launchers[machine]}")"
+  says "node $machine has died" || broken "node $machine has not died"
+  await 90 "ip netns exec m3 ferry status | grep -q 'is mirrored, and has two copies'" || fail "there is no repair"
+done
+crash 2
+says "node 2 has" || fail "the job has not outlived machine 2"
+says "now relies on" || fail "the log has not moved"
+[[ ! -e /proc/${launchers[1]}/cwd ]] || crash 1
+finish 3 4
