@@ -12,3 +12,5 @@ may not join its primary's machine.
 **Test.** `stories.accepted_drain_never_finishes`.
 
 **Cost.** Some tight drains that would have finished by luck are refused. `--force` tries them. Nodes that share their machine's last memory are each taken to have all of it here.
+
+**Attack.** An independent test read the change, and repeated its story on one, two and all cores. It tried no other case.

@@ -14,3 +14,6 @@ of the primary's log, and the tail names all bytes in which the two can differ. 
 **Test.** `stories.gets_wait_after_failure_in_pause`, and the simulator's model of what a get may return.
 
 **Cost.** None known.
+
+**Attack.** An independent test paused two nodes in turn 30 times, and killed a writer in each pause. At the end of each of three jobs it crashed the node that had gone on alone.
+Of over 83,000 gets none was stale or taken back, and no word changed once its writer was known to be dead. It did not try drains or swaps.

@@ -9,3 +9,5 @@
 **Test.** `stories.load_without_room_keeps_save`.
 
 **Cost.** A program that gets `FERRY_ERR_NO_MEMORY` and then reads the parts itself must open the save again before it saves there.
+
+**Attack.** An independent test let a load fail for memory, for the number of ranks, and for a file that only a rank missed which then died. The save stayed each time.

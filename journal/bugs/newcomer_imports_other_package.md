@@ -13,3 +13,5 @@
 **Test.** `stories.newcomer_imports_the_jobs_packages`.
 
 **Cost.** In a large environment the launcher reads more files, at its start and for each batch of newcomers. Paths that a wrapper computes, and editable packages that a finder maps in place of a `.pth` line, are still not seen.
+
+**Attack.** An independent test found all four ways closed. But the wider search [kept sound newcomers out](unpacked_environment_keeps_newcomer_out.md) behind wrappers that make what they run.

@@ -10,3 +10,5 @@ The same held for two nodes of one machine.
 **Test.** `stories.one_zone_is_no_protection`.
 
 **Cost.** None known. A job with only one zone left has no warning, as before.
+
+**Attack.** An independent test read the change, and repeated its story on one, two and all cores. It tried no other case.

@@ -16,3 +16,6 @@ It would also cost 1,024 nodes on one machine 14 GiB at every start. Keeping all
 
 **Cost.** Machines of many nodes hold less. Large writes take one more copy on a full machine. The 48 KiB of a connection are 14 measured and two records.
 Repairs may still take that room, and so may any other program.
+
+**Attack.** An independent test compared the largest allocation before and after. With 2 and 4 nodes in 256 MiB it was the same. With 8 nodes in 512 MiB it fell from 115 to 103 MiB,
+and with 16 in 1 GiB from 213 to 173. So a job that only just fitted can now be refused.

@@ -25,3 +25,5 @@ if all the older code is unchanged. The launcher now sees the events in order, s
 **What is left.** A machine that joins later has seen no first ranks. A `cat` of the output on it, just as its ranks start, still gets them refused, and so does a
 generated module in a shared folder. A job that rewrites an older module with other text gets no rank back. In the other direction, an input that is written again during the newcomer's start,
 and that the newcomer then keeps open or has opened for writing, passes for an output.
+
+**Attack.** An independent test found that [an input that is only mapped or held open](newcomer_holds_changed_input.md) still passed for an output.

@@ -14,6 +14,7 @@ constexpr Duration kLookEvery = 2s;
 
 Arrival::Arrival(Plan& plan, const std::function<bool()>& is_interrupted)
     : plan_(plan),
+      first_code_(plan.survive || plan.meets_others() ? code_files_of(plan.program) : CodeFiles{}),
       terms_{.job = plan.job,
              .machine = plan.machine,
              .machines = plan.machines,
@@ -21,10 +22,10 @@ Arrival::Arrival(Plan& plan, const std::function<bool()>& is_interrupted)
              .limit = plan.start_timeout,
              .is_interrupted = is_interrupted,
              .least = plan.least_machines,
-             .program = plan.survive || plan.meets_others() ? fingerprint_of(plan.program) : "",
+             .program = plan.survive || plan.meets_others() ? fingerprint_of(plan.program, first_code_) : "",
              .has_number = plan.has_number,
              .founders = &founders_} {
-  if (plan.survive) first_code_ = own_code_of(plan.program);
+  if (plan.survive) first_nearest_code_ = nearest_code_of(plan.program);
   if (plan.survive)
     for (const std::string& path : data_named_by(plan.program)) terms_.data.insert(fingerprint_of_data(path));
   if (!plan.meets_others()) {
@@ -54,13 +55,12 @@ void Arrival::find_way() {
 
 // A file that was there before may have been edited just after the ranks read it. So only new ones are adopted.
 void Arrival::adopt_generated_code() try {
-  if (!first_code_) return;
-  const auto first = *std::exchange(first_code_, std::nullopt);
-  if (own_code_of(plan_.program) == first) return;
+  if (!first_nearest_code_) return;
+  const auto first = *std::exchange(first_nearest_code_, std::nullopt);
+  if (nearest_code_of(plan_.program) == first) return;
   const CodeFiles present = code_files_of(plan_.program);
   const std::string fingerprint = fingerprint_of(plan_.program, present);
-  if (founders_.programs.contains(fingerprint_of(plan_.program, {first, present.installed})))
-    with_generated_code_ = fingerprint;
+  if (founders_.programs.contains(fingerprint_of(plan_.program, first_code_))) with_generated_code_ = fingerprint;
 } catch (const std::system_error& error) {
   spdlog::warn("{}", error.what());
 }

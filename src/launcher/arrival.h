@@ -28,12 +28,13 @@ class Arrival {
  private:
   Plan& plan_;
   Founders founders_;
+  const CodeFiles first_code_;
   MeetingTerms terms_;
   std::unique_ptr<MeetingPlace> place_;
   std::optional<Usher> usher_;
   Instant looked_at_ = Clock::now();
   bool has_job_gone_ = false, has_place_ = false;
-  std::optional<std::set<std::filesystem::path>> first_code_;
+  std::optional<std::set<std::filesystem::path>> first_nearest_code_;
   std::string with_generated_code_;  // A fingerprint.
 };
 

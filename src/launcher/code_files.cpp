@@ -180,7 +180,14 @@ fs::path code_named_by(const std::string& word) {
   return is_code ? path : fs::path();
 }
 
-std::set<fs::path> own_code_of(const std::vector<std::string>& command) { return sources_of(command).own; }
+std::set<fs::path> nearest_code_of(const std::vector<std::string>& command) {
+  const Sources sources = sources_of(command);
+  std::set<fs::path> files = sources.own;
+  for (const fs::path& site : sources.sites)
+    for (const std::string& name : sources.modules)
+      for (const fs::path& file : files_of_module(site, name)) files.insert(file);
+  return files;
+}
 
 CodeFiles code_files_of(const std::vector<std::string>& command) {
   const Sources sources = sources_of(command);

@@ -17,7 +17,8 @@ struct CodeFiles {
 };
 
 CodeFiles code_files_of(const std::vector<std::string>& command);
-std::set<std::filesystem::path> own_code_of(const std::vector<std::string>& command);  // Far quicker than all.
+// Its own, and the packages that those import themselves. Far quicker than all.
+std::set<std::filesystem::path> nearest_code_of(const std::vector<std::string>& command);
 std::filesystem::path code_named_by(const std::string& word);  // Empty if it names no program or script.
 
 }  // namespace ferry

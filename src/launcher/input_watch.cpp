@@ -9,6 +9,7 @@
 
 #include "base/data/bytes.h"
 #include "launcher/fingerprint.h"
+#include "launcher/held_files.h"
 #include "net/local.h"
 
 namespace ferry {
@@ -55,6 +56,7 @@ bool InputWatch::answer_calls() {
     Rank rank{};
     const ssize_t size = recv(caller.get(), &rank, sizeof rank, 0);
     if (size != sizeof rank) return size >= 0 || errno != EAGAIN;
+    note_held_files(rank, caller);
     const std::string answer = end_way(rank);
     send(caller.get(), answer.c_str(), answer.size() + 1, MSG_NOSIGNAL);
     has_any_come = true;
@@ -93,6 +95,15 @@ void InputWatch::note(const std::string& path, std::uint32_t event) {
     use.is_read |= event == IN_CLOSE_NOWRITE || (event == IN_ACCESS && use.is_opened && !use.is_written);
     if (use.is_read && !use.is_changed) inputs_.insert(path);
   }
+}
+
+// No event tells of reads through a mapping, or of those that are yet to come.
+void InputWatch::note_held_files(Rank rank, const Fd& caller) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  if (getsockopt(caller.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return;
+  for (const auto& [path, use] : ways_[rank])
+    if (use.is_opened && !use.is_read && holds_only_to_read(peer.pid, path)) note(path, IN_CLOSE_NOWRITE);
 }
 
 std::string InputWatch::end_way(Rank rank) {

@@ -35,6 +35,7 @@ class InputWatch {
   };
 
   void take_events();
+  void note_held_files(Rank rank, const Fd& caller);
   void note(const std::string& path, std::uint32_t event);
   [[nodiscard]] bool is_harmless(const std::string& path) const {
     return done_without_.contains(path) && !inputs_.contains(path);
