@@ -21,3 +21,5 @@ The manual promises that both leave the tile absent, and that it takes no room. 
 | Make such a tile present | `a * x` is as large as a dense array wherever `x` has a negative element. A put cannot do it at all, since allocation is collective |
 | Keep a bit for each absent element | An array with a thousandth of its tiles grows sixteen-fold, and absent tiles cost work |
 | Raise | Amplitudes could not be divided by denominators of mixed sign, which is what absent tiles are for |
+
+**Attack.** An independent reader agrees with the count: no fix keeps both every sign and every absent tile. It does not show that the wrong sign must be silent, since the third way is a choice.

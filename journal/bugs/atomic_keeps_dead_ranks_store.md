@@ -45,3 +45,5 @@ Without room the access is in place as before, and that cannot be mended. Once t
 **Tests.** `stories.dead_ranks_stores_go_without_a_mirror`, and the script above now demands 2. The fault tests, and two more jobs of the behaviour suite, set the setting, so that they go on testing accesses in place.
 
 **Cost.** The memory, and one more copy when the access begins. An access of 4 MiB with its fence took 2.9, 2.5 and 2.5 ms, against 2.3, 2.1 and 2.2, at a load of 180.
+
+**Attack.** An independent test mixed stores, puts and gets under long accesses, in copies and in place, and both agreed with its model. But [many copies took nearly all room](copies_of_accesses_take_all_room.md).

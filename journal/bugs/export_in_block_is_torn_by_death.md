@@ -12,3 +12,5 @@ inside the block, too. Other collectives still return: their results die with th
 **Test.** `stories.python_export_in_block_refuses_after_death`.
 
 **Cost.** None.
+
+**Attack.** An independent test killed the first rank or another in a block, and then exported a computed array to HDF5 and to Zarr, or saved it. All survivors raised, and no file appeared.

@@ -20,3 +20,5 @@ values would disagree. So an array with default tiles that is saved apart from i
 **Not changed.** The same test showed that a save of `9c759a98` keeps its tiles on another number of ranks, so they no longer pair up with a new array's. Such a
 save does not say whether they were chosen, and to guess was the first bug. The changelog has the step. So it has for the empty parts of a segment that C or that release has
 saved: they cannot be told from those of ranks that were away, so a write to one raises.
+
+**Attack.** An independent test saved ten products, transposes, copies and empty arrays on four ranks, and loaded them on four and on three. Tiles and sums were those of `9c759a98`.

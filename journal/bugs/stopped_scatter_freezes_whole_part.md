@@ -43,3 +43,5 @@ So the rank now reserves the op first. It then locks, announces and applies one 
 A stopped rank thus holds up one row. No list in the gate is needed, which would have had to have room for every thread. A task's scatters still go through the agent, since
 one receipt stands for the whole piece. `stories.local_scatter_needs_no_agent` stops the agent meanwhile.
 At a load of 180, 8 elements took 1.05, 1.23 and 1.03 µs, against 0.82, 0.74 and 0.81 at `9c759a98`. For 8,000 it was 706, 897 and 1,417 against 493, 505 and 457.
+
+**Attack.** An independent test sent scaled scatters and overlapping vectors row by row, from two threads of each of two ranks. All agreed with its model.

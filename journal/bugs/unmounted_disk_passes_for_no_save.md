@@ -23,3 +23,7 @@ We had rejected such a note, since machines share a home and not their mounts. S
 **Cost.** A few system calls for each save, and up to 16,384 symbolic links in the user's home.
 
 **What remains.** A user or a machine that has never saved to that path has no note, nor has one without a home that it may write. Their job sees just what a first run sees, so no fix can refuse it.
+
+**Attack.** An independent test saved and loaded on a mounted disk with no home, an empty name for it, one that cannot be written, and with the notes inside the save's folder. None was refused.
+By its reading, scenes with the same paths could have met each other's notes on a kernel whose tmpfs has no times of birth. Each now has its own folder for them. Also, one path in 16,384 shares
+another's note, and a save there removes it.

@@ -33,6 +33,7 @@ in_own_namespaces() {
   fi
   mount -t tmpfs none /run && mount -t tmpfs none /dev/shm && mkdir -p /run/scene/folder && cd /run/scene &&
     ip link set lo up || exit 2
+  export XDG_STATE_HOME=/run/state # All scenes have the same paths, so they must not share the notes of their disks.
 }
 
 # machines COUNT: network namespaces m0, m1 and so on, each with an eth0. `ip link set port0 nomaster` cuts m0 off, and

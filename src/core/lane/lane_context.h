@@ -40,8 +40,8 @@ struct LaneLimits {
   // copy them, and after a failover a node leads about twice as many shards as it has ranks.
   static LaneLimits within(std::uint64_t working_memory, std::uint32_t local_ranks) {
     LaneLimits limits;
-    limits.shard_quota = std::min<std::uint64_t>(working_memory / 8 / (2 * local_ranks), limits.shard_quota);
-    limits.stretch_quota = limits.shard_quota;
+    limits.stretch_quota = working_memory / 8 / (2 * local_ranks);
+    limits.shard_quota = std::min(limits.stretch_quota, limits.shard_quota);
     limits.stream_window = std::min(limits.stream_window, limits.shard_quota / 2);
     limits.repair_window = std::min(limits.repair_window, limits.shard_quota / 2);
     limits.third_copy_backlog = std::max<std::size_t>(2 * limits.shard_quota, 2 * MiB);

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "memory/pages/pages.h"
+
 namespace ferry {
 namespace {
 
@@ -71,11 +73,10 @@ bool Mirror::apply(const wire::LogWrite& write, Bytes payload) {
   return true;
 }
 
-// A copy that cannot keep what its primary keeps fails, before the kernel ends its whole node.
+// A copy must keep what its primary keeps, whatever its own quota. It fails only before its whole node would.
 bool Mirror::can_gather_more() const {
-  const std::size_t bytes = replica_.gathered().bytes();
-  return bytes < context_.limits.shard_quota ||
-         (bytes < context_.limits.stretch_quota && context_.heap.room().spare > 0);
+  return replica_.gathered().bytes() < context_.limits.shard_quota ||
+         (!context_.memory.header().short_of_memory && spare_memory(slack_of_memory() / 2) > 0);
 }
 
 // Some of the tail may lack only its acknowledgement. But that of an allocation may have been a refusal.

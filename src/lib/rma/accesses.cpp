@@ -86,6 +86,7 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
     if (shares) access.begin_sharing();
   }
   if (access.holds_for_writing()) rma_.pieces.count_write_access(+1);
+  if (access.copy) copied_bytes_ += bytes;
   open_.add(std::move(draft));
   ++count_;
   *pointer = access.start;
@@ -110,7 +111,7 @@ bool Accesses::should_keep_stores_apart(const Access& access) const {
   const NodeMemory& memory = attachment_.memory();
   const std::uint64_t bytes = access.range.size();
   return bytes * count_ <= kMaxPayload ||
-         4 * bytes * memory.header().ranks_on_machine.get() <= spare_for_copies(memory);
+         4 * (copied_bytes_ + bytes) * memory.header().ranks_on_machine.get() <= spare_for_copies(memory);
 }
 
 Status Accesses::open_in_copy(Access& access, std::optional<LocalPath>& path) {
@@ -223,6 +224,7 @@ Status Accesses::end(void* pointer) {
   if (access.holds_for_writing()) rma_.pieces.count_write_access(-1);
   const std::lock_guard lock(mutex_);
   if (access.hold) *access.hold = 0;
+  if (access.copy) copied_bytes_ -= access.range.size();
   open_.remove(access);
   --count_;
   return status;

@@ -1,0 +1,11 @@
+#!/bin/bash
+# Two ranks keep writing a column of 48 MiB of floats, while a rank of another node gets all but the first float. Each get gives
+# its bytes. CONTROL=1 gets the first float too.
+# shellcheck source=tests/support/scene.sh
+source "$(dirname "$0")/../support/scene.sh"
+in_own_folder
+(($(awk '/^MemAvailable/ {print $2}' /proc/meminfo) > 12 << 20)) || exit 77
+compile busy_row
+FERRY_LEASE=60s FERRY_EXPEL=10min FERRY_TIMEOUT=60s timeout -s KILL 200 ferry run --nodes 2 --ranks-per-node 2 -- \
+  ./busy_row 48 $((CONTROL ? 0 : 4)) >log 2>&1 </dev/null || broken "the job failed"
+grep -q 'gave FERRY_OK' log || fail "the row cannot be read"
