@@ -6,6 +6,7 @@
 #include "faults/agent_memory.h"
 #include "faults/job.h"
 #include "faults/steps.h"
+#include "lib/api/for_bindings.h"
 
 namespace ferry::test {
 namespace {
@@ -159,6 +160,47 @@ TEST(OneClock, ForAGetBehindAnswersWhileAHolderIsAwaited) {
     change_entry(agent, Rank{1}, [](RankEntry& entry) { ++entry.queue_news[0]; });
   job.finish(0);
   change_entry(agent, Rank{1}, [](RankEntry& entry) { entry.awaits_holder = false; });
+  job.resume(1);
+}
+
+// A second timeout would end after 21 s.
+TEST(OneClock, IsNotRestartedByARepairThatSticksNorByAnAnswer) {
+  Job job({3, 2, {"FERRY_TIMEOUT=12s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
+  const ferry_address word = {job.allocate(8), 2, 0};
+  const pid_t agent = job.agent(0);
+  job.pause_node(1);
+  job.on(0, [=] { put(word, 1); });
+  change_entry(agent, Rank{2}, [](RankEntry& entry) { entry.awaits_holder = true; });
+  job.start(0, [] { expect_end_within(16s, ferry_fence); });
+  job.start(1, [=] {
+    uint64_t value = 0;
+    expect_end_within(16s, [&] { return ferry_get(&value, word, sizeof value, nullptr); });
+  });
+  std::this_thread::sleep_for(9s);
+  change_entry(agent, Rank{2}, [](RankEntry& entry) { ++entry.repair_news, ++entry.queue_news[0]; });
+  for (const int rank : {0, 1}) job.finish(rank);
+  change_entry(agent, Rank{2}, [](RankEntry& entry) { entry.awaits_holder = false; });
+  job.resume(1);
+}
+
+// Fortran and watched tasks repeat the fence only for that reason.
+TEST(OneClock, BlamesTheRepairThatLeftTheNextTooLittleTime) {
+  Job job({3, 1, {"FERRY_TIMEOUT=10s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
+  const ferry_address first = {job.allocate(8), 2, 0}, second = {first.segment, 1, 0};
+  const pid_t agent = job.agent(0);
+  job.on(0, [=] { put(second, 1), flush(1); });
+  job.pause_node(1), job.pause_node(2);
+  job.on(0, [=] { put(first, 1); });
+  change_entry(agent, Rank{1}, [](RankEntry& entry) { entry.awaits_second_copy = true; });
+  with_memory_of(agent, [](const NodeMemory& memory) { memory.header().shards_at_risk.set(2); });
+  job.start(0, [] {
+    EXPECT_STATUS(ferry_fence(), FERRY_ERR_TIMEOUT);
+    EXPECT_NE(ferry_was_only_queued(), 0);
+  });
+  for (int step = 0; step < 60; ++step) report_repair_step(agent, Rank{2}), std::this_thread::sleep_for(100ms);
+  job.resume(2);
+  job.finish(0);
+  change_entry(agent, Rank{1}, [](RankEntry& entry) { entry.awaits_second_copy = false; });
   job.resume(1);
 }
 

@@ -17,6 +17,8 @@ int main(int argc, char** argv) {
   if (ferry_init() || ferry_alloc(8, &once, &s) || ferry_broadcast(&node, sizeof node, 1)) return 2;
   if (ferry_rank() == 0) {
     if (pauses) kill(-node, SIGSTOP);
+    for (int64_t seen = 0; pauses && seen != -1;)  // A signal takes a while. A wait for another value counts apart.
+      seen = -1, ferry_wait_until((ferry_address){s, 1, 0}, FERRY_INT64, FERRY_EQ, 2, 1, 0.1, &seen);
     int unanswered = 0;
     ferry_status status = FERRY_ERR_TIMEOUT;
     for (int waits = 0; status == FERRY_ERR_TIMEOUT && waits < 40; ++waits) {

@@ -9,6 +9,7 @@ cat >test.c <<'C'
 #include <ferry.h>
 #include <signal.h>
 #include <stdio.h>
+#include <time.h>
 #include <unistd.h>
 
 int main(int argc, char** argv) {
@@ -22,8 +23,9 @@ int main(int argc, char** argv) {
   if (ferry_rank() == 0) {
     while (!ferry_rank_dead(1)) usleep(1000);
     if (argv[1][0] == '0') kill(getppid(), SIGSTOP), sleep(1);  // The launcher keeps the log.
+    const time_t began = time(NULL);
     ferry_status status = ferry_wait_until((ferry_address){box, 0, 0}, FERRY_INT64, FERRY_EQ, 1, 1, 0, NULL);
-    dprintf(1, "one look gave %s\n", ferry_status_name(status));
+    dprintf(1, "one look gave %s after %ld s\n", ferry_status_name(status), time(NULL) - began);
     kill(getppid(), SIGCONT);
     while (status == FERRY_ERR_TIMEOUT) status = ferry_wait_until((ferry_address){box, 0, 0}, FERRY_INT64, FERRY_EQ, 1, 1, 0, NULL);
     dprintf(1, "the loop gave %s\n", ferry_status_name(status));
@@ -36,4 +38,4 @@ compile test
 timeout -k 5 90 ferry run --nodes 3 --survive -- ./test "$CONTROL" >log 2>&1 </dev/null
 grep -q '^one look' log || broken "the job did not finish"
 grep -q '^the loop gave FERRY_ERR_DEAD_RANK' log || fail "the loop was never told"
-((CONTROL)) || grep -q '^one look gave FERRY_ERR_TIMEOUT' log || fail "the wait has outlasted its limit"
+((CONTROL)) || grep -q '^one look gave FERRY_ERR_TIMEOUT after [0-4] s' log || fail "the wait has outlasted its limit"

@@ -27,6 +27,20 @@ struct Unwatched<call> {
   }
 };
 
+// A repair can fill the link to memory that has no part in it, though every node answers its pings.
+bool may_be_crowded_out(const NodeMemory& memory, ShardId shard) {
+  const RankEntry& entry = memory.entry(owner_of(shard));
+  if (memory.header().shards_at_risk.get() == 0 || (entry.awaits_holder && entry.mirror == kNoNode)) return false;
+  for (std::uint32_t node = 0; node < memory.shape().nodes; ++node)
+    if (memory.entry(NodeId{node}).silent) return false;
+  return true;
+}
+
+bool timeout_ends_task_call(const Attachment& attachment) {
+  return Deadline::last_delay() == Delay::silence && attachment.settings().timeout_binds_tasks &&
+         !may_be_crowded_out(attachment.memory(), Deadline::last_awaited());
+}
+
 }  // namespace
 
 bool Repeats::is_wanted() const {
@@ -35,7 +49,7 @@ bool Repeats::is_wanted() const {
   const Delay delay = Deadline::last_delay();
   if (caller == Caller::insists) return scope_ != in_a_task || watch.is_pool_open() || delay == Delay::queue;
   if (scope_ == always) return watch.is_on() || !watch.is_pool_open();
-  if (delay == Delay::silence && the_client->attachment.settings().timeout_binds_tasks) return false;
+  if (timeout_ends_task_call(the_client->attachment)) return false;
   return watch.is_on() && watch.failure() == FERRY_OK && Pool::thread_has_task();
 }
 
@@ -68,7 +82,7 @@ Status mark_rank(const char* call, Status failure) {
   if (recorded == FERRY_ERR_EXPELLED) end_unheard();
   if (recorded != FERRY_OK) explain(FERRY_OK, "");  // That explains no later error.
   add_to_report("until its loop is over, that fails the open pool");
-  if (Deadline::last_delay() == Delay::silence && the_client->attachment.settings().timeout_binds_tasks)
+  if (timeout_ends_task_call(the_client->attachment))
     add_to_report("set FERRY_GIVE_UP for tasks to wait longer than FERRY_TIMEOUT");
   add_to_report(kHowToUnwatch);
   return failure;

@@ -31,6 +31,7 @@ Status Deadline::advance(const Attachment& attachment, std::optional<ShardId> sh
     const bool has_moved_up = waiting == Waiting::in_queue && news_ % kHalf != earlier_news % kHalf;
     if (has_moved_up && !awaited_holder_) extend(), note_piece(shard);
     has_seen_life_ = true;
+    call_.has_seen_repair |= news_ / kHalf != earlier_news / kHalf;
     stuck_ = {};
     if (!is_transfer) waited_ = {};
   }
@@ -54,8 +55,15 @@ Status Deadline::judge_transfer(const Attachment& attachment, Duration limit) co
   const Duration timeout = attachment.settings().timeout;
   const Duration allowed = call_.limit != Duration{} ? std::min(call_.limit, timeout) : timeout;
   if (waited_ < limit && charged_ + spent_before_ + waited_ < allowed) return FERRY_OK;
-  call_.delay = has_seen_life_ && stuck_ < timeout ? Delay::queue : Delay::silence;
+  call_.delay = reason(timeout);
   return FERRY_ERR_TIMEOUT;
+}
+
+// The last wait of a call may have had too little time to tell, so what took the rest counts too.
+Delay Deadline::reason(Duration timeout) const {
+  if (stuck_ >= timeout) return Delay::silence;
+  if (has_seen_life_ || call_.has_seen_repair) return Delay::queue;
+  return call_.spent_at_start > timeout / 8 ? Delay::other : Delay::silence;
 }
 
 Status Deadline::judge_collective(const Attachment& attachment, std::optional<ShardId> shard, Duration limit) {

@@ -27,7 +27,8 @@ enum class Waiting : bool { beside_queue, in_queue };
 // One wait's view of the calling thread's deadline.
 class Deadline {
  public:
-  static void begin_call(Duration spent = {}) { call_ = {.spent = spent}; }
+  // `spent` has passed already, for no fault of any target.
+  static void begin_call(Duration spent = {}) { call_ = {.spent = spent, .spent_at_start = spent}; }
   static void note_issue() { call_.has_issued = true; }
   static bool has_issued() { return call_.has_issued; }
   static void note_piece(std::optional<ShardId> shard) {
@@ -48,16 +49,18 @@ class Deadline {
  private:
   struct Call {
     Duration spent, slowest_piece;  // The first is since the last piece.
+    Duration spent_at_start;
     std::optional<ShardId> answered_last;
     Duration limit;  // Or 0.
     ShardId awaited;
-    bool has_issued;
+    bool has_issued, has_seen_repair;
     Delay delay;
   };
   [[gnu::tls_model("initial-exec")]] static inline constinit thread_local Call call_{};
 
   bool sees_life(const Attachment& attachment, ShardId shard);
   Status judge_transfer(const Attachment& attachment, Duration limit) const;
+  Delay reason(Duration timeout) const;
   Status judge_collective(const Attachment& attachment, std::optional<ShardId> shard, Duration limit);
 
   Duration waited_{}, spent_before_ = call_.spent, charged_{};
