@@ -38,6 +38,12 @@ Trust CanvassLink::trust(const std::function<bool()>& was_store_emptied) {
                 canvass_.on_removal(was_store_emptied());
                 poll();
                 return canvass_.fate();
+              },
+          .on_proof =
+              [this] {
+                const std::lock_guard lock(mutex_);
+                canvass_.on_proof();
+                poll();
               }};
 }
 

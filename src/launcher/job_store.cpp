@@ -68,7 +68,7 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, const MeetingTe
     gate_ = gate.get();
     return gate;
   });
-  asked_at_ = answered_at_ = present_at_ = Clock::now();
+  asked_ = answered_ = present_ = {Clock::now()};
   if (canvass_) canvass_thread_ = std::jthread(std::bind_front(&CanvassLink::run, &*canvass_));
   if (!plan.rejoin) take_place(0);
 }
@@ -187,6 +187,9 @@ void JobStore::seek_log(bool has_left_folder) {
   }
   if (is_in_folder_ || std::max<int>(unanswered_, stalls_) <= kQuestionsBeforeALook) return;
   const OwnStore::Clue clue = own_->look_for_log();
+  // The job's own etcd cannot go back, so the wait for it is no absence while the folder stays in sight.
+  if (own_->etcd() && clue.lacked_log_at > trusted_folder_at_.load() && absence() < plan_.settings.lease)
+    trusted_folder_at_ = clue.lacked_log_at;
   if (clue.keeper) keeper_ = *clue.keeper;
   if (has_folder_failed_ && !is_keeper_there_) use_folder_at_ = {};
   const bool can_fill_folder = !own_->etcd() && (received_ > 0 || !plan_.rejoin);
@@ -223,7 +226,7 @@ void JobStore::tend_etcd(const View& view) {
   tell_of_machine(view);
   gate_->tend(view, own_ && own_->etcd());
   if (!own_ || !own_->etcd() || is_given_up_ || !has_place_) return;
-  own_->let_trial_make_folder(absence() == 0s);
+  own_->let_trial_make_folder(absence_since(present_.at) == 0s);
   own_->tend_etcd(roster_, view, tethers_, std::exchange(may_retire_, false));
   if (const std::optional<Event> word = own_->vouch(*gate_, roster_, view)) append(*word);
   if (intent_ == Intent::leaves && own_->is_vote_needed()) announce(Intent::leaves_with_a_vote);
@@ -294,11 +297,10 @@ std::unique_ptr<EventLog> JobStore::connect_to_keeper(EventLog::Listener listene
 }
 
 // The usual wait for a silent keeper is none, or the crash of that keeper would always need the answers of others.
-Duration JobStore::absence() const {
+Duration JobStore::absence_since(Instant presence) const {
   if (received_ == 0) return {};
-  const Duration usual_wait =
-      std::min<int>(unanswered_ + 2, 2 * (kQuestionsBeforeALook + 1)) * (kAskEvery + kAskEvery / 4);
-  return std::max<Duration>(Clock::now() - std::max(present_at_, trusted_folder_at_.load()) - usual_wait, 0s);
+  const auto questions = std::min<std::int64_t>(asked_.number - present_.number + 1, 2 * (kQuestionsBeforeALook + 1));
+  return std::max<Duration>(Clock::now() - presence - questions * (kAskEvery + kAskEvery / 4), 0s);
 }
 
 std::unique_ptr<EventLog> JobStore::open_folder(bool is_keeper, EventLog::Listener listener) {
@@ -348,10 +350,10 @@ bool JobStore::is_needed_by_others(const View& view) const {
 // Keepers that answer nothing may only be cut off, so a machine that `holds_data` waits for them without limit. So it
 // does for a folder that hangs or fails. Without --survive, a crash must end the job, so there is a limit.
 bool JobStore::is_lost(bool holds_data, bool is_over) {
-  if (!(own_ || (etcd_ && is_over)) || is_given_up_ || Clock::now() - asked_at_ < kAskEvery) return false;
+  if (!(own_ || (etcd_ && is_over)) || is_given_up_ || Clock::now() - asked_.at < kAskEvery) return false;
   // One answer may have waited in a socket while this launcher was paused, so only the next makes it count.
-  if (unanswered_ == 0) present_at_ = std::exchange(answered_at_, asked_at_);
-  asked_at_ = Clock::now();
+  if (unanswered_ == 0) present_ = std::exchange(answered_, asked_);
+  asked_ = {Clock::now(), asked_.number + 1};
   stalls_ = own_ && !own_->etcd() && log_->is_stalled() ? stalls_ + 1 : 0;
   // Only the last questions come with calls, which wait in a queue at a keeper that is paused.
   // Their answers count only in the next round, which may be the first after a long wait for the folder or for etcd.

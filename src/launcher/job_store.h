@@ -77,7 +77,8 @@ class JobStore {
   void tell_of_machine(const View& view);
   void go_on_in(const LogFactory& next);
   void seek_log(bool has_left_folder);
-  Duration absence() const;  // From the log.
+  Duration absence_since(Instant presence) const;
+  Duration absence() const { return absence_since(std::max(present_.at, trusted_folder_at_.load())); }  // From the log.
   // These three are for when no other store runs.
   std::unique_ptr<EventLog> connect_to_keeper(EventLog::Listener listener);
   std::unique_ptr<EventLog> open_folder(bool is_keeper, EventLog::Listener listener);
@@ -119,8 +120,11 @@ class JobStore {
   bool is_calling_keepers_ = false;
   std::deque<Event> unlanded_;
   bool is_given_up_ = false, is_removed_ = false, has_told_of_wait_ = false;
-  // When it asked its last question, the last that was answered, and the one before that.
-  Instant asked_at_, answered_at_, present_at_;
+  // Its last question, the last that was answered, and the one before that.
+  struct Question {
+    Instant at;
+    std::int64_t number = 0;
+  } asked_, answered_, present_;
   std::atomic<Instant> trusted_folder_at_;
   std::atomic<int> unanswered_ = 0;  // Questions to the log since its last answer.
   int stalls_ = 0;                   // Questions since it last took an event from here, while some were waiting.

@@ -228,6 +228,7 @@ OwnStore::Clue OwnStore::look_for_log() {
   if (!look_.valid() || look_.wait_for(0s) != std::future_status::ready) return {};
   const auto [decision, is_in_folder, ended_members] = look_.get();
   ended_members_ = ended_members;
+  if (!decision.is_null() && decision.value("moves", 0u) == 0 && !is_in_folder) return {.lacked_log_at = looked_at_};
   if (decision.is_null() || decision.value("moves", 0u) <= std::max(moves_, moves_found_)) return {{}, is_in_folder};
   moves_found_ = decision.at("moves");
   const auto keeper = decision.at("keepers").front().get<Keeper>();

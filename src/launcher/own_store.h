@@ -56,6 +56,7 @@ class OwnStore {
   struct Clue {
     std::optional<Endpoint> keeper;  // Given once: it has taken the log over meanwhile.
     bool is_in_folder = false;
+    Instant lacked_log_at{};  // The folder then had the run, and no trace of a move.
   };
   Clue look_for_log();  // Asked again and again while they are silent.
 

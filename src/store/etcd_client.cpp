@@ -15,7 +15,7 @@ using Kind = EtcdError::Kind;
 
 // A hung member costs this much. The limit doubles, three times at most, whenever all members have failed in turn.
 constexpr Duration kFirstLimit = 1500ms;
-constexpr Duration kScoutEvery = 400ms;
+constexpr Duration kScoutEvery = 400ms, kLimitAside = 5s;
 constexpr int kHttpOk = 200, kHttpServerError = 500, kGrpcNotFound = 5, kGrpcPermissionDenied = 7;
 constexpr char kAuthenticate[] = "auth/authenticate";
 constexpr char kTransferLeadership[] = "maintenance/transfer-leadership";  // Only its reply has no header.
@@ -259,6 +259,15 @@ void EtcdClient::change_member() {
   watch_.reset();
 }
 
+// It must not use up a dead connection, which tells the next request that the member may have been started again.
+void EtcdClient::ask_aside(std::size_t member, const std::string& path,
+                           std::function<void(std::string_view)> on_reply) {
+  CURL* easy = asides_.emplace_back(start(member, path, Json::object(), kLimitAside), std::move(on_reply)).first->easy;
+  curl_easy_setopt(easy, CURLOPT_FRESH_CONNECT, 1L);
+  curl_easy_setopt(easy, CURLOPT_FORBID_REUSE, 1L);
+  curl_easy_setopt(easy, CURLOPT_ACCEPT_ENCODING, "");
+}
+
 void EtcdClient::wait(Duration longest) {
   curl_multi_poll(multi_.get(), nullptr, 0, std::chrono::ceil<std::chrono::milliseconds>(longest).count(), nullptr);
   advance();
@@ -367,7 +376,7 @@ std::unique_ptr<EtcdClient::Transfer> EtcdClient::start(std::size_t member, cons
 
   std::string url = access_.urls[member];
   if (!url.ends_with('/')) url += '/';
-  set(CURLOPT_URL, (url + "v3/" + path).c_str());
+  set(CURLOPT_URL, (url + (path.starts_with('/') ? path.substr(1) : "v3/" + path)).c_str());
   set(CURLOPT_DEFAULT_PROTOCOL, access_.ca_file.empty() && access_.cert_file.empty() ? "http" : "https");
   if (sends_only_once_) {  // A body that is read through a function cannot be rewound.
     transfer->unsent = request.dump();
@@ -403,6 +412,13 @@ void EtcdClient::advance() {
     transfer->result = message->data.result;
   }
   if (watch_) read_watch();
+  for (auto next = asides_.begin(); next != asides_.end();) {
+    const auto aside = next++;
+    const auto& [transfer, on_reply] = *aside;
+    if (!transfer->result) continue;
+    on_reply(transfer->result == CURLE_OK && transfer->status() < kHttpServerError ? transfer->received : "");
+    asides_.erase(aside);
+  }
 }
 
 // A watch is an endless reply with one JSON object on each line.

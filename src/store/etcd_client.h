@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <functional>
+#include <list>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -92,6 +93,9 @@ class EtcdClient {
   bool is_watching() const;
   void end_watch();
   void change_member();
+  std::size_t member() const { return member_; }  // The index of the URL in use.
+  // An empty request on a connection of its own. `on_reply` is called as a watcher is, with nothing after a failure.
+  void ask_aside(std::size_t member, const std::string& path, std::function<void(std::string_view)> on_reply);
   // From now on, a request that follows a failure is given up as soon as any member answers a cheap one on the side.
   // The next goes to that member, and has its full time. So the end of an outage is noticed within a second.
   void use_scouts() { uses_scouts_ = true; }
@@ -128,6 +132,7 @@ class EtcdClient {
   std::string token_, local_address_;
   std::unique_ptr<Transfer> watch_;
   Watcher watcher_;
+  std::list<std::pair<std::unique_ptr<Transfer>, std::function<void(std::string_view)>>> asides_;
   std::atomic<bool> cancelled_ = false;
 };
 

@@ -71,7 +71,7 @@ void EtcdHistory::on_delete(const std::set<std::string>& keys) {
 bool EtcdHistory::delete_if_spoilt() { return is_spoilt_ && etcd_.erase_all(run_.log(), run_.head(), revision_); }
 
 EtcdHistory::Finding EtcdHistory::compare(EtcdClient::Listing& news) {
-  is_tampered_with_ = false;
+  is_tampered_with_ = was_undisturbed_ = false;
   intruder_.clear();
   const auto list = [&](std::int64_t from) {
     news = etcd_.list(run_.log(), from);
@@ -85,6 +85,7 @@ EtcdHistory::Finding EtcdHistory::compare(EtcdClient::Listing& news) {
   if (!batches_.empty() && list(batches_.back().revision) && !news.entries.empty() &&
       news.entries.front() == batches_.back()) {
     revision_ = batches_.back().revision;
+    was_undisturbed_ = compared_head_.revision == news.entries.back().revision;
     return Finding::intact;
   }
   is_spoilt_ = false;
@@ -161,7 +162,8 @@ void EtcdHistory::put_back() {
   put_back_notes();
   for (std::size_t i = *batches_left_; i < batches_.size(); ++i) {
     const std::string after = i == 0 ? run_.head() : batches_[i - 1].key;
-    if (!etcd_.create(batches_[i].key, batches_[i].value, run_.lease, after, run_.head())) return;
+    const Entry head{run_.head(), i == *batches_left_ ? compared_head_.value : after};
+    if (!etcd_.create(batches_[i].key, batches_[i].value, run_.lease, after, run_.head(), &head)) return;
   }
 }
 

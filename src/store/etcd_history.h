@@ -2,7 +2,7 @@
 // then these are what is left of the log.
 //
 // Invariant: a batch is only ever written where all those that its writer has read are there before it. So clients can
-// put back what they have side by side, and the order comes out the same.
+// put back what they have side by side, and the order comes out the same. None is put back behind a new one.
 //
 // One batch cannot be put back in its place. So a log that a stranger has spoilt is deleted whole, by a client that has
 // all that is in it, and is then put back as after any deletion.
@@ -56,7 +56,9 @@ class EtcdHistory {
   std::vector<Entry> extend(const std::vector<Entry>& entries, std::int64_t up_to = 0);
   // Compares it with the store. If that is intact, `news` is for extend(). Throws EtcdError.
   Finding compare(EtcdClient::Listing& news);
-  void put_back();  // Some of what that has just found lacking. The store must then be compared again.
+  // Whether that has found this history where it was, and no sign that a later batch has been deleted.
+  bool was_undisturbed() const { return was_undisturbed_ && !is_spoilt_; }
+  void put_back();  // Some of what compare() has just found lacking. The store must then be compared again.
   // For keys that were deleted though the run had not ended. A probe is a key that is no batch. Once a watch has shown
   // it, this has all that came before, and the head may be put back. That fails if the probe has gone again.
   void send_probe();
@@ -80,7 +82,7 @@ class EtcdHistory {
   std::int64_t revision_;
   Entry compared_head_{};
   bool is_tampered_with_ = false, has_ended_ = false;
-  bool is_spoilt_ = false;
+  bool is_spoilt_ = false, was_undisturbed_ = false;
   bool is_disordered_ = false;  // As of the last comparison, something is in the way of what the store lacks.
   std::optional<std::size_t> batches_left_;  // In a store that lacks the rest. None if it lacks the head too.
   std::string intruder_;                     // The last batch that it has taken in their place.

@@ -11,6 +11,7 @@
 #include "base/data/bytes.h"
 #include "net/secret.h"
 #include "store/etcd_history.h"
+#include "store/etcd_lives.h"
 
 namespace ferry {
 namespace {
@@ -63,6 +64,7 @@ class EtcdLog final : public EventLog {
     while (!stop.stop_requested() && !removed_) {
       try {
         follow();
+        seek_proof();
         undo_deletion();
         send_batch();
         read_head();
@@ -139,9 +141,12 @@ class EtcdLog final : public EventLog {
     const std::int64_t known = history_.revision();
     const Finding finding = history_.compare(news);
     if (std::exchange(may_have_restarted_, false) || has_lost_watch() || is_long_away()) {
-      options_.trust.on_contact(Clock::now() - in_step_at_);
+      absent_from_ = std::min(absent_from_, in_step_at_);
+      absent_until_ = Clock::now();
+      options_.trust.on_contact(absent_until_ - in_step_at_);
       options_.trust.on_contact(Duration::max());
     }
+    if (absent_from_ != kNever && !history_.was_undisturbed()) absent_from_ = Instant::min();
     in_step_at_ = Clock::now();
     last_contact_ = Clock::now();
     if (finding != Finding::intact || news.revision < known || !etcd_.is_watching()) forget_store();
@@ -168,6 +173,16 @@ class EtcdLog final : public EventLog {
     deliver(news.entries, news.revision);
     deliver(std::exchange(held_, {}));
     is_watch_trusted_ = true;
+  }
+
+  // One fault may take both most of the machines and etcd's leader. The rest then need nobody to vouch for the store.
+  void seek_proof() {
+    if (!options_.may_go_back) return;
+    lives_.tend(absent_until_);
+    if (absent_from_ == kNever || !is_in_step()) return;
+    const bool is_proved = lives_.have_most_run(absent_from_, absent_until_);
+    if (is_proved) options_.trust.on_proof();
+    if (is_proved || may_act()) absent_from_ = kNever;
   }
 
   void forget_store() {
@@ -313,6 +328,7 @@ class EtcdLog final : public EventLog {
   const Listener listener_;
   const std::shared_ptr<spdlog::logger> logger_ = spdlog::default_logger();
   EtcdClient etcd_;
+  EtcdLives lives_{etcd_, options_.access.urls.size()};
 
   EtcdHistory history_{etcd_, run_};     // What the listener has had.
   std::vector<EtcdClient::Entry> held_;  // From a watch that is not trusted yet.
@@ -328,6 +344,8 @@ class EtcdLog final : public EventLog {
   std::deque<Reading> readings_;
   Instant last_read_, next_watch_, next_comparison_, last_contact_ = Clock::now();
   Instant in_step_at_ = last_contact_;  // An absence counts from then.
+  // These span all absences since it last could act. The first is Instant::min() if no proof can make up for them.
+  Instant absent_from_ = kNever, absent_until_;
   Instant next_probe_, next_send_, refused_since_ = kNever;
   bool warned_of_refusal_ = false, warned_of_tampering_ = false;
 

@@ -18,6 +18,8 @@ struct Trust {
   std::function<bool(bool has_lost)> may_act = [](bool) { return true; };
   // Asked in its place while the store looks as it would after the end of the run.
   std::function<RunFate()> fate_of_run = [] { return RunFate::ended; };
+  // The store has proved that it has lost nothing in any of the absences since it last could act.
+  std::function<void()> on_proof = [] {};
 };
 
 }  // namespace ferry

@@ -44,6 +44,7 @@ void EtcdClient::watch(const std::string&, std::int64_t, Watcher) { refuse(); }
 bool EtcdClient::is_watching() const { refuse(); }
 void EtcdClient::end_watch() { refuse(); }
 void EtcdClient::change_member() { refuse(); }
+void EtcdClient::ask_aside(std::size_t, const std::string&, std::function<void(std::string_view)>) { refuse(); }
 void EtcdClient::wait(Duration) { refuse(); }
 void EtcdClient::wake() { refuse(); }
 void EtcdClient::cancel() { refuse(); }

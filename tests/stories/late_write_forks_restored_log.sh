@@ -6,36 +6,25 @@
 source "$(dirname "$0")/../support/word_job.sh"
 in_own_namespaces "$@"
 cat >proxy.py <<'END'
-import os, socket, threading
-def carry(source, target, may_hold):
-    held = b""
-    try:
-        while data := source.recv(65536):
-            if may_hold and (held or b"/kv/txn" in data and os.path.exists("hold")):
-                held += data
-                if held.endswith(b"}"):
-                    with open("held", "xb") as file:
-                        file.write(held.partition(b"\r\n\r\n")[2])
-            elif not os.path.exists("closed") and not (may_hold and os.path.exists("held")):
-                target.sendall(data)
-        target.shutdown(socket.SHUT_RDWR)
-    except OSError:
-        pass
-server = socket.create_server(("192.0.2.254", 2000))
-while True:
-    client, (address, _) = server.accept()
-    try:
-        etcd = socket.create_connection(("192.0.2.254", 2379))
-    except OSError:
-        client.close()
-        continue
-    for ends in (client, etcd, address == "192.0.2.2"), (etcd, client, False):
-        threading.Thread(target=carry, args=ends).start()
+import etcd_proxy, os
+def filter_that(may_hold):
+    held = bytearray()
+    def passed(data):
+        if may_hold and (held or b"/kv/txn" in data and os.path.exists("hold")):
+            held.extend(data)
+            if held.endswith(b"}"):
+                with open("held", "xb") as file:
+                    file.write(held.partition(b"\r\n\r\n")[2])
+        elif not os.path.exists("closed") and not (may_hold and os.path.exists("held")):
+            return data
+        return b""
+    return passed
+etcd_proxy.serve(lambda address: (filter_that(address == "192.0.2.2"), filter_that(False)))
 END
 back_up() { etcdctl snapshot save snapshot && etcdctl snapshot restore snapshot --data-dir backup; } &>/dev/null
 machines 3
 start_etcd disk
-python3 proxy.py &
+PYTHONPATH=$support python3 proxy.py &
 store[1]=http://192.0.2.254:2000
 start_job 3 0 --survive
 [[ ${1:-} == late ]] || back_up || broken "there is no backup"

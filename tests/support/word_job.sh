@@ -5,6 +5,7 @@ source "$(dirname "${BASH_SOURCE[0]}")/scene.sh"
 
 etcd_url=http://192.0.2.254:2379
 store=(--meet-in /run/scene/folder)
+zones=() # By machine.
 export ETCDCTL_API=3 ETCDCTL_ENDPOINTS=$etcd_url no_proxy='*'
 
 # start_etcd DISK: on no machine of the job, which then uses it. Sets `etcd` to its process.
@@ -27,7 +28,8 @@ start_job() {
   for ((m = 0; m < $1; ++m)); do
     {
       ip netns exec "m$m" unshare --pid --fork --mount-proc setpriv --bounding-set -dac_override,-dac_read_search \
-        ferry run --job job --machine "$m" --machines "$1" --interface eth0 "${store[@]}" "${@:3}" -- ./word "$2"
+        ferry run --job job --machine "$m" --machines "$1" --interface eth0 "${store[@]}" \
+        ${zones[m]:+--zone "${zones[m]}"} "${@:3}" -- ./word "$2"
       echo "the launcher exits with $?"
     } &>"log$m" </dev/null &
   done

@@ -139,7 +139,8 @@ Canvass::Effects Canvass::poll(Instant now) {
     if (now >= next_round_) {
       // A far longer round means that this launcher was paused, which is nobody's fault.
       const Duration elapsed = std::min<Duration>(now - std::exchange(round_began_, now), 2 * spacing());
-      if (own_ && own_->round <= round_) own_->left -= elapsed;
+      // A rejoiner that has read nothing has asked nobody. The log of a running job is empty only until it is put back.
+      if (own_ && own_->round <= round_ && (length() > 0 || !terms_.rejoins)) own_->left -= elapsed;
       for (auto& [machine, inquiry] : for_others_)
         if (inquiry.round <= round_) inquiry.left -= elapsed;
       ++round_;

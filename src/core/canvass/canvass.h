@@ -8,7 +8,7 @@
 //    taken over, half of the machines must answer. After a long one, in which it can be expelled, more than half must.
 //    If all of those were long absent too, the silent must be one machine or one zone, which cannot have had both
 //    copies of a write. An absence counts only since all last said that they knew no more, so in a small job the
-//    launchers keep asking each other during an outage.
+//    launchers keep asking each other during an outage. Nor does it count if the store proves that it has lost nothing.
 // 2. After a loss, wait. More than half of the machines must answer, however long that takes. The longest log is put
 //    back.
 // 3. Logs that differ never both go on. A launcher that has not acted on its own version withdraws: it takes back its
@@ -73,6 +73,7 @@ class Canvass {
   // The store has just answered, for the first time in so long. This comes before the events that it gave.
   // Duration::max() stands for a break of no known length.
   void on_contact(Duration absence);
+  void on_proof() { absence_ = {}; }  // The store has lost nothing in any absence since this last could act.
   void on_events(std::span<const Event> events);
   // Whether the store lacks events that it has delivered, or has others in their place.
   void on_comparison(bool has_lost);

@@ -1,0 +1,71 @@
+#include "store/etcd_lives.h"
+
+namespace ferry {
+namespace {
+
+using Json = EtcdClient::Json;
+
+constexpr Duration kAskEvery = 30s, kRetryAfter = 1s;
+
+// The rest of the line that begins so, if there is one.
+std::string rest_of_line(std::string_view metrics, std::string_view beginning) {
+  const std::size_t at = metrics.find(std::string("\n").append(beginning));
+  if (at == std::string_view::npos) return "";
+  metrics.remove_prefix(at + 1 + beginning.size());
+  return std::string(metrics.substr(0, metrics.find('\n')));
+}
+
+std::set<std::string> voters_in(std::string_view list) try {
+  std::set<std::string> voters;
+  for (const Json& member : Json::parse(list).value("members", Json::array()))
+    if (!member.value("isLearner", false)) voters.insert(member.at("ID").get<std::string>());
+  return voters;
+} catch (const Json::exception&) {
+  return {};
+}
+
+}  // namespace
+
+void EtcdLives::tend(Instant fresh_since) {
+  for (std::size_t url = 0; url < lives_.size(); ++url) {
+    const Life& life = lives_[url];
+    const Duration rest = life.has_answered && life.asked_at >= fresh_since ? kAskEvery : kRetryAfter;
+    if (!life.is_being_asked && Clock::now() >= life.asked_at + rest) ask(url);
+  }
+}
+
+void EtcdLives::ask(std::size_t url) {
+  Life& life = lives_[url];
+  life.asked_at = Clock::now();
+  life.is_being_asked = true;
+  etcd_.ask_aside(url, "/metrics", [this, url, &life](std::string_view metrics) {
+    life.has_answered = false;
+    life.is_being_asked = !metrics.empty();
+    if (metrics.empty()) return;
+    const std::string id = rest_of_line(metrics, "etcd_server_id{");
+    const std::string start = rest_of_line(metrics, "process_start_time_seconds ");
+    if (!id.empty() && !start.empty() && rest_of_line(metrics, "etcd_server_is_learner ") != "1") {
+      if (id != life.id || start != life.start) life.from = Clock::now();
+      life.id = id;
+      life.start = start;
+      life.until = life.asked_at;
+    }
+    etcd_.ask_aside(url, "cluster/member/list", [&life](std::string_view list) {
+      life.is_being_asked = false;
+      life.has_answered = !list.empty();
+      life.voters = voters_in(list);
+    });
+  });
+}
+
+// Several URLs may lead to one member, and a member that was restored alone has other voters than the rest.
+bool EtcdLives::have_most_run(Instant from, Instant until) const {
+  const auto has_run = [&](const Life& life) { return life.from <= from && life.until >= until; };
+  const Life& used = lives_[etcd_.member()];
+  std::set<std::string> ids;
+  for (const Life& life : lives_)
+    if (has_run(life) && life.voters == used.voters) ids.insert(life.id);
+  return has_run(used) && !used.voters.empty() && 2 * ids.size() > used.voters.size();
+}
+
+}  // namespace ferry
