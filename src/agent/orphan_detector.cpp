@@ -70,6 +70,8 @@ bool OrphanDetector::is_dispensable() const {
 // Reads the answers to the last probes, and sends the next.
 bool OrphanDetector::have_all_ended(const std::map<NodeId, Endpoint>& agents) {
   const int patience = kExpelsForLastCopies * rules_.expel / kProbeTime + 1;
+  // A cut that is shorter than FERRY_EXPEL must lose nothing. The count begins with the last probe that was answered.
+  const int patience_if_dispensable = std::max(longest_wait_, rules_.expel) / kProbeTime + 2;
   bool all = true;
   for (const auto& [node, endpoint] : agents) {
     const Probe* probe = probes_.contains(node) ? &probes_.at(node) : nullptr;
@@ -78,7 +80,7 @@ bool OrphanDetector::have_all_ended(const std::map<NodeId, Endpoint>& agents) {
     // A firewall can forge the reset, but it cannot close the tether.
     if (probe && probe->was_reset() && !tethers_.holds(node)) continue;
     if (++silence.probes > patience && had_mpirun_gone_ && !silence.has_outlived_mpirun) continue;
-    if (silence.probes > longest_wait_ / kProbeTime && is_dispensable()) {
+    if (silence.probes > patience_if_dispensable && is_dispensable()) {
       spdlog::warn("this agent has waited for node 0 for FERRY_GIVE_UP, and ends; that node has a copy of its memory");
       continue;
     }

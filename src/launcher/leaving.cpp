@@ -97,6 +97,9 @@ void Supervisor::leave_if_abandoned() {
   std::vector<NodeId> answering;
   for (NodeId node{0}; raw(node) < plan_.all_nodes(); node = NodeId{raw(node) + 1})
     std::ranges::binary_search(*silent, node) ? void(names.insert(raw(node))) : answering.push_back(node);
+  // An heir is never admitted, and shows as no rank until it has joined.
+  const auto expects_newcomer = [&](NodeId node) { return view_.node(node).expects_newcomer(); };
+  if (view_.has_no_rank_left() && !view_.over() && std::ranges::any_of(answering, expects_newcomer)) return;
   const auto has_last_copy = [&](const Node& node) { return view_.is_among_last_holders(node.id(), answering); };
   const bool keeps_log = store_.own() && store_.own()->votes() > 0 && store_.own()->has_vote();
   const std::string news = fmt::format(

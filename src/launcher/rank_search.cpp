@@ -38,11 +38,15 @@ std::optional<std::vector<NodeId>> search(const std::map<NodeId, Endpoint>& agen
 }  // namespace
 
 std::optional<std::vector<NodeId>> RankSearch::look(const View& view, bool may_refusals_be_forged) {
+  const Duration spacing = std::max(plan_.settings.longest_wait / kLooks, kLeastLeasesApart * view.rules().lease);
   if (look_.valid()) {
     if (look_.wait_for(0s) != std::future_status::ready) return {};
     Finding finding = look_.get();
     vain_looks_ = finding ? vain_looks_ + 1 : 0;
-    if (vain_looks_ >= kLooks) return finding;
+    // The silent may just be cut off, which must lose nothing within FERRY_EXPEL.
+    const Duration waited = (vain_looks_ - 1) * spacing;
+    if (vain_looks_ >= kLooks && (finding->empty() || waited >= std::max(kLooks * spacing, view.rules().expel)))
+      return finding;
   }
   if (look_at_ && Clock::now() < *look_at_) return {};
   if (look_at_) {
@@ -51,7 +55,7 @@ std::optional<std::vector<NodeId>> RankSearch::look(const View& view, bool may_r
       if (view.is_live(node) && !plan_.is_here(node)) agents[node] = view.node(node).endpoint;
     look_ = in_background([=] { return search(agents, may_refusals_be_forged); });
   }
-  look_at_ = Clock::now() + std::max(plan_.settings.longest_wait / kLooks, kLeastLeasesApart * view.rules().lease);
+  look_at_ = Clock::now() + spacing;
   return {};
 }
 

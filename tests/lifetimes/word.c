@@ -1,4 +1,5 @@
-/* word RANK: that rank has a word. Each rank obeys the file order-RANK: `put N`, `get`, `add` or `end`. */
+/* word RANK: that rank has a word. Each rank obeys the file order-RANK: `put N`, `get`, `add` or `end`.
+ * The word is mirrored unless UNMIRRORED is set. */
 #include <ferry.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -27,7 +28,8 @@ int main(int argc, char** argv) {
   if (argc != 2 || ferry_init()) return 2;
   dprintf(1, "started\n");
   while (access("go", F_OK)) usleep(20000);
-  if (ferry_alloc(4096, NULL, &segment)) return 2;
+  const ferry_alloc_options options = {.size = sizeof options, .unmirrored = getenv("UNMIRRORED") != NULL};
+  if (ferry_alloc(4096, &options, &segment)) return 2;
   const ferry_address at = {segment, (int)strtol(argv[1], NULL, 10), 0};
   const long first = 1;
   if (ferry_put(at, &first, sizeof first, NULL) || ferry_barrier()) return 2;

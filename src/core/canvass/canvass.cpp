@@ -320,7 +320,9 @@ std::vector<std::uint32_t> Canvass::awaited() const {
 }
 
 void Canvass::send(Kind kind, Endpoint to, std::uint64_t round, std::uint64_t length) {
-  notes_.push_back({kind, terms_.machine, terms_.endpoint, to, round, {length, digests_[length]}});
+  const std::uint64_t acted = std::min(length, acted_length());
+  const Claim claim{length, digests_[length], acted, digests_[acted]};
+  notes_.push_back({kind, terms_.machine, terms_.endpoint, to, round, claim});
 }
 
 std::vector<std::uint32_t> Canvass::members() const {

@@ -1,0 +1,27 @@
+#!/bin/bash
+# Two machines of three are paused while machine 0 appends. That is paused in turn, the etcd of --etcd is restored from a
+# backup, and the two append. Both sides have acted on histories that differ, so when they meet, the job ends with a
+# message. It must not hang.
+# shellcheck source=tests/support/word_job.sh
+source "$(dirname "$0")/../support/word_job.sh"
+in_own_namespaces "$@"
+pause() { for m; do ip link set "port$m" nomaster && signal_machine STOP "$m"; done; }
+wake() { for m; do ip link set "port$m" master hub && signal_machine CONT "$m"; done; }
+drain_from() {
+  for _ in {1..10}; do ! on_machine "$1" ferry drain job "$2" --force --no-wait || return 0; sleep 1; done
+  broken "machine $1 has appended nothing"
+}
+machines 3
+start_etcd disk
+FERRY_EXPEL=10min start_job 3 0 --survive
+kill -STOP "$etcd" && cp -a --sparse=always disk backup && kill -CONT "$etcd" || broken "there is no backup"
+pause 1 2
+drain_from 0 1
+pause 0
+kill_etcd
+start_etcd backup
+wake 1 2
+drain_from 1 0
+wake 0
+for m in 0 1 2; do says 60 $m 'exits with 1$' || fail "machine $m has not ended"; done
+grep -Eq 'other machines have gone on' log? || fail "nobody has said why"
