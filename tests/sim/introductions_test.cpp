@@ -2,6 +2,7 @@
 // (core/canvass/introductions.h).
 #include <gtest/gtest.h>
 
+#include <map>
 #include <numeric>
 
 #include "sim/launchers.h"
@@ -175,10 +176,20 @@ TEST(ANewcomer, CallsNeitherThoseWhoHaveNoddedNorThoseWhoLeftWithoutAgents) {
     job[job.ports[2]].crash(false);
     job.replace(2);
   }
+  using Kind = Canvass::Note::Kind;
+  std::map<Kind, std::size_t> sent;
+  job.on_note = [&](const Canvass::Note& note) {
+    ++sent[note.kind];
+    EXPECT_EQ(std::ranges::count(job.ports, note.to.port), 1);
+  };
   const std::size_t before = job.notes;
   job.restore(job.store.size(), 100 * kLease);
   job.run_for(90 * kLease);
-  EXPECT_EQ(job.notes - before, 4u);  // Two introductions, and two nods.
+  EXPECT_EQ(sent[Kind::introduction], 2u);
+  EXPECT_EQ(sent[Kind::nod], 2u);
+  EXPECT_LE(sent[Kind::question], 90u * 4 * 3 * 2);  // In an outage, each asks the others four times in a lease.
+  EXPECT_LE(sent[Kind::answer], sent[Kind::question]);
+  EXPECT_EQ(job.notes - before, 4 + sent[Kind::question] + sent[Kind::answer]);
   EXPECT_EQ(job.world.violation(), "");
 }
 

@@ -44,6 +44,7 @@ void Launchers::restore(std::size_t length, Duration outage) {
 
 void Launchers::carry(Launcher& from, const Canvass::Note& note) {
   ++notes;
+  if (on_note) on_note(note);
   world.after(world.random.up_to(latency), [this, &from, note] {
     Launcher& to = *launchers_[note.to.port];
     if (world.now() < std::max(from.lacks_peers_until, to.lacks_peers_until)) return;

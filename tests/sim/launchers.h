@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
 
 #include "core/canvass/canvass.h"
@@ -54,6 +55,7 @@ class Launchers {
   World world;
   std::vector<Event> store;
   std::vector<Event> history;  // The most that any agent has been shown.
+  std::function<void(const Canvass::Note&)> on_note;
   std::size_t notes = 0, put_backs = 0;
   std::size_t forks = 0;           // Whoever finds one removes the job from the store.
   Duration latency = kLease / 64;  // The most that a note takes.
