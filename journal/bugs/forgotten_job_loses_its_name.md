@@ -8,3 +8,5 @@
 So whatever makes it begin at a first start makes it begin here. Only an order from the operator for each first start could tell the two apart, and one command for all machines is the purpose of such jobs.
 
 **Test.** `open.forgotten_job_loses_its_name`.
+
+**A second reader** agrees, as long as a machine keeps nothing outside the store and need not know another's address.

@@ -11,3 +11,5 @@ One of three things must go: that fence, the safety of a mistaken order, or the 
 We keep the wait, which loses nothing.
 
 **Test.** `open.outage_and_crash_stop_healthy_fences`.
+
+**A second reader** finds the two runs sound. They show a trade-off, and not that no fix exists: the fence could succeed if a mistaken `--gone` were the operator's risk.

@@ -21,3 +21,4 @@ It counts on node 0 alone, since other agents without ranks may be leaving too. 
 **Attack.** A reviewer who did not write it let node 1's rank die, and later took node 0's power, under real launchers. With Open MPI the last agent ended
 10 s later (`FERRY_EXPEL=1s`). With MPICH it stayed, and so did `mpirun`, which waits for that agent's standard error to close. The agent's message says
 what to kill, and that ended both. The reviewer found no way to let agents end with their ranks again, as they once did, without the loss.
+An independent test of the second fix [lost unmirrored memory in a short cut](short_give_up_takes_memory.md). The agent now waits for at least `FERRY_EXPEL`.

@@ -16,3 +16,5 @@ After less than half of `FERRY_EXPEL`, half of the machines still suffice. The s
 Four tries to show the short absence, on four to eight machines, failed: nodes that miss half of their partners began no failover. That is no proof.
 
 **Cost.** If machines of two zones, or two without zones, die while the whole job is suspended or without its store for half of `FERRY_EXPEL`, it waits for `ferry drain --gone`.
+
+**Attack.** An independent test tried the short absence with three of five and two of four machines paused. In neither was the write confirmed before `FERRY_EXPEL`. In the first, the sleepers then waited, and read the new value.

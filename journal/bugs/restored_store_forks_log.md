@@ -28,3 +28,6 @@ The first failed in 3 runs of 10 once agents had a new event, `expect`, which wa
 A launcher also no longer counts its own batches, if they were put back behind an intruder, against taking that out.
 
 **Cost.** Each machine that has read the intruding batch is lost, though it was healthy.
+
+**Attack.** An independent test ran the first story 12 times on one or two cores, and it always passed. It found that [a fork on which both sides had acted hung the job](forked_histories_end_job.md).
+It did not try a restore while a batch is being taken out.

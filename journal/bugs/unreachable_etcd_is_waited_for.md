@@ -19,3 +19,5 @@ Otherwise it names them, and stays. [Nothing tells their loss of power from a cu
 **Test.** `stories.unreachable_etcd_is_waited_for`.
 
 **Cost.** A machine without ranks calls all launchers four times in `FERRY_GIVE_UP`. One that leaves takes its unmirrored memory along, as a crash would.
+
+**Attack.** An independent test set a short `FERRY_GIVE_UP`, and [lost memory in a short cut, and a slow heir](short_give_up_takes_memory.md). Both are mended.

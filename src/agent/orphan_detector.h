@@ -7,7 +7,8 @@
 // A machine that has lost power gives no such evidence, and ranks may end during a mere cut. But mpirun ends the
 // whole job after a loss of power. So once it too has gone, ten times FERRY_EXPEL of silence will do, from a node that
 // has not answered since. srun leaves a machine with its last task there, which says nothing of the job.
-// Otherwise an agent without ranks waits for FERRY_GIVE_UP, and then only if it has memory of which node 0 has no copy.
+// Otherwise an agent without ranks waits for the longer of FERRY_GIVE_UP and FERRY_EXPEL, and then only if it has
+// mirrored memory of which node 0 has no copy.
 #pragma once
 
 #include <map>

@@ -16,7 +16,7 @@ class RankSearch {
   explicit RankSearch(const Plan& plan) : plan_(plan) {}
 
   // Asked again and again while this machine has no ranks. Once none has been seen anywhere for FERRY_GIVE_UP, each
-  // further look gives the nodes that are silent, and so may have some.
+  // further look gives the nodes that are silent, and so may have some. Those get at least FERRY_EXPEL.
   std::optional<std::vector<NodeId>> look(const View& view, bool may_refusals_be_forged);
   void start_over() { vain_looks_ = 0, look_at_.reset(); }
 

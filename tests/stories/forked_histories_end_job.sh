@@ -18,7 +18,11 @@ kill -STOP "$etcd" && cp -a --sparse=always disk backup && kill -CONT "$etcd" ||
 pause 1 2
 drain_from 0 1
 pause 0
+echo 1 >/proc/sys/net/ipv4/tcp_orphan_retries
 kill_etcd
+# The kernel must not bring the sleepers what etcd had sent them.
+await 120 "! ss -Htn 'sport = :2379 and not dst 192.0.2.254' | grep -q ." && ip neighbour flush dev hub ||
+  broken "etcd's connections live on"
 start_etcd backup
 wake 1 2
 drain_from 1 0
