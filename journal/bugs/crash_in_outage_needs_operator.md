@@ -14,3 +14,6 @@ The survivor receives the same packets in both. If it goes on in the first, it r
 **Test.** `stories.crash_in_outage_needs_operator`. `open.early_crash_in_outage_needs_operator` shows what remains.
 
 **Cost.** Up to 450 small calls in a lease during an outage. Larger jobs do not ask, since that grows with the square of their size. They outlive one crash without it.
+
+**Attack.** An independent test let two of five machines lose power in a long outage. If both went late, the job went on by itself. If one went early, it waited, and finished after `--gone`, with the right value.
+The argument for what remains holds only if the survivor cannot tell a restored store from one that was restarted.

@@ -18,3 +18,5 @@ must have been on a machine of the new job, and its port must be closed now. etc
 **Test.** `stories.namesake_removes_living_jobs_files`.
 
 **Cost.** The files of a killed job stay if the next job of its name has other machines. Once a second job has begun, `--rejoin` no longer finds the first.
+
+**Attack.** An independent test ran a namesake on the same two or three machines, beside a job that ran or was paused. Each first job then outlived a crash and finished. A killed job's files were removed.
