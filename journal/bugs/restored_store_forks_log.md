@@ -30,4 +30,4 @@ A launcher also no longer counts its own batches, if they were put back behind a
 **Cost.** Each machine that has read the intruding batch is lost, though it was healthy.
 
 **Attack.** An independent test ran the first story 12 times on one or two cores, and it always passed. It found that [a fork on which both sides had acted hung the job](forked_histories_end_job.md).
-It did not try a restore while a batch is being taken out.
+The job finished when two launchers were paused across the restore (3 runs), and when the intruder came back by a second restore within a second of its discovery (3 runs).
