@@ -24,7 +24,7 @@ void Counted::add(Rank rank, const TaskTally& tally) {
   checks_[tally.end] = tally.check;
 }
 
-void Counted::add_mark(Rank home, std::uint32_t end, std::uint32_t check) {
+void Counted::add_mark(Rank home, std::uint32_t end, std::uint64_t check) {
   if (end == 0) return;
   marked_ends_[home] = std::max(marked_ends_[home], end);
   checks_[end] = check;
@@ -89,7 +89,7 @@ Status Attempt::accumulate(PartialSums* sums, const Write& write, const Patch& g
 
 // Values are left out, so that a task may round differently when it is run again, as threaded libraries do.
 Receipt Attempt::receipt_after(Receipt receipt, const Write& write, const Piece& piece) {
-  std::uint64_t hash = receipt.end() == last_.end() ? last_hash_ : next_hash_;
+  std::uint64_t hash = receipt.check;
   const auto mix = [&hash](std::uint64_t word) { hash = scramble(hash + word); };
   mix(raw(write.model.segment));
   mix(std::uint64_t{raw(write.destination)} << 8 | write.model.type);
@@ -100,14 +100,9 @@ Receipt Attempt::receipt_after(Receipt receipt, const Write& write, const Piece&
   }
   receipt.first = receipt.end();
   receipt.parts = 1;
-  receipt.check = next_hash_ = hash;
+  receipt.check = hash;
   const std::uint64_t start = piece.rows[0].remote.offset;
   return piece.is_contiguous() ? receipt.of_blocks(start, start, start + piece.bytes) : receipt;
-}
-
-void Attempt::accept(const Receipt& latest) {
-  if (latest.end() != last_.end()) last_hash_ = next_hash_;
-  last_ = latest;
 }
 
 bool Attempt::must_hold(ShardId shard) const {

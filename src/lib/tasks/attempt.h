@@ -15,7 +15,7 @@ class Counted {
  public:
   static constexpr Rank kAnyHome{UINT32_MAX};  // For the tallies of a visitor.
   void add(Rank rank, const TaskTally& tally);
-  void add_mark(Rank home, std::uint32_t end, std::uint32_t check);  // See memory/shard/unlogged_tasks.h.
+  void add_mark(Rank home, std::uint32_t end, std::uint64_t check);  // See memory/shard/unlogged_tasks.h.
 
   bool is_empty() const { return checks_.empty(); }
   bool is_inexact() const { return inexact_; }  // Some task of the pool took an exact sum out of its range.
@@ -30,7 +30,7 @@ class Counted {
   std::bitset<kWindowParts> in_window_;
   std::map<Rank, std::uint32_t> ends_;
   std::map<Rank, std::uint32_t> marked_ends_;      // These hold within the window too.
-  std::map<std::uint32_t, std::uint32_t> checks_;  // By the end of a tally.
+  std::map<std::uint32_t, std::uint64_t> checks_;  // By the end of a tally.
   bool inexact_ = false;
 };
 
@@ -55,7 +55,7 @@ class Attempt {
   Status issue(PartialSums* sums, Write& write, const Patch& patch);
   Status defer(Write& write, const Patch& patch);
   Receipt receipt_after(Receipt receipt, const Write& write, const Piece& piece);
-  void accept(const Receipt& latest);  // The call that ended with it counts.
+  void accept(const Receipt& latest) { last_ = latest; }  // The call that ended with it counts.
   bool must_hold(ShardId shard) const;
   bool hold(PartialSums* sums, Write& write, const Patch& patch);
   Status move_window();
@@ -70,8 +70,6 @@ class Attempt {
   const Laggards* laggards_ = nullptr;
   Receipt last_;                // Of the latest piece, but with the present window.
   std::uint64_t next_try_ = 0;  // The window stays where it is until this part.
-  // All 64 bits of the check of `last_`, and of the piece in hand. With fewer, runs that differed could meet again.
-  std::uint64_t last_hash_ = 0, next_hash_ = 0;
   bool differs_ = false;
 };
 

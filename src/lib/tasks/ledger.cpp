@@ -179,8 +179,8 @@ Status Ledger::gather(const Receipt& name, Gathering& gathering, Resumable& pend
   }
   const NodeMemory& memory = attachment_.memory();
   for (std::uint32_t writer = 0; memory.shape().nodes == 1 && writer < memory.shape().local_ranks; ++writer)
-    memory.local_rank(writer).unlogged_tasks.for_each_mark(name.task, [&](ShardId shard, auto reached) {
-      gathering.counted.add_mark(owner_of(shard), reached.end, reached.check);
+    memory.local_rank(writer).unlogged_tasks.for_each_mark(name.task, [&](ShardId shard, auto end, auto check) {
+      gathering.counted.add_mark(owner_of(shard), end, check);
     });
   return FERRY_OK;
 }

@@ -28,7 +28,8 @@ struct Receipt {
   std::uint32_t inexact : 1 = 0;  // An exact sum left its range elsewhere. A get with this asks about an era.
   std::uint32_t first = 0;
   std::uint32_t window = 0;  // Where that begins. Every earlier part is durable, wherever it went.
-  std::uint32_t check = 0;   // A hash of where the task has added so far, up to the end of the whole piece.
+  std::uint32_t unused = 0;
+  std::uint64_t check = 0;  // A hash of where the task has added so far, up to the end of the whole piece.
 
   bool is_empty() const { return parts == 0; }
   std::uint32_t end() const { return first + parts; }
@@ -56,9 +57,10 @@ struct TaskTally {
   std::uint64_t task = 0;
   std::uint32_t window = 0;
   std::uint32_t end = 0;  // Beyond the window, the shard has each part below this whose home it is.
-  std::uint32_t check = 0;
+  std::uint64_t check = 0;
   std::uint32_t cell : 31 = 0;
   std::uint32_t inexact : 1 = 0;  // Only in the answer to a get: what the gate remembers.
+  std::uint32_t unused = 0;
   std::bitset<kWindowParts> in_window;
 
   // A cell gets another task only once the last has counted in full. So that one's tally is of no more use.
@@ -79,7 +81,7 @@ struct TaskTally {
   }
 };
 // What is set aside for one, with its row in a table.
-inline constexpr std::uint64_t kTallyRoom = 64;
+inline constexpr std::uint64_t kTallyRoom = 72;
 static_assert(sizeof(TaskTally) < kTallyRoom);
 
 }  // namespace ferry

@@ -17,9 +17,11 @@ struct UnloggedTasks {
   static constexpr std::uint32_t kMarks = 256;
 
   struct Mark {
+    // One store sets it. So the next check goes beside the present one first.
     struct alignas(8) Reached {
-      std::uint32_t end, check;
+      std::uint32_t end, side;
     };
+    std::atomic<std::uint64_t> checks[2];
     std::uint32_t cell;
     ShardId shard;
     std::atomic<std::uint64_t> task;
@@ -68,8 +70,12 @@ struct UnloggedTasks {
     set_writing(true);
   }
   void end_write() {
-    if (!rows.receipt.is_empty())
-      marks[place].reached.store({rows.receipt.end(), rows.receipt.check}, std::memory_order_release);
+    if (!rows.receipt.is_empty()) {
+      Mark& mark = marks[place];
+      const std::uint32_t side = mark.reached.load(std::memory_order_relaxed).side == 0;
+      mark.checks[side].store(rows.receipt.check, std::memory_order_relaxed);
+      mark.reached.store({rows.receipt.end(), side}, std::memory_order_release);
+    }
     set_writing(false);
   }
   // Only for a rank that has died.
@@ -77,11 +83,14 @@ struct UnloggedTasks {
     return writing && (rows.receipt.is_empty() || marks[place % kMarks].reached.load().end != rows.receipt.end());
   }
 
-  // For any rank to ask, about a task that nobody is running. Calls visit(ShardId, Mark::Reached).
+  // For any rank to ask, about a task that nobody is running. Calls visit(ShardId, end, check).
   template <class Visit>
   void for_each_mark(std::uint64_t task, Visit visit) const {
     for (const Mark& mark : std::span(marks, std::min<std::uint32_t>(used, kMarks)))
-      if (mark.task == task) visit(mark.shard, mark.reached.load());
+      if (mark.task == task) {
+        const Mark::Reached reached = mark.reached;
+        visit(mark.shard, reached.end, mark.checks[reached.side % 2].load());
+      }
   }
 
  private:

@@ -1,6 +1,6 @@
 #!/bin/bash
-# A task is given back, and its second run adds to another offset. The pool ends well, since the hashes of the two places have the
-# same lower half. Cause: a receipt keeps only that half.
+# A task is given back, and its second run adds to another offset. The pool must fail, even though the hashes of the two places
+# have the same lower half.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_folder
