@@ -1,4 +1,4 @@
-# Open: repairs can leave no room for the next pool
+# Partly open: repairs can leave no room for the next pool or restore
 
 **How it showed.** A recorded history on tight memory. A node crashed between two pools, and the new mirrors filled the others to the last page.
 `ferry_tasks_begin` then gave `FERRY_ERR_NO_MEMORY`. Another test found that such a job cannot restore a segment that it has just saved and freed.
@@ -6,7 +6,8 @@
 **Cause.** A mirror is built wherever it fits, and every later allocation needs room in both copies. So a job with *less* room, whose shards stay
 unprotected, can go on where this one cannot.
 
-**Fix.** None yet. The third way was built, and rejected.
+**Fix.** For pools with outputs: once a rank has failed, their hidden segment may overdraw `FERRY_MEMORY`, and the next release pays that back. No mirror goes.
+Restores, entry points and pools without outputs stay open, as does a machine that is itself full. The third way below was built, and rejected.
 
 | Way | Verdict |
 |---|---|
@@ -14,7 +15,7 @@ unprotected, can go on where this one cannot.
 | Keep a pool's room from one pool to the next | It helps neither the first pool nor the restore |
 | After the loss of a node, an allocation that fits the primary but not the mirror gives up that mirror, and fences say `UNPROTECTED` | It mends both, but takes a whole copy away from data that was fenced with `FERRY_OK` |
 | Reserve room for one repair at each allocation | It refuses jobs that run today: three nodes could be only two thirds full |
-| A pool's and an entry point's least room lies outside `FERRY_MEMORY`, as the agent's tables do | The one to try, for pools. It does not help the restore |
+| A pool's room may lie outside `FERRY_MEMORY`, as the agent's tables do | Chosen. It does not help the restore |
 
 **The attempt.** A mirror counted as a stopgap if its shard's home or buddy was lost. A rank that was refused had one stopgap on its shard's nodes given up, by an event, and asked again.
 The node then declined all copies for five leases. Both scripts passed. What we learnt:
@@ -24,9 +25,8 @@ The node then declined all copies for five leases. Both scripts passed. What we 
 - The room may be held by another shard's mirror, and on the primary's node. So it is not enough that the mirror which refuses gives up.
 - A pause between tries that was longer than the five leases let the mirror come back each time.
 
-**A second attempt** let the parts of a pool's segment overdraw `FERRY_MEMORY` in the agent's heap, once a rank had failed. The script still failed. By reading, `Allocation::admit` refuses
-the segment in the rank, before any agent is asked, so it must know of the overdraft too.
+**The overdraft at first changed nothing,** since `Allocation::admit` refused the segment in the rank before any agent was asked.
 
-**Test.** `open.repair_leaves_no_room_for_next_pool` and `open.full_nodes_cannot_restore_what_they_freed`.
+**Test.** `stories.repair_leaves_no_room_for_next_pool` and `open.full_nodes_cannot_restore_what_they_freed`.
 
-**Cost.** None.
+**Cost.** Up to 512 KiB for each rank beyond the limit.

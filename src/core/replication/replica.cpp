@@ -47,7 +47,9 @@ Payload Replica::read(const Action& get, Bytes runs) const {
 Result Replica::execute(const Action& action, Bytes payload, Result elsewhere) {
   FERRY_CHECK(action.verb != Verb::get);
   if (action.verb == Verb::define) {
-    const ferry_status status = define(action.segment, action.offset);
+    // Repairs may have taken the last page, and without its next pool the job would end.
+    const bool may_overdraw = action.has(Action::receipts) && memory_.header().failures > 0;
+    const ferry_status status = define(action.segment, action.offset, may_overdraw);
     if (status == FERRY_OK) quanta_[action.segment] = {action.quantum_exponent, action.has(Action::exact)};
     if (status == FERRY_OK && action.has(Action::receipts)) receipts_.reset(action);
     return {0, status};
@@ -106,9 +108,10 @@ wire::Quantum Replica::quantum_of(SegmentId segment) const {
   return found == quanta_.end() ? wire::Quantum{} : found->second;
 }
 
-ferry_status Replica::define(SegmentId segment, std::uint64_t bytes) {
+ferry_status Replica::define(SegmentId segment, std::uint64_t bytes, bool may_overdraw) {
   if (segment == SegmentId{} || bytes == 0) return FERRY_ERR_ARGUMENT;
-  const Place place = heap_.allocate(bytes, earmarked_);
+  Place place = heap_.allocate(bytes, earmarked_);
+  if (place == Place{} && may_overdraw) place = heap_.overdraw(bytes);
   if (place == Place{}) return FERRY_ERR_NO_MEMORY;
   install(segment, bytes, place);
   return FERRY_OK;

@@ -126,7 +126,7 @@ class Replica {
   template <class Over>
   void drop_shadows(Over is_over);
   std::vector<ByteRange> accessed_ranges(bool for_writing = false) const;
-  ferry_status define(SegmentId segment, std::uint64_t bytes);
+  ferry_status define(SegmentId segment, std::uint64_t bytes, bool may_overdraw = false);
   ferry_status reserve(SegmentId segment, std::uint64_t start, std::uint64_t bytes);
   void install(SegmentId segment, std::uint64_t bytes, Place place);
   void note_backed(const ByteRange& range);

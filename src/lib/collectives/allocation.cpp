@@ -3,6 +3,7 @@
 #include <cstdio>
 #include <thread>
 
+#include "memory/node/heap.h"
 #include "memory/node/surplus.h"
 #include "memory/pages/pages.h"
 #include "memory/pages/process_limits.h"
@@ -69,7 +70,9 @@ Status Allocation::admit(const Segment& segment) const {
       if (holder != kNoNode && memory.entry(holder).same_machine) on_machine += bytes;
     }
   }
-  if (const std::uint64_t allowance = memory.header().allowance.get(); on_node > allowance)
+  const bool may_overdraw = segment.has_tallies() && rounds_.failures() > 0;
+  const std::uint64_t overdraft = may_overdraw ? memory.shape().local_ranks * Heap::kOverdraftPerRank : 0;
+  if (const std::uint64_t allowance = memory.header().allowance.get(); on_node > allowance + overdraft)
     return explain(FERRY_ERR_NO_MEMORY, "this node needs " + in_mib(on_node) +
                                             " for it, mirrors included, and may take only " + in_mib(allowance) +
                                             " more");

@@ -46,6 +46,16 @@ Place Heap::allocate(std::uint64_t bytes, Room& earmarked) {
   return place;
 }
 
+Place Heap::overdraw(std::uint64_t bytes) {
+  bytes = round_up(bytes, kPageBytes);
+  std::unique_lock lock(mutex_);
+  if (overdrawn_ + bytes > memory_.shape().local_ranks * kOverdraftPerRank) return {};
+  overdrawn_ += bytes;
+  lock.unlock();
+  Room loan{.allowance = bytes};
+  return allocate(bytes, loan);
+}
+
 // A heap that a ulimit has made small has no room for gaps. So it waits for the lowest place that fits, which sweeping
 // reaches first, and its layout does not depend on how far that had come.
 Place Heap::take(std::uint64_t bytes) {
@@ -105,7 +115,9 @@ void Heap::release(Place place, std::uint64_t bytes) {
   if (warm_.keep(place, round_up(bytes, kPageBytes))) return;
   release_metadata(place, bytes);
   const std::lock_guard lock(mutex_);
-  allowance_ += round_up(bytes, kPageBytes);
+  const std::uint64_t repaid = std::min(overdrawn_, round_up(bytes, kPageBytes));
+  overdrawn_ -= repaid;
+  allowance_ += round_up(bytes, kPageBytes) - repaid;
 }
 
 std::uint64_t Heap::shelve(Place place, std::uint64_t bytes, bool is_scrap) {

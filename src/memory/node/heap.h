@@ -29,6 +29,9 @@ class Heap {
   Place allocate(std::uint64_t bytes, Room& earmarked);
   [[nodiscard]] bool reserve(Place place, std::uint64_t bytes, Room& earmarked);
   void release(Place place, std::uint64_t bytes);
+  // As allocate, but a little beyond the limit. What is released next pays that back.
+  static constexpr std::uint64_t kOverdraftPerRank = 512 * KiB;
+  Place overdraw(std::uint64_t bytes);
   // How much `reserve` has asked of the kernel so far, and whether some thread is at it.
   std::uint64_t taken() const { return taken_; }
   bool is_taking() const { return being_taken_ > 0; }
@@ -92,7 +95,7 @@ class Heap {
   std::set<std::uint64_t> unswept_;                 // The starts of those blocks, and of the parts being swept.
   std::map<std::uint64_t, Block> shelf_;            // By ticket.
   std::atomic<std::uint64_t> shelved_ = 0;          // Its bytes. Invariant: the allowance covers them.
-  std::uint64_t tickets_ = 0;
+  std::uint64_t tickets_ = 0, overdrawn_ = 0;
   std::vector<Gate*> gates_, spare_gates_;
 };
 

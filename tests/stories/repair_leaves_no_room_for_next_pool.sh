@@ -1,7 +1,6 @@
 #!/bin/bash
-# A node crashes between two pools, and the repairs fill the others to the last byte. No further pool can begin.
-# Cause: new mirrors may take all of FERRY_MEMORY, and each pool allocates its counter and tallies anew. Keeping their least room
-# from one pool to the next would mend it. With CONTROL=1 the repairs cannot use the last half MiB.
+# A node crashes between two pools, and the repairs fill the others to the last byte. The next pool must begin all the
+# same, and give the right sum. With CONTROL=1 the repairs cannot use the last half MiB.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
@@ -30,6 +29,10 @@ int main(void) {
     check(ferry_tasks_end(pool));
     fclose(fopen("between", "w"));
     while (access("go", F_OK) != 0) usleep(10000);
+    /* A get is answered only once its memory has been repaired. */
+    int64_t word;
+    for (int rank = 0; rank < ferry_size(); ++rank)
+      while (ferry_get(&word, (ferry_address){sums, rank, 0}, 8, NULL) == FERRY_ERR_UNREACHABLE) continue;
   }
   int64_t sum;
   check(ferry_get(&sum, total, 8, NULL));
@@ -39,10 +42,9 @@ int main(void) {
 C
 compile pools
 export FERRY_MEMORY=$((CONTROL ? 9728 : 10240))KiB
-timeout 90 ferry run --nodes 3 --ranks-per-node 4 --survive --pid-file pids -- ./pools >log 2>&1 &
+timeout 150 ferry run --nodes 3 --ranks-per-node 4 --survive --pid-file pids -- ./pools >log 2>&1 &
 await 30 '[[ -e between && -e pids ]]' || broken "the first pool did not end"
 kill -KILL "$(grep -o '"agent":[0-9]*' pids | sed -n '3s/.*://p')" || broken "node 2 has no agent"
-sleep 4
 touch go
 wait
 grep '^sum 9900$' log || fail "the job did not survive one crash"
