@@ -25,6 +25,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [pinned-folders](pinned-folders.md) | A save holds its folder open |
 | [secret-under-mpi](secret-under-mpi.md) | Handing out the secret under MPI |
 | [who-belongs](who-belongs.md) | Who belongs to a job |
+| [one-deadline](one-deadline.md) | One deadline for each call, and an end to the waits of collectives |
 | [restored-tests](restored-tests.md) | Tests that had become weaker |
 | [errors-in-tasks](errors-in-tasks.md) | A pool's sums are right, or its end says that they are not |
 | [cold-memory](cold-memory.md) | Allocating with all cores, when the host must first find the pages |

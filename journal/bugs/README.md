@@ -8,29 +8,22 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 These are the [known issues](../../docs/known-issues.md).
 
 - [Open: the zeros of absent tiles have one sign](absent_tiles_have_one_sign.md)
-- [Barrier waits for paused rank](barrier_waits_for_paused_rank.md)
-- [A dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
-- [Not promised: etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
+- [Open: a dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
+- [Open: a job that the store forgets while it sleeps loses its name](forgotten_job_loses_its_name.md)
 - [Open: Fortran refuses an empty expression](fortran_refuses_empty_expression.md)
-- [A get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
-- [Gets wait if a rank fails while one node of two is paused](gets_wait_after_failure_in_pause.md)
-- [Bound: holders that were wrongly given up go on answering their own ranks](given_up_holders_go_on.md)
-- [If both holders lose power, the job waits for an operator](last_holders_lose_power.md)
-- [Lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
-- [Open: a long put can tear a misaligned element](long_put_tears_misaligned_element.md)
-- [Without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
-- [A read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
-- [Open: repairs can leave no room for the next pool](repair_leaves_no_room_for_next_pool.md)
-- [A sealed get waits for etcd's election](sealed_get_waits_for_election.md)
-- [Faults with only a short respite between them count as one](short_respite_joins_two_faults.md)
-- [A stranger can spoil the log in etcd](stranger_deletes_log_in_etcd.md)
-- [Stray call is misread](stray_call_is_misread.md)
-- [A repair that soon sticks gives a call another whole timeout](stuck_repair_restarts_timeout.md)
-- [Third copy stops healthy memory](third_copy_stops_healthy_memory.md)
+- [Open: a get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
+- [Open: after `FERRY_ERR_INEXACT`, the last bits depend on the path](inexact_bits_differ_by_path.md)
+- [Open: if both holders lose power, the job waits for an operator](last_holders_lose_power.md)
+- [Open: lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
+- [Open: an outage of the log and a crash stop the fences of healthy memory](outage_and_crash_stop_healthy_fences.md)
+- [Open: without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
+- [Open: a read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
+- [Open: a sealed get waits for etcd's election](sealed_get_waits_for_election.md)
+- [Open: faults with only a short respite between them count as one](short_respite_joins_two_faults.md)
+- [Open: a stranger can spoil the log in etcd](stranger_deletes_log_in_etcd.md)
+- [Open: stray call is misread](stray_call_is_misread.md)
+- [Open: third copy stops healthy memory](third_copy_stops_healthy_memory.md)
 - [Bound: two of three members die together](two_members_die_together.md)
-- [Open: a disk that is not mounted passes for no save](unmounted_disk_passes_for_no_save.md)
-- [A launcher that never reaches its etcd again waits for good](unreachable_etcd_is_waited_for.md)
-- [One answer gives a withheld get another whole timeout](withheld_get_gets_second_timeout.md)
 
 ## Beyond any fix
 
@@ -47,6 +40,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [ferry_abandon waited when the rank had no mappings left](abandon_waits_without_mappings.md)
 - [Giving up a get aborted its rank under `ulimit -d`](abandoned_get_aborts_rank.md)
 - [A get that was given up wiped the data of another](abandoned_get_wipes_buffer.md)
+- [A drain was accepted and never finished](accepted_drain_never_finishes.md)
 - [An access lost another thread's write](access_loses_other_threads_write.md)
 - [An access undid another thread's lock or unlock](access_undoes_other_threads_lock.md)
 - [An entry point in Python or Fortran hid a death](admit_hides_a_death.md)
@@ -69,8 +63,10 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [libarmci ended the job at a negative stride](armci_negative_stride.md)
 - [Polling through libarmci kept MPI from making progress](armci_polling_stops_mpi.md)
 - [One thread's ARMCI_Wait held up all others](armci_wait_freezes_other_threads.md)
+- [An arrival waited for an etcd that the log had left](arrival_waits_for_etcd_that_log_has_left.md)
 - [An atomic under an access gave its new value for the old](atomic_under_access_gives_new_value.md)
 - [An outage of all links ended the README's loop](bad_links_end_pool_loop.md)
+- [A barrier waited for a stopped rank for good](barrier_waits_for_paused_rank.md)
 - [A Python block that only read raised `BoundsError` if another thread was freeing its segment](block_ends_during_free.md)
 - [A Python block missed a store made in place, behind a flag](block_misses_store_in_place.md)
 - [Bounce buffers in use were counted twice](bounce_buffers_counted_twice.md)
@@ -82,6 +78,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Threads that kept calling held a failed rank in its job](busy_threads_keep_failed_rank.md)
 - [A block's catching up overwrote another thread's stores](catching_up_overwrites_a_store.md)
 - [A collective hung on damaged contents](collective_hangs_on_damaged_contents.md)
+- [A collective waited for good for a node that could not be expelled](collective_waits_for_unreachable_node.md)
 - [A colon in the name of a control group hid its memory limit](colon_hides_memory_limit.md)
 - [`ferry status`, `metrics`, `info` and `bench` exited with 0 though their output was lost](commands_hide_lost_output.md)
 - [A compacted backup of etcd ended a healthy job](compacted_backup_of_etcd_ends_job.md)
@@ -96,9 +93,11 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A large pool that was cramped refused its first op](cramped_large_pool_refuses_first_op.md)
 - [One crash ended a job whose folder had been full](crash_after_full_folder_ends_job.md)
 - [A crash during an outage of etcd left a job without `--survive` waiting for ever](crash_in_outage_hangs_plain_job.md)
+- [A crash during an outage of etcd left the survivor waiting for its operator](crash_in_outage_needs_operator.md)
 - [The crash of the machine that kept the log ended the job (K3)](crash_of_machine_with_log.md)
 - [Machines that crashed in turn ended the job with its log](crashes_in_turn_cost_etcd.md)
 - [The least bounce buffers of many ranks overfilled a small machine](crowded_machine_overfills.md)
+- [Threads timed out on a mutex that kept changing hands](crowded_mutex_starves_threads.md)
 - [One cut between two machines lost fenced data](cut_machine_loses_data.md)
 - [A short cut after the job's end made one launcher give 1](cut_machine_misses_last_words.md)
 - [A damaged reply spoiled a sealed get](damaged_reply_spoils_sealed_get.md)
@@ -117,19 +116,24 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An agent without ranks was refused for want of their buffers](empty_agent_needs_ranks_memory.md)
 - [An empty etcd refused the job's password](empty_etcd_refuses_password_and_stalls_job.md)
 - [A round that nobody was in used up a group's news of a failure](empty_round_hides_failure.md)
+- [An emptied folder and a crash passed for the end of the job](empty_store_and_crash_pass_for_end.md)
 - [A store that comes back empty starts a second job](empty_store_makes_second_job.md)
 - [After a failover, an access that had ended still undid an atomic](ended_access_is_put_twice.md)
 - [The end of an access to unmirrored memory passed an earlier put](ended_access_passes_write.md)
 - [An access that had ended undid another rank's atomic](ended_access_undoes_atomic.md)
+- [An ended job left a badge in etcd](ended_job_leaves_badge_in_etcd.md)
 - [A repair began again for ever under `ulimit -v`](endless_repair_under_ulimit.md)
 - [Waits that only a person could end did not say so](endless_waits_gave_no_advice.md)
 - [A job hung when its etcd came back empty](etcd_comes_back_empty.md)
 - [An etcd with an old disk confirmed a machine that had been expelled](etcd_comes_back_old.md)
+- [Not promised: etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [A healthy machine noticed too late that etcd had come back old](etcd_hold_is_shorter_than_retry.md)
 - [When no rank survived, a slow launcher lost etcd before it heard of that](etcd_leaves_before_last_death_is_heard.md)
 - [A job that grew into other zones kept its log in the first](etcd_stays_in_first_zone.md)
+- [A rank that was frozen until its expulsion read old sealed bytes](expelled_frozen_rank_reads_sealed_bytes.md)
 - [A warned machine that was expelled exited with 0](expelled_leaver_exits_0.md)
 - [An export to `link/../x` went to another folder](export_goes_up_before_link.md)
+- [An export inside a write block published a file without a dead rank's stores](export_in_block_is_torn_by_death.md)
 - [An export could replace a user's file](export_replaces_file_without_links.md)
 - [Exports to Zarr and HDF5 were not synced](exports_not_synced.md)
 - [A listing that failed passed for a removed log](failed_listing_passes_for_removal.md)
@@ -149,6 +153,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A flag that had been cleared was raised again](flag_raised_twice.md)
 - [A link that was up only for moments counted as cut throughout](flapping_link_counts_as_one_cut.md)
 - [A machine whose link flapped expelled healthy nodes](flapping_machine_expels_others.md)
+- [A flood of strangers pushed out members' handshakes](flood_displaces_only_itself.md)
 - [The end of a phase lost sums when one rank was short of memory](fold_short_of_memory_loses_sums.md)
 - [The fold took a failed allocation for a loss](fold_takes_failed_malloc_for_loss.md)
 - [An empty folder or a compacted etcd ended a healthy job](folder_back_empty_ends_job.md)
@@ -188,8 +193,11 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A get passed an unconfirmed write to other bytes of its word](get_passes_write_to_its_word.md)
 - [A get from an odd offset tore a word that was being stored](get_tears_stored_word.md)
 - [A get waited behind a write to other bytes that was under way at a pause](get_waits_behind_unconfirmed_write.md)
+- [Gets waited if a rank failed while one node of two was paused](gets_wait_after_failure_in_pause.md)
 - [Gets waited behind another rank's held write](gets_wait_behind_held_write.md)
+- [Holders that had been given up answered their own ranks' gets](given_up_holders_answer_own_gets.md)
 - [Holders that had been given up confirmed writes](given_up_holders_confirm_lost_writes.md)
+- [Bound: holders that were wrongly given up go on answering their own ranks](given_up_holders_go_on.md)
 - [Holders that had been given up still confirmed writes, in a larger job or after a pause](given_up_holders_hear_only_each_other.md)
 - [A global array refused a `ctypes.c_double` as its quantum](global_array_refuses_a_c_double_quantum.md)
 - [`ferry drain --gone` expelled a node that answered](gone_said_of_a_living_node.md)
@@ -202,6 +210,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A group waited for a member whose call had been refused](group_waits_for_refused_member.md)
 - [Groups grew the agent](groups_grow_the_agent.md)
 - [Two groups on one path replaced each other's saves](groups_on_one_path_replace_each_others_saves.md)
+- [Two groups that saved to one path at once were both told that they had](groups_save_to_one_path_at_once.md)
 - [Two groups took the same slot of a dead rank, which cost data or its newcomers](groups_share_a_dead_ranks_slot.md)
 - [Halcyon gave up a checkpoint before it had a new one](halcyon_drops_checkpoint_first.md)
 - [Halcyon refused its own checkpoint of format 1](halcyon_refuses_its_older_checkpoint.md)
@@ -232,12 +241,14 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [ferry info showed defaults that were not in force](info_shows_wrong_defaults.md)
 - [A rank that ran out of heap in `ferry_init` could never join](init_without_heap_cannot_be_repeated.md)
 - [A rank without heap left ferry_init_mpi alone](init_without_heap_leaves_alone.md)
+- [A job never began if its keeper went before the first event](keeper_goes_before_first_event.md)
 - [A kernel without memory would kill the agent first](kernel_kills_agent_first.md)
 - [Killed job leaves etcd in memory](killed_job_leaves_etcd_in_memory.md)
 - [A job that was killed while it saved could leave no room for any later save](killed_save_fills_disk.md)
 - [At the limit on threads, one crash or one warning ended every launcher](lack_of_threads_ends_launchers.md)
 - [Pages of 64 KiB aborted the agent](large_pages_abort_agent.md)
 - [A large ulimit -s ended the agents](large_stack_limit_ends_both_holders.md)
+- [The last admitted rank took the job's memory along](last_admitted_rank_takes_memory_along.md)
 - [The last of three machines gave itself up](last_machine_gives_itself_up.md)
 - [The last machine went on with a job that a rejoiner had ended](last_machine_revives_ended_job.md)
 - [A launcher gave 0 for a job in which nothing was alive](last_nodes_die_exit_0.md)
@@ -261,6 +272,8 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [NumPy could no longer compare a list of remote elements](listed_element_is_refused.md)
 - [NumPy called an unfinished read in a list unequal to its own data](listed_handle_is_called_unequal.md)
 - [A machine took a live keeper for dead](live_keeper_is_taken_for_dead.md)
+- [Every pool failed once the lowest rank had outlived its memory](living_rank_without_memory_fails_pools.md)
+- [A load that lacked room counted as having got its save](load_without_room_keeps_save.md)
 - [An atomic within the node returned unapplied](local_atomic_returns_unapplied.md)
 - [A put within the node gave `FERRY_OK` before it was applied](local_put_returns_unapplied.md)
 - [Local stranger stalls agent](local_stranger_stalls_agent.md)
@@ -275,16 +288,19 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A long lease ended a healthy job](long_lease_ends_the_job.md)
 - [A long outage ended the README's loop](long_outage_ends_pool_loop.md)
 - [A long pause of a last holder lost its data](long_pause_of_last_holder_loses_data.md)
+- [A long put could tear a misaligned element](long_put_tears_misaligned_element.md)
 - [A long task could forget that it had differed from its last run](long_task_forgets_that_it_differed.md)
 - [An argument in lost memory took one rank out of a Python collective alone](lost_argument_leaves_ranks_behind.md)
 - [A failed allocation turned some lost blocks into a lost segment](lost_blocks_without_heap.md)
 - [A group that lay in lost memory took one rank out of a Python `alloc` alone](lost_group_leaves_ranks_behind.md)
+- [A rank whose node was lost passed a wrong value on by a file](lost_node_leaves_wrong_file.md)
 - [Lost partial sums spoilt blocks that they were not for](lost_partial_sums_bar_saves.md)
 - [Lost partial sums spoilt their whole segment (K14)](lost_partial_sums_spoil_segment.md)
 - [An agent took the end of a filter, or of its machine's step, for the end of the job](lost_reader_ends_agent_in_cut.md)
 - [Half-done work replaced a save, because its refusal had been used up](lost_save_uses_up_refusal.md)
 - [A machine that was killed twice was waited for](machine_killed_twice_is_waited_for.md)
 - [A machine that had lost its way to etcd hung the job](machine_without_etcd_hangs_job.md)
+- [Machines from before and after a move of the log ignored each other](machines_from_before_and_after_move_ignore_each_other.md)
 - [A deleted manifest looked like no save, and another save's was believed](manifest_deleted_or_exchanged.md)
 - [Beyond 4,096 groups, an old death was reported again](many_groups_report_old_death_again.md)
 - [Many paused nodes used up a rank's buffers](many_paused_nodes_use_up_buffers.md)
@@ -309,6 +325,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An MPI job applied bytes that a relay had changed](mpi_job_takes_changed_traffic.md)
 - [Under MPICH, an agent took the end of its machine's proxy for the end of the job](mpich_proxy_ends_agent_in_cut.md)
 - [Ranks that waited for a mutex kept the agents busy](mutex_waiters_burn_cores.md)
+- [A second job of a name removed the files of the first](namesake_removes_living_jobs_files.md)
 - [A sum of NaNs had different bits on the two paths](nan_bits_differ_by_path.md)
 - [A 32-bit compare-and-swap stored though the values differed](narrow_compare_swap_stores_on_mismatch.md)
 - [A neighbour's gets kept a stuck call from timing out](neighbours_gets_stop_the_clock.md)
@@ -320,7 +337,9 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A new thread was told that it held a mutex](new_thread_told_it_holds_mutex.md)
 - [A newcomer that stored through a pointer too early died without a word](newcomer_dies_without_a_word.md)
 - [A newcomer was given a segment that its group had freed](newcomer_gets_freed_segment.md)
+- [A freed segment came back as a lost one](newcomer_gets_freed_segment_of_crashed_node.md)
 - [A newcomer was sent the socket that its predecessor had asked for](newcomer_gets_predecessors_socket.md)
+- [A newcomer added sums with an upgraded package](newcomer_imports_other_package.md)
 - [A newcomer's first collective left dead ranks out in silence](newcomer_is_not_told_of_deaths.md)
 - [A newcomer refused a group's empty part](newcomer_refuses_groups_empty_part.md)
 - [A newcomer repeated a store through a pointer](newcomer_repeats_pointer_store.md)
@@ -350,6 +369,8 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [One node expelled both holders of a shard](one_node_expels_both_holders.md)
 - [One put ended both holders](one_put_ends_both_holders.md)
 - [One warning counted as two](one_warning_counts_twice.md)
+- [Two copies in one zone were fenced without a word](one_zone_is_no_protection.md)
+- [The only keeper of a log kept its number without a node](only_keeper_gives_up_its_number.md)
 - [One crash and a pause of etcd ended the job](only_member_is_paused.md)
 - [A pause of the only member of etcd, just after a crash, ended the job](only_member_is_paused_at_once.md)
 - [An open access had its whole part fetched again](open_access_refetches_whole_part.md)
@@ -389,6 +410,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A pool took the room that the repair of a group's segment needed](pool_takes_room_of_group.md)
 - [A pool's tallies took the room that a repair needed](pool_takes_room_of_repair.md)
 - [A task's sum was wrong if it only logged an error, or read in another thread](pool_trusts_whoever_asks.md)
+- [In Python, a pool's entry point hid a death from the next `ferry.admit`](pools_entry_point_hides_death.md)
 - [What a program printed went into a save](printing_into_a_save.md)
 - [A test of packing failed now and then](probes_count_as_packed_data.md)
 - [A proxy's outage passed for the death of the nodes behind it](proxy_restart_expels_healthy_node.md)
@@ -431,6 +453,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A Python read that was interrupted gave uninitialised memory](python_interrupt_leaves_holes.md)
 - [A `TaskError` that one rank heard late cut a collective in half](python_late_task_error_splits_collective.md)
 - [A load dropped tiles that the program had chosen](python_load_guesses_tiles.md)
+- [A load cut arrays anew that the release had left alone](python_load_recuts_too_much.md)
 - [A Python write returned before it was applied](python_local_write_returns_unapplied.md)
 - [In a task, Python's lock() and unlock() raised during a pause](python_lock_in_a_task_raises_in_a_pause.md)
 - [The end of `local_tiles()` was taken for a collective of the program's](python_lost_argument_splits_block.md)
@@ -465,13 +488,16 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Two Python blocks of one rank lost each other's stores](python_two_blocks_lose_stores.md)
 - [A global array mixed the ranks' different records](python_unequal_records_are_mixed.md)
 - [Assigning to a view's shape garbled its transfers](python_view_shape_assigned.md)
+- [The queues of many agents outgrew the slack](queues_outgrow_slack.md)
 - [A rank died in a failing sync, and a power cut left no save](rank_dies_in_failed_sync.md)
 - [A rank joined another user's agent](rank_joins_strangers_agent.md)
 - [A rank that came back without its memory ended a job that had recovered](rank_with_lost_memory_comes_back.md)
 - [Ranks agreed on a number by how NumPy prints it](ranks_agree_on_printed_number.md)
+- [Ranks of two versions did not say so](ranks_of_two_versions_say_so.md)
 - [A read access showed the next segment's bytes](read_access_shows_next_segment.md)
 - [An open read access turned to zeros after a pause](read_access_turns_to_zeros.md)
 - [The README's example printed nothing if node 0 died](readme_example_prints_nothing.md)
+- [A rebooted fleet took its job for ended](rebooted_fleet_takes_its_job_for_ended.md)
 - [A refused access later undid another rank's stores](refused_access_undoes_others_stores.md)
 - [One refused allocation left a node without its cache](refused_allocation_ends_cache.md)
 - [A refused allocation kept the part of a rank that died in it](refused_allocation_keeps_room.md)
@@ -487,6 +513,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A remote element to the left of a global array disagreed with its own number](remote_element_disagrees_with_its_number.md)
 - [A folder that is mounted again is never used again](remounted_folder_stalls_job.md)
 - [After /dev/shm was emptied, members of etcd could not be called again](removed_socket_cuts_member_off.md)
+- [Partly open: repairs can leave no room for the next pool or restore](repair_leaves_no_room_for_next_pool.md)
 - [Repaired memory waited for the store](repaired_memory_waits_for_store.md)
 - [A repeat with another local stride failed its pool](repeat_with_other_local_stride.md)
 - [The second drain of drain, undo, drain was dropped while etcd was down](repeated_event_dropped_in_outage.md)
@@ -502,12 +529,14 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An agent of another version is restarted for ever](restarted_agent_of_other_version.md)
 - [Restarted agents made the log leave a healthy etcd](restarted_agents_cost_etcd.md)
 - [Restarted launcher refuses job](restarted_launcher_refuses_job.md)
+- [A restored store misled most of a job's machines](restore_misleads_most_machines.md)
 - [A restore that fitted was refused when a second rank failed](restore_refused_after_second_failure.md)
 - [A restore was refused for another thread's lost write](restore_takes_another_threads_loss.md)
 - [A restored etcd hid a machine that had rejoined](restored_etcd_hides_rejoined_machine.md)
 - [A restored store let an expelled machine go on](restored_etcd_revives_expelled_machine.md)
 - [A mutex that was locked in a save could never be locked again](restored_mutex_of_dead_rank.md)
 - [A restored store bars new machines](restored_store_bars_new_machines.md)
+- [A write to a restored store ended the job](restored_store_forks_log.md)
 - [The fault tests ignored what a rank's other threads found](rig_ignores_other_threads.md)
 - [The room for bounce buffers was kept from repairs and pools](room_for_buffers_refuses_repairs.md)
 - [Running ahead left no room for a thread that came late](running_ahead_refuses_threads.md)
@@ -515,6 +544,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A save across a mount was confirmed without its parts](save_across_a_mount_is_confirmed_without_parts.md)
 - [Another user could have a save overwrite, empty or copy a file](save_follows_symlink.md)
 - [A save on the bare mount point let the next job replace the real one](save_on_bare_mount_point_lifts_refusal.md)
+- [A save whose folder was renamed to save-0 passed for none](save_renamed_to_zero_passes_for_none.md)
 - [A save was confirmed with its parts in different folders](save_split_between_machines.md)
 - [A save that had failed to load was replaced](save_that_failed_to_load_is_replaced.md)
 - [A named pipe in a save's folder stalled the save](save_waits_for_named_pipe.md)
@@ -534,6 +564,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A machine that was cut off for two seconds forked an etcd with an old disk](short_cut_forks_restored_etcd.md)
 - [A short cut at the job's end had a rank killed](short_cut_misses_end_of_job.md)
 - [A machine that was cut off during a move of the log never found it again](short_cut_misses_move_of_log.md)
+- [A rerun that added elsewhere could pass for the first run](short_hash_misses_other_rerun.md)
 - [A short pause of a mirror ended its primary](short_pause_fills_receive_pool.md)
 - [After a short pause, a machine put back a log that lacked its own failover](short_pause_puts_back_too_little.md)
 - [A rank that never started ended a wait](short_start_ends_wait.md)
@@ -544,6 +575,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A new child's signal handler wrote to its parent's buffer](signal_in_new_child_writes_to_rank.md)
 - [The first SIGTERM counted as a second one if a SIGHUP had come before](sigterm_after_hang_up_counts_twice.md)
 - [A silent node kept the room of bounce buffers from repairs](silent_node_keeps_room_from_repairs.md)
+- [A wait for a silent word outlasted its limit](silent_word_outlasts_limit.md)
 - [A launcher that woke after a stranger had spoilt the log joined two histories](sleeper_joins_two_histories.md)
 - [With a slow etcd, a crash was never failed over](slow_etcd_never_fails_over.md)
 - [A slow folder kept the log in etcd until after the repair](slow_folder_keeps_log_in_etcd.md)
@@ -570,11 +602,13 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A rank that was stopped in a scatter held up its target's whole part](stopped_scatter_freezes_whole_part.md)
 - [A rank's own write landed on top of its later stores](store_lost_after_own_write.md)
 - [Stranger forges log in etcd](stranger_forges_log_in_etcd.md)
+- [A `tail -f`, or a module that the job had written, kept a newcomer out](stranger_keeps_newcomer_out.md)
 - [A stranger on the path changes data](stranger_on_path_changes_data.md)
 - [Stranger takes next socket name](stranger_takes_next_socket_name.md)
 - [A stranger could take the ports that a spare held for its member of etcd](stranger_takes_spares_port.md)
 - [A refused call counted against a group that it was not for](stray_call_refuses_another_group.md)
 - [Stuck last holders lost their memory](stuck_last_holders_lose_data.md)
+- [A repair that soon stuck gave a call another whole timeout](stuck_repair_restarts_timeout.md)
 - [A sum in a Python block, or under a read access, warned falsely](sum_in_block_warns_falsely.md)
 - [A Python sum into a newcomer's missing part vanished](sum_into_missing_part_vanishes.md)
 - [A sum under an access warned falsely](sum_under_copy_warns_falsely.md)
@@ -582,10 +616,13 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [The survivor of two nodes gave up while the store was away](survivor_gives_up_without_store.md)
 - [Survivors could not replace their own save](survivors_cannot_replace_their_save.md)
 - [A job that was suspended for an hour lost its log](suspended_for_an_hour.md)
+- [A dead group's segments were lost if the others swapped theirs](swapped_group_segments_out_of_reach.md)
 - [A barrier of `libarmci` stopped MPI's progress](sync_stops_mpi_progress.md)
 - [Tallies grew with the job](tallies_grow_with_the_job.md)
 - [A task passed over a get that found no room, and the pool ended well](task_adds_after_get_without_memory.md)
 - [A task added what it could not read](task_adds_what_it_could_not_read.md)
+- [One task took down all three nodes of a job](task_ends_job_of_three_nodes.md)
+- [A task's get outlasted the timeout that was set](task_get_outlasts_timeout.md)
 - [A task's get had no timeout](task_get_waits_without_timeout.md)
 - [A task went on without its lock, and the pool ended well](task_goes_on_without_its_lock.md)
 - [A task went on without a mutex that lay in a spoilt block](task_goes_on_without_lock_in_lost_block.md)
@@ -618,17 +655,22 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Ulimit v stops etcd](ulimit_v_stops_etcd.md)
 - [A machine said that no rank had survived, though the others' ranks had exited with 0](unfinalised_survivor_is_overlooked.md)
 - [An unlock that ran out of heap dropped the warning of its fence](unlock_without_heap_drops_warning.md)
+- [A disk that was not mounted passed for no save](unmounted_disk_passes_for_no_save.md)
+- [A launcher that never reached its log again waited for good](unreachable_etcd_is_waited_for.md)
 - [An unreachable node cost the others a core](unreachable_node_burns_cpu.md)
 - [NumPy called a view unequal while its node was paused](unreadable_view_is_called_unequal.md)
 - [A save whose last sync had failed replaced the earlier one](unsynced_manifest_replaces_save.md)
 - [A stride that is not used failed a pool](unused_stride_fails_pool.md)
 - [A rank that had stopped could be unwatched in the middle of a task](unwatched_amid_a_task.md)
+- [Two versions did not see each other's jobs](versions_see_each_others_jobs.md)
 - [A remote view could not be compared with a sparse matrix](view_compares_by_ufunc.md)
 - [A speed test that measured nothing kept a mended node idle](void_test_keeps_node_shed.md)
 - [A wait took a working newcomer for dead](wait_calls_working_newcomer_dead.md)
 - [A wait for another thread's access could be followed by a whole timeout](wait_for_access_adds_timeout.md)
+- [A wait for a dead sender outlasted its limit](wait_for_dead_sender_outlasts_limit.md)
 - [A wait for buffers did not time out](wait_for_room_never_ends.md)
 - [A wait hung after a call had carried on through the sender's death](wait_hangs_after_untold_death.md)
+- [A wait took its sender for dead when another rank died](wait_takes_living_sender_for_dead.md)
 - [A thread that waited behind another watched the wrong shard](waiter_watches_wrong_shard.md)
 - [A long repair ended every rank's loop over a pool](waiting_for_repair_ends_pool.md)
 - [A get that had waited for an op landed in pages that were withdrawn](waiting_get_lands_in_withdrawn_pages.md)
@@ -636,6 +678,8 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A warning moved the log into a read-only folder](warning_moves_log_into_read_only_folder.md)
 - [Two warnings that were read together counted twice](warnings_read_together_count_twice.md)
 - [A wide cut used up the descriptors of a large job](wide_cut_uses_up_descriptors.md)
+- [One answer gave a withheld get another whole timeout](withheld_get_gets_second_timeout.md)
+- [A woken machine barred its job's name](woken_machine_bars_its_jobs_name.md)
 - [A write appeared after a group had reported its rank](write_appears_after_group_has_reported_its_rank.md)
 - [A write under the rank's own access waited without limit](write_under_access_never_times_out.md)
 - [A write waited for two timeouts](write_waits_two_timeouts.md)
