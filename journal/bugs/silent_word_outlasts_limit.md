@@ -1,13 +1,15 @@
-# A wait for a silent word outlasted its limit
+# Open: a wait for a silent word outlasts its limit
 
 **How it showed.** A test of the signals paused the word's node. `ferry_wait_until` then took `FERRY_TIMEOUT`, whatever its limit, and so did Ctrl-C.
 
 **Cause.** Each look was a get with a timeout of its own.
 
-**Fix.** The limit cuts the look short, though never below an eighth of the timeout or 1 s: a healthy node needs time to answer.
-That alone would keep a loop of short waits, such as Python's, from ever hearing `FERRY_ERR_UNREACHABLE`. So the next call for the same value goes on counting.
-To give that status at once would have failed programs in every failover. A limit of 0 still makes one whole get, since callers use what it saw.
+**Fix,** for all looks but the first. The limit cuts a look short, though never below an eighth of the timeout or 1 s: a healthy node needs time to answer.
 
-**Test.** `stories.silent_word_outlasts_limit`.
+**What was undone.** At first the limit cut the first look too, and the wait gave `FERRY_ERR_TIMEOUT` with `seen` unchanged. The check of histories at once raised 63 alarms:
+a wait that began after a signal's flush had said that it had not come. A program cannot tell that timeout from the true one, so it was a wrong answer, and worse than the delay.
+`FERRY_ERR_UNREACHABLE` after one second would be true, but would fail programs in every failover.
 
-**Cost.** After `FERRY_ERR_TIMEOUT`, `seen` may be unchanged.
+**Test.** `open.silent_word_outlasts_limit`. The rule `signal` of `check.machines` guards the first look.
+
+**Cost.** None.

@@ -49,7 +49,7 @@ class Seats : ConductorPart {
   Heap& heap_;
   Collectives& collectives_;
   std::vector<Seat> seats_;
-  std::optional<std::uint32_t> done_after_;  // NodeInfo::newcomers when it last said that the node is done.
+  std::optional<std::uint32_t> done_after_;      // NodeInfo::newcomers when it last said that the node is done.
   std::optional<std::uint32_t> expected_after_;  // NodeInfo::expectations when it last asked to change that.
 };
 

@@ -16,11 +16,10 @@ bool is_met(const AwaitedValue& awaited, std::int64_t seen) {
 }
 
 // What a thread's wait has been through. If the caller's limit ends it, the next call for the same thing goes on from
-// there. Otherwise a loop of short waits would never hear that the word is out of reach, or the sender dead.
+// there. Otherwise a loop of short waits would never hear that the sender is dead.
 struct WaitSoFar {
   std::tuple<SegmentId, ShardId, std::uint64_t, std::int64_t, std::optional<Rank>, std::uint32_t> what;
   Instant found_dead_at;  // Or 0.
-  Duration unanswered;
 };
 [[gnu::tls_model("initial-exec")]] constinit thread_local WaitSoFar interrupted_wait{};
 
@@ -29,10 +28,10 @@ struct WaitSoFar {
 class ValueWait {
  public:
   ValueWait(const Attachment& attachment, Rma& rma, FailureNews& news, const AwaitedValue& awaited)
-      : attachment_(attachment), rma_(rma), awaited_(awaited), news_(news), ended_before_(senders_ended()) {}
+      : attachment_(attachment), rma_(rma), awaited_(awaited), news_(news), failure_before_(senders_failure()) {}
 
   Status run(std::int64_t& seen) {
-    so_far_.what = {segment().id, shard(), awaited_.offset, awaited_.value, awaited_.sender, ended_before_};
+    so_far_.what = {segment().id, shard(), awaited_.offset, awaited_.value, awaited_.sender, failure_before_};
     if (interrupted_wait.what == so_far_.what) so_far_ = interrupted_wait;
     const Status status = look_until_met(seen);
     interrupted_wait = status == FERRY_ERR_TIMEOUT ? so_far_ : WaitSoFar{};
@@ -88,33 +87,32 @@ class ValueWait {
     return "the word on " + attachment_.describe(shard()) + " is still " + std::to_string(seen);
   }
 
+  // The limit never cuts the first look short, since FERRY_ERR_TIMEOUT says that the value had not come by then.
   Status look(std::int64_t& seen, Duration left) {
-    const Duration until_unreachable = attachment_.settings().timeout - so_far_.unanswered;
-    const bool looks_once = awaited_.limit == Duration{};
+    const Duration until_unreachable = attachment_.settings().timeout;
     const Duration allowed =
-        looks_once ? until_unreachable : std::min(std::max(left, time_to_answer()), until_unreachable);
+        has_looked_ ? std::min(std::max(left, time_to_answer()), until_unreachable) : until_unreachable;
     Deadline::begin_call();
     Deadline::cut_short(allowed);
     const Patch patch(word_.data(), awaited_.offset, bytes());
     const Status status = rma_.reader.get(awaited_.target, patch, nullptr);
-    if (status == FERRY_ERR_UNREACHABLE && allowed < until_unreachable) {
-      so_far_.unanswered += allowed;
-      return explain_if_possible(FERRY_ERR_TIMEOUT, [&] { return "no answer from " + attachment_.describe(shard()); });
-    }
+    if (status == FERRY_ERR_UNREACHABLE && allowed < until_unreachable)
+      return explain_if_possible(FERRY_ERR_TIMEOUT, [&] { return describe(seen); });
     if (status != FERRY_OK) return status;
-    so_far_.unanswered = {};
+    has_looked_ = true;
     seen = value();
     return FERRY_OK;
   }
 
-  [[nodiscard]] std::uint32_t senders_ended() const {
+  [[nodiscard]] std::uint32_t senders_failure() const {
     return awaited_.sender ? attachment_.memory().entry(*awaited_.sender).last_failure.load() : 0;
   }
 
   // A sender is the process that had the rank when the wait began.
   [[nodiscard]] std::optional<Rank> dead_sender() const {
     if (!awaited_.sender) return news_.unshown_death(segment().team);
-    return attachment_.is_dead(*awaited_.sender) || senders_ended() != ended_before_ ? awaited_.sender : std::nullopt;
+    return attachment_.is_dead(*awaited_.sender) || senders_failure() != failure_before_ ? awaited_.sender
+                                                                                         : std::nullopt;
   }
 
   // Only in a pool can a newcomer be at work before this node has heard of it. The log's next answer settles that.
@@ -151,7 +149,8 @@ class ValueWait {
   Rma& rma_;
   const AwaitedValue& awaited_;
   FailureNews& news_;
-  const std::uint32_t ended_before_;
+  const std::uint32_t failure_before_;
+  bool has_looked_ = false;
   WaitSoFar so_far_{};
   alignas(std::int64_t) std::array<std::byte, sizeof(std::int64_t)> word_{};
 };

@@ -1,6 +1,6 @@
 #!/bin/bash
-# The node of an unmirrored word is paused. A ferry_wait_until with a short limit gives FERRY_ERR_TIMEOUT, and does not sit out FERRY_TIMEOUT.
-# A loop of such waits still hears that the word is out of reach. With CONTROL=1 the node runs, and the loop ends by its count.
+# The node of an unmirrored word is paused. A ferry_wait_until with a short limit sits out FERRY_TIMEOUT.
+# Cause: its first look is a whole get. To cut that short needs a status that says so. With CONTROL=1 the node runs, and the loop ends by its count.
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
 cat >test.c <<'C'
