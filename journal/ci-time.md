@@ -120,3 +120,6 @@ That shows how `check.machines` can fail, and not that it failed so there. The p
 mostly sleeps needs more of a slower core. Both changes together cost about five minutes.
 
 **`nice` ranks tests only within one session** where the kernel groups by session. Against other work on the machine, the whole pool counts as one process.
+
+`FolderLog.ThatTakesNoWritesStillConfirms` failed once in 40 runs on one core. Its two writers appended the same event, and a batch that is already in its place counts
+as written, as NFS requires. They append different ones now.

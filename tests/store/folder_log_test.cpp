@@ -415,7 +415,7 @@ TEST_F(FolderLog, ThatTakesNoWritesStillConfirms) {
   error_of_creating = EROFS;
   Recorder keeper(client({.is_keeper = true})), other(client({}));
   for (Recorder* one : {&keeper, &other}) {
-    (*one)->append(numbered(0, 0));
+    (*one)->append(numbered(one == &keeper ? 0 : 1, 0));  // Equal batches in one place would count once.
     for (int question = 0; question < 3; ++question) EXPECT_EQ(one->confirm(), 2u);
   }
   error_of_creating = 0;
