@@ -1,4 +1,4 @@
-# One task took down all three nodes of a job
+# Open: one task takes down all three nodes of a job
 
 **Found by** an independent test of [the limit on such tasks](task_that_kills_its_node.md).
 
@@ -6,13 +6,14 @@
 
 **Cause.** Every task had a right to three runs, even if the third staked the only copy of everything.
 
-**Fix.** Once two different nodes have crashed under a task, it is not run while the job cannot spare a node. The pool gives `FERRY_ERR_TASK`, and the memory is whole.
+**A fix was built, and undone.** Once two different nodes had crashed under a task, it was not run while the job could spare no node. The pool gave `FERRY_ERR_TASK`, and the memory was whole.
+But two accidents then failed a sound pool that the release finishes. An independent test showed that on three nodes, and so did `ferry-sim --pools --seed 1429`, whose rule forbids it.
 
-**The choice.** The last node cannot tell such a task from two accidents, so no rule finishes every sound pool and also saves every job. Lost data is worse than a clear error.
+**The choice.** The last node cannot tell such a task from two accidents, so no rule finishes every sound pool and also saves every job.
 
 **What lost.** Any two crashes, which was built first: `stories.one_bad_node_fails_pool` failed, since one node that keeps crashing then fails a sound pool.
 A task that kills only its rank keeps its three runs. The memory outlives those, and a program with entry points gets the ranks back.
 
-**Test.** `stories.task_that_kills_its_node`, now on three nodes too.
+**Test.** `open.task_ends_job_of_three_nodes`.
 
-**Cost.** A sound pool fails if the node that repeats a crashed node's task crashes within that very task, and the job can then spare no other.
+**Cost.** None.

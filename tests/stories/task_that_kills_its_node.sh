@@ -31,7 +31,7 @@ int main(int argc, char** argv) {
 }
 END
 compile test
-for nodes in 3 4 8; do
+for nodes in ${NODES:-4 8}; do
   timeout 100 ferry run --nodes "$nodes" --survive -- ./test "$CONTROL" >log 2>&1 </dev/null
   grep -q "^the pool gave FERRY_ERR_TASK, and $nodes words are there" log || fail "a job of $nodes nodes has lost data"
 done

@@ -77,21 +77,15 @@ class Runners {
     const bool has_stayed = later.size() >= 2 && std::ranges::all_of(later.last(2), is_here);
     return was_warned || has_stayed ? End::excused : End::with_node;
   }
-  // Two nodes may have crashed under it by accident, but a pool that fails loses less than a job that does.
   bool are_too_many(const Attachment& judge) const {
     std::uint32_t alone = 0, with_node = 0;
-    const NodeEntry* crashed = nullptr;
-    bool has_spread = false;
     for (std::size_t i = 0; i < runs_.size(); ++i) {
       const End end = end_of(judge, runs_[i], std::span(runs_).first(i));
       alone += end == End::alone;
-      if (end != End::with_node) continue;
-      const NodeEntry* node = &node_of(judge, Rank(runs_[i].rank_after - 1));
-      has_spread |= with_node++ > 0 && node != crashed;
-      crashed = node;
+      with_node += end == End::with_node;
     }
     return alone >= kMostAttempts || alone + with_node >= kMostUnexcusedRuns ||
-           ((has_spread || with_node >= kMostAttempts) && !judge.memory().header().can_spare_a_node);
+           (with_node >= kMostAttempts && !judge.memory().header().can_spare_a_node);
   }
 
   std::array<Run, kMostUnexcusedRuns> runs_{};  // The latest first.
