@@ -23,5 +23,6 @@ launcher's own member, so an election, an outage or its own pause is held agains
 
 **Cost.** A pause of one of three members that causes a failover now moves the log for good, as a cut does. If the folder cannot take it, fences give
 `FERRY_ERR_UNPROTECTED` during the pause. A repair may end about a second later. Each member serves 7 to 12 more small reads a second.
+In one run of three machines on a busy host, a launcher and its member together went from 5.5% to 8.4% of a core.
 
 **What is left.** A member that hangs while its node works goes unnoticed for up to a minute. The read does not fill a jumbo frame.

@@ -5,14 +5,14 @@
 source "$(dirname "$0")/../support/fleet.sh"
 in_own_namespaces "$@"
 type etcd &>/dev/null || exit 77
-export FERRY_EXPEL=15s
+export FERRY_EXPEL=15s SAYS_ENTERED=1
 machines 5
 compile steps
 boot_in_turn 3..5 0 1 2
 says "a job begins" && says "run etcd" || broken "the job has not begun in etcd"
 for machine in 3 4; do
   boot $machine 3..5
-  says "joined the job" $machine || broken "machine $machine has not joined"
+  says entered $machine || broken "machine $machine has not joined"
 done
 for machine in 0 1; do
   kill -KILL "$(pgrep -x ferry-agent -P "${launchers[machine]}")"

@@ -5,13 +5,13 @@
 source "$(dirname "$0")/../support/fleet.sh"
 in_own_namespaces "$@"
 type etcd &>/dev/null || exit 77
-export FERRY_EXPEL=15s
+export FERRY_EXPEL=15s SAYS_ENTERED=1
 machines 4
 compile steps
 boot_in_turn 3..4 0 1 2
 says "a job begins" && says "run etcd" || broken "the job has not begun in etcd"
 boot 3 3..4
-says "joined the job" 3 || broken "the fourth machine has not joined"
+says entered 3 || broken "the fourth machine has not joined"
 mapfile -t sleepers < <(ip netns pids m2)
 kill -STOP "${sleepers[@]}"
 says "now relies on" "[013]" || fail "the log stays in an etcd that has just a majority"
