@@ -27,7 +27,8 @@ neighbouring cells at a time. One that has been confirmed, and has not changed, 
   bit. So a visitor's task waits for its writes, and moves the window, as soon as one call has gone beyond it. Tasks that use partial sums did
   much the same already.
 - *Whoever runs a task again reads the archives last,* or a tally could slip past on its way there.
-- *Local ranks cannot be refused.* A full primary closes their log, so they go beyond the places by at most the writes that they have in flight.
+- *Local ranks cannot be refused,* so a visitor's writes go through the lane. At first a full primary closed their log, which was
+  [too late](bugs/local_visitors_overfill_the_tallies.md).
 
 | Ranks, 16 a node, up to 4 lanes | Set aside on a node before, MiB | Now, at most |
 |--:|--:|--:|

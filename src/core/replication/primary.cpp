@@ -43,7 +43,6 @@ bool Primary::poll() {
 
   bool worked = has_local_writes();
   take_local_log();
-  if (archiver_.is_full()) close_local_log();
   mark_cut_off();
   replica_.gathered().forget_failed(*context_.view, replica_.cut_off());
   if (!snapshots_.is_empty()) snapshots_.expire(context_.outbox.now());
@@ -284,7 +283,7 @@ void Primary::open_to_ranks() {
   if (!closed && !(ranks_log_writes() && gate_.log.is_closed())) return;
   if (barred_ || log_.durable() < uncounted_index_ || must_withhold_writes()) return;
   if (!own_.is_covered_by(replica_.filter()[context_.self].applied)) return;
-  if (ranks_log_writes() && !third_copy_ && !own_.is_full() && !archiver_.is_full()) gate_.log.open();
+  if (ranks_log_writes() && !third_copy_ && !own_.is_full()) gate_.log.open();
   if (closed) gate_.opening = context_.heap.next_opening();
 }
 

@@ -1,6 +1,7 @@
 #include "lib/rma/piece_writer.h"
 
 #include "base/data/checksum.h"
+#include "lib/rma/visitors.h"
 #include "memory/ops/arithmetic.h"
 #include "memory/ops/batch.h"
 #include "memory/ops/packing.h"
@@ -237,7 +238,7 @@ WriteRoute PieceWriter::route(const LocalPath& path, ShardId shard, const Action
   return route_of_write({
       .served_here = true,
       .logged = path.is_logged(),
-      .log_open = !path.gate().log.is_closed(),
+      .log_open = !path.gate().log.is_closed() && !is_of_visitor(action.receipt),
       .behind_unapplied_write = in_flight_.has_relayed_writes(shard),
       .repeats_last_write = action.has(Action::mergeable) && in_flight_.last_write_is(shard, action),
       .under_own_access = under_own_access,

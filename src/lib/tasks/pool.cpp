@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "lib/node/meters.h"
+#include "lib/rma/visitors.h"
 
 namespace ferry {
 namespace {
@@ -50,6 +51,7 @@ Pool::Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, E
       ledger_(attachment, rma, *plan_.hidden, plan_.host, plan_.cells),
       meetings_(attachment, entrance, ledger_, plan_.count, plan_.failures_before_claims, !plan_.hidden->unmirrored,
                 std::move(room)) {
+  first_visitor_cell = plan_.hidden->tallies.resident;
   UnloggedTasks& unlogged = attachment.memory().local_rank(attachment.local_rank()).unlogged_tasks;
   unlogged.writing = false;  // An earlier process may have died just after its last mark.
   if (!entrance.pool_to_join()) unlogged.used = 0;
