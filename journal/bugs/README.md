@@ -20,8 +20,10 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: a read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
 - [Open: a sealed get waits for etcd's election](sealed_get_waits_for_election.md)
 - [Open: faults with only a short respite between them count as one](short_respite_joins_two_faults.md)
+- [Open: a wait for a silent word outlasts its limit](silent_word_outlasts_limit.md)
 - [Open: a stranger can spoil the log in etcd](stranger_deletes_log_in_etcd.md)
 - [Open: stray call is misread](stray_call_is_misread.md)
+- [Open: one task takes down all three nodes of a job](task_ends_job_of_three_nodes.md)
 - [Open: third copy stops healthy memory](third_copy_stops_healthy_memory.md)
 - [Bound: two of three members die together](two_members_die_together.md)
 
@@ -88,6 +90,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An exact sum under a Python block with a conflict left its range with no warning](conflict_hides_inexact_sum.md)
 - [`Conflict` took the place of Ctrl-C, an exit or a loss](conflict_hides_worse_error.md)
 - [The limits of control groups were missed, or their cached files counted as used](control_groups_were_misread.md)
+- [The copies of many write accesses took nearly all room](copies_of_accesses_take_all_room.md)
 - [A chunk of equal bytes passed for zeros](copy_takes_chunk_for_zeros.md)
 - [On a full machine, one paused mirror held up transfers to healthy nodes](cramped_buffers_block_healthy_nodes.md)
 - [A large pool that was cramped refused its first op](cramped_large_pool_refuses_first_op.md)
@@ -111,6 +114,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An election costs a healthy member its vote](election_costs_a_member_its_vote.md)
 - [An element was torn between two pieces](element_torn_between_pieces.md)
 - [Emptying /dev/shm ended the job](emptied_dev_shm_ends_job.md)
+- [An etcd that came back empty during a rejoin ended the job](emptied_etcd_during_rejoin_ends_job.md)
 - [A short pause expelled a warned machine whose ranks still ran](emptied_machine_expelled_in_pause.md)
 - [An empty agent expelled a node with ranks](empty_agent_expels_healthy_node.md)
 - [An agent without ranks was refused for want of their buffers](empty_agent_needs_ranks_memory.md)
@@ -169,8 +173,10 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A fork waited for the buffers' mutexes](fork_waits_for_buffers.md)
 - [A fork in a signal handler crashed a rank that was forking](fork_within_fork_crashes_rank.md)
 - [A forked child crashed under UCX](forked_child_crashes_under_ucx.md)
+- [Machines that had acted on different logs hung](forked_histories_end_job.md)
 - [Fortran gave a pointer that reached beyond its part](fortran_count_is_not_checked.md)
 - [Fortran's empty group stood for the whole job](fortran_empty_group_is_whole_job.md)
+- [A Fortran fence stopped its program between two repairs](fortran_fence_outlasts_two_repairs.md)
 - [Fortran's threads got messages of each other's length](fortran_messages_race_in_threads.md)
 - [A refused accumulate still stopped a Fortran pool](fortran_refused_accumulate_stops_task.md)
 - [Fortran refused an unallocated group](fortran_refuses_absent_group.md)
@@ -248,6 +254,8 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [At the limit on threads, one crash or one warning ended every launcher](lack_of_threads_ends_launchers.md)
 - [Pages of 64 KiB aborted the agent](large_pages_abort_agent.md)
 - [A large ulimit -s ended the agents](large_stack_limit_ends_both_holders.md)
+- [After the loss of the largest zone, a survivor waited for its machines](largest_zone_stalls_survivor.md)
+- [The loss of the largest zone, with etcd's leader, left the survivors waiting for their operator](largest_zone_takes_leader_of_etcd.md)
 - [The last admitted rank took the job's memory along](last_admitted_rank_takes_memory_along.md)
 - [The last of three machines gave itself up](last_machine_gives_itself_up.md)
 - [The last machine went on with a job that a rejoiner had ended](last_machine_revives_ended_job.md)
@@ -279,6 +287,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Local stranger stalls agent](local_stranger_stalls_agent.md)
 - [A short pause ended a job in `local_tiles()`](local_tiles_gives_up.md)
 - [`local_tiles()` in a loop kept every copy of the tiles](local_tiles_keeps_every_copy.md)
+- [Local ranks' visitors took more places than a copy has](local_visitors_overfill_the_tallies.md)
 - [A lock after a failed allocation was not held](lock_after_failed_malloc_is_not_held.md)
 - [A lock that timed out took the mutex later](lock_taken_after_timeout.md)
 - [Python's `locked()` and Fortran's locks and pools waited without limit or message](locks_never_give_up.md)
@@ -311,6 +320,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A masked reply made a healthy link look damaged](masked_reply_damages_its_twin.md)
 - [A member of a job's etcd sometimes could not listen](member_finds_its_port_taken.md)
 - [A launcher that stays only for its member of etcd misses the job's end](member_without_nodes_misses_end.md)
+- [Nobody moved the log when no member of etcd had a node](members_without_nodes_never_move_log.md)
 - [A mended node was judged by an old reading, and by its references' full links](mended_node_tests_badly.md)
 - [Merging rounded an exact sum that stayed in its range](merge_takes_exact_sum_out_of_range.md)
 - [A merge into a node without memory never ended](merge_without_memory_hangs.md)
@@ -339,6 +349,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A newcomer was given a segment that its group had freed](newcomer_gets_freed_segment.md)
 - [A freed segment came back as a lost one](newcomer_gets_freed_segment_of_crashed_node.md)
 - [A newcomer was sent the socket that its predecessor had asked for](newcomer_gets_predecessors_socket.md)
+- [A newcomer mapped a changed input](newcomer_holds_changed_input.md)
 - [A newcomer added sums with an upgraded package](newcomer_imports_other_package.md)
 - [A newcomer's first collective left dead ranks out in silence](newcomer_is_not_told_of_deaths.md)
 - [A newcomer refused a group's empty part](newcomer_refuses_groups_empty_part.md)
@@ -357,6 +368,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [`np.add.at(np.asarray(a), ...)` changed nothing, and raised nothing (K24)](numpy_add_at.md)
 - [`np.add.at(np.asarray(a[...]), ...)` raised nothing](numpy_add_at_on_a_read.md)
 - [`np.add.at` on a kept `np.asarray(a)` was reported late](numpy_add_at_on_kept_copy.md)
+- [Rows with an odd end outgrew an agent's quota](odd_rows_outgrow_quota.md)
 - [A success that was not etcd's crashed every launcher](odd_success_crashes_launchers.md)
 - [A folder that was away and came back older ended the job](old_folder_ends_job.md)
 - [An older folder hid an expulsion](old_folder_hides_expulsion.md)
@@ -498,6 +510,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An open read access turned to zeros after a pause](read_access_turns_to_zeros.md)
 - [The README's example printed nothing if node 0 died](readme_example_prints_nothing.md)
 - [A rebooted fleet took its job for ended](rebooted_fleet_takes_its_job_for_ended.md)
+- [A machine that booted again passed for its dead member of etcd](rebooted_machine_passes_for_its_dead_member.md)
 - [A refused access later undid another rank's stores](refused_access_undoes_others_stores.md)
 - [One refused allocation left a node without its cache](refused_allocation_ends_cache.md)
 - [A refused allocation kept the part of a rank that died in it](refused_allocation_keeps_room.md)
@@ -564,6 +577,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A machine that was cut off for two seconds forked an etcd with an old disk](short_cut_forks_restored_etcd.md)
 - [A short cut at the job's end had a rank killed](short_cut_misses_end_of_job.md)
 - [A machine that was cut off during a move of the log never found it again](short_cut_misses_move_of_log.md)
+- [`FERRY_GIVE_UP` took memory from a short cut, and from heirs](short_give_up_takes_memory.md)
 - [A rerun that added elsewhere could pass for the first run](short_hash_misses_other_rerun.md)
 - [A short pause of a mirror ended its primary](short_pause_fills_receive_pool.md)
 - [After a short pause, a machine put back a log that lacked its own failover](short_pause_puts_back_too_little.md)
@@ -575,7 +589,6 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A new child's signal handler wrote to its parent's buffer](signal_in_new_child_writes_to_rank.md)
 - [The first SIGTERM counted as a second one if a SIGHUP had come before](sigterm_after_hang_up_counts_twice.md)
 - [A silent node kept the room of bounce buffers from repairs](silent_node_keeps_room_from_repairs.md)
-- [A wait for a silent word outlasted its limit](silent_word_outlasts_limit.md)
 - [A launcher that woke after a stranger had spoilt the log joined two histories](sleeper_joins_two_histories.md)
 - [With a slow etcd, a crash was never failed over](slow_etcd_never_fails_over.md)
 - [A slow folder kept the log in etcd until after the repair](slow_folder_keeps_log_in_etcd.md)
@@ -598,6 +611,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [ferry status called a machine down without asking it](status_calls_answering_machine_down.md)
 - [While the log was down, `ferry status` counted a dead node's copies](status_counts_dead_copy.md)
 - [`ferry status` left out the memory of a failed node](status_omits_failed_nodes_memory.md)
+- [An open port passed for a working member of etcd](stopped_machine_counts_as_member_of_etcd.md)
 - [A stopped rank blocked other bytes](stopped_rank_blocks_other_bytes.md)
 - [A rank that was stopped in a scatter held up its target's whole part](stopped_scatter_freezes_whole_part.md)
 - [A rank's own write landed on top of its later stores](store_lost_after_own_write.md)
@@ -621,7 +635,6 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Tallies grew with the job](tallies_grow_with_the_job.md)
 - [A task passed over a get that found no room, and the pool ended well](task_adds_after_get_without_memory.md)
 - [A task added what it could not read](task_adds_what_it_could_not_read.md)
-- [One task took down all three nodes of a job](task_ends_job_of_three_nodes.md)
 - [A task's get outlasted the timeout that was set](task_get_outlasts_timeout.md)
 - [A task's get had no timeout](task_get_waits_without_timeout.md)
 - [A task went on without its lock, and the pool ended well](task_goes_on_without_its_lock.md)
@@ -630,6 +643,8 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A task was given back and run again for ever on a warned machine](task_is_given_back_on_warned_machine.md)
 - [A task kept its mutex, and the pool never ended](task_keeps_mutex_and_pool_never_ends.md)
 - [A task passed over the refused end of an access, and its stores never arrived](task_leaves_access_unended.md)
+- [A pause of half a timeout failed a pool](task_lock_outlasts_short_pause.md)
+- [A repair of other memory failed a pool](task_outlasts_link_filled_by_repair.md)
 - [On one node, a stopped rank got a task's other accumulates refused](task_refused_behind_stopped_rank.md)
 - [A task was refused for another target](task_refused_for_another_target.md)
 - [A task that took its node down was run on every node in turn](task_that_kills_its_node.md)
@@ -656,6 +671,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A machine said that no rank had survived, though the others' ranks had exited with 0](unfinalised_survivor_is_overlooked.md)
 - [An unlock that ran out of heap dropped the warning of its fence](unlock_without_heap_drops_warning.md)
 - [A disk that was not mounted passed for no save](unmounted_disk_passes_for_no_save.md)
+- [A wrapper that unpacked its environment got no rank back](unpacked_environment_keeps_newcomer_out.md)
 - [A launcher that never reached its log again waited for good](unreachable_etcd_is_waited_for.md)
 - [An unreachable node cost the others a core](unreachable_node_burns_cpu.md)
 - [NumPy called a view unequal while its node was paused](unreadable_view_is_called_unequal.md)
