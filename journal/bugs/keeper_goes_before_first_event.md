@@ -10,3 +10,5 @@
 One that rejoins may not, since it cannot tell an empty folder from one that has lost the log.
 
 **Test.** `stories.keeper_goes_before_first_event`.
+
+**Attack.** An independent test paused the keeper instead, and woke it once a fifth machine had joined. The job ended well on the other four, and the keeper exited.

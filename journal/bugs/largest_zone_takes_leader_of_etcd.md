@@ -25,3 +25,7 @@ Either misleads a launcher only if all who know better are silent too.
 **Tests.** `stories.largest_zone_takes_leader_of_etcd`, `stories.restarted_member_proves_nothing` and `tests/store/etcd_restore_test.cpp`.
 
 **Cost.** Each launcher asks each member twice a minute, and after an outage. A reply has 10 kB, and took a member 9 ms.
+
+**Attack.** An independent test made the proof wrong in two ways, and each time an expelled machine read an old value. One is [the old disk that outvotes](../../tests/open/old_disk_outvotes_running_member.sh),
+as above. The other is [a backup that runs as an etcd of its own](../../tests/open/restored_standby_vouches_for_itself.sh) at another address of `--etcd`, since before the absence. In both the machine waited before this fix.
+Both need a restored disk, and the silence of all who know better. Not tried for lack of time: count only members that have served a read since the absence, and only if their voters are those of the member that was in use before it.

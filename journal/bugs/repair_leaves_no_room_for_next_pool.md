@@ -30,3 +30,6 @@ The node then declined all copies for five leases. Both scripts passed. What we 
 **Test.** `stories.repair_leaves_no_room_for_next_pool` and `open.full_nodes_cannot_restore_what_they_freed`.
 
 **Cost.** Up to 512 KiB for each rank beyond the limit.
+
+**Attack.** An independent test ran 60 pools in each of eight tight jobs of three to five nodes, through one crash or two. Every pool began, and every total was right.
+By reading, there is no overdraft on a node without ranks, or where a drain has taken the room and no rank has failed.

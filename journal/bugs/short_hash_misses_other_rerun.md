@@ -12,3 +12,5 @@ Among 100,000 offsets, some pair is likely to do that.
 **Test.** `stories.short_hash_misses_other_rerun` searches for such a pair, on one node and on two.
 
 **Cost.** Eight bytes more in each message's header and in each tally. That was not timed.
+
+**Attack.** An independent test read the change and ran its story, and found nothing.

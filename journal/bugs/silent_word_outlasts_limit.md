@@ -13,3 +13,5 @@ a wait that began after a signal's flush had said that it had not come. A progra
 **Test.** `open.silent_word_outlasts_limit`. The rule `signal` of `check.machines` guards the first look.
 
 **Cost.** None.
+
+**Attack.** An independent test read the change, and found no way to a timeout before a whole look. The script still demands what was undone, so a sound fix must change its last line.

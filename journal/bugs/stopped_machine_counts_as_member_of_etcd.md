@@ -26,3 +26,5 @@ launcher's own member, so an election, an outage or its own pause is held agains
 In one run of three machines on a busy host, a launcher and its member together went from 5.5% to 8.4% of a core.
 
 **What is left.** A member that hangs while its node works goes unnoticed for up to a minute. The read does not fill a jumbo frame.
+
+**Attack.** An independent test read the change, and ran its four stories once on two cores of a loaded machine. It found nothing, but set no scene of its own.

@@ -15,3 +15,6 @@ A file for each launcher lost, since a fleet of spot machines would add files wi
 **What remains.** A note has the last 15 names of its number. A launcher whose port refused calls counts as dead, and gets none. Such a launcher waits until its operator ends it.
 
 **Test.** `stories.woken_machine_bars_its_jobs_name`.
+
+**Attack.** An independent test deleted the job's files but not the notes, and woke the expelled machine while the others were paused. It exited, though on the news of its expulsion, so the note was not put to the test.
+Three new machines began no second job. But they never joined either: [a job with its own etcd does not put its files back](../../tests/open/empty_folder_bars_arrivals_to_own_etcd.sh) until it wants to move its log.
