@@ -117,7 +117,7 @@ A run at `bfd952c3` took 2,962 s where about 1,700 were expected, and failed thr
 | `check.machines` | In all of 25 jobs at a load of 200, before their first fault. Its five jobs need seven cores, and their load does not let up, so with less they fall behind for good. The losses that it reported came after it had given up and was killing the job. | It and `check.local` run alone. They had begun beside the heaviest tests, and at their low priority. |
 
 That shows how `check.machines` can fail, and not that it failed so there. The pool also books only three quarters of the cores now, since a test that
-mostly sleeps needs more of a slower core. Both changes together cost about five minutes.
+mostly sleeps needs more of a slower core. The tests then take about 25 minutes.
 
 **`nice` ranks tests only within one session** where the kernel groups by session. Against other work on the machine, the whole pool counts as one process.
 

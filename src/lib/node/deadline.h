@@ -91,6 +91,11 @@ class AmongRanks {
   Stage outer_;
 };
 
+// No limit cuts the wait for an answer shorter than this, or a healthy node could not give it.
+inline Duration time_to_answer(const Settings& settings) {
+  return std::min(settings.timeout, std::max<Duration>(settings.timeout / 8, 1s));
+}
+
 // For a wait that cannot be left. It always leaves time for a silent node to be expelled, which costs the job far less.
 inline Duration time_to_leave(const Settings& settings) {
   return std::max({settings.longest_wait, settings.timeout, 4 * settings.expel});

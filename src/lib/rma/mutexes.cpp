@@ -78,7 +78,7 @@ Status Mutexes::acquire(const Target& target, std::size_t offset, Seats::iterato
       return status;
     const Instant asked = Clock::now();
     // An attempt that finds the mutex held completes nothing. The last one still needs time to be answered.
-    Deadline::begin_call(std::min(asked - held_since, timeout - timeout / 8));
+    Deadline::begin_call(std::min(asked - held_since, timeout - time_to_answer(attachment_.settings())));
     const Status status = accesses_.on_mutex(target, offset, [&] {
       return attempt(target, offset, {mine.value(), expected}, old);
     });

@@ -61,7 +61,7 @@ class ValueWait {
       const Duration waited = Clock::now() - began;
       if (dead) {
         so_far_.found_dead_at = asked;
-        if (waited >= std::max(awaited_.limit, time_to_answer()))
+        if (waited >= std::max(awaited_.limit, time_to_answer(attachment_.settings())))
           return explain(FERRY_ERR_TIMEOUT, "the sender has died, and the event log has yet to say whether it is back");
         std::this_thread::sleep_for(2ms);
         continue;
@@ -71,8 +71,6 @@ class ValueWait {
     }
   }
 
-  // No limit cuts the wait for an answer shorter than this, or a healthy node could not give it.
-  [[nodiscard]] Duration time_to_answer() const { return std::max<Duration>(attachment_.settings().timeout / 8, 1s); }
   [[nodiscard]] const Segment& segment() const { return *awaited_.target.segment; }
   [[nodiscard]] ShardId shard() const { return awaited_.target.shard; }
   [[nodiscard]] std::uint32_t bytes() const { return size_of(awaited_.type); }
@@ -90,8 +88,9 @@ class ValueWait {
   // The limit never cuts the first look short, since FERRY_ERR_TIMEOUT says that the value had not come by then.
   Status look(std::int64_t& seen, Duration left) {
     const Duration until_unreachable = attachment_.settings().timeout;
-    const Duration allowed =
-        has_looked_ ? std::min(std::max(left, time_to_answer()), until_unreachable) : until_unreachable;
+    const Duration allowed = has_looked_
+                                 ? std::min(std::max(left, time_to_answer(attachment_.settings())), until_unreachable)
+                                 : until_unreachable;
     Deadline::begin_call();
     Deadline::cut_short(allowed);
     const Patch patch(word_.data(), awaited_.offset, bytes());
