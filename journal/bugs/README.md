@@ -12,6 +12,7 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: a job that the store forgets while it sleeps loses its name](forgotten_job_loses_its_name.md)
 - [Open: Fortran refuses an empty expression](fortran_refuses_empty_expression.md)
 - [Open: a get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
+- [Open: a half-failed machine keeps a node in the job](half_failed_machine_keeps_a_node.md)
 - [Open: after `FERRY_ERR_INEXACT`, the last bits depend on the path](inexact_bits_differ_by_path.md)
 - [Open: if both holders lose power, the job waits for an operator](last_holders_lose_power.md)
 - [Open: lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
@@ -289,6 +290,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [`local_tiles()` in a loop kept every copy of the tiles](local_tiles_keeps_every_copy.md)
 - [Local ranks' visitors took more places than a copy has](local_visitors_overfill_the_tallies.md)
 - [A lock after a failed allocation was not held](lock_after_failed_malloc_is_not_held.md)
+- [A lock blamed a healthy node for its last attempt](lock_blames_healthy_node.md)
 - [A lock that timed out took the mutex later](lock_taken_after_timeout.md)
 - [Python's `locked()` and Fortran's locks and pools waited without limit or message](locks_never_give_up.md)
 - [The log never returned to etcd](log_never_returns_to_etcd.md)
