@@ -940,3 +940,22 @@ Somebody who had written none of the code ran two checks side by side, at a load
   A store that could prove that it has not been restored would spare it.
 - **`known --seed 94001 --only 94032`.** A cut of 0.9 s is followed by a restore of the folder, and a shard is unserved for 5.2 s after that. Aimed runs showed it
   in 2 of 18 restores, and in 1 of 18 at `9c759a98`. So regular a delay suggests a timer, which was not found.
+
+## At `d6b3d203` and `502b6727`
+
+Two who had written none of the code ran it, at loads of 50 to 170. Neither found a wrong value, or memory that should not have been lost. `arrivals` now has signals, groups and a waiting spare.
+
+| Commit | Run | Jobs | Faults | Jobs with alarms |
+|---|---|--:|--:|--:|
+| `d6b3d203` | `long`, with and without its options | 10 | 105 | 2 |
+| | `arrivals` | 6 | 70 | 0 |
+| | `known`, with emptied and restored stores | 5 | 56 | 1 |
+| | A load and a checker written apart from this check | 9 | 106 | 1 |
+| `502b6727` | `long` and `arrivals`, seeds 77001 and 77002 | 4 | 56 | 0, but for the known `held-gets` |
+
+Those counts include one rerun for each alarm, and leave out seven jobs that were ended unjudged to lower the load.
+
+- **`long --large-machines --seed 872001 --faults 12`.** A get waited behind its own rank's held write, on two machines of four nodes. The expulsion took twice `FERRY_EXPEL`.
+- **`long --seed 870001 --faults 12`.** Too little progress on links of 200 Mbit/s, though calls kept ending.
+- **`known --seed 874001 --only 874026`.** Three locks failed at a load over 120, probably [by their last attempt](bugs/lock_blames_healthy_node.md).
+- The other load sets `FERRY_TIMEOUT` alone, so an outage [failed its pool](one-deadline.md#a-watched-tasks-calls).

@@ -12,4 +12,4 @@
 
 **Test.** The rule `needless-timeout` of `check.local`, which shows it only under load. It has none of its own.
 
-**Cost.** A lock with a short timeout can outlast it by up to 1 s.
+**Cost.** A lock with a short timeout can outlast it by up to 1 s. With a timeout under 1 s, a wait for a dead sender gives the log only that long.
