@@ -500,8 +500,11 @@ TEST(Repair, OneThatAdvancesOutlastsTheTimeoutOfAFenceAndAGet) {
     EXPECT_STATUS(ferry_fence(), FERRY_ERR_TIMEOUT);
   });
   job.start(1, [=] {
-    uint64_t value;
-    EXPECT_STATUS(ferry_get(&value, word, sizeof value, nullptr), FERRY_ERR_UNREACHABLE);
+    uint64_t value = 0;
+    ferry_status status = FERRY_OK;
+    // A get that comes before the put has nothing to wait for.
+    while (status == FERRY_OK && value == 0) status = ferry_get(&value, word, sizeof value, nullptr);
+    EXPECT_STATUS(status, FERRY_ERR_UNREACHABLE);
   });
   for (int turn = 0; turn < 10; ++turn) {
     job.pause_agent(0), job.resume(2), std::this_thread::sleep_for(100ms);
