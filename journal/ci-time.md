@@ -124,5 +124,5 @@ mostly sleeps needs more of a slower core. The tests then take about 25 minutes.
 `FolderLog.ThatTakesNoWritesStillConfirms` failed once in 40 runs on one core. Its two writers appended the same event, and a batch that is already in its place counts
 as written, as NFS requires. They append different ones now.
 
-`Repair.OneThatAdvancesOutlastsTheTimeoutOfAFenceAndAGet` failed once, when its get gave `FERRY_OK`. Nothing ordered that get after the other rank's put, behind which it is to wait.
+`Repair.OneThatAdvancesOutlastsTheTimeoutOfAFenceAndAGet` failed once, when its get gave `FERRY_OK`. By reading, the failover is counted before the lane closes the gate, and a get in between rightly reads the old value.
 It is now repeated while it gives the old value, and must then time out.

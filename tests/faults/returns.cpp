@@ -502,7 +502,7 @@ TEST(Repair, OneThatAdvancesOutlastsTheTimeoutOfAFenceAndAGet) {
   job.start(1, [=] {
     uint64_t value = 0;
     ferry_status status = FERRY_OK;
-    // A get that comes before the put has nothing to wait for.
+    // The failover is counted before the lane closes the gate, so an early get may still read the old value.
     while (status == FERRY_OK && value == 0) status = ferry_get(&value, word, sizeof value, nullptr);
     EXPECT_STATUS(status, FERRY_ERR_UNREACHABLE);
   });
