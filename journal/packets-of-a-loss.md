@@ -85,3 +85,16 @@ The promise counts from the first request that meets the fault at a node, which 
 3. About ten failovers are needless. Most replace mirrors, probably those that cannot record their repairs. In the test, whose log is on the machines, up to 8 healthy shards moved too. It took 9,200 to 17,800 dials
    in its last ten runs, **one of which exceeded its limit of 15,000.** `9243b656` took 280,000 in both of its runs, and had not ended after 200 s.
 4. With 256 nodes whose links were *all* a fifteenth of the real ones, at a load of 280, 88 healthy shards moved and nobody was expelled. Examinations sent as many bytes as the gets. That was before the last two rows.
+
+## The dials at `0e0eb480`
+
+`faults.loss_beside_a_slow_tunnel_feeds_on_nothing` failed in a full run with 16,073 dials. Its limit of 15,000 stays. These are thousands of dials in its scene:
+
+| How it ran | Dials |
+|---|---|
+| Alone on the machine | 14.6, 15.4, 13.8, 14.1 |
+| Beside three to eight others | 7.6, 7.7, 19.4 |
+| The same with `FERRY_TRUST_CLOCK=on` | 14.2, 6.7, 15.9, 12.6, 13.5 |
+| The same at `9c759a98` | 11.8, 6.2, 7.3, 12.2, 8.7 |
+
+Both guesses were wrong: it is neither the other tests' load nor the vouchers of sealed gets alone. Some change since `9c759a98` has probably added dials, and it has not been found.

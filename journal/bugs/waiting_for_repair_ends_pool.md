@@ -9,7 +9,7 @@ Collectives and `ferry_tasks_next` wait without limit for mirrored memory that a
 the latest. Transfers and fences that wait for a silent node time out as before.
 
 **Test.** `Background.ARepairThatAdvancesIsNewsForThoseWhoWait` and `Pause.OfOneOfTwoNodesOnlyDelaysAPoolAndItsEnd`.
-`Repair.OneThatAdvancesOutlastsTheTimeoutOfAFenceAndAGet` fails if the library ignores the news.
+`Repair.OneThatAdvancesOutlastsTheTimeoutOfAFenceAndAGet` failed if the library ignored the news. It [now demands the timeouts](../one-deadline.md).
 
 **Cost.** Two new messages, 32 times in a lease for each stream that waits. Speed was not measured.
 
