@@ -14,4 +14,4 @@
 
 **Cost.** Two more walks through the folders of those packages.
 
-**What is left.** A wrapper that [replaces an older build](../../tests/open/built_program_keeps_newcomer_out.sh) gets no rank back. To adopt that would also adopt an edit during a slow start.
+**Later.** A wrapper that [replaces an older build](built_program_keeps_newcomer_out.md) needed a fix of its own.

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "launcher/fingerprint.h"
+#include "launcher/held_files.h"
 #include "store/folder_place.h"
 
 namespace ferry {
@@ -10,11 +10,22 @@ namespace {
 
 constexpr Duration kLookEvery = 2s;
 
+// Those of the chosen files that are no longer what they were.
+template <class Filter>
+std::set<std::filesystem::path> changed_among(const CodeDigests& earlier, const Filter& is_chosen) {
+  std::set<std::filesystem::path> changed;
+  for (const auto& [path, digest] : earlier.own)
+    if (is_chosen(path) && digests_of({.own = {path}}).own.at(path) != digest) changed.insert(path);
+  for (const auto& [path, digest] : earlier.installed)
+    if (is_chosen(path) && digests_of({.installed = {path}}).installed.at(path) != digest) changed.insert(path);
+  return changed;
+}
+
 }  // namespace
 
 Arrival::Arrival(Plan& plan, const std::function<bool()>& is_interrupted)
     : plan_(plan),
-      first_code_(plan.survive || plan.meets_others() ? code_files_of(plan.program) : CodeFiles{}),
+      first_code_(plan.survive || plan.meets_others() ? digests_of(code_files_of(plan.program)) : CodeDigests{}),
       terms_{.job = plan.job,
              .machine = plan.machine,
              .machines = plan.machines,
@@ -53,21 +64,25 @@ void Arrival::find_way() {
   if (plan_.rejoin && plan_.meet_in) place_ = make_folder_place(*plan_.meet_in, plan_.job);
 }
 
-// A file that was there before may have been edited just after the ranks read it. So only new ones are adopted.
-void Arrival::adopt_generated_code() try {
-  if (!first_nearest_code_) return;
-  const auto first = *std::exchange(first_nearest_code_, std::nullopt);
-  if (nearest_code_of(plan_.program) == first) return;
-  const CodeFiles present = code_files_of(plan_.program);
-  const std::string fingerprint = fingerprint_of(plan_.program, present);
-  if (founders_.programs.contains(fingerprint_of(plan_.program, first_code_))) with_generated_code_ = fingerprint;
+// A file that was there before may have been edited just after the ranks read it. So only new ones are adopted, and
+// programs and libraries that the ranks are seen to run. Any rank will do, since the first may have died.
+void Arrival::adopt_generated_code(const std::vector<pid_t>& ranks) try {
+  if (const auto first = std::exchange(first_nearest_code_, std::nullopt)) {
+    if (changed_among(first_code_, IsRunBy(ranks)).empty() && nearest_code_of(plan_.program) == *first) return;
+    with_generated_code_ = fingerprint_of(plan_.program);
+    replaced_code_ = digests_of({.own = changed_among(first_code_, [](const auto&) { return true; })});
+  }
+  std::erase_if(replaced_code_.own, [&](const auto& file) {
+    return IsRunBy(ranks)(file.first) && digests_of({.own = {file.first}}).own.at(file.first) == file.second;
+  });
 } catch (const std::system_error& error) {
   spdlog::warn("{}", error.what());
 }
 
 std::string Arrival::objection_to_program() const try {
   const std::string fingerprint = fingerprint_of(plan_.program);
-  return fingerprint == with_generated_code_ ? "" : difference_from(founders_.programs, fingerprint);
+  const bool is_adopted = fingerprint == with_generated_code_ && replaced_code_.own.empty();
+  return is_adopted ? "" : difference_from(founders_.programs, fingerprint);
 } catch (const std::system_error& error) {
   return error.what();
 }

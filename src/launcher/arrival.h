@@ -1,7 +1,7 @@
 // A launcher's way into its job: the terms on which it meets the others, and what it learns of them there.
 #pragma once
 
-#include "launcher/code_files.h"
+#include "launcher/fingerprint.h"
 #include "launcher/usher.h"
 
 namespace ferry {
@@ -17,8 +17,8 @@ class Arrival {
   const MeetingTerms& terms() const { return terms_; }
   const Founders& founders() const { return founders_; }  // After the meeting.
   std::string objection_to_program() const;               // As it is on the disk now. Empty if it is the job's.
-  // A rank has come to its entry point. Modules that have appeared on the first one's way there are the job's own.
-  void adopt_generated_code();
+  // These processes have come to their entry point. Code that was made on the first ones' way there is the job's own.
+  void adopt_generated_code(const std::vector<pid_t>& ranks);
   Usher* usher() { return usher_ ? &*usher_ : nullptr; }  // If the job may grow.
 
   // Asked again and again until on_place, since a job takes its store with it. The meeting place may hang.
@@ -28,7 +28,7 @@ class Arrival {
  private:
   Plan& plan_;
   Founders founders_;
-  const CodeFiles first_code_;
+  const CodeDigests first_code_;
   MeetingTerms terms_;
   std::unique_ptr<MeetingPlace> place_;
   std::optional<Usher> usher_;
@@ -36,6 +36,7 @@ class Arrival {
   bool has_job_gone_ = false, has_place_ = false;
   std::optional<std::set<std::filesystem::path>> first_nearest_code_;
   std::string with_generated_code_;  // A fingerprint.
+  CodeDigests replaced_code_;        // The older files in that which no rank has been seen to run yet.
 };
 
 }  // namespace ferry

@@ -33,20 +33,26 @@ std::string digest_of_file(const fs::path& path, std::size_t most) {
   return digest_of(digests);
 }
 
-std::string digest_of_files(const std::set<fs::path>& paths, std::size_t most) {
+std::string digest_of_files(const std::map<fs::path, std::string>& files) {
   std::set<std::string> digests;
-  for (const fs::path& path : paths) digests.insert(path.filename().string() + digest_of_file(path, most));
+  for (const auto& [path, digest] : files) digests.insert(path.filename().string() + digest);
   return digest_of(fmt::format("{}", digests));
 }
 
 }  // namespace
 
-std::string fingerprint_of(const std::vector<std::string>& command, const CodeFiles& files) {
+CodeDigests digests_of(const CodeFiles& files) {
+  CodeDigests digests;
+  for (const fs::path& path : files.own) digests.own[path] = digest_of_file(path, SIZE_MAX);
+  for (const fs::path& path : files.installed) digests.installed[path] = digest_of_file(path, kMostOfInstalled);
+  return digests;
+}
+
+std::string fingerprint_of(const std::vector<std::string>& command, const CodeDigests& code) {
   std::string words;
   for (const std::string& word : command)
     words += (code_named_by(word).empty() ? word : fs::path(word).filename().string()) + '\0';
-  return fmt::format("{}-{}+{}", digest_of(words), digest_of_files(files.own, SIZE_MAX),
-                     digest_of_files(files.installed, kMostOfInstalled));
+  return fmt::format("{}-{}+{}", digest_of(words), digest_of_files(code.own), digest_of_files(code.installed));
 }
 
 // A file may have the name of a program in PATH, such as `test`.

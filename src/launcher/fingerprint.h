@@ -2,6 +2,7 @@
 // core/arrival/programs.h compares them.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -10,10 +11,15 @@
 
 namespace ferry {
 
+struct CodeDigests {
+  std::map<std::filesystem::path, std::string> own, installed;
+};
+CodeDigests digests_of(const CodeFiles& files);
+
 // It covers the words, and the contents of the command's code (code_files.h), wherever that lies.
-std::string fingerprint_of(const std::vector<std::string>& command, const CodeFiles& files);
+std::string fingerprint_of(const std::vector<std::string>& command, const CodeDigests& code);
 inline std::string fingerprint_of(const std::vector<std::string>& command) {
-  return fingerprint_of(command, code_files_of(command));
+  return fingerprint_of(command, digests_of(code_files_of(command)));
 }
 
 // The other files that the command names, alone or after an equals sign. Some may be its output.

@@ -13,6 +13,16 @@
 #include "net/local.h"
 
 namespace ferry {
+namespace {
+
+// 0 if that cannot be told.
+pid_t process_behind(const Fd& caller) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  return getsockopt(caller.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 ? peer.pid : 0;
+}
+
+}  // namespace
 
 // No file is read without need, since ranks that are on their way would take that for their own reading.
 void InputWatch::find_changes(const std::vector<std::string>& command, const std::set<std::string>& known) {
@@ -44,29 +54,29 @@ void InputWatch::see_off(Rank rank, const std::vector<std::string>& command, Com
     process.additions.push_back(fmt::format("FERRY_CHANGED_FILES={}", fmt::join(suspects, " or ")));
 }
 
-bool InputWatch::answer_calls() {
+std::vector<pid_t> InputWatch::answer_calls() {
   for (int calls = 0; calls <= kRankBacklog; ++calls) {
     Fd caller(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
     if (!caller) break;
     if (is_of_same_user(caller)) callers_.push_back(std::move(caller));
   }
   take_events();
-  bool has_any_come = false;
+  std::vector<pid_t> come;
   callers_.remove_if([&](const Fd& caller) {
     Rank rank{};
     const ssize_t size = recv(caller.get(), &rank, sizeof rank, 0);
     if (size != sizeof rank) return size >= 0 || errno != EAGAIN;
-    note_held_files(rank, caller);
+    come.push_back(process_behind(caller));
+    note_held_files(rank, come.back());
     const std::string answer = end_way(rank);
     send(caller.get(), answer.c_str(), answer.size() + 1, MSG_NOSIGNAL);
-    has_any_come = true;
     return true;
   });
   if (ways_.empty()) {
     events_ = {};
     watched_.clear();
   }
-  return has_any_come;
+  return come;
 }
 
 // Events of single files have no names, and so all have one size.
@@ -98,12 +108,9 @@ void InputWatch::note(const std::string& path, std::uint32_t event) {
 }
 
 // No event tells of reads through a mapping, or of those that are yet to come.
-void InputWatch::note_held_files(Rank rank, const Fd& caller) {
-  ucred peer{};
-  socklen_t size = sizeof peer;
-  if (getsockopt(caller.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return;
+void InputWatch::note_held_files(Rank rank, pid_t process) {
   for (const auto& [path, use] : ways_[rank])
-    if (use.is_opened && !use.is_read && holds_only_to_read(peer.pid, path)) note(path, IN_CLOSE_NOWRITE);
+    if (use.is_opened && !use.is_read && holds_only_to_read(process, path)) note(path, IN_CLOSE_NOWRITE);
 }
 
 std::string InputWatch::end_way(Rank rank) {

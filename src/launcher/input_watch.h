@@ -26,8 +26,8 @@ class InputWatch {
   void find_changes(const std::vector<std::string>& command, const std::set<std::string>& known);
   // Just before the process is started. Throws std::system_error.
   void see_off(Rank rank, const std::vector<std::string>& command, Command& process);
-  // Call often. Returns whether a rank has come to its first entry point.
-  bool answer_calls();
+  // Call often. Returns the processes that have just come to their first entry point.
+  std::vector<pid_t> answer_calls();
 
  private:
   struct Use {
@@ -35,7 +35,7 @@ class InputWatch {
   };
 
   void take_events();
-  void note_held_files(Rank rank, const Fd& caller);
+  void note_held_files(Rank rank, pid_t process);
   void note(const std::string& path, std::uint32_t event);
   [[nodiscard]] bool is_harmless(const std::string& path) const {
     return done_without_.contains(path) && !inputs_.contains(path);

@@ -15,7 +15,7 @@ bool Supervisor::lacks_process(const Node& node, Rank rank) const {
 }
 
 void Supervisor::tend_newcomers() {
-  if (input_watch_.answer_calls()) arrival_.adopt_generated_code();
+  if (const std::vector<pid_t> come = input_watch_.answer_calls(); !come.empty()) arrival_.adopt_generated_code(come);
   const bool is_open = !ending_ && !warning_ && !is_finished();
   for (const auto& [rank, pid] : newcomers_)
     if (!is_open || owners_.at(pid)->lost_at) kill(pid, SIGKILL);
