@@ -14,4 +14,4 @@
 
 **Cost.** One look into `/proc` for each rank and each named file that has been opened and not read.
 
-**What is left.** A shared mapping that can be written, as `np.memmap` makes by default, looks like an output. The files in [a named folder](../../tests/open/newcomer_reads_changed_folder.sh) are not compared.
+**What is left.** A shared mapping that can be written, as `np.memmap` makes by default, looks like an output. The files in [a named folder](newcomer_reads_changed_folder.md) came later.

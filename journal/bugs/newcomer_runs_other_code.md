@@ -23,3 +23,8 @@ Files that the command does not name, code that is loaded by a computed name, an
 **Attack.** An independent test found four ways in which this fix refused a sound newcomer, and an input that it missed. Wrappers, a second newcomer and that input are [mended](output_keeps_newcomer_out.md).
 Another reader of the output, such as `tail -f`, and a module that the job writes itself were [mended later](stranger_keeps_newcomer_out.md).
 Leaving out modules that were missing at the start would let one in that shadows another.
+
+**An attempt at unnamed inputs.** We watched the working directory as [a named folder](newcomer_reads_changed_folder.md). The newcomer of
+`open.newcomer_reads_unnamed_input` was then refused. But so was one after the job itself had rewritten that file, as it would a restart file, and one while
+the job's log was being polled. inotify tells neither who wrote nor who read, and a working directory is often shared with other jobs. So that is left to the
+program: `env INPUTS=. ./program` names the working directory.

@@ -19,20 +19,6 @@ std::string digest_of(const std::string& text) {
   return fmt::format("{:016x}", checksum_of(std::as_bytes(std::span(text))));
 }
 
-// Of its size, and of its start.
-std::string digest_of_file(const fs::path& path, std::size_t most) {
-  std::error_code ignored;
-  const std::size_t size = fs::file_size(path, ignored);
-  std::string digests = std::to_string(size);
-  std::ifstream file(path);
-  for (std::size_t done = 0; file && done < std::min(size, most); done += MiB) {
-    std::string part(std::min<std::size_t>(size, MiB), '\0');
-    part.resize(file.read(part.data(), std::ssize(part)).gcount());
-    digests += digest_of(part);
-  }
-  return digest_of(digests);
-}
-
 std::string digest_of_files(const std::map<fs::path, std::string>& files) {
   std::set<std::string> digests;
   for (const auto& [path, digest] : files) digests.insert(path.filename().string() + digest);
@@ -40,6 +26,19 @@ std::string digest_of_files(const std::map<fs::path, std::string>& files) {
 }
 
 }  // namespace
+
+std::string digest_of_file(const fs::path& path, std::size_t most) {
+  std::error_code ignored;
+  const std::size_t size = fs::file_size(path, ignored);
+  std::string digests = std::to_string(size);
+  std::ifstream file(path);
+  for (std::size_t done = 0; file && done < std::min(size, most); done += MiB) {
+    std::string part(std::min({size, most, MiB}), '\0');
+    part.resize(file.read(part.data(), std::ssize(part)).gcount());
+    digests += digest_of(part);
+  }
+  return digest_of(digests);
+}
 
 CodeDigests digests_of(const CodeFiles& files) {
   CodeDigests digests;

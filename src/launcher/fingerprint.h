@@ -11,6 +11,9 @@
 
 namespace ferry {
 
+// Of its size, and of its start: `most` bytes, or up to a MiB more.
+std::string digest_of_file(const std::filesystem::path& path, std::size_t most);
+
 struct CodeDigests {
   std::map<std::filesystem::path, std::string> own, installed;
 };

@@ -11,23 +11,29 @@
 
 namespace ferry {
 
-// Whether it has a descriptor or a mapping through which it cannot change that file, or the one that was there before.
-inline bool holds_only_to_read(pid_t pid, const std::filesystem::path& path) {
+// Those for which it has a descriptor or a mapping through which it cannot change them.
+inline std::set<std::string> files_held_only_to_read(pid_t pid) {
   namespace fs = std::filesystem;
+  std::set<std::string> files;
   std::error_code ignored;
-  const std::string name = fs::canonical(path, ignored);
-  if (name.empty()) return false;
-  const auto is_it = [&](const std::string& found) { return found == name || found == name + " (deleted)"; };
   const fs::path process = "/proc/" + std::to_string(pid);
   for (const std::string& number : list_folder(process / "fd")) {
     const fs::path link = process / "fd" / number;
     const fs::perms mode = fs::symlink_status(link, ignored).permissions();
-    if ((mode & fs::perms::owner_write) == fs::perms::none && is_it(fs::read_symlink(link, ignored))) return true;
+    if ((mode & fs::perms::owner_write) == fs::perms::none) files.insert(fs::read_symlink(link, ignored));
   }
   std::ifstream mappings(process / "maps");
   for (std::string range, mode, rest; mappings >> range >> mode && std::getline(mappings, rest);)
-    if ((mode.starts_with("r-") || mode.ends_with('p')) && is_it(rest.erase(0, rest.find('/')))) return true;
-  return false;
+    if (mode.starts_with("r-") || mode.ends_with('p')) files.insert(rest.erase(0, rest.find('/')));
+  return files;
+}
+
+// That file, or the one that was there before.
+inline bool holds_only_to_read(pid_t pid, const std::filesystem::path& path) {
+  std::error_code ignored;
+  const std::string name = canonical(path, ignored);
+  const std::set<std::string> held = files_held_only_to_read(pid);
+  return !name.empty() && (held.contains(name) || held.contains(name + " (deleted)"));
 }
 
 // Whether a file, and not an earlier one of its name, is a program or a library that one of some processes runs.

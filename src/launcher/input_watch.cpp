@@ -15,6 +15,8 @@
 namespace ferry {
 namespace {
 
+constexpr std::size_t kMostSuspects = 8;  // That a message names.
+
 // 0 if that cannot be told.
 pid_t process_behind(const Fd& caller) {
   ucred peer{};
@@ -29,38 +31,49 @@ void InputWatch::find_changes(const std::vector<std::string>& command, const std
   for (const std::string& path : data_named_by(command))
     if (!changed_.contains(path) && !is_harmless(path) && is_other_version(known, fingerprint_of_data(path)))
       changed_.insert(path);
+  if (folders_)
+    for (const std::string& path : folders_->take_changed()) changed_.insert(path);
 }
 
 // A file that cannot be watched counts as read.
-void InputWatch::see_off(Rank rank, const std::vector<std::string>& command, Command& process) {
+void InputWatch::see_off(Rank rank, const Plan& plan, Command& process) {
   if (!listener_) {
     listener_ = listen_for_ranks(socket_name_);
     or_throw(fcntl(listener_.get(), F_SETFL, O_NONBLOCK), "the ranks' socket");
   }
+  if (!folders_) folders_.emplace(plan.program, plan.meet_in.value_or(""));
+  if (has_any_come_) folders_->stop_learning();
+  are_ranks_let_in_singly_ = plan.rejoin;
   take_events();
-  ways_.erase(rank);
+  ways_[rank].clear();
+  std::set<std::string> files = data_named_by(plan.program);
+  for (const std::string& path : changed_)
+    if (std::error_code ignored; std::filesystem::is_regular_file(path, ignored)) files.insert(path);
   std::vector<std::string> suspects;
-  for (const std::string& path : data_named_by(command)) {
+  for (const std::string& path : files) {
     if (is_harmless(path)) continue;
     ways_[rank][path].is_changed = changed_.contains(path);
-    if (changed_.contains(path)) suspects.push_back(path);
+    if (changed_.contains(path) && suspects.size() < kMostSuspects) suspects.push_back(path);
     if (!events_) events_ = Fd(inotify_init1(IN_CLOEXEC | IN_NONBLOCK));
     const int mark = inotify_add_watch(events_.get(), path.c_str(), IN_OPEN | IN_ACCESS | IN_MODIFY | IN_CLOSE_NOWRITE);
     watched_[mark].insert(path);
     if (mark < 0) note(path, IN_CLOSE_NOWRITE);
   }
-  process.additions.push_back("FERRY_INPUT_WATCH=" + socket_name_);
+  process.additions.push_back("FERRY_INPUT_WATCH=" + socket_name_ + (folders_->is_learning() ? " wait" : ""));
   if (!suspects.empty())
     process.additions.push_back(fmt::format("FERRY_CHANGED_FILES={}", fmt::join(suspects, " or ")));
 }
 
 std::vector<pid_t> InputWatch::answer_calls() {
+  if (!folders_) return {};
+  FolderInputs& folders = *folders_;
   for (int calls = 0; calls <= kRankBacklog; ++calls) {
     Fd caller(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
     if (!caller) break;
     if (is_of_same_user(caller)) callers_.push_back(std::move(caller));
   }
   take_events();
+  folders.take_events();
   std::vector<pid_t> come;
   callers_.remove_if([&](const Fd& caller) {
     Rank rank{};
@@ -68,6 +81,9 @@ std::vector<pid_t> InputWatch::answer_calls() {
     if (size != sizeof rank) return size >= 0 || errno != EAGAIN;
     come.push_back(process_behind(caller));
     note_held_files(rank, come.back());
+    folders.learn_from(come.back());
+    if (are_ranks_let_in_singly_) folders.stop_learning();
+    has_any_come_ = true;
     const std::string answer = end_way(rank);
     send(caller.get(), answer.c_str(), answer.size() + 1, MSG_NOSIGNAL);
     return true;
@@ -75,6 +91,7 @@ std::vector<pid_t> InputWatch::answer_calls() {
   if (ways_.empty()) {
     events_ = {};
     watched_.clear();
+    folders.stop_learning();
   }
   return come;
 }

@@ -9,11 +9,14 @@
 #include <cstdint>
 #include <list>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "base/job/ids.h"
+#include "launcher/folder_inputs.h"
+#include "launcher/launcher.h"
 #include "launcher/process.h"
 
 namespace ferry {
@@ -25,7 +28,7 @@ class InputWatch {
   // Before newcomers are started. `known` has the fingerprints that the job began with.
   void find_changes(const std::vector<std::string>& command, const std::set<std::string>& known);
   // Just before the process is started. Throws std::system_error.
-  void see_off(Rank rank, const std::vector<std::string>& command, Command& process);
+  void see_off(Rank rank, const Plan& plan, Command& process);
   // Call often. Returns the processes that have just come to their first entry point.
   std::vector<pid_t> answer_calls();
 
@@ -48,6 +51,8 @@ class InputWatch {
   std::map<int, std::set<std::string>> watched_;     // Two names of one file have the same number.
   std::map<Rank, std::map<std::string, Use>> ways_;  // What has been done to each file since that rank's start.
   std::set<std::string> changed_, done_without_, inputs_;
+  std::optional<FolderInputs> folders_;  // From the first rank's start.
+  bool are_ranks_let_in_singly_ = false, has_any_come_ = false;
 };
 
 }  // namespace ferry

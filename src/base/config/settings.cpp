@@ -111,7 +111,7 @@ const SettingDefinition kDefinitions[] = {
     {"FERRY_AGENT", &Settings::agent, "", "", "The path of ferry-agent, if it is not installed beside libferry."},
     {"FERRY_CONNECT", &Settings::connect, "", "", "Set by the launcher: a rank's number and its agent's socket."},
     {"FERRY_INPUT_WATCH", &Settings::input_watch, "", "",
-     "Set by the launcher: the socket on which a rank reports its first entry point."},
+     "Set by the launcher: the socket on which a rank reports its first entry point, and whether it waits there."},
     {"FERRY_CHANGED_FILES", &Settings::changed_files, "", "",
      "Set by the launcher: files that the command names, and that differ from those that the job began with."},
 };
