@@ -257,6 +257,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A large ulimit -s ended the agents](large_stack_limit_ends_both_holders.md)
 - [After the loss of the largest zone, a survivor waited for its machines](largest_zone_stalls_survivor.md)
 - [The loss of the largest zone, with etcd's leader, left the survivors waiting for their operator](largest_zone_takes_leader_of_etcd.md)
+- [An etcd that had gone back passed for one that cannot have](etcd_proves_too_much.md)
 - [The last admitted rank took the job's memory along](last_admitted_rank_takes_memory_along.md)
 - [The last of three machines gave itself up](last_machine_gives_itself_up.md)
 - [The last machine went on with a job that a rejoiner had ended](last_machine_revives_ended_job.md)

@@ -19,13 +19,13 @@ The log must also be where it was, with a head that names its last batch, since 
 | Wait for the proof before using the store | A dead member would lengthen each absence, and one slow reply would stall the job for good. The proof may come at any time |
 
 **What remains.** There is no proof if `--etcd` names too few of the members, if their metrics are hidden, or if most were started again within the last 30 s. The survivors then wait, as before.
-The proof is wrong if most members come back with their memory, from snapshots of virtual machines. It is also wrong if a member with an old disk and one that lagged outvote the third.
-Either misleads a launcher only if all who know better are silent too.
+The proof is wrong if most members come back with their memory, from snapshots of virtual machines.
+That misleads a launcher only if all who know better are silent too.
 
 **Tests.** `stories.largest_zone_takes_leader_of_etcd`, `stories.restarted_member_proves_nothing` and `tests/store/etcd_restore_test.cpp`.
 
 **Cost.** Each launcher asks each member twice a minute, and after an outage. A reply has 10 kB, and took a member 9 ms.
 
-**Attack.** An independent test made the proof wrong in two ways, and each time an expelled machine read an old value. One is [the old disk that outvotes](../../tests/open/old_disk_outvotes_running_member.sh),
-as above. The other is [a backup that runs as an etcd of its own](../../tests/open/restored_standby_vouches_for_itself.sh) at another address of `--etcd`, since before the absence. In both the machine waited before this fix.
-Both need a restored disk, and the silence of all who know better. Not tried for lack of time: count only members that have served a read since the absence, and only if their voters are those of the member that was in use before it.
+**Attack.** An independent test made the proof wrong in two ways, and each time an expelled machine read an old value. One is [the old disk that outvotes](../../tests/stories/old_disk_outvotes_running_member.sh),
+as above. The other is [a backup that runs as an etcd of its own](../../tests/stories/restored_standby_vouches_for_itself.sh) at another address of `--etcd`, since before the absence. In both the machine waited before this fix.
+Both need a restored disk, and the silence of all who know better. [Both are mended](etcd_proves_too_much.md).

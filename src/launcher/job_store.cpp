@@ -131,6 +131,7 @@ std::unique_ptr<MovableLog> JobStore::make_backing(EventLog::Listener server) {
                           .on_removed = on_removed,
                           .may_go_back = !own_,
                           .comes_late = plan_.rejoin,
+                          .quickest_restore = plan_.settings.lease / 2,
                           .trust = own_ ? Trust{} : canvass_->trust()},
                          listener);
   };

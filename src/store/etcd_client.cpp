@@ -53,6 +53,14 @@ EtcdClient::Listing listing_of(const Json& reply) {
   return listing;
 }
 
+// Empty if the reply is an error, or not etcd's.
+std::optional<EtcdClient::Listing> listing_in(std::string_view text) try {
+  const Json reply = Json::parse(text);
+  return reply.contains("header") ? std::optional(listing_of(reply)) : std::nullopt;
+} catch (const Json::exception&) {
+  return std::nullopt;
+}
+
 // One line of a watch.
 struct News {
   std::vector<EtcdClient::Entry> puts;
@@ -259,10 +267,20 @@ void EtcdClient::change_member() {
   watch_.reset();
 }
 
-// It must not use up a dead connection, which tells the next request that the member may have been started again.
 void EtcdClient::ask_aside(std::size_t member, const std::string& path,
                            std::function<void(std::string_view)> on_reply) {
-  CURL* easy = asides_.emplace_back(start(member, path, Json::object(), kLimitAside), std::move(on_reply)).first->easy;
+  set_aside(start(member, path, Json::object(), kLimitAside), std::move(on_reply));
+}
+
+void EtcdClient::get_aside(std::size_t member, const std::string& key,
+                           std::function<void(std::optional<Listing>)> on_reply) {
+  set_aside(start(member, "kv/range", {{"key", to_base64(key)}}, kLimitAside),
+            [on_reply = std::move(on_reply)](std::string_view reply) { on_reply(listing_in(reply)); });
+}
+
+// It must not use up a dead connection, which tells the next request that the member may have been started again.
+void EtcdClient::set_aside(std::unique_ptr<Transfer> transfer, std::function<void(std::string_view)> on_reply) {
+  CURL* easy = asides_.emplace_back(std::move(transfer), std::move(on_reply)).first->easy;
   curl_easy_setopt(easy, CURLOPT_FRESH_CONNECT, 1L);
   curl_easy_setopt(easy, CURLOPT_FORBID_REUSE, 1L);
   curl_easy_setopt(easy, CURLOPT_ACCEPT_ENCODING, "");

@@ -6,6 +6,7 @@
 #include <list>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <set>
 #include <stdexcept>
 #include <string>
@@ -96,6 +97,8 @@ class EtcdClient {
   std::size_t member() const { return member_; }  // The index of the URL in use.
   // An empty request on a connection of its own. `on_reply` is called as a watcher is, with nothing after a failure.
   void ask_aside(std::size_t member, const std::string& path, std::function<void(std::string_view)> on_reply);
+  // A get() of that kind.
+  void get_aside(std::size_t member, const std::string& key, std::function<void(std::optional<Listing>)> on_reply);
   // From now on, a request that follows a failure is given up as soon as any member answers a cheap one on the side.
   // The next goes to that member, and has its full time. So the end of an outage is noticed within a second.
   void use_scouts() { uses_scouts_ = true; }
@@ -117,6 +120,7 @@ class EtcdClient {
   template <class Read>
   std::invoke_result_t<Read, const Json&> decode(const Json& reply, Read read);
   std::unique_ptr<Transfer> start(std::size_t member, const std::string& path, const Json& request, Duration limit);
+  void set_aside(std::unique_ptr<Transfer> transfer, std::function<void(std::string_view)> on_reply);
   void finish(const Transfer& transfer);
   [[noreturn]] void fail(EtcdError::Kind kind, const std::string& why);
   std::size_t known_members() const { return access_.urls.size() - access_.spares; }

@@ -42,6 +42,7 @@ class EtcdHistory {
   // This has every batch up to that revision, and no other.
   std::int64_t revision() const { return revision_; }
   std::string last_key() const { return batches_.empty() ? run_.head() : batches_.back().key; }
+  const std::set<std::string>& keys() const { return keys_; }
   Tip tip() const;
   std::string seal(const std::string& key, const std::string& events) { return seals_.seal(own_key_ = key, events); }
   bool is_tampered_with() const { return is_tampered_with_; }  // Then it grows no more until it is compared.

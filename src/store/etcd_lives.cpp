@@ -1,5 +1,7 @@
 #include "store/etcd_lives.h"
 
+#include <algorithm>
+
 namespace ferry {
 namespace {
 
@@ -24,22 +26,50 @@ std::set<std::string> voters_in(std::string_view list) try {
   return {};
 }
 
+std::string cluster_in(std::string_view list) try {
+  return Json::parse(list).at("header").at("cluster_id");
+} catch (const Json::exception&) {
+  return "";
+}
+
 }  // namespace
 
 void EtcdLives::tend(Instant fresh_since) {
   for (std::size_t url = 0; url < lives_.size(); ++url) {
-    const Life& life = lives_[url];
-    const Duration rest = life.has_answered && life.asked_at >= fresh_since ? kAskEvery : kRetryAfter;
-    if (!life.is_being_asked && Clock::now() >= life.asked_at + rest) ask(url);
+    Life& life = lives_[url];
+    if (has_rival(life)) life.from = std::max(life.from, Clock::now());
+    const Duration rest = life.has_answered && life.read_at >= fresh_since ? kAskEvery : kRetryAfter;
+    if (!life.is_being_asked && Clock::now() >= life.asked_at + rest) ask_for_head(url);
   }
 }
 
-void EtcdLives::ask(std::size_t url) {
+// The URLs may also lead to a backup that runs as an etcd of its own. That has another cluster's id, or else the same
+// ids of members too. Which of the two has the job's log cannot be told, so neither counts.
+bool EtcdLives::has_rival(const Life& life) const {
+  return std::ranges::any_of(lives_, [&](const Life& other) {
+    return (other.id == life.id && other.start != life.start) ||
+           (other.cluster != life.cluster && !other.cluster.empty() && !life.cluster.empty());
+  });
+}
+
+// This comes first, so a process that is found unchanged is the one that has served it.
+void EtcdLives::ask_for_head(std::size_t url) {
   Life& life = lives_[url];
   life.asked_at = Clock::now();
   life.is_being_asked = true;
+  life.has_answered = false;
+  etcd_.get_aside(url, head_, [this, url, &life](const std::optional<EtcdClient::Listing>& head) {
+    if (head) {
+      life.read_at = life.asked_at;
+      life.head = head->entries.empty() ? "" : head->entries.front().value;
+    }
+    ask_for_process(url);
+  });
+}
+
+void EtcdLives::ask_for_process(std::size_t url) {
+  Life& life = lives_[url];
   etcd_.ask_aside(url, "/metrics", [this, url, &life](std::string_view metrics) {
-    life.has_answered = false;
     life.is_being_asked = !metrics.empty();
     if (metrics.empty()) return;
     const std::string id = rest_of_line(metrics, "etcd_server_id{");
@@ -50,17 +80,24 @@ void EtcdLives::ask(std::size_t url) {
       life.start = start;
       life.until = life.asked_at;
     }
-    etcd_.ask_aside(url, "cluster/member/list", [&life](std::string_view list) {
-      life.is_being_asked = false;
-      life.has_answered = !list.empty();
-      life.voters = voters_in(list);
-    });
+    ask_for_cluster(url);
+  });
+}
+
+void EtcdLives::ask_for_cluster(std::size_t url) {
+  etcd_.ask_aside(url, "cluster/member/list", [&life = lives_[url]](std::string_view list) {
+    life.is_being_asked = false;
+    life.has_answered = !list.empty();
+    life.voters = voters_in(list);
+    if (!life.voters.empty()) life.cluster = cluster_in(list);
   });
 }
 
 // Several URLs may lead to one member, and a member that was restored alone has other voters than the rest.
-bool EtcdLives::have_most_run(Instant from, Instant until) const {
-  const auto has_run = [&](const Life& life) { return life.from <= from && life.until >= until; };
+bool EtcdLives::have_most_run(Instant from, Instant until, const std::set<std::string>& known_heads) const {
+  const auto has_run = [&](const Life& life) {
+    return life.from <= from && life.read_at >= until && life.until >= life.read_at && known_heads.contains(life.head);
+  };
   const Life& used = lives_[etcd_.member()];
   std::set<std::string> ids;
   for (const Life& life : lives_)

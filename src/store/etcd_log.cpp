@@ -180,7 +180,9 @@ class EtcdLog final : public EventLog {
     if (!options_.may_go_back) return;
     lives_.tend(absent_until_);
     if (absent_from_ == kNever || !is_in_step()) return;
-    const bool is_proved = lives_.have_most_run(absent_from_, absent_until_);
+    // A member may first have shown itself just after the last read.
+    const bool is_proved =
+        lives_.have_most_run(absent_from_ + options_.quickest_restore, absent_until_, history_.keys());
     if (is_proved) options_.trust.on_proof();
     if (is_proved || may_act()) absent_from_ = kNever;
   }
@@ -328,7 +330,7 @@ class EtcdLog final : public EventLog {
   const Listener listener_;
   const std::shared_ptr<spdlog::logger> logger_ = spdlog::default_logger();
   EtcdClient etcd_;
-  EtcdLives lives_{etcd_, options_.access.urls.size()};
+  EtcdLives lives_{etcd_, options_.access.urls.size(), run_.head()};
 
   EtcdHistory history_{etcd_, run_};     // What the listener has had.
   std::vector<EtcdClient::Entry> held_;  // From a watch that is not trusted yet.

@@ -35,8 +35,9 @@ struct EtcdLogOptions {
   // The run has ended, or has forked. After its end all events came first, unless etcd had also compacted them away.
   // Keys that are merely deleted or overwritten are put back.
   std::function<void()> on_removed = [] {};
-  bool may_go_back = true;  // False for an etcd whose members are never started again.
-  bool comes_late = false;  // The run began without this client, which has been away until now.
+  bool may_go_back = true;      // False for an etcd whose members are never started again.
+  bool comes_late = false;      // The run began without this client, which has been away until now.
+  Duration quickest_restore{};  // It cannot go back in less.
   Trust trust;
 };
 

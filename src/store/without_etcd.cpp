@@ -45,6 +45,7 @@ bool EtcdClient::is_watching() const { refuse(); }
 void EtcdClient::end_watch() { refuse(); }
 void EtcdClient::change_member() { refuse(); }
 void EtcdClient::ask_aside(std::size_t, const std::string&, std::function<void(std::string_view)>) { refuse(); }
+void EtcdClient::get_aside(std::size_t, const std::string&, std::function<void(std::optional<Listing>)>) { refuse(); }
 void EtcdClient::wait(Duration) { refuse(); }
 void EtcdClient::wake() { refuse(); }
 void EtcdClient::cancel() { refuse(); }

@@ -15,7 +15,7 @@ using Finding = EtcdHistory::Finding;
 TEST(TheLivesOfEtcd, ReachBackOnlyWhileMostMembersHaveKeptRunning) {
   EtcdCluster etcd(3, EtcdCluster::Security::certificates_and_password);
   EtcdClient client(etcd.access(), 2);
-  EtcdLives lives(client, 3);
+  EtcdLives lives(client, 3, "/ferry/");
   const auto await_proof = [&](const std::function<Instant()>& from) {
     const Instant until = Clock::now();
     await("a proof", [&] {
@@ -25,7 +25,7 @@ TEST(TheLivesOfEtcd, ReachBackOnlyWhileMostMembersHaveKeptRunning) {
         return false;
       }
       lives.tend(kNever);
-      return lives.have_most_run(from(), until);
+      return lives.have_most_run(from(), until, {""});
     });
   };
   // Each pair in turn is the only majority, so all three are known afterwards.
@@ -40,7 +40,21 @@ TEST(TheLivesOfEtcd, ReachBackOnlyWhileMostMembersHaveKeptRunning) {
   etcd.kill(1);
   etcd.start(1);
   await_proof(Clock::now);
-  EXPECT_FALSE(lives.have_most_run(start, start));
+  EXPECT_FALSE(lives.have_most_run(start, start, {""}));
+}
+
+TEST(TheLivesOfEtcd, ProveNothingWhileAMemberHasAWriteThatIsUnknownHere) {
+  const EtcdCluster etcd(1);
+  EtcdClient client(etcd.access(), 0);
+  etcd.control("put /ferry/head second");
+  EtcdLives lives(client, 1, "/ferry/head");
+  const Instant until = Clock::now();
+  await("a proof", [&] {
+    lives.tend(until);
+    client.wait(10ms);
+    return lives.have_most_run(Clock::now(), until, {"first", "second"});
+  });
+  EXPECT_FALSE(lives.have_most_run(Clock::now(), until, {"first"}));
 }
 
 class TwoHistories : public testing::Test {

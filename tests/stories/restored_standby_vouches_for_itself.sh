@@ -1,8 +1,7 @@
 #!/bin/bash
 # At the second address of --etcd, a backup of the first is started as an etcd of its own. Then machine 1 of two is paused
-# and expelled, and rank 0 changes a word. Its machine and the first etcd lose power. Machine 1 wakes and reads its old
-# copy. With CONTROL=1 the second etcd starts only during the pause, and machine 1 waits.
-# Cause: a member that has kept running is most of its own etcd. Nobody asks whether that was in use before the absence.
+# and expelled, and rank 0 changes a word. Its machine and the first etcd lose power. Machine 1 wakes, and must not read
+# its old copy, though the second etcd has kept running. With CONTROL=1 that starts only during the pause.
 # shellcheck source=tests/support/word_job.sh
 source "$(dirname "$0")/../support/word_job.sh"
 in_own_namespaces "$@"

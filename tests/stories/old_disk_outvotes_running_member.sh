@@ -1,8 +1,7 @@
 #!/bin/bash
 # Machine 1 of two is paused and expelled, while one of three members of --etcd is cut off. Rank 0 changes a word, and its
 # machine loses power. A second member comes back with an old disk, and the third is cut off from those two. Machine 1
-# wakes and reads its old copy. With CONTROL=1 the third member is killed instead, and machine 1 waits.
-# Cause: two members have kept running, which passes for proof that etcd has lost nothing. One of them has no say.
+# wakes, and must not read its old copy, though two members have kept running. With CONTROL=1 the third is killed instead.
 # shellcheck source=tests/support/word_job.sh
 source "$(dirname "$0")/../support/word_job.sh"
 type etcd etcdctl &>/dev/null || exit 77
@@ -48,7 +47,7 @@ for m in 2 3 4; do await 30 "is_known_to_all $(address_of "$m")" || echo "the la
 
 # An election would make machine 0 wait too.
 leader=$(etcdctl --endpoints 192.0.2.3:2379 member list | awk -F ', ' '$3 == "e2" { print $1 }')
-etcdctl --endpoints "${store[1]}" move-leader "$leader" >/dev/null || broken "the first member does not lead"
+await 60 "etcdctl --endpoints ${store[1]} move-leader $leader >/dev/null" || broken "the first member does not lead"
 signal_machine STOP 1
 ip link set port1 nomaster # So that no news waits in its sockets.
 cuts add 3 2 4
