@@ -229,6 +229,7 @@ void JobStore::tend_etcd(const View& view) {
   gate_->tend(view, own_ && own_->etcd());
   if (!own_ || !own_->etcd() || is_given_up_ || !has_place_) return;
   own_->let_trial_make_folder(absence_since(present_.at) == 0s);
+  if (!view.over() && absence_since(present_.at) == 0s) own_->tend_folder(present_.at);
   own_->tend_etcd(roster_, view, tethers_, std::exchange(may_retire_, false));
   if (const std::optional<Event> word = own_->vouch(*gate_, roster_, view)) append(*word);
   if (intent_ == Intent::leaves && own_->is_vote_needed()) announce(Intent::leaves_with_a_vote);

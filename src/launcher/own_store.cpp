@@ -169,6 +169,20 @@ void OwnStore::make_folder() try {
   spdlog::debug("{}", error.what());
 }
 
+// Machines that arrive need the run's files. The end of the job removes them too, so they are put back only if it has
+// run on since they were missed.
+void OwnStore::tend_folder(Instant ran_at) {
+  if (missed_at_.valid() && missed_at_.wait_for(0s) == std::future_status::ready) lacked_run_at_ = missed_at_.get();
+  if (seat() != Seat::member || missed_at_.valid() || Clock::now() - folder_tended_at_ < kLookEvery) return;
+  const bool is_missing = lacked_run_at_ != kNever;
+  if (is_missing && ran_at < lacked_run_at_) return;
+  folder_tended_at_ = Clock::now();
+  missed_at_ = in_background([this, is_missing] {
+    is_missing ? make_folder() : find_folder();
+    return meeting_.decision().is_null() ? Clock::now() : kNever;
+  });
+}
+
 Endpoint OwnStore::embedded() const { return {interface_address(keepers_.front().address), keepers_.front().port}; }
 
 Duration OwnStore::silence_limit(Fate fate) const {

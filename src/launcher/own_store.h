@@ -40,6 +40,7 @@ class OwnStore {
   void make_folder();
   bool was_folder_emptied() const { return place_->was_emptied(); }
   void let_trial_make_folder(bool may) { may_make_folder_ = may; }  // Only while the job is known to run.
+  void tend_folder(Instant ran_at);  // Called again and again, with when the job was last known to run, on its etcd.
   bool was_keeper() const { return plan_.rejoin && !etcd_ && keepers_.front().machine == plan_.machine; }
   bool has_missed_move() const { return has_missed_move_; }  // It rejoins, and finds no keeper of the folder.
   std::vector<Keeper> keepers(const Roster& roster) const;   // As they are now.
@@ -106,8 +107,10 @@ class OwnStore {
   bool is_keeper_ = false;  // Of the embedded store.
   bool uses_folder_ = false, has_missed_move_ = false, may_make_folder_ = false;
   std::uint32_t moves_ = 0;
-  std::future<void> note_;  // These three use threads, because a shared folder may hang.
+  std::future<void> note_;  // The futures use threads, because a shared folder may hang.
   std::future<Sight> look_;
+  std::future<Instant> missed_at_;  // When the folder was found without the run, if it was.
+  Instant folder_tended_at_, lacked_run_at_ = kNever;
   std::set<std::uint32_t> ended_members_;  // Their machines, as of the last look.
   std::future<bool> trial_;                // Of the folder, which may be on the machine that etcd misses.
   std::optional<bool> is_folder_safer_;    // What that has shown, while etcd is in doubt.

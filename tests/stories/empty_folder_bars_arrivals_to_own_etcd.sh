@@ -1,7 +1,6 @@
 #!/bin/bash
-# The folder of a healthy job that runs its own etcd comes back empty. No machine can join any more: each waits for the
-# job to put back what was lost. With CONTROL=1 the folder stays as it is.
-# Cause: the launchers put back their badges, but the meeting's decision only if the log is in the folder, or may move there.
+# The folder of a healthy job that runs its own etcd comes back empty. The job puts its files back, so a new machine
+# joins it. With CONTROL=1 the folder stays as it is.
 # shellcheck source=tests/support/fleet.sh
 source "$(dirname "$0")/../support/fleet.sh"
 type etcd &>/dev/null || exit 77
