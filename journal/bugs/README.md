@@ -258,6 +258,10 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [After the loss of the largest zone, a survivor waited for its machines](largest_zone_stalls_survivor.md)
 - [The loss of the largest zone, with etcd's leader, left the survivors waiting for their operator](largest_zone_takes_leader_of_etcd.md)
 - [An etcd that had gone back passed for one that cannot have](etcd_proves_too_much.md)
+- [A deleted run and a crash passed for the end of the job](deleted_run_and_crash_pass_for_end.md)
+- [An emptied folder barred arrivals to a job with its own etcd](empty_folder_bars_arrivals_to_own_etcd.md)
+- [Open: under MPI, the job ends with its first agent](mpi_job_ends_with_first_agent.md)
+- [Open: an etcd without passwords takes no choice](open_etcd_takes_no_choice.md)
 - [The last admitted rank took the job's memory along](last_admitted_rank_takes_memory_along.md)
 - [The last of three machines gave itself up](last_machine_gives_itself_up.md)
 - [The last machine went on with a job that a rejoiner had ended](last_machine_revives_ended_job.md)

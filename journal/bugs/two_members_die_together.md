@@ -45,3 +45,17 @@ trade, and a job without etcd has the other side of it. The script now demands t
 
 **A third way,** which has not been built. Of four machines and the folder, any three could be the quorum: two machines with the folder, or three without it. Any two such sets meet, so that would outlive both this case and the crash of the folder's server.
 But etcd cannot count a folder as a voter, so it takes a log of ferry's own making. The case is therefore open, and not impossible.
+
+**An attempt.** After 10 s without an answer from etcd, a member's launcher wrote its log and a move of its own making to the folder, as the first batch there. The others followed it as after any move.
+With that, `open.two_members_die_together` passed. Then the two members were not killed but cut off together, with the folder read-only for them. They expelled the others and changed the word, with a fence
+that gave `FERRY_ERR_UNPROTECTED`. The others took the log to the folder. A get then gave `FERRY_OK` and 2 on machine 2, and after that `FERRY_OK` and 1 on machine 1. So it was taken out again.
+`stories.two_members_cut_off_split_no_job` keeps that scene.
+
+**Why no rule for the survivors alone is safe.** Take a run in which the two members die at some moment, and one in which they are cut off from the others and the folder at that moment. The survivors receive the same
+packets and read the same files in both, so they act alike. In the second run the two are a majority of etcd, and take memory over. If the survivors serve their copies in the first run, they give old values in the second.
+So a fix must also stop the two, unless they have the folder or a third machine: that is the third way above. Of three machines it must then give up the crash of the one that serves the folder.
+
+The operator's word, by `ferry drain --gone`, could tell the two runs apart. But today a wrong word costs only the memory that it names, and here it would make two jobs.
+
+**How the job ends today.** With `FERRY_GIVE_UP=8s`, `ferry_finalize` gave an error on both survivors. Within 40 s both launchers had named the silent nodes. The one without a vote gave up.
+The member's stays until it is ended, since one of the two could come back and make a majority with it.

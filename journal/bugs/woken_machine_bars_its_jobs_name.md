@@ -17,4 +17,4 @@ A file for each launcher lost, since a fleet of spot machines would add files wi
 **Test.** `stories.woken_machine_bars_its_jobs_name`.
 
 **Attack.** An independent test deleted the job's files but not the notes, and woke the expelled machine while the others were paused. It exited, though on the news of its expulsion, so the note was not put to the test.
-Three new machines began no second job. But they never joined either: [a job with its own etcd does not put its files back](../../tests/open/empty_folder_bars_arrivals_to_own_etcd.sh) until it wants to move its log.
+Three new machines began no second job. But they never joined either: [a job with its own etcd did not put its files back](empty_folder_bars_arrivals_to_own_etcd.md) until it wanted to move its log.
