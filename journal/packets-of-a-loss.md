@@ -97,4 +97,4 @@ The promise counts from the first request that meets the fault at a node, which 
 | The same with `FERRY_TRUST_CLOCK=on` | 14.2, 6.7, 15.9, 12.6, 13.5 |
 | The same at `9c759a98` | 11.8, 6.2, 7.3, 12.2, 8.7 |
 
-Both guesses were wrong: it is neither the other tests' load nor the vouchers of sealed gets alone. Some change since `9c759a98` has probably added dials, and it has not been found.
+Both guesses were wrong: it is neither the other tests' load nor the vouchers of sealed gets alone. [Half were the launchers'](bugs/launchers_dial_without_end.md), in the runs whose log stayed in etcd.

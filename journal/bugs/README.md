@@ -277,6 +277,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A conflict after an exact sum hid that it had left its range](later_conflict_hides_inexact_sum.md)
 - [A failed malloc or a limit's signal ended the launcher, and all its nodes with it](launcher_dies_of_a_limit.md)
 - [A launcher that stands by outlives its job](launcher_stands_by_for_ever.md)
+- [Launchers dialled each other without end](launchers_dial_without_end.md)
 - [Launchers waited for ever for a dead etcd](launchers_wait_for_dead_etcd.md)
 - [A machine that left in good order killed the filters of its ranks' output](leaver_kills_filter_of_output.md)
 - [Warned machines handed nothing to a drained node](leavers_shun_drained_node.md)

@@ -1,10 +1,12 @@
 #include "launcher/membership.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
 
 #include "base/sys/background.h"
 #include "launcher/zoning.h"
 #include "net/socket.h"
+#include "net/tcp_progress.h"
 
 namespace ferry {
 namespace {
@@ -115,6 +117,20 @@ void Membership::tend(std::vector<Candidate> candidates, const LauncherTethers& 
   });
 }
 
+// An accepted call is kept, and knocked on with a byte. The kernel's acknowledgement shows as much as a new call would.
+// The launcher takes the bytes for the start of a question, and hangs up after a while.
+Membership::Pulse Membership::Pulse::next(Endpoint launcher) && {
+  Probe& call = repeat && !probe.was_accepted() ? *repeat : probe;
+  if (!call.is_held_open()) return {.probe = Probe(launcher)};
+  if (tcp_unacknowledged(call.socket()) > 0) {
+    if (Clock::now() - called_at < 2 * kPulseEvery) return std::move(*this);  // A kernel may put it off for 200 ms.
+    return {.probe = Probe(launcher), .called_at = called_at, .is_late = true};
+  }
+  const char knock = 0;
+  send(call.socket(), &knock, sizeof knock, MSG_NOSIGNAL);
+  return {.probe = std::move(call)};
+}
+
 // A call that is not accepted at once is left open for longer, since the link may be slow. It is repeated too, since a
 // full link drops some.
 void Membership::take_pulses(const std::vector<Candidate>& candidates, const LauncherTethers& tethers) {
@@ -125,7 +141,8 @@ void Membership::take_pulses(const std::vector<Candidate>& candidates, const Lau
     if (one.seat != Seat::member || machine == self_.machine) continue;
     const auto last = before.find(machine);
     if (last == before.end() || last->second.was_accepted()) {
-      pulses_.emplace(machine, Pulse{.probe = Probe(one.launcher)});
+      pulses_.emplace(machine,
+                      last == before.end() ? Pulse{Probe(one.launcher)} : std::move(last->second).next(one.launcher));
       continue;
     }
     Pulse& pulse = pulses_.emplace(machine, std::move(last->second)).first->second;

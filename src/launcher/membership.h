@@ -78,11 +78,12 @@ class Membership {
     Probe probe;
     Instant called_at = Clock::now();
     std::uint32_t misses = 0;  // Calls in a row that it has not accepted.
-    bool is_late = false;      // A call has had no answer of any kind.
+    bool is_late = false;      // A call or a knock has had no answer of any kind.
     bool was_refused = false;
     bool was_reset = false;  // The present call.
     std::optional<Probe> repeat;
     bool was_accepted() const { return probe.was_accepted() || (repeat && repeat->was_accepted()); }
+    Pulse next(Endpoint launcher) &&;  // After one that was accepted.
   };
   std::map<std::uint32_t, Pulse> pulses_;  // By machine.
 
