@@ -58,4 +58,5 @@ So a fix must also stop the two, unless they have the folder or a third machine:
 The operator's word, by `ferry drain --gone`, could tell the two runs apart. But today a wrong word costs only the memory that it names, and here it would make two jobs.
 
 **How the job ends today.** With `FERRY_GIVE_UP=8s`, `ferry_finalize` gave an error on both survivors. Within 40 s both launchers had named the silent nodes. The one without a vote gave up.
-The member's stays until it is ended, since one of the two could come back and make a majority with it.
+The member's stays until it is ended, since one of the two could come back and make a majority with it. It used to advise `ferry drain --gone`, which needs the log.
+`stories.ranks_give_up_without_two_members` demands all that.

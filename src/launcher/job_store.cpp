@@ -378,6 +378,8 @@ bool JobStore::is_lost(bool holds_data, bool is_over) {
   return is_given_up_;
 }
 
+bool JobStore::is_own_etcd_silent() const { return own_ && own_->etcd() && unanswered_ > kQuestionsBeforeALook; }
+
 void JobStore::on_end() {
   if (own_ && !std::exchange(is_given_up_, true)) own_->leave();
 }

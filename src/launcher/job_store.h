@@ -65,6 +65,7 @@ class JobStore {
   // Asked again and again. True if the job's own store has not answered for so long that it must be gone. An etcd of
   // the user's is given up only once the job is over.
   bool is_lost(bool holds_data, bool is_over);
+  bool is_own_etcd_silent() const;  // Then no order of the operator's can take effect.
   // The log shows an abort, so a store that is the job's own may go at any moment.
   void on_end();
   // If the job has ended, removes it for every machine. The others still receive the events that they have not seen.

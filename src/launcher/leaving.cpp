@@ -107,8 +107,8 @@ void Supervisor::leave_if_abandoned() {
       plan_.settings.longest_wait / 1.0s, names.empty() ? "its log" : "the silent " + inspect::named("node", names));
   if (names.empty() || !(keeps_log || std::ranges::any_of(nodes_, has_last_copy))) return end_here(1, news);
   if (!std::exchange(has_told_why_it_stays_, true))
-    spdlog::error("{}. Ranks there would need its {}, so it stays until you use ferry drain --gone or end it", news,
-                  keeps_log ? "log" : "memory");
+    spdlog::error("{}. Ranks there would need its {}, so it stays until you {}end it", news, keeps_log ? "log" : "memory",
+                  store_.is_own_etcd_silent() ? "" : "use ferry drain --gone or ");
 }
 
 // In good order or not: the job has gone on without the ranks of this warned machine, or without its nodes.
