@@ -129,7 +129,9 @@ void Collectives::on_query(NodeId from, const wire::Query& query, Bytes payload)
   if (team == nullptr || repeat_outcome(from, *team, round) || round.number != team->finished + 1) return;
   const bool is_lost = query.lacks_arrival && round.roster == team->tree.roster && round.heard >= team->arrive_serial;
   if (is_lost && !jammed_.contains(from)) team->arrived = false;
-  if (query.is_awaited) hear_of_waiter(id, *team, from, payload);
+  team->needing_log.erase(from);
+  if (query.needs_log && round.roster == view_.roster()) team->needing_log.insert(from);
+  if (query.is_awaited) hear_of_waiter(round, *team, from, payload);
   open_for_query(id, *team, round.roster, payload);
 }
 
@@ -235,6 +237,7 @@ void Collectives::follow_roster(Series id, Team& team, Instant now) const {
   team.tree = {.roster = view_.roster(), .as_of = members_as_of(id)};
   plant_tree(team);
   team.arrived = false;
+  team.needing_log.clear();
   team.waiters.clear();
   team.deadlocked.clear();
   team.fewest_strays = kNobody;
@@ -278,9 +281,16 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
   if (is_awaited_here) note_awaited(team, team.members);
   const bool from_below = is_awaited_here || now < team.awaited_below;
   const bool from_anywhere = from_below || now < team.awaited_above;
-  if (tree.parent != kNoNode) send(tree.parent, id, round, query, wire::Query{.is_awaited = from_below});
+  const bool subtree_needs_log = !settled || holds_door || needs_log_below(team);
+  const bool needs_log = subtree_needs_log || team.needing_log.contains(tree.parent);
+  if (!needs_log)
+    for (const auto& [local_rank, entry] : team.entered)
+      memory_.local_rank(local_rank).needs_no_log_until = now + lease();
+  if (tree.parent != kNoNode)
+    send(tree.parent, id, round, query, wire::Query{.is_awaited = from_below, .needs_log = subtree_needs_log});
   for (NodeId child : tree.children)
-    send(child, id, round, query, wire::Query{.lacks_arrival = !has_arrived(team, child), .is_awaited = from_anywhere});
+    send(child, id, round, query,
+         wire::Query{.lacks_arrival = !has_arrived(team, child), .is_awaited = from_anywhere, .needs_log = needs_log});
 }
 
 bool Collectives::has_arrived(const Team& team, NodeId child) const {
@@ -344,6 +354,7 @@ void Collectives::finish(Series id, Team& team, Contribution outcome, NodeId sou
   team.outcome = std::move(outcome);
   ++team.finished;
   std::erase_if(team.arrivals, [&](const auto& arrival) { return arrival.second.round <= team.finished; });
+  team.needing_log.clear();
   team.waiters.clear();
   team.deadlocked.clear();
   team.fewest_strays = kNobody;
@@ -439,6 +450,7 @@ std::uint64_t Collectives::send(NodeId to, Series id, std::uint64_t round, Bytes
   outbox_.send(to, body, payload);
   return last_serial_;
 }
+template std::uint64_t Collectives::send(NodeId, Series, std::uint64_t, Bytes, wire::Query);
 
 // A cut between neighbours in a tree would hold the round up for ever, unless they watch each other.
 void Collectives::add_partners(std::set<NodeId>& partners) const {

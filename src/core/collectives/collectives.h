@@ -129,6 +129,7 @@ class Collectives : ConductorPart {
     bool closing = false;  // Its one round has finished. Unless withheld, entries are of the next series.
     Instant ask_at = kNever;
     Instant awaited_above{}, awaited_below{};         // Until then, as wire::Query::is_awaited has said.
+    std::set<NodeId> needing_log;                     // Neighbours in this tree whose last query said so.
     std::uint64_t arrive_serial = 0;                  // Of the last Arrive that was sent.
     std::map<NodeId, std::uint64_t> outcome_serials;  // Likewise, of `outcome`. The highest, for the node that sent it.
   };
@@ -138,8 +139,11 @@ class Collectives : ConductorPart {
   bool repeat_outcome(NodeId to, Team& team, const wire::Round& round);
   bool has_arrived(const Team& team, NodeId child) const;
   void open_for_query(Series id, Team& team, std::uint32_t roster, Bytes payload);
-  void hear_of_waiter(Series id, Team& team, NodeId from, Bytes payload);
+  void hear_of_waiter(const wire::Round& round, Team& team, NodeId from, Bytes payload);
+  std::vector<std::uint32_t> absentees(const Team& team, const std::vector<RankRun>& members) const;
   void note_awaited(const Team& team, const std::vector<RankRun>& members);
+  bool awaits_exited_rank(const Team& team, const std::vector<RankRun>& members) const;
+  bool needs_log_below(const Team& team) const;
   bool has_running_waiter(const Team& team, Instant now) const;
   void follow_waits(Series id, Team& team);
   void count_strays(Series id, Team& team, Instant now) const;

@@ -168,7 +168,7 @@ Status scatter_accumulate(const char* call, const ferry_addresses& to, const voi
 using namespace ferry;
 
 ferry_status ferry_gather(void* to, ferry_addresses from, size_t bytes) {
-  return issue_watched(__func__, [&](Client& client) {
+  const auto gather = [&](Client& client) {
     Target own{};
     if (const Status status = client.find(own_part(client, from), FERRY_READ, own)) return status;
     return by_target(client, CallKind::get, from, to, bytes, 1, [&](ByTarget& sorted) {
@@ -176,7 +176,8 @@ ferry_status ferry_gather(void* to, ferry_addresses from, size_t bytes) {
       if (status == FERRY_OK) sorted.copy_out(to);
       return status;
     });
-  });
+  };
+  return may_only_read() ? after_leaving(__func__, from.segment, gather) : issue_watched(__func__, gather);
 }
 
 ferry_status ferry_scatter(ferry_addresses to, const void* from, size_t bytes) {

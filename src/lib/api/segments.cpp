@@ -84,6 +84,14 @@ void refuse_while_in_pool(Rounds& rounds, const Segment& segment) {
   if (segment.in_pool) rounds.refuse(explain(FERRY_ERR_STATE, "the segment is an output of a pool; end that first"));
 }
 
+// If the rank leaves the job in these rounds, it never learns whether the others have made the change.
+Status change(Segment& segment, auto run_rounds) {
+  segment.is_in_doubt = true;
+  const Status status = run_rounds();
+  segment.is_in_doubt = status == FERRY_ERR_EXPELLED;
+  return status;
+}
+
 Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
   Segment* segment;
   if (const Status status = find_together(client, handle, segment)) return status;
@@ -98,7 +106,7 @@ Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
     if (segment->accumulating) rounds.refuse(explain(FERRY_ERR_STATE, "the segment takes only accumulates"));
     if (sealed) refuse_while_writing(client, rounds, *segment);
     if (sealed && client.attachment.memory().shape().nodes > 1) client.rma.routes.cache.grow();
-    const Status status = rounds.run();
+    const Status status = sealed ? rounds.run() : change(*segment, [&] { return rounds.run(); });
     if (status != FERRY_OK) return status;
     segment->seal = sealed ? rounds.seal() : Seal{};
     segment->sealing = sealed ? rounds.number() : 0;
@@ -291,7 +299,7 @@ ferry_status ferry_free(ferry_segment handle) {
     return collective(client, segment->team, signature_of("free", handle.id), [&](Rounds& rounds) {
       refuse_while_in_pool(rounds, *segment);
       refuse_while_accessed(client, rounds, *segment);
-      const Status status = destroy(client, rounds, *segment);
+      const Status status = change(*segment, [&] { return destroy(client, rounds, *segment); });
       if (status != FERRY_OK) return status;
       client.attachment.memory().header().exposed -= mine;
       exposure_of(client, *segment).bytes -= mine;

@@ -246,6 +246,19 @@ Status transfer(const char* call, const Patch& patch, Body body) {
   return issue_watched(call, [&](Client& client) { return body(client, patch); });
 }
 
+[[gnu::cold, gnu::noinline]] Status get_after_leaving(const char* call, ferry_address from, Patch patch,
+                                                      ferry_request* request) {
+  if (request) request->id = 0;
+  return after_leaving(call, from.segment, [&](Client& client) { return get(client, from, patch, nullptr); });
+}
+
+[[gnu::always_inline]] inline Status fetch(const char* call, const ferry_address& from, const Patch& patch,
+                                           ferry_request* request) {
+  if (may_only_read()) [[unlikely]]
+    return get_after_leaving(call, from, patch, request);
+  return issue_watched(call, [&](Client& client) { return get(client, from, patch, request); });
+}
+
 // A transfer of one row has the short path inlined. Fortran and Python describe even that by a shape.
 [[gnu::flatten, gnu::noinline]] Status put_row(const char* call, const ferry_address& to, const void* from,
                                                std::size_t bytes, ferry_request* request) {
@@ -255,8 +268,7 @@ Status transfer(const char* call, const Patch& patch, Body body) {
 
 [[gnu::flatten, gnu::noinline]] Status get_row(const char* call, void* to, const ferry_address& from, std::size_t bytes,
                                                ferry_request* request) {
-  return transfer(call, {to, from.offset, bytes},
-                  [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
+  return fetch(call, from, {to, from.offset, bytes}, request);
 }
 
 [[gnu::flatten, gnu::noinline]] Status accumulate_row(const char* call, const ferry_address& to, const void* from,
@@ -270,6 +282,7 @@ Status transfer(const char* call, const Patch& patch, Body body) {
 // Runs body(client, id) for a live request, and retires the handle unless the request still is.
 template <class Body>
 Status with_request(const char* call, ferry_request* request, Body body) {
+  if (request != nullptr && !is_live(*request) && may_only_read()) return FERRY_OK;  // Its get has waited.
   return await_watched(call, [&](Client& client) {
     if (request == nullptr || !is_live(*request)) return require(request, "the request is null");
     const RequestId id{request->id};
@@ -328,8 +341,7 @@ ferry_status ferry_put_strided(ferry_address to, const void* from, const ferry_s
 ferry_status ferry_get_strided(void* to, ferry_address from, const ferry_shape* shape, ferry_request* request) {
   if (shape == nullptr) return null_shape(__func__);
   if (shape->dimensions == 1) return get_row(__func__, to, from, shape->count[0], request);
-  return transfer(__func__, {to, from.offset, *shape},
-                  [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
+  return fetch(__func__, from, {to, from.offset, *shape}, request);
 }
 
 ferry_status ferry_accumulate_strided(ferry_address to, const void* from, const ferry_shape* shape, ferry_type type,
@@ -349,8 +361,7 @@ ferry_status ferry_put_vector(ferry_address to, const ferry_piece* pieces, size_
 
 ferry_status ferry_get_vector(ferry_address from, const ferry_piece* pieces, size_t count, ferry_request* request) {
   if (pieces == nullptr && count > 0) return null_shape(__func__);
-  return transfer(__func__, {from.offset, {pieces, count}},
-                  [&](Client& client, const Patch& patch) { return get(client, from, patch, request); });
+  return fetch(__func__, from, {from.offset, {pieces, count}}, request);
 }
 
 ferry_status ferry_accumulate_vector(ferry_address to, const ferry_piece* pieces, size_t count, ferry_type type,

@@ -56,6 +56,21 @@ Status issue_watched(const char* call, Issue issue) {
   return issue_watched(call, issue, [](Client& client) { return client.rma.flusher.settle(); });
 }
 
+inline bool may_only_read() { return !is_failing && the_client != nullptr && the_client->attachment.may_only_read(); }
+
+// The frame around a get of a rank that may only read. The body must wait for its bytes.
+template <class Body>
+[[gnu::cold, gnu::noinline]] Status after_leaving(const char* call, ferry_segment handle, Body body) {
+  Attachment::mark_thread_as_reading(true);
+  const Status status = in_job(call, [&](Client& client) {
+    if (const Segment* segment = client.segments.find(SegmentId{handle.id}); segment && segment->is_in_doubt)
+      return explain(FERRY_ERR_EXPELLED, "this rank has left the job while the segment was being freed or unsealed");
+    return body(client);
+  });
+  Attachment::mark_thread_as_reading(false);
+  return status;
+}
+
 // For a call that only waits. Any status but a timeout is given just once, so a second try would hide it.
 template <class Await>
 Status await_watched(const char* call, Await await) {

@@ -1,5 +1,6 @@
 // Ends the wait for a round that is held up by something unreachable. A rank that only computes is waited for without
-// limit, and one that is stopped is for its own agent to fail (agent/stopped_ranks.h).
+// limit, and one that is stopped is for its own agent to fail (agent/stopped_ranks.h). The event log counts only
+// while the round needs it.
 #pragma once
 
 #include "lib/node/timeout.h"
@@ -16,10 +17,13 @@ class RoundWatch {
     if (clock_.waited() - looked_at_ < kLookEvery) return FERRY_OK;
     looked_at_ = clock_.waited();
     const NodeMemory& memory = attachment_.memory();
-    memory.local_rank(attachment_.local_rank()).waits_until = Clock::now() + 5 * kLookEvery;
+    LocalRank& place = memory.local_rank(attachment_.local_rank());
+    place.waits_until = Clock::now() + 5 * kLookEvery;
     const std::optional<Rank> unreachable = team_.find(
         [&](Rank rank) { return memory.entry(memory.entry(rank).home).silent && !attachment_.is_dead(rank); });
-    if (!unreachable && Clock::now() < memory.header().in_job_until.load()) all_answered_at_ = looked_at_;
+    const bool lacks_log =
+        Clock::now() >= std::max(memory.header().in_job_until.load(), place.needs_no_log_until.load());
+    if (!unreachable && !lacks_log) all_answered_at_ = looked_at_;
     if (looked_at_ - all_answered_at_ < time_to_leave(attachment_.settings())) return FERRY_OK;
     return leave_job(attachment_, [&] {
       return unreachable ? attachment_.describe(shard_of(*unreachable, true)) : "the event log";

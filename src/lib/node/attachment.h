@@ -48,11 +48,19 @@ class Attachment {
   std::optional<DialRequest> take_dialled(DialledSocket& dialled) const;
 
   // From now on this rank alone counts as expelled. The agent hears of it when the attachment ends.
-  void fail() const { gave_up_ = true; }
+  void fail() const { gave_up_ = true, may_only_read_ = false; }
   void hang_up();  // The same, but the agent hears at once. No thread may be writing.
   bool has_left() const { return gave_up_; }
+  // As fail, for a rank that gives up a wait. No later collective can finish while it stays attached, so what it knows
+  // of its segments stays true, and it may still read them.
+  void leave() const {
+    if (!gave_up_.exchange(true)) may_only_read_ = true;
+  }
+  bool may_only_read() const { return may_only_read_.load(std::memory_order_relaxed); }
+  static void mark_thread_as_reading(bool is_reading) { is_reading_ = is_reading; }
   bool is_expelled() const {
-    return memory_->header().expelled.load(std::memory_order_relaxed) || gave_up_.load(std::memory_order_relaxed);
+    return memory_->header().expelled.load(std::memory_order_relaxed) ||
+           (gave_up_.load(std::memory_order_relaxed) && !(is_reading_ && may_only_read()));
   }
   // Costs a system call, but also notices an agent that was killed.
   bool has_lost_agent() const;
@@ -95,7 +103,8 @@ class Attachment {
   Rank rank_;
   std::uint32_t local_rank_ = 0;
   int added_oom_score_ = 0;
-  mutable std::atomic<bool> gave_up_ = false;
+  mutable std::atomic<bool> gave_up_ = false, may_only_read_ = false;
+  [[gnu::tls_model("initial-exec")]] static inline constinit thread_local bool is_reading_ = false;
   std::atomic<bool> expects_newcomers_ = false;
   std::shared_ptr<Ticket> ticket_;
   std::optional<Window> window_;

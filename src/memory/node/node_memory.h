@@ -58,6 +58,7 @@ struct alignas(64) LocalRank {
   RankAdmission admission;                   // Written before the Welcome.
   std::atomic<std::uint32_t> mark;           // The error that fails its open pool, if any (lib/tasks/watch.h).
   std::atomic<Instant> waits_until;          // It has just been seen to wait in a round, and counts as running so long.
+  std::atomic<Instant> needs_no_log_until;   // That round has just been seen to wait only for ranks that live.
   std::atomic<Duration> longest_stop;        // It may hold up a collective for so long while it is stopped.
   StrayCalls stray_calls;
   std::atomic<std::uint64_t> cache_hits, cache_misses;
@@ -182,11 +183,11 @@ struct NodeHeader {
   std::atomic<std::uint32_t> roll_call;          // Counts the times that the conductor has asked the lanes to answer.
   std::atomic<Duration> least_timeout;           // Of the ranks that have attached, or 0.
   LinkGauge link;
-  bool keeps_roles;          // However slow it is.
-  Counter allowance;         // What FERRY_MEMORY still lets the node take.
-  Counter spare;             // What the machine could still give it, when last measured.
-  Counter ranks_on_machine;  // Of the nodes that were started with it.
-  Counter queue_bytes;       // What the agent may need beside its segments, even on a full machine.
+  bool keeps_roles;                   // However slow it is.
+  Counter allowance;                  // What FERRY_MEMORY still lets the node take.
+  Counter spare;                      // What the machine could still give it, when last measured.
+  Counter ranks_on_machine;           // Of the nodes that were started with it.
+  Counter queue_bytes;                // What the agent may need beside its segments, even on a full machine.
   std::atomic<bool> is_machine_full;  // When last measured, it had nothing to spare.
   // These three stop the borrowing of memory (memory/node/surplus.h).
   std::atomic<std::uint64_t> promised;  // To copies that the node has accepted, and not yet taken from the machine.

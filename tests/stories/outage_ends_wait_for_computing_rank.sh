@@ -1,8 +1,6 @@
 #!/bin/bash
 # The launcher, which keeps the event log, is stopped for longer than FERRY_GIVE_UP, while one rank computes and the other
-# waits for it in a barrier. Both nodes are healthy, and the barrier needs no log. Yet the waiter leaves the job.
-# Cause: without the log, a waiter cannot tell a rank that computes from one whose death cannot be reported (RoundWatch).
-# A fix: a round's queries could say that some agent has a silent neighbour or an unreported failure.
+# waits for it in a barrier. Both nodes are healthy, and the barrier needs no log, so the waiter stays in the job.
 # With CONTROL=1 the launcher runs.
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
