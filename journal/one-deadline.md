@@ -52,7 +52,7 @@ The length of a wait says nothing, since a rank may compute for hours. So each l
 ## Costs
 
 - A transfer can time out in a sound repair. A program that takes that for fatal needs a loop, or a longer timeout.
-- An outage of over `FERRY_GIVE_UP` ends the ranks that wait in a collective, even if another rank was only computing meanwhile. Once they have all exited, unsaved memory is gone.
+- An outage of over `FERRY_GIVE_UP` ends the ranks that wait in a collective which needs the log. They [can still read](bugs/given_up_wait_loses_fenced_data.md), until they exit.
 - Speed was not measured. A call sets a few more thread-local words, and a lock reads the clock twice more.
 
 **Attack.** An independent test ran pools, Python and Fortran through real repairs of several timeouts on a narrow link. The deadline held, but its *reason* was wrong in three ways,
@@ -60,5 +60,5 @@ each of which ended a program that the release finished: [between two repairs](b
 and [on a link that a repair fills](bugs/task_outlasts_link_filled_by_repair.md). Those are mended.
 Ranks that were stopped in a task or before a save were killed in time, and the sums were right. A task of 20 s, and a rank that was stopped seven times for 2 s, were waited for under a limit of 4 s.
 With one waiter among 20 nodes, a stopped rank's time began only once the others had stopped computing, which holds nobody up for more than one limit.
-The second cost above is a lost job that the release kept, so it has a script: `tests/open/outage_ends_wait_for_computing_rank.sh`.
+At first any outage counted, which [lost a job that the release kept](bugs/outage_ends_wait_for_computing_rank.md).
 The tests that had replaced the two scenes at the top allowed ten timeouts, so `faults.OneClock.IsNotRestartedByARepairThatSticksNorByAnAnswer` now has their tighter bound.

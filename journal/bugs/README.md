@@ -206,6 +206,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Holders that had been given up confirmed writes](given_up_holders_confirm_lost_writes.md)
 - [Bound: holders that were wrongly given up go on answering their own ranks](given_up_holders_go_on.md)
 - [Holders that had been given up still confirmed writes, in a larger job or after a pause](given_up_holders_hear_only_each_other.md)
+- [A wait that was given up put fenced data out of reach](given_up_wait_loses_fenced_data.md)
 - [A global array refused a `ctypes.c_double` as its quantum](global_array_refuses_a_c_double_quantum.md)
 - [`ferry drain --gone` expelled a node that answered](gone_said_of_a_living_node.md)
 - [The examples `gram.py` and `gram.f90` stopped at a fault](gram_examples_stop_at_a_fault.md)
@@ -397,6 +398,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An open save could not be read after chdir](open_save_after_chdir.md)
 - [Other fences overlooked a lost write](other_fences_overlook_lost_write.md)
 - [One read that succeeded vouched for another that had failed](other_read_vouches_for_failed_one.md)
+- [An outage of the log ended a healthy barrier](outage_ends_wait_for_computing_rank.md)
 - [Asking all nodes in an outage ended a job, and missed the far ones](outage_makes_harmless_cut_end_job.md)
 - [`Outlives` misjudged the job's log, both ways](outlives_misjudges_the_log.md)
 - [The launcher killed a filter of the output, and exited with 0](output_filter_is_killed.md)
