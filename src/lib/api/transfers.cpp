@@ -3,6 +3,7 @@
 #include "lib/api/for_armci.h"
 #include "lib/api/watched.h"
 #include "lib/collectives/untold_sums.h"
+#include "lib/entry/vain_polling.h"
 #include "lib/partial_sums/redirect.h"
 
 namespace ferry {
@@ -74,6 +75,25 @@ thread_local RequestId interrupted_atomic;
   return status;
 }
 
+// The bytes come even with the error, so it spoils nothing for an heir that was not waiting.
+[[gnu::cold, gnu::noinline]] Status get_as_heir(Client& client, ferry_address from, Target target, Patch patch,
+                                                ferry_request* request) {
+  static VainPolling& polling = *new VainPolling;  // A process is an heir only once, and may exit amid a get.
+  std::uint64_t rows_hash = 0;
+  patch.cut([&](const Piece& piece) {
+    piece.for_each_row([&](const auto*, std::uint64_t offset, std::uint64_t bytes) {
+      rows_hash = scramble(scramble(rows_hash + offset) + bytes);
+    });
+    return true;
+  });
+  if (!polling.has_lasted(from, rows_hash, client.attachment.settings().longest_wait))
+    return get_by_pieces(client, target, patch, request);
+  if (const Status status = get_by_pieces(client, target, patch, nullptr)) return status;
+  return explain(
+      FERRY_ERR_DEAD_RANK,
+      "all ranks have failed, so nothing changes, and this heir has only repeated its gets for FERRY_GIVE_UP");
+}
+
 [[gnu::always_inline]] inline Status get(Client& client, const ferry_address& from, const Patch& patch,
                                          ferry_request* request) {
   if (request) request->id = 0;
@@ -82,6 +102,8 @@ thread_local RequestId interrupted_atomic;
   if (const Status status = check(target, patch, 1, 1)) return status;
   const Metered metered(CallKind::get, &from, patch.bytes());
   if (client.accesses.may_cover_with_stores(target, patch)) return get_through_copy(client, target, patch);
+  if (client.entrance.is_behind() && client.entrance.is_heir()) [[unlikely]]
+    return get_as_heir(client, from, target, patch, request);
   if (patch.try_whole([&](const auto& whole) { return client.rma.reader.try_get(target, whole); })) return FERRY_OK;
   return get_by_pieces(client, target, patch, request);
 }

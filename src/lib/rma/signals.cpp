@@ -109,6 +109,7 @@ class ValueWait {
 
   // A sender is the process that had the rank when the wait began.
   [[nodiscard]] std::optional<Rank> dead_sender() const {
+    if (attachment_.admission().is_of_heir()) return awaited_.sender.value_or(attachment_.rank());  // All have failed.
     if (!awaited_.sender) return news_.unshown_death(segment().team);
     return attachment_.is_dead(*awaited_.sender) || senders_failure() != failure_before_ ? awaited_.sender
                                                                                          : std::nullopt;

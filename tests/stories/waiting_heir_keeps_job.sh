@@ -1,7 +1,6 @@
 #!/bin/bash
 # A newcomer waits for a sign of the other ranks before its entry point. All ranks are killed, so it is an heir and no sign
-# comes. The job stays until somebody ends it.
-# Cause: nothing limits an heir's time, since it may be copying what cannot be replaced.
+# comes. Its wait ends with an error, whether it polls or calls ferry_wait_until, and so the job ends.
 # With CONTROL=1 it does not wait.
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
@@ -19,6 +18,8 @@ int main(void) {
   if (saved ? ferry_saved_restore(saved, 0, &s) : ferry_alloc(8, NULL, &s)) return 2;
   if (saved) dprintf(1, "an heir has come\n");
   while (saved && !sign && !ferry_get(&sign, (ferry_address){s, 0, 0}, 8, NULL)) usleep(100000);
+  if (saved && !sign && ferry_rank_failed(0) + ferry_rank_failed(1) >= 0)  // It has been shown the deaths.
+    ferry_wait_until((ferry_address){s, 0, 0}, FERRY_INT64, FERRY_EQ, 1, FERRY_ANY_RANK, FERRY_FOREVER, NULL);
   ferry_admit(&s, 1, NULL, 0);
   ferry_barrier();
   raise(SIGKILL);
