@@ -62,7 +62,7 @@ An heir is never admitted: it stays failed, no round counts it, and the exit sta
 ## An independent test of heirs, pools and groups
 
 **Attack.** It ended all ranks in 21 ways: by signals, by exits and with their nodes, beside a paused node, on one machine and on three, in C and in a Python pool. Heirs
-exited with 0, finalised, died, or killed their nodes. No job with killed ranks exited with 0. But an heir that waits for the others [keeps its job for good](../tests/open/waiting_heir_keeps_job.sh),
+exited with 0, finalised, died, or killed their nodes. No job with killed ranks exited with 0. But an heir that waits for the others [kept its job for good](bugs/waiting_heir_keeps_job.md),
 and [by now](bugs/short_give_up_takes_memory.md) so does one that hangs before `ferry_init`. Without heirs such jobs ended at once. A limit was not built, since it would cut off an heir that is copying.
 
 Two accidental crashes under one task fail a sound pool on three nodes, which is the recorded cost, and not on four or six. Groups' segments were tried only by repeating their stories.

@@ -25,6 +25,7 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: a stranger can spoil the log in etcd](stranger_deletes_log_in_etcd.md)
 - [Open: stray call is misread](stray_call_is_misread.md)
 - [Open: one task takes down all three nodes of a job](task_ends_job_of_three_nodes.md)
+- [Open: a task's get outlasts the default timeout](task_get_outlasts_default_timeout.md)
 - [Open: third copy stops healthy memory](third_copy_stops_healthy_memory.md)
 - [Bound: two of three members die together](two_members_die_together.md)
 
@@ -702,6 +703,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A thread that waited behind another watched the wrong shard](waiter_watches_wrong_shard.md)
 - [A long repair ended every rank's loop over a pool](waiting_for_repair_ends_pool.md)
 - [A get that had waited for an op landed in pages that were withdrawn](waiting_get_lands_in_withdrawn_pages.md)
+- [An heir that waited for the others kept its job for good](waiting_heir_keeps_job.md)
 - [A warning ended agents that ranks had started](warning_kills_mpi_agents.md)
 - [A warning moved the log into a read-only folder](warning_moves_log_into_read_only_folder.md)
 - [Two warnings that were read together counted twice](warnings_read_together_count_twice.md)

@@ -10,6 +10,6 @@
 
 **What lost.** A whole timeout for each attempt lets a lock take two, which the check forbids too. So a node that needs over a second, just as a long hold ends, can still fail a lock.
 
-**Test.** The rule `needless-timeout` of `check.local`, which shows it only under load. It has none of its own.
+**Test.** `stories.lock_blames_healthy_node`. With the fix taken out, the node had 0.3 s in place of 1 s. The rule `needless-timeout` of `check.local` shows it only under load.
 
 **Cost.** A lock with a short timeout can outlast it by up to 1 s. With a timeout under 1 s, a wait for a dead sender gives the log only that long.

@@ -15,3 +15,6 @@ a wait that began after a signal's flush had said that it had not come. A progra
 **Cost.** None.
 
 **Attack.** An independent test read the change, and found no way to a timeout before a whole look. The script still demands what was undone, so a sound fix must change its last line.
+
+**No answer at the limit is sound.** Let the word's node be paused before the wait begins, for longer than the limit and less than `FERRY_TIMEOUT`. The waiter sees the same whether a flushed signal
+has set the word or not. `FERRY_OK` is wrong if it has not, and `FERRY_ERR_TIMEOUT` if it has. Any other status, old or new, fails a program in a pause that a get outlasts, and with a limit of 0 it would fail every remote look.

@@ -9,7 +9,17 @@
 **A fix was built, and undone.** Once two different nodes had crashed under a task, it was not run while the job could spare no node. The pool gave `FERRY_ERR_TASK`, and the memory was whole.
 But two accidents then failed a sound pool that the release finishes. An independent test showed that on three nodes, and so did `ferry-sim --pools --seed 1429`, whose rule forbids it.
 
-**The choice.** The last node cannot tell such a task from two accidents, so no rule finishes every sound pool and also saves every job.
+**No rule meets both demands.** The script demands that some rank lives to report `FERRY_ERR_TASK`. The simulator's `PoolUser::may_leave_tasks_undone`, like `ferry.h`,
+allows that status only after three failures, and demands that the pool ends. Take three nodes of one rank each, to which none comes back, and two histories:
+
+- In A, task 7 kills whichever node runs it.
+- In B, task 7 is sound, and the first two nodes to run it are killed from outside, at the same instruction as in A.
+
+Until the second crash, the last node gets the same messages and events in both, and afterwards it gets none. So it acts alike in both. In B only two ranks have failed, so the pool must
+end well, and nobody else can run task 7. So it runs the task in A too, and no rank is left. To wait changes nothing, since no node comes. Nor does a child process, since
+a task that takes the machine down takes its parent too. To give up earlier, or choose other runners, fails B or leads to the same point.
+
+So one demand must go. A job that starts with four nodes meets both, as `stories.task_that_kills_its_node` shows.
 
 **What lost.** Any two crashes, which was built first: `stories.one_bad_node_fails_pool` failed, since one node that keeps crashing then fails a sound pool.
 A task that kills only its rank keeps its three runs. The memory outlives those, and a program with entry points gets the ranks back.
