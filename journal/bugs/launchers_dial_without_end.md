@@ -18,6 +18,8 @@ for as long as the log was in etcd. In some runs the faults move it to the folde
 A new call is made when the launcher hangs up, which it does after 10 s, or when a byte has had no answer for 300 ms. The member is then late, as it was after 300 ms without an answer to a call.
 What counts as a refusal or as a silence is still decided by calls.
 
+**Result.** Ten runs of the scene made 7,500 to 9,400 dials, and expelled no healthy node. The largest source is now the conductors' calls to the lost machine, about 4,000. They let a flapping link be heard.
+
 **What failed.**
 
 - A new call after 150 ms without an acknowledgement gave 5,200 to 10,900 dials in six runs. A kernel may put one off for 200 ms.
