@@ -19,8 +19,4 @@ machine's free memory, so they can differ without any setting.
 
 **Cost.** A mirror's agent may hold more than `FERRY_MEMORY` suggests while such a put lasts.
 
-## Still open
-
-- [A mirror that is really short](../../tests/open/odd_row_waits_for_overfull_mirror.sh) still declines over and over, and the put waits. The primary would have to hear of it, and end the stretch.
-- [A get without a copy](../../tests/open/odd_row_without_copy_cannot_be_read.sh) still fails while bytes at its cuts keep changing, even if all elements are aligned floats.
-  A row of over 64 MiB has cuts between its copies too. To give the bytes anyway would bring back the torn element, which is worse than an error.
+**Later.** [A mirror that is really short](odd_row_waits_for_overfull_mirror.md) and [a get without a copy](odd_row_without_copy_cannot_be_read.md) needed fixes of their own.

@@ -68,6 +68,7 @@ class Reader {
   struct SeamedRow {
     OddRow row;
     std::byte* local;
+    std::uint64_t shift = 0;  // Any number. It shortens the first piece and the first stretch.
     std::vector<std::array<std::byte, kSeamBytes>> seams;  // What each piece but the last has read of the next.
     std::uint64_t cut(std::uint64_t index) const;
   };
