@@ -687,6 +687,8 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A wrapper that unpacked its environment got no rank back](unpacked_environment_keeps_newcomer_out.md)
 - [A wrapper that replaced an older build got no rank back](built_program_keeps_newcomer_out.md)
 - [A newcomer read a changed file in a named folder](newcomer_reads_changed_folder.md)
+- [A newcomer ran edited code that was named in `bash -c`, or in other usual ways](newcomer_runs_code_named_in_other_ways.md)
+- [A newcomer read a replaced input that ranks had opened for update](newcomer_reads_input_opened_for_update.md)
 - [A launcher that never reached its log again waited for good](unreachable_etcd_is_waited_for.md)
 - [An unreachable node cost the others a core](unreachable_node_burns_cpu.md)
 - [NumPy called a view unequal while its node was paused](unreadable_view_is_called_unequal.md)

@@ -57,9 +57,11 @@ void add_libraries(const fs::path& program, std::set<fs::path>& files) {
 }
 
 // The first parts of the names in its import statements, wherever those stand.
-std::set<std::string> imports_of(const fs::path& script) {
+std::set<std::string> imports_in(std::string text) {
   std::set<std::string> names;
-  std::string text = contents_of(script).value_or("");
+  for (const std::string_view blank : {"\xEF\xBB\xBF", "\\\n", "\\\r\n"})  // A byte order mark, and joined lines.
+    for (std::size_t at = text.find(blank); at != text.npos; at = text.find(blank, at))
+      text.replace(at, blank.size(), blank.size(), ' ');
   std::ranges::replace_if(
       text, [](char c) { return c == ';' || c == ':'; }, '\n');
   std::istringstream statements(text);
@@ -73,6 +75,8 @@ std::set<std::string> imports_of(const fs::path& script) {
   }
   return names;
 }
+
+std::set<std::string> imports_of(const fs::path& script) { return imports_in(contents_of(script).value_or("")); }
 
 // A module's file, or all of a package.
 std::vector<fs::path> files_of_module(const fs::path& folder, const std::string& name) {
@@ -117,6 +121,20 @@ void add_sites(const fs::path& file, std::set<fs::path>& sites) {
   }
 }
 
+// What follows a > without a blank is output, and is left out.
+std::vector<std::string> shell_words_in(std::string text) {
+  std::ranges::replace_if(
+      text, [](char c) { return std::strchr("\"'`;&|()<", c) != nullptr; }, ' ');
+  const char* const home = std::getenv("HOME");
+  std::vector<std::string> words;
+  std::istringstream rest(text);
+  for (std::string word; rest >> word;) {
+    if (home != nullptr && word.starts_with("~/")) word.replace(0, 1, home);
+    if (!word.starts_with('>')) words.push_back(word.substr(0, word.find('>')));
+  }
+  return words;
+}
+
 // The interpreter that its first line names, and if that is a shell, every word that it has.
 std::vector<std::string> words_run_by(const fs::path& script) {
   std::vector<std::string> words;
@@ -125,10 +143,7 @@ std::vector<std::string> words_run_by(const fs::path& script) {
   std::ifstream lines(script);
   for (std::string line; (words.empty() || is_shell) && std::getline(lines, line);) {
     line = line.starts_with("#!") ? line.substr(2) : line.substr(0, line.find('#'));
-    std::ranges::replace_if(
-        line, [](char c) { return std::strchr("\"';&|()", c) != nullptr; }, ' ');
-    std::istringstream rest(line);
-    for (std::string word; rest >> word; words.push_back(word)) is_shell |= word.ends_with("sh");
+    for (const std::string& word : shell_words_in(line)) is_shell |= words.emplace_back(word).ends_with("sh");
   }
   return words;
 }
@@ -141,10 +156,15 @@ struct Sources {
 Sources sources_of(std::vector<std::string> words) {
   Sources found;
   std::set<fs::path> folders;
-  for (std::size_t i = 0; i < words.size(); ++i) {
-    const std::string word = words[i];
-    if (i > 0 && words[i - 1] == "-m") {
-      found.modules.insert(word.substr(0, word.find_first_of("./")));
+  for (std::size_t i = 0, given = words.size(); i < words.size(); ++i) {
+    const std::string word = words[i], before = i > 0 ? words[i - 1] : "";
+    if (i < given && before.starts_with('-') && before.ends_with('c')) {  // The text of a program, as after -c or -lc.
+      std::ranges::copy(shell_words_in(word), std::back_inserter(words));
+      if (!imports_in(word).empty()) folders.emplace(".");
+      found.modules.merge(imports_in(word));
+    }
+    if (before == "-m" || (i > 1 && words[i - 2] == "-c" && (before == "import" || before == "from"))) {
+      found.modules.insert(word.substr(0, word.find_first_of("./,")));
       folders.emplace(".");
     }
     if (word.ends_with("bin/activate")) add_sites(word, found.sites);

@@ -11,8 +11,8 @@
 
 namespace ferry {
 
-// Those for which it has a descriptor or a mapping through which it cannot change them.
-inline std::set<std::string> files_held_only_to_read(pid_t pid) {
+// Those that it can read through a descriptor or a mapping. Unless `or_change`, it cannot change them through that.
+inline std::set<std::string> files_held_to_read(pid_t pid, bool or_change) {
   namespace fs = std::filesystem;
   std::set<std::string> files;
   std::error_code ignored;
@@ -20,13 +20,17 @@ inline std::set<std::string> files_held_only_to_read(pid_t pid) {
   for (const std::string& number : list_folder(process / "fd")) {
     const fs::path link = process / "fd" / number;
     const fs::perms mode = fs::symlink_status(link, ignored).permissions();
-    if ((mode & fs::perms::owner_write) == fs::perms::none) files.insert(fs::read_symlink(link, ignored));
+    const auto may = [mode](fs::perms right) { return (mode & right) != fs::perms::none; };
+    if (or_change ? may(fs::perms::owner_read) : !may(fs::perms::owner_write))
+      files.insert(fs::read_symlink(link, ignored));
   }
   std::ifstream mappings(process / "maps");
   for (std::string range, mode, rest; mappings >> range >> mode && std::getline(mappings, rest);)
-    if (mode.starts_with("r-") || mode.ends_with('p')) files.insert(rest.erase(0, rest.find('/')));
+    if (or_change || mode.starts_with("r-") || mode.ends_with('p')) files.insert(rest.erase(0, rest.find('/')));
   return files;
 }
+
+inline std::set<std::string> files_held_only_to_read(pid_t pid) { return files_held_to_read(pid, false); }
 
 // That file, or the one that was there before.
 inline bool holds_only_to_read(pid_t pid, const std::filesystem::path& path) {

@@ -28,11 +28,23 @@ pid_t process_behind(const Fd& caller) {
 
 // No file is read without need, since ranks that are on their way would take that for their own reading.
 void InputWatch::find_changes(const std::vector<std::string>& command, const std::set<std::string>& known) {
-  for (const std::string& path : data_named_by(command))
+  const std::set<std::string> named = data_named_by(command);
+  find_replaced(named);
+  for (const std::string& path : named)
     if (!changed_.contains(path) && !is_harmless(path) && is_other_version(known, fingerprint_of_data(path)))
       changed_.insert(path);
   if (folders_)
     for (const std::string& path : folders_->take_changed()) changed_.insert(path);
+}
+
+// A rank that can still read a file which has been replaced has not written the new one, however it opened the old.
+void InputWatch::find_replaced(const std::set<std::string>& paths) {
+  if (paths.empty()) return;
+  std::set<std::string> held;
+  for (const auto& [rank, process] : entered_) held.merge(files_held_to_read(process, true));
+  for (const std::string& path : paths)
+    if (std::error_code ignored; held.contains(std::filesystem::canonical(path, ignored).string() + " (deleted)"))
+      inputs_.insert(*replaced_.insert(path).first);
 }
 
 // A file that cannot be watched counts as read.
@@ -42,7 +54,7 @@ void InputWatch::see_off(Rank rank, const Plan& plan, Command& process) {
     or_throw(fcntl(listener_.get(), F_SETFL, O_NONBLOCK), "the ranks' socket");
   }
   if (!folders_) folders_.emplace(plan.program, plan.meet_in.value_or(""));
-  if (has_any_come_) folders_->stop_learning();
+  if (!entered_.empty()) folders_->stop_learning();
   are_ranks_let_in_singly_ = plan.rejoin;
   take_events();
   ways_[rank].clear();
@@ -83,7 +95,7 @@ std::vector<pid_t> InputWatch::answer_calls() {
     note_held_files(rank, come.back());
     folders.learn_from(come.back());
     if (are_ranks_let_in_singly_) folders.stop_learning();
-    has_any_come_ = true;
+    entered_[rank] = come.back();
     const std::string answer = end_way(rank);
     send(caller.get(), answer.c_str(), answer.size() + 1, MSG_NOSIGNAL);
     return true;
@@ -127,7 +139,8 @@ void InputWatch::note(const std::string& path, std::uint32_t event) {
 // No event tells of reads through a mapping, or of those that are yet to come.
 void InputWatch::note_held_files(Rank rank, pid_t process) {
   for (const auto& [path, use] : ways_[rank])
-    if (use.is_opened && !use.is_read && holds_only_to_read(process, path)) note(path, IN_CLOSE_NOWRITE);
+    if (use.is_opened && !use.is_read && (replaced_.contains(path) || holds_only_to_read(process, path)))
+      note(path, IN_CLOSE_NOWRITE);
 }
 
 std::string InputWatch::end_way(Rank rank) {

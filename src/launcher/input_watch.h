@@ -37,6 +37,7 @@ class InputWatch {
     bool is_changed = false, is_opened = false, is_written = false, is_read = false;
   };
 
+  void find_replaced(const std::set<std::string>& paths);
   void take_events();
   void note_held_files(Rank rank, pid_t process);
   void note(const std::string& path, std::uint32_t event);
@@ -50,9 +51,10 @@ class InputWatch {
   std::list<Fd> callers_;
   std::map<int, std::set<std::string>> watched_;     // Two names of one file have the same number.
   std::map<Rank, std::map<std::string, Use>> ways_;  // What has been done to each file since that rank's start.
-  std::set<std::string> changed_, done_without_, inputs_;
+  std::set<std::string> changed_, done_without_, inputs_, replaced_;
+  std::map<Rank, pid_t> entered_;
   std::optional<FolderInputs> folders_;  // From the first rank's start.
-  bool are_ranks_let_in_singly_ = false, has_any_come_ = false;
+  bool are_ranks_let_in_singly_ = false;
 };
 
 }  // namespace ferry
