@@ -379,6 +379,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [`np.add.at(np.asarray(a[...]), ...)` raised nothing](numpy_add_at_on_a_read.md)
 - [`np.add.at` on a kept `np.asarray(a)` was reported late](numpy_add_at_on_kept_copy.md)
 - [Rows with an odd end outgrew an agent's quota](odd_rows_outgrow_quota.md)
+- [A node that was almost empty tore a row with an odd end](empty_node_tears_odd_row.md)
 - [A long put with an odd end waited for an overfull mirror](odd_row_waits_for_overfull_mirror.md)
 - [A long row with an odd end could not be read while a few of its bytes were busy](odd_row_without_copy_cannot_be_read.md)
 - [A success that was not etcd's crashed every launcher](odd_success_crashes_launchers.md)

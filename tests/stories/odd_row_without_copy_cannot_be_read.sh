@@ -1,5 +1,5 @@
 #!/bin/bash
-# Two ranks keep writing a column of 200 MiB of floats, on nodes with no room for a copy of the row. A rank of another node gets
+# Two ranks keep writing a column of 200 MiB of floats, which is more than a node copies at once. A rank of another node gets
 # all but the first float. Each get gives its bytes. CONTROL=1 gets the first float too.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"

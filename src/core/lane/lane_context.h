@@ -18,7 +18,7 @@ namespace ferry {
 struct LaneLimits {
   std::size_t stream_window = 4 * MiB;    // Unconfirmed writes from this node to one shard. The rest wait, and merge.
   std::size_t shard_quota = 32 * MiB;     // What a primary holds for one shard. Beyond it, origins are told to retry.
-  std::size_t stretch_quota = SIZE_MAX;   // What it keeps of stretches besides, if the machine has room.
+  std::size_t stretch_quota = SIZE_MAX;   // What it keeps of stretches besides, even if FERRY_MEMORY is used up.
   std::size_t repair_window = 4 * MiB;    // Unacknowledged bytes of one repair. A write waits behind no more than that.
   std::size_t image_bytes = kMaxPayload;  // The most in one chunk of a repair.
   std::size_t third_copy_backlog = 64 * MiB;  // A move is given up if its new copy falls further behind.
@@ -149,7 +149,8 @@ class LaneContext {
 
   // Whether a shard's stretches may take so much of the agent's heap. A little comes out of the slack, as queues do.
   bool has_room_for_stretches(std::size_t bytes) const {
-    if (bytes > limits.stretch_quota || memory.header().short_of_memory) return false;
+    if (memory.header().short_of_memory) return false;
+    if (bytes > limits.stretch_quota) return bytes <= heap.room().least();
     return bytes <= 2 * kMaxPayload || bytes <= heap.room().spare;
   }
 
