@@ -32,6 +32,8 @@ program fortran_scatter_test
   call ferry_scatter_combine(segment, 0, 0_c_size_t, (1.0_c_float, 1.0_c_float), FERRY_MAX, stat)
   if (stat /= FERRY_ERR_ARGUMENT) error stop 'a complex maximum'
   call ferry_scatter(segment, ranks(:0), offsets(1, :0), values(1, :0))
+  call ferry_scatter(segment, ranks(:0), offsets(1, :0), 2*values(1, :n - ferry_size()))
+  call ferry_gather(row(:0), segment, pack(ranks, ranks < 0), pack(offsets, offsets < 0))
   call ferry_barrier()
 
   call ferry_get(row, ferry_at(segment, me))
