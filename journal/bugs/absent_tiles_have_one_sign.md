@@ -23,3 +23,6 @@ The manual promises that both leave the tile absent, and that it takes no room. 
 | Raise | Amplitudes could not be divided by denominators of mixed sign, which is what absent tiles are for |
 
 **Attack.** An independent reader agrees with the count: no fix keeps both every sign and every absent tile. It does not show that the wrong sign must be silent, since the third way is a choice.
+
+**An attempt at the third way.** Each element-wise operation also computed its absent tiles, and raised if a sign was not the array's. With 32 of 1,024 tiles present, on a busy machine, `a * x` took
+0.27 s in place of 0.019 s, since it read all of `x`. And a quotient by negative denominators, the manual's own example of a use, raised. It was dropped.

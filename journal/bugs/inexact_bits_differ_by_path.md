@@ -7,7 +7,7 @@
 **Cause.** The agent [merges](merge_takes_exact_sum_out_of_range.md) waiting terms while their own sum is exact. Once the target is out of range, adding that sum rounds once, and adding the terms rounds each time.
 
 **No rule at the origin can mend that and still merge a rank's terms.** The origin does not know what the target holds. A float of 2^24 stays so after 1 and 1, and is 2^24 + 2 after their sum.
-One of 0 must be 2 after both. The origin sends the same in the two cases. So the target must get, or be able to ask for, the single terms. That leaves two fixes, and neither was built:
+One of 0 must be 2 after both. The origin sends the same in the two cases. So the target must get, or be able to ask for, the single terms. That leaves two fixes:
 
 | Fix | Its price |
 |---|---|
@@ -15,3 +15,13 @@ One of 0 must be 2 after both. The origin sends the same in the two cases. So th
 | Merge only up to half the range, and have a target that is beyond half put the sum off, for its origin to take apart | Only shards without a mirror can put a write off today. It would have to outlast a failover, and a task's receipt would have to be taken apart too |
 
 **Test.** `open.inexact_bits_differ_by_path`.
+
+**An attempt at the first fix.** A rank's exact floating-point term sent off any held sum that carried an earlier one of that rank. The script then passed. But the bug stayed:
+with two ranks of one node adding, the agent gave 16,777,228 where shared memory, like every serial order, gives 16,777,216. So only the second fix, or no merging of exact sums at all, would mend it.
+It was dropped, as it also cost nearly all merging. `ferry bench hot` on 3 nodes of 3 ranks, once each on a busy machine:
+
+| | Before | With it |
+|---|---|---|
+| Share that merged | 0.95 | 0.07 |
+| KiB that the busiest node sent for each accumulate | 0.56 | 8.7 |
+| Accumulates a second | 49,000 | 28,000 |

@@ -87,3 +87,7 @@ A get took 1.7, 1.8 and 1.8, against 1.8, 1.8 and 3.2.
 
 **Attack.** An independent test compared 60,000 random puts, fills, signals, vectors, accesses and gets of odd rows with a model, in two threads a rank. It ran on one to four nodes,
 through pauses, timeouts and a crash, and found no wrong byte. It did find [a put that never ended, and a get that always failed](odd_rows_outgrow_quota.md). It tried no pools or phases.
+
+**An attempt at aligned rows.** With `OddRow::of` true of every row, `open.aligned_row_tears_packed_element` passed. But every get of over 256 KiB then waits for its bytes, even with a request, so
+none overlaps any work. And any of them can [fail beside busy writers](odd_row_without_copy_cannot_be_read.md). In one run of `ferry bench bandwidth` on a busy machine, a tile's put fell from 2,810 to 720 MB/s
+on the rank's own node, and from 1,320 to 600 to another. That harms every program with aligned elements, so it was dropped.
