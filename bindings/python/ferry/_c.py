@@ -10,6 +10,7 @@ from ctypes import POINTER, Structure, c_char_p, c_double, c_int, c_int64, c_siz
 import numpy as np
 
 from ._library import PATH
+from .ctrl_c import hear_ctrl_c
 
 lib = ctypes.CDLL(str(pathlib.Path(__file__).parent / PATH))
 
@@ -201,6 +202,7 @@ for _name, _parameters in _PARAMETERS.items():
         setattr(lib, "ferry_" + _name, ctypes.CFUNCTYPE(c_int)(_twin))
     getattr(lib, "ferry_" + _name).argtypes = _parameters
 lib.ferry_last_error.restype = c_char_p
+hear_ctrl_c(lib)
 
 
 # Leaving a loop must not wait for other ranks. So it is a rank's next collective that ends a pool which it has left.

@@ -11,6 +11,10 @@ extern "C" {
 // find that the rank has failed. Its threads may go on making calls all the while.
 void ferry_fail();
 
+// The calling thread's waits for requests and values end with a timeout once Ctrl-C has come, if that would raise.
+// `take` says whether it has come, and makes Python forget it. `give_back` undoes that.
+void ferry_hear_ctrl_c(int (*would_raise)(), int (*take)(), void (*give_back)());
+
 // As ferry_access_begin, but the access is a block (lib/rma/block.h): always a copy, in ordinary memory of the
 // caller's. ferry_access_end(copy) ends it, and leaves those bytes as they are. *conflict, which starts as 0 and must
 // last as long as the block, becomes 1 when it is found that somebody else has changed the range. The end then has put

@@ -148,6 +148,10 @@ void ferry_fail() {
   is_failing = true;
 }
 
+void ferry_hear_ctrl_c(int (*would_raise)(), int (*take)(), void (*give_back)()) {
+  CtrlC::set_for_thread({would_raise, take, give_back});
+}
+
 int ferry_rank() {
   return ask([](Client& client) { return int(client.attachment.rank()); }, -1);
 }

@@ -57,6 +57,7 @@ Status wait_until(Client& client, ferry_address word, const ferry_type& type, co
     return explain(FERRY_ERR_STATE, "this rank has a write access open on the word; end it first");
   awaited.is_in_pool = client.watch.is_pool_open();
   const Metered metered(CallKind::wait);
+  const CtrlC ends_the_wait;
   return await_value(client.attachment, client.rma, client.history.news, awaited, seen);
 }
 
@@ -67,6 +68,7 @@ Status with_requests(const char* call, ferry_request* requests, int count, Body 
     if (count < 0 || (requests == nullptr && count > 0))
       return require(false, "the list of requests is null, or the count is negative");
     const Metered metered(CallKind::wait);
+    const CtrlC ends_the_wait;
     return body(client.rma.requests, std::span(requests, count), Timeout::usual(client.attachment));
   });
 }

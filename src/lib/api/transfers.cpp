@@ -468,6 +468,7 @@ ferry_status ferry_unlock(ferry_address mutex) {
 ferry_status ferry_wait(ferry_request* request) {
   return with_request(__func__, request, [](Client& client, RequestId id) {
     const Metered metered(CallKind::wait);
+    const CtrlC ends_the_wait;
     return client.rma.requests.wait(id, Timeout::usual(client.attachment));
   });
 }

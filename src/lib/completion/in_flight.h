@@ -11,6 +11,7 @@
 #include "lib/completion/shard_clocks.h"
 #include "lib/completion/write_errors.h"
 #include "lib/completion/written_shards.h"
+#include "lib/node/ctrl_c.h"
 
 namespace ferry {
 
@@ -97,6 +98,7 @@ Status InFlight::wait(Lock& lock, Timeout timeout, IsAwaited is_awaited, IsEnoug
   constexpr bool kWantsAll = std::is_null_pointer_v<IsEnough>;
   ShardClocks clocks(timeout.limit());
   Timeout elapsed = Timeout::never();
+  Duration listen_at = Duration::max();
   const auto awaits = [&, last = last_serial_](const PendingOp* op) { return op->serial <= last && is_awaited(*op); };
   for (std::optional<ShardId> slept_on;;) {
     if constexpr (kWantsAll) {
@@ -112,6 +114,15 @@ Status InFlight::wait(Lock& lock, Timeout timeout, IsAwaited is_awaited, IsEnoug
       return FERRY_OK;
     }
     if (const Status status = elapsed.check(attachment_)) return status;
+    if (elapsed.waited() >= listen_at && CtrlC::is_heeded() && timeout.limit() != Duration::max()) {
+      lock.unlock();
+      const bool is_interrupted = CtrlC::has_come();
+      lock.lock();
+      if (is_interrupted) return FERRY_ERR_TIMEOUT;
+      listen_at = Duration::max();
+      continue;  // The ops may have changed meanwhile.
+    }
+    listen_at = std::min(listen_at, elapsed.waited() + 2 * Timeout::kSlice);
     if (clocks.are_due(elapsed.waited())) {
       for (const PendingOp* pending : tracked_)
         if (awaits(pending)) clocks.count(pending->slot.shard);
