@@ -21,13 +21,15 @@ void StoppedRanks::poll(Instant now) try {
   for (const auto& [rank, pid] : ranks_.processes()) {
     const std::uint32_t local_rank = conductor_.view().layout().local_rank(rank);
     Stop& stop = stops_[pid] = std::move(earlier[pid]);
-    if (!conductor_.is_awaited(local_rank, now) || !status_field(pid, "State").starts_with('T')) continue;
-    const std::string switches = status_field(pid, "voluntary_ctxt_switches");
+    if (!conductor_.is_awaited(local_rank, now)) continue;
+    const bool has_left = memory_.local_rank(local_rank).has_left;
+    if (!has_left && !status_field(pid, "State").starts_with('T')) continue;
+    const std::string switches = has_left ? "" : status_field(pid, "voluntary_ctxt_switches");
     stop.held_up = std::exchange(stop.switches, switches) == switches ? stop.held_up + step : Duration{};
     const Duration allowed = memory_.local_rank(local_rank).longest_stop;
     if (allowed == Duration{} || stop.held_up < allowed) continue;
-    spdlog::error("rank {} (pid {}) is killed: it is stopped, and a collective has waited for it for FERRY_GIVE_UP",
-                  raw(rank), pid);
+    spdlog::error("rank {} (pid {}) is killed: it {}, and a collective has waited for it for FERRY_GIVE_UP", raw(rank),
+                  pid, has_left ? "has left the job" : "is stopped");
     kill(pid, SIGKILL);
   }
 } catch (const std::bad_alloc&) {  // The count begins again.

@@ -1,5 +1,6 @@
 // Kills a rank that a signal has stopped, once it has held up a collective for FERRY_GIVE_UP. The others then go on as
 // after any failure, and its memory stays. A rank that computes, or that a debugger holds, is left alone.
+// The same befalls a rank that has given up a wait and stays to read. Whoever waits for it can reach the data too.
 //
 // Nothing less than a kill will do: the rank may have been stopped amid a store into shared memory.
 #pragma once

@@ -3,7 +3,7 @@
 # it, and the request can still be completed afterwards.
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
-find_python
+find_python numpy
 cat >test.py <<'END'
 import glob, os, signal, threading, time
 import numpy as np

@@ -111,6 +111,7 @@ void Seats::clear(std::uint32_t local_rank) {
   if (place.extra_buffers.state.exchange(ExtraBuffers::being_discarded) != ExtraBuffers::being_discarded)
     discard_extra_buffers(memory_, local_rank);
   place.lanes_cleared = place.lanes_done = place.mark = 0;
+  place.has_left = false;
   place.exited = false;
   ++place.reuses;
   ++memory_.header().reuses;

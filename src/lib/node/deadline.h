@@ -103,6 +103,7 @@ inline Duration time_to_leave(const Settings& settings) {
 // Ends such a wait. The rank has then failed, which the others can cope with at any point. Gives FERRY_ERR_EXPELLED.
 Status leave_job(const Attachment& attachment, auto name_awaited) {
   attachment.leave();
+  attachment.memory().local_rank(attachment.local_rank()).has_left = true;
   return explain_if_possible(FERRY_ERR_EXPELLED, [&] {
     return "this rank has left the job, after waiting for FERRY_GIVE_UP with no answer from " + name_awaited();
   });

@@ -51,6 +51,7 @@ struct alignas(64) LocalRank {
 
   std::atomic<bool> finalised;
   std::atomic<bool> exited;
+  std::atomic<bool> has_left;  // It has given up a wait, and will enter no more rounds.
   LendablePage first_staging_page;
   std::atomic<std::uint32_t> lanes_cleared;  // After it exited: lanes that have delivered all its writes.
   std::atomic<std::uint32_t> lanes_done;     // And that have finished its gets too.
