@@ -514,9 +514,11 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Two Python blocks of one rank lost each other's stores](python_two_blocks_lose_stores.md)
 - [A global array mixed the ranks' different records](python_unequal_records_are_mixed.md)
 - [Assigning to a view's shape garbled its transfers](python_view_shape_assigned.md)
+- [Python's waits heard Ctrl-C only when they returned](python_waits_hear_ctrl_c.md)
 - [The queues of many agents outgrew the slack](queues_outgrow_slack.md)
 - [A rank died in a failing sync, and a power cut left no save](rank_dies_in_failed_sync.md)
 - [A rank joined another user's agent](rank_joins_strangers_agent.md)
+- [A rank that had given up a wait held the job for good](rank_that_gave_up_holds_job.md)
 - [A rank that came back without its memory ended a job that had recovered](rank_with_lost_memory_comes_back.md)
 - [Ranks agreed on a number by how NumPy prints it](ranks_agree_on_printed_number.md)
 - [Ranks of two versions did not say so](ranks_of_two_versions_say_so.md)
