@@ -144,6 +144,12 @@ extern "C" [[gnu::visibility("default")]] void ferry_fortran_alloc_(const void* 
   empty.base = &empty;
   core_alloc(bytes, segment, mirrored, sums, quantum, &empty, stat);
 }
+// The program's flags choose the name. These are for -fno-underscoring and -fsecond-underscore.
+extern "C" {
+[[gnu::visibility("default"), gnu::alias("ferry_fortran_alloc_")]] decltype(ferry_fortran_alloc_) ferry_fortran_alloc;
+[[gnu::visibility("default"), gnu::alias("ferry_fortran_alloc_")]] decltype(ferry_fortran_alloc_)
+    alloc_with_second_underscore __asm__("ferry_fortran_alloc__");
+}
 
 // What typed.inc declares, for one type. An optional argument that is absent is null.
 #define FERRY_EXPORT extern "C" [[gnu::visibility("default")]] void
