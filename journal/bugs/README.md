@@ -691,6 +691,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A wrapper that replaced an older build got no rank back](built_program_keeps_newcomer_out.md)
 - [A nearly empty node tore the elements of an odd row](empty_node_tears_odd_row.md)
 - [Fortran's ferry_alloc linked only with one underscore](fortran_alloc_needs_one_underscore.md)
+- [A repair of other memory stopped a Fortran program](fortran_stops_in_long_repair.md)
 - [A newcomer read a changed file in a named folder](newcomer_reads_changed_folder.md)
 - [A newcomer ran edited code that was named in `bash -c`, or in other usual ways](newcomer_runs_code_named_in_other_ways.md)
 - [A newcomer read a replaced input that ranks had opened for update](newcomer_reads_input_opened_for_update.md)

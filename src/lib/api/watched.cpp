@@ -47,7 +47,9 @@ bool Repeats::is_wanted() const {
   if (caller == Caller::raises) return false;
   const Watch& watch = the_client->watch;
   const Delay delay = Deadline::last_delay();
-  if (caller == Caller::insists) return scope_ != in_a_task || watch.is_pool_open() || delay == Delay::queue;
+  if (caller == Caller::insists)
+    return scope_ != in_a_task || watch.is_pool_open() || delay == Delay::queue ||
+           (delay == Delay::silence && may_be_crowded_out(the_client->attachment.memory(), Deadline::last_awaited()));
   if (scope_ == always) return watch.is_on() || !watch.is_pool_open();
   if (timeout_ends_task_call(the_client->attachment)) return false;
   return watch.is_on() && watch.failure() == FERRY_OK && Pool::thread_has_task();
