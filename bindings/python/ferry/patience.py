@@ -19,7 +19,8 @@ class Patience:
     """For one wait. Time for which this process was itself stopped counts as one timeout at most."""
 
     def __init__(self):
-        self._since, self._waited, self._said = time.monotonic(), 0.0, 0.0
+        self._since = self._said_at = time.monotonic()
+        self._waited = 0.0
 
     def bear(self, reason=None):
         """After a call has timed out, and before it is made again. By default the reason is the library's."""
@@ -30,12 +31,12 @@ class Patience:
         if lib.ferry_has_given_up():
             raise GaveUp(f"gave up after FERRY_GIVE_UP: {reason}") from None
         if lib.ferry_was_only_queued():
-            self._waited, self._said = 0.0, -timeout
+            self._waited = 0.0
         expel = _seconds("FERRY_EXPEL", 4 * _seconds("FERRY_LEASE", 0))
         if self._waited >= _seconds("FERRY_GIVE_UP", max(300, 4 * expel)):
             raise GaveUp(f"gave up after {self._waited:.3g} s (FERRY_GIVE_UP): {reason}") from None
-        if self._waited - self._said >= timeout / 2:
-            self._said = self._waited
+        if now - self._said_at >= timeout / 2:
+            self._said_at = now
             logging.getLogger("ferry").warning("ferry: rank %d still waits: %s", lib.ferry_rank(), reason)
 
 
