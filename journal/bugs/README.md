@@ -59,6 +59,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A floating-point sum lost small terms beside large ones that cancel](allreduce_loses_small_terms.md)
 - [An atomic that was done timed out, with nothing to resume](applied_atomic_times_out.md)
 - [Creating mutexes hung beside an MPI transfer](armci_create_mutexes_stops_mpi.md)
+- [ARMCI_Finalize outlasted FERRY_GIVE_UP](armci_finalize_outlasts_give_up.md)
 - [libarmci's group calls did not fence](armci_group_create_does_not_fence.md)
 - [Each group's slabs took the whole bound](armci_group_slabs_outgrow_bound.md)
 - [Local memory of middling size ended with `ARMCI_Finalize` (K36)](armci_local_memory_after_finalize.md)
@@ -689,7 +690,6 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A disk that was not mounted passed for no save](unmounted_disk_passes_for_no_save.md)
 - [A wrapper that unpacked its environment got no rank back](unpacked_environment_keeps_newcomer_out.md)
 - [A wrapper that replaced an older build got no rank back](built_program_keeps_newcomer_out.md)
-- [A nearly empty node tore the elements of an odd row](empty_node_tears_odd_row.md)
 - [Fortran's ferry_alloc linked only with one underscore](fortran_alloc_needs_one_underscore.md)
 - [A repair of other memory stopped a Fortran program](fortran_stops_in_long_repair.md)
 - [A newcomer read a changed file in a named folder](newcomer_reads_changed_folder.md)

@@ -15,6 +15,7 @@
 #include "armci/waiting.h"
 #include "armci/watch.h"
 #include "ferry_mpi.h"
+#include "lib/api/for_bindings.h"
 
 namespace ferry::armci {
 
@@ -45,6 +46,7 @@ void start_ferry(MPI_Comm comm) {
   const bool choose_expel = !std::getenv("FERRY_EXPEL");
   const Duration expel = std::min<Duration>(job.settings.give_up + 3 * job.settings.timeout + 30s, 1000h);
   if (choose_expel) setenv("FERRY_EXPEL", (std::to_string(expel / 1ms) + "ms").c_str(), 0);
+  ferry_await_expulsions(!choose_expel);
   const bool choose_limit = !std::getenv("FERRY_ACCEPT_CPU_LIMIT");
   if (choose_limit) setenv("FERRY_ACCEPT_CPU_LIMIT", "on", 0);
   const ferry_status status = ferry_init_mpi(comm);
@@ -102,6 +104,7 @@ void stop() {
   close_meeting_place();
   forget_memory();
   patiently(ferry_finalize);
+  ferry_await_expulsions(true);
   MPI_Comm_free(&job.silent);
   for (ARMCI_Group* group : {&job.masters, &job.domain, &job.world}) drop_group(*group);
 }

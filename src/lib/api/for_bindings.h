@@ -20,6 +20,10 @@ void ferry_insist(int on);
 int ferry_was_only_queued();
 int ferry_has_given_up();
 
+// Off is for a caller that has put FERRY_EXPEL beyond FERRY_GIVE_UP, since any loss ends its job. Its collectives then
+// give up without leaving time for an expulsion.
+void ferry_await_expulsions(int on);
+
 // Waits until the rank's writes that have timed out are as far as FERRY_OK would have said. Unlike a flush, this takes
 // no warning from the next fence.
 ferry_status ferry_settle();

@@ -101,6 +101,8 @@ int ferry_was_only_queued() { return static_cast<int>(Deadline::last_delay() == 
 
 int ferry_has_given_up() { return static_cast<int>(Deadline::last_delay() == Delay::given_up); }
 
+void ferry_await_expulsions(int on) { awaits_expulsions = on != 0; }
+
 ferry_status ferry_settle() {
   return in_job("a write", [](Client& client) { return client.rma.flusher.settle(); });
 }

@@ -25,8 +25,8 @@ class Repeats {
 
   const Scope scope_;
   bool has_begun_ = false;
-  Instant last_;  // These three are set once it has.
-  Duration waited_, said_;
+  Instant last_;  // These two are set once it has.
+  Duration waited_;
 };
 
 // Passes on the final status of a call.

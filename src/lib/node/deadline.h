@@ -6,6 +6,7 @@
 // Time is added up in steps, so that a process which was itself stopped blames nobody.
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <utility>
 
@@ -96,8 +97,12 @@ inline Duration time_to_answer(const Settings& settings) {
   return std::min(settings.timeout, std::max<Duration>(settings.timeout / 8, 1s));
 }
 
-// For a wait that cannot be left. It always leaves time for a silent node to be expelled, which costs the job far less.
+inline std::atomic<bool> awaits_expulsions = true;  // See ferry_await_expulsions.
+
+// For a wait that cannot be left. It leaves time for a silent node to be expelled, which costs the job far less.
+// Where that would not help, it only lets transfers give up first, since they name what is silent more exactly.
 inline Duration time_to_leave(const Settings& settings) {
+  if (!awaits_expulsions) return settings.give_up + settings.timeout + std::max<Duration>(settings.timeout, 10s);
   return std::max({settings.longest_wait, settings.timeout, 4 * settings.expel});
 }
 // Ends such a wait. The rank has then failed, which the others can cope with at any point. Gives FERRY_ERR_EXPELLED.
