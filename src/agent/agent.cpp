@@ -57,6 +57,8 @@ Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& 
   file.memory().header().clock_may_stop = settings.trust_clock == Switch::off;
   file.memory().header().machine_may_freeze = settings.trust_clock != Switch::on;
   file.memory().header().keeps_roles = !settings.shed;
+  for (std::uint32_t rank = 0; rank < file.memory().shape().local_ranks; ++rank)  // Until it has said its own.
+    file.memory().local_rank(rank).longest_stop = settings.timeout + settings.longest_wait;
   publish_agent_info(file.memory(), config.job, secret, settings.lease);
   if (!datagrams_.is_open())
     spdlog::warn("cannot use UDP port {}, so a full link may cause needless failovers", acceptor_.endpoint().port);

@@ -26,8 +26,7 @@ void StoppedRanks::poll(Instant now) try {
     if (!has_left && !status_field(pid, "State").starts_with('T')) continue;
     const std::string switches = has_left ? "" : status_field(pid, "voluntary_ctxt_switches");
     stop.held_up = std::exchange(stop.switches, switches) == switches ? stop.held_up + step : Duration{};
-    const Duration allowed = memory_.local_rank(local_rank).longest_stop;
-    if (allowed == Duration{} || stop.held_up < allowed) continue;
+    if (stop.held_up < memory_.local_rank(local_rank).longest_stop.load()) continue;
     spdlog::error("rank {} (pid {}) is killed: it {}, and a collective has waited for it for FERRY_GIVE_UP", raw(rank),
                   pid, has_left ? "has left the job" : "is stopped");
     kill(pid, SIGKILL);

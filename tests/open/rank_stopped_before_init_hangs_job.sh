@@ -1,0 +1,26 @@
+#!/bin/bash
+# A signal stops a rank before it calls ferry_init. The others wait for it without limit: FERRY_GIVE_UP never has it killed.
+# Cause: an agent knows a rank's process only once that has connected. See journal/bugs/stopped_newcomer_hangs_job.md.
+# With CONTROL=1 the rank is stopped just after ferry_init.
+source "$(dirname "$0")/../support/scene.sh"
+in_own_namespaces "$@"
+cat >test.c <<'END'
+#include <ferry.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+int main(void) {
+  const int control = *getenv("CONTROL") == '1';
+  if (!control && symlink(".", "stopped") == 0) raise(SIGSTOP);
+  if (ferry_init()) return 2;
+  if (control && symlink(".", "stopped") == 0) raise(SIGSTOP);
+  ferry_barrier();
+  dprintf(1, "passed\n");
+  ferry_finalize();
+}
+END
+compile test
+FERRY_TIMEOUT=1s FERRY_GIVE_UP=2s ferry run --nodes 3 --survive -- ./test &>log </dev/null &
+await 25 "[[ -e stopped ]]" || broken "no rank was stopped"
+await 20 "grep -q passed log" || fail "the job still waits for the stopped rank"
