@@ -203,6 +203,7 @@ Record Entrance::make_record(Bytes pool) {
                 .told_before = history_.told_before,
                 .named = luggage_.named.size(),
                 .owes_refusal = history_.news.owes_refusal(),
+                .failures_shown = history_.news.shown(),
                 .state = luggage_.state,
                 .pool = {pool.begin(), pool.end()},
                 .sights = all_found(),
@@ -252,6 +253,7 @@ Status Entrance::take_over_record() try {
   if (record.owes_refusal) history_.news.ask_for_refusal();
   pool_to_join_ = std::move(record.pool);
   pool_has_door_ = !pool_to_join_.empty();
+  if (pool_has_door_) history_.news.inherit_shown(record.failures_shown);
 
   // At an entry point the others have made their opening fence already.
   record_era_ = record.entered;

@@ -20,6 +20,7 @@ std::vector<std::byte> encode(const Record& record) {
   out.add(record.told_before);
   out.add(record.named);
   out.add(std::uint64_t{record.owes_refusal});
+  out.add(record.failures_shown);
   out.add_list(record.state);
   out.add_list(record.pool);
   out.add(std::uint64_t{record.sights.size()});
@@ -36,6 +37,7 @@ Record decode(Bytes bytes) {
                 .told_before = in.take<std::uint64_t>(),
                 .named = in.take<std::uint64_t>(),
                 .owes_refusal = in.take<std::uint64_t>() != 0,
+                .failures_shown = in.take<std::uint64_t>(),
                 .state = in.take_list<std::byte>(),
                 .pool = in.take_list<std::byte>()};
   for (auto count = in.take<std::uint64_t>(); count > 0; --count) {

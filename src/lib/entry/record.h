@@ -12,6 +12,7 @@ struct Record {
   std::uint64_t entered = 0, told_before = 0;  // As in CollectiveHistory.
   std::uint64_t named = 0;                     // How many segments the program has named.
   bool owes_refusal = false;                   // As in FailureNews, of the writer.
+  std::uint64_t failures_shown = 0;            // Likewise.
   std::vector<std::byte> state;                // The program's.
   std::vector<std::byte> pool;                 // The plan of the pool that is open, if there is one.
   Sights sights;

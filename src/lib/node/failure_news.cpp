@@ -26,6 +26,7 @@ void FailureNews::vote(const Team& team, Tally& tally) const {
 void FailureNews::note_status(const Team& team, std::uint32_t failures, Status status) noexcept try {
   const std::scoped_lock lock(mutex_);
   const auto settle = [](Shown& shown) { shown = {.earlier = std::max(shown.earlier, shown.latest)}; };
+  if (is_world(team)) taken_for_shown_ = attachment_.admission().failures;
   settle(shown_of_all_);
   for (auto& [rank, shown] : shown_) settle(shown);
   std::erase_if(shown_, [&](const auto& entry) { return entry.second.earlier <= shown_of_all_.earlier; });
@@ -77,6 +78,11 @@ void FailureNews::note_shown(Rank rank, std::uint32_t failures) noexcept try {
   if (failure_of(rank) > shown_of_all_.earlier) shown_[rank].earlier = failures;
 } catch (const std::bad_alloc&) {
   return;
+}
+
+std::uint32_t FailureNews::shown() const {
+  const std::scoped_lock lock(mutex_);
+  return std::max({taken_for_shown_.load(), shown_of_all_.earlier, shown_of_all_.latest});
 }
 
 std::optional<Rank> FailureNews::unshown_since(std::uint32_t known, const Team& team) const {

@@ -55,8 +55,11 @@ class FailureNews {
   // A member that has died, and that no round has counted since, though the program has been shown nothing of that.
   // A rank that the job began without has not died.
   [[nodiscard]] std::optional<Rank> unshown_death(const Team& team) const {
-    return unshown_since(attachment_.admission().failures, team);
+    return unshown_since(taken_for_shown_, team);
   }
+  // Nobody is shown a death during a pool. So until its end, a newcomer to it goes by what the others had been shown.
+  [[nodiscard]] std::uint32_t shown() const;
+  void inherit_shown(std::uint32_t failures) { taken_for_shown_ = std::min(taken_for_shown_.load(), failures); }
   // A wait has ended for that death. The program will look to its next collective to tell all ranks alike.
   void report_again(Rank rank);
 
@@ -79,6 +82,7 @@ class FailureNews {
 
   const Attachment& attachment_;
   const std::uint32_t before_life_;  // The failures before this process came, which the others have dealt with.
+  std::atomic<std::uint32_t> taken_for_shown_ = attachment_.admission().failures;
   std::atomic<std::uint32_t> refusals_asked_ = 0;
   std::atomic<Due> due_ = Due::never;
 
