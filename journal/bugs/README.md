@@ -690,6 +690,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A disk that was not mounted passed for no save](unmounted_disk_passes_for_no_save.md)
 - [A wrapper that unpacked its environment got no rank back](unpacked_environment_keeps_newcomer_out.md)
 - [A wrapper that replaced an older build got no rank back](built_program_keeps_newcomer_out.md)
+- [Ranks far from a silent node gave up in waves](far_ranks_give_up_in_waves.md)
 - [Fortran's ferry_alloc linked only with one underscore](fortran_alloc_needs_one_underscore.md)
 - [A repair of other memory stopped a Fortran program](fortran_stops_in_long_repair.md)
 - [A newcomer read a changed file in a named folder](newcomer_reads_changed_folder.md)

@@ -31,7 +31,8 @@ struct Query {
   Flag lacks_arrival;  // The sender is the receiver's parent, and has no Arrive from it.
   Flag is_awaited;     // A rank that runs is waiting for the round, on the sender's side of the tree.
   Flag needs_log;      // Something on that side holds the round up until the log has an event.
-  std::uint32_t unused = 0;
+  // One on that side, if any. It stays the same for as long as that one is silent.
+  NodeId silent = kNoNode;
 
   Handling handling() const { return {}; }
   bool is_valid(Bytes payload) const { return is_list_of<std::uint64_t>(payload); }

@@ -131,6 +131,7 @@ void Collectives::on_query(NodeId from, const wire::Query& query, Bytes payload)
   if (is_lost && !jammed_.contains(from)) team->arrived = false;
   team->needing_log.erase(from);
   if (query.needs_log && round.roster == view_.roster()) team->needing_log.insert(from);
+  if (round.roster == view_.roster()) team->silent_beyond[from] = query.silent;
   if (query.is_awaited) hear_of_waiter(round, *team, from, payload);
   open_for_query(id, *team, round.roster, payload);
 }
@@ -238,6 +239,8 @@ void Collectives::follow_roster(Series id, Team& team, Instant now) const {
   plant_tree(team);
   team.arrived = false;
   team.needing_log.clear();
+  team.silent_beyond.clear();
+  team.presumed_silent_until = team.silent_at + 3 * lease();  // Its new neighbours have yet to notice, and to tell.
   team.waiters.clear();
   team.deadlocked.clear();
   team.fewest_strays = kNobody;
@@ -286,11 +289,16 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
   if (!needs_log)
     for (const auto& [local_rank, entry] : team.entered)
       memory_.local_rank(local_rank).needs_no_log_until = now + lease();
+  follow_silences(team, now);
   if (tree.parent != kNoNode)
-    send(tree.parent, id, round, query, wire::Query{.is_awaited = from_below, .needs_log = subtree_needs_log});
+    send(tree.parent, id, round, query,
+         wire::Query{.is_awaited = from_below, .needs_log = subtree_needs_log, .silent = team.silent_below});
   for (NodeId child : tree.children)
     send(child, id, round, query,
-         wire::Query{.lacks_arrival = !has_arrived(team, child), .is_awaited = from_anywhere, .needs_log = needs_log});
+         wire::Query{.lacks_arrival = !has_arrived(team, child),
+                     .is_awaited = from_anywhere,
+                     .needs_log = needs_log,
+                     .silent = team.silent});
 }
 
 bool Collectives::has_arrived(const Team& team, NodeId child) const {
@@ -355,6 +363,7 @@ void Collectives::finish(Series id, Team& team, Contribution outcome, NodeId sou
   ++team.finished;
   std::erase_if(team.arrivals, [&](const auto& arrival) { return arrival.second.round <= team.finished; });
   team.needing_log.clear();
+  team.silent_beyond.clear();
   team.waiters.clear();
   team.deadlocked.clear();
   team.fewest_strays = kNobody;

@@ -130,6 +130,9 @@ class Collectives : ConductorPart {
     Instant ask_at = kNever;
     Instant awaited_above{}, awaited_below{};         // Until then, as wire::Query::is_awaited has said.
     std::set<NodeId> needing_log;                     // Neighbours in this tree whose last query said so.
+    std::map<NodeId, NodeId> silent_beyond;           // The silent node that each one's last query named.
+    NodeId silent_below = kNoNode, silent = kNoNode;  // As last named to the parent, and to the children.
+    Instant silent_at{}, presumed_silent_until{};     // When `silent` was last found so, and how long that will do.
     std::uint64_t arrive_serial = 0;                  // Of the last Arrive that was sent.
     std::map<NodeId, std::uint64_t> outcome_serials;  // Likewise, of `outcome`. The highest, for the node that sent it.
   };
@@ -144,6 +147,7 @@ class Collectives : ConductorPart {
   void note_awaited(const Team& team, const std::vector<RankRun>& members);
   bool awaits_exited_rank(const Team& team, const std::vector<RankRun>& members) const;
   bool needs_log_below(const Team& team) const;
+  void follow_silences(Team& team, Instant now) const;
   bool has_running_waiter(const Team& team, Instant now) const;
   void follow_waits(Series id, Team& team);
   void count_strays(Series id, Team& team, Instant now) const;

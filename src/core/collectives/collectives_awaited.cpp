@@ -63,4 +63,27 @@ bool Collectives::needs_log_below(const Team& team) const {
          std::ranges::any_of(team.tree.children, needs_log);
 }
 
+// Only its neighbours watch a node, so they pass its silence on. Ranks time each node apart. To name the same one for
+// as long as it is silent keeps the short pauses of others from restarting that time.
+void Collectives::follow_silences(Team& team, Instant now) const {
+  std::set<NodeId> silent;
+  const auto look_towards = [&](NodeId neighbour) {
+    if (neighbour == kNoNode) return;
+    const auto beyond = team.silent_beyond.find(neighbour);
+    if (memory_.entry(neighbour).silent)
+      silent.insert(neighbour);
+    else if (beyond != team.silent_beyond.end() && beyond->second != kNoNode)
+      silent.insert(beyond->second);
+  };
+  const auto choose = [&](NodeId& named) {
+    if (!silent.contains(named)) named = silent.empty() ? kNoNode : *silent.begin();
+  };
+  for (const NodeId child : team.tree.children) look_towards(child);
+  choose(team.silent_below);
+  look_towards(team.tree.parent);
+  if (now >= team.presumed_silent_until) choose(team.silent);
+  if (silent.contains(team.silent)) team.silent_at = now;
+  for (const auto& [local_rank, entry] : team.entered) memory_.local_rank(local_rank).silent_in_round = team.silent;
+}
+
 }  // namespace ferry

@@ -60,6 +60,7 @@ struct alignas(64) LocalRank {
   std::atomic<std::uint32_t> mark;           // The error that fails its open pool, if any (lib/tasks/watch.h).
   std::atomic<Instant> waits_until;          // It has just been seen to wait in a round, and counts as running so long.
   std::atomic<Instant> needs_no_log_until;   // That round has just been seen to wait only for ranks that live.
+  std::atomic<NodeId> silent_in_round;       // One of that round's nodes, or kNoNode. The rank resets it for each.
   std::atomic<Duration> longest_stop;        // It may hold up a collective for so long while it is stopped.
   StrayCalls stray_calls;
   std::atomic<std::uint64_t> cache_hits, cache_misses;
