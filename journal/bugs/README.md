@@ -698,6 +698,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A newcomer read a replaced input that ranks had opened for update](newcomer_reads_input_opened_for_update.md)
 - [A newcomer's wait missed a death that nobody had been shown](newcomer_waits_for_any_dead_rank.md)
 - [Polling through a repair flooded the errors](polling_in_repair_floods_errors.md)
+- [Short pauses that overlapped failed waiting ranks](rolling_pauses_end_waiting_ranks.md)
 - [A newcomer that was stopped at the door hung its job](stopped_newcomer_hangs_job.md)
 - [A launcher that never reached its log again waited for good](unreachable_etcd_is_waited_for.md)
 - [An unreachable node cost the others a core](unreachable_node_burns_cpu.md)
