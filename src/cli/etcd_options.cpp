@@ -2,9 +2,54 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <charconv>
+#include <locale>
+
 #include "base/sys/files.h"
 
 namespace ferry::cli {
+namespace {
+
+std::string scheme_of(const std::string& url) {
+  const std::size_t end = url.find("://");
+  return end == url.npos ? "" : CLI::detail::to_lower(url.substr(0, end + 3));
+}
+
+bool is_port(std::string_view text) {
+  std::uint16_t port = 0;
+  const char* const end = text.data() + text.size();
+  return std::from_chars(text.data(), end, port).ptr == end && port != 0;
+}
+
+// Later, a member whose URL is mistyped would pass for one that is away.
+bool is_well_formed(const std::string& url) {
+  const std::string scheme = scheme_of(url);
+  if (!scheme.empty() && scheme != "http://" && scheme != "https://") return false;
+  std::string host = url.substr(scheme.size(), url.find('/', scheme.size()) - scheme.size());
+  if (const std::size_t colon = host.rfind(':'); colon != host.npos && !host.ends_with(']')) {
+    if (!is_port(host.substr(colon + 1))) return false;
+    host.resize(colon);
+  }
+  const std::string_view signs = host.starts_with('[') && host.ends_with(']') ? "-._[]:%" : "-._";
+  const auto fits_host = [&](char c) { return std::isalnum(c, std::locale::classic()) || signs.find(c) != signs.npos; };
+  return !host.empty() && std::ranges::all_of(host, fits_host) && url.find_first_of(" \t\r\n") == url.npos;
+}
+
+// Any member may be sent the password, so one without TLS undoes it for all.
+void require_tls_for_all_or_none(const EtcdAccess& access) {
+  const bool has_certificate = !access.ca_file.empty() || !access.cert_file.empty();
+  const auto uses_tls = [&](const std::string& url) {
+    return scheme_of(url).empty() ? has_certificate : scheme_of(url) == "https://";
+  };
+  if (!has_certificate && access.key_file.empty() && std::ranges::none_of(access.urls, uses_tls)) return;
+  for (const std::string& url : access.urls)
+    if (!uses_tls(url))
+      throw std::invalid_argument("--etcd: " + url +
+                                  " needs https://, since a certificate or another URL asks for TLS");
+}
+
+}  // namespace
 
 std::string read_secret(const std::string& path) {
   std::string text = contents_of(path).value_or("");
@@ -45,9 +90,15 @@ void EtcdOptions::define_credentials(CLI::App& command) {
 EtcdAccess EtcdOptions::access() const {
   EtcdAccess access = access_;
   if (!password_file_.empty()) access.password = read_secret(password_file_);
-  for (const std::string& url : access.urls)
+  for (std::string& url : access.urls) {
+    CLI::detail::trim(url);
     if (url.find('@') != url.npos)
       throw std::invalid_argument("--etcd takes plain URLs; credentials go in --etcd-user and --etcd-password-file");
+    if (!is_well_formed(url))
+      throw std::invalid_argument("--etcd takes URLs like http://HOST:PORT with commas between them, not '" + url +
+                                  "'");
+  }
+  require_tls_for_all_or_none(access);
   return access;
 }
 
