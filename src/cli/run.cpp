@@ -6,6 +6,7 @@
 #include "base/job/zone.h"
 #include "cli/commands.h"
 #include "cli/etcd_options.h"
+#include "cli/secret_file.h"
 #include "decimal/parse.h"
 #include "launcher/launcher.h"
 
@@ -69,7 +70,7 @@ void place_machine(Options& options) {
 
 void complete_for_etcd(Options& options) {
   Plan& plan = options.plan;
-  plan.secret = read_jobs_secret(options.secret_file);
+  plan.secret = read_safe_secret(options.secret_file);
   plan.etcd = options.etcd.access();
 }
 

@@ -6,7 +6,7 @@ source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
 type etcd etcdctl >/dev/null || broken "there is no etcd"
 compile steps
-echo 'the secret of this job' >secret
+(umask 077 && echo 'the secret of this job' >secret)
 url=http://127.0.0.1:2379
 export ETCDCTL_API=3 ETCDCTL_ENDPOINTS=$url FERRY_EXPEL=5s
 start_etcd() {
