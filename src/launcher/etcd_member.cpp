@@ -22,6 +22,7 @@ namespace {
 const std::string kClientSocket = "clients:0", kPeerSocket = "peers:0";
 
 constexpr std::uint64_t kDatabaseRoom = 16 * MiB;
+constexpr std::size_t kStack = 8 * MiB;  // Each of its threads takes as many addresses as `ulimit -s` says.
 
 std::uint64_t limit_on(int resource) {
   rlimit limit{};
@@ -94,6 +95,7 @@ EtcdMember::EtcdMember(const Keeper& self, const std::vector<std::string>& peers
                 .descriptors = {{log.get(), STDOUT_FILENO}, {log.get(), STDERR_FILENO}},
                 .environment = settings_of(self, peers, cluster, folder),
                 .folder = folder,
+                .most_stack = kStack,
                 .warnings = Command::Warnings::ignored_by_force});
 }
 

@@ -6,6 +6,7 @@
 #include <linux/seccomp.h>
 #include <signal.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -45,6 +46,10 @@ void forbid_handling_sigterm() {
   if (command.warnings != Command::Warnings::obeyed)
     for (const int number : {SIGHUP, SIGTERM, SIGUSR1, SIGUSR2}) signal(number, SIG_IGN);
   if (command.warnings == Command::Warnings::ignored_by_force) forbid_handling_sigterm();
+  if (rlimit stack; command.most_stack != 0 && getrlimit(RLIMIT_STACK, &stack) == 0) {
+    stack.rlim_cur = std::min<rlim_t>(stack.rlim_cur, command.most_stack);
+    setrlimit(RLIMIT_STACK, &stack);
+  }
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
