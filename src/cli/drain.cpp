@@ -24,10 +24,11 @@ struct Options {
   bool undo = false, force = false, no_wait = false, gone = false;
 };
 
+// An order reaches the log through a node's agent and its launcher.
 std::uint32_t healthy_node(const Snapshot& job) {
   for (const auto& [id, report] : job.nodes)
-    if (health_of(job, id) == inspect::Health::up) return id;
-  throw std::runtime_error("no agent that can be seen from here is running");
+    if (health_of(job, id) == inspect::Health::up && !report.launcher_is_stopped) return id;
+  throw std::runtime_error("no node that can be seen from here has both its agent and its launcher running");
 }
 
 bool is_drained(const Snapshot& job, std::uint32_t node) {

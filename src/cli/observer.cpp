@@ -37,8 +37,16 @@ std::optional<inspect::Snapshot> Observer::look() {
     if (const auto agent = inspect::find_process(node.pid))
       for (const auto& [first, contact] : inspect::contacts_known_to(agent->parent)) contacts_[first] = contact;
   seen = inspect::inquire(contacts_, std::move(seen));
-  if (seen.nodes.empty() && fingerprint_) return {};
-  if (seen.nodes.empty()) throw std::runtime_error("no launcher of the job answers; they may be stopped, or have died");
+  if (seen.nodes.empty()) {
+    // Silence is no end: it may be this machine that is cut off.
+    const auto is_out_of_reach = [&](std::uint32_t node) { return seen.out_of_reach.contains(node); };
+    if (fingerprint_ && std::ranges::none_of(last_seen_, is_out_of_reach)) return {};
+    throw std::runtime_error("no launcher of the job answers; they may be stopped or out of reach, or have died");
+  }
+  last_seen_.clear();
+  for (const auto& [id, node] : seen.nodes)
+    if (const auto next = contacts_.upper_bound(id); next != contacts_.begin())
+      last_seen_.insert(std::prev(next)->first);
   job_ = seen.job;
   fingerprint_ = seen.fingerprint;
   return seen;

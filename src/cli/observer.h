@@ -11,7 +11,8 @@ class Observer {
   void define(CLI::App& command);
   void define_secret(CLI::App& command);  // After that, if there will be orders.
 
-  // The first call chooses the job, or throws. Later ones give nothing once it has ended.
+  // The first call chooses the job, or throws. Later ones give nothing once it has ended, and throw if it is
+  // out of reach.
   std::optional<inspect::Snapshot> look();
   void order(const inspect::DrainOrder& order, const inspect::Snapshot& seen) const;
 
@@ -23,6 +24,7 @@ class Observer {
   EtcdOptions etcd_;
   std::optional<std::uint64_t> fingerprint_;
   inspect::Contacts contacts_;
+  inspect::Ranks last_seen_;  // The machines in the last look, by their first nodes.
 };
 
 }  // namespace ferry::cli

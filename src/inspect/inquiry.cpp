@@ -104,8 +104,10 @@ bool answer(Caller& caller, const Contact& self, const Respondent::Listener& lis
 struct Call {
   Secret secret;
   Question question;
+  std::uint32_t first_node;
   int number = 1;
   Fd socket = dial_tcp(question.to);
+  int dial_error = socket ? 0 : errno;
   std::vector<std::byte> asked, received;
 
   // Returns whether it has ended.
@@ -113,6 +115,8 @@ struct Call {
     std::byte part[64 * KiB];
     const ssize_t size = recv(socket.get(), part, sizeof part, 0);
     if (size < 0 && errno == EAGAIN) return false;
+    const int error = socket ? errno : dial_error;
+    if (size == 0 || error == ECONNREFUSED || error == ECONNRESET) seen.out_of_reach.erase(first_node);
     if (size <= 0) return end(seen);
     received.insert(received.end(), part, part + size);
     if (asked.empty() && received.size() >= sizeof(Nonce)) {
@@ -129,7 +133,8 @@ struct Call {
       const std::string_view text(reinterpret_cast<const char*>(packed->data()), packed->size());
       seen.merge(nlohmann::json::from_msgpack(text).get<Snapshot>());
     } else if (!asked.empty() && number < kMostCalls) {
-      *this = Call{secret, question, number + 1};
+      *this = Call{secret, question, first_node, number + 1};
+      seen.out_of_reach.insert(first_node);
       return false;
     }
     return true;
@@ -237,9 +242,11 @@ Contacts contacts_known_to(pid_t launcher) {
 Snapshot inquire(const Contacts& contacts, Snapshot seen, const std::optional<DrainOrder>& order) try {
   const Kind kind = order ? Kind::order : Kind::look;
   std::list<Call> calls;
-  for (const auto& [node, contact] : contacts)
-    if (!is_complete(seen))
-      calls.push_back({secret_of(contact, kind), {contact.endpoint, kind, order.value_or(DrainOrder{})}});
+  for (const auto& [node, contact] : contacts) {
+    if (is_complete(seen)) break;
+    calls.push_back({secret_of(contact, kind), {contact.endpoint, kind, order.value_or(DrainOrder{})}, node});
+    seen.out_of_reach.insert(node);
+  }
   for (const Instant until = Clock::now() + kAnswerWithin;
        !calls.empty() && !is_complete(seen) && Clock::now() < until;) {
     std::vector<pollfd> sockets;

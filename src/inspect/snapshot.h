@@ -170,6 +170,7 @@ struct Snapshot {
   ViewReport view;                                   // The newest that any of these nodes has.
   std::map<std::uint32_t, NodeReport> nodes;         // Those that could be seen.
   std::map<std::uint32_t, std::uint32_t> addresses;  // Of silent nodes, as far as the observer knows them.
+  Ranks out_of_reach;  // The first nodes of launchers that the observer has called, and heard not even a refusal from.
 
   // Adds another part of the same job. Of two agents of one node, the younger counts.
   void merge(Snapshot other);
