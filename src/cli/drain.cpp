@@ -16,7 +16,7 @@ using inspect::DrainOrder;
 using inspect::Snapshot;
 
 constexpr Duration kTimeToGiveUp = 75s;  // A last holder takes twice FERRY_EXPEL.
-constexpr Duration kPatience = 30s;  // Without any sign of progress.
+constexpr Duration kPatience = 30s;      // Without any sign of progress.
 
 struct Options {
   Observer observer;
@@ -64,9 +64,11 @@ int give_up(Observer& observer, const Snapshot& job, std::uint32_t node) {
     throw std::runtime_error(fmt::format("node {} has not gone: its agent is still there", node));
   observer.order({node, DrainOrder::give_up, healthy_node(job)}, job);
   // The job may end at once, for the memory that it has lost.
-  for (const Instant until = Clock::now() + kTimeToGiveUp; Clock::now() < until; std::this_thread::sleep_for(200ms))
-    if (const std::optional<Snapshot> now = observer.look(); !now || has_failed(*now))
-      return fmt::print("node {} has been given up\n", node), 0;
+  for (const Instant until = Clock::now() + kTimeToGiveUp; Clock::now() < until; std::this_thread::sleep_for(200ms)) {
+    const std::optional<Snapshot> now = observer.look();
+    if (!now) return fmt::print("the job has ended\n"), 0;
+    if (has_failed(*now)) return fmt::print("node {} has been given up\n", node), 0;
+  }
   throw std::runtime_error(
       fmt::format("node {} has not been given up: it answers, or the view store is down, or it has a last copy and has "
                   "not been silent for twice FERRY_EXPEL; the order stands while it is silent",

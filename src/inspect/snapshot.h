@@ -127,6 +127,7 @@ struct NodeReport {
   std::map<std::uint32_t, std::uint64_t> damaged;  // Messages that failed their checksum here, by the sending node.
   std::uint64_t damaged_log_records = 0;
   MachineReport machine;
+  bool launcher_is_stopped = false;  // Seen only on its machine. The node's way to the log and its vote are then shut.
 
   // Equal for the nodes of one machine. Two machines may have one name, and not every job gives them numbers.
   using Place = std::pair<std::uint32_t, std::string>;

@@ -55,6 +55,8 @@ Survey survey(const Selection& selection) {
     if (whole.nodes.empty() || agent.view_version.get() > whole.view.version) part.view = read_view(memory);
     (part.nodes[raw(memory.shape().node)] = read_node(memory, process.stopped)).host = host_name();
     part.nodes.begin()->second.machine = Plaque::of(process.parent);
+    if (const auto launcher = find_process(process.parent))
+      part.nodes.begin()->second.launcher_is_stopped = launcher->stopped;
     whole.merge(std::move(part));
   }
   for (auto& [name, job] : jobs) found.jobs.push_back(std::move(job));
