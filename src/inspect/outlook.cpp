@@ -26,7 +26,7 @@ std::optional<Outlook> outlook_of(const Snapshot& job) {
   if (!uses_shards(job)) return std::nullopt;
   Outlook outlook;
   std::vector<Machines> holders(job.view.ranks);
-  Machines voters;
+  Machines voters, with_ranks;
   std::uint32_t votes = 0;
   for (std::uint32_t id = 0; id < job.view.nodes; ++id) {
     const Health health = health_of(job, id);
@@ -37,7 +37,9 @@ std::optional<Outlook> outlook_of(const Snapshot& job) {
     if (!machine.zone.empty()) outlook.zones.insert(machine.zone);
     // A member that has removed a vote knows it first.
     if (voters.empty() || (machine.has_vote && machine.votes < votes)) votes = machine.votes;
-    if (machine.has_vote) voters.emplace(machine.number, machine.zone);
+    if (machine.has_vote && !job.nodes.at(id).launcher_is_stopped) voters.emplace(machine.number, machine.zone);
+    for (const RankReport& rank : job.nodes.at(id).ranks)
+      if (!job.view.failed_ranks.contains(rank.rank)) with_ranks.emplace(machine.number, machine.zone);
     for (const auto& [rank, bytes] : job.nodes.at(id).copies) {
       const auto shard = job.view.shards.find(rank);
       if (shard == job.view.shards.end() || shard->second.state == PlacementState::serving ||
@@ -53,8 +55,12 @@ std::optional<Outlook> outlook_of(const Snapshot& job) {
     is_stuck |= holders[rank].empty();
     note_needs(holders[rank], 1, outlook.memory_needs);
   }
-  const bool needs_machine = is_stuck || !outlook.memory_needs.machines.empty() || !outlook.log_needs.machines.empty();
-  const bool needs_zone = !outlook.memory_needs.zones.empty() || !outlook.log_needs.zones.empty();
+  note_needs(with_ranks, 1, outlook.program_needs);  // A job ends with its last rank, and its memory goes too.
+  bool needs_machine = is_stuck, needs_zone = false;
+  for (const Outlook::Places* needs : {&outlook.memory_needs, &outlook.log_needs, &outlook.program_needs}) {
+    needs_machine |= !needs->machines.empty();
+    needs_zone |= !needs->zones.empty();
+  }
   outlook.any = needs_machine ? "nothing" : needs_zone || outlook.zones.empty() ? "machine" : "zone";
   return outlook;
 }
@@ -63,7 +69,8 @@ std::vector<std::string> describe(const Outlook& outlook) {
   if (outlook.any == "zone") return {fmt::format("any one zone: {}", fmt::join(outlook.zones, ", "))};
   std::vector<std::string> lines{outlook.any == "machine" ? "any one machine" : "not every machine"};
   for (const auto& [needs, what] :
-       {std::pair(outlook.memory_needs, "every copy of some memory"), std::pair(outlook.log_needs, "the job's log")}) {
+       {std::pair(outlook.memory_needs, "every copy of some memory"), std::pair(outlook.log_needs, "the job's log"),
+        std::pair(outlook.program_needs, "the last ranks")}) {
     if (!needs.machines.empty())
       lines.push_back(fmt::format("not {}, which would take {}", named("machine", needs.machines), what));
     if (!needs.zones.empty())

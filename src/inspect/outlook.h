@@ -1,4 +1,4 @@
-// Which machines and zones a job could lose just now, and still have all its mirrored memory and its log.
+// Which machines and zones a job could lose just now, and still have all its mirrored memory, its log and a rank.
 #pragma once
 
 #include <optional>
@@ -16,8 +16,8 @@ struct Outlook {
 
   std::string any;              // The most of which any one may go: "zone", "machine" or "nothing".
   std::set<std::string> zones;  // Those with a node that is up.
-  Places memory_needs, log_needs;
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Outlook, any, zones, memory_needs, log_needs)
+  Places memory_needs, log_needs, program_needs;
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Outlook, any, zones, memory_needs, log_needs, program_needs)
 };
 
 // Nothing unless the job was launched to outlive machines, and all nodes that may be up have reported.

@@ -587,7 +587,11 @@ TEST_F(Leaving, AJobDoesNotComeToNeedAKeeperThatCanWriteNoFile) {
   machines[1].signal_rank(0, 0, SIGKILL);
   await("its event",
         [&] { return !shell(fmt::format("find {} -name '.log-*' -type l || true", shared.path())).empty(); });
-  await_outlook("machine");
+  await("the job to need machine 0 only for its last rank", [&] {
+    json outlook = status()["outlives"];
+    return outlook["program_needs"]["machines"] == json::array({0}) && outlook["log_needs"]["machines"].empty() &&
+           outlook["memory_needs"]["machines"].empty();
+  });
   shell(fmt::format("prlimit --fsize=unlimited: --pid {}", machines[0].pid()));
   expect_success_on({0, 1});
 }
