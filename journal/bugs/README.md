@@ -9,6 +9,7 @@ These are the [known issues](../../docs/known-issues.md).
 
 - [Open: the zeros of absent tiles have one sign](absent_tiles_have_one_sign.md)
 - [Open: a dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
+- [Open: a drain waits for a paused launcher](drain_waits_for_paused_launcher.md)
 - [Open: a job that the store forgets while it sleeps loses its name](forgotten_job_loses_its_name.md)
 - [Open: Fortran refuses an empty expression](fortran_refuses_empty_expression.md)
 - [Open: a get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
@@ -16,6 +17,8 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: after `FERRY_ERR_INEXACT`, the last bits depend on the path](inexact_bits_differ_by_path.md)
 - [Open: if both holders lose power, the job waits for an operator](last_holders_lose_power.md)
 - [Open: lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
+- [Open: under MPI, the job ends with its first agent](mpi_job_ends_with_first_agent.md)
+- [Open: an etcd without passwords takes no choice](open_etcd_takes_no_choice.md)
 - [Open: an outage of the log and a crash stop the fences of healthy memory](outage_and_crash_stop_healthy_fences.md)
 - [Open: without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
 - [Open: a read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
@@ -27,16 +30,16 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: one task takes down all three nodes of a job](task_ends_job_of_three_nodes.md)
 - [Open: a task's get outlasts the default timeout](task_get_outlasts_default_timeout.md)
 - [Open: third copy stops healthy memory](third_copy_stops_healthy_memory.md)
-- [Bound: two of three members die together](two_members_die_together.md)
 
 ## Beyond any fix
 
 Each page has the argument. Users find these under [what is not promised](../../docs/not-promised.md).
 
-- [Armci has one copy](armci_has_one_copy.md)
-- [An atomic makes a store outlive its rank](atomic_keeps_dead_ranks_store.md)
-- [Fence returns with one copy](fence_returns_with_one_copy.md)
+- [Bound: armci has one copy](armci_has_one_copy.md)
+- [Bound: an atomic makes a store outlive its rank](atomic_keeps_dead_ranks_store.md)
+- [Bound: fence returns with one copy](fence_returns_with_one_copy.md)
 - [Not promised: an associate name for a dummy pointer to components has the wrong elements (K22)](fortran_associate_name.md)
+- [Beyond 4,096 groups, an old death was reported again](many_groups_report_old_death_again.md)
 - [Not promised: with FERRY_PHASE_EXACT=on, a sum is rounded though it would have stayed in range](partial_sum_leaves_range_alone.md)
 
 ## Mended, in whole or as far as the page says
@@ -72,12 +75,14 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An atomic under an access gave its new value for the old](atomic_under_access_gives_new_value.md)
 - [An outage of all links ended the README's loop](bad_links_end_pool_loop.md)
 - [A barrier waited for a stopped rank for good](barrier_waits_for_paused_rank.md)
+- [A blank in `--etcd` hid members](blank_in_etcd_list_hides_members.md)
 - [A Python block that only read raised `BoundsError` if another thread was freeing its segment](block_ends_during_free.md)
 - [A Python block missed a store made in place, behind a flag](block_misses_store_in_place.md)
 - [Bounce buffers in use were counted twice](bounce_buffers_counted_twice.md)
 - [Bounce buffers overfilled a machine that segments had filled](bounce_buffers_overfill_machine.md)
 - [Pools in Python and Fortran gave up after hours](bound_pool_gives_up_late.md)
 - [A forked child shared the rank's buffers](buffer_is_shared_with_child.md)
+- [A wrapper that replaced an older build got no rank back](built_program_keeps_newcomer_out.md)
 - [A busy log kept a healthy machine waiting until it was expelled](busy_log_prolongs_hold.md)
 - [A busy node with little memory was never drained](busy_small_node_is_never_drained.md)
 - [Threads that kept calling held a failed rank in its job](busy_threads_keep_failed_rank.md)
@@ -109,9 +114,12 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A damaged reply spoiled a sealed get](damaged_reply_spoils_sealed_get.md)
 - [A link to a disk that was away passed for a folder without a save](dangling_link_passes_for_no_save.md)
 - [A launcher said of a node that had died that it had left](dead_node_said_to_have_left.md)
+- [A deleted run and a crash passed for the end of the job](deleted_run_and_crash_pass_for_end.md)
 - [Giving memory back aborted a process that was out of mappings](discard_at_max_map_count.md)
 - [A disk that was mounted during a save lost its own](disk_mounted_during_save_loses_its_save.md)
 - [ferry drain took two machines of one name for one](drain_confuses_machines_of_one_name.md)
+- [`ferry drain --gone` took silence for success](drain_gone_reports_false_success.md)
+- [`ferry drain` handed its order to a paused launcher](drain_order_goes_to_paused_launcher.md)
 - [A double crash just after the start was waited for without end](early_double_crash_is_waited_for.md)
 - [A copy that was accepted could not be filled](earmarked_memory_is_refused.md)
 - [An election costs a healthy member its vote](election_costs_a_member_its_vote.md)
@@ -122,6 +130,8 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An empty agent expelled a node with ranks](empty_agent_expels_healthy_node.md)
 - [An agent without ranks was refused for want of their buffers](empty_agent_needs_ranks_memory.md)
 - [An empty etcd refused the job's password](empty_etcd_refuses_password_and_stalls_job.md)
+- [An emptied folder barred arrivals to a job with its own etcd](empty_folder_bars_arrivals_to_own_etcd.md)
+- [A node that was almost empty tore a row with an odd end](empty_node_tears_odd_row.md)
 - [A round that nobody was in used up a group's news of a failure](empty_round_hides_failure.md)
 - [An emptied folder and a crash passed for the end of the job](empty_store_and_crash_pass_for_end.md)
 - [A store that comes back empty starts a second job](empty_store_makes_second_job.md)
@@ -136,6 +146,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Not promised: etcd comes back old to nobody](etcd_comes_back_old_to_nobody.md)
 - [A healthy machine noticed too late that etcd had come back old](etcd_hold_is_shorter_than_retry.md)
 - [When no rank survived, a slow launcher lost etcd before it heard of that](etcd_leaves_before_last_death_is_heard.md)
+- [An etcd that had gone back passed for one that cannot have](etcd_proves_too_much.md)
 - [A job that grew into other zones kept its log in the first](etcd_stays_in_first_zone.md)
 - [A rank that was frozen until its expulsion read old sealed bytes](expelled_frozen_rank_reads_sealed_bytes.md)
 - [A warned machine that was expelled exited with 0](expelled_leaver_exits_0.md)
@@ -149,6 +160,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A rank that failed lost its last output](failed_rank_loses_its_output.md)
 - [One failed read deletes a running job](failed_read_deletes_running_job.md)
 - [A machine that the folder had failed ended with the keeper](failing_folder_and_dead_keeper.md)
+- [Ranks far from a silent node gave up in waves](far_ranks_give_up_in_waves.md)
 - [A fence forgot a lost put once its node was back](fence_forgets_lost_put_once_node_is_back.md)
 - [A fence gave `FERRY_OK` while its data had one whole copy](fence_ok_with_one_copy.md)
 - [A fence gave `FERRY_OK` for a confirmed write that had lost a copy](fence_overlooks_lost_copy.md)
@@ -177,6 +189,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A fork in a signal handler crashed a rank that was forking](fork_within_fork_crashes_rank.md)
 - [A forked child crashed under UCX](forked_child_crashes_under_ucx.md)
 - [Machines that had acted on different logs hung](forked_histories_end_job.md)
+- [Fortran's ferry_alloc linked only with one underscore](fortran_alloc_needs_one_underscore.md)
 - [Fortran gave a pointer that reached beyond its part](fortran_count_is_not_checked.md)
 - [Fortran's empty group stood for the whole job](fortran_empty_group_is_whole_job.md)
 - [A Fortran fence stopped its program between two repairs](fortran_fence_outlasts_two_repairs.md)
@@ -185,6 +198,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Fortran refused an unallocated group](fortran_refuses_absent_group.md)
 - [A pool failed if a task was run again from a larger scratch array](fortran_rerun_from_larger_scratch.md)
 - [A Fortran section that ran backwards ended its rank when memory was short](fortran_section_ends_rank.md)
+- [A repair of other memory stopped a Fortran program](fortran_stops_in_long_repair.md)
 - [A pause stopped a Fortran pool](fortran_task_stops_in_pause.md)
 - [A Fortran put of transposed components moved another component](fortran_transposed_components.md)
 - [The transpose of a polymorphic argument's only component had the wrong elements](fortran_transposed_polymorphic.md)
@@ -222,6 +236,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Two groups on one path replaced each other's saves](groups_on_one_path_replace_each_others_saves.md)
 - [Two groups that saved to one path at once were both told that they had](groups_save_to_one_path_at_once.md)
 - [Two groups took the same slot of a dead rank, which cost data or its newcomers](groups_share_a_dead_ranks_slot.md)
+- [A secret that others could read or guess was accepted](guessable_secret_is_accepted.md)
 - [Halcyon gave up a checkpoint before it had a new one](halcyon_drops_checkpoint_first.md)
 - [Halcyon refused its own checkpoint of format 1](halcyon_refuses_its_older_checkpoint.md)
 - [Halcyon replaced the input of a checkpoint whose disk was mounted late](halcyon_replaces_missed_input.md)
@@ -258,13 +273,9 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [At the limit on threads, one crash or one warning ended every launcher](lack_of_threads_ends_launchers.md)
 - [Pages of 64 KiB aborted the agent](large_pages_abort_agent.md)
 - [A large ulimit -s ended the agents](large_stack_limit_ends_both_holders.md)
+- [A large stack limit killed the job's etcd](large_stack_limit_kills_own_etcd.md)
 - [After the loss of the largest zone, a survivor waited for its machines](largest_zone_stalls_survivor.md)
 - [The loss of the largest zone, with etcd's leader, left the survivors waiting for their operator](largest_zone_takes_leader_of_etcd.md)
-- [An etcd that had gone back passed for one that cannot have](etcd_proves_too_much.md)
-- [A deleted run and a crash passed for the end of the job](deleted_run_and_crash_pass_for_end.md)
-- [An emptied folder barred arrivals to a job with its own etcd](empty_folder_bars_arrivals_to_own_etcd.md)
-- [Open: under MPI, the job ends with its first agent](mpi_job_ends_with_first_agent.md)
-- [Open: an etcd without passwords takes no choice](open_etcd_takes_no_choice.md)
 - [The last admitted rank took the job's memory along](last_admitted_rank_takes_memory_along.md)
 - [The last of three machines gave itself up](last_machine_gives_itself_up.md)
 - [The last machine went on with a job that a rejoiner had ended](last_machine_revives_ended_job.md)
@@ -322,7 +333,6 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A machine that had lost its way to etcd hung the job](machine_without_etcd_hangs_job.md)
 - [Machines from before and after a move of the log ignored each other](machines_from_before_and_after_move_ignore_each_other.md)
 - [A deleted manifest looked like no save, and another save's was believed](manifest_deleted_or_exchanged.md)
-- [Beyond 4,096 groups, an old death was reported again](many_groups_report_old_death_again.md)
 - [Many paused nodes used up a rank's buffers](many_paused_nodes_use_up_buffers.md)
 - [Under ulimit -d, a pause stopped the healthy agents of nodes with many ranks](many_ranks_exhaust_agent.md)
 - [Many readers never finished](many_readers_never_finish.md)
@@ -363,9 +373,13 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A newcomer mapped a changed input](newcomer_holds_changed_input.md)
 - [A newcomer added sums with an upgraded package](newcomer_imports_other_package.md)
 - [A newcomer's first collective left dead ranks out in silence](newcomer_is_not_told_of_deaths.md)
+- [A newcomer read a changed file in a named folder](newcomer_reads_changed_folder.md)
+- [A newcomer read a replaced input that ranks had opened for update](newcomer_reads_input_opened_for_update.md)
 - [A newcomer refused a group's empty part](newcomer_refuses_groups_empty_part.md)
 - [A newcomer repeated a store through a pointer](newcomer_repeats_pointer_store.md)
+- [A newcomer ran edited code that was named in `bash -c`, or in other usual ways](newcomer_runs_code_named_in_other_ways.md)
 - [A machine or a newcomer adds sums from other code](newcomer_runs_other_code.md)
+- [A newcomer's wait missed a death that nobody had been shown](newcomer_waits_for_any_dead_rank.md)
 - [Newcomers forgot a failed rank's inexact sum](newcomers_forget_inexact_sum.md)
 - [A group of newcomers saved half-done work](newcomers_group_saves_half_done_work.md)
 - [Newcomers took a pool that the dead had stopped for a whole one](newcomers_take_stopped_pool_for_whole.md)
@@ -379,10 +393,9 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [`np.add.at(np.asarray(a), ...)` changed nothing, and raised nothing (K24)](numpy_add_at.md)
 - [`np.add.at(np.asarray(a[...]), ...)` raised nothing](numpy_add_at_on_a_read.md)
 - [`np.add.at` on a kept `np.asarray(a)` was reported late](numpy_add_at_on_kept_copy.md)
-- [Rows with an odd end outgrew an agent's quota](odd_rows_outgrow_quota.md)
-- [A node that was almost empty tore a row with an odd end](empty_node_tears_odd_row.md)
 - [A long put with an odd end waited for an overfull mirror](odd_row_waits_for_overfull_mirror.md)
 - [A long row with an odd end could not be read while a few of its bytes were busy](odd_row_without_copy_cannot_be_read.md)
+- [Rows with an odd end outgrew an agent's quota](odd_rows_outgrow_quota.md)
 - [A success that was not etcd's crashed every launcher](odd_success_crashes_launchers.md)
 - [A folder that was away and came back older ended the job](old_folder_ends_job.md)
 - [An older folder hid an expulsion](old_folder_hides_expulsion.md)
@@ -416,6 +429,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [What was left of a save passed for none](partly_copied_save_passes_for_none.md)
 - [One death ended a Python job at its next entry point](passed_over_death_reaches_entry.md)
 - [A passing lack of room left writes with one copy](passing_lack_of_room_unprotects.md)
+- [etcd's password went in plain text despite a certificate](password_goes_plain_despite_ca.md)
 - [A pause made the README's loop fail](pause_fails_call_of_task.md)
 - [A long pause of the log's keeper ended the job (K3)](pause_of_machine_with_log.md)
 - [A pause could have a task run again](pause_repeats_task.md)
@@ -430,6 +444,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A job without `--survive` waited for ever for its first machine](plain_job_outwaits_its_first_machine.md)
 - [A request that was only tested never timed out](polled_request_never_times_out.md)
 - [A refused epoll_ctl ended the agent](poller_without_watches.md)
+- [Polling through a repair flooded the errors](polling_in_repair_floods_errors.md)
 - [A lane that was polling missed a recall, and an allocation that would have fitted was refused](polling_lane_misses_recall.md)
 - [A pool vouched for a wrong sum, after a rank had shared a bad value and died](pool_ends_well_with_wrong_shared_value.md)
 - [A pool forgot a lost write when the rank that had found it died](pool_forgets_loss_when_its_finder_dies.md)
@@ -568,6 +583,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A restored store bars new machines](restored_store_bars_new_machines.md)
 - [A write to a restored store ended the job](restored_store_forks_log.md)
 - [The fault tests ignored what a rank's other threads found](rig_ignores_other_threads.md)
+- [Short pauses that overlapped failed waiting ranks](rolling_pauses_end_waiting_ranks.md)
 - [The room for bounce buffers was kept from repairs and pools](room_for_buffers_refuses_repairs.md)
 - [Running ahead left no room for a thread that came late](running_ahead_refuses_threads.md)
 - [A failed allocation in a save aborted its rank](save_aborts_on_failed_malloc.md)
@@ -627,8 +643,11 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A starved job nearly stopped](starved_job_nearly_stops.md)
 - [ferry status called a machine down without asking it](status_calls_answering_machine_down.md)
 - [While the log was down, `ferry status` counted a dead node's copies](status_counts_dead_copy.md)
+- [`ferry status` counted the vote of a paused launcher](status_counts_vote_of_paused_launcher.md)
 - [`ferry status` left out the memory of a failed node](status_omits_failed_nodes_memory.md)
+- [`ferry status` said that a job would outlive its last ranks](status_says_job_outlives_its_last_ranks.md)
 - [An open port passed for a working member of etcd](stopped_machine_counts_as_member_of_etcd.md)
+- [A newcomer that was stopped at the door hung its job](stopped_newcomer_hangs_job.md)
 - [A stopped rank blocked other bytes](stopped_rank_blocks_other_bytes.md)
 - [A rank that was stopped in a scatter held up its target's whole part](stopped_scatter_freezes_whole_part.md)
 - [A rank's own write landed on top of its later stores](store_lost_after_own_write.md)
@@ -680,6 +699,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Two accesses had one pointer, and the wrong one was ended](two_accesses_one_pointer.md)
 - [Two launchers depose each other](two_launchers_depose_each_other.md)
 - [Two machines lost their keeper (K3)](two_machines_lose_their_keeper.md)
+- [Bound: two of three members die together](two_members_die_together.md)
 - [The last of three machines ended with its etcd](two_members_need_each_other.md)
 - [Machines with different protocols were not refused](two_protocols_pass_for_one_version.md)
 - [Two rejoins at once gave a machine two launchers](two_rejoins_share_a_machine.md)
@@ -689,17 +709,6 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An unlock that ran out of heap dropped the warning of its fence](unlock_without_heap_drops_warning.md)
 - [A disk that was not mounted passed for no save](unmounted_disk_passes_for_no_save.md)
 - [A wrapper that unpacked its environment got no rank back](unpacked_environment_keeps_newcomer_out.md)
-- [A wrapper that replaced an older build got no rank back](built_program_keeps_newcomer_out.md)
-- [Ranks far from a silent node gave up in waves](far_ranks_give_up_in_waves.md)
-- [Fortran's ferry_alloc linked only with one underscore](fortran_alloc_needs_one_underscore.md)
-- [A repair of other memory stopped a Fortran program](fortran_stops_in_long_repair.md)
-- [A newcomer read a changed file in a named folder](newcomer_reads_changed_folder.md)
-- [A newcomer ran edited code that was named in `bash -c`, or in other usual ways](newcomer_runs_code_named_in_other_ways.md)
-- [A newcomer read a replaced input that ranks had opened for update](newcomer_reads_input_opened_for_update.md)
-- [A newcomer's wait missed a death that nobody had been shown](newcomer_waits_for_any_dead_rank.md)
-- [Polling through a repair flooded the errors](polling_in_repair_floods_errors.md)
-- [Short pauses that overlapped failed waiting ranks](rolling_pauses_end_waiting_ranks.md)
-- [A newcomer that was stopped at the door hung its job](stopped_newcomer_hangs_job.md)
 - [A launcher that never reached its log again waited for good](unreachable_etcd_is_waited_for.md)
 - [An unreachable node cost the others a core](unreachable_node_burns_cpu.md)
 - [NumPy called a view unequal while its node was paused](unreadable_view_is_called_unequal.md)
