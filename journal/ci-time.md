@@ -126,3 +126,6 @@ as written, as NFS requires. They append different ones now.
 
 `Repair.OneThatAdvancesOutlastsTheTimeoutOfAFenceAndAGet` failed once, when its get gave `FERRY_OK`. By reading, the failover is counted before the lane closes the gate, and a get in between rightly reads the old value.
 It is now repeated while it gives the old value, and must then time out.
+
+`Folder.ALauncherThatWasReplacedDoesNotOutliveTheJob` failed at `57b06b91`, and again in 2 of 240 runs. It stopped a launcher as soon as the ranks had spoken, and then waited for that launcher to put its
+node's port in the pid file. Two more tests had the same race. Their fixture now waits for the file first, as that of `Leaving` did already.

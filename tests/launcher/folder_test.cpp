@@ -27,6 +27,8 @@ class Folder : public testing::Test {
     const std::size_t first = machines.size();
     for (int machine = 0; machine < count; ++machine) start(machine, options, environment);
     for (int machine = 0; machine < count; ++machine) await_ranks(machines[first + machine], machine, machine);
+    // The pid file can come after the ranks' output, and a launcher that a test has stopped would never write it.
+    for (int machine = 0; machine < count; ++machine) machines[first + machine].node(0);
   }
   void expect_success_on(std::initializer_list<int> indices) {
     program.finish();
