@@ -17,8 +17,9 @@ bool Supervisor::lacks_process(const Node& node, Rank rank) const {
 void Supervisor::tend_newcomers() {
   if (const std::vector<pid_t> come = input_watch_.answer_calls(); !come.empty()) arrival_.adopt_generated_code(come);
   const bool is_open = !ending_ && !warning_ && !is_finished();
+  const bool has_heirs = !ending_ && !is_finished() && view_.has_no_rank_left();  // They are warned as ranks are.
   for (const auto& [rank, pid] : newcomers_)
-    if (!is_open || owners_.at(pid)->lost_at) kill(pid, SIGKILL);
+    if (!(is_open || has_heirs) || owners_.at(pid)->lost_at) kill(pid, SIGKILL);
   if (is_open && view_.wants_ranks() && !plan_.program.empty()) fill_vacancies();
   for (const auto& [rank, pid] : newcomers_)
     if (view_.has_no_rank_left()) owners_.at(pid)->rank_starts.give_up(rank);  // A rank has only one heir.

@@ -41,6 +41,7 @@ def admit_before_pool(items: dict[str, Any]) -> None:
 
 def _enter(admit: Callable[..., int], items: dict[str, Any]) -> None:
     handles, state = saves.described({"items": items, "watched": unused.watched_ids()})
+    unused.never_reuse_named(handles)
     was_newcomer = is_newcomer()
     try:
         check(persist(admit, handles, len(handles), state, len(state)))

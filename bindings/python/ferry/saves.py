@@ -66,10 +66,11 @@ def load(path: str | os.PathLike, *, missing_ok: bool = False) -> Any:
 
     try:
         return contents_of(path, saved, bring_back)
-    except (ArgumentError, DiskError, NoMemory):  # Every rank gets these.
+    except BaseException as error:
         lib.ferry_saved_missed(saved.pointer)
-        for item in made:
-            survival.collective(item.free)
+        if isinstance(error, (ArgumentError, DiskError, NoMemory)):  # Every rank gets these.
+            for item in made:
+                survival.collective(item.free)
         raise
 
 

@@ -27,6 +27,12 @@ def never_reuse(segment):
     _reusable.pop((job.jobs_joined, segment._handle.id), None)
 
 
+def never_reuse_named(handles):
+    """An heir looks for them under the names that they had at the entry point."""
+    for handle in handles:
+        _reusable.pop((job.jobs_joined, handle.id), None)
+
+
 def forget(segment):
     never_reuse(segment)
     _watched.pop((job.jobs_joined, segment._handle.id), None)

@@ -62,26 +62,53 @@ void RecordMemory::move_to(Rank host) {
 }
 
 void RecordMemory::drop_part() {
-  attachment_.memory().give_back(segment());
-  rma_.routes.via_agent.send_control(shard_of(host_, false), {.segment = segment(), .verb = Verb::drop}, {});
+  drop(host_);
+  drop_spare();
   room_ = 0;
 }
 
-// The old part goes first, since its room may be all that there is.
-bool RecordMemory::make_room(Rounds& rounds, std::uint64_t bytes) {
-  drop_part();
-  const std::uint64_t room = round_up(bytes, kPageBytes);
-  Allocation allocation(attachment_, rma_, rounds);
-  if (allocation.reserve(segment(), segment_, shard_of(host_, false), room, room) == FERRY_OK) room_ = room;
-  return room_ != 0;
+void RecordMemory::drop(Rank host) {
+  attachment_.memory().give_back(segment());
+  rma_.routes.via_agent.send_control(shard_of(host, false), {.segment = segment(), .verb = Verb::drop}, {});
 }
 
+std::optional<Rank> RecordMemory::host_of_spare() const {
+  const Rank next{(raw(host_) + 1) % attachment_.ranks()};
+  return next == host_ || attachment_.is_lost(shard_of(next, false)) ? std::nullopt : std::optional(next);
+}
+
+void RecordMemory::drop_spare() {
+  if (const auto spare = host_of_spare()) drop(*spare);
+}
+
+// The old part goes first, since its room may be all that there is. Gives the room, or 0.
+std::uint64_t RecordMemory::make_room(Rounds& rounds, Rank host, std::uint64_t bytes) {
+  drop(host);
+  const std::uint64_t room = round_up(bytes, kPageBytes);
+  Allocation allocation(attachment_, rma_, rounds);
+  return allocation.reserve(segment(), segment_, shard_of(host, false), room, room) == FERRY_OK ? room : 0;
+}
+
+// The last rank may die at any point. So unless one piece replaces the old record, heirs have a spare meanwhile.
 bool RecordMemory::write(Rounds& rounds, const Record& record) {
-  std::vector<std::byte> bytes = encode(record);
-  const Target to = part(bytes.size());
-  if (attachment_.is_lost(to.shard)) return false;
-  if (bytes.size() > room_ && !make_room(rounds, bytes.size() + bytes.size() / 4) && !make_room(rounds, bytes.size()))
-    return false;
+  const std::vector<std::byte> bytes = encode(record);
+  if (attachment_.is_lost(shard_of(host_, false))) return false;
+  const auto spare = host_of_spare();
+  if (!spare || bytes.size() <= std::min<std::uint64_t>(room_, kMaxPayload)) return replace(rounds, bytes);
+  if (make_room(rounds, *spare, bytes.size()) != 0) put(rounds, *spare, bytes);
+  const bool is_written = replace(rounds, bytes);
+  drop(*spare);
+  return rounds.fence() == FERRY_OK && (is_written || replace(rounds, bytes));  // The spare may have had its room.
+}
+
+bool RecordMemory::replace(Rounds& rounds, Bytes bytes) {
+  if (bytes.size() > room_) room_ = make_room(rounds, host_, bytes.size() + bytes.size() / 4);
+  if (bytes.size() > room_) room_ = make_room(rounds, host_, bytes.size());
+  return bytes.size() <= room_ && put(rounds, host_, bytes);
+}
+
+bool RecordMemory::put(Rounds& rounds, Rank host, Bytes bytes) {
+  const Target to{&segment_, shard_of(host, false), bytes.size()};
   Status status = FERRY_ERR_UNREACHABLE;
   const AmongRanks among_ranks(AmongRanks::Stage::midway);
   while (status == FERRY_ERR_UNREACHABLE) status = rma_.writer.put(to, Patch(bytes.data(), 0, bytes.size()));

@@ -21,7 +21,7 @@ struct Record {
   std::vector<SegmentId> freed;
 };
 
-// The segment is made without parts. Only one rank, its host, gets one, which stays in use if that rank fails.
+// The segment is made without parts. Only one rank, its host, keeps one, which stays in use if that rank fails.
 class RecordMemory {
  public:
   RecordMemory(const Attachment& attachment, Rma& rma) : attachment_(attachment), rma_(rma) {}
@@ -45,7 +45,12 @@ class RecordMemory {
 
  private:
   Target part(std::uint64_t bytes) const { return {&segment_, shard_of(host_, false), bytes}; }
-  bool make_room(Rounds& rounds, std::uint64_t bytes);
+  std::optional<Rank> host_of_spare() const;
+  void drop(Rank host);
+  void drop_spare();  // An earlier writer may have left one.
+  std::uint64_t make_room(Rounds& rounds, Rank host, std::uint64_t bytes);
+  bool replace(Rounds& rounds, Bytes bytes);
+  bool put(Rounds& rounds, Rank host, Bytes bytes);
   Status get(std::uint64_t offset, MutableBytes into);
 
   const Attachment& attachment_;

@@ -86,7 +86,7 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
     if (shares) access.begin_sharing();
   }
   if (access.holds_for_writing()) rma_.pieces.count_write_access(+1);
-  if (access.copy) copied_bytes_ += bytes;
+  if (access.copy && access.writes()) copied_bytes_ += bytes;
   open_.add(std::move(draft));
   ++count_;
   *pointer = access.start;
@@ -224,7 +224,7 @@ Status Accesses::end(void* pointer) {
   if (access.holds_for_writing()) rma_.pieces.count_write_access(-1);
   const std::lock_guard lock(mutex_);
   if (access.hold) *access.hold = 0;
-  if (access.copy) copied_bytes_ -= access.range.size();
+  if (access.copy && access.writes()) copied_bytes_ -= access.range.size();
   open_.remove(access);
   --count_;
   return status;

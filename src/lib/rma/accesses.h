@@ -163,7 +163,7 @@ class Accesses {
   Turn* last_turn_ = nullptr;
   OpenAccesses open_;
   std::atomic<std::size_t> count_ = 0;  // Of those, and of the turns that open one.
-  std::atomic<std::uint64_t> copied_bytes_ = 0;  // Of the open accesses that have a copy.
+  std::atomic<std::uint64_t> copied_bytes_ = 0;  // Of the open write accesses that have a copy.
   PlainWrites plain_writes_;
 };
 
