@@ -19,4 +19,4 @@ machine's free memory, so they can differ without any setting.
 
 **Cost.** A mirror's agent may hold more than `FERRY_MEMORY` suggests while such a put lasts.
 
-**Later.** [A mirror that is really short](odd_row_waits_for_overfull_mirror.md) and [a get without a copy](odd_row_without_copy_cannot_be_read.md) needed fixes of their own.
+**Later.** [A mirror that is really short](odd_row_waits_for_overfull_mirror.md) is still open. [A get without a copy](odd_row_without_copy_cannot_be_read.md) needed a fix of its own.

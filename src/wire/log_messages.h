@@ -154,9 +154,6 @@ concept IsLogEntry = std::is_same_v<decltype(Body::at), LogPosition>;
 // The mirror has applied the log up to `index`. The payload lists the indices of allocations that it had no room for,
 // and of the entries of a repair that say so.
 struct Logged {
-  // No entry has this index. It is listed last while the mirror asks that stretches end, for lack of room.
-  static constexpr std::uint64_t kEndStretches = UINT64_MAX;
-
   ShardId shard{};
   std::uint32_t epoch = 0;
   std::uint64_t index = 0;

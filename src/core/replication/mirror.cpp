@@ -73,15 +73,10 @@ bool Mirror::apply(const wire::LogWrite& write, Bytes payload) {
   return true;
 }
 
-// A copy must keep what its primary keeps, whatever its own quota. Once its machine is short it asks for an end, and
-// takes only what may be on its way. A third copy just fails, since nobody waits for that.
-bool Mirror::can_gather_more() {
-  const std::size_t bytes = replica_.gathered().bytes(), quota = context_.limits.shard_quota;
-  if (bytes >= quota && context_.memory.header().short_of_memory) return false;
-  const bool has_room = bytes < quota || spare_memory(slack_of_memory() / 2) > 0;
-  room_ends_at_ = has_room ? SIZE_MAX : std::min(room_ends_at_, bytes);
-  const std::size_t under_way = std::max(quota, 2 * LaneLimits().stream_window);
-  return has_room || (role_ != Role::third_copy && bytes < room_ends_at_ + under_way);
+// A copy must keep what its primary keeps, whatever its own quota. It fails only before its whole node would.
+bool Mirror::can_gather_more() const {
+  return replica_.gathered().bytes() < context_.limits.shard_quota ||
+         (!context_.memory.header().short_of_memory && spare_memory(slack_of_memory() / 2) > 0);
 }
 
 // Some of the tail may lack only its acknowledgement. But that of an allocation may have been a refusal.
@@ -166,7 +161,6 @@ void Mirror::acknowledge() {
   if (!std::exchange(owes_ack_, false)) return;
   std::vector<std::uint64_t> listed = std::exchange(matches_, {});
   for (const Refusal& refusal : refusals_) listed.push_back(refusal.index);
-  if (replica_.gathered().bytes() >= room_ends_at_) listed.push_back(wire::Logged::kEndStretches);
   context_.send(sender_, wire::Logged{.shard = shard_, .epoch = epoch_, .index = applied_},
                 Payload(std::as_bytes(std::span(listed))));
 }

@@ -55,7 +55,7 @@ class Mirror {
   }
   bool apply(const wire::LogDigest& digest, Bytes);
   bool apply(const wire::LogEnd&, Bytes);
-  bool can_gather_more();
+  bool can_gather_more() const;
   bool may_be_ahead();
   bool apply(const wire::LogHandOver&, Bytes) { return false; }  // Its holding deals with that.
   bool refuse_allocation(const wire::LogWrite& write);
@@ -75,7 +75,6 @@ class Mirror {
   std::vector<Refusal> refusals_;  // Every acknowledgement repeats them, until their origin is known to have heard.
   std::vector<std::uint64_t> matches_;          // These are listed once. If that is lost, the bytes are sent after all.
   std::map<NodeId, std::uint64_t> sender_has_;  // In a rejoin: its filter, as it was before its own tail.
-  std::size_t room_ends_at_ = SIZE_MAX;         // The gathered bytes at which its machine became short.
   bool owes_ack_ = false;
 };
 

@@ -363,8 +363,7 @@ bool Primary::try_request(Request& request) {
 wire::Write Primary::as_gathered(wire::Write piece) const {
   piece.action.set_failures_before(context_.view->failures());
   const std::size_t bytes = replica_.gathered().bytes() + piece.action.payload_bytes();
-  if (piece.action.awaits_more() && (mirror_lacks_room_ || !context_.has_room_for_stretches(bytes)))
-    piece.action.end_stretch();
+  if (piece.action.awaits_more() && !context_.has_room_for_stretches(bytes)) piece.action.end_stretch();
   return piece;
 }
 
@@ -571,7 +570,6 @@ void Primary::on_logged(NodeId from, const wire::Logged& logged, Bytes listed) {
     });
   }
   if (!log_.listens_to(from, logged.epoch)) return;
-  mirror_lacks_room_ = !listed.empty() && load<std::uint64_t>(listed.last<8>().data()) == wire::Logged::kEndStretches;
   if (!waits_for_third_copy() && !is_outrunning_third_copy() && held_acks_.empty()) return settle(logged.index, listed);
   held_acks_.push_back(
       {third_copy_ ? third_copy_->log.end() : 0, logged.index, Payload(listed).keep(), context_.outbox.now()});

@@ -153,7 +153,6 @@ class Primary {
   Refetch refetch_{context_, shard_, placement_, replica_};
   Archiver archiver_{context_, shard_, placement_.epoch, replica_.receipts(), log_};
   RowSnapshots snapshots_;
-  bool mirror_lacks_room_ = false;  // For more pieces of stretches, by its last acknowledgement.
   std::deque<Request> parked_;
   std::deque<HeldReply> held_;
   std::size_t waiting_weight_ = 0;  // Of parked_ and held_.
