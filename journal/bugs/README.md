@@ -18,6 +18,7 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: if both holders lose power, the job waits for an operator](last_holders_lose_power.md)
 - [Open: lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
 - [Open: under MPI, the job ends with its first agent](mpi_job_ends_with_first_agent.md)
+- [Open: a long put with an odd end waits for an overfull mirror](odd_row_waits_for_overfull_mirror.md)
 - [Open: an etcd without passwords takes no choice](open_etcd_takes_no_choice.md)
 - [Open: an outage of the log and a crash stop the fences of healthy memory](outage_and_crash_stop_healthy_fences.md)
 - [Open: without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
@@ -114,6 +115,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A damaged reply spoiled a sealed get](damaged_reply_spoils_sealed_get.md)
 - [A link to a disk that was away passed for a folder without a save](dangling_link_passes_for_no_save.md)
 - [A launcher said of a node that had died that it had left](dead_node_said_to_have_left.md)
+- [Partly open: ranks that all died in `ferry_admit` left their heirs nothing](death_in_admit_leaves_heirs_nothing.md)
 - [A deleted run and a crash passed for the end of the job](deleted_run_and_crash_pass_for_end.md)
 - [Giving memory back aborted a process that was out of mappings](discard_at_max_map_count.md)
 - [A disk that was mounted during a save lost its own](disk_mounted_during_save_loses_its_save.md)
@@ -255,6 +257,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A full disk crashed the rank that wrote HDF5](hdf5_crashes_on_full_disk.md)
 - [A crash in `to_hdf5` left an empty file with the final name](hdf5_leaves_empty_file.md)
 - [A node that had just healed expelled a healthy one](healed_node_expels_healthy_one.md)
+- [An heir got another array's values](heir_gets_other_arrays_values.md)
 - [A machine that held back from etcd took its own hold for an absence](hold_renews_itself.md)
 - [A test's two holders outlived their loss of power](holders_outlive_their_loss_of_power.md)
 - [A hot block flooded its link](hot_block_floods_its_link.md)
@@ -393,7 +396,6 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [`np.add.at(np.asarray(a), ...)` changed nothing, and raised nothing (K24)](numpy_add_at.md)
 - [`np.add.at(np.asarray(a[...]), ...)` raised nothing](numpy_add_at_on_a_read.md)
 - [`np.add.at` on a kept `np.asarray(a)` was reported late](numpy_add_at_on_kept_copy.md)
-- [A long put with an odd end waited for an overfull mirror](odd_row_waits_for_overfull_mirror.md)
 - [A long row with an odd end could not be read while a few of its bytes were busy](odd_row_without_copy_cannot_be_read.md)
 - [Rows with an odd end outgrew an agent's quota](odd_rows_outgrow_quota.md)
 - [A success that was not etcd's crashed every launcher](odd_success_crashes_launchers.md)
@@ -487,6 +489,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A failed export's error could not be pickled](python_export_error_cannot_be_pickled.md)
 - [An export overwrote an earlier one's data](python_export_writes_other_files.md)
 - [`from_dataset` left holes, truncated packed numbers, and refused arrays as elements](python_from_dataset_trusts_its_source.md)
+- [A Python heir lost what it had written](python_heir_loses_what_it_wrote.md)
 - [Python said "done" before the work (K18), and could swallow an inexact sum (K25)](python_inexact_before_work.md)
 - [A signal could leave a Python block open, or hang a pool](python_interrupt_at_an_end.md)
 - [A signal at a Python pool's end hid its failure, or left it open](python_interrupt_forgets_pool.md)
@@ -538,6 +541,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A rank that came back without its memory ended a job that had recovered](rank_with_lost_memory_comes_back.md)
 - [Ranks agreed on a number by how NumPy prints it](ranks_agree_on_printed_number.md)
 - [Ranks of two versions did not say so](ranks_of_two_versions_say_so.md)
+- [An open read access let a dead rank's stores stay](read_access_lets_dead_ranks_stores_stay.md)
 - [A read access showed the next segment's bytes](read_access_shows_next_segment.md)
 - [An open read access turned to zeros after a pause](read_access_turns_to_zeros.md)
 - [The README's example printed nothing if node 0 died](readme_example_prints_nothing.md)
@@ -589,6 +593,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A failed allocation in a save aborted its rank](save_aborts_on_failed_malloc.md)
 - [A save across a mount was confirmed without its parts](save_across_a_mount_is_confirmed_without_parts.md)
 - [Another user could have a save overwrite, empty or copy a file](save_follows_symlink.md)
+- [A save that `ferry.load` had refused was replaced](save_of_another_kind_is_replaced.md)
 - [A save on the bare mount point let the next job replace the real one](save_on_bare_mount_point_lifts_refusal.md)
 - [A save whose folder was renamed to save-0 passed for none](save_renamed_to_zero_passes_for_none.md)
 - [A save was confirmed with its parts in different folders](save_split_between_machines.md)
@@ -728,6 +733,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A long repair ended every rank's loop over a pool](waiting_for_repair_ends_pool.md)
 - [A get that had waited for an op landed in pages that were withdrawn](waiting_get_lands_in_withdrawn_pages.md)
 - [An heir that waited for the others kept its job for good](waiting_heir_keeps_job.md)
+- [A warning killed an heir at once](warning_kills_heir_at_once.md)
 - [A warning ended agents that ranks had started](warning_kills_mpi_agents.md)
 - [A warning moved the log into a read-only folder](warning_moves_log_into_read_only_folder.md)
 - [Two warnings that were read together counted twice](warnings_read_together_count_twice.md)
