@@ -222,7 +222,9 @@ contains
     ELEMENT, intent(in) :: values(..)
     counts_of = [count_of(ranks, storage_size(0_c_int)/8), count_of(offsets, storage_size(0_c_size_t)/8), &
       count_of(values, element_bytes)]
-    if (any(counts_of == 0)) counts_of = max(counts_of, 0_c_int64_t)  ! An empty expression's size seems unknown.
+    if (all(counts_of /= 0)) return
+    ! An empty expression's size seems unknown.
+    where ([size(ranks, kind=c_int64_t), size(offsets, kind=c_int64_t), size(values, kind=c_int64_t)] <= 0) counts_of = 0
   end function
 
   ! A request's array is `inout` so that the compiler refuses an expression, whose value would not outlive the call.

@@ -9,6 +9,11 @@ program fortran_scatter_test
   integer(c_size_t), allocatable :: offsets(:, :)
   real(c_double), allocatable :: values(:, :)
   real(c_double) :: row(4)
+  type atom
+    real(c_double) :: charge = 0, mass = 0
+  end type
+  type(atom), target :: atoms(3)
+  real(c_double), pointer :: charges(:)
 
   call ferry_init()
   me = ferry_rank()
@@ -34,6 +39,9 @@ program fortran_scatter_test
   call ferry_scatter(segment, ranks(:0), offsets(1, :0), values(1, :0))
   call ferry_scatter(segment, ranks(:0), offsets(1, :0), 2*values(1, :n - ferry_size()))
   call ferry_gather(row(:0), segment, pack(ranks, ranks < 0), pack(offsets, offsets < 0))
+  charges => atoms%charge
+  call ferry_scatter(segment, ranks(:0), offsets(1, :0), charges, stat)
+  if (stat /= FERRY_ERR_ARGUMENT) error stop 'three components for no place'
   call ferry_barrier()
 
   call ferry_get(row, ferry_at(segment, me))
