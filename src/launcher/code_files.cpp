@@ -121,8 +121,10 @@ void add_sites(const fs::path& file, std::set<fs::path>& sites) {
   }
 }
 
-// What follows a > without a blank is output, and is left out.
+// A bare word after a > is output, and is left out. A quote there may as well end a string, as in "==>".
 std::vector<std::string> shell_words_in(std::string text) {
+  for (std::size_t at = text.find('>'); at != text.npos; at = text.find('>', at + 1))
+    text.erase(at + 1, text.find_first_not_of(" \t", at + 1) - (at + 1));
   std::ranges::replace_if(
       text, [](char c) { return std::strchr("\"'`;&|()<", c) != nullptr; }, ' ');
   const char* const home = std::getenv("HOME");
