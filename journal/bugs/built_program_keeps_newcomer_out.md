@@ -16,3 +16,6 @@ A replaced file is adopted once some rank is seen to run that very file.
 **Cost.** Under `--survive`, the launcher reads the running program once more at the first entry point, and the first MiB of each of its libraries.
 
 **What is left.** Nothing shows which version of a script or a Python module a process has read. So a wrapper that rewrites an older one with other text still gets no rank back.
+
+**Attack.** An independent test tried to break the fix.
+A wrapper rebuilt an older program and its library with real `make`, and two ranks were killed in turn. Both came back; at `57b06b91` neither did.

@@ -13,3 +13,7 @@
 **Test.** `stories.empty_node_tears_odd_row`.
 
 **Cost.** While such transfers last, an agent may hold more than before. Each shard compares only its own stretches with what `FERRY_MEMORY` has left.
+
+**Attack.** An independent test tried to break the fix.
+Twelve ranks put and got one row of 48 MiB at offset 3 under `FERRY_MEMORY=400MiB`. No element tore, against 116 at `57b06b91`.
+The largest ferry process peaked at 354 MiB of private memory, against 12 MiB. One run each.

@@ -35,3 +35,8 @@ So it would trade this error for a silent wrong answer, and break programs that 
 
 **Mended in part.** The three arrays of a gather or a scatter have one size. So if one is sure to be empty, those of unknown size count as empty too, and the call moves nothing.
 `ferry_scatter(s, ranks(:n), offsets(:n), 2*a(:n))` thus works if `n` is 0. `Bindings.FortranScatters` tests it, and it costs nothing.
+
+**Attack.** An independent test tried to break the fix.
+Empty scatters, accumulates and gathers work, and known sizes that differ are refused.
+But a pointer to three components beside empty ranks and offsets now gives `FERRY_OK`, where `57b06b91` refused it.
+That has been mended since: only an array of unknown size counts as empty. `Bindings.FortranScatters` tests it.

@@ -22,3 +22,8 @@ so that nothing counts which they read afterwards.
 A newcomer that reads a restart file which the job has rewritten there is refused, as it is for a named one. So is one that starts just as others read that file. The folders of `ferry_save` are left out.
 
 **What is left.** Each launcher learns from its own first ranks, so a machine that comes after the change sees none. A file that is added or removed is not noticed.
+
+**Attack.** An independent test tried to break the fix.
+New and resumed jobs that kept saving with `ferry_save_all` into a named folder, or below `--dir=.`, got both killed ranks back.
+Unlike at `57b06b91`, a newcomer is refused once an older file there is rewritten that its wrapper reads or merely copies aside.
+That is [still open](sound_newcomer_is_refused.md).

@@ -16,3 +16,9 @@ If so, the file is an input, and a newcomer that opens another version is refuse
 **Cost.** If the command names a file, one look into `/proc` for each rank of the machine, for each batch of newcomers.
 
 **What is left.** That takes a survivor on the newcomer's machine. Such a file that is changed in place, or whose old version is kept under another name, still passes for an output.
+
+**Attack.** An independent test tried to break the fix.
+An untouched output held with `O_RDWR` keeps nobody out.
+Unlike at `57b06b91`, one that is rotated (compressed and made anew) does, though nobody reads it.
+It also saw that the fix had weakened `stories.newcomer_holds_changed_input`, which used to demand that a newcomer gets in after its output was replaced.
+[The refusal stays](sound_newcomer_is_refused.md). At the entry point, the newcomers of both stories hold the file with `O_RDWR` and have not read it. To admit one is to admit the other, and a wrong answer is worse.

@@ -14,3 +14,8 @@
 **Test.** `stories.newcomer_runs_code_named_in_other_ways`.
 
 **Cost.** The files that are found so are read like all other code.
+
+**Attack.** An independent test tried to break the fix.
+`bash -c 'make && exec ./p'` got its ranks back.
+Unlike at `57b06b91`, none is started again if the text rewrites an older script by `> env.sh`, rebuilds an older helper program, or names a later script that is edited.
+The first has been mended since: blanks after a `>` are dropped, so a bare word there is no code (`stories.written_script_keeps_newcomer_out`). The rest is [still open](sound_newcomer_is_refused.md).

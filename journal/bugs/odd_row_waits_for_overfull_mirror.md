@@ -10,3 +10,6 @@
 offsets, so it could tear a misaligned element where it used to wait. A wrong answer is worse than a wait, so that went out again.
 
 **Test.** `open.odd_row_waits_for_overfull_mirror`.
+
+**Attack.** An independent test tried to break the fix.
+The fix passed the old test once, but `3ea1f65d` has since undone it. That commit was read, and not run.

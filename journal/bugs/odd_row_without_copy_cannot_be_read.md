@@ -15,3 +15,6 @@
 **Cost.** None for a get that ended before. One that failed now moves its row three times or more.
 
 **What is left.** If writers keep most of such a row changing, every try can still fail. Two ranks that filled the whole row over and over did not bring that about, in two runs.
+
+**Attack.** An independent test tried to break the fix.
+90 gets of 256 KiB to 140 MiB at offset 3, beside two writers of a column at the seams, gave no error, torn or missing element, or overrun. The old test passed once with its 3 s timeout.

@@ -1,0 +1,36 @@
+#!/bin/bash
+# A file changes on which no rank's values depend. A rank is killed, and its newcomer is refused. CONTROL=1 changes nothing.
+#   restart  The ranks have read a restart file in a named folder, which is then rewritten.
+#   copied   The wrapper has only copied that folder aside.
+#   named    The text of `bash -c` names a script that no rank has run, and that is edited.
+#   rotated  A named output is held with O_RDWR, and is replaced by an empty one.
+# Cause: the launcher sees what is named and opened, but not what becomes of the bytes. In doubt it refuses.
+source "$(dirname "$0")/../support/fleet.sh"
+in_own_namespaces "$@"
+compile steps
+
+refused=()
+for way in restart copied named rotated; do
+  rm -rf stop log pids out
+  mkdir out
+  echo true | tee out/state plot.sh >result
+  change='echo 2 >out/state'
+  # shellcheck disable=SC2016
+  case $way in
+    restart) words=('cat $0/state >/dev/null; exec ./steps' out) ;;
+    copied) words=('cp -r $0 old.$$; exec ./steps' out) ;;
+    named) words=('test -e finished && bash plot.sh; exec ./steps') change='echo : >plot.sh' ;;
+    rotated) words=('exec ./steps 9<>$0' result) change='rm result; : >result' ;;
+  esac
+  sleep 0.1 # The files must be older than the job.
+  SAYS_ENTERED=1 ferry run --nodes 3 --survive --pid-file pids -- bash -c "${words[@]}" &>log </dev/null &
+  says entered || broken "the job does not start"
+  await 30 'grep -qs ranks pids' || broken "the ranks are not listed"
+  ((CONTROL)) || eval "$change"
+  kill -KILL "$(grep -oP '"ranks": *\[\K[0-9]+' pids | tail -n 1)"
+  says 'another version of\|has joined the job' || broken "the death goes unnoticed"
+  touch stop
+  wait
+  ! grep -m 1 "another version of" log || refused+=("$way")
+done
+((${#refused[@]} == 0)) || fail "a sound newcomer is refused: ${refused[*]}"
