@@ -4,8 +4,12 @@
 
 **Cause.** The library ended an heir with `exit`, under the interpreter. That flushes C's and Fortran's files, but not Python's.
 
-**Fix.** The package takes the exit over. The library fails the rank and sets a flag, and every later error is raised as `SystemExit`. So `except Exception` cannot make a program go on with half-done work.
+**Fix.** The library first calls the package, which flushes every file that the collector knows, and closes compressors.
+
+**What failed.** At first the package raised `SystemExit`, so that `with` and `finally` would run. The attack below broke that, and its two scripts are stories now.
 
 **Test.** `stories.python_heir_loses_what_it_wrote`.
 
 **Cost.** None.
+
+**Attack, by an independent test.** A heir's main thread exits at a write, +=, sum, admit, zeros, save and tasks. Two regressions with threads: one that is no daemon keeps the job, and an exit in a worker thread lets the main thread write a half-done result. A bare `except:` also swallows the exit.

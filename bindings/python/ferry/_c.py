@@ -129,7 +129,7 @@ _PARAMETERS = {
     "admit": [_handle, c_int, c_char_p, c_size_t],
     "catch_up": [c_char_p, POINTER(POINTER(Saved))],
     "is_newcomer": [],
-    "leave_exit_to_caller": [POINTER(c_int)],
+    "before_exit": [ctypes.CFUNCTYPE(None)],
     "saved_open": [c_char_p, c_int, POINTER(POINTER(Saved))],
     "saved_restore": [POINTER(Saved), c_int, _handle],
     "saved_size": [POINTER(Saved), c_int, c_int, POINTER(c_size_t)],
@@ -204,9 +204,6 @@ for _name, _parameters in _PARAMETERS.items():
     getattr(lib, "ferry_" + _name).argtypes = _parameters
 lib.ferry_last_error.restype = c_char_p
 hear_ctrl_c(lib)
-
-must_exit = c_int()
-lib.ferry_leave_exit_to_caller(must_exit)
 
 
 # Leaving a loop must not wait for other ranks. So it is a rank's next collective that ends a pool which it has left.

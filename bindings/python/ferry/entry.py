@@ -6,7 +6,7 @@ import ctypes
 import os
 from typing import Any, Callable
 
-from . import _c, saves, survival, unused, windows
+from . import _c, open_files, saves, survival, unused, windows
 from ._c import lib
 from .bad_calls import refused_together
 from .errors import RanksFailed, check
@@ -54,6 +54,7 @@ def catch_up(path: str | os.PathLike[str] | None = None) -> Any:
     """Call it before any other collective. A newcomer gets the dict of items of the job's latest admit(), with the very
     arrays that the others use. Other ranks get load(path, missing_ok=True), or None if there is no `path`."""
     pointer = ctypes.POINTER(_c.Saved)()
+    lib.ferry_before_exit(open_files.finish)
     check(lib.ferry_catch_up(None, pointer))
     if not pointer:
         return None if path is None else saves.load(path, missing_ok=True)

@@ -6,7 +6,7 @@ import sys
 import threading
 import warnings
 
-from ._c import lib, must_exit
+from ._c import lib
 
 
 class Error(Exception):
@@ -116,8 +116,6 @@ def check(status, result=None):
     kind = _BY_STATUS[status]
     if kind is None:
         return result
-    if must_exit.value:  # This is an heir that cannot go on.
-        sys.exit()
     error = kind(with_message(status).message)
     if kind is Unprotected:
         if held.warnings is None:

@@ -15,9 +15,8 @@ void ferry_fail();
 // `take` says whether it has come, and makes Python forget it. `give_back` undoes that.
 void ferry_hear_ctrl_c(int (*would_raise)(), int (*take)(), void (*give_back)());
 
-// Where an heir would exit, it sets *must_exit to 1 instead, and its calls give FERRY_ERR_EXPELLED from then on. An
-// interpreter must end by itself, or what its files have buffered is lost.
-void ferry_leave_exit_to_caller(int* must_exit);
+// An heir calls this before it exits, which flushes only C's files.
+void ferry_before_exit(void (*flush)());
 
 // As ferry_access_begin, but the access is a block (lib/rma/block.h): always a copy, in ordinary memory of the
 // caller's. ferry_access_end(copy) ends it, and leaves those bytes as they are. *conflict, which starts as 0 and must

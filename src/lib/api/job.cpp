@@ -152,7 +152,7 @@ void ferry_hear_ctrl_c(int (*would_raise)(), int (*take)(), void (*give_back)())
   CtrlC::set_for_thread({would_raise, take, give_back});
 }
 
-void ferry_leave_exit_to_caller(int* must_exit) { Entrance::must_exit = must_exit; }
+void ferry_before_exit(void (*flush)()) { Entrance::before_exit = flush; }
 
 int ferry_rank() {
   return ask([](Client& client) { return int(client.attachment.rank()); }, -1);

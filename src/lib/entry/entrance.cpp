@@ -31,13 +31,11 @@ void open_for_heir(SegmentRecord::Facts& facts) {
 }
 
 // With an error instead, a program that looks at no status would go on, and give half-done work as its result.
-Status end_heir(Attachment& attachment) {
+[[noreturn]] void end_heir(Rank rank) {
   std::fprintf(stderr, "ferry: rank %u cannot go on: all ranks have failed, and nobody knows how far they came\n",
-               raw(attachment.rank()));
-  if (Entrance::must_exit == nullptr) std::exit(0);
-  *Entrance::must_exit = 1;
-  attachment.fail();
-  return FERRY_ERR_EXPELLED;
+               raw(rank));
+  if (Entrance::before_exit != nullptr) Entrance::before_exit();
+  std::exit(0);
 }
 
 }  // namespace
@@ -269,7 +267,7 @@ Status Entrance::take_over_record() try {
 }
 
 Status Entrance::enter(const Luggage& luggage, const Team& world) {
-  if (is_heir()) return end_heir(attachment_);
+  if (is_heir()) end_heir(attachment_.rank());
   if (!has_caught_up_ || luggage.named != luggage_.named ||
       !std::ranges::equal(compared_part(luggage.state), compared_part(luggage_.state)))
     return turn_away(
@@ -293,7 +291,7 @@ std::optional<Entrance::OpenPool> Entrance::pool_to_join() const {
 }
 
 Status Entrance::turn_away(Status status) {
-  if (is_heir()) return end_heir(attachment_);
+  if (is_heir()) end_heir(attachment_.rank());
   attachment_.hang_up();
   return elaborate(status, "the job goes on without this rank");
 }

@@ -80,7 +80,7 @@ class Entrance {
   void note_pool_joined() { stage_ = Stage::at_work; }
   // For any thread. Makes this rank fail, and passes on the status, which has been explained.
   [[gnu::cold]] Status turn_away(Status status);
-  static inline int* must_exit = nullptr;  // See ferry_leave_exit_to_caller.
+  static inline void (*before_exit)() = nullptr;  // See ferry_before_exit.
 
  private:
   enum class Stage : std::uint8_t {
