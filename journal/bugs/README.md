@@ -8,6 +8,7 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 These are the [known issues](../../docs/known-issues.md).
 
 - [Open: the zeros of absent tiles have one sign](absent_tiles_have_one_sign.md)
+- [Open: a deleted run and a crash pass for the end of the job](deleted_run_and_crash_pass_for_end.md)
 - [Open: a dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
 - [Open: a drain waits for a paused launcher](drain_waits_for_paused_launcher.md)
 - [Open: a job that the store forgets while it sleeps loses its name](forgotten_job_loses_its_name.md)
@@ -32,6 +33,7 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: one task takes down all three nodes of a job](task_ends_job_of_three_nodes.md)
 - [Open: a task's get outlasts the default timeout](task_get_outlasts_default_timeout.md)
 - [Open: third copy stops healthy memory](third_copy_stops_healthy_memory.md)
+- [Open: two of three members die together](two_members_die_together.md)
 
 ## Beyond any fix
 
@@ -117,7 +119,6 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A link to a disk that was away passed for a folder without a save](dangling_link_passes_for_no_save.md)
 - [A launcher said of a node that had died that it had left](dead_node_said_to_have_left.md)
 - [Partly open: ranks that all died in `ferry_admit` left their heirs nothing](death_in_admit_leaves_heirs_nothing.md)
-- [A deleted run and a crash passed for the end of the job](deleted_run_and_crash_pass_for_end.md)
 - [Giving memory back aborted a process that was out of mappings](discard_at_max_map_count.md)
 - [A disk that was mounted during a save lost its own](disk_mounted_during_save_loses_its_save.md)
 - [ferry drain took two machines of one name for one](drain_confuses_machines_of_one_name.md)
@@ -705,7 +706,6 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Two accesses had one pointer, and the wrong one was ended](two_accesses_one_pointer.md)
 - [Two launchers depose each other](two_launchers_depose_each_other.md)
 - [Two machines lost their keeper (K3)](two_machines_lose_their_keeper.md)
-- [Bound: two of three members die together](two_members_die_together.md)
 - [The last of three machines ended with its etcd](two_members_need_each_other.md)
 - [Machines with different protocols were not refused](two_protocols_pass_for_one_version.md)
 - [Two rejoins at once gave a machine two launchers](two_rejoins_share_a_machine.md)

@@ -10,3 +10,5 @@ Its watching thread hid this, but that ends before `ferry_finalize`, and a job o
 **Cost.** None is known. Such a wait still says nothing until it gives up.
 
 **Test.** `tests/stories/armci_finalize_outlasts_give_up.sh`.
+
+**Attack, by an independent test.** Read the change and reran its story; no find.

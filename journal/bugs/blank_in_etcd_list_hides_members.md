@@ -11,3 +11,5 @@
 **Test.** `tests/stories/blank_in_etcd_list_hides_members.sh`.
 
 **Cost.** A host's name must be ASCII.
+
+**Attack, by an independent test.** Of twelve spellings, only "URL, " and "http://host:" are newly refused, with a clear message. A trailing CR now works.

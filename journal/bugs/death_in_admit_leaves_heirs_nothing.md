@@ -14,3 +14,5 @@ since it would not tell of partial sums that come later, and an heir would misre
 **Test.** `stories.death_in_admit_leaves_heirs_nothing` and `open.state_without_room_leaves_heirs_nothing`.
 
 **Cost.** A large or growing record is written twice.
+
+**Attack, by an independent test.** 33 jobs of four nodes looped on ferry_admit with 0.8 to 1.6 MB of state, most with a killed rank or a crashed or paused node, before all ranks were killed. Heirs had the right step, even with 7900 KiB mirrored parts in 17 MiB. With 8100 KiB or more they mostly find nothing, as before the fix (known).

@@ -12,3 +12,5 @@ If the job does end, `--gone` says just that.
 **Test.** `tests/stories/drain_gone_reports_false_success.sh`.
 
 **Cost.** If a machine falls silent just as the job ends, these commands fail where they reported the end. A firewall that refuses calls still passes for an end.
+
+**Attack, by an independent test.** Its story passed. `ferry top` from a login node still sees a normal end, with status 0.

@@ -11,3 +11,5 @@
 **Test.** `tests/stories/drain_order_goes_to_paused_launcher.sh`.
 
 **Cost.** If every launcher is stopped, the order is refused at once, and is not kept for later.
+
+**Attack, by an independent test.** From a login node, with launcher 0 paused, --undo works, and a drain is refused for lack of word of node 0's room, as before.

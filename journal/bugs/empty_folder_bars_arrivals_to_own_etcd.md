@@ -12,3 +12,5 @@ So they do that only once etcd has answered a question that was asked after it w
 **Test.** `stories.empty_folder_bars_arrivals_to_own_etcd`.
 
 **Cost.** Three or five launchers each read one small file a second.
+
+**Attack, by an independent test.** Seven jobs, five with the folder emptied within 3 s of their end or abort, left no files. But a superseded job that still runs puts its run back without the mark, and the newer job's rejoiner goes to it (3 of 3).

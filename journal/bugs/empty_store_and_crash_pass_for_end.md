@@ -10,7 +10,7 @@
 If nobody comes, it ends [once its ranks have](unreachable_etcd_is_waited_for.md). etcd already told the two apart by its revisions.
 
 **What remains.** Somebody deletes just the run's folder, or etcd has compacted the evidence away, and half of the launchers crash while the rest sleep.
-A signed farewell from those who end would not settle that: a machine that is cut off through the end gets none, and would hold its allocation. [That cost was accepted later](deleted_run_and_crash_pass_for_end.md).
+A signed farewell from those who end would not settle that: a machine that is cut off through the end gets none, and would hold its allocation.
 
 **Test.** `stories.empty_store_and_crash_pass_for_end`.
 

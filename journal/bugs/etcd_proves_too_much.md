@@ -29,3 +29,5 @@ That takes a restored disk, a member that lagged, and the silence of all who kno
 **Tests.** `stories.old_disk_outvotes_running_member`, `stories.restored_standby_vouches_for_itself` and `TheLivesOfEtcd`.
 
 **Cost.** One more small read of each member, twice a minute and after an outage. If `--etcd` leads to two clusters, each election counts as an absence.
+
+**Attack, by an independent test.** Read, with no new way found to fool the proof; no new scene was built. Both stories passed, and largest_zone_takes_leader_of_etcd 3 of 3.

@@ -12,3 +12,5 @@ A mere flag would not do, since [pauses that overlap](rolling_pauses_end_waiting
 **Cost.** None on the wire: the name takes four spare bytes.
 
 **Test.** `tests/stories/far_ranks_give_up_in_waves.sh`.
+
+**Attack, by an independent test.** Read the change and reran its story; no find.

@@ -9,3 +9,5 @@
 **Cost.** Two more symbols.
 
 **Test.** `tests/stories/fortran_alloc_needs_one_underscore.sh`.
+
+**Attack, by an independent test.** Read the change and reran the finder's script; no find.

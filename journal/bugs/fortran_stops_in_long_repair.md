@@ -10,3 +10,5 @@
 **Cost.** While memory is at risk, such a call that waits for a stopped rank can take `FERRY_GIVE_UP` to stop the program, and not one timeout.
 
 **Test.** `tests/stories/fortran_stops_in_long_repair.sh`.
+
+**Attack, by an independent test.** Read the change and reran its story; no find.

@@ -14,3 +14,5 @@ free or unseal is refused, since the others may have done that. It still cannot 
 **Test.** `stories.given_up_wait_loses_fenced_data`.
 
 **Cost.** A get reads one more flag. That was not measured.
+
+**Attack, by an independent test.** A Python rank that had left read whole, strided, indexed and sealed arrays, and by request, while the launcher was stopped. All values were right.

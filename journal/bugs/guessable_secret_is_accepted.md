@@ -12,3 +12,5 @@ can enter is enough, and pipes pass. `ferry drain` takes any file, since it only
 **Test.** `tests/stories/guessable_secret_is_accepted.sh`. `restored_etcd_hides_rejoined_machine.sh` now makes its secret under `umask 077`.
 
 **Cost.** Such files must be made anew. The command in `docs/clusters.md` has always made a good one. Length is no proof that a secret is random.
+
+**Attack, by an independent test.** Pipes, /dev/stdin and mode 400 work. 440, 640 and 444 are refused, which are usual for secrets mounted in containers. 32 zero bytes, "x" with 20 blanks, and a private hard link to a readable file still pass.

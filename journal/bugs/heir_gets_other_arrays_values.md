@@ -11,3 +11,5 @@ program that fits today could then lack room.
 **Test.** `stories.heir_gets_other_arrays_values`.
 
 **Cost.** One allocation more for each named array that is replaced.
+
+**Attack, by an independent test.** Only read the change.

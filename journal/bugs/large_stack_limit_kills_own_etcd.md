@@ -11,3 +11,5 @@
 **Test.** `tests/stories/large_stack_limit_kills_own_etcd.sh`.
 
 **Cost.** None.
+
+**Attack, by an independent test.** Read, and its story passed.

@@ -28,3 +28,5 @@ What counts as a refusal or as a silence is still decided by calls.
 **Test.** `stories.launchers_dial_without_end`: three idle machines make 15 dials in 5 s, where they made 155.
 
 **Cost.** A firewall that begins to drop only new connections is noticed up to 10 s later. The members' own connections work meanwhile.
+
+**Attack, by an independent test.** After a kill, a cut, and a pause with a cut, the log moved in 0.9 to 1.6 s, against 1.5 to 1.8 s before (one run each). Slow links were not tried: its kernel has no netem.

@@ -19,3 +19,5 @@ node 0 shows each its events at its own pace, and one that lags could undo a fai
 **Not built.** It takes a copy of the log and a server in a second agent, a way to hand events back to that server, a second address in the start under MPI, and new rules for which agent stays at the end.
 
 **Test.** `open.mpi_job_ends_with_first_agent`, which is expected to fail.
+
+**Attack, by an independent test.** The argument holds for two nodes and silence, and for a lost machine if MPI ends the job. It does not cover a killed agent or three nodes, and nothing was attempted, so step 6 does not allow giving up.

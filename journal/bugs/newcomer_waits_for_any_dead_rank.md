@@ -9,3 +9,5 @@
 **Cost.** The record is written before `ferry_tasks_begin` returns. So a newcomer's wait in that pool can also end for a dead rank that the others had heard of only from that call, from a group or by asking.
 
 **Test.** `tests/stories/newcomer_waits_for_any_dead_rank.sh`.
+
+**Attack, by an independent test.** Read the change and reran its story; no find.

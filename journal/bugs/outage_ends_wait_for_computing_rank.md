@@ -15,3 +15,5 @@ they count no time. If the agent stops, its word lapses after a lease.
 **Test.** `stories.outage_ends_wait_for_computing_rank`. `stories.outage_ends_wait_for_dead_rank` guards the waits that must still end.
 
 **Cost.** A query has 8 more bytes, so the protocol has a new version. A death behind a node whose ranks all compute counts only from when one of those enters.
+
+**Attack, by an independent test.** Eight nodes with a stopped launcher. A rank that computes is waited for. A killed rank, first or last, ends all waits in 5 s (FERRY_GIVE_UP=4s). A stopped rank ends them in 10 s, where it took 4, since it is killed first.

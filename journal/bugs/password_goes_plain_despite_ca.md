@@ -11,3 +11,5 @@
 **Test.** `tests/stories/password_goes_plain_despite_ca.sh`.
 
 **Cost.** A list that mixes `http://` and `https://` is refused. A password still goes plain where nothing asks for TLS.
+
+**Attack, by an independent test.** Read, and its story passed.

@@ -9,3 +9,5 @@
 **Cost.** A thread's second wait within half a timeout is not reported at once.
 
 **Test.** `tests/stories/polling_in_repair_floods_errors.sh`.
+
+**Attack, by an independent test.** Read the change and reran its story; no find.

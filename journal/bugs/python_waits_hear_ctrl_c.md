@@ -12,3 +12,5 @@ It does so only under Python's default handler, since another might not raise. T
 **Test.** `stories.python_waits_hear_ctrl_c`.
 
 **Cost.** A long wait takes the interpreter's lock that often.
+
+**Attack, by an independent test.** Only reran its story, which passed.

@@ -9,3 +9,5 @@
 **Cost.** It times eight nodes at once, so that it needs no heap. The time of a ninth begins when one of those is back.
 
 **Test.** `tests/stories/rolling_pauses_end_waiting_ranks.sh`.
+
+**Attack, by an independent test.** Read the change and reran its story; no find.

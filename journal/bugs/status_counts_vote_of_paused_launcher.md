@@ -11,3 +11,5 @@
 **Test.** `tests/stories/status_counts_vote_of_paused_launcher.sh`.
 
 **Cost.** None.
+
+**Attack, by an independent test.** The story also passes with 1 to 8 s of delay after the pause.

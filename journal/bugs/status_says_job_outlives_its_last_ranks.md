@@ -12,3 +12,5 @@
 one rank of two. It now demands that the last rank needs machine 0, and that neither the log nor the memory needs any.
 
 **Cost.** None.
+
+**Attack, by an independent test.** Read. A healthy job still outlives any machine in --json.

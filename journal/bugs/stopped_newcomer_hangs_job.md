@@ -11,3 +11,5 @@
 **Still open.** A rank that is stopped before it connects: `tests/open/rank_stopped_before_init_hangs_job.sh`. Its agent does not know the process. `ferry run` knows at most its wrapper, and not that a round waits. No fix was tried.
 
 **Test.** `tests/stories/stopped_newcomer_hangs_job.sh`.
+
+**Attack, by an independent test.** Read the change and reran its story; no find.

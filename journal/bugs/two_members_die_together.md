@@ -1,4 +1,4 @@
-# Bound: two of three members die together
+# Open: two of three members die together
 
 **How it showed.** Of three machines that run the job's etcd, two lost power within a few seconds. The third had a whole copy of everything
 by then, but no log. The check met it too: a crash, its repair, a pause, and a second crash.
@@ -60,3 +60,5 @@ The operator's word, by `ferry drain --gone`, could tell the two runs apart. But
 **How the job ends today.** With `FERRY_GIVE_UP=8s`, `ferry_finalize` gave an error on both survivors. Within 40 s both launchers had named the silent nodes. The one without a vote gave up.
 The member's stays until it is ended, since one of the two could come back and make a majority with it. It used to advise `ferry drain --gone`, which needs the log.
 `stories.ranks_give_up_without_two_members` demands all that.
+
+**Attack, by an independent test.** The argument holds for silent deaths and rules for the survivors alone. It does not cover killed processes, whose resets tell the two runs apart, and does not show that no fix exists. The title still says "Bound". The new story passed.

@@ -9,3 +9,5 @@
 **Test.** `stories.warning_kills_heir_at_once`.
 
 **Cost.** None.
+
+**Attack, by an independent test.** Only read the change.

@@ -24,13 +24,12 @@ namespace {
 constexpr Duration kAnswerWithin = 3s;
 constexpr Duration kAskWithin = 10s;
 constexpr int kMostCalls = 3;  // To a launcher that greets and gives no answer, since damage may be the cause.
-constexpr Nonce kNoGreeting{};
 constexpr char kFileName[] = "ferry-contacts", kPurpose[] = "a key for observers";
 
 // It names the launcher, so that whoever listens at the port of a machine that has left cannot pass it on to another.
 struct Question {
   Endpoint to;
-  enum class Kind : std::uint32_t { look, order, stay, note, left_note } kind;
+  enum class Kind : std::uint32_t { look, order, stay, note } kind;
   DrainOrder order;  // To stay, it names the caller's first node.
   std::uint32_t note_bytes;
   std::array<std::byte, 256> note;
@@ -71,15 +70,13 @@ bool answer(Caller& caller, const Contact& self, const Respondent::Listener& lis
   if (recv(socket, asked, sizeof asked, 0) != sizeof asked) return false;
   const auto look = secret_of(self, Kind::look).decrypt(asked, caller.nonce);
   const Secret secret = secret_of(self, look ? Kind::look : Kind::order);
-  const auto fresh = look ? look : secret.decrypt(asked, caller.nonce);
-  const auto plain = fresh ? fresh : secret.decrypt(asked, kNoGreeting);
+  const auto plain = look ? look : secret.decrypt(asked, caller.nonce);
   if (!plain) return false;
   const auto question = load<Question>(plain->data());
   if (question.to != self.endpoint || (look && question.kind != Kind::look)) return false;
-  if (!fresh && question.kind != Kind::left_note) return false;
   caller.first_node = question.order.node;
   if (question.kind == Kind::stay) return true;
-  if (question.kind == Kind::note || question.kind == Kind::left_note) {
+  if (question.kind == Kind::note) {
     listener.on_note(Bytes(question.note).first(std::min<std::size_t>(question.note_bytes, question.note.size())));
     return false;
   }
@@ -148,19 +145,15 @@ bool is_complete(const Snapshot& job) {
   return !job.nodes.empty();
 }
 
-bool ask(int socket, const Contact& contact, const Nonce& nonce, Kind kind, Bytes note, std::uint32_t from = 0) {
+bool ask_once_greeted(int socket, const Contact& contact, Kind kind, Bytes note, std::uint32_t from = 0) {
+  Nonce nonce;
+  if (recv(socket, &nonce, sizeof nonce, MSG_PEEK) != sizeof nonce) return false;
+  recv(socket, &nonce, sizeof nonce, 0);  // With unread bytes, closing would reset the call.
   Question question{contact.endpoint, kind, {from}, std::uint32_t(note.size())};
   FERRY_CHECK(note.size() <= question.note.size());
   std::ranges::copy(note, question.note.begin());
   const std::vector<std::byte> box = secret_of(contact, kind).encrypt(bytes_of(question), nonce);
   return send(socket, box.data(), box.size(), MSG_NOSIGNAL) == std::ssize(box);
-}
-
-bool ask_once_greeted(int socket, const Contact& contact, Kind kind, Bytes note, std::uint32_t from = 0) {
-  Nonce nonce;
-  if (recv(socket, &nonce, sizeof nonce, MSG_PEEK) != sizeof nonce) return false;
-  recv(socket, &nonce, sizeof nonce, 0);  // With unread bytes, closing would reset the call.
-  return ask(socket, contact, nonce, kind, note, from);
 }
 
 }  // namespace
@@ -221,10 +214,6 @@ bool ask_to_stay(int socket, const Contact& contact, std::uint32_t from) {
 
 bool tell(int socket, const Contact& contact, Bytes note) {
   return ask_once_greeted(socket, contact, Kind::note, note);
-}
-
-bool leave_note(int socket, const Contact& contact, Bytes note) {
-  return ask(socket, contact, kNoGreeting, Kind::left_note, note);
 }
 
 // A later line is of a machine that has rejoined.

@@ -60,8 +60,6 @@ class Respondent {
 bool ask_to_stay(int socket, const Contact& contact, std::uint32_t from);
 // Hands a launcher a note that fits in a small packet. Returns false until its greeting has come.
 bool tell(int socket, const Contact& contact, Bytes note);
-// The same without a greeting, so the note waits in the socket of a launcher that is paused. It can be replayed.
-bool leave_note(int socket, const Contact& contact, Bytes note);
 
 Contacts contacts_known_to(pid_t launcher);  // None if that process is no launcher of a job on several machines.
 

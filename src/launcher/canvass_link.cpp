@@ -2,13 +2,10 @@
 
 #include <poll.h>
 
-#include <thread>
-
 namespace ferry {
 namespace {
 
 constexpr int kLongWait = 4;  // Leases.
-constexpr Duration kTimeToAccept = 250ms;
 
 }  // namespace
 
@@ -82,22 +79,6 @@ void CanvassLink::give_up(NodeId node) {
   const std::lock_guard lock(mutex_);
   canvass_.give_up(node);
   wakeup_.signal();
-}
-
-// The kernel of a paused launcher still accepts, and keeps the word until that wakes.
-void CanvassLink::tell_of_end(const std::vector<Endpoint>& launchers) {
-  std::list<Call> calls;
-  for (const Endpoint to : launchers)
-    if (to != own_.endpoint) calls.push_back({canvass_.last_word(to)});
-  for (Duration waited{}; !calls.empty() && waited < kTimeToAccept; waited += 5ms) {
-    std::this_thread::sleep_for(5ms);
-    calls.remove_if([this](const Call& call) {
-      if (call.probe.is_unanswered()) return false;
-      const SignedNote sent{call.note, secret_.sign(bytes_of(call.note))};
-      inspect::leave_note(call.probe.socket(), {.endpoint = call.note.to, .order_key = own_.order_key}, bytes_of(sent));
-      return true;
-    });
-  }
 }
 
 void CanvassLink::poll() {

@@ -33,8 +33,7 @@ class CanvassLink {
   bool wants_confirmation();
   void on_note(Bytes bytes);
   void give_up(NodeId node);
-  void tell_of_end(const std::vector<Endpoint>& launchers);  // This alone waits, a moment, for their machines.
-  std::vector<std::uint32_t> long_awaited();                 // The machines, if the user should hear of that.
+  std::vector<std::uint32_t> long_awaited();  // The machines, if the user should hear of that.
 
  private:
   struct SignedNote {

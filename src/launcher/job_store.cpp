@@ -153,7 +153,6 @@ JobStore::News JobStore::take_news() {
     if (may_use_folder_ && own_->etcd()) past_.push_back(event);
     if (own_ && !is_given_up_ && MovableLog::is_move(event, moves())) follow(event);
     gate_->on_event(event);
-    sleepers_.on_event(event);
     if (event.kind == EventKind::launcher && respondent_ && roster_.on_announcement(event))
       respondent_->introduce(event.machine * plan_.nodes, event.endpoint);
   }
@@ -386,7 +385,6 @@ void JobStore::on_end() {
 
 void JobStore::close(const View& view, bool has_job_ended) {
   if (!has_place_) return;
-  if (canvass_ && plan_.survive && has_job_ended) canvass_->tell_of_end(sleepers_.to_tell(view.over() || has_forked_));
   // They may have a keeper, or a folder that is back.
   const bool may_others_go_on = is_removed_ && is_in_folder_ && !has_forked_;
   if (own_) return own_->close(view, roster_, tethers_, has_job_ended && !may_others_go_on, is_in_folder_);

@@ -11,7 +11,6 @@
 #include "launcher/launcher.h"
 #include "launcher/own_store.h"
 #include "launcher/repair_gate.h"
-#include "launcher/sleepers.h"
 #include "store/etcd_log.h"
 #include "store/etcd_place.h"
 #include "store/folder_log.h"
@@ -102,7 +101,6 @@ class JobStore {
   std::optional<inspect::Plaque> plaque_;
   bool has_judged_zones_ = false;
   Roster roster_{plan_.nodes};
-  Sleepers sleepers_{plan_.machine};
   Intent intent_ = Intent::stays;
   std::uint32_t announced_moves_ = 0;
   Seat announced_seat_ = Seat::none;

@@ -220,14 +220,11 @@ TEST(AnAbsence, OfOneMachineIsMadeUpForByThoseThatHadTheStore) {
   EXPECT_TRUE(job.is_confirmed(0));
 }
 
-// Machine 0 finds no trace of the run. Each letter says whether another answers, has exited or is silent, or has
-// left its last word and exited.
+// Machine 0 finds no trace of the run. Each letter says whether another answers, has exited or is silent.
 RunFate fate_after(Duration absence, std::string_view others) {
   Launchers job(1, 1 + others.size());
-  for (std::uint32_t machine = 1; machine <= others.size(); ++machine) {
-    if (others[machine - 1] == 'w') job[0].canvass.on_note(job[machine].canvass.last_word({}));
-    if (others[machine - 1] != 'a') job[machine].crash(others[machine - 1] != 's');
-  }
+  for (std::uint32_t machine = 1; machine <= others.size(); ++machine)
+    if (others[machine - 1] != 'a') job[machine].crash(others[machine - 1] == 'e');
   job[0].lacks_store_until = kForever;
   job[0].canvass.on_contact(absence);
   job[0].canvass.on_removal();
@@ -244,12 +241,7 @@ TEST(AnEmptyStore, RevivesNoJobThatMayHaveEnded) {
   const Duration absence = JobRules().expel;
   for (const char* others : {"", "a", "aa"}) EXPECT_EQ(fate_after(absence, others), RunFate::goes_on) << others;
   for (const char* others : {"s", "ae", "as", "es"}) EXPECT_EQ(fate_after(absence, others), RunFate::unknown) << others;
-  for (const char* others : {"w", "we", "ws", "awe"}) EXPECT_EQ(fate_after(absence, others), RunFate::ended) << others;
-}
-
-TEST(AnEmptyStore, AndClosedPortsShowNoEnd) {
-  for (const char* others : {"e", "ee", "aee"})
-    EXPECT_EQ(fate_after(JobRules().expel, others), RunFate::unknown) << others;
+  for (const char* others : {"e", "ee", "aee"}) EXPECT_EQ(fate_after(absence, others), RunFate::ended) << others;
 }
 
 TEST(AnAbsence, BesideAPowerCutOfOneOfTwoMachinesCostsALease) {

@@ -84,7 +84,6 @@ Canvass::Inquiry Canvass::begin(Duration time, const Note& request) const {
 
 void Canvass::on_note(const Note& note) {
   if (note.machine >= peers_.size() || std::ranges::count(withdrawn_, note.from) > 0) return;
-  if (note.kind == Kind::last_word) return void(has_had_last_word_ = true);
   if (note.kind == Kind::question) {
     const Claim shortest = differs(note.claim.acted()) ? note.claim.acted() : note.claim;
     send(Kind::answer, note.from, note.round, differs(shortest) ? shortest.length : length());
@@ -278,14 +277,14 @@ bool Canvass::can_miss_no_write(const Inquiry& inquiry, const std::vector<std::u
 
 bool Canvass::has_enough_answers(const Inquiry& own, const std::vector<std::uint32_t>& members) const {
   if (is_removed_ && was_long_absent()) return answers_to(own, members) == members.size();
-  if (has_copies() && terms_.survives && was_long_absent())
+  const bool has_copies = is_asked() && view_.started() && !has_log_ended();  // That could have become old.
+  if (has_copies && terms_.survives && was_long_absent())
     return has_majority(own, members) && can_miss_no_write(own, members);
   if (has_lost_) return has_majority(own, members);
-  return !has_copies() || absence_ < view_.rules().lease || 2 * answers_to(own, members) >= members.size();
+  return !has_copies || absence_ < view_.rules().lease || 2 * answers_to(own, members) >= members.size();
 }
 
 bool Canvass::shows_end(const Inquiry& own, const std::vector<std::uint32_t>& members) const {
-  if (has_copies() && terms_.survives && ahead_.empty()) return false;
   const auto is_accounted_for = [&](std::uint32_t machine) {
     return is_self(machine) || std::max(peers_[machine].answered, peers_[machine].refused) >= own.round;
   };
@@ -303,7 +302,7 @@ void Canvass::conclude(const Inquiry& own, const std::vector<std::uint32_t>& mem
 }
 
 RunFate Canvass::fate() const {
-  if (has_log_ended() || has_had_last_word_ || have_others_ended_ || length() == 0) return RunFate::ended;
+  if (has_log_ended() || have_others_ended_ || length() == 0) return RunFate::ended;
   return may_act() ? RunFate::goes_on : RunFate::unknown;
 }
 

@@ -17,9 +17,8 @@
 //    the store confirms nothing to it, it introduces itself in each round to all who may lack its arrival, until they
 //    nod. Whoever asks also listens for a quarter of a lease, however soon the answers come.
 // 5. An empty store proves no end. It is a loss like any other, but after a long absence all machines must answer,
-//    since any one could have finished the job. The run has ended if its log says so, or the last word of a launcher
-//    that saw the end. A closed port may be a crash. So only a machine that could not go on alone takes it for the end
-//    that half of the launchers have exited while none is merely silent, and not if the store has lost more than the
+//    since any one could have finished the job. The run has ended if its log says so, or if it could have, and half of
+//    the launchers have exited while none is merely silent. That does not go for a store that has lost more than the
 //    end of a run removes.
 //
 // In a large job a launcher has a few others ask for it, so that an absence of all costs only a few notes for each.
@@ -47,16 +46,7 @@ class Canvass {
   // It may be lost, late or repeated. A request asks its receiver to ask everybody, and to give its verdict once it
   // knows as much as any of them.
   struct Note {
-    enum class Kind : std::uint32_t {
-      question,
-      answer,
-      request,
-      verdict,
-      introduction,
-      nod,
-      withdrawal,
-      last_word
-    } kind{};
+    enum class Kind : std::uint32_t { question, answer, request, verdict, introduction, nod, withdrawal } kind{};
     std::uint32_t machine = 0;  // The sender's.
     Endpoint from, to;
     std::uint64_t round = 0;  // The asker's. In an introduction, Introductions::arrival.
@@ -97,8 +87,7 @@ class Canvass {
 
   // Whether to append and confirm, or after a loss to put the log back.
   bool may_act() const;
-  RunFate fate() const;  // After a removal.
-  Note last_word(Endpoint to) const { return {Note::Kind::last_word, terms_.machine, terms_.endpoint, to}; }
+  RunFate fate() const;                        // After a removal.
   bool wants_confirmation(Instant now) const;  // Without one it would soon begin to introduce itself.
   bool withholds_events() const { return !withheld_.empty(); }
   bool has_forked() const { return has_forked_; }  // Another machine of the job knows another history.
@@ -139,9 +128,6 @@ class Canvass {
   bool shows_end(const Inquiry& own, const std::vector<std::uint32_t>& members) const;
   void conclude(const Inquiry& own, const std::vector<std::uint32_t>& members);
   bool was_long_absent() const { return absence_ >= view_.rules().expel / 2; }  // Its silence may have begun earlier.
-  bool has_copies() const {
-    return is_asked() && view_.started() && !has_log_ended();
-  }  // That may be old, or the last.
   bool has_log_ended() const { return is_aborted_ || view_.over(); }
   void send(Note::Kind kind, Endpoint to, std::uint64_t round, std::uint64_t length);
   std::vector<std::uint32_t> members() const;
@@ -176,7 +162,7 @@ class Canvass {
   std::vector<Endpoint> withdrawn_;  // Other launchers.
   bool may_hold_copies_ = !terms_.rejoins, was_emptied_ = false;
   bool has_lost_ = false, has_forked_ = false;
-  bool is_removed_ = false, is_aborted_ = false, have_others_ended_ = false, has_had_last_word_ = false;
+  bool is_removed_ = false, is_aborted_ = false, have_others_ended_ = false;
   std::vector<Note> notes_;
 };
 
