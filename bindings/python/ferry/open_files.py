@@ -10,7 +10,7 @@ import io
 
 def _finish() -> None:
     files = [thing for thing in gc.get_objects() if issubclass(type(thing), io.IOBase)]
-    layered = [file for file in files if type(file).__module__ != "_io"]  # A compressor writes its end when it is closed.
+    layered = [file for file in files if type(file).__module__ != "_io"]  # A compressor writes its end on closing.
     for some, method in (files, "flush"), (layered, "close"), (files, "flush"):
         for file in some:
             with contextlib.suppress(Exception):  # One that is closed or broken must not cost the others their bytes.
