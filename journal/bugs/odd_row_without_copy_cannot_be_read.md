@@ -18,3 +18,4 @@
 
 **Attack.** An independent test tried to break the fix.
 90 gets of 256 KiB to 140 MiB at offset 3, beside two writers of a column at the seams, gave no error, torn or missing element, or overrun. The old test passed once with its 3 s timeout.
+The story had been given a longer timeout, lease and time to expulsion. It has the original ones again, and passed 12 of 12 runs with them on two cores.

@@ -5,8 +5,7 @@
 source "$(dirname "$0")/../support/scene.sh"
 in_own_folder
 compile busy_row
-FERRY_MEMORY=512MiB FERRY_LEASE=60s FERRY_EXPEL=10min FERRY_TIMEOUT=30s \
-  timeout -s KILL 200 ferry run --nodes 2 --ranks-per-node 2 -- \
+FERRY_MEMORY=512MiB FERRY_TIMEOUT=3s timeout -s KILL 200 ferry run --nodes 2 --ranks-per-node 2 -- \
   ./busy_row 200 $((CONTROL ? 0 : 4)) >log 2>&1 </dev/null
 grep -q 'the gets gave' log || broken "the job failed"
 grep -q 'gave FERRY_OK' log || fail "the row cannot be read"
