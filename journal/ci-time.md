@@ -129,3 +129,6 @@ It is now repeated while it gives the old value, and must then time out.
 
 `Folder.ALauncherThatWasReplacedDoesNotOutliveTheJob` failed at `57b06b91`, and again in 2 of 240 runs. It stopped a launcher as soon as the ranks had spoken, and then waited for that launcher to put its
 node's port in the pid file. Two more tests had the same race. Their fixture now waits for the file first, as that of `Leaving` did already.
+
+`Machines.OneThatWasExpelledDoesNotBelieveAnEtcdThatHasForgottenIt` failed once at `30ce89fc`. It demands that two machines are named as knowing more, but cut them off as soon as one had heard the news.
+It now waits for both.

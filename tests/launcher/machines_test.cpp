@@ -183,6 +183,7 @@ TEST_F(Machines, OneThatWasExpelledDoesNotBelieveAnEtcdThatHasForgottenIt) {
                     secret_file, machine == 0 ? etcd.access().urls[0] : relay.url(), machine),
         program.command(), "FERRY_LEASE=2s FERRY_EXPEL=4s");
   for (int machine = 0; machine < 3; ++machine) await_ranks(machines[machine], machine, machine);
+  machines[0].node(0);
   machines[0].signal(SIGSTOP);
   etcd.back_up(0);
   relay.hang_up();
@@ -190,7 +191,7 @@ TEST_F(Machines, OneThatWasExpelledDoesNotBelieveAnEtcdThatHasForgottenIt) {
   // So that it has something to append. The others see this at once, so it must follow the backup.
   machines[0].signal_node(0, SIGKILL);
   etcd.start(0);
-  machines[1].await_output("node 0 has been expelled");
+  for (int machine : {1, 2}) machines[machine].await_output("node 0 has been expelled");
   relay.cut();
   etcd.kill(0);
   etcd.restore(0);
