@@ -109,3 +109,13 @@ The same comparison at `9eb5ece3`, once sealed gets [waited for another machine]
 
 **So on several machines Halcyon loses 24% where the cores limit it,** all of it to distrust of the clock. An operation takes 131 µs of a core, from 100. Four gets of five had
 been served from the cache without a message. Where the links limit it, the loss should be smaller; that was not measured.
+
+And at `c45ada34`, where every answer was right too:
+
+| | Before | After |
+|---|--:|--:|
+| Thousands of operations a second, 4 nodes of 8 ranks | 448, 486, 471 | 482, 493, 477 |
+| 4 machines of 8 ranks | 267, 256, 235 | 195, 202, 192 |
+| A fence with nothing to complete, ns | 17, 17, 18 | 65, 65, 65 |
+
+In the other rows of `ferry bench latency --seconds 1`, the two ranges overlapped or the later was lower.
