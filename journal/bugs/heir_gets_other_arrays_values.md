@@ -13,3 +13,5 @@ program that fits today could then lack room.
 **Cost.** One allocation more for each named array that is replaced.
 
 **Attack, by an independent test.** Only read the change.
+
+**Another independent test.** After 300 replacements, a named array and one nested in a dict and list gave BoundsError, and an untouched one its values.

@@ -13,3 +13,7 @@
 **Cost.** None.
 
 **Attack, by an independent test.** A heir's main thread exits at a write, +=, sum, admit, zeros, save and tasks. Two regressions with threads: one that is no daemon keeps the job, and an exit in a worker thread lets the main thread write a half-done result. A bare `except:` also swallows the exit.
+
+**Another independent test.** Text, codecs, temporary, gzip, bz2 and lzma files came out whole, also beside a file whose flush calls ferry. Two regressions: a file class that publishes on close replaces a whole result by half of one, and a thread blocked in a write to a pipe hangs the heir. Threads that exit together can corrupt a compressed file, and a file opened before `gc.freeze()` is not flushed.
+
+So now one thread at a time does it, frozen objects count, only the standard compressors are closed, and files on disk come first. All others get 5 s together.

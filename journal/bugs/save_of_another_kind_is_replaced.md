@@ -9,3 +9,5 @@
 **Test.** `stories.save_of_another_kind_is_replaced`.
 
 **Cost.** None.
+
+**Another independent test.** A later job was refused twice, could save elsewhere, and could replace the save after a restore. A failed restore of a dict guards it too.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attack, by an independent test.** Only read the change.
+
+**Another independent test.** A second SIGTERM ended the job at once with 143.

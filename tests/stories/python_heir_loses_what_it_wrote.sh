@@ -5,8 +5,16 @@ source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
 find_python numpy
 cat >steps.py <<'END'
-import contextlib, os, signal
+import contextlib, gc, io, os, signal, threading
 import ferry
+
+class Draft(io.StringIO):
+    def close(self):
+        os.write(1, b"it went on to publish a draft\n")
+
+draft, unread = Draft(), open(os.pipe()[1], "wb")
+threading.Thread(target=unread.write, args=[bytes(1 << 20)], daemon=True).start()
+gc.freeze()
 
 with open("results", "a") as results, ferry.session():
     if state := ferry.catch_up():
