@@ -13,3 +13,6 @@
 **Fix.** None. Undoing those fixes would let in newcomers with other code or input, and a wrong answer is worse than a refusal.
 
 **Test.** `open.sound_newcomer_is_refused`. It leaves out the helper program, whose cause is the later script's.
+
+**A commoner case.** The check of histories met it in 8 of 11 seeds of `arrivals`. Its monitor polls an output in a named folder, which then passes for an input: `open.polled_output_refuses_newcomer`.
+No rank need ever open the file. To try: count only what a rank's own processes have opened, or else undo `030dbe09`.
