@@ -20,6 +20,19 @@ The "bounds" of `db77b939` and `ae4a46f1` are on their bugs' own pages. All runs
 | `6427cfdd`, `ffb2b555`, `6f648b11` | Four scripts on tasks, and tests of the old contract | Two pass unchanged. One loses its scene, since the get now waits for memory. The fourth still fails, and is **`open/task_get_outlasts_timeout`** | A get waits 9 s with a timeout of 1 s |
 | `7fcc3bdd`, `2a830f90` | Five scripts on old and slow folders | Four pass unchanged. The fifth loses its scene, since a rejoin no longer ends that job, which `older_folder.rejoin` demands | One run each |
 
+## Tests that became weaker after `9c759a98`
+
+Most of these lost a limit when they moved from `tests/open` to `tests/stories`. Each new form passed 10 of 10 runs, on 32 cores at a load of 40 to 80.
+
+| Test | What had been given up | Now |
+|---|---|---|
+| `crowded_mutex_starves_threads` | A timeout of 2 s, with turns of 50 ms | Restored |
+| `repair_leaves_no_room_for_next_pool` | The guard of 90 s | Restored |
+| `rankless_agent_outlives_job` | `FERRY_EXPEL=1s`, and an end within 16 s. With 20 s, no agent could have left a running job in the 10 s that were watched | Restored |
+| `barrier_waits_for_paused_rank` | Any limit on the barrier but the job's 80 s | Under 10 s. It takes 5 to 6, which is `FERRY_TIMEOUT` and `FERRY_GIVE_UP` together. The open script had asked for an error after `FERRY_TIMEOUT` alone, [which the fix does not give](bugs/barrier_waits_for_paused_rank.md) |
+| `unreachable_etcd_is_waited_for` | Ranks that finalise, and an exit within 15 s | `finalized_job_waits_for_unreachable_etcd` has that scene, and gives the launcher 15 s to give up. It takes 6, and exits 10 s later, so the old limit on the exit is missed by a second |
+| `Repair.OneThatAdvancesOutlastsTheTimeoutOfAFenceAndAGet` | The calls could time out after the repair had stopped advancing | They must end while it advances |
+
 ## What we learnt
 
 - **The traffic of that story decides nothing today.** With `is_fast_enough` taken out of the rule it still passes, since no such link comes to a test.

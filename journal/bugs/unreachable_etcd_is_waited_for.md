@@ -16,7 +16,7 @@ Otherwise it names them, and stays. [Nothing tells their loss of power from a cu
 | End after `FERRY_GIVE_UP` without the log | A healthy job needs no log, and may compute for hours through an outage |
 | End when this machine's ranks have gone | Other machines' ranks may still use its memory |
 
-**Test.** `stories.unreachable_etcd_is_waited_for`.
+**Test.** `stories.unreachable_etcd_is_waited_for` and `stories.finalized_job_waits_for_unreachable_etcd`.
 
 **Cost.** A machine without ranks calls all launchers four times in `FERRY_GIVE_UP`. One that leaves takes its unmirrored memory along, as a crash would.
 

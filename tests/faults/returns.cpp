@@ -506,10 +506,12 @@ TEST(Repair, OneThatAdvancesOutlastsTheTimeoutOfAFenceAndAGet) {
     while (status == FERRY_OK && value == 0) status = ferry_get(&value, word, sizeof value, nullptr);
     EXPECT_STATUS(status, FERRY_ERR_UNREACHABLE);
   });
-  for (int turn = 0; turn < 10; ++turn) {
+  const auto have_given_up = [&] { return job.has_finished(0) && job.has_finished(1); };
+  for (int turn = 0; turn < 10 || (turn < 20 && !have_given_up()); ++turn) {
     job.pause_agent(0), job.resume(2), std::this_thread::sleep_for(100ms);
     job.pause_agent(2), job.resume(0), std::this_thread::sleep_for(300ms);
   }
+  EXPECT_TRUE(have_given_up()) << "the calls wait for as long as the repair advances";
   for (const int rank : {0, 1}) job.finish(rank);
   job.resume(2);
   job.on(0, [] { EXPECT_OK(patiently(ferry_fence)); });

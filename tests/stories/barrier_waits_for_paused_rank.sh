@@ -9,6 +9,7 @@ cat >test.c <<'C'
 #include <signal.h>
 #include <stdio.h>
 #include <string.h>
+#include <time.h>
 #include <unistd.h>
 
 static ferry_status barrier(int is_group) {
@@ -42,7 +43,9 @@ int main(int argc, char** argv) {
   }
   if (is_group && me == 1)
     while (access("met", F_OK)) usleep(10000);
+  const time_t began = time(NULL);
   const ferry_status status = is_group && me == 1 ? FERRY_OK : barrier(is_group);
+  if (me == 0) dprintf(1, "it took %d s\n", (int)(time(NULL) - began));
   while (ferry_get(&word, (ferry_address){s, 2, 0}, 8, NULL) == FERRY_ERR_UNREACHABLE) continue;
   if (me == 0) dprintf(1, "%s, and the word is %d\n", ferry_status_name(status), (int)word);
   if (is_group) fclose(fopen("met", "w"));
@@ -60,5 +63,6 @@ done
 ((CONTROL)) && exit 0
 for scene in whole group; do
   grep -q '^FERRY_ERR_RANKS_FAILED, and the word is 102' log-$scene || fail "the $scene barrier did not end"
+  grep -q '^it took [0-9] s' log-$scene || fail "the $scene barrier took twice FERRY_TIMEOUT and FERRY_GIVE_UP"
   grep -q 'rank 2 .* is killed.*FERRY_GIVE_UP' log-$scene || fail "the rank was not named"
 done

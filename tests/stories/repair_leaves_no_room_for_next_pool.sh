@@ -42,7 +42,7 @@ int main(void) {
 C
 compile pools
 export FERRY_MEMORY=$((CONTROL ? 9728 : 10240))KiB
-timeout 150 ferry run --nodes 3 --ranks-per-node 4 --survive --pid-file pids -- ./pools >log 2>&1 &
+timeout 90 ferry run --nodes 3 --ranks-per-node 4 --survive --pid-file pids -- ./pools >log 2>&1 &
 await 30 '[[ -e between && -e pids ]]' || broken "the first pool did not end"
 kill -KILL "$(grep -o '"agent":[0-9]*' pids | sed -n '3s/.*://p')" || broken "node 2 has no agent"
 touch go
