@@ -8,7 +8,7 @@
 
 **Cost.** None.
 
-**Still open.** A rank that is stopped before it connects: `tests/open/rank_stopped_before_init_hangs_job.sh`. Its agent does not know the process. `ferry run` knows at most its wrapper, and not that a round waits. No fix was tried.
+A rank that is stopped before it connects has [a page of its own](rank_stopped_before_init.md).
 
 **Test.** `tests/stories/stopped_newcomer_hangs_job.sh`.
 

@@ -24,7 +24,7 @@ void Absences::poll(Instant now) try {
   const auto note = [&](const std::string& absence, int looks = kLooks) {
     if ((looks_[absence] = std::min(earlier[absence], looks + 1) + 1) == looks + 1) spdlog::warn("{}", absence);
   };
-  for (const auto& [rank, pid] : ranks_.processes())
+  for (const auto& [rank, pid] : ranks_.processes(conductor_.view()))
     if (is_stopped(pid)) note(fmt::format("rank {} (pid {}) is stopped, and collectives wait for it", raw(rank), pid));
   for (const NodeId node : conductor_.silent_partners(now))
     if (conductor_.view().node(node).has_ranks)

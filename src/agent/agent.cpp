@@ -227,6 +227,8 @@ void Agent::dial_for(Rank rank, DialRequest request) {
 void Agent::read_lifeline() {
   if (lifeline_.is_cut()) return;
   while (const auto line = lifeline_.read(false)) {
+    if (line->contains("started"))
+      rank_listener_.report_start(Rank{line->at("started").get<std::uint32_t>()}, line->at("pid").get<pid_t>());
     if (line->contains("exited")) rank_listener_.report_exit(Rank{line->at("exited").get<std::uint32_t>()});
     if (line->contains("expected"))
       conductor_.expect_rank(Rank{line->at("rank").get<std::uint32_t>()}, line->at("expected").get<bool>());

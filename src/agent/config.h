@@ -2,7 +2,7 @@
 //
 // `ferry-agent` takes no arguments. Settings come from its environment, and it inherits:
 //   descriptor 3, the lifeline: a stream socket that carries one JSON object a line.
-//       to the agent:   first the AgentConfig; then {"exited": RANK} for each of its ranks that exits.
+//       to the agent:   first the AgentConfig; then {"started": RANK, "pid": PID} and {"exited": RANK} for its ranks.
 //                       Under --survive also {"rank": RANK, "expected": BOOL}, as in Seats::expect.
 //       from the agent: if it is supervised, an empty line with a descriptor for memory/node/liveness_lock.h. Otherwise
 //                       {"store": {"address": A, "port": P}} once it has joined, since nobody would miss it before.

@@ -129,11 +129,13 @@ void RankListener::answer(Rank rank, DialRequest request, const Fd& connection,
       send_with_descriptors(client.socket.get(), bytes_of(answer), {&descriptor, connection ? 1u : 0u});
 }
 
-std::vector<std::pair<Rank, pid_t>> RankListener::processes() const {
+std::vector<std::pair<Rank, pid_t>> RankListener::processes(const View& view) const {
   std::vector<std::pair<Rank, pid_t>> all;
   for (const RankProcess& client : clients_)
     if (client.socket && client.is_in)
       all.emplace_back(layout_.ranks_on(memory_.shape().node)[client.local_rank], client.pid);
+  for (const auto& [rank, pid] : started_)
+    if (!has_come_[layout_.local_rank(rank)] && view.failed_at(rank) == 0) all.emplace_back(rank, pid);
   return all;
 }
 
@@ -142,6 +144,10 @@ void RankListener::see_off(RankProcess& client) {
   poller_.close(client.socket);
   poller_.close(client.process);
   if (client.local_rank >= 0) on_exit_(client.local_rank);
+}
+
+void RankListener::report_start(Rank rank, pid_t pid) {
+  if (is_local(raw(rank))) started_[rank] = pid;
 }
 
 void RankListener::report_exit(Rank rank) {

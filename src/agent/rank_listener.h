@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <vector>
 
 #include "core/conductor/seats.h"
@@ -22,13 +23,15 @@ class RankListener {
   void open(std::vector<int> descriptors);
   void send_away() const;  // Tells those who still wait that the job is over.
   // The launcher's word, which counts only for a rank that never came.
+  void report_start(Rank rank, pid_t pid);
   void report_exit(Rank rank);
   void answer(Rank rank, DialRequest request, const Fd& connection, const std::optional<ConnectionKey>& key = {}) const;
   // Every rank that will ever come has sent its greeting. The others count as having exited.
   void expect_no_more() { closing_ = true; }
   void tidy(Instant now);  // Not from a handler, and again by next_poll.
   Instant next_poll() const { return std::min(resume_at_, look_at_); }
-  std::vector<std::pair<Rank, pid_t>> processes() const;  // Of the ranks that are in.
+  // Of the ranks that are in, and of those that the job counts and that have yet to come.
+  std::vector<std::pair<Rank, pid_t>> processes(const View& view) const;
 
  private:
   struct RankProcess {
@@ -61,6 +64,7 @@ class RankListener {
   Poller::Handler on_listener_ = [this](std::uint32_t) { admit(); };
   std::list<RankProcess> clients_;
   std::vector<bool> has_come_;  // By local rank: some process of it has greeted, or been reported as gone.
+  std::map<Rank, pid_t> started_;
   bool closing_ = false;
   Instant resume_at_ = kNever;  // Until then the listener is not watched.
   Instant look_at_ = kNever;

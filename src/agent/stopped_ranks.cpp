@@ -18,7 +18,7 @@ void StoppedRanks::poll(Instant now) try {
   // A longer gap means that this agent was stopped too.
   const Duration step = std::min(now - std::exchange(looked_at_, now), kLookEvery + memory_.header().agent.lease / 4);
   auto earlier = std::exchange(stops_, {});
-  for (const auto& [rank, pid] : ranks_.processes()) {
+  for (const auto& [rank, pid] : ranks_.processes(conductor_.view())) {
     const std::uint32_t local_rank = conductor_.view().layout().local_rank(rank);
     Stop& stop = stops_[pid] = std::move(earlier[pid]);
     if (!conductor_.is_awaited(local_rank, now)) continue;

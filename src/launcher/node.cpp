@@ -34,6 +34,7 @@ pid_t Node::start_rank(Rank rank, Command command) {
   const pid_t pid = spawn(command);
   processes_[pid] = {rank};
   has_had_ranks_ = true;
+  unsent_ += nlohmann::json{{"started", raw(rank)}, {"pid", pid}}.dump() + '\n';
   return pid;
 }
 

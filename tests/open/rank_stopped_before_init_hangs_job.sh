@@ -1,6 +1,7 @@
 #!/bin/bash
-# A signal stops a rank before it calls ferry_init. The others wait for it without limit: FERRY_GIVE_UP never has it killed.
-# Cause: an agent knows a rank's process only once that has connected. See journal/bugs/stopped_newcomer_hangs_job.md.
+# A signal stops a rank before it calls ferry_init, and not the wrapper that has started it. The others wait for it without
+# limit: FERRY_GIVE_UP never has it killed.
+# Cause: until a rank has connected, its agent knows only the wrapper. See journal/bugs/rank_stopped_before_init.md.
 # With CONTROL=1 the rank is stopped just after ferry_init.
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
@@ -21,6 +22,6 @@ int main(void) {
 }
 END
 compile test
-FERRY_TIMEOUT=1s FERRY_GIVE_UP=2s ferry run --nodes 3 --survive -- ./test &>log </dev/null &
+FERRY_TIMEOUT=1s FERRY_GIVE_UP=2s ferry run --nodes 3 --survive -- sh -c './test; true' &>log </dev/null &
 await 25 "[[ -e stopped ]]" || broken "no rank was stopped"
 await 20 "grep -q passed log" || fail "the job still waits for the stopped rank"
