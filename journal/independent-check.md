@@ -964,6 +964,6 @@ Those counts include one rerun for each alarm, and leave out seven jobs that wer
 
 Somebody who wrote none of the code checked 76 histories with 1,133 faults, about half of them with another tester's recorder. The load was 50 to 80. No confirmed data was lost.
 
-- [Sound newcomers were refused](bugs/sound_newcomer_is_refused.md) in 8 of 11 histories with arrivals. That also explains one `old-news`.
+- [Sound newcomers were refused](bugs/late_machine_takes_output_for_input.md) in 8 of 11 histories with arrivals. That also explains one `old-news`.
 - Three histories with `FERRY_MEMORY` of 26 to 30 MiB had a torn misaligned element. That fits [a put with no room to be gathered](bugs/long_put_tears_misaligned_element.md).
 - One gather took 1.76 s against a timeout of 1 s, at a load of 80. The cause is not known.

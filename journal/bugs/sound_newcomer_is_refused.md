@@ -14,5 +14,15 @@
 
 **Test.** `open.sound_newcomer_is_refused`. It leaves out the helper program, whose cause is the later script's.
 
-**A commoner case.** The check of histories met it in 8 of 11 seeds of `arrivals`. Its monitor polls an output in a named folder, which then passes for an input: `open.polled_output_refuses_newcomer`.
-No rank need ever open the file. To try: count only what a rank's own processes have opened, or else undo `030dbe09`.
+**A polled output.** A monitor polls an output in a named folder, which then passes for an input. No rank need ever open it.
+That is [mended for files that the job has made](late_machine_takes_output_for_input.md), and open for those that an earlier run has left: `open.polled_output_refuses_newcomer`.
+To inotify, such a file looks just like an input that the ranks read, that a monitor reads too, and that somebody then edits. So only the reader's name could settle it.
+
+| Weighed, and not built | Why |
+|---|---|
+| A file that is still read once all ranks have entered is no input | Whoever else reads a true input, such as a second job, would let in a newcomer with other data. |
+| Counting only what a rank holds at its entry point | Most inputs have been closed by then. |
+| `fanotify` | It names another process only to a privileged one. |
+| A preloaded library that reports each `open` | It misses static programs, and wrappers that clear the environment. A miss is a wrong answer. |
+| Tracing a newcomer until its entry point | That breaks set-user-ID wrappers and debuggers, and misses what a daemon reads for it. |
+| A lease on the file, whose breaker `/proc/locks` names | It stalls every reader, and does not follow a file that is replaced. |

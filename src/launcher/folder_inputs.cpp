@@ -11,15 +11,15 @@
 #include "base/data/bytes.h"
 #include "launcher/fingerprint.h"
 #include "launcher/held_files.h"
+#include "launcher/named_folders.h"
 
 namespace ferry {
 namespace {
 
 namespace fs = std::filesystem;
 
-// What lies beyond these is not compared. The launcher's loop does the reading, and a user may have few watches.
-constexpr std::size_t kMostFolders = 256, kMostNames = 16384, kMostInputs = 1024;
-constexpr std::size_t kMostBytes = 64 * MiB, kLeastOfEach = 64 * KiB;
+// What lies beyond these is not compared. The launcher's loop does the reading.
+constexpr std::size_t kMostInputs = 1024, kMostBytes = 64 * MiB, kLeastOfEach = 64 * KiB;
 
 std::chrono::nanoseconds time_of(const timespec& time) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
@@ -32,14 +32,6 @@ std::chrono::nanoseconds time_of_files() {
   return time_of(now);
 }
 
-// Those of ferry_save belong to the job, and have checksums of their own.
-bool is_save(const fs::path& folder) {
-  const std::string name = folder.filename();
-  return name.starts_with("save-") && std::ranges::any_of(list_folder(folder), [&](const std::string& file) {
-           return file.starts_with("ferry" + name.substr(4) + '.');
-         });
-}
-
 // Whoever watches the job reads its log, and the kernel does not say who has read a file. A new log is still empty.
 bool may_be_log(const struct stat& file) {
   return file.st_size == 0 || std::ranges::any_of(std::array{STDOUT_FILENO, STDERR_FILENO}, [&](int number) {
@@ -48,37 +40,19 @@ bool may_be_log(const struct stat& file) {
          });
 }
 
-// Those that the command names, and then the nearest below them. None if they hold no file.
-std::vector<fs::path> folders_of(const std::vector<std::string>& command, const fs::path& left_out) {
-  std::vector<fs::path> folders;
-  std::error_code ignored;
-  const auto add = [&](const fs::path& folder) {
-    if (folders.size() < kMostFolders && !fs::equivalent(folder, left_out, ignored) && !is_save(folder))
-      folders.push_back(folder);
-  };
-  for (const std::string& word : command)
-    for (const std::string& path : std::set{word, word.substr(word.find('=') + 1)})
-      if (fs::is_directory(path, ignored)) add(fs::canonical(path, ignored));
-  bool has_files = false;
-  for (std::size_t i = 0, names = 0; i < folders.size(); ++i) {
-    std::error_code error;
-    for (fs::directory_iterator at(folders[i], error), end; !error && at != end && ++names <= kMostNames;
-         at.increment(error)) {
-      if (at->is_directory(ignored)) add(fs::canonical(at->path(), ignored));
-      has_files |= at->is_regular_file(ignored);
-    }
-  }
-  return has_files ? folders : std::vector<fs::path>();
-}
-
 }  // namespace
 
-FolderInputs::FolderInputs(const std::vector<std::string>& command, const fs::path& meeting_place)
-    : began_at_(time_of_files()) {
-  for (const fs::path& folder : folders_of(command, meeting_place)) {
-    if (!events_) events_ = Fd(inotify_init1(IN_CLOEXEC | IN_NONBLOCK));
-    if (const int mark = inotify_add_watch(events_.get(), folder.c_str(), IN_CLOSE_NOWRITE); mark >= 0)
-      folders_.emplace(mark, folder);
+FolderInputs::FolderInputs(const Plan& plan, std::set<std::string> inventory)
+    : began_at_(time_of_files()), inventory_(std::move(inventory)) {
+  const std::vector<NamedFolder> folders = folders_named_by(plan);
+  if (std::ranges::none_of(folders, &NamedFolder::has_files)) return;
+  const std::vector<bool> covered = are_covered(folders, inventory_);
+  events_ = Fd(inotify_init1(IN_CLOEXEC | IN_NONBLOCK));
+  for (std::size_t i = 0; i < folders.size(); ++i) {
+    std::error_code ignored;
+    const fs::path& path = folders[i].path;
+    if (const int mark = inotify_add_watch(events_.get(), path.c_str(), IN_CLOSE_NOWRITE); mark >= 0)
+      folders_.emplace(mark, Folder{path, fs::canonical(path, ignored), plan.rejoin && covered[i]});
   }
 }
 
@@ -94,21 +68,23 @@ void FolderInputs::take_events() {
       const auto length = load<std::uint32_t>(&event[offsetof(inotify_event, len)]);
       const bool is_read = load<std::uint32_t>(&event[offsetof(inotify_event, mask)]) == IN_CLOSE_NOWRITE;
       at += sizeof(inotify_event);
-      if (is_read && length > 0 && folder != folders_.end()) note_read(folder->second / &bytes.at(at));
+      if (is_read && length > 0 && folder != folders_.end()) note_read(folder->second, &bytes.at(at));
       at += length;
     }
   }
 }
 
-void FolderInputs::note_read(const fs::path& file) {
+void FolderInputs::note_read(const Folder& folder, const fs::path& name) {
+  if (folder.may_have_jobs_files && !is_in_inventory(folder.as_named / name, inventory_)) return;
+  const fs::path file = folder.path / name;
   if (read_.size() + inputs_.size() < kMostInputs && !inputs_.contains(file)) read_.insert(file);
 }
 
 void FolderInputs::learn_from(pid_t rank) {
   if (!is_learning()) return;
   for (const fs::path file : files_held_only_to_read(rank))
-    if (std::ranges::any_of(folders_, [&](const auto& folder) { return folder.second == file.parent_path(); }))
-      note_read(file);
+    for (const auto& [mark, folder] : folders_)
+      if (folder.path == file.parent_path()) note_read(folder, file.filename());
   take_events();
   for (const std::string& path : std::exchange(read_, {})) {
     struct stat status {};

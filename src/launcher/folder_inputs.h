@@ -1,6 +1,7 @@
 // The inputs among the files in folders that the command names. Such a folder may hold any number of files, and the
-// job's output too. So only those count that were there before this machine's first ranks, and that were opened just
-// for reading on their way to the first entry point. input_watch.h judges the newcomers.
+// job's output too. So only those count that were there before this machine's first ranks, that the job is not known to
+// have made, and that were opened just for reading on their way to the first entry point. input_watch.h judges the
+// newcomers.
 #pragma once
 
 #include <sys/types.h>
@@ -13,13 +14,14 @@
 #include <vector>
 
 #include "base/sys/fd.h"
+#include "launcher/launcher.h"
 
 namespace ferry {
 
 class FolderInputs {
  public:
-  // Before the first rank is started. Launchers read the `meeting_place` themselves, so that is left out.
-  FolderInputs(const std::vector<std::string>& command, const std::filesystem::path& meeting_place);
+  // Before the first rank is started. The `inventory` is that of the job's first machines (named_folders.h).
+  FolderInputs(const Plan& plan, std::set<std::string> inventory);
 
   [[nodiscard]] bool is_learning() const { return !folders_.empty(); }
   void take_events();  // Call often.
@@ -37,12 +39,18 @@ class FolderInputs {
     std::string digest;
   };
 
-  void note_read(const std::filesystem::path& file);
+  struct Folder {
+    std::filesystem::path as_named, path;
+    bool may_have_jobs_files;  // Those are the ones that the inventory lacks.
+  };
+
+  void note_read(const Folder& folder, const std::filesystem::path& name);
 
   const std::chrono::nanoseconds began_at_;
+  const std::set<std::string> inventory_;
   Fd events_;
-  std::map<int, std::filesystem::path> folders_;  // By the numbers of their watches.
-  std::set<std::string> read_;                    // Since learn_from.
+  std::map<int, Folder> folders_;  // By the numbers of their watches.
+  std::set<std::string> read_;     // Since learn_from.
   std::map<std::string, Input> inputs_;
   std::size_t digested_bytes_ = 0;
 };

@@ -48,12 +48,12 @@ void InputWatch::find_replaced(const std::set<std::string>& paths) {
 }
 
 // A file that cannot be watched counts as read.
-void InputWatch::see_off(Rank rank, const Plan& plan, Command& process) {
+void InputWatch::see_off(Rank rank, const Plan& plan, const std::set<std::string>& known, Command& process) {
   if (!listener_) {
     listener_ = listen_for_ranks(socket_name_);
     or_throw(fcntl(listener_.get(), F_SETFL, O_NONBLOCK), "the ranks' socket");
   }
-  if (!folders_) folders_.emplace(plan.program, plan.meet_in.value_or(""));
+  if (!folders_) folders_.emplace(plan, known);
   if (!entered_.empty()) folders_->stop_learning();
   are_ranks_let_in_singly_ = plan.rejoin;
   take_events();

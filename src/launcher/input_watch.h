@@ -28,7 +28,7 @@ class InputWatch {
   // Before newcomers are started. `known` has the fingerprints that the job began with.
   void find_changes(const std::vector<std::string>& command, const std::set<std::string>& known);
   // Just before the process is started. Throws std::system_error.
-  void see_off(Rank rank, const Plan& plan, Command& process);
+  void see_off(Rank rank, const Plan& plan, const std::set<std::string>& known, Command& process);
   // Call often. Returns the processes that have just come to their first entry point.
   std::vector<pid_t> answer_calls();
 

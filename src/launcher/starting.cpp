@@ -234,7 +234,7 @@ void Supervisor::start_all() {
 pid_t Supervisor::start_rank(Node& node, Rank rank, const Fd& input) {
   Command command = rank_command_;
   command.descriptors = {{input.get(), STDIN_FILENO}};
-  if (plan_.survive) input_watch_.see_off(rank, plan_, command);
+  if (plan_.survive) input_watch_.see_off(rank, plan_, arrival_.founders().programs, command);
   const pid_t pid = node.start_rank(rank, std::move(command));
   owners_[pid] = &node;
   pid_records_[node.id()]["ranks"][view_.layout().local_rank(rank)] = pid;

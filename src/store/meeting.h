@@ -27,7 +27,7 @@ namespace ferry {
 // The machines that a job began with, and what they ran.
 struct Founders {
   std::set<std::uint32_t> machines;
-  std::set<std::string> programs;  // Their fingerprints, and those of the files that they named.
+  std::set<std::string> programs;  // Their fingerprints, and those of the files and folders that they named.
 };
 
 class Gathering;

@@ -1,6 +1,7 @@
 #!/bin/bash
-# No rank ever opens out/progress. A monitor polls it, it is rewritten, and a killed rank's newcomer is refused. CONTROL=1: no monitor.
-# Cause: FolderInputs counts any file that is read while the first ranks start, and inotify does not say by whom.
+# No rank ever opens out/progress, which is older than the job. A monitor polls it, it is rewritten, and a killed rank's newcomer is refused.
+# CONTROL=1: no monitor.
+# Cause: FolderInputs counts any older file that is read while the first ranks start, and inotify does not say by whom.
 source "$(dirname "$0")/../support/fleet.sh"
 in_own_namespaces "$@"
 compile steps

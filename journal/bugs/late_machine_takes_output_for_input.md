@@ -1,0 +1,24 @@
+# A late machine took the job's output for an input
+
+**Found by** an independent check of histories, in 8 of 11 seeds of `arrivals`. [The comparison of named folders](newcomer_reads_changed_folder.md) had brought it.
+
+**How it showed.** A rank was killed on a machine that had joined late or been replaced. Its newcomer got `FERRY_ERR_STATE`, for another version of `rank-5.progress`.
+
+**Cause.** A file in a named folder counted as an input if it was older than that machine's first ranks, and somebody read it as they started. On a late machine
+that goes for all that the job has written so far. The check's monitor polls the ranks' progress just then, and again while a newcomer starts.
+
+**Fix.** The first machines bring an inventory of the named folders to the meeting: a fingerprint of each name, and of each folder's inode. A late machine leaves out
+a file whose name is not in it, if its folder is one that they have listed, or has been made since. In any other folder all files count, as before.
+
+| What lost | Why |
+|---|---|
+| Leaving out what has been written since the job began | Clocks differ. And an input that is copied to a machine just before it joins would not be compared any more. |
+| Comparing names alone | A machine may have an input of its own on its own disk. |
+| Asking who has read the file | [That cannot be known simply](sound_newcomer_is_refused.md). |
+
+**Test.** `stories.late_machine_takes_output_for_input`. It also demands a refusal for a file that is older than the job, and for one on the late machine's own disk.
+
+**Cost.** Each first machine lists the named folders once more. An inventory has at most 1,024 entries of 20 bytes, and all together at most 16,384.
+A file that is added to a shared folder during the job is no longer compared on machines that come after it. The first machines never compared it.
+
+**What is left.** A folder with too many names for the inventory, and [an output that is older than the job](sound_newcomer_is_refused.md).
