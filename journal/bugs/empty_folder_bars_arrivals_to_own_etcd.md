@@ -14,3 +14,4 @@ So they do that only once etcd has answered a question that was asked after it w
 **Cost.** Three or five launchers each read one small file a second.
 
 **Attack, by an independent test.** Seven jobs, five with the folder emptied within 3 s of their end or abort, left no files. But a superseded job that still runs puts its run back without the mark, and the newer job's rejoiner goes to it (3 of 3).
+That has [been mended](put_back_run_misleads_rejoiner.md).

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
+#include <algorithm>
 #include <atomic>
 
 #include "base/sys/fd.h"
@@ -65,9 +66,14 @@ class FolderPlace final : public MeetingPlace {
     return call && !call->decision.is_null() ? call : std::nullopt;
   }
 
+  // A run that has been deleted and put back lacks its mark. But its successor's call names it.
   std::optional<Call> read_decided_call() override {
+    std::vector<Call> calls;
     for (const std::string& run : runs())
-      if (auto call = read_decision(run); call && !has_mark(run, ".superseded")) return call;
+      if (auto call = read_decision(run); call && !has_mark(run, ".superseded")) calls.push_back(std::move(*call));
+    for (const Call& call : calls)
+      if (std::ranges::none_of(calls, [&](const Call& later) { return later.superseded.contains(call.run); }))
+        return call;
     return {};
   }
 

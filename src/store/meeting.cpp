@@ -47,7 +47,8 @@ void to_json(nlohmann::json& json, const MeetingPlace::Call& call) {
           {"decision", call.decision},
           {"signature", call.signature},
           {"programs", call.programs},
-          {"turned_away", call.turned_away}};
+          {"turned_away", call.turned_away},
+          {"superseded", call.superseded}};
 }
 
 // Of another version's call, it needs only enough to say that the versions differ.
@@ -55,6 +56,7 @@ void from_json(const nlohmann::json& json, MeetingPlace::Call& call) {
   call = {json.at("run"),     json.at("shape"),    json.at("proof"),     json.at("tickets"),
           json.at("refusal"), json.at("decision"), json.at("signature"), json.value("programs", call.programs)};
   call.turned_away = json.value("turned_away", call.turned_away);
+  call.superseded = json.value("superseded", call.superseded);
 }
 
 void StartWait::pause(const std::function<std::string()>& for_whom) {
@@ -87,9 +89,13 @@ Meeting::Json Meeting::host(const Json& offer, const Decide& decide, const HasEn
   }
   call.signature = signature_of(call);
   if (terms_.gathering && call.refusal.empty()) terms_.gathering->before_decision(call);
-  if (call.refusal.empty())
+  if (call.refusal.empty()) {
     for (const std::string& earlier : place_.supersede_runs_but(run_))
-      if (has_ended(earlier, offers)) place_.remove_run(earlier);
+      if (has_ended(earlier, offers))
+        place_.remove_run(earlier);
+      else
+        call.superseded.insert(earlier);
+  }
   place_.write_call(call);
   if (call.refusal.empty()) return decision_in(call);
   leave();

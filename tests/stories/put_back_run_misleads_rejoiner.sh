@@ -1,7 +1,6 @@
 #!/bin/bash
 # A job with its own etcd is superseded by a second of its name, and still runs. Somebody removes the superseded run's folder.
-# It is put back without its marks, so --rejoin leads to the old job, and the new one cannot get a machine back.
-# (CONTROL=1: the folder stays.) Cause: OwnStore::tend_folder restores .call, but not .superseded.
+# It is put back without its marks, and --rejoin must lead to the new job all the same. With CONTROL=1 the folder stays.
 # shellcheck source=tests/support/fleet.sh
 source "$(dirname "$0")/../support/fleet.sh"
 in_own_namespaces "$@"
@@ -14,7 +13,7 @@ old=(folder/.ferry-*/job-*)
 for m in 0 1 2; do boot $((m + 3)) 3 --machine $m; done
 says "a job begins" 3 || broken "the second job did not start"
 ((CONTROL)) || rm -r "${old[0]}"
-await 10 "[[ -e ${old[0]}/.call ]]"
+await 60 "[[ -e ${old[0]}/.call ]]" || broken "the run is not put back"
 echo "old: ${old[0]}; all:" folder/.ferry-*/job-*
 crash 5
 says "without rank 2" 3 || broken "the machine was not missed"
