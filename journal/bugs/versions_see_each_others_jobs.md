@@ -9,6 +9,6 @@
 **Fix.** A beacon again begins with the first word of its badge, and `+` or `-`. `launcher/beacon.h` lists what never changes. A launcher that names no run counts for the last that has begun.
 Comparing versions first lost: a killed job of another version would bar the name, and the release cannot be changed anyway.
 
-**What remains.** The release still judges by silence. If it reaches no beacon, it begins a second job, and this version does not answer the question that it leaves in the store.
+**What remained.** The release still judges by silence. [Its question in the store is now answered](release_begins_second_job.md).
 
 **Test.** `stories.versions_see_each_others_jobs`. It spells the words out in both directions, since CI has no earlier release. Both directions were also played with the release itself.

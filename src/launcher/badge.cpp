@@ -9,6 +9,11 @@
 #include "net/secret.h"
 
 namespace ferry {
+namespace {
+
+constexpr const char* kQuestion = "question";  // Of a launcher of another version (beacon.h).
+
+}  // namespace
 
 BadgeText BadgeText::parse(const std::string& text) {
   BadgeText parsed;
@@ -88,6 +93,7 @@ void Badge::tend(const std::stop_token& stop) {
     try {
       const std::optional<std::string> found = place_->read_badge(badge_name(id_));
       if (!found || BadgeText::parse(*found).name != text_.name) put_back();
+      if (left_behind_at_.load() == kNever && place_->read_badge(kQuestion)) place_->remove_badge(kQuestion);
       rest = kTendBadgeEvery;
     } catch (const std::exception& error) {
       spdlog::debug("{}", error.what());

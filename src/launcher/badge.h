@@ -38,7 +38,7 @@ class Badge {
   // These two throw std::runtime_error. The first returns the number, if it could have one of them.
   std::optional<std::uint32_t> put_on(const std::vector<BadgeId>& choices, const std::string& run);
   void name_run(const std::string& run);
-  void keep_up();  // From now on it puts the badge back if the place loses it.
+  void keep_up();  // From now on it puts the badge back if the place loses it, and answers questions there.
   void tell_of(const std::set<std::uint32_t>& free) { beacon_.say(text_.name, text_.run, free); }
   void take_off();  // The launcher then has a new name.
   // When it found that its job has ended without it. kNever if it has not.

@@ -4,6 +4,7 @@
 // Any two versions must see each other's jobs, to refuse them. So these never change, though more may follow them:
 // - A badge is `WHO ADDRESS PORT`. WHO is the launcher's name, of 16 hexadecimal digits, and may go on with `/RUN`.
 // - A beacon says WHO, and then `+` if its launcher is in a job, or else `-`.
+// - A launcher that reaches no beacon may put up a badge named `question`. One that is in a job takes that away.
 // - A call has the fields that its from_json demands (store/meeting.cpp), and its shape names the version.
 #pragma once
 

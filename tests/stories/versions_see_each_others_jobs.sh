@@ -18,6 +18,11 @@ call = json.load(open(glob.glob("folder/.ferry-*/job-job." + "?" * 16 + "/.call"
 assert all(isinstance(call[key], str) for key in ("run", "shape", "proof", "refusal", "signature")), call
 assert call["tickets"] == ["0-" + who[:16]] and call["decision"] and "protocol" in call["shape"], call
 END
+place_of_badges=$(echo folder/.ferry-*)
+for text in first second; do
+  echo $text >"$place_of_badges/badge-job.question"
+  await 30 "[[ ! -e $place_of_badges/badge-job.question ]]" || fail "a version that reaches no beacon would begin a second job"
+done
 finish 0
 
 ip netns exec m0 python3 - <<'END' &
