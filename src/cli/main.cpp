@@ -17,18 +17,22 @@ using namespace ferry::cli;
 
 constexpr int kUsageStatus = 2;
 
-const struct {
+struct Command {
   const char *name, *summary;
-  Action (*define)(CLI::App&);
-} kCommands[] = {
-    {"run", "Start a job, or this machine's part of one", define_run},
-    {"status", "Say how a running job stands, and who is waiting for whom", define_status},
-    {"top", "Watch a running job's rates, latencies and hottest blocks", define_top},
-    {"metrics", "Print or serve the counters of running jobs, for Prometheus", define_metrics},
-    {"drain", "Move a node's shards and mirrors to the others while the job runs", define_drain},
-    {"info", "List every setting, with its value and its meaning", define_info},
-    {"bench", "Measure ferry on this machine", define_bench},
+  std::function<Action(CLI::App&)> define;
 };
+
+std::vector<Command> commands(std::span<char*> words) {
+  return {
+      {"run", "Start a job, or this machine's part of one", [words](CLI::App& app) { return define_run(app, words); }},
+      {"status", "Say how a running job stands, and who is waiting for whom", define_status},
+      {"top", "Watch a running job's rates, latencies and hottest blocks", define_top},
+      {"metrics", "Print or serve the counters of running jobs, for Prometheus", define_metrics},
+      {"drain", "Move a node's shards and mirrors to the others while the job runs", define_drain},
+      {"info", "List every setting, with its value and its meaning", define_info},
+      {"bench", "Measure ferry on this machine", define_bench},
+  };
+}
 
 // The logger keeps the stream that `stderr` is now, and cannot tell whether a terminal is behind a queue.
 void log_to_stderr() {
@@ -54,7 +58,7 @@ int run_command(int argc, char** argv) {
   app.set_version_flag("--version", "ferry " VERSION);
   app.require_subcommand(1);
   std::map<std::string, Action> actions;
-  for (const auto& command : kCommands)
+  for (const auto& command : commands({argv, argv + argc}))
     actions[command.name] = command.define(*app.add_subcommand(command.name, command.summary));
   decimal::require_decimals(app);
 

@@ -143,10 +143,11 @@ void define_machines(CLI::App& command, Options& options, CLI::Option* survive) 
 
 }  // namespace
 
-Action define_run(CLI::App& command) {
+Action define_run(CLI::App& command, std::span<char*> words) {
   const auto options = std::make_shared<Options>();
   Plan& plan = options->plan;
-  command.add_option("program", plan.program, "The program that every rank runs, and its arguments, after --");
+  const CLI::Option* program =
+      command.add_option("program", plan.program, "The program that every rank runs, and its arguments, after --");
   command.positionals_at_end();
   command.add_option("--nodes", plan.nodes, "Nodes on this machine, each with an agent (default: 1)")
       ->option_text("N")
@@ -170,7 +171,12 @@ Action define_run(CLI::App& command) {
   command.add_option("--start-timeout", options->start_timeout, "How long to wait for every node (default: 2min)")
       ->type_name("TIME");
   define_machines(command, *options, survive);
-  return [options] { return run(*options); };
+  return [options, &command, program, words] {
+    // CLI11 reads a word in square brackets as a list, so it is only asked how many words there are.
+    const auto as_typed = words.last(std::ranges::count(command.parse_order(), program));
+    options->plan.program.assign(as_typed.begin(), as_typed.end());
+    return run(*options);
+  };
 }
 
 }  // namespace ferry::cli
