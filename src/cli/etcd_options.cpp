@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 #include <locale>
+#include <nlohmann/json.hpp>
 
 #include "base/sys/files.h"
 
@@ -49,6 +50,18 @@ void require_tls_for_all_or_none(const EtcdAccess& access) {
                                   " needs https://, since a certificate or another URL asks for TLS");
 }
 
+// Unlike a job's secret, it is text, which an editor may have begun with a mark and ended with a carriage return.
+std::string read_password(const std::string& path) try {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  std::string text = read_secret(path);
+  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
+  text.erase(text.find_last_not_of("\r\n") + 1);
+  static_cast<void>(nlohmann::json(text).dump());
+  return text;
+} catch (const nlohmann::json::type_error&) {
+  throw std::invalid_argument("--etcd-password-file: " + path + " must be saved as UTF-8");
+}
+
 }  // namespace
 
 std::string read_secret(const std::string& path) {
@@ -89,7 +102,7 @@ void EtcdOptions::define_credentials(CLI::App& command) {
 
 EtcdAccess EtcdOptions::access() const {
   EtcdAccess access = access_;
-  if (!password_file_.empty()) access.password = read_secret(password_file_);
+  if (!password_file_.empty()) access.password = read_password(password_file_);
   for (std::string& url : access.urls) {
     CLI::detail::trim(url);
     if (url.find('@') != url.npos)

@@ -90,6 +90,10 @@ pid_t spawn(const Command& command) {
   const pid_t child = vfork();
   if (child == 0) become(command, parent, argv.data(), envp.data(), error);
   if (child < 0) error = errno;
+  if (error == ENOENT && access(command.path.c_str(), X_OK) == 0)
+    throw std::system_error(
+        error, std::generic_category(),
+        "cannot start " + command.path + ", whose interpreter is missing (or its first line ends as on Windows)");
   if (error != 0) throw std::system_error(error, std::generic_category(), "cannot start " + command.path);
   setpgid(child, command.group);  // Where vfork is only fork, the child may not have got that far.
   return child;

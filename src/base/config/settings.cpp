@@ -158,6 +158,8 @@ bool is_allowed(std::string_view text, const Value& value, std::string_view allo
 }
 
 void assign(Settings& settings, const SettingDefinition& definition, std::string_view text) try {
+  if (!definition.allowed.empty() || !std::holds_alternative<std::string Settings::*>(definition.field))
+    text = decimal::without_blanks(text);
   std::visit(
       [&](auto field) {
         parse(text, settings.*field);
