@@ -11,3 +11,6 @@ something else must have used it.
 to wait for the paused node. That needs no memory. Two paused nodes can still hold them all, until a failover.
 
 **Test.** `InAControlGroup.WithoutSlackAPausedMirrorLeavesBuffersForHealthyNodes`, in `limits`. No real group was tried.
+
+**Still open.** `open.two_pauses_hold_all_buffers` shows the case of two nodes. Writes to their own memory take the ordinary buffers, and one write behind each silent mirror takes the last two.
+To keep a third would only move the bound to three nodes.

@@ -83,7 +83,7 @@ A get took 1.7, 1.8 and 1.8, against 1.8, 1.8 and 3.2.
   [`open.aligned_row_tears_packed_element`](../../tests/open/aligned_row_tears_packed_element.sh). `OddRow::of` alone decides that. To send all rows
   this way, the get's comparison must first move into its request, or no large get would overlap any work.
 - **A put is cut at 64 MiB, and wherever its primary has no room.** The first bounds a lane's turn. The second comes after the write was accepted, so
-  it cannot be refused any more.
+  it cannot be refused any more. [`open.full_target_tears_odd_row`](../../tests/open/full_target_tears_odd_row.sh) shows the second.
 
 **Attack.** An independent test compared 60,000 random puts, fills, signals, vectors, accesses and gets of odd rows with a model, in two threads a rank. It ran on one to four nodes,
 through pauses, timeouts and a crash, and found no wrong byte. It did find [a put that never ended, and a get that always failed](odd_rows_outgrow_quota.md). It tried no pools or phases.

@@ -16,8 +16,28 @@ If node 0 is only silent, the others keep their memory, and collectives give up 
 **What a fix could do.** If the agent is known to have exited, by its closed tether, there is no such doubt. The next node could then take the log over. It must first have the longest log of *all* live agents, since
 node 0 shows each its events at its own pace, and one that lags could undo a failover on which two others have acted. So this case is open, and not impossible.
 
-**Not built.** It takes a copy of the log and a server in a second agent, a way to hand events back to that server, a second address in the start under MPI, and new rules for which agent stays at the end.
+**Not built.** That takes a copy of the log and a server in a second agent, a way to hand events back to that server, a second address in the start under MPI, and new rules for which agent stays at the end.
 
 **Test.** `open.mpi_job_ends_with_first_agent`, which is expected to fail.
 
 **Attack, by an independent test.** The argument holds for two nodes and silence, and for a lost machine if MPI ends the job. It does not cover a killed agent or three nodes, and nothing was attempted, so step 6 does not allow giving up.
+
+**A second reader,** who wrote none of this, agrees with both bounds. But a killed agent needs neither a second agent nor the longest log of all, as an attempt shows.
+
+## An attempt: a standby on the first machine
+
+MPI ends the job if the machine goes, so the log need only outlive a process. Node 0's agent started a second process, and shared with it the log's listening socket and a file in memory. It wrote each event there before it showed it to anybody.
+The standby slept until its socket to the agent was closed without a farewell. Then it read the file, and served the log at the same address, where the other agents dial again by themselves.
+So there was one log throughout, and nothing changed on the wire. The standby left once the job was over, or every node with ranks had refused its probe. That took 125 lines.
+
+**What worked.** The script passed, in its one run. So did 32 of the 33 tests of jobs without a launcher. The other, `WithoutALauncher.TheOtherNodesEndOnceTheStoreIsGone`, demands today's end: its barrier gave `FERRY_ERR_RANKS_FAILED`, as it should with a fix.
+
+**Where it broke: the standby's own end.** The runs of `lifetimes.unlaunched_cuts` left three standbys behind, which their checks do not look for. In each, the agents had been killed during a cut. The standby took that for a crash, and
+probed the silent nodes without end. It holds the job's standard error, for which MPICH's `mpirun` waits. And `kill -9` of the first agent, which that agent advises when it stays for a silent node, would no longer clear the machine.
+
+Two more faults were seen by reading, and not tried:
+
+- The tethers end at the agent, so the standby has only probes. A firewall that forges resets would make it leave a live job.
+- The others take a closed tether and a silent store for the end. After a takeover, a pause of the standby for twice `FERRY_EXPEL` would end the job.
+
+**It was not kept,** since a process that outlives its job is a new bug, and reaches `libarmci` too, which gains nothing. What is left to try is to give the standby tethers of its own, and all of `OrphanDetector`'s rules for the host.

@@ -14,7 +14,8 @@
 
 **Cost.** None for a get that ended before. One that failed now moves its row three times or more.
 
-**What is left.** If writers keep most of such a row changing, every try can still fail. Two ranks that filled the whole row over and over did not bring that about, in two runs.
+**What is left.** If writers keep most of such a row changing, every try can still fail. `open.busy_odd_row_cannot_be_read` shows that on a full machine, with one rank that fills 48 MiB over and over.
+A fix must make the writers wait for the reader, or set room for a copy aside. None was tried.
 
 **Attack.** An independent test tried to break the fix.
 90 gets of 256 KiB to 140 MiB at offset 3, beside two writers of a column at the seams, gave no error, torn or missing element, or overrun. The old test passed once with its 3 s timeout.

@@ -27,3 +27,8 @@ A task that kills only its rank keeps its three runs. The memory outlives those,
 **Test.** `open.task_ends_job_of_three_nodes`.
 
 **Cost.** None.
+
+**A second reader,** who wrote none of this, finds that the argument holds, with one correction. Today's `ferry.h` names no number for crashed nodes. The three are in
+[the pools' table](../../docs/pools.md) and the simulator's rule, and the released `ferry.h` counts no run on a lost node at all. The last node cannot tell the two histories apart, and a child process is outside the job, so it cannot run a task.
+The same holds for three ranks that a task kills one by one, if none comes back. What it proves is a conflict between two of ferry's own demands. The promise on fenced data covers one crash, and these are three.
+To save the memory before the third run would keep the data, but a pool has no folder to save to.

@@ -9,3 +9,7 @@ So nothing that this process adds afterwards can be trusted, and either the pool
 [The design](../one-deadline.md#a-watched-tasks-calls) has the options. A timeout that the user has set is kept.
 
 **Test.** `open.task_get_outlasts_default_timeout`.
+
+**A second reader,** who wrote none of this, finds that no rule keeps both promises, as argued. But the timeout alone can be kept, so this is a choice. To try that takes no code: with `FERRY_TIMEOUT=10s` the script's get gave
+`FERRY_ERR_UNREACHABLE`, and the pool ended with `FERRY_ERR_TASK` on both ranks, for a pause that costs nothing by default. The released `ferry.h` says that such a call "repeats itself for FERRY_GIVE_UP".
+So that default would fail programs which follow it, and it was not changed. The wait is bounded all the same, by a setting.
