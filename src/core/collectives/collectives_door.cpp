@@ -6,8 +6,10 @@ namespace ferry {
 
 void Collectives::mind_door(Instant now, bool store_is_up) {
   if (era_ <= view_.last_admission().rounds) skip_to_newcomers();
-  const bool has_news = view_.has_waiting_ranks() || (!view_.wants_ranks() && !has_asked_for_ranks_);
-  if (!door_ || !has_news || !store_is_up || whole_job_.withheld || is_admitting()) return;
+  // No round waits for the wish, so it needs no store now. A job that lacks no rank opens no second door.
+  const bool may_admit = view_.has_waiting_ranks() && store_is_up;
+  const bool has_news = may_admit || (!view_.wants_ranks() && !has_asked_for_ranks_);
+  if (!door_ || !has_news || whole_job_.withheld || is_admitting()) return;
   follow_roster(kWholeJob, whole_job_, now);
   if (!whole_job_.tree.minds_door) return;
   if (!view_.wants_ranks() && !std::exchange(has_asked_for_ranks_, true)) {
@@ -15,7 +17,7 @@ void Collectives::mind_door(Instant now, bool store_is_up) {
     wish.kind = EventKind::ranks_wanted;
     outbox_.propose(wish);
   }
-  if (!view_.has_waiting_ranks()) return;
+  if (!may_admit) return;
   admitting_in_ = view_.roster();
   outbox_.propose(admit_event(view_.roster(), whole_job_.finished, *door_));
 }
