@@ -14,7 +14,8 @@
  * Some calls wait longer. Collectives and ferry_tasks_next wait without limit for ranks that compute, and for repairs
  * that advance. After FERRY_GIVE_UP, a rank that holds them up by being stopped is killed, and what is unreachable ends
  * them with an error: FERRY_ERR_TIMEOUT if the call can be made again, and otherwise FERRY_ERR_EXPELLED. A pool's own
- * calls, and those of its tasks, may repeat themselves for FERRY_GIVE_UP.
+ * calls, and those of its tasks, may repeat themselves for FERRY_GIVE_UP. A rank that has given up a collective with
+ * FERRY_ERR_EXPELLED can still get and gather what was fenced, until ferry_finalize. docs/faults.md has the exceptions.
  *
  * Every call may be made from any thread, and all threads of a process count as one rank. The exceptions: collectives
  * are called by one thread at a time, in the same order on every rank; a request belongs to one thread at a time; and
@@ -522,13 +523,15 @@ void ferry_saved_close(const ferry_saved* saved); /* It may be NULL. */
  * late. Such a newcomer waits in ferry_init until there is a way in, or exits there with 0 if the job ends first. It
  * has the rank's number and its memory, but no mutex, access, request or buffer of the earlier process.
  * If all ranks have failed, it is an heir, of which ferry_rank_dead is true: it may read what they left, and exits at
- * ferry_admit. docs/coming-back.md has examples. */
+ * ferry_admit. Nothing can change any more, so its ferry_wait_until gives FERRY_ERR_DEAD_RANK after one look. So does a
+ * get, with its bytes, once it has only repeated gets for FERRY_GIVE_UP. docs/coming-back.md has examples. */
 
 /* Call it before any other collective. A newcomer gets the job's latest entry point in the form of a save:
  * ferry_saved_restore then gives it the very segments that the others use, sealed or in a phase as they are, and is not
  * collective; ferry_saved_read is refused. For other ranks this is ferry_saved_open with FERRY_SAVED_OPTIONAL. If
  * `path` is NULL, they get NULL at once. Without this call, collectives give FERRY_ERR_STATE in a job that has begun
- * on fewer machines than its most. */
+ * on fewer machines than its most. If the state had no room, an heir gets FERRY_ERR_LOST, and a save that has the
+ * segments but no state. */
 ferry_status ferry_catch_up(const char* path, const ferry_saved** saved);
 /* Collective, and a barrier: an entry point. It names all that a newcomer needs to go on from here, as ferry_save_all
  * does, and lets in those that wait. Members of a group name its segment in one position, where other ranks pass their

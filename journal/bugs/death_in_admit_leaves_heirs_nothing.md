@@ -8,11 +8,28 @@
 
 **Fix.** Unless one piece replaces the old record, the writer first puts a spare in the next rank's part, and drops it afterwards. Heirs searched every part already.
 
-**What is left.** There is no spare in a job of one rank, or without room. If the state itself has no room there is no record at all. The old one cannot stay,
-since it would not tell of partial sums that come later, and an heir would misread those. A record of the segments without the state might do.
-
-**Test.** `stories.death_in_admit_leaves_heirs_nothing` and `open.state_without_room_leaves_heirs_nothing`.
+**Test.** `stories.death_in_admit_leaves_heirs_nothing`.
 
 **Cost.** A large or growing record is written twice.
 
 **Attack, by an independent test.** 33 jobs of four nodes looped on ferry_admit with 0.8 to 1.6 MB of state, most with a killed rank or a crashed or paused node, before all ranks were killed. Heirs had the right step, even with 7900 KiB mirrored parts in 17 MiB. With 8100 KiB or more they mostly find nothing, as before the fix (known).
+
+## Later: without room, and with one rank
+
+There was no spare in a job of one rank, or without room. If the state itself had no room there was no record at all, and heirs exited with no word of why.
+
+**Fix.** Where the whole record does not fit, in its place or as the spare, one without the state goes there. An heir prefers a whole one. With the other, `ferry_catch_up` gives it the segments and
+`FERRY_ERR_LOST`. No newcomer is let in on it. A job of one rank keeps its spare in unmirrored memory.
+
+| Option that lost | Why |
+|---|---|
+| Keep the old record | It would not tell of later partial sums, and its state could be any number of steps older than the segments |
+| `FERRY_OK`, with 0 bytes of state | A program would take that for an empty state, and label what it rescues wrongly |
+| Refuse the entry point | It would end a job that can go on |
+
+**What is left.** Python describes its arrays in the state, so its heirs still get nothing then. The library would have to know which part of the state to keep.
+The last try to fit a record is made without any spare, so a death during that one leaves none either. It is made only if the record does not fit beside the smaller spare.
+
+**Tests.** `stories.state_without_room_leaves_heirs_nothing`, `stories.death_in_admit_without_spare` and `open.python_heir_needs_state`.
+
+**Cost.** Without room, each entry point makes a few more round trips, and the record keeps a page or more. A job of one rank writes a large record twice.

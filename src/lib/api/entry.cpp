@@ -111,7 +111,8 @@ ferry_status ferry_catch_up(const char* path, const ferry_saved** saved) {
     if (!is_newcomer) return FERRY_OK;
     expose_adopted(client);
     *saved = open_luggage(client);
-    return FERRY_OK;
+    if (!client.entrance.luggage().lacks_state) return FERRY_OK;
+    return explain(FERRY_ERR_LOST, "the last entry point's state, which had no room; this heir has only its segments");
   });
 }
 

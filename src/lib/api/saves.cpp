@@ -146,12 +146,12 @@ Status open_save(Client& client, const char* path, int flags, const ferry_saved*
 }
 
 const ferry_saved* open_luggage(Client& client) {
-  const auto& [named, state] = client.entrance.luggage();
+  const std::vector<SegmentId>& named = client.entrance.luggage().named;
   auto saved = std::make_unique<OpenSave>("/");
   saved->live = named;
   Manifest& manifest = saved->manifest;
   manifest.header = {.ranks = client.attachment.ranks(), .segments = std::uint32_t(named.size())};
-  manifest.state = state;
+  manifest.state = client.entrance.luggage().state;
   const Segment none;
   for (const SegmentId id : named) {
     const Segment& segment = id == SegmentId{} ? none : *client.segments.find(id);

@@ -249,7 +249,8 @@ Status Entrance::take_over_record() try {
   });
   has_record_ = true;
   adopt(record.segments, attachment_, rma_, segments_);
-  luggage_ = {named_for(attachment_.rank(), record.segments, record.named), std::move(record.state)};
+  luggage_ = {named_for(attachment_.rank(), record.segments, record.named), std::move(record.state),
+              record.lacks_state};
   note_found(std::move(record.sights));
   if (record.owes_refusal) history_.news.ask_for_refusal();
   pool_to_join_ = std::move(record.pool);

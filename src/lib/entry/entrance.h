@@ -27,6 +27,7 @@ class Entrance {
   struct Luggage {
     std::vector<SegmentId> named;
     std::vector<std::byte> state;
+    bool lacks_state = false;  // Only an heir's may.
   };
   struct OpenPool {
     Bytes plan;

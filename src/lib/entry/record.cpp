@@ -21,6 +21,7 @@ std::vector<std::byte> encode(const Record& record) {
   out.add(record.named);
   out.add(std::uint64_t{record.owes_refusal});
   out.add(record.failures_shown);
+  out.add(std::uint64_t{record.lacks_state});
   out.add_list(record.state);
   out.add_list(record.pool);
   out.add(std::uint64_t{record.sights.size()});
@@ -38,6 +39,7 @@ Record decode(Bytes bytes) {
                 .named = in.take<std::uint64_t>(),
                 .owes_refusal = in.take<std::uint64_t>() != 0,
                 .failures_shown = in.take<std::uint64_t>(),
+                .lacks_state = in.take<std::uint64_t>() != 0,
                 .state = in.take_list<std::byte>(),
                 .pool = in.take_list<std::byte>()};
   for (auto count = in.take<std::uint64_t>(); count > 0; --count) {
@@ -62,53 +64,64 @@ void RecordMemory::move_to(Rank host) {
 }
 
 void RecordMemory::drop_part() {
-  drop(host_);
+  drop(home());
   drop_spare();
   room_ = 0;
 }
 
-void RecordMemory::drop(Rank host) {
+void RecordMemory::drop(ShardId shard) {
   attachment_.memory().give_back(segment());
-  rma_.routes.via_agent.send_control(shard_of(host, false), {.segment = segment(), .verb = Verb::drop}, {});
+  rma_.routes.via_agent.send_control(shard, {.segment = segment(), .verb = Verb::drop}, {});
 }
 
-std::optional<Rank> RecordMemory::host_of_spare() const {
+// A job of one rank has one node, so its unmirrored memory is as safe as any.
+std::optional<ShardId> RecordMemory::shard_of_spare() const {
   const Rank next{(raw(host_) + 1) % attachment_.ranks()};
-  return next == host_ || attachment_.is_lost(shard_of(next, false)) ? std::nullopt : std::optional(next);
+  const ShardId spare = shard_of(next, next == host_);
+  return attachment_.is_lost(spare) ? std::nullopt : std::optional(spare);
 }
 
 void RecordMemory::drop_spare() {
-  if (const auto spare = host_of_spare()) drop(*spare);
+  if (const auto spare = shard_of_spare()) drop(*spare);
 }
 
 // The old part goes first, since its room may be all that there is. Gives the room, or 0.
-std::uint64_t RecordMemory::make_room(Rounds& rounds, Rank host, std::uint64_t bytes) {
-  drop(host);
+std::uint64_t RecordMemory::make_room(Rounds& rounds, ShardId shard, std::uint64_t bytes) {
+  drop(shard);
   const std::uint64_t room = round_up(bytes, kPageBytes);
   Allocation allocation(attachment_, rma_, rounds);
-  return allocation.reserve(segment(), segment_, shard_of(host, false), room, room) == FERRY_OK ? room : 0;
+  return allocation.reserve(segment(), segment_, shard, room, room) == FERRY_OK ? room : 0;
 }
 
 // The last rank may die at any point. So unless one piece replaces the old record, heirs have a spare meanwhile.
-bool RecordMemory::write(Rounds& rounds, const Record& record) {
+bool RecordMemory::write(Rounds& rounds, Record record) {
   const std::vector<std::byte> bytes = encode(record);
-  if (attachment_.is_lost(shard_of(host_, false))) return false;
-  const auto spare = host_of_spare();
-  if (!spare || bytes.size() <= std::min<std::uint64_t>(room_, kMaxPayload)) return replace(rounds, bytes);
-  if (make_room(rounds, *spare, bytes.size()) != 0) put(rounds, *spare, bytes);
-  const bool is_written = replace(rounds, bytes);
-  drop(*spare);
-  return rounds.fence() == FERRY_OK && (is_written || replace(rounds, bytes));  // The spare may have had its room.
+  if (attachment_.is_lost(home())) return false;
+  if (bytes.size() <= std::min<std::uint64_t>(room_, kMaxPayload)) return replace(rounds, bytes);
+  record.lacks_state = true, record.state.clear(), record.pool.clear();
+  const std::vector<std::byte> stateless = encode(record);
+  const auto write_home = [&] { return replace(rounds, bytes) || (replace(rounds, stateless), false); };
+  const auto spare = shard_of_spare();
+  if (!spare) return write_home();
+  // A spare may have the very room that the record needs, so each try has a smaller one.
+  for (const Bytes stand_in : {Bytes(bytes), Bytes(stateless)}) {
+    const bool has_spare = make_room(rounds, *spare, stand_in.size()) != 0 && put(rounds, *spare, stand_in);
+    const bool is_written = has_spare && write_home();
+    drop(*spare);
+    if (rounds.fence() != FERRY_OK) return false;
+    if (is_written) return true;
+  }
+  return write_home();
 }
 
 bool RecordMemory::replace(Rounds& rounds, Bytes bytes) {
-  if (bytes.size() > room_) room_ = make_room(rounds, host_, bytes.size() + bytes.size() / 4);
-  if (bytes.size() > room_) room_ = make_room(rounds, host_, bytes.size());
-  return bytes.size() <= room_ && put(rounds, host_, bytes);
+  if (bytes.size() > room_) room_ = make_room(rounds, home(), bytes.size() + bytes.size() / 4);
+  if (bytes.size() > room_) room_ = make_room(rounds, home(), bytes.size());
+  return bytes.size() <= room_ && put(rounds, home(), bytes);
 }
 
-bool RecordMemory::put(Rounds& rounds, Rank host, Bytes bytes) {
-  const Target to{&segment_, shard_of(host, false), bytes.size()};
+bool RecordMemory::put(Rounds& rounds, ShardId shard, Bytes bytes) {
+  const Target to{&segment_, shard, bytes.size()};
   Status status = FERRY_ERR_UNREACHABLE;
   const AmongRanks among_ranks(AmongRanks::Stage::midway);
   while (status == FERRY_ERR_UNREACHABLE) status = rma_.writer.put(to, Patch(bytes.data(), 0, bytes.size()));
@@ -118,7 +131,7 @@ bool RecordMemory::put(Rounds& rounds, Rank host, Bytes bytes) {
 
 void RecordMemory::note_freed(std::size_t index, SegmentId id) try {
   const std::uint64_t offset = sizeof(Head) + index * sizeof id;
-  const Target to = part(offset + sizeof id);
+  const Target to{&segment_, home(), offset + sizeof id};
   if (attachment_.is_lost(to.shard) || !is_done(rma_.writer.put(to, Patch(&id, offset, sizeof id)))) return;
   rma_.flusher.settle();
   attachment_.memory().give_back(segment());
@@ -126,41 +139,51 @@ void RecordMemory::note_freed(std::size_t index, SegmentId id) try {
   return;  // At worst a newcomer takes it for lost.
 }
 
-std::vector<SegmentId> RecordMemory::read_freed() {
+std::vector<SegmentId> RecordMemory::read_freed(ShardId shard) {
   Head head{};
-  if (get(0, std::as_writable_bytes(std::span(&head, 1))) != FERRY_OK) return {};
+  if (get(shard, 0, std::as_writable_bytes(std::span(&head, 1))) != FERRY_OK) return {};
   std::vector<SegmentId> freed(head.freed);
-  if (!freed.empty() && get(sizeof head, std::as_writable_bytes(std::span(freed))) != FERRY_OK) freed.clear();
+  if (!freed.empty() && get(shard, sizeof head, std::as_writable_bytes(std::span(freed))) != FERRY_OK) freed.clear();
   attachment_.memory().give_back(segment());
   return freed;
 }
 
 Status RecordMemory::read(Rank host, Record& record) {
   host_ = host;
+  const Status status = read_from(home(), record);
+  return status == FERRY_OK && record.lacks_state ? FERRY_ERR_LOST : status;
+}
+
+Status RecordMemory::read_from(ShardId shard, Record& record) {
   Head head{};
-  if (const Status status = get(0, std::as_writable_bytes(std::span(&head, 1)))) return status;
+  if (const Status status = get(shard, 0, std::as_writable_bytes(std::span(&head, 1)))) return status;
   std::vector<std::byte> bytes(head.length);
-  if (const Status status = bytes.empty() ? FERRY_ERR_LOST : get(sizeof head + head.freed * sizeof(SegmentId), bytes))
-    return status;
+  if (bytes.empty()) return FERRY_ERR_LOST;
+  if (const Status status = get(shard, sizeof head + head.freed * sizeof(SegmentId), bytes)) return status;
   if (checksum_of(bytes) != head.checksum) return FERRY_ERR_LOST;
   attachment_.memory().give_back(segment());
   record = decode(bytes);
-  record.freed = read_freed();
+  record.freed = read_freed(shard);
   return FERRY_OK;
 }
 
 Status RecordMemory::search(Record& record) {
-  for (std::uint32_t host = 0; host < attachment_.ranks(); ++host)
-    if (const Status status = read(Rank{host}, record); status != FERRY_ERR_BOUNDS && status != FERRY_ERR_LOST)
-      return status;
-  return FERRY_ERR_LOST;
+  const std::uint32_t ranks = attachment_.ranks();
+  for (std::uint32_t place = 0; place < std::max(ranks, 2U); ++place) {
+    const Status status = read_from(shard_of(Rank{place % ranks}, place == ranks), record);
+    const bool goes_on =
+        status == FERRY_OK ? record.lacks_state : status == FERRY_ERR_BOUNDS || status == FERRY_ERR_LOST;
+    if (!goes_on) return status;
+  }
+  return record.lacks_state ? FERRY_OK : FERRY_ERR_LOST;
 }
 
-Status RecordMemory::get(std::uint64_t offset, MutableBytes into) {
+Status RecordMemory::get(ShardId shard, std::uint64_t offset, MutableBytes into) {
   Status status = FERRY_ERR_UNREACHABLE;
   const AmongRanks among_ranks(AmongRanks::Stage::midway);
   while (status == FERRY_ERR_UNREACHABLE)
-    status = rma_.reader.get(part(offset + into.size()), Patch(into.data(), offset, into.size()), nullptr);
+    status =
+        rma_.reader.get({&segment_, shard, offset + into.size()}, Patch(into.data(), offset, into.size()), nullptr);
   return status;
 }
 

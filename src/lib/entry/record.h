@@ -13,6 +13,7 @@ struct Record {
   std::uint64_t named = 0;                     // How many segments the program has named.
   bool owes_refusal = false;                   // As in FailureNews, of the writer.
   std::uint64_t failures_shown = 0;            // Likewise.
+  bool lacks_state = false;                    // There was no room for that, or for the pool. It serves only heirs.
   std::vector<std::byte> state;                // The program's.
   std::vector<std::byte> pool;                 // The plan of the pool that is open, if there is one.
   Sights sights;
@@ -35,23 +36,27 @@ class RecordMemory {
   void hand_to(Rank writer);
   void move_to(Rank host);
   // For the writer. Gives whether the record is durable. What its fence finds becomes a warning of the rounds.
-  bool write(Rounds& rounds, const Record& record);
+  // Where there is no room for it, it leaves one that lacks the state, if it can.
+  bool write(Rounds& rounds, Record record);
   void drop_part();  // For the writer, so that nobody takes an old record for the latest.
   void note_freed(std::size_t index, SegmentId id);
-  std::vector<SegmentId> read_freed();  // Nothing if there is no record. Throws std::bad_alloc.
+  // Nothing if there is no record. Throws std::bad_alloc.
+  std::vector<SegmentId> read_freed() { return read_freed(home()); }
   // For a newcomer. It waits for as long as it takes. Both throw std::bad_alloc.
   Status read(Rank host, Record& record);
-  Status search(Record& record);  // The same, for one that does not know the host.
+  Status search(Record& record);  // The same, for an heir. It does not know the host, and takes what there is.
 
  private:
-  Target part(std::uint64_t bytes) const { return {&segment_, shard_of(host_, false), bytes}; }
-  std::optional<Rank> host_of_spare() const;
-  void drop(Rank host);
+  ShardId home() const { return shard_of(host_, false); }
+  std::optional<ShardId> shard_of_spare() const;
+  void drop(ShardId shard);
   void drop_spare();  // An earlier writer may have left one.
-  std::uint64_t make_room(Rounds& rounds, Rank host, std::uint64_t bytes);
+  std::uint64_t make_room(Rounds& rounds, ShardId shard, std::uint64_t bytes);
   bool replace(Rounds& rounds, Bytes bytes);
-  bool put(Rounds& rounds, Rank host, Bytes bytes);
-  Status get(std::uint64_t offset, MutableBytes into);
+  bool put(Rounds& rounds, ShardId shard, Bytes bytes);
+  Status read_from(ShardId shard, Record& record);
+  std::vector<SegmentId> read_freed(ShardId shard);
+  Status get(ShardId shard, std::uint64_t offset, MutableBytes into);
 
   const Attachment& attachment_;
   Rma& rma_;
