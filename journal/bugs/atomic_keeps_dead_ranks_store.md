@@ -47,3 +47,7 @@ Without room the access is in place as before, and that cannot be mended. Once t
 **Cost.** The memory, and one more copy when the access begins. An access of 4 MiB with its fence took 2.9, 2.5 and 2.5 ms, against 2.3, 2.1 and 2.2, at a load of 180.
 
 **Attack.** An independent test mixed stores, puts and gets under long accesses, in copies and in place, and both agreed with its model. But [many copies took nearly all room](copies_of_accesses_take_all_room.md).
+
+**An attempt to refuse instead.** `open.stores_in_place_outlive_their_rank` shows both cases without room. A write access to mirrored memory gave `FERRY_ERR_NO_MEMORY` where it would have been in place, and the script passed.
+But `stories.copies_of_accesses_leave_room` then failed: its rank opens 200 MiB of its own memory with 200 MiB to spare, and no rank dies. `9c759a98` lets every such program run, and its documents say that these stores may stay.
+So a refusal would end sound jobs. To refuse only the accumulate would end fewer, but would break the rule that a rank's calls see its stores, and would not mend the loss of the mirror.

@@ -13,3 +13,5 @@
 **Attack.** An independent test finalised with a get from a paused node. Mirrored memory gave its bytes. Unmirrored memory gave a timeout, and its bytes on the next call if the node
 came back. If that was expelled, the buffer stayed as it was and the status was `FERRY_ERR_RANKS_FAILED`: as after `ferry_free`, only the request has the get's own status.
 Giving `FERRY_ERR_LOST` for each such request was weighed, but would fail survivors that have merely dropped a read.
+
+**What is left** is shown by `open.finalize_hides_lost_get`.

@@ -25,3 +25,16 @@ It was dropped, as it also cost nearly all merging. `ferry bench hot` on 3 nodes
 | Share that merged | 0.95 | 0.07 |
 | KiB that the busiest node sent for each accumulate | 0.56 | 8.7 |
 | Accumulates a second | 49,000 | 28,000 |
+
+**An attempt at the second fix.** A merged sum carried a bit that said so. A primary put it off if any float of its target was beyond half the range, and the origin took it apart as it does for a stalled rank.
+The script passed. On mirrored memory the job hung, since the mirror was sent a write without its payload. With an empty write logged in its place, as for a conditional put, that passed too.
+A rank that followed its sums by a put found them in order through 54 crashes of the primary.
+
+It was not kept, since it covered only contiguous floats, and what is missing changes the protocol of failovers:
+
+- Only the primary knows `Progress::put_off`. By the code, its successor would apply a later put before the sum that was put off, which is a far worse answer. The mirror, repairs and dormant copies would all have to keep it.
+- The target must be looked at under its stripes, in every type and shape, and the origin must hold every step of a merge to half the range.
+- A pool's merged receipt must be taken apart too.
+- Every merged sum would keep a copy of its first term, and its target would be read twice. A hot block that is beyond half its range would not merge at all, and would wait out a backoff for each try.
+
+So this fix still looks possible. The simulator would first need sums beyond half the range, with crashes between a sum and a put.

@@ -13,3 +13,5 @@
 **Test.** `stories.lock_blames_healthy_node`. With the fix taken out, the node had 0.3 s in place of 1 s. The rule `needless-timeout` of `check.local` shows it only under load.
 
 **Cost.** A lock with a short timeout can outlast it by up to 1 s. With a timeout under 1 s, a wait for a dead sender gives the log only that long.
+
+**What is left** is shown by `open.late_lock_blames_slow_node`.

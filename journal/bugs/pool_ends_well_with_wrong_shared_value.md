@@ -24,3 +24,21 @@ one more round trip.
 rank exit at an error, watched and unwatched. Each pool ended as documented, and no mark reached the next two. A call that fails at once
 takes one timeout if the counter is paused. The case that is left looks to the survivors just like a plain crash of the node, so no rule of
 theirs can mend it.
+
+## The case that is left
+
+`open.unheard_rank_leaves_wrong_file` shows it: the rank's agent is stopped, its get times out, and its node is killed once the file is written.
+
+**An attempt.** A failed call ended its process whenever the ledger had not taken the mark, as one of [an expelled rank](lost_node_leaves_wrong_file.md) does. The script then passed.
+But `stories.task_get_outlasts_timeout` failed: a mere pause of the other of two nodes ended a healthy rank, which would have looked at its status. Without `--survive` that ends the job and its memory. It was dropped.
+
+**Why no rule mends it.** Take a rank whose node is cut off from all others and from the log, but not from a shared disk. When its call's timeout is over, it cannot tell whether the cut will heal. It has three choices:
+
+| The call | Breaks |
+|---|---|
+| Goes on waiting | An operation to an unreachable target fails within its timeout |
+| Ends the process | A cut that is shorter than `FERRY_EXPEL` fails no rank |
+| Returns its error | Nothing, unless the program passes over that and shares what it makes of it outside ferry |
+
+After the third, the survivors have seen exactly what they see of a node that crashed during the call, and that must not fail their pool.
+With no `FERRY_TIMEOUT` set, a task's call repeats itself for `FERRY_GIVE_UP` first.

@@ -16,3 +16,5 @@ So until it goes, its mutexes stay held, and a wait for its signal gives no `FER
 **Cost.** The others lose one more `FERRY_GIVE_UP`, and the process cannot go on with work of its own.
 
 **Attack, by an independent test.** Read the change and reran its story; no find.
+
+**What is left** is shown by `open.rank_that_gave_up_keeps_mutex`.

@@ -15,3 +15,5 @@ To count every newcomer would not do: one that waits for its admission through a
 **Cost.** If the log goes for good while heirs run, the launchers never learn of their end, and stay until they are signalled.
 
 **Attack.** An independent test let an heir hang before `ferry_init`. Its job still ran after ten times `FERRY_GIVE_UP`. That is the price of sparing a slow one, and the known issues now say so.
+
+**What is left** is shown by `open.log_goes_while_heirs_run`.

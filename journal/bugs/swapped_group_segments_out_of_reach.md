@@ -14,3 +14,5 @@ Entry points at which that witness has just moved elsewhere open no door.
 **Test.** `stories.swapped_group_segments_out_of_reach`, with rings of two and three.
 
 **Cost.** Any newcomer may wait for one turn of the ring. If two groups died at different points of it, the one whose order is not back gets the id 0.
+
+**What is left** is shown by `open.two_groups_die_in_a_swap`.

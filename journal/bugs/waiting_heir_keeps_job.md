@@ -15,3 +15,5 @@ Until it reads, that looks the same as one that hangs, before `ferry_init` or af
 **Test.** `stories.waiting_heir_keeps_job`.
 
 **Cost.** An heir that gets the same bytes again and again for another reason has an error in each `FERRY_GIVE_UP`. Every get reads one more flag.
+
+**What is left** is shown by `open.hanging_heir_keeps_job`.
