@@ -1,0 +1,19 @@
+#!/bin/bash
+# One of two machines is paused for more than half of FERRY_EXPEL. Meanwhile the other's processes are killed, and `rm -r .ferry-UID/*`
+# deletes the run's files. The sleeper does not take that for the end of the job. It goes on with its copy at its operator's word.
+# shellcheck source=tests/support/word_job.sh
+source "$(dirname "$0")/../support/word_job.sh"
+in_own_namespaces "$@"
+machines 2
+FERRY_EXPEL=6s start_job 2 0 --survive
+signal_machine STOP 0
+signal_machine KILL 1
+((CONTROL)) || rm -r folder/.ferry-*/*
+sleep 5
+signal_machine CONT 0
+says 60 0 'exits with|waits for what others know' || broken "the survivor says nothing"
+! grep -q 'exits with' log0 || fail "the survivor has thrown the job away"
+on_machine 0 ferry drain job 1 --gone
+order 0 get
+says 60 0 'the get gave FERRY_OK and 1' && ends_well 0 || fail "the job has not gone on"
+[[ -z $(ls -A folder/.ferry-*) ]] || fail "the job has left files"
