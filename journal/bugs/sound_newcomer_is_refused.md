@@ -26,3 +26,5 @@ To inotify, such a file looks just like an input that the ranks read, that a mon
 | A preloaded library that reports each `open` | It misses static programs, and wrappers that clear the environment. A miss is a wrong answer. |
 | Tracing a newcomer until its entry point | That breaks set-user-ID wrappers and debuggers, and misses what a daemon reads for it. |
 | A lease on the file, whose breaker `/proc/locks` names | It stalls every reader, and does not follow a file that is replaced. |
+
+**Related refusals,** each of which would need more than a launcher can see by itself: `open.late_machine_takes_named_output_for_input`, `open.late_machine_meets_built_program` and `open.rewritten_script_keeps_newcomer_out`.
