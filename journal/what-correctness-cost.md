@@ -119,3 +119,32 @@ And at `c45ada34`, where every answer was right too:
 | A fence with nothing to complete, ns | 17, 17, 18 | 65, 65, 65 |
 
 In the other rows of `ferry bench latency --seconds 1`, the two ranges overlapped or the later was lower.
+
+## Beside the other runtimes
+
+`scripts/compare` starts its jobs with MPI, on nodes that count as machines. So it pays for both new defaults, encryption and distrust of the clock, and nobody had run it
+since they came. The README's table was wrong by a factor of two meanwhile. This is `9c759a98` by turns with `881f917f`, on a quiet machine of 32 cores, with
+`--quick` and a new seed each time. Every run verified. *Trusting* is with `FERRY_ENCRYPT=off FERRY_TRUST_CLOCK=on`.
+
+| Thousands of operations a second | Before | After | Before, trusting | After, trusting |
+|---|--:|--:|--:|--:|
+| Halcyon, 4×8 | 365, 418, 426 | 180, 196, 202 | 395, 410, 440 | 409, 421, 426 |
+| `libarmci`, 4×8 | 312, 360, 378 | 142, 162, 163 | 312, 343, 337 | 327, 364, 374 |
+| Halcyon with 200 µs of work | 175, 212, 212 | 129, 141, 139 | | |
+| `libarmci` with 200 µs | 186, 199, 201 | 120, 136, 121 | | |
+| `libarmci` with 2 ms | 40.8, 41.6, 41.7 | 36.7, 37.8, 37.0 | | |
+| Halcyon, 16×16 | 213, 232, 218 | 129, 141, 142 | 225, 237, 231 | 235, 229, 222 |
+| `libarmci`, 16×16 | 175, 183, 176 | 90, 99, 93 | 175, 179, 180 | 182, 175, 171 |
+| `libarmci`, 8 bytes | 2,975, 2,956, 3,233 | 1,853, 2,045, 2,145 | | |
+
+**Under MPI, with the defaults and with cores as the limit, ferry has lost half of its rate, and with it its lead over the peers,** none of which encrypts. With both settings
+nothing is lost. The agent's paced rows did not change. Blocking transfers of `libarmci`, as the later median over the earlier:
+
+| KiB | 1 | 4 | 16 | 64 | 256 | 1,024 | 4,096 | 16,384 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Get between nodes | 0.60 | 0.57 | 0.56 | 0.46 | 0.37 | 0.51 | 0.58 | 0.62 |
+| Put | 0.73 | 0.70 | 0.57 | 0.48 | 0.48 | 0.54 | 0.55 | 0.55 |
+| Accumulate | 0.73 | 0.68 | 0.64 | 0.50 | 0.44 | 0.51 | 0.54 | 0.58 |
+| Get within a node | 0.58 | 0.78 | 0.93 | 1.00 | 0.98 | 0.89 | 1.06 | 1.05 |
+
+Small gets within a node are slower too, though nothing encrypts them. The cause was not looked for.
