@@ -96,7 +96,7 @@ std::vector<std::string> Directory::entries(const Name& folder) const {
   Fd opened(openat(fd(), folder.c_str(), O_RDONLY | kFolder));
   if ((!opened && errno == ENOTDIR) || !succeeds_unless(ENOENT, opened.get(), "list", folder)) return {};
   const std::unique_ptr<DIR, int (*)(DIR*)> listing(fdopendir(opened.get()), closedir);
-  if (!listing) throw std::bad_alloc();
+  succeeds_unless(0, listing ? 0 : -1, "list", folder);
   opened.release();
   std::vector<std::string> names;
   for (;;) {

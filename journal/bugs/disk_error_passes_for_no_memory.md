@@ -1,0 +1,11 @@
+# An error of a save's disk passed for a lack of memory
+
+**Found** by an independent test of saves on a faulty file system. It came with this version's listing of folders.
+
+**How it showed.** With `EIO` or `ESTALE` from `stat`, saving and opening gave `FERRY_ERR_NO_MEMORY`, which a program that handles `FERRY_ERR_DISK` does not expect.
+
+**Cause.** Any failure of `fdopendir` was taken for a lack of heap, but it calls `fstat` too.
+
+**Fix.** Its error goes the way of all others. No other call in the saves' code throws `std::bad_alloc` without `ENOMEM`.
+
+**Test.** `stories.disk_error_passes_for_no_memory`. **Cost.** None.
