@@ -270,8 +270,10 @@ void Collectives::advance(Series id, Team& team, Instant now, bool settled) {
   if (sum && id.era == 0) door_.reset();
   if (sum && tree.parent == kNoNode) {
     const std::uint32_t reported = std::exchange(sum->tally.failures, view_.failures());
-    if (has_failure_since(id, team, sum->tally.remembered ? reported : 0))
+    if (has_failure_since(id, team, sum->tally.remembered ? reported : 0)) {
       sum->tally.warning = std::max<std::uint32_t>(sum->tally.warning, FERRY_ERR_RANKS_FAILED);
+      sum->tally.has_news = 1;
+    }
     return finish(id, team, std::move(*sum), kNoNode);
   }
   if (sum) {

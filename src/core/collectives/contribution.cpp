@@ -56,6 +56,7 @@ void Contribution::add(const Tally& other, Bytes others) {
   tally.stamp = std::max<std::uint64_t>(tally.stamp, other.stamp);
   tally.closes |= other.closes;
   tally.remembered |= other.remembered;
+  tally.has_news |= other.has_news;
   tally.warning = std::max(tally.warning, other.warning);
   tally.refusal = std::max(tally.refusal, other.refusal);
 

@@ -50,6 +50,7 @@ Status Rounds::begin() {
 void Rounds::warn(Status status) {
   warning_ = std::max(warning_, status);
   inexact_ |= status == FERRY_ERR_INEXACT;
+  has_news_ |= status == FERRY_ERR_RANKS_FAILED;
 }
 
 Status Rounds::conclude(Status status) {
@@ -192,6 +193,7 @@ Status Rounds::run(CollectiveCall call, const Values& values) {
   call.tally.signature = signature;
   call.tally.refusal = own_refusal;
   call.tally.warning = warning_;
+  call.tally.has_news = has_news_;
   call.tally.flags = flags | compared_ | (inexact_ ? kSomeInexact : 0);
   history_.news.vote(team_, call.tally);
   call.team = team_.id;
@@ -212,6 +214,7 @@ Status Rounds::run(CollectiveCall call, const Values& values) {
   flags = call.tally.flags % (1 << kFreeBits);
   inexact_ = (call.tally.flags & kSomeInexact) != 0;
   warning_ = std::max(warning_, Status(call.tally.warning));
+  has_news_ |= call.tally.has_news != 0;
   look_into_failures(history_.failures.exchange(failures()));
   if (attachment_.has_left()) return FERRY_ERR_EXPELLED;
   if (is_world()) history_.world_round = call.round, history_.told_before = history_.entered;

@@ -99,6 +99,7 @@ class Rounds {
   Seal seal() const { return last_.tally.seal(); }
   Status warning() const { return warning_; }
   bool is_inexact() const { return inexact_; }  // Even if another warning outranks that.
+  bool has_news() const { return has_news_; }   // Of failed ranks. Likewise.
 
  private:
   std::size_t header_bytes() const { return sizeof(CollectiveCall) + team_.runs.size() * sizeof(RankRun); }
@@ -124,7 +125,7 @@ class Rounds {
   std::uint64_t rounds_run_ = 0, compared_ = 0;
   std::optional<std::uint64_t> uncompared_;  // The bits of the number beyond those in compared_.
   Status refusal_ = FERRY_OK, warning_ = FERRY_OK;
-  bool inexact_ = false, inexact_first_ = false;
+  bool inexact_ = false, inexact_first_ = false, has_news_ = false;
   WriteErrors::Taken found_at_start_;
   CollectiveCall last_{};
 };

@@ -130,7 +130,7 @@ Status Entrance::agree(Rounds& rounds, Luggage luggage) {
 // A lack of room is an error only on the first day. Later the job goes on without the rank.
 Status Entrance::let_in(Rounds& rounds) {
   bool is_published = false;
-  const bool has_bad_news = rounds.warning() >= FERRY_ERR_RANKS_FAILED;
+  const bool has_bad_news = rounds.has_news();
   if (entry_era_ == 0 && began_short()) rounds.warn(FERRY_ERR_RANKS_FAILED);  // Or it might give those ranks work.
   const bool wants_door = !has_bad_news && (door_round_ == 0 || rounds.survivors() < attachment_.ranks());
   if (const Status status = publish(rounds, {}, is_published)) return status;

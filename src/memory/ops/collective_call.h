@@ -49,9 +49,10 @@ struct Tally {
   std::uint32_t survivors = 0;
   std::uint32_t failures = 0;        // View::failures when it was decided. Before, the fewest reported to a member.
   std::uint64_t view = 0;            // The newest View::version that any node had seen when it arrived.
-  std::uint64_t stamp : 62 = 0;      // Above that of every round that any of the team's nodes had finished.
+  std::uint64_t stamp : 61 = 0;      // Above that of every round that any of the team's nodes had finished.
   std::uint64_t closes : 1 = 0;      // Some node cannot afford to remember the group.
   std::uint64_t remembered : 1 = 0;  // Some member knows what the team has been told. If none does, it is told all.
+  std::uint64_t has_news : 1 = 0;    // Ranks have failed. The warning may be another, which outranks that.
 
   // A rank's vote, from the count of failures that the team's calls have `reported` to it, if any have. The whole job
   // needs no more of a newcomer: some rank lived when it came, and either votes or is news.
