@@ -65,11 +65,12 @@ inspect::Contacts Observer::contacts_in_etcd() const {
   std::vector<std::string> names;
   for (const auto& [name, texts] : jobs) names.push_back(name);
   if (jobs.size() > 1) throw std::runtime_error(fmt::format("which job? etcd knows of {}", fmt::join(names, ", ")));
+  const std::string secret =
+      secret_file_.empty() ? "" : read_jobs_secret(secret_file_);  // A pipe can be read only once.
   inspect::Contacts contacts;
   for (const std::string& text : jobs.begin()->second) {
     auto contact = nlohmann::json::parse(text).get<inspect::Contact>();
-    if (!secret_file_.empty())
-      contact.order_key = inspect::order_key_from(Secret(read_jobs_secret(secret_file_), names.front()));
+    if (!secret.empty()) contact.order_key = inspect::order_key_from(Secret(secret, names.front()));
     contacts[contact.first_node] = contact;
   }
   return contacts;
