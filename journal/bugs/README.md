@@ -8,20 +8,28 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 These are the [known issues](../../docs/known-issues.md).
 
 - [Open: the zeros of absent tiles have one sign](absent_tiles_have_one_sign.md)
+- [Open: collectives wait without limit for a rank that a debugger holds](debugged_rank_hangs_collective.md)
 - [Open: a deleted run and a crash pass for the end of the job](deleted_run_and_crash_pass_for_end.md)
 - [Open: a dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
 - [Open: a drain waits for a paused launcher](drain_waits_for_paused_launcher.md)
 - [Open: a job that the store forgets while it sleeps loses its name](forgotten_job_loses_its_name.md)
 - [Open: Fortran refuses an empty expression](fortran_refuses_empty_expression.md)
 - [Open: a get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
+- [Open: a group's allocation does not wait for copies that other nodes send](group_allocation_misses_slow_moves.md)
 - [Open: a half-failed machine keeps a node in the job](half_failed_machine_keeps_a_node.md)
 - [Open: after `FERRY_ERR_INEXACT`, the last bits depend on the path](inexact_bits_differ_by_path.md)
+- [Open: a lane can keep its 2 MiB after a recall](lanes_keep_pages_after_recall.md)
 - [Open: if both holders lose power, the job waits for an operator](last_holders_lose_power.md)
+- [Open: ranks that run ahead keep their room in a pool](late_thread_finds_pool_without_room.md)
 - [Open: lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
+- [Open: a long collective keeps 4 MiB for each rank](long_collective_keeps_its_room.md)
 - [Open: under MPI, the job ends with its first agent](mpi_job_ends_with_first_agent.md)
 - [Open: a long put with an odd end waits for an overfull mirror](odd_row_waits_for_overfull_mirror.md)
 - [Open: an etcd without passwords takes no choice](open_etcd_takes_no_choice.md)
 - [Open: an outage of the log and a crash stop the fences of healthy memory](outage_and_crash_stop_healthy_fences.md)
+- [Open: heirs, and ranks that gave up, cannot read partial sums or save](partial_sums_out_of_reach.md)
+- [Open: Python's writes, gathers, fences and collectives hear Ctrl-C only when they return](python_calls_miss_ctrl_c.md)
+- [Open: a Python heir cannot read an array that was replaced](python_heir_lacks_replaced_array.md)
 - [Open: without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
 - [Open: a read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
 - [Open: a sealed get waits for etcd's election](sealed_get_waits_for_election.md)
@@ -85,6 +93,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Bounce buffers in use were counted twice](bounce_buffers_counted_twice.md)
 - [Bounce buffers overfilled a machine that segments had filled](bounce_buffers_overfill_machine.md)
 - [Pools in Python and Fortran gave up after hours](bound_pool_gives_up_late.md)
+- [`ferry run` split arguments in square brackets](brackets_split_program_arguments.md)
 - [A forked child shared the rank's buffers](buffer_is_shared_with_child.md)
 - [A wrapper that replaced an older build got no rank back](built_program_keeps_newcomer_out.md)
 - [A busy log kept a healthy machine waiting until it was expelled](busy_log_prolongs_hold.md)
@@ -120,10 +129,12 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A launcher said of a node that had died that it had left](dead_node_said_to_have_left.md)
 - [Partly open: ranks that all died in `ferry_admit` left their heirs nothing](death_in_admit_leaves_heirs_nothing.md)
 - [Giving memory back aborted a process that was out of mappings](discard_at_max_map_count.md)
+- [An error of a save's disk passed for a lack of memory](disk_error_passes_for_no_memory.md)
 - [A disk that was mounted during a save lost its own](disk_mounted_during_save_loses_its_save.md)
 - [ferry drain took two machines of one name for one](drain_confuses_machines_of_one_name.md)
 - [`ferry drain --gone` took silence for success](drain_gone_reports_false_success.md)
 - [`ferry drain` handed its order to a paused launcher](drain_order_goes_to_paused_launcher.md)
+- [`ferry drain` called a piped secret empty](drain_reads_piped_secret_twice.md)
 - [A double crash just after the start was waited for without end](early_double_crash_is_waited_for.md)
 - [A copy that was accepted could not be filled](earmarked_memory_is_refused.md)
 - [An election costs a healthy member its vote](election_costs_a_member_its_vote.md)
@@ -169,9 +180,11 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A fence gave `FERRY_OK` while its data had one whole copy](fence_ok_with_one_copy.md)
 - [A fence gave `FERRY_OK` for a confirmed write that had lost a copy](fence_overlooks_lost_copy.md)
 - [A fence gave OK while one more crash would end the job's etcd](fence_vouches_while_etcd_has_bare_majority.md)
+- [Passwords and settings from Windows were refused without their cause](files_from_windows_are_refused.md)
 - [Under mpirun, an agent ended in a long cut if its ranks and the filter of their errors had](filter_ends_agent_in_cut.md)
 - [Survivors got different statuses from `ferry_finalize`](finalize_differs_on_inexact_sum.md)
 - [ferry_finalize dropped an unfinished get from another node](finalize_drops_far_get.md)
+- [A job whose log was silent at its first entry point had no heirs](first_entry_in_outage_leaves_no_heirs.md)
 - [A job's first fence could wait for a sixteenth of a lease](first_fence_waits_for_a_tick.md)
 - [A flag that had been cleared was raised again](flag_raised_twice.md)
 - [A link that was up only for moments counted as cut throughout](flapping_link_counts_as_one_cut.md)
@@ -288,6 +301,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A copy of a warning that was read late counted as a second one](late_copy_of_warning.md)
 - [A look that failed did not guard the save](late_disk_behind_link_loses_its_save.md)
 - [A late disk passed for the folder that it hid](late_disk_with_same_inode_loses_its_save.md)
+- [A late machine took the job's output for an input](late_machine_takes_output_for_input.md)
 - [A rank that woke late emptied a Zarr export](late_rank_empties_zarr.md)
 - [A rejoin that was held up deposed an agent that came after it](late_rejoin_deposes_younger_agent.md)
 - [A failed holder's put landed after its mutex had been taken over](late_write_after_mutex_takeover.md)
@@ -334,6 +348,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Lost partial sums spoilt their whole segment (K14)](lost_partial_sums_spoil_segment.md)
 - [An agent took the end of a filter, or of its machine's step, for the end of the job](lost_reader_ends_agent_in_cut.md)
 - [Half-done work replaced a save, because its refusal had been used up](lost_save_uses_up_refusal.md)
+- [Writes to lost memory kept every newcomer out](lost_scratch_keeps_newcomers_out.md)
 - [A machine that was killed twice was waited for](machine_killed_twice_is_waited_for.md)
 - [A machine that had lost its way to etcd hung the job](machine_without_etcd_hangs_job.md)
 - [Machines from before and after a move of the log ignored each other](machines_from_before_and_after_move_ignore_each_other.md)
@@ -463,6 +478,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A proxy's error crashed every launcher](proxys_error_crashes_launchers.md)
 - [An expelled machine put back its own history, and went on](put_back_makes_two_histories.md)
 - [One expelled machine's put-back let another revive an ended job](put_back_revives_ended_job.md)
+- [A run that was put back misled a later job's rejoiner](put_back_run_misleads_rejoiner.md)
 - [A stale request that Python dropped failed the open pool](python_abandon_marks_its_rank.md)
 - [Equal types passed for different calls](python_agreement_compared_reprs.md)
 - [Ranks allocated one segment with different types](python_alloc_takes_differing_types.md)
@@ -491,6 +507,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A failed export's error could not be pickled](python_export_error_cannot_be_pickled.md)
 - [An export overwrote an earlier one's data](python_export_writes_other_files.md)
 - [`from_dataset` left holes, truncated packed numbers, and refused arrays as elements](python_from_dataset_trusts_its_source.md)
+- [What a Python heir copied into an open archive was lost](python_heir_leaves_archives_unreadable.md)
 - [A Python heir lost what it had written](python_heir_loses_what_it_wrote.md)
 - [Python said "done" before the work (K18), and could swallow an inexact sum (K25)](python_inexact_before_work.md)
 - [A signal could leave a Python block open, or hang a pool](python_interrupt_at_an_end.md)
@@ -539,6 +556,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [The queues of many agents outgrew the slack](queues_outgrow_slack.md)
 - [A rank died in a failing sync, and a power cut left no save](rank_dies_in_failed_sync.md)
 - [A rank joined another user's agent](rank_joins_strangers_agent.md)
+- [A rank that was stopped before `ferry_init` hung its job](rank_stopped_before_init.md)
 - [A rank that had given up a wait held the job for good](rank_that_gave_up_holds_job.md)
 - [A rank that came back without its memory ended a job that had recovered](rank_with_lost_memory_comes_back.md)
 - [Ranks agreed on a number by how NumPy prints it](ranks_agree_on_printed_number.md)
@@ -560,6 +578,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A rejoin took an agent for dead that it could not reach for a few seconds](rejoin_takes_silent_agent_for_dead.md)
 - [A machine that rejoined an etcd with an old disk ended the job](rejoiner_forks_restored_etcd.md)
 - [A machine that rejoined waited for its old port, and did not say so](rejoiner_waits_for_its_port.md)
+- [Machines with the last release began a second job](release_begins_second_job.md)
 - [A rank that locked again soon after unlocking starved those who waited](relocking_rank_starves_waiter.md)
 - [A remote element to the left of a global array disagreed with its own number](remote_element_disagrees_with_its_number.md)
 - [A folder that is mounted again is never used again](remounted_folder_stalls_job.md)
