@@ -81,8 +81,8 @@ void Arrival::adopt_generated_code(const std::vector<pid_t>& ranks) try {
   spdlog::warn("{}", error.what());
 }
 
-std::string Arrival::objection_to_program() const try {
-  const std::string fingerprint = fingerprint_of(plan_.program);
+std::string Arrival::objection_to_program(std::future<std::string> reading) const try {
+  const std::string fingerprint = reading.get();
   const bool is_adopted = fingerprint == with_generated_code_ && replaced_code_.own.empty();
   return is_adopted ? "" : difference_from(founders_.programs, fingerprint);
 } catch (const std::system_error& error) {

@@ -15,8 +15,8 @@ class Arrival {
   // Before each try. In a job that may grow, this settles the plan's `machine` and `rejoin`. Throws std::runtime_error.
   void find_way();
   const MeetingTerms& terms() const { return terms_; }
-  const Founders& founders() const { return founders_; }  // After the meeting.
-  std::string objection_to_program() const;               // As it is on the disk now. Empty if it is the job's.
+  const Founders& founders() const { return founders_; }                     // After the meeting.
+  std::string objection_to_program(std::future<std::string> reading) const;  // Empty if that is the job's fingerprint.
   // These processes have come to their entry point. Code that was made on the first ones' way there is the job's own.
   void adopt_generated_code(const std::vector<pid_t>& ranks);
   Usher* usher() { return usher_ ? &*usher_ : nullptr; }  // If the job may grow.

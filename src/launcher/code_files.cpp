@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <mutex>
 
 #include "base/sys/files.h"
 #include "base/sys/programs.h"
@@ -192,13 +193,15 @@ Sources sources_of(std::vector<std::string> words) {
 // Some file systems call every file executable, even the program's output. A file of data is opened only once, since
 // a newcomer that is just starting would take that for its own reading (input_watch.h).
 fs::path code_named_by(const std::string& word) {
-  thread_local std::set<fs::path> data;
+  static std::mutex mutex;
+  static auto& data = *new std::set<fs::path>;  // A thread may still be here as the process exits.
   const std::string program = find_program(word);
   const fs::path path = program.empty() ? word : program;
-  if (!is_file(path) || data.contains(path)) return {};
+  if (!is_file(path)) return {};
+  if (const std::lock_guard lock(mutex); data.contains(path)) return {};
   const bool is_script = path.extension() == ".py" || path.extension() == ".sh";
   const bool is_code = is_script || begins_with(path, "\177ELF") || begins_with(path, "#!");
-  if (!is_code) data.insert(path);
+  if (const std::lock_guard lock(mutex); !is_code) data.insert(path);
   return is_code ? path : fs::path();
 }
 

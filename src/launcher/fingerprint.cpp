@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <fstream>
+#include <thread>
 
 #include "base/data/checksum.h"
 
@@ -52,6 +53,20 @@ std::string fingerprint_of(const std::vector<std::string>& command, const CodeDi
   for (const std::string& word : command)
     words += (code_named_by(word).empty() ? word : fs::path(word).filename().string()) + '\0';
   return fmt::format("{}-{}+{}", digest_of(words), digest_of_files(code.own), digest_of_files(code.installed));
+}
+
+std::future<std::string> begin_fingerprint_of(const std::vector<std::string>& command) {
+  const auto task = std::make_shared<std::packaged_task<std::string()>>([command] {
+    data_named_by(command);
+    return fingerprint_of(command);
+  });
+  std::future<std::string> fingerprint = task->get_future();
+  try {
+    std::thread([task] { (*task)(); }).detach();
+  } catch (const std::system_error&) {
+    (*task)();  // The ranks may have used up all threads.
+  }
+  return fingerprint;
 }
 
 // A file may have the name of a program in PATH, such as `test`.

@@ -2,6 +2,7 @@
 // core/arrival/programs.h compares them.
 #pragma once
 
+#include <future>
 #include <map>
 #include <string>
 #include <vector>
@@ -24,6 +25,9 @@ std::string fingerprint_of(const std::vector<std::string>& command, const CodeDi
 inline std::string fingerprint_of(const std::vector<std::string>& command) {
   return fingerprint_of(command, digests_of(code_files_of(command)));
 }
+
+// The same, in a thread that nobody need wait for, since the code's disk may hang. It also looks for the named data.
+std::future<std::string> begin_fingerprint_of(const std::vector<std::string>& command);
 
 // The other files that the command names, alone or after an equals sign. Some may be its output.
 std::set<std::string> data_named_by(const std::vector<std::string>& command);

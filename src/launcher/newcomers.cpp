@@ -7,6 +7,11 @@
 #include "memory/pages/pages.h"
 
 namespace ferry {
+namespace {
+
+constexpr Duration kUsualReading = 100ms;
+
+}  // namespace
 
 // A process that has exited of its own accord has had its say.
 bool Supervisor::lacks_process(const Node& node, Rank rank) const {
@@ -20,29 +25,36 @@ void Supervisor::tend_newcomers() {
   const bool has_heirs = !ending_ && !is_finished() && view_.has_no_rank_left();  // They are warned as ranks are.
   for (const auto& [rank, pid] : newcomers_)
     if (!(is_open || has_heirs) || owners_.at(pid)->lost_at) kill(pid, SIGKILL);
-  if (is_open && view_.wants_ranks() && !plan_.program.empty()) fill_vacancies();
+  const bool awaits_disk = is_open && view_.wants_ranks() && !plan_.program.empty() && !fill_vacancies();
   for (const auto& [rank, pid] : newcomers_)
     if (view_.has_no_rank_left()) owners_.at(pid)->rank_starts.give_up(rank);  // A rank has only one heir.
+  if (awaits_disk) return;  // The agents must go on expecting those ranks, or their memory would not stay for heirs.
+  code_reading_ = {};       // It would be old by the next vacancy.
   for (Node& node : nodes_)
     if (plan_.survive) node.report_ranks(view_);
 }
 
-void Supervisor::fill_vacancies() {
+// The job may need this loop while the program's disk hangs. So the loop goes there only once that has just answered.
+bool Supervisor::fill_vacancies() {
   std::vector<std::pair<Node*, Rank>> vacancies;
   for (Node& node : nodes_)
     for (const Rank rank : view_.layout().ranks_on(node.id()))
       if (node.has_agent() && !node.lost_at && lacks_process(node, rank)) vacancies.emplace_back(&node, rank);
-  if (vacancies.empty()) return;
-  if (const std::string objection = arrival_.objection_to_program(); !objection.empty()) {
+  if (vacancies.empty()) return true;
+  if (!code_reading_.valid()) (code_reading_ = begin_fingerprint_of(plan_.program)).wait_for(kUsualReading);
+  if (code_reading_.wait_for(0s) != std::future_status::ready) return false;
+  if (const std::string objection = arrival_.objection_to_program(std::move(code_reading_)); !objection.empty()) {
     inspect::Ranks ranks;
     for (const auto& [node, rank] : vacancies) node->rank_starts.give_up(rank), ranks.insert(raw(rank));
-    return spdlog::error("not starting {}: {}", inspect::named("rank", ranks), objection);
+    spdlog::error("not starting {}: {}", inspect::named("rank", ranks), objection);
+    return true;
   }
   input_watch_.find_changes(plan_.program, arrival_.founders().programs);
   add_to_oom_score(-oom_points_);  // Ranks would inherit them.
   for (const auto& [node, rank] : vacancies) start_newcomer(*node, rank);
   add_to_oom_score(oom_points_);
   write_pid_file();
+  return true;
 }
 
 void Supervisor::start_newcomer(Node& node, Rank rank) try {

@@ -141,7 +141,8 @@ void Supervisor::seek_place() try {
   }
   if (!store_.is_settled()) return;
   if (!rejoining_ && view_.wants_ranks() && !plan_.program.empty())
-    if (const std::string objection = arrival_.objection_to_program(); !objection.empty())
+    if (const std::string objection = arrival_.objection_to_program(begin_fingerprint_of(plan_.program));
+        !objection.empty())
       return end_here(1, objection + "; it goes on without this machine");
   const std::uint32_t term = view_.node(plan_.first_node()).term;
   if (!rejoining_)

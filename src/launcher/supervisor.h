@@ -46,7 +46,7 @@ class Supervisor {
   // newcomers.cpp
   bool lacks_process(const Node& node, Rank rank) const;
   void tend_newcomers();
-  void fill_vacancies();
+  bool fill_vacancies();  // False while it waits for the program's disk.
   void start_newcomer(Node& node, Rank rank);
   void on_admission();
 
@@ -116,7 +116,8 @@ class Supervisor {
   };
   std::list<Remains> remains_;
   std::map<NodeId, Instant> restarts_;
-  std::map<Rank, pid_t> newcomers_;  // Those not yet admitted, nor reaped.
+  std::map<Rank, pid_t> newcomers_;        // Those not yet admitted, nor reaped.
+  std::future<std::string> code_reading_;  // Of the program's fingerprint, before newcomers are started.
   bool has_had_ranks_ = !plan_.rejoin;
   int oom_points_ = 0;                  // What this process has added to its score.
   std::set<Incarnation> incarnations_;  // Of all the agents that this launcher has started.
