@@ -325,6 +325,7 @@ std::unique_ptr<EventLog> JobStore::open_folder(bool is_keeper, EventLog::Listen
   options.is_keeper_there = [this] { return is_keeper_there_.load(); };
   options.find_folder = [this] { own_->find_folder(); };
   options.make_folder = [this] { own_->make_folder(); };
+  options.put_call_back = [this] { own_->put_call_back(); };
   options.on_end = [this](FolderLogOptions::End end) {
     const std::lock_guard lock(mutex_);
     has_folder_failed_ = end == FolderLogOptions::End::failing;

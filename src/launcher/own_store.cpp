@@ -158,12 +158,16 @@ void OwnStore::take_up(const Json& decision, const std::string& scratch) {
     for (const Keeper& keeper : some) etcd_->urls.push_back(etcd_url(keeper, keeper.port));
 }
 
-void OwnStore::make_folder() try {
+void OwnStore::make_folder() {
+  find_folder();
+  mkdir(log_folder().c_str(), S_IRWXU);
+  put_call_back();
+}
+
+void OwnStore::put_call_back() try {
   std::unique_lock lock(call_mutex_);
   const std::optional<MeetingPlace::Call> call = call_;
   lock.unlock();
-  find_folder();
-  mkdir(log_folder().c_str(), S_IRWXU);
   if (call && meeting_.decision().is_null()) place_->write_call(*call);
 } catch (const std::runtime_error& error) {
   spdlog::debug("{}", error.what());

@@ -41,6 +41,7 @@ class OwnStore {
   bool was_folder_emptied() const { return place_->was_emptied(meeting_.run()); }
   void let_trial_make_folder(bool may) { may_make_folder_ = may; }  // Only while the job is known to run.
   void tend_folder(Instant ran_at);  // Called again and again, with when the job was last known to run, on its etcd.
+  void put_call_back();              // If the run's folder is there without it. Any thread may call this too.
   bool was_keeper() const { return plan_.rejoin && !etcd_ && keepers_.front().machine == plan_.machine; }
   bool has_missed_move() const { return has_missed_move_; }  // It rejoins, and finds no keeper of the folder.
   std::vector<Keeper> keepers(const Roster& roster) const;   // As they are now.

@@ -18,7 +18,8 @@ namespace fs = std::filesystem;
 using End = FolderLogOptions::End;
 
 constexpr Duration kShortAbsence = 2s;  // Nobody both adds a file and purges it in less than this.
-constexpr Duration kAskTrustEvery = 2ms;
+constexpr Duration kAskTrustEvery = 2ms, kTendEvery = 250ms;
+constexpr int kMissesToMend = 5;  // Whoever removes the whole run has finished by then.
 constexpr int kSlowLooksToAsk = 12;
 constexpr std::size_t kMostQuestions = 64;
 constexpr std::size_t kMostLinksAtOnce = 32;  // Each costs every reader some calls, so more events go into one file.
@@ -52,8 +53,10 @@ class FolderLog final : public EventLog {
         if (questions.size() > kMostQuestions) questions.clear();
         std::ranges::copy(std::exchange(asked_, {}), std::back_inserter(questions));
       }
-      if (catch_up() && is_trusted(false) && (write_all() || may_refuse_everybody()))
+      if (catch_up() && is_trusted(false) && (write_all() || may_refuse_everybody())) {
         for (Instant asked : std::exchange(questions, {})) listener_.on_confirmed(asked);
+        tend_old_files();
+      }
       std::unique_lock lock(mutex_);
       changed_.wait_for(lock, stop, options_.look_every, [&] { return !appended_.empty() || !asked_.empty(); });
     } while (!stop.stop_requested() && !has_ended_);
@@ -180,6 +183,25 @@ class FolderLog final : public EventLog {
       on_refusal(error);
     }
     return false;
+  }
+
+  // Only machines that arrive read the call and the earlier batches, so nothing else would miss them after a purge by
+  // age. This reads one batch at a time. It makes no folder, and so cannot bring back a run that has been removed.
+  void tend_old_files() {
+    if (!last_ || history_.size() != next_ || Clock::now() < tended_at_ + kTendEvery) return;
+    tended_at_ = Clock::now();
+    if (tended_place_ >= last_->place) tended_place_ = 0;
+    LogBatch batch;
+    const int error = files_.read(tended_place_, batch);
+    if (error == 0) tended_place_ = batch.end();
+    const bool lacks_batch = (error == ENOENT || error == EBADMSG) && tended_place_ < last_->place;
+    misses_ = lacks_batch || files_.find_call() == ENOENT ? misses_ + 1 : 0;
+    if (misses_ < kMissesToMend) return;
+    misses_ = 0, tended_place_ = 0;
+    options_.put_call_back();
+    const std::vector past(history_.begin(), history_.begin() + std::ptrdiff_t(last_->place));
+    if (!past.empty() && files_.mend({0, past, extended({}, past)}) == 0)
+      logger_->warn("the job's folder had lost old files of its log, which have been put back");
   }
 
   bool is_away() const { return Clock::now() - sure_at_ >= kShortAbsence; }
@@ -319,7 +341,9 @@ class FolderLog final : public EventLog {
   std::optional<std::uint64_t> refused_at_;  // The place where the folder began to refuse those.
   Instant sure_at_ = options_.sure_at, contact_at_ = sure_at_;
   bool has_had_contact_ = options_.is_keeper;
-  Instant look_began_;
+  Instant look_began_, tended_at_;
+  std::uint64_t tended_place_ = 0;
+  int misses_ = 0;
   std::stop_token stop_;
   bool prefers_links_ = false;
   bool has_ended_ = false, has_warned_ = false, is_fork_unexplained_ = false;

@@ -35,6 +35,7 @@ struct FolderLogOptions {
   std::function<bool()> is_keeper_there = [] { return false; };  // If not, a folder that fails is waited for.
   std::function<void()> find_folder = [] {};                     // The way to it may have been removed, and made anew.
   std::function<void()> make_folder = [] {};                     // Anew, with the meeting's call.
+  std::function<void()> put_call_back = [] {};                   // Only that, and only if the folder is there.
 
   enum class End {
     ask_keeper,  // The folder does not have the log. The keeper may.
