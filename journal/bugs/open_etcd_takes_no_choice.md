@@ -11,3 +11,6 @@ A machine that rejoins must be exempt, for the same reason.
 
 **Why it is not made.** The reviewers' reproducers of other bugs are kept outside this repository, and must pass as they are. Over ten of them start an open etcd, on loopback or on a private address, and give it to `--etcd`
 with no other word. That is the very command to be refused, so no rule can refuse the one and pass the others. They must all be given the setting in the change that brings the refusal.
+The documents of `9c759a98` also give that command, so a refusal would stop jobs that follow them.
+
+**Test.** [`open.stranger_in_open_etcd_stalls_job`](../../tests/open/stranger_in_open_etcd_stalls_job.sh), which is expected to fail. The stranger sets a password, and the next failover never comes.

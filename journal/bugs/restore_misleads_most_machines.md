@@ -13,7 +13,7 @@ or if some launcher answers that has had the store lately. Each note says whethe
 After less than half of `FERRY_EXPEL`, half of the machines still suffice. The stricter rule would be right there too, but the loss of a rack with etcd's leader would then need the operator.
 
 **Test.** `stories.restore_misleads_most_machines`.
-Four tries to show the short absence, on four to eight machines, failed: nodes that miss half of their partners began no failover. That is no proof.
+Four tries to show the short absence, on four to eight machines, failed: nodes that miss half of their partners began no failover. That is no proof. [It has been shown since](restored_store_misleads_half_of_job.md).
 
 **Cost.** If machines of two zones, or two without zones, die while the whole job is suspended or without its store for half of `FERRY_EXPEL`, it waits for `ferry drain --gone`.
 

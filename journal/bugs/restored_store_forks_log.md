@@ -31,3 +31,9 @@ A launcher also no longer counts its own batches, if they were put back behind a
 
 **Attack.** An independent test ran the first story 12 times on one or two cores, and it always passed. It found that [a fork on which both sides had acted hung the job](forked_histories_end_job.md).
 The job finished when two launchers were paused across the restore (3 runs), and when the intruder came back by a second restore within a second of its discovery (3 runs).
+
+## What is still open
+
+[`open.restored_store_forks_log`](../../tests/open/restored_store_forks_log.sh) shows a fork on which both sides have acted. Neither side can avoid it. The first appends while its store is sound.
+The second is most of the job, and sees just what it would if the first had crashed before appending and etcd had restarted with its own disk. It must go on then, since that is one crash.
+Nor can a side be dropped afterwards, as each may have confirmed writes that the other lacks. Only a write to most launchers before each event counts would prevent it, and then two machines could outlive neither.

@@ -26,5 +26,7 @@ launcher's own member, so an election, an outage or its own pause is held agains
 In one run of three machines on a busy host, a launcher and its member together went from 5.5% to 8.4% of a core.
 
 **What is left.** A member that hangs while its node works goes unnoticed for up to a minute. The read does not fill a jumbo frame.
+[`open.hung_member_is_noticed_late`](../../tests/open/hung_member_is_noticed_late.sh) shows that a crash in that minute stops the job. [`open.status_overlooks_member_without_node`](../../tests/open/status_overlooks_member_without_node.sh) shows the opposite error
+of `ferry status`: votes come with the reports of nodes, so it misses a member whose machine has none.
 
 **Attack.** An independent test read the change, and ran its four stories once on two cores of a loaded machine. It found nothing, but set no scene of its own.

@@ -13,6 +13,7 @@ A file for each launcher lost, since a fleet of spot machines would add files wi
 **Cost.** One file of at most 255 bytes stays for each number whose machine fell silent and never woke.
 
 **What remains.** A note has the last 15 names of its number. A launcher whose port refused calls counts as dead, and gets none. Such a launcher waits until its operator ends it.
+[`open.refusing_sleeper_keeps_jobs_name`](../../tests/open/refusing_sleeper_keeps_jobs_name.sh) shows that. To give it a note is one condition in `Usher::sweep`, but a launcher that was killed refuses calls too, so each such death would leave a file for good.
 
 **Test.** `stories.woken_machine_bars_its_jobs_name`.
 
