@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <filesystem>
 
 #include "base/config/other_launchers.h"
 #include "base/job/zone.h"
@@ -84,8 +85,17 @@ void choose_meeting_place(Options& options) {
   require(plan.meet_in != "", "--meet-in is empty. Is a variable not set?");
 }
 
+// The pid file takes the place of what has its name, and is removed at the end.
+void check_pid_file(const std::string& path) {
+  std::error_code is_absent;
+  const std::filesystem::file_status status = std::filesystem::symlink_status(path, is_absent);
+  require(!exists(status) || is_regular_file(status),
+          "--pid-file " + path + " is a link, a device, a pipe or a folder, and must be a plain file");
+}
+
 int run(Options options) {
   Plan& plan = options.plan;
+  check_pid_file(plan.pid_file);
   plan.settings = Settings::from_environment();
   plan.settings.interface = options.interface.value_or(plan.settings.interface);
   plan.settings.port = options.port.value_or(plan.settings.port);
