@@ -10,3 +10,6 @@
 may publish half-done work. So another library's file that behaves like them must still be closed by the program, and the manual says so.
 
 **Test.** `stories.python_heir_closes_archives`. **Cost.** None outside an heir's exit.
+
+**Attack.** An independent test put a tar stream and a ZIP file into a compressor. They have no name, so they passed for pipes, and were closed after it.
+They are now judged by the file under them too: `stories.python_heir_cuts_archive_in_compressor`.

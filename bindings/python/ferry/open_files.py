@@ -27,7 +27,7 @@ def _finish() -> None:
         things = gc.get_objects()
         files = _of_class(things, "io", "IOBase")
         archives = [(one, path) for module, name, path in ARCHIVES for one in _of_class(things, module, name)]
-        on_disk = [archive for archive, path in archives if _names_a_file(archive, path)]
+        on_disk = [archive for archive, path in archives if _lies_on_disk(archive, path)]
         _flush(list(filter(_is_on_disk, files)), _of_class(things, "shelve", "Shelf") + on_disk)
         others = threading.Thread(target=_flush, args=[files, [archive for archive, _ in archives]], daemon=True)
         others.start()
@@ -40,9 +40,14 @@ def _of_class(things: list[Any], module: str, name: str) -> list[Any]:
     return [thing for thing in things if issubclass(type(thing), wanted)]
 
 
-def _names_a_file(archive: Any, attribute: str) -> bool:
+def _lies_on_disk(archive: Any, attribute: str) -> bool:
+    """One that was opened on another file object has no name. A tar stream has one more object between the two."""
     with contextlib.suppress(Exception):
-        return os.path.isfile(getattr(archive, attribute))
+        if os.path.isfile(getattr(archive, attribute) or ""):
+            return True
+    with contextlib.suppress(Exception):
+        file = getattr(archive, "fp", None) or archive.fileobj
+        return _is_on_disk(file) or _is_on_disk(file.fileobj)
     return False
 
 
