@@ -10,3 +10,6 @@
 A flag among the ranks alone would miss a death that the round itself is the first to count.
 
 **Test.** `stories.lost_scratch_keeps_newcomers_out`. **Cost.** The protocol's version has changed.
+
+**Attack.** An independent test found Python still shut out. A death that a binding has passed over stays due until an entry point reports it, and only `FERRY_ERR_RANKS_FAILED` counted as that report.
+`FERRY_ERR_LOST` now does too, as it does for every other collective: `stories.python_lost_scratch_keeps_newcomers_out`.
