@@ -8,12 +8,14 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 These are the [known issues](../../docs/known-issues.md).
 
 - [Open: the zeros of absent tiles have one sign](absent_tiles_have_one_sign.md)
+- [Open: a short cut doubles the time to expel a dead machine](cut_doubles_time_to_expel.md)
 - [Open: collectives wait without limit for a rank that a debugger holds](debugged_rank_hangs_collective.md)
 - [Open: a deleted run and a crash pass for the end of the job](deleted_run_and_crash_pass_for_end.md)
 - [Open: a dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
 - [Open: a drain waits for a paused launcher](drain_waits_for_paused_launcher.md)
 - [Open: a job that the store forgets while it sleeps loses its name](forgotten_job_loses_its_name.md)
 - [Open: Fortran refuses an empty expression](fortran_refuses_empty_expression.md)
+- [Open: machines that were frozen together vouch for each other](frozen_machines_vouch_for_each_other.md)
 - [Open: a get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
 - [Open: a group's allocation does not wait for copies that other nodes send](group_allocation_misses_slow_moves.md)
 - [Open: a half-failed machine keeps a node in the job](half_failed_machine_keeps_a_node.md)
@@ -32,6 +34,8 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: a Python heir cannot read an array that was replaced](python_heir_lacks_replaced_array.md)
 - [Open: without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
 - [Open: a read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
+- [Open: a restored folder is shunned for 5 s](restored_folder_is_shunned.md)
+- [Open: a restored store misleads half of a job after a short pause](restored_store_misleads_half_of_job.md)
 - [Open: a sealed get waits for etcd's election](sealed_get_waits_for_election.md)
 - [Open: faults with only a short respite between them count as one](short_respite_joins_two_faults.md)
 - [Open: a wait for a silent word outlasts its limit](silent_word_outlasts_limit.md)
@@ -277,6 +281,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A test's two holders outlived their loss of power](holders_outlive_their_loss_of_power.md)
 - [A hot block flooded its link](hot_block_floods_its_link.md)
 - [A hung disk under `--pid-file` blocked the launcher](hung_pid_file_blocks_launcher.md)
+- [A rank's death stopped its launcher while the program's disk hung](hung_program_disk_stops_launcher.md)
 - [Idle callers push out a launcher's tether](idle_callers_push_out_tether.md)
 - [Idle connections to the log's port ended a job](idle_connections_end_mpi_job.md)
 - [Idle connections kill etcd](idle_connections_kill_etcd.md)
@@ -459,6 +464,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A phase kept a later write without an earlier one](phase_keeps_later_write_only.md)
 - [A phase's sums showed in a read access in place, and not in a copy](phase_shows_in_read_access.md)
 - [Another user could have `--pid-file` overwrite a file](pid_file_follows_symlink.md)
+- [`--pid-file` destroyed a device, a link or a pipe](pid_file_replaces_device.md)
 - [On a fresh Debian, `pip install .` and `scripts/test` failed for want of make](pip_needs_make.md)
 - [A job without `--survive` waited for ever for its first machine](plain_job_outwaits_its_first_machine.md)
 - [A request that was only tested never timed out](polled_request_never_times_out.md)
@@ -476,6 +482,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A test of packing failed now and then](probes_count_as_packed_data.md)
 - [A proxy's outage passed for the death of the nodes behind it](proxy_restart_expels_healthy_node.md)
 - [A proxy's error crashed every launcher](proxys_error_crashes_launchers.md)
+- [Once a job's older files were purged, no machine could join it](purged_old_files_bar_replacements.md)
 - [An expelled machine put back its own history, and went on](put_back_makes_two_histories.md)
 - [One expelled machine's put-back let another revive an ended job](put_back_revives_ended_job.md)
 - [A run that was put back misled a later job's rejoiner](put_back_run_misleads_rejoiner.md)
