@@ -205,10 +205,11 @@ class Saves : public testing::Test {
   }
 
   fs::path file(const std::string& name) const { return fs::path(path.text) / name; }
-  size_t folders() const { return std::ranges::distance(fs::directory_iterator(path.text)); }
+  size_t folders() const { return names_in("").size(); }
   std::set<std::string> names_in(const std::string& folder) const {
     std::set<std::string> names;
     for (const auto& entry : fs::directory_iterator(file(folder))) names.insert(entry.path().filename());
+    if (folder.empty()) names.erase("ferry-has-saved");  // It belongs to no attempt.
     return names;
   }
 

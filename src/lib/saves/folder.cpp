@@ -11,6 +11,8 @@ namespace {
 
 using Name = Directory::Name;
 
+constexpr const char* kWitness = "ferry-has-saved";
+
 Name folder_of(std::uint64_t attempt) { return "save-" + std::to_string(attempt); }
 Name part(std::uint64_t attempt, Rank rank) { return folder_of(attempt) / ("rank-" + std::to_string(raw(rank))); }
 Name proof(std::uint64_t attempt, const char* state) {
@@ -79,6 +81,11 @@ std::uint64_t SaveFolder::newest_save() const {
     throw std::runtime_error(path().string() + " has files that belong in a folder save-N. Name the folder above that");
   if (attempt == 0 && numbers().contains(0) && attempt_named_by(directory_.entries(folder_of(0))) != 0)
     throw std::runtime_error((path() / folder_of(0)).string() + " has been renamed. Mend that, or move it away");
+  // In this order, since a job may be making its first save meanwhile.
+  if (attempt == 0 && !numbers().empty() && directory_.has_file(kWitness) && newest().attempt == 0)
+    throw std::runtime_error("there is no finished save, though there has been one. Was " + path().string() +
+                             " copied while a job saved there? To begin from nothing, remove " +
+                             (path() / kWitness).string());
   return attempt;
 }
 
@@ -156,6 +163,10 @@ std::uint64_t SaveFolder::highest_number() const {
 // new: a lower one may have been used and discarded while this rank slept, and its first owner may still commit it.
 // It must still be the highest once it has its proof, since only then is whoever begins a higher one sure to meet it.
 std::uint64_t SaveFolder::begin_attempt() const {
+  if (directory_.has_file(kWitness) && numbers().empty()) {  // The user has cleared the folder.
+    directory_.remove_file(kWitness);
+    directory_.sync(".");
+  }
   for (std::uint64_t attempt = 0;;) {
     attempt = std::max(attempt, highest_number()) + 1;
     if (!directory_.make_folder(folder_of(attempt)) || highest_number() > attempt) continue;
@@ -245,7 +256,14 @@ void SaveFolder::make_room(std::uint64_t attempt, IsWhole is_whole) const noexce
   // The next attempt finds the disk as full as before, and says so.
 }
 
+void SaveFolder::leave_witness() const noexcept try {
+  if (!directory_.has_file(kWitness)) File::write(directory_, kWitness, 0, O_CREAT | O_EXCL);
+} catch (const std::exception&) {
+  // The save is whole without it, and the next one tries again.
+}
+
 void SaveFolder::remove_replaced(std::uint64_t attempt) const noexcept try {
+  leave_witness();  // No earlier, since a first save may still be withdrawn after its commit.
   for (const std::uint64_t other : numbers())
     if (other < attempt) discard(other, true);
 } catch (const std::exception&) {

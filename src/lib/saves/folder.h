@@ -4,6 +4,7 @@
 //   PATH/save-7/ferry-7.identity   a random number, which the manifest repeats
 //   PATH/save-7/ferry-7.copy-N     the manifest once more, for a moment, after a crash
 //   PATH/save-7/rank-0 ...         one rank's parts
+//   PATH/ferry-has-saved           the witness: an empty file, there since the first save was finished
 //
 // Every attempt to save has a new folder with a higher number. The name of one file in it is the attempt's state:
 //
@@ -19,6 +20,10 @@
 //
 // The identity shows each rank that its folder is the first rank's, and a reader that a manifest is missing or belongs
 // to another save. Saves of earlier versions have none, and are read without it.
+//
+// A copy of PATH that is taken during a save may get the new attempt before its commit, and the old one after it is
+// discarded. Only the witness, which stays in place, tells that from a first save that was cut short. It counts only
+// beside some save-N, so that whoever removes them all begins afresh. Earlier versions leave none, and ignore it.
 //
 // Format 1 has no proof: its manifest is PATH/save-7/manifest, and is known by its first bytes. Such a folder is read
 // if it is the highest save, and is never changed or removed.
@@ -84,6 +89,7 @@ class SaveFolder {
   bool has_lost_manifest(std::uint64_t attempt, std::uint64_t saved) const;
   File add_file(std::uint64_t attempt, const Name& name, std::uint64_t bytes) const;
   void commit_again(std::uint64_t attempt) const;
+  void leave_witness() const noexcept;
   void remove_parts(std::uint64_t attempt) const;                  // And the identity.
   bool empty_out(std::uint64_t attempt, bool is_outranked) const;  // Gives false if it stays.
   void discard(std::uint64_t attempt, bool is_outranked) const;
