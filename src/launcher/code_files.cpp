@@ -196,13 +196,16 @@ fs::path code_named_by(const std::string& word) {
   static std::mutex mutex;
   static auto& data = *new std::set<fs::path>;  // A thread may still be here as the process exits.
   const std::string program = find_program(word);
-  const fs::path path = program.empty() ? word : program;
+  fs::path path = program.empty() ? word : program;
   if (!is_file(path)) return {};
   if (const std::lock_guard lock(mutex); data.contains(path)) return {};
-  const bool is_script = path.extension() == ".py" || path.extension() == ".sh";
-  const bool is_code = is_script || begins_with(path, "\177ELF") || begins_with(path, "#!");
-  if (const std::lock_guard lock(mutex); !is_code) data.insert(path);
-  return is_code ? path : fs::path();
+  if (path.extension() == ".py" || path.extension() == ".sh") return path;
+  std::string start(4, '\0');
+  std::ifstream file(path);
+  file.read(start.data(), std::ssize(start));
+  if (start == "\177ELF" || start.starts_with("#!")) return path;
+  if (const std::lock_guard lock(mutex); file.is_open() && !file.bad()) data.insert(path);
+  return {};
 }
 
 std::set<fs::path> nearest_code_of(const std::vector<std::string>& command) {

@@ -15,8 +15,9 @@ constexpr Duration kUsualReading = 100ms;
 
 // A process that has exited of its own accord has had its say.
 bool Supervisor::lacks_process(const Node& node, Rank rank) const {
-  return view_.is_vacant(rank) && !node.rank_starts.is_given_up(rank) && !outcome_.survived(rank, view_) &&
-         !node.has_quit(rank) && std::ranges::none_of(nodes_, [rank](const Node& any) { return any.has_rank(rank); });
+  return view_.is_vacant(rank) && !node.rank_starts.is_given_up(rank) &&
+         !node.rank_starts.is_put_off(rank, Clock::now()) && !outcome_.survived(rank, view_) && !node.has_quit(rank) &&
+         std::ranges::none_of(nodes_, [rank](const Node& any) { return any.has_rank(rank); });
 }
 
 void Supervisor::tend_newcomers() {
@@ -45,8 +46,9 @@ bool Supervisor::fill_vacancies() {
   if (code_reading_.wait_for(0s) != std::future_status::ready) return false;
   if (const std::string objection = arrival_.objection_to_program(std::move(code_reading_)); !objection.empty()) {
     inspect::Ranks ranks;
-    for (const auto& [node, rank] : vacancies) node->rank_starts.give_up(rank), ranks.insert(raw(rank));
-    spdlog::error("not starting {}: {}", inspect::named("rank", ranks), objection);
+    for (const auto& [node, rank] : vacancies)
+      if (node->rank_starts.put_off(rank, Clock::now())) ranks.insert(raw(rank));
+    if (!ranks.empty()) spdlog::error("not starting {}: {}", inspect::named("rank", ranks), objection);
     return true;
   }
   input_watch_.find_changes(plan_.program, arrival_.founders().programs);
