@@ -7,8 +7,8 @@
 **Cause.** A file in a named folder counted as an input if it was older than that machine's first ranks, and somebody read it as they started. On a late machine
 that goes for all that the job has written so far. The check's monitor polls the ranks' progress just then, and again while a newcomer starts.
 
-**Fix.** The first machines bring an inventory of the named folders to the meeting: a fingerprint of each name, and of each folder's inode. A late machine leaves out
-a file whose name is not in it, if its folder is one that they have listed, or has been made since. In any other folder all files count, as before.
+**Fix.** The first machines bring an inventory of the named folders to the meeting: a fingerprint of each name, and of each folder's disk and inode. A late machine leaves out
+a file whose name is not in it, if its folder is one that they have listed, or has been made since in one that they saw. In any other folder all files count, as before.
 
 | What lost | Why |
 |---|---|
@@ -21,4 +21,9 @@ a file whose name is not in it, if its folder is one that they have listed, or h
 **Cost.** Each first machine lists the named folders once more. An inventory has at most 1,024 entries of 20 bytes, and all together at most 16,384.
 A file that is added to a shared folder during the job is no longer compared on machines that come after it. The first machines never compared it.
 
-**What is left.** A folder with too many names for the inventory, and [an output that is older than the job](sound_newcomer_is_refused.md).
+**Attack.** An independent test broke the first version twice, and each time a newcomer with an edited input on its own disk got in. Path and inode alone passed for the same folder,
+though the roots of all disks of a kind share those. And a named folder that no first machine had passed for the job's, wherever it lay.
+Now a disk counts as shared only if it is of a known network kind and has the same source, or if it is one device of one running kernel. A new folder must lie in one that the first machines saw there.
+`stories.own_disk_passes_for_shared_folder` and `stories.own_folder_passes_for_jobs_output` show that. The tests' machines share a kernel, so no real network disk was tried.
+
+**What is left.** A disk that is shared in another way, as by FUSE, a folder with too many names for the inventory, and [an output that is older than the job](sound_newcomer_is_refused.md).

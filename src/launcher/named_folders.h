@@ -18,6 +18,7 @@ namespace ferry {
 struct NamedFolder {
   std::filesystem::path path;        // By way of the command's word, so that all machines spell it alike.
   std::optional<std::size_t> above;  // Its index.
+  std::string disk;                  // As in disk_name.h. Empty if that cannot be told.
   ino_t inode = 0;
   std::vector<std::string> names;
   bool has_more_names = false, has_files = false;
@@ -31,7 +32,7 @@ std::vector<NamedFolder> folders_named_by(const Plan& plan);
 std::set<std::string> inventory_of(const Plan& plan);
 
 // For each, whether the inventory has all that was in it. That holds if it is a folder that the first machines have
-// listed, and not just one of the same path on another disk, or if it has been made since.
+// listed, on a disk that is known to be shared with them, or if it has been made since in a folder that they saw there.
 std::vector<bool> are_covered(const std::vector<NamedFolder>& folders, const std::set<std::string>& inventory);
 bool is_in_inventory(const std::filesystem::path& path, const std::set<std::string>& inventory);
 
