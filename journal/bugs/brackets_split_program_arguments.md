@@ -11,3 +11,5 @@ Turning its `allow_extra_args` off was not tried: by its source, a positional th
 The other options with several values take names of benchmarks, or URLs (where that switch is off).
 
 **Test.** `stories.program_gets_its_arguments_as_typed`. **Cost.** A command that counted on the splitting gets one word.
+
+**Attack.** An independent test ran 150 random command lines with brackets, quotes, empty words, `--`, `++`, `--help`, names of subcommands and bytes that are not UTF-8, after seven forms of options. All arrived as typed.

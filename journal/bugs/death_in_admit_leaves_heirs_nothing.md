@@ -33,3 +33,5 @@ The last try to fit a record is made without any spare, so a death during that o
 **Tests.** `stories.state_without_room_leaves_heirs_nothing`, `stories.death_in_admit_without_spare` and `open.python_heir_needs_state`.
 
 **Cost.** Without room, each entry point makes a few more round trips, and the record keeps a page or more. A job of one rank writes a large record twice.
+
+**Attack.** An independent test killed all ranks at random in 122 jobs of one to three nearly full nodes, whose state varied from 8 bytes to 3 MB. In 121 the heirs had the right segments, and the right state or `FERRY_ERR_LOST`; one found nothing. Where the state never had room, 7 of 50 jobs that died in a loop of `ferry_admit` left nothing (12 of 12 before). Without the state, open pools and phases still gave `FERRY_ERR_STATE`, ended ones their sums, and Fortran's `stat` worked.

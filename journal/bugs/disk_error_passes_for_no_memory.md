@@ -9,3 +9,5 @@
 **Fix.** Its error goes the way of all others. No other call in the saves' code throws `std::bad_alloc` without `ENOMEM`.
 
 **Test.** `stories.disk_error_passes_for_no_memory`. **Cost.** None.
+
+**Attack.** An independent test made each of the first six listings of a save or a restore fail on either rank, with five error numbers, by replacing `fdopendir`. Only `ENOMEM` gave `FERRY_ERR_NO_MEMORY`, and the others `FERRY_ERR_DISK`. The old save was whole after all 60 tries.

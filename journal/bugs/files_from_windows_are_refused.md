@@ -11,3 +11,5 @@
 A program that exists but cannot be started is said to lack its interpreter. Paths and `FERRY_INTERFACE` are still taken as they are, and their errors quote them.
 
 **Test.** `stories.files_from_windows_start_a_job`. **Cost.** A password cannot end with a carriage return.
+
+**Attack.** An independent test used a password with an accent and a final blank, saved with CRLF, with CR alone and with a mark: all worked. Files with only a line's end or a mark, and UTF-16 without a mark, are refused, but only as "authentication failed". Settings with tabs or carriage returns were taken, and blank ones refused.

@@ -11,3 +11,5 @@
 **Test.** `stories.first_entry_in_outage_leaves_no_heirs`.
 
 **Cost.** None.
+
+**Attack.** An independent test stopped the launcher, or stopped or killed etcd, around the first entry point, until 2 or 25 s after it. In all 10 jobs whose ranks were killed, during the outage or after it, every heir came. The 4 that finalized during the outage ended with 0.

@@ -11,5 +11,6 @@ A flag among the ranks alone would miss a death that the round itself is the fir
 
 **Test.** `stories.lost_scratch_keeps_newcomers_out`. **Cost.** The protocol's version has changed.
 
-**Attack.** An independent test found Python still shut out. A death that a binding has passed over stays due until an entry point reports it, and only `FERRY_ERR_RANKS_FAILED` counted as that report.
-`FERRY_ERR_LOST` now does too, as it does for every other collective: `stories.python_lost_scratch_keeps_newcomers_out`.
+**Attack.** An independent test killed ranks at random in 7 C jobs that wrote to lost memory in most steps. Of 109 returns, 85 were under `FERRY_ERR_LOST`; all ranks had the same status and failed ranks in every step, and each death was shown before its newcomer counted. Python stayed shut out after a death that it had passed over. Letting one `FERRY_ERR_LOST` stand for that death (b5d29b5e) hid it from a program that calls `ferry.admit` again on `Lost`, which then gave a wrong answer.
+
+That was undone. `stories.python_loss_swallows_passed_over_death` guards against it, and `open.python_lost_scratch_keeps_newcomers_out` shows what is left.

@@ -26,7 +26,6 @@ def admit(**items: Any) -> None:
 
     Like barrier(), this raises RanksFailed, and also for a failure that a pool or an array has carried on through.
     Ranks that were missing before the call are then still among failed_ranks(), and their newcomers wait for the next.
-    Lost outranks RanksFailed, and may stand for it.
     """
     _enter(lib.ferry_admit, items)
 

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A node crashes and comes back, so its part of an unmirrored segment is lost. A Python program goes on putting scratch data
 # to every rank, so each ferry.admit raises Lost. Then a rank of a healthy node dies in a pool, which carries on through that.
-# An entry point must let its newcomer in all the same. CONTROL=1 leaves out the puts to the lost part.
+# Its newcomer is never let in, since that death stays due until ferry.admit can raise RanksFailed. CONTROL=1 leaves out the puts to the lost part.
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
 find_python numpy
