@@ -40,4 +40,21 @@ Two more faults were seen by reading, and not tried:
 - The tethers end at the agent, so the standby has only probes. A firewall that forges resets would make it leave a live job.
 - The others take a closed tether and a silent store for the end. After a takeover, a pause of the standby for twice `FERRY_EXPEL` would end the job.
 
-**It was not kept,** since a process that outlives its job is a new bug, and reaches `libarmci` too, which gains nothing. What is left to try is to give the standby tethers of its own, and all of `OrphanDetector`'s rules for the host.
+**It was not kept,** since a process that outlives its job is a new bug, and reaches `libarmci` too, which gains nothing.
+
+## A second attempt: two rules for the standby's end
+
+**With the host's rules.** The agent passed the standby a copy of each tether and the id of `mpirun`, and after a takeover the standby ran `OrphanDetector` as a host without ranks. The script passed twice, and once more with a cut of
+node 0 for 5 s after the takeover. All nine stories of `lifetimes.unlaunched_cuts` passed once, and no standby was left after a story had ended its `mpirun`.
+
+**Where it broke.** Three nodes ran without `mpirun`. The network was cut, and every rank and agent was killed. The standby was still there after 45 s, in three runs of three, where today nothing is left. The rules demand that:
+the standby sees just what it would in a long cut, and only the end of `mpirun` lets it give up. So they turn the case of [the host without ranks](../../tests/open/rankless_host_outlives_job.sh) into one that `kill -9` of the agent no longer cures.
+
+**With a limit.** The standby had no tethers, and left once no node with ranks had accepted a probe for 3 s. In that scene it left after 3 s. The script passed in three runs of three. Of 48 tests under MPICH or without a launcher, run once,
+only `WithoutALauncher.TheOtherNodesEndOnceTheStoreIsGone` failed, as before.
+
+**Where it broke.** With the cut of 5 s after the takeover, and `FERRY_EXPEL=8s`, the standby left a live job, which then ended. And by reading, not tried: a probe does not show whose port it has reached, so the next job with the same
+`FERRY_PORT` could keep the standby alive.
+
+**Neither was kept.** A standby cannot tell a cut from the job's end, so it either outlives the job by more than the 5 s that are promised, or gives up a job in a cut that should cost nothing. The second is no worse than today for that job. But
+it mends the bug only until the next cut, and puts another process into every job without a launcher; it was not run under the sanitizers or Open MPI. Whoever takes it further should let only a signed message from a node with ranks keep the standby.
