@@ -20,7 +20,7 @@ from .selection import Selection
 from .sparsity import digest_of, has_values
 from .swallowed import noting_failure
 from .tiling import Tiling, blocks_of
-from .values import NoValue, RemoteValues, assigned
+from .values import NoValue, RemoteValues, assigned, type_of_sums
 
 BLOCK = 1 << 18  # Elements of a result that a rank works on at a time. They stay in its cache.
 _REFLECTED = {np.add: "__radd__", np.subtract: "__rsub__", np.multiply: "__rmul__", np.true_divide: "__rtruediv__",
@@ -112,6 +112,7 @@ class Arithmetic(NoValue, Collective):
         if any(x.shape != self.shape for x in operands):
             raise ValueError(f"the shapes {' and '.join(str(x.shape) for x in operands)} differ")
         dtype = function(*(np.zeros(1, x.dtype) for x in operands)).dtype
+        wide = type_of_sums(dtype)
         tiling = self._tiling.spread_over(job.size())
         sources = _readable(operands, tiling.shape, tiling.tile, tiling.present, range(job.size()))
         # Each share goes to the rank that has its first tile.
@@ -119,12 +120,15 @@ class Arithmetic(NoValue, Collective):
             self._owners[self._tiling.place_of(tiles[0])[0] if (tiles := tiling.tiles_of(share)) else 0]
             for share in range(job.size())]
 
+        def term(block):
+            return function(*(part if wide == dtype else part.astype(wide) for part in _parts(sources, block)))
+
         def partial(share):
             blocks = (block for tile in tiling.tiles_of(share) for block in blocks_of(tiling.region_of(tile), BLOCK))
-            return np.sum([function(*_parts(sources, block)) for block in blocks], dtype=dtype)
+            return np.sum([term(block) for block in blocks], dtype=wide)
 
         return sharing.share_out(job.size(), partial, owners=owners, description=_describe(name, self, *operands),
-                                 dtype=dtype).sum(dtype=dtype)
+                                 dtype=wide).sum(dtype=wide).astype(dtype)
 
     # ---- Arrays ----
 

@@ -20,7 +20,7 @@ from .late_warnings import after_the_work
 from .panels import Array
 from .subscripts import STRETCHED, parse
 from .tiling import checked_tile, even_tile, starts_of
-from .values import converted, unmasked
+from .values import converted, type_of_sums, unmasked
 
 
 @after_the_work
@@ -73,7 +73,8 @@ class Contraction:
                 raise ArgumentError(f"{array} has been freed")
         labels, self._output, self._lengths = parse(subscripts, [array.shape for array in arrays])
         self._terms = list(map(Term, arrays, labels))
-        self._dtype, self._out, self._add, self._scale = dtype, out, add, _checked_scale(scale, dtype)
+        self._dtype, self._out, self._add = dtype, out, add
+        self._scale = _checked_scale(scale, dtype, bool(self._output))
         self._description = _describe("einsum", labels, self._output, dtype.str, out, self._scale, add, *arrays)
         self._structure = _structure_of(self._terms, self._output, self._lengths)
         self._blueprint = None  # Of the array that the tasks fill, unless that is `out`.
@@ -124,8 +125,9 @@ class Contraction:
         if kept == labels:
             return term
         structure = _structure_of([term], kept, {label: self._lengths[label] for label in labels})
-        result = _blueprint_of(structure, self._dtype).made(zeroed=False) if kept else None
-        return Term(_operand(_compute(structure, result, self._dtype, may_refuse=True)), kept)
+        wide = type_of_sums(self._dtype)
+        result = _blueprint_of(structure, wide).made(zeroed=False) if kept else None
+        return Term(_operand(_compute(structure, result, wide, may_refuse=True)), kept)
 
 
 def _type_of(*operands: Any, outs: Sequence[GlobalArray] = ()) -> np.dtype[Any]:
@@ -138,16 +140,23 @@ def _type_of(*operands: Any, outs: Sequence[GlobalArray] = ()) -> np.dtype[Any]:
     return np.result_type(bool, *(x if has_axes and not isinstance(x, GlobalArray) else x.dtype for x in arrays))
 
 
-def _checked_scale(scale: Any, dtype: np.dtype[Any]) -> Array | None:
+def _checked_scale(scale: Any, dtype: np.dtype[Any], has_axes: bool) -> Array | None:
+    """The scale in the type in which NumPy would multiply by it. Before NumPy 2, that depends on the result's axes."""
     if scale is None:
         return None
     if isinstance(scale, GlobalArray) or np.ndim(scale) or np.asarray(scale).dtype.kind not in "biufc":
         raise TypeError(f"`scale` must be a number, and not a {type(scale).__name__}")
     number = unmasked(scale)
     try:
-        return np.asarray(converted(number, dtype))
+        with np.errstate(all="ignore"):
+            rounded = np.asarray(converted(number, dtype))
     except TypeError:
         raise TypeError(f"a result of {dtype} cannot be scaled by {scale}: pass an `out` of a wider type") from None
+    if dtype.kind not in "fc":
+        return rounded
+    if np.isfinite(number) and not np.isfinite(rounded):
+        raise OverflowError(f"a scale of {scale} does not fit into {dtype}: pass an `out` of a wider type")
+    return np.asarray(number, np.result_type(np.zeros(1 if has_axes else (), dtype), number))
 
 
 def _structure_of(terms: list[Term], output: str, lengths: dict[str, int]) -> Structure:
@@ -194,8 +203,8 @@ def _compute(structure: Structure, result: GlobalArray | None, dtype: np.dtype[A
     plan = Plan(structure, Term(result, structure.output), job.size())
     with np.errstate(all="ignore"):  # As np.einsum. A warning that is raised would show panels whose access has ended.
         if result is None:
-            number = number_of(plan, dtype)
-            return number if scale is None else number * scale[()]
-        fill_result(plan, dtype, scale, addend, may_refuse=may_refuse)
+            number = number_of(plan, type_of_sums(dtype))
+            return dtype.type(number if scale is None else number * scale[()])
+        fill_result(plan, type_of_sums(dtype), scale, addend, may_refuse=may_refuse)
     result._tiling.zero = None
     return result

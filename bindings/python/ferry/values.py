@@ -135,6 +135,11 @@ def converted(values, dtype):
     return result
 
 
+def type_of_sums(dtype: np.dtype) -> np.dtype:
+    """The type of the partial sums of such a result. NumPy adds float16 in float32, and rounds only the total."""
+    return np.dtype(np.float32) if dtype.char == "e" else dtype
+
+
 def _has_wrapped(given, result):
     """NumPy casts records field by field, in their order. A field may change its shape too."""
     if given.dtype == result.dtype:

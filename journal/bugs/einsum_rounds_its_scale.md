@@ -1,0 +1,15 @@
+# einsum rounded its scale before it multiplied
+
+**Found by** an independent test of plain use. Float32 of 1e-30 with `scale=1e50` gave infinities, where NumPy 1.24 gives 1e20. The release does the same.
+The fix's test found the other end: a sum of 4e30 with `scale=1e-50` gave 0.
+
+**Cause.** The scale was converted to the result's type first.
+
+**Fix.** A finite scale that would become infinite raises `OverflowError`, as one does that is too large for integers. Any other is kept in the type in which NumPy
+would multiply by it, and the product is rounded.
+
+**What lost.** Multiplying by a large scale in the wider type too. NumPy 1 then returns that type, so a product beyond the result's own would still have been infinite.
+
+**Cost.** Such a call needs an `out` of a wider type. Under NumPy 1, the last bit of a scaled number of single precision can differ from the release's.
+
+**Test.** `tests/stories/einsum_rounds_its_scale.sh`.
