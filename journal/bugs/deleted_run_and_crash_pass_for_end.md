@@ -31,3 +31,5 @@ A machine that sleeps while its job is killed and deleted now waits until its ra
 **What is left.** A deletion that takes hidden files too but leaves `.ferry-UID`, as `find -mindepth 1 -delete` does. And an etcd that has compacted the evidence away.
 
 **Tests.** `stories.deleted_run_passes_for_no_end`, and `open.deleted_run_and_crash_pass_for_end` for what is left.
+
+**Attack.** An independent test ended jobs of two and three machines while one was paused or cut off, by finalising or by SIGTERM, some while their files were being deleted. Each that reached its end in a writable folder left no witness, and its sleeper exited. But if the other machine had gone on alone, was killed, and its files were deleted, the advised `ferry drain --gone` gave an old value (3 of 3), where the sleeper used to exit. A waiting sleeper also kept the name of a job that may grow for 61 s with `FERRY_GIVE_UP=15s`, and left its witness. A namesake of the last release leaves the witness too.

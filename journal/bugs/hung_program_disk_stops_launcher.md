@@ -15,3 +15,5 @@ Meanwhile the agents still expect the vacant ranks, so the memory stays for heir
 
 **What is left.** The loop still blocks if the disk begins to hang between that answer and the start, or if a cache answers for the code but not for an input.
 So it does when it restarts an agent and ferry itself is on that disk. To mend those, all starts of processes would have to leave the loop.
+
+**Attack.** An independent test hung the disk and killed ranks, once for each case. The job could still finalise, and SIGTERM still ended it after all ranks had died, each at once and with the disk still hung. A script on another disk that was edited during the hang was refused when the disk came back. An edit after the thread has digested a file, while it still waits for another, was not tried.

@@ -27,3 +27,5 @@ Now a disk counts as shared only if it is of a known network kind and has the sa
 `stories.own_disk_passes_for_shared_folder` and `stories.own_folder_passes_for_jobs_output` show that. The tests' machines share a kernel, so no real network disk was tried.
 
 **What is left.** A disk that is shared in another way, as by FUSE, a folder with too many names for the inventory, and [an output that is older than the job](sound_newcomer_is_refused.md).
+
+**Attack.** An independent test found that an edited input on a late machine's own disk is no longer refused if its folder has the first machines' inode number, as mount points do, or if they lack that folder (3 of 3 each). An edited older input in a shared folder of 1,015 or 3,000 files was still refused, with `--etcd`. A rejoiner that spells the folder otherwise is refused for its arguments.

@@ -22,3 +22,5 @@ and writes all but the last batch as one. It makes no folder, so it cannot bring
 
 **What remains.** A purge that takes the call is mended in under 2 s. A single batch is missed only when its turn comes, which is a quarter of a second for each batch in the log.
 A replacement of the keeper that comes before that exits, and must be started again.
+
+**Attack.** An independent test ran four jobs, in which four machines were replaced in turn, with a purge before each arrival and each crash. The purges took the older files, or all files, or damaged the old batches and took the call. In one job a launcher was paused meanwhile. All 16 replacements joined, the jobs ended well, three of them during further purges, and none left a file.

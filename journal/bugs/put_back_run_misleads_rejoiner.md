@@ -18,3 +18,5 @@
 **Cost.** One more field in the call, which may be missing.
 
 **What is left.** If the earlier run's files are missing just as the later job begins, neither knows of the other.
+
+**Attack.** An independent test ran three jobs of one name at once, each with its own etcd, and deleted all their files. All three runs came back, and `--rejoin` went to the last. Their ends left no files (one run).

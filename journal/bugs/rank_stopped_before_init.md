@@ -14,3 +14,5 @@ by the same rule as any other. A rank that is only slow is waited for, as before
 **Cost.** One line on the lifeline for each rank. A program that stops itself before `ferry_init`, so that a debugger can attach, is killed if none has within `FERRY_TIMEOUT` and `FERRY_GIVE_UP`.
 
 **Still open.** If a wrapper runs and only its child is stopped, nobody knows that this child is the rank: `open.rank_stopped_before_init_hangs_job`. To kill any stopped descendant could end a program that has nothing to do with the job.
+
+**Attack.** An independent test stopped a rank before `ferry_init` on one to three nodes, with and without `--survive`, while the others were in a barrier, an allocation or the finalise. All nine jobs ended within 5 s, with `FERRY_TIMEOUT` and `FERRY_GIVE_UP` adding up to 3 s. A rank that was stopped for 95% of 8 s was not killed. Nor was a late machine's first rank that was stopped for 12 s, which then joined.

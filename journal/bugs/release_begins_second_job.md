@@ -15,3 +15,5 @@ Both began a second job without the fix, and neither with it.
 **Cost.** One more read of the folder or etcd a second, for each launcher of a job that may grow. A question that comes as the job ends stays until the next job of that name.
 
 **What remains.** The release still begins a second job if all launchers are also suspended or cut off from the store. It does that beside its own jobs too, and no later version can change it.
+
+**Attack.** An independent test put the release itself behind dropped calls for over four times `FERRY_EXPEL`: in a folder, in a folder that was emptied meanwhile, and in etcd. It began no second job. Once the running job was killed, it began its own within 9 s.

@@ -4,10 +4,13 @@
 #include <gtest/gtest.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
 #include <deque>
+#include <fstream>
 #include <random>
 #include <set>
 #include <thread>
@@ -38,6 +41,7 @@ class CountingJob final : public Crew::Job {
   std::atomic<double> load = 0;     // That it pretends to have.
   std::atomic<Duration> delay{};    // From a request's first turn until a timer makes its last one due.
   std::atomic<pthread_t> thread{};  // That served the last request.
+  std::atomic<long> thread_number{};
   std::atomic<int> sleeps_within = 0;
   std::atomic<bool> blocks = false, is_blocked = false, has_overlapped = false;
 
@@ -56,6 +60,7 @@ class CountingJob final : public Crew::Job {
     timer_ = timer_ == kNever ? now + delay.load() : kNever;
     if (timer_ != kNever) return;
     thread = pthread_self();
+    thread_number = syscall(SYS_gettid);
     ++done_;
   }
   Instant next_turn() const override { return timer_ != kNever || is_done() ? timer_ : Instant{}; }
@@ -105,6 +110,12 @@ struct Shift {
     await_sleep();
     job.ask_and_wait();
     await_sleep();
+    // A thread counts itself as asleep while it still holds the job.
+    await("the thread to block", [&] {
+      long call = -1;
+      std::ifstream("/proc/self/task/" + std::to_string(job.thread_number) + "/syscall") >> call;
+      return call == SYS_pselect6;
+    });
     pace.round_trip = Duration{};
     return job.thread;
   }
