@@ -89,6 +89,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [One thread's ARMCI_Wait held up all others](armci_wait_freezes_other_threads.md)
 - [An arrival waited for an etcd that the log had left](arrival_waits_for_etcd_that_log_has_left.md)
 - [An atomic under an access gave its new value for the old](atomic_under_access_gives_new_value.md)
+- [A backup that was taken during a save passed for no save](backup_during_save_passes_for_none.md)
 - [An outage of all links ended the README's loop](bad_links_end_pool_loop.md)
 - [A barrier waited for a stopped rank for good](barrier_waits_for_paused_rank.md)
 - [A blank in `--etcd` hid members](blank_in_etcd_list_hides_members.md)
@@ -124,6 +125,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A crash during an outage of etcd left the survivor waiting for its operator](crash_in_outage_needs_operator.md)
 - [The crash of the machine that kept the log ended the job (K3)](crash_of_machine_with_log.md)
 - [Machines that crashed in turn ended the job with its log](crashes_in_turn_cost_etcd.md)
+- [A test of the crew held a thread that still had its job](crew_test_holds_thread_with_job.md)
 - [The least bounce buffers of many ranks overfilled a small machine](crowded_machine_overfills.md)
 - [Threads timed out on a mutex that kept changing hands](crowded_mutex_starves_threads.md)
 - [One cut between two machines lost fenced data](cut_machine_loses_data.md)
@@ -141,6 +143,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [`ferry drain` called a piped secret empty](drain_reads_piped_secret_twice.md)
 - [A double crash just after the start was waited for without end](early_double_crash_is_waited_for.md)
 - [A copy that was accepted could not be filled](earmarked_memory_is_refused.md)
+- [einsum rounded its scale before it multiplied](einsum_rounds_its_scale.md)
 - [An election costs a healthy member its vote](election_costs_a_member_its_vote.md)
 - [An element was torn between two pieces](element_torn_between_pieces.md)
 - [Emptying /dev/shm ended the job](emptied_dev_shm_ends_job.md)
@@ -178,6 +181,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A rank failed after `ferry_finalize`, and other machines exited with 0](failed_rank_exit_0_elsewhere.md)
 - [A rank that failed lost its last output](failed_rank_loses_its_output.md)
 - [One failed read deletes a running job](failed_read_deletes_running_job.md)
+- [A passing error of the program's disk gave a rank up for good](failed_read_passes_for_other_program.md)
 - [A machine that the folder had failed ended with the keeper](failing_folder_and_dead_keeper.md)
 - [Ranks far from a silent node gave up in waves](far_ranks_give_up_in_waves.md)
 - [A fence forgot a lost put once its node was back](fence_forgets_lost_put_once_node_is_back.md)
@@ -193,6 +197,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A flag that had been cleared was raised again](flag_raised_twice.md)
 - [A link that was up only for moments counted as cut throughout](flapping_link_counts_as_one_cut.md)
 - [A machine whose link flapped expelled healthy nodes](flapping_machine_expels_others.md)
+- [Sums of float16 overflowed between ranks](float16_sum_overflows_between_ranks.md)
 - [A flood of strangers pushed out members' handshakes](flood_displaces_only_itself.md)
 - [The end of a phase lost sums when one rank was short of memory](fold_short_of_memory_loses_sums.md)
 - [The fold took a failed allocation for a loss](fold_takes_failed_malloc_for_loss.md)
@@ -340,6 +345,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [The log never returned to etcd](log_never_returns_to_etcd.md)
 - [Without a launcher, a long cut from node 0 ended the other agents](long_cut_ends_unlaunched_agents.md)
 - [A long cut of the last holders lost their memory](long_cut_of_last_holders.md)
+- [Long names of jobs passed for one](long_job_names_pass_for_one.md)
 - [A long lease ended a healthy job](long_lease_ends_the_job.md)
 - [A long outage ended the README's loop](long_outage_ends_pool_loop.md)
 - [A long pause of a last holder lost its data](long_pause_of_last_holder_loses_data.md)

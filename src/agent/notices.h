@@ -3,6 +3,7 @@
 
 #include "core/view/view.h"
 #include "memory/node/node_memory.h"
+#include "memory/telemetry/job_label.h"
 #include "net/secret.h"
 
 namespace ferry {
@@ -10,7 +11,7 @@ namespace ferry {
 inline void publish_agent_info(const NodeMemory& memory, const std::string& job, const Secret& secret, Duration lease) {
   constexpr char kPurpose[] = "a fingerprint for observers";
   AgentInfo& agent = memory.header().agent;
-  agent.job.set(job.c_str());
+  agent.job.set(label_of_job(job).c_str());
   agent.fingerprint = load<std::uint64_t>(secret.sign(bytes_of(kPurpose)).data());
   agent.lease = lease;
   agent.heartbeat = agent.started = Clock::now();

@@ -5,6 +5,7 @@
 #include "inspect/node_reader.h"
 #include "inspect/plaque.h"
 #include "inspect/processes.h"
+#include "memory/telemetry/job_label.h"
 #include "net/socket.h"
 
 namespace ferry::inspect {
@@ -50,7 +51,7 @@ Survey survey(const Selection& selection) {
     const NodeMemory memory = mapping.memory();
     const AgentInfo& agent = memory.header().agent;
     Snapshot part{agent.job.get(), agent.fingerprint};
-    if (!selection.job.empty() && part.job != selection.job.substr(0, sizeof agent.job)) continue;
+    if (!selection.job.empty() && part.job != label_of_job(selection.job)) continue;
     Snapshot& whole = jobs[{part.job, part.fingerprint}];
     if (whole.nodes.empty() || agent.view_version.get() > whole.view.version) part.view = read_view(memory);
     (part.nodes[raw(memory.shape().node)] = read_node(memory, process.stopped)).host = host_name();
