@@ -18,18 +18,18 @@ It could be replayed, but it is signed for one run, and a run that has ended sta
 where it used to exit. The advised `ferry drain --gone` then revived the ended job, and a get gave an old value. So one fault now cost a hang and a stale read, where the old bug takes three.
 The change had also reversed three cases of the simulator's `AnEmptyStore`, which guarded against just that.
 
-**Fix, in part.** Each run has an empty, hidden file beside its folder, the **witness**. It is made once, with the run, and whatever in ferry removes the run removes the witness first.
-So a missing run with a witness has not ended, and the sleeper waits for its operator, as it does [if `.ferry-UID` has gone](empty_store_and_crash_pass_for_end.md).
-`rm -r .ferry-UID/job-*` and `rm -r .ferry-UID/*` leave it. The next job of that name removes it.
+**The second attempt,** in `789962eb`. Each run had an empty, hidden file beside its folder, the **witness**. It was made once, with the run, and whatever in ferry removed the run removed the witness first.
+So a missing run with a witness had not ended, and the sleeper waited for its operator, as it does [if `.ferry-UID` has gone](empty_store_and_crash_pass_for_end.md).
+`rm -r .ferry-UID/*` leaves such a file, and the next job of that name removed it. The script passed, and a machine that was cut off through an end or an abort still exited.
 
-**Why not a mark of the end.** That errs the wrong way: a machine that misses the mark waits, and can revive an ended job, as in the first attempt. After one plain cut it
-would miss a mark that the next job has removed, and one that stays breaks the promise that a job removes its files. A witness that is lost only brings back this bug.
+**Why that was undone too.** The witness says that the job has not ended, but not that it has not gone on. An independent test let the other machine expel the sleeper and fence a put before it was killed and its leftovers deleted.
+The sleeper used to exit. Now it advised `ferry drain --gone`, and a get then gave the value from before the put. It did so too after a job that had finalized while `.ferry-UID` could not be written, once its leftovers were deleted.
+`stories.deleted_run_revives_no_overtaken_copy` guards against the first.
+A waiting sleeper also kept the name of a job that may grow for 61 s with `FERRY_GIVE_UP=15s`, and left its witness, as did a namesake of the last release.
+If all of `.ferry-UID` is deleted in that story, the sleeper waits with or without a witness, and the same order gives the same old value.
 
-**Cost.** An empty file for each job. It stays if a killed job's folder is deleted and its name is never used again.
-A machine that sleeps while its job is killed and deleted now waits until its ranks give up. `ferry drain --gone` lets it go on with its own copy, which is old if the other had gone on alone.
+**A mark of the end** was not built, since it has that flaw as well: a killed job leaves none. And after one plain cut a machine would miss a mark that the next job has removed, and wait as in the first attempt.
 
-**What is left.** A deletion that takes hidden files too but leaves `.ferry-UID`, as `find -mindepth 1 -delete` does. And an etcd that has compacted the evidence away.
+**Left to try.** A witness that is removed before any event that moves memory or expels a node can count. That puts a step into each append, and helps only a job that has had no failover.
 
-**Tests.** `stories.deleted_run_passes_for_no_end`, and `open.deleted_run_and_crash_pass_for_end` for what is left.
-
-**Attack.** An independent test ended jobs of two and three machines while one was paused or cut off, by finalising or by SIGTERM, some while their files were being deleted. Each that reached its end in a writable folder left no witness, and its sleeper exited. But if the other machine had gone on alone, was killed, and its files were deleted, the advised `ferry drain --gone` gave an old value (3 of 3), where the sleeper used to exit. A waiting sleeper also kept the name of a job that may grow for 61 s with `FERRY_GIVE_UP=15s`, and left its witness. A namesake of the last release leaves the witness too.
+**Test.** `open.deleted_run_and_crash_pass_for_end`.

@@ -34,9 +34,8 @@ Trust CanvassLink::trust(const std::function<bool()>& was_store_emptied) {
               },
           .fate_of_run =
               [this, was_store_emptied] {
-                const bool was_emptied = was_store_emptied();  // It may hang.
                 const std::lock_guard lock(mutex_);
-                canvass_.on_removal(was_emptied);
+                canvass_.on_removal(was_store_emptied());
                 poll();
                 return canvass_.fate();
               },

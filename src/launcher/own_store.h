@@ -38,7 +38,7 @@ class OwnStore {
   // These are for a folder that has come back empty. Any thread may call the first three, which may hang with it.
   void find_folder() const { place_->reopen(); }
   void make_folder();
-  bool was_folder_emptied() const { return place_->was_emptied(meeting_.run()); }
+  bool was_folder_emptied() const { return place_->was_emptied(); }
   void let_trial_make_folder(bool may) { may_make_folder_ = may; }  // Only while the job is known to run.
   void tend_folder(Instant ran_at);  // Called again and again, with when the job was last known to run, on its etcd.
   void put_call_back();              // If the run's folder is there without it. Any thread may call this too.

@@ -40,7 +40,6 @@ class FolderPlace final : public MeetingPlace {
     for (const std::string& earlier : runs()) mark(earlier, ".earlier");
     const std::string run = random_name();
     or_throw(mkdir(folder_of(run).c_str(), S_IRWXU), "cannot make a folder in " + path_);
-    make_file(witness_of(run));
     return run;
   }
 
@@ -50,8 +49,6 @@ class FolderPlace final : public MeetingPlace {
     std::vector<std::string> others = runs();
     std::erase(others, kept);
     for (const std::string& run : others) mark(run, ".superseded");
-    for (const std::string& run : runs('.' + prefix_))
-      if (run != kept) unlink(witness_of(run).c_str());
     return others;
   }
 
@@ -136,7 +133,6 @@ class FolderPlace final : public MeetingPlace {
   // A try fails if an answer comes or goes meanwhile. The call goes first, so that only those under way can.
   void remove_run(const std::string& run) override {
     std::error_code error;
-    fs::remove(witness_of(run), error);
     fs::remove(folder_of(run) / ".call", error);
     LogFiles(folder_of(run)).remove_all();
     for (int tries = 0; tries < kMostTries; ++tries)
@@ -154,11 +150,7 @@ class FolderPlace final : public MeetingPlace {
     return;  // The folder stays missing, and the caller tries again.
   }
 
-  bool was_emptied(const std::string& run) const override {
-    std::error_code ignored;
-    return was_emptied_ || fs::exists(witness_of(run), ignored);
-  }
-
+  bool was_emptied() const override { return was_emptied_; }
   std::string path_of(const std::string& run) const override { return folder_of(run); }
   std::string advice() const override { return " Do all machines share " + parent_ + " (--meet-in)?"; }
 
@@ -184,25 +176,20 @@ class FolderPlace final : public MeetingPlace {
   fs::path root() const { return "/proc/self/fd/" + std::to_string(folder_.get()); }
   fs::path folder_of(const std::string& run) const { return root() / (prefix_ + run); }
 
-  // It must never outlast the end of its run, so it is made only once, and removed first. To lose it does no harm.
-  fs::path witness_of(const std::string& run) const { return root() / ('.' + prefix_ + run); }
-
-  static void make_file(const fs::path& path) {
-    Fd(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  void mark(const std::string& run, const char* name) const {
+    Fd(open((folder_of(run) / name).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   }
-  void mark(const std::string& run, const char* name) const { make_file(folder_of(run) / name); }
   bool has_mark(const std::string& run, const char* name) const {
     std::error_code ignored;
     return fs::exists(folder_of(run) / name, ignored);
   }
 
   // Of all jobs of this name.
-  std::vector<std::string> runs() const { return runs(prefix_); }
-  std::vector<std::string> runs(const std::string& prefix) const {
+  std::vector<std::string> runs() const {
     std::vector<std::string> runs;
     for (const std::string& name : list_folder(root()))
-      if (name.starts_with(prefix) && name.size() == prefix.size() + kRandomNameLength)
-        runs.push_back(name.substr(prefix.size()));
+      if (name.starts_with(prefix_) && name.size() == prefix_.size() + kRandomNameLength)
+        runs.push_back(name.substr(prefix_.size()));
     return runs;
   }
 

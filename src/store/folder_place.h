@@ -7,7 +7,6 @@
 //   .ferry-UID/job-NAME.RUN/MACHINE-TICKET    an answer, which stays until that launcher needs the job's store no more
 //   .ferry-UID/job-NAME.RUN/.log-PLACE        a part of the log, if that is kept here (folder_log.h)
 //   .ferry-UID/job-NAME.RUN/.ended-MACHINE    that launcher runs no member of etcd any more, and misses the log
-//   .ferry-UID/.job-NAME.RUN                  the witness: if the run's folder is missing, ferry has not removed it
 //   .ferry-UID/badge-NAME.BADGE               of a launcher, in a job that may grow
 //   .ferry-UID/badge-NAME.dismissed.MACHINE   launchers that a job has left behind (launcher/dismissals.h)
 #pragma once

@@ -110,8 +110,7 @@ class MeetingPlace {
   // Nobody finds the other runs by the job's name any more. Returns those that could be cleared away.
   virtual std::vector<std::string> supersede_runs_but(const std::string& /*kept*/) { return {}; }
   virtual void reopen() {}  // If the place is a folder that has been removed. Any thread may call this.
-  // Of a run that is missing: whether the place shows that its end is not why. This may hang with the place.
-  virtual bool was_emptied(const std::string& /*run*/) const { return false; }
+  virtual bool was_emptied() const { return false; }  // That has found it so, which the end of no job explains.
   virtual std::string path_of(const std::string& /*run*/) const { return ""; }  // If the place is a folder.
   virtual std::string local_address() const { return ""; }  // From which this machine reaches it, if it is etcd.
   virtual std::string advice() const { return ""; }         // Follows a sentence that says who has not come.

@@ -733,7 +733,7 @@ TEST_F(FolderWithEtcd, AMachineThatItSendsBackLateDoesNotTakeTheKeeperForDead) {
   count = 2;
   start_all("--survive", "FERRY_LEASE=1s FERRY_EXPEL=3s");
   machines[0].signal(SIGSTOP);
-  const fs::path run = run_in(shared);
+  const fs::path run = *fs::directory_iterator(private_folder);
   std::vector<fs::path> pipes;
   for (int place = 99; !fs::exists(fs::symlink_status(run / fmt::format(".log-{}", place))); --place)
     mkfifo(pipes.emplace_back(run / fmt::format(".log-{}", place)).c_str(), S_IRWXU);

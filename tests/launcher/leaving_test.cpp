@@ -294,7 +294,7 @@ INSTANTIATE_TEST_SUITE_P(WarnedBeforeIt, LeavingDuringAMove, testing::Bool());
 // A pipe in place of its draft holds machine 1's note up, as a shared folder that hangs would.
 TEST_P(LeavingDuringAMove, AKeepersSlowNoteOfAMoveDoesNotOverwriteItsSuccessors) {
   start_all(4, kWithoutEtcd + " FERRY_LEASE=3s");
-  const fs::path run = run_in(shared);
+  const fs::path run = *fs::directory_iterator(shared / fmt::format(".ferry-{}", geteuid()));
   const auto in_run = [&](const std::string& line) { return shell(fmt::format("cd {} && {}", run.string(), line)); };
   in_run("mkfifo .pipe && ln .pipe ..call && cp .call .stale");
   const bool is_warned_before = GetParam();
@@ -500,7 +500,7 @@ TEST_F(Leaving, AKeeperThatWakesAfterTheEndDoesNotGoOnAlone) {
 // The keeper knows more than that backup, but less than the machine that has finished the job.
 TEST_F(Leaving, NorIfTheFolderIsThenRestored) {
   start_all(2, "FERRY_LEASE=1s FERRY_EXPEL=3s");
-  const fs::path run = run_in(shared);
+  const fs::path run = *fs::directory_iterator(shared / fmt::format(".ferry-{}", geteuid()));
   machines[0].signal_node(0, SIGSTOP);
   machines[0].signal(SIGSTOP);
   fs::create_directory(shared / "backup");
@@ -520,7 +520,7 @@ TEST_F(Leaving, NorIfTheFolderIsThenRestored) {
 
 TEST_F(Leaving, AnExpelledKeeperDoesNotGoOnFromAnOlderFolder) {
   start_all(2, "FERRY_LEASE=2s FERRY_EXPEL=4s");
-  const fs::path run = run_in(shared);
+  const fs::path run = *fs::directory_iterator(shared / fmt::format(".ferry-{}", geteuid()));
   machines[0].signal_node(0, SIGSTOP);
   machines[0].signal(SIGSTOP);
   const std::string backup = shared / "backup";
@@ -536,7 +536,7 @@ TEST_F(Leaving, AnExpelledKeeperDoesNotGoOnFromAnOlderFolder) {
 // The keeper knows more than that backup. The other launcher's port accepts calls all the while.
 TEST_F(Leaving, NorIfItSeesTheLossFirst) {
   start_all(2, "FERRY_LEASE=2s FERRY_EXPEL=4s");
-  const fs::path run = run_in(shared);
+  const fs::path run = *fs::directory_iterator(shared / fmt::format(".ferry-{}", geteuid()));
   machines[0].signal_node(0, SIGSTOP);
   machines[0].signal(SIGSTOP);
   const fs::path backup = shared / "backup";
@@ -557,7 +557,7 @@ TEST_F(Leaving, NorIfItSeesTheLossFirst) {
 
 TEST_F(Leaving, TheJobOutlivesItsKeeperAfterTheFolderHasBeenRemoved) {
   start_all(2, "FERRY_LEASE=2s FERRY_EXPEL=4s");
-  const fs::path run = run_in(shared);
+  const fs::path run = *fs::directory_iterator(shared / fmt::format(".ferry-{}", geteuid()));
   fs::rename(run, shared / "away");
   machines[0].await_output("have been put back");
   machines[0].signal(SIGSTOP);

@@ -14,9 +14,6 @@ namespace ferry::test {
 using testing::HasSubstr;
 using testing::Not;
 
-// The folder of the one job that meets there.
-inline std::filesystem::path run_in(const Scratch& shared) { return shell("printf %s " + shared / ".ferry-*/job-*"); }
-
 // `ferry run`, with a pid file, and a mark in its environment by which every descendant can be found.
 class Launcher : private Scratch, public Child {
  public:
