@@ -37,12 +37,13 @@ die_in_save first && expect first "no save" "a second try at it"
 job save live || broken "there is no save"
 die_in_save live && expect live "a save" "a second save that was cut short"
 discard='mv save-1/ferry-1.saved save-1/ferry-1.discarded'
-for missed in 'rm -r save-1' "$discard" 'rm save-1/*' 'rm -r save-1 save-2/*' "rm -r save-2 && $discard" 'rm -r save-2 save-1/*'; do
+for missed in 'rm -r save-1' "$discard" 'rm save-1/*' 'rm -r save-1 save-2/*' "rm -r save-2 && $discard" 'rm -r save-2 save-1/*' \
+  'rm -r save-*'; do
   rm -rf copy && cp -a live copy && (cd copy && { ((CONTROL)) || eval "$missed"; }) || broken "there is no copy"
   expect copy "$( ((CONTROL)) && echo "a save" || echo FERRY_ERR_DISK)" "a copy as after '$missed'"
 done
 job save copy || fail "a job that never looked cannot save in the copy"
 expect copy "a save" "a new save in the copy"
 
-rm -r live/save-* && expect live "no save" "a folder that was cleared"
+rm -r live/* && expect live "no save" "a folder that was cleared"
 die_in_save live && expect live "no save" "a first save there that was cut short"

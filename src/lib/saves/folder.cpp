@@ -82,7 +82,7 @@ std::uint64_t SaveFolder::newest_save() const {
   if (attempt == 0 && numbers().contains(0) && attempt_named_by(directory_.entries(folder_of(0))) != 0)
     throw std::runtime_error((path() / folder_of(0)).string() + " has been renamed. Mend that, or move it away");
   // In this order, since a job may be making its first save meanwhile.
-  if (attempt == 0 && !numbers().empty() && directory_.has_file(kWitness) && newest().attempt == 0)
+  if (attempt == 0 && directory_.has_file(kWitness) && newest().attempt == 0)
     throw std::runtime_error("there is no finished save, though there has been one. Was " + path().string() +
                              " copied while a job saved there? To begin from nothing, remove " +
                              (path() / kWitness).string());
@@ -163,10 +163,6 @@ std::uint64_t SaveFolder::highest_number() const {
 // new: a lower one may have been used and discarded while this rank slept, and its first owner may still commit it.
 // It must still be the highest once it has its proof, since only then is whoever begins a higher one sure to meet it.
 std::uint64_t SaveFolder::begin_attempt() const {
-  if (directory_.has_file(kWitness) && numbers().empty()) {  // The user has cleared the folder.
-    directory_.remove_file(kWitness);
-    directory_.sync(".");
-  }
   for (std::uint64_t attempt = 0;;) {
     attempt = std::max(attempt, highest_number()) + 1;
     if (!directory_.make_folder(folder_of(attempt)) || highest_number() > attempt) continue;

@@ -22,8 +22,8 @@
 // to another save. Saves of earlier versions have none, and are read without it.
 //
 // A copy of PATH that is taken during a save may get the new attempt before its commit, and the old one after it is
-// discarded. Only the witness, which stays in place, tells that from a first save that was cut short. It counts only
-// beside some save-N, so that whoever removes them all begins afresh. Earlier versions leave none, and ignore it.
+// discarded. Only the witness, which stays in place, tells that from a first save that was cut short. Earlier versions
+// leave none, and ignore it.
 //
 // Format 1 has no proof: its manifest is PATH/save-7/manifest, and is known by its first bytes. Such a folder is read
 // if it is the highest save, and is never changed or removed.
