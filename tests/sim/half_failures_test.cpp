@@ -129,6 +129,20 @@ TEST_P(Half, TheSickNodeBlamesNobodyForItsOwnRequests) {
   expect_only_n0_is_expelled();
 }
 
+// The sick node lags in the log, so each of its pings asks for a rumour, behind which the other's pings would stick.
+TEST_P(Half, RumoursOfAMoveDoNotHideIt) {
+  Config config{.node_of = {0, 1, 2, 3, 4, 5}, .exact_sums = false};  // Packed ones are too small to meet the fault.
+  config.rules.mirror_width = 1;
+  start(config);
+  job->half_fail(n0, loses_large, Cluster::kForGood, {.out = false});
+  job->store.cut_off(n0, kLong);
+  job->agent(n1).memory.entry(n3).order = OperatorOrder::drain;
+  pass(kLease / 2);
+  for (Rank rank : {r1, Rank{5}}) issue(rank, accumulate), issue(rank, fence);
+  EXPECT_TRUE(job->run_until([&] { return placement(r0).primary != n0; }, kShardsMoveWithin));
+  for (Rank rank : {r1, r2}) EXPECT_EQ(raw(placement(rank).primary), raw(rank));
+}
+
 TEST_P(Half, UnmirroredMemory) {
   segment.unmirrored = true;
   start_ring();

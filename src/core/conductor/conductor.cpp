@@ -176,6 +176,7 @@ void Conductor::watch_progress(Instant now, Duration elapsed) {
   for (const auto& [node, bytes] : collectives_.take_large_receivers()) paths_.on_large_message(node, bytes, now);
   paths_.poll(now, elapsed);
   collectives_.set_jammed(paths_.jammed(now));
+  gossip_.set_jammed(paths_.jammed(now));
   watchdog_.poll(now, elapsed);
   if (paths_.take_new_trials()) watchdog_.call_roll(now);
 

@@ -20,7 +20,7 @@ void Gossip::record(const Event& event, bool is_move) {
 }
 
 void Gossip::help(NodeId node, std::uint32_t known_there) {
-  if (known_there >= last_move_ || known_there < forgotten_) return;
+  if (known_there >= last_move_ || known_there < forgotten_ || jammed_.contains(node)) return;
   const auto first = log_.begin() + (known_there - forgotten_);
   const std::vector events(first, first + std::min(last_move_ - known_there, kEventsPerRumour));
   outbox_.send(node, wire::Rumour{.first = known_there, .last_move = last_move_}, std::as_bytes(std::span(events)));

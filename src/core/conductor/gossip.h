@@ -12,6 +12,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <span>
 #include <utility>
 #include <vector>
@@ -34,12 +35,15 @@ class Gossip {
 
   void announce(NodeId to) { outbox_.send(to, wire::Rumour{.first = known(), .last_move = last_move_}, {}); }
   void help(NodeId node, std::uint32_t known_there);
+  // As PathMonitor::jammed. These are sent no events, since even a rumour may be too large for their paths.
+  void set_jammed(std::set<NodeId> nodes) { jammed_ = std::move(nodes); }
 
  private:
   Outbox& outbox_;
   const std::size_t most_kept_;
   std::deque<Event> log_;
   std::vector<Event> news_;
+  std::set<NodeId> jammed_;
   std::uint32_t forgotten_ = 0, last_move_ = 0;
 };
 
