@@ -148,3 +148,87 @@ nothing is lost. The agent's paced rows did not change. Blocking transfers of `l
 | Get within a node | 0.58 | 0.78 | 0.93 | 1.00 | 0.98 | 0.89 | 1.06 | 1.05 |
 
 Small gets within a node are slower too, though nothing encrypts them. The cause was not looked for.
+
+## All of `ferry bench`, and NWChem
+
+`9c759a98` by turns with `09223b6e`, on a quiet machine of 32 cores, with all three runs of each. The host was busier in the first run of the release. `ferry bench calls` was not run.
+Every answer was right. Beyond their spread, an empty fence takes 65 ns for 18, a get of 8 bytes within a node 89 ns for 71, and NWChem's CCSD 15% longer, which `FERRY_ENCRYPT=off` takes back.
+
+| Benchmark | Unit and row | Before | After |
+|---|---|--:|--:|
+| latency | us same-node get of 8 B | 0.071 0.083 0.069 | 0.087 0.089 0.089 |
+| latency | us same-node get of 64 KiB | 1.42 1.42 1.42 | 1.42 1.42 1.42 |
+| latency | same-node get of 64 KiB against memcpy | 1.09 1.10 1.10 | 1.10 1.10 1.10 |
+| latency | us same-node get of a 1 KiB patch in 16 rows | 0.242 0.170 0.190 | 0.170 0.170 0.170 |
+| latency | us same-node accumulate of 8 B, and flush | 21.2 22.8 24.3 | 25.3 25.9 15.7 |
+| latency | us same-node accumulate of 64 KiB, and flush | 50.7 59.9 62.0 | 63.0 51.7 62.0 |
+| latency | us same-node accumulate of that patch, and flush | 22.3 21.8 20.2 | 22.3 21.8 20.2 |
+| latency | us same-node fetch-add | 20.2 19.7 19.2 | 20.7 20.2 19.2 |
+| latency | us cross-node get of 8 B | 17.7 16.0 16.3 | 16.0 16.3 16.3 |
+| latency | us cross-node get of 64 KiB | 35.3 33.3 34.3 | 34.3 33.3 34.3 |
+| latency | us cross-node get of a 1 KiB patch in 16 rows | 18.2 16.6 16.6 | 16.6 16.6 16.6 |
+| latency | us cross-node accumulate of 8 B, and flush | 43.5 37.4 32.0 | 39.4 38.4 32.0 |
+| latency | us cross-node accumulate of 64 KiB, and flush | 110 97.3 85.0 | 101 101 85.0 |
+| latency | us cross-node accumulate of that patch, and flush | 40.4 38.4 34.3 | 41.5 40.4 34.3 |
+| latency | us cross-node fetch-add | 38.4 36.4 30.0 | 37.4 37.4 30.0 |
+| latency | us fence with nothing to complete | 0.018 0.018 0.017 | 0.062 0.065 0.065 |
+| latency | us barrier | 133 58.9 82.9 | 89.1 110 70.7 |
+| latency | us sum of one integer | 72.7 38.4 37.4 | 45.6 56.8 38.4 |
+| latency | us allocation of 16 KiB per rank, mirrored | 299 190 223 | 158 231 186 |
+| bandwidth | MB/s same-node get of 4 MiB | 33851 26597 28055 | 33301 26597 32252 |
+| bandwidth | MB/s same-node put of 4 MiB | 2226 3413 3012 | 2306 3160 2586 |
+| bandwidth | MB/s same-node accumulate of 4 MiB | 3821 3710 3710 | 2813 3325 5069 |
+| bandwidth | MB/s same-node get of 4 MiB in 512 rows | 29681 25284 25924 | 30567 22505 30567 |
+| bandwidth | MB/s same-node put of 4 MiB in 512 rows | 2753 3084 2943 | 2639 3325 5069 |
+| bandwidth | MB/s same-node accumulate of 4 MiB in 512 rows | 2813 3160 3084 | 2813 3413 4971 |
+| bandwidth | MB/s cross-node get of 4 MiB | 2116 4231 4876 | 4096 3241 2813 |
+| bandwidth | MB/s cross-node put of 4 MiB | 1219 1910 1969 | 1803 1910 1542 |
+| bandwidth | MB/s cross-node accumulate of 4 MiB | 1243 1910 2016 | 1969 1910 1855 |
+| bandwidth | MB/s cross-node get of 4 MiB in 512 rows | 2393 3084 2813 | 4452 3325 3012 |
+| bandwidth | MB/s cross-node put of 4 MiB in 512 rows | 1662 1803 1910 | 1969 1803 1855 |
+| bandwidth | MB/s cross-node accumulate of 4 MiB in 512 rows | 1753 1855 1855 | 1438 1855 1620 |
+| agent_4k | /s 4 KiB, 120000 requests/s offered: served | 119840 119790 119948 | 119865 119874 119900 |
+| agent_4k | cores 4 KiB, 120000 requests/s offered: the agent's CPU | 4.03 3.75 4.04 | 4.19 3.70 3.98 |
+| agent_4k | us 4 KiB, 120000 requests/s offered: median from due to answered or mirrored | 223 141 133 | 190 170 154 |
+| agent_4k | us 4 KiB, 120000 requests/s offered: p99 of the same | 1458 389 340 | 762 631 373 |
+| agent_4k | /s 4 KiB, unpaced: served | 986520 1274361 1337753 | 1133413 1359592 1309788 |
+| agent_4k | cores 4 KiB, unpaced: the agent's CPU | 6.66 7.36 7.46 | 7.16 7.48 7.36 |
+| agent_64k | /s 64 KiB, 120000 requests/s offered: served | 105693 118062 119756 | 119880 119901 119907 |
+| agent_64k | cores 64 KiB, 120000 requests/s offered: the agent's CPU | 7.71 7.96 7.87 | 7.94 7.80 7.71 |
+| agent_64k | us 64 KiB, 120000 requests/s offered: median from due to answered or mirrored | 262144 68157 2392 | 5046 1720 1393 |
+| agent_64k | us 64 KiB, 120000 requests/s offered: p99 of the same | 499122 249561 33292 | 87032 20709 23855 |
+| agent_64k | /s 64 KiB, unpaced: served | 119190 119734 123090 | 115099 129738 116945 |
+| agent_64k | cores 64 KiB, unpaced: the agent's CPU | 7.29 6.91 7.21 | 6.90 7.39 7.18 |
+| idle | /s 4 KiB, 1000 requests/s offered: served | 997 999 999 | 996 1003 1000 |
+| idle | cores 4 KiB, 1000 requests/s offered: the agent's CPU | 0.149 0.136 0.127 | 0.140 0.140 0.137 |
+| idle | us 4 KiB, 1000 requests/s offered: median from due to answered or mirrored | 414 373 340 | 389 381 373 |
+| idle | us 4 KiB, 1000 requests/s offered: p99 of the same | 1008 860 745 | 1040 926 909 |
+| idle | cores no requests: the agent's CPU | 0.010 0.008 0.008 | 0.011 0.011 0.009 |
+| hot_unmerged | /s all ranks into one 64 KiB block | 59657 78029 80700 | 77110 78005 81123 |
+| hot_unmerged | the slowest rank's rate against the mean | 0.226 0.173 0.050 | 0.104 0.034 0.050 |
+| hot_unmerged | share that merged before it travelled | 0.000 0.000 0.000 | 0.000 0.000 0.000 |
+| hot_unmerged | KiB sent by the busiest node, for each accumulate of the job | 9.28 9.28 9.28 | 9.29 9.29 9.29 |
+| hot | /s all ranks into one 64 KiB block | 528970 576554 649673 | 564346 525945 574383 |
+| hot | the slowest rank's rate against the mean | 0.925 0.903 0.927 | 0.932 0.925 0.892 |
+| hot | share that merged before it travelled | 0.991 0.990 0.990 | 0.991 0.990 0.990 |
+| hot | KiB sent by the busiest node, for each accumulate of the job | 0.108 0.111 0.113 | 0.109 0.110 0.115 |
+| hot | the rate against FERRY_MERGE=off | 8.87 7.39 8.05 | 7.32 6.74 7.08 |
+| hot_counter | /s fetch-adds of all ranks on one word | 216819 246490 263419 | 246877 228726 233067 |
+| hot_counter | us of the agent that serves it | 4.55 4.05 3.78 | 4.02 4.33 4.27 |
+| hot_counter | /s fetch-adds of all ranks on one word | 41941 41973 41976 | 41959 41940 41963 |
+| hot_counter | us of the agent that serves it | 24.0 24.0 24.0 | 24.0 24.0 23.8 |
+| hot_neighbours | us 4 KiB gets from the other ranks of the hot block's node | 5308 5964 5308 | 6226 5571 6226 |
+| hot_neighbours | us the same gets, with the hot block on another node | 5571 6095 4784 | 6619 4522 5308 |
+| hot_neighbours | the first against the second | 0.953 0.978 1.11 | 0.941 1.23 1.17 |
+| footprint | ms from the launch to the first barrier's end | 152 171 141 | 186 166 150 |
+| footprint | us barrier | 958 1130 680 | 745 713 696 |
+| footprint | us sum of one integer | 762 844 664 | 778 745 696 |
+| footprint | us allocation of 16 KiB per rank, mirrored | 4260 3965 3703 | 4162 4162 3965 |
+| footprint | KiB a rank's private memory after 64 allocations, at most | 812 812 812 | 824 824 824 |
+| footprint | KiB a rank's page tables, at most | 176 180 180 | 180 176 180 |
+| NWChem 4x8 | s CCSD, MPI-PR | 24.4 25.5 22.1 | 25.1 26.0 22.9 |
+| NWChem 4x8 | s CCSD, ferry | 19.8 19.3 18.5 | 22.4 22.2 20.8 |
+| NWChem 4x8 | s SCF/DFT/MP2, MPI-PR | 22.7 21.9 19.9 | 20.1 20.3 19.4 |
+| NWChem 4x8 | s SCF/DFT/MP2, ferry | 18.5 16.5 16.6 | 18.8 17.8 17.0 |
+| NWChem 4x8 | s CCSD, ferry, FERRY_ENCRYPT=off | 19.1 19.0 18.2 | 18.7 19.2 16.7 |
+| NWChem 4x8 | s SCF/DFT/MP2, ferry, FERRY_ENCRYPT=off | 17.5 17.2 16.3 | 16.5 16.6 16.4 |

@@ -139,6 +139,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A disk that was mounted during a save lost its own](disk_mounted_during_save_loses_its_save.md)
 - [ferry drain took two machines of one name for one](drain_confuses_machines_of_one_name.md)
 - [`ferry drain --gone` took silence for success](drain_gone_reports_false_success.md)
+- [A move hid a half-failure](drain_hides_half_failure.md)
 - [`ferry drain` handed its order to a paused launcher](drain_order_goes_to_paused_launcher.md)
 - [`ferry drain` called a piped secret empty](drain_reads_piped_secret_twice.md)
 - [A double crash just after the start was waited for without end](early_double_crash_is_waited_for.md)
