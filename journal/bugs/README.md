@@ -13,6 +13,7 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: a deleted run and a crash pass for the end of the job](deleted_run_and_crash_pass_for_end.md)
 - [Open: a dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
 - [Open: a drain waits for a paused launcher](drain_waits_for_paused_launcher.md)
+- [Open: a passing error of an input's disk bars later newcomers](failed_read_passes_for_other_input.md)
 - [Open: a job that the store forgets while it sleeps loses its name](forgotten_job_loses_its_name.md)
 - [Open: Fortran refuses an empty expression](fortran_refuses_empty_expression.md)
 - [Open: machines that were frozen together vouch for each other](frozen_machines_vouch_for_each_other.md)
