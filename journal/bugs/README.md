@@ -13,7 +13,6 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: a deleted run and a crash pass for the end of the job](deleted_run_and_crash_pass_for_end.md)
 - [Open: a dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
 - [Open: a drain waits for a paused launcher](drain_waits_for_paused_launcher.md)
-- [Open: a passing error of an input's disk bars later newcomers](failed_read_passes_for_other_input.md)
 - [Open: a job that the store forgets while it sleeps loses its name](forgotten_job_loses_its_name.md)
 - [Open: Fortran refuses an empty expression](fortran_refuses_empty_expression.md)
 - [Open: machines that were frozen together vouch for each other](frozen_machines_vouch_for_each_other.md)
@@ -183,6 +182,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A rank failed after `ferry_finalize`, and other machines exited with 0](failed_rank_exit_0_elsewhere.md)
 - [A rank that failed lost its last output](failed_rank_loses_its_output.md)
 - [One failed read deletes a running job](failed_read_deletes_running_job.md)
+- [A passing error of an input's disk barred sound newcomers, and let others in](failed_read_passes_for_other_input.md)
 - [A passing error of the program's disk gave a rank up for good](failed_read_passes_for_other_program.md)
 - [A machine that the folder had failed ended with the keeper](failing_folder_and_dead_keeper.md)
 - [Ranks far from a silent node gave up in waves](far_ranks_give_up_in_waves.md)

@@ -1,11 +1,16 @@
-# Open: a passing error of an input's disk bars later newcomers
+# A passing error of an input's disk barred sound newcomers, and let others in
 
-**Found by** an independent test of [the same mistake with code](failed_read_passes_for_other_program.md). The release compares no inputs.
+**Found by** an independent test of [the same mistake with code](failed_read_passes_for_other_program.md).
 
-**How it shows.** A named input cannot be read for a moment, just as a rank dies. Every later newcomer of that machine is refused, though the file has never changed. No answer is wrong.
+**How it showed.** A named input could not be read for a moment, just as a rank died. If only its bytes gave errors, every later newcomer of that machine was refused, though the file had never changed.
+If `stat` failed too, the file was neither compared nor watched, and a newcomer that waited for it was let in with an edited one.
 
-**Cause.** `digest_of_file` hides the error, and `InputWatch` remembers a difference for good.
+**Cause.** `digest_of_file` and `data_named_by` hide errors, so an error passed for other bytes, or for no file.
 
-**Not tried.** A failed read should make the file suspect for that start alone. Merely to read it again at each start will not do, since ranks that are on their way take the launcher's reading for their own.
+**Fix.** While a file that earlier ranks have read gives errors, the start is put off, as it is for code. Heirs are started all the same, since they write nothing.
 
-**Test.** `open.failed_read_passes_for_other_input`.
+**What is left.** An error that begins between that look and the comparison, or lies beyond the first byte, still passes for a change. An unmounted disk passes for a removed input, which is not watched.
+
+**Tests.** `stories.failed_read_passes_for_other_input` and `stories.failed_read_hides_changed_input`.
+
+**Cost.** No rank comes back on a machine whose input stays unreadable, even if newcomers would not read it. The launcher says so, and removing the file ends that.

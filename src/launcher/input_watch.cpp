@@ -4,8 +4,10 @@
 #include <fmt/ranges.h>
 #include <sys/inotify.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <array>
+#include <system_error>
 
 #include "base/data/bytes.h"
 #include "launcher/fingerprint.h"
@@ -25,6 +27,21 @@ pid_t process_behind(const Fd& caller) {
 }
 
 }  // namespace
+
+// One that has been removed is no error. One that is known to have changed need not be read.
+std::string InputWatch::objection() const {
+  for (const std::string& path : inputs_) {
+    std::error_code error;
+    const std::filesystem::file_status status = std::filesystem::status(path, error);
+    if (status.type() == std::filesystem::file_type::not_found) continue;
+    if (is_regular_file(status) && !changed_.contains(path)) {
+      const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+      if (char first = 0; !file || read(file.get(), &first, 1) < 0) error.assign(errno, std::generic_category());
+    }
+    if (error) return fmt::format("the job's input {} cannot be read: {}", path, error.message());
+  }
+  return "";
+}
 
 // No file is read without need, since ranks that are on their way would take that for their own reading.
 void InputWatch::find_changes(const std::vector<std::string>& command, const std::set<std::string>& known) {

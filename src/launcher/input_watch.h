@@ -25,6 +25,8 @@ class InputWatch {
  public:
   explicit InputWatch(std::string socket_name) : socket_name_(std::move(socket_name)) {}
 
+  // Why none should be started now, or nothing: an input that gives errors cannot be compared.
+  [[nodiscard]] std::string objection() const;
   // Before newcomers are started. `known` has the fingerprints that the job began with.
   void find_changes(const std::vector<std::string>& command, const std::set<std::string>& known);
   // Just before the process is started. Throws std::system_error.

@@ -44,7 +44,9 @@ bool Supervisor::fill_vacancies() {
   if (vacancies.empty()) return true;
   if (!code_reading_.valid()) (code_reading_ = begin_fingerprint_of(plan_.program)).wait_for(kUsualReading);
   if (code_reading_.wait_for(0s) != std::future_status::ready) return false;
-  if (const std::string objection = arrival_.objection_to_program(std::move(code_reading_)); !objection.empty()) {
+  std::string objection = arrival_.objection_to_program(std::move(code_reading_));
+  if (objection.empty() && !view_.has_no_rank_left()) objection = input_watch_.objection();  // An heir writes nothing.
+  if (!objection.empty()) {
     inspect::Ranks ranks;
     for (const auto& [node, rank] : vacancies)
       if (node->rank_starts.put_off(rank, Clock::now())) ranks.insert(raw(rank));
