@@ -32,7 +32,7 @@ We had expected the requests alone to hide the wait. But Halcyon starts early on
 
 A job of one machine pays nothing, and nor does one with `FERRY_TRUST_CLOCK=on`.
 
-**What remains.** Machines that are frozen and expelled together [can vouch for each other](frozen_machines_vouch_for_each_other.md).
+**What remains.** Machines that were frozen and expelled together [could vouch for each other](frozen_machines_vouch_for_each_other.md). So only some nodes may vouch now, and an answered get does not count.
 
 **Attack.** An independent test stopped each of two machines in turn, while the other read sealed memory. With machine 1 stopped, no get took over 50 ms. With machine 0 stopped, a get of the
 node's own memory took up to 1.4 s. With `FERRY_KEEPERS=one` it timed out, even for unmirrored memory, which `9c759a98` still gives. Nobody is left to vouch then, so that is the price of the fix.

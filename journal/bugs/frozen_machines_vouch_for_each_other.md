@@ -1,24 +1,29 @@
-# Open: machines that were frozen together vouch for each other
+# Machines that were frozen together vouched for each other
 
 **Found by** the author of [the vouchers for sealed gets](expelled_frozen_rank_reads_sealed_bytes.md).
 
-**How it shows.** Two machines of six are frozen with their clocks until they are expelled. The others unseal a segment, put 42 and fence. The two wake, and reach each other before the job. Their ranks get 0 with `FERRY_OK`.
-Those ranks have been reported as failed by then.
+**How it showed.** Two machines of six were frozen with their clocks until they were expelled. The others unsealed a segment, put 42 and fenced. The two woke, and reached each other before the job. Their ranks got 0 with `FERRY_OK`.
+Those ranks had been reported as failed by then.
 
-**Cause.** A sealed get takes the word of any other machine, and that may know no more than this one.
+**Cause.** A sealed get took the word of any other machine, and that may know no more than this one.
 
-**What was tried.** A node took only the word of the event log, or of a *fellow*: a node of another machine that has the other copy of some shard, in the views of both. The last holders of a shard are not expelled, so one of the two knows.
-A get that another machine had answered no longer counted, so sealed gets went through the agent and not over the rank's own socket. That is 35 lines in `core/lane/vouchers.cpp`.
+**Fix.** A node takes only the word of the event log, or of a *fellow*: a node of another machine that has the other copy of some shard, in the views of both. The last holders of a shard are not expelled, so one of the two knows (`core/lane/vouchers.h`).
+A get that another machine has answered no longer counts. A rank still fetches over its own socket, and has its agent ask a fellow beside each such get.
 
-The script then passed, and so did 1,500 seeds of the simulator with doubted clocks. Halcyon on 8 nodes made 118, 114 and 106 thousand operations a second, against 100, 131 and 117, by turns on a busy machine.
-A rank that waits for each sealed get made about 13,000 a second, against 20,000.
+**Test.** `stories.frozen_machines_vouch_for_each_other`. One rank reads its own node's memory there, and one the other sleeper's, over its own socket. So it also fails if nobody is asked beside such a get. The simulator passed 20,000 seeds with doubted clocks.
 
-It was not kept, for two reasons:
+**Cost.** All was measured on a busy machine, and only jobs of several machines pay.
 
-- With one machine of four cut off, sealed gets waited for 2.3 s in 3 runs of 8, and for at most 0.1 s in 8 without it. Gets through the agent [wait for etcd's election](sealed_get_waits_for_election.md), as 3 runs of 10 with `FERRY_DIRECT_GETS=0` confirmed.
-  So it brought that bug, which takes only one crash, to jobs that are spared it now.
-- A node without a fellow, such as a drained one, still took anybody's word. With the log's alone it would make about eight gets a second, and none while that is away.
+| | Before | After |
+|---|--:|--:|
+| One rank waits for each sealed get, on 4 machines, thousands a second (median of 14 runs) | 19 | 16 |
+| Halcyon on 4 nodes of 2 ranks with `FERRY_TRUST_CLOCK=off`, by turns, thousands of operations a second | 104, 75, 109 | 65, 75, 96 |
+| Runs of 14 in which a get took over a second, after one machine of four was cut off | 3 | 2 |
 
-A next try should keep the rank's socket, and ask the fellow beside each such get.
+A node that can reach neither a fellow nor the log now ends no sealed get, where any other machine would have done. In a ring a node has two fellows, but with two zones it may have just one.
+When that one was cut off, and etcd had to elect a leader, a get took 3.1 s, against 2.5 s before. Such a wait now holds up all of that node's sealed gets, whoever has the bytes.
 
-**Test.** [`open.frozen_machines_vouch_for_each_other`](../../tests/open/frozen_machines_vouch_for_each_other.sh), which is expected to fail.
+**What failed.** A first try sent all sealed gets through the agent. With one machine of four cut off, they waited for 2.3 s in 3 runs of 8, and in none of 8 without it, so it was not kept.
+The longer series above shows that gets on a rank's own socket [wait for etcd's election](sealed_get_waits_for_election.md) too.
+
+**What remains.** [A node without a fellow](frozen_drained_machines_vouch_for_each_other.md) still takes anybody's word.

@@ -142,10 +142,11 @@ class LaneContext {
   // If so, no operator can have given up what this node holds.
   bool is_in_touch() const { return outbox.now() < memory.header().confirms_until.load(); }
   // A machine can be frozen together with its clocks, and then wakes with leases that seem to hold.
-  bool may_freeze_without(NodeId node) const {
+  bool may_freeze_apart(NodeId one, NodeId other) const {
     const NodeHeader& header = memory.header();
-    return node != self && (header.clock_may_stop || (header.machine_may_freeze && view->are_apart(node, self)));
+    return one != other && (header.clock_may_stop || (header.machine_may_freeze && view->are_apart(one, other)));
   }
+  bool may_freeze_without(NodeId node) const { return may_freeze_apart(node, self); }
 
   // Whether a shard's stretches may take so much of the agent's heap. A little comes out of the slack, as queues do.
   bool has_room_for_stretches(std::size_t bytes) const {
@@ -192,9 +193,6 @@ class LaneContext {
   std::uint64_t last_serial() const { return last_serial_; }
   bool awaits_voucher() const { return !unvouched_.empty(); }
   void vouch_for(std::uint64_t serial);  // This node was in the job after it had accepted the ops up to that one.
-  void on_get_answered(NodeId from, const Work& get) {
-    if (doubts_membership && may_freeze_without(from)) vouch_for(get.serial);
-  }
   bool has_unfinished() const { return unfinished_ > 0; }
   bool has_unfinished(std::uint32_t local_rank) const { return unfinished_of_[local_rank] > 0; }
   bool has_unfinished_writes(std::uint32_t local_rank) const { return unfinished_writes_[local_rank] > 0; }

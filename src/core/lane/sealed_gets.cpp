@@ -194,7 +194,6 @@ void SealedGets::finish(Fetches::iterator at, NodeId from, Bytes payload) {
   for (const Work& sharer : fetch.sharers) std::memcpy(sharer.landing.data(), payload.data(), payload.size());
   if (payload.data() != fetch.work.landing.data())
     std::memcpy(fetch.work.landing.data(), payload.data(), payload.size());
-  context_.on_get_answered(from, fetch.work);
   for (const Work& sharer : fetch.sharers) context_.finish(sharer, {});
   context_.finish(fetch.work, {});
 }

@@ -376,7 +376,6 @@ void Stream::on_data(NodeId from, const wire::Data& data, Bytes payload) {
     return;
   }
   if (data.status == FERRY_OK) {
-    context_.on_get_answered(from, get->work);
     for (const Work& joined : get->merged) std::memcpy(joined.landing.data(), payload.data(), payload.size());
     if (payload.data() != get->work.landing.data())
       std::memcpy(get->work.landing.data(), payload.data(), payload.size());

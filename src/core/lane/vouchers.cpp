@@ -7,32 +7,50 @@ namespace ferry {
 // It begins with a node that this one sends to anyway.
 void Vouchers::on_view() {
   const View& view = *context_.view;
+  find_fellows();
   const NodeId buddy = view.buddy(view.layout().ranks_on(context_.self).front());
   voucher_ = next_from(voucher_ != kNoNode ? voucher_ : buddy);
   context_.doubts_membership = voucher_ != kNoNode;
   if (!context_.doubts_membership) context_.vouch_for(context_.last_serial());
-  if (context_.lane != 0) return;
-  context_.memory.header().doubts_membership = context_.doubts_membership;
-  for (NodeId node{0}; raw(node) < view.layout().nodes(); node = NodeId{raw(node) + 1})
-    context_.memory.entry(node).can_vouch = context_.may_freeze_without(node);
+  if (context_.lane == 0) context_.memory.header().doubts_membership = context_.doubts_membership;
+}
+
+void Vouchers::find_fellows() {
+  const View& view = *context_.view;
+  is_fellow_.assign(view.layout().nodes(), false);
+  has_fellow_ = is_fellow_;
+  for (std::uint32_t rank = 0; rank < view.layout().ranks(); ++rank) {
+    const Placement shard = view.placement(shard_of(Rank{rank}, false));
+    if (shard.state != PlacementState::serving || shard.mirror == kNoNode) continue;
+    if (!view.is_live(shard.primary) || !view.is_live(shard.mirror)) continue;
+    if (!context_.may_freeze_apart(shard.primary, shard.mirror)) continue;
+    has_fellow_[raw(shard.primary)] = has_fellow_[raw(shard.mirror)] = true;
+    if (shard.primary == context_.self) is_fellow_[raw(shard.mirror)] = true;
+    if (shard.mirror == context_.self) is_fellow_[raw(shard.primary)] = true;
+  }
+}
+
+bool Vouchers::can_vouch(NodeId node) const {
+  return has_fellow_[raw(context_.self)] ? is_fellow_[raw(node)] : context_.may_freeze_without(node);
 }
 
 NodeId Vouchers::next_from(NodeId node) const {
   const std::uint32_t nodes = context_.view->layout().nodes();
   for (std::uint32_t step = 0; step < nodes; ++step) {
     const NodeId other{(raw(node) % nodes + step) % nodes};
-    if (context_.view->is_live(other) && context_.may_freeze_without(other)) return other;
+    if (context_.view->is_live(other) && can_vouch(other)) return other;
   }
   return kNoNode;
 }
 
 // A node that has long been out of touch may have been expelled along with the one that asks.
 void Vouchers::on_question(NodeId from, const wire::AskVouch& question) {
+  if (has_fellow_[raw(from)] && !is_fellow_[raw(from)]) return;
   if (context_.is_in_touch()) context_.send(from, wire::Vouch{question.serial});
 }
 
 void Vouchers::on_answer(NodeId from, const wire::Vouch& answer) {
-  if (answer.serial > context_.last_serial() || !context_.may_freeze_without(from)) return;
+  if (answer.serial > context_.last_serial() || !can_vouch(from)) return;
   context_.vouch_for(answer.serial);
   voucher_ = from;
   if (std::exchange(is_voucher_late_, false) || (to_node_ && to_node_->serial <= answer.serial)) to_node_.reset();

@@ -175,25 +175,23 @@ Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run
   op.sealing = sealing;
   op.seal = sealing != 0 ? target.segment->seal.load() : Seal{};
   if (request == RequestId::none) request = in_flight_.requests().open();
-  may_use_socket &= !needs_voucher(target) || is_held_elsewhere(target.shard);
-  send(*pending, in_place ? PendingOp::Kind::get_in_place : PendingOp::Kind::get, request, may_use_socket);
-  return FERRY_OK;
-}
-
-bool Reader::is_held_elsewhere(ShardId shard) const {
-  const NodeMemory& memory = attachment_.memory();
-  return std::ranges::all_of(attachment_.holders_of(shard),
-                             [&](NodeId holder) { return holder == kNoNode || memory.entry(holder).can_vouch; });
+  const GetRoute route =
+      send(*pending, in_place ? PendingOp::Kind::get_in_place : PendingOp::Kind::get, request, may_use_socket);
+  lock.unlock();
+  // The agent asks of its own accord only for what it fetches.
+  return route == GetRoute::own_socket && needs_voucher(target) ? ask_voucher(target, request) : FERRY_OK;
 }
 
 // Decides between the routes that need an op.
-void Reader::send(PendingOp& pending, PendingOp::Kind kind, RequestId request, bool may_use_socket) {
+GetRoute Reader::send(PendingOp& pending, PendingOp::Kind kind, RequestId request, bool may_use_socket) {
   const Action& get = pending.op->action;
   GetFacts facts{.sealed = get.has(Action::sealed), .socket_pays = may_use_socket && routes_.own_socket.pays(get)};
   if (facts.socket_pays && !facts.sealed)
     facts.behind_unfinished_write = !deferred_.is_empty() || in_flight_.has_writes(pending.slot.shard);
-  if (route_of_get(facts) == GetRoute::own_socket && routes_.own_socket.send(pending, kind, request)) return;
+  if (route_of_get(facts) == GetRoute::own_socket && routes_.own_socket.send(pending, kind, request))
+    return GetRoute::own_socket;
   routes_.via_agent.send(pending, kind, request);
+  return GetRoute::via_agent;
 }
 
 }  // namespace ferry

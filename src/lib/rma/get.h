@@ -60,8 +60,7 @@ class Reader {
                bool may_use_socket = true);
   // Hands the agent just that get, whose bytes then go to `rows`.
   Status fetch_as(const Target& target, const Action& get, std::span<const Rows> rows, RequestId& request);
-  void send(PendingOp& pending, PendingOp::Kind kind, RequestId request, bool may_use_socket);
-  bool is_held_elsewhere(ShardId shard) const;  // Only on other machines.
+  GetRoute send(PendingOp& pending, PendingOp::Kind kind, RequestId request, bool may_use_socket);
   Status finish(const Target& target, RequestId request, Status so_far);
 
   // ---- long_gets.cpp ----

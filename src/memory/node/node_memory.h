@@ -115,7 +115,6 @@ struct NodeEntry {
   std::atomic<std::uint32_t> stay;          // As NodeInfo::joins, but 0 while it has failed.
   std::atomic<std::uint64_t> warned_stays;  // As in NodeInfo. Set before `stay`.
   std::atomic<bool> same_machine;
-  std::atomic<bool> can_vouch;          // It cannot have been frozen together with this node.
   std::atomic<std::uint8_t> state;      // A NodeState, for observers.
   std::atomic<bool> has_joined;         // For observers: it has or had an agent.
   std::atomic<std::uint8_t> vacancies;  // As in NodeInfo, for observers.

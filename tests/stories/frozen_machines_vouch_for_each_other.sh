@@ -1,7 +1,7 @@
 #!/bin/bash
 # The nodes of two machines of six are frozen with their clocks until they are expelled. The others unseal a segment, put
-# 42 and fence. The two wake, and reach each other before they reach the job. Each takes the other's word that it is
-# still a member, so their ranks get the sealed bytes. With CONTROL=1 they do not reach each other.
+# 42 and fence. The two wake, and reach each other before they reach the job. Neither may take the other's word that
+# it is still a member, so their ranks do not get the sealed bytes. With CONTROL=1 they do not reach each other.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
@@ -11,12 +11,20 @@ cat >reader.c <<'END'
 #include <unistd.h>
 int main(void) {
   ferry_address word = {.rank = 1};
-  long value = 42;
-  if (ferry_init() || ferry_alloc(sizeof value, NULL, &word.segment) || ferry_seal(word.segment)) return 2;
+  long value = 42, block[4096];
+  if (ferry_init() || ferry_alloc(sizeof block, NULL, &word.segment) || ferry_seal(word.segment)) return 2;
+  for (long sealed, turn = 0; turn < 200; ++turn, usleep(1000)) // Rank 4 comes to use its own socket.
+    if (ferry_get(&sealed, word, sizeof sealed, NULL)) return 2;
   dprintf(1, "ready in group %d\n", getpgrp());
   const int sleeps = ferry_rank() % 3 == 1;
   while (access(sleeps ? "fenced" : "frozen", F_OK)) usleep(1000);
   if (sleeps) {
+    for (int turn = 0; ferry_rank() == 4 && turn < 6; ++turn) { // Until it no longer asks the silent mirror.
+      ferry_request request;
+      if (ferry_get(block, word, sizeof block, &request)) break;
+      for (int done = 0, tests = 0; tests < 30 && !done; ++tests, usleep(1000)) ferry_test(&request, &done);
+      ferry_abandon(&request);
+    }
     const ferry_status status = ferry_get(&value, word, sizeof value, NULL);
     dprintf(1, "the get gave %s and %ld\n", ferry_status_name(status), value);
   } else if (ferry_unseal(word.segment) == FERRY_ERR_RANKS_FAILED && ferry_rank() == 0) {
@@ -29,7 +37,7 @@ compile reader
 cc -shared -fPIC "$support/frozen_clock.c" -o clock.so || broken "the clock does not compile"
 machines 6
 ip link add island type bridge && ip link set island up || broken "there is no second bridge"
-export FERRY_EXPEL=8s FERRY_KEEPERS=one FERRY_MIRROR_WIDTH=1
+export FERRY_CACHE=0B FERRY_EXPEL=8s FERRY_KEEPERS=one FERRY_MIRROR_WIDTH=1
 for m in {0..5}; do
   truncate -s 4096 "clock$m"
   ip netns exec "m$m" env CLOCK_FILE="$PWD/clock$m" LD_PRELOAD="$PWD/clock.so" ferry run --job job --machines 6 \
@@ -55,5 +63,5 @@ for m in 1 4; do
 done
 while ((${EPOCHREALTIME/[.,]/} < frozen_at + missed * 1000000)); do sleep 0.01; done
 kill -CONT "${sleepers[@]}"
-await 15 'grep -q "the get gave" log[14]'
+await 60 'grep -q "the get gave" log1 && grep -q "the get gave" log4' || broken "the gets have not returned"
 ! grep -q 'the get gave FERRY_OK and 0' log[14] || fail "after the fence of 42, a get gave 0"
