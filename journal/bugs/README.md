@@ -15,7 +15,7 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: a drain waits for a paused launcher](drain_waits_for_paused_launcher.md)
 - [Open: a job that the store forgets while it sleeps loses its name](forgotten_job_loses_its_name.md)
 - [Open: Fortran refuses an empty expression](fortran_refuses_empty_expression.md)
-- [Open: machines that were frozen together vouch for each other](frozen_machines_vouch_for_each_other.md)
+- [Open: drained machines that were frozen together vouch for each other](frozen_drained_machines_vouch_for_each_other.md)
 - [Open: a get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
 - [Open: a group's allocation does not wait for copies that other nodes send](group_allocation_misses_slow_moves.md)
 - [Open: a half-failed machine keeps a node in the job](half_failed_machine_keeps_a_node.md)
@@ -233,6 +233,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A free or a phase hid another rank's write from a Python block](free_or_phase_hides_conflict.md)
 - [A write access to a freed segment kept a node from being drained](freed_access_blocks_drain.md)
 - [A freed part stayed for ever](freed_part_stays_for_ever.md)
+- [Machines that were frozen together vouched for each other](frozen_machines_vouch_for_each_other.md)
 - [With /dev/shm full, one crash ended the job](full_dev_shm_ends_members.md)
 - [A failed save destroyed one that had come from a backup](full_disk_destroys_save_that_was_copied_twice.md)
 - [A full etcd expelled healthy nodes](full_etcd_expels_healthy_nodes.md)
