@@ -232,3 +232,19 @@ Every answer was right. Beyond their spread, an empty fence takes 65 ns for 18, 
 | NWChem 4x8 | s SCF/DFT/MP2, ferry | 18.5 16.5 16.6 | 18.8 17.8 17.0 |
 | NWChem 4x8 | s CCSD, ferry, FERRY_ENCRYPT=off | 19.1 19.0 18.2 | 18.7 19.2 16.7 |
 | NWChem 4x8 | s SCF/DFT/MP2, ferry, FERRY_ENCRYPT=off | 17.5 17.2 16.3 | 16.5 16.6 16.4 |
+
+## With fellows as vouchers
+
+`9c759a98` by turns with `83dbc953`, in which sealed gets [ask a node that shares a shard](bugs/frozen_machines_vouch_for_each_other.md). The methods are those above, and every run verified.
+In the release's first run the host kept its cores waiting for 220 s in all.
+
+| Thousands of operations a second | Before | After |
+|---|--:|--:|
+| Halcyon, 4 nodes of 8 ranks on one machine | 269, 515, 525 | 462, 538, 526 |
+| On 4 machines | 151, 276, 298 | 193, 237, 240 |
+| Under MPI, 4×8 | 169, 410, 416 | 187, 203, 198 |
+| `libarmci`, 4×8 | 228, 350, 364 | 153, 150, 170 |
+| Halcyon, 16×16 | 179, 213, 219 | 135, 134, 154 |
+| `libarmci`, 16×16 | 156, 171, 174 | 102, 98, 93 |
+
+The medians under MPI are within 8% of those of `881f917f`, so the documents keep its figures.
