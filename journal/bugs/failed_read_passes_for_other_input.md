@@ -14,3 +14,5 @@ If `stat` failed too, the file was neither compared nor watched, and a newcomer 
 **Tests.** `stories.failed_read_passes_for_other_input` and `stories.failed_read_hides_changed_input`.
 
 **Cost.** No rank comes back on a machine whose input stays unreadable, even if newcomers would not read it. The launcher says so, and removing the file ends that.
+
+**A gap.** An independent test found the inputs in a named folder left out. They are now looked at too: `stories.failed_read_hides_changed_input_in_folder`.

@@ -101,6 +101,12 @@ void FolderInputs::stop_learning() {
   folders_.clear();
 }
 
+std::set<std::string> FolderInputs::unchanged() const {
+  std::set<std::string> paths;
+  for (const auto& [path, input] : inputs_) paths.insert(path);
+  return paths;
+}
+
 std::vector<std::string> FolderInputs::take_changed() {
   std::vector<std::string> changed;
   for (auto& [path, input] : inputs_) {

@@ -31,6 +31,7 @@ class FolderInputs {
 
   // Those that have changed since the last call.
   std::vector<std::string> take_changed();
+  [[nodiscard]] std::set<std::string> unchanged() const;
 
  private:
   struct Input {

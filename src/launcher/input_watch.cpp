@@ -28,13 +28,17 @@ pid_t process_behind(const Fd& caller) {
 
 }  // namespace
 
-// One that has been removed is no error. One that is known to have changed need not be read.
+// One that has been removed is no error. Only those are read that find_changes always reads.
 std::string InputWatch::objection() const {
-  for (const std::string& path : inputs_) {
+  std::set<std::string> paths = folders_ ? folders_->unchanged() : std::set<std::string>();
+  paths.insert(inputs_.begin(), inputs_.end());
+  for (const std::string& path : changed_)
+    if (!is_harmless(path)) paths.insert(path);
+  for (const std::string& path : paths) {
     std::error_code error;
     const std::filesystem::file_status status = std::filesystem::status(path, error);
     if (status.type() == std::filesystem::file_type::not_found) continue;
-    if (is_regular_file(status) && !changed_.contains(path)) {
+    if (is_regular_file(status) && inputs_.contains(path) && !changed_.contains(path)) {
       const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
       if (char first = 0; !file || read(file.get(), &first, 1) < 0) error.assign(errno, std::generic_category());
     }
