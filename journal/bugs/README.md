@@ -8,6 +8,7 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 These are the [known issues](../../docs/known-issues.md).
 
 - [Open: the zeros of absent tiles have one sign](absent_tiles_have_one_sign.md)
+- [Open: the check blames a lock that missed a change of hands](check_misses_unseen_change_of_hands.md)
 - [Open: a short cut doubles the time to expel a dead machine](cut_doubles_time_to_expel.md)
 - [Open: collectives wait without limit for a rank that a debugger holds](debugged_rank_hangs_collective.md)
 - [Open: a deleted run and a crash pass for the end of the job](deleted_run_and_crash_pass_for_end.md)

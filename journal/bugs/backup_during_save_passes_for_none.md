@@ -23,3 +23,5 @@ inode in the file would tell a cleared folder from a copy, but not from one that
 **Test.** `stories.backup_during_save_passes_for_none` builds seven such copies from a job that is killed before its commit, and fails without the fix.
 
 **Cost.** One more file in the folder, and one more `stat` call in a save. Whoever removes the save but leaves that file gets an error, which names the file to remove.
+
+**Attack.** An independent test killed saves, or gave them `ENOSPC` or `EIO`, at each `mkdir`, rename, sync and removal, in new, cleared, torn and used folders and in one of the release. No save was lost, no first save left an error behind, and the next save always succeeded. With the file alone counting, none of 315 copies by `cp -a`, `tar` and `rsync` passed for no save. A disk with no inode to spare for two saves now needs one more.

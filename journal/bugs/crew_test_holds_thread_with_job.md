@@ -7,3 +7,5 @@
 **Fix.** The set-up also waits until the thread blocks in `pselect`. No limit or assertion has changed.
 
 **Test.** With a nap of 100 ms put into that gap, the old set-up hung, and the new one passed.
+
+**Attack.** An independent reading found the test as strict as before: the set-up only gains a wait, and no limit or assertion has changed. The crew's seven tests passed twice at a load of about 100.

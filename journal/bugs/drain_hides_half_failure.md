@@ -17,3 +17,5 @@ is replaced. In 50 tries of the first case on a loaded machine, fences waited fo
 
 **Tests.** `Half.RumoursOfAMoveDoNotHideIt` in the simulator: with datagrams, memory moved after 11.5 to 17.7 leases before, and now after 9.1 to 10.8.
 `tests/stories/drain_hides_half_failure.sh` has a limit of 400 bytes, and failed in four runs of four before.
+
+**Attack.** An independent test kept etcd from one of five machines, which also lost large packets from all or from one, or had a slow link, while a node was drained or crashed. In five jobs no get was stale or counted a sum twice, and no live node was expelled. Healthy ranks waited 8.8 s at most, and the sick machine caught up without etcd once its path was mended.

@@ -13,3 +13,6 @@ would multiply by it, and the product is rounded.
 **Cost.** Such a call needs an `out` of a wider type. Under NumPy 1, the last bit of a scaled number of single precision can differ from the release's.
 
 **Test.** `tests/stories/einsum_rounds_its_scale.sh`.
+
+**Attack.** An independent test tried 18 scales, among them long doubles, NaN and infinity, on real, complex and integer results. Each gave NumPy's value or `OverflowError`, but for one case: with an `out` without axes, 1e30 in single precision times 1e-50 is still 0, as in the release.
+The tasks now multiply in the scale's own type if that is wider, and the story has such an `out` too.

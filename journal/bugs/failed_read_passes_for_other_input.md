@@ -16,3 +16,5 @@ If `stat` failed too, the file was neither compared nor watched, and a newcomer 
 **Cost.** No rank comes back on a machine whose input stays unreadable, even if newcomers would not read it. The launcher says so, and removing the file ends that.
 
 **A gap.** An independent test found the inputs in a named folder left out. They are now looked at too: `stories.failed_read_hides_changed_input_in_folder`.
+
+**Attack.** An independent test reran both of its scripts, and they pass. An edited input in a named folder is still let in if its disk gives errors as the newcomer starts (3 of 3).

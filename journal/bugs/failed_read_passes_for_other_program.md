@@ -16,3 +16,5 @@ A file whose start could not be read is no longer remembered as data.
 **Cost.** While a rank is kept out, its launcher reads the code every 5 s. If the old code is put back, the rank now returns.
 
 **What is left.** The message still speaks of another program. If all ranks die during the errors, the job ends without heirs.
+
+**Attack.** An independent test left an edited script in place, put it back after 22 s, and killed all ranks meanwhile. No other code was started, each refusal was logged once, the rank returned with the old code, and no job hung. An input that was edited during the wait was still refused. It then found [the same mistake with inputs](failed_read_passes_for_other_input.md).

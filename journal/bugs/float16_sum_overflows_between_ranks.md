@@ -11,3 +11,5 @@ that is first summed over an axis of its own.
 **Cost.** A contraction of float16 converts its panels, so it uses no tile in place, and its scratch memory doubles. The last bits of its result can differ from the release's.
 
 **Test.** `tests/stories/float16_sum_overflows_between_ranks.sh`. All its ten cases were wrong before.
+
+**Attack.** An independent test compared contractions of float16 with doubles on three ranks: dense and sparse, with random tiles, small panels, either byte order, integer factors, `out` and `add`. All agreed, as did `sum`, `norm` and `sum_over`.

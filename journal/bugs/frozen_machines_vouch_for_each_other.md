@@ -27,3 +27,5 @@ When that one was cut off, and etcd had to elect a leader, a get took 3.1 s, aga
 The longer series above shows that gets on a rank's own socket [wait for etcd's election](sealed_get_waits_for_election.md) too.
 
 **What remains.** [A node without a fellow](frozen_drained_machines_vouch_for_each_other.md) still takes anybody's word.
+
+**Attack.** An independent test read sealed memory on four machines through drains, a crash, cuts with and without zones, and a stopped etcd, and with 3,000 open gets in each of three threads. No get failed or was wrong. The longest waits were about as before, but for a node whose only fellow was cut off: 0.24 s against 0.05 s. A machine that was frozen 4 s before its fellow still got old bytes, with no drain (3 of 3).

@@ -29,3 +29,5 @@ Now a disk counts as shared only if it is of a known network kind and has the sa
 **What is left.** A disk that is shared in another way, as by FUSE, a folder with too many names for the inventory, and [an output that is older than the job](sound_newcomer_is_refused.md).
 
 **Attack.** An independent test found that an edited input on a late machine's own disk is no longer refused if its folder has the first machines' inode number, as mount points do, or if they lack that folder (3 of 3 each). An edited older input in a shared folder of 1,015 or 3,000 files was still refused, with `--etcd`. A rejoiner that spells the folder otherwise is refused for its arguments.
+
+**Attack.** An independent test of the second version edited a late machine's input on a cloned ext4 disk, an overlay, a tmpfs, a ramfs, and a disk that was mounted or linked inside the shared folder. Each newcomer was refused. One got in where the named path existed only on the late machine, as a link to an old folder in the first machines' working folder (one run).

@@ -14,9 +14,9 @@ CASES = [("f2", 1e-3, 1e5), ("f2", 1e-3, 100000), ("f4", 1e-30, 1e50), ("c8", 1e
 with ferry.session():
     for dtype, value, scale in CASES:
         x = np.full((2, 2), value, np.promote_types(dtype, float) if os.environ["CONTROL"] == "1" else dtype)
-        for subscripts in "ij->ij", "ij->":
+        for subscripts, out in ("ij->ij", None), ("ij->", None), ("ij->", ferry.zeros((), x.dtype)):
             try:
-                got = np.asarray(ferry.einsum(subscripts, ferry.array(x), scale=scale))
+                got = np.asarray(ferry.einsum(subscripts, ferry.array(x), out=out, scale=scale))
             except OverflowError:
                 assert float(np.finfo(x.dtype).max) < abs(scale) < np.inf
                 continue

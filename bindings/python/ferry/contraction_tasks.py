@@ -134,7 +134,7 @@ def fill_result(plan: Plan, dtype: np.dtype[Any], scale: Array | None, addend: A
 
     def finish(sides: Sides, total: Array) -> None:
         if scale is not None and sides[INNER]:
-            total *= scale
+            np.multiply(total, scale, out=total, dtype=np.promote_types(total.dtype, scale.dtype))
         if addend is not None:
             panels = Panels(plan.result._replace(array=addend), plan.groups[:INNER], dtype)
             total += panels.start(sides[:INNER], panels.empty(sides[:INNER], np.empty))()
