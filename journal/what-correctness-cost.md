@@ -138,7 +138,8 @@ since they came. The README's table was wrong by a factor of two meanwhile. This
 | `libarmci`, 8 bytes | 2,975, 2,956, 3,233 | 1,853, 2,045, 2,145 | | |
 
 **Under MPI, with the defaults and with cores as the limit, ferry has lost half of its rate, and with it its lead over the peers,** none of which encrypts. With both settings
-nothing is lost. The agent's paced rows did not change. Blocking transfers of `libarmci`, as the later median over the earlier:
+nothing is lost. The peers' runs beside the later version are in `bench/peers/results.json`, but for 8 bytes: 551, 746 and 649 on Open MPI.
+The agent's 99th percentile was 0.45, 0.41 and 0.31 ms before, and 0.45, 0.35 and 0.37 after, for 4 KiB. For 64 KiB it was 157, 72 and 23 ms, and then 36, 38 and 39. Blocking transfers of `libarmci`, as the later median over the earlier:
 
 | KiB | 1 | 4 | 16 | 64 | 256 | 1,024 | 4,096 | 16,384 |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|

@@ -16,3 +16,5 @@ would multiply by it, and the product is rounded.
 
 **Attack.** An independent test tried 18 scales, among them long doubles, NaN and infinity, on real, complex and integer results. Each gave NumPy's value or `OverflowError`, but for one case: with an `out` without axes, 1e30 in single precision times 1e-50 is still 0, as in the release.
 The tasks now multiply in the scale's own type if that is wider, and the story has such an `out` too.
+
+**Attack.** An independent test of the fix for an `out` without axes made 1,200 calls on booleans, integers, reals and complex numbers, with and without `add` and a wider `out`. Each gave NumPy's value or raised, where 12 had been wrong. The story keeps its old cases, and fails without the fix.

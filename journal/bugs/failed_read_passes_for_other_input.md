@@ -18,3 +18,5 @@ If `stat` failed too, the file was neither compared nor watched, and a newcomer 
 **A gap.** An independent test found the inputs in a named folder left out. They are now looked at too: `stories.failed_read_hides_changed_input_in_folder`.
 
 **Attack.** An independent test reran both of its scripts, and they pass. An edited input in a named folder is still let in if its disk gives errors as the newcomer starts (3 of 3).
+
+**Attack.** An independent test edited, touched, removed and replaced a named folder's input, while its disk gave errors or hung. Sound newcomers came back, and one with an edited input was refused. If the disk is unmounted as the newcomer starts, the input counts as missing and an edit passes, which is a known issue.

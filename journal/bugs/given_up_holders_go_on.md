@@ -14,7 +14,7 @@ every long outage of it. A rule for nodes that have just been paused would leave
 So only the operator can rule this out. [The manual](../../docs/observing.md#ferry-drain), the option's help and the agent's message now say
 to switch the node off first. That is no fix.
 
-**Test.** `tests/open/given_up_holders_go_on.sh`.
+**Test.** `tests/stories/given_up_holders_answer_own_gets.sh`.
 
 **How it ended.** The argument above was read again, and holds. The case is [not promised](../../docs/not-promised.md). The script that was
 expected to fail has gone, and another asserted what is documented.
