@@ -11,3 +11,6 @@
 **Test.** `stories.disk_error_passes_for_no_memory`. **Cost.** None.
 
 **Attack.** An independent test made each of the first six listings of a save or a restore fail on either rank, with five error numbers, by replacing `fdopendir`. Only `ENOMEM` gave `FERRY_ERR_NO_MEMORY`, and the others `FERRY_ERR_DISK`. The old save was whole after all 60 tries.
+
+**A regression.** An older bug's reproducer then crashed a rank. Its `malloc` fails without setting `errno`, so the failure passed for none, and a null listing was read.
+`errno` is now set beforehand, and the story has that case too.

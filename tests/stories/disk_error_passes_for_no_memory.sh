@@ -13,7 +13,7 @@ static int is_stale;
 
 DIR* fdopendir(int fd) {
   if (!is_stale) return ((DIR * (*)(int)) dlsym(RTLD_NEXT, "fdopendir"))(fd);
-  errno = ESTALE;
+  if (is_stale == 1) errno = ESTALE;  // Otherwise as after a malloc that fails without a word.
   return NULL;
 }
 
@@ -23,6 +23,8 @@ int main(void) {
   is_stale = 1;
   const ferry_status status = ferry_save(segment, "save");
   printf("%s %s\n", ferry_status_name(status), ferry_last_error());
+  is_stale = 2, errno = 0;
+  if (ferry_save(segment, "save") != FERRY_ERR_NO_MEMORY) return 1;
   is_stale = 0;
   return status != FERRY_ERR_DISK || ferry_save(segment, "save") || ferry_finalize();
 }

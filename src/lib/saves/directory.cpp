@@ -95,6 +95,7 @@ void Directory::refresh(const Name& folder) const { refresh_at(fd(), folder); }
 std::vector<std::string> Directory::entries(const Name& folder) const {
   Fd opened(openat(fd(), folder.c_str(), O_RDONLY | kFolder));
   if ((!opened && errno == ENOTDIR) || !succeeds_unless(ENOENT, opened.get(), "list", folder)) return {};
+  errno = ENOMEM;  // Not every malloc sets it.
   const std::unique_ptr<DIR, int (*)(DIR*)> listing(fdopendir(opened.get()), closedir);
   succeeds_unless(0, listing ? 0 : -1, "list", folder);
   opened.release();
