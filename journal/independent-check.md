@@ -923,6 +923,55 @@ Leaving out the calls of groups mended that for them, but then no write was judg
   collective, and not whose.
 - They do not say whether a collective that is refused reports failed ranks.
 
+## At e609ddb1 and before
+
+This is what `check/RESULTS.md` said of the runs of 8 January 2027. Their runner had not written the code. Every machine was emulated on one computer of 32 cores, at a load of 20 to 160.
+
+**No run gave a wrong value, or lost memory that it should have kept.** Of the alarms below, those of the simulator and the fuzzer have since been mended.
+
+### The runs at e609ddb1
+
+All jobs but the local ones were encrypted. A restart counts as a fault. Each job drew 14 faults, or 16 in `arrivals`, 12 on large machines, and the default in the last two rows.
+
+| Run | Seeds | Jobs | Faults | Calls | Jobs with alarms |
+|---|---|--:|--:|--:|--:|
+| `long` | 30001 to 30040 | 40 | 611 | 25,055,357 | 1 |
+| `long --watched-pools` | 32001 to 32016 | 16 | 235 | 7,007,989 | 1 |
+| `long --large-machines` | 35001 to 35008 | 8 | 139 | 2,547,028 | 0 |
+| `long --mode local` | 36001 to 36007 | 7 | 112 | 2,580,331 | 0 |
+| `arrivals` | 31001 to 31031 | 31 | 496 | 9,483,263 | 0 |
+| `uneven` | 33001 to 33008 | 8 | 68 | 4,966,393 | 0 |
+| `contractions` | 34001 to 34008 | 8 | 111 | 23,361 | 0 |
+| All | | 118 | 1,772 | 51,663,722 | 2 |
+
+The simulator ran 1,058,500 seeds in ten modes, from 6,010,000 on and in all four ranges of pools. Two failed. The ten fuzzers ran for up to 27 minutes, at the lowest
+priority on four busy cores, which is little. One failed.
+
+### Other commits
+
+| Commit | Runs | Faults | Jobs with alarms |
+|---|---|--:|--:|
+| dde0ebd5, which lacks one sync of the log in a folder | Those of the table, with seeds 10,000 higher. 3 more jobs were cut off by time, unjudged | 1,801 | 1 |
+| 97b4ce60 merged with 20012959 | The same, with seeds 10,000 lower | 632 | 0 |
+| 97b4ce60 | 16 jobs of `known`, and four drawn ones | 203 | 0 |
+| 951c9099 | `uneven`, `long`, `contractions`, `short --mode local`, and `arrivals` 72 to 74 | 281 | 0 |
+| 12cdf7df | `long` 8001 to 8016, `arrivals`, `uneven`, `contractions` | 283 | 1 |
+
+**Planted bugs.** The simulator caught all 39 at db683c38. The check caught its seven by wrong data, on the library of 12cdf7df.
+
+### The alarms
+
+| Where | What happened | Cause |
+|---|---|---|
+| `SIM_DEALS=1 ferry-sim --seed 6078231` | On full nodes with two unprotected shards, two moves to one node begin and are withdrawn for ever. Both shards keep their service and their two copies | The product. The node refuses one for lack of room, and the other is then probably taken to be in a repair's way |
+| `ferry-sim --returns --seed 6227009`, against P96 | A newcomer's first collective gives no `RANKS_FAILED` for three deaths since its admission | Probably the product: the collective before it was decided afresh, and reported them to the one older survivor |
+| `deadline`, `long` 30009 | Four calls of a machine whose link flapped took up to 10.4 s to give a timeout of 6 s | N18: their node answered other calls 6.1 s before they ended |
+| `progress`, `long --watched-pools` 32007 | Two rounds took over 57 s on links of 200 Mbit/s | The load asks more than they carry. Calls and collectives ended throughout |
+| `progress` and `needless-timeout`, `long` 8001 | 16 machines did not finish two rounds in 57 s, before any fault. `signal-wait` followed, when the check killed the job | Taken to be the computer, at a load of over 120 |
+| The fuzzer `links` | Six resets were reported for five connections that the peer had seen. Its input shows that every time | Not found. A call that is dropped before the peer has accepted it would explain it |
+
+Two [known issues](../docs/known-issues.md) did not recur. `long` 2002 has shown a returning node that receives more than it holds, and `long` 3004 gets that wait for etcd on two nodes.
+
 ## At `ee315013`
 
 Somebody who had written none of the code ran two checks side by side, at a load of 30 to 78. Neither found a wrong value, or memory that should not have been lost.
