@@ -35,6 +35,7 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: a Python heir cannot read an array that was replaced](python_heir_lacks_replaced_array.md)
 - [Open: without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
 - [Open: a read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
+- [Open: a shard's copies differ after an allocation was refused during a move](refused_segment_stays_on_primary.md)
 - [Open: a restored folder is shunned for 5 s](restored_folder_is_shunned.md)
 - [Open: a restored store misleads half of a job after a short pause](restored_store_misleads_half_of_job.md)
 - [Open: a sealed get waits for etcd's election](sealed_get_waits_for_election.md)
