@@ -17,6 +17,8 @@
 Files that the command does not name, code that is loaded by a computed name, and the environment are still not compared: `tests/open/newcomer_reads_unnamed_input.sh`.
 
 **Test.** `stories.first_machines_run_one_program` and `stories.newcomer_runs_the_jobs_code`.
+The second once failed a full run with a total of 9,736 for 2,000, though the newcomer was kept out. Its scene changed the module when one rank had imported it, and a slower one of the first ranks
+then imported the new one. A second's delay in one rank showed that each time. The scene now waits for all three. ferry does not compare what the first ranks load after the job has begun, and the known issues say so.
 
 **Cost.** A run of `ldd` and a read of those files, at the start and for each batch of newcomers. If somebody reads a named output on that machine just as a newcomer starts, and it was there before the job, the newcomer is refused for nothing.
 

@@ -15,7 +15,7 @@ with ferry.session():
         if is_new:
             os.write(1, b"a newcomer works\n")
             is_new = False
-        print("running", file=open(sys.argv[2], "a"), flush=True)
+        print("running", ferry.rank(), file=open(sys.argv[2], "a"), flush=True)
         time.sleep(0 if os.path.exists("stop") else 0.2)
         state["total"].accumulate(0, scale * model.TERM)
     os.write(1, f"total {state['total'][0]:.0f}\n".encode())
@@ -31,7 +31,8 @@ for changed in module input output library; do
   program=("$python" main.py --scale=input output)
   [[ $changed != library ]] || program=(./steps)
   ferry run --nodes 3 --survive --pid-file pids -- "${program[@]}" &>log </dev/null &
-  await 90 'grep -qs "running\|a job begins" output log' || broken "the job does not start"
+  await 90 'grep -qs "a job begins" log || (($(grep running output | sort -u | wc -l) == 3))' ||
+    broken "not every rank has loaded its code"
   case $changed in
     module) echo 'TERM = 9' >model.py ;;
     input) echo 9 >input ;;
