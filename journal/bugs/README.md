@@ -387,6 +387,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Locking memory in a phase filled in its partial sums](mlockall_fills_partial_sums.md)
 - [A move that landed just after a death cost the healthy mirror](move_lands_just_after_death.md)
 - [A move gave up a healthy mirror for a dead node](move_lands_on_dead_node.md)
+- [Nobody said that the log had moved](move_of_log_goes_untold.md)
 - [Two moves were begun and withdrawn for ever](moves_are_withdrawn_for_ever.md)
 - [A job without a launcher was let in though it would run out of descriptors](mpi_job_outgrows_descriptors.md)
 - [An MPI job applied bytes that a relay had changed](mpi_job_takes_changed_traffic.md)

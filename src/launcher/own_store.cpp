@@ -342,6 +342,7 @@ void OwnStore::on_move(const Event& move, bool is_keeper) {
   is_keeper_ = is_keeper;
   const Json decision = {{"secret", secret_}, {"keepers", keepers_}, {"moves", moves_}, {"uses_folder", uses_folder_}};
   if (const std::lock_guard lock(call_mutex_); call_) call_->decision = decision;
+  spdlog::info("the job's log has moved to {}", names_of(keepers_));  // Its keeper may die before it says so.
   if (!is_keeper_) return;
   if (uses_folder_)
     spdlog::warn("this job now relies on {}, where {} has taken over its log", *plan_.meet_in, names_of(keepers_));

@@ -21,6 +21,6 @@ for machine in 0 1; do
 done
 crash 2
 says "node 2 has" || fail "the job has not outlived machine 2"
-says "now relies on" || fail "the log has not moved"
+says "log has moved to" 3 && says "log has moved to" 4 || fail "the log has not moved"
 [[ ! -e /proc/${launchers[1]}/cwd ]] || crash 1
 finish 3 4
