@@ -7,6 +7,8 @@
 **Cause.** Only the new keeper told of a move. That story kills a machine just when three machines may offer to take the log. If the victim's offer
 won, and it was killed before it had read its own offer back, the others went on in the folder without a word. No data was in danger.
 
+With the fix, a copy of the story that looks for just this saw it in 6 of 120 runs, and each time the log had gone to the victim.
+
 **A wrong guess.** The story's own page names a newcomer that got `FERRY_ERR_LOST`, so we looked for a loss first. The logs had none.
 
 **Fix.** Every launcher tells of each move, at the level `info`, as it does of another machine's death. The keeper's warning is as it was.
