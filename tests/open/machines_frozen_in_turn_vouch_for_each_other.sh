@@ -54,7 +54,9 @@ for m in 1 2; do
   frozen_at[$m]=${EPOCHREALTIME/[.,]/}
   sleepers+=("${pids[@]}")
   ip link set "port$m" nomaster
-  ((m == 2)) || sleep 4 # Its memory fails over, and gets new mirrors.
+  ((m == 1)) || break
+  sleep 4 # Its memory fails over, and gets new mirrors.
+  await 60 'ip netns exec m0 ferry status >log-status && ! grep -q "every copy" log-status' || broken "there is no repair"
 done
 ((CONTROL)) || for m in 1 2; do ip link set "port$m" master island; done
 touch frozen
