@@ -24,6 +24,7 @@ Status Deadline::advance(const Attachment& attachment, std::optional<ShardId> sh
   if (!std::exchange(has_begun_, true) && (!shard || call_.answered_last != shard)) charged_ = call_.slowest_piece;
   waited_ += step;
   stuck_ += step;
+  call_.has_seen_risk |= attachment.memory().header().shards_at_risk.get() != 0;
   const bool is_transfer = AmongRanks::stage() == AmongRanks::Stage::outside && limit != Duration::max();
   const std::uint32_t earlier_news = news_;
   if (shard && sees_life(attachment, *shard)) {

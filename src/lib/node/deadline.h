@@ -40,6 +40,7 @@ class Deadline {
   static void cut_short(Duration limit) { call_.limit = limit; }
   static ShardId last_awaited() { return call_.awaited; }
   static Delay last_delay() { return call_.delay; }
+  static bool has_seen_risk() { return call_.has_seen_risk; }  // Whether any memory was at risk while the call waited.
 
   // Adds `step` to a wait that may also have a shorter `limit` of its own. If that is Duration::max(), the wait cannot
   // be left, as in Stage::midway. Gives FERRY_OK, FERRY_ERR_TIMEOUT or FERRY_ERR_EXPELLED.
@@ -54,7 +55,7 @@ class Deadline {
     std::optional<ShardId> answered_last;
     Duration limit;  // Or 0.
     ShardId awaited;
-    bool has_issued, has_seen_repair;
+    bool has_issued, has_seen_repair, has_seen_risk;
     Delay delay;
   };
   [[gnu::tls_model("initial-exec")]] static inline constinit thread_local Call call_{};
