@@ -103,15 +103,18 @@ bool RecordMemory::write(Rounds& rounds, Record record) {
   const auto write_home = [&] { return replace(rounds, bytes) || (replace(rounds, stateless), false); };
   const auto spare = shard_of_spare();
   if (!spare) return write_home();
-  // A spare may have the very room that the record needs, so each try has a smaller one.
+  // A spare may have the very room that the record needs, so the second try has a smaller one.
+  bool is_whole = false, has_stateless = false;
   for (const Bytes stand_in : {Bytes(bytes), Bytes(stateless)}) {
-    const bool has_spare = make_room(rounds, *spare, stand_in.size()) != 0 && put(rounds, *spare, stand_in);
-    const bool is_written = has_spare && write_home();
+    if (make_room(rounds, *spare, stand_in.size()) != 0 && put(rounds, *spare, stand_in)) {
+      is_whole = replace(rounds, bytes);
+      has_stateless = !is_whole && replace(rounds, stateless);
+    }
     drop(*spare);
     if (rounds.fence() != FERRY_OK) return false;
-    if (is_written) return true;
+    if (is_whole) return true;
   }
-  return write_home();
+  return !has_stateless && write_home();  // An old record must not stay, even if there is no room for any spare.
 }
 
 bool RecordMemory::replace(Rounds& rounds, Bytes bytes) {

@@ -1,7 +1,7 @@
 #!/bin/bash
-# The state of each entry point has no room, and all ranks are killed at some moment of one. About one job in seven has no heir
-# that finds anything. With CONTROL=1 the ranks die between entry points.
-# Cause: the last try of RecordMemory::write has no spare, and is made at every such entry point.
+# The state of each entry point has no room, and all ranks are killed at some moment of one. Their heirs still find the segment.
+# With CONTROL=1 the ranks die between entry points.
+# shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
 cat >steps.c <<'END'
