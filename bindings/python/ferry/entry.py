@@ -9,7 +9,7 @@ from typing import Any, Callable
 from . import _c, open_files, saves, survival, unused, windows
 from ._c import lib
 from .bad_calls import refused_together
-from .errors import RanksFailed, check
+from .errors import RanksFailed, check, with_message
 from .global_array import GlobalArray
 from .patience import persist
 from .saved import OpenSave, SavedArray, SavedSegment
@@ -52,11 +52,14 @@ def _enter(admit: Callable[..., int], items: dict[str, Any]) -> None:
 
 def catch_up(path: str | os.PathLike[str] | None = None) -> Any:
     """Call it before any other collective. A newcomer gets the dict of items of the job's latest admit(), with the very
-    arrays that the others use. Other ranks get load(path, missing_ok=True), or None if there is no `path`."""
+    arrays that the others use. Other ranks get load(path, missing_ok=True), or None if there is no `path`.
+
+    If the items had no room, an heir gets Lost, whose `result` has only the global arrays and segments among them."""
     pointer = ctypes.POINTER(_c.Saved)()
     lib.ferry_before_exit(open_files.finish)
-    check(lib.ferry_catch_up(None, pointer))
+    status = with_message(lib.ferry_catch_up(None, pointer))
     if not pointer:
+        check(status)
         return None if path is None else saves.load(path, missing_ok=True)
     segments: dict[int, Segment] = {}
 
@@ -69,6 +72,7 @@ def catch_up(path: str | os.PathLike[str] | None = None) -> Any:
         return GlobalArray(memory, stored.dtype, stored._tiling, stored._owners)
 
     contents = saves.contents_of("the entry point", OpenSave(pointer), take_over)
+    check(status, contents["items"] if contents else {})
     unused.watch_as_others_do(contents["watched"], segments)
     return contents["items"]
 

@@ -22,7 +22,7 @@ from .global_array import GlobalArray
 from .late_warnings import after_the_work
 from .saved import OF_A_GROUP, OpenSave, SavedArray, SavedSegment
 from .segment import AWAY_MARK, Segment
-from .state import Notes, decode as _decode, encode as _encode, without_identities
+from .state import Notes, decode as _decode, encode as _encode, only_stored, without_identities
 from .tiling import Tiling
 
 MARK = b"ferry Python save 3\n"
@@ -89,13 +89,17 @@ def write(path: str | os.PathLike, contents: Any) -> None:
 
 def described(contents: Any, *, by_one_team: bool = False) -> tuple[Any, bytes]:
     """The segments and the state, as the library takes them. At an entry point one rank's description stands for
-    the segments of several groups."""
+    the segments of several groups, and tabs enclose what an heir can find the arrays without."""
     stored: list = []
     tree = _encode(contents, stored, notes := Notes())
     segments = [getattr(item, "_segment", item) for item in stored]
     away = [segment._away if by_one_team or not segment._is_of_a_group else OF_A_GROUP for segment in segments]
-    parts = [list(map(_describe, stored)), tree], [notes.taken, away], notes.identities()
-    state = MARK + "\0".join(map(json.dumps, parts)).encode()
+    descriptions, values, taken, absent, identities = map(
+        json.dumps, (list(map(_describe, stored)), tree, notes.taken, away, notes.identities()))
+    if not by_one_team:
+        values = f"{json.dumps(_encode(only_stored(contents), stored))}\t, {values}\t"
+        taken = f"[\t{taken[1:-1]}\t]"
+    state = MARK + f"[{descriptions}, {values}]\0[{taken}, {absent}]\0{identities}".encode()
     return (_c.Handle * len(segments))(*(segment._handle for segment in segments)), state
 
 
@@ -151,7 +155,7 @@ def contents_of(path: Any, saved: OpenSave, use: Callable) -> Any:
         raise ValueError(f"{path} holds a segment and not a global array; use ferry.restore()")
     values, *rest = str(saved.state[len(MARK):], "ascii").split("\0")
     # By default all NaNs would be one object, and so one key.
-    descriptions, tree = json.loads(values, parse_constant=float)
+    descriptions, *_, tree = json.loads(values, parse_constant=float)  # An entry point's outline comes between.
     notes, away = json.loads(rest[0]) if rest else ([], [description.get("away") for description in descriptions])
     _keep_equal_tiles_equal([description for description in descriptions if "tile" in description])
     stored = []

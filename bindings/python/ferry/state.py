@@ -81,6 +81,15 @@ def _tree_of(value: Any, stored: list[Any], notes: Notes | None) -> Any:
     raise TypeError(f"a {kind.__name__} cannot be saved; use numbers, strings, arrays, lists, tuples and dicts")
 
 
+def only_stored(value: Any) -> Any:
+    """The global arrays and segments in it, or None. What holds them becomes a dict, by their keys or indices."""
+    kind = type(value)
+    if kind not in (list, tuple, dict):
+        return value if kind in (GlobalArray, Segment) else None
+    pairs = value.items() if kind is dict else enumerate(value)
+    return {key: kept for key, item in pairs if (kept := only_stored(item)) is not None} or None
+
+
 def decode(tree: Any, stored: list[Any], notes: list[Any] | None = None) -> Any:
     """Without notes, all values are distinct objects, and arrays are in C order."""
     return _decoded(tree, stored, notes or [], [])

@@ -2,6 +2,7 @@
 
 #include "base/data/checksum.h"
 #include "lib/collectives/allocation.h"
+#include "lib/saves/compared_state.h"
 
 namespace ferry {
 namespace {
@@ -98,7 +99,7 @@ bool RecordMemory::write(Rounds& rounds, Record record) {
   const std::vector<std::byte> bytes = encode(record);
   if (attachment_.is_lost(home())) return false;
   if (bytes.size() <= std::min<std::uint64_t>(room_, kMaxPayload)) return replace(rounds, bytes);
-  record.lacks_state = true, record.state.clear(), record.pool.clear();
+  record.lacks_state = true, record.state = outline_of(record.state), record.pool.clear();
   const std::vector<std::byte> stateless = encode(record);
   const auto write_home = [&] { return replace(rounds, bytes) || (replace(rounds, stateless), false); };
   const auto spare = shard_of_spare();

@@ -14,7 +14,7 @@ struct Record {
   bool owes_refusal = false;                   // As in FailureNews, of the writer.
   std::uint64_t failures_shown = 0;            // Likewise.
   bool lacks_state = false;                    // There was no room for that, or for the pool. It serves only heirs.
-  std::vector<std::byte> state;                // The program's.
+  std::vector<std::byte> state;                // The program's, or its outline if it lacks that.
   std::vector<std::byte> pool;                 // The plan of the pool that is open, if there is one.
   Sights sights;
   std::vector<SegmentRecord> segments;

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <string_view>
+#include <vector>
 
 #include "lib/collectives/rounds.h"
 
@@ -32,6 +33,19 @@ inline Bytes identities_in(Bytes state) {
 // Once a round has compared the identities. They stay only as a sign that the notes do not hold for every rank.
 inline Bytes kept_part(Bytes state, const Rounds& rounds) {
   return rounds.numbers_differ() ? state : state.first(state.size() - identities_in(state).size());
+}
+
+// What an heir gets of a state that has no room. The package puts tabs around all that it can find its arrays without.
+inline std::vector<std::byte> outline_of(Bytes state) {
+  std::vector<std::byte> outline;
+  std::string_view text = python_text(state);
+  if (text.find('\t') == text.npos) return outline;
+  for (bool is_kept = true; !text.empty(); is_kept = !is_kept) {
+    const Bytes piece = std::as_bytes(std::span(text.substr(0, text.find('\t'))));
+    if (is_kept) outline.insert(outline.end(), piece.begin(), piece.end());
+    text.remove_prefix(std::min(piece.size() + 1, text.size()));
+  }
+  return outline;
 }
 
 }  // namespace ferry
