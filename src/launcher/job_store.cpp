@@ -217,7 +217,7 @@ void JobStore::announce(Intent intent) {
 
 void JobStore::tell_of_machine(const View& view) {
   const std::uint32_t votes = own_ ? own_->votes() : 0;
-  if (plaque_) plaque_->show({plan_.machine, plan_.zone, votes > 0 && own_->has_vote(), votes});
+  if (plaque_) plaque_->show({plan_.machine, plan_.zone, votes > 0 && own_->can_vote(), votes});
   if (plan_.machine != 0 || plan_.rejoin || !view.started() || std::exchange(has_judged_zones_, true)) return;
   if (const std::string doubt = doubt_about_zones(view); !doubt.empty()) spdlog::warn("{}", doubt);
   if (!plan_.zone.empty() && !plan_.survive) spdlog::warn("without --survive, this job outlives no zone");

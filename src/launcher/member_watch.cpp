@@ -6,7 +6,7 @@ namespace ferry {
 namespace {
 
 constexpr Duration kAskEvery = 400ms;
-constexpr std::int64_t kMissesIfLate = 3, kMissesIfMute = 60s / kAskEvery;
+constexpr std::int64_t kMissesIfLate = 3, kMissesIfBehind = 4s / kAskEvery, kMissesIfMute = 60s / kAskEvery;
 
 }  // namespace
 
@@ -36,8 +36,7 @@ void MemberWatch::tend(const std::vector<Candidate>& candidates) {
   }
   for (auto& [machine, line] : lines_) {
     if (line.take_answer()) {
-      if (machine == own_machine_)
-        for (auto& other : lines_) ++other.second.misses;
+      for (auto& other : lines_) other.second.misses += machine == own_machine_ || other.first == own_machine_;
       line.misses = 0;
     }
     line.ask_if_due();
@@ -55,5 +54,9 @@ std::int64_t MemberWatch::misses_of(std::uint32_t machine) const {
 bool MemberWatch::is_late(std::uint32_t machine) const { return misses_of(machine) >= kMissesIfLate; }
 
 bool MemberWatch::is_mute(std::uint32_t machine) const { return misses_of(machine) >= kMissesIfMute; }
+
+bool MemberWatch::is_own_member_behind() const {
+  return lines_.size() > 1 && misses_of(own_machine_) >= kMissesIfBehind * (std::ssize(lines_) - 1);
+}
 
 }  // namespace ferry

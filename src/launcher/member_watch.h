@@ -2,6 +2,7 @@
 // An open port shows less: the kernel of a stopped process accepts too, and so does whatever has that address now.
 //
 // Silence is counted in answers of this machine's own member, so an election or an outage is held against nobody.
+// That member's silence is counted in answers of the others.
 #pragma once
 
 #include <future>
@@ -20,6 +21,7 @@ class MemberWatch {
   bool has_worked_since(std::uint32_t machine, Instant since) const;  // It has answered a question that is no older.
   bool is_late(std::uint32_t machine) const;                          // For about a second.
   bool is_mute(std::uint32_t machine) const;                          // For about a minute.
+  bool is_own_member_behind() const;                                  // The others have answered for some seconds.
 
  private:
   struct Line {

@@ -39,6 +39,7 @@ class Membership {
   bool may_lack_slack() const { return may_lack_slack_; }
   // More than a majority of the votes have been seen to work since then.
   bool has_slack_since(Instant since) const;
+  bool is_member_hung() const { return watch_.is_own_member_behind(); }  // This machine's.
   std::size_t most_votes() const { return voters_; }
   EtcdMember* member() { return member_ ? &*member_ : nullptr; }
 

@@ -73,6 +73,7 @@ class OwnStore {
   Seat seat() const { return etcd_ && membership_ ? membership_->seat() : Seat::none; }
   std::uint32_t votes() const;  // The log needs most of so many keepers. 0 if the folder has it.
   bool has_vote() const { return etcd_ ? seat() == Seat::member : is_keeper_; }
+  bool can_vote() const { return has_vote() && !(etcd_ && membership_->is_member_hung()); }
   bool is_vote_needed() const { return etcd_ && membership_ && membership_->is_vote_needed(); }
 
   EtcdMember* member() { return membership_ ? membership_->member() : nullptr; }

@@ -1,6 +1,6 @@
 #!/bin/bash
-# One of three members of the job's etcd hangs while its node works. For a minute nobody acts on that, and `ferry status`
-# says that the job outlives any one machine. But the crash of another then stops it. With CONTROL=1 no member hangs.
+# One of three members of the job's etcd hangs while its node works. For a minute the log stays there, so the crash
+# of another machine then stops the job. With CONTROL=1 no member hangs.
 # shellcheck source=tests/support/fleet.sh
 source "$(dirname "$0")/../support/fleet.sh"
 in_own_namespaces "$@"
@@ -13,6 +13,5 @@ says "a job begins" && says "run etcd" || broken "the job has not begun in etcd"
 repaired 0
 ((CONTROL)) || kill -STOP "$(pgrep -x etcd -P "${launchers[2]}")" || broken "there is no member"
 await 10 'grep -q "now relies on" log?' && exit 0
-ip netns exec m0 ferry status | tee log-status | grep -q 'Outlives  *any' || exit 0
 crash 1
-await 20 'grep -q "node 1 has" log[02]' || fail "one crash has stopped a job that was said to outlive any"
+await 20 'grep -q "node 1 has" log[02]' || fail "one crash has stopped the job"
