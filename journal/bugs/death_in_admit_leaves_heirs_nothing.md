@@ -27,11 +27,28 @@ There was no spare in a job of one rank, or without room. If the state itself ha
 | `FERRY_OK`, with 0 bytes of state | A program would take that for an empty state, and label what it rescues wrongly |
 | Refuse the entry point | It would end a job that can go on |
 
-**What is left.** Python describes its arrays in the state, so its heirs still get nothing then. The library would have to know which part of the state to keep.
-The last try to fit a record is made without any spare, so a death during that one leaves none either. It is made only if the record does not fit beside the smaller spare.
-
-**Tests.** `stories.state_without_room_leaves_heirs_nothing`, `stories.death_in_admit_without_spare` and `open.python_heir_needs_state`.
+**Tests.** `stories.state_without_room_leaves_heirs_nothing` and `stories.death_in_admit_without_spare`.
 
 **Cost.** Without room, each entry point makes a few more round trips, and the record keeps a page or more. A job of one rank writes a large record twice.
 
 **Attack.** An independent test killed all ranks at random in 122 jobs of one to three nearly full nodes, whose state varied from 8 bytes to 3 MB. In 121 the heirs had the right segments, and the right state or `FERRY_ERR_LOST`; one found nothing. Where the state never had room, 7 of 50 jobs that died in a loop of `ferry_admit` left nothing (12 of 12 before). Without the state, open pools and phases still gave `FERRY_ERR_STATE`, ended ones their sums, and Fortran's `stat` worked.
+
+## Later still: the last try, and Python
+
+**Cause.** If the record did not fit beside the smaller spare, the writer tried once more without any. Where the state never has room it did so at every entry point, and that try drops the only record.
+And Python describes its arrays in the state, so a record without the state was of no use to its heirs.
+
+**Fix.** The last try is left out if the try before has left a record without the state. Python puts an outline of its items into the state, which has only the global arrays and segments.
+It encloses the values in tabs, which JSON takes for blanks, and the record without the state keeps the text outside them. `ferry.catch_up` still raises `ferry.Lost`, now with that outline as its `result`.
+
+| Option that lost | Why |
+|---|---|
+| Return the outline as if it were the items | `state.get("step", 0)` would label what is rescued wrongly |
+| Pass the outline in a call of its own | It would repeat the descriptions of the arrays, and could belong to an entry point that was refused |
+
+**Tests.** `stories.death_in_admit_without_room_leaves_nothing` and `stories.python_heir_needs_state`.
+
+**Cost.** A state needs room for the smaller spare too, which is a page or more, or it counts as having none. Python walks its items twice at an entry point. Saves are as they were.
+
+**What is left.** If the next rank's nodes have no room even for the smaller spare, the record is still replaced without one, and a death just then leaves none. That has no script.
+Keeping the old record would mislead heirs, and writing only the smaller one would keep newcomers out wherever one node is full.
