@@ -25,8 +25,21 @@ launcher's own member, so an election, an outage or its own pause is held agains
 `FERRY_ERR_UNPROTECTED` during the pause. A repair may end about a second later. Each member serves 7 to 12 more small reads a second.
 In one run of three machines on a busy host, a launcher and its member together went from 5.5% to 8.4% of a core.
 
-**What is left.** A member that hangs while its node works goes unnoticed for up to a minute. The read does not fill a jumbo frame.
+**What is left.** A member that hangs while its node works moves the log only after a minute. The read does not fill a jumbo frame.
 [`open.hung_member_is_noticed_late`](../../tests/open/hung_member_is_noticed_late.sh) shows that a crash in that minute stops the job. [`open.status_overlooks_member_without_node`](../../tests/open/status_overlooks_member_without_node.sh) shows the opposite error
 of `ferry status`: votes come with the reports of nodes, so it misses a member whose machine has none.
 
 **Attack.** An independent test read the change, and ran its four stories once on two cores of a loaded machine. It found nothing, but set no scene of its own.
+
+## Later: `ferry status` counted a member that hung
+
+**How it showed.** Throughout that minute `ferry status` said that the job outlived any one machine, though the crash of another member stopped it.
+
+**Cause.** A launcher reported a vote for as long as its member's process existed.
+
+**Fix.** It counts its own member's silence in answers of the others, and reports no vote after about 4 s of that. Only `ferry status` reads that report, so nothing moves any sooner.
+
+**Test.** `stories.status_counts_hung_member`.
+
+**An attempt at the minute itself.** With 4 s in its place, `Leaving.TheLogStaysInEtcdIfTwoMembersAreOnlySlow` failed: members that were only slow sent the log to the folder for good.
+Nothing tells a slow member from one that hangs, so any limit leaves a time in which a crash is a second fault. The limit stays. To shorten it at no cost, the log would have to be able to come back.
