@@ -33,6 +33,7 @@ for changed in module input output library; do
   ferry run --nodes 3 --survive --pid-file pids -- "${program[@]}" &>log </dev/null &
   await 90 'grep -qs "a job begins" log || (($(grep running output | sort -u | wc -l) == 3))' ||
     broken "not every rank has loaded its code"
+  await 30 'grep -qs ranks pids' || broken "there is no pid file"
   case $changed in
     module) echo 'TERM = 9' >model.py ;;
     input) echo 9 >input ;;
