@@ -17,6 +17,7 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: a job that the store forgets while it sleeps loses its name](forgotten_job_loses_its_name.md)
 - [Open: Fortran refuses an empty expression](fortran_refuses_empty_expression.md)
 - [Open: drained machines that were frozen together vouch for each other](frozen_drained_machines_vouch_for_each_other.md)
+- [Open: on full nodes, a mirror stays on its primary's machine after two crashes](full_nodes_keep_mirror_on_own_machine.md)
 - [Open: a get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
 - [Open: a group's allocation does not wait for copies that other nodes send](group_allocation_misses_slow_moves.md)
 - [Open: a half-failed machine keeps a node in the job](half_failed_machine_keeps_a_node.md)
@@ -106,6 +107,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A busy log kept a healthy machine waiting until it was expelled](busy_log_prolongs_hold.md)
 - [A busy node with little memory was never drained](busy_small_node_is_never_drained.md)
 - [Threads that kept calling held a failed rank in its job](busy_threads_keep_failed_rank.md)
+- [A call that timed out just after a repair stopped its rank](call_times_out_as_repair_ends.md)
 - [A block's catching up overwrote another thread's stores](catching_up_overwrites_a_store.md)
 - [A collective hung on damaged contents](collective_hangs_on_damaged_contents.md)
 - [A collective waited for good for a node that could not be expelled](collective_waits_for_unreachable_node.md)
@@ -394,6 +396,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Under MPICH, an agent took the end of its machine's proxy for the end of the job](mpich_proxy_ends_agent_in_cut.md)
 - [Ranks that waited for a mutex kept the agents busy](mutex_waiters_burn_cores.md)
 - [A second job of a name removed the files of the first](namesake_removes_living_jobs_files.md)
+- [A namesake removed a living job's log that it could not read](namesake_removes_log_it_cannot_read.md)
 - [A sum of NaNs had different bits on the two paths](nan_bits_differ_by_path.md)
 - [A 32-bit compare-and-swap stored though the values differed](narrow_compare_swap_stores_on_mismatch.md)
 - [A neighbour's gets kept a stuck call from timing out](neighbours_gets_stop_the_clock.md)
