@@ -24,10 +24,18 @@ def is_counted(call: Call) -> bool:
     return call.status in DONE and rank_of(call.rank) not in call.failed
 
 
+def _as_collective(meet: Call) -> Call:
+    """A group of all ranks is the whole job, and shares its series. Its sum shows whom it went without."""
+    failed = [rank for rank, value in enumerate(meet.values or ()) if not value]
+    fields = {"t": meet.start, "name": "meet", "failed": failed, "values": [*(meet.values or ()), 0]}
+    return Call(meet.rank, vars(meet) | fields)
+
+
 def rounds(history: History) -> list[Round]:
     size = max((len(call.values) - 1 for call in history.of("collective") if call.values), default=0)
+    whole = [_as_collective(call) for call in history.of("meet") if len(call.members) == size]
     found = []
-    for calls in group(history.of("collective"), lambda call: (call.step, call.name)).values():
+    for calls in group(history.of("collective") + whole, lambda call: (call.step, call.name)).values():
         if outcomes := sorted(filter(is_counted, calls), key=lambda call: float(call.end)):
             entered = {rank_of(life): life for life in sorted(c.rank for c in calls if c.start < outcomes[0].end)}
             ranks = (rank for rank in range(size) if rank not in outcomes[0].failed)
@@ -80,13 +88,13 @@ def check_deaths(history: History) -> Iterator[Violation]:
 
 def check_news(history: History) -> Iterator[Violation]:
     """Each report needs a death of its own. A newcomer may die before it has counted, or before it has a record."""
-    every, explained = rounds(history), set(reports(history).values())
+    every, explained = rounds(history), {(call.step, call.name) for call in reports(history).values()}
     counted = {life for each in every for life in each.members.values()}
     unseen = [since for life, since in doomed_since(history).items() if life not in counted]
     unseen += [note["from"] for note in history.notes["doomed"] if note["joining"] for _ in note["ranks"]]
     unseen.sort()
     for call in (each.first for each in every if each.first.status == "RANKS_FAILED"):
-        if call in explained or (call.step == 0 and call.name == "admit" and call.failed):
+        if (call.step, call.name) in explained or (call.step == 0 and call.name == "admit" and call.failed):
             continue
         recovered = max((fault.healed for fault in history.faults if fault.healed < call.start), default=0)
         unseen = [since for since in unseen if since > recovered]

@@ -134,6 +134,21 @@ class Arrivals(unittest.TestCase):
         self.collective(20, "end", [0, NEW], step=2)
         self.breaks("unreported")
 
+    def test_a_group_of_all_ranks_reports_a_death_in_the_jobs_place(self):
+        clean = copy.deepcopy(self.records)
+        cases = [
+            ([0, 1], "RANKS_FAILED", "OK", ()),
+            ([0, 1], "RANKS_FAILED", "RANKS_FAILED", ["old-news"]),
+            ([0, 1], "OK", "RANKS_FAILED", ["unreported", "old-news"]),
+            ([0], "OK", "RANKS_FAILED", ()),
+            ([0], "RANKS_FAILED", "OK", ["unreported"]),
+        ]
+        for members, of_group, of_job, broken in cases:
+            self.records = copy.deepcopy(clean)
+            self.call(0, "meet", 11, of_group, step=2, members=members, values=[1, 0])
+            self.collective(12, "allreduce", [0], of_job, failed=[1], step=2, values=[1, 0, 0])
+            self.breaks(*broken)
+
     def test_an_old_death_is_no_news(self):
         self.come_back()
         self.collective(21, "begin", [0, NEW], "RANKS_FAILED", step=2)
@@ -226,8 +241,14 @@ class Arrivals(unittest.TestCase):
 
     def test_a_group_counts_the_living_and_tells_of_the_dead(self):
         clean = copy.deepcopy(self.records)
-        cases = [(5, "OK", [1, 1], ()), (5, "RANKS_FAILED", [1, 0], ["group"]), (5, "OK", [1, 2], ["group"])]
-        for start, status, values, broken in [*cases, (10, "RANKS_FAILED", [1, 0], ()), (10, "OK", [1, 0], ["group"])]:
+        cases = [
+            (5, "OK", [1, 1], ()),
+            (5, "RANKS_FAILED", [1, 0], ["group", "needless-failure"]),
+            (5, "OK", [1, 2], ["group", "allreduce"]),
+            (10, "RANKS_FAILED", [1, 0], ()),
+            (10, "OK", [1, 0], ["group", "unreported"]),
+        ]
+        for start, status, values, broken in cases:
             self.records = copy.deepcopy(clean)
             self.call(0, "meet", start, status, step=1, members=[0, 1], values=values)
             self.call(OLD, "meet", 4, "TIMEOUT", step=1, members=[0, 1], values=[0, 1])

@@ -1,0 +1,12 @@
+# The check overlooked a death's report by a group of all ranks
+
+**Found by** a long run of the check, in seed 450015 of `arrivals`.
+
+**How it showed.** The rule `unreported` blamed a collective that gave `FERRY_OK` after a death.
+
+**Cause.** The dice had put all ranks in one group, and its allreduce had reported the death. Such a group is the whole job, and shares its series, as
+[the model](../../docs/model.md) says. The rules left all groups out of that series. The job of `check.arrivals` has such a group in step 18, about when its last fault strikes, so that test could fail by chance.
+
+**Fix.** The rules take such a group's call for a collective of the job. It must report the death, the next one must not do so again, and the dead rank's writes must have stopped by then.
+
+**Test.** `test_a_group_of_all_ranks_reports_a_death_in_the_jobs_place`, in `check.rules`.
