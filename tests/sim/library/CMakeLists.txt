@@ -18,7 +18,7 @@ target_link_libraries(sim_library PUBLIC sim_rig ferry_simulated)
 
 # ThreadSanitizer knows nothing of fibers.
 if(NOT FERRY_SANITIZE MATCHES thread)
-  add_executable(sim_pool_stories pool_stories_test.cpp)
+  add_executable(sim_pool_stories allocation_stories_test.cpp pool_stories_test.cpp)
   target_link_libraries(sim_pool_stories PRIVATE sim_library sim_rig GTest::gtest_main)
   add_test(NAME sim.pool_stories COMMAND sim_pool_stories --gtest_brief=1)
   if(FERRY_SANITIZE)  # Each is ten times as slow there.
