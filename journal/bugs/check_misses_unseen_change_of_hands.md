@@ -9,3 +9,9 @@ Rank 8's lock began 4.5 s before that turn, made no attempt during it, and gave 
 
 **Not changed.** A mutex's word does not count its holders, so the lock cannot know better. To join such holds in the rule would excuse more than it does today, and the record does not say when a lock made its attempts.
 So this false alarm can come again. It has been seen once.
+
+**Cures in the product** were weighed, and not built. Each hold already has a word of its own, so a waiter sees that the holder has locked again. It cannot see whether another rank came in between.
+
+- A new timeout for each new hold would let a rank that relocks keep a waiter for good, against `ferry.h`. `faults.Mutexes.ASecondHoldGivesAWaiterNoSecondTimeout` forbids it.
+- The taker could note in its word that it had found another rank. But it may not have asked during that hold either: the check's ranks nap between theirs.
+- A free mutex could name its last holder. But it would no longer be 0, and the first attempt of most locks would fail.
