@@ -93,6 +93,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An arrival waited for an etcd that the log had left](arrival_waits_for_etcd_that_log_has_left.md)
 - [An atomic under an access gave its new value for the old](atomic_under_access_gives_new_value.md)
 - [A backup that was taken during a save passed for no save](backup_during_save_passes_for_none.md)
+- [A backup of an ended run misled a rejoiner](backup_of_ended_run_misleads_rejoiner.md)
 - [An outage of all links ended the README's loop](bad_links_end_pool_loop.md)
 - [A barrier waited for a stopped rank for good](barrier_waits_for_paused_rank.md)
 - [A blank in `--etcd` hid members](blank_in_etcd_list_hides_members.md)

@@ -66,11 +66,13 @@ class FolderPlace final : public MeetingPlace {
     return call && !call->decision.is_null() ? call : std::nullopt;
   }
 
-  // A run that has been deleted and put back lacks its mark. But its successor's call names it.
+  // A run that has been deleted and put back lacks its mark. But its successor's call names it, unless it had ended
+  // and comes from a backup. Only then do clocks decide.
   std::optional<Call> read_decided_call() override {
     std::vector<Call> calls;
     for (const std::string& run : runs())
       if (auto call = read_decision(run); call && !has_mark(run, ".superseded")) calls.push_back(std::move(*call));
+    std::ranges::sort(calls, std::greater(), &Call::decided_at);
     for (const Call& call : calls)
       if (std::ranges::none_of(calls, [&](const Call& later) { return later.superseded.contains(call.run); }))
         return call;

@@ -48,7 +48,8 @@ void to_json(nlohmann::json& json, const MeetingPlace::Call& call) {
           {"signature", call.signature},
           {"programs", call.programs},
           {"turned_away", call.turned_away},
-          {"superseded", call.superseded}};
+          {"superseded", call.superseded},
+          {"decided_at", call.decided_at}};
 }
 
 // Of another version's call, it needs only enough to say that the versions differ.
@@ -57,6 +58,7 @@ void from_json(const nlohmann::json& json, MeetingPlace::Call& call) {
           json.at("refusal"), json.at("decision"), json.at("signature"), json.value("programs", call.programs)};
   call.turned_away = json.value("turned_away", call.turned_away);
   call.superseded = json.value("superseded", call.superseded);
+  call.decided_at = json.value("decided_at", call.decided_at);
 }
 
 void StartWait::pause(const std::function<std::string()>& for_whom) {
@@ -88,6 +90,7 @@ Meeting::Json Meeting::host(const Json& offer, const Decide& decide, const HasEn
     call.refusal = refusal.what();
   }
   call.signature = signature_of(call);
+  call.decided_at = std::chrono::system_clock::now().time_since_epoch() / 1ms;
   if (terms_.gathering && call.refusal.empty()) terms_.gathering->before_decision(call);
   if (call.refusal.empty()) {
     for (const std::string& earlier : place_.supersede_runs_but(run_))

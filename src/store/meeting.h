@@ -83,6 +83,7 @@ class MeetingPlace {
     std::set<std::string> programs;
     std::map<std::string, std::string> turned_away;  // Why, by ticket. A job that may grow begins without those.
     std::set<std::string> superseded;                // Earlier runs of this name that may still be going on.
+    std::int64_t decided_at = 0;                     // By the wall clock of machine 0.
     bool has_ticket(std::uint32_t machine, const std::string& name) const;
     friend void to_json(nlohmann::json& json, const Call& call);
     friend void from_json(const nlohmann::json& json, Call& call);
