@@ -18,7 +18,7 @@ echo 1 >input
 program=("$python" main.py)
 ((!CONTROL)) || program+=(input)
 ferry run --nodes 3 --survive --pid-file pids -- "${program[@]}" &>log </dev/null &
-says "adds 1" || broken "the job does not start"
+says "adds 1" && await 30 'grep -qs ranks pids' || broken "the job does not start"
 echo 9 >input
 kill -KILL "$(grep -oP '"ranks": *\[\K[0-9]+' pids | tail -n 1)"
 says 'adds 9\|another version of' || broken "there is no newcomer"

@@ -34,7 +34,7 @@ with ferry.session():
                 scratch[rank][ferry.rank()] = step
 END
 ferry run --nodes 4 --survive --restart-agents --pid-file pids -- "$python" scratch.py &>log &
-await 60 "grep -qs 'step 5:' log" || broken "the job has not begun"
+await 60 "grep -qs 'step 5:' log && [[ -e pids ]]" || broken "the job has not begun"
 kill -KILL -- "-$(grep -o '"group": *[0-9]*' pids | sed -n '4s/.*: *//p')"
 await 90 "grep -q 'rank 3 is in again' log || ((\$(grep -c 'failed: .3' log) >= 150))" || broken "the job stands still"
 grep -q 'rank 3 is in again' log || fail "150 entry points have passed, and rank 3 has not come back"

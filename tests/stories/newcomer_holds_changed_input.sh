@@ -26,7 +26,7 @@ for way in mapped opened replaced output; do
   echo 1 >data
   SAYS_ENTERED=1 ferry run --nodes 3 --survive --pid-file pids -- ./holder "$way" data &>log </dev/null &
   job=$!
-  says entered || broken "the job does not start"
+  says entered && await 30 'grep -qs ranks pids' || broken "the job does not start"
   ((CONTROL)) || if [[ $way == output ]]; then echo 2 >data; else echo 2 >next && mv next data; fi
   kill -KILL "$(grep -oP '"ranks": *\[\K[0-9]+' pids | tail -n 1)"
   says 'another version of\|has joined the job' || broken "no newcomer comes"

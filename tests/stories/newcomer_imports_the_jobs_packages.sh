@@ -24,7 +24,7 @@ for way in shebang editable indirect wrapper; do
     wrapper) command=(bash run.sh) ;;
   esac
   SAYS_ENTERED=1 PATH=$path ferry run --nodes 3 --survive --pid-file pids -- "${command[@]}" &>log </dev/null &
-  says entered || broken "the job does not start"
+  says entered && await 30 'grep -qs ranks pids' || broken "the job does not start"
   echo "TERM = 1000" >"$module"
   kill -KILL "$(grep -oP '"ranks": *\[\K[0-9]+' pids | tail -n 1)"
   says 'another version of\|has joined the job' || broken "the death goes unnoticed"

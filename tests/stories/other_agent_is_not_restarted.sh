@@ -7,7 +7,7 @@ compile steps
 printf '#!/bin/sh\nexec ferry-agent\n' >agent && chmod +x agent
 FERRY_AGENT=$PWD/agent ferry run --nodes 3 --survive --restart-agents --pid-file pids -- ./steps &>log </dev/null &
 launchers[0]=$!
-says "a job begins" || broken "the job does not start"
+says "a job begins" && await 30 'grep -qs ranks pids' || broken "the job does not start"
 echo '# another version' >>agent
 kill -KILL "$(grep -oP '"agent": *\K[0-9]+' pids | tail -n 1)"
 says 'has been installed\|starting an empty agent' || broken "the agent has not died"

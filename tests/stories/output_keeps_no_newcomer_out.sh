@@ -26,7 +26,7 @@ for script in slow.sh wrapper.sh closer.sh reader.sh; do
   echo old >$file
   ferry run --nodes 3 --survive --pid-file pids -- bash $script $file &>log </dev/null &
   job=$!
-  says "a job begins" || broken "the job does not start"
+  says "a job begins" && await 30 'grep -qs ranks pids' || broken "the job does not start"
   mapfile -t ranks < <(grep -oP '"ranks": *\[\K[0-9]+' pids)
   echo new >>$file
   if [[ $script == slow.sh ]]; then

@@ -16,7 +16,7 @@ sleep 0.1
 boot_in_turn 3..4 0 1 2
 says "a job begins" || broken "the job does not start"
 cd own && boot 3 3..4 --pid-file ../pids3 && cd ..
-says '^entered' 3 || broken "machine 3 does not join"
+says '^entered' 3 && await 30 "grep -qs 'ranks.:.[0-9]' pids3" || broken "machine 3 does not join"
 echo 2 >own/extra/input
 kill -KILL "$(grep -oP '"ranks": *\[\K[0-9]+' pids3)"
 await 90 "((\$(grep -c 'another version of\|^entered' log3) > 1))" || broken "no newcomer comes"

@@ -30,7 +30,7 @@ int main(int count, char** arguments) {
 END
 compile program
 FERRY_TIMEOUT=1s ferry run --nodes 3 --pid-file pids -- ./program "$CONTROL" >log 2>&1 &
-await 30 'grep -q ready log' || broken "the job did not start"
+await 30 'grep -q ready log && [[ -e pids ]]' || broken "the job did not start"
 kill -STOP "$(python3 -c 'import json; print(json.load(open("pids"))["nodes"][1]["agent"])')" || broken "no agent"
 sleep 0.2
 touch paused

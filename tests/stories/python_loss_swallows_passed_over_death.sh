@@ -41,7 +41,7 @@ with ferry.session():
     os.write(1, f"the shares are {'whole' if all(shares[:] == step) else 'wrong'}: {shares[:]}\n".encode())
 END
 ferry run --nodes 4 --survive --restart-agents --pid-file pids -- "$python" shares.py &>log &
-await 60 "grep -qs 'step 5' log" || broken "the job has not begun"
+await 60 "grep -qs 'step 5' log && [[ -e pids ]]" || broken "the job has not begun"
 kill -KILL -- "-$(grep -o '"group": *[0-9]*' pids | sed -n '4s/.*: *//p')"
 await 90 "grep -q 'rank 3 is in again' log" || broken "rank 3 has not come back"
 touch die

@@ -27,7 +27,7 @@ with ferry.session():
 END
 FERRY_TIMEOUT=1s timeout 60 ferry run --nodes 2 --pid-file pids -- "$python" program.py >log 2>&1 &
 job=$!
-await 30 '[[ -e ready0 && -e ready1 ]]' || broken "the ranks did not get a task each"
+await 30 '[[ -e ready0 && -e ready1 && -e pids ]]' || broken "the ranks did not get a task each"
 agent=$("$python" -c 'import json; print(json.load(open("pids"))["nodes"][1]["agent"])') || broken "there is no agent"
 ((CONTROL)) || kill -STOP "$agent"
 touch go

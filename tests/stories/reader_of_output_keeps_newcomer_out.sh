@@ -19,7 +19,7 @@ for reader in passing following; do
   are_held 3
   [[ $reader != following ]] || { exec 9<output && cat <&9; }
   rm held
-  says entered || broken "the job does not start"
+  says entered && await 30 'grep -qs ranks pids' || broken "the job does not start"
   echo new >>output
   touch held
   kill -KILL "$(grep -oP '"ranks": *\[\K[0-9]+' pids | tail -n 1)"

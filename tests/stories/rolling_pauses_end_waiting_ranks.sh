@@ -20,7 +20,7 @@ END
 compile test
 FERRY_LEASE=500ms FERRY_EXPEL=5s FERRY_TIMEOUT=2s FERRY_GIVE_UP=20s \
   ferry run --nodes 8 --survive --pid-file pids -- ./test &>log </dev/null &
-await 20 "[[ \$(grep -c ready log) == 8 ]]" || broken "the job did not start"
+await 20 "[[ \$(grep -c ready log) == 8 && -e pids ]]" || broken "the job did not start"
 mapfile -t groups < <(grep -o '"group": *[0-9]*' pids | grep -o '[0-9]*$')
 pause() { kill -STOP -- "-$1" && sleep 2.5 && kill -CONT -- "-$1"; }
 for ((i = 0, SECONDS = 0; SECONDS < 26; ++i)); do

@@ -6,6 +6,7 @@ source "$(dirname "$0")/../support/scene.sh"
 source "$support/hosts.sh"
 in_own_namespaces "$@"
 FERRY_EXPEL=5min steps_on_hosts host0 host1
+await 30 '[[ -e pids1 ]]' || broken "the agent is not listed"
 on 1 sh -c "kill -STOP $(grep -o '"agent":[0-9]*' pids1 | cut -d: -f2)" || broken "there is no agent"
 sleep 3 # Node 0 misses it after a lease.
 on "$CONTROL" ferry status job >log_status 2>&1 || broken "there is no status"

@@ -19,7 +19,7 @@ with ferry.session():
     time.sleep(1000)
 END
 FERRY_TIMEOUT=2s FERRY_LEASE=1min ferry run --nodes 4 --pid-file pids -- "$python" program.py >log 2>&1 &
-await 60 'grep -q ready log' || broken "the job did not start"
+await 60 'grep -q ready log && [[ -e pids ]]' || broken "the job did not start"
 agent=$(python3 -c 'import json; print(json.load(open("pids"))["nodes"][1]["agent"])')
 kill -STOP "$agent" || broken "there is no agent"
 await 30 "! grep -h ^State /proc/$agent/task/*/status | grep -qv stopped" || broken "the agent did not stop"

@@ -19,7 +19,7 @@ for missing in env "$site/model.py"; do
   ((CONTROL)) || rm -r "$missing"
   SAYS_ENTERED=1 ferry run --nodes 3 --survive --pid-file pids -- bash run.sh &>log </dev/null &
   job=$!
-  says entered || broken "the job does not start"
+  says entered && await 30 'grep -qs ranks pids' || broken "the job does not start"
   kill_rank 2
   says 'another version of\|has joined the job' || broken "no newcomer comes"
   grep -q "has joined the job" log || fail "$missing, which the job has unpacked, keeps a newcomer out"
