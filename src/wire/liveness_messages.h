@@ -87,9 +87,19 @@ struct Echo {
   bool is_valid(Bytes payload) const { return !payload.empty(); }
 };
 
-// The sender wants to hear that it has not been expelled. See core/lane/vouchers.h.
+// Rises whenever a shard gains a holder. Both parts are as in Placement.
+struct Tenure {
+  std::uint32_t epoch = 0, transfers = 0;
+
+  auto operator<=>(const Tenure&) const = default;
+};
+
+// The sender wants to hear that it has not been expelled. See core/lane/vouchers.h. All comes back in the answer.
 struct AskVouch {
-  std::uint64_t serial = 0;  // Comes back in the answer.
+  std::uint64_t serial = 0;
+  Tenure tenure;  // Of the rank's mirrored shard. Whoever knows of a later one does not answer.
+  Rank rank{};
+  std::uint32_t unused = 0;
 
   Handling handling() const { return {.passes_bulk = true}; }
   bool is_valid(Bytes payload) const { return payload.empty(); }
@@ -97,6 +107,9 @@ struct AskVouch {
 
 struct Vouch {
   std::uint64_t serial = 0;
+  Tenure tenure;
+  Rank rank{};
+  std::uint32_t unused = 0;
 
   Handling handling() const { return {.is_reply = true, .passes_bulk = true}; }
   bool is_valid(Bytes payload) const { return payload.empty(); }

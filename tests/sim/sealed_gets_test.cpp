@@ -137,5 +137,48 @@ TEST_P(SealedGet, OfAnExpelledNodeDoesNotTrustItsOldMirror) {
   EXPECT_FALSE(is_idle(r1));
 }
 
+// The node of r0 holds no mirrored shard, and is cut off from the log. So it needs the word of both holders of some
+// shard. The bytes are its own, so a get waits for nothing else.
+class DrainedReader : public SealedGet {
+ protected:
+  static constexpr NodeId n4{4};
+
+  void SetUp() override {
+    segment.unmirrored = true;
+    start({.node_of = {0, 1, 2, 3, 4},
+           .rules = {.lanes = 1, .mirror_width = 1, .lease = kLease, .expel = 48 * kLease},
+           .doubts_clocks = true});
+    job->drain(n0, true);
+    await([&] { return job->view().roles_of(n0) == 0; });
+    pass(kLease);
+    all(seal);
+    job->store.cut_off(n0, kLong);
+  }
+  void TearDown() override {
+    job->drain(n0, false);
+    SealedGet::TearDown();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, DrainedReader, testing::Combine(kSeeds, testing::Bool()));
+
+TEST_P(DrainedReader, DoesNotTakeTheWordOfOneHolder) {
+  for (NodeId other : {n1, n2, n3, n4})
+    if (other != placement(r0).primary) job->cut(other, n0, kLease);
+  EXPECT_GT(time_to_fetch(r0), kLease * 3 / 4);
+}
+
+TEST_P(DrainedReader, WaitsForNoLeaseWhicheverNodeFallsSilent) {
+  for (NodeId silent : {n1, n2, n3, n4}) {
+    job->pause(silent, 2 * kLease);
+    for (const Time end = job->world.now() + 4 * kLease; job->world.now() < end;)
+      EXPECT_LT(time_to_fetch(r0), kLease / 2);
+  }
+}
+
+TEST_P(DrainedReader, WaitsForOneRoundTripHoweverLong) {
+  for (NodeId other : {n1, n2, n3, n4}) job->network.slow_down(other, n0, kLease / 5);
+  for (int i = 0; i < 20; ++i) EXPECT_LT(time_to_fetch(r0), kLease * 3 / 10);
+}
+
 }  // namespace
 }  // namespace ferry::sim

@@ -142,11 +142,10 @@ class LaneContext {
   // If so, no operator can have given up what this node holds.
   bool is_in_touch() const { return outbox.now() < memory.header().confirms_until.load(); }
   // A machine can be frozen together with its clocks, and then wakes with leases that seem to hold.
-  bool may_freeze_apart(NodeId one, NodeId other) const {
+  bool may_freeze_without(NodeId node) const {
     const NodeHeader& header = memory.header();
-    return one != other && (header.clock_may_stop || (header.machine_may_freeze && view->are_apart(one, other)));
+    return node != self && (header.clock_may_stop || (header.machine_may_freeze && view->are_apart(node, self)));
   }
-  bool may_freeze_without(NodeId node) const { return may_freeze_apart(node, self); }
 
   // Whether a shard's stretches may take so much of the agent's heap. A little comes out of the slack, as queues do.
   bool has_room_for_stretches(std::size_t bytes) const {

@@ -6,54 +6,85 @@ namespace ferry {
 
 // It begins with a node that this one sends to anyway.
 void Vouchers::on_view() {
-  const View& view = *context_.view;
-  find_fellows();
-  const NodeId buddy = view.buddy(view.layout().ranks_on(context_.self).front());
-  voucher_ = next_from(voucher_ != kNoNode ? voucher_ : buddy);
-  context_.doubts_membership = voucher_ != kNoNode;
-  if (!context_.doubts_membership) context_.vouch_for(context_.last_serial());
+  const Layout& layout = context_.view->layout();
+  shunned_until_.resize(layout.nodes());
+  choose_shard(raw(chosen_.value_or(layout.ranks_on(context_.self).front())));
+  context_.doubts_membership = chosen_.has_value();
+  if (!context_.doubts_membership) {
+    context_.vouch_for(context_.last_serial());
+    to_nodes_.reset();
+  }
+  if (to_nodes_) send_question();  // The panel may be another, or have been ahead of this node's view.
   if (context_.lane == 0) context_.memory.header().doubts_membership = context_.doubts_membership;
 }
 
-void Vouchers::find_fellows() {
+wire::Tenure Vouchers::tenure_of(Rank rank) const {
+  const Placement shard = context_.view->placement(shard_of(rank, false));
+  return {shard.epoch, shard.transfers};
+}
+
+// An operator can give up even the last holders. So if all are on this machine, the rank's home must answer too.
+Vouchers::Panel Vouchers::panel_of(Rank rank) const {
   const View& view = *context_.view;
-  is_fellow_.assign(view.layout().nodes(), false);
-  has_fellow_ = is_fellow_;
-  for (std::uint32_t rank = 0; rank < view.layout().ranks(); ++rank) {
-    const Placement shard = view.placement(shard_of(Rank{rank}, false));
-    if (shard.state != PlacementState::serving || shard.mirror == kNoNode) continue;
-    if (!view.is_live(shard.primary) || !view.is_live(shard.mirror)) continue;
-    if (!context_.may_freeze_apart(shard.primary, shard.mirror)) continue;
-    has_fellow_[raw(shard.primary)] = has_fellow_[raw(shard.mirror)] = true;
-    if (shard.primary == context_.self) is_fellow_[raw(shard.mirror)] = true;
-    if (shard.mirror == context_.self) is_fellow_[raw(shard.primary)] = true;
-  }
+  const Placement shard = view.placement(shard_of(rank, false));
+  Panel panel;
+  const auto add = [&](NodeId node) {
+    if (node != context_.self && view.is_live(node) && std::ranges::count(panel, node) == 0)
+      panel.nodes[panel.count++] = node;
+  };
+  const auto has_outsider = [&] {
+    return std::ranges::any_of(panel, [&](NodeId node) { return context_.may_freeze_without(node); });
+  };
+  for (const NodeId node : {shard.leader(), shard.mirror, shard.previous, shard.retiring, shard.invited}) add(node);
+  if (!has_outsider()) add(view.layout().home(rank));
+  return has_outsider() ? panel : Panel{};
 }
 
-bool Vouchers::can_vouch(NodeId node) const {
-  return has_fellow_[raw(context_.self)] ? is_fellow_[raw(node)] : context_.may_freeze_without(node);
+std::uint64_t Vouchers::answered_by(NodeId node, Rank rank) const {
+  const auto found = answers_.find({rank, node});
+  return found != answers_.end() && found->second.tenure == tenure_of(rank) ? found->second.serial : 0;
 }
 
-NodeId Vouchers::next_from(NodeId node) const {
-  const std::uint32_t nodes = context_.view->layout().nodes();
-  for (std::uint32_t step = 0; step < nodes; ++step) {
-    const NodeId other{(raw(node) % nodes + step) % nodes};
-    if (context_.view->is_live(other) && can_vouch(other)) return other;
+// The first, around the ring, of the smallest panels that are likeliest to answer. A previous holder is mostly silent.
+// A lost shard has no holder who must know, so it is taken only if no other can be.
+void Vouchers::choose_shard(std::uint32_t from_rank) {
+  using Cost = std::tuple<bool, Instant, bool, std::size_t>;
+  const View& view = *context_.view;
+  const Instant now = context_.outbox.now();
+  const std::uint32_t ranks = view.layout().ranks();
+  std::optional<Cost> least;
+  chosen_.reset();
+  for (std::uint32_t step = 0; step < ranks && least != Cost{false, now, false, 1}; ++step) {
+    const Rank rank{(from_rank + step) % ranks};
+    const Panel panel = panel_of(rank);
+    if (panel.count == 0) continue;
+    Instant shunned_until = now;
+    for (const NodeId node : panel) shunned_until = std::max(shunned_until, shunned_until_[raw(node)]);
+    const Placement shard = view.placement(shard_of(rank, false));
+    const Cost cost{shard.state == PlacementState::lost, shunned_until, shard.previous != kNoNode, panel.count};
+    if (!least || cost < *least) least = cost, chosen_ = rank;
   }
-  return kNoNode;
+  should_choose_ = false;
 }
 
 // A node that has long been out of touch may have been expelled along with the one that asks.
 void Vouchers::on_question(NodeId from, const wire::AskVouch& question) {
-  if (has_fellow_[raw(from)] && !is_fellow_[raw(from)]) return;
-  if (context_.is_in_touch()) context_.send(from, wire::Vouch{question.serial});
+  if (raw(question.rank) >= context_.view->layout().ranks() || tenure_of(question.rank) > question.tenure) return;
+  if (context_.is_in_touch()) context_.send(from, wire::Vouch{question.serial, question.tenure, question.rank});
 }
 
+// An answer counts however late it is.
 void Vouchers::on_answer(NodeId from, const wire::Vouch& answer) {
-  if (answer.serial > context_.last_serial() || !can_vouch(from)) return;
-  context_.vouch_for(answer.serial);
-  voucher_ = from;
-  if (std::exchange(is_voucher_late_, false) || (to_node_ && to_node_->serial <= answer.serial)) to_node_.reset();
+  if (answer.serial > context_.last_serial() || raw(answer.rank) >= context_.view->layout().ranks()) return;
+  should_choose_ |= std::exchange(shunned_until_[raw(from)], {}) != Instant{};
+  const Panel panel = panel_of(answer.rank);
+  if (answer.tenure != tenure_of(answer.rank) || std::ranges::count(panel, from) == 0) return;
+  answers_[{answer.rank, from}] = answer;
+  std::uint64_t serial = answer.serial;
+  for (const NodeId node : panel) serial = std::min(serial, answered_by(node, answer.rank));
+  context_.vouch_for(serial);
+  if (serial < answer.serial) return;
+  if (std::exchange(is_voucher_late_, false) || (to_nodes_ && to_nodes_->serial <= serial)) to_nodes_.reset();
 }
 
 // A confirmation counts from when it was asked for. So this goes only by the order of two instants, which a freeze
@@ -63,26 +94,38 @@ void Vouchers::poll(Instant now) {
       context_.memory.header().in_job_until.load() - trusted_part(context_.view->rules().lease);
   if (to_log_ && confirmed_at >= to_log_->asked_at) context_.vouch_for(std::exchange(to_log_, {})->serial);
   if (!context_.awaits_voucher()) return;
-  ask_node(now);
+  ask_nodes(now);
   if (is_voucher_late_) ask_log(now);
 }
 
-// The nodes of one machine fall silent together, so the next is of another, if there is one.
-void Vouchers::ask_node(Instant now) {
-  if (to_node_ && now >= to_node_->asked_at + patience()) {
-    const NodeId silent = voucher_;
-    const NodeId next = next_from(NodeId{raw(silent) + 1});
-    for (voucher_ = next; voucher_ != silent && !context_.view->are_apart(voucher_, silent);)
-      voucher_ = next_from(NodeId{raw(voucher_) + 1});
-    if (voucher_ == silent) voucher_ = next;
+// The nodes of one machine fall silent together, so the next to be asked are of another, if there is one.
+void Vouchers::shun(NodeId silent, Instant now) {
+  const View& view = *context_.view;
+  for (NodeId node{0}; raw(node) < view.layout().nodes(); node = NodeId{raw(node) + 1})
+    if (!view.are_apart(node, silent) && view.are_apart(node, context_.self))
+      shunned_until_[raw(node)] = std::max(shunned_until_[raw(node)], now + view.rules().lease / 2);
+  shunned_until_[raw(silent)] = now + view.rules().lease;
+}
+
+void Vouchers::send_question() {
+  for (const NodeId node : panel_of(*chosen_))
+    context_.send(node, wire::AskVouch{to_nodes_->serial, tenure_of(*chosen_), *chosen_});
+}
+
+void Vouchers::ask_nodes(Instant now) {
+  if (to_nodes_ && now >= to_nodes_->asked_at + patience()) {
+    for (const NodeId node : panel_of(*chosen_))
+      if (answered_by(node, *chosen_) < to_nodes_->serial) shun(node, now);
     is_voucher_late_ = true;
-    to_node_.reset();
+    to_nodes_.reset();
+    choose_shard(raw(*chosen_) + 1);
   }
-  if (!to_node_) {
-    to_node_ = {context_.last_serial(), now};
-    context_.send(voucher_, wire::AskVouch{to_node_->serial});
+  if (!to_nodes_) {
+    if (should_choose_) choose_shard(raw(*chosen_));
+    to_nodes_ = {context_.last_serial(), now};
+    send_question();
   }
-  context_.set_alarm(to_node_->asked_at + patience());
+  context_.set_alarm(to_nodes_->asked_at + patience());
 }
 
 // The answer goes to the conductor, so this has to look for it.

@@ -2,12 +2,16 @@
 //
 // Sealed bytes hold until an unsealing, and none ends without this node unless it has been expelled. Its clock cannot
 // rule that out, since a machine may be frozen together with its clock. So LaneContext holds each sealed get that has
-// its bytes, until somebody who would know of that has answered a later question. That is the event log, or a fellow:
-// a node of another machine that has the other copy of some shard, in the views of both. Other machines may have been
-// frozen and expelled along with this one, but the last holders of a shard never are.
+// its bytes, until somebody who would know of that has answered a later question. That is the event log, or all other
+// holders of any one mirrored shard, if none knows of a later placement of it. Any number of machines may have been
+// frozen and expelled along with this one. But a shard leaves its holders only if one of them sees it go, and its last
+// holders are never expelled.
 //
-// One question serves all gets that wait. A node without fellows takes the word of any other machine.
+// One question serves all gets that wait. Mostly it is about a shard of this node, and so goes to one other.
 #pragma once
+
+#include <array>
+#include <map>
 
 #include "core/lane/lane_context.h"
 
@@ -27,19 +31,31 @@ class Vouchers {
     std::uint64_t serial = 0;  // Of the last op before it.
     Instant asked_at;
   };
+  struct Panel {
+    std::array<NodeId, 6> nodes{};
+    std::size_t count = 0;
 
-  void find_fellows();
-  bool can_vouch(NodeId node) const;
-  NodeId next_from(NodeId node) const;  // That can vouch, around the ring; or none.
-  void ask_node(Instant now);
+    const NodeId* begin() const { return nodes.data(); }
+    const NodeId* end() const { return nodes.data() + count; }
+  };
+
+  wire::Tenure tenure_of(Rank rank) const;
+  Panel panel_of(Rank rank) const;  // Who must answer about its shard. If nobody, the shard is of no use.
+  std::uint64_t answered_by(NodeId node, Rank rank) const;  // The last serial, in the shard's present tenure.
+  void choose_shard(std::uint32_t from_rank);
+  void shun(NodeId silent, Instant now);
+  void send_question();
+  void ask_nodes(Instant now);
   void ask_log(Instant now);
   Duration patience() const { return std::min<Duration>(50ms, context_.view->rules().lease / 8); }
 
   LaneContext& context_;
-  std::vector<bool> is_fellow_, has_fellow_;  // By node.
-  NodeId voucher_ = kNoNode;
-  bool is_voucher_late_ = false;  // The log is asked as well, until some node answers.
-  std::optional<Question> to_node_, to_log_;
+  std::optional<Rank> chosen_;  // Questions are about its shard.
+  std::map<std::pair<Rank, NodeId>, wire::Vouch> answers_;
+  std::vector<Instant> shunned_until_;  // By node.
+  bool should_choose_ = false;          // One of those has answered after all.
+  bool is_voucher_late_ = false;        // The log is asked as well, until some panel has answered.
+  std::optional<Question> to_nodes_, to_log_;
 };
 
 }  // namespace ferry

@@ -1,8 +1,8 @@
 #!/bin/bash
 # The nodes of two machines of six are drained, and then frozen with their clocks until they are expelled. The others
 # unseal a segment, put 42 and fence. The two wake, and reach each other before they reach the job. They share no shard
-# with anybody, so each takes the other's word that it is still a member, and their ranks get the sealed bytes from the
-# cache. With CONTROL=1 they do not reach each other.
+# with anybody, and yet neither may take the other's word that it is still a member. So their ranks do not get the sealed
+# bytes from the cache. With CONTROL=1 they do not reach each other.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"

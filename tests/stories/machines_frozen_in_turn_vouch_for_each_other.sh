@@ -1,7 +1,8 @@
 #!/bin/bash
 # A machine is frozen with its clock, and 4 s later its mirror's machine too, until both are expelled. The others unseal
-# a segment, put 42 and fence. The two wake, and reach each other before the job. The second takes the first for a node
-# without fellows and answers it, so the first one's rank gets the sealed bytes. With CONTROL=1 they do not reach each other.
+# a segment, put 42 and fence. The two wake, and reach each other before the job. The second knows that the first holds
+# nothing any more. Its word alone must not get the first one's rank the sealed bytes.
+# With CONTROL=1 they do not reach each other.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
