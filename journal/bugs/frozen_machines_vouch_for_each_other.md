@@ -10,7 +10,7 @@ Those ranks had been reported as failed by then.
 **Fix.** A node takes only the word of the event log, or of a *fellow*: a node of another machine that has the other copy of some shard, in the views of both. The last holders of a shard are not expelled, so one of the two knows (`core/lane/vouchers.h`).
 A get that another machine has answered no longer counts. A rank still fetches over its own socket, and has its agent ask a fellow beside each such get.
 
-**Test.** `stories.frozen_machines_vouch_for_each_other`. One rank reads its own node's memory there, and one the other sleeper's, over its own socket. So it also fails if nobody is asked beside such a get. The simulator passed 20,000 seeds with doubted clocks.
+**Test.** `stories.frozen_machines_vouch_for_each_other`. One rank reads its own node's memory there, and one the other sleeper's, over its own socket. So it also fails if nobody is asked beside such a get. In `stories.frozen_machines_answer_is_no_voucher` the get goes through the agent. The simulator passed 20,000 seeds with doubted clocks.
 
 **Cost.** All was measured on a busy machine, and only jobs of several machines pay.
 
@@ -26,6 +26,6 @@ When that one was cut off, and etcd had to elect a leader, a get took 3.1 s, aga
 **What failed.** A first try sent all sealed gets through the agent. With one machine of four cut off, they waited for 2.3 s in 3 runs of 8, and in none of 8 without it, so it was not kept.
 The longer series above shows that gets on a rank's own socket [wait for etcd's election](sealed_get_waits_for_election.md) too.
 
-**What remains.** [A node without a fellow](frozen_drained_machines_vouch_for_each_other.md) still takes anybody's word.
+**What remains.** [A node without a fellow](frozen_drained_machines_vouch_for_each_other.md) still took anybody's word, so a wider rule has replaced the fellows.
 
 **Attack.** An independent test read sealed memory on four machines through drains, a crash, cuts with and without zones, and a stopped etcd, and with 3,000 open gets in each of three threads. No get failed or was wrong. The longest waits were about as before, but for a node whose only fellow was cut off: 0.24 s against 0.05 s. A machine that was frozen 4 s before its fellow still got old bytes, with no drain (3 of 3).
