@@ -1,7 +1,7 @@
 #!/bin/bash
 # One of two machines is paused and expelled. The other goes on, fences a put, and is killed. Its leftovers are deleted by `rm -r .ferry-UID`.
 # The sleeper wakes, advises `ferry drain --gone`, and then serves the value from before the put. With CONTROL=1 the files stay.
-# Cause: nothing is left that knows of the expulsion. See journal/bugs/deleted_run_and_crash_pass_for_end.md.
+# Cause: nothing is left that knows of the expulsion. See journal/bugs/deleted_folder_revives_overtaken_copy.md.
 # shellcheck source=tests/support/word_job.sh
 source "$(dirname "$0")/../support/word_job.sh"
 in_own_namespaces "$@"
