@@ -1,18 +1,33 @@
-# Open: drained machines that were frozen together vouch for each other
+# Drained machines that were frozen together vouched for each other
 
-**Found by** the author of the first try at [fellows](frozen_machines_vouch_for_each_other.md).
+**Found by** the author of the first try at [fellows](frozen_machines_vouch_for_each_other.md). An independent test then showed that it takes no drain.
 
-**How it shows.** Two machines of six are drained, and then frozen with their clocks until they are expelled. The others unseal a segment, put 42 and fence. The two wake, and reach each other before the job.
-Their ranks get 0 from the cache, with `FERRY_OK`. Those ranks have been reported as failed by then.
+**How it showed.** Two machines of six were drained, and then frozen with their clocks until they were expelled. The others unsealed a segment, put 42 and fenced. The two woke, and reached each other before the job.
+Their ranks got 0 from the cache, with `FERRY_OK`. So did the rank of a machine that was frozen 4 s before its mirror's machine. Those ranks had been reported as failed by then.
 
-**Cause.** A node that shares no served shard with another machine has no fellow, and takes the word of any other machine. By the code, that also goes for a node whose shards are all being repaired, or have all failed over.
-And a node answers anybody who has no fellow in its own view, even if the older view of the one that asks still has one.
+**Cause.** A node that shared no served shard with another machine had no fellow, and took the word of any other machine. And a node answered anybody who had no fellow in its own view.
 
-An independent test showed that it takes no drain. It froze a machine, and its mirror's machine 4 s later, after the failover: `open.machines_frozen_in_turn_vouch_for_each_other`.
+**Fix.** A fellow's word was good because the two were all the holders of a shard, and the last holders are never expelled. Nothing in that needs the reader to be one of them.
+So one rule replaces the fellows and their exception: a sealed get ends once all other holders of some one mirrored shard have said that they know of no later placement of it (`core/lane/vouchers.h`).
+A shard gains a holder only if one of the old ones sees that. So one of those who have answered, or the reader, is still in the job, and has not heard of the reader's expulsion.
 
-**What failed.** The question said whether its sender has fellows, and then only one of those answered. That script still gave old bytes in 4 runs of 4.
-Probably the first machine learns of its failover from the second, and so has no fellow either; that was not traced.
+A node with a mirror on another machine still asks just that one. A drained node asks two at once. After 50 ms of silence a node turns to a shard with other holders, and to the event log.
 
-**Left to try.** Whoever answers a node without fellows could first ask a fellow of its own. With the event log's word alone, such a node would make about eight sealed gets a second, and none while the log is away.
+| Option that lost | Why |
+|---|---|
+| The question says whether its sender has fellows, and then only one of those answers | The machines that were frozen in turn still gave old bytes, in 4 runs of 4. Probably the first learnt of its failover from the second |
+| Whoever answers a node without fellows first asks a fellow of its own | It adds a round trip to each such get, and needs another rule if that node has none either |
+| Such a node takes only the event log's word | It would make about eight sealed gets a second, and none while the log is away |
+| Ask again at once when a late node has answered after all | On slow links the questions multiplied, and some gets in the simulator took 13 ms for 8 |
 
-**Test.** [`open.frozen_drained_machines_vouch_for_each_other`](../../tests/open/frozen_drained_machines_vouch_for_each_other.sh), which is expected to fail.
+**Test.** `stories.frozen_drained_machines_vouch_for_each_other` and `stories.machines_frozen_in_turn_vouch_for_each_other` fail without the fix.
+The simulator's `DrainedReader` shows that one holder's word is not enough, that two take one round trip, and that no one silent node costs a lease.
+
+**Cost.** A drained node sends two questions for one, and the question and its answer have a new format. Rates were not measured again.
+
+A node that cannot reach all holders of any shard now goes at the event log's pace, and ends no sealed get if that is away too. Before, that was so only for a node with fellows.
+It newly happens to drained machines that are cut off together. It also happens while every shard has a silent holder: if one of two zones is silent, from the failover until the first repair ends.
+No fix can spare those gets. To the machines that wake, a freeze and an expulsion look just like such a cut.
+In return, a node whose own mirrors are silent can now take the word of other shards' holders.
+
+**What remains.** If every mirrored shard is lost, a node takes the word of any other machine. And `ferry drain --gone` can expel even the last holders, so they can vouch for each other if they were only frozen. Neither has a script.
