@@ -81,16 +81,18 @@ void start_detached(const std::string& program, const Fd& lifeline, const Fd& li
     closedir(folder);
   }
 
-  sigset_t none, all;
-  sigemptyset(&none);
+  // A warning to our process group is held back until the shell ignores it, for the agent too.
+  sigset_t warnings, all;
+  sigemptyset(&warnings);
+  for (const int number : {SIGHUP, SIGTERM, SIGUSR1, SIGUSR2}) sigaddset(&warnings, number);
   sigfillset(&all);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
-  posix_spawnattr_setsigmask(&attributes, &none);
+  posix_spawnattr_setsigmask(&attributes, &warnings);
   posix_spawnattr_setsigdefault(&attributes, &all);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
 
-  const char* arguments[] = {"sh", "-c", "\"$0\" &", program.c_str(), nullptr};
+  const char* arguments[] = {"sh", "-c", "trap '' HUP TERM USR1 USR2; \"$0\" &", program.c_str(), nullptr};
   pid_t shell;
   const int error = posix_spawn(&shell, "/bin/sh", &files, &attributes, const_cast<char**>(arguments), environ);
   posix_spawnattr_destroy(&attributes);
