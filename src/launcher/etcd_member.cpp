@@ -23,6 +23,7 @@ const std::string kClientSocket = "clients:0", kPeerSocket = "peers:0";
 
 constexpr std::uint64_t kDatabaseRoom = 16 * MiB;
 constexpr std::size_t kStack = 8 * MiB;  // Each of its threads takes as many addresses as `ulimit -s` says.
+constexpr std::size_t kThreads = 64;     // With those of the launcher.
 
 std::uint64_t limit_on(int resource) {
   rlimit limit{};
@@ -67,7 +68,15 @@ std::string find_etcd() { return find_program("etcd"); }
 
 // Its runtime reserves about 900 MiB of addresses, and each file of its log takes 64 MB at once.
 bool do_limits_allow_a_member() {
-  return limit_on(RLIMIT_AS) >= 1536 * MiB && limit_on(RLIMIT_DATA) >= 256 * MiB && limit_on(RLIMIT_FSIZE) >= 80 * MiB;
+  return limit_on(RLIMIT_AS) >= 1536 * MiB && limit_on(RLIMIT_DATA) >= 256 * MiB &&
+         limit_on(RLIMIT_FSIZE) >= 80 * MiB && limit_on(RLIMIT_NPROC) >= 2 * kThreads;
+}
+
+// It makes threads as it needs them, and dies if one is refused. The kernel compares the count of all the user's
+// threads with the limit of the process that asks.
+std::size_t threads_beside_a_member() {
+  const std::uint64_t limit = limit_on(RLIMIT_NPROC);
+  return limit != RLIM_INFINITY && do_limits_allow_a_member() ? limit - kThreads : 0;
 }
 
 std::string etcd_url(const Keeper& member, std::uint32_t port) {

@@ -18,8 +18,9 @@ namespace ferry {
 // In a member's folder, which must have them before it starts.
 inline constexpr char kCertificateFile[] = "/certificate.pem", kKeyFile[] = "/key.pem";
 
-std::string find_etcd();          // The program. Empty if there is none.
-bool do_limits_allow_a_member();  // Those of ulimit.
+std::string find_etcd();                // The program. Empty if there is none.
+bool do_limits_allow_a_member();        // Those of ulimit.
+std::size_t threads_beside_a_member();  // The `ulimit -u` for ranks, or 0 if it can stay.
 std::string etcd_url(const Keeper& member, std::uint32_t port);
 
 class EtcdMember {

@@ -33,6 +33,13 @@ void forbid_handling_sigterm() {
   prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter);
 }
 
+void lower_limit(int resource, rlim_t most) {
+  if (rlimit limit; most != 0 && getrlimit(resource, &limit) == 0) {
+    limit.rlim_cur = std::min(limit.rlim_cur, most);
+    setrlimit(resource, &limit);
+  }
+}
+
 // Runs on the parent's memory, so it makes system calls only.
 [[noreturn]] void become(const Command& command, pid_t parent, char** argv, char** envp, volatile int& error) {
   setpgid(0, command.group);
@@ -46,10 +53,8 @@ void forbid_handling_sigterm() {
   if (command.warnings != Command::Warnings::obeyed)
     for (const int number : {SIGHUP, SIGTERM, SIGUSR1, SIGUSR2}) signal(number, SIG_IGN);
   if (command.warnings == Command::Warnings::ignored_by_force) forbid_handling_sigterm();
-  if (rlimit stack; command.most_stack != 0 && getrlimit(RLIMIT_STACK, &stack) == 0) {
-    stack.rlim_cur = std::min<rlim_t>(stack.rlim_cur, command.most_stack);
-    setrlimit(RLIMIT_STACK, &stack);
-  }
+  lower_limit(RLIMIT_STACK, command.most_stack);
+  lower_limit(RLIMIT_NPROC, command.most_threads);
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);

@@ -21,6 +21,7 @@ struct Command {
   std::vector<std::string> additions;            // To either.
   std::string folder;                            // Otherwise it starts in ours.
   std::size_t most_stack = 0;                    // Lowers its `ulimit -s` to so many bytes, unless it is 0.
+  std::size_t most_threads = 0;                  // Likewise, `ulimit -u`.
   // A batch system may warn every process of a job, though only the ranks should act on that.
   enum class Warnings { obeyed, ignored, ignored_by_force } warnings = Warnings::obeyed;
 };

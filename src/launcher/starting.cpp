@@ -235,6 +235,7 @@ void Supervisor::start_all() {
 pid_t Supervisor::start_rank(Node& node, Rank rank, const Fd& input) {
   Command command = rank_command_;
   command.descriptors = {{input.get(), STDIN_FILENO}};
+  if (store_.own() && store_.own()->etcd()) command.most_threads = threads_beside_a_member();
   if (plan_.survive) input_watch_.see_off(rank, plan_, arrival_.founders().programs, command);
   const pid_t pid = node.start_rank(rank, std::move(command));
   owners_[pid] = &node;
