@@ -11,12 +11,12 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: the check blames a lock that missed a change of hands](check_misses_unseen_change_of_hands.md)
 - [Open: a short cut doubles the time to expel a dead machine](cut_doubles_time_to_expel.md)
 - [Open: collectives wait without limit for a rank that a debugger holds](debugged_rank_hangs_collective.md)
+- [Open: a deleted folder revives a copy that has been overtaken](deleted_folder_revives_overtaken_copy.md)
 - [Open: a deleted run and a crash pass for the end of the job](deleted_run_and_crash_pass_for_end.md)
 - [Open: a dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
 - [Open: a drain waits for a paused launcher](drain_waits_for_paused_launcher.md)
 - [Open: a job that the store forgets while it sleeps loses its name](forgotten_job_loses_its_name.md)
 - [Open: Fortran refuses an empty expression](fortran_refuses_empty_expression.md)
-- [Open: drained machines that were frozen together vouch for each other](frozen_drained_machines_vouch_for_each_other.md)
 - [Open: on full nodes, a mirror stays on its primary's machine after two crashes](full_nodes_keep_mirror_on_own_machine.md)
 - [Open: a get waits behind its own rank's held write](get_waits_behind_own_held_write.md)
 - [Open: a group's allocation does not wait for copies that other nodes send](group_allocation_misses_slow_moves.md)
@@ -36,7 +36,7 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: a Python heir cannot read an array that was replaced](python_heir_lacks_replaced_array.md)
 - [Open: without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
 - [Open: a read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
-- [Open: a shard's copies differ after an allocation was refused during a move](refused_segment_stays_on_primary.md)
+- [Open: the simulator's copies differ after an allocation was refused during a move](refused_segment_stays_on_primary.md)
 - [Open: a restored folder is shunned for 5 s](restored_folder_is_shunned.md)
 - [Open: a restored store misleads half of a job after a short pause](restored_store_misleads_half_of_job.md)
 - [Open: a sealed get waits for etcd's election](sealed_get_waits_for_election.md)
@@ -110,6 +110,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Threads that kept calling held a failed rank in its job](busy_threads_keep_failed_rank.md)
 - [A call that timed out just after a repair stopped its rank](call_times_out_as_repair_ends.md)
 - [A block's catching up overwrote another thread's stores](catching_up_overwrites_a_store.md)
+- [The check overlooked a death's report by a group of all ranks](check_overlooks_group_of_all_ranks.md)
 - [A collective hung on damaged contents](collective_hangs_on_damaged_contents.md)
 - [A collective waited for good for a node that could not be expelled](collective_waits_for_unreachable_node.md)
 - [A colon in the name of a control group hid its memory limit](colon_hides_memory_limit.md)
@@ -238,6 +239,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A free or a phase hid another rank's write from a Python block](free_or_phase_hides_conflict.md)
 - [A write access to a freed segment kept a node from being drained](freed_access_blocks_drain.md)
 - [A freed part stayed for ever](freed_part_stays_for_ever.md)
+- [Drained machines that were frozen together vouched for each other](frozen_drained_machines_vouch_for_each_other.md)
 - [Machines that were frozen together vouched for each other](frozen_machines_vouch_for_each_other.md)
 - [With /dev/shm full, one crash ended the job](full_dev_shm_ends_members.md)
 - [A failed save destroyed one that had come from a backup](full_disk_destroys_save_that_was_copied_twice.md)
@@ -584,6 +586,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A rank that came back without its memory ended a job that had recovered](rank_with_lost_memory_comes_back.md)
 - [Ranks agreed on a number by how NumPy prints it](ranks_agree_on_printed_number.md)
 - [Ranks of two versions did not say so](ranks_of_two_versions_say_so.md)
+- [Ranks that used up `ulimit -u` killed the job's etcd](ranks_threads_end_own_etcd.md)
 - [An open read access let a dead rank's stores stay](read_access_lets_dead_ranks_stores_stay.md)
 - [A read access showed the next segment's bytes](read_access_shows_next_segment.md)
 - [An open read access turned to zeros after a pause](read_access_turns_to_zeros.md)
@@ -776,6 +779,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A long repair ended every rank's loop over a pool](waiting_for_repair_ends_pool.md)
 - [A get that had waited for an op landed in pages that were withdrawn](waiting_get_lands_in_withdrawn_pages.md)
 - [An heir that waited for the others kept its job for good](waiting_heir_keeps_job.md)
+- [A warning during `ferry_init_mpi` ended the new agent](warning_during_init_ends_mpi_agent.md)
 - [A warning killed an heir at once](warning_kills_heir_at_once.md)
 - [A warning ended agents that ranks had started](warning_kills_mpi_agents.md)
 - [A warning moved the log into a read-only folder](warning_moves_log_into_read_only_folder.md)
