@@ -50,5 +50,5 @@ It encloses the values in tabs, which JSON takes for blanks, and the record with
 
 **Cost.** A state needs room for the smaller spare too, which is a page or more, or it counts as having none. Python walks its items twice at an entry point. Saves are as they were.
 
-**What is left.** If the next rank's nodes have no room even for the smaller spare, the record is still replaced without one, and a death just then leaves none. That has no script.
+**What is left.** If the next rank's nodes have no room even for the smaller spare, the record is still replaced without one, and a death just then leaves none. `open.death_in_admit_on_full_nodes_leaves_nothing` shows that.
 Keeping the old record would mislead heirs, and writing only the smaller one would keep newcomers out wherever one node is full.
