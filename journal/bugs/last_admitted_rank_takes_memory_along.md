@@ -13,5 +13,5 @@
 **Cost.** Every entry point writes its record: one more round and a fenced put of the state. So do both ends of a phase with partial sums, if the entry point names its segment.
 None of this was timed. A job whose ranks all crash starts each once more before it ends. A node that loses its ranks adds an event or two to the log.
 
-**What is left.** An heir cannot read the output of a pool that was open, since only a collective can fold its partial sums. If the last rank dies while it writes a record of
+**What is left.** An heir can read the output of a pool that was open [only by gets](partial_sums_out_of_reach.md). If the last rank dies while it writes a record of
 several pieces, the checksum fails, and the heirs exit without reading.

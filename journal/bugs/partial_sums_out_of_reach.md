@@ -1,4 +1,4 @@
-# Open: heirs, and ranks that gave up, cannot read partial sums or save
+# Partly open: heirs, and ranks that gave up, cannot read partial sums or save
 
 **Found** while [those reads](given_up_wait_loses_fenced_data.md) were being allowed.
 
@@ -14,9 +14,19 @@
 | 62, with `FERRY_OK` | 6 | The total had gone home, so the slot counted twice |
 | `FERRY_ERR_BOUNDS` | 6 | The slots had been freed |
 
-That traded a refusal for a wrong answer, and was dropped. Nothing that lasts says whether a block has been committed. The fold would have to record that before its first commit, at one more round for each output,
-and a reader would then take the twins. Gathers and accesses would need the same, and so would a set that has lost a node. That is left to try.
+That traded a refusal for a wrong answer, and was dropped. Nothing that lasted said whether a block had been committed.
+
+**Fix, for an heir's gets.** The fold marks a slot's key as `staged` just after it has put the total in the twin. Both go to one target, so they apply in order, and every stage is fenced before the first commit.
+So an heir takes the twin if it finds such a key, and otherwise the home and the ready slots. If it cannot read some node's keys, it refuses as before. That needs no further round.
+The twin alone would not do as the mark, since one of zeros looks like one that was never written.
+
+All ranks of three nodes were killed at 180 moments of the end of a phase or a pool, with plain and exact sums, and totals of 0. In 103 jobs the heirs read the right sums, in 77 they were refused, and in none were they wrong.
+
+**Cost.** The fold makes one more put, of 8 bytes, for each block that has slots. An heir reads every node's keys for each block, one after another.
+
+**What is left.** Gathers, accesses, pointers and waits still refuse. So do gets from when the fold frees the slots until it has written the record, which is much of the end's time:
+writing the record first would need its room while the slots may hold all of that. A rank that has given up still cannot read, since the others may be folding.
 
 **The save cannot be allowed.** Nobody knows how much of the step is done, and half-done work must never replace a save. Nor can a rank that has left the job take part in a collective. Both can copy by gets to a file of their own.
 
-**Tests.** `open.heir_cannot_read_partial_sums` and `open.rank_that_gave_up_cannot_save`.
+**Tests.** `stories.heir_cannot_read_partial_sums`, `stories.heir_reads_amid_fold`, `open.heir_cannot_access_partial_sums` and `open.rank_that_gave_up_cannot_save`.

@@ -11,6 +11,7 @@ add_library(ferry SHARED
   collectives/allocation.cpp collectives/passing_shortage.cpp collectives/rounds.cpp collectives/untold_sums.cpp
   collectives/scratch.cpp collectives/slices.cpp collectives/vectors.cpp api/groups.cpp
   partial_sums/fold.cpp partial_sums/range_shares.cpp partial_sums/redirect.cpp partial_sums/slots.cpp
+  partial_sums/unfolded.cpp
   entry/entrance.cpp entry/frozen_parts.cpp entry/group_records.cpp entry/record.cpp entry/segment_record.cpp
   saves/file.cpp saves/folder.cpp saves/format.cpp saves/missed_saves.cpp saves/restore.cpp saves/save.cpp
   saves/known_disks.cpp

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Both ranks of a job are killed in its third step: in turn, so that a newcomer waits already, or together. No node has crashed. Each
-# rank's heir must find that step's state and the word that was fenced last, even in a segment that was sealed at the entry point or
-# has been a pool's output since. It must get an error where partial sums are missing, and may neither write nor go on.
+# rank's heir must find that step's state and the word that was fenced last, even in a segment that was sealed at the entry point,
+# has been a pool's output since, or is in a phase. It may neither write nor go on.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_folder
@@ -46,7 +46,6 @@ for way in in_turn together sealed after_pool in_phase; do
   status=$?
   grep -q fenced log || broken "nothing was fenced"
   found="42, FERRY_OK"
-  [[ $way != in_phase ]] || found="0, FERRY_ERR_STATE"
   (($(grep -cx "step 3 has $found" log) == 2)) || fail "$way: the heirs have not found $found"
   ! grep -q "goes on" log || fail "$way: an heir has gone on"
   ((status == 1)) || fail "$way: a job without survivors has ended with $status"

@@ -5,6 +5,7 @@
 #include "lib/collectives/untold_sums.h"
 #include "lib/entry/vain_polling.h"
 #include "lib/partial_sums/redirect.h"
+#include "lib/partial_sums/unfolded.h"
 
 namespace ferry {
 namespace {
@@ -86,9 +87,12 @@ thread_local RequestId interrupted_atomic;
     });
     return true;
   });
-  if (!polling.has_lasted(from, rows_hash, client.attachment.settings().longest_wait))
-    return get_by_pieces(client, target, patch, request);
-  if (const Status status = get_by_pieces(client, target, patch, nullptr)) return status;
+  const auto get = [&](ferry_request* into) {
+    if (target.segment->accumulating) return get_unfolded(client.rma, target, patch);
+    return get_by_pieces(client, target, patch, into);
+  };
+  if (!polling.has_lasted(from, rows_hash, client.attachment.settings().longest_wait)) return get(request);
+  if (const Status status = get(nullptr)) return status;
   return explain(
       FERRY_ERR_DEAD_RANK,
       "all ranks have failed, so nothing changes, and this heir has only repeated its gets for FERRY_GIVE_UP");
@@ -98,7 +102,9 @@ thread_local RequestId interrupted_atomic;
                                          ferry_request* request) {
   if (request) request->id = 0;
   Target target;
-  if (const Status status = client.find(from, FERRY_READ, target)) return status;
+  if (const Status status = client.find(from, FERRY_READ, target)) {
+    if (status != FERRY_ERR_STATE || !client.entrance.is_heir() || !target.segment->partial_sums) return status;
+  }
   if (const Status status = check(target, patch, 1, 1)) return status;
   const Metered metered(CallKind::get, &from, patch.bytes());
   if (client.accesses.may_cover_with_stores(target, patch)) return get_through_copy(client, target, patch);

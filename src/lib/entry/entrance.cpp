@@ -24,7 +24,7 @@ Signpost signpost_of(const Attachment& attachment) { return std::bit_cast<Signpo
 
 // Seals and phases may have ended since. Only partial sums keep a plain get from the fenced bytes.
 void open_for_heir(SegmentRecord::Facts& facts) {
-  facts.accumulating = std::exchange(facts.scratch, {}) != SegmentId{};
+  facts.accumulating = facts.scratch != SegmentId{};
   facts.in_pool = false;
   facts.sealing = 0;
   facts.seal = {};

@@ -136,7 +136,7 @@ void Fold::list_slots(std::uint32_t set) {
   read(sums_.plan().nodes.size(), source, [&](std::uint32_t turn, const std::byte* data) {
     const auto keys = load<SetKeys>(data);
     for (std::uint32_t way = 0; way < kWays; ++way)
-      if (keys[way].state == SlotKey::ready) room_.slots.push_back({keys[way], turn, way});
+      if (keys[way].state >= SlotKey::ready) room_.slots.push_back({keys[way], turn, way});
   });
   std::ranges::sort(room_.slots, {}, [](UsedSlot slot) { return std::tuple(slot.key.address(), slot.turn, slot.way); });
 }
@@ -167,10 +167,15 @@ void Fold::stage(Slots slots) {
       return;
     }
     if (lacking.empty() || lacking.data() != &slots[i / 2]) return;
-    add(block, ferry_type(lacking.front().key.type), data);
+    const MutableBytes total(room_.total.get(), block.bytes);
+    if (!add_partial_sum(segment_, ferry_type(lacking.front().key.type), total, data)) rounds_.warn(FERRY_ERR_INEXACT);
     lacking = lacking.subspan(1);
-    const SetPlace first = place_at(block.slots.front().turn);
-    if (lacking.empty()) put(first.host, first.twin(block.slots.front().way), {room_.total.get(), block.bytes});
+    if (!lacking.empty()) return;
+    auto [key, turn, way] = block.slots.front();
+    const SetPlace first = place_at(turn);
+    put(first.host, first.twin(way), total);
+    key.state = SlotKey::staged;  // For heirs. It has the same target, so it applies after the total.
+    put(first.host, first.keys() + way * sizeof key, bytes_of(key));
   });
 }
 
@@ -194,17 +199,19 @@ void Fold::commit(Slots slots) {
 }
 
 // Untouched elements keep their bits: they may be of another type, or not yet rounded.
-void Fold::add(const Block& block, ferry_type type, const std::byte* part) {
+bool add_partial_sum(const Segment& segment, ferry_type type, MutableBytes total, const std::byte* part) {
   const Action action{.type = std::uint8_t(type),
-                      .flags = std::uint8_t(segment_.sums == FERRY_SUMS_EXACT ? Action::exact : 0),
-                      .quantum_exponent = segment_.quantum_exponent};
+                      .flags = std::uint8_t(segment.sums == FERRY_SUMS_EXACT ? Action::exact : 0),
+                      .quantum_exponent = segment.quantum_exponent};
+  bool is_exact = true;
   const auto add_run = [&](std::size_t at, std::size_t bytes) {
-    if (!add_elements(action, room_.total.get() + at, part + at, bytes)) rounds_.warn(FERRY_ERR_INEXACT);
+    is_exact &= add_elements(action, total.data() + at, part + at, bytes);
   };
   if (size_of(type) == 8)
-    for_each_touched(part, block.bytes, untouched<std::uint64_t>(segment_, type), add_run);
+    for_each_touched(part, total.size(), untouched<std::uint64_t>(segment, type), add_run);
   else
-    for_each_touched(part, block.bytes, untouched<std::uint32_t>(segment_, type), add_run);
+    for_each_touched(part, total.size(), untouched<std::uint32_t>(segment, type), add_run);
+  return is_exact;
 }
 
 // Reading ahead is only for speed. What it has not brought, for whatever reason, is read when its turn comes.

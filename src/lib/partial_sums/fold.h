@@ -13,6 +13,9 @@
 
 namespace ferry {
 
+// Gives whether exact sums have stayed in their range.
+bool add_partial_sum(const Segment& segment, ferry_type type, MutableBytes total, const std::byte* part);
+
 class Fold {
  public:
   Fold(const Attachment& attachment, Rma& rma, Rounds& rounds, Segment& segment);
@@ -44,7 +47,6 @@ class Fold {
   Block first_block_of(Slots slots) const;
   void stage(Slots slots);
   void commit(Slots slots);
-  void add(const Block& block, ferry_type type, const std::byte* part);
   // Reads each of source(0) to source(count - 1), and calls take(index, data) in that order, for those that can
   // be read.
   template <class Source, class Take>

@@ -28,9 +28,9 @@ inline constexpr std::uint64_t kMarks = 4096,
                                kMarkBytes = kMarks * sizeof(Mark);  // Blocks of a larger part share them.
 inline std::uint64_t offset_of_mark(std::uint64_t block) { return block % kMarks * sizeof(Mark); }
 
-// Says what a slot holds. It goes from `free` to `taken` to `ready`, and never changes again.
+// Says what a slot holds. It goes from `free` to `taken` to `ready`, and no further until the fold has a total in its twin.
 struct SlotKey {
-  enum State { free, taken, ready };
+  enum State { free, taken, ready, staged };
   std::uint64_t state : 2, type : 2, block : 39, rank : 21;  // The type is never complex: it is that of a component.
 
   std::uint64_t word() const { return std::bit_cast<std::uint64_t>(*this); }

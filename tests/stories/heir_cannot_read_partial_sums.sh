@@ -1,8 +1,6 @@
 #!/bin/bash
 # Each of two ranks adds 21 to a word in an accumulate-only phase, and both are killed after a barrier. The heirs' gets give
-# FERRY_ERR_STATE, and ferry_save ends them. With CONTROL=1 the phase has no partial sums.
-# Cause: some terms may be in other nodes' slots, and an heir cannot know whether the fold had begun.
-# Fix: see journal/bugs/partial_sums_out_of_reach.md.
+# the whole sum. With CONTROL=1 the phase has no partial sums.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
@@ -19,8 +17,7 @@ int main(void) {
   const ferry_address at = {s, 0, 0};
   if (saved) {
     const ferry_status status = ferry_get(block, at, sizeof block, NULL);
-    dprintf(1, "an heir gets %s, %ld\n", ferry_status_name(status), (long)block[0]);
-    return dprintf(1, "it saves with %s\n", ferry_status_name(ferry_save(s, "rescued"))) < 0;
+    return dprintf(1, "an heir gets %s, %ld\n", ferry_status_name(status), (long)block[0]) < 0;
   }
   if (ferry_admit(&s, 1, NULL, 0) || ferry_accumulate_begin(s)) return 2;
   for (int i = 0; i < 21; ++i)
