@@ -77,10 +77,17 @@ def expel_by_sticking_lane(n: Nemesis):
 
 @contextmanager
 def _store_cut_off(n: Nemesis, kind: str, machine: int):
-    """The job carries on until the node counts as silent, so its rounds tell nothing before then."""
+    """The job carries on until the machine is expelled, so its rounds tell nothing."""
+    ranks = set(n.cluster.ranks_on(n.cluster.nodes_on(machine)))
+
+    def is_expelled() -> bool:
+        status = n.cluster.status()
+        return status is not None and ranks <= set(status["failed_ranks"])
+
     with cut_off(n, kind, "hamper", [machine], between([machine], ["store"])):
         time.sleep(n.times.half_failure / SECOND + 2 * n.shape.expel)
         yield
+        n.expect(f"the job to expel machine {machine}", is_expelled)
 
 
 def expel_by_cutting_off_store(n: Nemesis):
