@@ -33,12 +33,15 @@ std::optional<std::uint64_t> number_in(const std::string& name, const std::strin
 
 bool is_part(const std::string& name) { return number_in(name, "rank-").has_value(); }
 
-// The highest attempt that a manifest or an identity among these files names, or 0.
+// The highest attempt that a manifest or an identity among these files names, or 0. A further ending, such as
+// gzip's, makes no difference.
 std::uint64_t attempt_named_by(const std::vector<std::string>& names) {
   std::uint64_t highest = 0;
-  for (const std::string& name : names)
+  for (const std::string& name : names) {
+    const std::string start = name.substr(0, name.find('.', name.find('.') + 1));
     for (const char* suffix : {".saved", ".identity"})
-      highest = std::max(highest, number_in(name, "ferry-", suffix).value_or(0));
+      highest = std::max(highest, number_in(start, "ferry-", suffix).value_or(0));
+  }
   return highest;
 }
 
@@ -75,8 +78,9 @@ SaveFolder::Newest SaveFolder::newest() const {
 std::uint64_t SaveFolder::newest_save() const {
   const auto [attempt, lacks_manifest] = newest();
   if (lacks_manifest)
-    throw std::runtime_error("there is no finished save, since " + (path() / manifest(attempt)).string() +
-                             " is missing. Was its folder renamed, or copied in part? Mend that, or move it away");
+    throw std::runtime_error(
+        "there is no finished save, since " + (path() / manifest(attempt)).string() +
+        " is missing. Was it compressed, or its folder renamed, or copied in part? Mend that, or move it away");
   if (attempt == 0 && attempt_named_by(directory_.entries(".")) != 0)
     throw std::runtime_error(path().string() + " has files that belong in a folder save-N. Name the folder above that");
   if (attempt == 0 && numbers().contains(0) && attempt_named_by(directory_.entries(folder_of(0))) != 0)

@@ -1,0 +1,14 @@
+# A compressed save passed for none
+
+**Found by** an independent test of restores as a lead, and shown by a test of fixes. `9c759a98` has it too.
+
+**How it showed.** After `gzip -r` of a folder of saves, a job was told that there was no save, and began from nothing. Its saves left the compressed files alone, but had higher numbers.
+Once the real save was unpacked, it was outranked, and the next save removed it.
+
+**Cause.** What is left of a save was known only by exact names.
+
+**Fix.** A manifest or an identity with a further ending counts as what is left of a save, which is an error. To look for a compressed `ferry-has-saved` would have missed the saves of the release, which have none.
+
+**Test.** `stories.compressed_save_passes_for_none`.
+
+**Cost.** None. A compressed save of format 1 has no such names, and still passes for none.
