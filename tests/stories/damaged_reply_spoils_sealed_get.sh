@@ -44,7 +44,7 @@ for m in 0 1; do
   ip netns exec m$m timeout -s KILL 100 ferry run --job job --machine $m --machines 2 --meet-in /run/scene --interface eth0 \
     --nodes 2 --pid-file pids$m -- ./test >>log 2>&1 </dev/null &
 done
-timeout 60 sh -c 'until [ -e ready ]; do sleep 0.1; done' || { cat log; exit 2; }
+timeout 60 sh -c 'until [ -e ready ] && [ -e pids0 ]; do sleep 0.1; done' || { cat log; exit 2; }
 agent=$(grep -o '"agent":[0-9]*' pids0 | sed -n '2s/.*://p')
 sleep 1; kill -STOP "$agent" || exit 2
 touch go; sleep 0.3; kill -CONT "$agent"

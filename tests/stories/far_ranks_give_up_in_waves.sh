@@ -21,7 +21,7 @@ compile test
 nodes=$((CONTROL ? 4 : 12)) silent=2
 FERRY_LEASE=500ms FERRY_EXPEL=2s FERRY_TIMEOUT=2s FERRY_GIVE_UP=8s \
   ferry run --nodes "$nodes" --survive --pid-file pids -- ./test &>log </dev/null &
-await 20 "[[ \$(grep -c ready log) == $nodes ]]" || broken "the job did not start"
+await 20 "[[ \$(grep -c ready log) == $nodes && -e pids ]]" || broken "the job did not start"
 mapfile -t groups < <(grep -o '"group": *[0-9]*' pids | grep -o '[0-9]*$')
 paused=("${groups[@]:nodes / 2 - 1:silent}")
 kill -STOP -- "${paused[@]/#/-}" || broken "the nodes are not paused"

@@ -16,7 +16,7 @@ os.execl("steps", "steps")
 END
 kill_rank() { kill -KILL "$(grep -oP '"ranks": *\[\K[0-9]+' pids | sed -n "$(($1 + 1))p")"; }
 SAYS_ENTERED=1 ferry run --nodes 3 --survive --pid-file pids -- "${python:?}" main.py &>log </dev/null &
-says entered || broken "the job does not start"
+says entered && await 30 '[[ -e pids ]]' || broken "the job does not start"
 kill_rank 2
 says 'another version of\|has joined the job' || broken "no newcomer comes"
 grep -q "has joined the job" log || fail "a module that the job has written keeps a newcomer out"

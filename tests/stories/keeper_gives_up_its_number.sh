@@ -8,7 +8,7 @@ machines 3
 boot 0 2..2 --pid-file pids
 says "this is machine 0" || broken "there is no machine 0"
 boot 1 2..2
-says "a job begins" || broken "the job does not start"
+says "a job begins" && await 30 '[[ -e pids ]]' || broken "the job does not start"
 sleep 1
 kill -KILL -- "-$(grep -oP '"group": *\K[0-9]+' pids)"
 says "node 0 has" 1 || broken "the node has not died"

@@ -16,7 +16,11 @@ comes() {
   verdicts[$1]=$((verdicts[$1] + 1))
   grep "another version of\|^entered" "log$1" | tail -n 1 | grep -q "$2"
 }
-kill_rank() { kill -KILL "$(grep -oP '"ranks": *\[\K[0-9]+' "pids$1")"; }
+
+# kill_rank MACHINE: once the file has its present process.
+rank_on() { grep -soP '"ranks": *\[\K[0-9]+' "pids$1"; }
+export -f rank_on
+kill_rank() { await 30 "[[ -e /proc/\$(rank_on $1)/cwd ]]" && kill -KILL "$(rank_on "$1")" || broken "the rank is not listed"; }
 
 mkdir data
 echo 1 >data/older

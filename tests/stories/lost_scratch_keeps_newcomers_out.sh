@@ -42,7 +42,7 @@ int main(void) {
 END
 compile scratch
 ferry run --nodes 4 --survive --restart-agents --pid-file pids -- ./scratch &>log &
-await 60 "grep -qs 'step 5:' log" || broken "the job has not begun"
+await 60 "grep -qs 'step 5:' log && [[ -e pids ]]" || broken "the job has not begun"
 kill -KILL -- "-$(grep -o '"group": *[0-9]*' pids | sed -n '4s/.*: *//p')"
 await 60 "grep -q 'rank 3 is in again' log" || broken "rank 3 has not come back"
 sleep 1
