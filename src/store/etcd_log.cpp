@@ -253,8 +253,15 @@ class EtcdLog final : public EventLog {
       if (error.kind != EtcdError::Kind::no_lease) return note_refusal(error);
     }
     is_in_doubt_ |= !is_batch_sent_;
-    last_contact_ = Clock::now();
+    note_answer();
     refused_since_ = kNever;
+  }
+
+  // An answer may have lain in the socket while this process was paused, and then says nothing of that time.
+  void note_answer() {
+    const Instant now = Clock::now();
+    if (is_long_away() && !is_ending_) is_in_doubt_ = may_have_restarted_ = true;
+    last_contact_ = now;
   }
 
   void note_refusal(const EtcdError& error) {
@@ -288,8 +295,8 @@ class EtcdLog final : public EventLog {
       if (questions_.empty()) questions_.swap(questions);  // A later question's answer says all that theirs would.
       throw;
     }
-    if (is_in_step()) in_step_at_ = Clock::now();
-    last_contact_ = Clock::now();
+    note_answer();
+    if (is_in_step()) in_step_at_ = last_contact_;
     if (std::exchange(warned_, false)) logger_->warn("etcd answers again");
   }
 

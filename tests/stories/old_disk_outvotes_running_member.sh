@@ -2,6 +2,7 @@
 # Machine 1 of two is paused and expelled, while one of three members of --etcd is cut off. Rank 0 changes a word, and its
 # machine loses power. A second member comes back with an old disk, and the third is cut off from those two. Machine 1
 # wakes, and must not read its old copy, though two members have kept running. With CONTROL=1 the third is killed instead.
+# With the argument `in_answer`, the pause begins just as machine 1's launcher has received an answer from etcd.
 # shellcheck source=tests/support/word_job.sh
 source "$(dirname "$0")/../support/word_job.sh"
 type etcd etcdctl &>/dev/null || exit 77
@@ -42,12 +43,18 @@ unset ETCDCTL_ENDPOINTS
 store=(--etcd "http://192.0.2.3:2379,http://192.0.2.4:2379,http://192.0.2.5:2379" --secret-file secret)
 for m in 2 3 4; do start_member "$m" "disk$m"; done
 for m in 2 3 4; do await_member "$m"; done
-FERRY_EXPEL=5s start_job 2 0 --survive
+library=
+if [[ ${1:-} == in_answer ]]; then
+  library=$PWD/held.so
+  cc -shared -fPIC "${support:?}/held_answer.c" -o "$library" || broken "the library does not compile"
+fi
+LD_PRELOAD=$library FERRY_EXPEL=5s start_job 2 0 --survive
 for m in 2 3 4; do await 30 "is_known_to_all $(address_of "$m")" || echo "the launchers do not know member $m"; done
 
 # An election would make machine 0 wait too.
 leader=$(etcdctl --endpoints 192.0.2.3:2379 member list | awk -F ', ' '$3 == "e2" { print $1 }')
 await 60 "etcdctl --endpoints ${store[1]} move-leader $leader >/dev/null" || broken "the first member does not lead"
+[[ -z $library ]] || { touch hold && await 60 '[[ -e held ]]'; } || broken "machine 1 gets no answer"
 signal_machine STOP 1
 ip link set port1 nomaster # So that no news waits in its sockets.
 cuts add 3 2 4
@@ -62,6 +69,7 @@ cuts delete 3 4
 start_member 4 backup
 await_member 3
 ip link set port1 master hub
+rm -f hold
 signal_machine CONT 1
 order 1 get
 says 60 1 'waits for what others know|the get gave' || broken "machine 1 says nothing"
