@@ -10,6 +10,7 @@ Their ranks got 0 from the cache, with `FERRY_OK`. So did the rank of a machine 
 **Fix.** A fellow's word was good because the two were all the holders of a shard, and the last holders are never expelled. Nothing in that needs the reader to be one of them.
 So one rule replaces the fellows and their exception: a sealed get ends once all other holders of some one mirrored shard have said that they know of no later placement of it (`core/lane/vouchers.h`).
 A shard gains a holder only if one of the old ones sees that. So one of those who have answered, or the reader, is still in the job, and has not heard of the reader's expulsion.
+That an unsealing waits for such a node [was not true at first](rankless_holders_vouch_for_expelled.md).
 
 A node with a mirror on another machine still asks just that one. A drained node asks two at once. After 50 ms of silence a node turns to a shard with other holders, and to the event log.
 

@@ -88,7 +88,7 @@ struct RankEntry {
   std::atomic<std::uint32_t> admitted;             // The incarnation of its last process to be in the job.
   std::atomic<std::uint32_t> node_failed_at;       // As NodeInfo::failed_at, of its home. Set before `lost`.
   std::atomic<std::uint32_t> mark, marked_at;      // As in RankInfo, from the same moment as `ended`.
-  std::atomic<NodeId> primary, mirror;       // Of its mirrored shard: for messages and estimates, never for safety.
+  std::atomic<NodeId> primary, mirror;       // Of its mirrored shard: it may lag, but not behind a counted failure.
   std::atomic<NodeId> standby;               // Likewise, as Placement::standby.
   std::atomic<std::uint8_t> state;           // A PlacementState, for observers.
   std::atomic<bool> is_admitted;             // For observers: it has a process in the job, counted yet or not.
