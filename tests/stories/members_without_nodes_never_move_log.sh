@@ -22,5 +22,6 @@ done
 crash 2
 says "node 2 has" || fail "the job has not outlived machine 2"
 says "log has moved to" 3 && says "log has moved to" 4 || fail "the log has not moved"
+! grep -q "cannot outlive.*taken over its log" log? || fail "the log has not gone to the folder"
 [[ ! -e /proc/${launchers[1]}/cwd ]] || crash 1
 finish 3 4
