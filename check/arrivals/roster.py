@@ -31,11 +31,19 @@ def _as_collective(meet: Call) -> Call:
     return Call(meet.rank, vars(meet) | fields)
 
 
+def _size(history: History) -> int:
+    return max((len(call.values) - 1 for call in history.of("collective") if call.values), default=0)
+
+
+def _of_whole_job(history: History) -> list[Call]:
+    size = _size(history)
+    return history.of("collective") + [_as_collective(call) for call in history.of("meet") if len(call.members) == size]
+
+
 def rounds(history: History) -> list[Round]:
-    size = max((len(call.values) - 1 for call in history.of("collective") if call.values), default=0)
-    whole = [_as_collective(call) for call in history.of("meet") if len(call.members) == size]
+    size = _size(history)
     found = []
-    for calls in group(history.of("collective") + whole, lambda call: (call.step, call.name)).values():
+    for calls in group(_of_whole_job(history), lambda call: (call.step, call.name)).values():
         if outcomes := sorted(filter(is_counted, calls), key=lambda call: float(call.end)):
             entered = {rank_of(life): life for life in sorted(c.rank for c in calls if c.start < outcomes[0].end)}
             ranks = (rank for rank in range(size) if rank not in outcomes[0].failed)
@@ -65,7 +73,8 @@ def check_agreement(history: History) -> Iterator[Violation]:
 
 def check_counting(history: History) -> Iterator[Violation]:
     """Only on its way into a pool is a life not counted."""
-    for calls in group((c for c in history.of("collective") if c.status in DONE), lambda call: call.rank).values():
+    done = sorted((c for c in _of_whole_job(history) if c.status in DONE), key=lambda call: call.start)
+    for calls in group(done, lambda call: call.rank).values():
         has_counted = False
         for call in calls:
             on_way_in = not has_counted and call.step == calls[0].step and call.name in ("admit", "begin")

@@ -10,3 +10,6 @@
 **Fix.** The rules take such a group's call for a collective of the job. It must report the death, the next one must not do so again, and the dead rank's writes must have stopped by then.
 
 **Test.** `test_a_group_of_all_ranks_reports_a_death_in_the_jobs_place`, in `check.rules`.
+
+**Attack.** An independent test agreed that the old rule was wrong by the documents, on the release too. Of 30,976 made-up histories, 8 faulty ones that the old rule had flagged by accident passed the new one:
+such a group left out a life that the next collective counted again. The rule about counting now sees those groups too, which flags all 8.
