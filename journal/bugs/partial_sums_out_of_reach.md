@@ -21,6 +21,7 @@ So an heir takes the twin if it finds such a key, and otherwise the home and the
 The twin alone would not do as the mark, since one of zeros looks like one that was never written.
 
 All ranks of three nodes were killed at 180 moments of the end of a phase or a pool, with plain and exact sums, and totals of 0. In 103 jobs the heirs read the right sums, in 77 they were refused, and in none were they wrong.
+That showed little: an independent test found that the story's sums never collected in slots, and that it passed with the reading of totals deleted. It now uses relaxed sums and `FERRY_PHASE_EXACT=on`, and fails then.
 
 **Cost.** The fold makes one more put, of 8 bytes, for each block that has slots. An heir reads every node's keys for each block, one after another.
 

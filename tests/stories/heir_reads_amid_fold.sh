@@ -19,6 +19,7 @@ int main(int argc, char** argv) {
   const ferry_saved* saved;
   const int is_pool = atoi(argv[2]) & 1, cancels = atoi(argv[2]) & 2;
   ferry_alloc_options o = {sizeof o};
+  o.sums = FERRY_SUMS_RELAXED;  // Serial sums of doubles never collect.
   if (is_pool) o.sums = FERRY_SUMS_EXACT, o.quantum = 1. / 1024;
   if (ferry_init() || ferry_catch_up(NULL, &saved)) return 2;
   if (saved ? ferry_saved_restore(saved, 0, &s) : ferry_alloc(sizeof all, &o, &s)) return 2;
@@ -54,6 +55,7 @@ int main(int argc, char** argv) {
   for (;;) pause();
 }
 END
+export FERRY_PHASE_EXACT=on # Nor do exact ones without it.
 compile test
 for microseconds in {1..12000..301}; do
   timeout -s INT -k 5 100 ferry run --nodes 3 --survive -- ./test $((microseconds + CONTROL * 500000)) $((microseconds % 4)) &>log </dev/null
