@@ -31,7 +31,6 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: a long put with an odd end waits for an overfull mirror](odd_row_waits_for_overfull_mirror.md)
 - [Open: an etcd without passwords takes no choice](open_etcd_takes_no_choice.md)
 - [Open: an outage of the log and a crash stop the fences of healthy memory](outage_and_crash_stop_healthy_fences.md)
-- [Open: heirs, and ranks that gave up, cannot read partial sums or save](partial_sums_out_of_reach.md)
 - [Open: Python's writes, gathers, fences and collectives hear Ctrl-C only when they return](python_calls_miss_ctrl_c.md)
 - [Open: a Python heir cannot read an array that was replaced](python_heir_lacks_replaced_array.md)
 - [Open: without any launcher, an agent can outlive a job that a loss of power has ended](rankless_agent_outlives_job.md)
@@ -110,6 +109,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Threads that kept calling held a failed rank in its job](busy_threads_keep_failed_rank.md)
 - [A call that timed out just after a repair stopped its rank](call_times_out_as_repair_ends.md)
 - [A block's catching up overwrote another thread's stores](catching_up_overwrites_a_store.md)
+- [The check healed a cut from the store before the expulsion that it awaited](check_heals_store_cut_too_soon.md)
 - [The check overlooked a death's report by a group of all ranks](check_overlooks_group_of_all_ranks.md)
 - [A collective hung on damaged contents](collective_hangs_on_damaged_contents.md)
 - [A collective waited for good for a node that could not be expelled](collective_waits_for_unreachable_node.md)
@@ -119,6 +119,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [An error in a comparison took one rank out of `fill_tiles` alone](comparison_error_leaves_ranks_behind.md)
 - [`a[0] += 1` went ahead in a compiled operator or subscript](compiled_iadd_in_an_operator.md)
 - [`a[0] += 1` lost updates in compiled code (K21)](compiled_iadd_loses_updates.md)
+- [A compressed save passed for none](compressed_save_passes_for_none.md)
 - [An exact sum under a Python block with a conflict left its range with no warning](conflict_hides_inexact_sum.md)
 - [`Conflict` took the place of Ctrl-C, an exit or a loss](conflict_hides_worse_error.md)
 - [The limits of control groups were missed, or their cached files counted as used](control_groups_were_misread.md)
@@ -468,6 +469,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A rank read its own write, and a failover then reordered it (K17)](own_write_seen_then_reordered.md)
 - [A rank's own write under its access was kept in place and lost in a copy](own_write_under_access_differs.md)
 - [A partial sum that began as a copy of its block was rounded for what the block no longer held](partial_sum_begins_at_stale_copy.md)
+- [Partly open: heirs, and ranks that gave up, cannot read partial sums or save](partial_sums_out_of_reach.md)
 - [What was left of a save passed for none](partly_copied_save_passes_for_none.md)
 - [One death ended a Python job at its next entry point](passed_over_death_reaches_entry.md)
 - [A passing lack of room left writes with one copy](passing_lack_of_room_unprotects.md)
@@ -584,6 +586,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A rank that was stopped before `ferry_init` hung its job](rank_stopped_before_init.md)
 - [A rank that had given up a wait held the job for good](rank_that_gave_up_holds_job.md)
 - [A rank that came back without its memory ended a job that had recovered](rank_with_lost_memory_comes_back.md)
+- [Holders without a living rank vouched for an expelled node](rankless_holders_vouch_for_expelled.md)
 - [Ranks agreed on a number by how NumPy prints it](ranks_agree_on_printed_number.md)
 - [Ranks of two versions did not say so](ranks_of_two_versions_say_so.md)
 - [Ranks that used up `ulimit -u` killed the job's etcd](ranks_threads_end_own_etcd.md)
@@ -689,6 +692,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [The fourth machine of four ended a repair before the log was safe](spare_ends_repair_before_log_moves.md)
 - [Speed tests in a row hid a lossy link](speed_tests_hide_losses.md)
 - [A spoilt head in etcd stopped all confirmations](spoilt_head_stops_confirmations.md)
+- [An answer from before a pause hid that pause](stale_answer_hides_pause.md)
 - [A node whose clock had stood still answered a get with old bytes (K20)](stale_get_after_frozen_clock.md)
 - [A launcher that stood by for one node ended another's last copies](standby_rejoiner_takes_last_copy.md)
 - [A launcher that stood by spoke for a healthy machine](standby_speaks_for_machine.md)

@@ -13,3 +13,5 @@ To ask each run's launchers would need no clock, but a paused job does not answe
 **Test.** `stories.backup_of_ended_run_misleads_rejoiner`.
 
 **Cost.** One number in the call. If the later job's machine 0 had a clock that was behind by more than the time between the two jobs, the ended one wins.
+
+**Attack.** An independent test copied back backups of three ended runs, both over the folder and in place of it, and also for a job that may grow. Each of the two machines then crashed in turn, and came back to the living job every time. Clocks that differ were not tried.

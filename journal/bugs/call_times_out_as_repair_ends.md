@@ -10,3 +10,5 @@ A repair that had taken nearly all of the call's time, and had just ended, did n
 **Cost.** Such a call that waits for a target that is not known to be silent can take one more timeout to give up, if a repair ended meanwhile.
 
 **Test.** `tests/stories/call_times_out_as_repair_ends.sh`.
+
+**Attack.** An independent test kept the target paused after the repair had ended. The get was repeated once and failed the pool after two timeouts, so the note of a repair does not outlast its attempt.

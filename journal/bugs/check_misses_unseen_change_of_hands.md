@@ -8,7 +8,7 @@ Rank 8's lock began 4.5 s before that turn, made no attempt during it, and gave 
 **Cause.** That is what `ferry.h` says: every attempt had found the same live rank. The rule joins two holds of one rank only if no other lies between them, however short.
 
 **Not changed.** A mutex's word does not count its holders, so the lock cannot know better. To join such holds in the rule would excuse more than it does today, and the record does not say when a lock made its attempts.
-So this false alarm can come again. It has been seen once.
+So this false alarm can come again. It has been seen twice, each time beside other load.
 
 **Cures in the product** were weighed, and not built. Each hold already has a word of its own, so a waiter sees that the holder has locked again. It cannot see whether another rank came in between.
 

@@ -52,3 +52,5 @@ It encloses the values in tabs, which JSON takes for blanks, and the record with
 
 **What is left.** If the next rank's nodes have no room even for the smaller spare, the record is still replaced without one, and a death just then leaves none. `open.death_in_admit_on_full_nodes_leaves_nothing` shows that.
 Keeping the old record would mislead heirs, and writing only the smaller one would keep newcomers out wherever one node is full.
+
+**Attack.** An independent test killed all ranks at random in `ferry_admit`, in about 290 jobs of two to six nodes, most of them filled until allocations were refused. Every one had heirs, with the right segment and the right state or `FERRY_ERR_LOST`. A job of one rank on such a full node still left nothing in 19 of 150 runs, just as before the fix. Python's heirs and a newcomer got the right arrays under keys with tabs, nulls, NaNs, tuples and surrogates, also after a pool, and saves of `9c759a98` and `fbf075c8` opened.

@@ -14,3 +14,5 @@
 
 **A regression.** An older bug's reproducer then crashed a rank. Its `malloc` fails without setting `errno`, so the failure passed for none, and a null listing was read.
 `errno` is now set beforehand, and the story has that case too.
+
+**Attack.** A second independent test made each `malloc` of a save, a restore and an optional open fail in turn on either rank, without setting `errno`, once or from then on. In about 3,000 tries no rank crashed, no save passed for none, and the folder always had the save that the status said. A failed listing gave `FERRY_ERR_NO_MEMORY`.

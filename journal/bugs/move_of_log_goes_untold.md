@@ -16,3 +16,5 @@ With the fix, a copy of the story that looks for just this saw it in 6 of 120 ru
 **Test.** The same story. It asked that some machine had told of the move, and now asks that both survivors have.
 
 **Cost.** A line for each machine and move under `FERRY_LOG=info`. At the default level a move is still untold if its keeper dies at that moment.
+
+**Attack.** An independent test repeated the story 8 times on a loaded host, and found no other test that matches the new line. The story no longer demands that the new keeper uses the folder, since the line is the same for any move.

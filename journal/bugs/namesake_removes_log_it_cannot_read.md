@@ -11,3 +11,5 @@
 **Test.** `stories.namesake_removes_log_it_cannot_read`. The case with the real release passes too.
 
 **Cost.** What a killed job of that release has left in the folder stays until it is removed by hand.
+
+**Attack.** An independent test read the change and repeated the story, which passed 9 times on a loaded host and failed without the fix. It tried no other damage.

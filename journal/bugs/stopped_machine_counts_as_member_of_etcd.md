@@ -43,3 +43,5 @@ of `ferry status`: votes come with the reports of nodes, so it misses a member w
 
 **An attempt at the minute itself.** With 4 s in its place, `Leaving.TheLogStaysInEtcdIfTwoMembersAreOnlySlow` failed: members that were only slow sent the log to the folder for good.
 Nothing tells a slow member from one that hangs, so any limit leaves a time in which a crash is a second fault. The limit stays. To shorten it at no cost, the log would have to be able to come back.
+
+**Attack.** An independent test stopped each of three members in turn, and two of five. `ferry status` named the machines that the log needed after 4 to 6 s, and took that back within a second of their return. It called no sound member hung after pauses of 2 s, nor in a minute on one core beside six busy loops. If two of three hang at once, it still says that the job outlives any one machine.
