@@ -73,7 +73,7 @@ def check_agreement(history: History) -> Iterator[Violation]:
 
 def check_counting(history: History) -> Iterator[Violation]:
     """Only on its way into a pool is a life not counted."""
-    done = sorted((c for c in _of_whole_job(history) if c.status in DONE), key=lambda call: call.start)
+    done = sorted((c for c in _of_whole_job(history) if c.status in DONE), key=lambda call: float(call.start))
     for calls in group(done, lambda call: call.rank).values():
         has_counted = False
         for call in calls:
