@@ -7,12 +7,13 @@ The rest unsealed a segment, put 42 and flushed. The three woke and reached each
 
 **Cause.** The rule took "still in the job" for "has heard of the expulsion before an unsealing ends". But a round waits only for the nodes of the ranks that it counts.
 
-**Fix.** If a node has failed since the seal, an unsealing also asks each mirrored shard whose primary had no rank in that round (`lib/collectives/absent_holders.h`). A shard has heard of a failure by the time that it answers a node which knows.
+**Fix.** Once a node has failed, an unsealing also asks each mirrored shard whose primary had no rank in that round (`lib/collectives/absent_holders.h`). A shard has heard of a failure by the time that it answers a node which knows.
 
 | Option that lost | Why |
 |---|---|
 | Ask every shard, as a group's round does | That is 33 million questions at 4,096 ranks, after each failure |
 | A node without ranks vouches only for its own shards' holders | Drained nodes would lose those panels, and would have to know which to avoid |
+| Ask only if a node has failed since the seal | This was built first. The same test then sealed the sealed segment again after the expulsion, as a retry does, and read the old bytes |
 | Do it in every round that reports a lost node | Only an unsealing makes sealed bytes old, and all collectives would wait for such holders |
 
 **Test.** `stories.rankless_holders_vouch_for_expelled`.

@@ -1,8 +1,8 @@
 #!/bin/bash
 # The ranks of machines 3 and 4 die, and their nodes live on. Those two and machine 1 are frozen with their clocks. Only
-# 1 is expelled, since the others are the last holders of a shard. The rest unseal a segment, put 42 and flush. The three
-# wake, and reach each other before the job. The rank of 1 must not get the sealed bytes on the word of the other two.
-# With CONTROL=1 they do not reach each other.
+# 1 is expelled, since the others are the last holders of a shard. The rest seal a sealed segment again, unseal it, put 42
+# and flush. The three wake, and reach each other before the job. The rank of 1 must not get the sealed bytes on the
+# word of the other two. With CONTROL=1 they do not reach each other.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
@@ -26,8 +26,9 @@ int main(void) {
   if (sleeps) {
     const ferry_status status = ferry_get(&value, word, sizeof value, NULL);
     dprintf(1, "the get gave %s and %ld\n", ferry_status_name(status), value);
-  } else if (ferry_unseal(word.segment) == FERRY_ERR_RANKS_FAILED && ferry_rank() == 0) {
-    if (!ferry_put(word, &value, sizeof value, NULL) && !ferry_flush(0)) dprintf(1, "42 is fenced\n");
+  } else if (ferry_seal(word.segment) == FERRY_ERR_RANKS_FAILED) {
+    ferry_unseal(word.segment); // The put shows whether it has.
+    if (ferry_rank() == 0 && !ferry_put(word, &value, sizeof value, NULL) && !ferry_flush(0)) dprintf(1, "42 is fenced\n");
   }
   pause();
 }

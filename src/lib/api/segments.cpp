@@ -109,7 +109,7 @@ Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
     if (sealed && client.attachment.memory().shape().nodes > 1) client.rma.routes.cache.grow();
     const Status status = sealed ? rounds.run() : change(*segment, [&] { return rounds.run(); });
     if (status != FERRY_OK) return status;
-    if (!sealed && segment->sealing != 0) tell_absent_holders(segment->seal, rounds, client.attachment, client.rma);
+    if (!sealed && segment->sealing != 0) tell_absent_holders(rounds, client.attachment, client.rma);
     segment->seal = sealed ? rounds.seal() : Seal{};
     segment->sealing = sealed ? rounds.number() : 0;
     return FERRY_OK;

@@ -8,14 +8,14 @@
 namespace ferry {
 
 // After the round of an unsealing. Once it returns, some holder of each mirrored shard knows of every node that has
-// failed since `seal`.
-inline void tell_absent_holders(Seal seal, const Rounds& rounds, const Attachment& attachment, Rma& rma) {
+// failed.
+inline void tell_absent_holders(const Rounds& rounds, const Attachment& attachment, Rma& rma) {
   const auto any_rank = [&](const auto& holds) {
     for (Rank rank{0}; raw(rank) < attachment.ranks(); rank = Rank{raw(rank) + 1})
       if (holds(rank)) return true;
     return false;
   };
-  if (!any_rank([&](Rank rank) { return attachment.node_failed_at(rank) > seal.failures; })) return;
+  if (!any_rank([&](Rank rank) { return attachment.node_failed_at(rank) != 0; })) return;
   for (Rank owner{0}; raw(owner) < attachment.ranks(); owner = Rank{raw(owner) + 1}) {
     const NodeId primary = attachment.memory().entry(owner).primary;
     const auto was_counted_there = [&](Rank rank) {
