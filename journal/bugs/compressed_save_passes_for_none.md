@@ -11,4 +11,6 @@ Once the real save was unpacked, it was outranked, and the next save removed it.
 
 **Test.** `stories.compressed_save_passes_for_none`.
 
-**Cost.** None. A compressed save of format 1 has no such names, and still passes for none.
+**Cost.** A user's file with such a name can be taken for what is left of a save. A compressed save of format 1 has no such names, and still passes for none.
+
+**Attack.** An independent test tried 14 folders. Sound saves still open beside `gzip -k` copies, checksum files, a compressed copy and a user's other files. A folder is newly refused if a higher `save-N` has only a name such as `ferry-N.saved.txt`, or is a compressed unfinished attempt, or if there is no save and such a name lies in the folder itself.
