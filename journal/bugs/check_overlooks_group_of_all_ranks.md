@@ -13,3 +13,5 @@
 
 **Attack.** An independent test agreed that the old rule was wrong by the documents, on the release too. Of 30,976 made-up histories, 8 faulty ones that the old rule had flagged by accident passed the new one:
 such a group left out a life that the next collective counted again. The rule about counting now sees those groups too, which flags all 8.
+
+**Attack.** An independent test found that the release also gives `FERRY_ERR_RANKS_FAILED` from such a group and then `FERRY_OK` from a barrier. Of 169 right histories that it made up, the old rules blamed 36 and the new ones none. But the new ones passed 8 faulty histories that the old ones had blamed, in which such a group left out a life that was later counted again. `check_counting` now sees those groups, and none passes. Two real runs, with five such groups, broke no rule.

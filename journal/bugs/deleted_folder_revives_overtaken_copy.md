@@ -25,3 +25,6 @@ The sleeper does all that is safe by itself: it waits, and says that the store m
 Leave a job's folder alone until all its machines have exited.
 
 **Test.** [`open.deleted_folder_revives_overtaken_copy`](../../tests/open/deleted_folder_revives_overtaken_copy.sh), which is expected to fail.
+
+**Attack.** An independent test played both stories again, and the sleeper's output was the same. So it cannot tell them apart. That rules out a fix without a cost, but to serve after `--gone` and not to refuse is a choice. Neither the sleeper's advice nor `ferry drain --gone` says that old values may follow.
+The advice now does, and the manual names a deleted store too. That is a warning, and no fix.

@@ -32,3 +32,5 @@ No fix can spare those gets. To the machines that wake, a freeze and an expulsio
 In return, a node whose own mirrors are silent can now take the word of other shards' holders.
 
 **What remains.** If every mirrored shard is lost, a node takes the word of any other machine. And `ferry drain --gone` can expel even the last holders, so they can vouch for each other if they were only frozen. Neither has a script.
+
+**Attack.** An independent test froze machines with their clocks while they were drained, being drained, in one zone, beside a lost shard, and three in turn. None of those gave old bytes; the code before did so in three of them. It did find [holders without a rank](rankless_holders_vouch_for_expelled.md). With drains, cuts, a lost zone of two and the log away, no sealed get stalled that had been served before, and a node whose mirror was cut while the log was away now went on.

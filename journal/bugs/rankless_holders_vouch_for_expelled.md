@@ -19,3 +19,5 @@ The rest unsealed a segment, put 42 and flushed. The three woke and reached each
 **Test.** `stories.rankless_holders_vouch_for_expelled`.
 
 **Cost.** Such an unsealing takes a round trip for each of those shards. It waits while both holders of one are silent, and `FERRY_GIVE_UP` does not end that wait.
+
+**Attack.** An independent test tried a barrier before the unsealing and a group's segment, and both waited. A second seal of the sealed segment hid the failure, in 3 runs of 3, which is mended. After that, ten more scenes gave no old bytes: a drained reader, only the mirror without a rank, zones, wide mirrors, two crashes and machines frozen in turn. Python and newcomers were only read.

@@ -14,3 +14,5 @@ Jobs without that etcd keep the whole limit for their ranks. To start a dead mem
 **Test.** `stories.ranks_threads_end_own_etcd`. Whether a member dies is chance, so it counts the threads that are left: none before the fix.
 
 **Cost.** Those ranks can have 64 threads fewer. A control group's `pids.max` has one limit for all, so that case stays open, as does that of a rank which raises its own limit.
+
+**Attack.** An independent test reran the first script on five machines: four members died before the fix, and none after. It also held with a limit of 128, and with 16 ranks a machine whose pools fill up before `ferry_init`. Ranks that start after the pools are full take from the 64 threads. With 64 such ranks a machine the job did not start, as it did not with 16 before the fix.

@@ -11,3 +11,5 @@
 **Test.** `stories.warning_during_init_ends_mpi_agent` sends the signal every 0.2 ms through five starts.
 
 **Cost.** None.
+
+**Attack.** An independent test ran the story once with the fix and once without, where it failed, and read the change. The agent ignores those four signals anyway, so inheriting that changes nothing.

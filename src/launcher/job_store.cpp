@@ -173,7 +173,7 @@ void JobStore::tell_of_canvass() {
   if (std::exchange(has_told_of_wait_, !awaited.empty()) || awaited.empty()) return;
   spdlog::warn(
       "the store may lack part of the job's log, so this machine waits for what others know (machines {}); if they "
-      "are switched off for good, name their nodes to ferry drain --gone",
+      "are switched off for good, name their nodes to ferry drain --gone, at the risk of old data",
       fmt::join(awaited, ", "));
 }
 
