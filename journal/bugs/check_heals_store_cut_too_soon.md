@@ -9,3 +9,5 @@
 **Fix.** The cut lasts until `ferry status` lists the machine's ranks as failed, within the usual patience.
 
 **Test.** `scripts/check long --seed 420009 --faults 1 --first expel_by_cutting_off_store`. It needs a minute or two, and is not among the tests.
+
+**Attack.** An independent test ran the fault first in seeds 420009 to 420011, without a violation. It found the fault as strict as before, since it only adds a demand.

@@ -15,3 +15,5 @@ So a pause between the receipt and the handling was never seen, and the launcher
 **Test.** `stories.stale_answer_hides_pause`, which holds the launcher in the call that receives the answer.
 
 **Cost.** An answer that comes over 5 s after the last one now makes the launcher compare the log and ask the others.
+
+**Attack.** An independent test held launchers in the receipt of a read or a write while the whole job was suspended, while a machine crashed or lost power, and at the job's end, on two, three and five machines. It also tried idle times, pauses of etcd, elections and slow answers. Every outcome was that of the code before the fix, and at most about a second later. The story passed 10 runs of 10, and failed 8 of 9 without the fix.
