@@ -249,3 +249,17 @@ In the release's first run the host kept its cores waiting for 220 s in all.
 | `libarmci`, 16×16 | 156, 171, 174 | 102, 98, 93 |
 
 The medians under MPI are within 8% of those of `881f917f`, so the documents keep its figures.
+
+## With all holders of a shard as vouchers
+
+`9c759a98` by turns with `9c8eea12`, on a quiet machine of 32 cores. That has [the new rule for sealed gets](bugs/frozen_drained_machines_vouch_for_each_other.md) and [one more put for each block of a fold](bugs/partial_sums_out_of_reach.md).
+Each run was `halcyon --seconds 8 --mib-per-rank 32` on 32 ranks, and verified. The machines were those of `scripts/rig --mbit 100000`.
+
+| | Before | After |
+|---|--:|--:|
+| Thousands of operations a second, 4 nodes on one machine | 487, 504, 529 | 504, 538, 540 |
+| On 4 machines | 213, 206, 221 | 166, 174, 175 |
+| The fold on one machine, ms | 67, 65, 64 | 69, 60, 59 |
+| On 4 machines | 86, 149, 79 | 209, 297, 176 |
+
+The loss on four machines is 18%, and was between 14% and 24% before those two changes. How much of the longer fold there is theirs was not measured.
