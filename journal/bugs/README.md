@@ -407,6 +407,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A 32-bit compare-and-swap stored though the values differed](narrow_compare_swap_stores_on_mismatch.md)
 - [A neighbour's gets kept a stuck call from timing out](neighbours_gets_stop_the_clock.md)
 - [An outage of the network ended the job](network_outage_ends_the_job.md)
+- [A restarted agent took the answer to its predecessor's get](new_agent_takes_old_agents_answer.md)
 - [New machines take a suspended job for dead](new_machines_start_second_job.md)
 - [A new mirror without the store stopped healthy memory](new_mirror_loses_store.md)
 - [Memory stopped answering for a mirror that lacked the store](new_mirror_without_store.md)

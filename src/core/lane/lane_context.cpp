@@ -27,7 +27,7 @@ std::optional<Work> LaneContext::accept(Op& op) {
             .checksum = op.checksum,
             .seal = op.seal,
             .accepted_in = round,
-            .serial = ++last_serial_};
+            .serial = count_on(last_serial_)};
   const bool is_get = work.action.verb == Verb::get;
   Place start = op.payload;
   if (batch::is_one(work.action))

@@ -189,6 +189,10 @@ class LaneContext {
   // Every op passes through accept once, and then through finish once. A malformed one is refused here.
   std::optional<Work> accept(Op& op);
   void finish(const Work& work, Result result);  // A sealed get may have to wait for a voucher (vouchers.h).
+  // The next number for a question. Answers to an earlier agent of this node may yet come, and must match none.
+  std::uint64_t count_on(std::uint64_t& last) const {
+    return last = std::max(last, wire::sequence_before(view->node(self).joins)) + 1;
+  }
   std::uint64_t last_serial() const { return last_serial_; }
   bool awaits_voucher() const { return !unvouched_.empty(); }
   void vouch_for(std::uint64_t serial);  // This node was in the job after it had accepted the ops up to that one.

@@ -20,7 +20,7 @@ bool SealedGets::submit(const Work& work) {
   if (share_fetch(work)) return true;
   const NodeId holder = first_holder(work.shard, now);
   if (holder == kNoNode) return false;
-  Fetch& fetch = fetches_[work.shard].emplace_back(Fetch{.work = work, .tag = ++last_tag_});
+  Fetch& fetch = fetches_[work.shard].emplace_back(Fetch{.work = work, .tag = context_.count_on(last_tag_)});
   if (holder == context_.self || window_.admits(work.local_rank))
     begin(fetch, holder, work.local_rank, now);
   else

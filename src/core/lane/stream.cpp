@@ -214,7 +214,7 @@ void Stream::transmit_fresh(Request& write) {
 void Stream::transmit(Request& request) {
   request.loan.forfeit();
   if (placement_.holds_writes && request.work.action.verb != Verb::get) return;
-  if (request.work.action.verb == Verb::get) request.tag = ++last_tag_;
+  if (request.work.action.verb == Verb::get) request.tag = context_.count_on(last_tag_);
   if (request.round == 0) request.round = context_.round;
   context_.send(placement_.primary, message_for(request), payload_of(request.work));
 }
