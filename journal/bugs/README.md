@@ -41,7 +41,7 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: a sealed get waits for etcd's election](sealed_get_waits_for_election.md)
 - [Open: faults with only a short respite between them count as one](short_respite_joins_two_faults.md)
 - [Open: a wait for a silent word outlasts its limit](silent_word_outlasts_limit.md)
-- [Open: two seeds of the simulator run out of time](simulator_runs_out_of_time.md)
+- [Open: three seeds of the simulator break its bounds on time](simulator_runs_out_of_time.md)
 - [Open: an etcd whose every answer takes 2 s allows no failover](slow_etcd_stops_failover.md)
 - [Open: a sound newcomer is refused](sound_newcomer_is_refused.md)
 - [Open: a stranger can spoil the log in etcd](stranger_deletes_log_in_etcd.md)

@@ -1,6 +1,6 @@
 # A restarted agent took the answer to its predecessor's get
 
-**Found by** the simulator, in one of about 700,000 new seeds: `SIM_DOUBT_CLOCKS=1 ferry-sim --returns --seed 790481373`. `fbf075c8` fails it too. It was then shown on real processes.
+**Found by** the simulator, in one of 800,000 new seeds: `SIM_DOUBT_CLOCKS=1 ferry-sim --returns --seed 790481373`. `fbf075c8` fails it too. It was then shown on real processes.
 
 **How it showed.** A primary held its answer to a get until its mirror acknowledged. Meanwhile the asker's agent was killed and restarted, and the newcomer got another word of that shard.
 It was given the first word, 11 for 22, with `FERRY_OK`, in 4 runs of 4.
