@@ -15,3 +15,5 @@ So this false alarm can come again. It has been seen twice, each time beside oth
 - A new timeout for each new hold would let a rank that relocks keep a waiter for good, against `ferry.h`. `faults.Mutexes.ASecondHoldGivesAWaiterNoSecondTimeout` forbids it.
 - The taker could note in its word that it had found another rank. But it may not have asked during that hold either: the check's ranks nap between theirs.
 - A free mutex could name its last holder. But it would no longer be 0, and the first attempt of most locks would fail.
+
+An independent run of the check saw a related false alarm, in `long` 550109. Two threads of one rank held a mutex in turn, and the rule dated their hold from the later one's lock.

@@ -14,3 +14,7 @@ To drop the held answers of a node that has failed would leave those that are al
 **Test.** `stories.new_agent_takes_old_agents_answer`, and that seed. The story sets a long lease and drains the node, only to have time for its scene.
 
 **Cost.** None.
+
+**Attack.** An independent test held 16 gets of a word, or two of 64 KiB, then restarted the agent once or twice in a row, or replaced its machine. `fbf075c8` gave the newcomer only its predecessor's bytes in each of these four scenes, and the fix none. A reading of the other answers that can be held (confirmations, refetches, archives, vouchers, collectives, dials, ranks' own connections) found none that a successor could take for its own.
+
+The check then ran on this fix: `arrivals` 550000 to 550011 and `long` 550100 to 550113, with 309 faults and 7.5 million calls. It found no wrong value or loss, and [blamed one lock](check_misses_unseen_change_of_hands.md).
