@@ -31,6 +31,23 @@ It newly happens to drained machines that are cut off together. It also happens 
 No fix can spare those gets. To the machines that wake, a freeze and an expulsion look just like such a cut.
 In return, a node whose own mirrors are silent can now take the word of other shards' holders.
 
-**What remains.** If every mirrored shard is lost, a node takes the word of any other machine. And `ferry drain --gone` can expel even the last holders, so they can vouch for each other if they were only frozen. Neither has a script.
-
 **Attack.** An independent test froze machines with their clocks while they were drained, being drained, in one zone, beside a lost shard, and three in turn. None of those gave old bytes; the code before did so in three of them. It did find [holders without a rank](rankless_holders_vouch_for_expelled.md). With drains, cuts, a lost zone of two and the log away, no sealed get stalled that had been served before, and a node whose mirror was cut while the log was away now went on.
+
+## When every mirrored shard is lost
+
+**Cause.** A lost shard was taken if no other could be, and its rank's home answered for it. Nothing keeps such a node in the job, so two of them could be frozen and expelled together.
+
+**Fix.** A lost shard has no panel. A node without any panel asks the event log alone, at about eight sealed gets a second for a rank that waits for each. Only unmirrored segments are left to read then.
+
+**Test.** The simulator's `ReaderAfterTotalLoss` drains three nodes of five, crashes the other two, and freezes two of the three. Before the fix an expelled rank read the unsealed segment under all 20 seeds, and after it under none.
+
+## Open: holders that were given up
+
+`ferry drain --gone` expels even the last holders of a shard. If they were only frozen with their clocks, and reach each other before anybody else, they vouch for each other. In their views that shard is whole, so the rule above does not help.
+The operator may name any set of machines. So only the event log, or every node, is sure to know.
+
+| Not built | Why |
+|---|---|
+| Ask only the log, always | Every job of several machines would make eight sealed gets a second |
+| Ask a majority, and refuse `--gone` for one | A get would cost messages to half of the job, and an operator could not give up two machines of three |
+| After `--gone`, never unseal what those machines knew as sealed | This is sound, since their bytes then never become old. But a job whose machines really have lost power could not write those segments again, and they are its whole state |

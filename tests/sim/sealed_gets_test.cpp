@@ -180,5 +180,49 @@ TEST_P(DrainedReader, WaitsForOneRoundTripHoweverLong) {
   for (int i = 0; i < 20; ++i) EXPECT_LT(time_to_fetch(r0), kLease * 3 / 10);
 }
 
+// The two nodes that held every mirrored shard have crashed, so any of the other three can be expelled.
+class ReaderAfterTotalLoss : public SealedGet {
+ protected:
+  static constexpr NodeId n4{4};
+
+  void SetUp() override {
+    segment.unmirrored = true;
+    start({.node_of = {0, 1, 2, 3, 4},
+           .rules = {.lanes = 1, .mirror_width = 1, .lease = kLease, .expel = 4 * kLease},
+           .doubts_clocks = true});
+    for (NodeId node : {n0, n1, n2}) {
+      job->drain(node, true);
+      await([&] { return job->view().roles_of(node) == 0; });
+    }
+    for (NodeId node : {n3, n4}) job->crash(node, true);
+    pass(kLease);
+    for (Rank rank{0}; raw(rank) < 5; rank = Rank{raw(rank) + 1})
+      ASSERT_EQ(placement(rank).state, PlacementState::lost);
+    all(seal);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, ReaderAfterTotalLoss, testing::Combine(kSeeds, testing::Bool()));
+
+TEST_P(ReaderAfterTotalLoss, DoesNotTakeTheWordOfANodeThatWasFrozenWithIt) {
+  constexpr Duration kFrozenFor = 30 * kLease;
+  const Time wakes_at = job->world.now() + kFrozenFor;
+  for (NodeId node : {n0, n1}) {
+    job->pause(node, kFrozenFor);
+    job->cut(node, n2, kFrozenFor + kLease);
+    job->cut(n2, node, kFrozenFor + kLease);
+    job->store.cut_off(node, kFrozenFor + kLease);
+  }
+  ASSERT_TRUE(job->run_until([&] { return !job->view().is_live(n0) && !job->view().is_live(n1); }, kFrozenFor));
+  complete(r2, unseal);
+  for (NodeId node : {n0, n1}) job->machines[raw(node)].watch.offset -= kFrozenFor;
+  fetch(r0);
+  pass(wakes_at + kLease / 2 - job->world.now());
+  EXPECT_FALSE(is_idle(r0)) << "it has read a segment that is no longer sealed";
+}
+
+TEST_P(ReaderAfterTotalLoss, TakesTheWordOfTheLog) {
+  for (int i = 0; i < 4; ++i) EXPECT_LT(time_to_fetch(r0), kLease / 2);
+}
+
 }  // namespace
 }  // namespace ferry::sim

@@ -9,11 +9,11 @@ void Vouchers::on_view() {
   const Layout& layout = context_.view->layout();
   shunned_until_.resize(layout.nodes());
   choose_shard(raw(chosen_.value_or(layout.ranks_on(context_.self).front())));
-  context_.doubts_membership = chosen_.has_value();
-  if (!context_.doubts_membership) {
-    context_.vouch_for(context_.last_serial());
-    to_nodes_.reset();
-  }
+  context_.doubts_membership = false;
+  for (NodeId node{0}; raw(node) < layout.nodes() && !context_.doubts_membership; node = NodeId{raw(node) + 1})
+    context_.doubts_membership = context_.view->is_live(node) && context_.may_freeze_without(node);
+  if (!context_.doubts_membership) context_.vouch_for(context_.last_serial());
+  if (!chosen_) to_nodes_.reset();
   if (to_nodes_) send_question();  // The panel may be another, or have been ahead of this node's view.
   if (context_.lane == 0) context_.memory.header().doubts_membership = context_.doubts_membership;
 }
@@ -23,10 +23,12 @@ wire::Tenure Vouchers::tenure_of(Rank rank) const {
   return {shard.epoch, shard.transfers};
 }
 
+// A lost shard has no holder who must know of an expulsion.
 // An operator can give up even the last holders. So if all are on this machine, the rank's home must answer too.
 Vouchers::Panel Vouchers::panel_of(Rank rank) const {
   const View& view = *context_.view;
   const Placement shard = view.placement(shard_of(rank, false));
+  if (shard.state == PlacementState::lost) return {};
   Panel panel;
   const auto add = [&](NodeId node) {
     if (node != context_.self && view.is_live(node) && std::ranges::count(panel, node) == 0)
@@ -46,22 +48,21 @@ std::uint64_t Vouchers::answered_by(NodeId node, Rank rank) const {
 }
 
 // The first, around the ring, of the smallest panels that are likeliest to answer. A previous holder is mostly silent.
-// A lost shard has no holder who must know, so it is taken only if no other can be.
 void Vouchers::choose_shard(std::uint32_t from_rank) {
-  using Cost = std::tuple<bool, Instant, bool, std::size_t>;
+  using Cost = std::tuple<Instant, bool, std::size_t>;
   const View& view = *context_.view;
   const Instant now = context_.outbox.now();
   const std::uint32_t ranks = view.layout().ranks();
   std::optional<Cost> least;
   chosen_.reset();
-  for (std::uint32_t step = 0; step < ranks && least != Cost{false, now, false, 1}; ++step) {
+  for (std::uint32_t step = 0; step < ranks && least != Cost{now, false, 1}; ++step) {
     const Rank rank{(from_rank + step) % ranks};
     const Panel panel = panel_of(rank);
     if (panel.count == 0) continue;
     Instant shunned_until = now;
     for (const NodeId node : panel) shunned_until = std::max(shunned_until, shunned_until_[raw(node)]);
     const Placement shard = view.placement(shard_of(rank, false));
-    const Cost cost{shard.state == PlacementState::lost, shunned_until, shard.previous != kNoNode, panel.count};
+    const Cost cost{shunned_until, shard.previous != kNoNode, panel.count};
     if (!least || cost < *least) least = cost, chosen_ = rank;
   }
   should_choose_ = false;
@@ -94,8 +95,8 @@ void Vouchers::poll(Instant now) {
       context_.memory.header().in_job_until.load() - trusted_part(context_.view->rules().lease);
   if (to_log_ && confirmed_at >= to_log_->asked_at) context_.vouch_for(std::exchange(to_log_, {})->serial);
   if (!context_.awaits_voucher()) return;
-  ask_nodes(now);
-  if (is_voucher_late_) ask_log(now);
+  if (chosen_) ask_nodes(now);
+  if (!chosen_ || is_voucher_late_) ask_log(now);
 }
 
 // The nodes of one machine fall silent together, so the next to be asked are of another, if there is one.

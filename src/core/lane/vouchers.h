@@ -5,7 +5,7 @@
 // its bytes, until somebody who would know of that has answered a later question. That is the event log, or all other
 // holders of any one mirrored shard, if none knows of a later placement of it. Any number of machines may have been
 // frozen and expelled along with this one. But a shard leaves its holders only if one of them sees it go, and its last
-// holders are never expelled.
+// holders are never expelled. Without such a shard only the log counts.
 //
 // One question serves all gets that wait. Mostly it is about a shard of this node, and so goes to one other.
 #pragma once
