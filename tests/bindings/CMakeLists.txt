@@ -23,7 +23,7 @@ if(TARGET ferry_fortran)
   add_executable(fortran_survival_test fortran_survival_test.f90)
   target_link_libraries(fortran_survival_test PRIVATE ferry_fortran)
   add_test(NAME Bindings.FortranSurvives COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry run --nodes 3 --survive
-    -- $<TARGET_FILE:fortran_survival_test> ${CMAKE_CURRENT_BINARY_DIR}/survivors-save)
+    -- $<TARGET_FILE:fortran_survival_test> survivors-save)
   set_tests_properties(Bindings.FortranSurvives PROPERTIES PASS_REGULAR_EXPRESSION "refused once.*refused once")
   add_executable(fortran_lost_input_test fortran_lost_input_test.f90)
   target_link_libraries(fortran_lost_input_test PRIVATE ferry_fortran)

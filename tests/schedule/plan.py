@@ -21,6 +21,11 @@ LINT_CORES = 4
 NAMES_OF_OTHERS = "DEPENDS", "FIXTURES_SETUP", "FIXTURES_REQUIRED", "FIXTURES_CLEANUP"
 
 Need = collections.namedtuple("Need", "seconds cores mib")
+Test = collections.namedtuple("Test", "name command properties")
+
+
+def only_computes(test):
+    return test.name.startswith("sim.")
 
 
 def if_it_works(*wrapper):
@@ -34,11 +39,11 @@ def lines_of(file):
 def listed(build, labels, wrapper=()):
     answer = subprocess.check_output([*wrapper, "ctest", "--test-dir", ROOT / build, "--show-only=json-v1", *labels])
     for test in json.loads(answer)["tests"]:
-        yield test["name"], [*wrapper, *test["command"]], {each["name"]: each["value"] for each in test["properties"]}
+        properties = {each["name"]: each["value"] for each in test["properties"]}
+        yield Test(test["name"], [*wrapper, *test.get("command", ["is-not-built"])], properties)
 
 
 def tests_of(flavour):
-    """Each test's name, command and properties."""
     match flavour:
         case "plain":
             return listed("build", ["--label-exclude", "open"])
@@ -46,20 +51,24 @@ def tests_of(flavour):
             return listed("build", ["--label-regex", "open"])
         case "conda":
             python = ROOT / "build-conda/bin/python3"
-            return [(name, [python if Path(word).name == "python3" else word for word in command], properties)
-                    for name, command, properties in tests_of("plain") if re.match(r"(Bindings|Example)\.Python", name)]
+            return [test._replace(command=[python if Path(word).name == "python3" else word for word in test.command])
+                    for test in tests_of("plain") if re.match(r"(Bindings|Example)\.Python", test.name)]
         case "lean":
-            return [("lean", [ROOT / "tests/portability/lean-build", ROOT / "build-lean"], {})]
+            return [Test("lean", [ROOT / "tests/portability/lean-build", ROOT / "build-lean"], {})]
         case "lint":
             command = ["env", f"CMAKE_BUILD_PARALLEL_LEVEL={LINT_CORES}", ROOT / "scripts/lint"]
-            return [("lint", command, {"PROCESSORS": LINT_CORES, "TIMEOUT": 3600})]
+            return [Test("lint", command, {"PROCESSORS": LINT_CORES, "TIMEOUT": 3600})]
     # GCC 12's sanitizers cannot start under the wider address randomisation of newer kernels.
     return listed(f"build-{flavour}", ["--label-exclude", "unsanitized"], if_it_works("setarch", "-R"))
 
 
-def measured_needs():
-    rows = (line.split("\t") for line in lines_of(HERE / "costs.tsv"))
-    return {name: Need(float(seconds), max(LEAST_CORES, float(cpu) / max(0.1, float(seconds))), int(mib))
+def suffix_of(flavour):
+    return f"@{flavour}" if flavour in ("asan", "tsan", "conda") else ""
+
+
+def measured_needs(file, least_cores):
+    rows = (line.split("\t") for line in lines_of(file))
+    return {name: Need(float(seconds), max(least_cores, float(cpu) / max(0.1, float(seconds))), int(mib))
             for name, seconds, cpu, mib in rows}
 
 
@@ -72,43 +81,66 @@ def quoted(value):
     return f"[====[{text}]====]"
 
 
-def main(folder, cores, *flavours):
-    folder = Path(folder).resolve()
-    folder.mkdir(parents=True, exist_ok=True)
-    (folder / "costs.tsv").unlink(missing_ok=True)
-    slots = {"cores": max(1, int(int(cores) * BOOKED_SHARE)) * SLOTS_PER_CORE, "memory": available_mib() * 3 // 4}
-    resources = {kind: [{"id": "0", "slots": count}] for kind, count in slots.items()}
-    (folder / "resources.json").write_text(json.dumps({"version": {"major": 1, "minor": 0}, "local": [resources]}))
+def starts_in_build(test):
+    """Tests that share a fixture may share files too, so they stay where they are."""
+    folder = Path(test.properties.get("WORKING_DIRECTORY", ROOT)).resolve()
+    return (any(folder.is_relative_to(build.resolve()) for build in ROOT.glob("build*"))
+            and not any(key.startswith("FIXTURES") for key in test.properties))
 
-    needs, timed, apart = measured_needs(), re.compile("|".join(lines_of(HERE / "timed"))), if_it_works(HERE / "apart")
-    alone = lines_of(HERE / "alone")
-    with open(folder / "CTestTestfile.cmake", "w") as plan:
-        print(f"set(CTEST_RESOURCE_SPEC_FILE {quoted(folder / 'resources.json')})", file=plan)
-        for flavour in flavours:
-            suffix = f"@{flavour}" if flavour in ("asan", "tsan", "conda") else ""
-            shown = suffix if len(flavours) > 1 else ""
-            for name, command, properties in tests_of(flavour):
-                unmeasured = Need(seconds=60, cores=max(2, properties.pop("PROCESSORS", 1)), mib=2048)
-                need, priority = needs.get(name + suffix, unmeasured), ["nice", "-n", "5"]
-                if timed.match(name):
-                    need, priority = need._replace(cores=need.cores + 1), []
-                if name in alone:
-                    need = need._replace(cores=int(cores))
-                wanted = {"cores": math.ceil(need.cores * SLOTS_PER_CORE), "memory": max(256, need.mib)}
-                properties |= {key: [other + shown for other in properties[key]]
-                               for key in NAMES_OF_OTHERS if key in properties}
-                properties |= {
-                    # A wide test that came late would see every core that is freed go to a narrow one.
-                    "COST": need.seconds * max(1, need.cores),
-                    # `ferry status` finds a job by its name in every namespace, so no test runs beside itself.
-                    "RESOURCE_LOCK": [name, *properties.get("RESOURCE_LOCK", [])],
-                    "RESOURCE_GROUPS": ",".join(f"{kind}:{min(wanted[kind], slots[kind])}" for kind in slots),
-                }
-                measure = [sys.executable, "-I", HERE / "measure.py", folder / "costs.tsv", name + suffix]
-                words = [name + shown, *apart, *priority, *measure, *command]
-                print(f"add_test({' '.join(map(quoted, words))})", file=plan)
-                settings = " ".join(f"{key} {quoted(value)}" for key, value in properties.items())
-                print(f"set_tests_properties({quoted(name + shown)} PROPERTIES {settings})", file=plan)
+
+class Pool:
+    """A folder for ctest, whose tests may book so many cores in all."""
+
+    def __init__(self, folder, cores, needs):
+        self.folder, self.needs = Path(folder).resolve(), needs
+        self.slots = {"cores": max(1, int(cores)) * SLOTS_PER_CORE, "memory": available_mib() * 3 // 4}
+        self.timed, self.alone = re.compile("|".join(lines_of(HERE / "timed"))), lines_of(HERE / "alone")
+        self.apart = if_it_works(sys.executable, "-IS", HERE / "apart")
+        self.lines = [f"set(CTEST_RESOURCE_SPEC_FILE {quoted(self.folder / 'resources.json')})"]
+
+    def add(self, test, suffix, shown, run=""):
+        """The suffix is that of its name in costs.tsv. Its name here ends in `shown`, and then in `run`."""
+        properties = dict(test.properties)
+        unmeasured = Need(seconds=60, cores=max(2, properties.pop("PROCESSORS", 1)), mib=2048)
+        need, priority = self.needs.get(test.name + suffix, unmeasured), ["nice", "-n", "5"]
+        if self.timed.match(test.name):
+            need, priority = need._replace(cores=need.cores + 1), []
+        wanted = {"cores": math.ceil(need.cores * SLOTS_PER_CORE), "memory": max(256, need.mib)}
+        if test.name in self.alone:
+            need, wanted["cores"] = need._replace(cores=self.slots["cores"] / SLOTS_PER_CORE), self.slots["cores"]
+        properties |= {key: [other + shown for other in properties[key]]
+                       for key in NAMES_OF_OTHERS if key in properties}
+        # A wide test that came late would see every core that is freed go to a narrow one.
+        properties["COST"] = need.seconds * max(1, need.cores)
+        properties["RESOURCE_GROUPS"] = ",".join(f"{kind}:{min(wanted[kind], self.slots[kind])}" for kind in wanted)
+
+        elsewhere = ["env", "--chdir=/var/tmp", "PWD=/var/tmp"] if self.apart and starts_in_build(test) else []
+        if not self.apart:  # It would meet its own ports, files and jobs.
+            properties["RESOURCE_LOCK"] = [test.name]
+        measure = [sys.executable, "-I", HERE / "measure.py", self.folder / "costs.tsv", test.name + suffix]
+        command = [*self.apart, *elsewhere, *priority, *measure, *test.command]
+        self.add_as_it_is(Test(test.name + shown + run, command, properties))
+
+    def add_as_it_is(self, test):
+        settings = " ".join(f"{key} {quoted(value)}" for key, value in test.properties.items())
+        self.lines += [f"add_test({' '.join(map(quoted, [test.name, *test.command]))})",
+                       f"set_tests_properties({quoted(test.name)} PROPERTIES {settings})"]
+
+    def write(self):
+        self.folder.mkdir(parents=True, exist_ok=True)
+        (self.folder / "costs.tsv").write_text("")
+        resources = {kind: [{"id": "0", "slots": count}] for kind, count in self.slots.items()}
+        machine = {"version": {"major": 1, "minor": 0}, "local": [resources]}
+        (self.folder / "resources.json").write_text(json.dumps(machine))
+        (self.folder / "CTestTestfile.cmake").write_text("\n".join(self.lines) + "\n")
+
+
+def main(folder, cores, *flavours):
+    pool = Pool(folder, int(cores) * BOOKED_SHARE, measured_needs(HERE / "costs.tsv", LEAST_CORES))
+    for flavour in flavours:
+        for test in tests_of(flavour):
+            pool.add(test, suffix_of(flavour), suffix_of(flavour) if len(flavours) > 1 else "")
+    pool.write()
 
 
 if __name__ == "__main__":

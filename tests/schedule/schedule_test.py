@@ -1,5 +1,6 @@
 """A test's verdict in the pool is the one that ctest gives it in its own build, and the pool keeps to its cores."""
 
+import json
 import re
 import shutil
 import subprocess
@@ -24,13 +25,30 @@ set_tests_properties(prints prints_nothing prints_and_crashes PROPERTIES PASS_RE
 add_test(has_settings sh -c [[test "$A,$B,$1" = '1,2 3,"x;y"']] sh [["x;y"]])
 set_tests_properties(has_settings PROPERTIES ENVIRONMENT A=1 ENVIRONMENT_MODIFICATION "B=set:2 3")
 add_test(hangs sleep 60)
-set_tests_properties(hangs PROPERTIES TIMEOUT 1)
+add_test(leaves_a_process sh -c "sleep 5 &")
+set_tests_properties(hangs leaves_a_process PROPERTIES TIMEOUT 1)
 add_test(needs_fixture rm made)
 add_test(makes_fixture touch made)
 set_tests_properties(needs_fixture PROPERTIES FIXTURES_REQUIRED made)
 set_tests_properties(makes_fixture PROPERTIES FIXTURES_SETUP made)
 """
-ALONE = 'add_test({} sh -c "mkdir ../taken && sleep 0.2 && rmdir ../taken")\n'
+ALONE = 'add_test({} sh -c "mkdir @ROOT@/taken && sleep 0.2 && rmdir @ROOT@/taken")\n'
+TWIN = r"""
+add_test(twin sh -c [[mkdir mine /tmp/mine /run/mine /dev/shm/mine || exit; mktemp @ROOT@/here.XXX
+  until test $(ls @ROOT@/here.* | wc -l) = 2; do sleep 0.1; done; test $(pgrep -fc '^[^ ]* -I .*measure') = 1]])
+set_tests_properties(twin PROPERTIES TIMEOUT 60)
+"""
+RARELY = r"""
+add_test(rarely sh -c [[for n in 1 2 3 4 5; do mkdir @ROOT@/$n 2>&- && break; done; test $n != 3 || ! echo the third]])
+"""
+CASES = """
+add_test(a @ROOT@/build/cases --gtest_filter=Suite.A)
+add_test(b @ROOT@/build/cases --gtest_filter=Of/Suite.B/0)
+add_test(all @ROOT@/build/cases)
+add_test(old sh @ROOT@/tests/old.sh)
+add_test(new sh @ROOT@/tests/new.sh)
+"""
+SOURCE = "void helper();\n\nTEST(Suite, A) { first(); }\n\nTEST_P(Suite, B) {\n  second();\n}\n"
 
 
 class Pool(unittest.TestCase):
@@ -40,7 +58,11 @@ class Pool(unittest.TestCase):
 
     def build(self, folder, tests):
         (self.root / folder).mkdir()
-        (self.root / folder / "CTestTestfile.cmake").write_text(tests)
+        (self.root / folder / "CTestTestfile.cmake").write_text(tests.replace("@ROOT@", str(self.root)))
+
+    def needs_root(self):
+        if subprocess.run([self.root / "tests/schedule/apart", "true"], capture_output=True).returncode != 0:
+            self.skipTest("there are no namespaces")
 
     def verdicts(self, folder):
         printed = subprocess.run(["ctest", "-j100"], cwd=self.root / folder, capture_output=True, text=True).stdout
@@ -56,17 +78,42 @@ class Pool(unittest.TestCase):
         self.build("build", VERDICTS)
         self.build("build-asan", VERDICTS)
         own = self.verdicts("build")
-        self.assertEqual([list(own.values()).count(each) for each in ("Passed", "Skipped", "Failed")], [6, 1, 6])
+        self.assertEqual([list(own.values()).count(each) for each in ("Passed", "Skipped", "Failed")], [6, 1, 7])
         self.assertEqual(self.pool(32, "plain", "asan"), own | {f"{name}@asan": own[name] for name in own})
 
     def test_on_two_cores_unmeasured_tests_run_alone(self):
         self.build("build", "".join(map(ALONE.format, "abc")))
         self.assertEqual(self.pool(2, "plain"), dict.fromkeys("abc", "Passed"))
 
-    def test_no_test_runs_beside_itself(self):
-        self.build("build", ALONE.format("a"))
-        self.build("build-tsan", ALONE.format("a"))
-        self.assertEqual(self.pool(32, "plain", "tsan"), {"a": "Passed", "a@tsan": "Passed"})
+    def test_a_test_meets_nothing_of_its_twin(self):
+        self.needs_root()
+        self.build("build", TWIN)
+        self.build("build-tsan", TWIN)
+        self.assertEqual(self.pool(32, "plain", "tsan"), {"twin": "Passed", "twin@tsan": "Passed"})
+
+    def test_stress_counts_and_keeps_failures(self):
+        self.build("build", RARELY)
+        said = subprocess.run([sys.executable, "tests/schedule/stress.py", "--runs", "5", "rarely"], cwd=self.root,
+                              capture_output=True, text=True)
+        self.assertEqual(said.returncode, 1)
+        self.assertIn("rarely: 4 passed, 1 failed", said.stdout)
+        self.assertEqual([log.read_text() for log in self.root.glob("build-tests/*/*.log")], ["the third\n"])
+
+    def test_stress_finds_changed_tests(self):
+        self.build("build", CASES)
+        source = self.root / "tests/cases.cpp"
+        compiled = [{"file": str(source), "command": "c++ -o CMakeFiles/cases.dir/cases.cpp.o"}]
+        (self.root / "build/compile_commands.json").write_text(json.dumps(compiled))
+        (self.root / "build/cases").symlink_to(shutil.which("true"))
+        (self.root / "tests/old.sh").touch()
+        source.write_text(SOURCE)
+        subprocess.run("git init -qb main && git add tests && git -c user.name=a -c user.email=a commit -qm a",
+                       shell=True, cwd=self.root, check=True)
+        (self.root / "tests/new.sh").touch()
+        for changed, tests in ("second", ["b", "all", "new"]), ("helper", ["a", "b", "all", "new"]):
+            source.write_text(SOURCE.replace(changed, "changed"))
+            said = subprocess.check_output([sys.executable, "-B", "tests/schedule/stress.py", "--list"], cwd=self.root)
+            self.assertEqual(said.decode().split(), tests)
 
 
 if __name__ == "__main__":
