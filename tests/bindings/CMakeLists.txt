@@ -192,7 +192,7 @@ endif()
 
 # This builds all of ferry once more.
 add_test(NAME Bindings.Pip COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/pip_test.sh ${PROJECT_SOURCE_DIR} ${PYTHON})
-set_tests_properties(Bindings.Pip PROPERTIES LABELS unsanitized PROCESSORS 4 TIMEOUT 1200
+set_tests_properties(Bindings.Pip PROPERTIES LABELS "unsanitized;no_faults" PROCESSORS 4 TIMEOUT 1200
   ENVIRONMENT CMAKE_BUILD_PARALLEL_LEVEL=4)
 
 add_example_test(Ladder "the ladder agrees with NumPy" ${PYTHON} ${PROJECT_SOURCE_DIR}/examples/ccsd_ladder.py)

@@ -1,6 +1,10 @@
 """plan.py FOLDER CORES FLAVOUR...: writes the tests of these flavours, which are built, into one folder for ctest.
 
 ctest runs as many at once as fit the machine by costs.tsv, and starts the longest first. See journal/ci-time.md.
+
+There are two phases, because a lease makes every job with faults a test of time. The first has the tests that only
+compute, and fills the machine: those labelled `no_faults`, and at a lower priority those labelled `no_jobs`. The second
+has all others, and any that assert on time. It begins when the first has ended, whether that failed or not.
 """
 
 import collections
@@ -17,15 +21,16 @@ SLOTS_PER_CORE = 10
 LEAST_CORES = 0.3  # A test that mostly sleeps still works in bursts.
 # A slower machine than that of costs.tsv needs the rest. On two cores, all but the lightest tests then run alone.
 BOOKED_SHARE = 0.75
-LINT_CORES = 4
+LINT_CORES = 8
+FIRST_PHASE = "end_of_first_phase"
 NAMES_OF_OTHERS = "DEPENDS", "FIXTURES_SETUP", "FIXTURES_REQUIRED", "FIXTURES_CLEANUP"
 
 Need = collections.namedtuple("Need", "seconds cores mib")
 Test = collections.namedtuple("Test", "name command properties")
 
 
-def only_computes(test):
-    return test.name.startswith("sim.")
+def labels_of(test):
+    return set(test.properties.get("LABELS", ()))
 
 
 def if_it_works(*wrapper):
@@ -54,10 +59,10 @@ def tests_of(flavour):
             return [test._replace(command=[python if Path(word).name == "python3" else word for word in test.command])
                     for test in tests_of("plain") if re.match(r"(Bindings|Example)\.Python", test.name)]
         case "lean":
-            return [Test("lean", [ROOT / "tests/portability/lean-build", ROOT / "build-lean"], {})]
+            return [Test("lean", [ROOT / "tests/portability/lean-build", ROOT / "build-lean"], {"LABELS": ["no_faults"]})]
         case "lint":
             command = ["env", f"CMAKE_BUILD_PARALLEL_LEVEL={LINT_CORES}", ROOT / "scripts/lint"]
-            return [Test("lint", command, {"PROCESSORS": LINT_CORES, "TIMEOUT": 3600})]
+            return [Test("lint", command, {"PROCESSORS": LINT_CORES, "TIMEOUT": 3600, "LABELS": ["no_jobs"]})]
     # GCC 12's sanitizers cannot start under the wider address randomisation of newer kernels.
     return listed(f"build-{flavour}", ["--label-exclude", "unsanitized"], if_it_works("setarch", "-R"))
 
@@ -98,18 +103,28 @@ class Pool:
         self.apart = if_it_works(sys.executable, "-IS", HERE / "apart")
         self.lines = [f"set(CTEST_RESOURCE_SPEC_FILE {quoted(self.folder / 'resources.json')})"]
 
-    def add(self, test, suffix, shown, run=""):
-        """The suffix is that of its name in costs.tsv. Its name here ends in `shown`, and then in `run`."""
+    def only_computes(self, test):
+        return (labels_of(test) & {"no_faults", "no_jobs"} and not self.timed.match(test.name)
+                and test.name not in self.alone)
+
+    def add(self, test, suffix, shown, run="", share=1, after=()):
+        """The suffix is that of its name in costs.tsv. Its name here ends in `shown`, and then in `run`.
+
+        It books that share of the cores that it needs, and comes after those fixtures.
+        """
         properties = dict(test.properties)
         unmeasured = Need(seconds=60, cores=max(2, properties.pop("PROCESSORS", 1)), mib=2048)
-        need, priority = self.needs.get(test.name + suffix, unmeasured), ["nice", "-n", "5"]
+        need = self.needs.get(test.name + suffix, unmeasured)
+        priority = ["nice", "-n", "15" if "no_jobs" in labels_of(test) else "5"]
         if self.timed.match(test.name):
             need, priority = need._replace(cores=need.cores + 1), []
-        wanted = {"cores": math.ceil(need.cores * SLOTS_PER_CORE), "memory": max(256, need.mib)}
+        wanted = {"cores": math.ceil(need.cores * share * SLOTS_PER_CORE), "memory": max(256, need.mib)}
         if test.name in self.alone:
             need, wanted["cores"] = need._replace(cores=self.slots["cores"] / SLOTS_PER_CORE), self.slots["cores"]
         properties |= {key: [other + shown for other in properties[key]]
                        for key in NAMES_OF_OTHERS if key in properties}
+        if after:
+            properties["FIXTURES_REQUIRED"] = [*properties.get("FIXTURES_REQUIRED", ()), *after]
         # A wide test that came late would see every core that is freed go to a narrow one.
         properties["COST"] = need.seconds * max(1, need.cores)
         properties["RESOURCE_GROUPS"] = ",".join(f"{kind}:{min(wanted[kind], self.slots[kind])}" for kind in wanted)
@@ -137,9 +152,18 @@ class Pool:
 
 def main(folder, cores, *flavours):
     pool = Pool(folder, int(cores) * BOOKED_SHARE, measured_needs(HERE / "costs.tsv", LEAST_CORES))
+    first = []
     for flavour in flavours:
+        suffix = suffix_of(flavour)
+        shown = suffix if len(flavours) > 1 else ""
         for test in tests_of(flavour):
-            pool.add(test, suffix_of(flavour), suffix_of(flavour) if len(flavours) > 1 else "")
+            if pool.only_computes(test):
+                pool.add(test, suffix, shown, share=BOOKED_SHARE)
+                first.append(test.name + shown)
+            else:
+                pool.add(test, suffix, shown, after=[FIRST_PHASE])
+    if first:  # As a fixture it is run whichever tests ctest is told to choose.
+        pool.add_as_it_is(Test(FIRST_PHASE, ["true"], {"DEPENDS": first, "FIXTURES_SETUP": FIRST_PHASE}))
     pool.write()
 
 

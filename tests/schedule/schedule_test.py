@@ -33,6 +33,11 @@ set_tests_properties(needs_fixture PROPERTIES FIXTURES_REQUIRED made)
 set_tests_properties(makes_fixture PROPERTIES FIXTURES_SETUP made)
 """
 ALONE = 'add_test({} sh -c "mkdir @ROOT@/taken && sleep 0.2 && rmdir @ROOT@/taken")\n'
+PHASES = r"""
+add_test(with_faults test -e @ROOT@/computed)
+add_test(computes sh -c "sleep 1; touch @ROOT@/computed; false")
+set_tests_properties(computes PROPERTIES LABELS no_jobs)
+"""
 TWIN = r"""
 add_test(twin sh -c [[mkdir mine /tmp/mine /run/mine /dev/shm/mine || exit; mktemp @ROOT@/here.XXX
   until test $(ls @ROOT@/here.* | wc -l) = 2; do sleep 0.1; done; test $(pgrep -fc '^[^ ]* -I .*measure') = 1]])
@@ -84,6 +89,11 @@ class Pool(unittest.TestCase):
     def test_on_two_cores_unmeasured_tests_run_alone(self):
         self.build("build", "".join(map(ALONE.format, "abc")))
         self.assertEqual(self.pool(2, "plain"), dict.fromkeys("abc", "Passed"))
+
+    def test_the_second_phase_follows_the_first_though_that_fails(self):
+        self.build("build", PHASES)
+        self.assertEqual(self.pool(32, "plain"),
+                         {"computes": "Failed", "end_of_first_phase": "Passed", "with_faults": "Passed"})
 
     def test_a_test_meets_nothing_of_its_twin(self):
         self.needs_root()

@@ -40,7 +40,7 @@ def choose(tests, asked):
     names, untraced = changes.changed_tests(tests, changes.git("merge-base", asked.since, "HEAD").strip())
     if untraced:
         print("stress: name the tests that use these changed files yourself:", *untraced, file=sys.stderr)
-    return [test for test in tests if test.name in names and not plan.only_computes(test)]
+    return [test for test in tests if test.name in names and "no_jobs" not in plan.labels_of(test)]
 
 
 @contextlib.contextmanager

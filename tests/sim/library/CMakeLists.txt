@@ -16,14 +16,11 @@ target_link_options(ferry_simulated PRIVATE -Wl,--version-script=${PROJECT_SOURC
 add_library(sim_library OBJECT fiber.cpp pool_script.cpp pool_user.cpp threads.cpp variables.cpp)
 target_link_libraries(sim_library PUBLIC sim_rig ferry_simulated)
 
-# ThreadSanitizer knows nothing of fibers.
-if(NOT FERRY_SANITIZE MATCHES thread)
-  add_executable(sim_pool_stories allocation_stories_test.cpp pool_stories_test.cpp)
-  target_link_libraries(sim_pool_stories PRIVATE sim_library sim_rig GTest::gtest_main)
-  add_test(NAME sim.pool_stories COMMAND sim_pool_stories --gtest_brief=1)
-  if(FERRY_SANITIZE)  # Each is ten times as slow there.
-    set_tests_properties(sim.pool_stories PROPERTIES TIMEOUT 900)
-  endif()
+add_executable(sim_pool_stories allocation_stories_test.cpp pool_stories_test.cpp)
+target_link_libraries(sim_pool_stories PRIVATE sim_library sim_rig GTest::gtest_main)
+add_test(NAME sim.pool_stories COMMAND sim_pool_stories --gtest_brief=1)
+if(FERRY_SANITIZE)  # Each is ten times as slow there.
+  set_tests_properties(sim.pool_stories PROPERTIES TIMEOUT 900)
 endif()
 
 target_sources(ferry-sim PRIVATE pool_load.cpp)
