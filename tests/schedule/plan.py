@@ -59,7 +59,8 @@ def tests_of(flavour):
             return [test._replace(command=[python if Path(word).name == "python3" else word for word in test.command])
                     for test in tests_of("plain") if re.match(r"(Bindings|Example)\.Python", test.name)]
         case "lean":
-            return [Test("lean", [ROOT / "tests/portability/lean-build", ROOT / "build-lean"], {"LABELS": ["no_faults"]})]
+            command = [ROOT / "tests/portability/lean-build", ROOT / "build-lean"]
+            return [Test("lean", command, {"LABELS": ["no_faults"]})]
         case "lint":
             command = ["env", f"CMAKE_BUILD_PARALLEL_LEVEL={LINT_CORES}", ROOT / "scripts/lint"]
             return [Test("lint", command, {"PROCESSORS": LINT_CORES, "TIMEOUT": 3600, "LABELS": ["no_jobs"]})]
