@@ -54,7 +54,8 @@ void place_machine(Options& options) {
   if (options.machines) count_machines(*options.machines, plan);
   if (const auto job = from_slurm({"SLURM_JOB_ID"}); job && plan.job.empty())
     plan.job = fmt::format("slurm-{}.{}", *job, from_slurm({"SLURM_STEP_ID"}).value_or(0));
-  if (!options.machine && from_slurm({"SLURM_LOCALID"}) > 0u)
+  const bool may_be_whole_job = plan.machines == 1 && is_under_other_launcher_than_srun();
+  if (!options.machine && (from_slurm({"SLURM_LOCALID"}) > 0u || may_be_whole_job))
     refuse_to_be_one_of_several(plan.settings, "For one job, start one on each machine, with srun --ntasks-per-node=1");
   // A job that grows may span several of Slurm's, which each count their machines from 0.
   if (!options.machine && !plan.may_grow()) options.machine = from_slurm({"SLURM_NODEID"});

@@ -28,6 +28,49 @@ TEST_F(WrongLauncher, Mpirun) {
   }
 }
 
+TEST_F(WrongLauncher, MpiexecWithAPortForPmi) {
+  if (find_program("mpiexec.mpich").empty()) GTEST_SKIP();
+  const std::string mpiexec = "mpiexec.mpich -hosts 127.0.0.1 -pmi-port ";
+  expect_refusal(mpiexec + "-n 2 " + program.command(), "ferry_init_mpi");
+  expect_refusal(mpiexec + "-n 2 " FERRY_PROGRAM " run -- " + program.command(), "--meet-in");
+  shell(mpiexec + "-n 1 " + program.command());
+}
+
+TEST_F(WrongLauncher, OthersByTheirVariables) {
+  for (const std::string task :
+       {"MPI_LOCALNRANKS=1 PMI_ID=1 ", "MV2_COMM_WORLD_SIZE=2 ", "MVP_COMM_WORLD_SIZE=10 ", "PMIX_RANK=1 ",
+        "JSM_NAMESPACE_SIZE=2 PMIX_RANK=0 ", "FLUX_JOB_SIZE=2 FLUX_TASK_RANK=0 ", "PALS_LOCAL_SIZE=2 PALS_RANKID=0 ",
+        "PALS_LOCAL_SIZE=1 PALS_RANKID=1 ", "ALPS_APP_PE=1 ", "LSF_PM_TASKID=2 ", "PBS_NODENUM=0 PBS_VNODENUM=1 ",
+        "PBS_NODENUM=1 ", "PBS_NODENUM=0 PBS_TASKNUM=0000000A ", "PMIX_RANK=0 SLURM_STEP_NUM_TASKS=2 ",
+        "PMIX_RANK=1 SLURM_STEP_NUM_TASKS=1 "}) {
+    expect_refusal(task + program.command(), "ferry_init_mpi");
+    expect_refusal(task + FERRY_PROGRAM " run -- " + program.command(), "--meet-in");
+  }
+}
+
+TEST_F(WrongLauncher, TheirSingleTasksAndBatchScriptsRun) {
+  for (const std::string task :
+       {"MV2_COMM_WORLD_SIZE=1 ", "PMIX_RANK=0 ", "JSM_NAMESPACE_SIZE=1 PMIX_RANK=0 LSF_PM_TASKID=2 ",
+        "FLUX_JOB_SIZE=1 SLURM_STEP_NUM_TASKS=2 ", "PALS_LOCAL_SIZE=1 PALS_RANKID=0 ", "ALPS_APP_PE=0 ",
+        "LSF_PM_TASKID=1 LSB_DJOB_NUMPROC=8 ", "PBS_NP=8 PBS_NODENUM=0 PBS_VNODENUM=0 PBS_TASKNUM=1 ",
+        "PBS_NODENUM=0 PBS_TASKNUM=00000002 ", "OMPI_COMM_WORLD_SIZE=1 PBS_NODENUM=1 ",
+        "PMIX_RANK=1 FERRY_SEPARATE_JOBS=on "})
+    shell(task + program.command());
+}
+
+// Its tasks inherit the variables of its daemon, or of the batch script.
+TEST_F(WrongLauncher, FerryRunUnderAnotherLauncherInsideSlurm) {
+  const Scratch shared;
+  const std::string run = fmt::format("HOME={} SLURM_NODEID=0 SLURM_PROCID=0 SLURM_LOCALID=0 " FERRY_PROGRAM
+                                      " run --interface lo --start-timeout 5s ",
+                                      shared.path());
+  const std::string daemon = srun + "SLURM_STEP_NUM_NODES=2 ", script = "SLURM_JOB_ID=1 SLURM_JOB_NUM_NODES=1 ";
+  for (const std::string task : {"PMIX_RANK=1 ", "FLUX_JOB_SIZE=4 ", "MPI_LOCALNRANKS=2 "}) {
+    expect_refusal(daemon + task + run + "-- " + program.command(), "--meet-in");
+    expect_refusal(script + task + run + "--meet-in " + shared.path() + " -- " + program.command(), "each machine");
+  }
+}
+
 TEST_F(WrongLauncher, Srun) {
   expect_refusal(srun + program.command(), "ferry_init_mpi");
   expect_refusal(srun + "SLURM_PTY_PORT=1 setsid -w " + program.command(), "ferry_init_mpi");  // It is inherited.

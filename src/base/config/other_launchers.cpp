@@ -15,10 +15,17 @@
 namespace ferry {
 namespace {
 
+// A variable by which a launcher gives away that it has started several copies.
 struct Sign {
+  // Only a count of all copies can show that there is just one. Where there is none, the first copy may be unable to
+  // tell, and runs; the others then fail the launch.
+  enum Kind { counts_all, counts_some, numbers };
+
   const char* launcher;
-  const char* copies;          // The variable that counts them.
-  bool (*unless)() = nullptr;  // Whether the count is of something else than this command.
+  const char* variable;
+  Kind kind;
+  unsigned alone = 1;          // Its greatest value in a single task, and in a batch script.
+  bool (*unless)() = nullptr;  // Whether it speaks of something else than this command.
 };
 
 // One that controls jobs has a terminal, and does not let Ctrl-Z stop it.
@@ -42,11 +49,27 @@ bool has_count_of_users_shell() {
   return false;
 }
 
-// The first that is present decides, because mpirun may itself use srun to reach the machines. Slurm's count is that of
-// a step, so a batch script and the shell of salloc have none of their own.
-constexpr Sign kSigns[] = {{"Open MPI's mpirun", "OMPI_COMM_WORLD_SIZE"},
-                           {"mpirun or srun", "PMI_SIZE"},
-                           {"srun", "SLURM_STEP_NUM_TASKS", has_count_of_users_shell}};
+// A launcher comes before those that it may use to reach the machines, whose variables its tasks inherit. Slurm's count
+// is that of a step, so a batch script and the shell of salloc have none of their own. Nor has Flux's batch script.
+constexpr Sign kSigns[] = {
+    {"Open MPI's mpirun", "OMPI_COMM_WORLD_SIZE", Sign::counts_all},
+    {"mpirun or srun", "PMI_SIZE", Sign::counts_all},  // MPICH's and Intel's, among others.
+    {"MVAPICH's mpirun_rsh", "MV2_COMM_WORLD_SIZE", Sign::counts_all},
+    {"MVAPICH's mpirun_rsh", "MVP_COMM_WORLD_SIZE", Sign::counts_all},
+    {"mpiexec", kVariableOfMpich, Sign::counts_some},  // These two are all that -pmi-port leaves.
+    {"mpiexec", "PMI_ID", Sign::numbers, 0},
+    {"jsrun", "JSM_NAMESPACE_SIZE", Sign::counts_all},
+    {"a launcher with PMIx", "PMIX_RANK", Sign::numbers, 0},
+    {"Flux", "FLUX_JOB_SIZE", Sign::counts_all},
+    {"mpiexec or aprun of PALS", "PALS_LOCAL_SIZE", Sign::counts_some},
+    {"mpiexec or aprun of PALS", "PALS_RANKID", Sign::numbers, 0},
+    {"aprun", "ALPS_APP_PE", Sign::numbers, 0},
+    {"srun", "SLURM_STEP_NUM_TASKS", Sign::counts_all, 1, has_count_of_users_shell},
+    {"blaunch", "LSF_PM_TASKID", Sign::numbers, 1},
+    {"pbsdsh", "PBS_VNODENUM", Sign::numbers, 0},
+    {"pbsdsh", "PBS_NODENUM", Sign::numbers, 0},
+    {"pbsdsh", "PBS_TASKNUM", Sign::numbers, 2},  // The batch script is task 1.
+};
 
 }  // namespace
 
@@ -54,8 +77,14 @@ bool is_under_mpirun() {
   return std::ranges::any_of(kVariablesOfMpirun, [](const char* name) { return std::getenv(name) != nullptr; });
 }
 
+bool is_under_other_launcher_than_srun() {
+  const char *rank = std::getenv("PMIX_RANK"), *task = std::getenv("SLURM_PROCID");  // srun may speak PMIx too.
+  return is_under_mpirun() || std::getenv("FLUX_JOB_SIZE") != nullptr ||
+         (rank != nullptr && task != nullptr && std::string_view(rank) != task);
+}
+
 bool is_one_per_machine_of_srun() {
-  if (is_under_mpirun() || has_count_of_users_shell()) return false;
+  if (is_under_other_launcher_than_srun() || has_count_of_users_shell()) return false;
   const char *tasks = std::getenv("SLURM_STEP_NUM_TASKS"), *machines = std::getenv("SLURM_STEP_NUM_NODES");
   return tasks != nullptr && machines != nullptr && std::atoi(tasks) > 1 && std::atoi(tasks) == std::atoi(machines);
 }
@@ -63,12 +92,16 @@ bool is_one_per_machine_of_srun() {
 void refuse_to_be_one_of_several(const Settings& settings, std::string_view advice) {
   if (settings.separate_jobs) return;
   for (const Sign& sign : kSigns) {
-    const char* copies = std::getenv(sign.copies);
-    if (copies == nullptr) continue;
-    if (std::atoi(copies) <= 1 || (sign.unless != nullptr && sign.unless())) return;
-    throw std::invalid_argument(std::string(sign.launcher) + " started " + copies + " copies of this program (" +
-                                sign.copies + "), and each would be a job of its own. " + std::string(advice) +
-                                ". If separate jobs are what you want, set FERRY_SEPARATE_JOBS=on");
+    const char* value = std::getenv(sign.variable);
+    if (value == nullptr) continue;
+    // PBS writes hexadecimal digits. To read the others so changes no comparison with so small a number.
+    if (std::strtoll(value, nullptr, 16) > sign.alone && (sign.unless == nullptr || !sign.unless()))
+      throw std::invalid_argument(std::string(sign.launcher) + " started " +
+                                  (sign.kind == Sign::counts_all ? value : "several") + " copies of this program (" +
+                                  sign.variable + '=' + value + "), and each would be a job of its own. " +
+                                  std::string(advice) +
+                                  ". If separate jobs are what you want, set FERRY_SEPARATE_JOBS=on");
+    if (sign.kind == Sign::counts_all) return;
   }
 }
 

@@ -1,4 +1,4 @@
-// Recognises a process that mpirun or srun started as one of several.
+// Recognises a process that mpirun, srun or their like started as one of several.
 #pragma once
 
 #include <string_view>
@@ -13,7 +13,10 @@ inline constexpr const char* kVariablesOfMpirun[] = {"OMPI_COMM_WORLD_SIZE", kVa
 // Whether mpirun has started this process or an ancestor.
 bool is_under_mpirun();
 
-// Whether srun itself, and no mpirun inside it, has started this process once on each of several machines.
+// If so, Slurm's variables are those of that launcher's daemon or of the batch script, and many copies may share them.
+bool is_under_other_launcher_than_srun();
+
+// Whether srun itself, and no launcher inside it, has started this process once on each of several machines.
 bool is_one_per_machine_of_srun();
 
 // For a process that is about to begin a job of its own. If it is one of several copies, the user meant them to be one
