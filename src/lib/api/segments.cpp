@@ -249,20 +249,22 @@ Status begin_phase(Client& client, Rounds& rounds, Segment& segment) {
   client.attachment.memory().borrow_in_pieces(scratch->id);
   sums->keep_in(*scratch);
   segment.partial_sums = std::move(sums);
-  if (const Status recorded = client.entrance.record_partial_sums(rounds, segment)) return recorded;
+  if (const Status recorded = client.entrance.record_partial_sums(rounds, segment, false)) return recorded;
   return rounds.confirm();  // Or the survivors could take a part that holds sums for one that was never made.
 }
 
 Status end_phase(Client& client, Rounds& rounds, Segment& segment) {
-  const Status status =
-      segment.partial_sums ? Fold(client.attachment, client.rma, rounds, segment).run() : rounds.run();
-  if (status != FERRY_OK) return status;
+  std::optional<Fold> fold;
+  if (segment.partial_sums) fold.emplace(client.attachment, client.rma, rounds, segment);
+  if (const Status status = fold ? fold->run() : rounds.run()) return status;
+  const bool is_rounded = fold && fold->has_rounded();
+  fold.reset();
   segment.accumulating = false;
   if (segment.lost) rounds.warn(explain(FERRY_ERR_LOST, "partial sums of the segment"));
   const auto partial_sums = std::exchange(segment.partial_sums, {});
   if (!partial_sums) return FERRY_OK;
   if (const Status destroyed = destroy(client, rounds, partial_sums->scratch())) return destroyed;
-  return client.entrance.record_partial_sums(rounds, segment);
+  return client.entrance.record_partial_sums(rounds, segment, is_rounded);
 }
 
 }  // namespace ferry

@@ -23,8 +23,9 @@ struct Signpost {
 Signpost signpost_of(const Attachment& attachment) { return std::bit_cast<Signpost>(attachment.admission().door.word); }
 
 // Seals and phases may have ended since. Only partial sums keep a plain get from the fenced bytes.
+// A rounded segment stays in its phase and has none, so nothing reads it.
 void open_for_heir(SegmentRecord::Facts& facts) {
-  facts.accumulating = facts.scratch != SegmentId{};
+  facts.accumulating = facts.scratch != SegmentId{} || facts.is_rounded;
   facts.in_pool = false;
   facts.sealing = 0;
   facts.seal = {};
@@ -132,6 +133,7 @@ Status Entrance::let_in(Rounds& rounds) {
   bool is_published = false;
   const bool has_bad_news = rounds.has_news();
   if (entry_era_ == 0 && began_short()) rounds.warn(FERRY_ERR_RANKS_FAILED);  // Or it might give those ranks work.
+  if (!rounds.is_inexact()) rounded_.reset();                                  // The program has been told.
   const bool wants_door = !has_bad_news && (door_round_ == 0 || rounds.survivors() < attachment_.ranks());
   if (const Status status = publish(rounds, {}, is_published)) return status;
   if (wants_door && !is_published && door_round_ == 0)
@@ -146,8 +148,10 @@ Status Entrance::let_in(Rounds& rounds) {
   return FERRY_OK;
 }
 
-Status Entrance::record_partial_sums(Rounds& rounds, const Segment& segment) {
-  if (!has_memory() || std::ranges::count(luggage_.named, segment.id.load()) == 0) return FERRY_OK;
+// An heir has every segment of the record, named or not.
+Status Entrance::record_partial_sums(Rounds& rounds, const Segment& segment, bool is_rounded) {
+  if (!has_memory()) return FERRY_OK;
+  rounded_[slot_of(segment.id)] = is_rounded;
   bool is_published = false;
   const Status status = publish(rounds, {}, is_published);
   rounds.flags = 0;
@@ -215,7 +219,8 @@ Record Entrance::make_record(Bytes pool) {
   for (const SegmentRecord& group : groups_)
     record.freed.push_back(std::ranges::count(freed, group.facts.id) > 0 ? group.facts.id : SegmentId{});
   segments_.for_each([&](const Segment& segment) {
-    if (segment.team.is_all_of(attachment_.ranks())) record.segments.emplace_back(segment, luggage_.named);
+    if (!segment.team.is_all_of(attachment_.ranks())) return;
+    record.segments.emplace_back(segment, luggage_.named).facts.is_rounded = rounded_[slot_of(segment.id)];
   });
   return record;
 }

@@ -15,6 +15,8 @@
 // journal/entry-points.md has the reasoning.
 #pragma once
 
+#include <bitset>
+
 #include "lib/entry/frozen_parts.h"
 #include "lib/entry/record.h"
 
@@ -59,7 +61,8 @@ class Entrance {
   Status let_in(Rounds& rounds);
 
   // After a segment of the whole job has got or given up partial sums, without which an heir would misread it.
-  Status record_partial_sums(Rounds& rounds, const Segment& segment);
+  // If their fold has rounded an exact sum, an heir may not read it, since the program may never have been told.
+  Status record_partial_sums(Rounds& rounds, const Segment& segment, bool is_rounded);
 
   // A group's unmirrored parts may be lost before a newcomer can ask them whether they were freed.
   void note_freed(SegmentId id);
@@ -110,7 +113,8 @@ class Entrance {
   Luggage luggage_;
   std::vector<SegmentRecord> groups_;
   std::uint64_t entry_era_ = 0;
-  bool keeps_door_shut_ = false;  // As keep_orphans advises.
+  bool keeps_door_shut_ = false;        // As keep_orphans advises.
+  std::bitset<kSegmentSlots> rounded_;  // Since then, by a fold.
 
   std::uint64_t record_era_ = 0;  // Record::entered, of the last one.
   std::uint64_t door_round_ = 0;  // The last round that had a door.

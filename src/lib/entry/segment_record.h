@@ -22,6 +22,7 @@ struct SegmentRecord {
     Seal seal;
     bool accumulating, in_pool, has_lost_all;
     bool is_orphan;     // No member was left to vouch for the rest (group_records.h).
+    bool is_rounded;    // As in Entrance::record_partial_sums.
     SegmentId scratch;  // That of its partial sums, if it has any. The rest is as in their PartialPlan.
     std::uint32_t failures, sets;
   } facts;

@@ -5,7 +5,7 @@
 namespace ferry {
 namespace {
 
-constexpr std::uint64_t kSomeUsed = 1;  // A flag of the rounds.
+constexpr std::uint64_t kSomeUsed = 1, kSomeRounded = 2;  // Flags of the rounds.
 constexpr std::size_t kReadsAhead = 32;
 
 // Calls visit(offset, bytes) for each run of elements that differ from `blank`.
@@ -58,6 +58,8 @@ Status Fold::run() {
     for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank) note_lost_blocks(Rank{rank});
   return FERRY_OK;
 }
+
+bool Fold::has_rounded() const { return (rounds_.flags & kSomeRounded) != 0; }
 
 // In a broken set, the mark of each block that has all its sums has been cleared. Every rank reads the marks for
 // itself. A home whose marks are lost may have had any of them.
@@ -158,23 +160,30 @@ void Fold::stage(Slots slots) {
     return Read{place.host, place.sum(slots[i / 2].way), block.bytes};
   };
   Block block{};
+  bool is_rounded = false;
   Slots lacking;  // From its total. After a read that has failed, no sum is the next of these.
   read(2 * slots.size(), source, [&](std::size_t i, const std::byte* data) {
     if (i % 2 == 0) {
       block = first_block_of(slots.subspan(i / 2));
       lacking = block.slots;
+      is_rounded = false;
       std::memcpy(room_.total.get(), data, block.bytes);
       return;
     }
     if (lacking.empty() || lacking.data() != &slots[i / 2]) return;
     const MutableBytes total(room_.total.get(), block.bytes);
-    if (!add_partial_sum(segment_, ferry_type(lacking.front().key.type), total, data)) rounds_.warn(FERRY_ERR_INEXACT);
+    if (!add_partial_sum(segment_, ferry_type(lacking.front().key.type), total, data)) {
+      is_rounded = true;
+      rounds_.flags |= kSomeRounded;
+      rounds_.warn(FERRY_ERR_INEXACT);
+    }
     lacking = lacking.subspan(1);
     if (!lacking.empty()) return;
     auto [key, turn, way] = block.slots.front();
     const SetPlace first = place_at(turn);
     put(first.host, first.twin(way), total);
     key.state = SlotKey::staged;  // For heirs. It has the same target, so it applies after the total.
+    key.is_rounded = is_rounded;
     put(first.host, first.keys() + way * sizeof key, bytes_of(key));
   });
 }

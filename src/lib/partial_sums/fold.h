@@ -23,6 +23,7 @@ class Fold {
   // Collective, and waits for as long as it takes. Blocks whose partial sums may be gone join `segment.lost`.
   // It does without the heap if it must, so only its first round can be refused.
   Status run();
+  bool has_rounded() const;  // After that: whether a total has left its exact range. All ranks agree.
 
  private:
   using Slots = std::span<const UsedSlot>;  // Those of whole blocks, from `room_`.

@@ -31,7 +31,9 @@ inline std::uint64_t offset_of_mark(std::uint64_t block) { return block % kMarks
 // Says what a slot holds. It goes from `free` to `taken` to `ready`, and no further until the fold has a total in its twin.
 struct SlotKey {
   enum State { free, taken, ready, staged };
-  std::uint64_t state : 2, type : 2, block : 39, rank : 21;  // The type is never complex: it is that of a component.
+  std::uint64_t state : 2, type : 2, block : 38, rank : 21;  // The type is never complex: it is that of a component.
+  std::uint64_t is_rounded : 1 = 0;                          // The staged total has left its exact range.
+  static_assert(kMaxSegmentBytes / kBlockBytes <= std::uint64_t{1} << 38);
 
   std::uint64_t word() const { return std::bit_cast<std::uint64_t>(*this); }
   std::uint64_t address() const { return std::uint64_t{rank} << 39 | block; }

@@ -5,6 +5,8 @@
 namespace ferry {
 namespace {
 
+Status out_of_range() { return explain(FERRY_ERR_STATE, "a sum of an unfinished phase is out of its exact range"); }
+
 // A total goes home only after its key has said `staged`. Until then the home lacks all of the block's slots.
 Status read_total(Rma& rma, const Target& home, std::uint64_t block, std::vector<std::byte>& total) {
   const PartialSums& sums = *home.segment->partial_sums;
@@ -25,10 +27,10 @@ Status read_total(Rma& rma, const Target& home, std::uint64_t block, std::vector
     if (const Status status = read(place, place.keys(), std::as_writable_bytes(std::span(keys)))) return status;
     for (std::uint32_t way = 0; way < kWays; ++way) {
       if (keys[way].state < SlotKey::ready || keys[way].address() != wanted.address()) continue;
+      if (keys[way].is_rounded) return out_of_range();
       if (keys[way].state == SlotKey::staged) return read(place, place.twin(way), total);
       if (const Status status = read(place, place.sum(way), part)) return status;
-      if (!add_partial_sum(*home.segment, ferry_type(keys[way].type), total, part.data()))
-        return explain(FERRY_ERR_STATE, "a sum of an unfinished phase is out of its exact range");
+      if (!add_partial_sum(*home.segment, ferry_type(keys[way].type), total, part.data())) return out_of_range();
     }
   }
   return FERRY_OK;
