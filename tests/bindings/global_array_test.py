@@ -352,13 +352,13 @@ class ShortOfMemory(unittest.TestCase):
                         assert_array_equal(a, np.full(36, 7))
 
     def test_a_sum_in_place_that_is_repeated_after_any_refusal_counts_once(self):
-        def allreduce(*arguments, call=ferry._c.lib.ferry_allreduce):
+        def allreduce(*arguments, call=ferry._c.lib.ferry_allreduce_in_passing):
             return ferry.errors.NO_MEMORY if next(steps) == refused_step else call(*arguments)
 
         for refused_step in itertools.count():
             steps = itertools.count()
             with ferry.zeros(8) as a:
-                with mock.patch.object(ferry._c.lib, "ferry_allreduce", allreduce):
+                with mock.patch.object(ferry._c.lib, "ferry_allreduce_in_passing", allreduce):
                     try:
                         a += 1
                     except ferry.NoMemory:

@@ -124,6 +124,7 @@ _PARAMETERS = {
     "save_all": [_handle, c_int, c_char_p, c_size_t, c_char_p],
     "refuse_next_save": [],
     "pass_over": [c_int],
+    "tell_of_failures": [],
     "went_without": [c_int, c_int],
     "admit_in_passing": [_handle, c_int, c_char_p, c_size_t],
     "admit": [_handle, c_int, c_char_p, c_size_t],
@@ -181,6 +182,7 @@ _PARAMETERS = {
     "barrier": [],
     "allreduce": [c_void_p, c_size_t, c_int, c_int],
     "barrier_group": [POINTER(c_int), c_int],
+    "allreduce_in_passing": [c_void_p, c_size_t, c_int, c_int],
     "allreduce_group": [POINTER(c_int), c_int, c_void_p, c_size_t, c_int, c_int],
     "allreduce_typed": [POINTER(c_int), c_int, ctypes.c_uint64, c_void_p, c_size_t, c_int, c_int],
     "broadcast_typed": [POINTER(c_int), c_int, ctypes.c_uint64, c_void_p, c_size_t, c_int],
@@ -244,7 +246,7 @@ def _passing_on_unheard_status(call):
 COLLECTIVES = ("finalize", "alloc", "alloc_group", "free", "seal", "unseal", "accumulate_begin", "accumulate_end", "save",
                "save_all", "restore", "tasks_begin", "barrier", "allreduce", "admit", "admit_in_passing",
                "barrier_group", "allreduce_group", "allreduce_typed", "broadcast_typed", "allgather_typed",
-               "alloc_typed", "restore_typed")
+               "alloc_typed", "restore_typed", "allreduce_in_passing")
 for _name in {*COLLECTIVES, "flush", "fence", "tasks_end", "saved_open", "saved_restore"} - {"finalize"}:
     setattr(lib, "ferry_" + _name, _passing_on_unheard_status(getattr(lib, "ferry_" + _name)))
 for _name in COLLECTIVES:

@@ -20,7 +20,7 @@ def require_agreement(*description: Any, votes: Sequence[int] = ()) -> list[int]
     Returns the highest of each of the `votes`, which travel along."""
     mine = digest(description)
     try:
-        highest, negated_lowest, *outcome = collective(job.allreduce, np.array([mine, -mine, *votes]), "max").tolist()
+        highest, negated_lowest, *outcome = collective(job.allreduce_in_passing, [mine, -mine, *votes], "max").tolist()
     except ArgumentError as refusal:
         raise ArgumentError("the ranks made different calls, or another rank's arguments are wrong") from refusal
     if highest != -negated_lowest:
@@ -32,4 +32,4 @@ def require_agreement(*description: Any, votes: Sequence[int] = ()) -> list[int]
 @refused_together
 def agree(condition: bool) -> bool:
     """Collective. Whether the condition holds on every survivor, so that all of them take the same branch."""
-    return bool(collective(job.allreduce, int(bool(condition)), "min"))
+    return bool(collective(job.allreduce_in_passing, int(bool(condition)), "min"))

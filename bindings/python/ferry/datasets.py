@@ -14,7 +14,7 @@ from typing import Any, Iterator
 
 import numpy as np
 
-from . import files, job, lost_stores, sharing
+from . import files, job, lost_stores, sharing, survival
 from .agreement import require_agreement
 from .bad_calls import refused_together
 from .errors import ArgumentError, DiskError
@@ -87,6 +87,8 @@ def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
 
     Zarr takes a missing chunk for zeros, so the folder is called PATH.partial-... until it is complete. An error leaves
     that behind. Once this returns, the array is synced to disk.
+
+    If ranks have failed before, and no exception has said so, every rank gets RanksFailed and nothing is written.
     """
     import zarr
 
@@ -139,7 +141,7 @@ def to_hdf5(a: GlobalArray, path: str | os.PathLike, name: str, **options: Any) 
 
     An HDF5 file has one writer, so one rank fetches the array a piece at a time. If it fails, another begins a file of
     its own. Each is called PATH.partial-... until it is complete, and a failure leaves that behind. Once this returns,
-    the file is synced to disk.
+    the file is synced to disk. It raises RanksFailed as to_zarr() does.
     """
     import h5py
 
@@ -183,6 +185,7 @@ def _exported(a: Any) -> GlobalArray:
         raise TypeError(f"an export takes a global array, and not a {type(a).__name__}")
     lost_stores.raise_any(check_all=True)
     settled = a._settled()
+    survival.require_no_news()
     require_all_stores()
     return settled
 

@@ -133,7 +133,8 @@ def among(ranks: ctypes.Array[ctypes.c_int] | None) -> tuple[Any, int]:
 
 @refused_together
 def barrier(*, group: Sequence[int] | None = None) -> None:
-    """Collective, among all ranks or those in `group`. Like every collective, it begins with a fence."""
+    """Collective, among all ranks or those in `group`. Like every collective, it begins with a fence.
+    It raises RanksFailed once for each failure, even one that a pool or a global array has carried on through."""
     ranks = members_of(group)
     check(lib.ferry_barrier() if ranks is None else lib.ferry_barrier_group(ranks, len(ranks)))
 
@@ -150,6 +151,14 @@ def allreduce(values: ArrayLike, reduction: str = "sum", *, group: Sequence[int]
     if ranks is None:
         return check(lib.ferry_allreduce(*arguments), result[()])
     return check(lib.ferry_allreduce_group(ranks, len(ranks), *arguments), result[()])
+
+
+@refused_together
+def allreduce_in_passing(values: ArrayLike, reduction: str = "sum") -> Any:
+    """For calls that carry on through failures. Those that earlier ones have passed over stay due."""
+    result = np.array(values, order="C")
+    arguments = result.ctypes.data, result.size, _c.type_of(result.dtype), _c.choice(reduction, ("sum", "min", "max"))
+    return check(lib.ferry_allreduce_in_passing(*arguments), result[()])
 
 
 def node_counters() -> dict[str, int]:

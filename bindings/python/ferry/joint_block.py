@@ -77,7 +77,7 @@ def _severity(error, *, may_refuse=False):
 def _worst(error, *, may_refuse):
     """Collective. The severity of the worst error that any rank has, or 0."""
     mine = np.int32(_severity(error, may_refuse=may_refuse))
-    return survival.collective(shortage.repeated, job.allreduce, mine, "max")
+    return survival.collective(shortage.repeated, job.allreduce_in_passing, mine, "max")
 
 
 def _meet(name):
@@ -119,4 +119,5 @@ def _end(name, workers, accesses, losses, error):
 
 def _require_alive(workers: list[int]) -> None:
     if failed := sorted(set(workers) - set(survival.survivors())):
+        check(lib.ferry_tell_of_failures())
         raise RanksFailed(f"the ranks {failed} failed inside local_tiles(), with any part of their work done")

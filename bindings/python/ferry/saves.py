@@ -52,7 +52,7 @@ def load(path: str | os.PathLike, *, missing_ok: bool = False) -> Any:
     options, are not sealed, and keep their tiles unless those were the default. Segments need as many ranks as before.
     """
     _c.path(path)
-    survival.collective(job.barrier)
+    survival.collective(job.allreduce_in_passing, np.empty(0))
     # `missing_ok` suits a program that starts afresh if it finds no save. It is off because it hides a mistyped path.
     # It has no gain to measure, and no journal entry of its own.
     saved = survival.collective(OpenSave.open, path, optional=missing_ok, alone=False)

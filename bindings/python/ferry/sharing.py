@@ -55,7 +55,8 @@ def share_out(count: int, work: Callable[[int], Any], *, owners: Sequence[int] |
         except Exception as raised:
             mine[0], error = 1, raised
         try:
-            results += collective(shortage.repeated, job.allreduce, mine)  # Each byte comes from one survivor at most.
+            # Each byte comes from one survivor at most.
+            results += collective(shortage.repeated, job.allreduce_in_passing, mine)
             if results[0] and fails_alike:
                 raise joint_errors.error_for(_highest(joint_errors.code_of(error)), error) from error
             if results[0]:
@@ -69,4 +70,4 @@ def share_out(count: int, work: Callable[[int], Any], *, owners: Sequence[int] |
 
 
 def _highest(vote: int) -> int:
-    return int(collective(shortage.repeated, job.allreduce, vote, "max"))
+    return int(collective(shortage.repeated, job.allreduce_in_passing, vote, "max"))

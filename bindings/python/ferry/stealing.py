@@ -75,4 +75,5 @@ def _with_stealing(queues: list[list[int]], ranks: list[int], work: Callable[[in
         sharing.share_out(len(ranks), drain, owners=ranks, description=None)
     if survival.survivors() == ranks:
         return []
-    return [int(task) for task in np.flatnonzero(survival.collective(shortage.repeated, job.allreduce, done) == 0)]
+    runs = survival.collective(shortage.repeated, job.allreduce_in_passing, done)
+    return [int(task) for task in np.flatnonzero(runs == 0)]

@@ -5,6 +5,10 @@ repeating, as far as patience.py allows. The news that ranks have failed matters
 them.
 """
 
+from __future__ import annotations
+
+import numpy as np
+
 from . import job
 from ._c import lib
 from .errors import Inexact, Lost, RanksFailed, Timeout, Unreachable, check
@@ -39,8 +43,21 @@ def collective(call, *arguments, **options):
 
 
 def pass_over():
-    """A call here keeps the library's report from the program, so saves, entry points and waits must tell of it."""
+    """A call here keeps the library's report from the program, so the calls that tell of failures still must."""
     check(lib.ferry_pass_over(False))
+
+
+def require_no_news() -> None:
+    """Collective. Raises RanksFailed as a barrier would, but bears all else as collective() does."""
+    def news() -> RanksFailed | None:
+        try:
+            job.allreduce(np.empty(0), "min")  # A barrier could match one of the program's.
+        except RanksFailed as failure:
+            return RanksFailed(f"{failure}; their work may be half done, so nothing was written")
+        return None
+
+    if failure := collective(news):
+        raise failure
 
 
 def started(operation, *arguments):

@@ -1,5 +1,6 @@
 // The C interface: barriers, reductions, broadcasts and allgathers, of the whole job and of groups.
 #include "lib/api/collective.h"
+#include "lib/api/for_python.h"
 #include "lib/api/groups.h"
 #include "lib/api/typed_collectives.h"
 #include "lib/collectives/vectors.h"
@@ -23,23 +24,31 @@ Status among(const char* call, const Group* group, Body body) {
 }
 
 // As collective. A rank that has a `refusal` takes part without its body.
+// Programs rely on these calls to hear of failed ranks, so they also tell of those that a binding has passed over.
 template <class Body>
-Status unless_refused(Status refusal, Client& client, const Team& team, std::uint64_t signature, Body body) {
-  return collective(client, team, signature, [&](Rounds& rounds) {
+Status unless_refused(Status refusal, Client& client, const Team& team, std::uint64_t signature, Body body,
+                      bool tells_all = true) {
+  FailureNews& news = client.history.news;
+  const Status status = collective(client, team, signature, [&](Rounds& rounds) {
+    if (tells_all && news.is_due_in(team)) rounds.warn(FERRY_ERR_RANKS_FAILED);
     rounds.refuse(refusal);
-    return refusal != FERRY_OK ? rounds.run() : body(Vectors(client.attachment, client.rma, client.scratch, rounds));
+    return refusal != FERRY_OK ? rounds.run() : body(rounds);
   });
+  if (tells_all && status == FERRY_ERR_RANKS_FAILED) news.note_told(team);
+  return status;
 }
+
+Vectors vectors_of(Client& client, Rounds& rounds) { return {client.attachment, client.rma, client.scratch, rounds}; }
 
 Status barrier(const char* call, const Group* group) {
   return among(call, group, [](Client& client, const Team& team) {
     if (client.entrance.is_before_entry()) return FERRY_OK;  // The others have passed it.
-    return collective(client, team, signature_of("barrier"), [](Rounds& rounds) { return rounds.run(); });
+    return unless_refused(FERRY_OK, client, team, signature_of("barrier"), [](Rounds& rounds) { return rounds.run(); });
   });
 }
 
 Status allreduce(const char* call, const Group* group, std::uint64_t kind, void* values, size_t count,
-                 const ferry_type& type, const ferry_reduction& reduction) {
+                 const ferry_type& type, const ferry_reduction& reduction, bool tells_all = true) {
   return among(call, group, [&](Client& client, const Team& team) {
     const bool known = is_known(type, FERRY_COMPLEX_DOUBLE) && is_known(reduction, FERRY_MAX) &&
                        (type < FERRY_COMPLEX_FLOAT || reduction == FERRY_SUM);
@@ -47,9 +56,11 @@ Status allreduce(const char* call, const Group* group, std::uint64_t kind, void*
     if (known) refusal = require(values || count == 0, "the values are null");
     if (known && count > kMaxSegmentBytes) refusal = explain(FERRY_ERR_BOUNDS, "the count overflows");
     const std::uint64_t signature = known ? signature_of("allreduce", count, type, reduction, kind) : 0;
-    return unless_refused(refusal, client, team, signature, [&](Vectors vectors) {
-      return vectors.allreduce({static_cast<std::byte*>(values), count * size_of(type)}, type, reduction);
-    });
+    const auto reduce = [&](Rounds& rounds) {
+      const MutableBytes bytes(static_cast<std::byte*>(values), count * size_of(type));
+      return vectors_of(client, rounds).allreduce(bytes, type, reduction);
+    };
+    return unless_refused(refusal, client, team, signature, reduce, tells_all);
   });
 }
 
@@ -58,8 +69,8 @@ Status broadcast(const char* call, const Group* group, std::uint64_t kind, void*
     Status refusal = require(data || bytes == 0, "the data is null");
     if (!team.has(Rank(root))) refusal = explain(FERRY_ERR_ARGUMENT, "the root is not one of the ranks that take part");
     if (bytes > kMaxSegmentBytes) refusal = explain(FERRY_ERR_BOUNDS, "the size overflows");
-    return unless_refused(refusal, client, team, signature_of("broadcast", bytes, kind, root), [&](Vectors vectors) {
-      return vectors.broadcast(Rank(root), {static_cast<std::byte*>(data), bytes});
+    return unless_refused(refusal, client, team, signature_of("broadcast", bytes, kind, root), [&](Rounds& rounds) {
+      return vectors_of(client, rounds).broadcast(Rank(root), {static_cast<std::byte*>(data), bytes});
     });
   });
 }
@@ -70,9 +81,10 @@ Status allgather(const char* call, const Group* group, std::uint64_t kind, const
     const std::size_t blocks = group ? members.size() : client.attachment.ranks();
     Status refusal = require((mine && all) || bytes == 0, "a buffer is null, or lacks one block for each rank");
     if (bytes > kMaxSegmentBytes / blocks) refusal = explain(FERRY_ERR_BOUNDS, "the size overflows");
-    return unless_refused(refusal, client, team, signature_of("allgather", bytes, kind), [&](Vectors vectors) {
-      return vectors.allgather(members, {static_cast<const std::byte*>(mine), bytes},
-                               {static_cast<std::byte*>(all), blocks * bytes});
+    return unless_refused(refusal, client, team, signature_of("allgather", bytes, kind), [&](Rounds& rounds) {
+      return vectors_of(client, rounds)
+          .allgather(members, {static_cast<const std::byte*>(mine), bytes},
+                     {static_cast<std::byte*>(all), blocks * bytes});
     });
   });
 }
@@ -91,6 +103,10 @@ ferry_status ferry_barrier_group(const int* ranks, int members) {
 
 ferry_status ferry_allreduce(void* values, size_t count, ferry_type type, ferry_reduction reduction) {
   return allreduce(__func__, nullptr, 0, values, count, type, reduction);
+}
+
+ferry_status ferry_allreduce_in_passing(void* values, size_t count, ferry_type type, ferry_reduction reduction) {
+  return allreduce("ferry_allreduce", nullptr, 0, values, count, type, reduction, false);
 }
 
 ferry_status ferry_allreduce_group(const int* ranks, int members, void* values, size_t count, ferry_type type,

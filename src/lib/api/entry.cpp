@@ -91,7 +91,7 @@ Status pass_entry(bool tells_all, const ferry_segment* segments, int count, cons
       if (tells_all && news.is_due_at_entry(client.world)) rounds.warn(FERRY_ERR_RANKS_FAILED);
       return admit(client, rounds, call);
     });
-    if (tells_all && status == FERRY_ERR_RANKS_FAILED) news.note_reported_at_entry();
+    if (tells_all && status == FERRY_ERR_RANKS_FAILED) news.note_told(client.world);
     return status;
   });
 }

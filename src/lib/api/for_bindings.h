@@ -29,8 +29,8 @@ void ferry_await_expulsions(int on);
 ferry_status ferry_settle();
 
 // The caller keeps the last collective's report of failed ranks from the program. So the next save is refused, the next
-// ferry_admit reports them, and they still end a wait for any sender. The ranks need not agree on this.
-// With `while_away`, ferry_admit says nothing of ranks that a pool has let in again.
+// barrier, reduction, broadcast, allgather or ferry_admit reports them, and they still end a wait for any sender. The
+// ranks need not agree on this. With `while_away`, those say nothing of ranks that a pool has let in again.
 ferry_status ferry_pass_over(int while_away);
 
 // As ferry_admit, for a caller that could not show the program what was passed over. That stays due.

@@ -15,6 +15,12 @@ void ferry_fail();
 // `take` says whether it has come, and makes Python forget it. `give_back` undoes that.
 void ferry_hear_ctrl_c(int (*would_raise)(), int (*take)(), void (*give_back)());
 
+// As ferry_allreduce, for a caller that could not show the program what was passed over. That stays due.
+ferry_status ferry_allreduce_in_passing(void* values, size_t count, ferry_type type, ferry_reduction reduction);
+
+// The caller tells the program of the failed ranks that the whole job has passed over.
+ferry_status ferry_tell_of_failures();
+
 // An heir calls this before it exits, which flushes only C's files.
 void ferry_before_exit(void (*flush)());
 

@@ -197,6 +197,13 @@ ferry_status ferry_pass_over(int while_away) {
   });
 }
 
+ferry_status ferry_tell_of_failures() {
+  return in_job(__func__, [](Client& client) {
+    client.history.news.note_told(client.world);
+    return FERRY_OK;
+  });
+}
+
 int ferry_is_newcomer() {
   return ask([](Client& client) { return client.entrance.is_before_entry(); }, 0);
 }

@@ -133,7 +133,7 @@ Status Entrance::let_in(Rounds& rounds) {
   bool is_published = false;
   const bool has_bad_news = rounds.has_news();
   if (entry_era_ == 0 && began_short()) rounds.warn(FERRY_ERR_RANKS_FAILED);  // Or it might give those ranks work.
-  if (!rounds.is_inexact()) rounded_.reset();                                  // The program has been told.
+  if (!rounds.is_inexact()) rounded_.reset();                                 // The program has been told.
   const bool wants_door = !has_bad_news && (door_round_ == 0 || rounds.survivors() < attachment_.ranks());
   if (const Status status = publish(rounds, {}, is_published)) return status;
   if (wants_door && !is_published && door_round_ == 0)

@@ -28,6 +28,7 @@ void FailureNews::note_status(const Team& team, std::uint32_t failures, Status s
   const auto settle = [](Shown& shown) { shown = {.earlier = std::max(shown.earlier, shown.latest)}; };
   if (is_world(team)) taken_for_shown_ = attachment_.admission().failures;
   settle(shown_of_all_);
+  last_told_ = nullptr;
   for (auto& [rank, shown] : shown_) settle(shown);
   std::erase_if(shown_, [&](const auto& entry) { return entry.second.earlier <= shown_of_all_.earlier; });
 
@@ -35,7 +36,9 @@ void FailureNews::note_status(const Team& team, std::uint32_t failures, Status s
   if (failures == 0 || (!names && status != FERRY_ERR_LOST && status != FERRY_ERR_TASK)) return;
   Heard& heard = entry_of(team);
   heard.reported = failures;
-  if (names) heard.named = failures;
+  last_told_ = &heard;
+  due_before_ = heard.due;
+  if (names) heard.named = failures, heard.due = Due::never;
   if (is_world(team)) {
     shown_of_all_.latest = failures;
     return;
@@ -51,7 +54,21 @@ void FailureNews::pass_over(Due due) {
   const std::scoped_lock lock(mutex_);
   if (std::exchange(shown_of_all_.latest, 0) != 0) due_ = std::max(due_.load(), due);
   for (auto& [rank, shown] : shown_) shown.latest = 0;
+  if (Heard* heard = std::exchange(last_told_, nullptr)) heard->due = std::max(due_before_, due);
   ask_for_refusal();
+}
+
+bool FailureNews::is_due_in(const Team& team) const {
+  std::unique_lock lock(mutex_);
+  const Due due = heard_by(team).due;
+  lock.unlock();
+  return holds(due, team);
+}
+
+void FailureNews::note_told(const Team& team) {
+  if (!is_world(team)) return;  // A group's status has seen to that.
+  const std::scoped_lock lock(mutex_);
+  due_ = world_.due = Due::never;
 }
 
 void FailureNews::note_refused(const Team& team) noexcept try {

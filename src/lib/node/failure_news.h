@@ -30,13 +30,13 @@ class FailureNews {
 
   // ---- Bindings that carry on through failures ----
 
-  // When an entry point must report what the whole job has passed over.
+  // When what a team has passed over must be reported: by its next barrier, reduction, broadcast or allgather, unless
+  // another status has named failed ranks since, and by the next entry point, unless one of those four has.
   enum class Due : std::uint8_t { never, while_away, always };
   void pass_over(Due due);  // The last collective's status is kept from the program.
-  [[nodiscard]] bool is_due_at_entry(const Team& world) const {
-    return due_ == Due::always || (due_ == Due::while_away && unshown_since(before_life_, world));
-  }
-  void note_reported_at_entry() { due_ = Due::never; }
+  [[nodiscard]] bool is_due_in(const Team& team) const;
+  [[nodiscard]] bool is_due_at_entry(const Team& world) const { return holds(due_, world); }
+  void note_told(const Team& team);  // The program has heard of all that the team had passed over.
 
   // ---- Saves ----
 
@@ -68,6 +68,7 @@ class FailureNews {
     std::optional<std::uint32_t> reported;  // By a status, or else outranked by one that names the failed ranks too.
     std::uint32_t named = 0;                // By a status that says nothing else.
     std::uint32_t refusals = 0;
+    Due due = Due::never;
   };
   struct Shown {
     std::uint32_t earlier = 0;
@@ -77,6 +78,9 @@ class FailureNews {
   [[nodiscard]] bool is_world(const Team& team) const { return team.is_all_of(attachment_.ranks()); }
   [[nodiscard]] Heard heard_by(const Team& team) const;
   Heard& entry_of(const Team& team) { return is_world(team) ? world_ : groups_[team.id]; }
+  [[nodiscard]] bool holds(Due due, const Team& team) const {
+    return due == Due::always || (due == Due::while_away && unshown_since(before_life_, team));
+  }
   [[nodiscard]] std::uint32_t failure_of(Rank rank) const;
   [[nodiscard]] std::optional<Rank> unshown_since(std::uint32_t known, const Team& team) const;
 
@@ -89,6 +93,8 @@ class FailureNews {
   mutable std::mutex mutex_;  // Guards the rest.
   Heard world_;
   std::map<std::uint64_t, Heard> groups_;  // By id. Only those that have been told anything are here.
+  Heard* last_told_ = nullptr;             // By the last collective, if its status told of failures.
+  Due due_before_ = Due::never;            // What that team was owed until then.
   Shown shown_of_all_;
   std::map<Rank, Shown> shown_;  // What groups and questions have added to that.
 };
