@@ -469,6 +469,7 @@ class Survival(unittest.TestCase):
             with before.local_tiles(write=True) as tiles:
                 for _, elements in tiles:
                     elements += 1
+            self.assertRaises(ferry.RanksFailed, ferry.barrier)
             ferry.barrier()
             self.assertEqual(ferry.failed_ranks(), [1])
             assert_array_equal(before, model + 1)

@@ -36,9 +36,11 @@ void FailureNews::note_status(const Team& team, std::uint32_t failures, Status s
   if (failures == 0 || (!names && status != FERRY_ERR_LOST && status != FERRY_ERR_TASK)) return;
   Heard& heard = entry_of(team);
   heard.reported = failures;
-  last_told_ = &heard;
-  due_before_ = heard.due;
-  if (names) heard.named = failures, heard.due = Due::never;
+  if (names) {
+    heard.named = failures;
+    last_told_ = &heard;
+    due_before_ = std::exchange(heard.due, Due::never);
+  }
   if (is_world(team)) {
     shown_of_all_.latest = failures;
     return;

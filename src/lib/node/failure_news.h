@@ -93,7 +93,7 @@ class FailureNews {
   mutable std::mutex mutex_;  // Guards the rest.
   Heard world_;
   std::map<std::uint64_t, Heard> groups_;  // By id. Only those that have been told anything are here.
-  Heard* last_told_ = nullptr;             // By the last collective, if its status told of failures.
+  Heard* last_told_ = nullptr;             // By the last collective, if its status said only that ranks have failed.
   Due due_before_ = Due::never;            // What that team was owed until then.
   Shown shown_of_all_;
   std::map<Rank, Shown> shown_;  // What groups and questions have added to that.
