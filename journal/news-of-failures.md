@@ -28,7 +28,7 @@ The agents' list, the owed reports and Python's flag are gone. The simulator's r
 ## Options that lost
 
 - **Reporting a short start from the first collective,** like any death. That is simpler, but the first collective is an allocation, which the documented programs do not guard.
-- **Letting `ferry.barrier` raise for whatever was passed over.** Programs of arrays and pools are promised to need no recovery code.
+- **Letting `ferry.barrier` raise for whatever was passed over.** Programs of arrays and pools are promised to need no recovery code. This [won after all](bugs/array_call_hides_a_death_from_barrier.md).
 - **Ending waits until an exception has shown the death.** A program that builds its ring from `failed_ranks()` after a pool would never get through a wait. So asking counts as being shown, and the package's own questions go through a twin that shows nothing.
 - **Repeating every passed-over death at the next `ferry.admit`.** That was built first. `Entry.PythonShares` failed: a death that the entry point of `tasks(admit=)` meets itself, and whose rank is back, is not reported later. The program has asked for that replacement, so such a report is now due only while the rank is away. The next save is refused either way.
 - **A count for every rank in every rank.** It needs no lock or heap, but grows with the square of the job. The maps have only failed members of groups.

@@ -32,4 +32,4 @@ writing the record first would need its room while the slots may hold all of tha
 
 **Tests.** `stories.heir_cannot_read_partial_sums`, `stories.heir_reads_amid_fold`, `open.heir_cannot_access_partial_sums` and `open.rank_that_gave_up_cannot_save`.
 
-**Attack.** An independent test checked heirs' gets against its own record of the accumulates in about 1,650 jobs, and found no wrong sum. It killed all ranks before, in and after folds, alone or with a node, two nodes, a machine or a paused agent, with all types, several outputs, little memory, and odd, strided and vector gets; Python's arrays and groups were tried too. It found that `stories.heir_reads_amid_fold`, as first written, used no partial sums. An heir is not told that an exact sum has left its range: it is refused before the total is staged, and then gets the rounded sum, as it did before once the phase had ended.
+**Attack.** An independent test checked heirs' gets against its own record of the accumulates in about 1,650 jobs, and found no wrong sum. It killed all ranks before, in and after folds, alone or with a node, two nodes, a machine or a paused agent, with all types, several outputs, little memory, and odd, strided and vector gets; Python's arrays and groups were tried too. It found that `stories.heir_reads_amid_fold`, as first written, used no partial sums. It also found that an heir got [a rounded sum without a warning](heir_gets_rounded_sum.md).

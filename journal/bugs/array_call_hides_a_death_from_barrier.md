@@ -1,0 +1,24 @@
+# A call that carried on through a death hid it from barriers, reductions and exports
+
+**How it showed.** Each rank added its share to a global array, and relied on `ferry.barrier` to raise. `a.fill` met a death first. Nothing raised, the sum was 0.75 for 1, and it was exported with exit status 0.
+
+**Cause.** Only saves, entry points and waits asked what a binding had passed over. For barriers that had been [weighed and rejected](../news-of-failures.md), since programs of arrays and pools need no recovery code. But those need no barrier either, and a program that has one shares out work by hand.
+
+**Fix.** `FailureNews` keeps for each team whether its last report was passed over. Barriers, reductions, broadcasts and allgathers then warn, so all ranks hear alike even if only one has passed over. That is in the library, so it also holds after a Fortran pool without `stat`, and for C code in a Python process. The package's own reductions use a twin that leaves the report due. An export begins with a reduction that tells, and writes nothing if that does.
+
+Any status that reaches the program and names failed ranks pays the debt, `NotSaved` included, as does the exception at the end of a block. A barrier that tells also pays the entry point's.
+
+| Option | Why it lost |
+|---|---|
+| Take the report back, so that every collective gives it again | Each array call would pay a fence more for the rest of the job, and `tasks(admit=)` would never open its door |
+| A flag in Python | Ranks differ in it, and Fortran has the same bug |
+| Spare deaths within a pool | Python cannot tell them from one that a left pool's end meets, after a share by rank |
+| Raise from `a.sum()` and `a.norm()` | They are documented to finish, and the README's example relies on it |
+
+A wrong guess: that a `Lost` which a left pool postpones should leave the report due. It reaches the program and counts as a report, and `Bindings.PythonLossInALeftPool` failed.
+
+**Cost.** An export takes one round more. A program that calls a barrier or exports after a pool, and is to survive, must catch `RanksFailed` there. It had to before, for a death just after the pool.
+
+**What is left.** A program that reads its shares' sum by `a.sum()` or a get, and never calls anything that tells, still hears nothing.
+
+**Test.** `stories.passed_over_death_reaches_barrier`.

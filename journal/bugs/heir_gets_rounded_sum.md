@@ -1,0 +1,15 @@
+# An heir got a rounded sum without `FERRY_ERR_INEXACT`
+
+**Found by** the attack on [heirs' reads of partial sums](partial_sums_out_of_reach.md).
+
+**How it showed.** With `FERRY_PHASE_EXACT=on`, a total left its range in the fold, and all ranks died before the end of the phase had returned. An heir got 2^53 for 2^53 + 1, with `FERRY_OK`.
+
+**Cause.** The warning lived only in the ranks' rounds.
+
+**Fix.** The get gives `FERRY_ERR_STATE`. While the slots exist, the key that says `staged` has a bit for a rounded total, so only that block is refused. Once they are freed, the record marks the whole segment, until its next phase or the next entry point. Nothing that lasts says whether the call has returned, so the mark also holds for a program that was told.
+
+To leave a rounded total's key unmarked looked simpler. But once that total has gone home, an heir would add the slots to it again, and that sum may be back in range.
+
+**What is left.** A sum that leaves its range at its home warns its writer's next fence. If all ranks die first, it was not fenced, and an heir reads it as it is. The shards remember such sums, but not by segment, so asking them would refuse sound data.
+
+**Test.** `stories.heir_gets_no_rounded_sum`.
