@@ -4,8 +4,6 @@ from __future__ import annotations
 
 from typing import Any, Sequence
 
-import numpy as np
-
 from . import job
 from .bad_calls import refused_together
 from .digests import digest
