@@ -1,6 +1,7 @@
 #include "halcyon/fetcher.h"
 
 #include <algorithm>
+#include <stdexcept>
 #include <utility>
 
 #include "common/patient.h"
@@ -26,6 +27,12 @@ Fetcher::Fetcher(const Options& options, const Arrays& arrays)
     if (starts_early({arrays.layout().input, rank, 0})) take_spares();
 }
 
+void Fetcher::Tray::start(int operand, double* block, ferry_address from) {
+  if (blocks[operand] != nullptr) throw std::logic_error("a get would replace one that nobody has waited for");
+  blocks[operand] = block;
+  gets[operand] = patient::start_get({block, kBlockLength}, from);
+}
+
 bool Fetcher::starts_early(ferry_address from) const { return options_.prefetch || ferry_is_far(from) != 0; }
 
 void Fetcher::take_spares() {
@@ -43,14 +50,12 @@ void Fetcher::take_spares() {
 std::span<double* const> Fetcher::operands_of(const Problem& problem, std::uint64_t task, std::uint64_t end) {
   empty(tray_of(std::exchange(current_, task)));
   Tray& tray = tray_of(task);
-  for (int operand = 0; operand < options_.gets_per_task; ++operand) {
-    if (tray.blocks[operand] != nullptr) continue;
-    tray.blocks[operand] = usual_block(operand);
-    tray.gets[operand] =
-        patient::start_get({usual_block(operand), kBlockLength}, arrays_.input(problem.input_of(Task{task}, operand)));
-  }
-  if (task % kTasksPerClaim == 0) next_to_start_ = task + 1;
-  for (; next_to_start_ < std::min(task + depth_ + 1, end); ++next_to_start_) start_early(problem, next_to_start_);
+  for (int operand = 0; operand < options_.gets_per_task; ++operand)
+    if (tray.blocks[operand] == nullptr)
+      tray.start(operand, usual_block(operand), arrays_.input(problem.input_of(Task{task}, operand)));
+  // The previous task of the claim has seen to all but the farthest, and never is this task itself ahead.
+  const std::uint64_t first_new = task + (task % kTasksPerClaim == 0 ? 1 : std::max(depth_, 1));
+  for (std::uint64_t ahead = first_new; ahead < std::min(task + depth_ + 1, end); ++ahead) start_early(problem, ahead);
   for (ferry_request& get : tray.gets) patient::wait(get);
   return tray.blocks;
 }
@@ -62,9 +67,8 @@ void Fetcher::start_early(const Problem& problem, std::uint64_t task) {
     if (!starts_early(from)) continue;
     if (spare_.empty()) take_spares();
     if (spare_.empty()) return;
-    tray.blocks[operand] = spare_.back();
+    tray.start(operand, spare_.back(), from);
     spare_.pop_back();
-    tray.gets[operand] = patient::start_get({tray.blocks[operand], kBlockLength}, from);
   }
 }
 

@@ -22,7 +22,10 @@ class Fetcher {
   std::span<double* const> operands_of(const Problem& problem, std::uint64_t task, std::uint64_t end);
 
  private:
+  // Each get is started once and waited for: a forgotten one would land in its block after that has a new use.
   struct Tray {
+    void start(int operand, double* block, ferry_address from);
+
     std::vector<double*> blocks;  // Null until that get has been started.
     std::vector<ferry_request> gets;
   };
@@ -39,7 +42,7 @@ class Fetcher {
   const std::span<double> usual_;
   std::vector<double*> spare_;  // For early gets. The last was used last.
   std::vector<Tray> trays_;
-  std::uint64_t current_ = 0, next_to_start_ = 0;
+  std::uint64_t current_ = 0;
 };
 
 }  // namespace halcyon
