@@ -13,7 +13,7 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from contextlib import suppress
 from pathlib import Path
 
-from rig import network
+from rig import delay, network
 
 from . import job
 from .arrivals import faults as arrival_faults
@@ -128,14 +128,17 @@ def summarise(verdicts: list[job.Verdict]) -> Counter:
 
 
 def run_jobs(options, build: Path, plans: list[dict], seeds: list[int] | None = None, run=job.run) -> Counter:
-    if options.mode == "machines" and (reason := network.why_not()):
+    added = delay.Delay(options.delay_ms, options.jitter_ms)
+    if added and options.mode == "local":
+        sys.exit("--delay-ms and --jitter-ms need --mode machines")
+    if options.mode == "machines" and (reason := network.why_not(added)):
         print(f"Skipped: {reason}. With --mode local the check runs without partitions and etcd.")
         sys.exit(SKIPPED)
     if options.records:
         options.records.mkdir(parents=True, exist_ok=True)
     records = Path(tempfile.mkdtemp(prefix="ferry-check-", dir=options.records)).resolve()
     plans = [
-        job.Plan(seed, options.mode, build.resolve(), records / f"seed-{seed}", keep=options.keep, **plan)
+        job.Plan(seed, options.mode, build.resolve(), records / f"seed-{seed}", keep=options.keep, delay=added, **plan)
         for seed, plan in enumerate(plans, options.seed)
         if not seeds or seed in seeds
     ]
@@ -275,6 +278,7 @@ def parse_arguments():
     for sub in (long, short, known, storms, planted, arrivals, uneven, contractions):
         sub.add_argument("--seed", type=int, default=1, help="of the first job; the others count on")
         sub.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4), help="at a time")
+        delay.add_options(sub)
         sub.add_argument("--records", type=Path, help="where to make the directory for the records")
         # For judging records again after a change to the rules; off because they are large. There is no gain to
         # measure, and no journal entry.

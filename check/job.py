@@ -7,6 +7,8 @@ from collections import Counter
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
+from rig.delay import Delay
+
 from .checker import History, coverage, judge
 from .checker.history import Settings, Violation, group
 from .nemesis import faults
@@ -29,6 +31,7 @@ class Plan:
     keep: bool = False
     large_machines: bool = False
     watched_pools: bool = False
+    delay: Delay = Delay()
     changes: dict = field(default_factory=dict)  # To the shape that the seed gives.
 
 
@@ -96,7 +99,7 @@ def shape_of(plan: Plan) -> Shape:
     if plan.watched_pools:
         load = {"watched_pools": True, "long_accesses": False, "wrapped": False, "timeout": min(shape.timeout, 2)}
         shape = replace(shape, **load, blocks=True, unmirrored_input=shape.unmirrored and plan.seed % 4 == 0)
-    return replace(shape, **plan.changes)
+    return replace(shape, delay_ms=plan.delay.round_trip_ms, jitter_ms=plan.delay.jitter_ms, **plan.changes)
 
 
 def inject(nemesis: Nemesis, plan: Plan) -> None:

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 from pathlib import Path
 
-from . import report, schedule
+from . import delay, report, schedule
 from .figures import Figures
 from .job import Job, Setup
 from .network import MOST_MACHINES, Link, why_not
@@ -54,7 +54,9 @@ def _parser() -> argparse.ArgumentParser:
     add("--new-addresses", action="store_true", help="a machine has another address after each boot, as in a cloud")
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="in the job's environment")
     add("--pass", action="append", default=[], dest="options", metavar="OPTION", help="as in --pass=--zone={zone}")
-    add = parser.add_argument_group("the links").add_argument
+    links = parser.add_argument_group("the links")
+    delay.add_options(links)
+    add = links.add_argument
     add("--mbit", default="500", metavar="A,B,...", help="each way; the machines take these in turn (500)")
     add("--queue-ms", type=positive, default=20, help="how much a link holds before it drops (20)")
     add("--queue-packets", type=count, default=0, help="or how many packets, whatever their sizes")
@@ -97,8 +99,9 @@ def _setup(options: argparse.Namespace) -> Setup:
         raise ValueError("--mbit takes numbers above 0 without a unit, such as 500 or 300,700") from None
     if not all("=" in setting for setting in options.set):
         raise ValueError("--set takes NAME=VALUE")
-    if not 576 <= options.mtu <= 65535:
-        raise ValueError("--mtu takes 576 to 65535")
+    added = delay.Delay(options.delay_ms, options.jitter_ms)
+    if not 576 <= options.mtu <= (delay.LARGEST_MTU if added else 65535):
+        raise ValueError(f"--mtu takes 576 to 65535, or with a delay to {delay.LARGEST_MTU}")
     if options.packet_cost > options.mtu // 2:
         raise ValueError("--packet-cost takes at most half of --mtu")  # A packet must fit a burst.
     packets = options.mtu, options.packet_cost, options.queue_packets
@@ -108,6 +111,7 @@ def _setup(options: argparse.Namespace) -> Setup:
         options.program or ["halcyon", "--seconds", "10"],
         [links[machine % len(links)] for machine in range(int(machines[2]))],
         int(machines[1] or 0),
+        delay=added,
         new_addresses=options.new_addresses,
         settings=dict(setting.split("=", 1) for setting in options.set),
         **{name: getattr(options, name) for name in "nodes ranks_per_node mtu zones cores etcd options".split()},
@@ -167,7 +171,7 @@ def main() -> int:
                 raise ValueError(f"{options.out} holds earlier runs")
     except (ValueError, OSError, re.error) as error:
         parser.error(str(error))
-    if reason := why_not():
+    if reason := why_not(setup.delay):
         print(f"Skipped: {reason}.")
         return SKIPPED
     variants = {build: (replace(setup, programs=programs), events) for build, programs in builds.items()}

@@ -6,6 +6,7 @@ from contextlib import ExitStack, closing
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from .delay import Delay
 from .etcd import Etcd
 from .machine import Machine
 from .network import INTERFACE, Link, Network
@@ -23,6 +24,7 @@ class Setup:
     nodes: int = 1  # On each machine.
     ranks_per_node: int = 2
     mtu: int = 9000
+    delay: Delay = Delay()
     zones: int = 1
     cores: int = 0  # Of each machine. With 0, they all share all.
     one_kernel: bool = False  # ferry sees that they share cores and memory, and takes fewer threads.
@@ -59,7 +61,7 @@ class Job(ExitStack):
 
     def start(self) -> None:
         self.folder = self.enter_context(scratch("/tmp"))
-        network = Network(len(self.setup.links), self.folder / "network.log", self.setup.mtu)
+        network = Network(len(self.setup.links), self.folder / "network.log", self.setup.mtu, self.setup.delay)
         self.network = self.enter_context(closing(network))
         for machine, link in enumerate(self.setup.links):
             self.network.cap(machine, link)

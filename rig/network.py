@@ -10,6 +10,7 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
+from .delay import Delay, start_lines
 from .processes import spawn, wait_until
 
 INTERFACE = "eth0"
@@ -21,7 +22,7 @@ End = int | str  # A machine, or "store".
 Paths = Collection[tuple[End, End]]  # Each is from its first end to its second.
 
 
-def why_not() -> str | None:
+def why_not(delay: Delay = Delay()) -> str | None:
     """What keeps this machine from emulating several."""
     if os.geteuid() != 0:
         return "network namespaces need root"
@@ -29,7 +30,7 @@ def why_not() -> str | None:
         return f"{', '.join(missing)} must be installed"
     if subprocess.run(["unshare", "--net", "nft", "add", "table", "probe"], capture_output=True).returncode != 0:
         return "this system does not allow network namespaces with nftables"
-    return None
+    return delay.why_not()
 
 
 @dataclass(frozen=True)
@@ -75,7 +76,7 @@ class Namespace:
 
 
 class Network:
-    def __init__(self, machines: int, log: Path, mtu: int = 1500) -> None:
+    def __init__(self, machines: int, log: Path, mtu: int = 1500, delay: Delay = Delay()) -> None:
         self._log, self._mtu, self.hub = log, mtu, Namespace(log)
         self._links: dict[int, Link] = {}
         self._overflowed: Counter[int] = Counter()  # In queues that have been removed.
@@ -83,6 +84,15 @@ class Network:
         # A bridge would otherwise take the address of one of its ports.
         self.hub.ip("link set lo up", "link add name hub address 02:00:00:00:00:fa type bridge")
         self.hub.ip(f"address add {STORE_ADDRESS}/16 dev hub", "link set hub type bridge ageing_time 100000000")
+        self._lines = start_lines(self.hub.enter, machines + 1, delay, log) if delay else None
+        if delay:
+            for line in (f"line{number}" for number in range(machines + 1)):
+                self.hub.ip(
+                    f"link set {line} mtu {mtu} txqueuelen 20000 addrgenmode none master hub",
+                    f"link set {line} type bridge_slave learning off flood off mcast_flood off bcast_flood off",
+                    f"link set {line} up",
+                )
+            self._divert("hub", "egress", machines)  # The store has the last line.
         self.machines = [self._plug_in(machine) for machine in range(machines)]
         self.hub.ip("link set hub up")
 
@@ -92,15 +102,25 @@ class Network:
 
     def _plug_in(self, machine: int, subnet: int = 0) -> Namespace:
         namespace, port, mtu = Namespace(self._log), f"port{machine}", f"mtu {self._mtu}"
-        peer = f"name {INTERFACE} {mtu} address 02:00:00:00:00:{machine + 1:02x} netns {namespace.pid}"
+        ethernet = f"02:00:00:00:00:{machine + 1:02x}"
+        peer = f"name {INTERFACE} {mtu} address {ethernet} netns {namespace.pid}"
         self.hub.ip(
             f"link add name {port} {mtu} type veth peer {peer}",
             f"link set {port} master hub up",
             f"link set {port} type bridge_slave flood off",  # Or all links would carry what is sent to the dead.
         )
+        if self._lines:
+            self._divert(port, "ingress", machine)
+            self.hub.run("bridge", "fdb", "replace", ethernet, "dev", port, "master", "static")  # It cannot learn that.
         address = self.address(machine).replace(".0.", f".{subnet}.")
         namespace.ip("link set lo up", f"address add {address}/16 dev {INTERFACE}", f"link set {INTERFACE} up")
         return namespace
+
+    def _divert(self, device: str, direction: str, line: int) -> None:
+        """Its IP packets reach the bridge through that line: after the sender's queue, and before the receiver's."""
+        action = f"u32 match u32 0 0 action mirred egress redirect dev line{line}"
+        script = f"qdisc add dev {device} clsact\nfilter add dev {device} {direction} protocol ip {action}\n"
+        self.hub.run("tc", "-batch", "-", script=script)
 
     def unplug(self, machines: Iterable[int]) -> None:
         """All at once. Nothing tells the others."""
@@ -151,9 +171,10 @@ class Network:
 
     def lose(self, machine: int, percent: float) -> None:
         """Of what it sends to the others. They drop it on arrival, since TCP knows of a drop on its own machine."""
-        rule = f"{_SOURCE} {self.address(machine)} numgen random mod 1000 < {round(percent * 10)} drop; "
+        last = round(percent * 10) - 1  # nftables refuses a bound that its numbers cannot reach.
+        rule = f"{_SOURCE} {self.address(machine)} numgen random mod 1000 <= {last} drop; "
         for other in set(range(len(self.machines))) - {machine}:
-            self.add_rules(other, f"loss{machine}", input_chain(rule if percent else ""), replace=True)
+            self.add_rules(other, f"loss{machine}", input_chain(rule if last >= 0 else ""), replace=True)
 
     def cut(self, name: str, links: Paths, only: tuple[str, ...] = ("",), resets: bool = False) -> None:
         """Silently drops what each link's first end sends to its second.
@@ -182,6 +203,9 @@ class Network:
         return self.hub if isinstance(end, str) else self.machines[end]
 
     def close(self) -> None:
+        if self._lines:
+            self._lines.kill()
+            self._lines.wait()
         for namespace in (self.hub, *self.machines):
             namespace.close()
 

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from rig.delay import Delay
 from rig.job import Job, Setup
 from rig.machine import Machine
 from rig.network import INTERFACE, Link
@@ -49,19 +50,19 @@ class Shape:
 class Fleet(Job):
     """Job's methods take places on the network. Those that are added here take the machines' numbers in the job."""
 
-    def __init__(self, seed: int, build: Path, records: Path) -> None:
+    def __init__(self, seed: int, build: Path, records: Path, delay: Delay = Delay()) -> None:
         self.shape = shape = Shape.drawn(seed)
         program = ["ferry-check-arrivals", str(records), "--seed", str(seed)]
         setup = Setup(build / "bin", program, [Link(2000, 4 << 20)] * (shape.machines + 1), shape.first_machines)
         setup.etcd, setup.new_addresses, setup.settings = shape.etcd, shape.new_addresses, shape.settings
-        setup.one_kernel = True
+        setup.one_kernel, setup.delay = True, delay
         super().__init__(setup)
         self.records, self.random = records, random.Random(seed)
         self.places = list(range(shape.machines + 1))  # By number. The last is the spare one.
         self.present = list(range(shape.first_machines))  # The numbers that have had a machine.
         self.restarts: Counter[int] = Counter()  # The most that any rank of a machine has had since its boot.
         self._has_begun = False
-        self.log(note="settings", seed=seed, shape=vars(shape), records_kept=True)
+        self.log(note="settings", seed=seed, shape=vars(shape) | vars(delay), records_kept=True)
 
     def _command(self, machine: int) -> list[object]:
         shape, number = self.shape, self.places.index(machine)

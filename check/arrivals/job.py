@@ -36,7 +36,7 @@ def _inject(fleet: Fleet, plan: Plan) -> None:
 
 def run(plan: Plan) -> Verdict:
     plan.directory.mkdir(parents=True)
-    with Fleet(plan.seed, plan.build, plan.directory) as fleet:
+    with Fleet(plan.seed, plan.build, plan.directory, plan.delay) as fleet:
         fleet.start()
         with suppress(Stuck):  # It is in the list of faults, where a rule finds it.
             _inject(fleet, plan)

@@ -9,6 +9,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from rig.delay import Delay
 from rig.network import INTERFACE
 from rig.processes import scratch, spawn, wait_until
 
@@ -55,6 +56,8 @@ class Shape:
     log_in_folder: bool = False  # With own_log: the machines have no etcd.
     blocks: bool = False  # That own their bytes, as Python's do.
     watched_pools: bool = False  # All of them, and the other threads rest in most.
+    delay_ms: float = 0  # Added to each round trip between machines.
+    jitter_ms: float = 0
 
     @property
     def launchers(self) -> int:
@@ -78,7 +81,8 @@ class Cluster(ExitStack):
         # In memory, since a save waits for its disk without limit, and other jobs' records keep that busy.
         self._saves = self.enter_context(scratch("/dev/shm"))
         if self.shape.machines:
-            self.network = Network(self.shape.machines, self.directory / "network.log")
+            delay = Delay(self.shape.delay_ms, self.shape.jitter_ms)
+            self.network = Network(self.shape.machines, self.directory / "network.log", delay=delay)
             self.callback(self.network.close)
         if self.shape.own_log:
             (self.directory / "meeting").mkdir()
