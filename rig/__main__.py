@@ -150,7 +150,7 @@ def _run(options: argparse.Namespace, setup: Setup, events: list[schedule.Event]
     if options.out:
         report.keep(record, figures, options.out / name)
     if figures.failures or not setup.is_halcyon:
-        print(*(line for line in report.log_of(record) if " phase=" not in line or not setup.is_halcyon), sep="\n")
+        print(*(line for line in report.log_of(record) if not re.search("halcyon: (node|rank)=", line)), sep="\n")
     print(report.one_run(figures), *(f"FAILED: {failure}" for failure in figures.failures), sep="\n", flush=True)
     return figures
 

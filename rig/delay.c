@@ -1,8 +1,9 @@
 /* delay LINES MICROSECONDS JITTER_MICROSECONDS: makes the tap devices line0, line1 and so on. What is sent to one comes
- * back out of it after so long, and up to the jitter later. Frames for one receiver keep their order.
+ * back out of it after so long, and up to the jitter later. Frames keep the order of their sender and receiver.
  *
  * Each line has a thread, because writing a frame also runs the receiver's network stack. The kernel's large TCP
- * segments pass whole and without checksums, so the cost is two copies and two wake-ups for each. */
+ * segments pass whole and without checksums. Waking costs more than copying, so a busy line works in turns. */
+#define _GNU_SOURCE
 #include <err.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -11,12 +12,12 @@
 #include <linux/if_tun.h>
 #include <linux/virtio_net.h>
 #include <malloc.h>
+#include <poll.h>
 #include <pthread.h>
 #include <sched.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
-#include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/queue.h>
@@ -27,8 +28,10 @@ enum {
   BILLION = 1000000000,
   LARGEST_FRAME = sizeof(struct virtio_net_hdr) + ETH_HLEN + 65536,
   RECEIVER_AT = sizeof(struct virtio_net_hdr) + ETH_ALEN - 1, /* The last byte of its Ethernet address names it. */
-  MOST_BYTES = 256 << 20,                                     /* A line that holds more drops what comes. */
-  BATCH = 16,
+  SENDER_AT = RECEIVER_AT + ETH_ALEN,
+  MOST_BYTES = 256 << 20, /* A line that holds more drops what comes. */
+  BATCH = 64,
+  TURN_NS = 150000, /* From one turn to the next, at least. A frame may lose that much on its way in, and out. */
 };
 
 typedef struct Frame {
@@ -44,7 +47,7 @@ typedef struct {
   unsigned short dice[3];
   TAILQ_HEAD(Frames, Frame) frames; /* In the order in which they are due. */
   size_t bytes;
-  int64_t last_due[UINT8_MAX + 1]; /* By receiver. */
+  int64_t last_due[UINT8_MAX + 1][UINT8_MAX + 1]; /* By sender and receiver. */
 } Line;
 
 static int64_t now(void) {
@@ -54,7 +57,7 @@ static int64_t now(void) {
 }
 
 static void hold(Line* line, Frame* frame) {
-  int64_t* const last_due = &line->last_due[frame->data[RECEIVER_AT]];
+  int64_t* const last_due = &line->last_due[frame->data[SENDER_AT]][frame->data[RECEIVER_AT]];
   const int64_t drawn = now() + line->delay_ns + (int64_t)(erand48(line->dice) * (double)line->jitter_ns);
   frame->due = *last_due = drawn > *last_due ? drawn : *last_due;
   Frame* before = TAILQ_LAST(&line->frames, Frames);
@@ -73,7 +76,7 @@ static int take(Line* line) {
   if (room == NULL) err(1, "no memory");
   const ssize_t bytes = read(line->device, room->data, LARGEST_FRAME);
   if (bytes < 0 && errno != EAGAIN) err(1, "cannot read a line");
-  if (bytes <= RECEIVER_AT || line->bytes > MOST_BYTES) {
+  if (bytes <= SENDER_AT || line->bytes > MOST_BYTES) {
     free(room);
     return bytes > 0;
   }
@@ -97,17 +100,20 @@ static void release_those_due(Line* line) {
 
 static void* carry(void* argument) {
   Line* const line = argument;
-  const int events = epoll_create1(EPOLL_CLOEXEC);
-  struct epoll_event event = {.events = EPOLLIN};
-  if (epoll_ctl(events, EPOLL_CTL_ADD, line->device, &event) != 0) err(1, "cannot watch a line");
+  struct pollfd device = {.fd = line->device, .events = POLLIN};
   for (;;) {
+    const int64_t next_turn = now() + TURN_NS;
+    int taken = 0;
+    while (taken < BATCH && take(line)) ++taken;
     release_those_due(line);
+    if (taken < BATCH && now() < next_turn)
+      clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &(struct timespec){next_turn / BILLION, next_turn % BILLION},
+                      NULL);
     const Frame* const first = TAILQ_FIRST(&line->frames);
-    int64_t wait = first == NULL ? BILLION : first->due - now();
-    if (wait < 0) wait = 0;
-    const int ready = epoll_pwait2(events, &event, 1, &(struct timespec){wait / BILLION, wait % BILLION}, NULL);
+    const int64_t wait = first == NULL ? BILLION : first->due - now();
+    if (wait <= 0) continue;
+    const int ready = ppoll(&device, 1, &(struct timespec){wait / BILLION, wait % BILLION}, NULL);
     if (ready < 0 && errno != EINTR) err(1, "cannot wait for a line");
-    for (int taken = 0; ready > 0 && taken < BATCH && take(line);) ++taken;
   }
 }
 

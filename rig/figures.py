@@ -4,10 +4,11 @@ import re
 from collections.abc import Iterable
 from statistics import mean
 
+from . import timeline
 from .record import NEVER, Life, Record
 from .schedule import LOSSES, Event
+from .tables import Row
 
-Row = dict[str, float | str | None]
 _SETTLING = 1.0  # Seconds after a repair, in which the waits that it held up end.
 
 
@@ -44,12 +45,22 @@ class Figures:
         self.machines = [self._machine(machine) for machine in sorted({life.machine for life in self._lives})]
         self.program = self._program()
         self.job = self._job()
+        self.timeline = timeline.describe(self._timed_machines(), self.program)
         self.failures = record.failures + self._failures()
 
     def _program(self) -> Row:
         """Halcyon's result."""
         line = next((line for _, _, line in self._record.output if line.startswith("ops_per_s=")), "")
         return {name: float(text) if text[0].isdigit() else text for name, text in re.findall(r"(\w+)=(\S+)", line)}
+
+    def _timed_machines(self) -> list[timeline.Machine]:
+        machines = []
+        for row in self.machines:
+            life = next(life for life in self._lives if life.machine == row["machine"])
+            lines = (line for _, machine, line in self._record.output if machine == life.machine)
+            link = {name: row[name] for name in ("mbit", "out_%", "in_%", "timeouts", "overflows")}
+            machines.append(timeline.Machine(life.machine, life.booted, timeline.ranks_in(lines), link))
+        return machines
 
     def _failures(self) -> list[str]:
         failed = [life for life in self._lives if life.status and life.lost == NEVER]

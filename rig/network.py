@@ -1,6 +1,7 @@
 """Machines as network namespaces on one bridge. Nothing here touches the host's network, and no route leads to it."""
 
 import json
+import math
 import os
 import re
 import shutil
@@ -16,6 +17,7 @@ from .processes import spawn, wait_until
 INTERFACE = "eth0"
 STORE_ADDRESS = "10.214.0.250"
 MOST_MACHINES = 249
+_MACHINES_ON_A_LINE = 4  # Fewer lines wake less often, but each has only one core.
 _SOURCE = "ip saddr & 255.255.0.255 =="  # The first address of the machine that sent a packet.
 
 End = int | str  # A machine, or "store".
@@ -84,15 +86,16 @@ class Network:
         # A bridge would otherwise take the address of one of its ports.
         self.hub.ip("link set lo up", "link add name hub address 02:00:00:00:00:fa type bridge")
         self.hub.ip(f"address add {STORE_ADDRESS}/16 dev hub", "link set hub type bridge ageing_time 100000000")
-        self._lines = start_lines(self.hub.enter, machines + 1, delay, log) if delay else None
+        self._line_count = math.ceil(machines / _MACHINES_ON_A_LINE)
+        self._lines = start_lines(self.hub.enter, self._line_count, delay, log) if delay else None
         if delay:
-            for line in (f"line{number}" for number in range(machines + 1)):
+            for line in (f"line{number}" for number in range(self._line_count)):
                 self.hub.ip(
                     f"link set {line} mtu {mtu} txqueuelen 20000 addrgenmode none master hub",
                     f"link set {line} type bridge_slave learning off flood off mcast_flood off bcast_flood off",
                     f"link set {line} up",
                 )
-            self._divert("hub", "egress", machines)  # The store has the last line.
+            self._divert("hub", "egress", 0)  # What the store sends.
         self.machines = [self._plug_in(machine) for machine in range(machines)]
         self.hub.ip("link set hub up")
 
@@ -110,7 +113,7 @@ class Network:
             f"link set {port} type bridge_slave flood off",  # Or all links would carry what is sent to the dead.
         )
         if self._lines:
-            self._divert(port, "ingress", machine)
+            self._divert(port, "ingress", machine % self._line_count)
             self.hub.run("bridge", "fdb", "replace", ethernet, "dev", port, "master", "static")  # It cannot learn that.
         address = self.address(machine).replace(".0.", f".{subnet}.")
         namespace.ip("link set lo up", f"address add {address}/16 dev {INTERFACE}", f"link set {INTERFACE} up")

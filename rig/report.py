@@ -5,8 +5,9 @@ import textwrap
 from pathlib import Path
 from statistics import median
 
-from .figures import Figures, Row
+from .figures import Figures
 from .record import Record
+from .tables import Row, table, text_of
 
 _EVENT_COLUMNS = """at_s event stall_s floor_s lost_mib noticed_s repaired_s work_lost_s ranks_failed_s left_s joined_s
 working_s home_s rate_after""".split()
@@ -15,27 +16,14 @@ _COMPARED = """rate machine_rate share_% stall_s floor_s work_lost_s ranks_faile
 failovers failed_over expelled dials timeouts host_load""".split()
 
 
-def _text(value: float | str | None) -> str:
-    if value is None or isinstance(value, str):
-        return value or "-"
-    return f"{value:.0f}" if abs(value) >= 100 or value == int(value) else f"{value:.{1 if abs(value) >= 10 else 2}f}"
-
-
-def _table(rows: list[Row], columns: list[str]) -> str:
-    columns = [name for name in columns if any(row.get(name) is not None for row in rows)]
-    cells = [columns, *([_text(row.get(name)) for name in columns] for row in rows)]
-    widths = [max(map(len, column)) for column in zip(*cells)]
-    return "\n".join("  ".join(cell.rjust(width) for cell, width in zip(line, widths)) for line in cells)
-
-
 def _pairs(title: str, row: Row) -> str:
-    pairs = " ".join(f"{name}={_text(value)}" for name, value in row.items() if value is not None)
+    pairs = " ".join(f"{name}={text_of(value)}" for name, value in row.items() if value is not None)
     return textwrap.fill(f"{title}: {pairs}", 120, subsequent_indent="  ")
 
 
 def one_run(figures: Figures) -> str:
-    parts = [_table(figures.machines, list(figures.machines[0])), _table(figures.events, _EVENT_COLUMNS)]
-    parts += [_pairs("halcyon", figures.program) if figures.program else "", _pairs("job", figures.job)]
+    parts = [table(figures.machines, list(figures.machines[0])), table(figures.events, _EVENT_COLUMNS)]
+    parts += [figures.timeline, _pairs("halcyon", figures.program) if figures.program else "", _pairs("job", figures.job)]
     return "\n\n".join(filter(None, parts))
 
 
@@ -46,9 +34,9 @@ def by_turns(runs: dict[str, list[Figures]]) -> str:
         row: Row = {"build": build, "failed": f"{sum(bool(figures.failures) for figures in some)} of {len(some)}"}
         for name in _COMPARED:
             if values := [value for figures in some if isinstance(value := figures.job.get(name), int | float)]:
-                row[name] = f"{_text(median(values))} ({_text((min if name in _HIGHER_IS_BETTER else max)(values))})"
+                row[name] = f"{text_of(median(values))} ({text_of((min if name in _HIGHER_IS_BETTER else max)(values))})"
         rows.append(row)
-    return _table(rows, ["build", "failed", *_COMPARED])
+    return table(rows, ["build", "failed", *_COMPARED])
 
 
 def log_of(record: Record) -> list[str]:

@@ -15,10 +15,12 @@ std::uint64_t blocks_per_rank(const Options& options) {
   return std::llround(options.mib_per_rank * 0x1p20 / kBlockBytes);
 }
 
-Arrays::Arrays(Layout layout) : layout_(std::move(layout)), scratch_(patient::buffer(kBlockLength)) {}
+Arrays::Arrays(Layout layout, Timeline& timeline)
+    : timeline_(timeline), layout_(std::move(layout)), scratch_(patient::buffer(kBlockLength)) {}
 
 // A rank that fails before the allocations have ended holds no blocks. If their number is given, the others need more.
-Arrays::Arrays(const Options& options, std::optional<std::uint64_t> blocks) : Arrays(Layout{}) {
+Arrays::Arrays(const Options& options, std::optional<std::uint64_t> blocks, Timeline& timeline)
+    : Arrays(Layout{}, timeline) {
   for (;;) {
     layout_.blocks_per_rank =
         blocks ? (*blocks + layout_.holders.count() - 1) / layout_.holders.count() : blocks_per_rank(options);
@@ -61,17 +63,27 @@ void Arrays::for_my_blocks(const std::function<void(Block)>& visit) const {
   }
 }
 
+// The barrier would begin with the fence, but here this rank's own part can be timed apart.
+bool Arrays::finish_and_meet() {
+  patient::fence();
+  timeline_.finish();
+  return patient::barrier();
+}
+
 void Arrays::fill_input(const std::function<void(Block, std::span<double>)>& fill) {
+  timeline_.begin(Phase::fill);
   do {
     for_my_blocks([&](Block block) {
       fill(block, scratch_);
       patient::put(input(block), scratch_);
     });
-  } while (!patient::barrier());
+  } while (!finish_and_meet());
 }
 
 void Arrays::save_input(const std::string& path) const {
+  timeline_.begin(Phase::save);
   patient::save([&] { return ferry_save(layout_.input, path.c_str()); });
+  timeline_.finish();
 }
 
 void Arrays::seal_input() {
@@ -87,6 +99,7 @@ ferry_tasks Arrays::begin_pool(std::int64_t claims) {
 
 // A part is cleared by its own rank. Those of failed ranks are dealt out among the survivors.
 void Arrays::clear_output() {
+  timeline_.begin(Phase::clear);
   const auto clear_part_of = [&](int rank) {
     patient::clear({layout_.output, rank, 0}, layout_.blocks_per_rank * kBlockBytes);
   };
@@ -96,11 +109,12 @@ void Arrays::clear_output() {
     for (int rank : survivors.failed())
       if (layout_.holders.contains(rank) && survivors.rank_at(rank % survivors.count()) == ferry_rank())
         clear_part_of(rank);
-  } while (!patient::barrier());
+  } while (!finish_and_meet());
 }
 
 // The totals also show that every block was looked at, and that every rank expected the same tasks.
 std::int64_t Arrays::count_wrong(const Problem& problem) {
+  timeline_.begin(Phase::check);
   const std::int64_t tasks = problem.tasks_done();
   std::int64_t wrong;
   std::array<std::int64_t, 3> totals;
@@ -116,6 +130,7 @@ std::int64_t Arrays::count_wrong(const Problem& problem) {
       wrong += here;
       ++checked;
     });
+    timeline_.finish();
     totals = {wrong, checked, tasks};
   } while (!patient::allreduce(totals, FERRY_SUM));
   const auto [all_wrong, all_checked, all_tasks] = totals;

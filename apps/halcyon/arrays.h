@@ -11,6 +11,7 @@
 #include "halcyon/options.h"
 #include "halcyon/problem.h"
 #include "halcyon/survivors.h"
+#include "halcyon/timeline.h"
 
 namespace halcyon {
 
@@ -26,9 +27,10 @@ class Arrays {
     Survivors holders;  // Taken after the allocations: a rank that failed before they ended holds no blocks.
   };
 
-  explicit Arrays(Layout layout);  // A newcomer's.
+  Arrays(Layout layout, Timeline& timeline);  // A newcomer's.
   // These are collective.
-  Arrays(const Options& options, std::optional<std::uint64_t> blocks);  // A job that resumes has as many as before.
+  // A job that resumes has as many blocks as before.
+  Arrays(const Options& options, std::optional<std::uint64_t> blocks, Timeline& timeline);
   void fill_input(const std::function<void(Block, std::span<double>)>& fill);
   void save_input(const std::string& path) const;
   void seal_input();
@@ -46,7 +48,9 @@ class Arrays {
  private:
   ferry_address address(ferry_segment segment, Block block) const;
   void for_my_blocks(const std::function<void(Block)>& visit) const;
+  bool finish_and_meet();
 
+  Timeline& timeline_;
   Layout layout_;
   std::span<double> scratch_;
 };

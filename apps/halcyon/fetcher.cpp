@@ -47,15 +47,19 @@ void Fetcher::take_spares() {
   for (std::size_t block = blocks; block-- > 0;) spare_.push_back(static_cast<double*>(memory) + block * kBlockLength);
 }
 
-std::span<double* const> Fetcher::operands_of(const Problem& problem, std::uint64_t task, std::uint64_t end) {
+void Fetcher::start(const Problem& problem, std::uint64_t task, std::uint64_t end) {
   empty(tray_of(std::exchange(current_, task)));
   Tray& tray = tray_of(task);
   for (int operand = 0; operand < options_.gets_per_task; ++operand)
     if (tray.blocks[operand] == nullptr)
       tray.start(operand, usual_block(operand), arrays_.input(problem.input_of(Task{task}, operand)));
-  // The previous task of the claim has seen to all but the farthest, and never is this task itself ahead.
+  // The previous task of the claim has seen to all but the farthest. At a depth of 0 there is none.
   const std::uint64_t first_new = task + (task % kTasksPerClaim == 0 ? 1 : std::max(depth_, 1));
   for (std::uint64_t ahead = first_new; ahead < std::min(task + depth_ + 1, end); ++ahead) start_early(problem, ahead);
+}
+
+std::span<double* const> Fetcher::await_operands() {
+  Tray& tray = tray_of(current_);
   for (ferry_request& get : tray.gets) patient::wait(get);
   return tray.blocks;
 }

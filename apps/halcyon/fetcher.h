@@ -18,8 +18,9 @@ class Fetcher {
  public:
   Fetcher(const Options& options, const Arrays& arrays);
 
-  // For each task of a claim in turn, up to its `end`. The blocks are the caller's until the next call.
-  std::span<double* const> operands_of(const Problem& problem, std::uint64_t task, std::uint64_t end);
+  // Both are called for each task of a claim in turn, up to its `end`. The blocks are the caller's until the next.
+  void start(const Problem& problem, std::uint64_t task, std::uint64_t end);
+  std::span<double* const> await_operands();
 
  private:
   // Each get is started once and waited for: a forgotten one would land in its block after that has a new use.

@@ -20,6 +20,7 @@
 #include "halcyon/options.h"
 #include "halcyon/problem.h"
 #include "halcyon/survivors.h"
+#include "halcyon/timeline.h"
 #include "halcyon/worker.h"
 
 namespace halcyon {
@@ -64,13 +65,15 @@ void print_once(const Arrays& arrays, const std::string& line) {
 class Job {
  public:
   // A newcomer has an entry point, and skips all that came before it.
-  Job(const Options& options, std::optional<EntryPoint> entry)
+  Job(const Options& options, std::optional<EntryPoint> entry, Timeline& timeline)
       : options_(options),
+        timeline_(timeline),
         entry_(std::move(entry)),
+        meter_(timeline),
         checkpoint_(entry_ ? Checkpoint(options, entry_->layout().blocks, entry_->saved_holders())
                            : Checkpoint(options)),
-        arrays_(entry_ ? Arrays(entry_->layout()) : Arrays(options, checkpoint_.blocks())),
-        worker_(options, arrays_, meter_),
+        arrays_(entry_ ? Arrays(entry_->layout(), timeline) : Arrays(options, checkpoint_.blocks(), timeline)),
+        worker_(options, arrays_, meter_, timeline),
         shape_{options.seed,          arrays_.blocks(), options.tasks,
                options.gets_per_task, options.zipf,     options.full_precision},
         standing_(entry_ ? entry_->standing()
@@ -91,6 +94,7 @@ class Job {
 
  private:
   void prepare_input() {
+    timeline_.finish();
     say("{} ranks {} {} blocks of 64 KiB, {}", Survivors().count(), options_.resume ? "restore" : "fill",
         arrays_.blocks(), options_.no_mirror ? "unmirrored" : "mirrored");
     trace(options_, "fill");
@@ -121,11 +125,14 @@ class Job {
     meter_.start();
     const auto start = apps::Clock::now() - (is_late ? entry_->age() : apps::Duration{});
     const ferry_tasks pool = arrays_.begin_pool((options_.tasks + kTasksPerClaim - 1) / kTasksPerClaim);
+    timeline_.lap(Use::collective);
     trace(options_, "work");
     const auto deadline = options_.seconds > 0
                               ? (is_late ? start : apps::Clock::now()) + apps::from_seconds(options_.seconds)
                               : apps::Clock::time_point::max();
     worker_.run(problem, pool, deadline);
+    timeline_.follow_with(Phase::drain);
+    timeline_.finish();
     const bool is_time_up = apps::Clock::now() >= deadline;
     const ferry_tasks_report report = end_pool(pool);
     meter_.stop();
@@ -149,8 +156,11 @@ class Job {
   ferry_tasks_report end_pool(ferry_tasks pool) {
     const ferry_tasks_report report = patient::progress(pool);
     trace(options_, "fold");
+    timeline_.begin(Phase::fold);
     const auto start = apps::Clock::now();
     const bool whole = patient::collective([&] { return ferry_tasks_end(pool); });
+    timeline_.lap(Use::collective);
+    timeline_.finish();
     standing_.folding += ns_since(start);
     standing_.redone += report.repeated * kTasksPerClaim;
     if (!whole) {
@@ -163,6 +173,7 @@ class Job {
   // Tasks that had to be redone take time, and are counted once.
   void report(bool is_right) {
     trace(options_, "end");
+    if (options_.trace) fmt::print(stderr, "halcyon: rank={} {}\n", ferry_rank(), timeline_.describe());
     const int iterations = standing_.iteration - standing_.first_iteration;
     const double operations = static_cast<double>(standing_.tasks_done) * (options_.gets_per_task + 1);
     print_once(arrays_, fmt::format("{} iteration_seconds={:.3f} clear_ms={:.0f} fold_ms={:.0f} redone={} verified={}",
@@ -172,6 +183,7 @@ class Job {
   }
 
   const Options& options_;
+  Timeline& timeline_;
   std::optional<EntryPoint> entry_;
   Meter meter_;
   Checkpoint checkpoint_;
@@ -181,23 +193,27 @@ class Job {
   Standing standing_;
 };
 
-bool run(Options options) {
+bool run(Options options, Timeline& timeline) {
+  timeline.finish();
+  timeline.begin(Phase::allocate);
   if (options.tasks == 0)
     options.tasks = 2048 * std::max(ferry_size(), 256) * std::ceil(std::max(options.seconds, 1.0));
   patient::accepts_inexact_sums = options.full_precision;
   trace(options, "allocate");
-  return Job(options, EntryPoint::catch_up()).run();
+  return Job(options, EntryPoint::catch_up(), timeline).run();
 }
 
 }  // namespace
 }  // namespace halcyon
 
 int main(int argc, char** argv) try {
+  halcyon::Timeline timeline;
+  timeline.begin(halcyon::Phase::start);
   const halcyon::Options options = halcyon::parse_options(argc, argv);
   if (options.hot == halcyon::Hot::none) setenv("FERRY_PHASE_NODES", "1000000", true);  // More than any job has.
   setenv("FERRY_PHASE_EXACT", "on", false);  // It checks every element, so no rounded sum can pass for an exact one.
   apps::patient::require(ferry_init());
-  const bool verified = halcyon::run(options);
+  const bool verified = halcyon::run(options, timeline);
   apps::patient::collective(ferry_finalize);
   return verified ? 0 : 1;
 } catch (const std::exception& error) {

@@ -12,20 +12,22 @@ using apps::Clock;
 
 namespace {
 
-void add_up(std::span<apps::Histogram> histograms) {
+void add_up(std::span<apps::Histogram[2]> kinds) {
   std::vector<std::int64_t> counts;
-  for (apps::Histogram& histogram : histograms) std::ranges::copy(histogram.counts(), std::back_inserter(counts));
+  for (auto& histograms : kinds)
+    for (apps::Histogram& histogram : histograms) std::ranges::copy(histogram.counts(), std::back_inserter(counts));
   patient::allreduce(counts, FERRY_SUM);
   auto sum = counts.begin();
-  for (apps::Histogram& histogram : histograms)
-    for (std::int64_t& count : histogram.counts()) count = *sum++;
+  for (auto& histograms : kinds)
+    for (apps::Histogram& histogram : histograms)
+      for (std::int64_t& count : histogram.counts()) count = *sum++;
 }
 
 }  // namespace
 
 // Repairs hold up the ranks, so a thread has to watch them. Every node counts the whole job's repairs: three watchers
 // far apart are enough to outlive a crash or two.
-Meter::Meter() {
+Meter::Meter(Timeline& timeline) : timeline_(timeline) {
   const int rank = ferry_rank(), size = ferry_size();
   if (rank == 0 || rank == size / 2 || rank == size - 1)
     watcher_ = std::jthread([this](std::stop_token stop) { watch_repairs(stop); });
@@ -42,10 +44,20 @@ void Meter::watch_repairs(std::stop_token stop) {
   }
 }
 
-void Meter::look_for_failover() { disturbed_ = patient::node_counters().failovers > 0; }
+void Meter::look_for_failover() {
+  disturbed_ = patient::node_counters().failovers > 0;
+  timeline_.skip_lap();  // Or the next wait would seem longer.
+}
 
-void Meter::start() { add_readings(-1); }
-void Meter::stop() { add_readings(+1); }
+void Meter::start() {
+  add_readings(-1);
+  timeline_.enter_pool();
+}
+
+void Meter::stop() {
+  timeline_.leave_pool();
+  add_readings(+1);
+}
 
 void Meter::add_readings(int sign) {
   const ferry_counters node = patient::node_counters();
@@ -79,26 +91,32 @@ std::string Meter::summarise(double operations, std::int64_t own_wall_ns) {
                            totals_.received};
   patient::allreduce(sums, FERRY_SUM);
   patient::allreduce(maxima, FERRY_MAX);
-  add_up(gets_);
-  add_up(fences_);
+  add_up(std::span(waits_).first(2));  // In halves, of 35 kB each.
+  add_up(std::span(waits_).last(2));
+  const auto& [gets, fences, accumulates, claims] = waits_;
+  const auto percentile_us = [](const auto& kind, int percent) { return (kind[0] + kind[1]).percentile_us(percent); };
 
   const auto [cpu_ns, hits, misses, merges, sent, nodes] = sums;
   const auto [wall_ns, stall_ns, get_ns, expulsion_ns, repair_ns, failovers, most_sent, most_received] = maxima;
   std::string line = fmt::format(
       "ops_per_s={:.0f} seconds={:.3f} cpu_us_per_op={:.1f} get_p99_us={:.1f} fence_p99_us={:.1f} "
       "longest_stall_ms={:.1f} expulsion_wait_ms={:.0f} cache_hit_rate={:.3f} merged={} failovers={} repair_ms={:.0f}",
-      operations * 1e9 / wall_ns, wall_ns / 1e9, cpu_ns / 1e3 / operations, (gets_[0] + gets_[1]).percentile_us(99),
-      (fences_[0] + fences_[1]).percentile_us(99), stall_ns / 1e6, expulsion_ns / 1e6,
-      hits / std::max<double>(hits + misses, 1), merges, failovers, repair_ns / 1e6);
+      operations * 1e9 / wall_ns, wall_ns / 1e9, cpu_ns / 1e3 / operations, percentile_us(gets, 99),
+      percentile_us(fences, 99), stall_ns / 1e6, expulsion_ns / 1e6, hits / std::max<double>(hits + misses, 1), merges,
+      failovers, repair_ns / 1e6);
   line += fmt::format(" longest_get_ms={:.1f}", get_ns / 1e6);
   const double mean = std::max<double>(sent, 1) / nodes;  // The busiest nodes' bytes are given as multiples of it.
   line += fmt::format(" wire_kib_per_op={:.1f} busiest_in={:.2f} busiest_out={:.2f}", sent / 1024.0 / operations,
                       most_received / mean, most_sent / mean);
+  line += fmt::format(
+      " get_p50_us={:.1f} fence_p50_us={:.1f} accumulate_p50_us={:.1f} accumulate_p99_us={:.1f} claim_p50_us={:.1f} "
+      "claim_p99_us={:.1f}",
+      percentile_us(gets, 50), percentile_us(fences, 50), percentile_us(accumulates, 50),
+      percentile_us(accumulates, 99), percentile_us(claims, 50), percentile_us(claims, 99));
   if (failovers > 0)
     line += fmt::format(
         " get_p99_before_us={:.1f} get_p99_after_us={:.1f} fence_p99_before_us={:.1f} fence_p99_after_us={:.1f}",
-        gets_[0].percentile_us(99), gets_[1].percentile_us(99), fences_[0].percentile_us(99),
-        fences_[1].percentile_us(99));
+        gets[0].percentile_us(99), gets[1].percentile_us(99), fences[0].percentile_us(99), fences[1].percentile_us(99));
   return line;
 }
 

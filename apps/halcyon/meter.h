@@ -8,27 +8,23 @@
 #include <thread>
 
 #include "common/timing.h"
+#include "halcyon/timeline.h"
 
 namespace halcyon {
 
-enum class Wait { get, fence, other };
+enum class Wait { get, fence, accumulate, claim };
 
 // Measures the iterations, and leaves out set-up and checking. What failed ranks and nodes measured is lost with them.
 class Meter {
  public:
-  Meter();
+  explicit Meter(Timeline& timeline);
 
   void start();
   void stop();
 
-  void time(Wait kind, auto&& call) {
-    const auto begin = apps::Clock::now();
-    call();
-    record(kind, apps::Clock::now() - begin);
-  }
   void record(Wait kind, apps::Duration wait) {
     if (!disturbed_ && (kind == Wait::fence || wait > kSuspicious)) look_for_failover();
-    if (kind != Wait::other) (kind == Wait::get ? gets_ : fences_)[disturbed_].record(wait);
+    waits_[static_cast<int>(kind)][disturbed_].record(wait);
     if (kind == Wait::get) longest_get_ = std::max(longest_get_, wait);
     longest_stall_ = std::max(longest_stall_, wait);
   }
@@ -49,9 +45,10 @@ class Meter {
   void add_readings(int sign);
   void watch_repairs(std::stop_token stop);
 
+  Timeline& timeline_;
   Totals totals_{};
-  bool disturbed_ = false;               // This rank has heard of a failover.
-  apps::Histogram gets_[2], fences_[2];  // Before that, and after.
+  bool disturbed_ = false;       // This rank has heard of a failover.
+  apps::Histogram waits_[4][2];  // By kind; before that, and after.
   apps::Duration longest_stall_{}, longest_get_{}, expulsion_wait_{};
   apps::Duration longest_repair_{};  // The watcher's, until it has been joined.
   std::jthread watcher_;

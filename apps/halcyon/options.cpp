@@ -63,8 +63,8 @@ Options parse_options(int argc, char** argv) {
   app.add_flag("--resume", options.resume, "Go on from the checkpoint there; without this, there must be none")
       ->needs(save);
   // Shows which phase sent the bytes; there is no gain to measure. It is off because every node prints a line for each
-  // phase. Use it to find a slow phase or a busy node. journal/counters.md has the counters.
-  app.add_flag("--trace", options.trace, "Have every node print its counters at the start of each phase");
+  // phase, and every rank one. The rig and bench/scale turn it on, for their tables. See journal/where-time-goes.md.
+  app.add_flag("--trace", options.trace, "Have nodes print their counters at each phase, and ranks their times");
   apps::parse_or_exit(app, argc, argv);
   return options;
 }

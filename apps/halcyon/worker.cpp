@@ -41,18 +41,24 @@ class Progress {
 
 }  // namespace
 
-Worker::Worker(const Options& options, const Arrays& arrays, Meter& meter)
-    : options_(options), arrays_(arrays), meter_(meter), fetcher_(options, arrays) {}
+Worker::Worker(const Options& options, const Arrays& arrays, Meter& meter, Timeline& timeline)
+    : options_(options), arrays_(arrays), meter_(meter), timeline_(timeline), fetcher_(options, arrays) {}
 
 void Worker::run(const Problem& problem, ferry_tasks pool, Clock::time_point deadline) {
   Progress progress(options_.tasks);
   patient::require(ferry_tasks_run_ahead(pool, options_.run_ahead));
+  timeline_.begin(Phase::tasks);
+  timeline_.finish();  // It may get no claim.
   for (std::int64_t claim; next_claim(pool, claim);) {
     const std::uint64_t first = claim * kTasksPerClaim;
     progress.show(first);
     run_claimed(problem, first, std::min(first + kTasksPerClaim, options_.tasks));
     // The next claim would begin with it, but here it can be timed apart.
-    if (options_.run_ahead == 0) meter_.time(Wait::fence, patient::fence);
+    if (options_.run_ahead == 0) {
+      patient::fence();
+      meter_.record(Wait::fence, timeline_.lap(Use::fence));
+    }
+    timeline_.finish();
     if (Clock::now() >= deadline) patient::require(ferry_tasks_stop(pool));
   }
 }
@@ -60,21 +66,26 @@ void Worker::run(const Problem& problem, ferry_tasks pool, Clock::time_point dea
 // With nothing left to claim, the call goes on to wait for the other ranks. That part is no stall.
 bool Worker::next_claim(ferry_tasks pool, std::int64_t& claim) {
   const std::uint64_t waited_ns = patient::progress(pool).waited_ns;
-  const auto begin = Clock::now();
+  timeline_.skip_lap();
   const bool claimed = patient::next_task(pool, claim);
   const std::chrono::nanoseconds idle(patient::progress(pool).waited_ns - waited_ns);
-  meter_.record(Wait::other, Clock::now() - begin - idle);
+  meter_.record(Wait::claim, timeline_.lap(Use::claim, idle));
   return claimed;
 }
 
 void Worker::run_claimed(const Problem& problem, std::uint64_t first, std::uint64_t end) {
   for (std::uint64_t task = first; task < end; ++task) {
-    std::span<double* const> operands;
-    meter_.time(Wait::get, [&] { operands = fetcher_.operands_of(problem, task, end); });
+    fetcher_.start(problem, task, end);
+    const apps::Duration starting = timeline_.lap(Use::start_gets);
+    const std::span<double* const> operands = fetcher_.await_operands();
+    meter_.record(Wait::get, starting + timeline_.lap(Use::gets));
     const std::span<const double> product = problem.compute(Task{task}, operands);
     stay_busy(options_.compute_us);
-    meter_.time(Wait::other, [&] { patient::accumulate(arrays_.output(problem.output_of(Task{task})), product); });
+    timeline_.lap(Use::compute);
+    patient::accumulate(arrays_.output(problem.output_of(Task{task})), product);
+    meter_.record(Wait::accumulate, timeline_.lap(Use::accumulate));
   }
+  timeline_.count_tasks(end - first);
 }
 
 }  // namespace halcyon

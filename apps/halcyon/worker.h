@@ -9,13 +9,14 @@
 #include "halcyon/meter.h"
 #include "halcyon/options.h"
 #include "halcyon/problem.h"
+#include "halcyon/timeline.h"
 
 namespace halcyon {
 
 // One rank's part in an iteration: claim tasks, get, multiply, accumulate, fence.
 class Worker {
  public:
-  Worker(const Options& options, const Arrays& arrays, Meter& meter);
+  Worker(const Options& options, const Arrays& arrays, Meter& meter, Timeline& timeline);
 
   // A task of the pool is one claim of kTasksPerClaim. Returns once every claim that any rank made has counted.
   // This rank makes none after the deadline.
@@ -28,6 +29,7 @@ class Worker {
   const Options& options_;
   const Arrays& arrays_;
   Meter& meter_;
+  Timeline& timeline_;
   Fetcher fetcher_;
 };
 

@@ -1,6 +1,7 @@
 """Delayed links. A busy host only adds time, so no test here sets an upper bound on a single packet."""
 
 import json
+import re
 import subprocess
 import sys
 import tempfile
@@ -10,6 +11,8 @@ from pathlib import Path
 
 from rig.delay import Delay
 from rig.network import Link, Network, why_not
+
+from .test_runs import RIG
 
 ECHO = """import socket
 s = socket.socket(type=socket.SOCK_DGRAM)
@@ -104,3 +107,13 @@ class DelayedLinks(unittest.TestCase):
             self.assertEqual(len(self.ask(2, 3)), 3)
             mend()
             self.assertEqual([ms >= 10 for _, ms in self.ask(1, 3)], [True] * 3)
+
+    def test_halcyon_feels_the_round_trip_and_accounts_for_its_time(self):
+        words = "--machines 3 --delay-ms 8 --expect claim_p99_us>8000 -- halcyon --mib-per-rank 1 --tasks 600"
+        ran = subprocess.run([*RIG, *words.split()], capture_output=True, text=True)
+        self.assertEqual(ran.returncode, 0, ran.stdout + ran.stderr)
+        phases = re.findall(r"^ *([a-z]+)(?: +\d+\.\d{3}){5} +\d$", ran.stdout, re.M)
+        self.assertEqual(phases, "start allocate fill clear tasks drain fold check".split())
+        shares = re.findall(r"^ *(?:computing|sending|waiting|untimed) +([\d.]+)", ran.stdout, re.M)
+        self.assertAlmostEqual(sum(map(float, shares)), 100, delta=1)
+        self.assertEqual(max(shares, key=float), shares[2])

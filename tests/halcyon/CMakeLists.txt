@@ -15,3 +15,12 @@ target_compile_definitions(halcyon_job_test PRIVATE FERRY_PROGRAM="${CMAKE_RUNTI
 gtest_discover_tests(halcyon_job_test NO_PRETTY_VALUES PROPERTIES TIMEOUT 120)
 gtest_discover_tests(halcyon_job_test TEST_PREFIX no_partial_sums. NO_PRETTY_VALUES
   PROPERTIES TIMEOUT 120 ENVIRONMENT FERRY_PHASE_NODES=8)
+
+# Seeds 33 and 44 once gave wrong answers. The script says how to run more.
+find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
+foreach(seeds 1..6 7..12 13..18 19..24 33 44)
+  add_test(NAME halcyon.drawn_options.${seeds} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+           COMMAND Python3::Interpreter -m tests.halcyon.drawn_options ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} ${seeds})
+  set_tests_properties(halcyon.drawn_options.${seeds} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 PROCESSORS 2
+                       LABELS unsanitized)
+endforeach()
