@@ -15,7 +15,7 @@ healthy rate on uneven links, and each survivor dials a silent machine a thousan
 | A power cut | The bridge's port goes down, then the processes die. An arrival gets a new namespace. | A firewall in each other machine takes a command for each, so a zone would not go at once. A namespace that is used again keeps the dead one's sockets. |
 | Where figures come from | `ferry metrics` and the kernel's counters, read inside each machine | `ferry status` calls every launcher over the links that are being measured, and waits up to 3 s for a silent one. It is asked only after the view has changed, for whose shards have moved. |
 | A starved machine | Its processes are stopped for part of each 200 ms | A control group would outlive a rig that is killed. Neither starves the kernel's own network work, as a host that takes a virtual machine's time does. |
-| Delay | None | The kernel that we had lacks netem. A relay in user space was not tried. So `--prefetch` has nothing to hide here. |
+| Delay | None at first, as in the figures below. [It came later.](#delay) | The kernel that we had lacks netem. |
 
 **Our mistakes.**
 
@@ -178,3 +178,38 @@ The real one had 389,000 and 39,000, and ours 65,000 and 10,000. **Small probes 
 ## Not run
 
 256 nodes on 16 machines, and anything on real machines. An hour of losses, zones and growth need ranks that come back, and a `ferry run` that knows them; the schedules for them have been tested only by themselves.
+
+## Delay
+
+**The problem.** Nothing on one machine showed a round trip. So nobody saw that a get of a rank's own memory took 2.9 ms on real machines, nor
+that [Halcyon gave wrong answers](bugs/halcyon_starts_gets_twice.md) once replies came late.
+
+**The choice.** `tc` diverts each IP packet from its sender's port to a tap device. A small program holds it and writes it back, and it enters the bridge
+from there. The token buckets, the firewall rules and the ports stay where they were, so no fault had to change. Netem is not used even
+where it exists: two mechanisms would give two sets of figures. A hub of tun devices in place of the bridge would have needed its own ports and cuts, and copies each
+packet singly. Ours passes TCP's large segments whole. Its threads have real-time priority, or busy ranks would decide the delay.
+
+**Measured** with `floor` between all machines, on links of 500 Mbit/s with an MTU of 9,000, and a delay of 2 ms. All ran on 4 cores of a virtual machine whose 32 were
+full of other work (a load of 50 to 65). The round trip is that of 600 datagrams between two more machines without caps. Each row is one run of 3 s.
+
+| Machines | Senders on a thread | Round trip, ms: median (99%) | Mbit/s each | Cores of the threads |
+|---|---|---|---|---|
+| Idle, no delay | | 0.09 (0.16) | | |
+| Idle | 8 | 2.35 (2.84) | | 0.13 |
+| Idle, with 1 ms of jitter | 8 | 2.91 (3.85) | | 0.11 |
+| 16, no delay | | 0.10 (0.56) and 0.21 (1.05) | 490 and 485 | None; `floor` itself took 1.3 and 1.7 |
+| 8 | 1, waking for each frame | 2.52 (3.10) † | 467 | 2.15 |
+| 16 | 1, waking for each frame | 2.47 (3.13) † | 398 | 1.90 |
+| 8 | 8 | 3.46 (15.2) | 475 | 1.55 |
+| 16 | 8 | 3.30 (19.2) | 408 | 2.35 |
+| 16 | **4, chosen** | 3.25 (4.41) | 436 | 2.74 |
+| 16 | 2 | 2.90 (3.65) | 455 | 2.90 |
+
+† The datagrams had threads of their own, so this is not what the streams met.
+
+**Our wrong guess** was that waking the threads was the cost, so we gave them turns of 150 µs and several senders each. That saved a quarter at 8 machines, and nothing at 16. `perf`
+then showed the two copies at 7% of the threads' time, and the receivers' network stack at about half: writing a frame runs it, and wakes the reader, which is dear in a virtual machine.
+Without delay the senders pay for that. Eight senders fill a thread at times, hence four. To go lower, frames would have to stay in the kernel, and ours has no queue that
+holds them for a time.
+
+The new test of faults also found that `lose=100` had never worked: nftables refuses `mod 1000 < 1000`.

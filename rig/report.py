@@ -23,7 +23,8 @@ def _pairs(title: str, row: Row) -> str:
 
 def one_run(figures: Figures) -> str:
     parts = [table(figures.machines, list(figures.machines[0])), table(figures.events, _EVENT_COLUMNS)]
-    parts += [figures.timeline, _pairs("halcyon", figures.program) if figures.program else "", _pairs("job", figures.job)]
+    parts += [figures.timeline]
+    parts += [_pairs("halcyon", figures.program) if figures.program else "", _pairs("job", figures.job)]
     return "\n\n".join(filter(None, parts))
 
 
@@ -34,7 +35,8 @@ def by_turns(runs: dict[str, list[Figures]]) -> str:
         row: Row = {"build": build, "failed": f"{sum(bool(figures.failures) for figures in some)} of {len(some)}"}
         for name in _COMPARED:
             if values := [value for figures in some if isinstance(value := figures.job.get(name), int | float)]:
-                row[name] = f"{text_of(median(values))} ({text_of((min if name in _HIGHER_IS_BETTER else max)(values))})"
+                worst = (min if name in _HIGHER_IS_BETTER else max)(values)
+                row[name] = f"{text_of(median(values))} ({text_of(worst)})"
         rows.append(row)
     return table(rows, ["build", "failed", *_COMPARED])
 

@@ -107,7 +107,7 @@ def last_machines(machines: list[Machine]) -> list[Row]:
         half = in_order[(len(in_order) - 1) // 2].moment(done)
         for machine in in_order[::-1][: min(_LAST_SHOWN, math.ceil(len(machines) / 10))]:
             late = f"{machine.moment(done) - half:.3f}"
-            rows.append({"last_in": phase, "machine": machine.number, "late_s": late} | traits[machine.number])
+            rows.append({"last_in": phase, "machine": machine.number, "late_s": late, **traits[machine.number]})
     return rows
 
 

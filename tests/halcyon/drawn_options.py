@@ -72,7 +72,8 @@ def complaint_about(programs, seed):
         setup, options = draw_machines(dice, programs), draw_options(dice, folder / "save")
         jobs = [options]
         if options["--resume"]:  # An earlier job has done one iteration, with other options where it may.
-            earlier = draw_options(dice, None) | {name: options[name] for name in ("--seed", "--mib-per-rank", "--save")}
+            same = {name: options[name] for name in ("--seed", "--mib-per-rank", "--save")}
+            earlier = draw_options(dice, None) | same
             jobs = [earlier | {"--iterations": 1}, options | {"--iterations": options["--iterations"] or 2}]
         for one in jobs:
             setup.program = ["halcyon", *words_of(one)]
