@@ -3,6 +3,7 @@
 # moves to the folder, though no member of etcd has a node any more, and the job outlives another crash.
 # shellcheck source=tests/support/fleet.sh
 source "$(dirname "$0")/../support/fleet.sh"
+source "$(dirname "$0")/../support/state.sh"
 in_own_namespaces "$@"
 type etcd &>/dev/null || exit 77
 export FERRY_EXPEL=15s SAYS_ENTERED=1
@@ -16,11 +17,11 @@ for machine in 3 4; do
 done
 for machine in 0 1; do
   kill -KILL "$(pgrep -x ferry-agent -P "${launchers[machine]}")"
-  says "node $machine has died" || broken "node $machine has not died"
-  await 90 "ip netns exec m3 ferry status | grep -q 'is mirrored, and has two copies'" || fail "there is no repair"
+  await_failure $machine ip netns exec m3 || broken "node $machine has not died"
+  await_mirrors ip netns exec m3 || fail "there is no repair"
 done
 crash 2
-says "node 2 has" || fail "the job has not outlived machine 2"
+await_failure 2 ip netns exec m3 || fail "the job has not outlived machine 2"
 says "log has moved to" 3 && says "log has moved to" 4 || fail "the log has not moved"
 ! grep -q "cannot outlive.*taken over its log" log? || fail "the log has not gone to the folder"
 [[ ! -e /proc/${launchers[1]}/cwd ]] || crash 1
