@@ -4,8 +4,9 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 jobs=${CMAKE_BUILD_PARALLEL_LEVEL:-$(nproc)}
 
-# Builds in other folders, such as the one that a test leaves to pip, then find what build/ has compiled.
-if command -v ccache >/dev/null; then export CMAKE_{C,CXX}_COMPILER_LAUNCHER=ccache CCACHE_NOHASHDIR=1; fi
+# Builds in other folders, such as the one that a test leaves to pip, then find what build/ has compiled. With
+# CCACHE_DEPEND a miss costs no run of the preprocessor.
+if command -v ccache >/dev/null; then export CMAKE_{C,CXX}_COMPILER_LAUNCHER=ccache CCACHE_{NOHASHDIR,DEPEND}=1; fi
 
 say() { echo "${0##*/}: $*" >&2; }
 
