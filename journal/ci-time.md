@@ -59,7 +59,7 @@ lanes by the cores that it may use, so that changes the workload. A class for id
 `faults.Scheduling` skips itself there.
 
 **No test runs beside itself.** `ferry status` and `ferry drain` find jobs through `/proc`, in every namespace, and some tests
-name their job. Namespaces of processes would hide them, but names made of a process id in `/tmp` would then collide.
+name their job. Namespaces of processes would hide them, but names made of a process id in `/tmp` would then collide. [That came later](dependable-ci.md), with a `/tmp` for each test.
 
 **ThreadSanitizer.** 60 to 85% of those tests' time was in `libtsan`, of which GCC 12 has a copy from before LLVM rewrote it.
 The calls that the compiler inserts are the same, so `cmake/thread_sanitizer.cmake` only changes what is linked. The runtimes of clang
