@@ -553,11 +553,12 @@ int ferry_is_newcomer(void);
 /* ---- Direct access ---- */
 
 /* Load and store directly: in place where this node serves the range, otherwise in a private copy. A write access to
- * mirrored memory takes a copy whenever the machine has ample room, so that its stores die with the rank.
+ * mirrored memory always takes a copy, so that its stores die with the rank. If the caller's copies for writing would
+ * take more than half of the machine's spare memory, it gives FERRY_ERR_NO_MEMORY: open less at a time.
  * Beginning counts as a get of the range, and ending a FERRY_WRITE access as a put. Others may work on
  * neighbouring bytes meanwhile, but not on these: order that with a barrier or a mutex.
- * Ending one in place may wait for the mirror. If ending returns FERRY_ERR_UNREACHABLE the access is still open, though
- * some of its stores may have been put: end it again.
+ * If ending returns FERRY_ERR_UNREACHABLE the access is still open, though some of its stores may have been put: end it
+ * again.
  *
  * The rank itself may go on using those bytes, with the same results in place and in a copy:
  *  - Its gets, accumulates and atomics see its stores, and its writes show in its open accesses when they return. No

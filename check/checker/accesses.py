@@ -1,9 +1,7 @@
 """The stores of a rank that is killed in a direct access are undone, unless it had begun to end it."""
 
 from .collectives import first_reports
-from .failures import maybe_gone
-from .history import DONE, NEVER, UNHEARD, History, Violation
-from .repairs import has_room
+from .history import DONE, NEVER, History, Violation
 
 
 def check(history: History):
@@ -18,16 +16,5 @@ def check(history: History):
         gets = (get for get in gets if (get.segment, get.block) == (store.segment, store.block))
         gets = (get for get in gets if history.before(reports[store.rank].end, get) and get.seen[0][0] == store.rank)
         get = next(gets, None)  # The rule `after-report` compares the later ones with it.
-        if get and get.seen[0][2] >= store.version and not _may_have_lacked_mirror(history, store, get):
+        if get and get.seen[0][2] >= store.version:
             yield Violation("open-access", "the stores of an access that was never ended stayed", (store, get))
-
-
-def _may_have_lacked_mirror(history, store, get) -> bool:
-    """At some time from the last repair before the access until the get, by which the bytes were back."""
-    since = max((note["t"] for note in history.notes["repaired"] if note["t"] < store.start), default=0)
-    grave = (fault for fault in history.faults if fault.effect in UNHEARD | {"destroy", "slow", "blackout"})
-    if any(fault.start < get.end and since < fault.noticed_over for fault in grave):
-        return True
-    heard = [note for note in history.notes["failovers"] if note["t"] < get.end + history.settings.lease]
-    known = max((note["count"] for note in heard if note["t"] < since), default=0)
-    return any(note["count"] > known for note in heard) or not has_room(history, maybe_gone(history, store))

@@ -31,11 +31,11 @@ class Accesses(Story):
         self.read(1, 5, 1, 2, block="direct")
         self.breaks()
 
-    def test_or_a_node_was_silent(self):
+    def test_a_silent_node_is_no_excuse(self):
         self.fault("silence", 2.5, 3.5, nodes=[2])
         self.kill()
         self.read(1, 5, 2, block="direct")
-        self.breaks()
+        self.breaks("open-access")
 
     def test_a_reset_or_a_drain_is_no_excuse(self):
         self.fault("reset", 2.5, 3.5, nodes=[2])

@@ -51,3 +51,28 @@ Without room the access is in place as before, and that cannot be mended. Once t
 **An attempt to refuse instead.** `open.stores_in_place_outlive_their_rank` shows both cases without room. A write access to mirrored memory gave `FERRY_ERR_NO_MEMORY` where it would have been in place, and the script passed.
 But `stories.copies_of_accesses_leave_room` then failed: its rank opens 200 MiB of its own memory with 200 MiB to spare, and no rank dies. `9c759a98` lets every such program run, and its documents say that these stores may stay.
 So a refusal would end sound jobs. To refuse only the accumulate would end fewer, but would break the rule that a rank's calls see its stores, and would not mend the loss of the mirror.
+
+## At last: always a copy, or a refusal
+
+The objection above weighed a loud refusal against a silent wrong word, and chose the wrong word. It was reversed. A write access to mirrored memory is
+never in place now, and `FERRY_WRITE_IN_PLACE` is gone. So is all that served it: the holds for writing, the fetching of a dead rank's bytes from the mirror, the
+damaged state of a copy, `Action::stored`, the relaying of writes under an access, the wait in `ferry_access_end`, and the two steps by which a move waited for such accesses.
+A write access no longer holds a drain up. Unmirrored memory is still written in place, since nothing is promised of a dead rank's stores there.
+
+**When is there no room?** The old test only chose a path, so it could be timid. As a refusal it could not.
+
+| Rule | With 200 MiB to spare and 32 ranks, one rank may open | Verdict |
+|---|--:|---|
+| The old one: room for four copies in every rank | 1.5 MiB | It would refuse sound programs on machines that are far from full |
+| Only a failed `malloc` | Anything | Linux overcommits, so a rank would be killed instead of refused |
+| Room for one copy in every rank | 6 MiB | Safe if all ask at once, but needlessly so for one rank with one large part |
+| **Half of the spare memory, taken in shares** | 100 MiB | Chosen |
+
+The figures are worked out, not measured. A rank that needs more than a share (the spare memory over twice the machine's ranks) touches one share and asks the kernel again. So ranks that ask at once see each other's
+pages, and no shared account is needed. With ample room that is one question, as before. The rule is the same for another node's memory, whose copy used to be taken unasked.
+
+**Who else is affected.** Python's blocks bring their own memory, and its panels only read. `libarmci` uses pointers into unmirrored memory. None of them reaches the rule.
+
+**Tests.** [`stories.write_access_needs_room_for_a_copy`](../../tests/stories/write_access_needs_room_for_a_copy.sh), and `stories.copies_of_accesses_leave_room`, which now expects the refusal.
+The fault tests and the check had forced the deleted path, and take the default one now. The check no longer excuses such stores after a silence or a failover.
+The simulator's access is now a read in place and a put. Stories that had used a write access only to hold a move up use a slow copy or a spoilt link instead.

@@ -21,7 +21,6 @@ struct Write {
   ShardId destination = shard;       // The shard that the caller named. It differs if the write goes to a partial sum.
   Pattern pattern{};                 // Of a fill, whose pieces have no local bytes.
   bool is_range_checked = false;     // The rank has done that for an exact sum, so the target's warning does not count.
-  bool is_in_place = false;          // It ends an access in place, so it is Action::stored if it goes by the agent.
   bool passes_other_shards = false;  // It need not follow what went to the same target by another shard.
   bool is_in_haste = false;          // It waits only briefly for a partial sum to be found.
 

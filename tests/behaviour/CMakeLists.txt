@@ -28,9 +28,6 @@ endforeach()
 behaviour_job(two_nodes_relayed 2 2 InJob.*:*/other_node*-${fill_traffic} FERRY_DIRECT_GETS=0)
 behaviour_job(three_nodes_small_buffers 3 2 InJob.*:*/other_node*-${fill_traffic}
               FERRY_STAGING=1MiB FERRY_LANES=2 FERRY_SPIN=0)
-# Write accesses then take the way that they take on a full machine.
-behaviour_job(one_node_in_place 1 3 -With* FERRY_WRITE_IN_PLACE=on)
-behaviour_job(two_nodes_in_place 2 2 -With*:${fill_traffic}:*/other_node* FERRY_DIRECT_GETS=64 FERRY_WRITE_IN_PLACE=on)
 behaviour_job(partial_sums 4 2 InPhase.*:InPool.* FERRY_PHASE_NODES=2 FERRY_PHASE_EXACT=on)
 behaviour_job(direct_exact_sums 4 2 InPhase.*:InPool.* FERRY_PHASE_NODES=2 FERRY_PACK=on)
 behaviour_job(no_partial_sums 2 2 InPhase.*:InPool.* FERRY_PHASE_NODES=8)

@@ -54,11 +54,19 @@ TEST(Return, FetchesOnlyWhatChanged) {
   job.on(2, [=] { EXPECT_TRUE(holds_pattern({segment, 0, 0}, MiB, 2)); });
 }
 
+// The read access is never ended, and keeps its pages in the node's old copy.
+void open_in_place_and_for_writing(ferry_address word, void** stores) {
+  void* in_place;
+  await_in_place(word);
+  ASSERT_OK(ferry_access_begin(word, 8, FERRY_READ, &in_place));
+  ASSERT_OK(ferry_access_begin(word, 8, FERRY_WRITE, stores));
+}
+
 TEST(Return, AnOpenAccessCostsOnlyItsOwnSegment) {
   Job job({3, 1, {"FERRY_LEASE=500ms", "FERRY_EXPEL=10min"}});
   const ferry_segment segment = allocate_and_fill(job), accessed = job.allocate(8);
   static void* word;
-  job.on(0, [=] { ASSERT_OK(ferry_access_begin({accessed, 0, 0}, 8, FERRY_WRITE, &word)); });
+  job.on(0, [=] { open_in_place_and_for_writing({accessed, 0, 0}, &word); });
   job.pause_node(0);
   job.on(1, [=] {
     for (int target : {0, 2}) add_pattern({segment, target, 0}, MiB, 1);
@@ -91,7 +99,7 @@ TEST(Return, AnOpenAccessCostsOnlyItsOwnPages) {
   const ferry_segment segment = allocate_and_fill(job);
   const ferry_address middle = {segment, 0, kPart / 2}, last = {segment, 0, kPart - MiB};
   static void* word;
-  job.on(0, [=] { ASSERT_OK(ferry_access_begin(middle, 8, FERRY_WRITE, &word)); });
+  job.on(0, [=] { open_in_place_and_for_writing(middle, &word); });
   job.pause_node(0);
   job.on(1, [=] {
     for (int target : {0, 2}) add_pattern({segment, target, 0}, MiB, 1);
@@ -168,14 +176,20 @@ TEST(Drain, IsNotOverWhileTheNodeHasACopyThatIsStillNeeded) {
 // A node reaches the store through its launcher. Node 1 is the mirror of rank 0, and hears of the swap only from
 // agents.
 TEST(Drain, SwapsWithAMirrorThatHasLostTheStore) {
-  Job job({.nodes = 3, .ranks_per_node = 1, .settings = {"FERRY_EXPEL=10min"}, .apart = true});
-  const ferry_segment segment = job.allocate(8);
-  static void* access;  // It holds the swap up until the store is lost.
-  job.on(0, [=] { EXPECT_OK(ferry_access_begin({segment, 0, 0}, 8, FERRY_WRITE, &access)); });
+  Job job({.nodes = 3,
+           .ranks_per_node = 1,
+           .settings = {"FERRY_EXPEL=10min", "LD_PRELOAD=" RESETS_LIBRARY, "ASAN_OPTIONS=verify_asan_link_order=0"},
+           .apart = true});
+  const ferry_segment segment = job.allocate(64 * KiB);
+  // A put that cannot reach the mirror holds the swap up until the store is lost.
+  board->damage_from_bytes = 32 * KiB;
+  board->damage_one_send_in = 1;
+  job.on(0, [=] { put_pattern({segment, 0, 0}, 64 * KiB, 1); });
+  await("damage", [] { return board->damaged > 0; });
   const auto [status, output] = run_ferry(job, "drain", "0 --force --no-wait");
   ASSERT_EQ(status, 0) << output;
   job.on(1, [] { kill(getppid(), SIGSTOP); });
-  job.on(0, [] { EXPECT_OK(ferry_access_end(access)); });
+  board->damage_one_send_in = 0;
   await("node 1 to serve rank 0", [&] {
     const uint64_t served = job.counter(1, &ferry_counters::requests_served);
     job.on(2, [=] { put({segment, 0, 0}, 7), flush(0); });

@@ -71,7 +71,6 @@ Cluster::Cluster(Shape shape, const std::vector<std::string>& program)
 pid_t Cluster::launch(int machine, const std::vector<std::string>& program) const {
   const std::string nodes = std::to_string(shape_.nodes);
   std::vector<std::string> words = {"env", kDirectoryVariable + ("=" + directory_), "FERRY_GIVE_UP=5min"};
-  words.push_back("FERRY_WRITE_IN_PLACE=on");  // As on a full machine. Accesses to other nodes are in copies anyway.
   words.insert(words.end(), shape_.settings.begin(), shape_.settings.end());
   words.insert(words.end(), {BINARY_DIRECTORY "/ferry", "run", "--survive", "--pid-file", pid_file(machine), "--nodes",
                              shape_.apart ? "1" : nodes, "--ranks-per-node", std::to_string(shape_.ranks_per_node)});

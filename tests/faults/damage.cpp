@@ -113,7 +113,7 @@ TEST(Damage, NoneIsSeenByAPausedPrimaryWhoseOriginHasMovedOn) {
 
 TEST(Damage, NoneIsSeenInGetsThatRaceWithAnOpenAccess) {
   Job job({2, 1});
-  const ferry_segment segment = job.allocate(256 * KiB);
+  const ferry_segment segment = job.allocate(256 * KiB, {.unmirrored = true});  // So the stores are in place.
   job.start(1, [=] {
     void* open;
     ASSERT_OK(ferry_access_begin({segment, 1, 0}, 256 * KiB, FERRY_WRITE, &open));

@@ -77,7 +77,7 @@ TEST(AnInexactSum, OfAFailedRankIsReportedOnce) {
   }
 }
 
-// The access is in place, and its rank works the sum out by itself.
+// The access is to the rank's own part.
 TEST(AnInexactSum, UnderAnAccessOfAFailedRankIsReported) {
   for (const auto& [nodes, with_node] : {std::pair{1, false}, {3, false}, {3, true}}) {
     SCOPED_TRACE(testing::Message() << nodes << " nodes, and the rank's own crashes: " << with_node);

@@ -16,17 +16,10 @@ TEST(StoppedHolder, ItsLaterStoresThroughAnOpenAccessSurvive) {
   static void* pointer;
   job.on(2, [=] { get(same_stripe); });
   job.start(1, [=] {
-    void* again;
-    // Two accesses that are both in place have the same pointer. None is until the node has its first lease.
-    for (bool in_place = false; !in_place;) {
-      EXPECT_OK(ferry_access_begin(memory, kBytes, FERRY_READ, &pointer));
-      EXPECT_OK(ferry_access_begin(memory, kBytes, FERRY_READ, &again));
-      in_place = pointer == again;
-      EXPECT_OK(ferry_access_end(again));
-      EXPECT_OK(ferry_access_end(pointer));
-    }
+    void* place;
+    await_in_place(memory, &place);
     EXPECT_OK(ferry_access_begin(memory, kBytes, FERRY_WRITE, &pointer));
-    stop_at_first_store(static_cast<std::byte*>(pointer) + kBytes / 4);
+    stop_at_first_store(static_cast<std::byte*>(place) + kBytes / 4);
     add_pattern(memory, kBytes, 1);
     flush(0);
     std::ranges::copy(pattern(kBytes, 5), static_cast<uint64_t*>(pointer));

@@ -280,7 +280,7 @@ TEST(StoppedHolder, TheMutexOfARankThatDiedWithABlockedWriteIsTakenOver) {
   }
 }
 
-TEST(StoppedHolder, InsideAnAccessInPlaceItDelaysNeitherWritesNorARepair) {
+TEST(StoppedHolder, InsideAnAccessItDelaysNeitherWritesNorARepair) {
   Job job(ring(3));
   const ferry_address memory = {job.allocate(MiB), 0, 0}, next = beyond(memory, 8);
   static void* word;

@@ -177,7 +177,7 @@ TEST(StoppedAgent, AFlushWaitsForTheMirrorOnEveryPath) {
 }
 
 // Rank 0 has handed the bytes over with the mutex, so its death must not have them fetched back from under rank 1.
-TEST(StoppedAgent, AnAccessWhoseEndTimedOutIsOverOnceItIsEndedAgain) {
+TEST(StoppedAgent, AnAccessWhoseEndTimedOutIsOverAndItsPutIsAccepted) {
   Job job(without_failover(3, 2));
   const ferry_segment segment = job.allocate(4 * MiB + 8);
   const ferry_address memory = {segment, 0, 0}, mutex = {segment, 0, 4 * MiB};
@@ -189,14 +189,17 @@ TEST(StoppedAgent, AnAccessWhoseEndTimedOutIsOverOnceItIsEndedAgain) {
   };
   job.on(0, [=] { store(1); });
   job.pause_agent(1);
-  job.on(0, [] { EXPECT_STATUS(ferry_access_end(pointer), FERRY_ERR_UNREACHABLE); });
+  job.on(0, [] {
+    EXPECT_STATUS(ferry_access_end(pointer), FERRY_ERR_TIMEOUT);
+    EXPECT_STATUS(ferry_access_end(pointer), FERRY_ERR_ARGUMENT);
+  });
   job.resume(1);
-  job.on(0, [] { EXPECT_OK(patiently([] { return ferry_access_end(pointer); })); });
   job.on(0, [=] { EXPECT_OK(patiently([&] { return ferry_unlock(mutex); })); });
+  job.on(4, [=] { EXPECT_TRUE(holds_pattern(memory, 4 * MiB, 1)); });
   job.on(1, [=] { store(2); });
   job.crash_rank(0);
   job.expect_failures_reported();
-  job.on(4, [=] { EXPECT_NE(get(mutex), 0u); });  // It would wait for any bytes that are fetched back.
+  job.on(4, [=] { EXPECT_NE(get(mutex), 0u); });
   job.on(1, [] { (void)ferry_access_end(pointer), flush(0); });
   job.on(4, [=] { EXPECT_TRUE(holds_pattern(memory, 4 * MiB, 2)); });
 }

@@ -72,7 +72,7 @@ TEST_F(ARankWithoutMemory, KeepsNoHoldOfAnAccessThatWasRefused) {
   pairs.crash_rank(1);
   pairs.expect_failures_reported();
   pairs.on(0, [=] {
-    put(beside, 1), flush(0);  // This waits for whatever is fetched back.
+    put(beside, 1), flush(0);
     EXPECT_OK(ferry_access_end(pointer));
     EXPECT_EQ(get(shared), 42u);
   });

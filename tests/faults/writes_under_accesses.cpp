@@ -1,4 +1,4 @@
-// A rank writes to bytes that it has open in place, while the agents that should apply the write are paused.
+// A rank writes to bytes that it has open on its own node, while the agents that should apply the write are paused.
 #include <array>
 
 #include "faults/job.h"
@@ -67,32 +67,22 @@ TEST_P(UnderAnAccess, WritesReturnInTimeAndLandOnNoLaterStore) {
   expect_words(2, {8, 11, 28, 37, 442, 8, 8, 8});
 }
 
-// The put under the access goes by the agent, so the one that ends it must follow. Were the access over before that is
-// applied, others could work on its stores, and be undone.
-TEST_P(UnderAnAccess, ItStaysOpenUntilItsPutIsAppliedAndThatLandsOnNoLaterStore) {
+TEST_P(UnderAnAccess, ItsEndFollowsThePutUnderIt) {
   open(FERRY_WRITE);
   job.pause_agent(GetParam());
   job.on(0, [memory = memory] {
-    put(word(memory, 1), 1);
-    for (uint64_t value : {20, 21}) {
-      words[2] = value;
-      expect_timeout(FERRY_ERR_UNREACHABLE, [] { return ferry_access_end(words + 1); });
-    }
+    put(word(memory, 1), 1), put(word(memory, 2), 20);
     words[2] = 22;
+    EXPECT_OK(ferry_access_end(words + 1));
+    expect_timeout(FERRY_ERR_TIMEOUT, [] { return ferry_flush(0); });
   });
   job.resume(GetParam());
-  job.on(0, [] {
-    flush(0);
-    EXPECT_EQ(words[2], 22u);
-    EXPECT_OK(patiently([] { return ferry_access_end(words + 1); }));
-    flush(0);
-  });
+  job.on(0, [] { flush(0); });
   job.crash_node(0);
   expect_words(2, {0, 1, 22, 0, 0, 0, 0, 0});
 }
 
-// The sum takes the store to the mirror. After a failover others could work on it there, before the put that ends it.
-TEST_P(UnderAnAccess, OneWhoseStoresTheMirrorHasStaysOpenUntilItsPutIsThereToo) {
+TEST_P(UnderAnAccess, AStoreThatASumHasMetReachesTheMirrorWithTheEnd) {
   open(FERRY_WRITE);
   job.on(0, [memory = memory] {
     const int64_t two = 2;
@@ -101,9 +91,12 @@ TEST_P(UnderAnAccess, OneWhoseStoresTheMirrorHasStaysOpenUntilItsPutIsThereToo) 
     flush(0);
   });
   job.pause_agent(GetParam());
-  job.on(0, [] { expect_timeout(FERRY_ERR_UNREACHABLE, [] { return ferry_access_end(words + 1); }); });
+  job.on(0, [] {
+    EXPECT_OK(ferry_access_end(words + 1));
+    expect_timeout(FERRY_ERR_TIMEOUT, [] { return ferry_flush(0); });
+  });
   job.resume(GetParam());
-  job.on(0, [] { EXPECT_OK(patiently([] { return ferry_access_end(words + 1); })); });
+  job.on(0, [] { flush(0); });
   job.crash_node(0);
   expect_words(2, {0, 42, 0, 0, 0, 0, 0, 0});
 }
@@ -226,8 +219,7 @@ TEST(Repair, CountsEachSumUnderAWriteAccessOnce) {
   job.on(3, [=] { EXPECT_TRUE(holds_pattern(memory, kBytes, sums)); });
 }
 
-// The repair has copied the store, so the same holds as after a sum.
-TEST(AnAccessThatOutlastsARepair, StaysOpenUntilItsPutIsMirrored) {
+TEST(AnAccessThatOutlastsARepair, ShowsItsStoreOnlyOnceItHasEnded) {
   Job job({3, 1, {"FERRY_TIMEOUT=1s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_MIRROR_WIDTH=1"}});
   const ferry_address at = {job.allocate(16), 0, 0};
   static uint64_t* word;
@@ -239,10 +231,15 @@ TEST(AnAccessThatOutlastsARepair, StaysOpenUntilItsPutIsMirrored) {
   job.crash_node(1);
   job.on(0, [=] { put({at.segment, 0, 8}, 1), flush(0); });
   job.await_mirrors();
+  job.on(2, [=] { EXPECT_EQ(get(at), 0u); });
   job.pause_agent(2);
-  job.on(0, [] { expect_timeout(FERRY_ERR_UNREACHABLE, [] { return ferry_access_end(word); }); });
+  job.on(0, [] {
+    EXPECT_OK(ferry_access_end(word));
+    expect_timeout(FERRY_ERR_TIMEOUT, [] { return ferry_flush(0); });
+  });
   job.resume(2);
-  job.on(0, [] { EXPECT_OK(patiently([] { return ferry_access_end(word); })); });
+  job.on(0, [] { flush(0); });
+  job.crash_node(0);
   job.on(2, [=] { EXPECT_EQ(get(at), 7u); });
 }
 

@@ -84,13 +84,6 @@ void Cluster::check_outcome(const Process& process, RankSet team, const Outcome&
                 outcome.present & ~entered);
 }
 
-// A shard does not move while a write access to it is open.
-bool Cluster::is_kept_in_place(Rank rank) {
-  const ShardId shard = shard_of(rank, false);
-  const auto& lane = agent(view().placement(shard).primary).lanes[lane_of(shard, config.rules.lanes)].lane;
-  return stalled_ != 0 && lane->copy_of(shard) != nullptr && lane->copy_of(shard)->has_writer();
-}
-
 // By the true size of the primary's copy and the true state of the node's heap, whatever either has said.
 bool Cluster::has_room(NodeId node, Rank rank) {
   const ShardId shard = shard_of(rank, false);
@@ -101,14 +94,11 @@ bool Cluster::has_room(NodeId node, Rank rank) {
   // An old copy keeps room for as long as a rank is stalled inside it. All other old copies must have gone.
   if (std::ranges::any_of(view().layout().ranks_on(node), [&](Rank local) { return stalled_ & set_of(local); }))
     return copy->bytes() <= agent(node).memory.header().allowance.get();
-  // A third copy stays while a stalled rank keeps its move from ending. It must make way only for a missing mirror.
-  const bool has_mirror = view().placement(shard).mirror != kNoNode;
   std::uint64_t taken = copy->bytes();
   for (std::uint32_t index = 0; index < 2 * ranks(); ++index) {
     const Placement other = view().placement(ShardId{index});
     const Replica* held = agent(node).lanes[lane_of(ShardId{index}, config.rules.lanes)].lane->copy_of(ShardId{index});
-    const bool stays = has_mirror && other.invited == node && is_kept_in_place(owner_of(ShardId{index}));
-    if (held != nullptr && (other.primary == node || other.mirror == node || stays)) taken += held->bytes();
+    if (held != nullptr && (other.primary == node || other.mirror == node)) taken += held->bytes();
   }
   return config.memory.empty() || taken <= config.memory[raw(node)];
 }
@@ -122,7 +112,6 @@ bool Cluster::is_at_rest(Rank rank) {
   for (std::uint32_t node = 0; node < nodes(); ++node)
     if (shard.mirror == kNoNode && has_room(NodeId{node}, rank)) return false;
   if (shard.is_moving() || shard.holds_writes) return false;
-  if (is_kept_in_place(rank)) return true;
   if (view().should_swap(rank) || shard.invited != kNoNode) return false;
   if (shard.mirror == kNoNode) return true;
   const auto could_come = [&](NodeId node) {

@@ -210,18 +210,6 @@ TEST_P(Blocks, AWideWritePopulatesNothing) {
   expect_equal_copies();
 }
 
-// After a swap, a rank of the new primary's node may have read the old primary together with the new epoch.
-TEST_P(Blocks, ARanksOwnGetIsNotTakenForARefetch) {
-  Holding holding(previous().context, previous().old_copies, kShard);
-  holding.on_view(placement(r0), true, {});
-  ASSERT_EQ(holding.replica()->execute({.segment = kSegment, .offset = 8, .verb = Verb::define}, {}), Result{});
-  ASSERT_EQ(holding.replica()->execute({.segment = kSegment, .bytes = 8, .verb = Verb::reserve}, {}), Result{});
-  wire::Get get{.shard = kShard, .epoch = placement(r0).epoch, .action = on_word(Verb::get, 0)};
-  EXPECT_TRUE(holding.answer_refetch(n0, get, {}));
-  get.rank_connection = 1;
-  EXPECT_FALSE(holding.answer_refetch(n0, get, {}));
-}
-
 // Each of 32 ranks has a blocked write, with a thousand more behind it.
 TEST_P(Blocks, SettingWritesAsideTakesTimeInProportionToThem) {
   Holder& origin = mirror();
@@ -247,7 +235,7 @@ TEST_P(Blocks, SettingWritesAsideTakesTimeInProportionToThem) {
   EXPECT_LT(cpu_seconds() - start, 2);  // The default lease.
 }
 
-// As a rank in a write access might, this turns the first byte from 0 into the value of all others after it has been
+// As a rank that writes might, this turns the first byte from 0 into the value of all others after it has been
 // read.
 TEST(Zeros, AStoreIntoOneWordHidesNoOther) {
   static const std::size_t kPage = sysconf(_SC_PAGESIZE);

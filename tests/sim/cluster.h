@@ -78,7 +78,6 @@ class Cluster : public Surroundings {
   void check_outcome(const Process& process, RankSet team, const Outcome& outcome);
   void heal();
   void end_stalls();
-  bool is_kept_in_place(Rank rank);
   bool has_room(NodeId node, Rank rank);
   bool is_at_rest(Rank rank);
   std::string what_is_unsettled();

@@ -79,10 +79,6 @@ class Holders : public Scenario {
     const std::uint64_t value = raw(origin);
     write_once(origin, {.segment = segment.id, .bytes = sizeof value, .verb = Verb::put}, bytes_of(value));
   }
-  auto note_on(NodeId node) {
-    const Replica* copy = job->agent(node).lanes[0].lane->copy_of(shard_of(r0, false));
-    return load<Words>(copy->find(segment.id, segment.bytes()))[kFirstNote];
-  }
   bool is_mirrored() { return placement(r0).serves() && placement(r0).mirror != kNoNode; }
   // The audit at the end compares the two.
   void expect_both_copies_to_stay(NodeId one, NodeId other) {
@@ -315,7 +311,8 @@ TEST_P(Holders, AnAllocationThatFitsOnlyOneNodeCostsNoCopy) {
 // Each has lost touch with the other, and proposes to go on alone with a shard before it has seen the other do so.
 TEST_P(Holders, TwoNodesDoNotEachGoOnAloneAfterTheyHaveChangedPlaces) {
   start({.node_of = {0, 1}});
-  job->process(r0).give({.what = access, .segment = segment, .target = r0, .duration = 12 * kLease});
+  job->cut(n0, n1, 4 * kLease);  // So n0 is ahead by a write when it wakes.
+  issue(r0, put);
   pass(kLease / 4);
   job->pause(n0, 5 * kLease);
   std::optional<View> view;
@@ -516,42 +513,14 @@ TEST_P(Holders, ASwapWaitsForAMirrorThatAloneHasLostTheStore) {
   expect_service_for(10 * kLease);
 }
 
-// The third copy is taken with the store in it, and the put that ends the access waits behind those of r1.
-TEST_P(Holders, AThirdCopyKeepsNoStoreOfAnAccessThatTheOtherHolderLacks) {
-  start({.node_of = {0, 0, 1, 2, 3},
-         .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease},
-         .limits = {.stream_window = 1},
-         .latency = 1ms});
-  issue(r0, Order::access);
-  run_to(r0, Point::stored);
-  job->drain(n1, true);
-  await([&] { return placement(r0).invited != kNoNode; });
-  pass(kLease);
-  const NodeId third = placement(r0).invited;
-  ASSERT_NE(note_on(third), note_on(n1));
-  bool has_moved = false;
-  when([&](const Event& event) { return event.kind == EventKind::move && event.rank == r0; },
-       [&] {
-         has_moved = true;
-         EXPECT_EQ(note_on(third), note_on(n1));
-       });
-  for (std::uint32_t i = 0; i < kOpsPerRank; ++i) issue(r1, put);
-  pass(kLease / 20);
-  job->process(r0).resume();
-  await([&] { return has_moved; });
-}
-
-// The access holds the move up until the third copy is whole. Its node answers the call, but gets no more of the log.
+// The store holds the move up until the third copy is whole. Its node answers the call, but gets no more of the log.
 TEST_P(Holders, AMoveWaitsForAThirdCopyThatHasFallenBehindWhileTheShardServes) {
-  start({.node_of = {0, 1, 2, 3, 4}, .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease}});
-  issue(r0, Order::access);
-  run_to(r0, Point::stored);
-  job->drain(n1, true);
-  await([&] { return placement(r0).invited != kNoNode; });
-  pass(kLease);
+  begin_slow_move();
+  job->store.cut_off(n0, 6 * kLease);
+  pass(6 * kLease);
+  ASSERT_NE(placement(r0).invited, kNoNode);
   const Rank reader = placement(r0).invited == n2 ? r3 : r2;
   job->cut(n0, placement(r0).invited, 3 * kLease);
-  job->process(r0).resume();
   for (int i = 0; i < 8; ++i) {
     issue(reader, get);
     pass(kLease / 4);

@@ -10,7 +10,7 @@ class Lending : public Scenario {};
 INSTANTIATE_TEST_SUITE_P(Seeds, Lending, testing::Combine(kSeeds, testing::Bool()));
 
 // A strided write carries its addresses in its payload. A deposed primary that found a later write's addresses there
-// would overwrite an open access, whose closing put would then spread the damage to both copies.
+// would overwrite the bytes of an open access.
 TEST_P(Lending, DeposedPrimaryReadsNoAddressesFromAReusedBuffer) {
   start();
   issue(r0, access);

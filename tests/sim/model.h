@@ -7,7 +7,7 @@
 //   4 counters  Fetch-add k adds 1 to nibble k, so the old value names all that came before it.
 //   1 token     Swaps and compare-and-swaps exchange their identities.
 //   registers   One for each rank's puts, which store ever larger identities.
-//   notes       One for each rank's in-place accesses. Others may look at it only once that rank has failed.
+//   notes       One for each rank's write accesses. Others may look at it only once that rank has failed.
 #pragma once
 
 #include <array>

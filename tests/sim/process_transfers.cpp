@@ -1,4 +1,4 @@
-// A rank's puts, gets, accumulates, atomics and in-place accesses, on both paths.
+// A rank's puts, gets, accumulates, atomics and direct accesses, on both paths.
 #include "base/data/checksum.h"
 #include "lib/rma/route.h"
 #include "memory/ops/arithmetic.h"
@@ -206,6 +206,7 @@ Task Process::read_mirror(MirrorPath path, Order order, Read read, bool& done) {
 
 // ---- Direct access ----
 
+// The rank reads the words in place, while it stores into a private copy of its note. Ending that is a put.
 // The hold is published before the gate is checked, so either the lane sees the hold or the rank sees the closing.
 Task Process::access(Order order) {
   co_await fence();
@@ -213,28 +214,19 @@ Task Process::access(Order order) {
   LocalPath path(memory_, part.shard, part.segment, order.segment.bytes(), local_rank);
   if (!path) co_return;
   co_await reach(Point::found_gate);
-  // No two ranks may store into the same bytes, so of the notes it holds only its own. It also holds all the words that
-  // others write through the log, so that its death has those fetched back while they are in use.
   LocalRank& self = memory_.local_rank(local_rank);
-  const std::uint64_t notes = order.segment.start + kFirstNote * kWord, own = notes + raw(writer) * kWord;
-  const ByteRange ranges[] = {{part.segment, order.segment.start, notes}, {part.segment, own, own + kWord}};
-  for (int i : {0, 1}) {
-    self.holds[i] = raw(memory_.place_of(&path.gate())) | LocalRank::kHoldForWriting;
-    self.describe(self.holds[i], ranges[i]);
-  }
+  self.holds[0] = raw(memory_.place_of(&path.gate()));
+  self.describe(self.holds[0], {part.segment, order.segment.start, order.segment.start + sizeof(Words)});
   if (path.is_open()) {
+    const std::byte* const note = path.base() + order.segment.start + (kFirstNote + raw(writer)) * kWord;
+    const auto earlier = load<std::uint64_t>(note);
     co_await reach(Point::holding);
     co_await sleep(order.duration);
-    const Write& write = *model_.issue(Write::note, writer, part, 0);
-    std::byte* const note = path.base() + order.segment.start + write.word * kWord;
-    std::memcpy(note, &write.id, kWord);
     co_await reach(Point::stored);
-    // As in the library, the closing put carries whatever the memory holds by now.
-    Slot& slot = prepare(order, write);
-    std::memcpy(&payload_of(slot)[slot.op->action.data_offset()], note, kWord);
-    co_await send(slot, order.relayed);
+    world_.require(load<std::uint64_t>(note) >= earlier, "the bytes of rank {}'s open access are gone", raw(rank));
+    co_await send(prepare(order, *model_.issue(Write::note, writer, part, 0)), order.relayed);
   }
-  self.holds[0] = self.holds[1] = 0;
+  self.holds[0] = 0;
 }
 
 }  // namespace ferry::sim

@@ -251,27 +251,6 @@ TEST_P(Regression, ShardIsNotSentHomeToANodeThatCannotReachTheLog) {
   complete(r2, accumulate);
 }
 
-TEST_P(Regression, CopyThatWasDamagedAfterItsImageWasSentAnswersNothing) {
-  start({.node_of = {0, 0, 1, 2, 3}});
-  Actor &new_mirror = job->agent(n2).thread(0), &its_log = job->agent(n2).conductor.log;
-  issue(r0, Order::access);
-  run_to(r0, Point::holding);
-  new_mirror.pause_until(kForever);
-  job->crash(n1, true);
-  await([&] { return placement(r0).mirror == n2; });
-  pass(kLease / 8);
-  its_log.pause_until(kForever);  // So the repair ends, but nobody hears of it.
-  new_mirror.resume();
-  pass(kLease / 4);
-  run_to(r0, Point::stored);
-  job->kill(r0);
-  job->give_all({.what = allreduce, .team = set_of(r0) | set_of(r4)});
-  await([&] { return is_idle(r4); });
-  job->agent(n0).thread(0).pause_until(job->world.now() + kLease / 2);  // It will find the view and the get together.
-  its_log.resume();
-  complete(r4, get);
-}
-
 // Otherwise the root's ranks could act on an outcome that dies with their node, while the survivors decide another.
 TEST_P(Regression, NobodyLeavesACollectiveWhoseOutcomeIsOnOneNodeOnly) {
   start();

@@ -84,20 +84,6 @@ TEST_P(Room, AShardKeepsItsMirrorIfItsHomeCannotTakeIt) {
   await_return();
 }
 
-TEST_P(Room, AShardDoesNotLeaveARankThatIsWritingInPlace) {
-  start_with_pages({2, 3, 3});
-  job->pause(n0, 3 * kLease);
-  await_move();
-  await([&] { return all_are_mirrored(); });
-  complete(r1, get);
-  job->process(r1).give({.what = access, .segment = segment, .target = r0, .duration = 6 * kLease});
-  await([&] { return placement(r0).invited == n0; });
-  complete(r2, accumulate);
-  EXPECT_FALSE(is_idle(r1));
-  EXPECT_EQ(placement(r0).primary, n1);
-  await_return();
-}
-
 // It finds n2 silent a little before n0, and n0 is full, which it learns through the log.
 TEST_P(Room, ANodeThatIsGoingDeafDoesNotGoOnAlone) {
   start_with_pages({2, 2, 2});
@@ -194,41 +180,27 @@ TEST_P(Room, WritesDoNotWaitForEverForAMachineThatStaysFull) {
   await([&] { return all_are_mirrored(); });
 }
 
-// Only n3 has room for one more copy. A move has taken that, and none can end while the accesses are open.
+// Only n3 has room for one more copy. A move has taken that, and its copying takes a round trip for every word.
 TEST_P(Room, AMoveGivesItsRoomToAShardThatHasLostACopy) {
   const NodeId n3{3};
   start({.node_of = {0, 1, 2, 3},
          .rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease},
+         .limits = {.repair_window = 1, .image_bytes = 8},
+         .latency = 1ms,
          .memory = {2 * kPageBytes, 2 * kPageBytes, 2 * kPageBytes, 3 * kPageBytes}});
-  for (const Rank rank : {r0, r1}) issue(rank, Order::access, rank), run_to(rank, Point::stored);
   job->drain(n1, true);
-  await([&] { return placement(r0).invited == n3; });
-  pass(2 * kLease);
-  ASSERT_EQ(placement(r0).invited, n3);
+  const auto is_moving = [&](Rank rank) { return placement(rank).invited == n3; };
+  await([&] { return is_moving(r0) || is_moving(r1); });
+  pass(kLease / 2);
+  await([&] { return is_moving(r0) != is_moving(r1); });
+  const Rank bereft = is_moving(r0) ? r1 : r0;
   bool has_warned = false;
-  job->on_placement = [&](const Placement&) { has_warned |= placement(r1).is_unprotected(); };
-  job->crash(n2, true);
-  complete(r3, put, r1);
+  job->on_placement = [&](const Placement&) { has_warned |= placement(bereft).is_unprotected(); };
+  job->crash(bereft == r1 ? n2 : n0, true);
+  complete(r3, put, bereft);
   job->on_placement = [](const Placement&) {};
   EXPECT_FALSE(has_warned);
-  EXPECT_EQ(placement(r1).mirror, n3);
-  for (const Rank rank : {r0, r1}) job->process(rank).resume();
-}
-
-// All copies are on the first machine when n2 comes back. Its room goes to moves that a stalled rank keeps from ending.
-TEST_P(Room, AStalledMoveKeepsItsRoomFromAnotherMove) {
-  start({.node_of = {0, 1, 2, 3},
-         .nodes_per_machine = 2,
-         .rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease},
-         .memory = {4 * kPageBytes, 4 * kPageBytes, 2 * kPageBytes, 2 * kPageBytes}});
-  for (const int node : {2, 3}) job->crash(NodeId(node), true);
-  pass(8 * kLease);
-  for (const Rank rank : {r0, r1}) issue(rank, Order::access, rank), run_to(rank, Point::stored), job->stall(rank);
-  job->restart(n2);
-  pass(8 * kLease);
-  EXPECT_TRUE(placement(r0).invited == n2 || placement(r1).invited == n2);
-  EXPECT_EQ(job->agent(n2).memory.header().allowance.get(), 0);
-  EXPECT_TRUE(all_are_mirrored());
+  EXPECT_TRUE(placement(bereft).needs(n3));
 }
 
 // The new mirror's machine runs short, and stays so. The paused node's copy must count again when it is back.

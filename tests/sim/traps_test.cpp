@@ -34,15 +34,16 @@ TEST_P(Trap, RankPausedInsideAWriteDoesNotScribbleOnTheRepairedCopy) {
   complete(r0, get);
 }
 
-TEST_P(Trap, RankPausedInsideAnAccessDoesNotScribbleOnTheRepairedCopy) {
+TEST_P(Trap, RankPausedInsideAnAccessKeepsItsBytesThroughARepair) {
   start();
+  complete(r0, Order::access);
   issue(r0, Order::access);
   run_to(r0, Point::holding);
   job->isolate(n0, 3 * kLease);
   await_move();
   await_return();
-  run_to(r0, Point::stored);
-  job->kill(r0);
+  job->process(r0).resume();
+  complete(r0, get);
 }
 
 TEST_P(Trap, RankKilledHalfwayThroughAnAccumulateLeavesNoDamage) {
@@ -63,12 +64,10 @@ TEST_P(Trap, RankKilledInAWriteAccessLeavesNoStoreInEitherCopy) {
     const Replica* copy = job->agent(node).lanes[0].lane->copy_of(shard_of(r0, false));
     return load<Words>(copy->find(segment.id, segment.bytes()))[kFirstNote];
   };
-  ASSERT_NE(note_on(n0), 0u);
   job->kill(r0);
-  await([&] { return note_on(n0) == 0; });
   complete(r1, accumulate);
   complete(r2, get);
-  EXPECT_EQ(note_on(n1), 0u);
+  for (const NodeId node : {n0, n1}) EXPECT_EQ(note_on(node), 0u);
 }
 
 TEST_P(Trap, FetchAddHandsOutNothingThatAFailoverTakesBack) {

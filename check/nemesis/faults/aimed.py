@@ -172,7 +172,7 @@ def _await_accumulate(n: Nemesis, rank: int, op: str = "task_add") -> None:
 
 
 def kill_in_access(n: Nemesis):
-    """A rank dies with its stores in place. Half of the time a second fault strikes while they are being undone."""
+    """A rank dies with stores in an open access. Half of the time a second fault strikes at once."""
     rank, second = n.random.choice(n.survivors), SecondFault(n)
     home, request = rank // n.shape.ranks_per_node, n.cluster.directory / f"rank-{rank}.linger"
     if not n.can_spare([home]):

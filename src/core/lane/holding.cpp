@@ -139,7 +139,6 @@ void Holding::install_fresh_copy() {
   FERRY_CHECK(!primary_);  // It would go on with the copy that is replaced.
   for (std::uint32_t local_rank = 0; local_rank < context_.memory.shape().local_ranks; ++local_rank)
     if (context_.memory.local_rank(local_rank).exited) fresh_->evict(local_rank);
-  fresh_->accept_damage();  // It found the gate closed, and stored nothing.
   old_copies_.give_up(shard_, std::exchange(replica_, std::move(fresh_)), false);
   tail_.clear();
 }
@@ -199,15 +198,6 @@ void Holding::on_step(Mirror::Step step, std::uint32_t epoch, std::uint64_t want
 void Holding::on_logged(NodeId from, const wire::Logged& logged, Bytes listed) {
   if (primary_) primary_->on_logged(from, logged, listed);
   if (primary_ && primary_->has_handed_over()) end_handover();
-}
-
-bool Holding::answer_refetch(NodeId from, const wire::Get& get, Bytes runs) {
-  if (placement_.mirror != context_.self || from != placement_.primary || get.epoch != placement_.epoch) return false;
-  if (get.rank_connection != 0 || !replica_ || !replica_->can_read(get.action, runs)) return false;
-  if (!context_.outbox.congested(from))
-    context_.send(from, wire::Data{.shard = shard_, .epoch = get.epoch, .tag = get.tag},
-                  replica_->read(get.action, runs));
-  return true;
 }
 
 void Holding::propose(EventKind kind, std::uint32_t epoch, std::uint64_t too_large, std::int32_t status) {

@@ -20,8 +20,6 @@ class Holding {
   [[nodiscard]] bool on_entry(NodeId from, const wire::LogEntry& entry, Bytes payload);
   [[nodiscard]] bool on_invalid_entry(NodeId from, const wire::LogPosition& at);
   void on_logged(NodeId from, const wire::Logged& logged, Bytes listed);
-  // Returns false unless this node is the mirror, and the get is its primary's (core/replication/refetch.h).
-  [[nodiscard]] bool answer_refetch(NodeId from, const wire::Get& get, Bytes runs);
   void evict(std::uint32_t local_rank);
   bool poll();  // As Primary::poll.
 

@@ -47,11 +47,6 @@ void Lane::for_each_log(Visit visit) const {
   for (const auto& [shard, holding] : holdings_) holding.for_each_log(visit);
 }
 
-Refetch* Lane::refetch_from(NodeId node, ShardId shard) {
-  Holding* mine = holding(shard);
-  return mine && mine->primary() && mine->placement().mirror == node ? &mine->primary()->refetch() : nullptr;
-}
-
 const Replica* Lane::copy_of(ShardId shard) const {
   const auto found = holdings_.find(shard);
   return found == holdings_.end() ? nullptr : found->second.replica();
@@ -87,14 +82,12 @@ void Lane::handle(NodeId from, const wire::Get& get, Payload& payload) {
     return answer_sealed_get(context_, copy_of(get.shard), lender_of(get.shard), from, get, payload.bytes());
   if (get.rank_connection != 0 && !context_.owns(get.shard))
     return answer_for_other_lane(context_, from, get, payload.bytes());
-  if (Holding* mine = holding(get.shard); mine && mine->answer_refetch(from, get, payload.bytes())) return;
   if (Primary* primary = primary_for(from, get)) primary->on_request({from, get, std::move(payload)});
 }
 
 void Lane::handle(NodeId from, const wire::Data& data, Payload& payload) {
   if (data.format.is_packed()) payload = wire::unpack_image(payload.bytes(), data.format);
   if (data.epoch == kAnyEpoch) return sealed_gets_.on_data(from, data, payload.bytes());
-  if (Refetch* refetch = refetch_from(from, data.shard)) return refetch->on_data(data, payload.bytes());
   if (Stream* stream = streams_.find(data.shard)) stream->on_data(from, data, payload.bytes());
 }
 
@@ -175,8 +168,6 @@ Primary* Lane::primary_for(NodeId from, const Request& request) {
 MutableBytes Lane::landing(NodeId from, const Message& message) {
   const auto data = message.as<wire::Data>();
   if (data && data->epoch == kAnyEpoch) return sealed_gets_.landing(from, *data, message.payload_bytes);
-  if (Refetch* refetch = data ? refetch_from(from, data->shard) : nullptr)
-    return refetch->landing(*data, message.payload_bytes);
   Stream* stream = data ? streams_.find(data->shard) : nullptr;
   return stream ? stream->landing(from, *data, message.payload_bytes) : MutableBytes();
 }
@@ -307,7 +298,7 @@ std::map<NodeId, Unanswered> Lane::survey(const std::function<std::uint64_t(Node
   for (const Stream* stream : streams_.stirring()) add(*stream);
   for_each_log(add);
   for (const auto& [shard, holding] : holdings_)
-    if (holding.primary()) add(holding.primary()->refetch()), holding.primary()->archiver().for_each_parcel(add);
+    if (holding.primary()) holding.primary()->archiver().for_each_parcel(add);
   return by_node;
 }
 
@@ -315,7 +306,7 @@ bool Lane::awaits_peers() const {
   bool awaits = context_.has_unfinished();
   for_each_log([&](const ReplicationLog& log) { awaits |= log.weight() > 0; });
   for (const auto& [shard, holding] : holdings_)
-    awaits |= holding.primary() && (holding.replica()->is_damaged() || holding.primary()->archiver().awaits_peers());
+    awaits |= holding.primary() && holding.primary()->archiver().awaits_peers();
   return awaits;
 }
 

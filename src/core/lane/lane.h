@@ -62,7 +62,6 @@ class Lane {
   // Null if this node does not have that role, and then it has told the sender to try again.
   template <class Request>
   Primary* primary_for(NodeId from, const Request& request);
-  Refetch* refetch_from(NodeId node, ShardId shard);  // Null unless this node leads the shard, and that one mirrors it.
 
   Holding* holding(ShardId shard);
   Lender* lender_of(ShardId shard);

@@ -59,7 +59,6 @@ void Stream::submit(const Work& work) {
     if (!share_fetch(work)) unsent_gets_.push_back({work});
     return send_unsent();
   }
-  puts_begun_ += work.action.verb == Verb::put;
   // Whatever this rank has waiting must now go first, unless this op can join it.
   const auto earlier = std::ranges::find_if(held_, [&](const Request& held) { return held.carries(work.local_rank); });
   if (earlier != held_.end() && !can_join(earlier->work.action, work.action))
@@ -169,7 +168,6 @@ void Stream::pump() {
 
 std::uint64_t Stream::adopt(const Work& work) {
   FERRY_CHECK(held_.empty());
-  puts_begun_ += work.action.verb == Verb::put;
   in_flight_ += work.weight();
   if (unsent_ == writes_.end()) write_throttle_.on_sent(work.weight());
   writes_.push_back({.work = work, .sequence = ++numbered_, .acked = acked_});
@@ -395,7 +393,6 @@ void Stream::finish(Requests& list, Requests::iterator request, Result result) {
     std::uint64_t& oldest = context_.late_answers.try_emplace(placement_.primary, round).first->second;
     oldest = std::min(oldest, round);
   }
-  puts_finished_ += request->work.action.verb == Verb::put;
   request->loan.forfeit();  // Unless it was repaid. The rank may use the buffer as soon as the op is finished.
   for (const Work& joined : request->merged) context_.finish(joined, result);
   context_.finish(request->work, result);

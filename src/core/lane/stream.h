@@ -55,9 +55,6 @@ class Stream {
   }
   std::uint64_t acked() const { return acked_; }
   bool is_full() const { return in_flight_ >= context_.limits.stream_window; }
-  // To mirrored memory, puts finish in the order in which they began.
-  std::uint64_t puts_begun() const { return puts_begun_; }
-  std::uint64_t puts_finished() const { return puts_finished_; }
   // Whether a copy whose filter has reached `applied` holds every write submitted so far.
   bool is_covered_by(std::uint64_t applied) const {
     return held_.empty() && ready_.empty() && returned_.empty() && wire::reached_for(numbered_, applied) == numbered_;
@@ -144,7 +141,6 @@ class Stream {
   // Every write up to this number is put off, once one before it has been. Nothing is sent until all are back.
   std::uint64_t put_off_until_ = 0;
   std::uint64_t acked_ = 0, numbered_ = 0, last_tag_ = 0;
-  std::uint64_t puts_begun_ = 0, puts_finished_ = 0;
   std::size_t in_flight_ = 0;  // The weight of writes_.
   WriteTimer timer_;
 

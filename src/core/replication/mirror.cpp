@@ -84,7 +84,7 @@ bool Mirror::may_be_ahead() {
   std::erase_if(tail_, [this](const TailWrite& write) {
     return !is_allocation(write.entry.action) && write.entry.sequence <= sender_has_[write.entry.origin];
   });
-  return !tail_.empty() || replica_.has_stores();
+  return !tail_.empty();
 }
 
 // This copy has a prefix of the log that the tail ends. But it may have refused an allocation that the primary made.

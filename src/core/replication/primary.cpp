@@ -64,7 +64,6 @@ bool Primary::poll() {
   archive_at_ = must_withhold_writes() ? kNever : archiver_.advance();
   poll_at_ = kNever;
   follow_invitation();
-  if (replica_.is_damaged()) mend();
   if (third_copy_) third_copy_->repair.advance();
   if (barred_) unbar_gate();
   if (move_.step == Move::Step::proposed) return worked;
@@ -159,7 +158,7 @@ void Primary::propose(EventKind kind, std::uint32_t epoch, std::int32_t status) 
 // it that only that copy has. So if there may be one, nobody is shown its absence while that copy counts.
 bool Primary::must_withhold_all() const {
   const bool may_reappear = replica_.cut_off() < context_.view->failures() && !planted(Bug::serve_past_a_failure);
-  return replica_.is_damaged() || (placement_.dormant && !placement_.previous_has_followed && may_reappear);
+  return placement_.dormant && !placement_.previous_has_followed && may_reappear;
 }
 
 // Nor is anybody shown a write that a dormant copy may lack. Gets of its bytes wait: that copy may yet be the last.
@@ -167,17 +166,6 @@ bool Primary::must_withhold(const Request& request) const {
   const auto* get = std::get_if<wire::Get>(&request.message);
   if (get == nullptr) return must_withhold_writes();
   return must_withhold_all() || (placement_.dormant && tail_bytes_.affects(get->action, request.payload.bytes()));
-}
-
-// Requests are refused meanwhile, so the log drains. Without another copy the stores stand, as a put that was cut
-// short.
-void Primary::mend() {
-  if (!is_logged() && !placement_.dormant) return replica_.accept_damage();
-  if (move_.step == Move::Step::proposed) return replica_.accept_damage();  // It found the gate closed.
-  abandon_third_copy();                                                     // It may have been sent those stores.
-  bar_gate();
-  if (placement_.state == PlacementState::serving && is_logged() && parked_.empty() && log_.weight() == 0)
-    poll_at_ = refetch_.advance();
 }
 
 // ---- Moving ----
@@ -205,7 +193,7 @@ void Primary::drop_third_copy() {
 }
 
 bool Primary::should_move() const {
-  if (placement_.state != PlacementState::serving || !is_logged() || replica_.is_damaged()) return false;
+  if (placement_.state != PlacementState::serving || !is_logged()) return false;
   return !placement_.is_moving() && (has_third_copy() || context_.view->should_swap(owner_of(shard_)));
 }
 
@@ -216,22 +204,18 @@ bool Primary::store_has_answered_lately() {
   return context_.memory.header().in_job_until.load() >= wants_move_since_ + trusted_part(context_.view->rules().lease);
 }
 
-// With the gate closed, no write access can begin once none has been seen.
 void Primary::prepare_move() {
   using enum Move::Step;
   gate_.opening = 0;
   if (move_.step == none) {
     const bool to_third_copy = !context_.view->should_swap(owner_of(shard_));
-    if (replica_.has_writer()) return void(wants_move_since_ = kNever);
     if (to_third_copy && !store_has_answered_lately()) return;
     move_ = {.step = marked, .to_third_copy = to_third_copy};
     // Without the mark a third copy could answer no sealed get until its own mirror had been heard from.
     takers_log().append(wire::LogCutOff{.failures = move_.to_third_copy ? replica_.cut_off() : failures_marked_});
     move_.due = takers_log().end();
   }
-  // The puts that ended those accesses have reached the stream by now. Some copies have their stores, and some do not.
-  if (move_.step == marked && takers_log().durable() >= move_.due) move_.step = flushing, move_.due = own_.puts_begun();
-  if (move_.step == flushing && own_.puts_finished() >= move_.due && has_lease_from(takers_log().awaited_node())) {
+  if (move_.step == marked && takers_log().durable() >= move_.due && has_lease_from(takers_log().awaited_node())) {
     if (move_.to_third_copy) third_copy_->log.append(wire::LogJoin{});
     move_.step = joint, move_.due = takers_log().end();
   }
@@ -428,7 +412,7 @@ bool Primary::try_write(NodeId from, const wire::Write& write, Payload& payload)
     return true;
   }
   gate_.begin_write(stripes);
-  Result result = execute(from, write.action, payload.bytes());
+  Result result = replica_.execute(write.action, payload.bytes());
   if (result.status == FERRY_ERR_BOUNDS) result.status = status_of_missing(shard_, placement_);
   gate_.end_write(stripes);
   gate_.unlock(stripes);
@@ -440,17 +424,6 @@ bool Primary::try_write(NodeId from, const wire::Write& write, Payload& payload)
 bool Primary::finds_other_bytes(const Action& write) const {
   if (!write.has(Action::conditional) || !replica_.can_read(write, {})) return false;
   return checksum_of(replica_.read(write, {}).bytes()) != write.expected_checksum();
-}
-
-// A write must not land on what its rank has stored since. Once the access has ended it may: the put that ended it
-// follows. But the copy may have its outcome by then, so only the rank knows the old value.
-Result Primary::execute(NodeId from, const Action& action, Bytes payload) {
-  if (!action.has(Action::stored)) return replica_.execute(action, payload);
-  const bool is_held = from == context_.self && replica_.is_under_write_access(range_of(action, payload));
-  Result result = is_held ? Result{} : replica_.execute(action, payload);
-  if (action.receipt.inexact) gate_.note_inexact(action.receipt);
-  if (is_atomic(action.verb) && result.status == FERRY_OK) result.value = load<AtomicOperands>(payload.data()).expected;
-  return result;
 }
 
 bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {

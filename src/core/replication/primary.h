@@ -15,7 +15,6 @@
 
 #include "core/lane/stream.h"
 #include "core/replication/archiver.h"
-#include "core/replication/refetch.h"
 #include "core/replication/repair.h"
 #include "core/replication/row_snapshots.h"
 #include "core/replication/tail_bytes.h"
@@ -61,7 +60,6 @@ class Primary {
   bool has_local_writes() const { return gate_.log.has_ops(); }
   Instant next_poll() const { return std::min({retry_lock_at_, poll_at_, archive_at_}); }
   std::uint64_t repair_steps() const { return repair_ ? log_.durable() : 0; }
-  Refetch& refetch() { return refetch_; }
   Archiver& archiver() { return archiver_; }
 
  private:
@@ -84,7 +82,6 @@ class Primary {
   bool must_withhold_all() const;
   bool must_withhold_writes() const { return placement_.holds_writes || must_withhold(); }
   bool must_withhold(const Request& request) const;
-  void mend();
   void follow_invitation();
   void abandon_third_copy();
   void drop_third_copy();
@@ -109,7 +106,6 @@ class Primary {
   wire::Write as_gathered(wire::Write piece) const;
   Payload read(const Action& get, Bytes runs);
   bool finds_other_bytes(const Action& write) const;
-  Result execute(NodeId from, const Action& action, Bytes payload);
   bool lock(StripeSet stripes);
   StripeSet stripes_to_lock(const Action& action, Bytes payload) const;
   std::int64_t reason_to_put_off(NodeId from, std::uint64_t sequence, std::uint64_t acked, const Action& action,
@@ -150,7 +146,6 @@ class Primary {
   Instant third_copy_heard_at_;
   std::optional<ReplicationLog> release_;  // To the retiring mirror.
   std::uint32_t last_transfer_ = 0;        // Each invitation is tried once.
-  Refetch refetch_{context_, shard_, placement_, replica_};
   Archiver archiver_{context_, shard_, placement_.epoch, replica_.receipts(), log_};
   RowSnapshots snapshots_;
   std::deque<Request> parked_;
@@ -178,9 +173,8 @@ class Primary {
   struct Move {
     enum class Step {
       none,
-      marked,    // The taker is to catch up, as far as `due`.
-      flushing,  // The puts that ended the last write accesses are to finish, as far as `due`.
-      joint,     // Nothing more becomes durable without the taker, and it is to get what has, as far as `due`.
+      marked,  // The taker is to catch up, as far as `due`.
+      joint,   // Nothing more becomes durable without the taker, and it is to get what has, as far as `due`.
       proposed,
       draining,  // Requests are refused, so the log can only shrink.
       ended,

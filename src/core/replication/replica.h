@@ -92,18 +92,10 @@ class Replica {
 
   // Whether a local rank may still store into this copy, or load from it through a pointer.
   bool is_occupied() const;
-  // Through a pointer. No log describes its stores yet.
-  bool is_under_write_access(const ByteRange& range) const;  // All of it, under one.
-  bool has_writer() const { return !accessed_ranges(true).empty(); }
-  bool has_stores() const { return has_writer() || is_damaged(); }  // That another copy may lack.
   // For a copy that has been given up: frees all memory that no local rank can still touch, or leaves it to `scraps`.
   void shrink(Scraps* scraps = nullptr);
-  // Frees what a dead rank held, after its write has been shadowed. If it died in a write access, it may have left
-  // stores that the log does not describe. Those bytes are in doubt, and the copy is damaged.
+  // Frees what a dead rank held, after its write has been shadowed.
   void evict(std::uint32_t local_rank);
-  std::vector<ByteRange>& doubts() { return doubts_; }
-  bool is_damaged() const { return !doubts_.empty(); }
-  void accept_damage() { doubts_.clear(); }
 
  private:
   struct LocalWrite {
@@ -125,7 +117,7 @@ class Replica {
   void undo_write(UnloggedTasks& tasks);
   template <class Over>
   void drop_shadows(Over is_over);
-  std::vector<ByteRange> accessed_ranges(bool for_writing = false) const;
+  std::vector<ByteRange> accessed_ranges() const;
   ferry_status define(SegmentId segment, std::uint64_t bytes, bool may_overdraw = false);
   ferry_status reserve(SegmentId segment, std::uint64_t start, std::uint64_t bytes);
   void install(SegmentId segment, std::uint64_t bytes, Place place);
@@ -152,7 +144,6 @@ class Replica {
   std::vector<LocalWrite> last_logged_;  // By local rank.
   std::vector<StalledWrite> stalled_;    // They hold their stripes, so no two of them overlap.
   std::vector<MutableBytes> remnants_;   // What `shrink` has left of the segments.
-  std::vector<ByteRange> doubts_;
   bool abandoned_ = false;
 };
 

@@ -92,20 +92,15 @@ Result Replica::execute_with_shadows(const Action& action, Bytes payload, std::b
   return result;
 }
 
-std::vector<ByteRange> Replica::accessed_ranges(bool for_writing) const {
-  const std::uint64_t mark = raw(memory_.place_of(&gate_)) | LocalRank::kHoldForWriting;
-  const std::uint64_t either_way = for_writing ? 0 : LocalRank::kHoldForWriting;
+std::vector<ByteRange> Replica::accessed_ranges() const {
+  const std::uint64_t mark = raw(memory_.place_of(&gate_));
   std::vector<ByteRange> ranges;
   for (std::uint32_t index = 0; index < memory_.shape().local_ranks; ++index) {
     const LocalRank& local_rank = memory_.local_rank(index);
     for (std::uint32_t hold = 0; hold < LocalRank::kHolds; ++hold)
-      if ((local_rank.holds[hold] | either_way) == mark) ranges.push_back(local_rank.held_ranges[hold].load());
+      if (local_rank.holds[hold] == mark) ranges.push_back(local_rank.held_ranges[hold].load());
   }
   return ranges;
-}
-
-bool Replica::is_under_write_access(const ByteRange& range) const {
-  return std::ranges::any_of(accessed_ranges(true), [&](const ByteRange& held) { return held.contains(range); });
 }
 
 bool Replica::is_occupied() const { return !accessed_ranges().empty() || !gate_.is_unlocked(); }
@@ -161,14 +156,8 @@ void Replica::evict(std::uint32_t local_rank) {
   if (memory_.shape().nodes == 1) undo_write(memory_.local_rank(local_rank).unlogged_tasks);
   drop_shadows([local_rank](const StalledWrite& write) { return write.local_rank == local_rank; });
   const std::uint64_t place = raw(memory_.place_of(&gate_));
-  LocalRank& dead = memory_.local_rank(local_rank);
-  for (auto& hold : dead.holds) {
-    if ((hold & ~LocalRank::kHoldForWriting) != place) continue;
-    if (hold != place) doubts_.push_back(dead.held_ranges[&hold - dead.holds].load());
-    hold = 0;
-  }
-  // Readers must not see stores that the mirror lacks.
-  if (is_damaged() && gate_.mirror != kNoNode) gate_.opening = 0;
+  for (auto& hold : memory_.local_rank(local_rank).holds)
+    if (hold == place) hold = 0;
   const StripeSet stripes = gate_.held_by(holder_in(local_rank));
   gate_.end_write(stripes);
   gate_.unlock(stripes);

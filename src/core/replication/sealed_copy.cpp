@@ -6,7 +6,7 @@ namespace {
 Seal latest_seal(const LaneContext& context, ShardId shard, const Replica& copy) {
   const Placement placement = context.view->placement(shard);
   const bool is_current = context.self == placement.leader() || context.self == placement.standby();
-  if (!is_current || copy.is_damaged()) return {};
+  if (!is_current) return {};
   return {std::uint32_t(context.view->version()), copy.cut_off()};
 }
 

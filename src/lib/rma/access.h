@@ -18,12 +18,10 @@ struct Access {
   std::byte* start = nullptr;
   std::uint64_t serial = 0;  // Counts up, in the order in which accesses were opened.
   std::unique_ptr<void, void (*)(void*)> copy{nullptr, std::free};  // One in the caller's memory is not freed.
-  // Only in place in mirrored memory.
+  // Only for a read access in place in mirrored memory.
   Hold* hold = nullptr;
   std::optional<LocalPath> path{};
-  bool may_lag = false;            // A read access in place, under which a write has timed out.
-  bool end_timed_out = false;      // A write access in place, whose put may still be on its way.
-  bool was_written_under = false;  // By the rank, which may have taken some of its stores along.
+  bool may_lag = false;  // A read access in place, under which a write has timed out.
   // Only for a write access that has overlapped another. What differs from these bytes is a store that share_stores
   // has not found yet.
   std::vector<std::byte> agreed{};
@@ -31,9 +29,7 @@ struct Access {
 
   bool writes() const { return mode == FERRY_WRITE; }
   bool is_write_block() const { return block && writes(); }
-  bool holds_for_writing() const { return hold != nullptr && writes(); }
   bool writes_in_place() const { return !copy && writes(); }
-  bool needs_mirroring() const { return path && path->is_logged(); }
   // Whether it is in place, and its copy has been served in one and the same way since it began.
   bool is_served() const { return !copy && (!path || path->is_open()); }
 
@@ -42,7 +38,6 @@ struct Access {
   // The same bytes as `at` after share_stores, but no other thread stores there.
   const std::byte* settled_at(std::uint64_t offset) { return agreed.empty() ? at(offset) : agreed_at(offset); }
 
-  void make_room_for_copy() { copy.reset(std::aligned_alloc(64, round_up(range.size() + 1, 64))); }  // If there is any.
   void begin_sharing();  // Throws std::bad_alloc, and has then changed nothing.
 };
 

@@ -70,8 +70,7 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
     if (const Status status = rma_.reader.ask_lane(target, offset)) return status;
     path->end_doubt();
   }
-  if (path && should_keep_stores_apart(access)) access.make_room_for_copy();
-  if (!path || access.copy || !open_in_place(access, *path)) {
+  if (!path || !open_in_place(access, *path)) {
     if (const Status status = open_in_copy(access, path)) return status;
   }
   if (conflict)
@@ -85,7 +84,6 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
     show_stores(access.range, Patch(access.start, offset, bytes));
     if (shares) access.begin_sharing();
   }
-  if (access.holds_for_writing()) rma_.pieces.count_write_access(+1);
   if (access.copy && access.writes()) copied_bytes_ += bytes;
   open_.add(std::move(draft));
   ++count_;
@@ -104,19 +102,33 @@ Status Accesses::refuse_overlap(const Access& access, const void* block) {
                  "block's array, or read with get() or snapshot=True, and add with accumulate()");
 }
 
-// Stores in place can be undone only from a mirror that is whole and has none of them. Those in a copy die with their
-// rank. All ranks of the machine may be asking at once, and a repair may need its room next.
-bool Accesses::should_keep_stores_apart(const Access& access) const {
-  if (!access.writes() || is_unmirrored(access.range.shard) || attachment_.settings().write_in_place) return false;
+// A rank's copies for writing leave as much room as they take, since a repair may need it next. All ranks of the machine
+// may be asking at once. So a rank that needs more than its share takes that much, and then asks the kernel again.
+Status Accesses::make_room_for_copy(Access& access) const {
   const NodeMemory& memory = attachment_.memory();
   const std::uint64_t bytes = access.range.size();
-  return bytes * count_ <= kMaxPayload ||
-         4 * (copied_bytes_ + bytes) * memory.header().ranks_on_machine.get() <= spare_for_copies(memory);
+  const auto refuse = [bytes] {
+    return explain_if_possible(FERRY_ERR_NO_MEMORY, [bytes] {
+      return "this machine has no room for a private copy of " + std::to_string(bytes) +
+             " bytes: open less at a time, end other accesses, or use ferry_get and ferry_put";
+    });
+  };
+  access.copy.reset(std::aligned_alloc(64, round_up(bytes + 1, 64)));
+  if (!access.copy) return refuse();
+  if (!access.writes() || bytes * count_ <= kMaxPayload) return FERRY_OK;
+  for (std::uint64_t taken = 0;;) {
+    const std::uint64_t spare = spare_for_copies(memory), left = bytes - taken;
+    if (spare < left + bytes + copied_bytes_) return refuse();
+    const std::uint64_t ranks = std::max<std::uint64_t>(memory.header().ranks_on_machine.get(), 1);
+    const std::uint64_t share = std::max<std::uint64_t>(spare / (2 * ranks), kMaxPayload);
+    if (left <= share) return FERRY_OK;
+    std::memset(static_cast<std::byte*>(access.copy.get()) + taken, 0, share);
+    taken += share;
+  }
 }
 
 Status Accesses::open_in_copy(Access& access, std::optional<LocalPath>& path) {
-  if (!access.copy) access.make_room_for_copy();
-  if (!access.copy) return explain(FERRY_ERR_NO_MEMORY, "no room for a private copy of the range");
+  if (const Status status = access.copy ? FERRY_OK : make_room_for_copy(access)) return status;
   access.start = static_cast<std::byte*>(access.copy.get());
   const Patch patch(access.start, access.range.begin, access.range.size());
   bool is_read = false;
@@ -128,6 +140,7 @@ Status Accesses::open_in_copy(Access& access, std::optional<LocalPath>& path) {
 
 bool Accesses::open_in_place(Access& access, LocalPath& path) {
   const PartRange& range = access.range;
+  if (access.writes() && !is_unmirrored(range.shard)) return false;
   access.start = path.base() + range.begin;
   {
     const std::lock_guard lock(mutex_);
@@ -143,9 +156,6 @@ bool Accesses::open_in_place(Access& access, LocalPath& path) {
     if (std::uint64_t unused = 0; !hold.compare_exchange_strong(unused, mark)) continue;
     // The hold comes first: either the lane sees it, or we see the gate closed.
     local_rank.describe(hold, {range.segment, range.begin, range.end});
-    // Only now, since the bytes of a dead writer are restored, and those of an earlier access may be another's by now.
-    // So may the gate, unless it is still open.
-    if (access.writes() && path.is_open()) hold = mark | LocalRank::kHoldForWriting;
     const StripeSet stripes = path.is_logged() ? stripes_of(range.segment, range.begin, range.size()) : 0;
     const Segment& segment = *access.target.segment;
     if (path.begin_read(stripes, segment.sealing != 0) && path.may_trust(Clock::now, segment.seal)) {
@@ -211,7 +221,7 @@ void Accesses::Freeing::tell_blocks(bool is_being_freed) {
 
 // ---- Ending ----
 
-// A refusal must leave the access open, or its stores would be lost, or be on one copy only.
+// A refusal must leave the access open, or its stores would be lost.
 Status Accesses::end(void* pointer) {
   std::optional<Turn> turn;
   Access* found = nullptr;
@@ -219,33 +229,14 @@ Status Accesses::end(void* pointer) {
 
   Access& access = *found;
   Status status = FERRY_OK;
-  if (access.writes() || access.block) status = access.hold ? put_back_in_place(access) : put_back(access);
+  if (access.writes() || access.block) status = put_back(access);
   if (status == FERRY_ERR_UNREACHABLE) return status;
-  if (access.holds_for_writing()) rma_.pieces.count_write_access(-1);
   const std::lock_guard lock(mutex_);
   if (access.hold) *access.hold = 0;
   if (access.copy && access.writes()) copied_bytes_ -= access.range.size();
   open_.remove(access);
   --count_;
   return status;
-}
-
-// The primary's copy has the stores before any log does. Whoever worked on them then would be undone by the put, so
-// the access lasts until that is applied. If the other copy may have some too, a failover could show them before the
-// put, so then it lasts until that is mirrored.
-Status Accesses::put_back_in_place(Access& access) {
-  const ShardId shard = access.range.shard;
-  // What is left of an earlier try must be issued while the access counts, or it could land on later stores.
-  Status status = access.end_timed_out ? await_applied(shard) : FERRY_OK;
-  if (status == FERRY_OK) {
-    rma_.pieces.count_write_access(-1);
-    status = put_back(access);
-    rma_.pieces.count_write_access(+1);
-  }
-  if (status == FERRY_OK)
-    status = await_applied(shard, access.was_written_under || access.end_timed_out || !access.is_served());
-  access.end_timed_out |= status == FERRY_ERR_TIMEOUT;
-  return refuse_if_timed_out(status, attachment_, shard);
 }
 
 Status Accesses::put_back(Access& access) {

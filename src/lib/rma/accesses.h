@@ -1,13 +1,13 @@
 // Direct loads and stores, between ferry_access_begin and ferry_access_end. Thread-safe.
 //
 // An access in place holds no lock. It only names its gate in the rank's LocalRank record, which keeps that copy's
-// memory from being reused, and tells the agent what is damaged if the rank dies.
+// memory from being reused. A write access to mirrored memory is never in place, so that its stores die with its rank.
 //
 // The program must not be able to tell an access in place from one in a copy. So a write access shares its memory with
 // no other, and the rank's own transfers to bytes under an access come through here (under_accesses.cpp).
 //
-// Only the rank changes the bytes of its write access in place. The agent could be late, and land on later stores. So
-// the rank stores what a write makes of them, and sends that as Action::stored, for the other copy (in_place_writes.h).
+// Only the rank changes the bytes of its write access to unmirrored memory. The agent could be late, and land on later
+// stores. So the rank itself stores what a write makes of them (write_around.h).
 #pragma once
 
 #include <condition_variable>
@@ -132,12 +132,11 @@ class Accesses {
   // These need a turn.
   Status refuse_overlap(const Access& access, const void* block);
   bool open_in_place(Access& access, LocalPath& path);
-  bool should_keep_stores_apart(const Access& access) const;
+  Status make_room_for_copy(Access& access) const;
   Status open_in_copy(Access& access, std::optional<LocalPath>& path);
   Status put_back(Access& access);
   Status end_block(Access& access);
   Status check_blocks(const PartRange& range);  // Each of the rank's own transfers begins with this.
-  Status put_back_in_place(Access& access);     // Of mirrored memory.
   // For stores that all write accesses have already.
   Status put_stores(const Target& target, const PartRange& range, const std::byte* stores, const Access* ending);
   // Puts what write accesses hold of one element, so that an atomic finds it wherever it is applied.

@@ -81,7 +81,7 @@ Status PieceWriter::write(const Write& write, const Piece& piece) {
     if (rest.rows.empty()) return FERRY_OK;
   }
   stage(write, rest, *pending);
-  send(*pending, RequestId::none, write.is_in_place);
+  send(*pending, RequestId::none);
   try {
     return at_once ? in_flight_.wait(lock, timeout, is_write_to(write.shard)) : FERRY_OK;
   } catch (const std::bad_alloc&) {
@@ -230,7 +230,7 @@ void PieceWriter::keep_pace(Lock& lock, ShardId shard, const Action& action) {
   if (should_pause(facts)) in_flight_.sleep_on(lock, *oldest, 1ms);
 }
 
-WriteRoute PieceWriter::route(const LocalPath& path, ShardId shard, const Action& action, bool under_own_access) {
+WriteRoute PieceWriter::route(const LocalPath& path, ShardId shard, const Action& action) {
   // A rank saves the old bytes of its own writes, and the range of a claim can be too long for that.
   // Only a lane can gather a stretch.
   if (!path || action.in_stretch || (action.verb == Verb::claim && action.bytes > kMaxPayload))
@@ -241,13 +241,12 @@ WriteRoute PieceWriter::route(const LocalPath& path, ShardId shard, const Action
       .log_open = !path.gate().log.is_closed() && !is_of_visitor(action.receipt),
       .behind_unapplied_write = in_flight_.has_relayed_writes(shard),
       .repeats_last_write = action.has(Action::mergeable) && in_flight_.last_write_is(shard, action),
-      .under_own_access = under_own_access,
   });
 }
 
 // A logged write always needs an op, and finding one may take long. Its route is therefore asked for only afterwards.
 bool PieceWriter::needs_no_op(const LocalPath& path, ShardId shard, const Action& action) {
-  return !path.is_logged() && route(path, shard, action, false) == WriteRoute::shared_memory;
+  return !path.is_logged() && route(path, shard, action) == WriteRoute::shared_memory;
 }
 
 // A batch that is still open has not been finished, so its record has not been used again.
@@ -280,17 +279,14 @@ void PieceWriter::relay(PendingOp& pending, RequestId request) {
   routes_.via_agent.send(pending, PendingOp::Kind::relayed_write, request);
 }
 
-void PieceWriter::send(PendingOp& pending, RequestId request, bool is_in_place) {
+void PieceWriter::send(PendingOp& pending, RequestId request) {
   const ShardId shard = pending.slot.shard;
   const Action& action = pending.op->action;
   const Bytes payload(pending.buffer, action.payload_bytes());
   LocalPath path = routes_.shared_memory.path_to(shard, action.segment, reach_of(action, payload));
-  const bool under_own_access = action.has(Action::stored) ||
-                                (path && write_accesses_ > 0 && path.has_write_access_to(range_of(action, payload)));
-  const bool apply_here = route(path, shard, action, under_own_access) == WriteRoute::shared_memory_logged;
+  const bool apply_here = route(path, shard, action) == WriteRoute::shared_memory_logged;
   newest_write(pending.destination) = &pending;
   if (apply_here && routes_.shared_memory.write_logged(path, pending, request)) return;
-  if (is_in_place) pending.op->action.flags |= Action::stored;
   relay(pending, request);
 }
 

@@ -40,9 +40,6 @@ class PieceWriter {
   // Waits for the writes to the same target that any write to this shard would wait for.
   Status await_other_shards(ShardId shard);
 
-  // Counts the write accesses in place through which the program may still store. One that is being ended is not.
-  void count_write_access(int change) { write_accesses_ += change; }
-
  private:
   // These need InFlight's lock.
   Status reserve(Lock& lock, const Write& write, const Piece& piece, const Timeout& timeout, PendingOp*& pending);
@@ -53,14 +50,14 @@ class PieceWriter {
   Status wait_for_writes(Lock& lock, ShardId shard);
   Status wait_for_long_fills(Lock& lock, ShardId shard);
   void keep_pace(Lock& lock, ShardId shard, const Action& action);
-  WriteRoute route(const LocalPath& path, ShardId shard, const Action& action, bool under_own_access);
+  WriteRoute route(const LocalPath& path, ShardId shard, const Action& action);
   bool needs_no_op(const LocalPath& path, ShardId shard, const Action& action);
   bool join_batch(const Write& write, const Piece& piece, const Action& action);
   bool follows_its_like(ShardId shard, const Action& action);
   Status open_batch(Lock& lock, const Write& write, const Piece& piece, const Action& action);
   const PendingOp*& newest_write(ShardId destination) { return newest_[raw(owner_of(destination)) % newest_.size()]; }
   void relay(PendingOp& pending, RequestId request);
-  void send(PendingOp& pending, RequestId request, bool is_in_place = false);
+  void send(PendingOp& pending, RequestId request);
 
   const Attachment& attachment_;
   InFlight& in_flight_;
@@ -68,7 +65,6 @@ class PieceWriter {
   const std::unique_ptr<std::byte[]> scratch_ = std::make_unique_for_overwrite<std::byte[]>(kMaxPayload);
   // The last op that wrote to each target, which alone may be appended to. Its record may have been used again since.
   std::array<const PendingOp*, 256> newest_{};
-  std::atomic<int> write_accesses_ = 0;
 };
 
 }  // namespace ferry

@@ -43,14 +43,11 @@ struct WriteFacts {
   bool log_open = false;  // The local log. It is closed while any rank here has a relayed write that is not applied.
   bool behind_unapplied_write = true;  // An earlier write of this rank to the shard is with the agent.
   bool repeats_last_write = false;     // A mergeable accumulate, just like this rank's last, which is still in flight.
-  bool under_own_access = false;       // This rank may store into some of the same bytes through a pointer.
 };
 
 constexpr WriteRoute route_of_write(const WriteFacts& write) {
   if (!write.served_here || write.behind_unapplied_write) return WriteRoute::via_agent;
   if (!write.logged) return WriteRoute::shared_memory;
-  // If the rank stalled, the lane would keep a shadow of those bytes, and copy it over the rank's later stores.
-  if (write.under_own_access) return WriteRoute::via_agent;
   // The agent adds repeated sums together, and the mirror then hears of them once.
   if (!write.log_open || write.repeats_last_write) return WriteRoute::via_agent;
   return WriteRoute::shared_memory_logged;

@@ -2,7 +2,7 @@
 #include <thread>
 
 #include "lib/rma/accesses.h"
-#include "lib/rma/in_place_writes.h"
+#include "lib/rma/write_around.h"
 
 namespace ferry {
 
@@ -50,9 +50,8 @@ Status Accesses::atomic(const Target& target, const Action& action, AtomicOperan
   Outcomes outcomes;
   if (const Status status = foresee(range, patch, {action.bytes, update}, false, nullptr, outcomes)) return status;
   const auto in_place = std::ranges::find_if(outcomes, &Outcome::is_for_rank_to_store);
-  const Status status = in_place == outcomes.end()
-                            ? rma_.writer.atomic(target, action, operands, old, id)
-                            : atomic_in_place(rma_.writer, target, action, *in_place, before, old, id);
+  const Status status = in_place == outcomes.end() ? rma_.writer.atomic(target, action, operands, old, id)
+                                                   : atomic_in_place(rma_.writer, target, *in_place, before, old);
   return show(range.shard, outcomes, status, id == RequestId::none);
 }
 
@@ -61,10 +60,9 @@ Status Accesses::put_stores(const Target& target, const PartRange& range, const 
   const Patch patch(stores, range.begin, range.size());
   Outcomes outcomes;
   if (const Status status = foresee(range, patch, Effect::of_put(), true, ending, outcomes)) return status;
-  if (ending != nullptr && !ending->copy && !ending->hold)  // The only copy has the stores, so no put need go.
+  if (ending != nullptr && !ending->copy)  // The only copy has the stores, so no put need go.
     return show(range.shard, outcomes, rma_.writer.await_earlier_writes(target.shard));
-  Write put{target.shard, describe_put(*target.segment)};
-  put.is_in_place = ending != nullptr && ending->hold;
+  const Write put{target.shard, describe_put(*target.segment)};
   return show(range.shard, outcomes, write_around(rma_.writer, target, put, patch, outcomes));
 }
 
@@ -86,7 +84,6 @@ Status Accesses::foresee(const PartRange& range, const Patch& patch, const Effec
     if (!outcome.work_out(patch, effect))
       return explain(FERRY_ERR_STATE, "an open access of this rank begins or ends inside one of the elements");
     if (outcome.rows.empty()) continue;
-    access.was_written_under = true;
     outcomes.push_back(std::move(outcome));
   }
   return FERRY_OK;

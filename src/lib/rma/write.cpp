@@ -59,9 +59,8 @@ void PiecewiseWrite::turn_to(ShardId destination) {
   if (const Status status = writer_.admit(destination); status != FERRY_ERR_LOST) status_ = status;
 }
 
-// Nobody else may use the bytes of an access, so the puts that follow its stores need no stretch.
 bool PiecewiseWrite::add(const Write& write, const Piece& piece) {
-  if (!piece.cut_from || write.is_in_place || write.model.has(Action::stored)) return issue(write, piece);
+  if (!piece.cut_from) return issue(write, piece);
   const Rows& row = piece.rows[0];
   const OddRow stretch = piece.cut_from->stretch_at(row.remote.offset);
   if (stretch.end - stretch.begin == piece.bytes) return issue(write, piece);

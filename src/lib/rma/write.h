@@ -21,6 +21,7 @@ class Writer {
     return pieces_.try_write(target.shard, target.segment->id, Piece(*run), apply);
   }
 
+  Status admit(ShardId shard);  // Whether the rank may write there now. Every write begins with this.
   // For stores that need no put: waits as one would, so that they count after earlier writes to the same target.
   Status await_earlier_writes(ShardId shard);
 
@@ -45,7 +46,6 @@ class Writer {
 
  private:
   friend class PiecewiseWrite;
-  Status admit(ShardId shard);
   void note_write_to(ShardId shard) {
     if (!is_unmirrored(shard) && !has_written_mirrored_memory()) has_written_mirrored_memory_ = true;
   }
@@ -74,7 +74,6 @@ class PiecewiseWrite {
   bool add(const Write& write, const Piece& piece);
   // The same for the bytes `from` to `to` of a fill whose pattern begins at `start`.
   bool add_fill(const Write& fill, std::uint64_t start, std::uint64_t from, std::uint64_t to);
-  void accept() { any_accepted_ = true; }  // Its first part went another way.
   Status status() const;
 
   // A call may wait for one timeout in all. After that no piece waits, and a stage above must not either.

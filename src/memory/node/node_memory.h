@@ -47,7 +47,6 @@ struct LoggedWrite {
 // What the agent must know about one local rank, even after its death.
 struct alignas(64) LocalRank {
   static constexpr std::uint32_t kHolds = 64;
-  static constexpr std::uint64_t kHoldForWriting = 1;
 
   std::atomic<bool> finalised;
   std::atomic<bool> exited;
@@ -65,7 +64,7 @@ struct alignas(64) LocalRank {
   StrayCalls stray_calls;
   std::atomic<std::uint64_t> cache_hits, cache_misses;
   Exposure exposure[2];                      // Indexed by is_unmirrored. For observers.
-  std::atomic<std::uint64_t> holds[kHolds];  // The gates of its open in-place accesses, plus kHoldForWriting.
+  std::atomic<std::uint64_t> holds[kHolds];  // The gates of its open read accesses in place.
   SharedRange held_ranges[kHolds];           // The bytes of each of those accesses.
   LoggedWrite logged_write;                  // A rank makes one at a time.
   UnloggedTasks unlogged_tasks;

@@ -40,7 +40,6 @@ bool is_well_formed(const Action& action, Bytes payload) {
                                         action.type > FERRY_DOUBLE || (action.flags & ~Action::mergeable) != 0))
     return false;
   if (action.packed_bytes != 0 && (!can_pack(action) || action.packed_bytes >= action.bytes)) return false;
-  if (action.has(Action::stored) && action.verb != Verb::put && action.verb != Verb::swap) return false;
   if (action.has(Action::misaligned) && (action.verb != Verb::accumulate || action.flags != Action::misaligned))
     return false;
   if (action.has(Action::conditional) && (action.verb != Verb::put || action.runs != 0 || action.has(Action::fill)))

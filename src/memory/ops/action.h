@@ -85,9 +85,6 @@ struct Action {
     mergeable = 2,
     sealed = 4,
     fill = 8,
-    // A put or a swap whose rank stores the same bytes itself, through an access in place. The copy that holds that
-    // access leaves them alone. The swap's `expected` is its old value, in any copy.
-    stored = 16,
     // An accumulate into unmirrored memory whose elements may lie at any offset. It has no other flag.
     misaligned = 32,
     // A contiguous put that the primary carries out only if the bytes there have the expected checksum. Its result's

@@ -33,7 +33,7 @@ inline bool apply_row(const Action& action, std::byte* to, const std::byte* from
   if (action.verb == Verb::accumulate) return add_elements(action, to, from, bytes, before);
   if (action.has(Action::fill))
     fill_bytes(load<Pattern>(from), to, bytes);
-  else if (to != from)  // They are equal at the end of an access in place.
+  else if (to != from)  // A rank may put bytes onto themselves.
     store_once(to, from, bytes);
   return true;
 }

@@ -72,14 +72,6 @@ class LocalPath {
 
   // ---- Writing: try_lock, begin_logged_write or begin_unlogged_write, apply, end_write. ----
 
-  // Whether this rank has a write access open on any of those bytes of this copy.
-  bool has_write_access_to(const ByteRange& range) const {
-    const LocalRank& local_rank = memory_.local_rank(local_rank_);
-    const std::uint64_t mark = raw(memory_.place_of(gate_)) | LocalRank::kHoldForWriting;
-    for (std::uint32_t hold = 0; hold < LocalRank::kHolds; ++hold)
-      if (local_rank.holds[hold] == mark && local_rank.held_ranges[hold].load().overlaps(range)) return true;
-    return false;
-  }
   [[nodiscard]] bool try_lock(StripeSet stripes) {
     locked_ = stripes;
     return gate_->try_lock(stripes, me_);

@@ -1,4 +1,4 @@
-#include "lib/rma/in_place_writes.h"
+#include "lib/rma/write_around.h"
 
 namespace ferry {
 namespace {
@@ -24,36 +24,6 @@ class Pieces {
  private:
   std::uint64_t room_;
   std::vector<std::tuple<std::vector<Rows>, std::uint32_t, std::optional<OddRow>>> pieces_;
-};
-
-// One outcome, on its way to both copies.
-class Stored {
- public:
-  Stored(const Target& target, Outcome& outcome, const Receipt& receipt = {})
-      : outcome_(&outcome),
-        put_{target.shard, describe_put(*target.segment)},
-        pieces_(Patch(0, outcome.rows).untyped()) {
-    put_.model.flags |= Action::stored;
-    put_.model.receipt = receipt;
-  }
-  std::uint64_t room() const { return 2 * pieces_.room(); }
-  void send(PiecewiseWrite& whole) const {
-    if (outcome_->access->needs_mirroring()) pieces_.add_to(whole, put_);
-  }
-  // Only once the write is accepted. A repair that began before the store may have copied the old bytes after the write
-  // had passed. It has closed the gate first, and the outcome then goes once more.
-  void store(PiecewiseWrite& whole) const {
-    if (outcome_->is_shown) return;
-    outcome_->store();
-    std::atomic_thread_fence(std::memory_order_seq_cst);
-    whole.accept();
-    if (!outcome_->access->is_served()) send(whole);
-  }
-
- private:
-  Outcome* outcome_;
-  Write put_;
-  Pieces pieces_;
 };
 
 struct SplitRows {
@@ -103,15 +73,12 @@ bool is_accepted(Status status) { return status == FERRY_OK || status == FERRY_E
 
 Status write_around(Writer& writer, const Target& target, const Write& write, const Patch& patch, Outcomes& outcomes) {
   const auto as_cut = [&](const Patch& some) { return write.model.verb == Verb::put ? some.untyped() : some; };
-  std::vector<Stored> stored;
   std::vector<PartRange> in_place, summed;
-  for (Outcome& outcome : outcomes) {
+  for (const Outcome& outcome : outcomes) {
     if (has_the_true_sum(outcome, write.model)) summed.push_back(outcome.span);
-    if (!outcome.is_for_rank_to_store()) continue;
-    stored.emplace_back(target, outcome, write.model.receipt);
-    in_place.push_back(outcome.span);
+    if (outcome.is_for_rank_to_store()) in_place.push_back(outcome.span);
   }
-  if (stored.empty() && summed.empty() && !write.is_fill()) return writer.write(write, as_cut(patch));
+  if (in_place.empty() && summed.empty() && !write.is_fill()) return writer.write(write, as_cut(patch));
 
   SplitRows rows{.outside = split(patch, in_place).outside};
   if (!summed.empty()) rows = split(Patch(0, rows.outside), summed);
@@ -124,7 +91,6 @@ Status write_around(Writer& writer, const Target& target, const Write& write, co
   if (!write.is_fill()) rest.emplace(as_cut(Patch(0, outside)));
   std::uint64_t room = rest ? rest->room() : outside.size() * DeferredWrites::room_for_fill(patch.bytes());
   room += under_copies.room();
-  for (const Stored& some : stored) room += some.room();
 
   PiecewiseWrite whole(writer, target.shard, room);
   if (rest)
@@ -132,27 +98,17 @@ Status write_around(Writer& writer, const Target& target, const Write& write, co
   else
     for (const ferry_piece& row : outside) whole.add_fill(write, start, row.offset, row.offset + row.bytes);
   under_copies.add_to(whole, checked);
-  for (const Stored& some : stored) some.send(whole);
-  if (is_accepted(whole.status()))
-    for (const Stored& some : stored) some.store(whole);
-  return whole.status();
+  const Status status = whole.status();
+  for (Outcome& outcome : outcomes)
+    if (is_accepted(status) && outcome.is_for_rank_to_store()) outcome.store();
+  return status;
 }
 
-Status atomic_in_place(Writer& writer, const Target& target, Action action, Outcome& outcome, std::int64_t before,
-                       std::int64_t* old, RequestId& request) {
-  const Stored stored(target, outcome);
-  PiecewiseWrite whole(writer, target.shard, stored.room());
-  if (const Status status = whole.status()) return status;
-  if (outcome.access->needs_mirroring()) {
-    const std::int64_t after = old_value({.type = action.type}, outcome.bytes.data());
-    action.verb = Verb::swap;
-    action.flags |= Action::stored;
-    if (const Status status = writer.atomic(target, action, {after, before}, old, request)) return status;
-  } else if (old != nullptr) {
-    *old = before;
-  }
-  stored.store(whole);
-  return whole.status();
+Status atomic_in_place(Writer& writer, const Target& target, Outcome& outcome, std::int64_t before, std::int64_t* old) {
+  if (const Status status = writer.admit(target.shard)) return status;
+  if (old != nullptr) *old = before;
+  outcome.store();
+  return FERRY_OK;
 }
 
 }  // namespace ferry
