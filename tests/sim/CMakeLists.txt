@@ -80,6 +80,10 @@ foreach(part RANGE 5)
   set_tests_properties(sim.scenarios_with_packed_sums.${part} PROPERTIES ENVIRONMENT SIM_EXACT_SUMS=1)
 endforeach()
 
+# An expected failure. It counts only for old bytes, and not for a crash or a story that is missing.
+add_test(NAME sim.trusted_clock_stands_still
+         COMMAND sim_scenarios --gtest_also_run_disabled_tests --gtest_filter=*FrozenClock.DISABLED_*/0)
+set_tests_properties(sim.trusted_clock_stands_still PROPERTIES PASS_REGULAR_EXPRESSION "is missing, though it had been confirmed")
 add_test(NAME sim.doubted_clocks COMMAND ferry-sim --seeds ${mixed_seeds} -j 4)
 set_tests_properties(sim.doubted_clocks PROPERTIES ENVIRONMENT SIM_DOUBT_CLOCKS=1)
 foreach(campaign mixed machines returns)

@@ -35,6 +35,12 @@ TEST_P(FrozenClock, ALaneThatDoesNotTrustItSendsNoOldBytes) {
   read_after_waking(true);
 }
 
+// This is expected to fail, since FERRY_TRUST_CLOCK=on gives that up: see docs/not-promised.md.
+TEST_P(FrozenClock, DISABLED_ARankThatTrustsItReadsNoOldBytes) {
+  start({.node_of = {0, 0, 1, 1, 2}, .doubts_clocks = false});
+  read_after_waking(false);
+}
+
 // The node served alone, beside a dormant copy. For all it knows on waking, it was expelled and that copy took over.
 TEST_P(FrozenClock, ALoneCopyAnswersOnlyOnceItHasHeardFromOthers) {
   start({.node_of = {0, 0, 1, 1}, .doubts_clocks = true});
