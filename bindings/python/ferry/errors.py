@@ -88,8 +88,8 @@ class GaveUp(Error):
 
 _BY_STATUS = [None, ArgumentError, BoundsError, StateError, NoMemory, Unreachable, Timeout, Unprotected, Inexact,
               RanksFailed, Lost, Expelled, DiskError, TaskError, NotSaved, DeadRank]
-OK, NO_MEMORY, UNREACHABLE, TIMEOUT, UNPROTECTED, RANKS_FAILED, LOST = map(
-    _BY_STATUS.index, (None, NoMemory, Unreachable, Timeout, Unprotected, RanksFailed, Lost))
+OK, NO_MEMORY, UNREACHABLE, TIMEOUT, UNPROTECTED, INEXACT, RANKS_FAILED, LOST = map(
+    _BY_STATUS.index, (None, NoMemory, Unreachable, Timeout, Unprotected, Inexact, RanksFailed, Lost))
 
 
 class _Held(threading.local):

@@ -9,8 +9,8 @@ import warnings
 from typing import Callable, TypeVar, cast
 
 from ._c import COLLECTIVES, lib, on_unheard_status
-from .errors import (OK, RANKS_FAILED, UNPROTECTED, Inexact, Lost, NotSaved, RanksFailed, TaskError, Unprotected,
-                     class_of, held, status_of, with_message)
+from .errors import (INEXACT, OK, RANKS_FAILED, UNPROTECTED, Inexact, Lost, NotSaved, RanksFailed, TaskError,
+                     Unprotected, class_of, held, status_of, with_message)
 
 Call = TypeVar("Call", bound=Callable)
 _postponed: dict = {}  # By class: what the library has reported, and the program has not heard of.
@@ -98,8 +98,8 @@ def _reporting_loss_if_refused(save):
 
 
 def _finalize(call=lib.ferry_finalize):
-    """There is no later call, so an inexact sum comes before failed ranks, as it does in C."""
-    status = with_postponed(call(), (OK, UNPROTECTED, RANKS_FAILED))
+    """There is no later call, so a loss comes before any warning, and an inexact sum before failed ranks, as in C."""
+    status = with_postponed(call(), (OK, UNPROTECTED, INEXACT, RANKS_FAILED))
     if lib.ferry_rank() < 0:
         _postponed.clear()
     return status
