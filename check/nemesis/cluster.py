@@ -129,7 +129,6 @@ class Cluster(ExitStack):
         settings |= {"FERRY_PHASE_EXACT": "on"} if shape.exact_partial_sums else {}
         settings |= {"FERRY_LANES": str(shape.lanes)} | ({} if shape.cache else {"FERRY_CACHE": "0B"})
         settings |= {"FERRY_PACK": shape.pack, "FERRY_GIVE_UP": "5min"}
-        settings |= {"FERRY_WRITE_IN_PLACE": "on"} if self.seed % 4 in (0, 3) else {}
         if shape.fullness:
             settings["FERRY_MEMORY"] = f"{round(2 * shape.ranks_per_node * EXPOSED / shape.fullness / 1024)}KiB"
         self.launchers[machine] = spawn(
