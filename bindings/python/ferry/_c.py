@@ -92,6 +92,7 @@ class TasksReport(Structure):
     _fields_ = [("size", c_size_t), ("claimed", c_int64), ("repeated", c_int64), ("waited_ns", c_uint64)]
 
 
+TakeState = ctypes.CFUNCTYPE(c_int, c_void_p, c_size_t, c_int, c_void_p, c_size_t)
 Allgather = ctypes.CFUNCTYPE(c_int, c_void_p, c_void_p, c_void_p, c_size_t)
 Broadcast = ctypes.CFUNCTYPE(c_int, c_void_p, c_void_p, c_size_t, c_int)
 
@@ -130,6 +131,7 @@ _PARAMETERS = {
     "admit": [_handle, c_int, c_char_p, c_size_t],
     "catch_up": [c_char_p, POINTER(POINTER(Saved))],
     "is_newcomer": [],
+    "offer_states": [TakeState],
     "before_exit": [ctypes.CFUNCTYPE(None)],
     "saved_open": [c_char_p, c_int, POINTER(POINTER(Saved))],
     "saved_restore": [POINTER(Saved), c_int, _handle],

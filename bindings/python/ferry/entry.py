@@ -6,7 +6,7 @@ import ctypes
 import os
 from typing import Any, Callable
 
-from . import _c, open_files, saves, survival, unused, windows
+from . import _c, open_files, other_states, saves, survival, unused, windows
 from ._c import lib
 from .bad_calls import refused_together
 from .errors import RanksFailed, check, with_message
@@ -40,11 +40,12 @@ def admit_before_pool(items: dict[str, Any]) -> None:
 
 
 def _enter(admit: Callable[..., int], items: dict[str, Any]) -> None:
-    handles, state = saves.described({"items": items, "watched": unused.watched_ids()})
+    handles, state = saves.described(contents := {"items": items, "watched": unused.watched_ids()})
     unused.never_reuse_named(handles)
     was_newcomer = is_newcomer()
     try:
-        check(persist(admit, handles, len(handles), state, len(state)))
+        with other_states.offering(contents, state):
+            check(persist(admit, handles, len(handles), state, len(state)))
     finally:
         if was_newcomer and not is_newcomer():
             windows.renew()

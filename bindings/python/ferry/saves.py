@@ -12,7 +12,7 @@ from typing import Any, Callable
 
 import numpy as np
 
-from . import _c, job, lost_stores, survival
+from . import _c, job, lost_stores, other_states, survival
 from ._c import lib
 from .bad_calls import refused_by_its_team, refused_together
 from .datasets import copy_of
@@ -84,7 +84,8 @@ def write(path: str | os.PathLike, contents: Any) -> None:
     lost_stores.raise_any(check_all=True)
     handles, state = described(contents, by_one_team=True)
     arguments = handles, len(handles), state, len(state), _c.path(path)
-    survival.collective(lambda: check(lib.ferry_save_all(*arguments)))
+    with other_states.offering(contents, state):
+        survival.collective(lambda: check(lib.ferry_save_all(*arguments)))
 
 
 def described(contents: Any, *, by_one_team: bool = False) -> tuple[Any, bytes]:

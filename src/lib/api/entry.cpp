@@ -1,12 +1,12 @@
 // The C interface: ranks that come back.
-#include "base/data/checksum.h"
 #include "lib/api/collective.h"
+#include "lib/api/common_state.h"
 #include "lib/api/for_bindings.h"
+#include "lib/api/for_python.h"
 #include "lib/api/saves.h"
 #include "lib/api/segments.h"
 #include "lib/api/watched.h"
 #include "lib/entry/changed_inputs.h"
-#include "lib/saves/compared_state.h"
 
 namespace ferry {
 namespace {
@@ -38,7 +38,7 @@ struct EntryCall {
     if (refusal != FERRY_OK) return;
     handles = {segments, std::size_t(count)};
     state = {static_cast<const std::byte*>(own), own_bytes};
-    signature = signature_of("admit", count, checksum_of(compared_part(state)));
+    signature = signature_of("admit", count);
     refusal = refusal_for_inputs(client);
     for (const ferry_segment handle : handles) {
       Segment* segment = nullptr;
@@ -66,7 +66,12 @@ Status admit(Client& client, Rounds& rounds, const EntryCall& call) {
   if (client.pool) rounds.refuse(explain(FERRY_ERR_STATE, "a pool is open; call this just before ferry_tasks_begin"));
   if (!entrance.has_caught_up())
     rounds.refuse(explain(FERRY_ERR_STATE, "a newcomer could never get here: call ferry_catch_up after ferry_init"));
-  if (const Status status = entrance.agree(rounds, call.pack())) return status;
+  Entrance::Luggage luggage = call.pack();
+  std::vector<std::byte> taken;
+  entrance.vote(rounds, call.state);
+  if (const Status status = settle_state(client, rounds, call.state, taken)) return status;
+  if (!taken.empty()) luggage.state = std::move(taken);
+  if (const Status status = entrance.agree(rounds, std::move(luggage))) return status;
   if (!entrance.has_memory()) {
     Segment* hidden = nullptr;
     if (const Status status = create(client, client.world, rounds, {.backed = 0}, 0, hidden)) return status;
@@ -115,6 +120,8 @@ ferry_status ferry_catch_up(const char* path, const ferry_saved** saved) {
     return explain(FERRY_ERR_LOST, "the last entry point's state, which had no room; this heir has only its segments");
   });
 }
+
+void ferry_offer_states(TakeState take) { take_state = take; }
 
 ferry_status ferry_admit(const ferry_segment* segments, int count, const void* state, size_t state_bytes) {
   return pass_entry(true, segments, count, state, state_bytes);

@@ -5,10 +5,11 @@
 
 #include "base/data/checksum.h"
 #include "lib/api/collective.h"
+#include "lib/api/common_state.h"
 #include "lib/api/for_python.h"
 #include "lib/api/segments.h"
-#include "lib/api/watched.h"
 #include "lib/api/typed_collectives.h"
+#include "lib/api/watched.h"
 #include "lib/saves/compared_state.h"
 #include "lib/saves/missed_saves.h"
 #include "lib/saves/restore.h"
@@ -56,8 +57,7 @@ Status save(Client& client, const char* path, const ferry_segment* handles, int 
   Segment* first = nullptr;
   if (const Status status = listed.empty() ? FERRY_OK : find_together(client, listed[0], first)) return status;
   const Team& team = first ? first->team : client.world;
-  const std::uint64_t signature =
-      signature_of("save", hash_of(path), checksum_of(std::as_bytes(listed)), checksum_of(compared_part(own)));
+  const std::uint64_t signature = signature_of("save", hash_of(path), checksum_of(std::as_bytes(listed)));
   return collective(client, team, signature, [&](Rounds& rounds) {
     rounds.refuse(std::max(check_path(path), require(is_sound, "a pointer is null, or the count is negative")));
     std::vector<const Segment*> segments;
@@ -69,12 +69,13 @@ Status save(Client& client, const char* path, const ferry_segment* handles, int 
     }
     rounds.flags = client.history.news.is_refusal_due(team);
     rounds.compare(checksum_of(identities_in(own)));
-    if (const Status status = rounds.run()) return status;
+    std::vector<std::byte> taken;
+    if (const Status status = settle_state(client, rounds, own, taken)) return status;
+    const Bytes kept = kept_part(taken.empty() ? own : taken, rounds);
     // The loss is reported as the call's warning. That tells of no failed ranks, so a refusal stays due.
     if (rounds.warning() == FERRY_ERR_LOST) return FERRY_OK;
     if (rounds.warning() != FERRY_ERR_RANKS_FAILED && !rounds.flags)
-      return save_segments(client.attachment, client.rma, rounds, team, segments, kept_part(own, rounds),
-                           anchored(path));
+      return save_segments(client.attachment, client.rma, rounds, team, segments, kept, anchored(path));
     client.history.news.note_refused(team);
     return FERRY_ERR_NOT_SAVED;
   });

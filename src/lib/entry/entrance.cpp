@@ -99,18 +99,22 @@ Status Entrance::before_pointer(std::byte* part, std::size_t bytes) {
 
 // ---- Those that are in the job ----
 
-Status Entrance::agree(Rounds& rounds, Luggage luggage) {
+void Entrance::vote(Rounds& rounds, Bytes state) const {
   const auto is_of_group = [&](const Segment& segment) { return !segment.team.is_all_of(attachment_.ranks()); };
   rounds.flags = !groups_.empty() || segments_.any_of(is_of_group) ? kSomeHaveGroups : 0;
-  rounds.compare(checksum_of(identities_in(luggage.state)));
-  if (const Status status = rounds.run()) return status;
+  rounds.compare(checksum_of(identities_in(state)));
+}
+
+Status Entrance::agree(Rounds& rounds, Luggage luggage) {
   std::vector<SegmentRecord> groups;
   bool keeps_door_shut = false;
   if (rounds.flags == kSomeHaveGroups) {
     if (const Status status = gather_group_records(attachment_, segments_, rounds, luggage.named, groups))
       return status;
     std::vector<SegmentId> mine = luggage.named;
-    const auto is_of_job = [&](SegmentId id) { return id != SegmentId{} && !is_of_group(*segments_.find(id)); };
+    const auto is_of_job = [&](SegmentId id) {
+      return id != SegmentId{} && segments_.find(id)->team.is_all_of(attachment_.ranks());
+    };
     std::vector<bool> is_for_groups;
     for (const SegmentId id : mine) is_for_groups.push_back(!is_of_job(id));
     keeps_door_shut = keep_orphans(rounds, groups_, is_for_groups, groups);

@@ -56,7 +56,9 @@ class Entrance {
 
   bool has_memory() const { return memory_.segment() != SegmentId{}; }
   void keep_record_in(const Segment& segment) { memory_.keep_in(segment.id); }
-  // The first round of an entry point, which all may refuse, and then its others. They throw only before a round.
+  // Before the first round of an entry point, which all may refuse, and then its others. They throw only before a
+  // round.
+  void vote(Rounds& rounds, Bytes state) const;
   Status agree(Rounds& rounds, Luggage luggage);
   Status let_in(Rounds& rounds);
 
