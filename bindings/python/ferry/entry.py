@@ -24,6 +24,10 @@ def admit(**items: Any) -> None:
     A newcomer must come here with the items that catch_up() gave it. On the way it may read, and seal what is sealed.
     Any write or other collective raises StateError, so skip those while is_newcomer().
 
+    The items must be the same on every rank. Where only their rounding differs, a rank takes those of the rank that
+    has been there longest, into its own arrays, lists and dicts. Any more gives ArgumentError: to a newcomer alone,
+    which has then failed, and otherwise to all.
+
     Like barrier(), this raises RanksFailed, and also for a failure that a pool or an array has carried on through.
     Ranks that were missing before the call are then still among failed_ranks(), and their newcomers wait for the next.
     """

@@ -24,7 +24,7 @@ _said: set[str] = set()
 @contextlib.contextmanager
 def offering(contents: Any, state: bytes) -> Iterator[None]:
     """Around a call that is passed that state, which describes those contents."""
-    lib.ferry_offer_states(_take)
+    lib.ferry_offer_states(_TAKE)
     _offered[:] = [(contents, state)]
     try:
         yield
@@ -84,7 +84,8 @@ def _verdict(contents: Any, own: bytes, other: bytes) -> tuple[bool, str]:
     (own_arrays, _), (other_arrays, tree) = _values_in(own), _values_in(other)
     if own_arrays != other_arrays:
         return False, "the shapes, types or tiles of its global arrays or segments"
-    encode(contents, stored := [])
+    stored: list[Any] = []
+    encode(contents, stored)
     theirs = decode(tree, stored)
     if b"\t" in own:  # An entry point's has the package's own bookkeeping beside the items.
         if list(contents["watched"]) != list(theirs["watched"]):
@@ -99,7 +100,6 @@ def _verdict(contents: Any, own: bytes, other: bytes) -> tuple[bool, str]:
     return bool(found), _name_of(found[0][0] if found else ())
 
 
-@_c.TakeState
 def _take(state: int, nbytes: int, senior: int, item: int, room: int) -> int:
     try:
         has_taken, name = _verdict(*_offered[0], ctypes.string_at(state, nbytes))
@@ -112,3 +112,6 @@ def _take(state: int, nbytes: int, senior: int, item: int, room: int) -> int:
         logging.getLogger("ferry").warning("ferry: rank %d rounds %s differently, and takes the state of rank %d",
                                            lib.ferry_rank(), name, senior)
     return has_taken
+
+
+_TAKE = _c.TakeState(_take)

@@ -38,7 +38,7 @@ def save(path: str | os.PathLike, /, **items: Any) -> None:
     A save that load() has missed, as when its disk was not mounted, is never replaced: every rank gets DiskError.
 
     An item is a global array, a segment, or state that is the same on every rank: None, a number, a string, bytes or
-    a NumPy array. Lists, tuples and dicts of all these will do too.
+    a NumPy array. Lists, tuples and dicts of all these will do too. State that differs is treated as in admit().
     """
     write(path, items)
 
