@@ -1,4 +1,4 @@
-# Open: one task takes down all three nodes of a job
+# One task took down all three nodes of a job
 
 **Found by** an independent test of [the limit on such tasks](task_that_kills_its_node.md).
 
@@ -6,7 +6,11 @@
 
 **Cause.** Every task had a right to three runs, even if the third staked the only copy of everything.
 
-**A fix was built, and undone.** Once two different nodes had crashed under a task, it was not run while the job could spare no node. The pool gave `FERRY_ERR_TASK`, and the memory was whole.
+**Fix.** A task that has been at the deaths of two different nodes or ranks is not run again if the job cannot afford a third. The pool gives `FERRY_ERR_TASK`, and the memory is whole.
+That is so if one rank is left. It is also so if one of the two took its node along, and one more crash could lose data. We gave up the demand that two accidents never fail a pool:
+a failed pool can be run again, and lost memory cannot. The rest of this page is how we came to that.
+
+**The first fix was undone.** Once two different nodes had crashed under a task, it was not run while the job could spare no node. The pool gave `FERRY_ERR_TASK`, and the memory was whole.
 But two accidents then failed a sound pool that the release finishes. An independent test showed that on three nodes, and so did `ferry-sim --pools --seed 1429`, whose rule forbids it.
 
 **No rule meets both demands.** The script demands that some rank lives to report `FERRY_ERR_TASK`. The simulator's `PoolUser::may_leave_tasks_undone`, like `ferry.h`,
@@ -21,14 +25,23 @@ a task that takes the machine down takes its parent too. To give up earlier, or 
 
 So one demand must go. A job that starts with four nodes meets both, as `stories.task_that_kills_its_node` shows.
 
-**What lost.** Any two crashes, which was built first: `stories.one_bad_node_fails_pool` failed, since one node that keeps crashing then fails a sound pool.
-A task that kills only its rank keeps its three runs. The memory outlives those, and a program with entry points gets the ranks back.
+| Option that lost | Why |
+|---|---|
+| Any two crashes | `stories.one_bad_node_fails_pool` failed, since one node that keeps crashing then fails a sound pool. So one node or rank counts once |
+| Only nodes count, as in the first fix | A task that kills only its rank still ended a job of three ranks without entry points |
+| Two deaths of any kind, whenever no node can be spared | A job of one node never can. Two ranks of 64 that die under one task would fail its pool, though a third death there loses nothing |
 
-**Test.** `open.task_ends_job_of_three_nodes`.
+**Test.** `stories.task_that_kills_its_node`, now also on three nodes and with a task that kills only its rank. `Blame.ATaskThatWasAtTwoDeathsIsKeptFromTheLastRankOnly` has all four pairs of deaths, on three nodes and on four.
+`PoolOnNodes.ASecondRankDiesWhileItRunsTheTaskAgain` had demanded the old behaviour of three ranks on one node, and now has four there.
 
-**Cost.** None.
+The simulator's `PoolUser::may_spare_the_last` allows the new error only if two ranks have failed that had begun the same task or were asking for one, and the job was down to its last.
+Its older rule, for three failures, does not ask which task they had. The independent check has the same new rule.
 
-**A second reader,** who wrote none of this, finds that the argument holds, with one correction. Today's `ferry.h` names no number for crashed nodes. The three are in
+**Cost.** Two accidents under one task fail a pool that the last node would have finished. A run that was given back counts too, if its rank has died by the time that the task is judged: the ledger does not say how a run ended.
+
+**What remains.** One death proves nothing, so a job of two can still be lost to one task. So can a larger one to several bad tasks, which each take their turns at once.
+
+**A second reader** of the argument above, before the fix, found that it holds, with one correction. Today's `ferry.h` names no number for crashed nodes. The three are in
 [the pools' table](../../docs/pools.md) and the simulator's rule, and the released `ferry.h` counts no run on a lost node at all. The last node cannot tell the two histories apart, and a child process is outside the job, so it cannot run a task.
 The same holds for three ranks that a task kills one by one, if none comes back. What it proves is a conflict between two of ferry's own demands. The promise on fenced data covers one crash, and these are three.
 To save the memory before the third run would keep the data, but a pool has no folder to save to.

@@ -70,6 +70,27 @@ TEST(Blame, ATaskThatWasOnFourLostNodesIsKeptFromTheLast) {
   job.on(0, [] { EXPECT_THAT(ferry_last_error(), testing::HasSubstr("what kills")); });
 }
 
+// Each letter is a death of the next runner: of its node, or of its rank alone.
+TEST(Blame, ATaskThatWasAtTwoDeathsIsKeptFromTheLastRankOnly) {
+  for (const std::string deaths : {"nn", "nr", "rn", "rr"})
+    for (const int nodes : {3, 4}) {
+      SCOPED_TRACE(deaths + " of " + std::to_string(nodes));
+      Job job({nodes, 1, {}});
+      OneTask one(job);
+      const auto kill = [&](int rank) { deaths[rank - 1] == 'n' ? job.crash_node(rank) : job.crash_rank(rank); };
+      EXPECT_STATUS(one.interrupt(2, kill), nodes == 3 ? FERRY_ERR_TASK : FERRY_ERR_RANKS_FAILED);
+      if (nodes == 3) job.on(0, [] { EXPECT_THAT(ferry_last_error(), testing::HasSubstr("at two deaths")); });
+      EXPECT_EQ(one.sum() == 11, nodes == 4);
+    }
+}
+
+TEST(Blame, TheLastNodeMayLoseAThirdRankIfItHasAFourth) {
+  Job job({1, 4, {}});
+  OneTask one(job);
+  EXPECT_STATUS(one.interrupt(2, [&](int rank) { job.crash_rank(rank); }), FERRY_ERR_RANKS_FAILED);
+  EXPECT_EQ(one.sum(), 11);
+}
+
 TEST(Blame, AnyNumberOfMachinesMayBeWarnedUnderOneTask) {
   Job job(machines(6));
   const std::vector<pid_t> launchers = launchers_of(job);

@@ -203,7 +203,7 @@ TEST_P(PoolOnNodes, ARankDiesHalfwayThroughALocalAccumulate) {
 }
 
 TEST_P(PoolOnNodes, ASecondRankDiesWhileItRunsTheTaskAgain) {
-  Job job(ring(GetParam(), 3));
+  Job job(ring(GetParam(), GetParam() == 1 ? 4 : 3));  // The last rank would be kept from the task.
   const ferry_segment output = job.allocate(kPart);
   job.on_all([=] { begin(output, 20); });
   job.start_all([=] {

@@ -1,6 +1,6 @@
 #!/bin/bash
 # One task takes down every node that runs it. The pool gives it up while some rank is left, and all fenced data is still there.
-# With CONTROL=1 it kills only its rank.
+# The same holds for one that kills only its rank.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
@@ -31,7 +31,9 @@ int main(int argc, char** argv) {
 }
 END
 compile test
-for nodes in ${NODES:-4 8}; do
-  timeout 100 ferry run --nodes "$nodes" --survive -- ./test "$CONTROL" >log 2>&1 </dev/null
-  grep -q "^the pool gave FERRY_ERR_TASK, and $nodes words are there" log || fail "a job of $nodes nodes has lost data"
+for nodes in 3 4 8; do
+  for only_its_rank in 0 1; do
+    timeout 100 ferry run --nodes "$nodes" --survive -- ./test "$only_its_rank" >log 2>&1 </dev/null
+    grep -q "^the pool gave FERRY_ERR_TASK, and $nodes words are there" log || fail "a job of $nodes nodes has lost data"
+  done
 done

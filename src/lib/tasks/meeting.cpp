@@ -134,7 +134,9 @@ Meetings::Verdict Meetings::judge(const Survey& survey, bool any_stopped) const 
     if (cell.differs) return blame(cell.task(), "did not make the same accumulates when it was run again");
     if (!can_repeat_) return blame(cell.task(), "was left unfinished, and cannot be run again on an unmirrored output");
     static_assert(kMostAttempts == 3);
-    return blame(cell.task(), "was begun 3 times or more and never finished; it may be what kills its ranks or nodes");
+    return blame(cell.task(),
+                 "was begun 3 times or more and never finished, or was at two deaths and the job cannot afford a "
+                 "third; it may be what kills its ranks or nodes");
   }
   if (survey.listed > 0)
     return blame(survey.orphans[0].value.task(), "was left unfinished, and every rank has left the loop");

@@ -6,6 +6,7 @@
 // whenever the task is to be run again. journal/preempted-tasks.md has the reasoning.
 #pragma once
 
+#include <ranges>
 #include <span>
 #include <thread>
 
@@ -77,15 +78,30 @@ class Runners {
     const bool has_stayed = later.size() >= 2 && std::ranges::all_of(later.last(2), is_here);
     return was_warned || has_stayed ? End::excused : End::with_node;
   }
+  static bool is_gone(const Attachment& judge, Rank rank) { return judge.has_failed(rank, UINT32_MAX); }
+  static bool is_last_rank(const Attachment& judge) {
+    const auto lives = [&](std::uint32_t rank) { return !is_gone(judge, Rank{rank}); };
+    return std::ranges::count_if(std::views::iota(0U, judge.ranks()), lives) <= 1;
+  }
+  // Two deaths may be accidents, but a pool that fails loses less than a job that does. One node or rank that keeps
+  // dying says nothing of the task. journal/bugs/task_ends_job_of_three_nodes.md has the reasoning.
   bool are_too_many(const Attachment& judge) const {
     std::uint32_t alone = 0, with_node = 0;
+    const void* last_victim = nullptr;  // The entry of a node or a rank.
+    bool has_two_victims = false;
     for (std::size_t i = 0; i < runs_.size(); ++i) {
       const End end = end_of(judge, runs_[i], std::span(runs_).first(i));
       alone += end == End::alone;
       with_node += end == End::with_node;
+      const Rank rank{runs_[i].rank_after - 1U};
+      if (end == End::excused || (end == End::alone && !is_gone(judge, rank))) continue;
+      const void* victim = &judge.memory().entry(rank);
+      if (end == End::with_node) victim = &node_of(judge, rank);
+      has_two_victims |= last_victim != nullptr && victim != last_victim;
+      last_victim = victim;
     }
-    return alone >= kMostAttempts || alone + with_node >= kMostUnexcusedRuns ||
-           (with_node >= kMostAttempts && !judge.memory().header().can_spare_a_node);
+    if (alone >= kMostAttempts || alone + with_node >= kMostUnexcusedRuns) return true;
+    return has_two_victims && (is_last_rank(judge) || (with_node > 0 && !judge.memory().header().can_spare_a_node));
   }
 
   std::array<Run, kMostUnexcusedRuns> runs_{};  // The latest first.

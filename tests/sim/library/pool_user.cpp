@@ -1,5 +1,7 @@
 #include "sim/library/pool_user.h"
 
+#include "core/view/zones.h"
+
 namespace ferry::sim {
 namespace {
 
@@ -20,6 +22,18 @@ bool has_overflowed(const PoolRecord& pool) {
 
 }  // namespace
 
+void PoolRecord::note_reserves(const View& view) {
+  std::uint32_t living = 0;
+  bool has_spare_node = view.has_ranks_apart() && !view.is_log_exposed();
+  for (Rank rank{0}; raw(rank) < view.layout().ranks(); rank = Rank{raw(rank) + 1}) {
+    const Placement shard = view.placement(shard_of(rank, false));
+    living += view.failed_at(rank) == 0 ? 1 : 0;
+    has_spare_node &= !shard.is_unprotected() && !is_huddled(view, shard);
+  }
+  if (living <= 1) failures_with_one_rank = view.failures();
+  if (!has_spare_node) failures_without_spare_node = view.failures();
+}
+
 // ---- Calls, and their statuses ----
 
 // Makes the call again for as long as ferry.h says to. Warnings become FERRY_OK.
@@ -31,6 +45,7 @@ ferry_status PoolUser::call(const char* name, Call body, Retry retry) {
     status = body();
   } while (status == FERRY_ERR_UNREACHABLE || (status == FERRY_ERR_TIMEOUT && retry == Retry::after_any_timeout));
   if (status != FERRY_OK && !threads_.is_run_over()) world_.trace("rank {} gets {}", rank_, ferry_last_error());
+  record_.note_reserves(cluster_.view());
   world_.require(is_out() || has_cause(status), "rank {} got {}", rank_, status == FERRY_OK ? "" : ferry_last_error());
   expelled_ |= status == FERRY_ERR_EXPELLED;
   last_status_ = status;
@@ -87,9 +102,28 @@ bool PoolUser::may_leave_tasks_undone() const {
   const std::uint32_t allowed = script_.has_unmirrored_output() ? 1 : kMostAttempts;
   if (std::ranges::any_of(record_.given_back, [&](std::uint32_t times) { return times + failed >= allowed; }))
     return true;
+  for (std::int64_t task = 0; task < std::ssize(script_.tasks); ++task)
+    if (may_spare_the_last(task)) return true;
   return std::ranges::all_of(cluster_.processes, [this](const Process& some) {
     return has_failed(some) || (record_.left & set_of(some.writer));
   });
+}
+
+// Two ranks that may have had the task have failed. Then only one was left, or else one of the two went with its node,
+// and the job could not spare another.
+bool PoolUser::may_spare_the_last(std::int64_t task) const {
+  const auto victims_by = [&](std::uint32_t failures) {
+    std::set<Rank> victims;
+    for (const Process& some : cluster_.processes)
+      if (cluster_.end_of(some) <= failures && (record_.asking.contains(&some) || record_.runs.contains({task, &some})))
+        victims.insert(some.rank);
+    return victims;
+  };
+  if (victims_by(record_.failures_with_one_rank).size() >= 2) return true;
+  const View& view = cluster_.view();
+  const auto has_lost_node = [&](Rank rank) { return view.node(view.layout().home(rank)).failed_at != 0; };
+  const std::set<Rank> victims = victims_by(record_.failures_without_spare_node);
+  return victims.size() >= 2 && std::ranges::any_of(victims, has_lost_node);
 }
 
 // ---- The program ----
@@ -151,7 +185,9 @@ void PoolUser::work() {
   Random& random = world_.random;
   for (bool stays = true; stays;) {
     std::int64_t task;
+    const auto asking = record_.asking.insert(&process_);
     const ferry_status status = call("ferry_tasks_next", [&] { return ferry_tasks_next(pool_, &task); });
+    if (status == FERRY_OK && !is_out()) record_.asking.erase(asking);
     if (!threads_.is_run_over()) cluster_.audit_room_for_tallies();
     if (status == FERRY_OK && task < 0) return void(stayed_ = true);
     if (status != FERRY_OK) return void(call("ferry_tasks_give_back", [this] { return ferry_tasks_give_back(pool_); }));
@@ -160,6 +196,7 @@ void PoolUser::work() {
     if (!threads_.is_run_over()) world_.trace("rank {} begins task {}", rank_, task);
     process_.tasks_repeated += record_.begun[task]++ > 0;
     record_.runner[task] = process_.rank;
+    record_.runs.emplace(task, &process_);
 
     if (random.one_in(script_.stop_odds)) {
       record_.stopped |= set_of(process_.rank);

@@ -23,6 +23,12 @@ struct PoolRecord {
   bool was_marked_without_loss = false;
   std::map<std::int64_t, Rank> runner;  // The latest of each task.
   std::map<Rank, Ending> endings;
+  std::set<std::pair<std::int64_t, const Process*>> runs;  // Who has begun which task.
+  std::multiset<const Process*> asking;  // Once for each ferry_tasks_next that may have taken a task and not given it.
+  // View::failures when the job was last seen with only one rank, and such that one more crash could lose data.
+  std::uint32_t failures_with_one_rank = 0, failures_without_spare_node = 0;
+
+  void note_reserves(const View& view);
 };
 
 class PoolUser {
@@ -54,6 +60,7 @@ class PoolUser {
   void check_sums(std::uint32_t output, std::uint32_t target, bool complete);
   std::int64_t tasks_handed_out() const;
   bool may_leave_tasks_undone() const;
+  bool may_spare_the_last(std::int64_t task) const;
 
   template <class Call>
   ferry_status call(const char* name, Call body, Retry retry = Retry::after_any_timeout);
