@@ -68,8 +68,7 @@ def pools_of(history: History) -> dict[int, Pool]:
 def check(history: History):
     reads = group((read for read in history.of("pool_read") if read.status in DONE), lambda read: read.pool)
     of_tasks = group(history.of("task_get", "task_add"), lambda call: call.pool)
-    failures = (call for call in history.calls if call.status not in DONE | {None, "TASK", "EXPELLED", "CONFLICT"})
-    failures = [call for call in failures if call.op not in NEVER_MARK and not call.marks_nothing]
+    failures = _failures(history, DONE | {None})
     for number, pool in pools_of(history).items():
         marks = _marks(pool, failures)
         yield from _check_answers(pool)
@@ -85,6 +84,19 @@ def check(history: History):
             yield from _check_sums(pool, reads[number])
             yield from _check_dismissals(history, pool)
             yield from _check_reports(history, pool)
+
+
+def _failures(history: History, sound: set[str | None]) -> list[Call]:
+    """The calls that mark a watched rank, but for those with a `sound` status."""
+    harmless = sound | {"TASK", "EXPELLED", "CONFLICT"}
+    failures = (call for call in history.calls if call.status not in harmless)
+    return [call for call in failures if call.op not in NEVER_MARK and not call.marks_nothing]
+
+
+def may_hold_back_errors(history: History) -> set[Call]:
+    """The calls that may have had to tell a watched pool of their failure. Some never returned."""
+    failures = _failures(history, DONE)
+    return {call for pool in pools_of(history).values() for call in _marks(pool, failures)}
 
 
 def _marks(pool: Pool, failures: list[Call]) -> list[Call]:
@@ -204,8 +216,25 @@ def _check_error(history: History, pool: Pool, marks: list[Call]):
     unfinished = [run for run in pool.runs if run.finished is None]
     in_vain = Counter(run.claim.task for run in unfinished if run.claim.rank not in claiming or run.quit)
     nobody_left = set(history.ranks) - set(pool.end.failed) <= pool.left
-    if max(in_vain.values(), default=0) + len(claiming) < TRIES and not nobody_left and _all_recorded(history, pool):
+    if max(in_vain.values(), default=0) + len(claiming) >= TRIES or nobody_left or not _all_recorded(history, pool):
+        return
+    runners = ({run.claim.rank for run in runs} for runs in group(unfinished, lambda run: run.claim.task).values())
+    if not any(_spares_the_last(history, pool, claiming | (ranks & pool.failed)) for ranks in [set(), *runners]):
         yield Violation("task-error", "no task was begun three times in vain, and ranks were left", (pool.end,))
+
+
+def _spares_the_last(history: History, pool: Pool, victims: set[int]) -> bool:
+    """Two ranks died with one task. One rank was left; or a node went too, and one more crash could lose data."""
+    survivors = set(history.ranks) - set(pool.end.failed)
+    if len(victims) < 2 or len(survivors) == 1:
+        return len(victims) >= 2
+    gone = {node for f in history.faults if f.start < pool.end.end and history.destroys(f) for node in f.nodes}
+    if history.knows_faults and not any(history.node_of[rank] in gone for rank in victims):
+        return False
+    warned = (call for call in history.calls if call.status == "UNPROTECTED")
+    if any(pool.begin.start < call.end and call.start < pool.end.end for call in warned):
+        return True
+    return len(history.machines_of(history.node_of[rank] for rank in survivors)) == 1
 
 
 def _all_recorded(history: History, pool: Pool) -> bool:

@@ -117,6 +117,20 @@ class Pools(Story):
         self.call(0, "flush", 2.2, 3.7, "TIMEOUT", target=3)
         self.breaks()
 
+    def test_only_a_watched_pool_holds_an_error_back_and_only_while_a_fault_lasts(self):
+        def rules():
+            history = History(copy.deepcopy(self.records), self.faults, Settings())
+            return {violation.rule for violation in check_deadlines(history)}
+
+        self.call(0, "flush", 2.5, 60, "TIMEOUT", target=3)
+        self.next(0, 61, -1)
+        self.fault("blackout", 2, 10, nodes=[*RANKS])
+        self.assertEqual(rules(), {"deadline"})
+        self.watch()
+        self.assertEqual(rules(), {"needless-timeout"})
+        self.fault("blackout", 10, 59, nodes=[*RANKS])
+        self.assertEqual(rules(), set())
+
     def test_but_only_while_a_fault_explains_them(self):
         self.call(0, "task_get", 2.5, 60, pool=1, thread=0, task=0, watched=True)
         self.fault("blackout", 2, 10, nodes=[*RANKS])
@@ -185,6 +199,27 @@ class Pools(Story):
         self.next(3, 6, 0)
         self.call(3, "give_back", 7, 7.1, pool=1, thread=0)
         self.breaks()
+
+    def test_or_two_deaths_under_one_task_that_leave_one_rank(self):
+        self.crash(0, 3)
+        self.next(2, 4, 0)
+        self.crash(2, 5)
+        self.crash(3, 6)
+        self.end("TASK", failed=[0, 2, 3])
+        self.breaks()
+
+    def test_but_not_two_that_leave_two_nodes(self):
+        self.crash(0, 3)
+        self.next(2, 4, 0)
+        self.crash(2, 5)
+        self.end("TASK", failed=[0, 2])
+        self.breaks("task-error")
+
+    def test_nor_deaths_under_different_tasks(self):
+        for node in 0, 1, 3:
+            self.crash(node, 3)
+        self.end("TASK", failed=[0, 1, 3])
+        self.breaks("task-error")
 
     def test_a_loss_that_its_fence_met_is_told_at_its_end(self):
         self.crash(3, 3)

@@ -1,4 +1,6 @@
 // What a marked rank writes may be made of bytes that never came, and outlives it. So then its mark must too.
+#include <thread>
+
 #include "faults/task_steps.h"
 
 namespace ferry::test::tasks {
@@ -72,22 +74,17 @@ TEST(AMarkedRankThatHasWritten, IsForgivenIfItIsUnwatchedThoughItThenDies) {
   }
 }
 
-TEST(AMarkedRankThatCannotReachItsPool, WritesNothingUntilItCan) {
-  Job job({4, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_TIMEOUT=1s"}});
-  const ferry_address sum = {job.allocate(8), 0, 0}, kept = {job.allocate(8, {.unmirrored = true}), 2, 0};
+TEST(AMarkedRankThatCannotReachItsPool, HoldsItsErrorBackUntilItCan) {
+  Job job({4, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_TIMEOUT=1s", "FERRY_GIVE_UP=5min"}});
+  const ferry_address sum = {job.allocate(8), 0, 0};
   begin(job, sum.segment);
   job.on(2, [] { EXPECT_TRUE(next()); });
   job.pause_node(0);
-  job.on(2, [=] {
-    EXPECT_STATUS(ferry_flush(4), FERRY_ERR_ARGUMENT);
-    expect_timeout(FERRY_ERR_UNREACHABLE, [=] { return put_wrong(kept); });
-    EXPECT_EQ(get(kept), 0u);
-  });
+  job.start(2, [] { EXPECT_STATUS(ferry_flush(4), FERRY_ERR_ARGUMENT); });
+  std::this_thread::sleep_for(std::chrono::seconds(3));  // Three timeouts, in which nothing may happen.
+  EXPECT_FALSE(job.has_finished(2));
   job.resume(0);
-  job.on(2, [=] {
-    EXPECT_OK(patiently([=] { return put_wrong(kept); }));
-    EXPECT_EQ(get(kept), uint64_t(kWrong));
-  });
+  job.finish(2);
   expect_failure(job, FERRY_ERR_TASK, FERRY_ERR_ARGUMENT);
 }
 

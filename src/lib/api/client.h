@@ -62,7 +62,7 @@ struct Client {
     if (access == FERRY_WRITE && entrance.minds_writes()) [[unlikely]] {
       if (const Status status = entrance.before_write()) return status;
     }
-    return access == FERRY_WRITE && !segment.in_pool ? before_write() : FERRY_OK;
+    return FERRY_OK;
   }
   // The others may have read it before their pool began, so a newcomer must not go on without.
   [[gnu::cold, gnu::noinline]] Status refuse_in_phase() {
@@ -70,11 +70,6 @@ struct Client {
       return explain(FERRY_ERR_STATE, "the segment's last phase is unfinished, or took an exact sum out of its range");
     const Status status = explain(FERRY_ERR_STATE, "the segment takes only accumulates");
     return entrance.is_behind() ? entrance.turn_away(status) : status;
-  }
-  // What a marked rank writes may be made of bytes that never came, and other ranks' tasks may read it.
-  Status before_write() { return watch.failure() == FERRY_OK ? FERRY_OK : record_mark(); }
-  [[gnu::cold, gnu::noinline]] Status record_mark() {
-    return watch.record([this] { return pool->record_mark(); });
   }
 };
 

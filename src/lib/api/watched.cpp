@@ -45,6 +45,17 @@ bool timeout_ends_task_call(const Attachment& attachment) {
          !may_be_crowded_out(attachment.memory(), Deadline::last_awaited());
 }
 
+// The failed call may have used up its own timeout, and even a healthy counter needs a moment to answer. Beyond that
+// the rank is as patient as a task, since the end of a rank costs more than a late error.
+Status tell_pool_of_mark(Client& client) {
+  for (Repeats repeats(Repeats::always);;) {
+    Deadline::begin_call();
+    const Status status = client.watch.record([&] { return client.pool->record_mark(); });
+    if (status == FERRY_OK || status == FERRY_ERR_EXPELLED) return status;
+    if (timeout_ends_task_call(client.attachment) || !repeats.go_on(status)) return status;
+  }
+}
+
 }  // namespace
 
 bool Repeats::is_wanted() const {
@@ -83,12 +94,11 @@ Status mark_rank(const char* call, Status failure) {
   if (is_failing || the_client == nullptr || !the_client->watch.is_on()) return failure;
   if (failure == FERRY_ERR_EXPELLED) return end_unheard(), failure;
   the_client->watch.mark(call, failure);
-  const Status recorded = the_client->record_mark();
-  if (recorded == FERRY_ERR_EXPELLED) end_unheard();
-  if (recorded != FERRY_OK) explain(FERRY_OK, "");  // That explains no later error.
-  add_to_report("until its loop is over, that fails the open pool");
   if (timeout_ends_task_call(the_client->attachment))
     add_to_report("set FERRY_GIVE_UP for tasks to wait longer than FERRY_TIMEOUT");
+  if (tell_pool_of_mark(*the_client) != FERRY_OK) end_unheard();
+  explain(FERRY_OK, "");  // A timeout on the way explains no later error.
+  add_to_report("until its loop is over, that fails the open pool");
   add_to_report(kHowToUnwatch);
   return failure;
 }

@@ -82,7 +82,7 @@ Status Ledger::record_mark(Status failure) try {
   if (status == FERRY_ERR_EXPELLED) return status;
   return explain(FERRY_ERR_UNREACHABLE, "a call of this rank has failed, and its pool cannot be told of that yet");
 } catch (const std::bad_alloc&) {
-  return FERRY_ERR_UNREACHABLE;
+  return FERRY_ERR_NO_MEMORY;
 }
 
 Status Ledger::put(std::uint64_t offset, Bytes bytes) {

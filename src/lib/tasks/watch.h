@@ -4,8 +4,8 @@
 // what it has made of them, or kept. So the failure marks the rank before the call returns, and a marked rank adds
 // nothing more. The pool then ends with an error even if the rank dies, since it may have shared what it made, by a
 // pointer or a file. So the mark lies in the node's memory, where the agent finds it and reports it with the death.
-// To outlive the node too, it is recorded in the pool's ledger: before the call returns, or if the ledger is silent for
-// the rest of the call's timeout, before any write.
+// To outlive the node too, it is recorded in the pool's ledger before the call returns. If it cannot be, the process
+// ends (unheard.h).
 // journal/errors-in-tasks.md has the reasoning.
 #pragma once
 

@@ -1,7 +1,7 @@
 #!/bin/bash
-# A rank's agent is stopped. Its task passes over a get that times out, and keeps the wrong value in a file that other nodes' tasks read.
-# Then its node is killed. The pool ends well, with a wrong sum. With CONTROL=1 the agent runs until then.
-# Cause: the rank's mark has reached no other node. See journal/bugs/pool_ends_well_with_wrong_shared_value.md.
+# A rank's agent is stopped. Its task would pass over a get that times out, keep the wrong value in a file that other nodes' tasks
+# read, and lose its node. The pool cannot be told, so the rank ends first: after FERRY_TIMEOUT, or after FERRY_GIVE_UP if that is set.
+# With CONTROL=1 the agent runs until the node is killed.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
@@ -50,6 +50,10 @@ int main(void) {
 }
 END
 compile test
-FERRY_TIMEOUT=5s timeout -s INT -k 5 200 ferry run --nodes 3 --survive -- ./test &>log </dev/null
-grep -q '^the end gave' log || broken "the job failed"
-! grep -q '^the sum is 0' log || fail "the pool vouches for a wrong sum"
+for patience in "" FERRY_GIVE_UP=5s; do
+  rm -f shared
+  env FERRY_TIMEOUT=5s $patience timeout -s INT -k 5 140 ferry run --nodes 3 --survive -- ./test &>log </dev/null
+  grep -q '^the end gave' log || broken "the job failed"
+  ! grep -q '^the sum is 0' log || fail "the pool vouches for a wrong sum"
+  ((CONTROL)) || grep -q 'rank 2 ends: .*its pool cannot be told' log || fail "the rank has not said why it ends"
+done
