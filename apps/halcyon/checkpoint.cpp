@@ -1,5 +1,6 @@
 #include "halcyon/checkpoint.h"
 
+#include <filesystem>
 #include <memory>
 #include <stdexcept>
 
@@ -42,6 +43,8 @@ std::string record_in(const ferry_saved& saved) {
 
 Checkpoint::Checkpoint(const Options& options) : options_(options) {
   if (options.save.empty()) return;
+  std::error_code told_by_opening;
+  if (!options.resume) std::filesystem::create_directory(options.save, told_by_opening);  // As a save would: no parent.
   const auto saved = open_save(options.save + "/progress", options.resume ? 0 : FERRY_SAVED_OPTIONAL);
   // ferry keeps a save that a disk brings when it is mounted late, but only in a folder where the job has looked.
   const auto look_for_input = [&] { return open_save(options.save + "/input", FERRY_SAVED_OPTIONAL) != nullptr; };

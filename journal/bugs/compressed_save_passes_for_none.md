@@ -11,6 +11,10 @@ Once the real save was unpacked, it was outranked, and the next save removed it.
 
 **Test.** `stories.compressed_save_passes_for_none`.
 
-**Cost.** A user's file with such a name can be taken for what is left of a save. A compressed save of format 1 has no such names, and still passes for none.
+**Cost.** A user's file with such a name can be taken for what is left of a save.
+
+**Format 1** has no such names, only `manifest`, which a user's folder `save-N` may have too. So `manifest` with a further ending counts if it is no text, by the same test as the plain name. That covers gzip, xz and the like without a list of endings,
+and leaves `manifest.json` alone. To count every `manifest.*` would have refused sound saves beside such a file. To count `rank-N.gz` would have missed a save whose parts are all empty.
+`Formats.ThatAreCompressedAreNeverTakenForNoSave`, `saves.Python` and `saves.HalcyonResumes` test both formats. A user's `save-N/manifest.json.gz` above the newest save is now refused, with a message.
 
 **Attack.** An independent test tried 14 folders. Sound saves still open beside `gzip -k` copies, checksum files, a compressed copy and a user's other files. A folder is newly refused if a higher `save-N` has only a name such as `ferry-N.saved.txt`, or is a compressed unfinished attempt, or if there is no save and such a name lies in the folder itself.

@@ -9,20 +9,25 @@
 **Fix.** Each save on a disk other than the root's leaves a note in the user's folder for state, which says where that disk was mounted (`lib/saves/known_disks.h`).
 A path that has a note and no save is refused while nothing is mounted there, both to a load and to a save. The message names the note, for a disk that has gone for good.
 
+A fresh machine has no note, and that is just where a job is started again. So a path whose parent is missing is refused too, and ferry makes only the last folder of a path.
+We had rejected that, since it stops the first run of a program that saves two levels down. But that is loud, and `mkdir -p` mends it.
+
+**Why the notes stay.** The parent proves nothing if it is the mount point, as with `/scratch/checkpoint`, or if the path is the mount point itself. Nor does it if a job script runs `mkdir -p` each time, which the new error invites.
+The notes refuse all three on a machine that has saved there, so deleting them would bring those back. The story makes the parent on the bare mount point to show that.
+
 We had rejected such a note, since machines share a home and not their mounts. So it also has the inode and the time of birth of the mount point's parent, and counts only where those are the same.
 
 | Option that lost | Why |
 |---|---|
-| Refuse a path whose parent is missing | It stops the first run of programs that follow `ferry.h`, which says that the folder is made |
 | Read `/etc/fstab` | It lacks mounts that are made by hand or by a job's prologue |
 | One note for each mount point | A job with a private `/tmp` would bar all later saves in the ordinary one |
 | A note beside the mount point | That folder is usually root's |
 
-**Test.** `stories.unmounted_disk_passes_for_no_save`.
+**Test.** `stories.unmounted_disk_passes_for_no_save`, `Formats.OnADiskThatIsAwayAreNeverTakenForNoSave`, `saves.Python` and `saves.HalcyonResumes`.
 
 **Cost.** A few system calls for each save, and up to 16,384 symbolic links in the user's home.
 
-**What remains.** A user or a machine that has never saved to that path has no note, nor has one without a home that it may write. Their job sees just what a first run sees, so no fix can refuse it.
+**What remains.** A user or a machine that has never saved to that path has no note, nor has one without a home that it may write. If the parent is there too, their job sees just what a first run sees, so no fix can refuse it.
 
 **Attack.** An independent test saved and loaded on a mounted disk with no home, an empty name for it, one that cannot be written, and with the notes inside the save's folder. None was refused.
 By its reading, scenes with the same paths could have met each other's notes on a kernel whose tmpfs has no times of birth. Each now has its own folder for them. Also, one path in 16,384 shares

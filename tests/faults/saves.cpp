@@ -975,7 +975,7 @@ TEST_F(Checkpoints, BehindALinkToADiskThatIsAwayAreNotMissing) {
     fs::current_path(path.text);
     fs::create_symlink("disk", "scratch");
     for (const char* folder : {"scratch", "scratch/", "scratch/a/b"}) expect_opened(folder, FERRY_ERR_DISK);
-    fs::create_directory("disk");
+    fs::create_directories("disk/a");
     for (const char* folder : {"scratch", "scratch/", "scratch/a/b"}) expect_opened(folder, FERRY_OK);
     fs::create_symlink("elsewhere", "disk/save-1");
     expect_opened("disk", FERRY_ERR_DISK);

@@ -98,6 +98,41 @@ TEST_P(Formats, WithOnlyTheirPartsAreNeverTakenForNoSave) {
   open("long", FERRY_SAVED_OPTIONAL, FERRY_ERR_DISK);
 }
 
+TEST_P(Formats, ThatAreCompressedAreNeverTakenForNoSave) {
+  for (const auto& [name, tool] : {std::pair{"long", "gzip"}, {"uneven", "xz"}}) {
+    const std::string before = digest_of(name), on_each_file = "find " + folder / name + " -type f -exec " + tool;
+    shell(on_each_file + " -1 {} +");
+    for (const int flags : {0, int{FERRY_SAVED_ALONE}}) {
+      open(name, flags | FERRY_SAVED_OPTIONAL, FERRY_ERR_DISK);
+      EXPECT_THAT(ferry_last_error(), HasSubstr("Was it compressed"));
+    }
+    EXPECT_EQ(save_state(name), FERRY_ERR_DISK);
+    shell(on_each_file + " -d {} +");
+    EXPECT_EQ(digest_of(name), before);
+    EXPECT_TRUE(open(name, 0));
+  }
+}
+
+TEST_P(Formats, OpenBesideCompressedCopiesAndAStrangersManifest) {
+  shell("cd " + folder / "long" + " && gzip -rk . && mkdir save-7 && echo {} >save-7/manifest.json");
+  expect_range(open("long", 0), 0, 0, kLongBytes);
+}
+
+TEST_P(Formats, OnADiskThatIsAwayAreNeverTakenForNoSave) {
+  for (const std::string path : {"project/long", "project/long/", "project//long/.", "project/../long"}) {
+    for (const int flags : {0, int{FERRY_SAVED_ALONE}}) {
+      open(path, flags | FERRY_SAVED_OPTIONAL, FERRY_ERR_DISK);
+      EXPECT_THAT(ferry_last_error(), HasSubstr("is missing. Mount its disk"));
+    }
+    EXPECT_EQ(save_state(path), FERRY_ERR_DISK);
+    EXPECT_FALSE(std::filesystem::exists(folder / "project"));
+  }
+  for (const std::string path : {"a", "b/", "c//", "d/."}) {
+    EXPECT_FALSE(open(path, FERRY_SAVED_OPTIONAL));
+    EXPECT_EQ(save_state(path), FERRY_OK) << ferry_last_error();
+  }
+}
+
 TEST_P(Formats, DoNotStandInForALaterSaveThatWasRenamed) {
   EXPECT_EQ(save_state("ours"), FERRY_OK);
   shell("cp -r " + folder / "ours/save-1" + ' ' + folder / "older");

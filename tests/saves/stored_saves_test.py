@@ -62,6 +62,17 @@ def miss_the_save():
     ferry.save("point", step=4)
 
 
+def miss_the_disk():
+    assert_raises_regex(ferry.DiskError, "project is missing", ferry.load, "project/steps", missing_ok=True)
+    assert_raises_regex(ferry.DiskError, "project is missing", ferry.save, "project/steps", step=1)
+    assert not os.path.exists("project")
+
+
+def refuse_compressed_save():
+    assert_raises_regex(ferry.DiskError, "Was it compressed", ferry.load, "square", missing_ok=True)
+    assert_raises_regex(ferry.DiskError, "that this job has not made", ferry.save, "square", step=1)
+
+
 class Format1(unittest.TestCase):
     archive = "format-1.tar.xz"
 
@@ -94,6 +105,15 @@ class Format1(unittest.TestCase):
 
     def test_a_save_that_one_rank_missed_is_replaced_by_none(self):
         self.run_job(3, miss_the_save)
+
+    def test_a_missing_parent_is_not_taken_for_no_save(self):
+        self.run_job(2, miss_the_disk)
+
+    def test_a_compressed_save_is_not_taken_for_none(self):
+        subprocess.run(["gzip", "-r", "square"], check=True)
+        self.run_job(2, refuse_compressed_save)
+        subprocess.run(["gunzip", "-r", "square"], check=True)
+        assert_array_equal(ferry.open_save("square")[...], SQUARE)
 
 
 class Format2(Format1):

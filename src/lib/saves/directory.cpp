@@ -35,6 +35,13 @@ bool leads_nowhere_at(int base, const fs::path& path) {
   return false;
 }
 
+// "a/b/" and "a/b/." both name the folder b.
+fs::path without_ending(fs::path path) {
+  while (path.has_relative_path() && path.has_parent_path() && (!path.has_filename() || path.filename() == "."))
+    path = path.parent_path();
+  return path;
+}
+
 }  // namespace
 
 // The working folder may have no name that leads to it, as below one that this user may not search.
@@ -56,10 +63,16 @@ std::optional<Directory> Directory::find(const fs::path& path) {
   return Directory(std::move(fd), path);
 }
 
+void Directory::expect_parent_of(const fs::path& path) {
+  const fs::path parent = without_ending(path).parent_path();
+  if (!parent.empty() && !find(parent))
+    throw std::runtime_error("the folder " + parent.string() + " is missing. Mount its disk, or make it");
+}
+
 Directory Directory::make(const fs::path& path) {
   if (std::optional<Directory> found = find(path)) return std::move(*found);
   std::error_code error;
-  fs::create_directories(path, error);
+  fs::create_directory(without_ending(path), error);
   if (std::optional<Directory> found = find(path)) return std::move(*found);
   throw std::system_error(error, "cannot make the folder " + path.string());
 }

@@ -18,7 +18,8 @@ class Directory {
 
   // Nothing if it is missing. It is an error if a link on the way leads nowhere, as when its disk is away.
   static std::optional<Directory> find(const std::filesystem::path& path);
-  static Directory make(const std::filesystem::path& path);  // Unless it is there.
+  static Directory make(const std::filesystem::path& path);  // Unless it is there. It makes none above it.
+  static void expect_parent_of(const std::filesystem::path& path);
 
   int fd() const { return fd_.get(); }
   const std::filesystem::path& path() const { return path_; }

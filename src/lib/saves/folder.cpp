@@ -77,10 +77,14 @@ SaveFolder::Newest SaveFolder::newest() const {
 // A program that is told that there is none begins from nothing.
 std::uint64_t SaveFolder::newest_save() const {
   const auto [attempt, lacks_manifest] = newest();
-  if (lacks_manifest)
+  if (lacks_manifest) {
+    const bool is_of_format_2 = attempt_named_by(directory_.entries(folder_of(attempt))) != 0;
     throw std::runtime_error(
-        "there is no finished save, since " + (path() / manifest(attempt)).string() +
+        "there is no finished save, since " +
+        (is_of_format_2 ? (path() / manifest(attempt)).string()
+                         : "the manifest of " + (path() / folder_of(attempt)).string()) +
         " is missing. Was it compressed, or its folder renamed, or copied in part? Mend that, or move it away");
+  }
   if (attempt == 0 && attempt_named_by(directory_.entries(".")) != 0)
     throw std::runtime_error(path().string() + " has files that belong in a folder save-N. Name the folder above that");
   if (attempt == 0 && numbers().contains(0) && attempt_named_by(directory_.entries(folder_of(0))) != 0)
@@ -111,11 +115,16 @@ bool SaveFolder::may_be_saved(std::uint64_t attempt) const try {
   return true;
 }
 
-// Text under that name is a stranger's, and so is what is no file. Whatever else is there may be a save, so reading it
-// reports what is wrong.
 bool SaveFolder::is_of_format_1(std::uint64_t attempt) const try {
-  const Name name = manifest_of_format_1(attempt);
-  if (!(directory_.has_file(name) || directory_.has_link(name)) || directory_.has(manifest(attempt))) return false;
+  return may_be_manifest(manifest_of_format_1(attempt)) && !directory_.has(manifest(attempt));
+} catch (const std::system_error&) {
+  return true;
+}
+
+// Text is a stranger's, and so is what is no file. Whatever else is there may be a save, so reading it reports what is
+// wrong.
+bool SaveFolder::may_be_manifest(const Name& name) const try {
+  if (!directory_.has_file(name) && !directory_.has_link(name)) return false;
   const File file = File::open(directory_, name);
   std::string start(std::min<std::uint64_t>(file.size(), 4 * KiB), '\0');
   file.read(0, std::as_writable_bytes(std::span(start)));
@@ -131,6 +140,10 @@ bool SaveFolder::has_lost_manifest(std::uint64_t attempt, std::uint64_t saved) c
   const auto has_files = [&] {
     const std::vector<std::string> names = directory_.entries(folder_of(attempt));
     if (const std::uint64_t named = attempt_named_by(names)) return named > saved;
+    const auto is_packed_manifest = [&](const std::string& name) {
+      return name.starts_with("manifest.") && may_be_manifest(folder_of(attempt) / name);
+    };
+    if (std::ranges::any_of(names, is_packed_manifest)) return true;
     return std::ranges::any_of(names, is_part) && (saved == 0 || !is_of_format_1(saved));
   };
   return has_files() && !has("begun") && !has("saved") && !has("discarded") && has_files();

@@ -26,7 +26,8 @@
 // leave none, and ignore it.
 //
 // Format 1 has no proof: its manifest is PATH/save-7/manifest, and is known by its first bytes. Such a folder is read
-// if it is the highest save, and is never changed or removed.
+// if it is the highest save, and is never changed or removed. With a further ending, such as gzip's, that file is what
+// is left of a save.
 //
 // Whatever goes wrong here throws a std::runtime_error with a message for the user.
 #pragma once
@@ -86,6 +87,7 @@ class SaveFolder {
   std::set<std::uint64_t> numbers() const;  // Of everything called save-N, with a proof or without.
   bool may_be_saved(std::uint64_t attempt) const;
   bool is_of_format_1(std::uint64_t attempt) const;
+  bool may_be_manifest(const Name& name) const;  // Of format 1.
   bool has_lost_manifest(std::uint64_t attempt, std::uint64_t saved) const;
   File add_file(std::uint64_t attempt, const Name& name, std::uint64_t bytes) const;
   void commit_again(std::uint64_t attempt) const;

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/data/checksum.h"
+#include "lib/saves/directory.h"
 
 namespace ferry {
 namespace {
@@ -50,6 +51,18 @@ std::string text_for(const fs::path& path, const fs::path& mount_point) {
          mount_point.string();
 }
 
+void refuse_without_noted_disk(const fs::path& path) {
+  const std::optional<fs::path> note = note_for(path);
+  if (!note) return;
+  std::error_code ignored;
+  const std::string text = fs::read_symlink(*note, ignored).string();
+  const fs::path mount_point = text.substr(std::min(text.find('/'), text.size()));
+  if (mount_point.empty() || text != text_for(path, mount_point) || is_mounted_on(mount_point)) return;
+  throw std::runtime_error("the last save in " + path.string() + " was on a disk at " + mount_point.string() +
+                           ", which is not mounted. Mount it, or remove " + note->string() +
+                           " if it has gone for good");
+}
+
 }  // namespace
 
 void note_disk_of(const fs::path& path) noexcept try {
@@ -69,15 +82,8 @@ void note_disk_of(const fs::path& path) noexcept try {
 }
 
 void refuse_without_its_disk(const fs::path& path) {
-  const std::optional<fs::path> note = note_for(path);
-  if (!note) return;
-  std::error_code ignored;
-  const std::string text = fs::read_symlink(*note, ignored).string();
-  const fs::path mount_point = text.substr(std::min(text.find('/'), text.size()));
-  if (mount_point.empty() || text != text_for(path, mount_point) || is_mounted_on(mount_point)) return;
-  throw std::runtime_error("the last save in " + path.string() + " was on a disk at " + mount_point.string() +
-                           ", which is not mounted. Mount it, or remove " + note->string() +
-                           " if it has gone for good");
+  refuse_without_noted_disk(path);
+  Directory::expect_parent_of(path);
 }
 
 }  // namespace ferry
