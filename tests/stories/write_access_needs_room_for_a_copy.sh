@@ -1,5 +1,5 @@
 #!/bin/bash
-# With 200 MiB to spare, a rank opens 120 MiB of its own part for writing. That is refused, with advice. It then opens 32 MiB, stores
+# With 200 MiB to spare, a rank opens 120 MiB of its own part for writing. That is refused, with advice. It then opens 80 MiB, stores
 # 777 in a word, adds 1 to it, and dies in the access. Only the sum stays, with a mirror or without. CONTROL=1 opens only 1 MiB.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
@@ -24,7 +24,7 @@ int main(void) {
     if (show_use(728)) return 2;
     const ferry_status status = control ? FERRY_OK : ferry_access_begin(at, 120 << 20, FERRY_WRITE, (void**)&mine);
     if (status) dprintf(1, "%s: %s\n", ferry_status_name(status), ferry_last_error());
-    if ((status || control) && ferry_access_begin(at, (control ? 1 : 32) << 20, FERRY_WRITE, (void**)&mine)) return 2;
+    if ((status || control) && ferry_access_begin(at, (control ? 1 : 80) << 20, FERRY_WRITE, (void**)&mine)) return 2;
     *mine = 777;
     if (ferry_accumulate(at, &word, 8, FERRY_INT64, NULL, NULL) || ferry_fence()) return 2;
     raise(SIGKILL);
