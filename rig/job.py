@@ -45,7 +45,8 @@ class Setup:
         return f"z{machine % self.zones}"
 
     def environment(self) -> dict[str, str]:
-        return dict(os.environ) | self.settings | {"PATH": f"{self.programs.resolve()}:{os.environ['PATH']}"}
+        path = f"{self.programs.resolve()}:{os.environ['PATH']}"
+        return dict(os.environ) | {"FERRY_OPEN_ETCD": "on"} | self.settings | {"PATH": path}
 
 
 class Job(ExitStack):

@@ -126,6 +126,7 @@ class Cluster(ExitStack):
         }
         settings |= {"FERRY_MIRROR_WIDTH": str(shape.mirror_width), "FERRY_LOG": "info"}
         settings |= {"FERRY_DIRECT_GETS": str(4096 * shape.direct_gets), "FERRY_PHASE_NODES": str(shape.phase_nodes)}
+        settings |= {"FERRY_OPEN_ETCD": "on"}
         settings |= {"FERRY_PHASE_EXACT": "on"} if shape.exact_partial_sums else {}
         settings |= {"FERRY_LANES": str(shape.lanes)} | ({} if shape.cache else {"FERRY_CACHE": "0B"})
         settings |= {"FERRY_PACK": shape.pack, "FERRY_GIVE_UP": "5min"}

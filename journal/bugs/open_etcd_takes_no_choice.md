@@ -1,16 +1,23 @@
-# Open: an etcd without passwords takes no choice
+# An etcd without passwords took no choice
 
 **Found by** an independent review of the defaults.
 
-**How it shows.** `ferry run --etcd http://...` starts on an etcd that anybody can write to, without the user having said that this is meant.
+**How it showed.** `ferry run --etcd http://...` started on an etcd that anybody can write to. [Events are signed](stranger_forges_log_in_etcd.md), and [only a signed one ends a job](stranger_deletes_log_in_etcd.md).
+But a stranger could set a password, and the next failover never came. The fix waited for a release, because the manual gave that very command, and so did many reproducers of other bugs.
 
-**What was done instead.** [Events are signed](stranger_forges_log_in_etcd.md), and [only a signed one ends a job](stranger_deletes_log_in_etcd.md). A stranger can still stall a job, or fork its log, which ends it.
+**Fix.** Before the meeting, each machine asks every member to delete a key that never exists, with no password and no certificate. That takes the right to write, and changes nothing. If one obeys, the launcher refuses, unless `FERRY_OPEN_ETCD=on`.
 
-**The fix** is to refuse such an etcd at the start, unless a setting accepts it. It must try a write without credentials, since [a password is also accepted by an etcd that wants none](empty_etcd_refuses_password_and_stalls_job.md).
-A machine that rejoins must be exempt, for the same reason.
+An etcd that wants a password says so. One that wants a certificate may just hang up, which looks like an etcd that is starting or electing. So the stranger's write follows a read with the job's own credentials.
+A job without a certificate then waits for a clear refusal. One with a certificate is also content with three failures, each just after such a read.
 
-**Why it is not made.** The reviewers' reproducers of other bugs are kept outside this repository, and must pass as they are. Over ten of them start an open etcd, on loopback or on a private address, and give it to `--etcd`
-with no other word. That is the very command to be refused, so no rule can refuse the one and pass the others. They must all be given the setting in the change that brings the refusal.
-The documents of `9c759a98` also give that command, so a refusal would stop jobs that follow them.
+| Option that lost | Why |
+|---|---|
+| Judge by the options | [An etcd that wants no password accepts one](empty_etcd_refuses_password_and_stalls_job.md), and `https://` proves only who the server is |
+| Ask `auth/status` | etcd 3.4 lacks it, and it says nothing of certificates |
+| Ask one member | `--client-cert-auth` is each member's own flag |
+| Put a key | It would leave one behind, and a revision for each machine |
+| Check at a rejoin too | An etcd that comes back with an empty disk has no passwords, and the job needs its machines back just then |
 
-**Test.** [`open.stranger_in_open_etcd_stalls_job`](../../tests/open/stranger_in_open_etcd_stalls_job.sh), which is expected to fail. The stranger sets a password, and the next failover never comes.
+**Test.** [`stories.open_etcd_is_refused`](../../tests/stories/open_etcd_is_refused.sh). The manual's example now sets a password, and is run.
+
+**What remains.** A member that is down at the start, or not named in `--etcd`, is not judged. Nor are the peer ports, or a change after the start.

@@ -39,6 +39,8 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, const MeetingTe
   const Secret secret(secret_, plan.job, plan.encrypts());
   terms_.proof = secret.derive("a proof for the meeting");
   terms_.signing_key = secret.derive("a key for what goes into etcd");
+  // A running job needs its machines back even if its etcd has lost its disk, and its passwords with that.
+  if (plan.etcd && !plan.rejoin && !plan.settings.open_etcd) require_protection(*plan.etcd, terms_);
   if (etcd_) {
     const Admission admission = own_ ? open_own_etcd() : (plan.rejoin ? find_running_job : meet)(*etcd_, terms_);
     run_ = admission.run;

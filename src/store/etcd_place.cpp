@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/sys/background.h"
 #include "net/socket.h"
 #include "store/etcd_history.h"
 
@@ -29,6 +30,18 @@ EtcdRun run_named(const std::string& job, const std::string& name, std::int64_t 
 struct RunHasGone : std::runtime_error {
   RunHasGone() : runtime_error("the job has ended before it could start") {}
 };
+
+enum class Reception { served, refused, unanswered };
+
+// To delete a key that never exists takes the right to write, and changes nothing.
+Reception write_as_stranger(const std::string& url, const EtcdAccess& access, const std::string& job) try {
+  const bool lacks_scheme = url.find("://") == url.npos && !access.cert_file.empty();
+  EtcdClient({.urls = {lacks_scheme ? "https://" + url : url}, .ca_file = access.ca_file}, 0)
+      .erase(kRoot + job + "/nothing");
+  return Reception::served;
+} catch (const EtcdError& error) {
+  return error.kind == EtcdError::Kind::refused ? Reception::refused : Reception::unanswered;
+}
 
 class EtcdPlace final : public MeetingPlace {
  public:
@@ -106,6 +119,30 @@ class EtcdPlace final : public MeetingPlace {
     ferry::remove_run(access_, run, kTidyLimit);
   }
 
+  // Each member has its own rule for certificates. One that wants them may just hang up, which looks like an election.
+  // So that counts as a refusal once it has happened three times, each just after etcd has served this machine.
+  void require_protection() {
+    constexpr int kHangUps = 3;
+    for (int tries = 1;; ++tries) {
+      get(kRoot + job_ + "/run");
+      std::vector<std::future<Reception>> calls;
+      for (const std::string& url : access_.urls)
+        calls.push_back(in_background([this, &url] { return write_as_stranger(url, access_, job_); }));
+      std::vector<Reception> receptions;
+      for (auto& call : calls) receptions.push_back(call.get());
+      if (const auto open = std::ranges::find(receptions, Reception::served); open != receptions.end())
+        throw std::runtime_error(fmt::format(
+            "etcd at {} takes writes without a password or a certificate, so anybody who reaches it could stall or end "
+            "this job. Protect it with `etcdctl auth enable` and give --etcd-user, or with --client-cert-auth and give "
+            "--etcd-cert. If only people whom you trust can reach it, set FERRY_OPEN_ETCD=on",
+            access_.urls[open - receptions.begin()]));
+      if (receptions[etcd_.member()] == Reception::refused || (tries >= kHangUps && !access_.cert_file.empty())) return;
+      const std::string silence = "etcd does not say whether it takes writes without a password or a certificate";
+      if (wait_.is_late()) throw std::runtime_error(silence);
+      wait_.pause([&] { return silence; });
+    }
+  }
+
   // Returns the revision.
   std::int64_t put(const std::string& key, const std::string& value, const EtcdRun& run) {
     return insist([&] { return etcd_.put(key, value, run.lease); });
@@ -178,6 +215,10 @@ class EtcdPlace final : public MeetingPlace {
 
 std::unique_ptr<MeetingPlace> make_etcd_place(const EtcdAccess& access, const MeetingTerms& terms) {
   return std::make_unique<EtcdPlace>(access, terms);
+}
+
+void require_protection(const EtcdAccess& access, const MeetingTerms& terms) {
+  EtcdPlace(access, terms).require_protection();
 }
 
 // The decision is the revision at which the run's log begins.

@@ -21,7 +21,8 @@ struct Admission {
 
 std::unique_ptr<MeetingPlace> make_etcd_place(const EtcdAccess& access, const MeetingTerms& terms);
 
-// These four throw std::runtime_error with a message for the user.
+// These five throw std::runtime_error with a message for the user.
+void require_protection(const EtcdAccess& access, const MeetingTerms& terms);  // Against writes without credentials.
 Admission meet(const EtcdAccess& access, const MeetingTerms& terms);
 Admission find_running_job(const EtcdAccess& access, const MeetingTerms& terms);
 // An etcd that is the job's own holds one run, which any of its machines begins or finds. None waits for another.

@@ -19,6 +19,8 @@ for host in 1 2 3; do
   sed "s/--name a/--name ${names[host]}/; s|/var/tmp/etcd|etcd$host|; /-urls/s/10.0.0.1/10.0.0.$host/g" etcd.sh |
     ETCD_UNSUPPORTED_ARCH=$(dpkg --print-architecture) bash &>"etcd$host.log" &
 done
+timeout 60 sh -c 'until etcdctl --endpoints http://10.0.0.1:2379 endpoint health; do sleep 0.1; done'
+bash -e protect.sh
 
 # on_each COUNT COMMAND...: runs the command that many times at once, with a number from 0 in $machine.
 on_each() {

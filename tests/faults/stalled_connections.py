@@ -30,6 +30,7 @@ def main(programs: Path, folder: Path, stack: ExitStack):
     etcd = stack.enter_context(closing(Etcd(network.hub, folder)))
     assert wait_until(etcd.healthy, 60), "etcd did not start"
 
+    os.environ["FERRY_OPEN_ETCD"] = "on"
     launchers = [
         spawn([*machine.enter, programs / "ferry", "run", "--survive", "--job=stalled", f"--machine={i}",
                f"--machines={MACHINES}", "--nodes=1", "--ranks-per-node=2", f"--etcd={','.join(etcd.urls)}",

@@ -9,7 +9,7 @@ fi
 ip link set lo up
 cd "$(mktemp -d)"
 trap 'kill -9 $(jobs -pr) 2>/dev/null || true; cat output-*; rm -rf "$PWD"' EXIT
-export FERRY_LEASE=1s FERRY_EXPEL=2s
+export FERRY_LEASE=1s FERRY_EXPEL=2s FERRY_OPEN_ETCD=on
 await() { timeout 60 sh -c "until grep -qs '$2' $1; do sleep 0.05; done"; }
 
 (umask 077 && head -c 32 /dev/urandom >secret)

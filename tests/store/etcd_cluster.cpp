@@ -28,6 +28,7 @@ EtcdCluster::EtcdCluster(int members, Security security) : members_(members) {
   std::random_device random;
   network_ = fmt::format("127.{}.{}.", 2 + random() % 250, random() % 256);
   const bool secure = security != Security::none;
+  setenv("FERRY_OPEN_ETCD", secure ? "off" : "on", true);  // For the jobs that the test starts.
   for (int i = 0; i < members; ++i)
     access_.urls.push_back(fmt::format("http{}://{}:12379", secure ? "s" : "", address(i)));
   if (secure) make_certificates();

@@ -5,6 +5,7 @@
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
 type etcd &>/dev/null || exit 77
+export FERRY_OPEN_ETCD=on
 compile steps
 (umask 077 && head -c 32 /dev/urandom >secret)
 for i in 3 2 1; do

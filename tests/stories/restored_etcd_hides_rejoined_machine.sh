@@ -4,6 +4,7 @@
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
+export FERRY_OPEN_ETCD=on
 type etcd etcdctl >/dev/null || broken "there is no etcd"
 compile steps
 (umask 077 && echo 'the secret of this job' >secret)

@@ -53,7 +53,7 @@ start_etcd() {
   etcd --data-dir "$1" --listen-client-urls $url --advertise-client-urls $url &>/dev/null &
   etcd=$!
   place=(--etcd "$url" --secret-file secret)
-  export ETCDCTL_API=3 ETCDCTL_ENDPOINTS=$url no_proxy=192.0.2.254 NO_PROXY=192.0.2.254
+  export ETCDCTL_API=3 ETCDCTL_ENDPOINTS=$url no_proxy=192.0.2.254 NO_PROXY=192.0.2.254 FERRY_OPEN_ETCD=on
 }
 
 crash_etcd() { { kill -KILL "$etcd" && wait "$etcd"; } 2>/dev/null; }

@@ -6,7 +6,7 @@ source "$(dirname "${BASH_SOURCE[0]}")/scene.sh"
 etcd_url=http://192.0.2.254:2379
 store=(--meet-in /run/scene/folder)
 zones=() # By machine.
-export ETCDCTL_API=3 ETCDCTL_ENDPOINTS=$etcd_url no_proxy='*'
+export ETCDCTL_API=3 ETCDCTL_ENDPOINTS=$etcd_url no_proxy='*' FERRY_OPEN_ETCD=on
 
 # start_etcd DISK: on no machine of the job, which then uses it. Sets `etcd` to its process.
 start_etcd() {

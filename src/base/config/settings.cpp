@@ -76,6 +76,11 @@ const SettingDefinition kDefinitions[] = {
     // no --etcd. See journal/bugs/crash_of_machine_with_log.md.
     {"FERRY_KEEPERS", &Settings::keepers, "etcd", "etcd|one",
      "Who keeps the log of a job on several machines with --survive. With one, machine 0 alone does, in its memory."},
+    // It spares setting up passwords or certificates; there is no speed to measure. It is off because whoever can write
+    // to that etcd can stall or end the job. Turn it on if only people whom you trust can reach etcd. See
+    // journal/bugs/open_etcd_takes_no_choice.md.
+    {"FERRY_OPEN_ETCD", &Settings::open_etcd, "off", "",
+     "Lets a job start on an --etcd that takes writes without a password or a certificate."},
     {"FERRY_ENCRYPT", &Settings::encrypt, "on", "auto|on|off",
      "Whether connections between machines are encrypted. auto means on."},
     {"FERRY_INTERFACE", &Settings::interface, "", "",

@@ -27,7 +27,7 @@ struct Settings {
   bool write_in_place;
   bool merge, phase_exact;
   Switch pack, encrypt;
-  bool separate_jobs, accept_cpu_limit;
+  bool separate_jobs, accept_cpu_limit, open_etcd;
   std::string sums, keepers, interface, agent, log, connect, changed_files, input_watch;
 
   bool encrypts() const { return encrypt != Switch::off; }
