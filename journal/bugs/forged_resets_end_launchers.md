@@ -13,7 +13,7 @@ A launcher that has outlived its member of etcd notes that in the folder, so tha
 
 **What remains.** A reset is believed if the firewall was there before the idle connection was made.
 
-**Test.** `lifetimes.power_cuts.only_resets`, and `launcher.FolderWithEtcd.JobEndsWithMostOfItsMembers` for true resets. The change to `Neighbours` has no test of its own.
+**Test.** `lifetimes.power_cuts.only_resets`, and `launcher.FolderWithEtcd.JobEndsWithMostOfItsMembersAndTheirDisks` for true resets. The change to `Neighbours` has no test of its own.
 
 **Cost.** Up to six idle connections from each launcher. A keeper's machine that has rebooted counts as silent.
 

@@ -1,15 +1,18 @@
 // A member of an etcd that exists for one job.
 //
-// Invariant: each of etcd's ids for a member is started once, with an empty data folder. Nothing starts it again, not
-// even --rejoin. So no member ever votes after it has forgotten an earlier vote or entry, and its data need not outlive
-// it.
+// Invariant: each of etcd's ids for a member is started once with an empty data folder. Only the same launcher starts
+// it again, and only on the very log file that it last wrote, unchanged. So no member ever votes after it has forgotten
+// an earlier vote or entry, and its data need not outlive its launcher.
 #pragma once
 
+#include <sys/stat.h>
 #include <sys/types.h>
 
 #include <list>
 #include <vector>
 
+#include "base/sys/fd.h"
+#include "base/time/clock.h"
 #include "launcher/keeper.h"
 #include "store/etcd_door.h"
 
@@ -35,8 +38,10 @@ class EtcdMember {
 
   bool is_running() const { return pid_ != 0; }
 
-  // Called again and again. A member ends if its database cannot grow, and that grows just when a failover needs it.
-  void keep_room();
+  void tend();  // Called again and again.
+
+  bool can_restart() const;  // It has ended, and has lost nothing.
+  void restart();            // If it can. Asked again and again, since the threads may be lacking for long.
 
   // Both tell the user if the member has ended. The first is for as long as nobody else reaps our children.
   void check();
@@ -44,9 +49,20 @@ class EtcdMember {
   pid_t pid() const { return pid_; }
 
  private:
+  void start(const std::vector<std::string>& peers, Cluster cluster);  // Throws std::runtime_error.
   void end();
+  void keep_room();
+  void hold_newest_wal();
 
-  const std::string log_path_, database_path_;
+  const Keeper self_;
+  const EtcdAccess access_;
+  const std::string folder_, log_path_, database_path_;
+  std::string wal_path_;  // The last file of its write-ahead log, which has its votes and entries.
+  Fd wal_;                // Held, so that no other file can get its inode.
+  struct stat wal_at_end_{};
+  bool has_given_up_ = false;  // It has ended by its own decision, and would again.
+  std::uint32_t ends_ = 0;
+  Instant restarted_at_, looked_at_;
   ino_t file_with_room_ = 0;
   std::list<EtcdDoor> doors_;  // Closed once it has ended, so that callers can tell that from a pause.
   pid_t pid_ = 0;              // 0 once it has been reaped.

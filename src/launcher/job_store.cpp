@@ -229,6 +229,7 @@ void JobStore::tend_etcd(const View& view) {
   tell_of_machine(view);
   gate_->tend(view, own_ && own_->etcd());
   if (!own_ || !own_->etcd() || is_given_up_ || !has_place_) return;
+  if (is_own_etcd_silent()) own_->restart_member();
   own_->let_trial_make_folder(absence_since(present_.at) == 0s);
   if (!view.over() && absence_since(present_.at) == 0s) own_->tend_folder(present_.at);
   own_->tend_etcd(roster_, view, tethers_, std::exchange(may_retire_, false));

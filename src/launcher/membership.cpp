@@ -63,7 +63,7 @@ Seat Membership::seat() const { return seat_ == Seat::member && !is_running() ? 
 void Membership::tend(std::vector<Candidate> candidates, const LauncherTethers& tethers, bool spans_zones,
                       bool may_retire) {
   if (step_.valid() && step_.wait_for(0s) == std::future_status::ready) take(step_.get());
-  if (member_) member_->keep_room();
+  if (member_) member_->tend();
   if (seat() == Seat::member) watch_.tend(candidates);
   // If a member answers though its machine's launcher has no seat, it is that of a replaced one, which withdraws it.
   for (Candidate& one : candidates)

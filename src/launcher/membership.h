@@ -6,6 +6,9 @@
 //
 // A machine that rejoins is a spare. It first removes the member that it ran before, so its new one has a new id.
 //
+// A member that has died counts as gone, and is replaced. That takes a majority. So while etcd is silent, its launcher
+// starts it again instead, if it has lost nothing.
+//
 // A member that is only silent keeps its vote. If one more crash would then end etcd, the log should move out of it.
 #pragma once
 
@@ -42,6 +45,8 @@ class Membership {
   bool is_member_hung() const { return watch_.is_own_member_behind(); }  // This machine's.
   std::size_t most_votes() const { return voters_; }
   EtcdMember* member() { return member_ ? &*member_ : nullptr; }
+
+  bool can_restart_member() const { return seat_ == Seat::member && member_ && member_->can_restart(); }
 
   // Called again and again. It never waits.
   void tend(std::vector<Candidate> candidates, const LauncherTethers& tethers, bool spans_zones, bool may_retire);

@@ -241,7 +241,8 @@ OwnStore::Sight OwnStore::look_in_folder(bool has_member_ended) const {
 OwnStore::Clue OwnStore::look_for_log() {
   if (!look_.valid() && Clock::now() - looked_at_ >= kLookEvery) {
     looked_at_ = Clock::now();
-    look_ = in_background(std::bind_front(&OwnStore::look_in_folder, this, etcd_ && seat() == Seat::none));
+    const bool has_member_ended = etcd_ && seat() == Seat::none && !(membership_ && membership_->can_restart_member());
+    look_ = in_background(std::bind_front(&OwnStore::look_in_folder, this, has_member_ended));
   }
   if (!look_.valid() || look_.wait_for(0s) != std::future_status::ready) return {};
   const auto [decision, is_in_folder, ended_members] = look_.get();
@@ -382,6 +383,10 @@ void OwnStore::tend_etcd(const Roster& roster, const View& view, const LauncherT
       return can_still_keep_log_in(log_folder());
     });
   }
+}
+
+void OwnStore::restart_member() {
+  if (membership_ && membership_->can_restart_member()) member()->restart();
 }
 
 void OwnStore::close(const View& view, const Roster& roster, const LauncherTethers& tethers, bool has_job_ended,

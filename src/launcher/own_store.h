@@ -70,6 +70,7 @@ class OwnStore {
   void on_move(const Event& move, bool is_keeper);
   // Called again and again: a spare steps in for a missing member, and a machine that `may_retire` withdraws its own.
   void tend_etcd(const Roster& roster, const View& view, const LauncherTethers& tethers, bool may_retire);
+  void restart_member();  // Asked again and again while etcd is silent.
   Seat seat() const { return etcd_ && membership_ ? membership_->seat() : Seat::none; }
   std::uint32_t votes() const;  // The log needs most of so many keepers. 0 if the folder has it.
   bool has_vote() const { return etcd_ ? seat() == Seat::member : is_keeper_; }

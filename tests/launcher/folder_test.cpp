@@ -592,10 +592,17 @@ TEST_F(FolderWithEtcd, MachineZeroCanRejoinAfterItWasFirstStartedWithoutThatOpti
   expect_success_on({1, 2, 4});
 }
 
-TEST_F(FolderWithEtcd, JobEndsWithMostOfItsMembers) {
+TEST_F(FolderWithEtcd, OutlivesTheDeathOfMostOfItsMembers) {
   start_all("--survive", kQuick);
-  const std::string members = shell(fmt::format("pgrep -d ' ' -x etcd -P {},{}", machines[0].pid(), machines[1].pid()));
-  shell("kill -KILL " + members);
+  shell(fmt::format("kill -KILL $(pgrep -x etcd -P {},{})", machines[0].pid(), machines[1].pid()));
+  expect_success_on({0, 1, 2});
+}
+
+TEST_F(FolderWithEtcd, JobEndsWithMostOfItsMembersAndTheirDisks) {
+  start_all("--survive", kQuick);
+  shell(fmt::format("members=$(pgrep -x etcd -P {},{}) && kill -STOP $members && "
+                    "for pid in $members; do rm -r /proc/$pid/cwd/etcd; done && kill -KILL $members",
+                    machines[0].pid(), machines[1].pid()));
   for (Launcher& machine : machines) machine.expect_end(1, "this machine cannot go on");
 }
 
