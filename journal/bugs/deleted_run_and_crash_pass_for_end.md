@@ -26,7 +26,7 @@ So a missing run with a witness had not ended, and the sleeper waited for its op
 The sleeper used to exit. Now it advised `ferry drain --gone`, and a get then gave the value from before the put. It did so too after a job that had finalized while `.ferry-UID` could not be written, once its leftovers were deleted.
 `stories.deleted_run_revives_no_overtaken_copy` guards against the first.
 A waiting sleeper also kept the name of a job that may grow for 61 s with `FERRY_GIVE_UP=15s`, and left its witness, as did a namesake of the last release.
-If all of `.ferry-UID` is deleted in that story, the sleeper waits with or without a witness, and the same order gives the same old value: `open.deleted_folder_revives_overtaken_copy`.
+If all of `.ferry-UID` is deleted in that story, the sleeper waits with or without a witness, and the same order gave the same old value.
 That has [a page of its own](deleted_folder_revives_overtaken_copy.md).
 
 **A mark of the end** was not built, since it has that flaw as well: a killed job leaves none. And after one plain cut a machine would miss a mark that the next job has removed, and wait as in the first attempt.

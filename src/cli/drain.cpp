@@ -70,8 +70,8 @@ int give_up(Observer& observer, const Snapshot& job, std::uint32_t node) {
     if (has_failed(*now)) return fmt::print("node {} has been given up\n", node), 0;
   }
   throw std::runtime_error(
-      fmt::format("node {} has not been given up: it answers, or the view store is down, or it has a last copy and has "
-                  "not been silent for twice FERRY_EXPEL; the order stands while it is silent",
+      fmt::format("node {} has not been given up: it answers, or the view store is down or deleted, or it has a last "
+                  "copy and has not been silent for twice FERRY_EXPEL; the order stands while it is silent",
                   node));
 }
 

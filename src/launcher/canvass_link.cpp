@@ -97,6 +97,11 @@ std::vector<std::uint32_t> CanvassLink::long_awaited() {
   return is_long ? canvass_.awaited() : std::vector<std::uint32_t>();
 }
 
+bool CanvassLink::is_beyond_knowing() {
+  const std::lock_guard lock(mutex_);
+  return canvass_.is_beyond_knowing();
+}
+
 void CanvassLink::run(const std::stop_token& stop) {
   const std::stop_callback wake(stop, [this] { wakeup_.signal(); });
   while (!stop.stop_requested()) {

@@ -34,6 +34,7 @@ class CanvassLink {
   void on_note(Bytes bytes);
   void give_up(NodeId node);
   std::vector<std::uint32_t> long_awaited();  // The machines, if the user should hear of that.
+  bool is_beyond_knowing();
 
  private:
   struct SignedNote {

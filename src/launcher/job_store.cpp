@@ -16,6 +16,9 @@ constexpr int kQuestionsBeforeALook = 3;    // Into the folder, for the log or a
 constexpr Duration kLookPerMachine = 2ms;   // So that the folder's server is asked only so often.
 constexpr Duration kFolderAgainAfter = 5s;  // It may have shown this machine an old state.
 constexpr Duration kEtcdRestart = 15s;
+constexpr std::string_view kBeyondKnowing =
+    "the job's log has been deleted while this machine was away, so its memory may be out of date; bring back the "
+    "silent machines or the log, or else end this launcher and start from the last save";
 
 }  // namespace
 
@@ -57,7 +60,10 @@ JobStore::JobStore(const Plan& plan, const std::string& scratch, const MeetingTe
     canvass_.emplace(plan, respondent_->contact(), Secret(secret_, "notes of " + plan.job + (own_ ? "" : run_.prefix)));
     respondent_->pass_on_to({.on_note = std::bind_front(&CanvassLink::on_note, &*canvass_),
                              .on_order = [this](const inspect::DrainOrder& order) {
-                               if (order.what == order.give_up) canvass_->give_up(NodeId{order.node});
+                               if (order.what != order.give_up) return;
+                               canvass_->give_up(NodeId{order.node});
+                               if (canvass_->is_beyond_knowing())
+                                 spdlog::error("node {} cannot be given up: {}", order.node, kBeyondKnowing);
                              }});
   }
   // Any machine of a job that keeps its own log may come to serve it to the others.
@@ -174,9 +180,11 @@ void JobStore::tell_of_canvass() {
   const std::vector<std::uint32_t> awaited = canvass_->long_awaited();
   if (std::exchange(has_told_of_wait_, !awaited.empty()) || awaited.empty()) return;
   spdlog::warn(
-      "the store may lack part of the job's log, so this machine waits for what others know (machines {}); if they "
-      "are switched off for good, name their nodes to ferry drain --gone, at the risk of old data",
-      fmt::join(awaited, ", "));
+      "the store may lack part of the job's log, so this machine waits for what others know (machines {}); {}",
+      fmt::join(awaited, ", "),
+      canvass_->is_beyond_knowing()
+          ? kBeyondKnowing
+          : "if they are switched off for good, name their nodes to ferry drain --gone, at the risk of old data");
 }
 
 // The folder has all that this machine has missed, with the moves. So does a later keeper.

@@ -121,6 +121,22 @@ TEST(AStoreThatForgets, UnlessTheOperatorHasGivenTheOthersUp) {
   EXPECT_EQ(job.world.violation(), "");
 }
 
+// The two sleepers see nothing amiss in the store, and are half of the job.
+TEST(AStoreThatForgets, IsNotBelievedAfterAShortPauseWhileTwoMachinesAreSilent) {
+  Launchers job(1, 4);
+  const std::size_t backup = job.store.size();
+  const Duration lease = job.store.back().rules.lease;  // That of the agents.
+  for (const std::uint32_t machine : {1, 2}) job.pause(machine, 2 * lease);
+  job[0].append(kNews);
+  job.run_for(lease);
+  for (const std::uint32_t machine : {0, 3}) job[machine].crash(false);
+  job.restore(backup, kLease / 2);
+  job.run_for(10 * lease);
+  EXPECT_FALSE(job.is_confirmed(1) || job.is_confirmed(2));
+  EXPECT_EQ(job[1].canvass.awaited(), (std::vector<std::uint32_t>{0, 3}));
+  EXPECT_EQ(job.world.violation(), "");
+}
+
 TEST(AStoreThatForgets, IsNotBelievedByOneWhoRejoins) {
   Launchers job(1, 3);
   job[2].crash(true);

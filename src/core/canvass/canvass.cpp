@@ -275,13 +275,21 @@ bool Canvass::can_miss_no_write(const Inquiry& inquiry, const std::vector<std::u
          (silent.front() != Zone{} && std::ranges::count(silent, silent.front()) == std::ssize(silent));
 }
 
+bool Canvass::may_be_overtaken() const {
+  return is_asked() && view_.started() && !has_log_ended() && absence_ >= view_.rules().lease;
+}
+
+bool Canvass::is_beyond_knowing() const {
+  if (!own_ || !is_removed_ || !terms_.survives || !may_be_overtaken()) return false;
+  const std::vector<std::uint32_t> all = members(GivenUp::count);
+  return !has_majority(*own_, all) || !can_miss_no_write(*own_, all);
+}
+
 bool Canvass::has_enough_answers(const Inquiry& own, const std::vector<std::uint32_t>& members) const {
+  if (is_beyond_knowing() || (may_be_overtaken() && !can_miss_no_write(own, members))) return false;
   if (is_removed_ && was_long_absent()) return answers_to(own, members) == members.size();
-  const bool has_copies = is_asked() && view_.started() && !has_log_ended();  // That could have become old.
-  if (has_copies && terms_.survives && was_long_absent())
-    return has_majority(own, members) && can_miss_no_write(own, members);
-  if (has_lost_) return has_majority(own, members);
-  return !has_copies || absence_ < view_.rules().lease || 2 * answers_to(own, members) >= members.size();
+  if (has_lost_ || (may_be_overtaken() && terms_.survives && was_long_absent())) return has_majority(own, members);
+  return !may_be_overtaken() || 2 * answers_to(own, members) >= members.size();
 }
 
 bool Canvass::shows_end(const Inquiry& own, const std::vector<std::uint32_t>& members) const {
@@ -325,17 +333,18 @@ void Canvass::send(Kind kind, Endpoint to, std::uint64_t round, std::uint64_t le
   notes_.push_back({kind, terms_.machine, terms_.endpoint, to, round, claim});
 }
 
-std::vector<std::uint32_t> Canvass::members() const {
+std::vector<std::uint32_t> Canvass::members(GivenUp given_up) const {
   std::vector<std::uint32_t> machines;
   for (std::uint32_t machine = 0; machine < peers_.size(); ++machine)
-    if (is_member(machine)) machines.push_back(machine);
+    if (is_member(machine, given_up)) machines.push_back(machine);
   return machines;
 }
 
-bool Canvass::is_member(std::uint32_t machine) const {
+bool Canvass::is_member(std::uint32_t machine, GivenUp given_up) const {
   for (std::uint32_t i = 0; i < terms_.nodes_per_machine; ++i) {
     const std::uint32_t node = machine * terms_.nodes_per_machine + i;
-    if (view_.node(NodeId{node}).state != NodeState::failed && !given_up_[node]) return true;
+    if (view_.node(NodeId{node}).state != NodeState::failed && (given_up == GivenUp::count || !given_up_[node]))
+      return true;
   }
   return false;
 }

@@ -6,7 +6,7 @@
 //    Once most have answered, one that was silent the last time too has only a quarter of a lease.
 //    But the silent may have gone on without this machine. So after a lease of absence, in which its shards can be
 //    taken over, half of the machines must answer. After a long one, in which it can be expelled, more than half must.
-//    If all of those were long absent too, the silent must be one machine or one zone, which cannot have had both
+//    If all of those were absent too, the silent must be one machine or one zone, which cannot have had both
 //    copies of a write. An absence counts only since all last said that they knew no more, so in a small job the
 //    launchers keep asking each other during an outage. Nor does it count if the store proves that it has lost nothing.
 // 2. After a loss, wait. More than half of the machines must answer, however long that takes. The longest log is put
@@ -19,7 +19,8 @@
 // 5. An empty store proves no end. It is a loss like any other, but after a long absence all machines must answer,
 //    since any one could have finished the job. The run has ended if its log says so, or if it could have, and half of
 //    the launchers have exited while none is merely silent. That does not go for a store that has lost more than the
-//    end of a run removes.
+//    end of a run removes. Nor can an operator know what the silent did: with the store gone, those who are given up
+//    still count for the majority, and as silent.
 //
 // In a large job a launcher has a few others ask for it, so that an absence of all costs only a few notes for each.
 #pragma once
@@ -51,7 +52,7 @@ class Canvass {
     Endpoint from, to;
     std::uint64_t round = 0;  // The asker's. In an introduction, Introductions::arrival.
     Claim claim;
-    std::uint64_t was_present = 0;  // Unless 0, the sender has had the store too lately to be long absent.
+    std::uint64_t was_present = 0;  // Unless 0, the sender has had the store within a lease.
   };
   struct Terms {
     std::vector<std::uint32_t> node_of;
@@ -89,6 +90,8 @@ class Canvass {
   bool may_act() const;
   RunFate fate() const;                        // After a removal.
   bool wants_confirmation(Instant now) const;  // Without one it would soon begin to introduce itself.
+  // The store has vanished, and the silent may have gone on without this machine. Giving them up does not help.
+  bool is_beyond_knowing() const;
   bool withholds_events() const { return !withheld_.empty(); }
   bool has_forked() const { return has_forked_; }  // Another machine of the job knows another history.
   bool has_withdrawn() const;                      // It has told the others, and should leave.
@@ -118,7 +121,10 @@ class Canvass {
   Instant keep_vigil(Instant now);  // Likewise.
   Instant withdraw(Instant now);    // Likewise.
   bool can_miss_no_write(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const;
-  bool was_present(Instant now) const { return !was_long_absent() && now < confirmed_at_ + view_.rules().expel / 2; }
+  bool was_present(Instant now) const {
+    return std::max<Duration>(absence_, now - confirmed_at_) < view_.rules().lease;
+  }
+  bool may_be_overtaken() const;  // It has copies, and has been away for long enough for others to take them over.
   std::uint64_t acted_length() const { return may_hold_copies_ ? length() - withheld_.size() : 0; }
   void ask(const std::vector<std::uint32_t>& members);
   bool is_complete(const Inquiry& inquiry, const std::vector<std::uint32_t>& members) const;
@@ -130,8 +136,9 @@ class Canvass {
   bool was_long_absent() const { return absence_ >= view_.rules().expel / 2; }  // Its silence may have begun earlier.
   bool has_log_ended() const { return is_aborted_ || view_.over(); }
   void send(Note::Kind kind, Endpoint to, std::uint64_t round, std::uint64_t length);
-  std::vector<std::uint32_t> members() const;
-  bool is_member(std::uint32_t machine) const;
+  enum class GivenUp { count, are_left_out };
+  std::vector<std::uint32_t> members(GivenUp given_up = GivenUp::are_left_out) const;
+  bool is_member(std::uint32_t machine, GivenUp given_up = GivenUp::are_left_out) const;
   bool is_self(std::uint32_t machine) const { return peers_[machine].endpoint == terms_.endpoint; }
   bool is_asked() const { return is_self(terms_.machine) && is_member(terms_.machine); }  // By all who have this log.
   Duration spacing() const;                                                               // Of rounds.

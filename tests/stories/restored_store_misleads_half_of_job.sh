@@ -1,7 +1,7 @@
 #!/bin/bash
 # Two machines of four are paused, one after the other, for less than half of FERRY_EXPEL. Rank 0 changes a word of the
-# second. Then the other two lose power, the etcd of --etcd is restored from a backup, and the sleepers wake. All that they
-# see is the loss of half of the job, so they go on, and read the old value. With CONTROL=1 etcd keeps its own disk.
+# second. Then the other two lose power, the etcd of --etcd is restored from a backup, and the sleepers wake. The silent may
+# have had both copies of a write, so the sleepers wait for them, and never read the old value.
 # shellcheck source=tests/support/word_job.sh
 source "$(dirname "$0")/../support/word_job.sh"
 in_own_namespaces "$@"
@@ -20,8 +20,9 @@ put 3
 for m in 0 3; do power_off $m; done
 kill_etcd
 ss -K "sport = :2379" &>/dev/null # The kernel must not bring the sleepers what etcd had sent them.
-if ((CONTROL)); then start_etcd disk; else start_etcd backup; fi
+start_etcd backup
 for m in 1 2; do ip link set port$m master hub && signal_machine CONT $m; done
 order 1 get
 says 45 1 'the get gave' # They doubt their hearing for a FERRY_EXPEL or two.
 ! grep -q 'the get gave FERRY_OK and 2' log1 || fail "a rank has read a value that had been overwritten"
+says 1 1 'waits for what others know' || fail "the sleeper does not say why it waits"
