@@ -252,6 +252,7 @@ void EtcdClient::watch(const std::string& prefix, std::int64_t from_revision, Wa
   request["start_revision"] = std::to_string(from_revision);
   watcher_ = std::move(watcher);
   watch_ = start(member_, "watch", {{"create_request", request}}, 0s);
+  if (sends_only_once_) curl_easy_setopt(watch_->easy, CURLOPT_FRESH_CONNECT, 1L);  // The requests keep theirs.
 }
 
 bool EtcdClient::is_watching() const { return watch_ != nullptr; }
@@ -348,6 +349,8 @@ Json EtcdClient::exchange(const std::string& path, const Json& request) {
   }
   if (char* ip = nullptr; curl_easy_getinfo(transfer->easy, CURLINFO_LOCAL_IP, &ip) == CURLE_OK && ip && *ip)
     local_address_ = ip;
+  if (long made = 0; curl_easy_getinfo(transfer->easy, CURLINFO_NUM_CONNECTS, &made) != CURLE_OK || made > 0)
+    connected_at_ = Clock::now();
   return reply;
 }
 

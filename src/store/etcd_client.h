@@ -110,6 +110,8 @@ class EtcdClient {
   void wake();                  // From any thread.
   void cancel();                // From any thread. Requests fail at once from now on.
 
+  // When a request was last answered over a new connection, and so perhaps by a member that has been started again.
+  Instant connected_at() const { return connected_at_; }
   std::string local_address() const { return local_address_; }  // Ours, on the last connection that answered.
 
  private:
@@ -133,6 +135,7 @@ class EtcdClient {
   std::size_t member_, failures_in_a_row_ = 0, spares_tried_ = 0;
   bool uses_scouts_ = false, has_found_member_ = false;  // The second: by a scout, and no request has failed since.
   bool sends_only_once_ = false;
+  Instant connected_at_;
   std::string token_, local_address_;
   std::unique_ptr<Transfer> watch_;
   Watcher watcher_;

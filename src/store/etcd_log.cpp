@@ -195,7 +195,12 @@ class EtcdLog final : public EventLog {
     is_batch_sent_ = false;
   }
 
-  bool is_long_away() const { return options_.may_go_back && Clock::now() - last_contact_ > kLongAbsence; }
+  // libcurl may replace a broken connection without a word, while the watch on another has yet to notice anything.
+  bool is_long_away() const {
+    const Duration away = Clock::now() - last_contact_;
+    const bool has_reconnected = etcd_.connected_at() > last_contact_;
+    return options_.may_go_back && (away > kLongAbsence || (has_reconnected && away > 2 * options_.quickest_restore));
+  }
   bool has_lost_watch() const { return options_.may_go_back && expects_watch_ && !etcd_.is_watching(); }
   bool is_in_step() const { return !is_in_doubt_ && !is_ending_ && !is_long_away() && !has_lost_watch(); }
   bool may_act() const { return is_in_step() && options_.trust.may_act(false); }
