@@ -15,13 +15,18 @@ It failed twice over. The script still read the old value in one run of two, for
 And a job that nobody had restored stopped: two of five machines lost power 4 s apart, etcd was then down for 2 s, and the rest waited for `ferry drain --gone`. Without the change they go on.
 
 **Fix.** The same rule, with its cost accepted: after one lease of absence the silent must be one machine or one zone, unless a launcher answers that has had the store within a lease.
-Both limits are now a lease, the asker's and that of the one who answers. With the second left at half of `FERRY_EXPEL`, the two sleepers would vouch for each other. The first attempt's code was not kept, so its one failure is still not traced.
+Both limits are now a lease, the asker's and that of the one who answers. With the second left at half of `FERRY_EXPEL`, the two sleepers would vouch for each other.
 Half of the machines are still enough otherwise, so a job of two goes on as before.
 
 | Option that lost | Why |
 |---|---|
 | Wait for the operator after any absence in which somebody is silent | The crash of a machine that has etcd's leader, or of one zone, would need an operator |
 | Demand more than half after a lease | So would a short pause of one of two machines while the other is down |
+
+**The failure of the first attempt came back,** in 3 runs of 7. Our first guesses were an answer that had lain in a socket, and an absence of just under a lease. Printing each absence showed that a launcher which had slept for seconds reported 250 ms, and another none at all.
+A restart of etcd was noticed only by a broken connection, or after 5 s. But a sleeper's first read can go over a new connection without any error, while its idle watch notices nothing.
+So now a lease without an answer, which ends on a new connection, is an absence too (`EtcdLog::is_long_away`). The script then passed 12 runs of 12, all at once on four cores.
+To count every lease without an answer lost, since an etcd that is merely that slow would never be trusted. For the same reason a watch no longer takes the connection that the requests use.
 
 **Cost.** If two machines that share no zone are dead and not yet expelled, and all the others then lack the store for a lease, they wait for `ferry drain --gone`. That took half of `FERRY_EXPEL` before. It takes three faults.
 
