@@ -1,6 +1,6 @@
-# Open: under MPI, the job ends with its first agent
+# Under MPI, the job ended with its first agent
 
-**Found by** an independent review of the promises.
+**Found by** an independent review of the promises. [The third attempt](#the-fix-a-standby-that-only-a-signed-word-keeps) mended it; what comes before that is as it stood then.
 
 **How it shows.** Node 0's agent is killed, and no rank. The other agents say why the job ends, and their ranks get `FERRY_ERR_EXPELLED`, though all mirrored memory has a copy. The death of another agent is survived.
 If node 0 is only silent, the others keep their memory, and collectives give up after `FERRY_GIVE_UP`.
@@ -17,8 +17,6 @@ If node 0 is only silent, the others keep their memory, and collectives give up 
 node 0 shows each its events at its own pace, and one that lags could undo a failover on which two others have acted. So this case is open, and not impossible.
 
 **Not built.** That takes a copy of the log and a server in a second agent, a way to hand events back to that server, a second address in the start under MPI, and new rules for which agent stays at the end.
-
-**Test.** `open.mpi_job_ends_with_first_agent`, which is expected to fail.
 
 **Attack, by an independent test.** The argument holds for two nodes and silence, and for a lost machine if MPI ends the job. It does not cover a killed agent or three nodes, and nothing was attempted, so step 6 does not allow giving up.
 
@@ -58,3 +56,30 @@ only `WithoutALauncher.TheOtherNodesEndOnceTheStoreIsGone` failed, as before.
 
 **Neither was kept.** A standby cannot tell a cut from the job's end, so it either outlives the job by more than the 5 s that are promised, or gives up a job in a cut that should cost nothing. The second is no worse than today for that job. But
 it mends the bug only until the next cut, and puts another process into every job without a launcher; it was not run under the sanitizers or Open MPI. Whoever takes it further should let only a signed message from a node with ranks keep the standby.
+
+## The fix: a standby that only a signed word keeps
+
+`agent/standby.h` is the first attempt's process, and `core/liveness/vigil.h` its rule. It takes from both of the second attempt's rules.
+
+| Fault of an attempt | What the standby does now |
+|---|---|
+| It outlives its job in a cut | It leaves after `FERRY_EXPEL` and a second without a word. Time for which it was itself stopped does not count. |
+| It leaves in a cut of 5 s | The same limit. A cut that lasts longer costs any other node its place too. |
+| Another job's port keeps it | A word is the agents' own handshake, signed by the incarnation that the log names, of a node that has ranks. |
+| Forged resets make it leave | The agent passes it each tether. A reset counts only without one, as for the agent. Then it leaves within about a second. |
+| Its pause ends the job | It holds the tethers open, so the others wait as they would for a paused agent. |
+| It holds up `mpirun` | Its standard error is `/dev/null`. An agent that ends with its job kills and reaps it. |
+| It reaches `libarmci` | That asks for none, and a job of one node gets none. |
+
+**Options that lost.**
+
+- The agents' calls of `confirm` are signed too, and would have cost nothing. But the server does not say whose they are, so an agent without ranks would keep the standby, which keeps that agent.
+- To start the program again through `/proc/self/exe` needs the configuration passed on, and fails under an explicit loader. A fork needs only that no thread runs yet, so the thread for standard error now starts after it.
+- A farewell on the socket would leave a stopped standby behind.
+- To send the events over that socket would let a stopped standby hold up the log. With the file it does nothing until the takeover.
+
+**What is left.** Each takes two faults, and ends the job aloud, as one did before: the death of both processes, for the standby is not replaced; and, after a takeover, a silence of all nodes with ranks for longer than `FERRY_EXPEL`.
+If the first agent is killed and all other machines lose power, the standby stays for `FERRY_EXPEL`, as an agent stays for any silent node. The standby has no way to say why it left.
+
+**Tests.** The stories `mpi_job_outlives_first_agent` (MPICH), `open_mpi_job_outlives_first_agent` and `standby_outlasts_only_a_short_cut`; `lifetimes.Vigil*`; and `lifetimes.Standby.HasEveryEventThatTheAgentHasShown`, which kills the agent amid a flood of events.
+`WithoutALauncher.TheOtherNodesEndOnceTheStoreIsGone` now kills both processes, and so does the loss of power in `lifetimes.unlaunched_cuts`.

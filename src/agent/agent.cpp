@@ -30,13 +30,14 @@ bool has_sound_layout(const AgentConfig& config) {
 }  // namespace
 
 Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& secret, const View& view,
-             NodeFile& file, Lifeline& lifeline, Fd rank_listener)
+             NodeFile& file, Lifeline& lifeline, Fd rank_listener, const Standby* standby)
     : Worker(file, secret, {NodeId{config.node}, NodeHeader::kConductor, Incarnation{config.incarnation}}),
       config_(config),
       settings_(settings),
       secret_(secret),
       file_(file),
       lifeline_(lifeline),
+      standby_(standby),
       slack_(working_memory() == kNoLimit ? 0 : working_memory() / 4, file.memory().header().short_of_memory),
       acceptor_(poller_, secret, config.listen, std::bind_front(&Agent::on_connection, this)),
       log_(connect_to_log(config.store, secret,
@@ -191,6 +192,7 @@ void Agent::end_lanes(int status) {
 }
 
 void Agent::on_connection(Fd socket, const Hello& hello) {
+  if (hello.to.channel == Tethers::kChannel && standby_) standby_->share_tether(hello.from.node, socket);
   if (hello.to.channel == Tethers::kChannel) return tethers_.adopt(hello.from.node, std::move(socket));
   if (hello.to.channel == ExitWatch::kChannel) return exit_watch_.adopt(hello.from.node, std::move(socket));
   if (hello.to.channel == NodeHeader::kConductor) return transport_->adopt(std::move(socket), hello);
@@ -253,18 +255,25 @@ std::optional<int> Agent::exit_status(Instant now) {
   return abandoned ? std::optional(1) : std::nullopt;
 }
 
-int run_agent(AgentConfig config, const Settings& settings, Lifeline& lifeline, Fd rank_listener) {
+Secret prepare_secret(const AgentConfig& config, const Settings& settings) {
+  if (settings.encrypts() && config.listen.address != kLoopback) Tls::prepare_with_new_handler();
+  return {config.secret, config.job, settings.encrypts()};
+}
+
+int run_agent(AgentConfig config, const Settings& settings, Lifeline& lifeline, Fd rank_listener, Standby* standby) {
   if (!has_sound_layout(config)) throw std::runtime_error("its configuration names a node without ranks");
-  const Secret secret(config.secret, config.job, settings.encrypts());
-  if (secret.encrypts() && config.listen.address != kLoopback) Tls::prepare_with_new_handler();
-  std::optional<LogServer> store;
-  if (config.store.port == 0)
-    config.store = store.emplace(Endpoint{config.listen.address}, secret, make_memory_log).endpoint();
+  const Secret secret = prepare_secret(config, settings);
+  std::unique_ptr<LogServer> store;
+  if (config.store.port == 0) {
+    store = standby ? standby->serve(secret)
+                    : std::make_unique<LogServer>(Endpoint{config.listen.address}, secret, make_memory_log);
+    config.store = store->endpoint();
+  }
   const View view(config.node_of);
   NodeFile file(NodeId{config.node}, view.layout(), settings);
   if (config.has_ranks) file.take_least_memory();
   if (config.supervised) lifeline.hand_over(LivenessLock::lock(file.fd()));
-  Agent agent(config, settings, secret, view, file, lifeline, std::move(rank_listener));
+  Agent agent(config, settings, secret, view, file, lifeline, std::move(rank_listener), standby);
   return agent.run();
 }
 

@@ -10,6 +10,7 @@
 #include "agent/rank_listener.h"
 #include "agent/round_polling.h"
 #include "agent/slack.h"
+#include "agent/standby.h"
 #include "agent/stopped_ranks.h"
 #include "core/conductor/conductor.h"
 #include "memory/node/node_file.h"
@@ -22,7 +23,7 @@ namespace ferry {
 class Agent final : public Worker {
  public:
   Agent(const AgentConfig& config, const Settings& settings, const Secret& secret, const View& view, NodeFile& file,
-        Lifeline& lifeline, Fd rank_listener);
+        Lifeline& lifeline, Fd rank_listener, const Standby* standby);
   ~Agent() override;
 
   int run();  // Returns the exit status.
@@ -55,6 +56,7 @@ class Agent final : public Worker {
   const Secret& secret_;
   NodeFile& file_;
   Lifeline& lifeline_;
+  const Standby* const standby_;  // Or null.
   Slack slack_;
   Poller::Handler on_lifeline_ = [this](std::uint32_t) { read_lifeline(); };
   Acceptor acceptor_;
@@ -77,7 +79,11 @@ class Agent final : public Worker {
   bool told_of_joining_ = false;
 };
 
+// Also loads what its connections will need. Throws std::runtime_error.
+Secret prepare_secret(const AgentConfig& config, const Settings& settings);
+
 // An agent's whole life, once its configuration has been read. Returns the exit status, or throws if it cannot run.
-int run_agent(AgentConfig config, const Settings& settings, Lifeline& lifeline, Fd rank_listener);
+int run_agent(AgentConfig config, const Settings& settings, Lifeline& lifeline, Fd rank_listener,
+              Standby* standby = nullptr);
 
 }  // namespace ferry

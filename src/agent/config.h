@@ -43,8 +43,9 @@ struct AgentConfig {
   bool supervised = true;
   bool has_ranks = true;  // An agent that is started again has none.
   std::string zone;       // Empty in a job without zones.
+  bool has_standby = false;  // For the store that it hosts. See agent/standby.h.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, job, secret, node, incarnation, machine, node_of, listen, store,
-                                   supervised, has_ranks, zone)
+                                   supervised, has_ranks, zone, has_standby)
 
 }  // namespace ferry

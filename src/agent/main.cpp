@@ -57,16 +57,28 @@ void prepare_process() {
 }
 
 int run() {
-  Lifeline lifeline{Fd(kLifelineFd)};
+  // It closes after our last message is out, or a rank might end its job before anybody has read why.
+  static Lifeline lifeline{Fd(kLifelineFd)};
   std::optional<AgentConfig> config = await_config(lifeline);
   if (!config) return 1;
   const Settings settings = Settings::from_environment();
   speaker = fmt::format("ferry: node {}", config->node);
+  std::optional<Standby> standby;
+  if (config->has_standby && standby.emplace(*config).is_this_process()) {
+    prepare_process();
+    standby->stand_by(*config, prepare_secret(*config, settings));
+    return 0;
+  }
+  queue_stderr();
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("agent"));
   spdlog::set_pattern(speaker + ": %v");
   spdlog::set_level(spdlog::level::from_str(settings.log));
   prepare_process();
 
-  return run_agent(std::move(*config), settings, lifeline, Fd(kRankListenerFd));
+  const int status =
+      run_agent(std::move(*config), settings, lifeline, Fd(kRankListenerFd), standby ? &*standby : nullptr);
+  if (standby && status != kExpelledStatus) standby->dismiss();
+  return status;
 }
 
 }  // namespace
@@ -75,8 +87,6 @@ int run() {
 int main() try {
   ferry::ignore_warnings();
   ferry::ask_for_short_slices();  // Every thread inherits them.
-  ferry::queue_stderr();
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("agent"));
   return ferry::run();
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}: {}{}\n", ferry::speaker, error.what(), ferry::limits_in_force());

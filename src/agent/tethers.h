@@ -2,6 +2,7 @@
 //
 // Nothing is ever sent on it, not even a keepalive, so no cut or firewall can break it. The kernel closes it when the
 // process ends. While it is open, the other agent may be paused, cut off or without power, but it has not exited.
+// Node 0's standby shares that node's end, and counts as its agent here.
 #pragma once
 
 #include <map>

@@ -15,6 +15,7 @@
 #include "armci/waiting.h"
 #include "armci/watch.h"
 #include "ferry_mpi.h"
+#include "lib/api/for_armci.h"
 #include "lib/api/for_bindings.h"
 
 namespace ferry::armci {
@@ -49,7 +50,9 @@ void start_ferry(MPI_Comm comm) {
   ferry_await_expulsions(!choose_expel);
   const bool choose_limit = !std::getenv("FERRY_ACCEPT_CPU_LIMIT");
   if (choose_limit) setenv("FERRY_ACCEPT_CPU_LIMIT", "on", 0);
+  ferry_want_standby(false);
   const ferry_status status = ferry_init_mpi(comm);
+  ferry_want_standby(true);
   if (choose_expel) unsetenv("FERRY_EXPEL");
   if (choose_limit) unsetenv("FERRY_ACCEPT_CPU_LIMIT");
   if (status != FERRY_OK) fail(ferry_last_error());

@@ -66,7 +66,9 @@ void run_ranks(void (*body)()) {
     EXPECT_EQ(status, 0);
   }
   for (pid_t group : pids) {
-    if (!testing::Test::HasFailure()) await("the agents to end", [=] { return agent_in(group) == 0; });
+    if (!testing::Test::HasFailure())
+      await("the agents to end", [=] { return !agent_in(group) && !standby_in(group); });
+    if (const pid_t standby = standby_in(group)) kill(standby, SIGKILL);
     if (const pid_t agent = agent_in(group)) kill(agent, SIGKILL);
   }
   munmap(table, sizeof(Table));
@@ -84,9 +86,25 @@ TEST(WithoutALauncher, TheStoreOutlastsTheRanksOfItsNode) {
   });
 }
 
-TEST(WithoutALauncher, TheOtherNodesEndOnceTheStoreIsGone) {
+TEST(WithoutALauncher, TheStoreOutlastsTheAgentOfItsNode) {
   run_ranks([] {
     if (me == 0) return void(kill(own_agent(), SIGKILL));
+    EXPECT_STATUS(ferry_barrier(), FERRY_ERR_RANKS_FAILED);
+    EXPECT_TRUE(ferry_rank_failed(0));
+    EXPECT_OK(ferry_barrier());
+    EXPECT_OK(ferry_finalize());
+  });
+}
+
+TEST(WithoutALauncher, TheOtherNodesEndOnceTheStoreIsGone) {
+  run_ranks([] {
+    if (me == 0) {
+      for (const pid_t keeper : {own_standby(), own_agent()}) {
+        ASSERT_NE(keeper, 0);
+        kill(keeper, SIGKILL);
+      }
+      return;
+    }
     EXPECT_STATUS(ferry_barrier(), FERRY_ERR_EXPELLED);
   });
 }

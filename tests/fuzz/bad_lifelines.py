@@ -8,7 +8,7 @@ import sys
 
 ANYWHERE = {"address": 0x7F000001, "port": 0}
 CONFIG = {"job": "j", "secret": "s", "node": 0, "incarnation": 1, "machine": 0, "node_of": [0], "supervised": True,
-          "has_ranks": True, "zone": ""}
+          "has_ranks": True, "zone": "", "has_standby": False}
 
 for change, complaint in (
     ({"node_of": []}, "without ranks"),

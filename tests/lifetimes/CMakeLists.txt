@@ -4,12 +4,12 @@ foreach(program late_rank stale_reader unlaunched_rank word)
   target_link_libraries(${program} PRIVATE ferry)
 endforeach()
 
-add_executable(lifetimes_test launched_test.cpp unlaunched_test.cpp wrong_launcher_test.cpp)
+add_executable(lifetimes_test launched_test.cpp standby_test.cpp unlaunched_test.cpp wrong_launcher_test.cpp)
 target_compile_definitions(lifetimes_test PRIVATE
   FERRY_PROGRAM="$<TARGET_FILE:ferry_cli>" AGENT_PROGRAM="$<TARGET_FILE:ferry_agent>"
   BARRIERS_PROGRAM="$<TARGET_FILE:barriers>" STALE_READER_PROGRAM="$<TARGET_FILE:stale_reader>"
   WITHOUT_DESCRIPTORS="${without_descriptors}" RANK_PROGRAM="$<TARGET_FILE:unlaunched_rank>")
-target_link_libraries(lifetimes_test PRIVATE test_processes GTest::gtest_main)
+target_link_libraries(lifetimes_test PRIVATE ferry_store test_processes GTest::gtest_main)
 gtest_discover_tests(lifetimes_test TEST_PREFIX lifetimes. DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 180)
 add_dependencies(lifetimes_test ferry_cli ferry_agent barriers stale_reader unlaunched_rank)
 

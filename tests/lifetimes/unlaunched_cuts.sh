@@ -17,7 +17,8 @@ fi
 ip link set lo up
 cd "$(mktemp -d)"
 agent_at() { ss -Htlnp "sport = :$1" | grep -o 'pid=[0-9]*' | cut -d= -f2; }
-trap 'kill -9 $(jobs -pr) $(for port in 700{0,1,2}; do agent_at $port; done) 2>/dev/null || true; cat output-*; rm -r "$PWD"' EXIT
+standby() { ss -Htlnp | grep -oP '"ferry-standby",pid=\K[0-9]+'; }
+trap 'kill -9 $(jobs -pr) $(standby) $(for port in 700{0,1,2}; do agent_at $port; done) 2>/dev/null || true; cat output-*; rm -r "$PWD"' EXIT
 export FERRY_LEASE=1s FERRY_EXPEL=2s FERRY_RANKS_PER_NODE=1 FERRY_PORT=7000
 if [ "$2" = cut ]; then export FERRY_TIMEOUT=1min; fi
 
@@ -45,7 +46,7 @@ for rank in 0 1 2; do
   fi
 done
 await() { timeout 60 sh -c "until grep -qs -e '$2' output-$1; do sleep 0.05; done"; }
-await_no_agent() { timeout 90 sh -c "while ss -Htln 'sport >= :7000 and sport <= :7002' | grep -q .; do sleep 0.2; done"; }
+await_no_agent() { timeout 90 sh -c "while ss -Htln | grep -q .; do sleep 0.2; done"; } # Nor a standby.
 for rank in 0 1 2; do await $rank ready; done
 if [ "$2" = rankless ]; then kill -9 "${pids[1]}" && unset "pids[1]"; fi
 sleep 2 # The agents have answered each other.
@@ -77,7 +78,7 @@ case $2 in
     ;;
   host | rankless | mpich)
     nft add rule ip cut input drop
-    kill -9 "${pids[0]}" $(agent_at 7000)
+    kill -9 "${pids[0]}" $(standby) $(agent_at 7000)
     for rank in 1 2; do await $rank "if it has gone for good, end the job"; done
     kill -9 "${pids[@]:1}" "${mpiruns[@]:1}"
     ;;

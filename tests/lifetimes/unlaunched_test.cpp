@@ -12,6 +12,7 @@ namespace {
 class Unlaunched : public testing::Test {
  protected:
   ~Unlaunched() override {
+    if (const pid_t pid = standby()) kill(pid, SIGKILL);
     for (int rank = 0; rank < std::ssize(ranks); ++rank)
       if (const pid_t pid = agent(rank)) kill(pid, SIGKILL);
   }
@@ -33,9 +34,11 @@ class Unlaunched : public testing::Test {
   }
 
   // The one that this rank started, or 0.
-  pid_t agent(int rank) const {
+  pid_t agent(int rank) const { return started_by(rank, "ferry-agent"); }
+  pid_t standby() const { return started_by(0, "ferry-standby"); }
+  pid_t started_by(int rank, const std::string& name) const {
     for (const auto& process : std::filesystem::directory_iterator("/proc"))
-      if (read_file(process.path() / "comm") == "ferry-agent\n" &&
+      if (read_file(process.path() / "comm") == name + '\n' &&
           read_file(process.path() / "environ").find(mark(rank)) != std::string::npos)
         return std::stoi(process.path().filename());
     return 0;
@@ -52,6 +55,8 @@ class Unlaunched : public testing::Test {
       while (agent(rank) != 0 && Clock::now() < limit) std::this_thread::sleep_for(20ms);
       EXPECT_EQ(agent(rank), 0) << "the agent of rank " << rank << " is left";
     }
+    while (standby() != 0 && Clock::now() < limit) std::this_thread::sleep_for(20ms);
+    EXPECT_EQ(standby(), 0) << "the standby is left";
   }
 
   const Scratch scratch;
@@ -102,6 +107,38 @@ TEST_F(Unlaunched, TheOthersDoNotOutliveTheFirstAgent) {
   for (int rank = 0; rank < 3; ++rank) start_rank(3, "FERRY_LEASE=1min");
   for (const Child& rank : ranks) rank.await_output("ready");
   signal_agent(0, SIGKILL);
+  end_job();
+}
+
+TEST_F(Unlaunched, TheStandbyDoesNotOutliveAllAgents) {
+  start(3);
+  ASSERT_NE(standby(), 0);
+  for (int rank : {0, 1, 2}) signal_agent(rank, SIGKILL);
+  end_job();
+}
+
+TEST_F(Unlaunched, AJobNeedsNoStandbyWhileItsFirstAgentLives) {
+  start(2);
+  const pid_t pid = standby();
+  ASSERT_NE(pid, 0);
+  kill(pid, SIGKILL);
+  tell(1, "read");
+  EXPECT_EQ(ranks[1].wait(), 0);
+  end_job();
+}
+
+TEST_F(Unlaunched, AStoppedStandbyEndsWithTheJob) {
+  start(2);
+  const pid_t pid = standby();
+  ASSERT_NE(pid, 0);
+  kill(pid, SIGSTOP);
+  end_job();
+}
+
+TEST_F(Unlaunched, AJobOfOneNodeHasNoStandby) {
+  for (int rank = 0; rank < 2; ++rank) start_rank(2, "FERRY_RANKS_PER_NODE=2");
+  for (const Child& rank : ranks) rank.await_output("ready");
+  EXPECT_EQ(standby(), 0);
   end_job();
 }
 

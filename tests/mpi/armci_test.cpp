@@ -412,6 +412,8 @@ TEST(Fault, Resets) {
   });
 }
 
+TEST(Armci, HasNoStandby) { EXPECT_EQ(own_standby(), 0); }
+
 TEST(Fault, Pause) {
   std::jthread resume;
   accumulate_and_count(500, [&](int round) {

@@ -31,7 +31,7 @@ int mpi_rank() {
 
 // If the agent stays, the test runs into its time limit.
 void wait_for_agent_to_go() {
-  while (own_agent()) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  while (own_agent() || own_standby()) std::this_thread::sleep_for(std::chrono::milliseconds(10));
 }
 
 TEST(Bootstrap, AFailureOnOneNodeReachesEveryRankAndLeavesNoAgent) {
@@ -94,6 +94,7 @@ TEST(Bootstrap, StartsOneAgentOnEachNodeThatInheritsNothingAndEndsWithTheJob) {
   EXPECT_EQ(ferry_rank(), mpi_rank());
   for (int rank = 0; rank < 4; ++rank) EXPECT_EQ(ferry_node_of(rank), rank / 2);
   EXPECT_EQ(own_agent() != 0, mpi_rank() % 2 == 0);
+  EXPECT_EQ(own_standby() != 0, mpi_rank() == 0);
   EXPECT_EQ(waitpid(-1, nullptr, WNOHANG), -1) << "the rank has a child";
 
   close(pipe_ends[1]);

@@ -1,4 +1,4 @@
-// A call that libarmci needs. It is no part of the public interface.
+// Calls that libarmci needs. They are no part of the public interface.
 #pragma once
 
 #include "ferry.h"
@@ -11,5 +11,8 @@ extern "C" {
 // is in no phase or pool.
 ferry_status ferry_accumulate_misaligned(ferry_address to, const void* from, size_t bytes, ferry_type type,
                                          const void* scale, ferry_request* request);
+
+// Off is for a caller whose job ends at any loss. Its event log then need not outlive the first node's agent.
+void ferry_want_standby(int on);
 }
 #pragma GCC visibility pop

@@ -223,12 +223,14 @@ std::string json(Endpoint endpoint) {
 // An AgentConfig.
 std::string json(const Charter& charter, const std::string& secret, const Placement& placement, std::uint64_t machine,
                  Endpoint listen, Endpoint store) {
+  const bool has_standby = wants_standby && placement.node == 0 && placement.leaders.size() > 1;
   std::ostringstream out;
   out.exceptions(std::ios::badbit);
   out.imbue(std::locale::classic());
   out << R"({"job":")" << text_of(charter.job) << R"(","secret":")" << secret << R"(","node":)" << placement.node
       << R"(,"incarnation":)" << (random_word() | 1) << R"(,"machine":)" << machine << R"(,"listen":)" << json(listen)
-      << R"(,"store":)" << json(store) << R"(,"supervised":false,"has_ranks":true,"zone":"","node_of":)";
+      << R"(,"store":)" << json(store) << R"(,"supervised":false,"has_ranks":true,"zone":"","has_standby":)"
+      << std::boolalpha << has_standby << R"(,"node_of":)";
   char separator = '[';
   for (std::uint32_t node : placement.node_of) out << std::exchange(separator, ',') << node;
   out << "]}";

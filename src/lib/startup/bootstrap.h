@@ -1,6 +1,7 @@
 // Starting a job's agents from inside the job, when another launcher (or none) started its ranks.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
@@ -27,6 +28,8 @@ Ticket greet_agent(Rank rank, const std::string& socket_name);
 
 // Collective. This rank's settings. If any rank's are wrong, every rank throws std::invalid_argument with its message.
 Settings read_settings_together(const ferry_bootstrap& bootstrap);
+
+inline std::atomic<bool> wants_standby = true;  // See ferry_want_standby.
 
 // Collective. Finds the nodes, and has the first rank of each start an agent. On return, all agents have joined.
 // If any rank fails, every rank throws std::runtime_error with that rank's message, or std::bad_alloc.
