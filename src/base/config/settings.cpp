@@ -38,8 +38,6 @@ const SettingDefinition kDefinitions[] = {
      "node. auto asks only nodes of other machines."},
     // On, it spares a copy of each write access, but a dead rank's stores may stay. Turn it on only if no rank's death
     // is survived: journal/bugs/atomic_keeps_dead_ranks_store.md.
-    {"FERRY_WRITE_IN_PLACE", &Settings::write_in_place, "off", "on|off",
-     "Whether a write access to mirrored memory of the rank's node is in place even if there is room for a copy."},
     {"FERRY_LANES", &Settings::lanes, "0", "0..16",
      "The most threads that move data in each agent. 0 chooses from the cores and ranks of the first machine."},
     {"FERRY_DIRECT_GETS", &Settings::direct_gets, "32", "0..4096",

@@ -24,7 +24,6 @@ struct Settings {
   bool lease_was_given;
   bool shed;
   Switch trust_clock;
-  bool write_in_place;
   bool merge, phase_exact;
   Switch pack, encrypt;
   bool separate_jobs, accept_cpu_limit, open_etcd;
