@@ -47,13 +47,13 @@ add_test(NAME sim.zones COMMAND ferry-sim --seeds ${zone_seeds} -j 4 --zones)
 add_test(NAME sim.returns COMMAND ferry-sim --seeds ${mixed_seeds} -j 4 --returns)
 add_test(NAME sim.newcomer_after_round_decided_afresh COMMAND ferry-sim --seeds 6227009..6227009 --returns)
 add_test(NAME sim.seeds_without_datagrams COMMAND ferry-sim --seeds ${seeds} -j 4 --no-datagrams)
-# A seed of the whole library takes five times as long. ThreadSanitizer knows nothing of its fibers.
+# A seed of the whole library takes five times as long.
 if(NOT FERRY_SANITIZE)
   add_test(NAME sim.pools COMMAND ferry-sim --seeds 1..2000 -j 4 --pools)
   add_test(NAME sim.inexact_pools COMMAND ferry-sim --seeds 1000000..1000300 -j 4 --pools)
   add_test(NAME sim.pools_with_visitors COMMAND ferry-sim --seeds 2000000..2000300 -j 4 --pools)
   add_test(NAME sim.pools_running_ahead COMMAND ferry-sim --seeds 3000000..3000300 -j 4 --pools)
-elseif(NOT FERRY_SANITIZE MATCHES thread)
+else()
   add_test(NAME sim.pools COMMAND ferry-sim --seeds 1..200 -j 4 --pools)
 endif()
 
@@ -71,7 +71,7 @@ target_sources(sim_scenarios PRIVATE crowding_test.cpp strain_test.cpp exits_tes
 target_sources(sim_scenarios PRIVATE blocks_test.cpp frozen_clocks_test.cpp placements_test.cpp zones_test.cpp)
 target_sources(sim_scenarios PRIVATE expulsions_test.cpp machines_test.cpp service_test.cpp tail_bytes_test.cpp)
 target_sources(sim_scenarios PRIVATE fleet.cpp fleet_test.cpp)
-# In six parts of four processes each, since TSan makes them twenty times as slow.
+# In six parts of four processes each, since the sanitizers make them many times as slow.
 foreach(part RANGE 5)
   set(scenarios sh -c "seq ${part} 6 23 | xargs -P 4 -I % env GTEST_TOTAL_SHARDS=24 GTEST_SHARD_INDEX=% \"$0\" --gtest_brief=1"
     $<TARGET_FILE:sim_scenarios>)
