@@ -110,10 +110,12 @@ class DelayedLinks(unittest.TestCase):
 
     def test_halcyon_feels_the_round_trip_and_accounts_for_its_time(self):
         words = "--machines 3 --delay-ms 8 --expect claim_p99_us>8000 -- halcyon --mib-per-rank 1 --tasks 600"
-        ran = subprocess.run([*RIG, *words.split()], capture_output=True, text=True)
+        ran = subprocess.run([*RIG, *words.split(), "--compute-us", "2000"], capture_output=True, text=True)
         self.assertEqual(ran.returncode, 0, ran.stdout + ran.stderr)
         phases = re.findall(r"^ *([a-z]+)(?: +\d+\.\d{3}){5} +\d$", ran.stdout, re.M)
         self.assertEqual(phases, "start allocate fill clear tasks drain fold check".split())
         shares = re.findall(r"^ *(?:computing|sending|waiting|untimed) +([\d.]+)", ran.stdout, re.M)
         self.assertAlmostEqual(sum(map(float, shares)), 100, delta=1)
-        self.assertEqual(max(shares, key=float), shares[2])
+        # Six ranks were in the pool for at most so long, and 600 tasks computed for 2 ms each at least.
+        ranks_seconds = 6 * float(re.search(r"^halcyon: ops_per_s=\S+ seconds=(\S+)", ran.stdout, re.M)[1])
+        self.assertGreater(float(shares[0]) / 100 * ranks_seconds, 0.95 * 600 * 0.002)
