@@ -24,3 +24,11 @@ foreach(seeds 1..6 7..12 13..18 19..24 33 44)
   set_tests_properties(halcyon.drawn_options.${seeds} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 PROCESSORS 2
                        LABELS unsanitized)
 endforeach()
+
+# If every block travels, and each sum twice, a task of nine operations sends 640 KiB. That is 71 for each.
+add_test(NAME halcyon.starts_each_get_once
+         COMMAND ${PROJECT_SOURCE_DIR}/scripts/rig --build ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} --machines 6
+                 --ranks-per-node 1 --delay-ms 1 --set FERRY_PACK=off --expect wire_kib_per_op<80
+                 -- halcyon --no-cache --zipf 0 --gets-per-task 8 --mib-per-rank 2 --tasks 192 --prefetch 0)
+set_tests_properties(halcyon.starts_each_get_once PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 PROCESSORS 2
+                     LABELS unsanitized)
