@@ -48,8 +48,9 @@ def save(path: str | os.PathLike, /, **items: Any) -> None:
 def load(path: str | os.PathLike, *, missing_ok: bool = False) -> Any:
     """Collective, in a job of any size. The dict of items that save() wrote, or the array that a.save() wrote.
 
-    With `missing_ok`, a folder without a save gives None; a damaged save always raises DiskError. Arrays keep their
-    options, are not sealed, and keep their tiles unless those were the default. Segments need as many ranks as before.
+    With `missing_ok`, a folder without a save gives None; a damaged save always raises DiskError. So does a missing
+    parent folder, as when its disk is not mounted. Arrays keep their options, are not sealed, and keep their tiles
+    unless those were the default. Segments need as many ranks as before.
     """
     _c.path(path)
     survival.collective(job.allreduce_in_passing, np.empty(0))

@@ -123,6 +123,21 @@ TEST_P(PoolStory, ATaskThatKillsThreeRanksEndsThePool) {
   EXPECT_EQ(record->begun[0], 3);
 }
 
+TEST_P(PoolStory, ATaskThatKillsTwoNodesOfThreeEndsThePool) {
+  prepare({0, 1, 2}, 1, kLease);
+  launch_all();
+  for (std::uint32_t run = 1; run <= 2; ++run) job->crash(job->view().layout().home(await_run(0, run)), run % 2 == 0);
+  expect_ending(FERRY_ERR_TASK);
+  EXPECT_EQ(record->begun[0], 2);
+}
+
+TEST_P(PoolStory, ATaskOutlivesTwoNodesOfFour) {
+  prepare({0, 1, 2, 3}, 1, kLease);
+  launch_all();
+  for (std::uint32_t run = 1; run <= 2; ++run) job->crash(job->view().layout().home(await_run(0, run)), run % 2 == 0);
+  expect_ending(FERRY_OK);
+}
+
 TEST_P(PoolStory, ATaskThatKillsEachNewcomerEndsThePool) {
   prepare({0, 0, 1, 1, 2}, 40, kLease);
   record->script.admits = true;
