@@ -36,6 +36,7 @@ So one demand must go. A job that starts with four nodes meets both, as `stories
 
 The simulator's `PoolUser::may_spare_the_last` allows the new error only if two ranks have failed that had begun the same task or were asking for one, and the job was down to its last.
 Its older rule, for three failures, does not ask which task they had. The independent check has the same new rule.
+Seeds 1 to 2000 pass, and fail without the new rule, first at 709. They seldom reach it: a library that gave up after any two deaths passed them all. So two stories of the simulator aim at it, and with that library the rule objects in `PoolStory.ATaskOutlivesTwoNodesOfFour`.
 
 **Cost.** Two accidents under one task fail a pool that the last node would have finished. A run that was given back counts too, if its rank has died by the time that the task is judged: the ledger does not say how a run ended.
 
