@@ -3,8 +3,8 @@
     ferry run --nodes 3 --ranks-per-node 2 --survive -- python3 hartree_fock.py [BASIS]
 
 Kill a node while it runs, and the energy stays the same, although nothing here deals with failure. Ranks that are started
-again join the pool that is open, which takes only the lines with catch_up, admit and is_newcomer. Psi4 supplies the
-integrals and an energy to compare with; `psi4 --psiapi-path` shows how to let Python find it.
+again join the pool that is open, which takes only the lines with declare_inputs, catch_up, admit and is_newcomer.
+Psi4 supplies the integrals and an energy to compare with; `psi4 --psiapi-path` shows how to let Python find it.
 """
 import itertools
 import math
@@ -85,6 +85,7 @@ def main():
     molecule.update_geometry()
     psi4.set_options({"basis": basis_name, "scf_type": "direct", "e_convergence": 1e-11, "d_convergence": 1e-9})
 
+    ferry.declare_inputs()  # It reads no files of its own.
     with ferry.session():
         energy = hartree_fock(molecule, psi4.core.BasisSet.build(molecule, "ORBITAL", basis_name))
         for _ in ferry.tasks(1):  # One rank prints, and another if that one dies.

@@ -510,6 +510,8 @@ void ferry_saved_close(const ferry_saved* saved); /* It may be NULL. */
 
 /* ---- Ranks that come back ----
  *
+ *     ferry_declare_inputs(files, count);
+ *     ferry_init();
  *     ferry_catch_up(path, &saved);
  *     if (saved) { ferry_saved_restore(saved, 0, &a); memcpy(&step, saved->state, sizeof step); }
  *     else ferry_alloc(bytes, NULL, &a);
@@ -526,6 +528,10 @@ void ferry_saved_close(const ferry_saved* saved); /* It may be NULL. */
  * ferry_admit. Nothing can change any more, so its ferry_wait_until gives FERRY_ERR_DEAD_RANK after one look. So does a
  * get, with its bytes, once it has only repeated gets for FERRY_GIVE_UP. docs/coming-back.md has examples. */
 
+/* Names files and folders that the program reads; a count of 0 says that there are none. Under `ferry run --survive`
+ * every rank must declare the same ones before its first ferry_admit, by such calls or by FERRY_INPUTS. This is not
+ * collective, and reads all of them. So call it before ferry_init, and before reading them yourself. */
+ferry_status ferry_declare_inputs(const char* const* paths, int count);
 /* Call it before any other collective. A newcomer gets the job's latest entry point in the form of a save:
  * ferry_saved_restore then gives it the very segments that the others use, sealed or in a phase as they are, and is not
  * collective; ferry_saved_read is refused. For other ranks this is ferry_saved_open with FERRY_SAVED_OPTIONAL. If
@@ -544,7 +550,8 @@ ferry_status ferry_catch_up(const char* path, const ferry_saved** saved);
  * A newcomer must come here with the segments and state that it was given. On the way it may read, and its barriers
  * return at once, as does a seal or a phase that changes nothing. Any write or other collective gives it
  * FERRY_ERR_STATE, and other arguments FERRY_ERR_ARGUMENT. It has then failed, and the job goes on without it.
- * FERRY_ERR_STATE also comes if it has read a file that its command names, and that has changed since the job began.
+ * FERRY_ERR_STATE also comes if its inputs differ from the job's, and to the first ranks if theirs are undeclared,
+ * differ, cannot be read, or have changed since those ranks started.
  * A store through a ferry_pointer kills it with SIGSEGV. */
 ferry_status ferry_admit(const ferry_segment* segments, int count, const void* state, size_t state_bytes);
 /* Whether the caller is a newcomer that has not passed ferry_admit yet, and should skip what the others did before. */

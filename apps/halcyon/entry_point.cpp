@@ -17,6 +17,7 @@ std::chrono::nanoseconds time_of_day() { return std::chrono::system_clock::now()
 
 std::optional<EntryPoint> EntryPoint::catch_up() {
   const ferry_saved* saved = nullptr;
+  patient::require(ferry_declare_inputs(nullptr, 0));  // It computes its input.
   patient::require(ferry_catch_up(nullptr, &saved));
   if (saved == nullptr) return std::nullopt;
 

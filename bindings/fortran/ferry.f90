@@ -47,7 +47,7 @@ module ferry
     FERRY_EQ, FERRY_NE, FERRY_GT, FERRY_GE, FERRY_LT, FERRY_LE
   use ferry_collectives, only: ferry_barrier, ferry_allreduce, ferry_broadcast, ferry_allgather
   use ferry_saves, only: ferry_saved, ferry_save_all, ferry_saved_open, ferry_saved_restore, ferry_saved_size, &
-    ferry_saved_close, ferry_catch_up, ferry_admit, ferry_is_newcomer
+    ferry_saved_close, ferry_declare_inputs, ferry_catch_up, ferry_admit, ferry_is_newcomer
   use ferry_of_int32
   use ferry_of_int64
   use ferry_of_float

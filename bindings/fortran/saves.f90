@@ -50,6 +50,11 @@ module ferry_saves
       character(kind=c_char), intent(in), optional :: path(*)
       type(c_ptr), intent(out) :: saved
     end function
+    integer(c_int) function c_declare_inputs(paths, count) bind(c, name='ferry_declare_inputs')
+      import
+      type(c_ptr), intent(in) :: paths(*)
+      integer(c_int), value :: count
+    end function
     integer(c_int) function c_admit(segments, count, state, state_bytes) bind(c, name='ferry_admit')
       import
       type(ferry_segment), intent(in) :: segments(*)
@@ -93,6 +98,23 @@ contains
   end subroutine
 
   ! `found` says whether there is anything to go on from: the running job for a newcomer, or else a save in `path`.
+  ! Without `paths`, it declares that there are none. Blanks at the end of a path do not count.
+  subroutine ferry_declare_inputs(paths, stat)
+    character(*), intent(in), optional :: paths(:)
+    integer, intent(out), optional :: stat
+    character(kind=c_char), allocatable, target :: path(:)
+    integer(c_int) :: status
+    integer :: i
+    status = c_declare_inputs([c_null_ptr], 0)
+    if (present(paths)) then
+      do i = 1, size(paths)
+        path = transfer(trim(paths(i))//c_null_char, [c_null_char])
+        if (status == FERRY_OK) status = c_declare_inputs([c_loc(path)], 1)
+      end do
+    end if
+    call report(status, stat)
+  end subroutine
+
   subroutine ferry_catch_up(saved, found, path, stat)
     type(ferry_saved), intent(out) :: saved
     logical, intent(out) :: found

@@ -1,5 +1,7 @@
 # A late machine took the job's output for an input
 
+This mechanism has given way to [declared inputs](../declared-inputs.md).
+
 **Found by** an independent check of histories, in 8 of 11 seeds of `arrivals`. [The comparison of named folders](newcomer_reads_changed_folder.md) had brought it.
 
 **How it showed.** A rank was killed on a machine that had joined late or been replaced. Its newcomer got `FERRY_ERR_STATE`, for another version of `rank-5.progress`.

@@ -1,5 +1,7 @@
 # A machine or a newcomer adds sums from other code
 
+Code is still compared as told here. The watching of data files has given way to [declared inputs](../declared-inputs.md).
+
 **Found by** an independent test of the pools.
 
 **How it showed.** A first machine with an old image, or a newcomer that came after a module or an input had been edited, added to the same sums. The job exited with 0 and a wrong total.

@@ -1,5 +1,8 @@
 # Open: a sound newcomer is refused
 
+[Declared inputs](../declared-inputs.md) have since closed all of this that is about data. The edited script is
+`open.edited_script_that_nobody_ran_refuses_newcomer`.
+
 **Found by** an independent test of three fixes, which had brought it.
 
 **How it showed.** A killed rank did not come back after one of these, though no value depended on the change:

@@ -2,8 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "launcher/held_files.h"
-#include "launcher/named_folders.h"
+#include "launcher/is_run_by.h"
 #include "store/folder_place.h"
 
 namespace ferry {
@@ -38,13 +37,7 @@ Arrival::Arrival(Plan& plan, const std::function<bool()>& is_interrupted)
              .has_number = plan.has_number,
              .founders = &founders_} {
   if (plan.survive) first_nearest_code_ = nearest_code_of(plan.program);
-  if (plan.survive)
-    for (const std::string& path : data_named_by(plan.program)) terms_.data.insert(fingerprint_of_data(path));
-  if (plan.survive && plan.meets_others() && !plan.rejoin) terms_.data.merge(inventory_of(plan));
-  if (!plan.meets_others()) {
-    founders_ = {{0}, terms_.data};
-    founders_.programs.insert(terms_.program);
-  }
+  if (!plan.meets_others()) founders_ = {{0}, {terms_.program}};
   if (plan.may_grow()) {
     terms_.gathering = &usher_.emplace(plan, terms_);
     terms_.waits_since = Clock::now();

@@ -190,8 +190,8 @@ Sources sources_of(std::vector<std::string> words) {
 
 }  // namespace
 
-// Some file systems call every file executable, even the program's output. A file of data is opened only once, since
-// a newcomer that is just starting would take that for its own reading (input_watch.h).
+// Some file systems call every file executable, even the program's output. What was data once stays so, since
+// an output may come to begin as a script does.
 fs::path code_named_by(const std::string& word) {
   static std::mutex mutex;
   static auto& data = *new std::set<fs::path>;  // A thread may still be here as the process exits.

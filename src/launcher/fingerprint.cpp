@@ -14,7 +14,7 @@ namespace fs = std::filesystem;
 
 // Every machine reads these at its start, and the launcher's loop does so for newcomers. A library's build id lies in
 // its first page.
-constexpr std::size_t kMostOfData = 64 * MiB, kMostOfInstalled = MiB;
+constexpr std::size_t kMostOfInstalled = MiB;
 
 std::string digest_of(const std::string& text) {
   return fmt::format("{:016x}", checksum_of(std::as_bytes(std::span(text))));
@@ -43,7 +43,7 @@ std::string digest_of_file(const fs::path& path, std::size_t most) {
 
 CodeDigests digests_of(const CodeFiles& files) {
   CodeDigests digests;
-  for (const fs::path& path : files.own) digests.own[path] = digest_of_file(path, SIZE_MAX);
+  for (const fs::path& path : files.own) digests.own[path] = digest_of_file(path);
   for (const fs::path& path : files.installed) digests.installed[path] = digest_of_file(path, kMostOfInstalled);
   return digests;
 }
@@ -57,7 +57,6 @@ std::string fingerprint_of(const std::vector<std::string>& command, const CodeDi
 
 std::future<std::string> begin_fingerprint_of(const std::vector<std::string>& command) {
   const auto task = std::make_shared<std::packaged_task<std::string()>>([command] {
-    data_named_by(command);
     return fingerprint_of(command);
   });
   std::future<std::string> fingerprint = task->get_future();
@@ -67,21 +66,6 @@ std::future<std::string> begin_fingerprint_of(const std::vector<std::string>& co
     (*task)();  // The ranks may have used up all threads.
   }
   return fingerprint;
-}
-
-// A file may have the name of a program in PATH, such as `test`.
-std::set<std::string> data_named_by(const std::vector<std::string>& command) {
-  std::set<std::string> paths;
-  for (const std::string& word : command)
-    for (const std::string& path : {word, word.substr(word.find('=') + 1)})
-      if (std::error_code ignored;
-          fs::is_regular_file(path, ignored) && !fs::equivalent(path, code_named_by(word), ignored))
-        paths.insert(path);
-  return paths;
-}
-
-std::string fingerprint_of_data(const std::string& path) {
-  return digest_of(path) + '-' + digest_of_file(path, kMostOfData);
 }
 
 }  // namespace ferry

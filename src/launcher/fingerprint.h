@@ -13,7 +13,7 @@
 namespace ferry {
 
 // Of its size, and of its start: `most` bytes, or up to a MiB more.
-std::string digest_of_file(const std::filesystem::path& path, std::size_t most);
+std::string digest_of_file(const std::filesystem::path& path, std::size_t most = SIZE_MAX);
 
 struct CodeDigests {
   std::map<std::filesystem::path, std::string> own, installed;
@@ -26,11 +26,7 @@ inline std::string fingerprint_of(const std::vector<std::string>& command) {
   return fingerprint_of(command, digests_of(code_files_of(command)));
 }
 
-// The same, in a thread that nobody need wait for, since the code's disk may hang. It also looks for the named data.
+// The same, in a thread that nobody need wait for, since the code's disk may hang.
 std::future<std::string> begin_fingerprint_of(const std::vector<std::string>& command);
-
-// The other files that the command names, alone or after an equals sign. Some may be its output.
-std::set<std::string> data_named_by(const std::vector<std::string>& command);
-std::string fingerprint_of_data(const std::string& path);
 
 }  // namespace ferry

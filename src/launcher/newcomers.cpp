@@ -21,7 +21,7 @@ bool Supervisor::lacks_process(const Node& node, Rank rank) const {
 }
 
 void Supervisor::tend_newcomers() {
-  if (const std::vector<pid_t> come = input_watch_.answer_calls(); !come.empty()) arrival_.adopt_generated_code(come);
+  if (const std::vector<pid_t> come = entry_watch_.take_arrivals(); !come.empty()) arrival_.adopt_generated_code(come);
   const bool is_open = !ending_ && !warning_ && !is_finished();
   const bool has_heirs = !ending_ && !is_finished() && view_.has_no_rank_left();  // They are warned as ranks are.
   for (const auto& [rank, pid] : newcomers_)
@@ -44,8 +44,7 @@ bool Supervisor::fill_vacancies() {
   if (vacancies.empty()) return true;
   if (!code_reading_.valid()) (code_reading_ = begin_fingerprint_of(plan_.program)).wait_for(kUsualReading);
   if (code_reading_.wait_for(0s) != std::future_status::ready) return false;
-  std::string objection = arrival_.objection_to_program(std::move(code_reading_));
-  if (objection.empty() && !view_.has_no_rank_left()) objection = input_watch_.objection();  // An heir writes nothing.
+  const std::string objection = arrival_.objection_to_program(std::move(code_reading_));
   if (!objection.empty()) {
     inspect::Ranks ranks;
     for (const auto& [node, rank] : vacancies)
@@ -53,7 +52,6 @@ bool Supervisor::fill_vacancies() {
     if (!ranks.empty()) spdlog::error("not starting {}: {}", inspect::named("rank", ranks), objection);
     return true;
   }
-  input_watch_.find_changes(plan_.program, arrival_.founders().programs);
   add_to_oom_score(-oom_points_);  // Ranks would inherit them.
   for (const auto& [node, rank] : vacancies) start_newcomer(*node, rank);
   add_to_oom_score(oom_points_);

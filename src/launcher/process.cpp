@@ -83,7 +83,9 @@ pid_t spawn(const Command& command) {
   argv.push_back(nullptr);
   for (const std::string& entry : command.environment) envp.push_back(const_cast<char*>(entry.c_str()));
   for (char** entry = environ; *entry && command.environment.empty(); ++entry)
-    if (!std::string_view(*entry).starts_with("FERRY_CONNECT=")) envp.push_back(*entry);
+    if (const std::string_view text = *entry;
+        !text.starts_with("FERRY_CONNECT=") && !text.starts_with("FERRY_NEWCOMERS="))
+      envp.push_back(*entry);
   for (const std::string& entry : command.additions) envp.push_back(const_cast<char*>(entry.c_str()));
   if (!command.connect.empty()) envp.push_back(const_cast<char*>(connect.c_str()));
   envp.push_back(nullptr);

@@ -214,7 +214,6 @@ void Supervisor::tend_badge() {
 // Nothing is reaped meanwhile, so a node's process group exists even if its agent has died already.
 void Supervisor::start_all() {
   arrival_.on_place();
-  if (!plan_.has_number && !plan_.rejoin) input_watch_.find_changes(plan_.program, arrival_.founders().programs);
   for (std::uint32_t i = 0; i < plan_.nodes && !signals_.stop_request(); ++i) {
     const NodeId id{raw(plan_.first_node()) + i};
     Node& node = start_agent(id);
@@ -236,7 +235,8 @@ pid_t Supervisor::start_rank(Node& node, Rank rank, const Fd& input) {
   Command command = rank_command_;
   command.descriptors = {{input.get(), STDIN_FILENO}};
   if (store_.own() && store_.own()->etcd()) command.most_threads = threads_beside_a_member();
-  if (plan_.survive) input_watch_.see_off(rank, plan_, arrival_.founders().programs, command);
+  const bool is_heir = view_.wants_ranks() && view_.has_no_rank_left();  // It computes nothing, so needs no input.
+  if (plan_.survive && !is_heir) command.additions.push_back(entry_watch_.setting(view_.wants_ranks()));
   const pid_t pid = node.start_rank(rank, std::move(command));
   owners_[pid] = &node;
   pid_records_[node.id()]["ranks"][view_.layout().local_rank(rank)] = pid;
@@ -280,7 +280,7 @@ void Supervisor::restart_agents() {
       restarts_[node] = due;
       continue;
     }
-    if (is_program(agent_path_) && fingerprint_of_data(agent_path_) != agent_version_) {
+    if (is_program(agent_path_) && digest_of_file(agent_path_) != agent_version_) {
       spdlog::error("not starting node {} again: another version of {} has been installed", raw(node), agent_path_);
       continue;
     }

@@ -7,7 +7,7 @@
 #include "core/view/view.h"
 #include "launcher/arrival.h"
 #include "launcher/fingerprint.h"
-#include "launcher/input_watch.h"
+#include "launcher/entry_watch.h"
 #include "launcher/job_store.h"
 #include "launcher/neighbours.h"
 #include "launcher/node.h"
@@ -92,7 +92,7 @@ class Supervisor {
   const Plan& plan_;
   Arrival& arrival_;
   const Command rank_command_;
-  const std::string agent_path_, agent_version_ = fingerprint_of_data(agent_path_);
+  const std::string agent_path_, agent_version_ = digest_of_file(agent_path_);
   Signals& signals_;
   Janitor& janitor_;
   JobStore store_;
@@ -105,7 +105,7 @@ class Supervisor {
   bool has_told_why_it_stays_ = false;
   Outcome outcome_;
   const Fd no_input_;
-  InputWatch input_watch_{janitor_.mark() + "-inputs"};
+  EntryWatch entry_watch_{janitor_.mark() + "-entry"};
   ino_t input_pipe_ = 0;  // That of rank 0, if any.
 
   std::list<Node> nodes_;  // Oldest first. A node that has been restarted may be here twice.

@@ -13,6 +13,8 @@ add_library(ferry SHARED
   partial_sums/fold.cpp partial_sums/range_shares.cpp partial_sums/redirect.cpp partial_sums/slots.cpp
   partial_sums/unfolded.cpp
   entry/entrance.cpp entry/frozen_parts.cpp entry/group_records.cpp entry/record.cpp entry/segment_record.cpp
+  inputs/comparison.cpp inputs/declared.cpp inputs/launcher_link.cpp inputs/survey.cpp inputs/typed_list.cpp
+  api/inputs.cpp
   saves/file.cpp saves/folder.cpp saves/format.cpp saves/missed_saves.cpp saves/restore.cpp saves/save.cpp
   saves/known_disks.cpp
   saves/directory.cpp saves/steps.cpp

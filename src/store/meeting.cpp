@@ -145,8 +145,6 @@ std::vector<Meeting::Json> Meeting::gather(Call& call) {
   for (const auto& [ticket, answer] : answers) {
     call.tickets.insert(ticket);
     call.programs.insert(answer.value("program", ""));
-    for (const std::string& file : answer.value("data", std::set<std::string>()))
-      if (answer.value("has_number", true) || !is_other_version(call.programs, file)) call.programs.insert(file);
     offers.emplace(machine_of(ticket), answer.at("offer"));
   }
   std::vector<Json> in_order;
@@ -254,8 +252,11 @@ Meeting::Json Meeting::decision() const try {
 void Meeting::answer(const std::string& run, const Json& offer) {
   leave();
   run_ = run;
-  const Json answer = {{"shape", shape_},     {"proof", terms_.proof},           {"program", terms_.program},
-                       {"data", terms_.data}, {"has_number", terms_.has_number}, {"offer", offer}};
+  const Json answer = {{"shape", shape_},
+                       {"proof", terms_.proof},
+                       {"program", terms_.program},
+                       {"has_number", terms_.has_number},
+                       {"offer", offer}};
   place_.write_answer(run_, ticket_, answer.dump());
 }
 

@@ -27,7 +27,7 @@ namespace ferry {
 // The machines that a job began with, and what they ran.
 struct Founders {
   std::set<std::uint32_t> machines;
-  std::set<std::string> programs;  // Their fingerprints, and those of the files and folders that they named.
+  std::set<std::string> programs;  // Their fingerprints.
 };
 
 class Gathering;
@@ -42,7 +42,6 @@ struct MeetingTerms {
   std::string signing_key;  // From that secret too, but never written down.
   std::uint32_t least = 0;  // If the job may grow, the machines that it needs to start.
   std::string program;
-  std::set<std::string> data;
   bool has_number = true;        // From the operator. Machines that draw theirs must all run the same command.
   Founders* founders = nullptr;  // Filled in by the meeting.
 

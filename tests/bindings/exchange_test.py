@@ -142,6 +142,7 @@ class Files(unittest.TestCase):
 
 if __name__ == "__main__":
     with ferry.session():
+        ferry.declare_inputs()
         ferry.catch_up()
         result = unittest.main(exit=False, failfast=True).result
         assert result.wasSuccessful()

@@ -159,6 +159,7 @@ class Newcomer(unittest.TestCase):
 
     def test_finds_the_tiles_and_helps_to_compute(self):
         with ferry.session():
+            ferry.declare_inputs()
             state = ferry.catch_up() or {"a": sparse(), "step": 0}
             a = state["a"]
             if not ferry.is_newcomer():

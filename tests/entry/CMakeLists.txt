@@ -58,3 +58,6 @@ add_test(NAME Entry.Mixed.Python COMMAND ${mixed} 1 24 ${CMAKE_RUNTIME_OUTPUT_DI
   ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/mixed_steps.py)
 set_tests_properties(Entry.Mixed.C Entry.Mixed.Python PROPERTIES TIMEOUT 900 PROCESSORS 3)
 set_tests_properties(Entry.Mixed.Python PROPERTIES LABELS unsanitized ENVIRONMENT PYTHONPATH=${PROJECT_BINARY_DIR}/python)
+
+get_directory_property(tests TESTS)
+set_property(TEST ${tests} APPEND PROPERTY ENVIRONMENT FERRY_INPUTS=none)

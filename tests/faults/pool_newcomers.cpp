@@ -36,6 +36,7 @@ class OpenPool : public Job {
 
   static void pass_entry_point() {
     const ferry_saved* saved = nullptr;
+    EXPECT_OK(ferry_declare_inputs(nullptr, 0));
     EXPECT_OK(ferry_catch_up(nullptr, &saved));
     EXPECT_OK(saved ? ferry_saved_restore(saved, 0, &sums) : ferry_alloc(8, nullptr, &sums));
     ferry_saved_close(saved);
@@ -200,6 +201,7 @@ TEST(Newcomers, KeepTheMarkOfTheirPredecessor) {
   const auto fail_and_write = [] {
     static ferry_segment both[2];
     const ferry_saved* saved = nullptr;
+    EXPECT_OK(ferry_declare_inputs(nullptr, 0));
     EXPECT_OK(ferry_catch_up(nullptr, &saved));
     for (const int i : {0, 1})
       EXPECT_OK(saved ? ferry_saved_restore(saved, i, &both[i]) : ferry_alloc(8, nullptr, &both[i]));

@@ -58,6 +58,7 @@ int main(int argc, char** argv) {
     int64_t step, owners; /* Ranks whose machines come late have no parts. */
   } state = {0, 0};
   int64_t sum = 0;
+  PATIENTLY(ferry_declare_inputs(NULL, 0));
   PATIENTLY(ferry_catch_up(NULL, &saved));
   PATIENTLY(saved ? ferry_saved_restore(saved, 0, &counts) : ferry_alloc(sizeof sum, NULL, &counts));
   if (saved) state = *(const struct State*)saved->state;

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A named input is edited. Later its disk gives errors for a moment, and a rank dies just then. The newcomer tries until it
+# An input is edited. Later its disk gives errors for a moment, and a rank dies just then. The newcomer tries until it
 # can read the input, and must be refused, since that is another. With CONTROL=1 the rank dies once the disk is back.
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
@@ -12,7 +12,7 @@ echo 'echo "pid $$"; until cat "$1"; do sleep 1; done; exec /run/scene/steps' >s
 bindfs -f -o attr_timeout=0,entry_timeout=0 disk home &
 server=$!
 await 10 'mountpoint -q home' || exit 77
-SAYS_ENTERED=1 ferry run --nodes 3 --survive -- bash start.sh home/input &>log </dev/null &
+FERRY_INPUTS=home/input SAYS_ENTERED=1 ferry run --nodes 3 --survive -- bash start.sh home/input &>log </dev/null &
 await 60 "((\$(grep -c entered log) == 3))" || broken "the job did not start"
 rank=$(grep -m1 ^pid log | cut -d' ' -f2)
 echo 2 >home/input
@@ -21,5 +21,5 @@ echo 2 >home/input
 ((CONTROL)) || await 60 "grep -q 'not starting\|not connected' log" || broken "the death goes unnoticed"
 umount -l home && bindfs disk home || broken "the disk did not come back"
 ((!CONTROL)) || kill -KILL "$rank"
-await 60 "((\$(grep -c 'another version of home\|^entered' log) == 4))" || broken "no newcomer comes"
-grep -q 'another version of home' log || fail "a newcomer with another input is let in"
+await 60 "((\$(grep -c 'another version of .*home\|^entered' log) == 4))" || broken "no newcomer comes"
+grep -q 'another version of .*home' log || fail "a newcomer with another input is let in"

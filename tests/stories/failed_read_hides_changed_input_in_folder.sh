@@ -1,5 +1,5 @@
 #!/bin/bash
-# An input in a named folder is edited. Later its disk gives errors for a moment, and a rank dies just then. The newcomer tries until it
+# An input in a declared folder is edited. Later its disk gives errors for a moment, and a rank dies just then. The newcomer tries until it
 # can read the input, and must be refused, since that is another. With CONTROL=1 the rank dies once the disk is back.
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
@@ -12,7 +12,7 @@ echo 'echo "pid $$"; until cat "$1"/input; do sleep 1; done; exec /run/scene/ste
 bindfs -f -o attr_timeout=0,entry_timeout=0 disk home &
 server=$!
 await 10 'mountpoint -q home' || exit 77
-SAYS_ENTERED=1 ferry run --nodes 3 --survive -- bash start.sh home &>log </dev/null &
+FERRY_INPUTS=home SAYS_ENTERED=1 ferry run --nodes 3 --survive -- bash start.sh home &>log </dev/null &
 await 60 "((\$(grep -c entered log) == 3))" || broken "the job did not start"
 rank=$(grep -m1 ^pid log | cut -d' ' -f2)
 echo 2 >home/input

@@ -12,7 +12,7 @@ echo 'echo "pid $$"; until cat "$1"; do sleep 1; done; exec /run/scene/steps' >s
 bindfs -f -o attr_timeout=60,entry_timeout=60 disk home & # It remembers attributes, as NFS does.
 server=$!
 await 10 'mountpoint -q home' || exit 77
-SAYS_ENTERED=1 ferry run --nodes 3 --survive -- bash start.sh home/input &>log </dev/null &
+FERRY_INPUTS=home/input SAYS_ENTERED=1 ferry run --nodes 3 --survive -- bash start.sh home/input &>log </dev/null &
 await 60 "((\$(grep -c entered log) == 3))" || broken "the job did not start"
 mapfile -t ranks < <(grep ^pid log | cut -d' ' -f2)
 { kill -KILL "$server" && wait "$server"; } 2>/dev/null

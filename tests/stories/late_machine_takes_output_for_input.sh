@@ -1,44 +1,30 @@
 #!/bin/bash
-# Files appear in named folders after the job has begun, and are read while a late machine's first rank starts, as by a monitor.
-# They are rewritten, and that machine's next newcomer must get in. But it must be refused after a change to a file that is older
-# than the job, or to one that was copied to that machine's own disk just before it came.
-source "$(dirname "$0")/../support/fleet.sh"
+# Late machines have their own copies of the input, in other places. One with the job's bytes must get in, though the output that
+# it reads has changed, and be refused once its copy is edited. One with other bytes, or with one more file, must never get in.
+source "$(dirname "$0")/../support/declared_inputs.sh"
 in_own_namespaces "$@"
 compile steps
-machines 5
-export SAYS_ENTERED=1
-program=(bash -c 'cat data/* data/*/* out/* &>/dev/null; exec /run/scene/steps' data out)
-
-# comes MACHINE WORDS: waits for the next newcomer there, and tells whether the words are said of it.
-verdicts=()
-comes() {
-  await 90 "((\$(grep -c 'another version of\|^entered' log$1) > ${verdicts[$1]:-0}))" || broken "no newcomer comes"
-  verdicts[$1]=$((verdicts[$1] + 1))
-  grep "another version of\|^entered" "log$1" | tail -n 1 | grep -q "$2"
-}
-
-# kill_rank MACHINE: once the file has its present process.
-rank_on() { grep -soP '"ranks": *\[\K[0-9]+' "pids$1"; }
-export -f rank_on
-kill_rank() { await 30 "[[ -e /proc/\$(rank_on $1)/cwd ]]" && kill -KILL "$(rank_on "$1")" || broken "the rank is not listed"; }
+machines 6
+program=(bash -c 'cat data/* out/* &>/dev/null; exec /run/scene/steps' data out)
+export FERRY_INPUTS=data
 
 mkdir data
-echo 1 >data/older
-boot_in_turn 3..5 0 1 2
-says "a job begins" || broken "the job does not start"
-mkdir -p out data/deep own/data
-echo 1 | tee {data,data/deep,out}/progress >own/data/copied
-sleep 0.1 # The times of files are coarse.
-boot 3 3..5 --pid-file pids3
-comes 3 entered || broken "machine 3 does not join"
-cd own && boot 4 3..5 --pid-file ../pids4 && cd ..
-comes 4 entered || broken "machine 4 does not join"
+echo 1 >data/part
+boot_in_turn 3..6 0 1 2
+says entered 0 || broken "the job does not start"
+for m in 3 4 5; do mkdir -p own$m/out && cp -r data own$m && echo 1 >own$m/out/progress; done
+echo 2 >own4/data/part
+echo 1 >own5/data/extra
+for m in 3 4 5; do cd own$m && boot $m 3..6 --pid-file ../pids$m && cd ..; done
 
-echo 2 | tee {data,data/deep,out}/progress >/dev/null
+# comes MACHINE COUNT WORDS
+comes() { verdicts "$2" "$1" && last_verdict "$1" | grep -q "$3"; }
+comes 3 1 entered || fail "a machine with a true copy is refused"
+comes 4 1 own4/data/part || fail "a machine with another input is let in"
+comes 5 1 own5/data/extra || fail "a machine with one more input is let in"
+echo 2 >own3/out/progress
 kill_rank 3
-comes 3 entered || fail "a file that is younger than the job keeps a newcomer out"
-echo 2 | tee data/older >own/data/copied
+comes 3 2 entered || fail "an output keeps a newcomer out"
+echo 2 >own3/data/part
 kill_rank 3
-comes 3 data/older || fail "a newcomer with another input is let in"
-kill_rank 4
-comes 4 data/copied || fail "a newcomer with another input on its own disk is let in"
+comes 3 3 own3/data/part || fail "a newcomer with another input on its own disk is let in"

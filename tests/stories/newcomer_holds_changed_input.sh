@@ -1,7 +1,7 @@
 #!/bin/bash
-# Each rank maps a file that the command names, or only opens it, before its first entry point. The file is replaced, and a rank
-# is killed. Its newcomer must be refused. It must get in if ranks hold the file for writing, and that is changed in place.
-# With CONTROL=1 the file stays as it was.
+# Each rank maps its input, or only opens it, before its first entry point. The file is replaced, and a rank
+# is killed. Its newcomer must be refused. It must get in if the file is no input but an output, and
+# that is changed in place. With CONTROL=1 the file stays as it was.
 source "$(dirname "$0")/../support/fleet.sh"
 in_own_namespaces "$@"
 cat >holder.c <<END
@@ -24,6 +24,8 @@ compile holder
 for way in mapped opened replaced output; do
   rm -f stop log
   echo 1 >data
+  export FERRY_INPUTS=data
+  [[ $way != output ]] || FERRY_INPUTS=none
   SAYS_ENTERED=1 ferry run --nodes 3 --survive --pid-file pids -- ./holder "$way" data &>log </dev/null &
   job=$!
   says entered && await 30 'grep -qs ranks pids' || broken "the job does not start"
@@ -35,6 +37,6 @@ for way in mapped opened replaced output; do
   if ((CONTROL)) || [[ $way == output ]]; then
     ! grep -q 'another version of' log || fail "$way: a sound newcomer is refused"
   else
-    grep -q 'another version of data' log || fail "$way: a newcomer with another input is let in"
+    grep -q 'another version of .*/data' log || fail "$way: a newcomer with another input is let in"
   fi
 done

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A program opens its named input with O_RDWR, as Fortran's plain OPEN does, and reads it in each step. An editor replaces the
+# A program opens its input with O_RDWR, as Fortran's plain OPEN does, and reads it in each step. An editor replaces the
 # file, and a rank is killed. Its newcomer must be refused, since the others read the old file. CONTROL=1 uses O_RDONLY.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
@@ -32,7 +32,7 @@ int main(int argc, char** argv) {
 END
 compile steps
 echo 1 >input
-ferry run --nodes 3 --survive -- ./steps input &>log </dev/null &
+FERRY_INPUTS=input ferry run --nodes 3 --survive -- ./steps input &>log </dev/null &
 await 90 'grep -qs "value 1" log' || broken "the job did not start"
 sed -i s/1/777/ input && touch edited
 await 90 'grep -qE "value 777|refused|not starting" log' || broken "no newcomer came"

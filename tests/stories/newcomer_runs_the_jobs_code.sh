@@ -30,7 +30,7 @@ for changed in module input output library; do
   echo 'TERM = 1' >model.py && echo 1 >input && echo old >output
   program=("$python" main.py --scale=input output)
   [[ $changed != library ]] || program=(./steps)
-  ferry run --nodes 3 --survive --pid-file pids -- "${program[@]}" &>log </dev/null &
+  FERRY_INPUTS=input ferry run --nodes 3 --survive --pid-file pids -- "${program[@]}" &>log </dev/null &
   await 90 'grep -qs "a job begins" log || (($(grep running output | sort -u | wc -l) == 3))' ||
     broken "not every rank has loaded its code"
   await 30 'grep -qs ranks pids' || broken "there is no pid file"

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A file that the command names has changed. A newcomer that does not read it must get in, though another is started
-# while it is on its way, or a wrapper hands it no descriptors. One that reads it behind that wrapper must be kept out,
+# while it is on its way, or a wrapper hands it no descriptors. If it is declared, one behind that wrapper must be kept out,
 # even if the file has the name of a program.
 source "$(dirname "$0")/../support/fleet.sh"
 in_own_namespaces "$@"
@@ -22,7 +22,7 @@ echo 'cat test; source ./wrapper.sh' >reader.sh
 for script in slow.sh wrapper.sh closer.sh reader.sh; do
   rm -f stop log
   file=output.txt
-  [[ $script != reader.sh ]] || file="test"
+  [[ $script != reader.sh ]] || export file="test" FERRY_INPUTS="test"
   echo old >$file
   ferry run --nodes 3 --survive --pid-file pids -- bash $script $file &>log </dev/null &
   job=$!

@@ -3,6 +3,7 @@
 
 support=$(dirname "$(realpath "${BASH_SOURCE[0]}")")
 export CONTROL=${CONTROL:-0} PYTHONDONTWRITEBYTECODE=1
+export FERRY_INPUTS=none # Unless a script says otherwise.
 
 # broken WHY: the scene could not be set.
 broken() {

@@ -211,7 +211,7 @@ void expect_zeros_and_free(Scene& s, ferry_segment segment) {
 }
 
 void add_collectives() {
-  row("ferry_init ferry_catch_up ferry_finalize", "start", nullptr);
+  row("ferry_declare_inputs ferry_init ferry_catch_up ferry_finalize", "start", nullptr);
   row("ferry_barrier", "barrier", [](Scene&) { ok(ferry_barrier()); });
   row("ferry_admit", "barrier", [](Scene& s) { ok(ferry_admit(&s.at.segment, 1, &s.step, sizeof s.step)); });
   row("ferry_allreduce", "allreduce",
@@ -285,7 +285,7 @@ void add_questions() {
 
 void join_job() {
   const ferry_saved* none = nullptr;
-  ok(ferry_init()), ok(ferry_catch_up(nullptr, &none));
+  ok(ferry_declare_inputs(nullptr, 0)), ok(ferry_init()), ok(ferry_catch_up(nullptr, &none));
 }
 void leave_job() { ok(ferry_finalize()); }
 

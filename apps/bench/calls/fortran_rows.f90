@@ -45,7 +45,7 @@ module fortran_rows
 contains
 
   subroutine add_rows() bind(c)
-    call row('ferry_init ferry_catch_up ferry_finalize', 'start')
+    call row('ferry_declare_inputs ferry_init ferry_catch_up ferry_finalize', 'start')
     call row('ferry_get', 'get', get)
     call row('ferry_put ferry_flush', 'put', put)
     call row('ferry_accumulate ferry_fence', 'accumulate', accumulate)
@@ -121,6 +121,7 @@ contains
   subroutine join_job() bind(c)
     type(ferry_saved) :: none
     logical :: found
+    call ferry_declare_inputs()
     call ferry_init()
     call ferry_catch_up(none, found)
   end subroutine

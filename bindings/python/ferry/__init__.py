@@ -20,6 +20,7 @@ from .errors import (ArgumentError, BoundsError, Conflict, DeadRank, DiskError, 
                      NoMemory, NotSaved, RanksFailed, StateError, TaskError, Timeout, Unprotected, Unreachable)
 from .functions import elementwise, owner_of, tiles_of
 from .global_array import GlobalArray, array, zeros
+from .inputs import declare_inputs
 from .job import (allreduce, barrier, failed_ranks, fence, finalize, flush, init, node_counters, node_of, rank,
                   session, size)
 from .pool import tasks
@@ -40,4 +41,4 @@ __all__ += ["DeadRank", "dead_ranks", "wait_all", "wait_any"]
 __all__ += ["allgather", "broadcast"]
 __all__ += ["einsum", "elementwise", "owner_of", "sum_over", "tiles_of"]
 __all__ += ["GaveUp", "NotSaved", "SavedArray", "SavedSegment", "from_dataset", "open_save", "save", "to_hdf5",
-            "to_zarr", "Conflict", "admit", "catch_up", "is_newcomer"]
+            "to_zarr", "Conflict", "admit", "catch_up", "declare_inputs", "is_newcomer"]

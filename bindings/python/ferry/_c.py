@@ -131,6 +131,7 @@ _PARAMETERS = {
     "admit": [_handle, c_int, c_char_p, c_size_t],
     "catch_up": [c_char_p, POINTER(POINTER(Saved))],
     "is_newcomer": [],
+    "declare_inputs": [POINTER(c_char_p), c_int],
     "offer_states": [TakeState],
     "before_exit": [ctypes.CFUNCTYPE(None)],
     "saved_open": [c_char_p, c_int, POINTER(POINTER(Saved))],

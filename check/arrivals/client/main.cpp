@@ -81,6 +81,7 @@ class Process {
 
   void catch_up() {
     const ferry_saved* saved = nullptr;
+    require(ferry_declare_inputs(nullptr, 0) == FERRY_OK);
     require(done(recorded("catch_up", Json::object(), [&] { return ferry_catch_up(nullptr, &saved); })));
     if (saved != nullptr) {
       for (int i = 0; i < std::ssize(segments_); ++i)

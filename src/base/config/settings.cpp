@@ -110,13 +110,15 @@ const SettingDefinition kDefinitions[] = {
     {"FERRY_GIVE_UP", &Settings::give_up, "5min", "1ms..1000h",
      "How long pools, libarmci, Python and Fortran go on waiting where they pass over timeouts. Then they give up. "
      "Unless it is set, all but libarmci wait for at least four times FERRY_EXPEL."},
+    {"FERRY_INPUTS", &Settings::inputs, "", "",
+     "The files and folders that the program reads, with commas between, or none. A job that can have newcomers needs "
+     "this or ferry_declare_inputs."},
     {"FERRY_LOG", &Settings::log, "warn", "debug|info|warn|error|off", "What agents and the launcher report."},
     {"FERRY_AGENT", &Settings::agent, "", "", "The path of ferry-agent, if it is not installed beside libferry."},
     {"FERRY_CONNECT", &Settings::connect, "", "", "Set by the launcher: a rank's number and its agent's socket."},
-    {"FERRY_INPUT_WATCH", &Settings::input_watch, "", "",
-     "Set by the launcher: the socket on which a rank reports its first entry point, and whether it waits there."},
-    {"FERRY_CHANGED_FILES", &Settings::changed_files, "", "",
-     "Set by the launcher: files that the command names, and that differ from those that the job began with."},
+    {"FERRY_NEWCOMERS", &Settings::newcomers, "", "",
+     "Set by the launcher of a job that can have newcomers: whether this process is one, and how it reaches the "
+     "launcher."},
 };
 
 struct Unit {

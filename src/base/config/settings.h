@@ -27,7 +27,7 @@ struct Settings {
   bool merge, phase_exact;
   Switch pack, encrypt;
   bool separate_jobs, accept_cpu_limit, open_etcd;
-  std::string sums, keepers, interface, agent, log, connect, changed_files, input_watch;
+  std::string sums, keepers, interface, agent, log, connect, inputs, newcomers;
 
   bool encrypts() const { return encrypt != Switch::off; }
 

@@ -1,5 +1,5 @@
 // Compares the fingerprints of commands (launcher/fingerprint.h). Each is WORDS-OWN+INSTALLED, with digests of the
-// words and of the two kinds of code. That of a file with data is PATH-CONTENTS.
+// words and of the two kinds of code.
 #pragma once
 
 #include <algorithm>

@@ -6,7 +6,7 @@
 #include "lib/api/saves.h"
 #include "lib/api/segments.h"
 #include "lib/api/watched.h"
-#include "lib/entry/changed_inputs.h"
+#include "lib/inputs/comparison.h"
 
 namespace ferry {
 namespace {
@@ -24,13 +24,6 @@ void expose_adopted(Client& client) {
   if (has_sealed && memory.shape().nodes > 1) client.rma.routes.cache.grow();
 }
 
-// What the process reads after its first entry point may be the job's own output.
-Status refusal_for_inputs(const Client& client) {
-  static const std::string file = ask_for_changed_input(client.attachment);
-  if (file.empty()) return FERRY_OK;
-  return explain(FERRY_ERR_STATE, "the job began with another version of " + file + ", which has been read here");
-}
-
 struct EntryCall {
   EntryCall(Client& client, const ferry_segment* segments, int count, const void* own, std::size_t own_bytes)
       : refusal(require(count >= 0 && (segments != nullptr || count == 0) && (own != nullptr || own_bytes == 0),
@@ -39,7 +32,6 @@ struct EntryCall {
     handles = {segments, std::size_t(count)};
     state = {static_cast<const std::byte*>(own), own_bytes};
     signature = signature_of("admit", count);
-    refusal = refusal_for_inputs(client);
     for (const ferry_segment handle : handles) {
       Segment* segment = nullptr;
       if (handle.id != 0) refusal = std::max(refusal, client.find(handle, segment));
@@ -73,6 +65,7 @@ Status admit(Client& client, Rounds& rounds, const EntryCall& call) {
   if (!taken.empty()) luggage.state = std::move(taken);
   if (const Status status = entrance.agree(rounds, std::move(luggage))) return status;
   if (!entrance.has_memory()) {
+    if (const Status status = agree_on_inputs(client.attachment, rounds, entrance.inputs())) return status;
     Segment* hidden = nullptr;
     if (const Status status = create(client, client.world, rounds, {.backed = 0}, 0, hidden)) return status;
     entrance.keep_record_in(*hidden);
@@ -82,6 +75,9 @@ Status admit(Client& client, Rounds& rounds, const EntryCall& call) {
 
 Status enter(Client& client, const EntryCall& call) {
   if (call.refusal != FERRY_OK) return client.entrance.turn_away(call.refusal);
+  if (client.entrance.has_caught_up() && !client.entrance.is_heir())
+    if (const Status status = compare_inputs(client.attachment, client.entrance.inputs()))
+      return client.entrance.turn_away(status);
   const AmongRanks among_ranks;
   return client.entrance.enter(call.pack(), client.world);
 }

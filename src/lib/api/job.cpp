@@ -9,6 +9,7 @@
 #include "lib/api/collective.h"
 #include "lib/api/for_bindings.h"
 #include "lib/api/for_python.h"
+#include "lib/inputs/declared.h"
 #include "memory/pages/process_limits.h"
 
 namespace ferry {
@@ -71,6 +72,7 @@ Status join(const ferry_bootstrap* bootstrap) {
   const Settings settings = bootstrap && !left ? read_settings_together(*bootstrap) : Settings::from_environment();
   check_launcher(bootstrap, settings);
   const bool launched = bootstrap == nullptr && !settings.connect.empty();
+  if (launched) declare_inputs_of_environment();
   std::shared_ptr<Ticket> ticket = std::move(left);
   try {
     if (!ticket && !launched) ticket = start_agents(bootstrap ? *bootstrap : kAlone, settings);

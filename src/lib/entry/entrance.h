@@ -44,6 +44,7 @@ class Entrance {
   Status catch_up();
   bool has_caught_up() const { return has_caught_up_; }
   const Luggage& luggage() const { return luggage_; }
+  std::vector<std::byte>& inputs() { return memory_.inputs(); }
   // Unless this gives FERRY_OK, the collective must not be entered. A pool's meetings do not ask.
   Status before_collective(const Team& team);
   // For any thread: if the first is true, a write of the program's must pass the second.

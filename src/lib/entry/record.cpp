@@ -25,6 +25,7 @@ std::vector<std::byte> encode(const Record& record) {
   out.add(std::uint64_t{record.lacks_state});
   out.add_list(record.state);
   out.add_list(record.pool);
+  out.add_list(record.inputs);
   out.add(std::uint64_t{record.sights.size()});
   for (const auto& [path, sight] : record.sights) out.add_list(path.native()), out.add(sight);
   for (const SegmentRecord& segment : record.segments) segment.write(out);
@@ -42,7 +43,8 @@ Record decode(Bytes bytes) {
                 .failures_shown = in.take<std::uint64_t>(),
                 .lacks_state = in.take<std::uint64_t>() != 0,
                 .state = in.take_list<std::byte>(),
-                .pool = in.take_list<std::byte>()};
+                .pool = in.take_list<std::byte>(),
+                .inputs = in.take_list<std::byte>()};
   for (auto count = in.take<std::uint64_t>(); count > 0; --count) {
     const std::vector<char> path = in.take_list<char>();
     record.sights.emplace(std::string(path.begin(), path.end()), in.take<Sight>());
@@ -96,10 +98,11 @@ std::uint64_t RecordMemory::make_room(Rounds& rounds, ShardId shard, std::uint64
 
 // The last rank may die at any point. So unless one piece replaces the old record, heirs have a spare meanwhile.
 bool RecordMemory::write(Rounds& rounds, Record record) {
+  record.inputs = inputs_;
   const std::vector<std::byte> bytes = encode(record);
   if (attachment_.is_lost(home())) return false;
   if (bytes.size() <= std::min<std::uint64_t>(room_, kMaxPayload)) return replace(rounds, bytes);
-  record.lacks_state = true, record.state = outline_of(record.state), record.pool.clear();
+  record.lacks_state = true, record.state = outline_of(record.state), record.pool.clear(), record.inputs.clear();
   const std::vector<std::byte> stateless = encode(record);
   const auto write_home = [&] { return replace(rounds, bytes) || (replace(rounds, stateless), false); };
   const auto spare = shard_of_spare();
@@ -167,6 +170,7 @@ Status RecordMemory::read_from(ShardId shard, Record& record) {
   if (checksum_of(bytes) != head.checksum) return FERRY_ERR_LOST;
   attachment_.memory().give_back(segment());
   record = decode(bytes);
+  inputs_ = std::move(record.inputs);
   record.freed = read_freed(shard);
   return FERRY_OK;
 }

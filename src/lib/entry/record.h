@@ -16,6 +16,7 @@ struct Record {
   bool lacks_state = false;                    // There was no room for that, or for the pool. It serves only heirs.
   std::vector<std::byte> state;                // The program's, or its outline if it lacks that.
   std::vector<std::byte> pool;                 // The plan of the pool that is open, if there is one.
+  std::vector<std::byte> inputs;               // RecordMemory fills this in.
   Sights sights;
   std::vector<SegmentRecord> segments;
   // A word for each of the first so many, which are groups'. Members that free one put its id there.
@@ -31,6 +32,8 @@ class RecordMemory {
   SegmentId segment() const { return segment_.id; }
   Rank host() const { return host_; }
   Rank writer() const { return writer_; }
+  // The job's list of them (inputs/comparison.h), which every record repeats.
+  std::vector<std::byte>& inputs() { return inputs_; }
 
   // Every rank must hear of both. In the second, the writer frees the part of the old host.
   void hand_to(Rank writer);
@@ -62,6 +65,7 @@ class RecordMemory {
   Rma& rma_;
   Segment segment_;
   Rank host_{}, writer_{};
+  std::vector<std::byte> inputs_;
   std::uint64_t room_ = 0;  // In the part that this process has made.
 };
 

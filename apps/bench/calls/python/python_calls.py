@@ -52,6 +52,7 @@ def show(line: dict[str, Any]) -> None:
 
 def run(plan: Plan) -> None:
     began = time.perf_counter()
+    ferry.declare_inputs()
     ferry.init()
     ferry.catch_up()
     joining, prints, is_whole = time.perf_counter() - began, ferry.rank() == 0, ferry.size() == plan["ranks"]

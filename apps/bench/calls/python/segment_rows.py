@@ -210,7 +210,7 @@ def add_rows(plan: Plan) -> None:
     """An action whose answer takes time to fetch returns a function that does so."""
     add_transfers(plan)
     against = {"interface": "MPI", "place": "all"}
-    CASES.append(Case("Python", "init catch_up finalize", "start", "all", "small", "", against, None))
+    CASES.append(Case("Python", "declare_inputs init catch_up finalize", "start", "all", "small", "", against, None))
     call(plan, "barrier", "barrier", lambda s: ferry.barrier(), None)
     call(plan, "admit", "barrier", lambda s: ferry.admit(segment=s.segment, step=1), None)
     call(plan, "allreduce", "allreduce", lambda s: ferry.allreduce(s.source), lambda s: s.source * plan["ranks"], SIZES)

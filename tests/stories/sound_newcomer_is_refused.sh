@@ -1,25 +1,22 @@
 #!/bin/bash
-# A file changes on which no rank's values depend. A rank is killed, and its newcomer is refused. CONTROL=1 changes nothing.
+# A file changes on which no rank's values depend. A rank is killed, and its newcomer must get in. CONTROL=1 changes nothing.
 #   restart  The ranks have read a restart file in a named folder, which is then rewritten.
 #   copied   The wrapper has only copied that folder aside.
-#   named    The text of `bash -c` names a script that no rank has run, and that is edited.
 #   rotated  A named output is held with O_RDWR, and is replaced by an empty one.
-# Cause: the launcher sees what is named and opened, but not what becomes of the bytes. In doubt it refuses.
 source "$(dirname "$0")/../support/fleet.sh"
 in_own_namespaces "$@"
 compile steps
 
 refused=()
-for way in restart copied named rotated; do
+for way in restart copied rotated; do
   rm -rf stop log pids out
   mkdir out
-  echo true | tee out/state plot.sh >result
+  echo true | tee out/state >result
   change='echo 2 >out/state'
   # shellcheck disable=SC2016
   case $way in
     restart) words=('cat $0/state >/dev/null; exec ./steps' out) ;;
     copied) words=('cp -r $0 old.$$; exec ./steps' out) ;;
-    named) words=('test -e finished && bash plot.sh; exec ./steps') change='echo : >plot.sh' ;;
     rotated) words=('exec ./steps 9<>$0' result) change='rm result; : >result' ;;
   esac
   sleep 0.1 # The files must be older than the job.

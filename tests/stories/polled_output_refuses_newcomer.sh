@@ -1,7 +1,6 @@
 #!/bin/bash
-# No rank ever opens out/progress, which is older than the job. A monitor polls it, it is rewritten, and a killed rank's newcomer is refused.
+# No rank ever opens out/progress, which is older than the job. A monitor polls it, it is rewritten, and a killed rank's newcomer must get in.
 # CONTROL=1: no monitor.
-# Cause: FolderInputs counts any older file that is read while the first ranks start, and inotify does not say by whom.
 source "$(dirname "$0")/../support/fleet.sh"
 in_own_namespaces "$@"
 compile steps
@@ -13,5 +12,5 @@ await 30 'grep -qs ranks pids' || broken "the ranks are not listed"
 sleep 0.5; echo 2 >out/progress
 kill -KILL "$(grep -oP '"ranks": *\[\K[0-9]+' pids | tail -n 1)"
 says 'another version of\|has joined the job' || broken "the death goes unnoticed"
-sleep 2
+await 90 "((\$(grep -c 'another version of\|^entered' log) > 3))" || broken "no newcomer comes"
 ! grep -q "another version of" log || fail "a sound newcomer is refused"

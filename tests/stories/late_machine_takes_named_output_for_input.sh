@@ -1,7 +1,6 @@
 #!/bin/bash
 # The command names an older output, which no rank opens. The job's first ranks have got in without it, and it has grown since.
-# A monitor reads it while a late machine's rank starts, and that rank is refused. CONTROL=1: nobody reads it.
-# Cause: inotify does not say who has read, and only the first machines know that ranks do without the file. They could tell the log.
+# A monitor reads it while a late machine's rank starts, and that rank must get in. CONTROL=1: nobody reads it.
 source "$(dirname "$0")/../support/fleet.sh"
 in_own_namespaces "$@"
 compile steps

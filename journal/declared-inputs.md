@@ -1,0 +1,56 @@
+# Declared inputs
+
+## The problem
+
+A newcomer that has read other input than the job spoils the answer without a word. The launcher used to guess what the inputs
+were: files that the command names, files in folders that it names, inotify, `/proc/PID/fd`, and an inventory of shared disks.
+That took 720 lines and a dozen mended bugs, and still erred both ways. One open script showed a wrong sum, and three showed
+refusals for files that no rank needed. inotify says neither who has read nor what became of the bytes, so
+[no further guess could close both](bugs/sound_newcomer_is_refused.md).
+
+## The rule
+
+A rank works only if its declared inputs are, byte for byte, what the job's first ranks had. Under `--survive`, the first entry
+point fails until they are declared, even as none. A default of none would have turned every input that was guessed right
+into a silent wrong answer.
+
+The ranks compare, and the launchers do not. The first ranks agree on a list of names and digests, which goes into the record
+of each entry point. So a late machine is judged as an old one is, and the meeting carries nothing of it. First ranks that differ find
+the file by halving the list, with one small round for each step.
+
+## The time between reading and declaring
+
+A digest proves nothing about what the program read a moment earlier or later. So it counts only if the file has been
+still from the start of the process to its first entry point. After the declaration, two looks at inode, size and ctime show that without any clock. Before
+it, the ctime of the file and of each link on the way to it must be older than the process.
+
+| Weighed, and not built | Why |
+|---|---|
+| Only "declare before you read" | Scripts read their settings in their first lines, and nothing would tell of the mistake. |
+| Counting from when the library is loaded | A wrapper could then copy the input in and `exec`. But Python reads before `import ferry`, and a wrapper reads too. An error on the first day is better. |
+| The launcher takes the digests | It cannot know what a call will name, or what a wrapper sets. |
+| Refusing a newcomer whose input changed as it started | The file may be right now, as after a repair. So it ends as in a crash, and the next process has a clean view. |
+| A missing input is an error | Programs have optional files. It is compared as missing, and one rank says so, since it may be misspelt. |
+
+## Many ranks, large files
+
+A machine's ranks take turns under a lock on a file in the launcher's memory, and leave their digests there. One is used only
+if its reading began after the user's process did, since a write through a mapping need not change a ctime. So a machine reads an input once or twice for
+each batch of processes. Nobody waits for a paused holder for longer than `FERRY_EXPEL` and the input at 10 MiB/s. Every rank
+still looks at every file twice. Every machine must read, since its copy may be the stale one.
+
+The record is written at each entry point, so a folder of more than 1,000 files is one line in it. A refusal then names the folder.
+
+## Lists
+
+A name that is cut in the wrong place would be two missing files, and the real one would go unchecked. So commas, colons, semicolons and blanks all part names,
+but the longest run that names a file wins. A missing name with `*`, `$` or the like is an error.
+
+## What is left
+
+- A program that declares too little, or reads an input that has changed since its first entry point.
+- Before the declaration: a file that is deleted, a folder above it that is swapped, or a change within the difference between the
+  clocks of a machine and its file server. Declaring first closes these.
+- A wrapper that reads the file and starts the program as a child. The child's start is what counts.
+- Code is still guessed. `open.late_machine_meets_built_program`, `open.rewritten_script_keeps_newcomer_out` and
+  `open.edited_script_that_nobody_ran_refuses_newcomer` are refusals for that.
