@@ -135,7 +135,7 @@ typedef struct ferry_bootstrap {
 ferry_status ferry_init_with(const ferry_bootstrap* bootstrap);
 
 /* Collective, and a barrier. Finishes the caller's gets, and frees every segment. A rank that exits without it has
- * failed. */
+ * failed. Gives FERRY_ERR_LOST if a request that is still open has met lost memory; the job has ended all the same. */
 ferry_status ferry_finalize(void);
 int ferry_rank(void);        /* -1 outside a job */
 int ferry_size(void);        /* failed ranks included; 0 outside a job */

@@ -129,7 +129,7 @@ ferry_status ferry_finalize() {
   }
   const Status status = in_job(__func__, [](Client& client) {
     if (const Status status = finish_gets(client)) return status;
-    return collective(client, client.world, signature_of("finalize"), [&](Rounds& rounds) {
+    const Status ended = collective(client, client.world, signature_of("finalize"), [&](Rounds& rounds) {
       rounds.put_inexact_first();
       // A rank may find a failed one's inexact sum alone, after the round that reports it. The next tells the others.
       Status status = rounds.run();
@@ -139,6 +139,9 @@ ferry_status ferry_finalize() {
       if (status == FERRY_OK) client.attachment.memory().local_rank(client.attachment.local_rank()).finalised = true;
       return status;
     });
+    // The requests end here, so no later wait can tell.
+    if (!is_done(ended) || !client.rma.requests.has_untold_loss()) return ended;
+    return explain_if_possible(FERRY_ERR_LOST, [] { return "a request that this rank has not waited for"; });
   });
   if (status == FERRY_OK || status > FERRY_ERR_TIMEOUT) delete std::exchange(the_client, nullptr);
   return status;

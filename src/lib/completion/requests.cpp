@@ -108,4 +108,11 @@ Status Requests::wait_for_gets(std::optional<SegmentId> segment, Timeout timeout
   });
 }
 
+bool Requests::has_untold_loss() {
+  const Lock lock = in_flight_.lock();
+  bool found = false;
+  in_flight_.requests().for_each_open([&](const Request& request) { found |= request.status == FERRY_ERR_LOST; });
+  return found;
+}
+
 }  // namespace ferry

@@ -45,6 +45,7 @@ class Requests {
   void abandon(RequestId id);
   // Waits for the gets from that segment, or from any, whose data somebody still wants. Their requests stay open.
   Status wait_for_gets(std::optional<SegmentId> segment, Timeout timeout);
+  bool has_untold_loss();  // Whether the wait for some open request would give FERRY_ERR_LOST.
 
  private:
   // These need InFlight's lock.
