@@ -382,7 +382,8 @@ int ferry_rank_failed(int rank);
  *  - If a transfer, atomic, lock, unlock, wait, test, flush, fence, access, pointer, new buffer or read of a save fails
  *    all the same, in any thread, before the loop is over, the rank adds nothing more and takes no further task. The
  *    pool then ends on every rank with FERRY_ERR_LOST if that was the error, and with FERRY_ERR_TASK otherwise.
- *    It does so even if that rank has died meanwhile.
+ *    It does so even if that rank has died meanwhile. So the call first tells the pool, which it keeps trying as a
+ *    task's call does. If it cannot, it ends the process with 1.
  *
  * Any number of threads may call ferry_tasks_next at once, and each gets tasks of its own. One pool is open at a time,
  * and no rank may enter another collective between its first ferry_tasks_next and ferry_tasks_end. */
@@ -418,8 +419,8 @@ ferry_status ferry_tasks_run_ahead(ferry_tasks pool, int depth);
  * After any other error the thread holds no task, and the others go on without it. FERRY_ERR_NO_MEMORY says that there
  * is no room for one more thread to hold a task.
  * FERRY_ERR_TASK comes in place of the final -1, on every rank, if a task differed or was begun 3 times in vain
- * on nodes that were neither warned nor lost, or seems to be what crashes its nodes, or a call failed. So does
- * FERRY_ERR_LOST. */
+ * on nodes that were neither warned nor lost, or seems to be what crashes its nodes, or was at two deaths and the job
+ * cannot afford a third, or a call failed. So does FERRY_ERR_LOST. */
 ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task);
 /* Collective, and a barrier. Ends the pool and its phases, so that the sums are visible; unless it times out, and must
  * be called again. FERRY_ERR_RANKS_FAILED says that ranks failed since the pool began, and the sums are complete all
@@ -459,6 +460,7 @@ ferry_status ferry_tasks_progress(ferry_tasks pool, ferry_tasks_report* report);
  * rank gets FERRY_ERR_DISK. So does a group that would replace a save which other ranks of its job have made, unless
  * they have failed and it has opened that. A read that gives FERRY_ERR_DISK, or a restore that fails for any reason but
  * its arguments, undoes the opening until the same call succeeds.
+ * The folder above `path` must exist, here and for FERRY_SAVED_OPTIONAL: its disk may not be mounted.
  * Like other collectives this waits for ranks that have not failed, and for their disks. It is refused during an
  * accumulate-only phase, and while a FERRY_WRITE access to the segment is open.
  * Work that may be half done never replaces a save. If ranks have failed since the previous collective, every rank gets
