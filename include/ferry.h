@@ -471,7 +471,8 @@ ferry_status ferry_tasks_progress(ferry_tasks pool, ferry_tasks_report* report);
 ferry_status ferry_save(ferry_segment segment, const char* path);
 /* The same for `count` segments of one group and some of the program's own state, such as the number of the iteration,
  * as one save: a crash leaves all of the old or all of the new. Either may be empty. The state must be the same on
- * every rank, padding included, or every rank gets FERRY_ERR_ARGUMENT. What differs belongs in a segment. */
+ * every rank, padding included, or every rank gets FERRY_ERR_ARGUMENT. But a newcomer whose state differs from that of
+ * the rank that has been there longest gets that alone, and has failed. What differs belongs in a segment. */
 ferry_status ferry_save_all(const ferry_segment* segments, int count, const void* state, size_t state_bytes,
                             const char* path);
 /* Not collective. For a binding or a library that keeps FERRY_ERR_RANKS_FAILED from its caller: the next save in which
