@@ -601,7 +601,7 @@ TEST_F(FolderWithEtcd, OutlivesTheDeathOfMostOfItsMembers) {
 TEST_F(FolderWithEtcd, JobEndsWithMostOfItsMembersAndTheirDisks) {
   start_all("--survive", kQuick);
   shell(fmt::format("members=$(pgrep -x etcd -P {},{}) && kill -STOP $members && "
-                    "for pid in $members; do rm -r /proc/$pid/cwd/etcd; done && kill -KILL $members",
+                    "for pid in $members; do rm -rf /proc/$pid/cwd/etcd; done && kill -KILL $members",
                     machines[0].pid(), machines[1].pid()));
   for (Launcher& machine : machines) machine.expect_end(1, "this machine cannot go on");
 }

@@ -11,6 +11,7 @@ for m in {0..4}; do
   launchers[m]=$(pgrep -P "$(pgrep -of "^unshare .* --machine $m ")")
   members[m]=$(pgrep -x etcd -P "${launchers[m]}") || broken "machine $m has no member"
   disks[m]=$(readlink "/proc/${members[m]}/cwd")/etcd
+  await 60 "[[ -d ${disks[m]}/member/wal ]]" || broken "member $m has not begun"
 done
 kill -STOP "${members[3]}" && cp -a --sparse=always "${disks[3]}" backup && kill -CONT "${members[3]}" || broken "no backup"
 order 0 put 2

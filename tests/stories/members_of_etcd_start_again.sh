@@ -52,6 +52,7 @@ done
 for m in 0 1 2; do await 120 "grep -qs ^ready log$m" || broken "the job did not start"; done
 mapfile -t members < <(pgrep -x etcd)
 ((${#members[@]} == 3)) || broken "the job has no etcd"
+for pid in "${members[@]}"; do await 60 "[[ -d /proc/$pid/cwd/etcd/member/wal ]]" || broken "a member has not begun"; done
 kill -STOP "${members[@]}" # So that they die together.
 touch fill
 for m in 0 1 2; do await 60 "grep -q 'pool is full' log$m" || broken "the pools have not grown"; done
