@@ -3,7 +3,6 @@
 # moves to the folder, though no member of etcd has a node any more, and the job outlives another crash.
 # shellcheck source=tests/support/fleet.sh
 source "$(dirname "$0")/../support/fleet.sh"
-source "$(dirname "$0")/../support/state.sh"
 in_own_namespaces "$@"
 type etcd &>/dev/null || exit 77
 export FERRY_EXPEL=15s SAYS_ENTERED=1

@@ -33,13 +33,13 @@ for changed in module input output library; do
   FERRY_INPUTS=input ferry run --nodes 3 --survive --pid-file pids -- "${program[@]}" &>log </dev/null &
   await 90 'grep -qs "a job begins" log || (($(grep running output | sort -u | wc -l) == 3))' ||
     broken "not every rank has loaded its code"
-  await 30 'grep -qs ranks pids' || broken "there is no pid file"
+  await_started || broken "the job has not started"
   case $changed in
     module) echo 'TERM = 9' >model.py ;;
     input) echo 9 >input ;;
     library) library 9 ;;
   esac
-  kill -KILL "$(grep -oP '"ranks": *\[\K[0-9]+' pids | tail -n 1)"
+  signal_to KILL rank -1
   says 'another version of\|a newcomer works' || fail "the newcomer with another $changed is not kept out"
   touch stop
   wait $! || [[ $changed == input ]] || fail "the job with another $changed has failed" # That newcomer exits with 1.

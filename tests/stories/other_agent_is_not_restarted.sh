@@ -2,7 +2,6 @@
 # Another ferry-agent is installed while a job runs, and an agent then dies. The launcher must say so, and go on
 # without that node.
 source "$(dirname "$0")/../support/fleet.sh"
-source "$(dirname "$0")/../support/state.sh"
 in_own_namespaces "$@"
 compile steps
 printf '#!/bin/sh\nexec ferry-agent\n' >agent && chmod +x agent

@@ -4,6 +4,8 @@
 support=$(dirname "$(realpath "${BASH_SOURCE[0]}")")
 export CONTROL=${CONTROL:-0} PYTHONDONTWRITEBYTECODE=1
 export FERRY_INPUTS=none # Unless a script says otherwise.
+# shellcheck source=tests/support/state.sh
+source "$support/state.sh"
 
 # broken WHY: the scene could not be set.
 broken() {

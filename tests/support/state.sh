@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Verbs that wait for a job's state, so that no fault comes before its scene is ready. They need scene.sh.
+# Verbs that wait for a job's state, so that no fault comes before its scene is ready. scene.sh brings them.
 
 # await_status SECONDS FILTER [COMMAND...]: waits until jq's filter is true of `ferry status --json`, which is run under
 # the command, such as `ip netns exec m0`. The last answer is in log-status.
