@@ -212,4 +212,10 @@ then showed the two copies at 7% of the threads' time, and the receivers' networ
 Without delay the senders pay for that. Eight senders fill a thread at times, hence four. To go lower, frames would have to stay in the kernel, and ours has no queue that
 holds them for a time.
 
+**Halcyon** with uniform blocks and one rank a machine, on the same 4 cores, did 6,694 operations/s on 8 machines and 4,927 with 2 ms. On 16 it did 7,338 and 2,477, and again 5,735 and 2,770.
+There ranks lacked a core for over a third of the time, with or without delay, so those runs show the cores and not the round trip. 16 machines need more than 4.
+
+**The check** runs several times slower with 2 ms. One job of three faults gave one `needless-timeout`, of a lock whose holder had let go and taken it again between all of the caller's attempts.
+That is like [a known fault of that rule](bugs/check_misses_unseen_change_of_hands.md), which slower attempts make likelier.
+
 The new test of faults also found that `lose=100` had never worked: nftables refuses `mod 1000 < 1000`.

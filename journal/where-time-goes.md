@@ -11,5 +11,8 @@ together, and the trace could not show who had kept the others waiting, or what 
 | Whose clock? | Each machine's monotonic one, set equal where the allocation ends | The time of day may differ by more than a tail lasts. The end of a later collective is spread by full links. |
 | How is an older ferry measured? | It is packed with the newer Halcyon, which uses only the public interface | Its own Halcyon prints no such line. |
 
+**Its cost.** With one rank, whose operations take only 3 µs, `perf` found 3.01% of all samples in the clock, the meter and the worker's loop before, and 2.99% after.
+Six runs of each by turns, on a busy host, gave medians of 3.1 and 3.2 µs an operation, and spread over 2.9 to 4.8.
+
 **What it cannot see.** A rank's own part of `ferry_init`, `ferry_alloc` and the fold lies inside a collective call, so those rows show how long the phase took and not who was
 slow. And an accumulate's wait for room counts as sending: on the rig with one slow link that was 48% of the ranks' time, where the typical accumulate took 33 µs.

@@ -15,6 +15,7 @@ We read the rest of Halcyon, `apps/bench`, `bench/peers` and `examples` for a re
 **Test.** `halcyon.drawn_options.*` draws all of Halcyon's options and its machines from a seed, on [delayed links](../rig.md#delay). It fails if `--help` lists an option that it
 does not draw. Of seeds 1 to 48, `a449618c` gave `verified=no` for 33 (51 gets a task) and 44 (`--prefetch 0`). That depends on timing: in four more runs of each,
 44 failed three times and 33 never. So `halcyon.starts_each_get_once` counts the bytes, which always show it: 112 KiB an operation before, and 64 now.
+With the fix, seeds 1 to 300 all verified.
 
 **Cost.** None. A depth of 0 sends fewer bytes than it did.
 
