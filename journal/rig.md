@@ -213,7 +213,9 @@ Without delay the senders pay for that. Eight senders fill a thread at times, he
 holds them for a time.
 
 **Halcyon** with uniform blocks and one rank a machine, on the same 4 cores, did 6,694 operations/s on 8 machines and 4,927 with 2 ms. On 16 it did 7,338 and 2,477, and again 5,735 and 2,770.
-There ranks lacked a core for over a third of the time, with or without delay, so those runs show the cores and not the round trip. 16 machines need more than 4.
+There ranks lacked a core for over a third of the time, with or without delay, so those runs show the cores and not the round trip. A delay of 0.01 ms gave 3,206 where 2 ms gave 2,999:
+with no core idle, **the lines themselves halve the rate,** though their threads have only a fifth of the samples. We have not found why; their priority, which interrupts agents at each turn, is a guess.
+On a quiet host `floor` sent 475 Mbit/s from each of 16 machines, at a round trip of 3.08 ms (4.21) and 2.74 cores.
 
 **The check** runs several times slower with 2 ms. One job of three faults gave one `needless-timeout`, of a lock whose holder had let go and taken it again between all of the caller's attempts.
 That is like [a known fault of that rule](bugs/check_misses_unseen_change_of_hands.md), which slower attempts make likelier.
