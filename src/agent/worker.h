@@ -2,6 +2,7 @@
 // core's Outbox.
 #pragma once
 
+#include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
 #include <mutex>
@@ -35,6 +36,7 @@ class Worker : public Outbox, protected AgentTransport::Listener {
     inbox_.bytes_sent += sizeof message + payload.size();
     transport_->lend(to, message, payload);
   }
+  bool can_lend(NodeId to) final { return transport_->can_lend(to); }
   Payload kept_copy_of(Bytes range) final { return transport_->kept_copy_of(range); }
   bool congested(NodeId node) final { return transport_->congested(node); }
   bool is_link_full() final { return transport_->is_link_full(); }
@@ -63,6 +65,12 @@ class Worker : public Outbox, protected AgentTransport::Listener {
   const std::unique_ptr<AgentTransport> transport_;
 
  private:
+  void on_failed_handshake(NodeId node, const std::string& reason) final {
+    static std::atomic_flag has_told;
+    if (!has_told.test_and_set())
+      spdlog::warn("a TLS handshake with node {} has failed, and will be tried again: {}", raw(node), reason);
+  }
+
   void run_tasks() {
     std::unique_lock lock(mutex_);
     const auto tasks = std::exchange(tasks_, {});

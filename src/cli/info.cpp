@@ -7,6 +7,7 @@
 
 #include "base/config/settings.h"
 #include "cli/commands.h"
+#include "net/tls/tls.h"
 
 namespace ferry::cli {
 namespace {
@@ -34,8 +35,16 @@ std::string default_of(const SettingDefinition& setting) {
   return fmt::format("{}s", std::chrono::duration<double>(time).count());
 }
 
+std::string state_of_encryption() try {
+  Tls::prepare();
+  return "Encryption uses the AES-GCM of " + Cipher::source() + '.';
+} catch (const std::runtime_error& error) {
+  return std::string("Encryption does not work: ") + error.what() + '.';
+}
+
 int print_settings() {
   fmt::print("ferry " VERSION ". Settings are environment variables, and times and sizes take a unit.\n");
+  fmt::print("{}\n", state_of_encryption());
   for (const SettingDefinition& setting : setting_definitions()) {
     const char* given = std::getenv(std::string(setting.name).c_str());
     if (given && is_address_of_service(setting.name, given)) given = nullptr;

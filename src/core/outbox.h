@@ -24,6 +24,8 @@ class Outbox {
   // The same, but the payload lies in the node's memory and is kept by a Loan or a Lender, so it may be read at any
   // later time. Only the receiver can repay the loan, since nothing earlier proves that the network has let go.
   virtual void lend(NodeId to, const Message& message, Bytes payload) { send(to, message, payload); }
+  // If not, `lend` is only `send`, and no checksum is needed: the way there is encrypted.
+  virtual bool can_lend(NodeId) { return true; }
   // A copy with its checksum, which has just been found equal to those bytes of a segment, if the shell keeps one.
   // It may be lent without a loan, as the next message.
   virtual Payload kept_copy_of(Bytes) { return {}; }

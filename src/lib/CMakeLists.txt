@@ -29,6 +29,7 @@ target_link_libraries(ferry PRIVATE ferry_memory ferry_wire ferry_socket ${CMAKE
 target_link_options(ferry PRIVATE -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 # Threads that have called it run its code when they end, so it must never be unloaded.
 target_link_options(ferry PRIVATE -Wl,-z,nodelete)
-target_compile_definitions(ferry PRIVATE FERRY_INSTALLED_PROGRAMS="${CMAKE_INSTALL_FULL_BINDIR}")
+set_property(SOURCE startup/spawn.cpp APPEND PROPERTY COMPILE_DEFINITIONS
+             FERRY_INSTALLED_PROGRAMS="${CMAKE_INSTALL_FULL_BINDIR}")
 set_target_properties(ferry PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION 0)
 add_dependencies(ferry ferry_agent)

@@ -9,7 +9,7 @@
 #include "base/job/ids.h"
 #include "memory/node/welcome.h"
 #include "net/protection.h"
-#include "net/tls.h"
+#include "net/tls/tls.h"
 
 namespace ferry {
 

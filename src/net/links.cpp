@@ -10,14 +10,12 @@
 #include "base/debug/check.h"
 #include "base/sys/newer_linux.h"
 #include "net/pacing.h"
-#include "net/reception.h"
 #include "net/socket.h"
 #include "net/tcp_progress.h"
 
 namespace ferry {
 namespace {
 
-constexpr std::size_t kScratchBytes = 128 * KiB;
 constexpr std::size_t kReadBudget = 512 * KiB;  // For one connection in one turn, so that the others get theirs.
 constexpr std::size_t kSendAtOnce = 12 * KiB;   // From here on, a system call is cheaper than a copy.
 constexpr std::size_t kLightRun = 16;  // After so many small messages, a reply is unlikely to wait behind a large one.
@@ -43,7 +41,7 @@ bool limit_back_off(const Fd& socket) {
 
 }  // namespace
 
-struct Links::Connection final : Decoder::Sink, Flow {
+struct Links::Connection final : MessageChannel, Decoder::Sink, Flow {
   enum class State { shaking_hands, securing, open, dropped };
 
   Connection(Links& links, NodeId node) : Flow(links.view_->node(node).machine), links(links), node(node) {}
@@ -58,7 +56,7 @@ struct Links::Connection final : Decoder::Sink, Flow {
   void write(const Message& header, Bytes payload) override {
     if (state != State::dropped) links.write(*this, header, payload, nullptr);
   }
-  std::size_t unacknowledged() override { return queue.size() + tcp_unacknowledged(socket.get()); }
+  std::size_t unacknowledged() override { return unsent() + tcp_unacknowledged(socket.get()); }
 
   Links& links;
   const NodeId node;
@@ -66,7 +64,6 @@ struct Links::Connection final : Decoder::Sink, Flow {
   std::uint64_t dial = 0;
   bool dialled = false;
   bool is_controlled = false;  // By flow control: it is a lane's, and leads to another machine.
-  Fd socket;
   Fd scout;  // A later call, while the first is unanswered. Whichever is answered first becomes the socket.
   Instant call_at = kNever;  // From then on it waits for its turn: to get a socket, or else a scout.
   Instant open_by = kNever;
@@ -74,9 +71,6 @@ struct Links::Connection final : Decoder::Sink, Flow {
   Poller::Handler handler;
   State state = State::open;
   std::unique_ptr<Handshake> handshake;
-  std::unique_ptr<Tls> tls;  // Unless the connection is plain.
-  Decoder decoder;
-  SendQueue queue;
   bool listed = false;                       // In unflushed_.
   bool full = false;                         // Waiting for the socket to take more.
   std::size_t small_run = 0;                 // Messages sent since the last large one.
@@ -92,8 +86,7 @@ Links::Links(Poller& poller, const Secret& secret, AgentName self, NodeFile& fil
       self_(self),
       file_(file),
       pool_(file.memory(), file.heap()),
-      listener_(listener),
-      scratch_(std::make_unique_for_overwrite<std::byte[]>(kScratchBytes)) {}
+      listener_(listener) {}
 
 Links::~Links() = default;
 
@@ -241,10 +234,8 @@ void Links::adopt(Fd socket, const Hello& hello) {
   if (accepted) drop(*accepted);
   accepted = open(std::move(socket), hello.from.node, false);
   accepted->dial = hello.dial;
-  if (const auto key = hello.key(secret_)) {
-    start_tls(*accepted, *key);
-    accepted->state = Connection::State::securing;
-  }
+  accepted->protect(Tls::Side::acceptor, hello.key(secret_));
+  if (accepted->is_securing()) accepted->state = Connection::State::securing;
 }
 
 void Links::drop(Connection& connection) {
@@ -254,8 +245,8 @@ void Links::drop(Connection& connection) {
   connection.state = Connection::State::dropped;
   poller_.close(connection.socket);
   poller_.close(connection.scout);
-  FERRY_CHECK(backlog_ >= connection.queue.size());
-  backlog_ -= connection.queue.size();
+  FERRY_CHECK(backlog_ >= connection.unsent());
+  backlog_ -= connection.unsent();
   peer.mask = 1 + masks_++ % UINT16_MAX;
   peer.mask_until = Clock::now() + kLeasesMasked * view_->rules().lease + 1s;
   std::unique_ptr<Connection>& owner = connection.dialled ? peer.dialled : peer.accepted;
@@ -277,8 +268,7 @@ void Links::put(NodeId to, const Message& message, Bytes bytes, const NodeFile* 
 
   if (peer.mask != 0 && Clock::now() >= peer.mask_until) peer.mask = 0;
   const bool is_shared = file_.offset_of(bytes.data()).has_value();
-  const auto [header, payload] = connection->tls ? framer_.frame_for_tls(message, bytes, is_shared)
-                                                 : framer_.frame(message, bytes, is_shared, peer.mask);
+  const auto [header, payload] = connection->frame(framer_, message, bytes, is_shared, peer.mask);
   if (!connection->is_controlled || flow_control_.admit(*connection, header, payload, Clock::now()))
     write(*connection, header, payload, lender);
 }
@@ -288,8 +278,8 @@ void Links::write(Connection& connection, const Message& header, Bytes payload, 
   connection.small_run = payload.size() >= kSendAtOnce ? 0 : connection.small_run + 1;
   connection.holds_echo |= header.is<wire::Echo>();
   const bool at_once = writable && payload.size() >= kSendAtOnce;
-  connection.queue.append(bytes_of(header));
-  if (!at_once) connection.queue.append(payload);
+  connection.append(bytes_of(header));
+  if (!at_once) connection.append(payload);
   backlog_ += sizeof header + (at_once ? 0 : payload.size());
   if (at_once) return transmit(connection, payload, lender);
   if (writable && !connection.listed) {
@@ -299,11 +289,11 @@ void Links::write(Connection& connection, const Message& header, Bytes payload, 
 }
 
 void Links::transmit(Connection& connection, Bytes tail, const NodeFile* lender) {
-  backlog_ -= connection.queue.size();
-  const bool alive = connection.queue.flush(connection.socket.get(), tail, lender);
-  backlog_ += connection.queue.size();
+  backlog_ -= connection.unsent();
+  const bool alive = connection.flush(room_.to_send(), tail, lender);
+  backlog_ += connection.unsent();
   if (!alive) return drop(connection);
-  const bool full = connection.queue.size() > 0;
+  const bool full = connection.unsent() > 0;
   connection.holds_echo &= full;
   if (connection.full == full) return;
   connection.full = full;
@@ -325,20 +315,26 @@ bool Links::awaits_turn(NodeId node) {
   return dialled && !dialled->socket;
 }
 
+bool Links::encrypts_for(NodeId node) const {
+  const auto peer = peers_.find(node);
+  return peer != peers_.end() && peer->second.is_encrypted;
+}
+
 bool Links::congested(NodeId node) {
   const bool is_short = file_.memory().header().short_of_memory.load(std::memory_order_relaxed);
   const std::uint64_t most_backlog = std::min<std::uint64_t>(kTotalBacklog, file_.room_for_queues() / 8 / lanes_);
   if (!is_short && backlog_ + flow_control_.held_bytes() < most_backlog) return false;
   const auto& accepted = peers_[node].accepted;
-  return accepted && accepted->queue.size() + accepted->held_bytes() >= kPeerBacklog;
+  return accepted && accepted->unsent() + accepted->held_bytes() >= kPeerBacklog;
 }
 
 // A lane that is busy with small requests spends most of its time on system calls, and this halves them.
 void Links::carry_replies(Connection& dialled) {
   Connection* accepted = peers_[dialled.node].accepted.get();
-  if (self_.channel == NodeHeader::kConductor || dialled.small_run < kLightRun || dialled.queue.size() == 0) return;
-  if (accepted == nullptr || !accepted->is_writable() || accepted->queue.size() == 0 || accepted->holds_echo) return;
-  dialled.queue.take(accepted->queue);
+  if (self_.channel == NodeHeader::kConductor || dialled.small_run < kLightRun || dialled.unsent() == 0) return;
+  if (accepted == nullptr || !accepted->is_writable() || accepted->unsent() == 0 || accepted->holds_echo) return;
+  if (dialled.is_encrypted() != accepted->is_encrypted()) return;  // Only one of them needs checksums.
+  dialled.take(*accepted);
   dialled.carried_for = accepted->dial;
 }
 
@@ -394,10 +390,7 @@ void Links::shake_hands(Connection& connection) {
   if (connection.call_at != kNever) settle_calls(connection);
   const Handshake::Step step = connection.handshake->advance(connection.socket.get(), secret_);
   if (step == Handshake::Step::failed) return drop(connection);
-  if (const auto key = connection.tls ? std::nullopt : connection.handshake->key(secret_)) {
-    start_tls(connection, *key);
-    connection.tls->send_first_step();
-  }
+  if (!connection.is_encrypted()) connection.protect(Tls::Side::dialler, connection.handshake->key(secret_));
   if (step != Handshake::Step::done) return;
   connection.handshake.reset();
   peers_[connection.node].unanswered.reset();
@@ -410,30 +403,23 @@ void Links::shake_hands(Connection& connection) {
   secure(connection);
 }
 
-void Links::start_tls(Connection& connection, const ConnectionKey& key) {
-  const Tls::Side side = connection.dialled ? Tls::Side::dialler : Tls::Side::acceptor;
-  connection.tls = std::make_unique<Tls>(connection.socket.get(), side, key);
-  connection.queue.encrypt_with(*connection.tls);
-}
-
 void Links::secure(Connection& connection) {
-  const Tls::Step step = connection.tls ? connection.tls->shake_hands() : Tls::Step::done;
+  const Tls::Step step = connection.secure();
+  if (const std::string reason = connection.failure_to_secure(); !reason.empty())
+    listener_.on_failed_handshake(connection.node, reason);
   if (step == Tls::Step::failed) drop(connection);
   if (step != Tls::Step::done) return;
   if (connection.dialled) peers_[connection.node].late_handshakes = 0;
+  peers_[connection.node].is_encrypted = connection.is_encrypted();
   keep_alive(connection.socket, false);
   connection.state = Connection::State::open;
   transmit(connection);
 }
 
 void Links::receive(Connection& connection) {
-  Decoder& decoder = connection.decoder;
-  Tls* const tls = connection.tls.get();
-  const MutableBytes room(scratch_.get(), kScratchBytes);
   for (std::size_t total = 0; total < kReadBudget && connection.state == Connection::State::open;) {
-    const Reception reception = tls ? receive_encrypted(*tls, room, decoder, connection)
-                                    : receive_plain(connection.socket.get(), room, decoder, connection);
-    if (decoder.found_damage() || (tls && tls->found_damage())) ++file_.memory().entry(connection.node).damaged;
+    const Reception reception = connection.receive(room_.to_receive(), connection);
+    if (connection.found_damage()) ++file_.memory().entry(connection.node).damaged;
     if (reception.has_ended) drop(connection);
     if (!reception.may_have_more) return;
     total += reception.bytes;

@@ -18,11 +18,9 @@
 #include "memory/node/node_file.h"
 #include "net/flow_control.h"
 #include "net/handshake.h"
+#include "net/message_channel.h"
 #include "net/poller.h"
-#include "net/send_queue.h"
 #include "net/transport.h"
-#include "wire/decoder.h"
-#include "wire/frame.h"
 
 namespace ferry {
 
@@ -41,6 +39,7 @@ class Links {
   // As in Outbox. Small messages wait for flush, so that many share a system call.
   void send(NodeId to, const Message& message, Bytes payload) { put(to, message, payload, nullptr); }
   void lend(NodeId to, const Message& message, Bytes payload) { put(to, message, payload, &file_); }
+  bool encrypts_for(NodeId node) const;  // As far as its last connection tells.
   bool congested(NodeId node);
   bool is_link_full() const { return flow_control_.is_link_full(); }
   std::uint64_t bytes_moved(NodeId node);  // As Outbox::bytes_moved.
@@ -59,6 +58,7 @@ class Links {
     Instant mask_until;
     std::optional<Incarnation> unanswered;  // The last dial to that agent has failed, so the next waits for its turn.
     int late_handshakes = 0;                // In a row.
+    bool is_encrypted = false;
   };
 
   std::unique_ptr<Connection> open(Fd socket, NodeId node, bool dialled);
@@ -72,7 +72,6 @@ class Links {
   void end_late_handshakes(Instant now);
   void on_ready(Connection& connection, std::uint32_t events);
   void shake_hands(Connection& connection);
-  void start_tls(Connection& connection, const ConnectionKey& key);
   void secure(Connection& connection);
   void receive(Connection& connection);
   // With a `lender`, as in SendQueue::flush.
@@ -103,7 +102,7 @@ class Links {
   Instant open_by_ = kNever;  // The same for end_late_handshakes.
   std::unordered_map<std::uint64_t, Instant> next_turn_;  // When each machine may be called again,
   std::unordered_set<std::uint64_t> answering_;           // and those that have just answered, which need no turn.
-  std::unique_ptr<std::byte[]> scratch_;
+  LaneRoom room_;
 };
 
 }  // namespace ferry

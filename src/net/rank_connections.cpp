@@ -1,7 +1,6 @@
 #include "net/rank_connections.h"
 
 #include "net/pacing.h"
-#include "net/reception.h"
 
 namespace ferry {
 namespace {
@@ -10,9 +9,10 @@ constexpr std::size_t kGatherBelow = 32 * KiB;  // From here on, a system call i
 
 }  // namespace
 
-struct RankConnections::Connection final : Decoder::Sink {
+// Its socket is empty once it is dropped.
+struct RankConnections::Connection final : MessageChannel, Decoder::Sink {
   Connection(RankConnections& host, Fd socket, const Hello& hello, std::uint32_t number)
-      : host(host), hello(hello), number(number), socket(std::move(socket)) {}
+      : MessageChannel(std::move(socket)), host(host), hello(hello), number(number) {}
 
   MutableBytes landing(const Message&) override { return {}; }
   void deliver(const Message& message, Payload payload) override {
@@ -27,15 +27,10 @@ struct RankConnections::Connection final : Decoder::Sink {
   RankConnections& host;
   const Hello hello;
   const std::uint32_t number;
-  Fd socket;  // Empty once it is dropped.
   Poller::Handler handler = [this](std::uint32_t events) {
     if (socket && (events & EPOLLOUT) != 0) host.transmit(*this);
     if (socket && (events & ~EPOLLOUT) != 0) host.receive(*this);
   };
-  std::optional<Tls> tls;
-  bool is_securing = false;
-  Decoder decoder;
-  SendQueue queue;
   bool full = false;          // Waiting for the socket to take more.
   bool is_gathering = false;  // Small replies to the gets of one read wait for each other, to share a system call.
 };
@@ -61,31 +56,23 @@ void RankConnections::adopt(Fd socket, const Hello& hello, const std::optional<C
   if (file_.memory().entry(hello.from.node).same_machine) skip_pacing_without_a_wire(socket);
   const std::uint32_t number = ++last_number_;
   const auto& connection = connections_[number] = std::make_unique<Connection>(*this, std::move(socket), hello, number);
-  if (key) connection->queue.encrypt_with(connection->tls.emplace(connection->socket.get(), Tls::Side::acceptor, *key));
-  connection->is_securing = key.has_value();
+  connection->protect(Tls::Side::acceptor, key);
   poller_.add(connection->socket.get(), connection->handler);
 }
 
 // One read in a turn, so that the other connections get theirs.
 void RankConnections::receive(Connection& connection) {
-  std::optional<Tls>& tls = connection.tls;
-  if (connection.is_securing) {
-    const Tls::Step step = tls->shake_hands();
-    connection.is_securing = step != Tls::Step::done;
-    if (step == Tls::Step::failed) drop(connection);
+  if (connection.is_securing()) {
+    if (connection.secure() == Tls::Step::failed) drop(connection);
     return;
   }
-  constexpr std::size_t kReadBytes = 4 * KiB;
-  std::byte room[Tls::kRecordBytes + kReadBytes];
-  Decoder& decoder = connection.decoder;
   connection.is_gathering = true;
-  const Reception reception = tls ? receive_encrypted(*tls, room, decoder, connection)
-                                  : receive_plain(connection.socket.get(), {room, kReadBytes}, decoder, connection);
+  const Reception reception =
+      connection.receive(room_.to_receive().first(Channel::room_to_receive(4 * KiB)), connection);
   connection.is_gathering = false;
   if (!reception.has_ended && connection.socket && !connection.full) transmit(connection);
   if (!reception.has_ended) return;
-  if (decoder.found_damage() || (tls && tls->found_damage()))
-    ++file_.memory().entry(connection.hello.from.node).damaged;
+  if (connection.found_damage()) ++file_.memory().entry(connection.hello.from.node).damaged;
   drop(connection);
 }
 
@@ -93,20 +80,19 @@ void RankConnections::put(const Message& reply, Bytes bytes, const NodeFile* len
   const auto found = connections_.find(reply.handling().rank_connection);
   if (found == connections_.end() || !found->second->socket) return;
   Connection& connection = *found->second;
-  if (connection.queue.size() + sizeof reply + bytes.size() > kDirectGetWindow) return drop(connection);
+  if (connection.unsent() + sizeof reply + bytes.size() > kDirectGetWindow) return drop(connection);
   const bool is_shared = file_.offset_of(bytes.data()).has_value();
-  const auto [header, payload] =
-      connection.tls ? framer_.frame_for_tls(reply, bytes, is_shared) : framer_.frame(reply, bytes, is_shared);
-  connection.queue.append(bytes_of(header));
+  const auto [header, payload] = connection.frame(framer_, reply, bytes, is_shared);
+  connection.append(bytes_of(header));
   if (connection.full || (connection.is_gathering && payload.size() < kGatherBelow))
-    connection.queue.append(payload);
+    connection.append(payload);
   else
     transmit(connection, payload, lender);
 }
 
 void RankConnections::transmit(Connection& connection, Bytes tail, const NodeFile* lender) {
-  if (!connection.queue.flush(connection.socket.get(), tail, lender)) return drop(connection);
-  const bool full = connection.queue.size() > 0;
+  if (!connection.flush(room_.to_send(), tail, lender)) return drop(connection);
+  const bool full = connection.unsent() > 0;
   if (connection.full == full) return;
   connection.full = full;
   poller_.change(connection.socket.get(), connection.handler, full ? EPOLLIN | EPOLLOUT : EPOLLIN);

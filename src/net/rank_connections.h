@@ -6,10 +6,8 @@
 #include <memory>
 #include <vector>
 
-#include "net/send_queue.h"
+#include "net/message_channel.h"
 #include "net/transport.h"
-#include "wire/decoder.h"
-#include "wire/frame.h"
 
 namespace ferry {
 
@@ -39,6 +37,7 @@ class RankConnections {
   const NodeFile& file_;
   AgentTransport::Listener& listener_;
   Framer framer_;
+  LaneRoom room_;
   const View* view_ = nullptr;
   // At most one for each rank. Numbers are not reused, so a late reply finds no later connection.
   std::map<std::uint32_t, std::unique_ptr<Connection>> connections_;

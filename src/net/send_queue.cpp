@@ -23,12 +23,16 @@ void SendQueue::take(SendQueue& other) {
   size_ += std::exchange(other.size_, 0);
 }
 
-bool SendQueue::flush(int fd, Bytes tail, const NodeFile* lender) {
-  if (tls_) {
-    const bool is_alive = size_ + tail.size() > 0 ? send(fd, tail, 0) : tls_->send({}) == 0;
-    encrypted_ = tls_->unsent();
-    return is_alive;
+void SendQueue::pop(std::size_t bytes) {
+  size_ -= bytes;
+  sent_ += bytes;
+  while (!chunks_.empty() && sent_ >= chunks_.front().size()) {
+    sent_ -= chunks_.front().size();
+    chunks_.pop_front();
   }
+}
+
+bool SendQueue::flush(int fd, Bytes tail, const NodeFile* lender) {
   if (const auto place = lender ? lender->offset_of(tail.data()) : std::nullopt) {
     if (!send(fd, {}, MSG_MORE)) return false;
     off_t offset = *place;
@@ -51,19 +55,13 @@ bool SendQueue::send(int fd, Bytes tail, int flags) {
     if (offered == size_ && !tail.empty()) offer(tail);
 
     const msghdr message{.msg_iov = parts, .msg_iovlen = count};
-    const ssize_t taken =
-        tls_ ? tls_->send({parts, count}) : sendmsg(fd, &message, flags | MSG_NOSIGNAL | MSG_DONTWAIT);
+    const ssize_t taken = sendmsg(fd, &message, flags | MSG_NOSIGNAL | MSG_DONTWAIT);
     if (taken < 0 && errno != EAGAIN && errno != EINTR) return false;
     if (taken < 0) break;
     room = std::size_t(taken) == offered;
     const std::size_t from_queue = std::min<std::size_t>(taken, size_);
     tail = tail.subspan(taken - from_queue);
-    size_ -= from_queue;
-    sent_ += from_queue;
-    while (!chunks_.empty() && sent_ >= chunks_.front().size()) {
-      sent_ -= chunks_.front().size();
-      chunks_.pop_front();
-    }
+    pop(from_queue);
   }
   append(tail);
   return true;

@@ -28,7 +28,8 @@ class TcpTransport final : public AgentTransport {
   }
 
   void send(NodeId to, const Message& message, Bytes payload) override {
-    if (const auto kept = reply_copies_.stand_in_for(message, payload)) return lend(to, kept->message, kept->payload);
+    if (payload.size() >= kLendFrom && can_lend(to))
+      if (const auto kept = reply_copies_.stand_in_for(message, payload)) return lend(to, kept->message, kept->payload);
     if (message.handling().rank_connection != 0)
       rank_connections_.send(message, payload);
     else
@@ -42,6 +43,7 @@ class TcpTransport final : public AgentTransport {
       links_.lend(to, message, payload);
   }
 
+  bool can_lend(NodeId to) override { return !links_.encrypts_for(to); }
   Payload kept_copy_of(Bytes range) override { return reply_copies_.copy_of(range); }
   bool congested(NodeId node) override { return links_.congested(node); }
   bool is_link_full() const override { return links_.is_link_full(); }

@@ -24,6 +24,8 @@ class AgentTransport {
     virtual MutableBytes landing(NodeId, const Message&) { return {}; }
     // Requests to that node, or its replies, may have been lost.
     virtual void on_reset(NodeId) {}
+    // OpenSSL, here or there, has refused a connection for this reason. It will be tried again.
+    virtual void on_failed_handshake(NodeId, const std::string& /*reason*/) {}
 
    protected:
     ~Listener() = default;
@@ -39,6 +41,7 @@ class AgentTransport {
   // As in Outbox, which says who owns the payload and until when. A message may wait for flush.
   virtual void send(NodeId to, const Message& message, Bytes payload) = 0;
   virtual void lend(NodeId to, const Message& message, Bytes payload) = 0;
+  virtual bool can_lend(NodeId to) = 0;
   virtual Payload kept_copy_of(Bytes range) = 0;
   virtual bool congested(NodeId node) = 0;
   virtual bool is_link_full() const = 0;

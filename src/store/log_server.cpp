@@ -144,6 +144,7 @@ class LogServer::Loop {
     const auto found = clients_.find(key);
     if (found == clients_.end()) return;
     Client& client = found->second;
+    const bool was_damaged = client.stream.found_damage();
     if (!client.stream.receive()) return drop(key);
     if (strangers_.contains(key)) {
       const auto hello = client.has_signed ? std::nullopt : client.stream.take<Hello>();
@@ -151,7 +152,6 @@ class LogServer::Loop {
       if (!client.has_signed || client.stream.is_securing()) return;
       strangers_.erase(key);
     }
-    const bool was_damaged = client.stream.found_damage();
     while (const auto message = client.stream.take_message()) {
       if (message->kind == Message::Kind::event) {
         backing_->append(message->event);

@@ -15,8 +15,8 @@
 #include "base/job/endpoint.h"
 #include "base/sys/fd.h"
 #include "core/view/event.h"
+#include "net/channel.h"
 #include "net/protection.h"
-#include "net/tls.h"
 
 namespace ferry::log_wire {
 
@@ -59,58 +59,37 @@ struct CheckedMessage {
 };
 
 // A non-blocking socket that carries records.
-class Stream {
+class Stream final : ByteReader {
  public:
-  explicit Stream(Fd fd) : fd_(std::move(fd)) {}
-  int fd() const { return fd_.get(); }
+  explicit Stream(Fd fd) : channel_(std::move(fd)) {}
+  int fd() const { return channel_.socket.get(); }
 
   // After the signatures, of which this end has sent its own. Nothing that has come behind the other's counts.
   void protect(const Transcript& opening, const Secret& secret, Tls::Side side) {
-    const auto key = key_for(opening.protection, bytes_of(opening), secret);
-    if (!key) return;
-    in_.resize(taken_);
-    tls_ = std::make_unique<Tls>(fd(), side, *key);
-    if (side == Tls::Side::dialler) tls_->send_first_step();
-    is_securing_ = true;
+    channel_.protect(side, key_for(opening.protection, bytes_of(opening), secret));
+    if (is_securing()) in_.resize(taken_);
   }
-  bool is_securing() const { return is_securing_; }  // Until `receive` has ended that, nothing may be put.
+  bool is_securing() const { return channel_.is_securing(); }  // Until `receive` has ended that, nothing is sent.
 
   template <class Record>
   void put(const Record& record) {
-    out_.append(reinterpret_cast<const char*>(bytes_of(record).data()), sizeof record);
+    channel_.append(bytes_of(record));
   }
   void put(const Message& message) { put(CheckedMessage{message}); }
-  std::size_t unsent() const { return out_.size() + (tls_ ? tls_->unsent() : 0); }
-  bool has_unsent() const { return unsent() > 0; }
+  bool has_unsent() const { return channel_.unsent() > 0; }
   // A failure is left for receive() to find, after whatever the peer sent before it.
-  // After damage, TLS sends at most an alert that tells of it, and then the end.
   void send() {
-    if (tls_ && tls_->has_failed()) {
-      out_.clear();
-      tls_->send({});
-      return void(shutdown(fd(), SHUT_RDWR));
-    }
-    if (!has_unsent()) return;
-    const iovec all{out_.data(), out_.size()};
-    const ssize_t sent = tls_ ? tls_->send({&all, 1}) : ::send(fd(), out_.data(), out_.size(), MSG_NOSIGNAL);
-    if (sent > 0) out_.erase(0, sent);
+    std::byte room[Channel::room_to_send(kRecordBytes)];
+    if (!is_securing() && !channel_.flush(room)) shutdown(fd(), SHUT_RDWR);
   }
 
-  // Reads once. False when the connection has ended.
+  // Reads once. False when the connection has ended, which damage does not do.
   bool receive() {
-    if (is_securing_) {
-      const Tls::Step step = tls_->shake_hands();
-      is_securing_ = step != Tls::Step::done;
-      return step != Tls::Step::failed;
-    }
+    if (is_securing()) return channel_.secure() != Tls::Step::failed;
     in_.erase(0, std::exchange(taken_, 0));
-    char buffer[32 * KiB], plain[Tls::kRecordBytes];
-    const ssize_t got =
-        tls_ ? tls_->receive(std::as_writable_bytes(std::span(buffer))) : recv(fd(), buffer, sizeof buffer, 0);
-    if (got <= 0) return got < 0 && (errno == EAGAIN || errno == EINTR);
-    if (!tls_) return in_.append(buffer, got), true;
-    while (const std::size_t count = tls_->read(std::as_writable_bytes(std::span(plain)))) in_.append(plain, count);
-    return !tls_->has_failed() || tls_->found_damage();
+    std::byte room[Channel::room_to_receive(32 * KiB)];
+    const Reception reception = channel_.receive(room, *this);
+    return !reception.has_ended || (reception.bytes > 0 && channel_.found_damage());
   }
   template <class Record>
   std::optional<Record> take() {
@@ -125,14 +104,18 @@ class Stream {
     }
     return {};
   }
-  bool found_damage() const { return found_damage_ || (tls_ && tls_->found_damage()); }
+  bool found_damage() const { return found_damage_ || channel_.found_damage(); }
 
  private:
-  Fd fd_;
-  std::unique_ptr<Tls> tls_;  // Unless the connection is plain.
-  std::string in_, out_;
+  bool feed(Bytes bytes) override {
+    in_.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    return true;
+  }
+
+  Channel channel_;
+  std::string in_;
   std::size_t taken_ = 0;
-  bool is_securing_ = false, found_damage_ = false;
+  bool found_damage_ = false;
 };
 
 }  // namespace ferry::log_wire

@@ -41,7 +41,7 @@ bool Decoder::begin_payload(Bytes& bytes, Sink& sink) {
   }
   payload_bytes_ = 0;
   unwanted_ = false;
-  lands_in_place_ = handling.lands_in_place && message_.mask == 0;
+  lands_in_place_ = handling.lands_in_place && message_.mask == 0 && !trusts_payloads_;
   if (!lands_in_place_) payload_ = sink.allocate(message_);
   return true;
 }
@@ -70,8 +70,7 @@ bool Decoder::filled(std::size_t bytes, Sink& sink) {
 }
 
 bool Decoder::deliver(Payload payload, Sink& sink) {
-  const bool is_summed = !trusts_payloads_ || message_.handling().lands_in_place;
-  found_damage_ = is_summed && message_.payload_checksum != payload_checksum_of(payload.bytes());
+  found_damage_ = !trusts_payloads_ && message_.payload_checksum != payload_checksum_of(payload.bytes());
   if (found_damage_) return false;
   sink.deliver(message_, std::move(payload));
   return true;

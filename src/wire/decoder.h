@@ -28,7 +28,8 @@ class Decoder {
   MutableBytes window(Sink& sink);
   [[nodiscard]] bool filled(std::size_t bytes, Sink& sink);
 
-  // For bytes that have been verified already, whose sender need sum only those that land in place.
+  // For bytes that have been verified already, and that their sender need not sum. No payload then lands in place,
+  // since only a sum could tell what else has stored there by the time that it is complete.
   void trust_payloads() { trusts_payloads_ = true; }
 
   // Whether the reason for a failure was a wrong checksum.

@@ -51,10 +51,9 @@ class Framer {
     return {header, copy};
   }
 
-  // The same for an encrypted connection, which needs no mask. The copy keeps each word whole. Only what lands in place
-  // needs a sum, since TLS cannot know what else has stored there by the time that it is complete.
+  // The same for an encrypted connection, which needs no sum and no mask. The copy keeps each word whole, which no
+  // cipher promises to.
   Frame frame_for_tls(const Message& message, Bytes payload, bool is_in_shared_memory) {
-    if (message.handling().lands_in_place) return frame(message, payload, is_in_shared_memory);
     const bool is_copied = !payload.empty() && may_change(message, is_in_shared_memory);
     return {unsummed_header_for(message, payload), is_copied ? copy_of(payload) : payload};
   }

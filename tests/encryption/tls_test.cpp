@@ -1,77 +1,25 @@
-// Two ends of TLS, with the test between them.
-#include "net/tls.h"
-
+// Two ends of an encrypted channel, with the test between them.
 #include <gtest/gtest.h>
 #include <malloc.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
-#include <sys/socket.h>
 
 #include <algorithm>
 #include <list>
 
-#include "base/sys/fd.h"
+#include "encryption/ends.h"
 
 namespace ferry {
 namespace {
 
-using Step = Tls::Step;
-constexpr ConnectionKey kKey{std::byte{1}};
-
-struct Socket {
-  Socket() {
-    std::array<int, 2> ends{};
-    or_throw(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), "socketpair");
-    own = Fd(ends[0]), path = Fd(ends[1]);
-  }
-  std::string sent() const {
-    std::string all, part(64 * KiB, '\0');
-    for (ssize_t count = 0; (count = recv(path.get(), part.data(), part.size(), 0)) > 0;) all.append(part, 0, count);
-    return all;
-  }
-  void bring(const std::string& bytes) const {
-    ASSERT_EQ(send(path.get(), bytes.data(), bytes.size(), 0), std::ssize(bytes));
-  }
-
-  Fd own, path;
-};
-
-struct End : Socket {
-  End(Tls::Side side, const ConnectionKey& key, std::uint64_t records_per_key = Tls::kRecordsPerKey)
-      : tls(own.get(), side, key, records_per_key) {}
-
-  std::size_t offer(std::string text) {
-    const iovec all{text.data(), text.size()};
-    return or_throw(int(tls.send({&all, 1})), "send");
-  }
-  std::string encrypt(const std::string& text) {
-    EXPECT_EQ(offer(text), text.size());
-    return sent();
-  }
-  std::string decrypt(const std::string& records) {
-    std::string all, part(1000, '\0');
-    std::vector<std::byte> room(5000);
-    for (std::size_t at = 0; at < records.size(); at += room.size()) {
-      bring(records.substr(at, room.size()));
-      EXPECT_GT(tls.receive(room), 0);
-      while (const std::size_t count = tls.read(std::as_writable_bytes(std::span(part)))) all.append(part, 0, count);
-    }
-    return all;
-  }
-
-  Tls tls;
-};
-
 struct Pair {
-  explicit Pair(const ConnectionKey& diallers_key = kKey, std::uint64_t records_per_key = Tls::kRecordsPerKey)
-      : dialler(Tls::Side::dialler, diallers_key, records_per_key) {
-    dialler.tls.send_first_step();
+  explicit Pair(const ConnectionKey& diallers_key = kKey) : dialler(Tls::Side::dialler, diallers_key) {
     acceptor.bring(dialler.sent());
-    acceptor.tls.shake_hands();
+    acceptor.channel.secure();
     dialler.bring(acceptor.sent());
-    const Step step = dialler.tls.shake_hands();
+    const Step step = dialler.channel.secure();
     acceptor.bring(dialler.sent());
-    steps = {step, acceptor.tls.shake_hands()};
+    steps = {step, acceptor.channel.secure()};
   }
 
   End dialler, acceptor{Tls::Side::acceptor, kKey};
@@ -111,13 +59,11 @@ TEST(Tls, RefusesACertificateInPlaceOfTheKey) {
   SSL_set_fd(stranger.get(), socket.own.get());
 
   End dialler(Tls::Side::dialler, kKey);
-  dialler.tls.send_first_step();
   socket.bring(dialler.sent().substr(4));
   ASSERT_EQ(SSL_get_error(stranger.get(), SSL_accept(stranger.get())), SSL_ERROR_WANT_READ);
-  const std::string step = socket.sent();
-  const std::array length{std::uint16_t(step.size()), std::uint16_t(~step.size())};
-  dialler.bring(std::string(reinterpret_cast<const char*>(length.data()), 4) + step);
-  EXPECT_EQ(dialler.tls.shake_hands(), Step::failed);
+  dialler.bring(behind_length(socket.sent()));
+  EXPECT_EQ(dialler.channel.secure(), Step::failed);
+  EXPECT_EQ(dialler.channel.failure_to_secure(), "certificate verify failed");
   socket.bring(dialler.sent().substr(4));
   SSL_accept(stranger.get());
   EXPECT_EQ(ERR_GET_REASON(ERR_get_error()), SSL_R_TLSV1_ALERT_UNKNOWN_CA);
@@ -133,9 +79,8 @@ TEST(Tls, EndsAHandshakeInWhichAByteHasChanged) {
       if (at - passed < bytes.size()) bytes[at - passed] ^= 4;
       passed += bytes.size();
       to.bring(bytes);
-      return to.tls.shake_hands();
+      return to.channel.secure();
     };
-    dialler.tls.send_first_step();
     const std::array steps{step(dialler, acceptor), step(acceptor, dialler), step(dialler, acceptor)};
     EXPECT_TRUE(std::ranges::count(steps, Step::failed) > 0 || std::ranges::count(steps, Step::done) == 2) << at;
     passed += at < passed ? 1 : 0;
@@ -144,11 +89,10 @@ TEST(Tls, EndsAHandshakeInWhichAByteHasChanged) {
 
 TEST(Tls, TakesBytesOneByOne) {
   End dialler(Tls::Side::dialler, kKey), acceptor(Tls::Side::acceptor, kKey);
-  dialler.tls.send_first_step();
   for (End* to : {&acceptor, &dialler, &acceptor})
     for (const char byte : (to == &dialler ? acceptor : dialler).sent()) {
       to->bring({byte});
-      ASSERT_NE(to->tls.shake_hands(), Step::failed);
+      ASSERT_NE(to->channel.secure(), Step::failed);
     }
   std::string given;
   for (const char byte : dialler.encrypt("text")) given += acceptor.decrypt({byte});
@@ -164,7 +108,7 @@ TEST(Tls, GivesNothingFromAChangedByteOn) {
     std::string second = pair.dialler.encrypt("second");
     second[at] ^= 4;
     EXPECT_EQ(pair.acceptor.decrypt(first + second), "first");
-    EXPECT_TRUE(pair.acceptor.tls.found_damage());
+    EXPECT_TRUE(pair.acceptor.channel.found_damage());
     EXPECT_EQ(pair.acceptor.decrypt(pair.dialler.encrypt("third")), "");
   }
 }
@@ -177,7 +121,7 @@ TEST(Tls, GivesNothingFromARecordOutOfItsPlaceOn) {
     std::string given;
     for (const char number : order) given += pair.acceptor.decrypt(records.at(number - '0'));
     EXPECT_EQ(given, "a");
-    EXPECT_TRUE(pair.acceptor.tls.found_damage());
+    EXPECT_TRUE(pair.acceptor.channel.found_damage());
   }
 }
 
@@ -186,36 +130,28 @@ TEST(Tls, GivesNothingOfARecordThatIsCutOffOrSentBack) {
   const std::string record = pair.dialler.encrypt(std::string(3000, 'x'));
   EXPECT_EQ(pair.acceptor.decrypt(record.substr(0, record.size() - 1)), "");
   EXPECT_EQ(pair.dialler.decrypt(record), "");
-  EXPECT_TRUE(pair.dialler.tls.found_damage());
+  EXPECT_TRUE(pair.dialler.channel.found_damage());
 }
 
-TEST(Tls, ChangesItsKeyBeforeThatIsWorn) {
-  Pair pair(kKey, 3);
-  const std::size_t usual = Pair().dialler.encrypt("text").size();
-  for (int number = 1; number <= 10; ++number) {
-    const std::string records = pair.dialler.encrypt("text");
-    EXPECT_EQ(records.size() > usual, number % 3 == 0);
-    EXPECT_EQ(pair.acceptor.decrypt(records), "text");
-    EXPECT_EQ(pair.dialler.decrypt(pair.acceptor.encrypt("reply")), "reply");
-  }
-}
-
-TEST(Tls, KeepsLittleOfWhatAFullSocketRefuses) {
+TEST(Tls, KeepsWhatAFullSocketRefusesInOrder) {
   Pair pair;
   std::string text, given;
   for (int number = 0; text.size() < 2 * MiB; ++number) text += std::to_string(number);
   int times_full = 0;
-  for (std::size_t taken = 0; taken < text.size() || pair.dialler.tls.unsent() > 0;) {
-    taken += pair.dialler.offer(text.substr(taken));
-    times_full += pair.dialler.tls.unsent() > 0 ? 1 : 0;
-    EXPECT_LT(pair.dialler.tls.unsent(), 150 * KiB);
+  for (std::size_t taken = 0; taken < text.size() || pair.dialler.channel.unsent() > 0;) {
+    const std::string queued = text.substr(taken, 1000), tail = text.substr(taken + queued.size(), 700'000);
+    taken += queued.size() + tail.size();
+    pair.dialler.channel.append(std::as_bytes(std::span(queued)));
+    pair.dialler.offer(tail);
+    times_full += pair.dialler.channel.unsent() > 0 ? 1 : 0;
+    EXPECT_LT(pair.dialler.channel.unsent(), taken - given.size() + 1 * KiB);
     given += pair.acceptor.decrypt(pair.dialler.sent());
   }
   EXPECT_GT(times_full, 0);
   EXPECT_TRUE(given == text);
 }
 
-// A machine may have 16,000. With its buffers, each would take 47 KiB.
+// A machine may have 16,000.
 TEST(Tls, KeepsNoBuffersWhileItIsIdle) {
   constexpr std::size_t kPairs = 50;
   std::list<Pair> pairs(1);
@@ -225,7 +161,7 @@ TEST(Tls, KeepsNoBuffersWhileItIsIdle) {
     pair.acceptor.decrypt(pair.dialler.encrypt(std::string(60'000, 'x')));
     pair.dialler.decrypt(pair.acceptor.encrypt(std::string(60'000, 'x')));
   }
-  EXPECT_LT((mallinfo2().uordblks - before) / (2 * kPairs), 20 * KiB);
+  EXPECT_LT((mallinfo2().uordblks - before) / (2 * kPairs), 6 * KiB);
 }
 
 }  // namespace

@@ -34,13 +34,17 @@ endforeach()
 find_package(spdlog REQUIRED)
 file(GLOB shell CONFIGURE_DEPENDS ${root}/src/net/*.cpp ${root}/src/agent/*.cpp ${root}/src/store/log_*.cpp
      ${root}/src/store/memory_log.cpp ${root}/src/base/config/other_launchers.cpp)
-list(FILTER shell EXCLUDE REGEX "/(socket|main|tls).cpp$")
-add_library(shell OBJECT ${shell} caller.cpp)
+list(FILTER shell EXCLUDE REGEX "/(socket|main).cpp$")
+set(tls ${root}/src/net/tls)
+add_library(shell OBJECT ${shell} ${tls}/records.cpp ${tls}/without_tls.cpp caller.cpp)
 target_link_libraries(shell PUBLIC spdlog::spdlog sodium)
 foreach(target handshake own_sockets reception log)
   add_executable(${target} ${target}.cpp)
   target_link_libraries(${target} PRIVATE core victim shell)
 endforeach()
+
+add_executable(records records.cpp ${tls}/records.cpp ${tls}/cipher.cpp ${tls}/tls.cpp ${tls}/without_ipsec_mb.cpp)
+target_link_libraries(records PRIVATE ${CMAKE_DL_LIBS})
 
 # These have a real file as the node's memory.
 foreach(target links lifeline)

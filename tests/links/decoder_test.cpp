@@ -32,7 +32,7 @@ TEST(Decoder, AMaskedReplyDoesNotDamageAnotherToTheSameGet) {
   EXPECT_EQ(get.answers, std::vector(2, bytes));
 }
 
-TEST(Decoder, NoticesAStoreIntoTheBufferOfAnEncryptedReply) {
+TEST(Decoder, AStoreIntoTheBufferOfAnEncryptedReplyDoesNotSpoilIt) {
   const std::vector<std::byte> bytes(4 * KiB, std::byte{7});
   OneGet get;
   Framer framer;
@@ -41,8 +41,8 @@ TEST(Decoder, NoticesAStoreIntoTheBufferOfAnEncryptedReply) {
   const Frame frame = framer.frame_for_tls(wire::Data{}, bytes, false);
   ASSERT_TRUE(decoder.feed(bytes_of(frame.header), get) && decoder.feed(frame.payload.first(1 * KiB), get));
   get.buffer[5] = std::byte{8};
-  EXPECT_FALSE(decoder.feed(frame.payload.subspan(1 * KiB), get));
-  EXPECT_TRUE(decoder.found_damage() && get.answers.empty());
+  EXPECT_TRUE(decoder.feed(frame.payload.subspan(1 * KiB), get));
+  EXPECT_EQ(get.answers, std::vector(1, bytes));
 }
 
 }  // namespace

@@ -8,7 +8,7 @@ namespace ferry {
 
 bool Lender::answer(NodeId to, const Action& get, wire::Data reply) {
   const bool is_one_large_range = get.runs == 0 && !get.has(Action::receipts) && get.bytes >= context_.limits.lend_from;
-  if (!is_one_large_range || to == context_.self || !have_ranks_left()) return false;
+  if (!is_one_large_range || to == context_.self || !context_.outbox.can_lend(to) || !have_ranks_left()) return false;
   const Bytes bytes(copy_.find(get.segment, get.offset + get.bytes) + get.offset, get.bytes);
   const wire::Repay repay = repay_of(reply);
   std::byte* const page = page_around(get.segment, bytes);

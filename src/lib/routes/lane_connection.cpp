@@ -1,47 +1,41 @@
 #include "lib/routes/lane_connection.h"
 
 #include <poll.h>
-#include <sys/socket.h>
 
 #include "base/sys/futex.h"
 #include "base/time/spinner.h"
-#include "net/reception.h"
-#include "wire/frame.h"
 
 namespace ferry {
 namespace {
 
-constexpr std::size_t kLookAhead = 2 * KiB;  // A header, or a whole small reply.
 constexpr Duration kHandshakeLimit = 5s;
 
 }  // namespace
 
-LaneConnection::LaneConnection(const Attachment& attachment, NodeId node, std::uint32_t lane)
+LaneConnection::LaneConnection(const Attachment& attachment, NodeId node, std::uint32_t lane, MutableBytes room)
     : attachment_(attachment),
       node_(node),
       lane_(lane),
-      silence_limit_(std::min<Duration>(100ms, attachment.settings().timeout / 4)) {}
+      silence_limit_(std::min<Duration>(100ms, attachment.settings().timeout / 4)),
+      room_(room) {}
 
 void LaneConnection::dial() {
-  if (secured_by_ != kNever) secure();
-  if (!socket_ && Clock::now() >= dial_at_ && attachment_.ask_to_dial({node_, lane_})) dial_at_ = kNever;
+  if (channel_.is_securing()) secure();
+  if (!channel_.socket && Clock::now() >= dial_at_ && attachment_.ask_to_dial({node_, lane_})) dial_at_ = kNever;
 }
 
-void LaneConnection::connect(DialledSocket dialled) {
-  const auto& key = dialled.key;
-  encryption_.reset(dialled.socket && key ? new (std::nothrow) Encryption(dialled.socket.get(), *key) : nullptr);
-  socket_ = key && !encryption_ ? Fd() : std::move(dialled.socket);
+void LaneConnection::connect(DialledSocket dialled) try {
   dial_at_ = backoff_.after(Clock::now());
-  secured_by_ = encryption_ ? Clock::now() + kHandshakeLimit : kNever;
-  if (encryption_) encryption_->tls.send_first_step();
+  secured_by_ = Clock::now() + kHandshakeLimit;
+  channel_ = MessageChannel(std::move(dialled.socket));
+  if (channel_.socket) channel_.protect(Tls::Side::dialler, dialled.key);
+} catch (const std::bad_alloc&) {
+  channel_ = {};
 }
 
 void LaneConnection::secure() {
-  const Tls::Step step = encryption_->tls.shake_hands();
-  if (step == Tls::Step::done)
-    secured_by_ = kNever;
-  else if (step == Tls::Step::failed || Clock::now() > secured_by_)
-    connect({});
+  const Tls::Step step = channel_.secure();
+  if (step == Tls::Step::failed || (step == Tls::Step::waiting && Clock::now() > secured_by_)) connect({});
 }
 
 void LaneConnection::hang_up() {
@@ -49,7 +43,6 @@ void LaneConnection::hang_up() {
     if (get.op != nullptr) pass_to_agent(*get.op);
   response_time_.add(std::exchange(waited_, {}), Clock::now());
   awaited_bytes_ = 0;
-  decoder_ = {};
   owed_.clear();
   connect({});
 }
@@ -59,7 +52,7 @@ void LaneConnection::hang_up() {
 bool LaneConnection::start(Op& op, std::uint32_t epoch, MutableBytes into) {
   const std::size_t reply_bytes = sizeof(Message) + op.action.bytes;
   if (awaited_bytes_ + reply_bytes > kDirectGetWindow) progress();
-  if (!socket_ || watched_ || awaited_bytes_ + reply_bytes > kDirectGetWindow) return false;
+  if (!channel_.socket || watched_ || awaited_bytes_ + reply_bytes > kDirectGetWindow) return false;
 
   const NodeMemory& memory = attachment_.memory();
   gets_.reserve(std::bit_ceil(gets_.size() + 1));  // Nothing may throw once the get has been sent.
@@ -70,11 +63,7 @@ bool LaneConnection::start(Op& op, std::uint32_t epoch, MutableBytes into) {
                       .tag = ++last_tag_,
                       .seal = op.seal,
                       .action = op.action};
-  const MutableBytes runs(memory.at(op.payload), op.action.payload_bytes());
-  Message header = header_for(get, runs);
-  const std::size_t owed_bytes = owed_.size() * sizeof(Message);
-  iovec parts[] = {{owed_.data(), owed_bytes}, {&header, sizeof header}, {runs.data(), runs.size()}};
-  if (!send(parts)) {
+  if (!send(get, {memory.at(op.payload), op.action.payload_bytes()})) {
     hang_up();
     return false;
   }
@@ -87,12 +76,10 @@ bool LaneConnection::start(Op& op, std::uint32_t epoch, MutableBytes into) {
 }
 
 // Returns whether the socket has taken all.
-bool LaneConnection::send(std::span<iovec> parts) try {
-  ssize_t bytes = 0;
-  for (const iovec& part : parts) bytes += part.iov_len;
-  if (encryption_) return encryption_->tls.send(parts) == bytes && encryption_->tls.unsent() == 0;
-  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-  return sendmsg(socket_.get(), &message, MSG_NOSIGNAL | MSG_DONTWAIT) == bytes;
+bool LaneConnection::send(const wire::Get& get, Bytes runs) try {
+  channel_.append(std::as_bytes(std::span(owed_)));
+  channel_.append(bytes_of(header_for(get, runs)));
+  return channel_.flush(room_, runs) && channel_.unsent() == 0;
 } catch (const std::bad_alloc&) {
   return false;
 }
@@ -115,17 +102,18 @@ void LaneConnection::progress() {
   if (!gets_.empty() && Clock::now() - heard_at_ > silence_limit_) hang_up();
 }
 
+Reception LaneConnection::receive() try { return channel_.receive(room_, *this); } catch (const std::bad_alloc&) {
+  return {.has_ended = true};
+}
+
 // Returns whether there may be more.
 bool LaneConnection::read_some() {
-  std::byte ahead[kLookAhead];
-  const Reception reception = encryption_ ? receive_encrypted(encryption_->tls, encryption_->room, decoder_, *this)
-                                          : receive_plain(socket_.get(), ahead, decoder_, *this);
+  const Reception reception = receive();
   if (reception.bytes > 0) {
     heard_at_ = Clock::now();
     attachment_.memory().header().ranks_received.fetch_add(reception.bytes, std::memory_order_relaxed);
   }
-  if (decoder_.found_damage() || (encryption_ && encryption_->tls.found_damage()))
-    ++attachment_.memory().entry(node_).damaged;
+  if (channel_.found_damage()) ++attachment_.memory().entry(node_).damaged;
   if (reception.has_ended) hang_up();
   return reception.may_have_more;
 }
@@ -164,7 +152,7 @@ void LaneConnection::end_get(std::uint64_t tag, Bytes data) {
   if (op == nullptr) return;
 
   if (data.size() != into.size() || !is_trusted) return pass_to_agent(*op);
-  if (data.data() != into.data()) std::memcpy(into.data(), data.data(), data.size());
+  if (data.data() != into.data()) copy_bytes(into.data(), data.data(), data.size());
   if (into.data() != attachment_.memory().at(op->landing)) op->landing = Place{};
   if (op->finish({})) wake_all(op->state);
   backoff_.reset();
@@ -184,7 +172,7 @@ bool LaneConnection::wait(Lock& lock, Op& op, Duration limit) {
 
 void LaneConnection::sleep(Lock& lock, Duration limit) {
   thread_local Spinner spinner;
-  pollfd socket{socket_.get(), POLLIN};
+  pollfd socket{channel_.socket.get(), POLLIN};
   const auto is_ready = [&] { return poll(&socket, 1, 0) > 0; };
   watched_ = true;
   lock.unlock();

@@ -11,21 +11,23 @@
 #include "base/time/response_time.h"
 #include "lib/completion/pending_op.h"
 #include "lib/node/attachment.h"
-#include "net/tls.h"
-#include "wire/decoder.h"
+#include "net/message_channel.h"
 
 namespace ferry {
 
 class LaneConnection final : public Transport, Decoder::Sink {
  public:
-  LaneConnection(const Attachment& attachment, NodeId node, std::uint32_t lane);
+  static constexpr std::size_t kRoomBytes = Channel::room_to_receive(80 * KiB);
+
+  // All of a rank's connections may share the room.
+  LaneConnection(const Attachment& attachment, NodeId node, std::uint32_t lane, MutableBytes room);
 
   // Asks the agent for a connection, if there is none and it is time to. The agent's answer goes to `connect`.
   // With a key, later calls of `dial` carry on the handshake.
   void dial();
   void connect(DialledSocket dialled);
   bool is_dialling() const { return dial_at_ == kNever; }
-  bool is_connected() const { return socket_ && secured_by_ == kNever; }
+  bool is_connected() const { return channel_.socket && !channel_.is_securing(); }
   // For one more get. Only good for comparing connections.
   Duration expected_wait(Instant now) const { return (response_time_.at(now) + 1us) * (gets_.size() + 1); }
 
@@ -48,17 +50,13 @@ class LaneConnection final : public Transport, Decoder::Sink {
     MutableBytes into;
     bool relies_on_seal;
   };
-  struct Encryption {
-    Encryption(int socket, const ConnectionKey& key) : tls(socket, Tls::Side::dialler, key) {}
-    Tls tls;
-    std::array<std::byte, 6 * Tls::kRecordBytes> room;
-  };
 
   MutableBytes landing(const Message& reply) override;
   void deliver(const Message& reply, Payload payload) override;
   void end_get(std::uint64_t tag, Bytes data);
   void secure();
-  bool send(std::span<iovec> parts);
+  bool send(const wire::Get& get, Bytes runs);
+  Reception receive();
   bool read_some();
   void sleep(Lock& lock, Duration limit);
   void pass_to_agent(Op& op) const { attachment_.submit(op, attachment_.channel_of(op.shard)); }
@@ -68,10 +66,9 @@ class LaneConnection final : public Transport, Decoder::Sink {
   const NodeId node_;
   const std::uint32_t lane_;
   const Duration silence_limit_;  // How long it may be silent while it owes a reply.
-  Fd socket_;
-  std::unique_ptr<Encryption> encryption_;  // Unless the connection is plain.
-  Instant secured_by_ = kNever;             // During its handshake.
-  Decoder decoder_;
+  const MutableBytes room_;
+  MessageChannel channel_;
+  Instant secured_by_;
   std::vector<Get> gets_;          // Not answered yet.
   std::size_t awaited_bytes_ = 0;  // The bytes of their replies, at most kDirectGetWindow.
   std::vector<Message> owed_;      // A Repay for each lent reply. They go with the next get.

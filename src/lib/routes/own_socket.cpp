@@ -87,7 +87,9 @@ LaneConnection* OwnSocketRoute::ready_connection(NodeId node, std::uint32_t lane
 }
 
 LaneConnection& OwnSocketRoute::connection_to(NodeId node, std::uint32_t lane) {
-  const auto [entry, is_new] = connections_.try_emplace({node, lane}, attachment_, node, lane);
+  if (!room_) room_ = std::make_unique_for_overwrite<std::byte[]>(LaneConnection::kRoomBytes);
+  const MutableBytes room(room_.get(), LaneConnection::kRoomBytes);
+  const auto [entry, is_new] = connections_.try_emplace({node, lane}, attachment_, node, lane, room);
   try {
     if (is_new) in_flight_.add_transport(entry->second);
   } catch (const std::bad_alloc&) {

@@ -28,6 +28,7 @@ class OwnSocketRoute {
   const Attachment& attachment_;
   InFlight& in_flight_;
   const bool enabled_;
+  std::unique_ptr<std::byte[]> room_;                  // Of all connections.
   std::map<DialRequest, LaneConnection> connections_;  // Made on demand, and never removed.
   std::size_t lone_gets_;                              // Small gets since the last that found many others in flight.
   Instant collect_at_;

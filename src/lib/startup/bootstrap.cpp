@@ -22,7 +22,7 @@
 #include "memory/node/welcome.h"
 #include "net/local.h"
 #include "net/socket.h"
-#include "net/tls.h"
+#include "net/tls/tls.h"
 
 namespace ferry {
 namespace {

@@ -1,19 +1,21 @@
-#include "net/tls.h"
+#include "net/tls/tls.h"
 
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <charconv>
 #include <cstdlib>
+#include <cstring>
 #include <new>
+#include <utility>
 
-#include "net/libssl.h"
+#include "base/sys/fd.h"
+#include "net/tls/libssl.h"
+#include "net/tls/records.h"
 
 namespace ferry {
 namespace {
-
-constexpr std::size_t kSendTogether = 8 * Tls::kRecordBytes;  // And so the most that is unsent, but for one record.
-constexpr std::size_t kAroundARecord = 26;                    // Its length, its header, its type and its tag.
 
 void* allocate_as_new(void* old, std::size_t bytes, const char* /*file*/, int /*line*/) {
   for (;;) {
@@ -21,6 +23,22 @@ void* allocate_as_new(void* old, std::size_t bytes, const char* /*file*/, int /*
     if (memory != nullptr || std::get_new_handler() == nullptr) return memory;
     std::get_new_handler()();
   }
+}
+
+[[noreturn]] void refuse(const std::string& reason) {
+  throw std::runtime_error("this machine's OpenSSL refuses TLS 1.3 with AES-128-GCM and X25519 or P-256 (" + reason +
+                           "). Allow those in its configuration, or set FERRY_ENCRYPT=off if you trust the network");
+}
+
+// OpenSSL applies most of a system's policy only in a handshake.
+void rehearse() {
+  std::array<int, 2> ends{};
+  or_throw(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
+  const Fd first(ends[0]), second(ends[1]);
+  Tls dialler(first.get(), Tls::Side::dialler, {}), acceptor(second.get(), Tls::Side::acceptor, {});
+  for (Tls* end : {&dialler, &acceptor, &dialler, &acceptor, &dialler, &acceptor})
+    if (end->shake_hands() == Tls::Step::failed) refuse(end->failure());
+  const TrafficKey key(acceptor.secrets().sending, Cipher::Use::encrypt);
 }
 
 }  // namespace
@@ -47,7 +65,7 @@ struct Tls::Library {
     if (context != nullptr && choose_protocol()) method = libssl::BIO_meth_new(BIO_TYPE_SOURCE_SINK, "ferry");
     if (method == nullptr) {
       libssl::SSL_CTX_free(context);
-      throw std::runtime_error("OpenSSL has no memory, or is set up to refuse TLS 1.3 with X25519 and AES-128-GCM");
+      refuse(libssl::take_error());
     }
     libssl::BIO_meth_set_read(method, give);
     libssl::BIO_meth_set_write(method, take);
@@ -64,13 +82,14 @@ struct Tls::Library {
           std::memcpy(name, "ferry", sizeof "ferry");
           return find_key(ssl, name, key, room);
         });
+    libssl::SSL_CTX_set_keylog_callback(context, take_secret);
     libssl::SSL_CTX_set_num_tickets(context, 0);
     libssl::SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
     set(SSL_CTRL_SET_SESS_CACHE_MODE, SSL_SESS_CACHE_OFF);
     set(SSL_CTRL_MODE, SSL_MODE_RELEASE_BUFFERS);
-    int group = NID_X25519;
+    std::array groups{NID_X25519, NID_X9_62_prime256v1};  // FIPS mode has only the second.
     return set(SSL_CTRL_SET_MIN_PROTO_VERSION, TLS1_3_VERSION) && set(SSL_CTRL_SET_MAX_PROTO_VERSION, TLS1_3_VERSION) &&
-           set(SSL_CTRL_SET_GROUPS, 1, &group) &&
+           set(SSL_CTRL_SET_GROUPS, groups.size(), groups.data()) &&
            libssl::SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 0;
   }
 
@@ -82,6 +101,20 @@ struct Tls::Library {
     return sizeof(ConnectionKey);
   }
 
+  // The line is a name, the client's random number, and the secret in hexadecimal.
+  static void take_secret(const SSL* ssl, const char* line) {
+    Tls& self = owner_of(libssl::SSL_get_rbio(ssl));
+    const std::string_view text(line);
+    const bool is_diallers = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+    const std::string_view digits = text.substr(text.rfind(' ') + 1);
+    if ((!is_diallers && !text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) || digits.size() != 2 * sizeof(TrafficSecret))
+      return;
+    TrafficSecret& secret =
+        is_diallers == (self.side_ == Side::dialler) ? self.secrets_.sending : self.secrets_.receiving;
+    for (std::size_t at = 0; at < secret.size(); ++at)
+      std::from_chars(&digits[2 * at], &digits[2 * at] + 2, libssl::octets(secret.data())[at], 16);
+  }
+
   static int give(BIO* bio, char* into, int room) {
     Tls& self = owner_of(bio);
     self.is_starved_ = false;
@@ -91,25 +124,32 @@ struct Tls::Library {
   }
 
   static int take(BIO* bio, const char* from, int count) try {
-    owner_of(bio).push(std::as_bytes(std::span(from, count)));
+    owner_of(bio).step_.append(from, count);
     return count;
   } catch (const std::bad_alloc&) {
     return -1;
   }
 };
 
-void Tls::prepare() { Library::get(); }
-void Tls::prepare_with_new_handler() { Library::get(true); }
+void Tls::prepare() {
+  Library::get();
+  rehearse();
+}
+
+void Tls::prepare_with_new_handler() {
+  Library::get(true);
+  rehearse();
+}
 
 void Tls::Release::operator()(ssl_st* ssl) const { libssl::SSL_free(ssl); }
 
-Tls::Tls(int socket, Side side, const ConnectionKey& key, std::uint64_t records_per_key)
-    : socket_(socket), key_(key), records_per_key_(records_per_key) {
+Tls::Tls(int socket, Side side, const ConnectionKey& key) : socket_(socket), side_(side), key_(key) {
   BIO* bio = nullptr;
   try {
     const Library& library = Library::get();
     ssl_.reset(libssl::SSL_new(library.context));
     if (ssl_) bio = libssl::BIO_new(library.method);
+    if (bio == nullptr) failure_ = libssl::take_error();
   } catch (const std::exception&) {
     // Only a rank has not prepared, and its gets can go through its agent.
   }
@@ -122,99 +162,40 @@ Tls::Tls(int socket, Side side, const ConnectionKey& key, std::uint64_t records_
   if (side == Side::dialler) libssl::SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
 }
 
-// A rank's program may use OpenSSL too, so its thread's queue of errors proves nothing, and must keep none of these.
-void Tls::note_failure() {
-  if (libssl::SSL_want(ssl_.get()) == SSL_READING && is_starved_) return;
-  has_failed_ = true;
-  found_damage_ = ERR_GET_REASON(libssl::ERR_peek_error()) != ERR_R_MALLOC_FAILURE;
-  libssl::ERR_clear_error();
-}
-
 void Tls::send_first_step() { take_step(); }
 
 Tls::Step Tls::shake_hands() {
   reads_socket_ = true;
-  const Step step = take_step();
-  reads_socket_ = false;
-  return step;
+  return take_step();
 }
 
-// A fresh socket has room for all that a handshake sends.
 Tls::Step Tls::take_step() {
   if (has_failed_) return Step::failed;
   has_whole_step_ = false;
-  is_open_ = libssl::SSL_do_handshake(ssl_.get()) == 1;
-  if (!is_open_) note_failure();
-  const bool is_stuck = has_whole_step_ && !is_open_ && out_.empty();
-  has_failed_ = !flush() || unsent() > 0 || is_stuck || has_failed_;
+  const bool is_done = libssl::SSL_do_handshake(ssl_.get()) == 1;
+  has_failed_ = !is_done && !(libssl::SSL_want(ssl_.get()) == SSL_READING && is_starved_);
+  if (has_failed_) failure_ = libssl::take_error();
+  const bool is_stuck = has_whole_step_ && !is_done && step_.empty();
+  const bool lacks_secret = is_done && (secrets_.sending == TrafficSecret{} || secrets_.receiving == TrafficSecret{});
+  has_failed_ = !send_step() || is_stuck || lacks_secret || has_failed_;
   if (has_failed_) return Step::failed;
-  return is_open_ ? Step::done : Step::waiting;
+  return is_done ? Step::done : Step::waiting;
 }
 
-// ---- Sending ----
-
-ssize_t Tls::send(std::span<const iovec> parts) {
-  if (!flush()) return -1;
-  if (unsent() > 0) return 0;
-  std::size_t offered = 0, taken = 0;
-  for (const iovec& part : parts) offered += part.iov_len;
-  for (const iovec& part : parts)
-    for (Bytes rest(static_cast<const std::byte*>(part.iov_base), part.iov_len); !rest.empty();) {
-      if (out_.empty())
-        out_.reserve(std::min(offered - taken, kSendTogether + kRecordBytes) +
-                     (parts.size() + kSendTogether / kRecordBytes) * kAroundARecord);
-      const Bytes record = rest.first(std::min(rest.size(), kRecordBytes));
-      if (!encrypt(record)) return errno = EPROTO, -1;
-      rest = rest.subspan(record.size());
-      taken += record.size();
-      if (out_.size() < kSendTogether) continue;
-      if (!flush()) return -1;
-      if (unsent() > 0) return ssize_t(taken);
-    }
-  return flush() ? ssize_t(taken) : -1;
+// A fresh socket has room for all that a handshake sends.
+bool Tls::send_step() {
+  std::string step = std::exchange(step_, {});
+  CheckedLength length = CheckedLength::of(step.size());
+  std::array parts{iovec{&length, sizeof length}, iovec{step.data(), step.size()}};
+  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  return step.empty() ||
+         sendmsg(socket_, &message, MSG_NOSIGNAL | MSG_DONTWAIT) == ssize_t(sizeof length + step.size());
 }
 
-bool Tls::encrypt(Bytes record) {
-  const bool is_worn = ++records_ % records_per_key_ == 0;
-  has_failed_ = has_failed_ || (is_worn && libssl::SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 0) ||
-                libssl::SSL_write(ssl_.get(), record.data(), int(record.size())) != std::ssize(record);
-  if (has_failed_) libssl::ERR_clear_error();
-  return !has_failed_;
-}
-
-void Tls::push(Bytes bytes) {
-  const std::size_t start = is_open_ ? out_.size() : 0;
-  if (start == out_.size()) out_.resize(start + sizeof(Length));
-  out_.insert(out_.end(), bytes.begin(), bytes.end());
-  const auto length = std::uint16_t(out_.size() - start - sizeof(Length));
-  std::ranges::copy(bytes_of(Length{length, std::uint16_t(~length)}), &out_[start]);
-}
-
-// Returns false if the connection is broken.
-bool Tls::flush() {
-  if (unsent() == 0) return true;
-  const ssize_t count = ::send(socket_, &out_[sent_], unsent(), MSG_NOSIGNAL | MSG_DONTWAIT);
-  if (count < 0) return errno == EAGAIN || errno == EINTR;
-  sent_ += count;
-  if (unsent() == 0) out_ = std::vector<std::byte>(), sent_ = 0;
-  return true;
-}
-
-// ---- Receiving ----
-
-// The handshake takes from the socket only what it asks for, and so leaves the first records there.
 ssize_t Tls::pull(MutableBytes into) {
-  if (reads_socket_) {
-    const ssize_t count = recv(socket_, into.data(), into.size(), MSG_DONTWAIT);
-    is_starved_ = count < 0 && (errno == EAGAIN || errno == EINTR);
-    return count;
-  }
-  is_starved_ = in_.empty();
-  if (is_starved_) return -1;
-  const std::size_t count = std::min(into.size(), in_.size());
-  std::memcpy(into.data(), in_.data(), count);
-  in_ = in_.subspan(count);
-  return ssize_t(count);
+  const ssize_t count = reads_socket_ ? recv(socket_, into.data(), into.size(), MSG_DONTWAIT) : -1;
+  is_starved_ = count < 0 && (!reads_socket_ || errno == EAGAIN || errno == EINTR);
+  return count;
 }
 
 // OpenSSL asks for no more than a record's header says is left of it.
@@ -222,29 +203,16 @@ ssize_t Tls::pull_within_length(MutableBytes into) {
   while (left_ == 0) {
     const ssize_t count = pull(MutableBytes(length_).subspan(length_bytes_));
     if (count <= 0) return count;
-    length_bytes_ = (length_bytes_ + count) % sizeof(Length);
+    length_bytes_ = (length_bytes_ + count) % sizeof(CheckedLength);
     if (length_bytes_ > 0) continue;
-    const auto [bytes, inverse] = load<Length>(length_.data());
-    if (bytes != std::uint16_t(~inverse)) return -1;
-    left_ = bytes;
+    const auto length = load<CheckedLength>(length_.data());
+    if (!length.is_intact()) return -1;
+    left_ = length.bytes;
   }
   const ssize_t count = into.size() <= left_ ? pull(into) : -1;
   left_ -= std::max<ssize_t>(count, 0);
   has_whole_step_ |= left_ == 0;
   return count;
-}
-
-ssize_t Tls::receive(MutableBytes room) {
-  const ssize_t count = recv(socket_, room.data(), room.size(), MSG_DONTWAIT);
-  in_ = room.first(std::max<ssize_t>(count, 0));
-  return count;
-}
-
-std::size_t Tls::read(MutableBytes into) {
-  if (has_failed_ || (in_.empty() && libssl::SSL_pending(ssl_.get()) == 0)) return 0;
-  const int count = libssl::SSL_read(ssl_.get(), into.data(), int(std::min(into.size(), kRecordBytes)));
-  if (count <= 0) note_failure();
-  return std::max(count, 0);
 }
 
 }  // namespace ferry
