@@ -9,6 +9,13 @@
 namespace ferry {
 namespace {
 
+// Whether a write will next travel unencrypted, and so need its checksum. If this is wrong, the lane sums it.
+bool leaves_plain(const Attachment& attachment, ShardId shard) {
+  const auto [primary, mirror] = attachment.holders_of(shard);
+  const NodeId next = primary == attachment.memory().shape().node ? mirror : primary;
+  return next != kNoNode && (!attachment.settings().encrypts() || attachment.memory().entry(next).same_machine);
+}
+
 // From here on the caller's buffer is not needed, and the scale is part of the data.
 void write_data(const Write& write, const Piece& piece, std::byte* data) {
   const bool is_ready_to_scale = write.scale && piece.is_contiguous();
@@ -166,7 +173,8 @@ void PieceWriter::stage(const Write& write, const Piece& piece, PendingOp& pendi
   pending.is_range_checked = write.is_range_checked;
   const Action staged = stage(write, piece, piece.describe(write.model), pending.buffer);
   pending.op->action = staged;
-  pending.op->checksum = checksum_of({pending.buffer, staged.payload_bytes()});
+  if (leaves_plain(attachment_, write.shard))
+    pending.op->checksum = checksum_of({pending.buffer, staged.payload_bytes()});
 }
 
 // Packing takes the place of the copy into the bounce buffer where it can, and otherwise follows it.
