@@ -41,6 +41,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [view-store](view-store.md) | Agreeing through a log of events |
 | [recall](recall.md) | Launchers ask each other what they know |
 | [introductions](introductions.md) | A launcher that nobody would ask introduces itself |
+| [declared-inputs](declared-inputs.md) | A job declares its inputs, in place of ferry's guessing them |
 | [coming-back](coming-back.md) | How a new process takes a vacant rank: a member admits it, and holds its own arrival back |
 | [entry-points](entry-points.md) | Two calls in the form of a save and its opening |
 | [joining-a-pool](joining-a-pool.md) | How a newcomer joins an open pool |
@@ -80,6 +81,8 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [moves-yield](moves-yield.md) | Moves that yield to the job gained nothing |
 | [legs-of-a-request](legs-of-a-request.md) | The legs of a request, and what bounds each job |
 | [encryption](encryption.md) | Encryption |
+| [records](records.md) | Writing TLS's records ourselves, with a cipher that uses vector AES |
+| [where-time-goes](where-time-goes.md) | Measuring the phases, waits and last machines of a run of Halcyon |
 | [dealing](dealing.md) | Mirrors are dealt by the links' speeds |
 | [any-lane](any-lane.md) | Any lane answers a get |
 | [python-tiles](python-tiles.md) | Tiles that take their own room, and small arrays that are cheap |
@@ -132,6 +135,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [independent-check](independent-check.md) | Recorded histories under faults, checked against each promise |
 | [rig](rig.md) | One rig for machines on one machine, the figures of `6bee394d` on it, and the collapse |
 | [ci-time](ci-time.md) | One pool of tests for all flavours |
+| [dependable-ci](dependable-ci.md) | Tests that can run beside themselves, two phases, and stress for new ones |
 | [linters](linters.md) | Which files are linted, and with which checks |
 | [call-times](call-times.md) | The table of calls and the comparison's rows at `6bee394d`, and how the floor became a roofline |
 | [reviews](reviews.md) | What separate reviews of the code and the tests found |

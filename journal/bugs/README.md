@@ -11,7 +11,6 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: the check blames a lock that missed a change of hands](check_misses_unseen_change_of_hands.md)
 - [Open: a short cut doubles the time to expel a dead machine](cut_doubles_time_to_expel.md)
 - [Open: collectives wait without limit for a rank that a debugger holds](debugged_rank_hangs_collective.md)
-- [Open: a deleted folder revives a copy that has been overtaken](deleted_folder_revives_overtaken_copy.md)
 - [Open: a deleted run and a crash pass for the end of the job](deleted_run_and_crash_pass_for_end.md)
 - [Open: a dormant copy serves only once the other holder is expelled](dormant_copy_waits_for_expulsion.md)
 - [Open: a drain waits for a paused launcher](drain_waits_for_paused_launcher.md)
@@ -27,9 +26,7 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: ranks that run ahead keep their room in a pool](late_thread_finds_pool_without_room.md)
 - [Open: lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
 - [Open: a long collective keeps 4 MiB for each rank](long_collective_keeps_its_room.md)
-- [Open: under MPI, the job ends with its first agent](mpi_job_ends_with_first_agent.md)
 - [Open: a long put with an odd end waits for an overfull mirror](odd_row_waits_for_overfull_mirror.md)
-- [Open: an etcd without passwords takes no choice](open_etcd_takes_no_choice.md)
 - [Open: an outage of the log and a crash stop the fences of healthy memory](outage_and_crash_stop_healthy_fences.md)
 - [Open: Python's writes, gathers, fences and collectives hear Ctrl-C only when they return](python_calls_miss_ctrl_c.md)
 - [Open: a Python heir cannot read an array that was replaced](python_heir_lacks_replaced_array.md)
@@ -37,7 +34,6 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: a read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
 - [Open: the simulator's copies differ after an allocation was refused during a move](refused_segment_stays_on_primary.md)
 - [Open: a restored folder is shunned for 5 s](restored_folder_is_shunned.md)
-- [Open: a restored store misleads half of a job after a short pause](restored_store_misleads_half_of_job.md)
 - [Open: a sealed get waits for etcd's election](sealed_get_waits_for_election.md)
 - [Open: faults with only a short respite between them count as one](short_respite_joins_two_faults.md)
 - [Open: a wait for a silent word outlasts its limit](silent_word_outlasts_limit.md)
@@ -46,7 +42,6 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: a sound newcomer is refused](sound_newcomer_is_refused.md)
 - [Open: a stranger can spoil the log in etcd](stranger_deletes_log_in_etcd.md)
 - [Open: stray call is misread](stray_call_is_misread.md)
-- [Open: one task takes down all three nodes of a job](task_ends_job_of_three_nodes.md)
 - [Open: a task's get outlasts the default timeout](task_get_outlasts_default_timeout.md)
 - [Open: third copy stops healthy memory](third_copy_stops_healthy_memory.md)
 - [Open: two of three members die together](two_members_die_together.md)
@@ -91,6 +86,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [libarmci ended the job at a negative stride](armci_negative_stride.md)
 - [Polling through libarmci kept MPI from making progress](armci_polling_stops_mpi.md)
 - [One thread's ARMCI_Wait held up all others](armci_wait_freezes_other_threads.md)
+- [A call that carried on through a death hid it from barriers, reductions and exports](array_call_hides_a_death_from_barrier.md)
 - [An arrival waited for an etcd that the log had left](arrival_waits_for_etcd_that_log_has_left.md)
 - [An atomic under an access gave its new value for the old](atomic_under_access_gives_new_value.md)
 - [A backup that was taken during a save passed for no save](backup_during_save_passes_for_none.md)
@@ -143,6 +139,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A link to a disk that was away passed for a folder without a save](dangling_link_passes_for_no_save.md)
 - [A launcher said of a node that had died that it had left](dead_node_said_to_have_left.md)
 - [Partly open: ranks that all died in `ferry_admit` left their heirs nothing](death_in_admit_leaves_heirs_nothing.md)
+- [A deleted folder revived a copy that had been overtaken](deleted_folder_revives_overtaken_copy.md)
 - [Giving memory back aborted a process that was out of mappings](discard_at_max_map_count.md)
 - [An error of a save's disk passed for a lack of memory](disk_error_passes_for_no_memory.md)
 - [A disk that was mounted during a save lost its own](disk_mounted_during_save_loses_its_save.md)
@@ -281,6 +278,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Halcyon replaced the input of a checkpoint whose disk was mounted late](halcyon_replaces_missed_input.md)
 - [A resumed Halcyon stopped if a rank failed while it allocated](halcyon_resume_loses_a_rank_early.md)
 - [A resumed Halcyon said that its input was mirrored, and it was not](halcyon_resumes_unmirrored_input.md)
+- [Halcyon started gets twice, and gave wrong answers](halcyon_starts_gets_twice.md)
 - [Half-made copies filled a machine for good](half_copies_fill_machine.md)
 - [A machine with a wrong MTU expelled healthy nodes](half_failed_machine_expels_others.md)
 - [A half-failed machine was slow to fail](half_failed_machine_is_slow_to_fail.md)
@@ -295,6 +293,8 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A crash in `to_hdf5` left an empty file with the final name](hdf5_leaves_empty_file.md)
 - [A node that had just healed expelled a healthy one](healed_node_expels_healthy_one.md)
 - [An heir got another array's values](heir_gets_other_arrays_values.md)
+- [An heir got a rounded sum without `FERRY_ERR_INEXACT`](heir_gets_rounded_sum.md)
+- [An heir missed fenced sums of a segment that the entry point had not named](heir_misses_sums_of_unnamed_segment.md)
 - [A machine that held back from etcd took its own hold for an absence](hold_renews_itself.md)
 - [A test's two holders outlived their loss of power](holders_outlive_their_loss_of_power.md)
 - [A hot block flooded its link](hot_block_floods_its_link.md)
@@ -397,6 +397,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A move gave up a healthy mirror for a dead node](move_lands_on_dead_node.md)
 - [Nobody said that the log had moved](move_of_log_goes_untold.md)
 - [Two moves were begun and withdrawn for ever](moves_are_withdrawn_for_ever.md)
+- [Under MPI, the job ended with its first agent](mpi_job_ends_with_first_agent.md)
 - [A job without a launcher was let in though it would run out of descriptors](mpi_job_outgrows_descriptors.md)
 - [An MPI job applied bytes that a relay had changed](mpi_job_takes_changed_traffic.md)
 - [Under MPICH, an agent took the end of its machine's proxy for the end of the job](mpich_proxy_ends_agent_in_cut.md)
@@ -422,11 +423,13 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A newcomer's first collective left dead ranks out in silence](newcomer_is_not_told_of_deaths.md)
 - [A newcomer read a changed file in a named folder](newcomer_reads_changed_folder.md)
 - [A newcomer read a replaced input that ranks had opened for update](newcomer_reads_input_opened_for_update.md)
+- [A newcomer reads other input than the job](newcomer_reads_unnamed_input.md)
 - [A newcomer refused a group's empty part](newcomer_refuses_groups_empty_part.md)
 - [A newcomer repeated a store through a pointer](newcomer_repeats_pointer_store.md)
 - [A newcomer ran edited code that was named in `bash -c`, or in other usual ways](newcomer_runs_code_named_in_other_ways.md)
 - [A machine or a newcomer adds sums from other code](newcomer_runs_other_code.md)
 - [A newcomer's wait missed a death that nobody had been shown](newcomer_waits_for_any_dead_rank.md)
+- [A machine that rounded differently ended the healthy job](newcomer_with_other_rounding_ends_job.md)
 - [Newcomers forgot a failed rank's inexact sum](newcomers_forget_inexact_sum.md)
 - [A group of newcomers saved half-done work](newcomers_group_saves_half_done_work.md)
 - [Newcomers took a pool that the dead had stopped for a whole one](newcomers_take_stopped_pool_for_whole.md)
@@ -459,8 +462,10 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [One crash and a pause of etcd ended the job](only_member_is_paused.md)
 - [A pause of the only member of etcd, just after a crash, ended the job](only_member_is_paused_at_once.md)
 - [An open access had its whole part fetched again](open_access_refetches_whole_part.md)
+- [An etcd without passwords took no choice](open_etcd_takes_no_choice.md)
 - [An open save could not be read after chdir](open_save_after_chdir.md)
 - [Other fences overlooked a lost write](other_fences_overlook_lost_write.md)
+- [Under other launchers, each copy silently became a job of one rank](other_launchers_split_the_job.md)
 - [One read that succeeded vouched for another that had failed](other_read_vouches_for_failed_one.md)
 - [An outage of the log ended a healthy barrier](outage_ends_wait_for_computing_rank.md)
 - [Asking all nodes in an outage ended a job, and missed the far ones](outage_makes_harmless_cut_end_job.md)
@@ -639,6 +644,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A mutex that was locked in a save could never be locked again](restored_mutex_of_dead_rank.md)
 - [A restored store bars new machines](restored_store_bars_new_machines.md)
 - [A write to a restored store ended the job](restored_store_forks_log.md)
+- [A restored store misled half of a job after a short pause](restored_store_misleads_half_of_job.md)
 - [The fault tests ignored what a rank's other threads found](rig_ignores_other_threads.md)
 - [Short pauses that overlapped failed waiting ranks](rolling_pauses_end_waiting_ranks.md)
 - [The room for bounce buffers was kept from repairs and pools](room_for_buffers_refuses_repairs.md)
@@ -730,6 +736,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Tallies grew with the job](tallies_grow_with_the_job.md)
 - [A task passed over a get that found no room, and the pool ended well](task_adds_after_get_without_memory.md)
 - [A task added what it could not read](task_adds_what_it_could_not_read.md)
+- [One task took down all three nodes of a job](task_ends_job_of_three_nodes.md)
 - [A task's get outlasted the timeout that was set](task_get_outlasts_timeout.md)
 - [A task's get had no timeout](task_get_waits_without_timeout.md)
 - [A task went on without its lock, and the pool ended well](task_goes_on_without_its_lock.md)
