@@ -64,6 +64,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--mtu", type=count, default=9000, help="(9000)")
     add = parser.add_argument_group("the schedule").add_argument
     add("--at", action="append", default=[], metavar="SECONDS:KIND:MACHINES", help="as in 5:cut:3, 9:arrive:4-7,z1")
+    add("--wander", action="append", default=[], metavar="SECONDS:KIND:SPELLS", help="as in 5:link=50:6")
     add("--losses", type=count, default=0, help="draw so many, each with an arrival and once all has two copies")
     add("--kinds", default="warn,cut", help="of those losses, in turn (warn,cut)")
     add("--gap", type=positive, default=3, help="mean seconds from an arrival to the next loss (3)")
@@ -126,6 +127,7 @@ def _events(options: argparse.Namespace, setup: Setup) -> list[schedule.Event]:
     if not set(kinds) <= set(schedule.LOSSES):
         raise ValueError(f"--kinds takes some of {','.join(schedule.LOSSES)}")
     events = [schedule.given(text, setup) for text in options.at]
+    events += [event for text in options.wander for event in schedule.wandering(text, setup, options.seed)]
     events += schedule.drawn(setup, options.seed, options.losses, kinds, options.gap, options.down)
     return schedule.in_order(events, setup)
 

@@ -44,8 +44,9 @@ class Figures:
         self.events = [self._event(at, event, min(following, self._last)) for (at, event), following in events]
         self.machines = [self._machine(machine) for machine in sorted({life.machine for life in self._lives})]
         self.program = self._program()
-        self.job = self._job()
-        self.timeline = timeline.describe(self._timed_machines(), self.program)
+        timed = self._timed_machines()
+        self.job = self._job() | {"fill_s": timeline.length_of("fill", timed)}
+        self.timeline = timeline.describe(timed, self.program)
         self.failures = record.failures + self._failures()
 
     def _program(self) -> Row:
@@ -186,6 +187,9 @@ class Figures:
                 row[name] = max(numbers(self.events, name), default=None)
         machine_seconds = sum(life.seconds(first, last) for life in lives)
         row["machine_rate"] = _ratio(sum(numbers([row], "rate")) * (last - first), machine_seconds)
+        row["rate_late"] = self._rate(lives, last - (last - first) / 4, last)
+        ends = (one for life in lives if life.lost == NEVER for one in life.between(first, last)[-1:])
+        row["astray"] = max((one.astray for one in ends), default=None)
         row["seconds"] = last - first
         row |= {"lease_s": self._record.lease, "host_load": max(self._record.loads)}
         return {**row, **self._growth()}

@@ -4,6 +4,7 @@ import random
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import cycle
 
 from .job import Setup
 
@@ -56,6 +57,21 @@ def given(text: str, setup: Setup) -> Event:
     if value and not (float(value) > 0 if kind == "link" else float(value) <= 100):
         raise ValueError(f"in '{text}', {value} is out of range")
     return Event(float(at), kind, tuple(sorted(set(_machines(machines, setup)))), float(value or 0))
+
+
+def wandering(text: str, setup: Setup, seed: int) -> list[Event]:
+    """SECONDS:KIND:SPELLS, as in 5:link=50:6. Each spell strikes another machine, and ends as the next begins."""
+    parts = re.fullmatch(r"([^:]+:(?:link|lose|starve)=[^:]+):([1-9]\d*)", text.replace(" ", ""))
+    if not parts or not (spell := given(f"{parts[1]}:0", setup)).at:
+        raise ValueError(f"'{text}' is not SECONDS:KIND:SPELLS with link, lose or starve, such as 5:link=50:6")
+    order, events = random.Random(seed).sample(setup.starters, len(setup.starters)), list[Event]()
+    for number, machine in zip(range(int(parts[2])), cycle(order)):
+        if events:
+            (relieved,) = events[-1].machines
+            usual = setup.links[relieved].mbit if spell.kind == "link" else 0
+            events.append(Event(number * spell.at, spell.kind, (relieved,), usual))
+        events.append(Event(number * spell.at, spell.kind, (machine,), spell.value))
+    return events
 
 
 def drawn(setup: Setup, seed: int, losses: int, kinds: list[str], gap: float, down: float) -> list[Event]:

@@ -71,6 +71,13 @@ def phases(machines: list[Machine]) -> list[Row]:
     return rows
 
 
+def length_of(phase: str, machines: list[Machine]) -> float | None:
+    """From when the first rank began it until the last had finished."""
+    timed = [machine for machine in machines if machine.ranks]
+    rows = phases(timed) if timed else []
+    return next((float(f"{row['all_s']}") - float(f"{row['began_s']}") for row in rows if row["phase"] == phase), None)
+
+
 def requests(figures: Row) -> list[Row]:
     return [
         {"request": name, "typical_us": figures.get(f"{name}_p50_us"), "slowest_1%_us": figures.get(f"{name}_p99_us")}

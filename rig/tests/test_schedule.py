@@ -34,6 +34,25 @@ class Schedules(unittest.TestCase):
         with self.assertRaises(ValueError):
             planned("1:cut:6", setup=growing)
 
+    def test_a_wandering_spell_leaves_each_machine_as_it_was_when_it_strikes_another(self):
+        uneven = Setup(Path(), ["halcyon"], [Link(mbit, 1 << 20) for mbit in (200, 300, 400)])
+        for kind, usual in ("link", [200, 300, 400]), ("starve", [0, 0, 0]):
+            events = schedule.in_order(schedule.wandering(f"5:{kind}=50:7", uneven, 1), uneven)
+            state, struck = list(usual), {}
+            for event in events:
+                state[event.machines[0]] = event.value
+                struck[event.at] = [machine for machine in range(3) if state[machine] != usual[machine]]
+            self.assertEqual(list(struck), [0, 5, 10, 15, 20, 25, 30])
+            turns = [machine for (machine,) in struck.values()]
+            self.assertEqual(sorted(turns[:3]), [0, 1, 2])
+            self.assertEqual(turns[3:], turns[:4])
+            self.assertEqual({(event.kind, event.value) for event in events[::2]}, {(kind, 50)})
+
+    def test_only_what_can_be_undone_wanders(self):
+        for text in "5:cut:3", "5:link=50", "0:link=50:3", "5:link=50:0", "5:link=0:3", "5:starve=101:3", "x:lose=1:3":
+            with self.subTest(text), self.assertRaises(ValueError):
+                schedule.wandering(text, EIGHT, 1)
+
     def test_sixteen_drawn_losses_replace_each_of_eight_machines_twice(self):
         def draw(seed):
             return schedule.in_order(schedule.drawn(EIGHT, seed, 16, ["warn", "cut"], 3, 2), EIGHT)

@@ -45,7 +45,7 @@ set_tests_properties(faults.allocation_waits_for_slow_moves PROPERTIES SKIP_RETU
 # Four machines behind capped links, of which one is made worse. Each test names the changes that `ferry status` must show.
 function(add_shedding_test name expected)
   add_test(NAME faults.shedding.${name}
-           COMMAND Python3::Interpreter ${PROJECT_SOURCE_DIR}/bench/slow-links ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} --machines=4
+           COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/shedding.py ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} --machines=4
                    --ranks-per-node=3 --mib-per-rank=1 --mbit=240 --queue-ms=100
                    --set=FERRY_LEASE=500ms --expect=${expected} ${ARGN})
   set_tests_properties(faults.shedding.${name} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 PROCESSORS 2 LABELS unsanitized)
