@@ -7,6 +7,7 @@
 #include "base/sys/programs.h"
 #include "base/sys/standard_streams.h"
 #include "lib/api/collective.h"
+#include "lib/api/for_armci.h"
 #include "lib/api/for_bindings.h"
 #include "lib/api/for_python.h"
 #include "lib/inputs/declared.h"
@@ -212,6 +213,8 @@ ferry_status ferry_tell_of_failures() {
 int ferry_is_newcomer() {
   return ask([](Client& client) { return client.entrance.is_before_entry(); }, 0);
 }
+
+void ferry_want_standby(int on) { wants_standby = on != 0; }
 
 ferry_status ferry_node_counters(ferry_counters* counters) {
   return in_job(__func__, [&](Client& client) {

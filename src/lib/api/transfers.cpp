@@ -6,7 +6,6 @@
 #include "lib/entry/vain_polling.h"
 #include "lib/partial_sums/redirect.h"
 #include "lib/partial_sums/unfolded.h"
-#include "lib/startup/bootstrap.h"
 
 namespace ferry {
 namespace {
@@ -359,8 +358,6 @@ ferry_status ferry_accumulate_misaligned(ferry_address to, const void* from, siz
     return accumulate_misaligned(client, to, patch, type, scale, request);
   });
 }
-
-void ferry_want_standby(int on) { wants_standby = on != 0; }
 
 ferry_status ferry_put_strided(ferry_address to, const void* from, const ferry_shape* shape, ferry_request* request) {
   if (shape == nullptr) return null_shape(__func__);
