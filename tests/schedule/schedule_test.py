@@ -90,6 +90,12 @@ class Pool(unittest.TestCase):
         self.build("build", "".join(map(ALONE.format, "abc")))
         self.assertEqual(self.pool(2, "plain"), dict.fromkeys("abc", "Passed"))
 
+    def test_without_namespaces_no_test_runs_beside_itself(self):
+        (self.root / "tests/schedule/apart").write_text("raise SystemExit(1)")
+        self.build("build", ALONE.format("a"))
+        self.build("build-tsan", ALONE.format("a"))
+        self.assertEqual(self.pool(32, "plain", "tsan"), {"a": "Passed", "a@tsan": "Passed"})
+
     def test_the_second_phase_follows_the_first_though_that_fails(self):
         self.build("build", PHASES)
         self.assertEqual(self.pool(32, "plain"),
