@@ -83,3 +83,18 @@ If the first agent is killed and all other machines lose power, the standby stay
 
 **Tests.** The stories `mpi_job_outlives_first_agent` (MPICH), `open_mpi_job_outlives_first_agent` and `standby_outlasts_only_a_short_cut`; `lifetimes.Vigil*`; and `lifetimes.Standby.HasEveryEventThatTheAgentHasShown`, which kills the agent amid a flood of events.
 `WithoutALauncher.TheOtherNodesEndOnceTheStoreIsGone` now kills both processes, and so does the loss of power in `lifetimes.unlaunched_cuts`.
+
+## A standby that could not call left those who used it
+
+**Attack,** by somebody who wrote none of it. One fault still ended a job. The first machine dropped all that came in, except at the log's port. Its node was expelled, the agent left, and the standby took over.
+The other nodes went on using the log, but the answers to the standby's own calls were dropped. So it left after `FERRY_EXPEL`, and the job ended with all its memory.
+
+**Fix.** The option that had lost above now stands beside the calls. An agent's questions to the log name its node, and one from a node with ranks is a word. Those come four times in a lease anyway.
+The calls stay, for the opposite fault: nodes that answer but cannot reach the log wait for it, and lose nothing. To ask through the log, as agents do of a silent node, lost: it adds events for as long as the fault lasts, and only a live node may ask.
+[`stories.standby_stays_for_those_who_ask`](../../tests/stories/standby_stays_for_those_who_ask.sh) fails without the fix.
+
+**Still open.** After a takeover, [a pause of all other nodes](../../tests/open/standby_leaves_paused_job.sh) for longer than `FERRY_EXPEL` ends the job.
+
+**What found nothing.** Under MPICH: a write of the copy that fails (`RLIMIT_FSIZE`) and then another agent's crash; a kill of the first agent 0.9 and 1.1 s into another's pause; a long cut of the first machine; a pause of the whole job after a takeover;
+and node 0's expulsion while it lived, with the fault then healed. Under both MPIs: a long pause of the first agent; a kill of it 0 to 150 ms after the standby's start; and the standby's death after a takeover, which ends the job aloud.
+Twenty jobs were ended by killing all ranks or one, or by `SIGINT`, `SIGTERM` or `SIGKILL` to `mpirun`, before and after a takeover. None left a process for more than 2 s.

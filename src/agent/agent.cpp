@@ -45,7 +45,8 @@ Agent::Agent(const AgentConfig& config, const Settings& settings, const Secret& 
                              post([this, copy = std::vector(events.begin(), events.end())] { on_events(copy); });
                            },
                            [this](Instant asked) { post([this, asked] { on_confirmed(asked); }); },
-                           [&file] { file.memory().header().damaged_log_records += 1; }})),
+                           [&file] { file.memory().header().damaged_log_records += 1; }},
+                          0, name_.node)),
       conductor_(file.memory(), file.heap(), *this, view, join_event()),
       datagrams_(poller_, secret, name_, acceptor_.endpoint(), conductor_.view(),
                  [this](NodeId from, const Message& message) { conductor_.on_message(from, message, {}); }),

@@ -11,6 +11,7 @@
 #include <csignal>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "agent/tethers.h"
 #include "base/sys/descriptors.h"
@@ -64,20 +65,24 @@ class Watch {
     applied_ = events.size();
     Vigil vigil(view_, Clock::now());
     if (!vigil.stays(Clock::now(), {})) return;
-    const LogServer server(std::move(listener), secret_, [&](EventLog::Listener to_clients) {
+    const auto make_log = [&](EventLog::Listener to_clients) {
       auto log = make_tapped_log(std::move(to_clients), [this](std::span<const Event> news) {
         const std::scoped_lock lock(mutex_);
         events_.insert(events_.end(), news.begin(), news.end());
       });
       for (const Event& event : events) log->append(event);  // The server has let nobody in yet.
       return log;
+    };
+    const LogServer server(std::move(listener), secret_, make_log, [this](NodeId asker) {
+      const std::scoped_lock lock(mutex_);
+      if (raw(asker) < nodes_) askers_.insert(asker);
     });
     do {
       ask_for_words(vigil);
       probe_untethered(vigil);
       for (const Instant until = Clock::now() + Vigil::kLookEvery; Clock::now() < until; dialler_.tidy(Clock::now()))
         poller_.wait(until - Clock::now(), [] {});
-      apply_news();
+      take_news(vigil);
     } while (vigil.stays(Clock::now(), exited()));
   }
 
@@ -112,21 +117,24 @@ class Watch {
     return nodes;
   }
 
-  void apply_news() {
+  void take_news(Vigil& vigil) {
     const std::scoped_lock lock(mutex_);
     while (applied_ < events_.size()) view_.apply(events_[applied_++]);
+    for (const NodeId asker : std::exchange(askers_, {})) vigil.on_word(asker);
   }
 
   const AgentName name_;
   const Secret& secret_;
   View view_;
+  const std::uint32_t nodes_ = view_.layout().nodes();
   Poller poller_;
   Dialler dialler_{poller_, secret_};
   Tethers tethers_{Tethers::kHost, view_, dialler_};
   std::map<NodeId, Probe> probes_;
   std::size_t calls_ = 0, applied_ = 0;
-  std::mutex mutex_;           // Guards the next.
+  std::mutex mutex_;           // Guards the next two.
   std::vector<Event> events_;  // From the first.
+  std::set<NodeId> askers_;    // Who have used the log since the last look.
 };
 
 }  // namespace

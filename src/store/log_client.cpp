@@ -32,8 +32,8 @@ void give_up_on_silence(int fd) {
 
 class LogClient final : public EventLog {
  public:
-  LogClient(Endpoint server, const Secret& secret, Listener listener, std::uint64_t known)
-      : server_(server), secret_(secret), listener_(std::move(listener)), delivered_(known) {}
+  LogClient(Endpoint server, const Secret& secret, Listener listener, std::uint64_t known, NodeId asker)
+      : server_(server), secret_(secret), listener_(std::move(listener)), asker_(asker), delivered_(known) {}
 
   void append(const Event& event) override {
     const std::lock_guard lock(mutex_);
@@ -124,7 +124,8 @@ class LogClient final : public EventLog {
   void put_requests(Stream& stream) {
     const std::lock_guard lock(mutex_);
     for (; sent_ < unlanded_.size(); ++sent_) stream.put(Message{Message::Kind::event, {}, unlanded_[sent_]});
-    for (Instant asked : std::exchange(questions_, {})) stream.put(Message{Message::Kind::confirm, asked});
+    for (Instant asked : std::exchange(questions_, {}))
+      stream.put(Message{Message::Kind::confirm, asked, {.author = asker_}});
   }
 
   // Returns false if either end has found damage.
@@ -160,6 +161,7 @@ class LogClient final : public EventLog {
   const Endpoint server_;
   const Secret secret_;
   const Listener listener_;
+  const NodeId asker_;
   const Wakeup wakeup_;
   std::uint64_t delivered_;
   std::size_t sent_ = 0;  // How many of unlanded_ went out on this connection.
@@ -174,8 +176,8 @@ class LogClient final : public EventLog {
 }  // namespace
 
 std::unique_ptr<EventLog> connect_to_log(Endpoint server, const Secret& secret, EventLog::Listener listener,
-                                         std::uint64_t known) {
-  return std::make_unique<LogClient>(server, secret, std::move(listener), known);
+                                         std::uint64_t known, NodeId asker) {
+  return std::make_unique<LogClient>(server, secret, std::move(listener), known, asker);
 }
 
 }  // namespace ferry

@@ -55,8 +55,11 @@ struct Stranger {
 
 class LogServer::Loop {
  public:
-  Loop(Fd listener, const Secret& secret, const LogFactory& backing)
-      : secret_(secret), listener_(std::move(listener)), endpoint_(local_endpoint(listener_.get())) {
+  Loop(Fd listener, const Secret& secret, const LogFactory& backing, OnAsker on_asker)
+      : secret_(secret),
+        on_asker_(std::move(on_asker)),
+        listener_(std::move(listener)),
+        endpoint_(local_endpoint(listener_.get())) {
     watch(EPOLL_CTL_ADD, wakeup_.fd(), kWakeupKey, EPOLLIN);
     watch(EPOLL_CTL_ADD, listener_.get(), kListenerKey, EPOLLIN | EPOLLET);
     backing_ = backing({.on_events = [this](std::span<const Event> events) { post(events, 0); },
@@ -157,6 +160,7 @@ class LogServer::Loop {
         backing_->append(message->event);
         continue;
       }
+      if (on_asker_) on_asker_(message->event.author);
       // The oldest are kept because they are the next to be answered.
       if (client.questions.size() == kMostQuestions) client.questions.pop_back();
       client.questions.push_back({message->asked, open_round_});
@@ -228,6 +232,7 @@ class LogServer::Loop {
   }
 
   const Secret secret_;
+  const OnAsker on_asker_;
   const Fd listener_;
   const Endpoint endpoint_;
   const Fd epoll_{or_throw(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
@@ -252,8 +257,8 @@ class LogServer::Loop {
 
 LogServer::LogServer(Endpoint listen, const Secret& secret, const LogFactory& backing)
     : LogServer(listen_tcp(listen), secret, backing) {}
-LogServer::LogServer(Fd listener, const Secret& secret, const LogFactory& backing)
-    : loop_(std::make_unique<Loop>(std::move(listener), secret, backing)) {}
+LogServer::LogServer(Fd listener, const Secret& secret, const LogFactory& backing, OnAsker on_asker)
+    : loop_(std::make_unique<Loop>(std::move(listener), secret, backing, std::move(on_asker))) {}
 LogServer::~LogServer() = default;
 Endpoint LogServer::endpoint() const { return loop_->endpoint(); }
 

@@ -46,7 +46,7 @@ static_assert(std::has_unique_object_representations_v<Transcript>);
 struct Message {
   enum class Kind : std::uint64_t { event, confirm, damage } kind;
   Instant asked;
-  Event event;
+  Event event;  // Of a request to confirm, only the author counts.
 };
 
 static_assert(std::has_unique_object_representations_v<Message>);

@@ -2,6 +2,7 @@
 //
 // It has no ranks and no launcher, and nothing tells it a cut from the end of the job. So only a signed word from a
 // node with ranks keeps it, and it leaves after FERRY_EXPEL without one. It leaves sooner if no such node is left.
+// A word is a question to the log or an answer to the standby's call, since a fault may stop either alone.
 #pragma once
 
 #include <algorithm>
