@@ -34,3 +34,6 @@ Otherwise the launcher says why it refuses, keeps its memory, and goes on if the
 **What remains.** `--gone` after a restore from an older backup, which the sleeper cannot see.
 
 **Test.** [`stories.deleted_folder_revives_overtaken_copy`](../../tests/stories/deleted_folder_revives_overtaken_copy.sh).
+
+**Attack on the fix,** by somebody who wrote none of it. The launcher refuses at once, but the command [hears nothing of that](../../tests/open/refused_drain_gone_is_slow.sh), and after its 75 s lists every cause that it could have.
+The two stories were run again many times under load, and gave no old value.

@@ -50,4 +50,16 @@ The operator may name any set of machines. So only the event log, or every node,
 |---|---|
 | Ask only the log, always | Every job of several machines would make eight sealed gets a second |
 | Ask a majority, and refuse `--gone` for one | A get would cost messages to half of the job, and an operator could not give up two machines of three |
-| After `--gone`, never unseal what those machines knew as sealed | This is sound, since their bytes then never become old. But a job whose machines really have lost power could not write those segments again, and they are its whole state |
+
+**How it shows.** [`open.frozen_given_up_holders_vouch`](../../tests/open/frozen_given_up_holders_vouch.sh) freezes two machines of four, and gives them up. The others unseal, put 42 and fence. On waking, the two get 0 with `FERRY_OK`.
+It takes two freezes, an operator who has not switched them off, and a cut. The ranks that are misled have already been reported as failed.
+
+**Attempt: never unseal what they may have known as sealed.** The order's expulsion got a mark of its own, and the view noted when one took a last holder. An unsealing that followed a failure since the seal ran a second round,
+which any rank that saw that note refused with `FERRY_ERR_STATE`. That is 15 lines. The segment stayed sealed, and nobody read old bytes. It was not kept, for two reasons.
+
+- It stops the jobs whose operator is right. The independent check with `--seed 3 --faults 0 --first give_up_both_holders`, where both really lose power, had 528 statuses that no promise explains, and none without the change. The survivors could never write that segment again.
+- It mends only a part. We had thought that sealed bytes were all that such machines get wrong. But with the change in place they still answered a plain get of their lost shard, and fenced a put into it, both with `FERRY_OK`.
+  [The right to confirm](given_up_holders_confirm_lost_writes.md) runs out by the clock that was frozen. The script now looks for that fence too.
+
+No refusal among the survivors can stop that fence, since the two hear nothing of it. To them, all of this looks like the first second of an outage of the store and of the other machines, in which healthy memory must carry on.
+To stop them, every fence and get would have to wait for the log. The only other loud stop is to refuse `--gone` for last holders, which is all that it is for.

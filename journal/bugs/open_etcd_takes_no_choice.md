@@ -21,3 +21,6 @@ A job without a certificate then waits for a clear refusal. One with a certifica
 **Test.** [`stories.open_etcd_is_refused`](../../tests/stories/open_etcd_is_refused.sh). The manual's example now sets a password, and is run.
 
 **What remains.** A member that is down at the start, or not named in `--etcd`, is not judged. Nor are the peer ports, or a change after the start.
+
+**Attack,** by somebody who wrote none of it. It found nothing new. An open etcd was refused within 4 s with a silent address before or after it in `--etcd`, and for jobs that may grow, and no key was left.
+With a password, such a list cost up to 8 s and was accepted, so the silent member is not judged. `--rejoin` is no way round the check: without a running job it is refused.

@@ -31,3 +31,7 @@ would end `prterun -n 1 ./program`, which is right today. The other way round, a
 its machine's only launcher. And with `--meet-in`, in an allocation of one machine, every copy under `mpirun` was machine 0 of 1. Both are refused.
 
 **Tests.** `WrongLauncher.MpiexecWithAPortForPmi`, `OthersByTheirVariables` and `FerryRunUnderAnotherLauncherInsideSlurm`. `TheirSingleTasksAndBatchScriptsRun` guards what must still run.
+
+**Attack,** by somebody who wrote none of it. It found no launch that splits and exits with 0. `mpiexec -pmi-port` was refused with two copies, and with two programs joined by `:`. With one copy on each of two hosts the first ran alone and
+the second was refused, so `mpiexec` gave 1. That first copy can still write its files, and its status counts under a launcher that reports only the first's. One copy of `ferry run --nodes 2` ran, and so did a `ferry run` that names its machine, under the variables of Flux and PBS.
+A true single task with `PBS_TASKNUM=3` is refused, as said above. No launcher but MPICH's was there to run.

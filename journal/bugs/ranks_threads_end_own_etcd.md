@@ -36,3 +36,7 @@ The restart names no peers either, so etcd cannot begin afresh if the file goes 
 `stories.member_with_old_disk_stays_down` kills five members, of which one has an old disk and one an empty one. `launcher.FolderWithEtcd.JobEndsWithMostOfItsMembers` had demanded the end of the job, and now removes their disks first.
 
 **What remains.** Ranks that take every freed thread and never give one back keep etcd down until they exit. Old bytes that are written into the very file of a running member's log go unnoticed.
+
+**Attack on the restart,** by somebody who wrote none of it. Three machines each got a real `pids.max`, at what they used or 7 less, and all members were killed. At 7 less, over 500 threads were refused on each in 25 s.
+Once the limit was lifted, the job took a put and outlived a loss of power. So it did after twelve kills of two or three members, up to 4 s apart, and when two were killed and machine 0 lost power later.
+If `etcd` is a script without `exec`, and the scripts alone are killed, the old members live on. The new ones then never answer, probably since they wait for the old ones' locks. No answer was wrong, but [the next failover never comes](../../tests/open/wrapped_member_of_etcd_stays_down.sh).

@@ -34,3 +34,7 @@ To count every lease without an answer lost, since an etcd that is merely that s
 
 **Tests.** [`stories.restored_store_misleads_half_of_job`](../../tests/stories/restored_store_misleads_half_of_job.sh), and `AStoreThatForgets.IsNotBelievedAfterAShortPauseWhileTwoMachinesAreSilent` in the simulator.
 That one failed at first with the fix in place, because the simulated launchers have a shorter lease than their log states, and it paused them only for theirs.
+
+**Attack on the cost,** by somebody who wrote none of it. Does an ordinary fault now need an operator? Fourteen jobs of five machines said no, with the log in their own etcd, in a folder, or in `--etcd`.
+Two machines lost power, together or 4 or 10 s apart, the folder's keeper or etcd's leader among them. Or one lost power after a pause of 2 s of all machines, or during the pause of another.
+The stated cost [did show](../../tests/open/short_pause_after_two_crashes_needs_operator.sh), with the log in a folder: two crashes and then a pause of 2 s need `ferry drain --gone`, where a449618c goes on. A job with its own etcd went on by itself.
