@@ -188,6 +188,10 @@ ferry_status ferry_free(ferry_segment segment);
  * While any rank has an access to the segment open, freeing it or beginning an accumulate-only phase gives
  * FERRY_ERR_STATE on every rank. So does sealing it, if that is a FERRY_WRITE access. */
 ferry_status ferry_seal(ferry_segment segment);
+/* The same, and gets from the segment wait for no other machine's word. In return, once any rank of the job has failed
+ * since this call, ferry_unseal gives FERRY_ERR_STATE on every rank. The segment can still be read, saved and freed.
+ * Sealing it again changes nothing. In a job that calls ferry_catch_up, a group's segment gets an ordinary seal. */
+ferry_status ferry_seal_firmly(ferry_segment segment);
 ferry_status ferry_unseal(ferry_segment segment); /* First waits for the caller's gets from it. */
 /* Collective, and a barrier: the twin of sealing, for sums that many nodes add to. In between, the segment takes only
  * accumulates, so each node may add up those to hot blocks in mirrored memory of its own. That applies to integer and
@@ -263,7 +267,7 @@ ferry_status ferry_scatter_combine(ferry_addresses to, const void* from, ferry_t
 
 /* Whether a get from there is worth starting long before its data is needed. It is if the bytes must come from another
  * node, and the network's round trips take over 0.15 ms or ranks outnumber cores. So it is for sealed bytes on this
- * node in a job of several machines, which wait for another machine's word. Other gets are quicker if made just in
+ * node that wait for another machine's word, as firmly sealed ones never do. Other gets are quicker if made just in
  * time. This is only a hint, and 0 for an unknown segment or rank. */
 int ferry_is_far(ferry_address from);
 

@@ -87,7 +87,7 @@ void Arrays::save_input(const std::string& path) const {
 }
 
 void Arrays::seal_input() {
-  patient::collective([&] { return ferry_seal(layout_.input); });
+  patient::collective([&] { return ferry_seal_firmly(layout_.input); });
 }
 
 ferry_tasks Arrays::begin_pool(std::int64_t claims) {

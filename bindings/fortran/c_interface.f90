@@ -107,6 +107,10 @@ module ferry_c_interface
       import
       type(ferry_segment), value :: segment
     end function
+    integer(c_int) function c_seal_firmly(segment) bind(c, name='ferry_seal_firmly')
+      import
+      type(ferry_segment), value :: segment
+    end function
     integer(c_int) function c_unseal(segment) bind(c, name='ferry_unseal')
       import
       type(ferry_segment), value :: segment

@@ -138,6 +138,12 @@ contains
     call report(c_seal(segment), stat)
   end subroutine
 
+  subroutine ferry_seal_firmly(segment, stat)
+    type(ferry_segment), intent(in) :: segment
+    integer, intent(out), optional :: stat
+    call report(c_seal_firmly(segment), stat)
+  end subroutine
+
   subroutine ferry_unseal(segment, stat)
     type(ferry_segment), intent(in) :: segment
     integer, intent(out), optional :: stat

@@ -166,7 +166,7 @@ TEST_F(InJob, OneRanksBadArgumentRefusesTheCollectiveEverywhere) {
   EXPECT_OK(ferry_alloc(8, nullptr, &freed));
   EXPECT_OK(ferry_free(freed));
   segment = allocate(8);
-  for (const auto call : {ferry_free, ferry_seal, ferry_unseal})
+  for (const auto call : {ferry_free, ferry_seal, ferry_seal_firmly, ferry_unseal})
     for (const ferry_segment bad : {ferry_segment{0}, ferry_segment{0xdeadbeef}, ferry_segment{UINT64_MAX}, freed})
       EXPECT_STATUS(call(me == 0 ? bad : segment), FERRY_ERR_ARGUMENT);
 }

@@ -78,6 +78,12 @@ class LikeNumPy(unittest.TestCase):
             with self.assertRaises(ferry.StateError):
                 a[0, 0] = 2
             a.unseal()
+            a.seal_firmly()
+            assert_array_equal(a, np.full((300, 200), 1.5))
+            with self.assertRaises(ferry.StateError):
+                a[0, 0] = 2
+            a.unseal()
+            a[0, 0] = 2
 
     def test_local_tiles_cover_the_array_once(self):
         model = np.arange(70.0).reshape(7, 10)

@@ -360,9 +360,10 @@ class Interface(unittest.TestCase):
             self.assertRaises(IndexError, lambda: remote[4])
             self.assertRaises(TypeError, remote.put, 0.5)
             self.assertRaises(ValueError, remote.get, np.empty(3, np.int64))
-            segment.seal()
-            self.assertRaises(ferry.StateError, remote.put, 1)
-            segment.unseal()
+            for seal in segment.seal, segment.seal_firmly:
+                seal()
+                self.assertRaises(ferry.StateError, remote.put, 1)
+                segment.unseal()
             segment.accumulate_begin()
             self.assertRaises(ferry.StateError, remote.get)
             segment.accumulate_end()

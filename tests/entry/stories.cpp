@@ -314,6 +314,23 @@ void first_day() {
   ok(ferry_tasks_end(tasks));
 }
 
+// Every rank is replaced, so only newcomers know that the job's segment is sealed firmly. A group's never is.
+void firm_seals() {
+  Program program;
+  auto& [input, ours, unused] = program.segments;
+  const std::array members{0, 1};
+  if (program.is_first) input = allocate(), put_word({input, ferry_rank(), 0}, 7);
+  if (program.is_first && ferry_rank() < 2) ok(ferry_alloc_group(members.data(), 2, 8, nullptr, &ours));
+  ok(ferry_seal_firmly(input));
+  if (ferry_rank() < 2) ok(ferry_seal_firmly(ours));
+  for (; program.step < ferry_size(); ++program.step) program.replace(static_cast<int>(program.step));
+  expect(ferry_unseal(input) == FERRY_ERR_STATE && word_at({input, 0, 0}) == 7);
+  if (ferry_rank() < 2) have_ranks_failed(ferry_unseal(ours)), put_word({ours, 0, 0}, 1);
+  ok(ferry_save(input, "save")), ok(ferry_free(input)), ok(ferry_restore("save", &input));
+  ok(ferry_seal_firmly(input)), ok(ferry_unseal(input));
+  expect(word_at({input, 0, 0}) == 7);
+}
+
 // The job finds no save, as when the disk is not mounted. Then one appears, and none of the ranks that looked is left.
 void missed_save() {
   if (variant == "elsewhere") return ok(ferry_save_all(nullptr, 0, "x", 1, "elsewhere"));
@@ -331,6 +348,7 @@ int main(int argc, char** argv) {
                                                              {"write_before_pool", write_before_pool},
                                                              {"mutexes", mutexes},
                                                              {"groups", groups},
+                                                             {"firm_seals", firm_seals},
                                                              {"unmirrored", unmirrored},
                                                              {"mistake", mistake},
                                                              {"first_day", first_day},

@@ -188,7 +188,8 @@ using HalcyonCrash = testing::TestWithParam<const char*>;
 TEST_P(HalcyonCrash, IsSurvived) { expect_verified(run("--iterations 2", GetParam(), "--survive")); }
 INSTANTIATE_TEST_SUITE_P(, HalcyonCrash,
                          testing::Values("0 alloc 1 kill-node", "3 alloc 2 kill-node", "0 alloc 3 kill-rank",
-                                         "0 put 5 kill-node", "0 seal 1 kill-node", "0 accumulate 5 kill-node",
+                                         "0 put 5 kill-node", "0 seal_firmly 1 kill-node",
+                                         "0 accumulate 5 kill-node",
                                          "3 accumulate 5 kill-rank", "0 allreduce 2 kill-node", "0 fill 1 kill-node",
                                          "0 fill 2 kill-node", "0 allreduce 5 kill-node", "0 allreduce 8 kill-rank",
                                          "0 tasks_next 1 kill-node", "0 tasks_end 2 kill-node", "0 barrier 4 kill-node",

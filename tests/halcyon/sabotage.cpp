@@ -57,7 +57,7 @@ std::string_view action_for(std::string_view call) {
 WRAP(put, (ferry_address to, const void* from, size_t bytes, ferry_request* request), (to, from, bytes, request))
 WRAP(fill, (ferry_address to, size_t bytes, ferry_type type, const void* value, ferry_request* request),
      (to, bytes, type, value, request))
-WRAP(seal, (ferry_segment segment), (segment))
+WRAP(seal_firmly, (ferry_segment segment), (segment))
 WRAP(barrier, (), ())
 WRAP(tasks_end, (ferry_tasks pool), (pool))
 WRAP(save, (ferry_segment segment, const char* path), (segment, path))

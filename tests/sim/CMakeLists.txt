@@ -63,6 +63,7 @@ target_sources(sim_scenarios PRIVATE default_lease_test.cpp laggard_test.cpp she
 target_link_libraries(sim_scenarios PRIVATE sim_rig GTest::gtest_main)
 target_sources(sim_scenarios PRIVATE background_repair_test.cpp blame_test.cpp half_failures_test.cpp lending_test.cpp)
 target_sources(sim_scenarios PRIVATE first_fence_test.cpp get_window_test.cpp news_of_failures_test.cpp sealed_gets_test.cpp)
+target_sources(sim_scenarios PRIVATE firm_seals_test.cpp)
 target_sources(sim_scenarios PRIVATE launchers.cpp overload_test.cpp probes_test.cpp canvass_test.cpp introductions_test.cpp)
 target_sources(sim_scenarios PRIVATE conditional_puts_test.cpp returns_test.cpp)
 target_sources(sim_scenarios PRIVATE holders_test.cpp moves_test.cpp refill_test.cpp)

@@ -34,6 +34,7 @@ struct Order {
     alloc,
     free,
     seal,
+    seal_firmly,
     unseal,
     // `which` operations that a Mixer draws, on the target's part of a mirrored segment that is never sealed.
     mixed,

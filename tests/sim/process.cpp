@@ -6,9 +6,9 @@
 namespace ferry::sim {
 namespace {
 
-constexpr const char* kOrders[] = {"accumulate", "fetch_add", "swap",   "compare_swap", "put",       "get",
-                                   "access",     "stray",     "think",  "fence",        "allreduce", "alloc",
-                                   "free",       "seal",      "unseal", "mixed",        "chase",     "door"};
+constexpr const char* kOrders[] = {"accumulate", "fetch_add", "swap",  "compare_swap", "put",   "get",  "access",
+                                   "stray",      "think",     "fence", "allreduce",    "alloc", "free", "seal",
+                                   "firm seal",  "unseal",    "mixed", "chase",        "door"};
 constexpr const char* kPoints[] = {"found the gate", "locked",      "logged", "half applied", "applied",
                                    "begun reading",  "half copied", "copied", "a hold",       "stored"};
 
@@ -110,7 +110,7 @@ Task Process::execute(Order order) {
   }
 
   if (order.what <= Order::put) co_await write(order);
-  if (order.what == Order::get) co_await get(order, allocation->sealing, allocation->seal);
+  if (order.what == Order::get) co_await get(order, allocation->sealing, allocation->seal, allocation->is_firm);
   if (order.what == Order::access) co_await access(order);
   if (order.what == Order::stray) stray(order);
   if (order.what == Order::mixed && allocation != nullptr && (allocation->holders & set_of(order.target)))
@@ -130,12 +130,32 @@ Task Process::execute(Order order) {
   }
   if (order.what == Order::alloc) co_await allocate(order.segment);
   if (order.what == Order::free) co_await release(order.segment);
-  if (order.what == Order::seal || order.what == Order::unseal) {
-    co_await agree(everybody_, 0, FERRY_OK);
-    if (allocation == nullptr) co_return;
-    allocation->sealing = order.what == Order::seal ? rounds_entered[everybody_] : 0;
-    allocation->seal = order.what == Order::seal ? outcomes[everybody_].back().seal : Seal{};
-  }
+  if (order.what == Order::seal || order.what == Order::seal_firmly)
+    co_await seal(allocation, order.what == Order::seal_firmly);
+  if (order.what == Order::unseal) co_await unseal(allocation);
+}
+
+Task Process::seal(Allocation* allocation, bool firmly) {
+  co_await agree(everybody_, 0, FERRY_OK);
+  if (allocation != nullptr && !is_renewed(allocation->is_firm)) co_return;
+  const Seal reached = outcomes[everybody_].back().seal;
+  const std::uint64_t sealing = rounds_entered[everybody_];
+  if (firmly) co_await agree(everybody_, 0, FERRY_OK);
+  if (allocation == nullptr) co_return;
+  allocation->sealing = sealing;
+  allocation->seal = reached;
+  allocation->is_firm |= firmly;
+}
+
+Task Process::unseal(Allocation* allocation) {
+  co_await agree(everybody_, 0, FERRY_OK);
+  if (allocation == nullptr) co_return;
+  const std::uint32_t failures = outcomes[everybody_].back().failures;
+  if (allocation->is_firm) co_await agree(everybody_, 0, FERRY_OK);
+  if (allocation->is_firm && !may_end_firm_seal(allocation->seal, failures)) co_return;
+  allocation->sealing = 0;
+  allocation->seal = {};
+  allocation->is_firm = false;
 }
 
 Task Process::fence() {
@@ -172,6 +192,7 @@ Process::Slot& Process::prepare(ShardId shard, const Action& action) {
   op.landing = Place{raw(op.payload) + room / 2};
   op.result = {};
   op.sealing = op.checksum = 0;
+  op.skips_voucher = false;
   std::memset(memory_.at(op.payload), 0, std::min(room, KiB));
   return slot;
 }

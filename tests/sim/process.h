@@ -71,6 +71,7 @@ class Process : public Actor {
     std::uint32_t failures = 0;
     std::uint64_t sealing = 0;  // 0 while it is not sealed.
     Seal seal;
+    bool is_firm = false;
   };
   const std::map<SegmentId, Allocation>& allocations() const { return allocations_; }
   std::map<std::uint64_t, std::map<SegmentId, Allocation>> records;  // Those with which it entered each door's round.
@@ -115,7 +116,9 @@ class Process : public Actor {
   Task write(Order order);
   Task send(Slot& slot, bool relayed);
   Task write_directly(LocalPath path, Slot& slot, bool& done);
-  Task get(Order order, std::uint64_t sealing, Seal seal);
+  Task seal(Allocation* allocation, bool firmly);
+  Task unseal(Allocation* allocation);
+  Task get(Order order, std::uint64_t sealing, Seal seal, bool is_firm);
   Task read_mirror(MirrorPath path, Order order, Read read, bool& done);
   Task read_directly(LocalPath path, Order order, Read read, bool sealed, Seal seal, bool& done);
   Task access(Order order);

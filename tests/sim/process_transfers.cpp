@@ -138,7 +138,7 @@ void Process::stray(const Order& order) {
 
 // ---- Gets ----
 
-Task Process::get(Order order, std::uint64_t sealing, Seal seal) {
+Task Process::get(Order order, std::uint64_t sealing, Seal seal, bool is_firm) {
   const Read read = model_.begin_read(writer, order.segment.part(order.target), reported_);
   const LocalPath path(memory_, read.part.shard, order.segment.id, order.segment.bytes(), local_rank);
   const MirrorPath mirror(memory_, read.part.shard, order.segment.id, order.segment.bytes(), seal);
@@ -170,6 +170,7 @@ Task Process::get(Order order, std::uint64_t sealing, Seal seal) {
   slot.read = read;
   slot.op->sealing = sealing;
   slot.op->seal = seal;
+  slot.op->skips_voucher = !needs_voucher(is_firm, false);
   if (sealing != 0 && cache_.wants(key, false)) slot.line = key;
   relay(slot);
 }

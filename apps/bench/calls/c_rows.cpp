@@ -216,6 +216,8 @@ void add_collectives() {
   row("ferry_admit", "barrier", [](Scene& s) { ok(ferry_admit(&s.at.segment, 1, &s.step, sizeof s.step)); });
   row("ferry_allreduce", "allreduce",
       [](Scene& s) { ok(ferry_allreduce(s.summands(), s.count, FERRY_DOUBLE, FERRY_SUM)); });
+  row("ferry_seal_firmly", "two barriers",
+      [](Scene& s) { ok(ferry_seal_firmly(s.at.segment)), ok(ferry_unseal(s.at.segment)); });
   row("ferry_seal ferry_unseal", "two barriers",
       [](Scene& s) { ok(ferry_seal(s.at.segment)), ok(ferry_unseal(s.at.segment)); });
   row("ferry_accumulate_begin ferry_accumulate_end", "two barriers",

@@ -82,6 +82,7 @@ contains
     call row('ferry_broadcast', 'broadcast', broadcast)
     call row('ferry_allgather', 'allgather', allgather)
     call row('ferry_seal ferry_unseal', 'two barriers', seal)
+    call row('ferry_seal_firmly', 'two barriers', seal_firmly)
     call row('ferry_accumulate_begin ferry_accumulate_end', 'two barriers', phase)
     call row('ferry_alloc ferry_free ferry_segment_size', 'allocate', alloc)
     call row('ferry_tasks_begin ferry_tasks_next ferry_tasks_end', 'pool', plain_pool)
@@ -452,6 +453,12 @@ contains
   subroutine seal(s) bind(c, name='')
     type(scene), intent(inout) :: s
     call ferry_seal(s%at%segment)
+    call ferry_unseal(s%at%segment)
+  end subroutine
+
+  subroutine seal_firmly(s) bind(c, name='')
+    type(scene), intent(inout) :: s
+    call ferry_seal_firmly(s%at%segment)
     call ferry_unseal(s%at%segment)
   end subroutine
 

@@ -150,6 +150,7 @@ _PARAMETERS = {
     "tasks_unwatch": [Handle],
     "tasks_run_ahead": [Handle, c_int],
     "seal": [Handle],
+    "seal_firmly": [Handle],
     "unseal": [Handle],
     "accumulate_begin": [Handle],
     "accumulate_end": [Handle],
@@ -249,7 +250,7 @@ def _passing_on_unheard_status(call):
 COLLECTIVES = ("finalize", "alloc", "alloc_group", "free", "seal", "unseal", "accumulate_begin", "accumulate_end", "save",
                "save_all", "restore", "tasks_begin", "barrier", "allreduce", "admit", "admit_in_passing",
                "barrier_group", "allreduce_group", "allreduce_typed", "broadcast_typed", "allgather_typed",
-               "alloc_typed", "restore_typed", "allreduce_in_passing")
+               "alloc_typed", "restore_typed", "allreduce_in_passing", "seal_firmly")
 for _name in {*COLLECTIVES, "flush", "fence", "tasks_end", "saved_open", "saved_restore"} - {"finalize"}:
     setattr(lib, "ferry_" + _name, _passing_on_unheard_status(getattr(lib, "ferry_" + _name)))
 for _name in COLLECTIVES:

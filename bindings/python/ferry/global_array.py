@@ -309,6 +309,12 @@ class GlobalArray(Arithmetic):
         survival.collective(self._segment.seal)
 
     @refused_together
+    def seal_firmly(self) -> None:
+        """As seal(), and gets wait for no other machine. Once a rank has failed, unseal() raises StateError."""
+        unused.never_reuse(self._segment)
+        survival.collective(self._segment.seal_firmly)
+
+    @refused_together
     def unseal(self) -> None:
         survival.collective(self._segment.unseal)
 

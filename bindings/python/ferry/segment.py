@@ -65,6 +65,11 @@ class Segment(NoValue, Scattering):
         check(lib.ferry_seal(self._handle))
 
     @refused_by_its_team
+    def seal_firmly(self) -> None:
+        """Collective. As seal(), and gets wait for no other machine. Once a rank has failed, unseal() is refused."""
+        check(lib.ferry_seal_firmly(self._handle))
+
+    @refused_by_its_team
     def unseal(self) -> None:
         """Collective."""
         check(lib.ferry_unseal(self._handle))

@@ -27,7 +27,8 @@ std::optional<Work> LaneContext::accept(Op& op) {
             .checksum = op.checksum,
             .seal = op.seal,
             .accepted_in = round,
-            .serial = count_on(last_serial_)};
+            .serial = count_on(last_serial_),
+            .skips_voucher = op.skips_voucher};
   const bool is_get = work.action.verb == Verb::get;
   Place start = op.payload;
   if (batch::is_one(work.action))
@@ -71,7 +72,8 @@ void LaneContext::vouch_for(std::uint64_t serial) {
 
 void LaneContext::finish(const Work& work, Result result) {
   const bool has_sealed_bytes = work.action.verb == Verb::get && work.action.has(Action::sealed) && result == Result{};
-  if (doubts_membership && has_sealed_bytes && work.serial > vouched_serial_) {
+  if (doubts_membership && has_sealed_bytes && !work.skips_voucher && work.serial > vouched_serial_) {
+    work.op->has_left_queue.store(true, std::memory_order_relaxed);
     unvouched_.emplace(work.serial, work);
     return;
   }

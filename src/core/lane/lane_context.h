@@ -65,6 +65,7 @@ struct Work {
   Seal seal;
   std::uint64_t accepted_in;  // LaneContext::round.
   std::uint64_t serial = 0;   // Counts the ops that its lane has accepted.
+  bool skips_voucher = false;
 
   // Both work in the op's own buffer, which has room for the plain form. Packing may fail, and then changes nothing.
   void pack(std::byte* scratch);

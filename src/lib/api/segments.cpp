@@ -93,25 +93,62 @@ Status change(Segment& segment, auto run_rounds) {
   return status;
 }
 
-Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
+Status seal(Client& client, ferry_segment handle, bool firmly) {
   Segment* segment;
   if (const Status status = find_together(client, handle, segment)) return status;
   if (client.entrance.is_heir()) return FERRY_OK;
-  if (client.entrance.is_before_entry() && sealed == (segment->sealing != 0)) return FERRY_OK;
+  // Newcomers may inherit a group's segment from members that are all frozen, and would not know of its firm seal.
+  const bool may_be_inherited = segment->team.id != client.world.id && client.entrance.has_caught_up();
+  const bool is_as_wanted = firmly && !may_be_inherited ? segment->is_firm.load() : segment->sealing != 0;
+  if (client.entrance.is_before_entry() && is_as_wanted) return FERRY_OK;
+  return collective(client, segment->team, signature_of("seal", handle.id, firmly), [&](Rounds& rounds) {
+    if (segment->accumulating) rounds.refuse(explain(FERRY_ERR_STATE, "the segment takes only accumulates"));
+    refuse_while_writing(client, rounds, *segment);
+    if (client.attachment.memory().shape().nodes > 1) client.rma.routes.cache.grow();
+    rounds.flags = may_be_inherited;
+    if (const Status status = rounds.run()) return status;
+    if (!is_renewed(segment->is_firm)) return FERRY_OK;
+    const Seal reached = rounds.seal();
+    const std::uint64_t sealing = rounds.number();
+    const bool becomes_firm = firmly && rounds.flags == 0;
+    // Or the survivors could count this rank as having failed before the sealing.
+    if (const Status status = becomes_firm ? rounds.confirm() : FERRY_OK) return status;
+    segment->seal = reached;
+    segment->sealing = sealing;
+    if (becomes_firm) segment->is_firm = true;
+    return FERRY_OK;
+  });
+}
+
+Status agree_to_unseal(Rounds& rounds, Segment& segment) {
+  if (const Status status = rounds.run()) return status;
+  if (!segment.is_firm) return FERRY_OK;
+  const bool may_end = may_end_firm_seal(segment.seal, rounds.failures());
+  // Or this rank could write, while the survivors find a failure and keep the seal.
+  if (const Status status = rounds.confirm()) return status;
+  if (!may_end)
+    return explain(FERRY_ERR_STATE,
+                   "a rank has failed since the segment was sealed firmly, and may still be reading it. Copy it into "
+                   "a new segment, and free it");
+  segment.is_firm = false;
+  return FERRY_OK;
+}
+
+Status unseal(Client& client, ferry_segment handle) {
+  Segment* segment;
+  if (const Status status = find_together(client, handle, segment)) return status;
+  if (client.entrance.is_heir() || (client.entrance.is_before_entry() && segment->sealing == 0)) return FERRY_OK;
   // A sealed get takes no lock. If it outlived the seal, it could show an unmirrored write.
-  if (!sealed && segment->sealing != 0) {
+  if (segment->sealing != 0) {
     if (const Status status = client.rma.requests.wait_for_gets(segment->id, Timeout::usual(client.attachment)))
       return status;
   }
-  return collective(client, segment->team, signature_of("seal", handle.id, sealed), [&](Rounds& rounds) {
+  return collective(client, segment->team, signature_of("unseal", handle.id), [&](Rounds& rounds) {
     if (segment->accumulating) rounds.refuse(explain(FERRY_ERR_STATE, "the segment takes only accumulates"));
-    if (sealed) refuse_while_writing(client, rounds, *segment);
-    if (sealed && client.attachment.memory().shape().nodes > 1) client.rma.routes.cache.grow();
-    const Status status = sealed ? rounds.run() : change(*segment, [&] { return rounds.run(); });
-    if (status != FERRY_OK) return status;
-    if (!sealed && segment->sealing != 0) tell_absent_holders(rounds, client.attachment, client.rma);
-    segment->seal = sealed ? rounds.seal() : Seal{};
-    segment->sealing = sealed ? rounds.number() : 0;
+    if (const Status status = change(*segment, [&] { return agree_to_unseal(rounds, *segment); })) return status;
+    if (segment->sealing != 0) tell_absent_holders(rounds, client.attachment, client.rma);
+    segment->seal = Seal{};
+    segment->sealing = 0;
     return FERRY_OK;
   });
 }
@@ -150,6 +187,7 @@ Status try_to_create(Client& client, const Team& team, Rounds& rounds, SegmentKi
   segment->failures_before = client.history.failures;
   segment->sealing = 0;
   segment->seal = Seal{};
+  segment->is_firm = false;
   segment->accumulating = false;
   segment->lost = {};
   const Status status = Allocation(client.attachment, client.rma, rounds).create(id, *segment, bytes);
@@ -318,11 +356,15 @@ ferry_status ferry_free(ferry_segment handle) {
 }
 
 ferry_status ferry_seal(ferry_segment segment) {
-  return in_job(__func__, [&](Client& client) { return set_sealed(client, segment, true); });
+  return in_job(__func__, [&](Client& client) { return seal(client, segment, false); });
+}
+
+ferry_status ferry_seal_firmly(ferry_segment segment) {
+  return in_job(__func__, [&](Client& client) { return seal(client, segment, true); });
 }
 
 ferry_status ferry_unseal(ferry_segment segment) {
-  return in_job(__func__, [&](Client& client) { return set_sealed(client, segment, false); });
+  return in_job(__func__, [&](Client& client) { return unseal(client, segment); });
 }
 
 ferry_status ferry_accumulate_begin(ferry_segment segment) {

@@ -29,6 +29,7 @@ void open_for_heir(SegmentRecord::Facts& facts) {
   facts.in_pool = false;
   facts.sealing = 0;
   facts.seal = {};
+  facts.is_firm = false;  // It only reads, so it takes nothing from a frozen rank that relies on one.
 }
 
 // With an error instead, a program that looks at no status would go on, and give half-done work as its result.

@@ -24,6 +24,7 @@ void adopt(const SegmentRecord& record, Segment& segment) {
   segment.in_pool = facts.in_pool;
   segment.seal = facts.seal;
   segment.sealing = facts.sealing;
+  segment.is_firm = facts.is_firm;
   segment.id = facts.id;
 }
 
@@ -34,6 +35,7 @@ SegmentRecord::SegmentRecord(const Segment& segment, std::span<const SegmentId> 
             .kind = segment,
             .sealing = segment.sealing,
             .seal = segment.seal,
+            .is_firm = segment.is_firm,
             .accumulating = segment.accumulating,
             .in_pool = segment.in_pool,
             .has_lost_all = segment.lost.are_all()},

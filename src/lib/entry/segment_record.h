@@ -20,7 +20,7 @@ struct SegmentRecord {
     SegmentKind kind;
     std::uint64_t sealing;
     Seal seal;
-    bool accumulating, in_pool, has_lost_all;
+    bool is_firm, accumulating, in_pool, has_lost_all;
     bool is_orphan;     // No member was left to vouch for the rest (group_records.h).
     bool is_rounded;    // As in Entrance::record_partial_sums.
     SegmentId scratch;  // That of its partial sums, if it has any. The rest is as in their PartialPlan.

@@ -105,6 +105,7 @@ struct Segment : SegmentKind {
   std::atomic<SegmentId> id{};                // Set last.
   std::atomic<std::uint64_t> sealing{};       // 0 while it is unsealed, and never the same twice.
   std::atomic<Seal> seal{};                   // Set before `sealing`.
+  std::atomic<bool> is_firm{};                // Of that seal.
   mutable std::atomic<bool> has_pointer{};    // The program may store into it unseen.
   std::atomic<bool> is_in_doubt{};            // The others may have freed or unsealed it, unknown to this rank.
   bool accumulating = false;                  // In an accumulate-only phase.

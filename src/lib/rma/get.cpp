@@ -62,6 +62,7 @@ Status Reader::fetch_as(const Target& target, const Action& get, std::span<const
   op.landing = op.payload;
   op.sealing = 0;
   op.seal = {};
+  op.skips_voucher = false;
   if (request == RequestId::none) request = in_flight_.requests().open();
   send(*pending, PendingOp::Kind::get, request, false);
   return FERRY_OK;
@@ -174,6 +175,7 @@ Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run
   op.landing = in_place ? registered : Place{raw(op.payload) + action.data_offset()};
   op.sealing = sealing;
   op.seal = sealing != 0 ? target.segment->seal.load() : Seal{};
+  op.skips_voucher = sealing != 0 && skips_voucher(target);
   if (request == RequestId::none) request = in_flight_.requests().open();
   const GetRoute route =
       send(*pending, in_place ? PendingOp::Kind::get_in_place : PendingOp::Kind::get, request, may_use_socket);

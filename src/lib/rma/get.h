@@ -42,11 +42,18 @@ class Reader {
   Status ask_lane(const Target& target, std::uint64_t offset);
   // Whether sealed bytes count only once another machine has vouched for this node (core/lane/vouchers.h).
   bool needs_voucher(const Target& target) const {
-    return target.segment->sealing != 0 && attachment_.memory().header().doubts_membership;
+    return target.segment->sealing != 0 && attachment_.memory().header().doubts_membership && !skips_voucher(target);
   }
 
  private:
   bool may_have_unapplied_writes() const { return !deferred_.is_empty() || in_flight_.may_have_relayed_writes(); }
+  // Once this rank has entered an unsealing, the others may finish it at any time.
+  bool skips_voucher(const Target& target) const {
+    const NodeMemory& memory = attachment_.memory();
+    return !ferry::needs_voucher(
+        !target.segment->is_in_doubt && target.segment->is_firm,
+        is_unmirrored(target.shard) && memory.entry(owner_of(target.shard)).home == memory.shape().node);
+  }
   GetFacts local_facts(const Target& target, const LocalPath& path);
 
   // These open `request` when they first leave something in flight.

@@ -9,6 +9,7 @@
 #include <atomic>
 #include <bit>
 
+#include "base/debug/plant.h"
 #include "base/sys/futex.h"
 #include "memory/ops/op.h"
 
@@ -90,6 +91,11 @@ struct Gate {
   alignas(64) std::atomic<StripeSet> wanted;  // The lane is waiting for these; ranks let it go first.
   Stripe stripes[64];
   Extent extents[kSegmentSlots];
+
+  // If this holds after a copy, the pages were still the segment's. It can be freed without a reader that has failed.
+  bool has(SegmentId segment) const {
+    return extents[slot_of(segment)].segment == segment || planted(Bug::freed_pages_are_read);
+  }
 
   void note_inexact(const Receipt& of_write) {
     if (!of_write.is_empty()) return inexact_task.store(true);

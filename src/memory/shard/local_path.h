@@ -13,7 +13,7 @@ class LocalPath {
   // Empty unless the gate is open, the segment reaches to `reach`, and this process can map it.
   // Otherwise the agent can still do the work.
   LocalPath(const NodeMemory& memory, ShardId shard, SegmentId segment, std::uint64_t reach, std::uint32_t local_rank)
-      : memory_(memory), local_rank_(local_rank), me_(holder_in(local_rank)) {
+      : memory_(memory), segment_(segment), local_rank_(local_rank), me_(holder_in(local_rank)) {
     const Place place = memory.gate_of(shard).load(std::memory_order_acquire);
     if (place == Place{} || !memory.keep(place, sizeof(Gate))) return;
     gate_ = memory.at<Gate>(place);
@@ -62,6 +62,7 @@ class LocalPath {
   // A copy that was still the primary when a segment was sealed has its bytes, even if it has been deposed since.
   template <class Now>
   [[nodiscard]] bool may_trust(Now now, Seal seal = {}) const {
+    if (seal && !gate_->has(segment_)) return false;
     if (doubts_lease_ && !(reading_ == 0 && seal && gate_->served_view >= seal.view)) return false;
     if (!logged_) return is_open();
     const Instant time = now();
@@ -122,6 +123,7 @@ class LocalPath {
   }
 
   const NodeMemory& memory_;
+  SegmentId segment_;
   std::uint32_t local_rank_;
   Holder me_;
   Gate* gate_ = nullptr;

@@ -10,7 +10,7 @@ class MirrorPath {
  public:
   // Empty unless there is such a copy, it covers the seal, it reaches to `reach`, and this process can map it.
   MirrorPath(const NodeMemory& memory, ShardId shard, SegmentId segment, std::uint64_t reach, Seal seal)
-      : memory_(memory) {
+      : memory_(memory), segment_(segment) {
     const Place place = memory.gate_of(shard).load(std::memory_order_acquire);
     if (!seal || place == Place{} || !memory.keep(place, sizeof(Gate))) return;
     gate_ = memory.at<Gate>(place);
@@ -31,11 +31,12 @@ class MirrorPath {
   template <class Now>
   [[nodiscard]] bool may_trust(Now now) const {
     std::atomic_thread_fence(std::memory_order_acquire);
-    return memory_.header().may_trust_seals(now()) && gate_->mirror_opening.load() == opening_;
+    return memory_.header().may_trust_seals(now()) && gate_->mirror_opening.load() == opening_ && gate_->has(segment_);
   }
 
  private:
   const NodeMemory& memory_;
+  SegmentId segment_;
   const Gate* gate_ = nullptr;
   const std::byte* base_ = nullptr;
   std::uint64_t opening_ = 0;

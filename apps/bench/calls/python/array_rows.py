@@ -139,6 +139,8 @@ def add_collectives(plan: Plan) -> None:
     row(plan, "GlobalArray.local_tiles", "negate local tiles", negate_tiles, assign(..., lambda s: -s.a))
     row(plan, "GlobalArray.seal GlobalArray.unseal", "seal and unseal", lambda s: (s.a.seal(), s.a.unseal()),
         lambda s: s.a.setflags(write=False) or s.a.setflags(write=True))
+    row(plan, "GlobalArray.seal_firmly", "seal firmly and unseal", lambda s: (s.a.seal_firmly(), s.a.unseal()),
+        lambda s: s.a.setflags(write=False) or s.a.setflags(write=True))
     row(plan, "zeros GlobalArray.free", "zeros, written", make_and_free, lambda s: np.full(s.x.shape, 0.0)[0, 0])
     row(plan, "array", "array(x)", lambda s: ferry.array(s.x), lambda s: s.x.copy())
     row(plan, "from_dataset", "from_dataset(x)", lambda s: ferry.from_dataset(s.x), lambda s: s.x.copy())

@@ -220,6 +220,7 @@ def add_rows(plan: Plan) -> None:
     call(plan, "agree", "allreduce a word", lambda s: ferry.agree(True))
     call(plan, "Segment.seal Segment.unseal", "two barriers",
          lambda s: (s.segment.seal(), s.segment.unseal()), None)
+    call(plan, "Segment.seal_firmly", "two barriers", lambda s: (s.segment.seal_firmly(), s.segment.unseal()), None)
     call(plan, "Segment.accumulate_begin Segment.accumulate_end", "two barriers",
          lambda s: (s.segment.accumulate_begin(), s.segment.accumulate_end()), None)
     call(plan, "alloc Segment.free", "allocate", allocate, lambda s: 0, SIZES)
