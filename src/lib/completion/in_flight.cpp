@@ -53,7 +53,7 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
     // Ops that other threads issue meanwhile give back only what they have taken. So their answers are no progress.
     const bool is_passer_by = has_answered && awaited.serial > last_before_call;
     const PendingOp& timed = is_passer_by ? *tracked_.front() : awaited;
-    const Status status = timeout.check(attachment_, timed.slot.shard, Waiting::in_queue);
+    const Status status = timeout.check(attachment_, timed.slot.shard, timed.waiting());
     if (status == FERRY_ERR_TIMEOUT)
       return explain_if_possible(FERRY_ERR_UNREACHABLE, [&] {
         return "earlier operations on " + attachment_.describe(shard) +
@@ -93,6 +93,7 @@ PendingOp& InFlight::prepare(const OpSlot& slot) {
   op.payload = attachment_.memory().place_of(pending.buffer);
   op.result = {};
   op.checksum = 0;
+  op.has_left_queue.store(false, std::memory_order_relaxed);
   return pending;
 }
 

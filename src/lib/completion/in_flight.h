@@ -125,7 +125,7 @@ Status InFlight::wait(Lock& lock, Timeout timeout, IsAwaited is_awaited, IsEnoug
     listen_at = std::min(listen_at, elapsed.waited() + 2 * Timeout::kSlice);
     if (clocks.are_due(elapsed.waited())) {
       for (const PendingOp* pending : tracked_)
-        if (awaits(pending)) clocks.count(pending->slot.shard);
+        if (awaits(pending)) clocks.count(pending->slot.shard, pending->waiting());
       ShardId late{};
       if (const Status status = clocks.read(attachment_, elapsed.waited(), late))
         return status == FERRY_ERR_TIMEOUT ? report_silence(late) : status;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "lib/completion/request_table.h"
+#include "lib/node/deadline.h"
 #include "lib/node/op_pool.h"
 #include "lib/patch.h"
 
@@ -72,6 +73,13 @@ struct PendingOp {
   Status local_warning;
   bool is_range_checked;  // As in Write.
   bool drops_old_value;   // An atomic that may tell its caller nothing, and so needs a flush as a put does.
+
+  // No request in the node's queue is ahead of an op that is on the rank's own socket, or lacks only its voucher.
+  Waiting waiting() const {
+    const bool is_on_socket = transport != nullptr && transport->has(*op);
+    return is_on_socket || op->has_left_queue.load(std::memory_order_relaxed) ? Waiting::beside_queue
+                                                                              : Waiting::in_queue;
+  }
 };
 
 }  // namespace ferry

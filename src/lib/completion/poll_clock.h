@@ -11,7 +11,7 @@ class PollClock {
  public:
   // For a test that finds so many ops unfinished, the oldest on that shard. Gives FERRY_OK, FERRY_ERR_EXPELLED or
   // FERRY_ERR_TIMEOUT. It repeats that until there is progress, so a pool, which passes over timeouts, can give up.
-  Status check(const Attachment& attachment, ShardId shard, std::uint32_t ops) {
+  Status check(const Attachment& attachment, ShardId shard, Waiting waiting, std::uint32_t ops) {
     const Instant now = Clock::now();
     const Duration limit = attachment.settings().timeout;
     if (std::exchange(ops_, ops) != ops) {
@@ -24,7 +24,7 @@ class PollClock {
     }
     // The whole job may have been stopped between two tests, so one gap is never enough.
     const Duration step = std::min(now - std::exchange(last_test_, now), limit / 2);
-    return deadline_.advance(attachment, shard, step, limit);
+    return deadline_.advance(attachment, shard, step, limit, waiting);
   }
 
  private:

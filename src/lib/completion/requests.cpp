@@ -58,7 +58,7 @@ Status Requests::test(RequestId id, const Attachment& attachment) {
   const PendingOp& oldest = **std::ranges::find(in_flight_.ops(), id, &PendingOp::request);
   // Until the agent has it, the time between two tests is the caller's own.
   if (oldest.transport != nullptr && oldest.transport->has(*oldest.op)) return FERRY_OK;
-  const Status status = request.polls.check(attachment, oldest.slot.shard, request.unfinished_ops);
+  const Status status = request.polls.check(attachment, oldest.slot.shard, oldest.waiting(), request.unfinished_ops);
   return status == FERRY_ERR_TIMEOUT ? in_flight_.report_silence(oldest.slot.shard) : status;
 }
 

@@ -18,12 +18,12 @@ class ShardClocks {
   bool are_due(Duration now) const { return now - read_at_ >= interval(); }
 
   // To be called for each op that is still awaited, and then `read`.
-  void count(ShardId shard) noexcept {
+  void count(ShardId shard, Waiting waiting) noexcept {
     try {
-      ++clocks_[shard].counted;
+      clocks_[shard].count(waiting);
     } catch (const std::bad_alloc&) {
       last_without_clock_ = shard;
-      ++shared_clock_.counted;
+      shared_clock_.count(waiting);
     }
   }
   // As Deadline::advance. Any status but FERRY_OK is about the shard `late`.
@@ -34,7 +34,7 @@ class ShardClocks {
       if (clock.ops == 0) return FERRY_OK;
       if (clock.ops < before) clock.deadline.extend();
       late = shard;
-      return clock.deadline.advance(attachment, shard, clock.ops < before ? Duration{} : step, limit_);
+      return clock.deadline.advance(attachment, shard, clock.ops < before ? Duration{} : step, limit_, clock.waiting);
     };
     for (auto& [shard, clock] : clocks_)
       if (const Status status = read_one(shard, clock)) return status;
@@ -44,7 +44,10 @@ class ShardClocks {
  private:
   struct ShardClock {
     std::uint32_t ops = 0, counted = 0;
+    Waiting waiting{};  // In the queue, for as long as any of them is.
     Deadline deadline;
+
+    void count(Waiting of_op) { waiting = counted++ == 0 ? of_op : std::max(waiting, of_op); }
   };
 
   const Duration limit_;
