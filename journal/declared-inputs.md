@@ -30,7 +30,7 @@ it, the ctime of the file and of each link on the way to it must be older than t
 | Counting from when the library is loaded | A wrapper could then copy the input in and `exec`. But Python reads before `import ferry`, and a wrapper reads too. An error on the first day is better. |
 | The launcher takes the digests | It cannot know what a call will name, or what a wrapper sets. |
 | Refusing a newcomer whose input changed as it started | The file may be right now, as after a repair. So it ends as in a crash, and the next process has a clean view. |
-| A missing input is an error | Programs have optional files. It is compared as missing, and one rank says so, since it may be misspelt. |
+| Comparing a missing input as missing, with a warning | That was built first, for optional files. But a misspelt name then left the real file unchecked. A program that declares such a file only if it exists is as safe, since the lists then differ. |
 
 ## Many ranks, large files
 
@@ -43,13 +43,12 @@ The record is written at each entry point, so a folder of more than 1,000 files 
 
 ## Lists
 
-A name that is cut in the wrong place would be two missing files, and the real one would go unchecked. So commas, colons, semicolons and blanks all part names,
-but the longest run that names a file wins. A missing name with `*`, `$` or the like is an error.
+Commas, colons, semicolons and blanks all part names, but the longest run that names a file wins. A name that is missing is an error.
 
 ## What is left
 
 - A program that declares too little, or reads an input that has changed since its first entry point.
-- Before the declaration: a file that is deleted, a folder above it that is swapped, or a change within the difference between the
+- Before the declaration: a folder above it that is swapped, or a change within the difference between the
   clocks of a machine and its file server. Declaring first closes these.
 - A wrapper that reads the file and starts the program as a child. The child's start is what counts.
 - Code is still guessed. `open.late_machine_meets_built_program`, `open.rewritten_script_keeps_newcomer_out` and

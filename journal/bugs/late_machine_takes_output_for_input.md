@@ -26,7 +26,7 @@ A file that is added to a shared folder during the job is no longer compared on 
 **Attack.** An independent test broke the first version twice, and each time a newcomer with an edited input on its own disk got in. Path and inode alone passed for the same folder,
 though the roots of all disks of a kind share those. And a named folder that no first machine had passed for the job's, wherever it lay.
 Now a disk counts as shared only if it is of a known network kind and has the same source, or if it is one device of one running kernel. A new folder must lie in one that the first machines saw there.
-`stories.own_disk_passes_for_shared_folder` and `stories.own_folder_passes_for_jobs_output` show that. The tests' machines share a kernel, so no real network disk was tried.
+`stories.own_disk_passes_for_shared_folder` and `stories.own_folder_passes_for_jobs_output` showed that, until inputs were [declared](../declared-inputs.md). The tests' machines share a kernel, so no real network disk was tried.
 
 **What is left.** A disk that is shared in another way, as by FUSE, a folder with too many names for the inventory, and [an output that is older than the job](sound_newcomer_is_refused.md).
 

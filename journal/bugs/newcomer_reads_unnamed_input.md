@@ -10,3 +10,8 @@ added 1, and the job exited with 0.
 **Fix.** [The program declares them](../declared-inputs.md), and a job that can have newcomers does not pass its first entry point without that.
 
 **Test.** `stories.newcomer_reads_unnamed_input`.
+
+**Attack.** An independent test typed `FERRY_INPUTS` in 21 ways. A misspelt name, `(input)`, `a\ b`, curly quotes, a byte order mark, a no-break space and `off` each started the job with a warning, and left the real file unchecked. A missing input is now an error for the first ranks: `stories.inputs_are_listed_as_people_type`.
+
+A folder that is swapped between the reading and the declaration still lets a wrong newcomer in: `open.swapped_folder_hides_what_was_read`. A wrapper that copies the input and then uses `exec` gets the error on the first day, and one that starts the program as its child works.
+Two ranks began on a folder of 100,000 empty files in 6 s, on one crowded core. By the code, a newcomer that ends in doubt counts as a crash, so four such starts in ten minutes give its rank up.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# However FERRY_INPUTS is typed, a change to the file that it means must keep a newcomer out.
+# However FERRY_INPUTS is typed, a change to the file that it means must keep a newcomer out, or the job must not start.
 source "$(dirname "$0")/../support/declared_inputs.sh"
 in_own_namespaces "$@"
 compile steps
@@ -12,8 +12,12 @@ for list in "first,$file" " first , $file ," "$file:first" "first $file" $'first
   '"first,data"' 'first,./data//' 'None, ~/data/'; do
   echo 1 >"$file"
   FERRY_INPUTS=$list HOME=$PWD newcomer_says 'another version of .*data/' "echo 9 >'$file'"
-  ! grep -q 'does not exist' log || fail "a name is misread in: $list"
 done
 FERRY_INPUTS=$'"NONE"\r' newcomer_says entered 'touch NONE'
-FERRY_INPUTS=frist newcomer_says entered :
-grep -q 'frist does not exist' log || fail "nobody hears of a misspelt name"
+
+# A name that is misspelt or misread would leave the real file unchecked.
+touch stop
+for list in frist first,frist '(first)' 'my\ data' off $'\xef\xbb\xbffirst'; do
+  ! FERRY_INPUTS=$list ferry run --ranks-per-node 3 --survive -- ./steps &>log </dev/null &&
+    (($(grep -c 'there is no input' log) == 3)) && ! grep -q ^entered log || fail "the job starts with: $list"
+done

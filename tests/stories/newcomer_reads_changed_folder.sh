@@ -1,10 +1,11 @@
 #!/bin/bash
-# A job declares a folder, such as a Zarr array, and a file that is missing. A newcomer must be refused after any change to
+# A job declares a folder, such as a Zarr array, and an optional file if that exists. A newcomer must be refused after any change to
 # what is in those, and be told where. It must get in if a file has only been written again as it was.
 source "$(dirname "$0")/../support/declared_inputs.sh"
 in_own_namespaces "$@"
 compile steps
-export FERRY_INPUTS=input,optional
+export FERRY_INPUTS=input
+program=(bash -c '[[ ! -e optional ]] || FERRY_INPUTS+=,optional; exec ./steps')
 
 after() {
   rm -rf input optional outside
@@ -21,7 +22,7 @@ after 'cp -p input/0 was && echo "adds 9" >input/0 && touch -r was input/0' 'ano
 after 'echo "adds 9" >outside' 'another version of .*/input/link'
 after 'touch input/added' 'without the input .*/input/added'
 after 'rm input/empty' 'input/empty, which this lacks'
-after 'touch optional' 'another version of .*/optional'
+after 'touch optional' 'without the input .*/optional'
 after 'rm -r input' 'input, which is missing here'
 after 'echo "adds 1" >input/0; cp -a input copy && rm -r input && mv copy input' entered
 

@@ -50,13 +50,6 @@ Status explain_difference(Rounds& rounds, const std::vector<InputFile>& files, s
   });
 }
 
-// A name that is misspelt leaves the real file unchecked.
-void tell_of_missing(const std::vector<InputFile>& files) {
-  for (const InputFile& file : files)
-    if (file.is_missing())
-      std::fprintf(stderr, "ferry: the input %s does not exist, so newcomers must lack it too\n", file.path.c_str());
-}
-
 std::string difference(const std::vector<InputFile>& mine, Bytes list) {
   FieldReader in(list);
   auto file = mine.begin();
@@ -89,7 +82,6 @@ Status agree_on_inputs(const Attachment& attachment, Rounds& rounds, std::vector
   if (const Status status = poll.run(rounds)) return status;
   if (poll.is_undeclared != 0) return explain(FERRY_ERR_STATE, kAdvice);
   if (!poll.is_unanimous()) return explain_difference(rounds, inputs.files, poll.files);
-  if (rounds.first_survivor() == attachment.rank()) tell_of_missing(inputs.files);
   list = std::move(out.bytes);
   close_inputs();
   return FERRY_OK;

@@ -79,8 +79,10 @@ void examine(const fs::path& path, const LauncherLink& launcher, Input& input) {
   const auto is_new = [&](const Stamp& stamp) { return stamp.changed_at > started_at && stamp.changed_at <= now; };
   if (const auto changed = std::ranges::find_if(input.stamps, is_new); changed != input.stamps.end())
     return input.doubt(changed->path);
-  if (input.stamps.back().kind == Stamp::Kind::missing && path.native().find_first_of("*?[{$~") != std::string::npos)
-    input.problem = "there is no input " + path.string() + ", and patterns and variables are not expanded";
+  if (input.stamps.back().kind == Stamp::Kind::missing && !launcher.is_late())  // Misspelt, it would check nothing.
+    input.problem = "there is no input " + path.string() +
+                    ", and patterns and variables are not expanded. Declare an optional file only if it exists, and "
+                    "no files by FERRY_INPUTS=none";
   input.digests = launcher.shared_digests_of(input.stamps, started_at);
 }
 
