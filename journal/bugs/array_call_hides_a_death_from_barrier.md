@@ -22,3 +22,15 @@ A wrong guess: that a `Lost` which a left pool postpones should leave the report
 **What is left.** A program that reads its shares' sum by `a.sum()` or a get, and never calls anything that tells, still hears nothing.
 
 **Test.** `stories.passed_over_death_reaches_barrier`.
+
+**Attack.** An independent test confirmed what is left, for `a.sum()` and for a get: `open.array_sum_hides_missing_share`. A mend was built and withdrawn.
+Each rank noted its own writes outside pools and collectives. `sum`, `norm`, `dot` and a contraction to a number then raised if a death was untold. The README's program makes no such write, and a test of four ways to read shares passed. But:
+
+| Rule | What failed |
+|---|---|
+| Any such write, to any array | `Entry.Mixed.Python`, in 3 seeds of 24. It writes shares to one array, and sums another |
+| Only the written arrays, and what is computed from them | `Bindings.PythonProperties`. A survivor writes, and the sum of that very array must be NumPy's. That program is right, and follows the manual |
+| Only if every survivor has written between two collectives | Not built. That test draws such programs too, and a share that only the dead rank had would be missed |
+
+Survivors of a program that lacks a share and of one that lacks none can make the very same calls. So one of the two must lose, and the manual has promised the sum.
+A save is refused once, which tells. A program that only repeats it has chosen to go on.

@@ -10,6 +10,9 @@
 
 To leave a rounded total's key unmarked looked simpler. But once that total has gone home, an heir would add the slots to it again, and that sum may be back in range.
 
-**What is left.** A sum that leaves its range at its home warns its writer's next fence. If all ranks die first, it was not fenced, and an heir reads it as it is. The shards remember such sums, but not by segment, so asking them would refuse sound data.
-
 **Test.** `stories.heir_gets_no_rounded_sum`.
+
+**Attack.** An independent test got 2^53 for 2^53 + 1 with the default settings too. The sum left its range at its home, and all ranks died before its writer's fence. The shards remember such sums, but not by segment, so to refuse gets would keep sound data from heirs.
+Now `ferry_catch_up` asks the shards, as the survivors' next collective would have. It gives `FERRY_ERR_INEXACT` with the save, and every get still works: `stories.heir_hears_of_sum_rounded_at_home`.
+
+It also confirmed that the mark outlasts its cause. A program that was told, and has put and fenced a new value, leaves its heirs a segment that they cannot read: `open.heir_is_refused_replaced_sum`. That takes `FERRY_PHASE_EXACT=on`, a sum out of range and the death of all ranks before the next entry point.

@@ -9,3 +9,5 @@
 **Cost.** In a program with entry points, every phase with partial sums takes one round and one put of the record more at each end, as those of named segments did. That was not timed.
 
 **Test.** `stories.heir_reads_sums_of_unnamed_segment`.
+
+**Attack.** An independent reading found no path on which a segment of the whole job gets partial sums and the record stays as it was. The story demands the sum, where the first script also took an error. No new variant was run.

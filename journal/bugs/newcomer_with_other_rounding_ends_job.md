@@ -24,3 +24,15 @@ Each message names both ranks, and the item or the byte.
 **What is left.** First machines that round differently still get the error in C and Fortran. In Python, a small difference of large numbers, such as a residual, or an eigenvector's sign, counts as more than rounding. A number that is passed by itself, or in a tuple, cannot be replaced; it stays, and is compared again each time. Ranks that branch on what they have rounded can still part ways before any comparison, for which there is `ferry.agree`.
 
 **Tests.** `stories.python_newcomer_rounds_differently` and `stories.newcomer_with_other_state_fails_alone`.
+
+**Attack.** An independent test let a fourth machine join three: in C with another last bit, and in Python with a flipped vector and with a residual of 2e-13 for 1e-13. Each time the three finished with the exact sum and exited with 0. The fourth named the item or the byte, and exited with 1. Two other ways were open:
+
+| A Python newcomer rounds | Before | Now |
+|---|---|---|
+| An argument, as in `a.fill(x)`, `a *= x` or `ferry.array(x)` | All ranks got `ArgumentError`, and the healthy job ended | If those that came first agree, it fails alone, and they finish the call. Their arrivals travel with the digest, so that costs no round while all agree |
+| State that it computes on its way in | It was turned away at its first entry point, with no item named | It takes the recorded state, as at any later one |
+
+`stories.newcomer_rounds_an_argument_differently` has both.
+
+To let every newcomer take the state, and delete the tolerance, was weighed again. The state is not all that the program holds. A copy of some columns of a flipped eigenvector, or a number that was passed by keyword, keeps the newcomer's value. It would then add terms of mixed signs, and nothing would show.
+Nor can its death be kept from the others, since the next step's shares by rank need the news. So such a machine still helps only until its state differs: `open.other_rounding_keeps_rank_out`.

@@ -59,7 +59,8 @@ def catch_up(path: str | os.PathLike[str] | None = None) -> Any:
     """Call it before any other collective. A newcomer gets the dict of items of the job's latest admit(), with the very
     arrays that the others use. Other ranks get load(path, missing_ok=True), or None if there is no `path`.
 
-    If the items had no room, an heir gets Lost, whose `result` has only the global arrays and segments among them."""
+    If the items had no room, an heir gets Lost, whose `result` has only the global arrays and segments among them.
+    If an exact sum has left its range since then, it gets Inexact, whose `result` has all the items."""
     pointer = ctypes.POINTER(_c.Saved)()
     lib.ferry_before_exit(open_files.finish)
     status = with_message(lib.ferry_catch_up(None, pointer))

@@ -109,8 +109,8 @@ def _take(state: int, nbytes: int, senior: int, item: int, room: int) -> int:
     ctypes.memmove(item, text, len(text))
     if has_taken and name not in _said:
         _said.add(name)
-        logging.getLogger("ferry").warning("ferry: rank %d rounds %s differently, and takes the state of rank %d",
-                                           lib.ferry_rank(), name, senior)
+        logging.getLogger("ferry").warning("ferry: rank %d rounds %s differently, and takes the state of %s",
+                                           lib.ferry_rank(), name, f"rank {senior}" if senior >= 0 else "the job")
     return has_taken
 
 

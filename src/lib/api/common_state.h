@@ -32,10 +32,13 @@ Status find_highest(Rounds& rounds, Words&... words) {
   return status;
 }
 
+inline std::uint64_t round_of_arrival(const Attachment& attachment) {
+  return attachment.incarnation() == 0 ? 0 : attachment.admission().rounds + 1;
+}
+
 // It is lowest for the rank that has been there longest, and ends with the rank.
 inline std::int64_t arrival_of(const Attachment& attachment) {
-  const std::uint64_t round = attachment.incarnation() == 0 ? 0 : attachment.admission().rounds + 1;
-  return std::int64_t(round << kRankBits | raw(attachment.rank()));
+  return std::int64_t(round_of_arrival(attachment) << kRankBits | raw(attachment.rank()));
 }
 
 // Gives FERRY_ERR_LOST if the senior has failed.
@@ -50,11 +53,11 @@ inline Status fetch_state(Client& client, Rounds& rounds, Rank senior, Bytes own
   return status;
 }
 
-inline bool take(Bytes own, Bytes theirs, Rank senior, Item& item) {
+inline bool take(Bytes own, Bytes theirs, int senior, Item& item) {
   const auto at = std::ranges::mismatch(own, theirs).in1 - own.begin();
   std::snprintf(item.data(), item.size(), "byte %td", at);
   if (take_state == nullptr || python_text(own).empty() || python_text(theirs).empty()) return false;
-  return take_state(theirs.data(), theirs.size(), int(raw(senior)), item.data(), item.size()) == 1;
+  return take_state(theirs.data(), theirs.size(), senior, item.data(), item.size()) == 1;
 }
 
 inline Status differs(Rank rank, Rank senior, const Item& item) {
@@ -86,7 +89,7 @@ inline Status settle_state(Client& client, Rounds& rounds, Bytes own, std::vecto
   Item item{};
   std::int64_t objector = -1;
   if (!std::ranges::equal(compared_part(own), compared_part(state))) {
-    if (take(own, state, senior, item))
+    if (take(own, state, int(raw(senior)), item))
       taken = std::move(state);
     else if (client.attachment.incarnation() != 0)
       return client.entrance.turn_away(differs(me, senior, item));

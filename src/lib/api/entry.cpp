@@ -6,6 +6,7 @@
 #include "lib/api/saves.h"
 #include "lib/api/segments.h"
 #include "lib/api/watched.h"
+#include "lib/collectives/untold_sums.h"
 #include "lib/inputs/comparison.h"
 
 namespace ferry {
@@ -73,13 +74,37 @@ Status admit(Client& client, Rounds& rounds, const EntryCall& call) {
   return entrance.let_in(rounds);
 }
 
+// A newcomer may have computed some of it anew on its way in.
+Status take_recorded_state(const Client& client, std::vector<std::byte>& state) {
+  const Entrance& entrance = client.entrance;
+  const std::vector<std::byte>& recorded = entrance.luggage().state;
+  if (!entrance.has_caught_up() || entrance.is_heir()) return FERRY_OK;
+  if (std::ranges::equal(compared_part(state), compared_part(recorded))) return FERRY_OK;
+  if (states::Item item{}; !states::take(state, recorded, -1, item))
+    return explain(FERRY_ERR_ARGUMENT,
+                   "a newcomer must pass the very segments and state that ferry_catch_up gave it, but rank " +
+                       std::to_string(raw(client.attachment.rank())) + " differs in " + item.data());
+  state = recorded;
+  return FERRY_OK;
+}
+
 Status enter(Client& client, const EntryCall& call) {
   if (call.refusal != FERRY_OK) return client.entrance.turn_away(call.refusal);
   if (client.entrance.has_caught_up() && !client.entrance.is_heir())
     if (const Status status = compare_inputs(client.attachment, client.entrance.inputs()))
       return client.entrance.turn_away(status);
+  Entrance::Luggage luggage = call.pack();
+  if (const Status status = take_recorded_state(client, luggage.state)) return client.entrance.turn_away(status);
   const AmongRanks among_ranks;
-  return client.entrance.enter(call.pack(), client.world);
+  return client.entrance.enter(luggage, client.world);
+}
+
+// Survivors would hear of it from their next collective. Shards do not remember in which segment it was.
+Status warning_for_heir(Client& client) {
+  if (!client.entrance.is_heir() ||
+      !have_failed_ranks_left_range(~0u, nullptr, client.history.told_before, client.attachment, client.rma))
+    return FERRY_OK;
+  return explain(FERRY_ERR_INEXACT, "the failed ranks have made such a sum since their last entry point");
 }
 
 // The bindings make both kinds as one call, so their messages name that.
@@ -112,7 +137,7 @@ ferry_status ferry_catch_up(const char* path, const ferry_saved** saved) {
     if (!is_newcomer) return FERRY_OK;
     expose_adopted(client);
     *saved = open_luggage(client);
-    if (!client.entrance.luggage().lacks_state) return FERRY_OK;
+    if (!client.entrance.luggage().lacks_state) return warning_for_heir(client);
     return explain(FERRY_ERR_LOST, "the last entry point's state, which had no room; this heir has only its segments");
   });
 }
@@ -125,4 +150,13 @@ ferry_status ferry_admit(const ferry_segment* segments, int count, const void* s
 
 ferry_status ferry_admit_in_passing(const ferry_segment* segments, int count, const void* state, size_t state_bytes) {
   return pass_entry(false, segments, count, state, state_bytes);
+}
+
+int ferry_arrival() {
+  std::uint64_t round = 0;
+  std::ignore = in_job(__func__, [&](Client& client) {
+    round = states::round_of_arrival(client.attachment);
+    return FERRY_OK;
+  });
+  return int(std::min<std::uint64_t>(round, std::numeric_limits<int>::max()));
 }

@@ -21,9 +21,13 @@ ferry_status ferry_allreduce_in_passing(void* values, size_t count, ferry_type t
 // The caller tells the program of the failed ranks that the whole job has passed over.
 ferry_status ferry_tell_of_failures();
 
-// A save or an entry point calls this if the package's state differs from that of `rank`, which counts. It gives 1 if
-// the program goes on with that state, and says in `item` where they differed.
+// A save or an entry point calls this if the package's state differs from that of `rank`, which counts, or from the
+// job's record, for which that is -1. It gives 1 if the program goes on with that state, and says in `item` where they
+// differed.
 void ferry_offer_states(int (*take)(const void* state, size_t bytes, int rank, char* item, size_t room));
+
+// 0 for one of the job's first processes. It is higher the later a newcomer was let in.
+int ferry_arrival();
 
 // An heir calls this before it exits, which flushes only C's files.
 void ferry_before_exit(void (*flush)());
