@@ -33,4 +33,5 @@ Each rank noted its own writes outside pools and collectives. `sum`, `norm`, `do
 | Only if every survivor has written between two collectives | Not built. That test draws such programs too, and a share that only the dead rank had would be missed |
 
 Survivors of a program that lacks a share and of one that lacks none can make the very same calls. So one of the two must lose, and the manual has promised the sum.
+`stories.wait_hangs_after_untold_death` had failed since the fix. It expected a silent barrier once `failed_ranks()` had named the rank. Asking excuses no save either, and a program may ask only to log, so it now expects the report.
 A save is refused once, which tells. A program that only repeats it has chosen to go on.

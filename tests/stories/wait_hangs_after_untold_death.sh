@@ -29,4 +29,4 @@ expect() { # STATEMENT OUTCOMES
 for statement in 'ferry.agree(True)' 'a.norm()' 'a + a' 'list(ferry.tasks(4))'; do
   expect "$statement" 'DeadRank RanksFailed Timeout'
 done
-expect 'a.norm(); ferry.failed_ranks()' 'Timeout None Timeout'
+expect 'a.norm(); ferry.failed_ranks()' 'Timeout RanksFailed Timeout'
