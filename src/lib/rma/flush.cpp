@@ -46,6 +46,7 @@ Status Flusher::flush(std::optional<Rank> target, bool reports_old_loss, WriteEr
       in_flight_.written().note(in_flight_.requests());
       if (const Status status = check_copies(lock, target, reports_old_loss, has_asked)) return status;
     }
+    ++coverings_;  // Before another thread can find nothing to cover.
     in_flight_.written().on_flush(target, in_flight_.ops());
     if (const Status status = in_flight_.write_errors().take(target, attachment_, taken)) return status;
   }
@@ -56,7 +57,10 @@ Status Flusher::flush(std::optional<Rank> target, bool reports_old_loss, WriteEr
 }
 
 // Holders that are cut off together still confirm each other's writes, which the job may have given up.
-Status Flusher::wait_for_right_to_confirm() const {
+// What has passed this once needs no second look, which would be half the time of an empty fence.
+Status Flusher::wait_for_right_to_confirm() {
+  const std::uint64_t coverings = coverings_;
+  if (coverings == confirmed_coverings_.load(std::memory_order_acquire)) return FERRY_OK;
   Timeout timeout = Timeout::usual(attachment_);
   while (Clock::now() >= attachment_.memory().header().confirms_until.load()) {
     const Status status = timeout.check(attachment_, std::nullopt);
@@ -64,6 +68,7 @@ Status Flusher::wait_for_right_to_confirm() const {
     if (status != FERRY_OK) return status;
     std::this_thread::sleep_for(nap_after(timeout.waited()));
   }
+  confirmed_coverings_.store(coverings, std::memory_order_release);
   return FERRY_OK;
 }
 

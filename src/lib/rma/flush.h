@@ -37,7 +37,7 @@ class Flusher {
   Status settle(Lock& lock, std::optional<Rank> target);
   Status check_copies(Lock& lock, std::optional<Rank> target, bool reports_old_loss, bool& has_asked);
   Status ask_for_two_copies(Lock& lock, ShardId shard, ShardId destination, bool reports_loss);
-  Status wait_for_right_to_confirm() const;
+  Status wait_for_right_to_confirm();
   Status wait_for_writes(Lock& lock, std::optional<Rank> target);
 
   const Attachment& attachment_;
@@ -45,6 +45,8 @@ class Flusher {
   const AgentRoute& route_;
   DeferredWrites& deferred_;
   const Writer& writer_;
+  // The flushes that have found writes done, and how many of those came before a moment with the right to confirm.
+  std::atomic<std::uint64_t> coverings_ = 0, confirmed_coverings_ = 0;
 };
 
 }  // namespace ferry
