@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <ctime>
 #include <string>
 #include <thread>
 #include <utility>
@@ -18,6 +19,17 @@ int thread_level() {
   int level = MPI_THREAD_SINGLE;
   MPI_Query_thread(&level);
   return level;
+}
+
+// The fine clock costs a third of a small get within a node, and the kernel's last tick next to nothing. Quick calls
+// look at the clock every so often, and slow ones once a tick.
+bool should_look_at_clock() {
+  constexpr unsigned kCallsPerLook = 16;
+  thread_local unsigned calls = 0;
+  thread_local long last_tick = 0;
+  timespec tick{};
+  clock_gettime(CLOCK_MONOTONIC_COARSE, &tick);
+  return std::exchange(last_tick, tick.tv_nsec) != tick.tv_nsec || ++calls % kCallsPerLook == 0;
 }
 
 }  // namespace
@@ -72,6 +84,7 @@ bool may_call_mpi() {
 // With MPI_THREAD_SERIALIZED, the program may have let another thread into MPI while the main one transfers.
 void keep_mpi_moving() {
   thread_local Instant due;
+  if (!should_look_at_clock()) return;
   const Instant now = Clock::now();
   if (now < due) return;
   if (may_call_mpi() && thread_level() != MPI_THREAD_SERIALIZED) let_mpi_progress();
