@@ -62,5 +62,6 @@ target_link_libraries(lifetime_test PRIVATE ferry GTest::gtest_main)
 gtest_discover_tests(lifetime_test TEST_PREFIX behaviour. DISCOVERY_MODE PRE_TEST)
 
 add_executable(orderless_sum_test orderless_sum.cpp)
+target_include_directories(orderless_sum_test PRIVATE ..)
 target_link_libraries(orderless_sum_test PRIVATE ferry_base GTest::gtest_main)
 gtest_discover_tests(orderless_sum_test TEST_PREFIX behaviour. DISCOVERY_MODE PRE_TEST)

@@ -3,9 +3,13 @@
 
 #include <gtest/gtest.h>
 
+#include <cfenv>
 #include <cmath>
 #include <random>
 #include <vector>
+
+#include "base/data/bounded_sum.h"
+#include "support/float_terms.h"
 
 namespace ferry {
 namespace {
@@ -30,6 +34,29 @@ class Orderless : public testing::Test {
     };
     const auto sum = Fixed::rounded(total_of([&](Bits term) { return Fixed::digits_of(term, scale); }), scale);
     return sum ? *sum : Fixed::rounded(total_of(Fixed::all_digits_of));
+  }
+  static Bits whole_sum_of(const std::vector<T>& terms) {
+    typename Fixed::Whole total{};
+    for (const T term : terms) {
+      const auto whole = Fixed::whole_of(std::bit_cast<Bits>(term));
+      std::ranges::transform(total.finite, whole.finite, total.finite.begin(), std::plus{});
+      std::ranges::transform(total.infinities, whole.infinities, total.infinities.begin(), std::plus{});
+      total.terms += whole.terms;
+    }
+    return Fixed::rounded(total);
+  }
+  // As if nodes had so many of the terms each.
+  static Bits bounded_sum_of(const std::vector<T>& terms, std::size_t each) {
+    BoundedSum total;
+    for (std::size_t first = 0; first < terms.size(); first += each) {
+      BoundedSum node;
+      for (std::size_t i = first; i < std::min(first + each, terms.size()); ++i)
+        BoundedSums<T>::add_terms(&node, {&terms[i], 1});
+      BoundedSums<T>::add_sums(&total, {&node, 1});
+    }
+    Bits sum = 0;
+    BoundedSums<T>::round({&total, 1}, std::as_writable_bytes(std::span(&sum, 1)).data());
+    return sum;
   }
   static Bits bits(T sum) { return std::bit_cast<Bits>(std::isnan(sum) ? std::numeric_limits<T>::quiet_NaN() : sum); }
   std::uint64_t draw() { return random_(); }
@@ -73,6 +100,37 @@ TYPED_TEST(Orderless, ManyTermsAreRoundedOnce) {
     }
     ASSERT_EQ(this->sum_of(terms), this->bits(static_cast<TypeParam>(exact)));
   }
+}
+
+TYPED_TEST(Orderless, EveryWayOfAddingGivesTheSameBitsOrDoubts) {
+  for (std::uint64_t element = 0; element < 100000; ++element) {
+    const auto terms = test::terms_of<TypeParam>(element, 1 + this->draw() % 9);
+    const auto expected = this->sum_of(terms), bounded = this->bounded_sum_of(terms, 1 + this->draw() % 5);
+    ASSERT_EQ(this->whole_sum_of(terms), expected) << element;
+    ASSERT_TRUE(bounded == expected || bounded == BoundedSums<TypeParam>::kInDoubt) << element;
+  }
+}
+
+TYPED_TEST(Orderless, UsualTermsLeaveHardlyAnyDoubt) {
+  int doubts = 0;
+  for (int i = 0; i < 10000; ++i) {
+    std::vector<TypeParam> terms(16);
+    for (TypeParam& term : terms)
+      term = std::ldexp(static_cast<TypeParam>(static_cast<std::int64_t>(this->draw())), -(this->draw() % 100));
+    doubts += this->bounded_sum_of(terms, 4) == BoundedSums<TypeParam>::kInDoubt;
+  }
+  EXPECT_LT(doubts, 10);
+}
+
+TYPED_TEST(Orderless, BoundedSumsNeitherHeedNorChangeTheCallersModes) {
+  const std::vector<TypeParam> terms{1, std::numeric_limits<TypeParam>::epsilon() / 4};
+  std::fesetround(FE_UPWARD);
+  std::feclearexcept(FE_ALL_EXCEPT);
+  const auto sum = this->bounded_sum_of(terms, 2);
+  EXPECT_EQ(std::fetestexcept(FE_ALL_EXCEPT), 0);
+  EXPECT_EQ(std::fegetround(), FE_UPWARD);
+  std::fesetround(FE_TONEAREST);
+  EXPECT_EQ(sum, this->bits(1));
 }
 
 TYPED_TEST(Orderless, TheLargestJobOverflowsNoDigit) {

@@ -5,7 +5,9 @@
 #include <array>
 #include <numeric>
 
+#include "base/data/orderless_sum.h"
 #include "behaviour/fixture.h"
+#include "support/float_terms.h"
 
 namespace ferry::test {
 namespace {
@@ -23,6 +25,53 @@ TEST_F(InJob, ABroadcastOfAnyLengthFromAnyRoot) {
       EXPECT_OK(ferry_broadcast(data.data(), bytes, root));
       EXPECT_TRUE(data == block_of(root, bytes)) << bytes;
     }
+}
+
+template <class T>
+auto exact_sum_of(const std::vector<T>& terms) {
+  using Fixed = FixedPoint<T>;
+  using Bits = typename Fixed::Bits;
+  T infinite = 0;
+  typename Fixed::AllDigits total{};
+  for (const T term : terms) {
+    if (std::isfinite(term))
+      std::ranges::transform(total, Fixed::all_digits_of(std::bit_cast<Bits>(term)), total.begin(), std::plus{});
+    else
+      infinite += term;
+  }
+  if (infinite != 0) return std::bit_cast<Bits>(std::isnan(infinite) ? std::numeric_limits<T>::quiet_NaN() : infinite);
+  const bool is_minus_zero = std::ranges::all_of(terms, [](T term) { return term == 0 && std::signbit(term); });
+  return is_minus_zero ? std::bit_cast<Bits>(terms[0]) : Fixed::rounded(total);
+}
+
+// A prime number of different elements repeats along the vector. Each length takes another way, or more passes.
+template <class T>
+void expect_exact_sums(const std::vector<int>& group, ferry_type type, size_t parts) {
+  constexpr size_t kDifferent = 1009;
+  const auto place = std::ranges::find(group, ferry_rank()) - group.begin();
+  std::vector<T> mine;
+  std::vector<typename FixedPoint<T>::Bits> expected;
+  for (size_t element = 0; element < kDifferent; ++element) {
+    const auto terms = terms_of<T>(element, group.size());
+    mine.push_back(terms[place]);
+    expected.push_back(exact_sum_of(terms));
+  }
+  for (const size_t count : {1, 2, 5, 10, 11, 1000, 100'003 / static_cast<int>(parts)}) {
+    std::vector<T> values(count * parts);
+    for (size_t i = 0; i < values.size(); ++i) values[i] = mine[(count + i) % kDifferent];
+    EXPECT_OK(ferry_allreduce_group(group.data(), group.size(), values.data(), count, type, FERRY_SUM));
+    size_t wrong = 0;
+    for (size_t i = 0; i < values.size(); ++i)
+      wrong += std::bit_cast<typename FixedPoint<T>::Bits>(values[i]) != expected[(count + i) % kDifferent];
+    EXPECT_EQ(wrong, 0U) << count << " of type " << type;
+  }
+}
+
+TEST_F(InJob, AFloatSumOfAnyLengthIsExactAndRoundedOnce) {
+  expect_exact_sums<double>(every(1), FERRY_DOUBLE, 1);
+  expect_exact_sums<float>(every(1), FERRY_FLOAT, 1);
+  expect_exact_sums<double>(every(2, me % 2), FERRY_COMPLEX_DOUBLE, 2);
+  expect_exact_sums<float>(every(2, me % 2), FERRY_COMPLEX_FLOAT, 2);
 }
 
 TEST_F(InJob, TheRootOfABroadcastIsOnlyRead) {

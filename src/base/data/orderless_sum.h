@@ -3,6 +3,7 @@
 // It takes two reductions of integers. A maximum finds the scale of each element: the exponent of its largest term.
 // Each rank then writes its term as a fixed-point number on that scale, and a sum adds their digits. That cuts small
 // terms short. Where what they lost could change the result, a third reduction adds the terms at their full width.
+// A few terms go at their full width at once, in one reduction.
 // journal/bugs/allreduce_depends_on_who_shares_a_node.md has the alternatives.
 #pragma once
 
@@ -83,6 +84,21 @@ class FixedPoint {
     return size == 0 ? 0 : sign | nearest(size, rest * kDigit + 1 + kGuard);
   }
 
+  // Any term, without a scale.
+  struct Whole {
+    AllDigits finite;
+    Digits infinities;
+    std::int64_t terms;  // Other than -0.
+  };
+  static Whole whole_of(Bits term) {
+    if (scale_of(term) == kNotFinite) return {{}, digits_of(term, kNotFinite), 1};
+    return {all_digits_of(term), {}, term != kSign};
+  }
+  static Bits rounded(const Whole& total) {
+    if (total.infinities != Digits{}) return *rounded(total.infinities, kNotFinite);
+    return total.terms == 0 ? kSign : rounded(total.finite);
+  }
+
  private:
   using Wide = __int128;
   static constexpr int kFraction = std::numeric_limits<T>::digits - 1, kGuard = 32, kDigit = 43;
@@ -123,7 +139,7 @@ class OrderlessSum {
   // For a vector of so many bytes. Throws std::bad_alloc, but not for a short one.
   explicit OrderlessSum(std::size_t bytes) {
     const std::size_t count = std::min(bytes, kMostBytes) / sizeof(T);
-    const std::size_t digits = std::max(count * sizeof(Digits), sizeof(AllDigits));
+    const std::size_t digits = std::max(count * sizeof(Digits), kFew * sizeof(Whole));
     const std::size_t needed = 2 * digits + count * (sizeof(T) + sizeof(Scale));
     if (needed > short_room_.size()) long_room_ = std::make_unique_for_overwrite<std::byte[]>(needed);
     const MutableBytes room(long_room_ ? long_room_.get() : short_room_.data(), needed);
@@ -139,6 +155,7 @@ class OrderlessSum {
   // 32-bit integers, and total(own, all) the sum of 64-bit ones. If either returns false, there are no sums.
   std::optional<Bytes> add(Bytes terms, auto maximize, auto total) {
     const std::size_t count = terms.size() / sizeof(T);
+    if (count <= kFew) return add_whole(terms, total);
     for (std::size_t i = 0; i < count; ++i) set(own_, i, Fixed::scale_of(at<Bits>(terms, i)));
     if (!reduce(maximize, count * sizeof(Scale), scales_)) return std::nullopt;
     for (std::size_t i = 0; i < count; ++i) set(own_, i, Fixed::digits_of(at<Bits>(terms, i), at<Scale>(scales_, i)));
@@ -157,8 +174,18 @@ class OrderlessSum {
   using Bits = typename Fixed::Bits;
   using Digits = typename Fixed::Digits;
   using AllDigits = typename Fixed::AllDigits;
+  using Whole = typename Fixed::Whole;
   using Scale = std::int32_t;
   static constexpr Scale kInDoubt = -1;
+  static constexpr std::size_t kFew = 900 / sizeof(Whole);  // Two doubles. Their bytes cost less than a reduction.
+
+  std::optional<Bytes> add_whole(Bytes terms, auto total) {
+    const std::size_t count = terms.size() / sizeof(T);
+    for (std::size_t i = 0; i < count; ++i) set(own_, i, Fixed::whole_of(at<Bits>(terms, i)));
+    if (!reduce(total, count * sizeof(Whole), totals_)) return std::nullopt;
+    for (std::size_t i = 0; i < count; ++i) set(sums_, i, Fixed::rounded(at<Whole>(totals_, i)));
+    return sums_.first(terms.size());
+  }
 
   // All ranks have the same totals, so they doubt the same elements.
   bool settle_doubts(Bytes terms, auto total) {

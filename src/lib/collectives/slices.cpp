@@ -1,11 +1,18 @@
 #include "lib/collectives/slices.h"
 
+#include "base/data/bounded_sum.h"
+
 namespace ferry {
 namespace {
 
 constexpr std::size_t kRadix = 8, kMostLevels = 16;
 constexpr std::size_t kLine = 64;  // A multiple of every element.
 constexpr std::size_t kOpenGets = 64;
+
+template <class Element>
+std::span<const Element> elements_of(Bytes bytes) {
+  return {reinterpret_cast<const Element*>(bytes.data()), bytes.size() / sizeof(Element)};
+}
 
 }  // namespace
 
@@ -101,17 +108,20 @@ void Slices::fetch(Cluster cluster, Range range, std::byte* into) {
   });
 }
 
-// The clusters are taken in their order, so floating-point sums repeat from run to run.
-void Slices::reduce(std::size_t level, ferry_type type, ferry_reduction reduction) try {
-  const Cluster whole = cluster_of(me_, level);
-  const Range mine = own_slice(level);
-  const std::size_t span = spans_[level - 1], others = (whole.count - 1) / span;
-  std::byte* const copies = scratch_.terms.take(others * mine.size());
+// Makes this rank's slice of the higher cluster. It calls begin() while the gets are under way, and then
+// take(the offset in the slice, bytes) for each part of that slice that a lower cluster holds.
+void Slices::ascend(Ascent ascent, auto begin, auto take) try {
+  const Cluster whole = cluster_of(me_, ascent.to);
+  const Range mine = own_slice(ascent.to);
+  const std::size_t span = spans_[ascent.from], givers = (whole.count + span - 1) / span - ascent.first;
+  const std::size_t width = ascent.width;
+  std::byte* const copies = scratch_.terms.take(givers * mine.size() * width);
   const auto for_each_term = [&](auto visit) {
-    for (std::size_t i = 0; i < others; ++i)
-      for_each_holder(cluster_of(whole.first + (i + 1) * span, level - 1), mine,
+    for (std::size_t i = 0; i < givers; ++i)
+      for_each_holder(cluster_of(whole.first + (ascent.first + i) * span, ascent.from), mine,
                       [&](Rank holder, std::size_t offset, std::size_t at, std::size_t bytes) {
-                        visit(holder, offset, at, MutableBytes(&copies[i * mine.size() + at], bytes));
+                        const MutableBytes copy(&copies[(i * mine.size() + at) * width], bytes * width);
+                        visit(holder, offset * width, at, copy);
                       });
   };
   const auto is_near = [&](Rank rank) {
@@ -121,13 +131,13 @@ void Slices::reduce(std::size_t level, ferry_type type, ferry_reduction reductio
   for_each_term([&](Rank holder, std::size_t offset, std::size_t, MutableBytes copy) {
     if (!is_near(holder)) start_get(holder, offset, copy);
   });
-  fetch(cluster_of(whole.first, level - 1), mine, being_written());
+  begin();
   await_gets();
   for_each_term([&](Rank holder, std::size_t offset, std::size_t at, MutableBytes copy) {
     const std::byte* near = scratch_.find(holder);
     has_trouble_ |= is_near(holder) && near == nullptr;
     const std::byte* term = near != nullptr ? near + being_read() + offset : copy.data();
-    if (!has_trouble_) reduce_elements(type, reduction, being_written() + at, term, copy.size());
+    if (!has_trouble_) take(at, Bytes(term, copy.size()));
   });
 } catch (const std::bad_alloc&) {
   has_trouble_ = true;
@@ -143,20 +153,56 @@ bool Slices::descend_to_nodes() {
 
 // ---- Collectives. The last step of a pass shares its round with the first of the next. ----
 
-std::optional<Status> Slices::allreduce(Bytes values, ferry_type type, ferry_reduction reduction, MutableBytes result) {
+// reach_top() takes the steps on the way up, and returns whether to go on.
+std::optional<Status> Slices::in_passes(Bytes values, std::size_t most, MutableBytes result, auto reach_top) {
   unit_ = kLine;
   for (std::size_t at = 0; at < values.size(); at += bytes_) {
-    bytes_ = std::min(kHalf, values.size() - at);
-    if (!lay_out(values.subspan(at, bytes_))) return verdict_;
-    for (std::size_t level = 1; level <= top(); ++level) {
-      reduce(level, type, reduction);
-      if (!meet()) return verdict_;
-    }
-    if (!descend_to_nodes()) return verdict_;
+    bytes_ = std::min(most, values.size() - at);
+    if (!lay_out(values.subspan(at, bytes_)) || !reach_top() || !descend_to_nodes()) return verdict_;
     fetch(cluster_of(me_, 1), own_slice(0), &result[at]);
   }
   return meet() ? FERRY_OK : verdict_;
 }
+
+std::optional<Status> Slices::allreduce(Bytes values, ferry_type type, ferry_reduction reduction, MutableBytes result) {
+  const auto take = [&](std::size_t at, Bytes term) {
+    reduce_elements(type, reduction, being_written() + at, term.data(), term.size());
+  };
+  return in_passes(values, kHalf, result, [&] {
+    for (std::size_t level = 1; level <= top(); ++level) {
+      const Cluster first = cluster_of(cluster_of(me_, level).first, level - 1);
+      const auto begin = [&] { fetch(first, own_slice(level), being_written()); };
+      ascend({.from = level - 1, .to = level, .first = 1, .width = 1}, begin, take);
+      if (!meet()) return false;
+    }
+    return true;
+  });
+}
+
+// Clusters hold BoundedSums on the way up. The largest rounds them, and only the results go down.
+template <class T>
+std::optional<Status> Slices::add(Bytes terms, MutableBytes result) {
+  using Sums = BoundedSums<T>;
+  constexpr std::size_t kWidth = sizeof(BoundedSum) / sizeof(T);
+  return in_passes(terms, kHalf / kWidth / kLine * kLine, result, [&] {
+    const bool are_terms_shorter = spans_[1] <= kWidth && top() > 1;  // Than the sums of a node.
+    for (std::size_t from = 0, to = are_terms_shorter ? 2 : 1; to <= top(); from = to++) {
+      const std::span sums(reinterpret_cast<BoundedSum*>(being_written()), own_slice(to).size() / sizeof(T));
+      const auto begin = [&] { std::ranges::uninitialized_default_construct(sums); };
+      const auto take = [&](std::size_t at, Bytes part) {
+        if (from == 0) return Sums::add_terms(&sums[at / sizeof(T)], elements_of<T>(part));
+        return Sums::add_sums(&sums[at / sizeof(T)], elements_of<BoundedSum>(part));
+      };
+      ascend({.from = from, .to = to, .first = 0, .width = from == 0 ? 1 : kWidth}, begin, take);
+      if (to == top()) Sums::round(sums, being_written());
+      if (!meet()) return false;
+    }
+    return true;
+  });
+}
+
+template std::optional<Status> Slices::add<float>(Bytes, MutableBytes);
+template std::optional<Status> Slices::add<double>(Bytes, MutableBytes);
 
 // Only the root's clusters have a way up, and that leads past its node.
 std::optional<Status> Slices::broadcast(Rank root, Bytes data, MutableBytes result) {

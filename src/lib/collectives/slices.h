@@ -21,6 +21,9 @@ class Slices {
 
   // Each gives the status of its rounds, or nothing if all ranks have given up. `result` may then hold anything.
   std::optional<Status> allreduce(Bytes values, ferry_type type, ferry_reduction reduction, MutableBytes result);
+  // Of floats or doubles, as in bounded_sum.h. All ranks get the same bits, and so have the same elements in doubt.
+  template <class T>
+  std::optional<Status> add(Bytes terms, MutableBytes result);
   // The root needs no `result`.
   std::optional<Status> broadcast(Rank root, Bytes data, MutableBytes result);
   // In the order of the ranks. The blocks of those that have failed are left out. If `mine` is in its place in
@@ -57,7 +60,13 @@ class Slices {
   void start_get(Rank holder, std::size_t offset, MutableBytes into);
   void await_gets();
   void fetch(Cluster cluster, Range range, std::byte* into);
-  void reduce(std::size_t level, ferry_type type, ferry_reduction reduction);
+  struct Ascent {
+    std::size_t from, to;  // Levels.
+    std::size_t first;     // Of the lower clusters, those before this one are left out.
+    std::size_t width;     // They hold so many bytes for each of the vector's.
+  };
+  void ascend(Ascent ascent, auto begin, auto take);
+  std::optional<Status> in_passes(Bytes values, std::size_t most, MutableBytes result, auto reach_top);
   bool descend_to_nodes();
 
   const Attachment& attachment_;

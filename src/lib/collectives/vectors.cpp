@@ -1,5 +1,6 @@
 #include "lib/collectives/vectors.h"
 
+#include "base/data/bounded_sum.h"
 #include "base/data/orderless_sum.h"
 
 namespace ferry {
@@ -82,9 +83,8 @@ Status Vectors::combine(Bytes values, ferry_type type, ferry_reduction reduction
 
 // Like `reduce`, it starts again if ranks fail meanwhile. Not even the exponent of a failed rank's term may count.
 template <class T>
-Status Vectors::add_floats(MutableBytes values) {
-  OrderlessSum<T> sum(values.size());
-  const Draft result(scratch_, values, values.size() > sum.kMostBytes);
+Status Vectors::add_digits(Bytes terms, MutableBytes result) {
+  OrderlessSum<T> sum(terms.size());
   std::optional<std::uint32_t> survivors;
   Status status = FERRY_OK;
   const auto by = [&](ferry_type type, ferry_reduction reduction) {
@@ -94,14 +94,48 @@ Status Vectors::add_floats(MutableBytes values) {
       return status == FERRY_OK && survivors == rounds_.survivors();
     };
   };
-  for (std::size_t at = 0; at < values.size();) {
+  for (std::size_t at = 0; at < terms.size();) {
     if (at == 0) survivors.reset();
-    const Bytes terms = values.subspan(at, std::min(sum.kMostBytes, values.size() - at));
-    const auto sums = sum.add(terms, by(FERRY_INT32, FERRY_MAX), by(FERRY_INT64, FERRY_SUM));
+    const Bytes part = terms.subspan(at, std::min(sum.kMostBytes, terms.size() - at));
+    const auto sums = sum.add(part, by(FERRY_INT32, FERRY_MAX), by(FERRY_INT64, FERRY_SUM));
     if (status != FERRY_OK) return status;
-    if (sums) std::ranges::copy(*sums, &result.bytes()[at]);
-    at = sums ? at + terms.size() : 0;
+    if (sums) std::ranges::copy(*sums, &result[at]);
+    at = sums ? at + part.size() : 0;
   }
+  return FERRY_OK;
+}
+
+// Digits settle what the slices leave in doubt. It gives nothing if the slices give up, or a rank fails after them.
+template <class T>
+std::optional<Status> Vectors::add_slices(Bytes terms, MutableBytes result) {
+  using Bits = typename BoundedSums<T>::Bits;
+  if (const auto status = slices().add<T>(terms, result); status != FERRY_OK) return status;
+  const auto for_each_doubt = [&](auto visit) {
+    for (std::size_t at = 0; at < result.size(); at += sizeof(T))
+      if (load<Bits>(&result[at]) == BoundedSums<T>::kInDoubt) visit(at);
+  };
+  std::vector<Bits> doubted;
+  for_each_doubt([&](std::size_t at) { doubted.push_back(load<Bits>(&terms[at])); });
+  if (doubted.empty()) return FERRY_OK;
+
+  const std::uint32_t survivors = rounds_.survivors();
+  std::vector<Bits> sums(doubted.size());
+  if (const Status status = add_digits<T>(std::as_bytes(std::span(doubted)), std::as_writable_bytes(std::span(sums))))
+    return status;
+  if (rounds_.survivors() != survivors) return std::nullopt;
+  const Bits* next = sums.data();
+  for_each_doubt([&](std::size_t at) { std::memcpy(&result[at], next++, sizeof(T)); });
+  return FERRY_OK;
+}
+
+// A short vector is one part of an OrderlessSum, and so is stored whole or not at all.
+template <class T>
+Status Vectors::add_floats(MutableBytes values) {
+  static_assert(kMaxPayload <= OrderlessSum<T>::kMostBytes);
+  const bool is_long = values.size() / sizeof(T) * sizeof(typename FixedPoint<T>::Digits) > rounds_.room();
+  const Draft result(scratch_, values, is_long);
+  const auto sliced = is_long ? add_slices<T>(values, result.bytes()) : std::nullopt;
+  if (const Status status = sliced ? *sliced : add_digits<T>(values, result.bytes())) return status;
   result.deliver();
   return FERRY_OK;
 }

@@ -25,6 +25,10 @@ class Vectors {
  private:
   Status combine(Bytes values, ferry_type type, ferry_reduction reduction, MutableBytes result);
   template <class T>
+  Status add_digits(Bytes terms, MutableBytes result);
+  template <class T>
+  std::optional<Status> add_slices(Bytes terms, MutableBytes result);
+  template <class T>
   Status add_floats(MutableBytes values);
   Slices slices() { return {attachment_, rma_, scratch_, rounds_}; }
 
