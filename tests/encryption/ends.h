@@ -40,10 +40,12 @@ struct Socket {
 };
 
 struct End : Socket {
+  static constexpr std::size_t kRoomToSend = Channel::room_to_send(2 * kRecordBytes);
+
   End(Tls::Side side, const ConnectionKey& key) : channel(std::move(own)) { channel.protect(side, key); }
 
   void offer(const std::string& text) {
-    std::vector<std::byte> room(Channel::room_to_send(2 * kRecordBytes));
+    std::vector<std::byte> room(kRoomToSend);
     EXPECT_TRUE(channel.flush(room, std::as_bytes(std::span(text))));
   }
   std::string encrypt(const std::string& text) {

@@ -86,7 +86,7 @@ async def meddled(folder):
         assert not any(telltale in heard for telltale in (TEXT, AGENT_IN_LOG, JOB.encode())), kind
 
 
-async def plain(folder):
+async def plain(folder, settings=None):
     """With FERRY_ENCRYPT=off, the stranger finds what it looks for."""
     stranger = Stranger(expects_tls=False)
     await stranger.listen()
@@ -95,12 +95,52 @@ async def plain(folder):
         while not all(telltale in stranger.heard[kind] for kind, telltale in TELLTALES.items()):
             await asyncio.sleep(0.05)
 
-    await run_until(play(), await start(folder, *2 * [{"FERRY_ENCRYPT": "off"}]), folder)
+    await run_until(play(), await start(folder, *2 * [{"FERRY_ENCRYPT": "off"} | (settings or {})]), folder)
 
 
 async def disagreeing(folder):
     for said, status in await ends_of(await start(folder, {}, {"FERRY_ENCRYPT": "off"})):
         assert status == 1 and "the machines disagree" in said and "FERRY_ENCRYPT=off" in said, said
+
+
+def policy_of(folder, level):
+    """What a system's administrator sets for all users of OpenSSL."""
+    file = folder / f"level-{level}.cnf"
+    file.write_text("openssl_conf = init\n[init]\nssl_conf = ssl\n[ssl]\nsystem_default = policy\n"
+                    f"[policy]\nCipherString = DEFAULT@SECLEVEL={level}\n")
+    return {"OPENSSL_CONF": str(file)}
+
+
+def info_under(settings):
+    return subprocess.check_output([BIN / "ferry", "info"], env=os.environ | settings, text=True)
+
+
+async def strict_policy(folder):
+    """Security level 3 allows ferry's TLS. One machine cannot load ipsec-mb either, so the two may differ in cipher."""
+    for major in 1, 2:
+        (folder / f"libIPSec_MB.so.{major}").touch()
+    strict = policy_of(folder, 3)
+    bare = strict | {"LD_LIBRARY_PATH": ":".join(filter(None, [str(folder), os.environ.get("LD_LIBRARY_PATH")]))}
+    assert "Encryption uses the AES-GCM of " in info_under(strict)
+    assert "Encryption uses the AES-GCM of OpenSSL" in info_under(bare)
+    stranger = Stranger(expects_tls=True)
+    await stranger.listen()
+
+    async def play():
+        while not all(stranger.has_heard(kind, "acceptor") for kind in TELLTALES):
+            await asyncio.sleep(0.05)
+
+    await run_until(play(), await start(folder, strict, bare), folder)
+    assert not any(telltale in stranger.heard[kind] for kind, telltale in TELLTALES.items())
+
+
+async def refusing_policy(folder):
+    """Security level 4 forbids keys of 128 bits. The job says so at once, and the way out that it names works."""
+    refusing, cause = policy_of(folder, 4), "this machine's OpenSSL refuses TLS 1.3"
+    assert f"Encryption does not work: {cause}" in info_under(refusing)
+    for said, status in await ends_of(await start(folder, refusing, refusing)):
+        assert status == 1 and cause in said and "FERRY_ENCRYPT=off" in said, said
+    await plain(folder, refusing)
 
 
 def main():
@@ -111,7 +151,7 @@ def main():
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     chain = f"chain out {{ type nat hook output priority 0; {RULE}; }}"
     subprocess.run(["nft", f"table ip path {{ {chain}; }}"], check=True)
-    story = {"meddled": meddled, "plain": plain, "disagreeing": disagreeing}[sys.argv[2]]
+    story = {each.__name__: each for each in (meddled, plain, disagreeing, strict_policy, refusing_policy)}[sys.argv[2]]
     with tempfile.TemporaryDirectory() as folder:
         asyncio.run(asyncio.wait_for(story(Path(folder)), 300))
 

@@ -3,6 +3,9 @@
 #include <malloc.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#if OPENSSL_VERSION_MAJOR >= 3
+#include <openssl/provider.h>
+#endif
 
 #include <algorithm>
 #include <list>
@@ -150,6 +153,50 @@ TEST(Tls, KeepsWhatAFullSocketRefusesInOrder) {
   EXPECT_GT(times_full, 0);
   EXPECT_TRUE(given == text);
 }
+
+// Each record makes what is unsent longer, which tells how many have been written.
+TEST(Tls, EncryptsLittleMoreThanAFullSocketTakes) {
+  Pair pair;
+  const std::size_t around = pair.dialler.encrypt("x").size() - 1, offered = 4 * MiB;
+  pair.dialler.offer(std::string(offered, 'x'));
+  for (int turn = 0; turn < 100; ++turn) pair.dialler.offer("");
+  const std::size_t sent = pair.dialler.sent().size();
+  const std::size_t records = (sent + pair.dialler.channel.unsent() - offered) / around;
+  EXPECT_LT(sent, offered / 2);
+  EXPECT_LE(records * (kRecordBytes + around), sent + End::kRoomToSend);
+}
+
+TEST(Tls, SendsNoPlaintextOfWhatWasQueuedBeforeItBegan) {
+  Socket socket;
+  Channel channel(std::move(socket.own));
+  channel.append(std::as_bytes(std::span("a secret")));
+  channel.protect(Tls::Side::dialler, kKey);
+  socket.bring(behind_length("no step of TLS"));
+  EXPECT_EQ(channel.secure(), Step::failed);
+  EXPECT_TRUE(channel.is_securing() && channel.is_encrypted());
+  EXPECT_EQ(socket.sent().find("secret"), std::string::npos);
+}
+
+// A rank's program may use OpenSSL too, and takes any error in its thread's queue for its own.
+TEST(Tls, LeavesNoErrorInOpensslsQueue) {
+  const Pair strangers({std::byte{2}});
+  EXPECT_EQ(ERR_peek_error(), 0);
+  const auto cipher = make_openssl_cipher({}, Cipher::Use::decrypt);
+  cipher->begin({}, bytes_of(kKey));
+  EXPECT_FALSE(cipher->verify(kKey.data()));
+  EXPECT_EQ(ERR_peek_error(), 0);
+}
+
+#if OPENSSL_VERSION_MAJOR >= 3
+// A rank's program may turn FIPS mode on at any time. Here no provider has that mode, so no cipher is left.
+TEST(Tls, TakesNoOtherLibrarysCipherOnceFipsModeIsOn) {
+  Tls::prepare();
+  if (OSSL_PROVIDER_available(nullptr, "fips") == 1) GTEST_SKIP();
+  ASSERT_EQ(EVP_default_properties_enable_fips(nullptr, 1), 1);
+  EXPECT_THROW(Cipher::make({}, Cipher::Use::encrypt), std::runtime_error);
+  ASSERT_EQ(EVP_default_properties_enable_fips(nullptr, 0), 1);
+}
+#endif
 
 // A machine may have 16,000.
 TEST(Tls, KeepsNoBuffersWhileItIsIdle) {

@@ -67,10 +67,8 @@ bool has_ordinary_aes() {
 
 bool is_slow_openssl() { return libssl::OpenSSL_version_num() < 0x30100000 && has_ordinary_aes(); }
 
-bool uses_ipsec_mb() {
-  static const bool uses = is_slow_openssl() && !ipsec_mb_version().empty();
-  return uses;
-}
+// It is asked for each key, since a rank's program may turn FIPS mode on at any time.
+bool uses_ipsec_mb() { return is_slow_openssl() && !ipsec_mb_version().empty(); }
 
 }  // namespace
 
@@ -86,7 +84,8 @@ std::string Cipher::source() {
   if (uses_ipsec_mb()) return "ipsec-mb " + ipsec_mb_version();
   std::string openssl = libssl::OpenSSL_version(OPENSSL_VERSION);
 #ifdef __x86_64__
-  if (is_slow_openssl()) openssl += ", which is slow: build ferry with ipsec-mb, or with OpenSSL 3.1 or later";
+  if (is_slow_openssl())
+    openssl += ", which is slow: build and run ferry with one release of ipsec-mb, or with OpenSSL 3.1 or later";
 #endif
   return openssl;
 }
