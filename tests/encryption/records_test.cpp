@@ -4,6 +4,7 @@
 #include <set>
 
 #include "encryption/ends.h"
+#include "wire/frame.h"
 
 namespace ferry {
 namespace {
@@ -79,6 +80,16 @@ TEST_F(Records, LeaveNothingInAWindowIfTheirTagIsWrong) {
   EXPECT_FALSE(decrypt(record, window));
   EXPECT_EQ(window.given, "");
   EXPECT_EQ(window.place, Window().place);
+}
+
+// A cipher may read a word in parts, between which a rank may store into it.
+TEST_F(Records, AreMadeFromACopyOfBytesThatMayChange) {
+  std::array<std::uint64_t, 4> segment{1, 2, 3, 4};
+  const std::string before = text_of(bytes_of(segment));
+  Framer framer;
+  const Frame frame = framer.frame_for_tls(wire::Data{}, bytes_of(segment), true);
+  segment = {};
+  EXPECT_EQ(text_of(frame.payload), before);
 }
 
 // A payload is encrypted where it lies, which may be at either end of a mapping. No sanitizer sees into the ciphers.

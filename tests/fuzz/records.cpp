@@ -1,10 +1,11 @@
 // Encrypted records that are cut anywhere, and then damaged. The reader must be given a prefix of what was written,
-// which ends before the first damage, and all of it if there is none.
+// which ends before the first damage, and all of it if there is none. No key and nonce may serve twice.
 #include "net/tls/records.h"
 
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/debug/check.h"
 #include "net/tls/tls.h"
@@ -52,9 +53,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const TrafficSecret secret{std::byte{1}};
   RecordWriter writer(secret, input.ConsumeIntegralInRange(1, 8));
   Buffer written, sent;
-  for (int count = input.ConsumeIntegralInRange(1, 6); count > 0; --count) {
-    const Buffer message(input.ConsumeIntegralInRange<std::size_t>(0, input.ConsumeBool() ? 3 * kRecordBytes : 40),
-                         std::byte(count));
+  const auto write = [&](const Buffer& message) {
     written.insert(written.end(), message.begin(), message.end());
     for (Bytes rest = message; !rest.empty();) {
       Buffer records(kRecordBytes + RecordWriter::kMostAround + input.ConsumeIntegral<std::uint16_t>());
@@ -62,6 +61,13 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       FERRY_CHECK(writer.write(rest, room));
       sent.insert(sent.end(), records.data(), room.data());
     }
+  };
+  std::set<Buffer> tags;  // Of one text, again and again.
+  for (int count = input.ConsumeIntegralInRange(1, 6); count > 0; --count) {
+    const std::size_t most = input.ConsumeBool() ? 3 * kRecordBytes : 40;
+    write(Buffer(input.ConsumeIntegralInRange<std::size_t>(0, most), std::byte(count)));
+    write(Buffer(1));
+    FERRY_CHECK(tags.emplace(sent.end() - Cipher::kTagBytes, sent.end()).second);
   }
 
   Buffer path = sent, room(kRecordBytes);
