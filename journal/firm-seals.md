@@ -17,6 +17,29 @@ failures. For that reason Python's arrays never take one by themselves: a write 
 | Gets share a question through tickets in shared memory | 84 to 98% | It needs the copy put off until the wait, and gains nothing on slow links. |
 | Computing on the blocks in place, under a firm seal | 106% | That is within the spread, and a new kind of call. |
 
+Those are figures of trials, without encryption.
+
+## What it gains
+
+A get of 8 bytes, on four machines of loopback, in µs. Each cell is the median of three runs.
+
+| From | Ordinary seal | Firm seal | Ordinary seal, trusted clock |
+|---|--:|--:|--:|
+| The rank's own part | 34 | 0.09 | 0.10 |
+| The node's mirror or cache | 24 to 30 | 0.13 to 0.15 | 0.12 to 0.15 |
+
+`bench/firm-seals` runs Halcyon by turns, with encryption, and with nothing changed but the seal. These five turns had
+four cores of a host whose load went from 60 to 230, so the ranges overlap, and the percentages are rough. They are the
+median ratio to the same turn's trusted clock. Every run verified.
+
+| Thousands of operations a second | 4×8, loopback | 4×2, loopback | 4×2, 2 ms round trip |
+|---|--:|--:|--:|
+| Ordinary seal | 40.7 (39.0–46.0) 81% | 64.8 (49.6–68.1) 92% | 8.2 (6.1–9.9) 85% |
+| Firm seal | 45.2 (38.4–52.6) 94% | 65.5 (59.0–83.2) 98% | 8.7 (7.6–9.9) 91% |
+| Trusted clock | 50.8 (43.2–55.5) | 66.5 (61.4–73.9) | 9.7 (8.4–10.3) |
+
+With a firm seal, Halcyon's gets of unsealed memory, such as those of the fold, still wait for a mirror.
+
 ## Why it is safe
 
 The claim: *while any rank holds a segment for firmly sealed, even a failed one, nobody writes to it.* A get then needs

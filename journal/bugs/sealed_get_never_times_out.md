@@ -17,4 +17,7 @@ wait sleeps on the voucher. Such an op was never in the node's queue, and now sa
 **Not changed.** A sealed get that the lane is fetching from either copy still counts as in the queue.
 It shares its link with the stream's requests, and joins the stream if it gets no answer.
 
+The shard's answers also still count as signs of life. So a call that repeats itself after such a timeout, as a task's
+does, goes on beyond `FERRY_GIVE_UP` for as long as they come. That is from reading `Deadline::reason`, and has no script.
+
 **Test.** [`stories.sealed_get_never_times_out`](../../tests/stories/sealed_get_never_times_out.sh).
