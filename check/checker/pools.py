@@ -68,7 +68,8 @@ def pools_of(history: History) -> dict[int, Pool]:
 def check(history: History):
     reads = group((read for read in history.of("pool_read") if read.status in DONE), lambda read: read.pool)
     of_tasks = group(history.of("task_get", "task_add"), lambda call: call.pool)
-    failures = _failures(history, DONE | {None})
+    failures = (call for call in history.calls if call.status not in DONE | {None, "TASK", "EXPELLED", "CONFLICT"})
+    failures = [call for call in failures if call.op not in NEVER_MARK and not call.marks_nothing]
     for number, pool in pools_of(history).items():
         marks = _marks(pool, failures)
         yield from _check_answers(pool)
@@ -84,19 +85,6 @@ def check(history: History):
             yield from _check_sums(pool, reads[number])
             yield from _check_dismissals(history, pool)
             yield from _check_reports(history, pool)
-
-
-def _failures(history: History, sound: set[str | None]) -> list[Call]:
-    """The calls that mark a watched rank, but for those with a `sound` status."""
-    harmless = sound | {"TASK", "EXPELLED", "CONFLICT"}
-    failures = (call for call in history.calls if call.status not in harmless)
-    return [call for call in failures if call.op not in NEVER_MARK and not call.marks_nothing]
-
-
-def may_hold_back_errors(history: History) -> set[Call]:
-    """The calls that may have had to tell a watched pool of their failure. Some never returned."""
-    failures = _failures(history, DONE)
-    return {call for pool in pools_of(history).values() for call in _marks(pool, failures)}
 
 
 def _marks(pool: Pool, failures: list[Call]) -> list[Call]:

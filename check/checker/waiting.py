@@ -5,7 +5,6 @@ from collections.abc import Iterator
 from .failures import maybe_gone
 from .history import DONE, GIVE_UP, HARMLESS, NEVER, SECOND, SLACK, TIMED_OUT, Call, History, Violation, group
 from .holds import KeptMutexes
-from .pools import may_hold_back_errors
 from .repairs import has_room
 
 MAY_WAIT_FOR_RANKS = {"collective", "group", "lock", "tasks_next"}
@@ -14,16 +13,15 @@ MAY_WAIT_FOR_RANKS = {"collective", "group", "lock", "tasks_next"}
 def check_deadlines(history: History):
     timeout = history.settings.timeout
     kept, running = KeptMutexes(history), _last_seen_running(history)
-    marking = may_hold_back_errors(history)
     for call in history.calls:
         if call.steps:  # Its steps are recorded too.
             continue
         limit = (2 if call.waits or call.first else 1) * timeout + SLACK  # Those stand for more than one call.
         end = call.end if call.end < NEVER else running.get(call.rank, 0)
-        if (call.watched and call.op in ("task_add", "task_get")) or (call in marking and not _waits_for_ranks(call)):
+        if call.watched and call.op in ("task_add", "task_get"):
             yield from _check_repeats(history, call, end, limit)
             limit += GIVE_UP
-        if limit < end - call.start and not _waits_for_ranks(call):
+        if limit < end - call.start and (call.op not in MAY_WAIT_FOR_RANKS or call.only_tries):
             if _time_stuck(history, call.rank, call.start, end) > limit:
                 rule = "task-deadline" if call.op in ("task_add", "task_get") else "deadline"
                 rule = "access-deadline" if call.under_access else rule
@@ -33,10 +31,6 @@ def check_deadlines(history: History):
         if call.status in TIMED_OUT and history.knows_faults and not _explains_timeout(history, call):
             if not (call.op == "lock" and call.status == "UNREACHABLE" and kept.explain(call)):
                 yield Violation("needless-timeout", "the faults should have cost no more than a delay", (call,))
-
-
-def _waits_for_ranks(call: Call) -> bool:
-    return call.op in MAY_WAIT_FOR_RANKS and not call.only_tries
 
 
 def check_own_limits(history: History) -> Iterator[Violation]:

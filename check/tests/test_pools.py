@@ -117,20 +117,6 @@ class Pools(Story):
         self.call(0, "flush", 2.2, 3.7, "TIMEOUT", target=3)
         self.breaks()
 
-    def test_only_a_watched_pool_holds_an_error_back_and_only_while_a_fault_lasts(self):
-        def rules():
-            history = History(copy.deepcopy(self.records), self.faults, Settings())
-            return {violation.rule for violation in check_deadlines(history)}
-
-        self.call(0, "flush", 2.5, 60, "TIMEOUT", target=3)
-        self.next(0, 61, -1)
-        self.fault("blackout", 2, 10, nodes=[*RANKS])
-        self.assertEqual(rules(), {"deadline"})
-        self.watch()
-        self.assertEqual(rules(), {"needless-timeout"})
-        self.fault("blackout", 10, 59, nodes=[*RANKS])
-        self.assertEqual(rules(), set())
-
     def test_but_only_while_a_fault_explains_them(self):
         self.call(0, "task_get", 2.5, 60, pool=1, thread=0, task=0, watched=True)
         self.fault("blackout", 2, 10, nodes=[*RANKS])

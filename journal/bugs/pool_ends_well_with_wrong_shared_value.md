@@ -5,8 +5,8 @@ for its neighbours by a pointer or in a file, and was killed. The sum was 0 for 
 
 **Cause.** [A mark](../errors-in-tasks.md) was in private memory until the rank's [next write](marked_rank_leaves_wrong_input.md).
 
-**Fix.** The mark lies in the node's memory, and the agent reports it in the event of the rank's death. That needs no heap, no room and no
-other node. The failing call also records it in the ledger before it returns, so that it outlives the node. If it cannot, [the rank ends](#the-rank-that-is-not-heard).
+**Fix.** The failing call records the mark in the ledger before it returns, or else in the event log, which needs no heap and no room.
+If it can do neither, [the rank ends](#the-rank-that-is-not-heard). At first the agent reported the mark with the rank's death instead of to the log.
 
 **What lost.** The ledger alone: the likeliest errors are a lack of heap and a silent node, and just then the record may fail too.
 At first the call returned its error all the same. That left one case: the rank cannot reach the ledger, shares its value by a file with another node, and its whole node is then lost.
@@ -41,24 +41,30 @@ But `stories.task_get_outlasts_timeout` failed: a mere pause of the other of two
 After the third, the survivors have seen exactly what they see of a node that crashed during the call, and that must not fail their pool.
 With no `FERRY_TIMEOUT` set, a task's call repeats itself for `FERRY_GIVE_UP` first.
 
-**Fix.** A wrong sum is the worst of the three, so the error is never returned unless the ledger has the mark. The rank tries to record it for as long as a task's call would try, and then ends with 1:
+**A second attempt** held the error back until the ledger had the mark, for up to `FERRY_GIVE_UP`, and only then ended the rank. That is the first row. It took a new excuse in the independent check,
+and changes to four tests, since on two nodes any pause silences the counter. It was undone.
 
-| Settings | It tries for |
-|---|---|
-| `FERRY_TIMEOUT` is set, and `FERRY_GIVE_UP` is not | One more timeout |
-| Otherwise | `FERRY_GIVE_UP`, or until it is expelled |
-| It lacks the heap for the record | One more timeout. That ended a rank whose very first request was the record, so a pool now begins by making room for one |
+**Fix.** A wrong sum is the worst of the three, and a deadline is a promise. So the rank ends, and what is left to choose is how seldom. The first attempt ended it whenever the *counter* was silent.
+But the mark need only outlive the node, and the event log does that too. If the ledger has not answered within 50 ms, the rank leaves a `MarkNote` for its agent, which appends it as `rank_notes`.
+The call returns as soon as either has the mark. The view keeps a process's last note when it fails, and a survey counts those that name its pool. `ferry_tasks_unwatch` takes a note back with a later one.
+
+| What is silent | First attempt | Second | Now |
+|---|---|---|---|
+| A holder of the counter, such as the other of two nodes | The rank ends | The error is late by the whole pause | The error is late by 50 ms and an append |
+| The event log | The error, in time | The same | The same |
+| Nothing, but the rank has no heap | The rank ends | It may end | The error, by the log |
+| Both: the node is cut off, or its agent is stopped | The rank ends | Late, and then it ends | The rank ends |
+
+The rank tries for what is left of the call's deadline, and for 2 s at least: a call that has timed out has nothing left, and even a healthy node needs a moment.
+The mark in the event of a rank's death is gone. So a rank that ends unheard no longer fails its pool. It has shared nothing, and the others run its task again.
 
 | Option that lost | Why |
 |---|---|
-| End at the failed call's own deadline, as in the first attempt | A call that has timed out has no time left, so even a healthy counter would have had to answer at once |
-| Always end after one more timeout | With default settings, one thread's get in a short pause or cut would end a healthy rank, and without `--survive` the job and its memory. The independent check, which sets `FERRY_GIVE_UP`, calls such a death a needless failure, and rightly |
-| Wait without limit | A program that has set `FERRY_TIMEOUT` has asked that nothing hangs |
+| The log alone | An outage of the store would end ranks whose counter answers. And a loss that a thousand ranks meet would be a thousand events |
+| Recording a mark just before the deadline, and erasing it if the call succeeds | A crash during the call would fail a sound pool, and a node that is cut off is silent from the start |
+| Failing a pool whenever a node was silent for a timeout before it was lost | So is every machine that loses power |
 
-**Cost.** While the counter is silent, a failed call of any thread of a watched rank gives its error late, or never. On two nodes any pause silences it. The independent check lets such a call be late, but only for as long as a fault explains it.
-A program that looks at its statuses avoids all this with `ferry_tasks_unwatch`.
+**Cost.** A cut or a stopped agent that outlasts `FERRY_TIMEOUT` ends a watched rank in which a call times out. With default settings that is only a call of a thread without a task.
+A program that looks at its statuses avoids it with `ferry_tasks_unwatch`.
 
-**Tests that changed.** `stories.task_get_outlasts_timeout` and `ATaskInALongPause.GivesUpAtTheLimitAndFailsItsPool` now pause a node that the counter can do without, and demand the same errors in the same time.
-`AMarkedRankThatCannotReachItsPool` demands that the error is held back, where it demanded that writes were.
-
-**Not done.** The mark in the node's memory, which the agent reports with a death, now only fails a pool whose rank has ended before it could share anything. It could be deleted, and such a pool would then end well.
+**Tests.** The four tests are as they were. `AMarkedRankThatCannotReachItsPool.FailsItThoughItsNodeThenDiesButNotTheNext` has only the log hear of a mark, and `IsForgivenByTheEventLogTooIfItIsUnwatched` takes one back.

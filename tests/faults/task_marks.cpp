@@ -1,6 +1,4 @@
 // What a marked rank writes may be made of bytes that never came, and outlives it. So then its mark must too.
-#include <thread>
-
 #include "faults/task_steps.h"
 
 namespace ferry::test::tasks {
@@ -74,18 +72,60 @@ TEST(AMarkedRankThatHasWritten, IsForgivenIfItIsUnwatchedThoughItThenDies) {
   }
 }
 
-TEST(AMarkedRankThatCannotReachItsPool, HoldsItsErrorBackUntilItCan) {
-  Job job({4, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_TIMEOUT=1s", "FERRY_GIVE_UP=5min"}});
-  const ferry_address sum = {job.allocate(8), 0, 0};
+TEST(AMarkedRankThatCannotReachItsPool, WritesNothingUntilItCan) {
+  Job job({4, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_TIMEOUT=1s"}});
+  const ferry_address sum = {job.allocate(8), 0, 0}, kept = {job.allocate(8, {.unmirrored = true}), 2, 0};
   begin(job, sum.segment);
   job.on(2, [] { EXPECT_TRUE(next()); });
   job.pause_node(0);
-  job.start(2, [] { EXPECT_STATUS(ferry_flush(4), FERRY_ERR_ARGUMENT); });
-  std::this_thread::sleep_for(std::chrono::seconds(3));  // Three timeouts, in which nothing may happen.
-  EXPECT_FALSE(job.has_finished(2));
+  job.on(2, [=] {
+    EXPECT_STATUS(ferry_flush(4), FERRY_ERR_ARGUMENT);
+    expect_timeout(FERRY_ERR_UNREACHABLE, [=] { return put_wrong(kept); });
+    EXPECT_EQ(get(kept), 0u);
+  });
   job.resume(0);
-  job.finish(2);
+  job.on(2, [=] {
+    EXPECT_OK(patiently([=] { return put_wrong(kept); }));
+    EXPECT_EQ(get(kept), uint64_t(kWrong));
+  });
   expect_failure(job, FERRY_ERR_TASK, FERRY_ERR_ARGUMENT);
+}
+
+// Rank 2's node dies before the counter has answered. So only the event log has heard of the failure.
+TEST(AMarkedRankThatCannotReachItsPool, FailsItThoughItsNodeThenDiesButNotTheNext) {
+  Job job({4, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_TIMEOUT=1s"}});
+  const ferry_address sum = {job.allocate(8), 0, 0};
+  begin(job, sum.segment);
+  job.on(2, [] { EXPECT_TRUE(next()); });
+  for (const int node : {0, 1}) job.pause_node(node);
+  job.on(2, [] { expect_timeout(FERRY_ERR_ARGUMENT, [] { return ferry_flush(4); }); });
+  job.crash_node(2);
+  for (const int node : {0, 1}) job.resume(node);
+  expect_failure(job, FERRY_ERR_TASK, FERRY_ERR_ARGUMENT);
+  begin(job, sum.segment);
+  job.on(3, [] { EXPECT_TRUE(next()); });
+  job.crash_rank(3);
+  job.on_all([=] {
+    while (ask() == FERRY_OK && task >= 0) EXPECT_OK(add(sum, 5));
+    EXPECT_STATUS(end(), FERRY_ERR_RANKS_FAILED);
+    EXPECT_EQ(get(sum), 5u);
+  });
+}
+
+TEST(AMarkedRankThatCannotReachItsPool, IsForgivenByTheEventLogTooIfItIsUnwatched) {
+  Job job({4, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_TIMEOUT=1s"}});
+  const ferry_address sum = {job.allocate(8), 0, 0};
+  begin(job, sum.segment);
+  job.pause_node(0);
+  job.on(2, [] { EXPECT_STATUS(ferry_flush(4), FERRY_ERR_ARGUMENT); });
+  job.resume(0);
+  job.on(2, [] { EXPECT_OK(patiently([] { return ferry_tasks_unwatch(pool); })); });
+  job.crash_rank(2);
+  job.on_all([=] {
+    while (ask() == FERRY_OK && task >= 0) EXPECT_OK(add(sum, 5));
+    EXPECT_STATUS(end(), FERRY_ERR_RANKS_FAILED);
+    EXPECT_EQ(get(sum), 5u);
+  });
 }
 
 // It never claims a task, but is handed one that another rank has given back.

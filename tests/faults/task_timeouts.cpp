@@ -68,19 +68,12 @@ TEST_P(TaskInAPause, SitsOutEveryKindOfReadAndRunsOnce) {
   job.on(0, [input = input] { EXPECT_EQ(get(input), 43u); });
 }
 
-// A mirrored counter is silent too, and the error then comes only once the pool has heard of it.
 TEST_P(TaskInAPause, FailsItsPoolIfAnotherThreadsReadTimesOut) {
   pause_in_task();
-  if (GetParam()) {
-    job.on(0, [input = input] {
-      std::jthread([=] { expect_timeout(FERRY_ERR_UNREACHABLE, [=] { return get_first(input); }); }).join();
-    });
-    job.resume(1);
-  } else {
-    sit_out_pause(job, 0, 1, [input = input] {
-      std::jthread([=] { EXPECT_STATUS(get_first(input), FERRY_ERR_UNREACHABLE); }).join();
-    });
-  }
+  job.on(0, [input = input] {
+    std::jthread([=] { expect_timeout(FERRY_ERR_UNREACHABLE, [=] { return get_first(input); }); }).join();
+  });
+  job.resume(1);
   job.on(0, [sum = sum] { EXPECT_STATUS(add(sum, first), FERRY_ERR_TASK); });
   expect_failure(job, FERRY_ERR_TASK, FERRY_ERR_UNREACHABLE);
 }
@@ -177,39 +170,20 @@ void expect_to_give_up(ferry_status expected, auto call) {
   EXPECT_LT(std::chrono::steady_clock::now() - start, 9s);
 }
 
-// The paused node holds no copy of the pool's counter.
-Shape with_counter_apart() {
-  return {4, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_TIMEOUT=1s", "FERRY_GIVE_UP=3s", "FERRY_MIRROR_WIDTH=1"}};
-}
-
-TEST(ATaskInALongPause, HasItsOtherThreadsReadFailInTime) {
-  Job job(with_counter_apart());
-  const ferry_address sum = {job.allocate(8), 0, 0}, input = {job.allocate(8, {.unmirrored = true}), 2, 0};
-  begin(job, sum.segment);
-  job.on(0, [] { EXPECT_TRUE(next()); });
-  job.pause_node(2);
-  job.on(0, [=] {
-    std::jthread([=] { expect_timeout(FERRY_ERR_UNREACHABLE, [=] { return get_first(input); }); }).join();
-    EXPECT_STATUS(add(sum, first), FERRY_ERR_TASK);
-  });
-  job.resume(2);
-  expect_failure(job, FERRY_ERR_TASK, FERRY_ERR_UNREACHABLE);
-}
-
 // The get stands behind a write, which waits for the paused node.
 TEST(ATaskInALongPause, GivesUpAtTheLimitAndFailsItsPool) {
   for (const bool unmirrored : {false, true}) {
-    Job job(with_counter_apart());
-    const ferry_address sum = {job.allocate(8), 0, 0}, input = {job.allocate(8, {.unmirrored = unmirrored}), 2, 0};
+    Job job({2, 1, {"FERRY_LEASE=500ms", "FERRY_EXPEL=10min", "FERRY_TIMEOUT=1s", "FERRY_GIVE_UP=3s"}});
+    const ferry_address sum = {job.allocate(8), 0, 0}, input = {job.allocate(8, {.unmirrored = unmirrored}), 1, 0};
     begin(job, sum.segment);
     job.on(0, [] { EXPECT_TRUE(next()); });
-    job.pause_node(2);
+    job.pause_node(1);
     job.on(0, [=] {
       EXPECT_OK(ferry_put(input, &task, 8, nullptr));
       expect_to_give_up(FERRY_ERR_UNREACHABLE, [=] { return get_first(input); });
       expect_timeout(FERRY_ERR_UNREACHABLE, [=] { return get_first(input); });
     });
-    job.resume(2);
+    job.resume(1);
     expect_failure(job, FERRY_ERR_TASK, FERRY_ERR_UNREACHABLE);
   }
 }

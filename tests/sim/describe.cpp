@@ -66,7 +66,8 @@ std::string describe(const Event& event) {
       "invite",    "handed_over",  "repaired",    "decline",   "offer",   "agent_exited", "node_gone",
       "abort",     "deserted",     "rejoin",      "turn",      "vacate",  "reoccupy",     "launcher",
       "log_moves", "vouch",        "miss",        "present",   "retire",  "stand_in",     "claim",
-      "pass_over", "ranks_wanted", "rank_waits",  "admit",     "deal",    "end_deals",    "expect"};
+      "pass_over", "ranks_wanted", "rank_waits",  "admit",     "deal",    "end_deals",    "expect",
+      "rank_notes"};
   return fmt::format("{} by {}: rank {} epoch {} subject {}", kKinds[raw(event.kind)], describe(event.author),
                      raw(event.rank), event.epoch, describe(event.subject));
 }

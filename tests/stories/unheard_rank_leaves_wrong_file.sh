@@ -1,6 +1,6 @@
 #!/bin/bash
 # A rank's agent is stopped. Its task would pass over a get that times out, keep the wrong value in a file that other nodes' tasks
-# read, and lose its node. The pool cannot be told, so the rank ends first: after FERRY_TIMEOUT, or after FERRY_GIVE_UP if that is set.
+# read, and lose its node. Neither the pool nor the event log can be told, so the rank ends first.
 # With CONTROL=1 the agent runs until the node is killed.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"

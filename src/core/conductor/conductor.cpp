@@ -295,7 +295,6 @@ bool Conductor::settle_failures(Instant now) {
       RankEntry& entry = memory_.entry(Rank{rank});
       entry.last_failure = view_.rank(Rank{rank}).last_failure;
       entry.mark = view_.rank(Rank{rank}).mark;
-      entry.marked_at = view_.rank(Rank{rank}).marked_at;
       entry.ended = view_.rank(Rank{rank}).ended();
     }
     collectives_.show_failures(published_failures_);

@@ -33,6 +33,8 @@ bool Seats::poll(bool lanes_are_current) {
       is_up_to_date &= see_in(index);
     } else if (memory_.local_rank(index).exited) {
       is_up_to_date &= see_out(index);
+    } else if (seat.state == Seat::taken) {
+      pass_on_note(index);
     } else if (seat.state == Seat::waiting && is_admitted(index) && lanes_are_current) {
       const RankAdmission& admission = view_.rank(rank_of(index)).admission;
       memory_.local_rank(index).admission = admission;
@@ -48,6 +50,17 @@ bool Seats::poll(bool lanes_are_current) {
   if (self.is_busy() && std::exchange(done_after_, self.newcomers) != self.newcomers)
     outbox_.propose({.kind = EventKind::node_done, .epoch = self.newcomers});
   return is_up_to_date;
+}
+
+void Seats::pass_on_note(std::uint32_t local_rank) {
+  Seat& seat = seats_[local_rank];
+  LocalRank& place = memory_.local_rank(local_rank);
+  const std::uint64_t note = place.note;
+  if (note == place.logged_note) return;
+  const Rank rank = rank_of(local_rank);
+  place.logged_note = view_.rank(rank).note;
+  if (std::exchange(seat.proposed_note, note) != note)
+    outbox_.propose({.kind = EventKind::rank_notes, .rank = rank, .epoch = seat.incarnation, .too_large = note});
 }
 
 // Returns whether the log has it. It must before the node is done, or the job might end in between.
@@ -93,8 +106,7 @@ bool Seats::see_out(std::uint32_t local_rank) {
   if (const LocalRank& place = memory_.local_rank(local_rank); !place.finalised) {
     if (place.lanes_cleared < view_.rules().lanes) return false;
     if (view_.rank(rank).incarnation != seat.incarnation) return true;
-    const auto mark = std::int32_t(place.mark.load());
-    outbox_.propose({.kind = EventKind::rank_failed, .rank = rank, .epoch = seat.incarnation, .status = mark});
+    outbox_.propose({.kind = EventKind::rank_failed, .rank = rank, .epoch = seat.incarnation});
   }
   seat.state = Seat::empty;
   return true;
@@ -110,7 +122,8 @@ void Seats::clear(std::uint32_t local_rank) {
   place.stray_calls.forget_on_entering(0, true);
   if (place.extra_buffers.state.exchange(ExtraBuffers::being_discarded) != ExtraBuffers::being_discarded)
     discard_extra_buffers(memory_, local_rank);
-  place.lanes_cleared = place.lanes_done = place.mark = 0;
+  place.lanes_cleared = place.lanes_done = 0;
+  place.note = place.logged_note = seats_[local_rank].proposed_note = 0;
   place.has_left = false;
   place.exited = false;
   ++place.reuses;

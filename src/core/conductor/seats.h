@@ -36,11 +36,13 @@ class Seats : ConductorPart {
     std::uint32_t incarnation = 0;
     Instant called_at = kNever;  // By the process that asks for it or has it, if any.
     bool is_expected = false;
+    std::uint64_t proposed_note = 0;
   };
 
   bool see_in(std::uint32_t local_rank);
   bool see_out(std::uint32_t local_rank);
   void clear(std::uint32_t local_rank);
+  void pass_on_note(std::uint32_t local_rank);
   bool publish_expectation();
   bool is_heir(std::uint32_t local_rank) const;
   bool is_admitted(std::uint32_t local_rank) const;

@@ -20,7 +20,6 @@ enum class EventKind : std::uint32_t {
   expel,        // `subject` has been silent for too long. Void if it holds the last copy of a shard, or if
                 // `epoch` is not the author's NodeInfo::neighbours_expelled.
   rank_failed,  // Incarnation `epoch` of `rank` exited without finalising, and all that it wrote is delivered.
-                // `status` is its LocalRank::mark.
   node_done,    // Every rank of the author has gone. Void unless `epoch` is its NodeInfo::newcomers.
   promote,      // The author takes over the shard of `rank`, and `subject` (or nobody) becomes its mirror.
   remirror,     // The author, its primary, makes `subject` (or nobody) the mirror.
@@ -68,6 +67,8 @@ enum class EventKind : std::uint32_t {
   end_deals,  // An allocation lacks room. All mirrors go back to their buddies, and stay there.
   // Appended by agents that have no rank in the job.
   expect,  // The author begins or ceases to expect a newcomer. Void unless `epoch` is its NodeInfo::expectations.
+  // Appended by agents, for a rank whose pool's counter is silent.
+  rank_notes,  // Incarnation `epoch` of `rank` has the MarkNote in `too_large`. Void after its end, or a later note.
 };
 
 // An agent's incarnation begins with the term of its launcher (NodeInfo::term).

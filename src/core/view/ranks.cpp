@@ -3,6 +3,7 @@
 
 #include "base/debug/plant.h"
 #include "core/view/view.h"
+#include "memory/ops/mark_note.h"
 
 namespace ferry {
 
@@ -16,16 +17,20 @@ void View::fail_rank(Rank id) {
   RankInfo& info = ranks_[raw(id)];
   waiting_ranks_ -= std::exchange(info.waits, false);
   if (info.failed_at == 0) info.failed_at = info.last_failure = failures_;
+  if (const std::uint64_t note = std::exchange(info.note, 0); MarkNote::in(note).failure != 0) info.mark = note;
 }
 
 bool View::end_process(const Event& event) {
   if (event.epoch != rank(event.rank).incarnation || is_vacant(event.rank)) return false;
   failures_ += failed_at(event.rank) == 0;
   fail_rank(event.rank);
-  if (RankInfo& info = ranks_[raw(event.rank)]; event.status != 0) {
-    info.mark = event.status;
-    info.marked_at = info.failed_at;
-  }
+  return true;
+}
+
+bool View::keep_note(const Event& event) {
+  RankInfo& info = ranks_[raw(event.rank)];
+  if (event.epoch != info.incarnation || info.failed_at != 0 || event.too_large <= info.note) return false;
+  info.note = event.too_large;
   return true;
 }
 

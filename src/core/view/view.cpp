@@ -43,6 +43,8 @@ bool View::apply(const Event& event) {
     case EventKind::rank_failed:
       effective = authorised && names_rank && end_process(event);
       break;
+    case EventKind::rank_notes:
+      return authorised && names_rank && keep_note(event);
     case EventKind::ranks_wanted:
       if (!authorised || std::exchange(wants_ranks_, true)) return false;
       first_door_ = admission_in(event).door;

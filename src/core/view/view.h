@@ -57,7 +57,8 @@ struct RankInfo {
   std::uint32_t last_failure = 0;       // Of the last that was in the job and has ended.
   std::uint32_t admitted_in = 0;        // The View::roster that first included the last to be in the job.
   RankAdmission admission;              // Of that process.
-  std::uint32_t mark = 0, marked_at = 0;  // Of the last process that died with a LocalRank::mark, and its failed_at.
+  std::uint64_t note = 0;               // The latest MarkNote of its process, while that is in the job.
+  std::uint64_t mark = 0;               // The last one with a failure that a process has died with.
 
   // How many of its incarnations have ended.
   std::uint32_t ended() const { return incarnation + (failed_at != 0 && !waits); }
@@ -148,6 +149,7 @@ class View {
   bool expel(const Event& event);
   bool fail_node(NodeId id, Incarnation incarnation, bool gone);
   bool end_process(const Event& event);
+  bool keep_note(const Event& event);
   void end_processes_on(NodeId id);
   void fail_rank(Rank id);
   bool end_work(const Event& event);

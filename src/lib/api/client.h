@@ -32,7 +32,7 @@ struct Client {
   };
   std::array<Freed, 256> freed{};  // The segments of groups that were freed last, so that a stale handle tells whose.
   Entrance entrance{attachment, rma, segments, history};
-  Watch watch{attachment.memory().local_rank(attachment.local_rank()).mark};
+  Watch watch;
   std::optional<Pool> pool;
 
   Status check_rank(int rank) const {
@@ -62,7 +62,7 @@ struct Client {
     if (access == FERRY_WRITE && entrance.minds_writes()) [[unlikely]] {
       if (const Status status = entrance.before_write()) return status;
     }
-    return FERRY_OK;
+    return access == FERRY_WRITE && !segment.in_pool ? before_write() : FERRY_OK;
   }
   // The others may have read it before their pool began, so a newcomer must not go on without.
   [[gnu::cold, gnu::noinline]] Status refuse_in_phase() {
@@ -70,6 +70,11 @@ struct Client {
       return explain(FERRY_ERR_STATE, "the segment's last phase is unfinished, or took an exact sum out of its range");
     const Status status = explain(FERRY_ERR_STATE, "the segment takes only accumulates");
     return entrance.is_behind() ? entrance.turn_away(status) : status;
+  }
+  // What a marked rank writes may be made of bytes that never came, and other ranks' tasks may read it.
+  Status before_write() { return watch.failure() == FERRY_OK ? FERRY_OK : record_mark(); }
+  [[gnu::cold, gnu::noinline]] Status record_mark() {
+    return watch.record([this] { return pool->record_mark(); });
   }
 };
 

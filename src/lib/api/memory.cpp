@@ -68,7 +68,10 @@ ferry_status ferry_block_check(void* copy) {
 }
 
 ferry_status ferry_access_end(void* pointer) {
-  return issue_watched(__func__, [&](Client& client) { return client.accesses.end(pointer); });
+  return issue_watched(__func__, [&](Client& client) {
+    if (const Status status = client.before_write()) return status;
+    return client.accesses.end(pointer);
+  });
 }
 
 ferry_status ferry_pointer(ferry_address at, void** pointer) {

@@ -190,7 +190,6 @@ ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int 
     const auto with_plan = [&](auto enter) {
       Pool::Plan plan{{.count = std::uint64_t(count), .signature = signature}};
       for_each_output(handles, [&](SegmentId id) { plan.outputs.push_back(client.segments.find(id)); });
-      client.rma.requests.abandon(client.rma.requests.open());  // So a rank without heap has one to record its mark.
       const Status status = enter(std::move(plan));
       if (status == FERRY_OK) pool->id = raw(client.pool->plan().id);
       return status;

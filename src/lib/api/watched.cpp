@@ -45,15 +45,14 @@ bool timeout_ends_task_call(const Attachment& attachment) {
          !may_be_crowded_out(attachment.memory(), Deadline::last_awaited());
 }
 
-// The failed call may have used up its own timeout, and even a healthy counter needs a moment to answer. Beyond that
-// the rank is as patient as a task, since the end of a rank costs more than a late error.
-Status tell_pool_of_mark(Client& client) {
-  for (Repeats repeats(Repeats::always);;) {
-    Deadline::begin_call();
-    const Status status = client.watch.record([&] { return client.pool->record_mark(); });
-    if (status == FERRY_OK || status == FERRY_ERR_EXPELLED) return status;
-    if (timeout_ends_task_call(client.attachment) || !repeats.go_on(status)) return status;
-  }
+// It has what is left of the failed call's deadline. If that is nothing, even a healthy node needs a moment to answer.
+bool is_mark_heard(Client& client, Status failure) {
+  constexpr Duration kMoment = 2s;
+  const bool has_timed_out = failure == FERRY_ERR_UNREACHABLE || failure == FERRY_ERR_TIMEOUT;
+  const Duration left = has_timed_out ? Duration{} : client.attachment.settings().timeout - Deadline::spent();
+  bool is_logged = false;
+  const auto announce = [&] { return client.pool->announce_mark(Timeout(std::max(left, kMoment)), is_logged); };
+  return client.watch.record(announce) == FERRY_OK || is_logged;
 }
 
 }  // namespace
@@ -96,7 +95,7 @@ Status mark_rank(const char* call, Status failure) {
   the_client->watch.mark(call, failure);
   if (timeout_ends_task_call(the_client->attachment))
     add_to_report("set FERRY_GIVE_UP for tasks to wait longer than FERRY_TIMEOUT");
-  if (tell_pool_of_mark(*the_client) != FERRY_OK) end_unheard();
+  if (!is_mark_heard(*the_client, failure)) end_unheard();
   explain(FERRY_OK, "");  // A timeout on the way explains no later error.
   add_to_report("until its loop is over, that fails the open pool");
   add_to_report(kHowToUnwatch);

@@ -38,6 +38,7 @@ class Deadline {
   }
   // The call ends after so long, if that is sooner.
   static void cut_short(Duration limit) { call_.limit = limit; }
+  static Duration spent() { return call_.spent + call_.slowest_piece; }
   static ShardId last_awaited() { return call_.awaited; }
   static Delay last_delay() { return call_.delay; }
   static bool has_seen_risk() { return call_.has_seen_risk; }  // Whether any memory was at risk while the call waited.

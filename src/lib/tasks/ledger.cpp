@@ -1,9 +1,14 @@
 #include "lib/tasks/ledger.h"
 
+#include <thread>
+
+#include "memory/ops/mark_note.h"
 #include "memory/pages/pages.h"
 
 namespace ferry {
 namespace {
+
+constexpr Duration kNapForLog = 5ms;
 
 // What each copy may grow by, so that as many more copies of a shard of that size fit into `left` as do now. A crash
 // brings a node no more copies than it has `held`. One share is for the pool's counter and cells.
@@ -73,16 +78,65 @@ Status Ledger::store(std::uint64_t cell, Cell value, Resumable& pending) {
   return atomic(Verb::swap, offset_of_cell(cell), sizeof value, value.word(), pending);
 }
 
-Status Ledger::record_mark(Status failure) try {
+Status Ledger::swap_mark(Status failure, Resumable& pending) try {
   const std::uint32_t me = raw(attachment_.rank());
-  Resumable swap;
-  const Status status = atomic(Verb::swap, offset_of_mark(cells_, me), 8, std::int64_t(mark_of(me, failure)), swap);
-  rma_.requests.abandon(swap.request);
+  const Status status = atomic(Verb::swap, offset_of_mark(cells_, me), 8, std::int64_t(mark_of(me, failure)), pending);
   if (status == FERRY_OK || status == FERRY_ERR_LOST) return FERRY_OK;
   if (status == FERRY_ERR_EXPELLED) return status;
   return explain(FERRY_ERR_UNREACHABLE, "a call of this rank has failed, and its pool cannot be told of that yet");
 } catch (const std::bad_alloc&) {
-  return FERRY_ERR_NO_MEMORY;
+  return FERRY_ERR_UNREACHABLE;
+}
+
+Status Ledger::record_mark(Status failure) {
+  Resumable swap;
+  const Status status = swap_mark(failure, swap);
+  rma_.requests.abandon(swap.request);
+  return status;
+}
+
+// The conductor shows what the log has only when it is awake.
+void Ledger::ask_log_to_keep(Status failure) {
+  for (std::uint64_t word = place().note;;) {
+    const MarkNote last = MarkNote::in(word), next{std::uint8_t(failure), name_in_notes(), last.serial + 1U};
+    const bool is_asked = last.failure == next.failure && last.pool == next.pool;
+    if (is_asked || place().note.compare_exchange_weak(word, next.word())) break;
+  }
+  attachment_.ring(NodeHeader::kConductor);
+}
+
+bool Ledger::has_log_kept(Status failure) const {
+  const std::uint64_t word = place().note;
+  const MarkNote note = MarkNote::in(word);
+  return Status(note.failure) == failure && note.pool == name_in_notes() && place().logged_note == word;
+}
+
+Status Ledger::announce_mark(Status failure, Timeout patience, bool& is_logged) {
+  Resumable swap;
+  Status status = FERRY_ERR_UNREACHABLE;
+  while (!(is_logged = has_log_kept(failure)) && patience.check(attachment_) == FERRY_OK) {
+    Deadline::begin_call();
+    Deadline::cut_short(Timeout::kSlice);
+    status = swap_mark(failure, swap);
+    if (status != FERRY_ERR_UNREACHABLE) break;
+    ask_log_to_keep(failure);
+    std::this_thread::sleep_for(kNapForLog);
+  }
+  rma_.requests.abandon(swap.request);
+  return status;
+}
+
+Status Ledger::erase_mark() {
+  if (const Status status = record_mark(FERRY_OK)) return status;
+  if (MarkNote::in(place().note).pool != name_in_notes()) return FERRY_OK;
+  for (Timeout timeout = Timeout::usual(attachment_); !has_log_kept(FERRY_OK);) {
+    ask_log_to_keep(FERRY_OK);
+    std::this_thread::sleep_for(kNapForLog);
+    const Status status = timeout.check(attachment_, std::nullopt);
+    if (status == FERRY_ERR_TIMEOUT) return explain(FERRY_ERR_UNREACHABLE, "no answer from the event log");
+    if (status != FERRY_OK) return status;
+  }
+  return FERRY_OK;
 }
 
 Status Ledger::put(std::uint64_t offset, Bytes bytes) {
@@ -130,6 +184,9 @@ Status Ledger::read(std::uint64_t first, std::span<HeldTask> cells) {
 }
 
 Status Ledger::read_highest_mark(std::uint64_t& highest) {
+  for (std::uint32_t rank = 0; rank < attachment_.ranks(); ++rank)
+    if (const MarkNote note = MarkNote::in(attachment_.memory().entry(Rank{rank}).mark); note.pool == name_in_notes())
+      highest = std::max(highest, mark_of(rank, Status(note.failure)));
   constexpr std::uint32_t kMarksAtOnce = 512;
   std::uint64_t marks[kMarksAtOnce];
   for (std::uint32_t first = 0; first < attachment_.ranks(); first += kMarksAtOnce) {

@@ -58,7 +58,10 @@ class Ledger {
   }
 
   // These may be called again after FERRY_ERR_UNREACHABLE.
-  Status record_mark(Status failure);  // Or erases it. After FERRY_OK, a survey finds that or the ledger lost.
+  Status record_mark(Status failure);  // After FERRY_OK, a survey finds that or the ledger lost.
+  // The same, but if the ledger is slow the event log is asked too. It ends as soon as either has the mark.
+  Status announce_mark(Status failure, Timeout patience, bool& is_logged);
+  Status erase_mark();  // From both.
   // These four apply before this rank's next claim or store.
   Status record_inexact();
   Status record_loss();
@@ -70,6 +73,11 @@ class Ledger {
  private:
   static constexpr std::uint64_t kCellsAtOnce = 256;
   Status read(std::uint64_t first, std::span<HeldTask> cells);
+  Status swap_mark(Status failure, Resumable& pending);
+  LocalRank& place() const { return attachment_.memory().local_rank(attachment_.local_rank()); }
+  std::uint32_t name_in_notes() const { return std::uint32_t(scramble(raw(host_.segment->id.load()))); }
+  void ask_log_to_keep(Status failure);
+  bool has_log_kept(Status failure) const;
   Status put(std::uint64_t offset, Bytes bytes);
   Status atomic(Verb verb, std::uint64_t offset, std::uint32_t bytes, std::int64_t value, Resumable& pending);
 

@@ -99,9 +99,6 @@ Status Meetings::read_orphans(Survey& survey) {
   };
   if (status == FERRY_OK) status = ledger_.for_each_cell(head, consider);
   if (status == FERRY_OK) status = ledger_.read_highest_mark(survey.mark);
-  for (Rank rank{0}; raw(rank) < attachment_.ranks(); rank = Rank{raw(rank) + 1})
-    if (const RankEntry& entry = attachment_.memory().entry(rank); entry.marked_at > failures_)
-      survey.mark = std::max(survey.mark, mark_of(raw(rank), Status(entry.mark.load())));
   if (status == FERRY_ERR_EXPELLED) return status;
   survey.counter = head.counter;
   survey.inexact = head.inexact;

@@ -401,10 +401,14 @@ Status Pool::leave() {
 Status Pool::unwatch() {
   const std::lock_guard lock(mutex_);
   if (has_hired_ && watch_.is_on()) return explain(FERRY_ERR_STATE, "this rank has asked for a task already");
-  return watch_.turn_off([this] { return ledger_.record_mark(FERRY_OK); });
+  return watch_.turn_off([this] { return ledger_.erase_mark(); });
 }
 
 Status Pool::record_mark() { return ledger_.record_mark(watch_.failure()); }
+
+Status Pool::announce_mark(Timeout patience, bool& is_logged) {
+  return ledger_.announce_mark(watch_.failure(), patience, is_logged);
+}
 
 void Pool::stop() {
   const std::lock_guard lock(mutex_);

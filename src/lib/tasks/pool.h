@@ -56,7 +56,9 @@ class Pool {
 
   Status unwatch();
   void run_ahead(std::uint32_t depth) { depth_ = depth; }
-  Status record_mark();  // For Watch::record.
+  // These two are for Watch::record, and as in Ledger.
+  Status record_mark();
+  Status announce_mark(Timeout patience, bool& is_logged);
   void stop();
   ferry_tasks_report report();
 

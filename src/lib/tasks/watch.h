@@ -3,9 +3,8 @@
 // A pool's loop need not look at statuses, and one that does not goes on with bytes that never came. Nothing can tell
 // what it has made of them, or kept. So the failure marks the rank before the call returns, and a marked rank adds
 // nothing more. The pool then ends with an error even if the rank dies, since it may have shared what it made, by a
-// pointer or a file. So the mark lies in the node's memory, where the agent finds it and reports it with the death.
-// To outlive the node too, it is recorded in the pool's ledger before the call returns. If it cannot be, the process
-// ends (unheard.h).
+// pointer or a file. So before the call returns, the mark is recorded in the pool's ledger, or else in the event log.
+// If neither answers in time, the process ends (unheard.h).
 // journal/errors-in-tasks.md has the reasoning.
 #pragma once
 
@@ -19,8 +18,6 @@ namespace ferry {
 
 class Watch {
  public:
-  explicit Watch(std::atomic<std::uint32_t>& mark) : failure_(mark) {}
-
   void begin() { failure_ = FERRY_OK, call_ = "a call", record_ = unwritten, is_open_ = is_on_ = true; }
   // The program looks at every status itself, and so at earlier ones. Calls erase() if one may be on record.
   template <class Erase>
@@ -49,7 +46,7 @@ class Watch {
     const std::lock_guard lock(marking_);
     if (is_on_ && failure_ == FERRY_OK) call_ = call, failure_ = status;
   }
-  Status failure() const { return Status(failure_.load()); }
+  Status failure() const { return failure_; }
   const char* failed_call() const { return call_; }
 
   // Calls write(), unless the mark is on record or need not be.
@@ -72,8 +69,8 @@ class Watch {
   }
 
   std::atomic<bool> is_open_ = false, is_on_ = false;
-  std::mutex marking_;                   // So that there is no mark while the watch is off.
-  std::atomic<std::uint32_t>& failure_;  // LocalRank::mark.
+  std::mutex marking_;  // So that there is no mark while the watch is off.
+  std::atomic<Status> failure_ = FERRY_OK;
   std::atomic<const char*> call_ = "";
   std::shared_mutex recording_;  // Shared, so that each thread has a timeout of its own.
   std::atomic<Record> record_ = needless;

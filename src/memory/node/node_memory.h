@@ -56,7 +56,8 @@ struct alignas(64) LocalRank {
   std::atomic<std::uint32_t> lanes_done;     // And that have finished its gets too.
   std::atomic<std::uint32_t> reuses;         // Rises once `exited` and those two are cleared, for another process.
   RankAdmission admission;                   // Written before the Welcome.
-  std::atomic<std::uint32_t> mark;           // The error that fails its open pool, if any (lib/tasks/watch.h).
+  std::atomic<std::uint64_t> note;           // Its latest MarkNote.
+  std::atomic<std::uint64_t> logged_note;    // The latest that the event log has.
   std::atomic<Instant> waits_until;          // It has just been seen to wait in a round, and counts as running so long.
   std::atomic<Instant> needs_no_log_until;   // That round has just been seen to wait only for ranks that live.
   std::atomic<NodeId> silent_in_round;       // One of that round's nodes, or kNoNode. The rank resets it for each.
@@ -86,7 +87,7 @@ struct RankEntry {
   std::atomic<std::uint32_t> ended, last_failure;  // As in RankInfo, from the same moment, and whatever the round.
   std::atomic<std::uint32_t> admitted;             // The incarnation of its last process to be in the job.
   std::atomic<std::uint32_t> node_failed_at;       // As NodeInfo::failed_at, of its home. Set before `lost`.
-  std::atomic<std::uint32_t> mark, marked_at;      // As in RankInfo, from the same moment as `ended`.
+  std::atomic<std::uint64_t> mark;                 // As in RankInfo, from the same moment as `ended`.
   std::atomic<NodeId> primary, mirror;       // Of its mirrored shard: it may lag, but not behind a counted failure.
   std::atomic<NodeId> standby;               // Likewise, as Placement::standby.
   std::atomic<std::uint8_t> state;           // A PlacementState, for observers.
