@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "memory/node/surplus.h"
+
 namespace ferry {
 namespace {
 
@@ -18,7 +20,7 @@ std::uint64_t kib_copied(const NodeMemory& memory) {
 }  // namespace
 
 PassingShortage::PassingShortage(const Attachment& attachment, Rounds& rounds)
-    : attachment_(attachment), rounds_(rounds) {
+    : attachment_(attachment), rounds_(rounds), surplus_(surplus_of(attachment.memory())) {
   watch();
 }
 
@@ -30,6 +32,7 @@ void PassingShortage::watch() {
 
 Status PassingShortage::wait_out(bool has_made_room) {
   if (has_waited_in_vain_) return FERRY_ERR_NO_MEMORY;
+  has_made_room |= await_surplus();
   const bool has_strays = had_strays_ || views_with_strays_ != attachment_.memory().header().views_with_strays.get();
   rounds_.flags = (has_strays ? kStrays : 0) | (has_made_room ? kRoomWasMade : 0);
   if (const Status status = rounds_.run()) return status;
@@ -44,6 +47,15 @@ Status PassingShortage::wait_out(bool has_made_room) {
   has_waited_in_vain_ = rounds_.flags != 0;
   watch();
   return status;
+}
+
+bool PassingShortage::await_surplus() {
+  const NodeMemory& memory = attachment_.memory();
+  Timeout timeout = Timeout::usual(attachment_);
+  while (surplus_ > 0 && surplus_of(memory) > 0 && memory.header().is_recalled &&
+         timeout.check(attachment_) == FERRY_OK)
+    std::this_thread::sleep_for(nap_after(timeout.waited()));
+  return surplus_of(memory) < std::exchange(surplus_, 0);
 }
 
 // A move may never end, for instance while this rank has an access open. So the strays must keep getting fewer, or

@@ -89,6 +89,7 @@ bool Heap::reserve(Place place, std::uint64_t bytes, Room& earmarked) {
   const bool is_unchecked = (unchecked_ += bytes) >= (prepaid > 0 ? kCheckEvery : kCheckEvery * ours / all);
   // What is promised stays free. So a copy that was accepted needs only its own bytes, even if they are the last.
   const bool fits = !is_unchecked || can_spare(std::max(being_taken, kCheckEvery) + promised_, bytes) ||
+                    spare_with_surplus(memory_) >= being_taken + promised_ ||  // The next step is then checked too.
                     (prepaid == bytes && spare_for_copies(memory_) >= being_taken);
   const bool is_reserved = fits && reserve_pages_in_parallel(memory_.at(place), bytes);
   taken_ += bytes;

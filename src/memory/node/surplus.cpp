@@ -6,12 +6,17 @@
 namespace ferry {
 namespace {
 
+std::uint64_t further_buffers(const NodeMemory& memory) {
+  std::uint64_t bytes = 0;
+  for (std::uint32_t rank = 0; rank < memory.shape().local_ranks; ++rank)
+    if (const LocalRank& local = memory.local_rank(rank); !local.exited) bytes += local.extra_buffers.bytes();
+  return bytes;
+}
+
 // Buffers cannot always go back: writes that wait for a repair hold theirs until it is over. So the slack stands in for
 // them, up to a half.
 std::uint64_t spare_without(const NodeMemory& memory, std::uint64_t buffers) {
-  for (std::uint32_t rank = 0; rank < memory.shape().local_ranks; ++rank)
-    if (const LocalRank& local = memory.local_rank(rank); !local.exited) buffers += local.extra_buffers.bytes();
-  return spare_memory(Cache(memory, {}).bytes() + std::min(buffers, slack_of_memory() / 2));
+  return spare_memory(Cache(memory, {}).bytes() + std::min(buffers + further_buffers(memory), slack_of_memory() / 2));
 }
 
 std::uint64_t less_queues(const NodeMemory& memory, std::uint64_t spare) {
@@ -31,6 +36,8 @@ bool may_borrow(const NodeMemory& memory, std::uint64_t bytes) {
   return !header.is_recalled && !header.repair_lacks_room &&
          spare_beside_queues(memory) > bytes + header.promised + header.ranks_on_machine.get() * 2 * kHugePageBytes;
 }
+
+std::uint64_t surplus_of(const NodeMemory& memory) { return Cache(memory, {}).bytes() + further_buffers(memory); }
 
 std::uint64_t spare_with_surplus(const NodeMemory& memory) { return less_queues(memory, spare_without(memory, 0)); }
 

@@ -19,6 +19,7 @@ std::uint64_t spare_beside_queues(const NodeMemory& memory);
 bool may_borrow(const NodeMemory& memory, std::uint64_t bytes);
 // The lanes then give the surplus back, once they are awake.
 inline void recall_surplus(const NodeMemory& memory) { memory.header().is_recalled = true; }
+std::uint64_t surplus_of(const NodeMemory& memory);  // This node's cache and further buffers.
 // What the machine could spare if this node's cache and further buffers were given back.
 std::uint64_t spare_with_surplus(const NodeMemory& memory);
 // The same, without the least buffers and queues. A refused repair can lose data, and a full machine only a rank.
