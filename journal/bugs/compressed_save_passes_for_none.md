@@ -18,3 +18,7 @@ and leaves `manifest.json` alone. To count every `manifest.*` would have refused
 `Formats.ThatAreCompressedAreNeverTakenForNoSave`, `saves.Python` and `saves.HalcyonResumes` test both formats. A user's `save-N/manifest.json.gz` above the newest save is now refused, with a message.
 
 **Attack.** An independent test tried 14 folders. Sound saves still open beside `gzip -k` copies, checksum files, a compressed copy and a user's other files. A folder is newly refused if a higher `save-N` has only a name such as `ferry-N.saved.txt`, or is a compressed unfinished attempt, or if there is no save and such a name lies in the folder itself.
+
+**A second attack,** on format 1. Saves under bzip2 and zstd were refused, from Python and the latter from Fortran too, and so was one with only its manifest compressed. Two passed for none, and are refused now:
+`gzip -S -z`, whose ending has no dot, and a folder `save-1` that was replaced by `save-1.tar.gz`. `Formats.InAnArchiveOrWithAnOddEndingAreNeverTakenForNoSave` has both.
+An archive of the whole path, in place of it, still passes for no save, like a path that was moved away.

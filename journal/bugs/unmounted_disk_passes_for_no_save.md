@@ -32,3 +32,6 @@ We had rejected such a note, since machines share a home and not their mounts. S
 **Attack.** An independent test saved and loaded on a mounted disk with no home, an empty name for it, one that cannot be written, and with the notes inside the save's folder. None was refused.
 By its reading, scenes with the same paths could have met each other's notes on a kernel whose tmpfs has no times of birth. Each now has its own folder for them. Also, one path in 16,384 shares
 another's note, and a save there removes it.
+
+**A second attack,** on the missing parent, found nothing. Python's load and save refused eleven spellings, with `..`, `.`, doubled slashes, a blank, `~`, a dangling link and a file on the way, and made no folder.
+So did Fortran's open of a padded name, and `halcyon --save a/b`, while `b` and `c/` ran. The manual's examples name a single folder, so none lacks its parent.

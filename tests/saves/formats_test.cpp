@@ -113,6 +113,15 @@ TEST_P(Formats, ThatAreCompressedAreNeverTakenForNoSave) {
   }
 }
 
+TEST_P(Formats, InAnArchiveOrWithAnOddEndingAreNeverTakenForNoSave) {
+  shell("cd " + folder / "long" + " && for save in save-*; do tar -czf $save.tar.gz $save && rm -r $save; done");
+  shell("rm -f " + folder / "long/ferry-has-saved");
+  open("long", FERRY_SAVED_OPTIONAL, FERRY_ERR_DISK);
+  EXPECT_THAT(ferry_last_error(), HasSubstr("Unpack that"));
+  shell("gzip -1 -r -S -z " + folder / "uneven");
+  open("uneven", FERRY_SAVED_OPTIONAL, FERRY_ERR_DISK);
+}
+
 TEST_P(Formats, OpenBesideCompressedCopiesAndAStrangersManifest) {
   shell("cd " + folder / "long" + " && gzip -rk . && mkdir save-7 && echo {} >save-7/manifest.json");
   expect_range(open("long", 0), 0, 0, kLongBytes);

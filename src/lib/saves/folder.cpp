@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <random>
 
@@ -33,12 +34,19 @@ std::optional<std::uint64_t> number_in(const std::string& name, const std::strin
 
 bool is_part(const std::string& name) { return number_in(name, "rank-").has_value(); }
 
+// Such as save-7.tar.gz.
+bool is_archived_save(const std::string& name) {
+  const std::string start = name.substr(0, name.find('.', name.find('.') + 1));
+  const auto ends_with = [&](const char* suffix) { return number_in(start, "save-", suffix).has_value(); };
+  return std::ranges::any_of(std::array{".tar", ".tgz", ".tbz2", ".txz", ".tzst", ".zip", ".7z"}, ends_with);
+}
+
 // The highest attempt that a manifest or an identity among these files names, or 0. A further ending, such as
 // gzip's, makes no difference.
 std::uint64_t attempt_named_by(const std::vector<std::string>& names) {
   std::uint64_t highest = 0;
   for (const std::string& name : names) {
-    const std::string start = name.substr(0, name.find('.', name.find('.') + 1));
+    const std::string start = name.substr(0, name.find_first_of(".-_", name.find('.') + 1));
     for (const char* suffix : {".saved", ".identity"})
       highest = std::max(highest, number_in(start, "ferry-", suffix).value_or(0));
   }
@@ -87,6 +95,8 @@ std::uint64_t SaveFolder::newest_save() const {
   }
   if (attempt == 0 && attempt_named_by(directory_.entries(".")) != 0)
     throw std::runtime_error(path().string() + " has files that belong in a folder save-N. Name the folder above that");
+  if (attempt == 0 && std::ranges::any_of(directory_.entries("."), is_archived_save))
+    throw std::runtime_error(path().string() + " has a save only in an archive. Unpack that, or move it away");
   if (attempt == 0 && numbers().contains(0) && attempt_named_by(directory_.entries(folder_of(0))) != 0)
     throw std::runtime_error((path() / folder_of(0)).string() + " has been renamed. Mend that, or move it away");
   // In this order, since a job may be making its first save meanwhile.
@@ -141,7 +151,7 @@ bool SaveFolder::has_lost_manifest(std::uint64_t attempt, std::uint64_t saved) c
     const std::vector<std::string> names = directory_.entries(folder_of(attempt));
     if (const std::uint64_t named = attempt_named_by(names)) return named > saved;
     const auto is_packed_manifest = [&](const std::string& name) {
-      return name.starts_with("manifest.") && may_be_manifest(folder_of(attempt) / name);
+      return name.starts_with("manifest") && name != "manifest" && may_be_manifest(folder_of(attempt) / name);
     };
     if (std::ranges::any_of(names, is_packed_manifest)) return true;
     return std::ranges::any_of(names, is_part) && (saved == 0 || !is_of_format_1(saved));
