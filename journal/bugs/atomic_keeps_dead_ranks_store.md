@@ -69,10 +69,15 @@ A write access no longer holds a drain up. Unmirrored memory is still written in
 | **Half of the spare memory, taken in shares** | 100 MiB | Chosen |
 
 The figures are worked out, not measured. A rank that needs more than a share (the spare memory over twice the machine's ranks) touches one share and asks the kernel again. So ranks that ask at once see each other's
-pages, and no shared account is needed. With ample room that is one question, as before. The rule is the same for another node's memory, whose copy used to be taken unasked.
+pages, and no shared account is needed. With ample room that is one question, as before.
 
 **Who else is affected.** Python's blocks bring their own memory, and its panels only read. `libarmci` uses pointers into unmirrored memory. None of them reaches the rule.
 
 **Tests.** [`stories.write_access_needs_room_for_a_copy`](../../tests/stories/write_access_needs_room_for_a_copy.sh), and `stories.copies_of_accesses_leave_room`, which now expects the refusal.
 The fault tests and the check had forced the deleted path, and take the default one now. The check no longer excuses such stores after a silence or a failover.
 The simulator's access is now a read in place and a put. Stories that had used a write access only to hold a move up use a slow copy or a spoilt link instead.
+
+**Attack.** An independent test killed a rank or its node inside a write access in Python, with and without a sum under it, on its own memory and another node's. No store stayed.
+Eight ranks opened their parts at once with 200 MiB to spare, in a shown control group that followed their true use. With 12 MiB each all succeeded. With 40 MiB one did and seven were refused, at a peak of 182 MiB.
+So they do not overrun the machine, but refuse each other more than they must.
+It found one needless break: an access to *another* node's memory had always had its copy, and was now refused on a full machine. No store of such an access ever stayed. The rule now holds only on the node that serves the memory.

@@ -115,7 +115,8 @@ Status Accesses::make_room_for_copy(Access& access) const {
   };
   access.copy.reset(std::aligned_alloc(64, round_up(bytes + 1, 64)));
   if (!access.copy) return refuse();
-  if (!access.writes() || bytes * count_ <= kMaxPayload) return FERRY_OK;
+  const bool is_served_here = attachment_.holders_of(access.range.shard)[0] == memory.shape().node;
+  if (!access.writes() || !is_served_here || bytes * count_ <= kMaxPayload) return FERRY_OK;
   for (std::uint64_t taken = 0;;) {
     const std::uint64_t spare = spare_for_copies(memory), left = bytes - taken;
     if (spare < left + bytes + copied_bytes_) return refuse();
