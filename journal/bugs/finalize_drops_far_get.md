@@ -27,3 +27,6 @@ before a postponed `Lost`, but keep that for the next call.
 
 **Tests.** [`stories.finalize_tells_of_lost_get`](../../tests/stories/finalize_tells_of_lost_get.sh), in C and Python, and
 [`stories.python_finalize_puts_loss_first`](../../tests/stories/python_finalize_puts_loss_first.sh). Fortran and `libarmci` pass the C status on.
+
+**Attack.** An independent test left a request open while its target's node was stopped and then killed: a strided get, a vector get, a fetch-and-add, a put, and a get with a barrier or a `ferry_free` after it.
+`ferry_finalize` gave `FERRY_ERR_LOST` each time. By its reading, a `Lost` that Python has postponed behind `RanksFailed` comes with the next fence or collective other than a save, and with `finalize` at the latest.

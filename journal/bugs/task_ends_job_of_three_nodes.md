@@ -46,3 +46,8 @@ Seeds 1 to 2000 pass, and fail without the new rule, first at 709. They seldom r
 [the pools' table](../../docs/pools.md) and the simulator's rule, and the released `ferry.h` counts no run on a lost node at all. The last node cannot tell the two histories apart, and a child process is outside the job, so it cannot run a task.
 The same holds for three ranks that a task kills one by one, if none comes back. What it proves is a conflict between two of ferry's own demands. The promise on fenced data covers one crash, and these are three.
 To save the memory before the third run would keep the data, but a pool has no folder to save to.
+
+**Attack.** An independent test ran 40 tasks, of which some kill their rank or their node. One bad task left a job of three nodes with `FERRY_ERR_TASK` and all its memory, with one rank on each node or two,
+and so it did in Fortran and Python. Two left a job of five so. But two bad tasks ended jobs of three and of four nodes, and one ended a job of two: no task had been at two deaths when the last node took it
+(`open.several_bad_tasks_end_job`). To count the deaths of the whole pool would mend that, and would fail every pool that loses two of three nodes by accident.
+A run that was given back does count once its rank has died (`open.given_back_task_counts_as_death`). Giving back sends nothing, so the ledger cannot know. That pool fails loudly, and the memory is whole.
