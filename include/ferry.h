@@ -386,8 +386,8 @@ int ferry_rank_failed(int rank);
  *  - If a transfer, atomic, lock, unlock, wait, test, flush, fence, access, pointer, new buffer or read of a save fails
  *    all the same, in any thread, before the loop is over, the rank adds nothing more and takes no further task. The
  *    pool then ends on every rank with FERRY_ERR_LOST if that was the error, and with FERRY_ERR_TASK otherwise.
- *    It does so even if that rank has died meanwhile. So the call first tells the pool, which it keeps trying as a
- *    task's call does. If it cannot, it ends the process with 1.
+ *    It does so even if that rank has died meanwhile. So the call first tells the pool or the event log. If
+ *    neither answers in time, it ends the process with 1.
  *
  * Any number of threads may call ferry_tasks_next at once, and each gets tasks of its own. One pool is open at a time,
  * and no rank may enter another collective between its first ferry_tasks_next and ferry_tasks_end. */
@@ -567,8 +567,8 @@ int ferry_is_newcomer(void);
 /* ---- Direct access ---- */
 
 /* Load and store directly: in place where this node serves the range, otherwise in a private copy. A write access to
- * mirrored memory always takes a copy, so that its stores die with the rank. If the caller's copies for writing would
- * take more than half of the machine's spare memory, it gives FERRY_ERR_NO_MEMORY: open less at a time.
+ * mirrored memory always takes a copy, so that its stores die with the rank. If this node serves the range, and the
+ * caller's copies for writing would take more than half of the machine's spare memory, it gives FERRY_ERR_NO_MEMORY.
  * Beginning counts as a get of the range, and ending a FERRY_WRITE access as a put. Others may work on
  * neighbouring bytes meanwhile, but not on these: order that with a barrier or a mutex.
  * If ending returns FERRY_ERR_UNREACHABLE the access is still open, though some of its stores may have been put: end it
