@@ -11,7 +11,8 @@ add_library(ferry_core STATIC
   replication/block_set.cpp replication/mirror.cpp replication/old_copies.cpp replication/primary.cpp
   replication/repair.cpp replication/replica.cpp replication/replica_filling.cpp replication/replica_ranks.cpp
   replication/archiver.cpp replication/receipts.cpp replication/shadow.cpp
-  lane/get_window.cpp lane/sealed_gets.cpp lane/vouchers.cpp replication/lender.cpp replication/sealed_copy.cpp
+  lane/get_window.cpp lane/sealed_gets.cpp lane/vouchers.cpp lane/mirror_witnesses.cpp
+  replication/lender.cpp replication/sealed_copy.cpp
   replication/partial_copy.cpp replication/tail_bytes.cpp
   arrival/approach.cpp
   canvass/canvass.cpp view/buddies.cpp view/zones.cpp view/mirrors.cpp view/placement.cpp view/repair_shares.cpp view/view.cpp)

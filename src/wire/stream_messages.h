@@ -56,11 +56,11 @@ struct Get {
   ShardId shard{};
   std::uint32_t epoch = 0;
   std::uint32_t failures = 0;  // As in Write.
-  std::uint32_t unused = 0;
-  std::uint64_t after = 0;  // It must see the stream's writes up to this number.
-  std::uint64_t acked = 0;  // The stream was confirmed this far when `after` was chosen.
-  std::uint64_t tag = 0;    // Names this sending of it.
-  Seal seal;                // Only with kAnyEpoch. It then takes the place of failures, after and acked.
+  Flag has_witness;            // The origin asks the mirror whether this epoch stands (core/lane/mirror_witnesses.h).
+  std::uint64_t after = 0;     // It must see the stream's writes up to this number.
+  std::uint64_t acked = 0;     // The stream was confirmed this far when `after` was chosen.
+  std::uint64_t tag = 0;       // Names this sending of it.
+  Seal seal;                   // Only with kAnyEpoch. It then takes the place of failures, after and acked.
   Action action;
   std::uint32_t rank_connection = 0;  // Set by the receiver's transport, if the get came on a rank's own connection.
   Flag may_be_refused;                // Only with kAnyEpoch: a holder whose link is full leaves it to the other.
@@ -79,7 +79,7 @@ struct Data {
   std::int64_t status = FERRY_OK;
   ImageFormat format;  // Never packed on a rank's own connection.
   Flag lent;           // Whoever has read all of the payload should send a Repay.
-  std::uint32_t unused = 0;
+  Flag needs_witness;  // The primary has left it to the origin to hear from the mirror.
 
   Handling handling() const {
     return {.is_reply = true,

@@ -213,7 +213,9 @@ TEST_P(Blocks, AWideWritePopulatesNothing) {
 // Each of 32 ranks has a blocked write, with a thousand more behind it.
 TEST_P(Blocks, SettingWritesAsideTakesTimeInProportionToThem) {
   Holder& origin = mirror();
-  Stream stream(origin.context, kShard);
+  MirrorWitnesses witnesses(origin.context);
+  witnesses.on_view();
+  Stream stream(origin.context, witnesses, kShard);
   Op op{};
   std::int64_t term = 1;
   const auto submit = [&](std::uint32_t rank) {

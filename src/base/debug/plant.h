@@ -48,7 +48,12 @@ enum class Bug {
   write_into_lent_page,
   firm_seal_ends_after_failure,
   firm_seal_is_renewed,
-  freed_pages_are_read
+  freed_pages_are_read,
+  get_without_witness,
+  old_word_of_witness,
+  witness_after_takeover,
+  witness_during_move,
+  witnessed_before_durable
 };
 
 #ifdef FERRY_PLANT

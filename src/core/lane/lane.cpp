@@ -17,6 +17,7 @@ void Lane::on_view(std::shared_ptr<const View> view) {
   const bool first_view = !context_.view;
   FERRY_CHECK(first_view || view->version() >= context_.view->version());  // Leases count on a lane never going back.
   context_.view = std::move(view);
+  witnesses_.on_view();
   for (auto& [shard, holding] : holdings_)
     if (holding.replica()) holding.replica()->close_mirror();
   const std::uint32_t lanes = context_.view->rules().lanes;
@@ -151,7 +152,11 @@ void Lane::handle(NodeId from, const wire::Echo&, Payload& payload) {
 
 void Lane::handle(NodeId from, const wire::AskVouch& question, Payload&) { vouchers_.on_question(from, question); }
 
-void Lane::handle(NodeId from, const wire::Vouch& answer, Payload&) { vouchers_.on_answer(from, answer); }
+void Lane::handle(NodeId from, const wire::Vouch& answer, Payload&) {
+  vouchers_.on_answer(from, answer);
+  if (!witnesses_.on_answer(from, answer)) return;
+  if (Stream* stream = streams_.find(shard_of(answer.rank, false))) stream->settle_witnessed_gets();
+}
 
 template <class Request>
 Primary* Lane::primary_for(NodeId from, const Request& request) {
@@ -174,6 +179,7 @@ MutableBytes Lane::landing(NodeId from, const Message& message) {
 
 void Lane::on_reset(NodeId node) {
   prober_.on_reset(node);
+  witnesses_.stop_relying_on(node);
   for (Stream* stream : streams_.stirring()) stream->on_reset(node);
   sealed_gets_.on_reset(node);
   for_each_log([node](ReplicationLog& log) { log.on_reset(node); });
@@ -196,6 +202,7 @@ bool Lane::poll(Instant now) {
   }
   worked |= deliver_loopback();
   vouchers_.poll(now);
+  witnesses_.send_questions();
   worked |= context_.heap.sweep();
   if (next_round_ == kNever && (awaits_peers() || prober_.any_open() || !old_copies_.empty()))
     next_round_ = now + context_.view->rules().lease / 4;

@@ -81,7 +81,8 @@ class Lane {
   PathProber prober_{context_};
   SealedGets sealed_gets_{context_, [this](const Work& get) { streams_.to(get.shard).submit(get); }};
   Vouchers vouchers_{context_};
-  Streams streams_{context_};
+  MirrorWitnesses witnesses_{context_};
+  Streams streams_{context_, witnesses_};
   OldCopies old_copies_{context_};
   std::map<ShardId, Holding> holdings_;
 

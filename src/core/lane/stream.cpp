@@ -4,6 +4,7 @@
 
 #include "base/debug/check.h"
 #include "base/debug/plant.h"
+#include "core/lane/vouchers.h"
 #include "memory/ops/arithmetic.h"
 
 namespace ferry {
@@ -44,8 +45,8 @@ bool Stream::Request::carries(std::uint32_t local_rank) const {
          std::ranges::any_of(merged, [local_rank](const Work& joined) { return joined.local_rank == local_rank; });
 }
 
-Stream::Stream(LaneContext& context, ShardId shard)
-    : context_(context), shard_(shard), placement_(context.view->placement(shard)) {
+Stream::Stream(LaneContext& context, MirrorWitnesses& witnesses, ShardId shard)
+    : context_(context), witnesses_(witnesses), shard_(shard), placement_(context.view->placement(shard)) {
   if (!planted(Bug::number_writes_afresh))
     acked_ = numbered_ = wire::sequence_before(context.view->node(context.self).joins);
 }
@@ -180,6 +181,7 @@ Message Stream::message_for(const Request& request) const {
     return wire::Get{.shard = shard_,
                      .epoch = placement_.epoch,
                      .failures = failures,
+                     .has_witness = request.has_witness,
                      .after = request.sequence,
                      .acked = request.acked,
                      .tag = request.tag,
@@ -212,7 +214,11 @@ void Stream::transmit_fresh(Request& write) {
 void Stream::transmit(Request& request) {
   request.loan.forfeit();
   if (placement_.holds_writes && request.work.action.verb != Verb::get) return;
-  if (request.work.action.verb == Verb::get) request.tag = context_.count_on(last_tag_);
+  if (request.work.action.verb == Verb::get) {
+    request.tag = context_.count_on(last_tag_);
+    request.has_witness = witnesses_.enlist(request.work, placement_);
+    request.witness_due = kNever;
+  }
   if (request.round == 0) request.round = context_.round;
   context_.send(placement_.primary, message_for(request), payload_of(request.work));
 }
@@ -295,6 +301,7 @@ bool Stream::on_view() {
 void Stream::on_alarm(Instant now) {
   if (now >= resume_at_) resume();
   if (now >= retry_blocked_at_) retry_blocked();
+  if (now >= witness_due_) settle_witnessed_gets();
   if (now >= ask_at_) {
     ask_at_ = kNever;
     if (placement_.is_being_repaired() && !is_idle()) {
@@ -302,7 +309,7 @@ void Stream::on_alarm(Instant now) {
       follow_repair();
     }
   }
-  context_.set_alarm(std::min({resume_at_, retry_blocked_at_, ask_at_}));
+  context_.set_alarm(std::min({resume_at_, retry_blocked_at_, ask_at_, witness_due_}));
 }
 
 NodeId Stream::take_silent_node() {
@@ -366,25 +373,53 @@ void Stream::on_data(NodeId from, const wire::Data& data, Bytes payload) {
   const auto get = std::ranges::find(gets_, data.tag, &Request::tag);
   if (get == gets_.end()) return;
   if (data.status == FERRY_OK && payload.size() != get->work.landing.size()) return;
-  get_throttle_.on_answered(get->reply_weight());
-  if (gets_.size() == 1 && unsent_gets_.empty()) get_throttle_ = {};  // To be refused costs a get little.
-  if (is_put_off(data.status)) {
-    put_off(gets_, get, data.status);
-    pump();
-    return;
-  }
   if (data.status == FERRY_OK) {
     for (const Work& joined : get->merged) std::memcpy(joined.landing.data(), payload.data(), payload.size());
     if (payload.data() != get->work.landing.data())
       std::memcpy(get->work.landing.data(), payload.data(), payload.size());
+  }
+  get->status = data.status;
+  if (data.needs_witness && !witnesses_.has_proved(get->work, placement_) && !planted(Bug::get_without_witness)) {
+    get->witness_due = context_.outbox.now() + patience_for_vouchers(*context_.view);
+    witness_due_ = context_.set_alarm(std::min(witness_due_, get->witness_due));
+    if (!witnesses_.is_relied_on(placement_.mirror)) transmit(*get);
+  } else {
+    end_get(get);
+  }
+  send_unsent();
+}
+
+void Stream::settle_witnessed_gets() {
+  if (std::exchange(witness_due_, kNever) == kNever) return;
+  const Instant now = context_.outbox.now();
+  for (auto at = gets_.begin(); at != gets_.end();) {
+    const auto get = at++;
+    if (get->witness_due == kNever) continue;
+    if (witnesses_.has_proved(get->work, placement_)) {
+      end_get(get);
+    } else if (now >= get->witness_due || !witnesses_.is_relied_on(placement_.mirror)) {
+      witnesses_.stop_relying_on(placement_.mirror);
+      transmit(*get);  // It has not been refused, so neither the throttle nor a pause applies.
+    } else {
+      witness_due_ = context_.set_alarm(std::min(witness_due_, get->witness_due));
+    }
+  }
+  send_unsent();
+}
+
+void Stream::end_get(Requests::iterator get) {
+  get_throttle_.on_answered(get->reply_weight());
+  if (gets_.size() == 1 && unsent_gets_.empty()) get_throttle_ = {};  // To be refused costs a get little.
+  if (is_put_off(get->status)) {
+    put_off(gets_, get, get->status);
+    return pump();
   }
   backoff_.reset();
   const bool passes_writes = placement_.holds_writes || get->sequence > acked_ || get->work.action.has(Action::sealed);
   // A get of bytes that a dormant copy may lack is refused again and again, and so is seldom the first.
   const bool passes_gets = placement_.dormant && waits_since_before(get->work.accepted_in);
   if (get == gets_.begin() && (writes_.empty() || !passes_writes) && !passes_gets) note_progress();
-  finish(gets_, get, {0, data.status});
-  send_unsent();
+  finish(gets_, get, {0, get->status});
 }
 
 void Stream::finish(Requests& list, Requests::iterator request, Result result) {

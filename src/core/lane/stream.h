@@ -17,6 +17,7 @@
 
 #include "base/time/backoff.h"
 #include "core/lane/lane_context.h"
+#include "core/lane/mirror_witnesses.h"
 #include "core/lane/throttle.h"
 #include "core/lane/write_timer.h"
 
@@ -26,7 +27,7 @@ class Stream {
  public:
   static constexpr std::size_t kLookBack = 32;  // Finding a partner is worth only a bounded search.
 
-  Stream(LaneContext& context, ShardId shard);
+  Stream(LaneContext& context, MirrorWitnesses& witnesses, ShardId shard);
   Stream(const Stream&) = delete;
 
   void submit(const Work& work);
@@ -41,6 +42,8 @@ class Stream {
   void on_durable(NodeId from, const wire::Durable& durable, Bytes results);
   void on_retry(NodeId from, const wire::Retry& retry);
   void on_repair_steps(NodeId from, const wire::RepairSteps& news);
+  // Of the gets that lack only the mirror's word, it ends those that now have it, and repeats those that wait in vain.
+  void settle_witnessed_gets();
   void on_reset(NodeId node);
   void on_alarm(Instant now);
   void on_round();  // Before LaneContext::late_answers is cleared.
@@ -51,7 +54,7 @@ class Stream {
   // It has no request and no timer, so alarms, rounds and resets mean nothing to it.
   bool is_at_rest() const {
     return is_idle() && aside_.empty() && returned_.empty() &&
-           std::min({resume_at_, retry_blocked_at_, ask_at_}) == kNever;
+           std::min({resume_at_, retry_blocked_at_, ask_at_, witness_due_}) == kNever;
   }
   std::uint64_t acked() const { return acked_; }
   bool is_full() const { return in_flight_ >= context_.limits.stream_window; }
@@ -75,6 +78,10 @@ class Stream {
     std::uint64_t round = 0;     // LaneContext::round when it was first sent.
     std::uint64_t acked = 0;     // As of when it got its `sequence`.
     bool was_blocked = false;
+    bool has_witness = false;  // As in wire::Get.
+    // Once the primary has answered this sending of a get: what it said, and how long the mirror may still take.
+    std::int64_t status = FERRY_OK;
+    Instant witness_due = kNever;
     // A sum is plain while it gathers terms. If any was packed, so is the sum when it goes.
     bool wants_packing = false;
     Payload unmerged;  // The first op's own terms, once others are merged in. Kept only where a write can be put off.
@@ -110,6 +117,7 @@ class Stream {
   void start_over();
   void resume();
   void send_unsent();
+  void end_get(Requests::iterator get);
   void finish(Requests& list, Requests::iterator request, Result result);
   bool is_waiting() const { return !writes_.empty() || !gets_.empty() || !unsent_gets_.empty(); }
   bool waits_since_before(std::uint64_t round) const;
@@ -124,6 +132,7 @@ class Stream {
   }
 
   LaneContext& context_;
+  MirrorWitnesses& witnesses_;
   const ShardId shard_;
   Placement placement_;
 
@@ -149,6 +158,7 @@ class Stream {
   Instant resume_at_ = kNever;      // Otherwise, nothing is sent until then.
   Instant gives_way_until_;         // At the latest. See RightOfWay.
   Instant retry_blocked_at_ = kNever;
+  Instant witness_due_ = kNever;  // No later than that of any of gets_.
   Instant ask_at_ = kNever;  // How far the repair has come.
   std::uint64_t repair_steps_ = 0;
   std::uint64_t progress_noted_in_ = 0;  // LaneContext::round.

@@ -15,6 +15,7 @@ void Stream::on_retry(NodeId from, const wire::Retry& retry) {
 }
 
 void Stream::on_reset(NodeId node) {
+  if (node == placement_.mirror) settle_witnessed_gets();
   if (node != placement_.primary) return;
   if (sent() > acked_) take_back_writes(acked_ + 1);
   while (!gets_.empty()) take_back_get(gets_.begin());

@@ -11,10 +11,10 @@ namespace ferry {
 
 class Streams {
  public:
-  explicit Streams(LaneContext& context) : context_(context) {}
+  Streams(LaneContext& context, MirrorWitnesses& witnesses) : context_(context), witnesses_(witnesses) {}
 
   // Both count as a use. A reference that is kept may serve for Stream::adopt, which sends nothing and sets no timer.
-  Stream& to(ShardId shard) { return stir(all_.try_emplace(shard, context_, shard).first->second); }
+  Stream& to(ShardId shard) { return stir(all_.try_emplace(shard, context_, witnesses_, shard).first->second); }
   Stream* find(ShardId shard) {
     const auto found = all_.find(shard);
     return found == all_.end() ? nullptr : &stir(found->second);
@@ -53,6 +53,7 @@ class Streams {
   }
 
   LaneContext& context_;
+  MirrorWitnesses& witnesses_;
   std::unordered_map<ShardId, Entry> all_;
   std::vector<Entry*> stirring_;
 };

@@ -1,5 +1,6 @@
 #include "core/lane/vouchers.h"
 
+#include "base/debug/plant.h"
 #include "core/liveness/liveness.h"
 
 namespace ferry {
@@ -19,8 +20,7 @@ void Vouchers::on_view() {
 }
 
 wire::Tenure Vouchers::tenure_of(Rank rank) const {
-  const Placement shard = context_.view->placement(shard_of(rank, false));
-  return {shard.epoch, shard.transfers};
+  return ferry::tenure_of(context_.view->placement(shard_of(rank, false)));
 }
 
 // A lost shard has no holder who must know of an expulsion.
@@ -70,7 +70,8 @@ void Vouchers::choose_shard(std::uint32_t from_rank) {
 
 // A node that has long been out of touch may have been expelled along with the one that asks.
 void Vouchers::on_question(NodeId from, const wire::AskVouch& question) {
-  if (raw(question.rank) >= context_.view->layout().ranks() || tenure_of(question.rank) > question.tenure) return;
+  if (raw(question.rank) >= context_.view->layout().ranks()) return;
+  if (tenure_of(question.rank) > question.tenure && !planted(Bug::witness_after_takeover)) return;
   if (context_.is_in_touch()) context_.send(from, wire::Vouch{question.serial, question.tenure, question.rank});
 }
 

@@ -17,6 +17,10 @@
 
 namespace ferry {
 
+inline wire::Tenure tenure_of(const Placement& shard) { return {shard.epoch, shard.transfers}; }
+// How long an answer is awaited before somebody else is asked.
+inline Duration patience_for_vouchers(const View& view) { return std::min<Duration>(50ms, view.rules().lease / 8); }
+
 class Vouchers {
  public:
   explicit Vouchers(LaneContext& context) : context_(context) {}
@@ -47,7 +51,7 @@ class Vouchers {
   void send_question();
   void ask_nodes(Instant now);
   void ask_log(Instant now);
-  Duration patience() const { return std::min<Duration>(50ms, context_.view->rules().lease / 8); }
+  Duration patience() const { return patience_for_vouchers(*context_.view); }
 
   LaneContext& context_;
   std::optional<Rank> chosen_;  // Questions are about its shard.

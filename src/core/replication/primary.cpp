@@ -465,8 +465,11 @@ bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
     Payload data = found ? read(action, runs) : Payload();
     if (found && from != context_.self && get.rank_connection == 0 && action.bytes >= context_.limits.pack_images_from)
       data = wire::pack_image(std::move(data), replica_.quantum_of(action.segment), reply.format);
-    const bool doubts_lease = !has_lease || doubts_clock();
-    if (!doubts_lease && (stable || is_durable(stripes))) {
+    const bool needs_witness = has_lease && get.has_witness && doubts_clock() && can_leave_doubt_to_origin();
+    const bool doubts_lease = !has_lease || (doubts_clock() && !needs_witness);
+    reply.needs_witness = needs_witness;
+    const bool skips_mirror = needs_witness && planted(Bug::witnessed_before_durable);
+    if (!doubts_lease && (stable || is_durable(stripes) || skips_mirror)) {
       context_.send(from, reply, std::move(data));
     } else {
       if (doubts_lease && is_logged()) ask_followers();
@@ -483,6 +486,11 @@ bool Primary::doubts_clock() const {
   if (waits_for_third_copy() && context_.may_freeze_without(third_copy_->log.awaited_node())) return true;
   if (is_logged()) return context_.may_freeze_without(placement_.mirror);
   return placement_.dormant && context_.may_freeze_without(placement_.previous);
+}
+
+// The origin hears only from the mirror, but in a move a third copy may take over without it.
+bool Primary::can_leave_doubt_to_origin() const {
+  return is_logged() && (move_.step == Move::Step::none || planted(Bug::witness_during_move));
 }
 
 // These entries say nothing new. But a node that acknowledges one had not taken over when it was sent.

@@ -112,6 +112,7 @@ class Primary {
                                  Bytes payload);
   bool holds_lease() const;
   bool doubts_clock() const;
+  bool can_leave_doubt_to_origin() const;
   void ask_followers();
   void release_held();
   bool has_lease_from(NodeId node) const { return context_.outbox.now() < context_.memory.entry(node).lease.load(); }

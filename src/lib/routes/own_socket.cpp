@@ -15,6 +15,12 @@ bool fits_budget(const Attachment& attachment) {
   return connections > 0 && connections <= attachment.settings().direct_gets;
 }
 
+// On a socket the primary asks its mirror, which takes a second round trip. The agent asks both at once
+// (core/lane/mirror_witnesses.h), and is no slower even on loopback. journal/witnesses.md has the figures.
+bool is_worth_a_witness(const NodeMemory& memory, const Op& get) {
+  return !get.action.has(Action::sealed) && !is_unmirrored(get.shard) && memory.header().doubts_membership;
+}
+
 // Either may be null.
 LaneConnection* better(LaneConnection* primary, LaneConnection* mirror, const NodeEntry& of_mirror, Duration lease) {
   if (primary == nullptr || mirror == nullptr) return primary != nullptr ? primary : mirror;
@@ -51,6 +57,7 @@ bool OwnSocketRoute::send(PendingOp& pending, PendingOp::Kind kind, RequestId re
   const NodeId primary = attachment_.holders_of(op.shard)[0];
   std::uint32_t epoch = entry.epoch[is_unmirrored(op.shard)].load(std::memory_order_relaxed);
   if (primary == memory.shape().node || epoch == kAnyEpoch) return false;
+  if (is_worth_a_witness(memory, op)) return false;
 
   const std::uint32_t lane = attachment_.channel_of(op.shard);
   LaneConnection* connection = op.seal ? nullptr : connection_for_any_shard(primary);

@@ -1,0 +1,85 @@
+#include "core/lane/mirror_witnesses.h"
+
+#include "base/debug/plant.h"
+#include "core/lane/vouchers.h"
+
+namespace ferry {
+
+// The primary decides whether it doubts its clock, and this only foresees that. A stretch is best read just once.
+bool MirrorWitnesses::needs_witness(const Work& get, const Placement& placement) const {
+  if (placement.mirror == kNoNode || placement.primary == context_.self) return false;
+  if (placement.is_moving() || placement.invited != kNoNode) return false;
+  if (get.action.has(Action::sealed) || get.action.in_stretch) return false;
+  const NodeHeader& header = context_.memory.header();
+  return header.clock_may_stop ||
+         (header.machine_may_freeze && context_.view->are_apart(placement.primary, placement.mirror));
+}
+
+bool MirrorWitnesses::enlist(const Work& get, const Placement& placement) {
+  if (!needs_witness(get, placement)) return false;
+  if (placement.mirror == context_.self) return true;
+  Standing& mirror = mirrors_[raw(placement.mirror)];
+  if (!mirror.is_relied_on && !begin_trial(mirror)) return false;
+  Horizon& horizon = horizons_.try_emplace(get.shard, placement.epoch).first->second;
+  const bool is_covered = mirror.is_relied_on && get.serial <= horizon.asked;
+  if (!is_covered && (to_ask_.empty() || to_ask_.back() != get.shard)) to_ask_.push_back(get.shard);
+  return mirror.is_relied_on;
+}
+
+bool MirrorWitnesses::begin_trial(Standing& mirror) {
+  const Instant now = context_.outbox.now();
+  if (mirror.tried_at != kNever && now < mirror.tried_at + context_.view->rules().lease / 2) return false;
+  mirror.trial = context_.last_serial();
+  mirror.tried_at = now;
+  return true;
+}
+
+// If this node is the mirror, this very lane would have taken over.
+bool MirrorWitnesses::has_proved(const Work& get, const Placement& placement) const {
+  if (placement.mirror == context_.self) return true;
+  const auto horizon = horizons_.find(get.shard);
+  if (horizon == horizons_.end() || horizon->second.epoch != placement.epoch) return false;
+  return get.serial <= horizon->second.proved || (planted(Bug::old_word_of_witness) && horizon->second.proved > 0);
+}
+
+void MirrorWitnesses::stop_relying_on(NodeId mirror) {
+  if (is_relied_on(mirror)) mirrors_[raw(mirror)].is_relied_on = false;
+}
+
+// A mirror that was ahead of this node's view has ignored its questions.
+void MirrorWitnesses::on_view() {
+  mirrors_.resize(context_.view->layout().nodes());
+  std::erase_if(horizons_, [this](const auto& entry) {
+    return entry.second.epoch != context_.view->placement(entry.first).epoch;
+  });
+  std::erase_if(to_ask_, [this](ShardId shard) { return !horizons_.contains(shard); });
+  for (const auto& [shard, horizon] : horizons_)
+    if (horizon.proved < horizon.asked && is_relied_on(context_.view->placement(shard).mirror))
+      to_ask_.push_back(shard);
+}
+
+bool MirrorWitnesses::on_answer(NodeId from, const wire::Vouch& answer) {
+  const ShardId shard = shard_of(answer.rank, false);
+  const auto found = horizons_.find(shard);
+  if (found == horizons_.end()) return false;
+  Horizon& horizon = found->second;
+  if (answer.tenure.epoch != horizon.epoch || answer.serial > horizon.asked) return false;
+  if (from != context_.view->placement(shard).mirror) return false;
+  horizon.proved = std::max(horizon.proved, answer.serial);
+  Standing& mirror = mirrors_[raw(from)];
+  if (!mirror.is_relied_on && mirror.tried_at != kNever && answer.serial >= mirror.trial)
+    mirror.is_relied_on = context_.outbox.now() < mirror.tried_at + patience_for_vouchers(*context_.view);
+  return true;
+}
+
+void MirrorWitnesses::send_questions() {
+  std::ranges::sort(to_ask_);
+  for (auto at = to_ask_.begin(); at != to_ask_.end(); at = std::upper_bound(at, to_ask_.end(), *at)) {
+    const Placement placement = context_.view->placement(*at);
+    const std::uint64_t serial = horizons_.at(*at).asked = context_.last_serial();
+    context_.send(placement.mirror, wire::AskVouch{serial, tenure_of(placement), owner_of(*at)});
+  }
+  to_ask_.clear();
+}
+
+}  // namespace ferry
