@@ -14,10 +14,11 @@ an op assumed that, through a default argument.
 That alone did not mend it. The bytes had come on the rank's own socket, by a second op, which nobody collects while the
 wait sleeps on the voucher. Such an op was never in the node's queue, and now says so.
 
+The shard's answers still counted as signs of life, so a task's get timed out, but repeated itself beyond
+`FERRY_GIVE_UP`. They no longer do for such ops, unless the call is a collective.
+
 **Not changed.** A sealed get that the lane is fetching from either copy still counts as in the queue.
 It shares its link with the stream's requests, and joins the stream if it gets no answer.
 
-The shard's answers also still count as signs of life. So a call that repeats itself after such a timeout, as a task's
-does, goes on beyond `FERRY_GIVE_UP` for as long as they come. That is from reading `Deadline::reason`, and has no script.
-
-**Test.** [`stories.sealed_get_never_times_out`](../../tests/stories/sealed_get_never_times_out.sh).
+**Tests.** [`stories.sealed_get_never_times_out`](../../tests/stories/sealed_get_never_times_out.sh) and
+[`stories.sealed_get_in_task_never_gives_up`](../../tests/stories/sealed_get_in_task_never_gives_up.sh).

@@ -77,7 +77,7 @@ struct PendingOp {
   // No request in the node's queue is ahead of an op that is on the rank's own socket, or lacks only its voucher.
   Waiting waiting() const {
     const bool is_on_socket = transport != nullptr && transport->has(*op);
-    return is_on_socket || op->has_left_queue.load(std::memory_order_relaxed) ? Waiting::beside_queue
+    return is_on_socket || op->has_left_queue.load(std::memory_order_relaxed) ? Waiting::outside_queue
                                                                               : Waiting::in_queue;
   }
 };

@@ -27,7 +27,7 @@ Status Deadline::advance(const Attachment& attachment, std::optional<ShardId> sh
   call_.has_seen_risk |= attachment.memory().header().shards_at_risk.get() != 0;
   const bool is_transfer = AmongRanks::stage() == AmongRanks::Stage::outside && limit != Duration::max();
   const std::uint32_t earlier_news = news_;
-  if (shard && sees_life(attachment, *shard)) {
+  if (shard && sees_life(attachment, *shard) && !(is_transfer && waiting == Waiting::outside_queue)) {
     // A shard that answers the requests ahead of this one, and lacks no holder, is neither paused nor unreachable.
     const bool has_moved_up = waiting == Waiting::in_queue && news_ % kHalf != earlier_news % kHalf;
     if (has_moved_up && !awaited_holder_) extend(), note_piece(shard);

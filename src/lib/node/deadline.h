@@ -23,7 +23,8 @@ enum class Delay : std::uint8_t {
 };
 
 // A wait beside the node's queue, as for another thread or a lock, comes no nearer its end when that moves.
-enum class Waiting : bool { beside_queue, in_queue };
+// For a transfer that is outside it, as one that lacks only its voucher is, that is not even a sign of life.
+enum class Waiting : std::uint8_t { outside_queue, beside_queue, in_queue };
 
 // One wait's view of the calling thread's deadline.
 class Deadline {
@@ -46,7 +47,7 @@ class Deadline {
   // Adds `step` to a wait that may also have a shorter `limit` of its own. If that is Duration::max(), the wait cannot
   // be left, as in Stage::midway. Gives FERRY_OK, FERRY_ERR_TIMEOUT or FERRY_ERR_EXPELLED.
   Status advance(const Attachment& attachment, std::optional<ShardId> shard, Duration step, Duration limit,
-                 Waiting waiting = Waiting::in_queue);
+                 Waiting waiting);
   void extend() { waited_ = stuck_ = spent_before_ = charged_ = {}, has_seen_life_ = false; }
 
  private:
