@@ -97,5 +97,25 @@ TEST(SealedGets, TheSlowerReplyLandsNowhere) {
   });
 }
 
+TEST(FirmSeals, EndAfterTheCrashOfANodeWhoseRanksHadFailedBefore) {
+  Job job({4, 1});
+  const ferry_address lone = {job.allocate(8, {.unmirrored = 1}), 3, 0}, word = {job.allocate(8), 0, 0};
+  job.crash_rank(3);
+  job.expect_failures_reported();
+  job.on_all([=] { EXPECT_OK(patiently([&] { return ferry_seal_firmly(word.segment); })); });
+  job.crash_node(3);
+  job.on_all([=] {
+    await("the node's failure", [&] {
+      uint64_t value = 0;
+      return ferry_get(&value, lone, sizeof value, nullptr) == FERRY_ERR_LOST;
+    });
+    EXPECT_OK(patiently([&] { return ferry_unseal(word.segment); }));
+  });
+  job.on(1, [=] { put(word, 7); });
+  job.on_all([=] { EXPECT_OK(patiently([&] { return ferry_seal_firmly(word.segment); })); });
+  job.crash_rank(2);
+  job.on_all([=] { EXPECT_STATUS(patiently([&] { return ferry_unseal(word.segment); }), FERRY_ERR_STATE); });
+}
+
 }  // namespace
 }  // namespace ferry::test

@@ -120,10 +120,17 @@ Status seal(Client& client, ferry_segment handle, bool firmly) {
   });
 }
 
-Status agree_to_unseal(Rounds& rounds, Segment& segment) {
+Status agree_to_unseal(const Client& client, Rounds& rounds, Segment& segment) {
   if (const Status status = rounds.run()) return status;
   if (!segment.is_firm) return FERRY_OK;
-  const bool may_end = may_end_firm_seal(segment.seal, rounds.failures());
+  bool may_end = may_end_firm_seal(segment.seal, rounds.failures());
+  if (!may_end) {  // The count also takes in a node that fails after all its ranks have.
+    const std::uint32_t at_sealing = segment.seal.load().failures;
+    const auto has_failed = [&](Rank rank) { return client.attachment.has_failed_since(rank, at_sealing); };
+    rounds.flags = client.world.find(has_failed).has_value() ? 1 : 0;
+    if (const Status status = rounds.run()) return status;
+    may_end = rounds.flags == 0;
+  }
   // Or this rank could write, while the survivors find a failure and keep the seal.
   if (const Status status = rounds.confirm()) return status;
   if (!may_end)
@@ -145,7 +152,8 @@ Status unseal(Client& client, ferry_segment handle) {
   }
   return collective(client, segment->team, signature_of("unseal", handle.id), [&](Rounds& rounds) {
     if (segment->accumulating) rounds.refuse(explain(FERRY_ERR_STATE, "the segment takes only accumulates"));
-    if (const Status status = change(*segment, [&] { return agree_to_unseal(rounds, *segment); })) return status;
+    if (const Status status = change(*segment, [&] { return agree_to_unseal(client, rounds, *segment); }))
+      return status;
     if (segment->sealing != 0) tell_absent_holders(rounds, client.attachment, client.rma);
     segment->seal = Seal{};
     segment->sealing = 0;
