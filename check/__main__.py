@@ -98,6 +98,7 @@ STORMS = ["storm", "crash_in_storm", "power_off_in_storm", "kill_rank_in_storm",
 # The other plants need an order of events that only the simulator can arrange: see journal/independent-check.md.
 WRONG_DATA = {"exactly-once", "flushed", "order", "own-writes", "taken-back", "ticket", "swap", "mutex", "phase"}
 WRONG_DATA |= {"after-report", "sealed", "same-bits", "task-once", "save", "mixed", "conflict"}
+WRONG_DATA |= {"firm-end"}  # The wrong data that follows from it needs a frozen clock, which no fault here has.
 PLANTS = {
     "no_duplicate_filter": [],
     "flush_without_mirror": [],
@@ -106,6 +107,8 @@ PLANTS = {
     "repair_without_receipts": ["moves_under_task"],
     "stale_bytes_kept": ["trouble_in_return"],
     "move_without_draining": ["trouble_in_drain"],
+    "firm_seal_ends_after_failure": ["kill_rank"],
+    "firm_seal_is_renewed": ["kill_rank"],
 }
 
 

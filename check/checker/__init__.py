@@ -4,13 +4,15 @@ from functools import partial
 from multiprocessing import get_context
 
 from . import atomics, cells, collectives, failures, groups, losses, moves, phases, pools, repairs, saves, sealing
-from . import accesses, confirmed, conflicts, mixed, outages, signals, takeover, vectors, waiting
+from . import accesses, confirmed, conflicts, firm, mixed, outages, signals, takeover, vectors, waiting
 from .history import History, Violation
 
 RULES = (
     cells.check_buffers,
     sealing.check,
     sealing.check_prompt,
+    firm.check_ends,
+    firm.check_gets,
     phases.check,
     pools.check,
     saves.check,

@@ -27,6 +27,10 @@ def count(history: History) -> Counter[str]:
     for call in filter(carried_out, history.of("collective", "group")):
         if call.absent is not None:
             counts.update(["vectors", "vectors in a fault"] if _in_fault(history, call, call) else ["vectors"])
+    for call in (call for call in history.of("collective") if call.name == "firm_unseal"):
+        counts.update(["firm seals kept"] * (call.status == "STATE") + ["firm seals ended"] * carried_out(call))
+    gets = (get for get in history.of("firm_read") if get.status in DONE)
+    counts.update("firmly sealed gets in a fault" for get in gets if _in_fault(history, get, get))
     counts.update(f"times that {'a' if n['came'] else 'no'} {n['what']} came" for n in history.notes["move"])
     return counts
 

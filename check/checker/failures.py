@@ -42,6 +42,8 @@ def check_statuses(history: History):
             pass  # The rule `signal-wait` asks for its reason.
         elif call.status == "CONFLICT" and call.segment == "owned":
             pass  # The rule `conflict` asks for its reason.
+        elif call.status == "STATE" and call.name == "firm_unseal":
+            pass  # firm.py asks for its reason.
         elif call.status == "NOT_SAVED" and call.name == "save":
             pass  # The rule `failed-set` asks for its reason.
         elif call.status == "DISK" and call.op == "read_part" and saved_without(history, call):

@@ -76,6 +76,13 @@ enum class Slot : std::size_t { counter, swapped, mutex, guarded, lone_mutex, un
 inline constexpr const char* kOwnedInPieces = "in-pieces";  // The other owned sums are put in one step.
 inline constexpr int kTiles = 16;  // The sealed segment begins with so many blocks whose cells are 64 KiB.
 
+// See firm.h.
+struct FirmSegment {
+  ferry_segment handle{};
+  Version round = 0;            // Also the version that the round writes.
+  mutable std::mutex changing;  // Held while it is not sealed, and by another thread that reads it.
+};
+
 struct Memory {
   // The bulk is memory that is full of data and changes slowly, so that repairs last.
   Memory(std::size_t bulk_bytes, bool has_owned);
@@ -93,6 +100,7 @@ struct Memory {
   Segment mixed{"mixed", {.size = sizeof(ferry_alloc_options)}, 512 << 10};  // It has no blocks: see mixed.h.
   Segment owned{"owned", {.size = sizeof(ferry_alloc_options)}};             // See owning.cpp.
   Segment mail{"mail", {.size = sizeof(ferry_alloc_options)}, 264 << 10};    // See signals.h.
+  FirmSegment firm;
   std::vector<Block> blocks;
   mutable std::mutex owning;     // Held to use `owned`, since the rank's gets would show an open block's stores.
   mutable std::mutex resealing;  // Held from unsealing to sealing, and by another thread that reads that segment.

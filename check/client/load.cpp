@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "chatter.h"
+#include "firm.h"
 #include "holder.h"
 #include "mixed.h"
 #include "rest.h"
@@ -274,6 +275,7 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
         read_letter(w, memory.mail, sender, seen);
       });
   repeat(20, [&memory](Worker& w) { try_mutex(w, memory.mirrored); });
+  watch(6, [&memory](Worker& w) { read_firmly_sealed(w, memory.firm); });
   return threads;
 }
 

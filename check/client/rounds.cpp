@@ -24,7 +24,8 @@ Rounds::Rounds(Memory& memory, const Options& options)
       phases_(worker_, std::bind_front(&Rounds::collective, this)),
       pools_(options.seed, options.unmirrored_input ? memory.unmirrored : memory.mirrored, options.watched_pools,
              std::bind_front(&Rounds::collective, this)),
-      saves_(options.saves, mix(options.seed) % 3 != 0, std::bind_front(&Rounds::collective, this)) {}
+      saves_(options.saves, mix(options.seed) % 3 != 0, std::bind_front(&Rounds::collective, this)),
+      firm_seals_(memory.firm, options.seed, std::bind_front(&Rounds::collective, this)) {}
 
 ferry_status Rounds::collective(const char* name, const std::function<ferry_status(Json&)>& function) {
   const std::vector<int> failed_before = failed_;
@@ -95,6 +96,7 @@ bool Rounds::run_one(bool want_to_stop) {
   if (values.back() > 0) keep_still(still, options_.records / ("rank-" + std::to_string(ferry_rank()) + ".still"));
   ++round_;
   reseal();
+  firm_seals_.run_one();
   phases_.run_one(options_.pace_us);
   if (options_.watched_pools)
     pools_.run_one(8 * options_.pace_us);  // So that they take most of the time, and faults strike in them.

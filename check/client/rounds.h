@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "firm.h"
 #include "late_gets.h"
 #include "load.h"
 #include "phases.h"
@@ -42,6 +43,7 @@ class Rounds {
   Phases phases_;
   Pools pools_;
   Saves saves_;
+  FirmSeals firm_seals_;
   LateGets late_gets_;
   std::int64_t index_ = 0;
   std::vector<int> failed_;
