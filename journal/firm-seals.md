@@ -79,3 +79,23 @@ The simulator's `FirmSeal` scenarios use the rules of `memory/ops/seal.h`, and c
 `firm_seal_ends_after_failure`, `firm_seal_is_renewed` and `freed_pages_are_read`. The story
 `frozen_machine_reads_firm_seal` does the same with real processes and a frozen clock, and `Entry.firm_seals` with
 newcomers and a group. No test loses both holders of a round's outcome, so the two second rounds rest on the argument.
+
+## An attack by somebody else
+
+It found no wrong byte, and [one needless refusal](bugs/firm_seal_outlasts_rankless_crash.md).
+
+| What was tried | Outcome |
+|---|---|
+| Three machines seal, seal again, unseal, write and free without a pause, while two threads of one rank read. That machine is frozen with its clock at any moment, expelled, and woken where it reaches nobody. Each get is held against what was fenced before it began. | 86 jobs: mirrored or not, of the job or of a group. In 80 the freeze struck within a seal or an unsealing. Over 168,000 gets succeeded after waking, most of them of the node's own unmirrored part, and all were right. |
+| The simulator's campaigns, with every seal made firm for the trial | 7,500 seeds passed: plain and `--machines` with and without doubt of clocks, and `--zones` with it. `--returns` cannot run so, since it takes each order for one round. The campaigns that are kept draw no firm seal. |
+| The independent check, which now keeps a segment firmly sealed nearly all the time | Its short runs had 61 faults, and judged 19,000 gets during them, and 1,167 ended and 121 kept seals, counted by rank. No rule on firm seals was broken. With `firm_seal_ends_after_failure` and `firm_seal_is_renewed`, three killed ranks gave 30 and 11 violations of `firm-end`. |
+| A reply that a mirror has lent, and whose segment is freed before a frozen reader takes it | By reading: the mirror recalls its loans before it drops a segment. |
+| A node's own unmirrored part, after a drain or with a newcomer | By reading: it never moves, and a restarted node's old parts stay lost. |
+| Python's contractions | They seal nothing, and read a firmly sealed operand before and after a failure. |
+
+Still untried: both holders of a round's outcome lost in mid-call, and a frozen machine together with newcomers or heirs.
+The check freezes no clock, so it catches a seal that ends wrongly, but would not see the old bytes that follow.
+
+One job of the check, on cores that also ran the freezes, broke `needless-timeout` in its first seconds: a lock gave up
+after 2.002 s, with a timeout of 2 s. Its records were lost. The likely cause has no part in seals: a lock counts the
+first holder's time from its own start, though that holder may have asked a little later, and won.

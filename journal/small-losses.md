@@ -27,6 +27,9 @@ While the two are equal, a fence has nothing new to vouch for. A fence that time
 In a job of several nodes every write to mirrored memory is tracked, and so counted. An atomic that returns its old value is not, but needs the right where it is applied.
 So one thing has changed: on a node without the right, a fence with nothing new may succeed, as it always did for a rank that had written nothing.
 
+Somebody else then cut both holders off from the log for longer than `FERRY_EXPEL`, and had 24 ranks each make one kind of write, near or far: puts, an accumulate, a fill, atomics with and without a result, signals, and a put followed by a flush of another target.
+Two fences and a flush after each timed out, as with the released library. Only ranks that had written nothing since their last fence, or whose access was refused, now got `FERRY_OK`.
+
 We did not use the kernel's coarse clock here. It can be stale just after a pause, which is the moment that matters.
 
 ## `libarmci`
@@ -62,3 +65,6 @@ On the rig, with links of 500 Mbit/s, in ms, from two runs by turns:
 
 **The bits.** The old and the new library each added 6.7 million elements from `tests/support/float_terms.h`, on 2×2, 3×5, 10×1 and 9×4 ranks: all four types, all three lengths, in a group, and after a rank had died.
 Every other rank flushed subnormals, rounded upwards and trapped on invalid operations. Each rank's hash was the same in both. `behaviour.Orderless*` and `AFloatSumOfAnyLengthIsExactAndRoundedOnce` keep such a comparison.
+
+Somebody else compared them again, with terms of their own: ties with tiny tails, sums at the edge of overflow, subnormals, zeros of both signs, NaNs with payloads and pairs that cancel, in 13 lengths up to 150,001.
+That was on 1×1, 2×1, 3×3, 2×7 and 9×1 ranks, in groups down to one member, with odd modes on every other rank, and in six jobs with a rank killed by a timer amid long sums. All 16,300 hashes were those of the released library.
