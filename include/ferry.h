@@ -223,8 +223,8 @@ ferry_status ferry_buffer_free(void* buffer);
  * A write to unmirrored memory on the caller's node has been applied if it gives FERRY_OK, with a request too, so a
  * load through ferry_pointer sees it. After FERRY_ERR_TIMEOUT that takes a flush.
  *
- * Until a get is complete its buffer is ferry's. The data is checked where it lands, so if anything else stores there
- * meanwhile, even another get, that counts as damage in transit and costs a retry.
+ * Until a get is complete its buffer is ferry's. If anything else stores there while the data arrives, even another
+ * get, the data overwrites that, or else it counts as damage in transit and costs a retry.
  *
  * The local buffer may overlap the remote bytes, as it can through ferry_access_begin and ferry_pointer. The call then
  * acts as if it read all of its source before it wrote anything, like memmove, and makes a private copy to do so.

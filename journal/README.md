@@ -82,6 +82,10 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [legs-of-a-request](legs-of-a-request.md) | The legs of a request, and what bounds each job |
 | [encryption](encryption.md) | Encryption |
 | [records](records.md) | Writing TLS's records ourselves, with a cipher that uses vector AES |
+| [records-review](records-review.md) | Somebody else's review of those records, with planted bugs and FIPS mode |
+| [firm-seals](firm-seals.md) | Sealed gets that need no voucher, and why that is safe |
+| [witnesses](witnesses.md) | A remote get in one round trip though clocks are doubted |
+| [small-losses](small-losses.md) | The empty fence, `libarmci` within a node, and exact sums of one double and of a million |
 | [where-time-goes](where-time-goes.md) | Measuring the phases, waits and last machines of a run of Halcyon |
 | [dealing](dealing.md) | Mirrors are dealt by the links' speeds |
 | [any-lane](any-lane.md) | Any lane answers a get |

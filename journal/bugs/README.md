@@ -72,6 +72,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Without a launcher, an agent whose ranks ended during a long cut ended too](agent_without_ranks_ends_in_cut.md)
 - [Every rank was killed, and every launcher exited with 0](all_ranks_killed_exit_0.md)
 - [An allocation was refused after a pause](alloc_refused_after_pause.md)
+- [An allocation was refused while a neighbour was still giving its surplus back](allocation_outruns_recall.md)
 - [A floating-point allreduce depended on which ranks shared a node](allreduce_depends_on_who_shares_a_node.md)
 - [An allreduce flooded a slow link](allreduce_floods_slow_link.md)
 - [A floating-point sum lost small terms beside large ones that cancel](allreduce_loses_small_terms.md)
@@ -200,6 +201,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Under mpirun, an agent ended in a long cut if its ranks and the filter of their errors had](filter_ends_agent_in_cut.md)
 - [Survivors got different statuses from `ferry_finalize`](finalize_differs_on_inexact_sum.md)
 - [ferry_finalize dropped an unfinished get from another node](finalize_drops_far_get.md)
+- [A firm seal could not end after the crash of a node without live ranks](firm_seal_outlasts_rankless_crash.md)
 - [A job whose log was silent at its first entry point had no heirs](first_entry_in_outage_leaves_no_heirs.md)
 - [A job's first fence could wait for a sixteenth of a lease](first_fence_waits_for_a_tick.md)
 - [A flag that had been cleared was raised again](flag_raised_twice.md)
@@ -662,6 +664,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Saves failed on machines that had looked for their folder too early](saves_miss_their_new_folder.md)
 - [The simulator's scenarios outlasted their time under ThreadSanitizer](scenarios_outlast_their_time.md)
 - [A sparse matrix differed from an equal array (K23)](scipy_sparse_equals.md)
+- [A sealed get on a cut-off machine never timed out](sealed_get_never_times_out.md)
 - [A sealed get waited for a failover after an outage](sealed_get_waits_after_outage.md)
 - [A second election made healthy members of etcd seem silent](second_election_silences_members.md)
 - [Second init finds port taken](second_init_finds_port_taken.md)

@@ -37,7 +37,9 @@ Context make_context(const EtcdAccess& access) {
     throw std::runtime_error("OpenSSL cannot use the key for the job's etcd");
   SSL_CTX_set_verify(tls, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_min_proto_version(tls, TLS1_2_VERSION);
-  SSL_CTX_set1_groups_list(tls, "X25519:P-256");  // A stranger would choose the one that takes longest.
+  // A stranger would choose the group that takes longest. FIPS mode refuses a list of names that has the first.
+  std::array groups{NID_X25519, NID_X9_62_prime256v1};
+  SSL_CTX_set1_groups(tls, groups.data(), groups.size());
   SSL_CTX_set_session_cache_mode(tls, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_options(tls, SSL_OP_NO_TICKET);
   SSL_CTX_set_num_tickets(tls, 0);
