@@ -16,3 +16,10 @@ Six runs of each by turns, on a busy host, gave medians of 3.1 and 3.2 µs an op
 
 **What it cannot see.** A rank's own part of `ferry_init`, `ferry_alloc` and the fold lies inside a collective call, so those rows show how long the phase took and not who was
 slow. And an accumulate's wait for room counts as sending: on the rig with one slow link that was 48% of the ranks' time, where the typical accumulate took 33 µs.
+
+## Sixteen machines
+
+**The question.** On one host, cores limit Halcyon, and the new records, the firm seal and witnesses spare cores and round trips. On real links, six of eight cores idled before.
+Do those changes gain anything there, and what do ranks then wait for? The rig cannot say, since its links are even unless we make them otherwise, and its delay takes the job's cores.
+Sixteen machines of 8 cores are the fewest on which the slowest one has been seen to keep changing. The full size waits for the design for uneven machines: its last run showed
+[one machine setting the pace](full-size.md#256-machines), and nothing has been done about that yet.
