@@ -20,7 +20,7 @@ bool MirrorWitnesses::enlist(const Work& get, const Placement& placement) {
   if (placement.mirror == context_.self) return true;
   Standing& mirror = mirrors_[raw(placement.mirror)];
   if (!mirror.is_relied_on && !begin_trial(mirror)) return false;
-  Horizon& horizon = horizons_.try_emplace(get.shard, placement.epoch).first->second;
+  Horizon& horizon = horizons_.try_emplace(get.shard, Horizon{.epoch = placement.epoch}).first->second;
   const bool is_covered = mirror.is_relied_on && get.serial <= horizon.asked;
   if (!is_covered && (to_ask_.empty() || to_ask_.back() != get.shard)) to_ask_.push_back(get.shard);
   return mirror.is_relied_on;
