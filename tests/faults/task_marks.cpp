@@ -1,4 +1,6 @@
 // What a marked rank writes may be made of bytes that never came, and outlives it. So then its mark must too.
+#include <thread>
+
 #include "faults/task_steps.h"
 
 namespace ferry::test::tasks {
@@ -91,7 +93,7 @@ TEST(AMarkedRankThatCannotReachItsPool, WritesNothingUntilItCan) {
   expect_failure(job, FERRY_ERR_TASK, FERRY_ERR_ARGUMENT);
 }
 
-// Rank 2's node dies before the counter has answered. So only the event log has heard of the failure.
+// Rank 2's node dies before the counter has answered, though the record may already be in the counter's socket.
 TEST(AMarkedRankThatCannotReachItsPool, FailsItThoughItsNodeThenDiesButNotTheNext) {
   Job job({4, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_TIMEOUT=1s"}});
   const ferry_address sum = {job.allocate(8), 0, 0};
@@ -110,6 +112,23 @@ TEST(AMarkedRankThatCannotReachItsPool, FailsItThoughItsNodeThenDiesButNotTheNex
     EXPECT_STATUS(end(), FERRY_ERR_RANKS_FAILED);
     EXPECT_EQ(get(sum), 5u);
   });
+}
+
+// The record waits behind a put that no socket has room for, and dies with its node. Only the event log has the mark.
+TEST(AMarkedRankThatCannotReachItsPool, FailsItByTheEventLogAlone) {
+  constexpr size_t kBytes = 32 << 20;
+  Job job({4, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_TIMEOUT=1s"}});
+  const ferry_address sum = {job.allocate(8), 0, 0}, ahead = {job.allocate(kBytes), 0, 0};
+  begin(job, sum.segment);
+  job.on(2, [] { EXPECT_TRUE(next()); });
+  for (const int node : {0, 1}) job.pause_node(node);
+  job.on(2, [=] {
+    const std::vector<char> bytes(kBytes, 1);
+    std::jthread([&] { EXPECT_STATUS(ferry_put(ahead, bytes.data(), kBytes, nullptr), FERRY_ERR_TIMEOUT); }).join();
+  });
+  job.crash_node(2);
+  for (const int node : {0, 1}) job.resume(node);
+  expect_failure(job, FERRY_ERR_TASK, FERRY_ERR_TIMEOUT);
 }
 
 TEST(AMarkedRankThatCannotReachItsPool, IsForgivenByTheEventLogTooIfItIsUnwatched) {
