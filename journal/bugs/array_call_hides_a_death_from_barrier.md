@@ -35,3 +35,7 @@ Each rank noted its own writes outside pools and collectives. `sum`, `norm`, `do
 Survivors of a program that lacks a share and of one that lacks none can make the very same calls. So one of the two must lose, and the manual has promised the sum.
 `stories.wait_hangs_after_untold_death` had failed since the fix. It expected a silent barrier once `failed_ranks()` had named the rank. Asking excuses no save either, and a program may ask only to log, so it now expects the report.
 A save is refused once, which tells. A program that only repeats it has chosen to go on.
+
+**A second reader** of the withdrawn mend agrees that the bug stays listed. The survivors make the same calls and see the same death, whether or not the dead rank would have written.
+So any rule that raises in the script also raises in some program to which the manual promises a sum. To count only writes of the dead rank fails too, since it died before its first.
+A warning on standard error would be sound, but is no fix. What is left is a break: to let `a.sum()` raise after every untold death, which would end the README's example at its first crash.

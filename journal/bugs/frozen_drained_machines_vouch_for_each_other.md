@@ -63,3 +63,7 @@ which any rank that saw that note refused with `FERRY_ERR_STATE`. That is 15 lin
 
 No refusal among the survivors can stop that fence, since the two hear nothing of it. To them, all of this looks like the first second of an outage of the store and of the other machines, in which healthy memory must carry on.
 To stop them, every fence and get would have to wait for the log. The only other loud stop is to refuse `--gone` for last holders, which is all that it is for.
+
+**A second reader** of that patch agrees that the bug stays listed. The two machines have the same clocks, messages and view as two healthy ones in the first moment of an outage, which must be served.
+So only a word from outside the pair can stop them, and the operator may name any set that such a word could come from, short of the log or a majority.
+The patch also refused the unsealing for every later seal of the job that met any failure, since its note was never cleared. Firm seals are safe here, as they never end after a failure.

@@ -14,3 +14,6 @@ unprotected.
 **Test.** `sim.moves_that_compete`, which is that seed.
 
 **Cost.** None.
+
+A change to the simulator can change what a seed means, and for a while this one seemed to pass without the fix. At `e6bdf8c9` it fails without it, with "no progress", so the seed stays.
+To try that, let `Moves::review` pass `kNeverDeclined` for `too_large`.

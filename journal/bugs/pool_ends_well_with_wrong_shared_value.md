@@ -68,3 +68,24 @@ The mark in the event of a rank's death is gone. So a rank that ends unheard no 
 A program that looks at its statuses avoids it with `ferry_tasks_unwatch`.
 
 **Tests.** The four tests are as they were. `AMarkedRankThatCannotReachItsPool.FailsItThoughItsNodeThenDiesButNotTheNext` has only the log hear of a mark, and `IsForgivenByTheEventLogTooIfItIsUnwatched` takes one back.
+
+## A second reader of that fix
+
+**The log keeps the mark.** On seven machines a rank's mark reached only the log, and its node was killed. The pool failed on every rank, and the next pool did not, when:
+a member of the job's etcd was then killed; the keeper of a log in the folder was; three machines were warned away; or the node came back, and its newcomer joined the pool.
+Each ran once, and ended well with a library that ignores the log's marks. Groups have no pools.
+
+**No test had needed the log.** `FailsItThoughItsNodeThenDiesButNotTheNext` passes with that library too: the record already lies in the paused counter's socket, and is applied on waking. So did my own first scenes.
+`FailsItByTheEventLogAlone` puts 32 MiB ahead of the record, and fails with that library.
+
+**The cost is more than one rank.** If all nodes are cut off or all agents stopped, every watched rank whose call times out ends, and the job's memory with them (`open.short_pause_ends_watched_job`). The release gave errors there, and kept the memory.
+That breaks the promise that a short pause costs only time. Even one such rank gives a job under `--survive` the status 1, though its sums are right, and it is not started again.
+
+| Not built | Why |
+|---|---|
+| Hold the error back, but only while both are silent | The call outlasts its timeout, as in the second attempt, though far more seldom. It would keep the memory |
+| End the rank by `SIGKILL` | The job would exit with 0, and a rank with entry points would come back. A job without them would still be lost |
+
+**The independent check** had no excuse for such an end, and called it a needless failure. That can happen even in its short runs: their timeout is 2 s, their cuts last up to 4.8 s, and the load's threads run on in watched pools.
+
+A newcomer reads its predecessor's mark only from the ledger. So it may run tasks of a pool that is bound to fail, and its own mark may replace a loss in the log. The pool fails either way.

@@ -51,3 +51,12 @@ To save the memory before the third run would keep the data, but a pool has no f
 and so it did in Fortran and Python. Two left a job of five so. But two bad tasks ended jobs of three and of four nodes, and one ended a job of two: no task had been at two deaths when the last node took it
 (`open.several_bad_tasks_end_job`). To count the deaths of the whole pool would mend that, and would fail every pool that loses two of three nodes by accident.
 A run that was given back does count once its rank has died (`open.given_back_task_counts_as_death`). Giving back sends nothing, so the ledger cannot know. That pool fails loudly, and the memory is whole.
+
+**A second reader** of those two agrees that both stay listed.
+
+- With two bad tasks on three ranks, each is at one death when the last rank must choose. That looks just like two accidents under two tasks, which must not fail a pool.
+- The given-back run could be mended, by one more record in the ledger when a task is given back. But `ferry_tasks_give_back` would then have to wait for two nodes, and could time out, also in a thread that is exiting.
+  A record that is not waited for would only make the case rarer. The error is loud, and the memory is whole.
+
+The simulator's excuse and the check's each ask for two failed ranks that had begun one task, and for a job that is down to its last. Both are wider than "at two deaths" in two ways.
+A rank that died inside `ferry_tasks_next` counts for any task, since its claim is not on record. And a run that was given back counts if its rank has died, so neither would notice the second of those bugs.
