@@ -74,5 +74,38 @@ with `FERRY_DIRECT_GETS=0` made 33 too.
 ## What checks it
 
 The `Witnessed` stories of `tests/sim/frozen_clocks_test.cpp` catch five planted bugs: no witness, an old answer, an answer after a takeover,
-a witness during a move, and bytes that are not durable. The random campaigns never stop a clock. A trial in which they froze two nodes at a time
-found no violation, but missed the plants too, so it was not kept: a stale get needs the origin and the primary to sleep through a failover and a fenced write.
+a witness during a move, and bytes that are not durable. A first trial, in which the ordinary campaigns froze two nodes
+at a time, missed all five: a stale get needs the origin and the primary to sleep through a failover and a fenced write. `ferry-sim --frozen` aims at that.
+
+## The attack
+
+Somebody who had written none of this read it and its proof, and tried to get old bytes. That found no wrong answer, loss or hang.
+It found only that clang 14 could not compile `mirror_witnesses.cpp`, and two lines of the manual that still sent all gets to sockets.
+
+**`ferry-sim --frozen`** (`tests/sim/freezes.h`) has 3 to 6 machines, some with zones or full nodes. Up to three ranks write, mostly to one shard, and the rest only read, so that nothing
+holds them up on waking. Any set of machines sleeps with its clocks, mostly with that shard's primary. It may do so just as a move lands, or while the primary has writes that the mirror lacks.
+Meanwhile the mirror may stall, or crash and come back empty, and the sleepers may be expelled and a segment unsealed. They wake with each other, some of the rest, and no log.
+
+| Run | Result |
+|---|---|
+| `--frozen`, 40,000 seeds, and 8,000 with deals and no datagrams | Nothing, in 31 million reads and 270,000 failovers. 157 shards were lost, which the rig allows only if no whole copy is left. Of three such seeds that were read, two crashed the last node, and in one there was no room for a mirror |
+| The five plants, 300 seeds each | No witness: 11 seeds fail. An old answer: 14. After a takeover: 3. In a move: 1. Not durable: 11 |
+| `SIM_DOUBT_CLOCKS=1`, new seeds: 15,000 plain, 1,500 of pools, 1,000 of zones, 3,000 mixed, 3,000 of returns | Nothing. These reach folds, tallies, repairs and dormant copies, but stop no clock |
+| With ASan and UBSan: 150 seeds of `--frozen`, and the stories of `frozen_clocks_test.cpp` | Nothing |
+| `stories.frozen_origin_and_primary_read_no_old_bytes`, on real processes | 100 passes of 100 under load. With each of the first three plants in the agent, the get gave `FERRY_OK` and 0 |
+
+| Read, and found sound | Why |
+|---|---|
+| A get that joins another after the question was sent | Only sealed gets share a fetch, and they have no witness. An op gets its serial before any question that covers it |
+| Witnesses and vouchers hear each other's answers | Both ask the same thing. A voucher still needs its whole panel, and a witness takes only the mirror's word, from the lane that has the shard |
+| A get that is sent again | It has a new tag, and waits for a new reply. Its runs lie apart from where its bytes land. A silent mirror is no longer relied on, so it causes one repeat |
+| A buffer that is freed meanwhile | The op is unfinished until the word comes, so `ferry_free` and a timeout treat it as any get on its way |
+| Signals, locks, accesses and tallies | A witnessed get is what a get with a trusted clock is, and they all work with those. None counts on a get to wait for unrelated writes |
+| A dial to the mirror that fails | The prober blames a node only for requests that a stream or a log awaits, and a question is neither |
+| More connections in a sparse job | Every lane already dials all nodes of other machines at the start. Only a mirror on the origin's own machine can add one |
+
+**Wrong turns.** With sealed segments the campaign first failed one seed in fifty. In the three that were read, a simulated rank had read its cache, its mirror or its own memory. libferry asks for a voucher after those, and the rig's `Process` does not.
+So the campaign sends its sealed gets to the lane, and only the stories on real processes freeze those three routes.
+The story first had four machines, and no failover came while two slept. Probably that is the rule that a node which hears fewer than half of the others takes nothing over. So it has six.
+
+**Not tried:** real processes that are frozen with their clocks under a heavy load, or during a move; and `ferry drain --gone`, whose bug is open anyway.

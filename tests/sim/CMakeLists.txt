@@ -10,7 +10,7 @@ target_link_libraries(sim_rig PUBLIC ferry_core ferry_socket fmt::fmt)
 add_executable(ferry-sim campaign.cpp main.cpp nemesis.cpp repair_faults.cpp)
 target_link_libraries(ferry-sim PRIVATE sim_rig CLI11::CLI11)
 add_subdirectory(library)
-target_sources(ferry-sim PRIVATE mixed_campaign.cpp one_crash.cpp)
+target_sources(ferry-sim PRIVATE freezes.cpp mixed_campaign.cpp one_crash.cpp)
 
 # The lanes' code once more, with a call in each basic block (work_meter.h). The sanitizers bring their own versions of
 # those calls, and are slow enough already.
@@ -44,6 +44,7 @@ add_test(NAME sim.seeds COMMAND ferry-sim --seeds ${seeds} -j 4)
 add_test(NAME sim.mixed COMMAND ferry-sim --seeds ${mixed_seeds} -j 4 --mixed)
 add_test(NAME sim.machines COMMAND ferry-sim --seeds ${mixed_seeds} -j 4 --machines)
 add_test(NAME sim.zones COMMAND ferry-sim --seeds ${zone_seeds} -j 4 --zones)
+add_test(NAME sim.frozen COMMAND ferry-sim --seeds ${zone_seeds} -j 4 --frozen)
 add_test(NAME sim.returns COMMAND ferry-sim --seeds ${mixed_seeds} -j 4 --returns)
 add_test(NAME sim.newcomer_after_round_decided_afresh COMMAND ferry-sim --seeds 6227009..6227009 --returns)
 add_test(NAME sim.seeds_without_datagrams COMMAND ferry-sim --seeds ${seeds} -j 4 --no-datagrams)

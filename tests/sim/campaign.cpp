@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "sim/freezes.h"
 #include "sim/library/pool_load.h"
 #include "sim/machine_faults.h"
 #include "sim/mixed_campaign.h"
@@ -340,6 +341,24 @@ std::string run_zones_seed(std::uint64_t seed, bool datagrams, bool tracing, Cov
     unsettle_zones(cluster);
     run_with_machine_fault(cluster, length / 4);
   }
+  add_up(cluster, coverage);
+  return cluster.world.violation();
+}
+
+std::string run_frozen_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage) {
+  Random random(~seed);
+  Config drawn = draw_config(random, datagrams);
+  const std::uint32_t machines = random.between(3, 6);
+  if (random.one_in(4)) drawn.zones = std::string(random.one_of({"ababab", "abcabc"}), machines);
+  drawn.node_of.resize(machines * drawn.nodes_per_machine);
+  std::iota(drawn.node_of.begin(), drawn.node_of.end(), 0);
+  drawn.doubts_clocks = drawn.may_expel_the_living = true;
+  drawn.rules.expel = random.one_of({3, 5, 48, 48}) * kLease;
+  if (random.one_in(4)) draw_tight_memory(drawn, random);
+  Cluster cluster(drawn, seed, tracing);
+  cluster.world.trace("{} machines of {} nodes; expel {} ms", machines, drawn.nodes_per_machine,
+                      drawn.rules.expel / 1ms);
+  Freezes(cluster).run();
   add_up(cluster, coverage);
   return cluster.world.violation();
 }

@@ -25,6 +25,8 @@ std::string run_mixed_seed(std::uint64_t seed, bool datagrams, bool tracing, Cov
 std::string run_machines_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage);
 // The same for a whole zone, or any faults in a job with zones.
 std::string run_zones_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage);
+// Machines that are frozen together with their clocks (freezes.h).
+std::string run_frozen_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage);
 // Any faults, in a job whose ranks come back (returns.h), and which may start without some nodes.
 std::string run_returns_seed(std::uint64_t seed, bool datagrams, bool tracing, Coverage& coverage);
 

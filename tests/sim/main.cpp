@@ -31,7 +31,7 @@ struct Board {
 
 struct Campaign {
   std::uint64_t last, most_failures;
-  bool datagrams, pools, mixed, machines, zones, returns;
+  bool datagrams, pools, mixed, machines, zones, returns, frozen;
   Board& board;
 
   void report(std::uint64_t seed, const std::string& violation) const {
@@ -45,6 +45,7 @@ struct Campaign {
     while (board.failures < most_failures && (worker.seed = board.next_seed++) <= last) {
       alarm(kSecondsPerSeed);
       const std::string violation = returns    ? run_returns_seed(worker.seed, datagrams, false, worker.coverage)
+                                    : frozen   ? run_frozen_seed(worker.seed, datagrams, false, worker.coverage)
                                     : zones    ? run_zones_seed(worker.seed, datagrams, false, worker.coverage)
                                     : machines ? run_machines_seed(worker.seed, datagrams, false, worker.coverage)
                                     : mixed    ? run_mixed_seed(worker.seed, datagrams, false, worker.coverage)
@@ -106,7 +107,7 @@ int main(int argc, char** argv) {
   std::uint64_t seed = 0, most_failures = 1, first = 0, last = 0;
   std::string seeds = "1..1000";
   unsigned jobs = 1;
-  bool datagrams = true, pools = false, mixed = false, machines = false, zones = false, returns = false;
+  bool datagrams = true, pools = false, mixed = false, machines = false, zones = false, returns = false, frozen = false;
   const auto* replay = app.add_option("--seed", seed, "Replay one seed, with a trace");
   app.add_option("--seeds", seeds, "Run the seeds FIRST..LAST")->capture_default_str();
   app.add_option("-j,--jobs", jobs, "Processes to run them in")->check(CLI::Range(1u, kMostJobs));
@@ -122,10 +123,12 @@ int main(int argc, char** argv) {
   app.add_flag("--machines", machines, "Strike a whole machine of several nodes, or the whole network");
   app.add_flag("--zones", zones, "Strike a whole zone, after a machine has been replaced or drained");
   app.add_flag("--returns", returns, "Start new processes for vacant ranks, and some jobs without all nodes");
+  app.add_flag("--frozen", frozen, "Freeze some machines together with their clocks, while the others write");
   CLI11_PARSE(app, argc, argv);
 
   if (*replay) {
     Coverage coverage{};
+    if (frozen) return run_frozen_seed(seed, datagrams, true, coverage).empty() ? 0 : 1;
     if (zones) return run_zones_seed(seed, datagrams, true, coverage).empty() ? 0 : 1;
     if (returns) return run_returns_seed(seed, datagrams, true, coverage).empty() ? 0 : 1;
     if (machines) return run_machines_seed(seed, datagrams, true, coverage).empty() ? 0 : 1;
@@ -138,7 +141,7 @@ int main(int argc, char** argv) {
   void* shared = mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   Board& board = *new (shared) Board{first};
   const Instant start = Clock::now();
-  Campaign{last, most_failures, datagrams, pools, mixed, machines, zones, returns, board}.run(jobs);
+  Campaign{last, most_failures, datagrams, pools, mixed, machines, zones, returns, frozen, board}.run(jobs);
   print_totals(board, Clock::now() - start);
   return board.failures == 0 ? 0 : 1;
 }
