@@ -93,7 +93,7 @@ Meanwhile the mirror may stall, or crash and come back empty, and the sleepers m
 | `SIM_DOUBT_CLOCKS=1`, new seeds: 15,000 plain, 1,500 of pools, 1,000 of zones, 3,000 mixed, 3,000 of returns | Nothing. These reach folds, tallies, repairs and dormant copies, but stop no clock |
 | With ASan and UBSan: 150 seeds of `--frozen`, and the stories of `frozen_clocks_test.cpp` | Nothing |
 | `stories.frozen_origin_and_primary_read_no_old_bytes`, on real processes | 100 passes of 100 under load. With each of the first three plants in the agent, the get gave `FERRY_OK` and 0 |
-| A trial on six real machines, not kept: one rank puts and fences without a pause, five get 8 B or 512 KiB and abandon other gets. Ten times a run, one to three machines sleep for 3 s with their clocks | Five runs: no old byte, error or write into an abandoned buffer in 890,000 gets, and no get took over 3.3 s. With no witness planted, all three runs read old bytes |
+| A trial on real processes, with six network namespaces as machines, not kept: one rank puts and fences without a pause, five get 8 B or 512 KiB and abandon other gets. Ten times a run, one to three machines sleep for 3 s with their clocks | Five runs: no old byte, error or write into an abandoned buffer in 890,000 gets, and no get took over 3.3 s. With no witness planted, all three runs read old bytes |
 
 | Read, and found sound | Why |
 |---|---|
