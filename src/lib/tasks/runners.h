@@ -6,7 +6,6 @@
 // whenever the task is to be run again. journal/preempted-tasks.md has the reasoning.
 #pragma once
 
-#include <ranges>
 #include <span>
 #include <thread>
 
@@ -80,8 +79,9 @@ class Runners {
   }
   static bool is_gone(const Attachment& judge, Rank rank) { return judge.has_failed(rank, UINT32_MAX); }
   static bool is_last_rank(const Attachment& judge) {
-    const auto lives = [&](std::uint32_t rank) { return !is_gone(judge, Rank{rank}); };
-    return std::ranges::count_if(std::views::iota(0U, judge.ranks()), lives) <= 1;
+    std::uint32_t living = 0;
+    for (std::uint32_t rank = 0; rank < judge.ranks() && living <= 1; ++rank) living += !is_gone(judge, Rank{rank});
+    return living <= 1;
   }
   // Two deaths may be accidents, but a pool that fails loses less than a job that does. One node or rank that keeps
   // dying says nothing of the task. journal/bugs/task_ends_job_of_three_nodes.md has the reasoning.
