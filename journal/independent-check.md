@@ -1016,3 +1016,12 @@ Somebody who wrote none of the code checked 76 histories with 1,133 faults, abou
 - [Sound newcomers were refused](bugs/late_machine_takes_output_for_input.md) in 8 of 11 histories with arrivals. That also explains one `old-news`.
 - Three histories with `FERRY_MEMORY` of 26 to 30 MiB had a torn misaligned element. That fits [a put with no room to be gathered](bugs/long_put_tears_misaligned_element.md).
 - One gather took 1.76 s against a timeout of 1 s, at a load of 80. The cause is not known.
+
+## At `3cdeb43a`
+
+Somebody who wrote none of the code since `a449618c` ran 88 jobs with 2,327 faults, at a load of 40 to 115. [The results](../check/RESULTS.md) have them. No value was wrong.
+
+- Drawn faults missed [ranks that end unheard](bugs/pool_ends_well_with_wrong_shared_value.md) altogether, even 24 cuts that were aimed at watched pools. The load rests in most of those, and elsewhere they take about 1 or 2% of the time.
+  It took a fault at its longest, in a pool whose load ran on.
+- A lock that gives up just at its timeout came once more, and had met one rank that locked twice. `Mutexes::acquire` counts from the call's start until it sees a second holder, which is what `ferry.h` says, so it was left alone.
+- `ferry-sim --returns --seed 900151` ends with "no progress: rank 0 waits for think". The ranks still finish rounds then: the seed's own pauses outlast the time that the simulator allows for settling. That was not changed.
