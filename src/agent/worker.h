@@ -36,8 +36,6 @@ class Worker : public Outbox, protected AgentTransport::Listener {
     inbox_.bytes_sent += sizeof message + payload.size();
     transport_->lend(to, message, payload);
   }
-  bool can_lend(NodeId to) final { return transport_->can_lend(to); }
-  Payload kept_copy_of(Bytes range) final { return transport_->kept_copy_of(range); }
   bool congested(NodeId node) final { return transport_->congested(node); }
   bool is_link_full() final { return transport_->is_link_full(); }
   std::uint64_t bytes_moved(NodeId node) final { return transport_->bytes_moved(node); }

@@ -12,7 +12,7 @@ add_library(ferry_core STATIC
   replication/repair.cpp replication/replica.cpp replication/replica_filling.cpp replication/replica_ranks.cpp
   replication/archiver.cpp replication/receipts.cpp replication/shadow.cpp
   lane/get_window.cpp lane/sealed_gets.cpp lane/vouchers.cpp lane/mirror_witnesses.cpp
-  replication/lender.cpp replication/sealed_copy.cpp
+  replication/sealed_copy.cpp
   replication/partial_copy.cpp replication/tail_bytes.cpp
   arrival/approach.cpp
   canvass/canvass.cpp view/buddies.cpp view/zones.cpp view/mirrors.cpp view/placement.cpp view/repair_shares.cpp view/view.cpp)

@@ -21,14 +21,9 @@ class Outbox {
   // in order, and a lane's as Handling::in_order_for says. If a request or its reply is lost, the node that asked gets
   // on_reset, at the latest when it probes. But see Handling::is_datagram.
   virtual void send(NodeId to, const Message& message, Bytes payload) = 0;
-  // The same, but the payload lies in the node's memory and is kept by a Loan or a Lender, so it may be read at any
+  // The same, but the payload lies in the node's memory and is kept by a Loan, so it may be read at any
   // later time. Only the receiver can repay the loan, since nothing earlier proves that the network has let go.
   virtual void lend(NodeId to, const Message& message, Bytes payload) { send(to, message, payload); }
-  // If not, `lend` is only `send`, and no checksum is needed: the way there is encrypted.
-  virtual bool can_lend(NodeId) { return true; }
-  // A copy with its checksum, which has just been found equal to those bytes of a segment, if the shell keeps one.
-  // It may be lent without a loan, as the next message.
-  virtual Payload kept_copy_of(Bytes) { return {}; }
   // Whether replies to that node are piling up.
   virtual bool congested(NodeId node) = 0;
   // Whether bulk data has to wait for this node's own link, wherever it goes.

@@ -315,11 +315,6 @@ bool Links::awaits_turn(NodeId node) {
   return dialled && !dialled->socket;
 }
 
-bool Links::encrypts_for(NodeId node) const {
-  const auto peer = peers_.find(node);
-  return peer != peers_.end() && peer->second.is_encrypted;
-}
-
 bool Links::congested(NodeId node) {
   const bool is_short = file_.memory().header().short_of_memory.load(std::memory_order_relaxed);
   const std::uint64_t most_backlog = std::min<std::uint64_t>(kTotalBacklog, file_.room_for_queues() / 8 / lanes_);
@@ -410,7 +405,6 @@ void Links::secure(Connection& connection) {
   if (step == Tls::Step::failed) drop(connection);
   if (step != Tls::Step::done) return;
   if (connection.dialled) peers_[connection.node].late_handshakes = 0;
-  peers_[connection.node].is_encrypted = connection.is_encrypted();
   keep_alive(connection.socket, false);
   connection.state = Connection::State::open;
   transmit(connection);

@@ -39,7 +39,6 @@ class Links {
   // As in Outbox. Small messages wait for flush, so that many share a system call.
   void send(NodeId to, const Message& message, Bytes payload) { put(to, message, payload, nullptr); }
   void lend(NodeId to, const Message& message, Bytes payload) { put(to, message, payload, &file_); }
-  bool encrypts_for(NodeId node) const;  // As far as its last connection tells.
   bool congested(NodeId node);
   bool is_link_full() const { return flow_control_.is_link_full(); }
   std::uint64_t bytes_moved(NodeId node);  // As Outbox::bytes_moved.
@@ -58,7 +57,6 @@ class Links {
     Instant mask_until;
     std::optional<Incarnation> unanswered;  // The last dial to that agent has failed, so the next waits for its turn.
     int late_handshakes = 0;                // In a row.
-    bool is_encrypted = false;
   };
 
   std::unique_ptr<Connection> open(Fd socket, NodeId node, bool dialled);

@@ -17,11 +17,10 @@ struct RankConnections::Connection final : MessageChannel, Decoder::Sink {
   MutableBytes landing(const Message&) override { return {}; }
   void deliver(const Message& message, Payload payload) override {
     std::optional<wire::Get> get = message.as<wire::Get>();
-    std::optional<wire::Repay> repay = message.as<wire::Repay>();
-    if (!get && !repay) host.drop(*this);
+    if (!get) host.drop(*this);
     if (!socket) return;
-    (get ? get->rank_connection : repay->rank_connection) = number;
-    host.listener_.on_message(hello.from.node, get ? Message(*get) : Message(*repay), std::move(payload));
+    get->rank_connection = number;
+    host.listener_.on_message(hello.from.node, *get, std::move(payload));
   }
 
   RankConnections& host;
@@ -76,7 +75,7 @@ void RankConnections::receive(Connection& connection) {
   drop(connection);
 }
 
-void RankConnections::put(const Message& reply, Bytes bytes, const NodeFile* lender) {
+void RankConnections::send(const Message& reply, Bytes bytes) {
   const auto found = connections_.find(reply.handling().rank_connection);
   if (found == connections_.end() || !found->second->socket) return;
   Connection& connection = *found->second;
@@ -87,11 +86,11 @@ void RankConnections::put(const Message& reply, Bytes bytes, const NodeFile* len
   if (connection.full || (connection.is_gathering && payload.size() < kGatherBelow))
     connection.append(payload);
   else
-    transmit(connection, payload, lender);
+    transmit(connection, payload);
 }
 
-void RankConnections::transmit(Connection& connection, Bytes tail, const NodeFile* lender) {
-  if (!connection.flush(room_.to_send(), tail, lender)) return drop(connection);
+void RankConnections::transmit(Connection& connection, Bytes tail) {
+  if (!connection.flush(room_.to_send(), tail)) return drop(connection);
   const bool full = connection.unsent() > 0;
   if (connection.full == full) return;
   connection.full = full;

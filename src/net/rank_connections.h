@@ -22,15 +22,13 @@ class RankConnections {
   void adopt(Fd socket, const Hello& hello, const std::optional<ConnectionKey>& key = {});
 
   // Never blocks. What the socket does not take is queued, up to kDirectGetWindow.
-  void send(const Message& reply, Bytes payload) { put(reply, payload, nullptr); }
-  void lend(const Message& reply, Bytes payload) { put(reply, payload, &file_); }
+  void send(const Message& reply, Bytes payload);
   void tidy();  // Not from a handler.
 
  private:
   struct Connection;
   void receive(Connection& connection);
-  void put(const Message& reply, Bytes payload, const NodeFile* lender);
-  void transmit(Connection& connection, Bytes tail = {}, const NodeFile* lender = nullptr);
+  void transmit(Connection& connection, Bytes tail = {});
   void drop(Connection& connection);
 
   Poller& poller_;

@@ -1,7 +1,6 @@
 // The transport over TCP: links to other agents, and the connections of other nodes' ranks.
 #include "net/links.h"
 #include "net/rank_connections.h"
-#include "net/reply_copies.h"
 #include "net/transport.h"
 
 namespace ferry {
@@ -10,10 +9,7 @@ namespace {
 class TcpTransport final : public AgentTransport {
  public:
   TcpTransport(Poller& poller, const Secret& secret, AgentName self, NodeFile& file, Listener& listener)
-      : secret_(secret),
-        links_(poller, secret, self, file, listener),
-        rank_connections_(poller, file, listener),
-        reply_copies_(file) {}
+      : secret_(secret), links_(poller, secret, self, file, listener), rank_connections_(poller, file, listener) {}
 
   void on_view(const View& view) override {
     links_.on_view(view);
@@ -28,23 +24,14 @@ class TcpTransport final : public AgentTransport {
   }
 
   void send(NodeId to, const Message& message, Bytes payload) override {
-    if (payload.size() >= kLendFrom && can_lend(to))
-      if (const auto kept = reply_copies_.stand_in_for(message, payload)) return lend(to, kept->message, kept->payload);
     if (message.handling().rank_connection != 0)
       rank_connections_.send(message, payload);
     else
       links_.send(to, message, payload);
   }
 
-  void lend(NodeId to, const Message& message, Bytes payload) override {
-    if (message.handling().rank_connection != 0)
-      rank_connections_.lend(message, payload);
-    else
-      links_.lend(to, message, payload);
-  }
+  void lend(NodeId to, const Message& message, Bytes payload) override { links_.lend(to, message, payload); }
 
-  bool can_lend(NodeId to) override { return !links_.encrypts_for(to); }
-  Payload kept_copy_of(Bytes range) override { return reply_copies_.copy_of(range); }
   bool congested(NodeId node) override { return links_.congested(node); }
   bool is_link_full() const override { return links_.is_link_full(); }
   std::uint64_t bytes_moved(NodeId node) override { return links_.bytes_moved(node); }
@@ -53,15 +40,14 @@ class TcpTransport final : public AgentTransport {
   bool flush() override {
     const bool any_reset = links_.flush();
     rank_connections_.tidy();
-    return reply_copies_.tidy() || any_reset;
+    return any_reset;
   }
-  Instant next_flush() const override { return std::min(links_.next_flush(), reply_copies_.next_tidy()); }
+  Instant next_flush() const override { return links_.next_flush(); }
 
  private:
   const Secret& secret_;
   Links links_;
   RankConnections rank_connections_;
-  ReplyCopies reply_copies_;
 };
 
 }  // namespace

@@ -41,8 +41,6 @@ class AgentTransport {
   // As in Outbox, which says who owns the payload and until when. A message may wait for flush.
   virtual void send(NodeId to, const Message& message, Bytes payload) = 0;
   virtual void lend(NodeId to, const Message& message, Bytes payload) = 0;
-  virtual bool can_lend(NodeId to) = 0;
-  virtual Payload kept_copy_of(Bytes range) = 0;
   virtual bool congested(NodeId node) = 0;
   virtual bool is_link_full() const = 0;
   virtual std::uint64_t bytes_moved(NodeId node) = 0;

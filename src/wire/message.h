@@ -43,7 +43,7 @@ struct BodyList {
 
 // clang-format off
 using Bodies = BodyList<
-    Write, Get, Data, Repay, Durable, Retry, AskRepair, RepairSteps,
+    Write, Get, Data, Durable, Retry, AskRepair, RepairSteps,
     LogWrite, LogCutOff, LogBegin, LogImage, LogFilter, LogTail, LogJoin, LogChunk, LogDigest, LogEnd,
     LogHandOver, Logged, LogRetry,
     Ping, Pong, Probe, Echo, AskSpeed, Speed, Rumour,

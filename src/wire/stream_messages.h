@@ -78,8 +78,8 @@ struct Data {
   Flag sealed;  // Whether the segment is, or the payload is a copy that never changes either.
   std::int64_t status = FERRY_OK;
   ImageFormat format;  // Never packed on a rank's own connection.
-  Flag lent;           // Whoever has read all of the payload should send a Repay.
   Flag needs_witness;  // The primary has left it to the origin to hear from the mirror.
+  std::uint32_t unused = 0;
 
   Handling handling() const {
     return {.is_reply = true,
@@ -89,19 +89,6 @@ struct Data {
   }
   bool is_valid(Bytes payload) const { return (status == FERRY_OK || payload.empty()) && format.is_valid(payload); }
 };
-
-// The network has let go of a lent Data, whose fields these are. If it is lost, the holder replaces a page.
-struct Repay {
-  ShardId shard{};
-  std::uint32_t rank_connection = 0;
-  std::uint64_t tag = 0;
-
-  Handling handling() const { return {}; }
-  bool is_valid(Bytes payload) const { return payload.empty(); }
-  bool operator==(const Repay&) const = default;
-};
-
-inline Repay repay_of(const Data& data) { return {data.shard, data.rank_connection, data.tag}; }
 
 // The stream is durable up to `sequence`. The payload lists the SavedResults that the origin may lack.
 struct Durable {

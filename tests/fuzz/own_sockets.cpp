@@ -60,8 +60,7 @@ class Host : AgentTransport::Listener {
   }
   void on_message(NodeId from, const Message& message, Payload payload) override {
     const auto get = message.as<wire::Get>();
-    const auto repay = message.as<wire::Repay>();
-    FERRY_CHECK(get ? get->rank_connection != 0 : repay && repay->rank_connection != 0);
+    FERRY_CHECK(get && get->rank_connection != 0);
     victim_.lane->on_message(from, message, std::move(payload));
   }
 

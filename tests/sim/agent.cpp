@@ -101,7 +101,6 @@ void AgentThread::sleep_until(Time arrival, Instant alarm) {
 LaneThread::LaneThread(Agent& agent, std::uint32_t index) : AgentThread(agent, index), pool(agent.memory, agent.heap) {
   LaneLimits limits = around_.config.limits;
   limits.lend_from = limits.gives_way_from = 1;
-  limits.lending = {.page_bytes = kPageBytes, .most_loans = 3, .copies_per_recall = 0};
   limits.trial_bytes = around_.config.trial_bytes;
   lane.emplace(agent.memory, agent.heap, *this, index, limits);
 }

@@ -13,7 +13,7 @@ Network::Network(World& world, const Config& config) : world_(world), config_(co
 Network::~Network() { before_discard = nullptr; }
 
 // Whole huge pages leave the file, and keep their bytes for whoever has borrowed them. A part of one is zeroed in
-// place. Segments are too small here to fill one, so for replies an ordinary page stands in.
+// place.
 void Network::unlink(Bytes pages) {
   std::erase_if(lending_, [](const auto& lender) { return lender->requests.empty() && lender->replies.empty(); });
   for (const auto& connection : lending_)
@@ -21,7 +21,7 @@ void Network::unlink(Bytes pages) {
       for (Packet& packet : *pipe) {
         const std::uintptr_t offset = std::uintptr_t(packet.lent.data()) - std::uintptr_t(pages.data());
         if (offset >= pages.size() || offset + packet.lent.size() > pages.size()) continue;
-        if (pages.size() % (packet.message.is<wire::Data>() ? kPageBytes : kHugePageBytes) == 0) end_loan(packet);
+        if (pages.size() % kHugePageBytes == 0) end_loan(packet);
       }
 }
 
@@ -94,13 +94,6 @@ void Network::send_datagram(const Port& from, Port& to, const Message& message) 
 std::size_t Network::replies_in_flight(const Port& from, NodeId to) const {
   const auto& connection = from.answering[raw(to)];
   return connection && !connection->broken ? connection->replies.size() : 0;
-}
-
-std::size_t Network::lent_replies() const {
-  std::size_t count = 0;
-  for (const auto& connection : lending_)
-    for (const Packet& packet : connection->replies) count += !packet.lent.empty();
-  return count;
 }
 
 void Network::push(std::deque<Packet>& pipe, const Port& from, Port& to, const Message& message, Bytes payload) {

@@ -71,7 +71,6 @@ class Network {
   void reply(Port& from, NodeId to, const Message& message, Bytes payload, Handling handling, bool may_ride);
   void send_datagram(const Port& from, Port& to, const Message& message);
   std::size_t replies_in_flight(const Port& from, NodeId to) const;
-  std::size_t lent_replies() const;  // That have yet to be read.
   // Hands over what has arrived, and returns when more will have.
   Time receive(Port& port, Receiver& receiver);
 

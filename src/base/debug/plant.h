@@ -45,7 +45,6 @@ enum class Bug {
   reuse_seat_under_gets,
   number_writes_afresh,
   reuse_lent_buffer,
-  write_into_lent_page,
   firm_seal_ends_after_failure,
   firm_seal_is_renewed,
   freed_pages_are_read,

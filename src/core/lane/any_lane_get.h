@@ -10,8 +10,8 @@
 
 namespace ferry {
 
-// A copy of the bytes: a kept one, or else in the lane's scratch. Empty if they cannot be had at once.
-inline Payload read_for_other_lane(const LaneContext& context, const wire::Get& get, Bytes runs) {
+// A copy of the bytes, in the lane's scratch. Empty if they cannot be had at once.
+inline Bytes read_for_other_lane(const LaneContext& context, const wire::Get& get, Bytes runs) {
   const View& view = *context.view;
   const Action& action = get.action;
   if (raw(owner_of(get.shard)) >= view.layout().ranks() || get.after != 0 || action.has(Action::receipts)) return {};
@@ -28,29 +28,20 @@ inline Payload read_for_other_lane(const LaneContext& context, const wire::Get& 
   // Unlike a rank, a lane does not know that nobody is freeing the segment.
   const auto has_segment = [&] { return path.gate().extents[slot_of(action.segment)].segment == action.segment; };
   if (!path || !has_segment() || !path.is_open() || !path.begin_read(stripes_of(action, runs), false)) return {};
-  Payload copy =
-      action.runs == 0 ? context.outbox.kept_copy_of({path.base() + action.offset, action.bytes}) : Payload();
-  if (copy.bytes().empty()) {
-    gather(action, runs, path.base(), context.scratch.get());
-    copy = Payload(Bytes(context.scratch.get(), action.bytes));
-  }
+  gather(action, runs, path.base(), context.scratch.get());
   const auto now = [&] { return context.outbox.now(); };
   if (!path.end_read() || !has_segment() || !path.may_trust(now) || !has_same_view()) return {};
-  return copy;
+  return {context.scratch.get(), action.bytes};
 }
 
 inline void answer_for_other_lane(LaneContext& context, NodeId from, const wire::Get& get, Bytes runs) {
   context.repair_pace.on_request(get.action.bytes);
-  const Payload copy = read_for_other_lane(context, get, runs);
-  if (copy.bytes().empty()) return context.send(from, retry_of(get));
+  const Bytes copy = read_for_other_lane(context, get, runs);
+  if (copy.empty()) return context.send(from, retry_of(get));
   context.inbox.requests_served += 1;
-  Message reply = wire::Data{
+  const wire::Data reply{
       .shard = get.shard, .epoch = get.epoch, .tag = get.tag, .rank_connection = get.rank_connection, .sealed = true};
-  reply.payload_checksum = copy.checksum();
-  if (copy.bytes().data() == context.scratch.get())
-    context.outbox.send(from, reply, copy.bytes());
-  else
-    context.outbox.lend(from, reply, copy.bytes());
+  context.outbox.send(from, reply, copy);
 }
 
 }  // namespace ferry

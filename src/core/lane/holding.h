@@ -28,11 +28,6 @@ class Holding {
   // It is whole if the view has this node as the primary or the successor, though it may lack writes that are not
   // durable.
   Replica* replica() const { return replica_.get(); }
-  // Null unless that copy is the mirror of a shard that needs no repair, so that one log alone changes it.
-  Lender* lender() const {
-    return mirror_ && !fresh_ && !transferee_ && placement_.state == PlacementState::serving ? &mirror_->lender()
-                                                                                             : nullptr;
-  }
   // Those that this node sends.
   template <class Visit>
   void for_each_log(Visit visit) const {

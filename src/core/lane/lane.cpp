@@ -53,11 +53,6 @@ const Replica* Lane::copy_of(ShardId shard) const {
   return found == holdings_.end() ? nullptr : found->second.replica();
 }
 
-Lender* Lane::lender_of(ShardId shard) {
-  const Holding* mine = holding(shard);
-  return mine ? mine->lender() : nullptr;
-}
-
 // ---- Messages ----
 
 void Lane::on_message(NodeId from, const Message& message, Payload payload) {
@@ -79,8 +74,7 @@ void Lane::handle(NodeId from, const wire::Write& write, Payload& payload) {
 }
 
 void Lane::handle(NodeId from, const wire::Get& get, Payload& payload) {
-  if (get.epoch == kAnyEpoch)
-    return answer_sealed_get(context_, copy_of(get.shard), lender_of(get.shard), from, get, payload.bytes());
+  if (get.epoch == kAnyEpoch) return answer_sealed_get(context_, copy_of(get.shard), from, get, payload.bytes());
   if (get.rank_connection != 0 && !context_.owns(get.shard))
     return answer_for_other_lane(context_, from, get, payload.bytes());
   if (Primary* primary = primary_for(from, get)) primary->on_request({from, get, std::move(payload)});
@@ -90,10 +84,6 @@ void Lane::handle(NodeId from, const wire::Data& data, Payload& payload) {
   if (data.format.is_packed()) payload = wire::unpack_image(payload.bytes(), data.format);
   if (data.epoch == kAnyEpoch) return sealed_gets_.on_data(from, data, payload.bytes());
   if (Stream* stream = streams_.find(data.shard)) stream->on_data(from, data, payload.bytes());
-}
-
-void Lane::handle(NodeId from, const wire::Repay& repay, Payload&) {
-  if (Lender* lender = lender_of(repay.shard)) lender->repay(from, repay);
 }
 
 void Lane::handle(NodeId from, const wire::Durable& durable, Payload& payload) {

@@ -41,7 +41,6 @@ class Lane {
   void handle(NodeId from, const wire::Write& write, Payload& payload);
   void handle(NodeId from, const wire::Get& get, Payload& payload);
   void handle(NodeId from, const wire::Data& data, Payload& payload);
-  void handle(NodeId from, const wire::Repay& repay, Payload& payload);
   void handle(NodeId from, const wire::Durable& durable, Payload& payload);
   void handle(NodeId from, const wire::Retry& retry, Payload& payload);
   void handle(NodeId from, const wire::AskRepair& ask, Payload&);
@@ -64,7 +63,6 @@ class Lane {
   Primary* primary_for(NodeId from, const Request& request);
 
   Holding* holding(ShardId shard);
-  Lender* lender_of(ShardId shard);
   void submit(Op& op);
   void publish_size(Rank rank, std::uint64_t bytes);
   bool read_inbox();

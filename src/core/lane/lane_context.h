@@ -30,12 +30,6 @@ struct LaneLimits {
   std::size_t lend_from = kLendFrom;
   Duration holder_patience = 10ms;  // How long a request waits for a stripe before the gate is barred.
 
-  struct {
-    std::size_t page_bytes = kHugePageBytes;
-    std::size_t most_loans = 256;         // Of all its mirrors together.
-    std::size_t copies_per_recall = 256;  // So replacing pages never costs much beside copying every reply.
-  } lending;
-
   // For an agent that has only so much to work with. The logs get an eighth, since a connection and a tail may each
   // copy them, and after a failover a node leads about twice as many shards as it has ranks.
   static LaneLimits within(std::uint64_t working_memory, std::uint32_t local_ranks) {
@@ -120,10 +114,9 @@ class LaneContext {
   const std::uint32_t lane;
   LaneLimits limits;  // The bounds on queues may change between any two calls of the lane.
   std::shared_ptr<const View> view;
-  std::deque<Envelope> loopback;  // Messages from this lane to itself. They are never lost.
-  Instant alarm = kNever;         // The earliest time at which a stream or a log wants to resend.
-  std::uint64_t round = 1;        // Rises four times in a lease, while the lane waits for a peer.
-  std::size_t lent_replies = 0;   // By all its Lenders.
+  std::deque<Envelope> loopback;   // Messages from this lane to itself. They are never lost.
+  Instant alarm = kNever;          // The earliest time at which a stream or a log wants to resend.
+  std::uint64_t round = 1;         // Rises four times in a lease, while the lane waits for a peer.
   bool doubts_membership = false;  // As in NodeHeader.
   RepairPace repair_pace;
   RightOfWay right_of_way;

@@ -93,7 +93,7 @@ NodeId SealedGets::choose_holder(ShardId shard, NodeId except, Instant now) {
   if (!may_ask(leader)) return standby;
   if (leader == context_.self || standby == context_.self) return context_.self;
   const auto cost = [&](NodeId node) { return (expected_wait(node, now) + 1us) * (peer(node).requests.size() + 1); };
-  return cost(standby) < context_.memory.entry(standby).worth_waiting(cost(leader), lease()) ? standby : leader;
+  return cost(standby) < cost(leader) ? standby : leader;
 }
 
 // A node that has fallen silent gives no samples, but its oldest request grows older.
@@ -115,8 +115,6 @@ void SealedGets::ask(Fetch& fetch, NodeId node, Instant now) {
   ++fetch.awaited;
   const Work& work = fetch.work;
   peer(node).requests.push_back({work.shard, fetch.tag, now});
-  for (const wire::Repay& repay : peer(node).owed) context_.send(node, repay);
-  peer(node).owed.clear();
   wire::Get get{.shard = work.shard, .epoch = kAnyEpoch, .tag = fetch.tag, .seal = work.seal, .action = work.action};
   get.may_be_refused = fetch.may_be_refused && node == fetch.first;
   context_.send(node, get, Payload(work.payload));
@@ -172,7 +170,6 @@ MutableBytes SealedGets::landing(NodeId from, const wire::Data& data, std::size_
 }
 
 void SealedGets::on_data(NodeId from, const wire::Data& data, Bytes payload) {
-  if (data.lent) peer(from).owed.push_back(repay_of(data));
   if (!take_reply(from, data.tag)) return;
   const auto found = find(data.shard, data.tag);
   if (!found) return;

@@ -67,8 +67,7 @@ class SealedGets {
   struct Peer {
     ResponseTime response_time;
     LeastTime least_time;
-    std::deque<Request> requests;   // Oldest first.
-    std::vector<wire::Repay> owed;  // They go with the next request, and so cost no packet.
+    std::deque<Request> requests;  // Oldest first.
     Instant heard_at;
     Instant answered;  // When the newest request that it has answered was sent.
     // Requests that sit out one silence say nothing about how long the next should take. If that one meets a silence

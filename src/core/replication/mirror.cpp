@@ -29,10 +29,6 @@ Mirror::Step Mirror::on_entry(const wire::LogEntry& entry, Bytes payload) {
     state_ = State::failed;
     return Step::ahead;
   }
-  if (const auto* write = std::get_if<wire::LogWrite>(&entry))
-    lender_.recall(write->action.segment);
-  else if (!std::holds_alternative<wire::LogCutOff>(entry))
-    lender_.recall_all();
   if (!std::visit([&](const auto& body) { return apply(body, payload); }, entry)) return fail();
   ++applied_;
   replica_.gathered().forget_failed(*context_.view, replica_.cut_off());

@@ -2,7 +2,7 @@
 // so two nodes that mirror each other can never wait for each other.
 #pragma once
 
-#include "core/replication/lender.h"
+#include "core/lane/lane_context.h"
 #include "core/replication/old_copies.h"
 #include "core/replication/repair.h"
 
@@ -27,7 +27,6 @@ class Mirror {
   [[nodiscard]] Step on_invalid_entry(const wire::LogPosition& at);
   // Once for a batch of entries.
   void acknowledge();
-  Lender& lender() { return lender_; }
 
  private:
   enum class State {
@@ -69,7 +68,6 @@ class Mirror {
   Role role_;
   Replica& replica_;
   Tail& tail_;
-  Lender lender_{context_, replica_};
   State state_ = State::following;
   std::uint64_t applied_ = 0;
   std::vector<Refusal> refusals_;  // Every acknowledgement repeats them, until their origin is known to have heard.

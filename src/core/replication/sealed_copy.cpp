@@ -13,8 +13,7 @@ Seal latest_seal(const LaneContext& context, ShardId shard, const Replica& copy)
 }  // namespace
 
 // Even a segment that is missing is left to the primary, which can tell whether it was freed.
-void answer_sealed_get(LaneContext& context, const Replica* copy, Lender* lender, NodeId from, const wire::Get& get,
-                       Bytes runs) {
+void answer_sealed_get(LaneContext& context, const Replica* copy, NodeId from, const wire::Get& get, Bytes runs) {
   const bool has_bytes = copy != nullptr && latest_seal(context, get.shard, *copy).covers(get.seal) &&
                          copy->find(get.action.segment, reach_of(get.action, runs)) != nullptr;
   const bool is_busy = get.may_be_refused && context.outbox.is_link_full();
@@ -22,8 +21,7 @@ void answer_sealed_get(LaneContext& context, const Replica* copy, Lender* lender
   context.inbox.requests_served += 1;
   const wire::Data reply{
       .shard = get.shard, .epoch = kAnyEpoch, .tag = get.tag, .rank_connection = get.rank_connection, .sealed = true};
-  if (lender == nullptr || !lender->answer(from, get.action, reply))
-    context.send(from, reply, copy->read(get.action, runs));
+  context.send(from, reply, copy->read(get.action, runs));
 }
 
 // Ranks cannot see shadows. Only a primary makes them, so none can appear during an opening.

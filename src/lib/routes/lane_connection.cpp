@@ -43,7 +43,6 @@ void LaneConnection::hang_up() {
     if (get.op != nullptr) pass_to_agent(*get.op);
   response_time_.add(std::exchange(waited_, {}), Clock::now());
   awaited_bytes_ = 0;
-  owed_.clear();
   connect({});
 }
 
@@ -56,7 +55,6 @@ bool LaneConnection::start(Op& op, std::uint32_t epoch, MutableBytes into) {
 
   const NodeMemory& memory = attachment_.memory();
   gets_.reserve(std::bit_ceil(gets_.size() + 1));  // Nothing may throw once the get has been sent.
-  owed_.reserve(gets_.size() + 1);
   const wire::Get get{.shard = op.shard,
                       .epoch = epoch,
                       .failures = memory.header().failures,
@@ -67,7 +65,6 @@ bool LaneConnection::start(Op& op, std::uint32_t epoch, MutableBytes into) {
     hang_up();
     return false;
   }
-  owed_.clear();
   if (gets_.empty()) heard_at_ = Clock::now();
   gets_.push_back(
       {get.tag, &op, into.empty() ? MutableBytes(memory.at(op.landing), op.action.bytes) : into, epoch == kAnyEpoch});
@@ -77,7 +74,6 @@ bool LaneConnection::start(Op& op, std::uint32_t epoch, MutableBytes into) {
 
 // Returns whether the socket has taken all.
 bool LaneConnection::send(const wire::Get& get, Bytes runs) try {
-  channel_.append(std::as_bytes(std::span(owed_)));
   channel_.append(bytes_of(header_for(get, runs)));
   return channel_.flush(room_, runs) && channel_.unsent() == 0;
 } catch (const std::bad_alloc&) {
@@ -129,7 +125,6 @@ MutableBytes LaneConnection::landing(const Message& reply) {
 
 void LaneConnection::deliver(const Message& reply, Payload payload) {
   if (const auto data = reply.as<wire::Data>()) {
-    if (data->lent && owed_.size() < owed_.capacity()) owed_.push_back(header_for(repay_of(*data), {}));
     end_get(data->tag, data->status == FERRY_OK ? payload.bytes() : Bytes());
   }
   if (const auto retry = reply.as<wire::Retry>()) {

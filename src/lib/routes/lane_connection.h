@@ -71,7 +71,6 @@ class LaneConnection final : public Transport, Decoder::Sink {
   Instant secured_by_;
   std::vector<Get> gets_;          // Not answered yet.
   std::size_t awaited_bytes_ = 0;  // The bytes of their replies, at most kDirectGetWindow.
-  std::vector<Message> owed_;      // A Repay for each lent reply. They go with the next get.
   std::uint64_t last_tag_ = 0;
   Instant heard_at_, refused_at_;
   // A reply may lie unread while the rank computes, so only the time that it has spent waiting is held against it.

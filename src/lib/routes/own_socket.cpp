@@ -22,10 +22,10 @@ bool is_worth_a_witness(const NodeMemory& memory, const Op& get) {
 }
 
 // Either may be null.
-LaneConnection* better(LaneConnection* primary, LaneConnection* mirror, const NodeEntry& of_mirror, Duration lease) {
+LaneConnection* better(LaneConnection* primary, LaneConnection* mirror) {
   if (primary == nullptr || mirror == nullptr) return primary != nullptr ? primary : mirror;
   const Instant now = Clock::now();
-  return mirror->expected_wait(now) < of_mirror.worth_waiting(primary->expected_wait(now), lease) ? mirror : primary;
+  return mirror->expected_wait(now) < primary->expected_wait(now) ? mirror : primary;
 }
 
 // Empty if the reply must land in the op's buffer instead.
@@ -65,8 +65,7 @@ bool OwnSocketRoute::send(PendingOp& pending, PendingOp::Kind kind, RequestId re
   if (op.seal && !is_unmirrored(op.shard) && memory.header().may_trust_seals(Clock::now())) {
     epoch = kAnyEpoch;
     if (const NodeId standby = entry.standby.load(std::memory_order_relaxed); standby != kNoNode)
-      connection =
-          better(connection, ready_connection(standby, lane), memory.entry(standby), attachment_.settings().lease);
+      connection = better(connection, ready_connection(standby, lane));
   }
   if (connection == nullptr) return false;
 

@@ -131,14 +131,6 @@ struct NodeEntry {
   std::atomic<Duration> lag;
   std::atomic<Instant> lag_at;
   TypicalWait write_wait;  // Of this node's writes to the mirrored shards that it serves.
-
-  // As a mirror, it gets a sealed get unless it would take longer than this. Within a machine the limit is not a link
-  // but the processors, and a mirror spares them a copy (core/replication/lender.h). The favour is far too small
-  // to make a get late, which would then ask both.
-  Duration worth_waiting(Duration for_primary, Duration lease) const {
-    if (!same_machine.load(std::memory_order_relaxed)) return for_primary;
-    return for_primary + std::min<Duration>({7 * for_primary, 5ms, lease / 200});
-  }
 };
 
 // Between the conductor and the lanes. See core/lane/link_meter.h.
