@@ -46,3 +46,7 @@ after the handshake, so an idle end takes under 6 KiB, where it took 14.
 - **The log's client hung after a damaged record.** It had learnt of damage from OpenSSL's alert, and our records have none. The server has a message for that, but looked whether
   the stream was already damaged only after reading, so it never sent it. The proxy test found this at its first run.
 - Small replies can ride on the connection that goes their way. With checksums gone from encrypted replies, one that rode on a plain connection would count as damaged. Now they ride only between two of one kind.
+
+[The review](records-review.md) has what somebody else found.
+
+## Lent replies

@@ -56,9 +56,7 @@ std::string fingerprint_of(const std::vector<std::string>& command, const CodeDi
 }
 
 std::future<std::string> begin_fingerprint_of(const std::vector<std::string>& command) {
-  const auto task = std::make_shared<std::packaged_task<std::string()>>([command] {
-    return fingerprint_of(command);
-  });
+  const auto task = std::make_shared<std::packaged_task<std::string()>>([command] { return fingerprint_of(command); });
   std::future<std::string> fingerprint = task->get_future();
   try {
     std::thread([task] { (*task)(); }).detach();

@@ -46,7 +46,7 @@ class Channel {
 
   // Reads the socket once.
   Reception receive(MutableBytes room, ByteReader& reader);
-  bool found_damage() const { return records_ && records_->reader.found_damage(); }
+  bool found_damaged_record() const { return records_ && records_->reader.found_damage(); }
 
   Fd socket;
 

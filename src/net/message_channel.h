@@ -21,7 +21,7 @@ class MessageChannel : public Channel {
     Reader reader(decoder_, sink);
     return Channel::receive(room, reader);
   }
-  bool found_damage() const { return decoder_.found_damage() || Channel::found_damage(); }
+  bool found_damage() const { return decoder_.found_damage() || found_damaged_record(); }
 
  private:
   struct Reader final : ByteReader {

@@ -89,7 +89,7 @@ class Stream final : ByteReader {
     in_.erase(0, std::exchange(taken_, 0));
     std::byte room[Channel::room_to_receive(32 * KiB)];
     const Reception reception = channel_.receive(room, *this);
-    return !reception.has_ended || (reception.bytes > 0 && channel_.found_damage());
+    return !reception.has_ended || (reception.bytes > 0 && channel_.found_damaged_record());
   }
   template <class Record>
   std::optional<Record> take() {
@@ -104,7 +104,7 @@ class Stream final : ByteReader {
     }
     return {};
   }
-  bool found_damage() const { return found_damage_ || channel_.found_damage(); }
+  bool found_damage() const { return found_damage_ || channel_.found_damaged_record(); }
 
  private:
   bool feed(Bytes bytes) override {

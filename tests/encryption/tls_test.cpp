@@ -111,7 +111,7 @@ TEST(Tls, GivesNothingFromAChangedByteOn) {
     std::string second = pair.dialler.encrypt("second");
     second[at] ^= 4;
     EXPECT_EQ(pair.acceptor.decrypt(first + second), "first");
-    EXPECT_TRUE(pair.acceptor.channel.found_damage());
+    EXPECT_TRUE(pair.acceptor.channel.found_damaged_record());
     EXPECT_EQ(pair.acceptor.decrypt(pair.dialler.encrypt("third")), "");
   }
 }
@@ -124,7 +124,7 @@ TEST(Tls, GivesNothingFromARecordOutOfItsPlaceOn) {
     std::string given;
     for (const char number : order) given += pair.acceptor.decrypt(records.at(number - '0'));
     EXPECT_EQ(given, "a");
-    EXPECT_TRUE(pair.acceptor.channel.found_damage());
+    EXPECT_TRUE(pair.acceptor.channel.found_damaged_record());
   }
 }
 
@@ -133,7 +133,7 @@ TEST(Tls, GivesNothingOfARecordThatIsCutOffOrSentBack) {
   const std::string record = pair.dialler.encrypt(std::string(3000, 'x'));
   EXPECT_EQ(pair.acceptor.decrypt(record.substr(0, record.size() - 1)), "");
   EXPECT_EQ(pair.dialler.decrypt(record), "");
-  EXPECT_TRUE(pair.dialler.channel.found_damage());
+  EXPECT_TRUE(pair.dialler.channel.found_damaged_record());
 }
 
 TEST(Tls, KeepsWhatAFullSocketRefusesInOrder) {
