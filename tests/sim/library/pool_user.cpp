@@ -143,6 +143,7 @@ bool PoolUser::run() {
 }
 
 bool PoolUser::catch_up() {
+  if (call("ferry_declare_inputs", [] { return ferry_declare_inputs(nullptr, 0); }) != FERRY_OK) return false;
   const ferry_saved* saved = nullptr;
   if (call("ferry_catch_up", [&] { return ferry_catch_up(nullptr, &saved); }) != FERRY_OK) return false;
   for (int index = 0; saved != nullptr && index < std::ssize(script_.outputs); ++index)
