@@ -49,4 +49,72 @@ after the handshake, so an idle end takes under 6 KiB, where it took 14.
 
 [The review](records-review.md) has what somebody else found.
 
+## What each part gains
+
+`scripts/compare` at 4×8 on a virtual machine of 32 cores, three rounds by turns, in thousands of operations a second. Every run verified. Its host was busy in the first round of each series,
+and in the second of the first, so only the last rounds say much. These figures are without firm seals.
+
+| First series | Halcyon | `libarmci` |
+|---|---|---|
+| `a449618c` | 112, 181, 139 | 122, 124, 94 |
+| Our records, OpenSSL 3.0's cipher | 111, 180, 212 | 57, 141, 196 |
+| Our records, ipsec-mb | 92, 194, 226 | 139, 164, 196 |
+| That, with `FERRY_TRUST_CLOCK=on` | 142, 204, 301 | |
+| Not encrypted | 137, 276, 331 | 261, 253, 363 |
+
+| Second series, by switches in a trial | Halcyon | `libarmci` |
+|---|---|---|
+| `a449618c` | 85, 174, 185 | 94, 161, 152 |
+| **Our records, ipsec-mb** | 176, 231, 246 | 160, 204, 228 |
+| But ranks sum their writes, as they did | 164, 220, 247 | 150, 190, 234 |
+| But mirrors keep loans and sums for encrypted replies | 154, 227, 238 | 154, 204, 214 |
+| But replies land in the get's buffer, without our copy | 186, 220, 248 | 179, 209, 228 |
+| But 32 KiB are sent at a time, in place of 128 | 193, 220, 243 | 177, 202, 226 |
+| Not encrypted | 268, 301, 315 | 296, 347, 354 |
+
+So the records gain a third, and no other part more than the noise. The copy of replies costs nothing that shows, on blocking gets of 16 KiB to 16 MiB either.
+
+**ipsec-mb gained far less than in the first trial, and we had not thought of why.** The timing machine was a Zen 3 whenever we looked. That has vector AES but no AVX-512, and ipsec-mb 1.3 has vector code only for AVX-512.
+A profile of Halcyon there put 10 to 13% of all samples in the cipher, at about 3 GB/s, where the Zen 5 above does 14. Of the rest, scheduling and polling took over a fifth, packing and adding a tenth, and copies a tenth.
+So encryption still costs Halcyon a quarter and `libarmci` two fifths there. A cipher for 256-bit vectors is the next thing to try. We have no timing of a whole job on a quiet machine with AVX-512.
+
+**Blocking transfers** between nodes, in GB/s of all ranks, as medians of the second series:
+
+| KiB | 16 | 64 | 256 | 1,024 | 4,096 | 16,384 |
+|---|--:|--:|--:|--:|--:|--:|
+| Get: `a449618c`; now; the best peer | 4; 7; 10 | 9; 13; 19 | 9; 15; 12 | 12; 15; 14 | 12; 14; 13 | 11; 14; 12 |
+| Put, likewise | 5; 8; 10 | 8; 9; 17 | 8; 9; 16 | 8; 10; 14 | 8; 9; 14 | 8; 9; 13 |
+
+The worst is about 0.55 of the best peer, where the goal is 0.9. Puts trail most. Envelopes gained them a fifth in the first trial, which would not close that gap, and they do not fit TLS's records. They were not built.
+
+## Against the peers
+
+`953a0ca8`, which also has firm seals and witnesses, by turns with `a449618c`. Three rounds with a new seed each, on a quiet Zen 3. [The manual](../docs/performance.md) has the rates.
+
+| Over the best peer of the round | `a449618c` | Now | Goal |
+|---|---|---|--:|
+| Halcyon, 4×8 | 0.86, 0.89, 0.90 | 1.36, 1.46, 1.40 | 2.0 |
+| Halcyon, 16×16 | 0.88, 1.02, 0.99 | 1.22, 1.24, 1.27 | 2.0 |
+| Halcyon, 200 µs of work | | 1.17, 1.29, 1.16 | 1.5 |
+| `libarmci`, 4×8 | 0.67, 0.69, 0.72 | 0.92, 1.06, 0.97 | 1.4 |
+| `libarmci`, 16×16 | 0.65, 0.74, 0.73 | 0.85, 0.86, 0.86 | 1.2 |
+| Halcyon over itself with a trusted clock | | 0.93, 1.01, 1.07 | 0.97 |
+
+An operation takes 94 to 113 µs of CPU, and the floor without a cipher is 25 to 31. What is left is mostly the engine's.
+
 ## Lent replies
+
+A mirror lent sealed replies to the kernel, and each lane kept copies of hot ranges to lend. No encrypted connection can use either, so they served only nodes of one machine and `FERRY_ENCRYPT=off`.
+They took 450 lines, a message, and a preference for the mirror, and had twice given wrong bytes.
+
+| Halcyon, thousands of operations a second | With | Without |
+|---|---|---|
+| By a switch: 4×8, not encrypted | 268, 301, 315 | 276, 283, 326 |
+| By a switch: 4×8 on one machine | 418, 415, 455 | 406, 427, 439 |
+| The same without the cache | 254, 266, 254 | 241, 260, 253 |
+| Deleted: 4×8 on one machine, median and range of 7 | 324 (234 to 430) | 372 (247 to 401) |
+| The same without the cache | 206 (102 to 237) | 202 (107 to 225) |
+| The same, 16×16 | 191 (175 to 235) | 197 (163 to 226) |
+
+In the two quietest rounds of the last series lending led by 4 to 13% in five figures of six, so it may be worth a twentieth on one machine. A series before that, on a host that took up to a fifth of the cores, had it ahead by
+up to 40% in its one calm round, and swung fourfold. We deleted it, since no job on several machines gains with its defaults. The parent of `722210d9` has it.

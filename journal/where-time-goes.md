@@ -23,3 +23,58 @@ slow. And an accumulate's wait for room counts as sending: on the rig with one s
 Do those changes gain anything there, and what do ranks then wait for? The rig cannot say, since its links are even unless we make them otherwise, and its delay takes the job's cores.
 Sixteen machines of 8 cores are the fewest on which the slowest one has been seen to keep changing. The full size waits for the design for uneven machines: its last run showed
 [one machine setting the pace](full-size.md#256-machines), and nothing has been done about that yet.
+
+**The run.** 16 virtual machines of 8 cores, each with one node of 16 ranks and 256 MiB a rank, and default settings. `3cdeb43a` took turns with `a449618c`, for 20 s of tasks each. Every run verified.
+Their traffic goes through tunnels, and their speeds vary. `bench/scale/results/machines/trials/time-16.jsonl.gz` has the records. **This is a sixteenth of the full size, with the full size's memory on each.**
+
+*The limit* is what the links carried with no protocol, on average just before and after, over the bytes of an operation. That is 274 to 315 MB/s, and 30 KiB.
+
+| Runs, in their order | Operations/s a machine | Share of the limit | CPU for each, µs | Agent's cores | Slowest 1% of gets; of fences, ms |
+|---|--:|--:|--:|--:|---|
+| New | **5,601** | 69%, but at 37 KiB; five nodes shed | 178 | 0.81 | 36; 170 |
+| Old | 7,466 | 74% | 155 | 0.89 | 25; 70 |
+| Old | 7,671 | 87% | 155 | 0.91 | 25; 67 |
+| New | 7,720 | 88% | 123 | 0.69 | 19; 174 |
+| New | 8,987 | 95% | 118 | 0.77 | 16; 95 |
+| Old | 7,705 | 82% | 153 | 0.90 | 25; 77 |
+
+The median new run made 2.5 million operations in 20.5 s, for which its links needed 18. Seconds from its start:
+
+| Phase | Began | Half had finished | 90% | The last | Tail |
+|---|--:|--:|--:|--:|--:|
+| Start | 0 | 1.05 | 1.06 | 1.06 | 0 |
+| Allocate | 1.05 | 3.52 | 3.53 | 3.53 | 0 |
+| Fill | 3.51 | 16.45 | 17.44 | 17.78 | 0.33 |
+| Clear | 18.45 | 18.91 | 18.94 | 18.95 | 0.01 |
+| Tasks | 19.06 | 39.21 | 39.22 | 39.28 | 0.06 |
+| Drain and fold | 39.06 | 39.55 | 39.55 | 39.55 | 0 |
+| Check | 39.56 | 58.77 | 59.96 | 60.59 | 0.63 |
+
+| Request | Typical | Slowest 1% | Share of the ranks' time |
+|---|--:|--:|---|
+| Get | 13 µs | 19 ms | 23% waiting, 1% starting |
+| Accumulate | 17 µs | 19 ms | 12%, mostly waiting for room |
+| Claim | **24 ms** | 70 ms | 27% |
+| Fence | 29 ms | 174 ms | 36% |
+| Computing; collectives; disk | | | 0.1%; 2%; none |
+
+**Why the last were last.** The two last in the tasks had the slowest links, 164 and 234 MB/s against 281, and their hosts took 8 and 19% of their cores. In the first new run the host took 48% of one machine. That
+machine did an eighth of the median's tasks, five nodes shed, and its check ended 28 s after the 90%.
+
+**The answer.** The links are the limit here, and the median rate has not moved: 7,720 against 7,671. The new code spares a fifth of the CPU, and its best run fills 95% of the links. Its worst run met a starved machine, which no old run
+did, so the two cannot be told apart by this series. The slowest fences were longer in all three new runs, and we do not know whether that too is the host's doing.
+What can still gain is fewer bytes, and not waiting for the slowest. A claim takes 24 ms where a round trip takes 1.5, since it queues behind sums.
+
+## Slow and lost machines, before their design
+
+`bench/slow-links` at `dfab5ef6`, three runs of each case, four at once on 32 cores. The host took a sixth to over a third of those cores, so the even rates fell from run to run. Every run verified.
+
+| Case | Runs | Goal |
+|---|---|--:|
+| Even links, 8 machines, over `a449618c` with `FERRY_SHED=off` | 1.00, 1.01, 1.02 | 0.97 |
+| The same, 16 machines | 1.05, **0.65** with 17 needless failovers, 1.08 | 0.97 |
+| A quarter of a link that wanders, over even links | 0.16, 0.15, 0.15 | 0.6 |
+| One of 16 has a tenth of a link | 0.05, 0.05, 0.07, with stalls of 35 to 52 s | 0.85 |
+| One of 16 is starved by 94% | 0.74, 0.61, 0.69 | 0.85 |
+| The stall when a machine loses power, with 32 MiB; with 512, s | 1.9, 1.9, 2.1; 2.6, 2.9, 2.9 | 1.5 |
+| With 16 nodes a machine; if it is only stopped | 3.1, 2.8, 3.0; 2.9, 3.7, 3.1 | 3 |

@@ -21,7 +21,6 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: a group's allocation does not wait for copies that other nodes send](group_allocation_misses_slow_moves.md)
 - [Open: a half-failed machine keeps a node in the job](half_failed_machine_keeps_a_node.md)
 - [Open: after `FERRY_ERR_INEXACT`, the last bits depend on the path](inexact_bits_differ_by_path.md)
-- [Open: a lane can keep its 2 MiB after a recall](lanes_keep_pages_after_recall.md)
 - [Open: if both holders lose power, the job waits for an operator](last_holders_lose_power.md)
 - [Open: ranks that run ahead keep their room in a pool](late_thread_finds_pool_without_room.md)
 - [Open: lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
@@ -314,6 +313,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Killed job leaves etcd in memory](killed_job_leaves_etcd_in_memory.md)
 - [A job that was killed while it saved could leave no room for any later save](killed_save_fills_disk.md)
 - [At the limit on threads, one crash or one warning ended every launcher](lack_of_threads_ends_launchers.md)
+- [A lane could keep its 2 MiB after a recall](lanes_keep_pages_after_recall.md)
 - [Pages of 64 KiB aborted the agent](large_pages_abort_agent.md)
 - [A large ulimit -s ended the agents](large_stack_limit_ends_both_holders.md)
 - [A large stack limit killed the job's etcd](large_stack_limit_kills_own_etcd.md)
