@@ -239,6 +239,7 @@ void Conductor::publish_view() {
     confirm_at_ = {};
   }
   published_version_ = view_.version();
+  header.has_given_up_holders = view_.has_given_up_holders();
   header.failures = view_.failures();
   std::uint64_t at_risk = 0, astray = 0;
   bool any_unprotected = false;

@@ -121,7 +121,7 @@ void Expulsions::judge(NodeId node, Absence& absence, Instant now, Duration limi
   const NodeInfo& info = view_.node(node);
   const bool is_given_up = given_up_.contains(node);
   const bool confirms_no_more = absence.question == Absence::asked && absence.unseen >= kExpelsInDoubt * limit;
-  if (is_given_up && (confirms_no_more || !may_confirm_in_vain(node, now))) return expel(node, kLastResort);
+  if (is_given_up && (confirms_no_more || !may_confirm_in_vain(node, now))) return expel(node, kGivenUp);
   // Such a node's silence is expected, so this one need not doubt its own hearing. And nothing is lost with it.
   if (view_.is_leaving(node) && !info.is_busy() && view_.roles_of(node) == 0) return expel(node, kSparesOnlyCopies);
 

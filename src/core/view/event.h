@@ -111,6 +111,7 @@ inline constexpr std::int32_t kMachineIsFull = 5;
 inline constexpr std::int32_t kSparesOnlyCopies = 2;
 // Marks one that may take a last copy, since its subject is known to be dead.
 inline constexpr std::int32_t kLastResort = 3;
+inline constexpr std::int32_t kGivenUp = 6;
 // Marks one whose subject has been seen to exit. It is void once the job is over, since all agents then do.
 inline constexpr std::int32_t kHasExited = 4;
 // Marks a vouch or a log_moves after which one crash could take the log away.

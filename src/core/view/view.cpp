@@ -176,13 +176,14 @@ bool View::join(const Event& event) {
 bool View::expel(const Event& event) {
   const NodeId id = event.subject;
   if (!is_live(id, event.subject_incarnation)) return false;
-  if (event.status != kLastResort && is_last_holder(id)) return false;
+  if (event.status != kLastResort && event.status != kGivenUp && is_last_holder(id)) return false;
   if (event.status == kHasExited && over()) return false;
   if (event.status == kSparesOnlyCopies && holds_only_copy(id)) return false;
   // Two machines or zones that have lost touch must not expel each other's nodes in turn. The second has lost.
   if (event.epoch != node(event.author).neighbours_expelled) return false;
   for (std::uint32_t other = 0; other < nodes_.size(); ++other)
     nodes_[other].neighbours_expelled += sides_with(*this, NodeId{other}, id, event.author);
+  has_given_up_holders_ |= event.status == kGivenUp && is_last_holder(id);
   return fail_node(id, event.subject_incarnation, false);
 }
 

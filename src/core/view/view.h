@@ -126,6 +126,7 @@ class View {
   bool may_come_back(Rank id) const { return placements_[raw(id)].state != PlacementState::lost; }
   // Whether some rank would outlive the loss of any one machine, or of any one node if the job has had one machine.
   bool has_ranks_apart() const;
+  bool has_given_up_holders() const { return has_given_up_holders_; }
   bool wants_ranks() const { return wants_ranks_; }
   Door first_door() const { return first_door_; }
   // A launcher has said that the log, which was to outlive any one crash, would not just now.
@@ -176,6 +177,7 @@ class View {
   std::vector<RankInfo> ranks_;
   RankAdmission last_admission_;
   Door first_door_;
+  bool has_given_up_holders_ = false;
   bool has_finalised_ = false;  // Some rank has.
   JobRules rules_;
   std::uint32_t log_moves_ = 0;

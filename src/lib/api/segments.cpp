@@ -110,6 +110,12 @@ Status set_sealed(Client& client, ferry_segment handle, bool sealed) {
     const Status status = sealed ? rounds.run() : change(*segment, [&] { return rounds.run(); });
     if (status != FERRY_OK) return status;
     if (!sealed && segment->sealing != 0) tell_absent_holders(rounds, client.attachment, client.rma);
+    if (!sealed && segment->sealing != 0 && rounds.failures() > segment->failures_at_seal) {
+      if (client.attachment.memory().header().has_given_up_holders)
+        rounds.refuse(explain(FERRY_ERR_STATE, "nodes that were given up may still read the segment, so it stays sealed"));
+      if (const Status refusal = change(*segment, [&] { return rounds.run(); })) return refusal;
+    }
+    if (sealed && segment->sealing == 0) segment->failures_at_seal = rounds.failures();
     segment->seal = sealed ? rounds.seal() : Seal{};
     segment->sealing = sealed ? rounds.number() : 0;
     return FERRY_OK;

@@ -107,6 +107,7 @@ struct Segment : SegmentKind {
   std::atomic<Seal> seal{};                   // Set before `sealing`.
   mutable std::atomic<bool> has_pointer{};    // The program may store into it unseen.
   std::atomic<bool> is_in_doubt{};            // The others may have freed or unsealed it, unknown to this rank.
+  std::uint32_t failures_at_seal = 0;
   bool accumulating = false;                  // In an accumulate-only phase.
   bool in_pool = false;                       // An output of the open pool, which began that phase.
   std::shared_ptr<PartialSums> partial_sums;  // During one, unless the job is too small.

@@ -177,6 +177,7 @@ struct NodeHeader {
   std::atomic<bool> unprotected;                 // Some RankEntry says so.
   std::atomic<bool> can_spare_a_node;            // No RankEntry says so, and View::has_ranks_apart.
   std::atomic<std::uint32_t> exits, reuses;      // How often a local rank's `exited` has been set, and cleared.
+  std::atomic<bool> has_given_up_holders;
   std::atomic<std::uint32_t> failures;           // As View::failures, before any rank can learn of one.
   std::atomic<Instant> in_job_until;             // Until then, no collective will complete without this node.
   std::atomic<Instant> confirms_until = kNever;  // Until then, no operator can have given its memory up.
