@@ -149,6 +149,8 @@ def record(cluster: Cluster, plan: Plan) -> None:
             inject(nemesis, plan)
         except Stuck:
             pass  # It is in the list of faults, where the checker finds it.
+        for rank in filter(cluster.has_ended_unheard, cluster.ranks):
+            nemesis.log(note="unheard", rank=rank)
 
 
 def run(plan: Plan) -> Verdict:

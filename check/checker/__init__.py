@@ -4,7 +4,7 @@ from functools import partial
 from multiprocessing import get_context
 
 from . import atomics, cells, collectives, failures, groups, losses, moves, phases, pools, repairs, saves, sealing
-from . import accesses, confirmed, conflicts, firm, mixed, outages, signals, takeover, vectors, waiting
+from . import accesses, confirmed, conflicts, firm, mixed, outages, signals, takeover, unheard, vectors, waiting
 from .history import History, Violation
 
 RULES = (
@@ -64,6 +64,7 @@ def _run(number: int) -> list[Violation]:
 
 
 def judge(history: History, processes: int = 1) -> list[Violation]:
+    history.faults = sorted([*history.faults, *unheard.allowed_ends(history)], key=lambda fault: fault.start)
     _tasks[:] = [partial(rule, history) for rule in RULES]
     _tasks.extend(partial(cells.check, history, target) for target in history.ranks)
     try:

@@ -136,7 +136,10 @@ def check_progress(history: History):
             yield Violation("progress", f"rank {rank} never finished", tuple(pending[rank]))
     if "finished" not in history.ends.values():
         yield Violation("progress", "no rank finished")
+    unheard = {note["rank"] for note in history.notes["unheard"] if history.doomed(note["rank"], NEVER)}
     for note in history.notes["exit"]:
+        if note["code"] == 1 and unheard & set(note["ranks"]):
+            continue  # A rank that exits gives the job its own status.
         if note["code"] != 0 and any(history.ends.get(rank) == "finished" for rank in note["ranks"]):
             yield Violation(
                 "exit-code", f"a launcher exited with {note['code']}, though its survivors finished", (note,)

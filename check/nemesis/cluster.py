@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -220,6 +221,12 @@ class Cluster(ExitStack):
     def processes_on(self, nodes: list[int]) -> list[Process]:
         """Agents first."""
         return [*filter(None, map(self.agent, nodes)), *(self.ranks[rank] for rank in self.ranks_on(nodes))]
+
+    def has_ended_unheard(self, rank: int) -> bool:
+        """Whether it has exited, and said that it could not tell its pool of a failed call."""
+        log = self.directory / f"machine-{self.machine_of(rank // self.shape.ranks_per_node)}.log"
+        words = rf"ferry: rank {rank} ends: .*its pool cannot be told"
+        return not self.ranks[rank].alive() and re.search(words, log.read_text(errors="replace")) is not None
 
     def progress(self, rank: int) -> dict:
         with suppress(FileNotFoundError):

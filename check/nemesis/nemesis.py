@@ -52,6 +52,8 @@ class Nemesis:
 
     @property
     def survivors(self) -> list[int]:
+        """Whether a rank that has ended unheard had a reason is for the rules to say."""
+        self.failed.update(list(filter(self.cluster.has_ended_unheard, self.cluster.ranks.keys() - self.failed)))
         return [rank for rank in self.cluster.ranks if rank not in self.failed]
 
     @property
@@ -67,7 +69,8 @@ class Nemesis:
         """Gives up early if a rank that should live has gone, since the records then tell why."""
 
         def over():
-            return condition() or not all(self.cluster.ranks[rank].alive() for rank in self.survivors)
+            gone = {rank for rank in self.survivors if not self.cluster.ranks[rank].alive()}
+            return condition() or gone.intersection(self.survivors)
 
         if not (wait_until(over, self.shape.expel + PATIENCE) and condition()):
             self.give_up(what)
@@ -87,7 +90,7 @@ class Nemesis:
             progress = self.cluster.progress(rank)
             return progress["round"] >= goals[rank] and also(progress)
 
-        self.expect(what, lambda: all(map(reached, goals)))
+        self.expect(what, lambda: all(map(reached, self.survivors)))
 
     def await_recovery(self) -> None:
         self.await_rounds("the job to go on and finish its repairs", lambda progress: progress["shards_at_risk"] == 0)

@@ -87,5 +87,6 @@ That breaks the promise that a short pause costs only time. Even one such rank g
 | End the rank by `SIGKILL` | The job would exit with 0, and a rank with entry points would come back. A job without them would still be lost |
 
 **The independent check** had no excuse for such an end, and called it a needless failure. That can happen even in its short runs: their timeout is 2 s, their cuts last up to 4.8 s, and the load's threads run on in watched pools.
+It now [allows the end](../../check/EXCUSES.md) of a rank whose own node is cut off or silent, and still objects in a blackout.
 
 A newcomer reads its predecessor's mark only from the ledger. So it may run tasks of a pool that is bound to fail, and its own mark may replace a loss in the log. The pool fails either way.
