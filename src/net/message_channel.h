@@ -41,7 +41,7 @@ class MessageChannel : public Channel {
 // What the channels of one lane share. A message may be sent while another is being delivered, so each has its room.
 class LaneRoom {
  public:
-  MutableBytes to_send() const { return {bytes_.get(), kToSend}; }
+  MutableBytes to_send() const { return {bytes_.get(), [] { static const bool on = std::getenv("X_HALVES"); return on; }() ? Channel::room_to_send(32 * KiB) : kToSend}; }
   MutableBytes to_receive() const { return {bytes_.get() + kToSend, kToReceive}; }
 
  private:

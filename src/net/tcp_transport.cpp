@@ -43,7 +43,7 @@ class TcpTransport final : public AgentTransport {
       links_.lend(to, message, payload);
   }
 
-  bool can_lend(NodeId to) override { return !links_.encrypts_for(to); }
+  bool can_lend(NodeId to) override { return ![] { static const bool on = std::getenv("X_NO_LENT_REPLIES"); return on; }() && ([] { static const bool on = std::getenv("X_LEND_ALWAYS"); return on; }() || !links_.encrypts_for(to)); }
   Payload kept_copy_of(Bytes range) override { return reply_copies_.copy_of(range); }
   bool congested(NodeId node) override { return links_.congested(node); }
   bool is_link_full() const override { return links_.is_link_full(); }

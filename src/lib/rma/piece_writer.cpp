@@ -173,7 +173,7 @@ void PieceWriter::stage(const Write& write, const Piece& piece, PendingOp& pendi
   pending.is_range_checked = write.is_range_checked;
   const Action staged = stage(write, piece, piece.describe(write.model), pending.buffer);
   pending.op->action = staged;
-  if (leaves_plain(attachment_, write.shard))
+  if ([] { static const bool on = std::getenv("X_SUM_WRITES"); return on; }() || leaves_plain(attachment_, write.shard))
     pending.op->checksum = checksum_of({pending.buffer, staged.payload_bytes()});
 }
 
