@@ -62,7 +62,7 @@ and in the second of the first, so only the last rounds say much. These figures 
 | That, with `FERRY_TRUST_CLOCK=on` | 142, 204, 301 | |
 | Not encrypted | 137, 276, 331 | 261, 253, 363 |
 
-| Second series, by switches in a trial | Halcyon | `libarmci` |
+| Second series, by the switches of `95cb6d8c` | Halcyon | `libarmci` |
 |---|---|---|
 | `a449618c` | 85, 174, 185 | 94, 161, 152 |
 | **Our records, ipsec-mb** | 176, 231, 246 | 160, 204, 228 |

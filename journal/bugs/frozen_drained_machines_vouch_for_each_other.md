@@ -67,3 +67,5 @@ To stop them, every fence and get would have to wait for the log. The only other
 **A second reader** of that patch agrees that the bug stays listed. The two machines have the same clocks, messages and view as two healthy ones in the first moment of an outage, which must be served.
 So only a word from outside the pair can stop them, and the operator may name any set that such a word could come from, short of the log or a majority.
 The patch also refused the unsealing for every later seal of the job that met any failure, since its note was never cleared. Firm seals are safe here, as they never end after a failure.
+
+The attempt is commit `6310adb2`.

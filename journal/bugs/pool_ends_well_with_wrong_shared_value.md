@@ -89,3 +89,5 @@ That breaks the promise that a short pause costs only time. Even one such rank g
 **The independent check** had no excuse for such an end, and called it a needless failure. That can happen even in its short runs: their timeout is 2 s, their cuts last up to 4.8 s, and the load's threads run on in watched pools.
 
 A newcomer reads its predecessor's mark only from the ledger. So it may run tasks of a pool that is bound to fail, and its own mark may replace a loss in the log. The pool fails either way.
+
+Commit `3ce53e67` would let the check excuse a rank that ends unheard while its own node is silent. It is not merged, since the check may excuse no more than it did. Without it `check.machines` can blame such a rank, if a cut meets a watched pool.
