@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <ctime>
 #include <map>
 #include <mutex>
@@ -63,7 +64,9 @@ struct Declarations {
 };
 
 Declarations& declarations() {
-  static auto& all = *new Declarations;  // A thread may still be here as the process exits.
+  // It is never destroyed, since a thread may still be here as the process exits.
+  alignas(Declarations) static std::array<std::byte, sizeof(Declarations)> place;
+  static auto& all = *new (place.data()) Declarations;
   return all;
 }
 
