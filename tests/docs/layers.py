@@ -1,4 +1,6 @@
 """docs/architecture.md lists the folders of src/, and each includes only from itself and from those above it."""
+import ast
+import graphlib
 import re
 import sys
 from pathlib import Path
@@ -29,5 +31,30 @@ for i, folder in enumerate(lib_layers):
     for path in (root / "src/lib" / folder).glob("*"):
         used = re.findall(r'^#include "lib/(\w+)/', path.read_text(), re.MULTILINE)
         faults += [f"{path.relative_to(root)} includes from src/lib/{name}" for name in used if name in lib_layers[i + 1:]]
+
+
+def imported_by(path):
+    """The package's modules that it imports anywhere, even inside a function, unless only for their types."""
+    tree = ast.parse(path.read_text())
+    for_types = {node for test in tree.body if isinstance(test, ast.If) and ast.unparse(test.test) == "TYPE_CHECKING"
+                 for node in test.body}
+    return {name.partition(".")[0] for node in ast.walk(tree)
+            if isinstance(node, ast.ImportFrom) and node.level and node not in for_types
+            for name in ([node.module] if node.module else [alias.name for alias in node.names])}
+
+
+# Python's modules import each other in no circle. Each in the table imports, even through others, none below it.
+imports = {path.stem: imported_by(path) for path in (root / "bindings/python/ferry").glob("*.py")}
+modules = re.findall(r"^\| `ferry/(\w+)\.py` \|", (root / "docs/architecture.md").read_text(), re.MULTILINE)
+faults += [f"ferry/{name}.py is missing from the tree or from the table"
+           for name in {*modules, "tiled_array", "global_array"} if name not in imports or name not in modules]
+try:
+    below = {}
+    for name in graphlib.TopologicalSorter(imports).static_order():
+        below[name] = {module for used in imports.get(name, ()) for module in (used, *below[used])}
+    faults += [f"ferry/{name}.py depends on ferry/{used}.py" for i, name in enumerate(modules)
+               for used in modules[i + 1:] if used in below.get(name, ())]
+except graphlib.CycleError as circle:
+    faults.append(f"Python's modules import each other in a circle: {', '.join(circle.args[1])}")
 
 sys.exit("\n".join(faults) or None)

@@ -14,12 +14,12 @@ from ._library import VERSION as __version__
 from .agreement import agree
 from .collectives import allgather, broadcast
 from .contraction import einsum, sum_over
-from .datasets import from_dataset, to_hdf5, to_zarr
+from .datasets import to_hdf5, to_zarr
 from .entry import admit, catch_up, is_newcomer
 from .errors import (ArgumentError, BoundsError, Conflict, DeadRank, DiskError, Error, Expelled, GaveUp, Inexact, Lost,
                      NoMemory, NotSaved, RanksFailed, StateError, TaskError, Timeout, Unprotected, Unreachable)
 from .functions import elementwise, owner_of, tiles_of
-from .global_array import GlobalArray, array, zeros
+from .global_array import GlobalArray, array, from_dataset, zeros
 from .inputs import declare_inputs
 from .job import (allreduce, barrier, failed_ranks, fence, finalize, flush, init, node_counters, node_of, rank,
                   session, size)

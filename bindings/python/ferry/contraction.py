@@ -9,23 +9,23 @@ from typing import Any, Sequence
 
 import numpy as np
 
-from . import job, unused
-from .arithmetic import _describe, _operand
+from . import arithmetic, job, unused
+from .arithmetic import describe, operand
 from .bad_calls import refused_together
 from .contraction_plan import Plan, Structure, Term
 from .contraction_tasks import fill_result, number_of
 from .errors import ArgumentError
-from .global_array import Blueprint, GlobalArray
 from .late_warnings import after_the_work
 from .panels import Array
 from .subscripts import STRETCHED, parse
+from .tiled_array import Blueprint, TiledArray
 from .tiling import checked_tile, even_tile, starts_of
 from .values import converted, type_of_sums, unmasked
 
 
 @after_the_work
 @refused_together
-def einsum(subscripts: str, *operands: Any, out: GlobalArray | None = None, scale: complex | None = None,
+def einsum(subscripts: str, *operands: Any, out: TiledArray | None = None, scale: complex | None = None,
            add: bool = False, **options: Any) -> Any:
     """Collective. scale * np.einsum(subscripts, *operands), for one operand or two, whoever fails meanwhile.
 
@@ -35,8 +35,8 @@ def einsum(subscripts: str, *operands: Any, out: GlobalArray | None = None, scal
     """
     if len(operands) not in (1, 2):
         raise TypeError(f"einsum() takes one operand or two, and not {len(operands)}: contract a pair at a time")
-    arrays = list(map(_operand, operands))
-    if out is not None and not isinstance(out, GlobalArray):
+    arrays = list(map(operand, operands))
+    if out is not None and not isinstance(out, TiledArray):
         raise TypeError(f"`out` must be a global array, and not a {type(out).__name__}")
     if out is None and add:
         raise TypeError("`add` needs an array in `out` to add to")
@@ -49,9 +49,9 @@ def einsum(subscripts: str, *operands: Any, out: GlobalArray | None = None, scal
 
 @after_the_work
 @refused_together
-def sum_over(a: GlobalArray, axis: int | Sequence[int], **options: Any) -> Any:
+def sum_over(a: TiledArray, axis: int | Sequence[int], **options: Any) -> Any:
     """Collective. np.sum(a, axis), as a new global array with the options of zeros(). Over all axes it is a number."""
-    if not isinstance(a, GlobalArray):
+    if not isinstance(a, TiledArray):
         raise TypeError(f"sum_over() takes a global array, and not a {type(a).__name__}")
     given: Any = axis if np.iterable(axis) else [axis]
     axes, labels = list(map(operator.index, given)), string.ascii_lowercase[:a.ndim]
@@ -63,19 +63,31 @@ def sum_over(a: GlobalArray, axis: int | Sequence[int], **options: Any) -> Any:
     return call.run()
 
 
+@after_the_work
+@refused_together
+def product(left: Any, right: Any, *, like: TiledArray) -> Any:
+    """left @ right, for vectors and matrices. `like` is a global array among them."""
+    left, right = operand(left), operand(right)
+    if not {left.ndim, right.ndim} <= {1, 2} or left.shape[-1] != right.shape[0]:
+        raise ValueError(f"a product takes vectors and matrices that fit, and not {left.shape} and {right.shape}")
+    if left.ndim == right.ndim == 1:
+        return arithmetic.reduction("dot", np.dot, left, right, like=like)
+    return einsum(f"{'ij'[-left.ndim:]},{'jk'[:right.ndim]}", left, right)
+
+
 class Contraction:
     """A call whose arguments are in order."""
 
-    def __init__(self, subscripts: str, arrays: list[Any], dtype: np.dtype[Any], out: GlobalArray | None,
+    def __init__(self, subscripts: str, arrays: list[Any], dtype: np.dtype[Any], out: TiledArray | None,
                  scale: complex | None, add: bool, options: dict[str, Any]) -> None:
         for array in *arrays, out:
-            if isinstance(array, GlobalArray) and array._name not in unused.watched_ids():
+            if isinstance(array, TiledArray) and array._name not in unused.watched_ids():
                 raise ArgumentError(f"{array} has been freed")
         labels, self._output, self._lengths = parse(subscripts, [array.shape for array in arrays])
         self._terms = list(map(Term, arrays, labels))
         self._dtype, self._out, self._add = dtype, out, add
         self._scale = _checked_scale(scale, dtype, bool(self._output))
-        self._description = _describe("einsum", labels, self._output, dtype.str, out, self._scale, add, *arrays)
+        self._description = describe("einsum", labels, self._output, dtype.str, out, self._scale, add, *arrays)
         self._structure = _structure_of(self._terms, self._output, self._lengths)
         self._blueprint = None  # Of the array that the tasks fill, unless that is `out`.
         shape = tuple(self._lengths[label] for label in self._output)
@@ -103,8 +115,8 @@ class Contraction:
             unused.agree_and_free(self._description)
         filled = self._out if self._blueprint is None else self._blueprint.made(self._description, zeroed=False)
         read = [term.array for term in self._terms] + [self._out] * self._add
-        settled = {key: array._settled() for key, array in {id(array): array for array in read}.items()
-                   if isinstance(array, GlobalArray) and array._write_blocks}
+        settled = {key: arithmetic.settled(array) for key, array in {id(array): array for array in read}.items()
+                   if isinstance(array, TiledArray) and array._write_blocks}
         terms = [term._replace(array=settled[id(term.array)]) if id(term.array) in settled else term
                  for term in self._terms]
         terms = [self._summed(term, other) for term, other in zip(terms, terms[::-1])]
@@ -115,7 +127,7 @@ class Contraction:
         if self._out is None or self._blueprint is None:
             return result
         with result._for_a_moment():
-            self._out.assign(result)
+            arithmetic.assign(self._out, result)
         return self._out
 
     def _summed(self, term: Term, other: Term) -> Term:
@@ -127,24 +139,24 @@ class Contraction:
         structure = _structure_of([term], kept, {label: self._lengths[label] for label in labels})
         wide = type_of_sums(self._dtype)
         result = _blueprint_of(structure, wide).made(zeroed=False) if kept else None
-        return Term(_operand(_compute(structure, result, wide, may_refuse=True)), kept)
+        return Term(operand(_compute(structure, result, wide, may_refuse=True)), kept)
 
 
-def _type_of(*operands: Any, outs: Sequence[GlobalArray] = ()) -> np.dtype[Any]:
+def _type_of(*operands: Any, outs: Sequence[TiledArray] = ()) -> np.dtype[Any]:
     arrays = [*operands, *outs]
     for array in arrays:
         if array.dtype.kind not in "biufc":
             raise TypeError(f"only numbers can be multiplied and summed, and not an array of {array.dtype}")
     # Before NumPy 2, the value of a local number decides too, but only beside an operand that has axes.
-    has_axes = any(operand.shape for operand in operands)
-    return np.result_type(bool, *(x if has_axes and not isinstance(x, GlobalArray) else x.dtype for x in arrays))
+    has_axes = any(x.shape for x in operands)
+    return np.result_type(bool, *(x if has_axes and not isinstance(x, TiledArray) else x.dtype for x in arrays))
 
 
 def _checked_scale(scale: Any, dtype: np.dtype[Any], has_axes: bool) -> Array | None:
     """The scale in the type in which NumPy would multiply by it. Before NumPy 2, that depends on the result's axes."""
     if scale is None:
         return None
-    if isinstance(scale, GlobalArray) or np.ndim(scale) or np.asarray(scale).dtype.kind not in "biufc":
+    if isinstance(scale, TiledArray) or np.ndim(scale) or np.asarray(scale).dtype.kind not in "biufc":
         raise TypeError(f"`scale` must be a number, and not a {type(scale).__name__}")
     number = unmasked(scale)
     try:
@@ -198,8 +210,8 @@ def _tile_near(structure: Structure) -> list[Any] | None:
     return _tile_like(structure, left) if is_kept else None
 
 
-def _compute(structure: Structure, result: GlobalArray | None, dtype: np.dtype[Any], scale: Array | None = None,
-             addend: GlobalArray | None = None, *, may_refuse: bool) -> Any:
+def _compute(structure: Structure, result: TiledArray | None, dtype: np.dtype[Any], scale: Array | None = None,
+             addend: TiledArray | None = None, *, may_refuse: bool) -> Any:
     plan = Plan(structure, Term(result, structure.output), job.size())
     with np.errstate(all="ignore"):  # As np.einsum. A warning that is raised would show panels whose access has ended.
         if result is None:

@@ -11,8 +11,8 @@ import numpy as np
 
 from . import contraction_plan, scratch, sharing, shortage, stealing, survival
 from .contraction_plan import BATCH, COLUMNS, INNER, ROWS, Plan, Side, Sides, extent
-from .global_array import Blueprint
 from .panels import Accesses, Array, Panels
+from .tiled_array import Blueprint
 
 KEPT = 1 << 22  # Elements of the smaller factor that a rank keeps for its later tasks.
 WORTH_STEALING = 64  # Times LEAST, for each rank. Less work is over before the counters have been made and freed.

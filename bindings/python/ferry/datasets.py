@@ -14,14 +14,14 @@ from typing import Any, Iterator
 
 import numpy as np
 
-from . import files, job, lost_stores, sharing, survival
+from . import arithmetic, files, job, lost_stores, sharing, survival
 from .agreement import require_agreement
 from .bad_calls import refused_together
 from .errors import ArgumentError, DiskError
-from .global_array import GlobalArray, zeros
 from .joint_block import require_all_stores
 from .late_warnings import after_the_work
 from .saved import SavedArray
+from .tiled_array import Blueprint, TiledArray
 from .tiling import Tiling
 from .unfailing_file import UnfailingFile
 
@@ -29,24 +29,13 @@ PIECE_BYTES = 32 << 20
 _export_step = functools.partial(sharing.share_out, fails_alike=True)
 
 
-@after_the_work
-@refused_together
-def from_dataset(source: Any, **options: Any) -> GlobalArray:
-    """Collective. A global array with the elements of a Zarr array, an h5py dataset, a NumPy memmap or a SavedArray,
-    which every rank has opened for itself. Each reads only its own tiles, or its share of the source's chunks if those
-    are longer, or the tiles irregular or absent. The options are zeros()'s."""
-    if source.dtype.hasobject:
-        raise TypeError("a global array cannot hold Python objects; convert text or lists to a fixed length first")
-    return copy_of(source, _type_read_from(source).newbyteorder("="), options)
-
-
-def copy_of(source: Any, dtype: np.dtype, options: dict[str, Any]) -> GlobalArray:
+def copy_of(source: Any, dtype: np.dtype, options: dict[str, Any]) -> Any:
     axes, own_chunk = len(source.shape), _chunk_of(source) or ()
-    result = zeros(source.shape, dtype, **options)
+    result = Blueprint(source.shape, dtype, **options).made(zeroed=True)
     # The ranks' copies may be chunked differently, and all must divide the work alike.
     edges = require_agreement("chunks", votes=(*own_chunk, *[0] * axes)[:axes])
     chunk = (*edges, *(max(length, 1) for length in result.shape[axes:])) if axes and all(edges) else ()
-    source = source._settled() if isinstance(source, GlobalArray) else source
+    source = arithmetic.settled(source) if isinstance(source, TiledArray) else source
     by_chunks = any(not result._tiling.is_regular or edge > length for edge, length in zip(chunk, result.tile))
 
     def pieces_of(holder: int) -> Iterator[tuple[slice, ...]]:
@@ -70,7 +59,7 @@ def copy_of(source: Any, dtype: np.dtype, options: dict[str, Any]) -> GlobalArra
 
     try:
         if not by_chunks:  # Those cover the absent tiles too, and a write checks them.
-            result._require_zeros_where_absent(read, source)
+            arithmetic.require_zeros_where_absent(result, read, source)
         result._share_out(("from_dataset",), copy)
     except (ArgumentError, DiskError):  # Every rank gets these.
         result.free()
@@ -80,7 +69,7 @@ def copy_of(source: Any, dtype: np.dtype, options: dict[str, Any]) -> GlobalArra
 
 @after_the_work
 @refused_together
-def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
+def to_zarr(a: TiledArray, path: str | os.PathLike, **options: Any) -> None:
     """Collective, and needs the package zarr. Writes a new Zarr array in a folder that all machines share. The options,
     such as `chunks`, Zarr 2's `compressor` or Zarr 3's `compressors` and `shards`, go to Zarr. Each chunk is written by
     one rank, and again if that rank fails.
@@ -135,7 +124,7 @@ def to_zarr(a: GlobalArray, path: str | os.PathLike, **options: Any) -> None:
 
 @after_the_work
 @refused_together
-def to_hdf5(a: GlobalArray, path: str | os.PathLike, name: str, **options: Any) -> None:
+def to_hdf5(a: TiledArray, path: str | os.PathLike, name: str, **options: Any) -> None:
     """Collective, and needs the package h5py. Writes a new HDF5 file with one dataset of that name. The options, such
     as `chunks` and `compression`, go to h5py.
 
@@ -169,9 +158,9 @@ def to_hdf5(a: GlobalArray, path: str | os.PathLike, name: str, **options: Any) 
     _export_step(1, lambda _: _publish(_draft(path, token), path))
 
 
-def _type_read_from(source: Any) -> np.dtype:
+def type_read_from(source: Any) -> np.dtype:
     """A source may unpack its numbers as it reads them, as netCDF does with a scale factor."""
-    if source.dtype.kind not in "biufc" or isinstance(source, (GlobalArray, SavedArray)):
+    if source.dtype.kind not in "biufc" or isinstance(source, (TiledArray, SavedArray)):
         return source.dtype
     with contextlib.suppress(Exception):  # It need not take an empty slice. Each piece is checked again.
         if (dtype := source[(slice(0, 0),) * len(source.shape)].dtype).kind in "biufc":
@@ -179,12 +168,12 @@ def _type_read_from(source: Any) -> np.dtype:
     return source.dtype
 
 
-def _exported(a: Any) -> GlobalArray:
+def _exported(a: Any) -> TiledArray:
     """Collective, once the other arguments are checked."""
-    if not isinstance(a, GlobalArray):
+    if not isinstance(a, TiledArray):
         raise TypeError(f"an export takes a global array, and not a {type(a).__name__}")
     lost_stores.raise_any(check_all=True)
-    settled = a._settled()
+    settled = arithmetic.settled(a)
     survival.require_no_news()
     require_all_stores()
     return settled
@@ -255,7 +244,7 @@ def _chunk_of(dataset: Any) -> tuple[int, ...] | None:
     return chunk if chunk and all(isinstance(edge, int) and edge > 0 for edge in chunk) else None
 
 
-def _whole_chunks(a: GlobalArray, chunk: tuple[int, ...]) -> Iterator[tuple[slice, ...]]:
+def _whole_chunks(a: TiledArray, chunk: tuple[int, ...]) -> Iterator[tuple[slice, ...]]:
     """Pieces of the array that cut no chunk, since a compressed one is read or written whole for each part of it."""
     grid = tuple(slice(0, -(-length // edge)) for length, edge in zip(a.shape, chunk))
     for piece in _pieces(grid, math.prod(chunk) * a.dtype.itemsize):

@@ -7,7 +7,7 @@ from typing import Any, Callable
 
 import numpy as np
 
-from . import job
+from . import arithmetic, job
 from .bad_calls import refused_together
 from .global_array import GlobalArray
 from .late_warnings import after_the_work
@@ -28,8 +28,8 @@ def elementwise(function: Callable[..., Any], *operands: Any) -> GlobalArray:
         raise TypeError("elementwise() takes a function, and then its operands, with a global array among them")
     if isinstance(function, np.ufunc) and function.nin != len(operands):  # NumPy would store into the next.
         raise TypeError(f"{function.__name__} takes {function.nin} operand(s), and not {len(operands)}")
-    applied = function if isinstance(function, np.ufunc) else _on_copies(function, operands)
-    result: GlobalArray = max(arrays, key=lambda array: array.size)._elementwise(applied, *operands)
+    applied: Any = function if isinstance(function, np.ufunc) else _on_copies(function, operands)
+    result: GlobalArray = arithmetic.elementwise(applied, *operands, like=max(arrays, key=lambda array: array.size))
     return result
 
 

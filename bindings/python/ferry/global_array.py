@@ -1,446 +1,159 @@
-"""One N-dimensional array, tiled over the ranks."""
+"""The global array as programs see it, and the calls that make one. Its methods call the algorithms below it."""
 
 from __future__ import annotations
 
-import contextlib
-import ctypes
-import functools
-import math
 import os
-from typing import Any, Callable, ContextManager, Iterator, Sequence
+from typing import Any, Callable, Sequence
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from . import _c, blocks, job, lost_stores, segment, sharing, shortage, statements, survival, unused
-from .arithmetic import Arithmetic
+from . import arithmetic, contraction, datasets, saves
 from .bad_calls import refused_together
-from .errors import ArgumentError, StateError, TaskError, check
-from .indices import REDUCTIONS, has_arrays
-from .joint_block import joint_block
+from .indices import REDUCTIONS
 from .late_warnings import after_the_work
-from .patience import persist
-from .points import Points, gathered
-from .read_only import read_only
-from .reading import Reading
-from .remote import RemoteArray, call_and_last_argument
-from .request import run
-from .selection import Selection, point_of
-from .sparsity import digest_of, has_values
-from .swallowed import never_swallowed
-from .tiling import Tiling, checked_present, checked_tile, even_tile
-from .values import assigned, converted, terms_and_scale
+from .swallowed import noting_failure
+from .tiled_array import Blueprint, TiledArray, local
+from .values import RemoteValues
 
-MAX_DIMENSIONS = _c.DIMENSIONS - 1
-SMALL = 1 << 20  # Bytes.
-_NUMBERS = int, float, complex, np.number
-_run_write = functools.partial(run, returns=False)
+Operator = Callable[[Any, Any], Any]
+_REFLECTED = {np.add: "__radd__", np.subtract: "__rsub__", np.multiply: "__rmul__", np.true_divide: "__rtruediv__",
+              np.matmul: "__rmatmul__"}
+_METHODS = {np.sum: "sum", np.vdot: "vdot", np.linalg.norm: "norm", np.transpose: "transpose", np.copy: "copy"}
 
 
-class GlobalArray(Arithmetic):
+def _operators(ufunc: np.ufunc) -> tuple[Operator, Operator, Operator]:
+    """The methods for `a + x`, `x + a` and `a += x`."""
+    return (lambda a, x: arithmetic.elementwise(ufunc, a, x, like=a),
+            lambda a, x: arithmetic.elementwise(ufunc, _fetched(x), a, like=a),
+            lambda a, x: arithmetic.update(a, ufunc, x))
+
+
+@refused_together
+def _fetched(operand: Any) -> Any:
+    """A remote element becomes a number, and so agrees with that number on another rank."""
+    return operand.get() if isinstance(operand, RemoteValues) else operand  # type: ignore[attr-defined]
+
+
+class GlobalArray(TiledArray):
     """An array that any rank can read, assign and add to, wherever its elements are. Make one with zeros() or array().
 
     `a[index]` reads a copy, and `a[index] = values` assigns. Both take NumPy's indices. The copy is read-only,
     since a store into it would not reach the array as it does in NumPy; get() gives one that can be changed.
     Other ranks see a write after the writer's next fence or collective. Every call waits out a silent node, for up to
     FERRY_GIVE_UP, and none minds that ranks have failed: their tiles are still there. In a `with` block the array is
-    freed at the end. Otherwise it is freed once no rank refers to it, when the next array is made. arithmetic.py has
-    what it can compute.
+    freed at the end. Otherwise it is freed once no rank refers to it, when the next array is made.
+
+    What computes is collective: every rank makes the call, which happens once. An operand is a global array, or a
+    number or a local array that is the same on every rank. Shapes and types combine as in NumPy. A result that is an
+    array is a new global array, and one that is a number is returned on every rank.
 
     An absent tile takes no room, and reads as zeros. Zeros may be written to it. A write of any other value to it
     raises ArgumentError, and changes nothing.
     """
 
-    _advice = "read it first, with a[...] or np.asarray(a)"
-    __iter__ = __reversed__ = Arithmetic._refuse
-    __hash__ = Arithmetic.__hash__
+    __array_priority__ = 1000  # So sparse matrices leave `x + a` to us.
 
-    def __eq__(self, other: object) -> bool:
-        """NumPy would compare the elements of two arrays, so even that is refused."""
-        return other is not None and self._refuse()
+    @noting_failure  # type: ignore[misc]
+    def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
+        """An ndarray's `x + a` comes here, and so does np.add.at(a, ...). All else is refused, such as np.sin(a)."""
+        if method == "at" and inputs[0] is self and ufunc in REDUCTIONS:
+            return self._ufunc_at(ufunc, *inputs[1:])
+        if method != "__call__" or options or ufunc not in _REFLECTED or isinstance(inputs[0], GlobalArray):
+            self._refuse()
+        return getattr(self, _REFLECTED[ufunc])(inputs[0])
 
-    def __init__(self, memory: segment.Segment, dtype: np.dtype, tiling: Tiling, owners: Sequence[int]) -> None:
-        self._segment, self._dtype, self._tiling, self._owners = memory, dtype, tiling, owners
-        self._write_blocks = 0  # Open blocks of local_tiles() in which any rank may write.
-        vars(self)["__array_ufunc__"] = None  # Ufuncs ask the class. np.ma asks here, or else fetches the whole array.
+    def __array_function__(self, function: Any, types: Any, arguments: Any, options: Any) -> Any:
+        if function is np.dot and not options:
+            return contraction.product(*arguments, like=self)
+        method = _METHODS.get(function)
+        if method and arguments and isinstance(arguments[0], GlobalArray):
+            return getattr(arguments[0], method)(*arguments[1:], **options)
+        raise TypeError(f"numpy.{function.__name__} would fetch the whole array: if that is meant, pass np.asarray(a)")
 
-    @property
-    def shape(self) -> tuple[int, ...]:
-        return self._tiling.shape
+    __add__, __radd__, __iadd__ = _operators(np.add)
+    __sub__, __rsub__, __isub__ = _operators(np.subtract)
+    __mul__, __rmul__, __imul__ = _operators(np.multiply)
+    __truediv__, __rtruediv__, __itruediv__ = _operators(np.true_divide)
 
-    @property
-    def tile(self) -> tuple[Any, ...]:
-        """For each axis the length of its tiles, or a tuple with the length of each. A read or a write costs one
-        operation for each tile that it meets."""
-        return self._tiling.tile
+    def __neg__(self) -> Any:
+        return arithmetic.elementwise(np.negative, self, like=self)
 
-    @property
-    def present(self) -> np.ndarray:
-        """Whether each tile is there, as a read-only array with one element for each."""
-        return np.broadcast_to(True if self._tiling.present is None else self._tiling.present.copy(), self._tiling.grid)
+    def __abs__(self) -> Any:
+        return arithmetic.elementwise(np.absolute, self, like=self)
 
-    @property
-    def dtype(self) -> np.dtype:
-        return self._dtype
+    def __matmul__(self, other: Any) -> Any:
+        return contraction.product(self, other, like=self)
 
-    @property
-    def ndim(self) -> int:
-        return len(self.shape)
+    def __rmatmul__(self, other: Any) -> Any:
+        return contraction.product(other, self, like=self)
 
-    @property
-    def size(self) -> int:
-        return math.prod(self.shape)
-
-    def __len__(self) -> int:
-        if not self.shape:
-            raise TypeError("an array without dimensions has no length")
-        return self.shape[0]
-
-    def __repr__(self) -> str:
-        return f"<ferry.GlobalArray of {self.dtype} {self.shape} in tiles of {self.tile}>"
-
-    # ---- One rank's reads and writes ----
-
-    def get(self, index: Any = ..., *, wait: bool = True) -> Any:
-        """A copy of a[index]. With wait=False, a Reading at once, whose wait() gives that copy."""
-        return self._read(index)[0] if wait else Reading(self, Selection(index, self.shape))
-
-    def _read(self, index: Any) -> tuple[Any, Sequence[int]]:
-        """The elements, and the index of the first. One element needs no Reading, which costs ten times its get."""
-        if (point := point_of(index, self._tiling.shape)) is None:
-            if has_arrays(index):
-                return gathered(self, index), ()
-            selection = Selection(index, self.shape)
-            return Reading(self, selection).wait(), [side.start for side in selection.ranges]
-        holder, offset = self._tiling.locate(point)
-        itemsize = self._dtype.itemsize
-        element = (ctypes.c_char * itemsize)()
-        lost_stores.raise_any()
-        if holder < 0:
-            return self._tiling.absent_value(self._dtype)[()], point
-        check(persist(_c.lib.ferry_get_strided, element, self._address(holder, offset), _one_row(itemsize), None))
-        return np.frombuffer(element, self._dtype)[0], point
-
-    def __getitem__(self, index: Any) -> Any:
-        statements.refuse_update_in_place()
-        result, point = self._read(index)
-        if isinstance(result, np.void):  # A record is a view too, but cannot be made read-only by itself.
-            return read_only(lost_stores.for_reading(np.array(result)))[()]
-        if isinstance(result, np.ndarray):  # An array refuses `+=` by being read-only.
-            return read_only(lost_stores.for_reading(result))
-        return statements.watched(result, self._element_at(point))
-
-    def __setitem__(self, index: Any, values: ArrayLike) -> None:
-        if (point := point_of(index, self._tiling.shape)) is not None and isinstance(values, _NUMBERS):
-            statements.refuse_writing_back(values, self._element_at(point))
-            return self._write_one(_c.lib.ferry_put_strided, point, assigned(values, self._dtype))
-        if has_arrays(index):
-            return Points.at(self, index).put(assigned(_local(values), self.dtype))
-        selection = Selection(index, self.shape)
-        statements.refuse_writing_back(values, (self._name, *selection.ranges))
-        self._store(selection, values, may_refuse=True)
-
-    def _store(self, selection: Selection, values: ArrayLike, *, may_refuse: bool) -> None:
-        block = selection.block_of(assigned(_local(values), self.dtype))
-        self._write(RemoteArray.put, selection, block, may_refuse=may_refuse)
-
-    def accumulate(self, index: Any, values: ArrayLike, scale: complex | None = None, reduction: str = "sum") -> None:
-        """Adds scale * values to a[index], exactly once. It loses no other rank's sum, as `a[index] += values` would.
-        `reduction` is as in RemoteArray.accumulate(). np.add.at(), np.minimum.at() and np.maximum.at() come here."""
-        values, scale = terms_and_scale(_local(values), scale, reduction, self.dtype)
-        terms = converted(values, self.dtype)
-        if (point := point_of(index, self._tiling.shape)) is not None and not terms.shape:
-            call, last = call_and_last_argument(_c.lib.ferry_accumulate_strided, _c.lib.ferry_combine_strided,
-                                                self._dtype, scale, reduction)
-            return self._write_one(call, point, terms, _c.type_of(self._dtype), last)
-        if has_arrays(index):
-            return Points.at(self, index).accumulate(terms, scale, reduction)
-        selection = Selection(index, self.shape)
-        block = selection.block_of(blocks.detached(terms))
-        # A pool knows a task's accumulates by their shapes, so those must be the same in every run.
-        self._write(RemoteArray.accumulate, selection, block, scale, reduction, may_refuse=True, may_cut=not _c.open_pools)
-
-    def _ufunc_at(self, ufunc: Any, index: Any, values: ArrayLike) -> None:
-        self.accumulate(index, values, reduction=REDUCTIONS[ufunc])
-
-    def _write_one(self, call: Callable, point: Sequence[int], element: np.ndarray, *rest: Any) -> None:
-        """One element needs no Selection and no view, which cost more than all the rest."""
-        holder, offset = self._tiling.locate(point)
-        if holder >= 0:
-            data = element.tobytes()
-            arguments = self._address(holder, offset), data, _one_row(len(data)), *rest
-            survival.finished(survival.started(_run_write, call, arguments, data))
-        elif has_values(element):
-            raise self._no_room(point)
-
-    def _write(self, operation: Callable, selection: Selection, block: np.ndarray, *arguments: Any, may_refuse: bool,
-               may_cut: bool = True) -> None:
-        """One operation for each tile. Only the first may be refused for lack of memory."""
-        def send(remote: RemoteArray, values: np.ndarray) -> None:
-            survival.finished(survival.started(operation, remote, values, *arguments))
-
-        pieces = self._pieces(selection)
-        if self._tiling.present is not None:
-            pieces = list(pieces)
-            for remote, part in pieces:
-                if remote is None and has_values(block[part]):
-                    raise self._no_room([side[cut.start] for side, cut in zip(selection.ranges, part)])
-        for remote, part in pieces:
-            if remote is None:
-                continue
-            values = block[part]
-            if may_refuse:
-                send(remote, values)
-            else:
-                shortage.outlast(lambda region: send(remote[region], values[(*region, ...)]),
-                                 shortage.whole(remote.shape), may_cut=may_cut)
-            may_refuse = False
-
-    def _no_room(self, point: Sequence[int]) -> ArgumentError:
-        return ArgumentError(f"the tile with the element {list(point)} is absent, so it can take nothing but zeros")
-
-    @never_swallowed
-    def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> np.ndarray:  # type: ignore
-        if copy is False:
-            raise ValueError("a global array cannot be read without a copy")
-        return lost_stores.as_array(self.get(), dtype, copy)
-
-    # ---- Collectives: every rank calls them, with the same arguments, and each is a barrier ----
+    def __imatmul__(self, other: Any) -> Any:
+        raise TypeError("a product is a new array: write a = a @ b")
 
     @refused_together
-    def local_tiles(self, write: bool = False, *,
-                    snapshot: bool = False) -> ContextManager[list[tuple[tuple[slice, ...], np.ndarray]]]:
-        """Yields this rank's tiles as pairs: an index into the whole array, and an array of those elements.
+    def dot(self, other: Any) -> Any:
+        """self @ other, for vectors and matrices."""
+        return contraction.product(self, other, like=self)
 
-        Every tile is local to one survivor, since they share out those of the ranks that have failed. The arrays are
-        copies. With `write` they are put back at the end of the block, and after it they are read-only. If a rank has
-        changed another's tiles inside the block, every rank gets Conflict at its end. A `snapshot` is only a get, so
-        others may write.
-
-        A block cannot be run again, so if a rank fails inside it, all the others get RanksFailed at its end.
-        fill_tiles() finishes the work instead. If a tile is lost, or Lost ends one rank's block, every rank gets Lost.
-        If one lacks the memory for its tiles, all get NoMemory before the block. An ArgumentError that ends one rank's
-        block is raised on all too, unless there is a worse error.
-        """
-        return self._block_of_tiles(bool(write), bool(snapshot))
-
-    @contextlib.contextmanager
-    def _block_of_tiles(self, write: bool, snapshot: bool) -> Iterator[list]:
-        def open_part(part: RemoteArray) -> ContextManager[np.ndarray]:
-            if snapshot:
-                return blocks.snapshot(lambda: survival.finished(survival.started(part.get)), write)
-            return blocks.block(part._address, part.shape, self.dtype, write, patient=True)
-
-        def open_tiles(accesses: contextlib.ExitStack, workers: Sequence[int]) -> list:
-            tiles = []
-            for holder in (holder for holder, worker in enumerate(workers) if worker == job.rank()):
-                stored = accesses.enter_context(open_part(self._part(holder)))
-                for number, region in zip(self._tiling.tiles_of(holder), self._regions(holder)):
-                    shape = [side.stop - side.start for side in region]
-                    room = self.tile if self._tiling.padded else shape
-                    tile = stored[self._tiling.place_of(number)[1]:][:math.prod(room)]
-                    tile = tile.reshape(room)[(*map(slice, shape), ...)]
-                    accesses.callback(tile.setflags, write=False)
-                    tiles.append((region, tile))
-            return tiles
-
-        with joint_block(self._name, self._owners, open_tiles, write) as (tiles, is_written):
-            self._write_blocks += is_written
-            try:
-                yield tiles
-            finally:
-                self._write_blocks -= is_written
+    # ---- Numbers. Their bits depend on the tiling, but not on who has failed. ----
 
     @refused_together
-    def fill(self, value: complex) -> None:
-        """Sets every element."""
-        element = assigned(value, self.dtype).reshape(())
-
-        def store(holder: int) -> None:
-            if self._tiling.stored() < self.size and has_values(element):
-                raise ArgumentError("absent tiles can take nothing but zeros: fill_tiles() sets only the others")
-            part = self._part(holder)
-            shortage.outlast(lambda region: survival.finished(survival.started(part[region].fill, element)),
-                             shortage.whole(part.shape))
-
-        self._share_out(("fill", element), store)
-        self._tiling.set_absent_value(element)
+    def sum(self) -> Any:
+        """The sum of all elements."""
+        return arithmetic.reduction("sum", np.sum, self, like=self)
 
     @refused_together
-    def fill_tiles(self, values_of: Callable[[tuple[slice, ...]], ArrayLike]) -> None:
-        """Does a[index] = values_of(index) for each tile that is there, on the rank that holds it. If that rank fails,
-        another does it again. So the function must not read this array."""
-        def store(holder: int) -> None:
-            for region in self._regions(holder):
-                self._store(Selection(region, self.shape), values_of(region), may_refuse=False)
-
-        self._share_out(("fill_tiles",), store)
-
-    @staticmethod
-    def _new(*arguments: Any, **options: Any) -> Blueprint:
-        return Blueprint(*arguments, **options)
+    def vdot(self, other: Any) -> Any:
+        """The sum of conj(self) * other, for arrays of one shape. For real arrays, that is Global Arrays' dot."""
+        return arithmetic.reduction("vdot", np.vdot, self, other, like=self)
 
     @after_the_work
-    def _settled(self) -> GlobalArray:
-        """Collective. These values, in an array of which any rank can read any tile. Inside a block that writes, only
-        a tile's own rank sees the stores. So there each puts its tiles into a copy."""
-        if not self._write_blocks:
-            return self
-        blueprint = Blueprint(self.shape, self.dtype, tile=self.tile, present=self._tiling.present)
-        copy = blueprint.derived_from(self._tiling).made(("settled", self._name), zeroed=False)
+    @refused_together
+    def norm(self) -> Any:
+        """The Euclidean or Frobenius norm."""
+        return np.sqrt(arithmetic.reduction("norm", _squares, self, like=self))
 
-        def send(holder: int) -> None:
-            for block in self._blocks(holder):
-                copy._store(Selection(block, self.shape), self.get((*block, ...)), may_refuse=True)
-
-        self._share_out(None, send)
-        copy._tiling.zero = self._tiling.zero
-        return copy
-
-    def _share_out(self, description: tuple | None, work: Callable[[int], Any], dtype: np.dtype | None = None) -> Any:
-        """Calls work(holder) for each holder of tiles, as sharing.share_out does."""
-        return sharing.share_out(len(self._owners), work, owners=self._owners,
-                                 description=description and (self._name, description), dtype=dtype)
+    # ---- Arrays ----
 
     @refused_together
-    def seal(self) -> None:
-        """From now on writes are refused, and each node may cache what it reads."""
-        unused.never_reuse(self._segment)
-        survival.collective(self._segment.seal)
+    def assign(self, values: Any) -> None:
+        """Does self[...] = values once, where `values` may be a global array too."""
+        arithmetic.assign(self, values)
+
+    @after_the_work
+    @refused_together
+    def copy(self, **options: Any) -> Any:
+        """The options are those of zeros(), with the same defaults. But without a `tile`, the tiles stay as they are,
+        and so do the absent ones."""
+        kept = {} if "tile" in options else {"tile": self.tile, "present": self._tiling.present}
+        blueprint = Blueprint(self.shape, self.dtype, **{**kept, **options})
+        if kept and "present" not in options:
+            blueprint.derived_from(self._tiling)
+        result = blueprint.made(zeroed=False)
+        result.assign(self)
+        return result
 
     @refused_together
-    def seal_firmly(self) -> None:
-        """As seal(), and gets wait for no other machine. Once a rank has failed, unseal() raises StateError."""
-        unused.never_reuse(self._segment)
-        survival.collective(self._segment.seal_firmly)
+    def transpose(self, *axes: Any) -> Any:
+        """A copy, where NumPy gives a view. It is sealed, since a store into it would not reach this array."""
+        return arithmetic.transpose(self, *axes)
+
+    T = property(transpose)
 
     @refused_together
-    def unseal(self) -> None:
-        survival.collective(self._segment.unseal)
-
-    @refused_together
-    def save(self, path: str | os.PathLike) -> None:
+    def save(self, path: str | os.PathLike[str]) -> None:
         """Writes the array under a folder that all machines share, in place of its last save. load() reads it.
         It may raise NotSaved, as ferry.save() does."""
-        from .saves import write  # It imports this file.
-        write(path, self)
-
-    @refused_together
-    def free(self) -> None:
-        is_refused = False
-        try:
-            survival.collective(self._segment.free)
-        except (ArgumentError, StateError, TaskError):
-            is_refused = True
-            raise
-        finally:
-            if not is_refused:
-                unused.forget(self._segment)
-
-    def _for_a_moment(self) -> ContextManager[GlobalArray]:
-        """A block that frees this array, unless it is so small that the next call had better find its memory."""
-        return self if self._tiling.stored() * self._dtype.itemsize > SMALL else contextlib.nullcontext(self)
-
-    def __enter__(self) -> GlobalArray:
-        return self
-
-    def __exit__(self, kind: type | None, *_: Any) -> None:
-        if kind is None:  # The other ranks may not have met the exception, and would not be freeing.
-            self.free()
-
-    # ---- Addresses ----
-
-    def _part(self, holder: int) -> Any:
-        """All that one holder stores, as a remote vector."""
-        return self._view(holder, 0, (self._tiling.room_of(holder),), (1,))
-
-    def _address(self, holder: int, offset: int) -> _c.Address:
-        return _c.Address(self._segment._handle, self._owners[holder], offset * self._dtype.itemsize)
-
-    def _element_at(self, point: Sequence[int]) -> tuple:
-        """As statements.py names it."""
-        return self._name, *[range(index, index + 1) for index in point]
-
-    def _view(self, holder: int, offset: int, shape: Sequence[int], strides: Sequence[int]) -> Any:
-        """The offset and the strides are in elements."""
-        itemsize, address = self._dtype.itemsize, self._address(holder, offset)
-        return RemoteArray(address, self._dtype, tuple(shape), tuple([stride * itemsize for stride in strides]))
-
-    def _pieces(self, selection: Selection) -> Iterator[tuple[Any, tuple]]:
-        """For each tile that it meets a view, or None if the tile is absent, and the index of that in the block."""
-        for holder, offset, strides, in_block in self._tiling.pieces(selection.ranges):
-            shape = [side.stop - side.start for side in in_block]
-            yield self._view(holder, offset, shape, strides) if holder >= 0 else None, (*in_block, ...)
-
-    def _regions(self, holder: int) -> Iterator[tuple[slice, ...]]:
-        return map(self._tiling.region_of, self._tiling.tiles_of(holder))
-
-    @property
-    def _name(self) -> int:
-        """The same on every rank."""
-        return self._segment._handle.id
+        saves.write(path, self)
 
 
-def _local(values: Any) -> Any:
-    if isinstance(values, GlobalArray):
-        values._refuse()
-    return values
+TiledArray.made_as = GlobalArray
 
 
-@functools.cache
-def _one_row(nbytes: int) -> _c.Shape:
-    return _c.Shape(1, (nbytes,))
-
-
-class Blueprint:
-    """The checked arguments of zeros()."""
-
-    def __init__(self, shape: Any, dtype: DTypeLike, *, tile: Any = None, present: ArrayLike | None = None,
-                 mirrored: bool = True, sums: str = "serial", quantum: float = 0.0) -> None:
-        self.shape, self.dtype, _ = segment.layout(shape, dtype)
-        if len(self.shape) > MAX_DIMENSIONS:
-            raise ValueError(f"a global array has at most {MAX_DIMENSIONS} dimensions")
-        self.tile = None if tile is None else checked_tile(self.shape, tile)
-        self.is_default = tile is None
-        self.present = None if present is None else checked_present(self.shape, self.tile, present)
-        self.options = {"mirrored": bool(mirrored), "sums": _c.SUMS[_c.choice(sums, _c.SUMS)],
-                        "quantum": _c.AllocOptions(quantum=quantum).quantum}
-
-    def derived_from(self, *tilings: Tiling) -> Blueprint:
-        """For tiles that follow from these, and not from the program's `tile`. They are default ones only if zeros()
-        would have chosen the same, since a load cuts those anew."""
-        def passes_on_default(model: Tiling) -> bool:
-            is_same = (self.shape, self.tile) == (model.shape, model.tile)
-            return model.is_default and (is_same or self.tile == even_tile(self.shape, model.holders))
-
-        self.is_default |= self.present is None and all(map(passes_on_default, tilings))
-        return self
-
-    @after_the_work
-    def made(self, description: tuple = (), *, zeroed: bool) -> GlobalArray:
-        """Collective. The ranks also agree on the `description` of the call that the array is for. Unless it must be
-        `zeroed`, it may get the memory of an array that nobody refers to, with the values that are in it."""
-        def tile_for(owners: Sequence[int]) -> tuple:
-            return even_tile(self.shape, len(owners)) if self.tile is None else self.tile
-
-        # The ranks need not agree on the survivors yet: a group hears only of its own members' failures.
-        kind = self.shape, self.dtype, self.options, self.is_default, digest_of(self.present)
-        wanted = None if zeroed else (kind, tile_for(survival.survivors()))
-        if spare := unused.agree_and_free((kind, self.tile, description), wanted):
-            memory, tiling, owners = spare
-            tiling.zero = None
-            return GlobalArray(memory, self.dtype, tiling, owners)
-
-        # A rank that fails during the allocation gets no memory, so the others then begin again without it.
-        while True:
-            owners = survival.survivors()
-            tiling = Tiling(self.shape, tile_for(owners), len(owners), self.present, is_default=self.is_default)
-            mine = tiling.room_of(owners.index(job.rank())) * self.dtype.itemsize
-            memory = survival.collective(segment.alloc_bytes, mine, **self.options)
-            if survival.survivors() == owners:
-                unused.watch(memory, (kind, tiling.tile), tiling, owners)
-                return GlobalArray(memory, self.dtype, tiling, owners)
-            survival.collective(memory.free)
+def _squares(block: Any) -> Any:
+    block = block if block.dtype.kind in "fc" else block.astype(float)
+    return np.vdot(block, block).real
 
 
 # `mirrored=False` and `sums` are ferry_alloc_options' `unmirrored` and `sums`. ferry.h says what each gains, why it is
@@ -456,14 +169,27 @@ def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequenc
     `sums` is "serial", "relaxed" or "exact", which rounds to multiples of `quantum`: see ferry_sums in ferry.h.
     """
     blueprint = Blueprint(shape, dtype, tile=tile, present=present, mirrored=mirrored, sums=sums, quantum=quantum)
-    return blueprint.made(zeroed=True)
+    result: GlobalArray = blueprint.made(zeroed=True)
+    return result
 
 
 @after_the_work
 @refused_together
 def array(values: ArrayLike, dtype: DTypeLike | None = None, **options: Any) -> GlobalArray:
     """Collective. A global array with these values, which every rank must pass alike. The options are zeros()'s."""
-    whole = np.asarray(_local(values), dtype)
+    whole = np.asarray(local(values), dtype)
     result = zeros(whole.shape, whole.dtype, **options)
     result.assign(whole)
+    return result
+
+
+@after_the_work
+@refused_together
+def from_dataset(source: Any, **options: Any) -> GlobalArray:
+    """Collective. A global array with the elements of a Zarr array, an h5py dataset, a NumPy memmap or a SavedArray,
+    which every rank has opened for itself. Each reads only its own tiles, or its share of the source's chunks if those
+    are longer, or the tiles irregular or absent. The options are zeros()'s."""
+    if source.dtype.hasobject:
+        raise TypeError("a global array cannot hold Python objects; convert text or lists to a fixed length first")
+    result: GlobalArray = datasets.copy_of(source, datasets.type_read_from(source).newbyteorder("="), options)
     return result

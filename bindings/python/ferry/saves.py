@@ -18,11 +18,11 @@ from .bad_calls import refused_by_its_team, refused_together
 from .datasets import copy_of
 from .errors import ArgumentError, DiskError, NoMemory, check
 from .format_1 import labelled_array
-from .global_array import GlobalArray
 from .late_warnings import after_the_work
 from .saved import OF_A_GROUP, OpenSave, SavedArray, SavedSegment
 from .segment import AWAY_MARK, Segment
 from .state import Notes, decode as _decode, encode as _encode, only_stored, without_identities
+from .tiled_array import TiledArray
 from .tiling import Tiling
 
 MARK = b"ferry Python save 3\n"
@@ -61,7 +61,7 @@ def load(path: str | os.PathLike, *, missing_ok: bool = False) -> Any:
         return None
     made = []
 
-    def bring_back(stored: SavedArray | SavedSegment) -> GlobalArray | Segment:
+    def bring_back(stored: SavedArray | SavedSegment) -> TiledArray | Segment:
         made.append(_load_array(stored) if isinstance(stored, SavedArray) else _load_segment(stored))
         return made[-1]
 
@@ -105,7 +105,7 @@ def described(contents: Any, *, by_one_team: bool = False) -> tuple[Any, bytes]:
     return (_c.Handle * len(segments))(*(segment._handle for segment in segments)), state
 
 
-def _load_array(stored: SavedArray) -> GlobalArray:
+def _load_array(stored: SavedArray) -> TiledArray:
     tiling = stored._tiling
     tiles = {"tile": None if tiling.is_default else tiling.tile, "present": tiling.present}
     array = copy_of(stored, stored.dtype, tiles | stored._options())
@@ -119,7 +119,7 @@ def _load_segment(stored: SavedSegment) -> Segment:
     return segment
 
 
-def _describe(item: GlobalArray | Segment) -> dict:
+def _describe(item: TiledArray | Segment) -> dict:
     dtype = _encode(np.empty(0, item.dtype), [])
     if isinstance(item, Segment):  # Ranks may differ in the first length, which follows from the size of the part.
         shape = (0, *item._shape[1:]) if item._shape and all(item._shape[1:]) else item._shape

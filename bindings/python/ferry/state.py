@@ -12,11 +12,11 @@ from typing import Any
 
 import numpy as np
 
-from .global_array import GlobalArray
 from .layouts import laid_out, layout_of
 from .packing import pack, unpack
 from .read_only import ReadOnlyArray
 from .segment import Segment
+from .tiled_array import TiledArray
 
 PLAIN = (type(None), bool, int, float, str)
 SURROGATE_PAIR = re.compile("[\ud800-\udbff][\udc00-\udfff]")  # JSON would make one character of the two.
@@ -61,7 +61,7 @@ def _tree_of(value: Any, stored: list[Any], notes: Notes | None) -> Any:
         return ["text", base64.b64encode(value.encode(errors="surrogatepass")).decode()]
     if kind in PLAIN:
         return value
-    if kind in (GlobalArray, Segment):
+    if kind in (TiledArray.made_as, Segment):
         if not any(item is value for item in stored):
             stored.append(value)
         return ["stored", [item is value for item in stored].index(True)]
@@ -85,7 +85,7 @@ def only_stored(value: Any) -> Any:
     """The global arrays and segments in it, or None. What holds them becomes a dict, by their keys or indices."""
     kind = type(value)
     if kind not in (list, tuple, dict):
-        return value if kind in (GlobalArray, Segment) else None
+        return value if kind in (TiledArray.made_as, Segment) else None
     pairs = value.items() if kind is dict else enumerate(value)
     return {key: kept for key, item in pairs if (kept := only_stored(item)) is not None} or None
 

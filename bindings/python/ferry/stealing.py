@@ -12,7 +12,7 @@ from typing import Callable, Sequence
 import numpy as np
 
 from . import job, sharing, shortage, survival
-from .global_array import zeros
+from .tiled_array import Blueprint
 
 CLAIMS = 16  # The most parts in which a queue is handed out. Each costs a round trip to a mirror.
 LEFT_ALONE = 2  # The last parts of a queue on another node. Its rank is through them before their data could travel.
@@ -53,7 +53,7 @@ def queues_of(homes: Sequence[int], costs: Sequence[int], ranks: Sequence[int]) 
 def _with_stealing(queues: list[list[int]], ranks: list[int], work: Callable[[int], object]) -> list[int]:
     """Returns the tasks that no survivor has done."""
     done = np.zeros(sum(map(len, queues)), np.int32)
-    counters = shortage.repeated(lambda: zeros(len(ranks), np.int64, tile=(1,)))
+    counters = shortage.repeated(lambda: Blueprint(len(ranks), np.int64, tile=(1,)).made(zeroed=True))
 
     def drain(position: int) -> None:
         if ranks[position] != job.rank():  # It has failed, and all survivors will share what it has left.
