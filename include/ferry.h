@@ -204,6 +204,9 @@ ferry_status ferry_accumulate_begin(ferry_segment segment);
 ferry_status ferry_accumulate_end(ferry_segment segment);
 /* The size of one rank's part. It is 0 for a rank that had failed before the allocation, or is outside its group. */
 ferry_status ferry_segment_size(ferry_segment segment, int rank, size_t* bytes);
+/* Names the segment for ferry status, ferry top and the profile (docs/profile.md), in at most 64 bytes of UTF-8. It is
+ * not collective, so each rank should give the name. Saves do not keep it. NULL or "" takes it away. */
+ferry_status ferry_segment_name(ferry_segment segment, const char* name);
 
 /* Optional local buffers that the agent can reach. They are aligned to 4096 bytes, and a get into whole pages of one
  * saves the copy through a bounce buffer. One that outlasts the job keeps its address and bytes, as ordinary memory,

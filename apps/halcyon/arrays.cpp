@@ -11,12 +11,24 @@ namespace halcyon {
 
 namespace patient = apps::patient;
 
+namespace {
+
+void name_segments(const Arrays::Layout& layout) {
+  patient::require(ferry_segment_name(layout.input, "input"));
+  patient::require(ferry_segment_name(layout.output, "output"));
+  patient::require(ferry_segment_name(layout.words, "words"));
+}
+
+}  // namespace
+
 std::uint64_t blocks_per_rank(const Options& options) {
   return std::llround(options.mib_per_rank * 0x1p20 / kBlockBytes);
 }
 
 Arrays::Arrays(Layout layout, Timeline& timeline)
-    : timeline_(timeline), layout_(std::move(layout)), scratch_(patient::buffer(kBlockLength)) {}
+    : timeline_(timeline), layout_(std::move(layout)), scratch_(patient::buffer(kBlockLength)) {
+  if (layout_.input.id != 0) name_segments(layout_);
+}
 
 // A rank that fails before the allocations have ended holds no blocks. If their number is given, the others need more.
 Arrays::Arrays(const Options& options, std::optional<std::uint64_t> blocks, Timeline& timeline)
@@ -30,6 +42,7 @@ Arrays::Arrays(const Options& options, std::optional<std::uint64_t> blocks, Time
                                      .sums = FERRY_SUMS_EXACT,
                                      .quantum = options.full_precision ? kFineQuantum : kQuantum});
     layout_.words = patient::alloc(sizeof(std::int64_t), {.unmirrored = options.no_mirror});
+    name_segments(layout_);
     layout_.holders = Survivors();
     layout_.blocks = blocks.value_or(layout_.blocks_per_rank * layout_.holders.count());
     if (layout_.blocks <= layout_.blocks_per_rank * layout_.holders.count()) return;

@@ -185,6 +185,11 @@ module ferry_c_interface
       integer(c_int), value :: rank
       integer(c_size_t) :: bytes
     end function
+    integer(c_int) function c_segment_name(segment, name) bind(c, name='ferry_segment_name')
+      import
+      type(ferry_segment), value :: segment
+      character(kind=c_char), intent(in) :: name(*)
+    end function
     integer(c_int) function c_buffer_alloc(bytes, buffer) bind(c, name='ferry_buffer_alloc')
       import
       integer(c_size_t), value :: bytes

@@ -249,6 +249,13 @@ contains
     call report(c_segment_size(segment, rank, bytes), stat)
   end subroutine
 
+  subroutine ferry_segment_name(segment, name, stat)
+    type(ferry_segment), intent(in) :: segment
+    character(*), intent(in) :: name
+    integer, intent(out), optional :: stat
+    call report(c_segment_name(segment, trim(name)//c_null_char), stat)
+  end subroutine
+
   subroutine ferry_put_vector(to, pieces, request, stat)
     type(ferry_address), intent(in) :: to
     type(ferry_piece), intent(in), target :: pieces(:)

@@ -36,7 +36,7 @@ module ferry
     FERRY_SUMS_SERIAL, FERRY_SUMS_EXACT, FERRY_SUMS_RELAXED, &
     ferry_status_name, ferry_last_error, ferry_init, ferry_init_with, ferry_finalize, ferry_rank, ferry_size, &
     ferry_node_of, ferry_free, ferry_seal, ferry_seal_firmly, ferry_unseal, ferry_segment_size, &
-    ferry_at, ferry_is_far, &
+    ferry_segment_name, ferry_at, ferry_is_far, &
     ferry_accumulate_begin, ferry_accumulate_end, ferry_save, ferry_restore, &
     ferry_tasks, ferry_tasks_report, ferry_tasks_begin, ferry_tasks_next, ferry_tasks_end, ferry_tasks_give_back, &
     ferry_tasks_stop, ferry_tasks_progress, ferry_tasks_unwatch, ferry_tasks_run_ahead, &

@@ -18,10 +18,47 @@ inline void publish_agent_info(const NodeMemory& memory, const std::string& job,
   agent.layout = NodeMemory::kLayout;
 }
 
+// See AgentInfo::run.
+inline std::uint64_t run_of(const View& view) {
+  const NodeInfo& first = view.node(NodeId{0});
+  return raw(first.original ? first.incarnation : first.first_incarnation);
+}
+
+// Notes how the view differs from the one that was last posted.
+inline void add_to_history(const NodeMemory& memory, const View& view) {
+  NodeHeader& header = memory.header();
+  History& history = header.agent.history;
+  const auto note = [&](Milestone what, std::uint64_t number) {
+    if (header.lanes == 0 || !view.started() || view.over()) return;
+    History::Entry& entry = history.entries[history.made % History::kEntries];
+    entry.when = Clock::now();
+    entry.what = what;
+    entry.number = number;
+    ++history.made;
+  };
+  for (NodeId node{0}; raw(node) < view.layout().nodes(); node = NodeId{raw(node) + 1}) {
+    const NodeState before{memory.entry(node).state.load()}, now = view.node(node).state;
+    if (before != NodeState::absent && before != now)
+      note(now == NodeState::live ? Milestone::node_joined : Milestone::node_failed, raw(node));
+  }
+  for (Rank rank{0}; raw(rank) < view.layout().ranks(); rank = Rank{raw(rank) + 1}) {
+    const RankEntry& entry = memory.entry(rank);
+    const bool is_in = view.failed_at(rank) == 0;
+    if (entry.is_admitted != is_in && view.is_live(entry.home) && (!is_in || entry.last_failure != 0))
+      note(is_in ? Milestone::rank_joined : Milestone::rank_failed, raw(rank));
+  }
+  const std::uint64_t failovers = view.failovers(), at_risk = header.shards_at_risk.get();
+  if (failovers != history.failovers) note(Milestone::failover, failovers - history.failovers);
+  if ((at_risk == 0) != (history.shards_at_risk == 0)) note(Milestone::shards_at_risk, at_risk);
+  history.failovers = failovers;
+  history.shards_at_risk = at_risk;
+}
+
 // The rest of the view is there already, because ranks use it.
 inline void post_view(const NodeMemory& memory, const View& view) {
   Counter& posted = memory.header().agent.view_version;
   if (posted.get() == view.version()) return;
+  add_to_history(memory, view);
   for (std::uint32_t node = 0; node < view.layout().nodes(); ++node) {
     const NodeInfo& info = view.node(NodeId{node});
     memory.entry(NodeId{node}).state.store(raw(info.state), std::memory_order_relaxed);
@@ -29,8 +66,7 @@ inline void post_view(const NodeMemory& memory, const View& view) {
     if (info.vacancies != 0) memory.entry(NodeId{node}).roles = view.roles_of(NodeId{node});
     memory.entry(NodeId{node}).vacancies = info.vacancies;  // After the roles, which observers read only if it is set.
   }
-  const NodeInfo& first = view.node(NodeId{0});
-  memory.header().agent.run = raw(first.original ? first.incarnation : first.first_incarnation);
+  memory.header().agent.run = run_of(view);
   for (std::uint32_t rank = 0; view.started() && rank < view.layout().ranks(); ++rank) {
     memory.entry(Rank{rank}).is_admitted.store(view.failed_at(Rank{rank}) == 0, std::memory_order_relaxed);
     memory.entry(Rank{rank})

@@ -176,12 +176,12 @@ class Dashboard {
   Lines blocks(std::size_t most) const {
     std::vector<Block> all;
     for (const auto& [id, node] : job_.nodes) all.insert(all.end(), node.hot.begin(), node.hot.end());
-    constexpr auto kRow = "{:15}{:>8}{:>7}{:>13}{:>9}";
-    Lines lines{{{fmt::format(kRow, "hottest blocks", "segment", "rank", "offset", "calls/s"), Tone::heading}}};
+    constexpr auto kRow = "{:15}{:>8}{:>7}{:>13}{:>9}  {}";
+    Lines lines{{{fmt::format(kRow, "hottest blocks", "segment", "rank", "offset", "calls/s", "name"), Tone::heading}}};
     for (const Block& block : hottest(all, all.size()))
       if (block.samples >= 3 && lines.size() <= most)  // Fewer are chance.
         lines.push_back({{fmt::format(kRow, kCallKindNames.at(raw(block.kind)), block.segment_slot, block.rank,
-                                      block.offset, rate(block.per_second))}});
+                                      block.offset, rate(block.per_second), block.name)}});
     return lines;
   }
 

@@ -35,6 +35,7 @@ class Detective {
       return holdup;
     }
     holdup.targets = {waiter.target};
+    holdup.array = waiter.array;
     if (waiter.what == For::value) {
       holdup.reason = "for a value that no rank has written yet";
       return holdup;
@@ -180,14 +181,14 @@ std::optional<RepairReport> repair_of(const Snapshot& job, std::uint32_t rank) {
 
 std::vector<Holdup> holdups(const Snapshot& job, double least) {
   Detective detective(job);
-  std::map<std::tuple<std::string, For, std::string>, Holdup> groups;
+  std::map<std::tuple<std::string, For, std::string, std::string>, Holdup> groups;
   for (const auto& [id, node] : job.nodes)
     for (const Waiter& waiter : node.waiters) {
       if (health_of(job, id) == Health::failed) break;
       // Whoever is in a collective belongs with those that have waited longer in it.
       if (waiter.seconds < least && waiter.what != For::collective) continue;
       const Holdup one = detective.explain(id, waiter);
-      Holdup& group = groups.try_emplace({one.call, one.what, one.reason}, one).first->second;
+      Holdup& group = groups.try_emplace({one.call, one.what, one.reason, one.array}, one).first->second;
       group.ranks.insert(waiter.rank);
       group.targets.insert(one.targets.begin(), one.targets.end());
       group.seconds = std::max(group.seconds, one.seconds);
@@ -203,7 +204,8 @@ std::string describe(const Holdup& holdup, std::size_t room) {
   const auto shortly = [room](const Ranks& ranks) {
     return list_of(ranks).size() > room ? counted(ranks.size(), "rank") : named("rank", ranks);
   };
-  return fmt::format("{} in {}{}, {}: {}", shortly(holdup.ranks), holdup.call,
+  return fmt::format("{} in {}{}{}, {}: {}", shortly(holdup.ranks), holdup.call,
+                     holdup.array.empty() ? "" : " of " + holdup.array,
                      holdup.targets.empty() ? "" : " on " + shortly(holdup.targets), time_of(holdup.seconds),
                      holdup.reason);
 }

@@ -31,6 +31,7 @@ struct Holdup {
   // The ranks that must act before the wait can end, and the nodes in trouble that must.
   Ranks awaited_ranks, awaited_nodes;
   std::string reason;  // Continues "... is waiting ".
+  std::string array;   // The name of the segment, if it has one.
 };
 // The longest first, down to `least` seconds.
 std::vector<Holdup> holdups(const Snapshot& job, double least);

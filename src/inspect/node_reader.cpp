@@ -2,6 +2,7 @@
 
 #include "base/sys/programs.h"
 #include "inspect/processes.h"
+#include "inspect/words.h"
 #include "memory/ops/collective_call.h"
 
 namespace ferry::inspect {
@@ -98,6 +99,7 @@ class NodeReader {
                  : !process           ? exited
                  : process->stopped   ? stopped
                                       : running;
+    read_names(book, rank.state == running || rank.state == stopped);
     if (rank.state == stopped) find_held_stripes(index);
     report_.counts.cache_hits += local_rank.cache_hits;
     report_.counts.cache_misses += local_rank.cache_misses;
@@ -114,6 +116,18 @@ class NodeReader {
     }
   }
 
+  void read_names(const RankStats& book, bool is_in_job) {
+    names_.clear();
+    for (const SegmentName& entry : std::span(book.names).first(std::min(book.names_used.load(), RankStats::kNames))) {
+      const SegmentId segment = entry.segment;
+      if (segment == SegmentId{}) continue;
+      const std::string& name = names_[segment] = printable(entry.name.get());
+      if (is_in_job) report_.arrays[name] += entry.bytes;
+    }
+  }
+
+  std::string name_of(SegmentId segment) const { return names_.contains(segment) ? names_.at(segment) : ""; }
+
   // The ring covers the time since its oldest sample, or all of kRecent if that one is older still.
   void read_touches(const ThreadStats& thread_stats) {
     Instant oldest = now_ - 1ms;
@@ -122,7 +136,7 @@ class NodeReader {
     for (const Touch& touch : thread_stats.touches)
       if (touch.when.load() >= oldest && raw(touch.kind.load()) < kCallKinds)
         report_.hot.push_back({slot_of(touch.segment), raw(touch.rank.load()), touch.offset, touch.kind,
-                               touch.weight / age_of(oldest), 1});
+                               touch.weight / age_of(oldest), 1, name_of(touch.segment)});
   }
 
   void read_wait(std::uint32_t rank, const Wait& wait) {
@@ -147,6 +161,7 @@ class NodeReader {
       if (op == nullptr || op->is_done()) return;
       waiter.what = op->action.segment == SegmentId{} ? collective : op->action.verb == Verb::get ? read : write;
       if (waiter.what == collective) read_team(*op, waiter);
+      waiter.array = name_of(op->action.segment);
     }
     if (waiter.what != collective) place(shard, waiter);
     if (wait.since.load() == since) report_.waiters.push_back(std::move(waiter));
@@ -196,6 +211,7 @@ class NodeReader {
   const NodeShape shape_;
   const Instant now_ = Clock::now();
   NodeReport report_;
+  std::map<SegmentId, std::string> names_;  // Of the rank in hand.
 };
 
 }  // namespace

@@ -117,6 +117,9 @@ std::string prometheus_text(std::span<const Snapshot> jobs) {
       const std::string of_node = fmt::format(R"({},node="{}")", of_job, id);
       out.gauge("node_up", "Whether the node is in the job and its agent runs.", of_node,
                 health_of(job, id) == Health::up);
+      for (const auto& [name, bytes] : node.arrays)
+        out.gauge("array_bytes", "The parts that the node's ranks have in segments of that name.",
+                  fmt::format(R"({},array="{}")", of_node, escaped(name)), bytes);
       expose_node(out, of_node, node);
     }
   }

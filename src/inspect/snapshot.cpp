@@ -60,6 +60,7 @@ std::vector<Block> hottest(const std::vector<Block>& blocks, std::size_t most) {
   std::map<std::tuple<std::uint32_t, std::uint32_t, std::uint64_t, CallKind>, Block> sums;
   for (const Block& block : blocks) {
     const auto [sum, is_new] = sums.try_emplace({block.segment_slot, block.rank, block.offset, block.kind}, block);
+    if (sum->second.name.empty()) sum->second.name = block.name;
     if (!is_new) sum->second.per_second += block.per_second, sum->second.samples += block.samples;
   }
   std::vector<Block> sorted;

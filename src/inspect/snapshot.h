@@ -53,8 +53,9 @@ struct Block {
   CallKind kind{};
   double per_second = 0;
   std::uint32_t samples = 0;
+  std::string name;  // Of the segment, if it has one. All names here are printable.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Block, segment_slot, rank, offset, kind, per_second, samples)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Block, segment_slot, rank, offset, kind, per_second, samples, name)
 // Adds up equal addresses, and gives the hottest first.
 std::vector<Block> hottest(const std::vector<Block>& blocks, std::size_t most);
 
@@ -70,8 +71,10 @@ struct Waiter {
   PlacementState state{};
   Ranks holders;                                   // Of the stripes or the mutex.
   std::vector<std::array<std::uint32_t, 2>> team;  // Of a collective: the first rank and the length of each run.
+  std::string array;                               // The name of the segment that it reads or writes, if any.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Waiter, rank, call, seconds, what, target, primary, mirror, state, holders, team)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Waiter, rank, call, seconds, what, target, primary, mirror, state, holders, team,
+                                   array)
 
 struct RankReport {
   enum class State { starting, running, stopped, finalised, exited };
@@ -124,6 +127,7 @@ struct NodeReport {
   Counts counts;
   std::uint64_t mirror_backlog = 0;  // Bytes.
   std::vector<Block> hot;
+  std::map<std::string, std::uint64_t> arrays;     // By name, the bytes of its ranks' parts.
   std::map<std::uint32_t, std::uint64_t> damaged;  // Messages that failed their checksum here, by the sending node.
   std::uint64_t damaged_log_records = 0;
   MachineReport machine;
@@ -135,7 +139,7 @@ struct NodeReport {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, host, pid, agent, age, silent, ailment, stuck_lane, no_data_with,
                                    silent_nodes, held_by_silent, ranks, waiters, held_stripes, repairs, copies,
-                                   allowance_bytes, spare_bytes, counts, mirror_backlog, hot, damaged,
+                                   allowance_bytes, spare_bytes, counts, mirror_backlog, hot, arrays, damaged,
                                    damaged_log_records, machine)
 
 struct ShardReport {

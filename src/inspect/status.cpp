@@ -180,6 +180,32 @@ Json copies_json(const Snapshot& job) {
           {"unmirrored_lost", copies.unmirrored_lost}};
 }
 
+// The largest first.
+std::vector<std::pair<std::string, std::uint64_t>> arrays_of(const Snapshot& job) {
+  std::map<std::string, std::uint64_t> sums;
+  for (const auto& [id, node] : job.nodes)
+    for (const auto& [name, bytes] : node.arrays) sums[name] += bytes;
+  std::vector<std::pair<std::string, std::uint64_t>> arrays(sums.begin(), sums.end());
+  std::ranges::stable_sort(arrays, std::greater(), [](const auto& array) { return array.second; });
+  return arrays;
+}
+
+Lines array_lines(const Snapshot& job) {
+  constexpr std::size_t kMost = 5;
+  const auto arrays = arrays_of(job);
+  Lines lines;
+  for (const auto& [name, bytes] : std::span(arrays).first(std::min(kMost, arrays.size())))
+    lines.push_back(fmt::format("{} in {}", volume_of(bytes), name));
+  if (arrays.size() > kMost) lines.push_back(fmt::format("and {} more", arrays.size() - kMost));
+  return lines;
+}
+
+Json arrays_json(const Snapshot& job) {
+  Json arrays = Json::array();
+  for (const auto& [name, bytes] : arrays_of(job)) arrays.push_back({{"name", name}, {"bytes", bytes}});
+  return arrays;
+}
+
 Lines room_lines(const Snapshot& job) {
   const auto headroom = headroom_of(job);
   return headroom ? Lines{describe(*headroom)} : Lines{};
@@ -221,8 +247,9 @@ std::string status_text(const Snapshot& job, double least_wait) {
   std::string text = headline(job) + "\n\n";
   for (auto [title, lines] :
        {std::pair("Nodes", node_lines(job)), std::pair("Ranks", rank_lines(job)), std::pair("Copies", copy_lines(job)),
-        std::pair("Shards", shard_lines(job)), std::pair("Room", room_lines(job)),
-        std::pair("Outlives", outlook_lines(job)), std::pair("Links", link_lines(job)), std::pair("Waiting", waits)})
+        std::pair("Arrays", array_lines(job)), std::pair("Shards", shard_lines(job)),
+        std::pair("Room", room_lines(job)), std::pair("Outlives", outlook_lines(job)),
+        std::pair("Links", link_lines(job)), std::pair("Waiting", waits)})
     for (const std::string& line : lines) text += fmt::format("{:9}{}\n", std::exchange(title, ""), line);
   return text;
 }
@@ -259,6 +286,7 @@ Json status_json(const Snapshot& job, double least_wait) {
   for (const Holdup& holdup : holdups(job, least_wait))
     waits.push_back({{"ranks", holdup.ranks},
                      {"call", holdup.call},
+                     {"array", holdup.array},
                      {"kind", kWaitNames.at(raw(holdup.what))},
                      {"seconds", holdup.seconds},
                      {"targets", holdup.targets},
@@ -273,6 +301,7 @@ Json status_json(const Snapshot& job, double least_wait) {
           {"failed_ranks", job.view.dead_ranks()},
           {"vacant_ranks", job.view.vacant_ranks},
           {"copies", copies_json(job)},
+          {"arrays", arrays_json(job)},
           {"unprotected_ranks", copies_of(job).unprotected_ranks},
           {"shards", shards},
           {"room", room_json(job)},

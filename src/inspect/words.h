@@ -12,4 +12,7 @@ std::string time_of(double seconds);                                // "12.3 us"
 std::string amount_of(double count);                                // "1.23M"
 std::string volume_of(double bytes);                                // "1.23 GiB"
 
+// A user's text as valid UTF-8 that cannot steer a terminal. Bytes that would be either are written as in "\x1b".
+std::string printable(std::string_view text);
+
 }  // namespace ferry::inspect

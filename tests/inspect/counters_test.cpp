@@ -1,6 +1,7 @@
 // The counters, as `ferry top` and `ferry metrics` show them.
 #include "inspect/stage.h"
 #include "inspect/survey.h"
+#include "inspect/words.h"
 
 namespace ferry::test {
 namespace {
@@ -45,6 +46,28 @@ TEST(Metrics, AreServedOverHttp) {
   EXPECT_THAT(metrics, HasSubstr("# TYPE ferry_call_seconds histogram\n"));
   stage.finish();
   EXPECT_EQ(shell(scrape), "");
+}
+
+TEST(Names, KeepEveryScriptButNoControlOrMalformedByte) {
+  EXPECT_EQ(inspect::printable("Fock 密度 é 🙂 \\"), "Fock 密度 é 🙂 \\");
+  EXPECT_EQ(inspect::printable("\t\x7f\xc2\x9b\xe2\x80\xa8"), R"(\x09\x7f\xc2\x9b\xe2\x80\xa8)");
+  EXPECT_EQ(inspect::printable("\xc0\xa2\xed\xa0\x80\xe9t\xe5\xaf"), R"(\xc0\xa2\xed\xa0\x80\xe9t\xe5\xaf)");
+}
+
+TEST(Names, StayTextInStatusTopAndMetrics) {
+  const std::string name = R"(ψ "{}" %s\\x0a\x1b[2J\xff)";
+  Stage stage(2, 1, "names");
+  stage.launcher.await_output("rank 0 has named");
+  EXPECT_EQ(json::parse(ferry_says("status --json " + stage.job))["arrays"],
+            json({{{"name", name}, {"bytes", 32 << 20}}, {{"name", std::string(64, 'n')}, {"bytes", 8192}}}));
+  EXPECT_THAT(ferry_says("status " + stage.job), HasSubstr("Arrays   32.0 MiB in " + name + "\n"));
+  EXPECT_THAT(ferry_says("metrics " + stage.job), HasSubstr(R"(array="ψ \"{}\" %s\\\\x0a\\x1b[2J\\xff"} 16777216)"));
+  await("the name", [&] { return testing::Value(ferry_says("top --interval 200ms " + stage.job), HasSubstr(name)); });
+  const pid_t agent = stage.launcher.node(1)["agent"];
+  kill(agent, SIGSTOP);
+  await_status(stage.job, has("waits", json{{"call", "ferry_get"}, {"array", name}}.dump()));
+  kill(agent, SIGCONT);
+  stage.finish();
 }
 
 TEST(Top, ShowsTheHottestBlock) {

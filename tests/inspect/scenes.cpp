@@ -36,6 +36,20 @@ void read_from_rank_1() {
     insist([&] { return ferry_get(block, {mirrored, 1, 4096}, sizeof block, nullptr); });
 }
 
+void read_under_odd_names() {
+  ferry_segment freed;
+  insist([&] { return ferry_alloc(8, nullptr, &freed); });
+  insist([&] { return ferry_segment_name(freed, "freed"); });
+  insist([&] { return ferry_segment_name(mirrored, "replaced"); });
+  insist([&] { return ferry_segment_name(mirrored, "ψ \"{}\" %s\\\n\x1b[2J\xff"); });
+  insist([&] { return ferry_segment_name(unmirrored, std::string(64, 'n').c_str()); });
+  if (ferry_segment_name(unmirrored, std::string(65, 'm').c_str()) != FERRY_ERR_ARGUMENT) std::exit(8);
+  insist([&] { return ferry_free(freed); });
+  insist(ferry_barrier);
+  std::printf("rank %d has named\n", me);
+  read_from_rank_1();
+}
+
 void write_to_rank_0() {
   for (const char block[512] = {}; !is_over(); insist(ferry_fence))
     insist([&] { return ferry_put({mirrored, 0, 0}, block, sizeof block, nullptr); });
@@ -77,6 +91,7 @@ void make_80000_gets() {
 }
 
 const std::map<std::string, void (*)()> kScenes{{"read", read_from_rank_1},
+                                                {"names", read_under_odd_names},
                                                 {"write", write_to_rank_0},
                                                 {"late", keep_rank_2_from_a_barrier},
                                                 {"mutex", let_rank_1_keep_a_mutex},

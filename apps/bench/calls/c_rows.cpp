@@ -277,6 +277,7 @@ void add_questions() {
   row("ferry_status_name", "ask", [](Scene& s) { s.expect(ferry_status_name(FERRY_OK)[6] == 'O'); });
   row("ferry_last_error", "ask", [](Scene& s) { s.expect(ferry_last_error() != nullptr); });
   row("ferry_node_counters", "ask", [](Scene& s) { s.expect(apps::patient::node_counters().agent_cpu_ns > 0); });
+  row("ferry_segment_name", "ask", [](Scene& s) { ok(ferry_segment_name(s.at.segment, "scene")); });
   row("ferry_segment_size", "ask", [](Scene& s) {
     std::size_t bytes = 0;
     ok(ferry_segment_size(s.at.segment, s.target, &bytes)), s.expect(bytes >= s.bytes());

@@ -84,7 +84,7 @@ contains
     call row('ferry_seal ferry_unseal', 'two barriers', seal)
     call row('ferry_seal_firmly', 'two barriers', seal_firmly)
     call row('ferry_accumulate_begin ferry_accumulate_end', 'two barriers', phase)
-    call row('ferry_alloc ferry_free ferry_segment_size', 'allocate', alloc)
+    call row('ferry_alloc ferry_free ferry_segment_size ferry_segment_name', 'allocate', alloc)
     call row('ferry_tasks_begin ferry_tasks_next ferry_tasks_end', 'pool', plain_pool)
     call row('ferry_tasks_progress ferry_tasks_stop ferry_tasks_give_back ferry_tasks_unwatch '// &
              'ferry_tasks_run_ahead', 'long pool', &
@@ -473,6 +473,7 @@ contains
     type(ferry_segment) :: segment
     integer(c_size_t) :: bytes
     call ferry_alloc(8*s%count, segment)
+    call ferry_segment_name(segment, 'scene')
     call ferry_segment_size(segment, s%target, bytes)
     call expect(s, bytes == 8*s%count)
     call ferry_free(segment)

@@ -28,6 +28,7 @@ struct Settings {
   Switch pack, encrypt;
   bool separate_jobs, accept_cpu_limit, open_etcd;
   std::string sums, keepers, interface, agent, log, connect, inputs, newcomers;
+  std::string profile;  // A folder, or empty for none.
 
   bool encrypts() const { return encrypt != Switch::off; }
 

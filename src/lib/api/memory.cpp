@@ -1,4 +1,4 @@
-// The C interface: the sizes of segments, local buffers, and in-place access.
+// The C interface: the sizes and names of segments, local buffers, and in-place access.
 #include "lib/api/for_python.h"
 #include "lib/api/watched.h"
 #include "memory/pages/remap.h"
@@ -25,6 +25,17 @@ ferry_status ferry_segment_size(ferry_segment segment, int rank, size_t* bytes) 
     if (const Status status = require(bytes, "bytes is null")) return status;
     if (const Status status = client.locate({segment, rank, 0}, target)) return status;
     *bytes = target.size;
+    return FERRY_OK;
+  });
+}
+
+ferry_status ferry_segment_name(ferry_segment handle, const char* name) {
+  return in_job(__func__, [&](Client& client) {
+    Segment* segment = nullptr;
+    if (const Status status = client.find(handle, segment)) return status;
+    if (name == nullptr) name = "";
+    if (std::strlen(name) > SegmentName::kMostBytes) return explain(FERRY_ERR_ARGUMENT, "a name has at most 64 bytes");
+    Meters::name(segment->id, segment->sizes.of(client.attachment.rank()), name);
     return FERRY_OK;
   });
 }

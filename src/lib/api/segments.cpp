@@ -353,6 +353,7 @@ ferry_status ferry_free(ferry_segment handle) {
       if (status != FERRY_OK) return status;
       client.attachment.memory().header().exposed -= mine;
       exposure_of(client, *segment).bytes -= mine;
+      Meters::name(SegmentId{handle.id}, 0, "");
       if (segment->team.id != client.world.id) {
         std::shift_right(client.freed.begin(), client.freed.end(), 1);
         client.freed[0] = {SegmentId{handle.id}, segment->team.id};

@@ -53,6 +53,7 @@ Meters::Meters(const NodeMemory& memory, std::uint32_t local_rank) {
   rank_stats->pid = getpid();
   // An earlier process of this rank may have died in a wait.
   for (ThreadStats& thread : std::span(rank_stats->threads, rank_stats->threads_used)) thread.wait.since = Instant{};
+  rank_stats->names_used = 0;
   taken.reset();
   ++generation_;
 }
@@ -74,6 +75,22 @@ ThreadStats& Meters::take_thread_stats() {
   this_thread.thread_stats = index;
   thread_.generation = generation_;
   return *(thread_.thread_stats = &rank_stats->threads[index]);
+}
+
+void Meters::name(SegmentId segment, std::uint64_t bytes, const char* name) {
+  const std::lock_guard lock(stats_mutex);
+  const std::span used(rank_stats->names, rank_stats->names_used);
+  const auto place_of = [&](SegmentId id) -> std::uint32_t {
+    return std::ranges::find(used, id, [](const SegmentName& entry) { return entry.segment.load(); }) - used.begin();
+  };
+  if (const std::uint32_t old = place_of(segment); old < used.size()) used[old].segment = SegmentId{};
+  const std::uint32_t place = place_of(SegmentId{});
+  if (*name == 0 || place == RankStats::kNames) return;
+  SegmentName& entry = rank_stats->names[place];
+  entry.name.set(name);
+  entry.bytes = bytes;
+  entry.segment = segment;
+  if (place == used.size()) rank_stats->names_used = place + 1;
 }
 
 // ---- Waits ----

@@ -21,6 +21,9 @@ class Meters {
       end_wait(status);
   }
 
+  // An empty name takes the segment's away.
+  static void name(SegmentId segment, std::uint64_t bytes, const char* name);
+
   // Before each sleep.
   static void sleeping_on(const Op& op, ShardId shard);
   static void sleeping_on_stripes(ShardId shard, StripeSet stripes);

@@ -32,6 +32,23 @@ class Label {
 // Why an agent that runs has stopped answering pings.
 enum class Ailment : std::uint32_t { none, stuck_lane, no_descriptors, moves_no_data };
 
+// A change in the job that a timeline shows.
+enum class Milestone : std::uint32_t { node_failed, node_joined, rank_failed, rank_joined, failover, shards_at_risk };
+
+// The latest milestones since the job started, as one agent has learnt of them.
+struct History {
+  static constexpr std::uint32_t kEntries = 256;
+  struct Entry {
+    std::atomic<Instant> when;
+    std::atomic<Milestone> what;
+    std::atomic<std::uint32_t> number;  // The node, the rank, or how many shards.
+  };
+
+  std::atomic<std::uint64_t> made;
+  std::uint64_t failovers, shards_at_risk;  // As of the last entry.
+  Entry entries[kEntries];                  // A ring.
+};
+
 // Written by the agent's main thread. It opens the node's memory, so that every version of ferry finds `layout`.
 struct AgentInfo {
   std::atomic<std::uint64_t> layout;  // NodeMemory::kLayout, once the rest is valid.
@@ -45,6 +62,7 @@ struct AgentInfo {
   std::atomic<std::uint32_t> stuck_lane;
   // Set before any rank is welcomed. It is the same on all nodes, and new even for a job of an earlier name and secret.
   std::atomic<std::uint64_t> run;
+  History history;
 };
 
 enum class CallKind : std::uint8_t { get, put, accumulate, atomic, wait, flush };
@@ -96,13 +114,24 @@ struct Exposure {
   std::atomic<bool> ever;  // It has taken part in one, if only with no bytes.
 };
 
+// What a rank calls one of its segments. The name is the user's text, and may hold any bytes.
+struct SegmentName {
+  static constexpr std::size_t kMostBytes = 64;
+
+  std::atomic<SegmentId> segment;    // Zero if this is free.
+  std::atomic<std::uint64_t> bytes;  // Of the rank's part.
+  Label<kMostBytes> name;
+};
+
 // One for each local rank. A ThreadStats costs memory only once a thread has used it.
 struct RankStats {
   static constexpr std::uint32_t kThreads = 64;  // Further threads share the last, and may lose each other's counts.
+  static constexpr std::uint32_t kNames = 1024;  // Observers know further segments only by their numbers.
 
   std::atomic<std::int32_t> pid;  // 0 until the rank has joined.
-  std::atomic<std::uint32_t> threads_used;
+  std::atomic<std::uint32_t> threads_used, names_used;
   ThreadStats threads[kThreads];
+  SegmentName names[kNames];
 };
 
 // How far the mirrors of one lane's shards are behind.
