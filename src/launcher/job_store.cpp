@@ -140,7 +140,8 @@ std::unique_ptr<MovableLog> JobStore::make_backing(EventLog::Listener server) {
                           .may_go_back = !own_,
                           .comes_late = plan_.rejoin,
                           .quickest_restore = plan_.settings.lease / 2,
-                          .trust = own_ ? Trust{} : canvass_->trust()},
+                          .trust = own_ ? Trust{} : canvass_->trust(),
+                          .patience = own_ ? std::optional(plan_.settings.lease / 4) : std::nullopt},
                          listener);
   };
   return std::make_unique<MovableLog>(EventLog::Listener{on_events, on_confirmed}, first_store, moves());

@@ -154,8 +154,8 @@ std::invoke_result_t<Read, const Json&> EtcdClient::decode(const Json& reply, Re
   fail(Kind::unavailable, std::string("unexpected reply: ") + error.what());
 }
 
-EtcdClient::Listing EtcdClient::get(const std::string& key) {
-  return decode(call("kv/range", {{"key", to_base64(key)}}), listing_of);
+EtcdClient::Listing EtcdClient::get(const std::string& key, std::optional<Duration> patience) {
+  return decode(call("kv/range", {{"key", to_base64(key)}}, patience), listing_of);
 }
 
 void EtcdClient::read_in_large_packets() {
@@ -299,9 +299,9 @@ void EtcdClient::cancel() {
   wake();
 }
 
-Json EtcdClient::call(const std::string& path, const Json& request) {
+Json EtcdClient::call(const std::string& path, const Json& request, std::optional<Duration> patience) {
   log_in();
-  Json reply = exchange(path, request);
+  Json reply = exchange(path, request, patience);
   failures_in_a_row_ = spares_tried_ = 0;
   if (member_ >= known_members()) {
     const auto first = access_.urls.begin();
@@ -318,10 +318,10 @@ void EtcdClient::log_in() {
                   [](const Json& reply) { return reply.value("token", ""); });
 }
 
-Json EtcdClient::exchange(const std::string& path, const Json& request) {
+Json EtcdClient::exchange(const std::string& path, const Json& request, std::optional<Duration> patience) {
   const std::size_t doublings = std::min<std::size_t>(failures_in_a_row_ / known_members(), 3);
   const auto transfer = start(member_, path, request, kFirstLimit * (1 << doublings));
-  finish(*transfer);
+  finish(*transfer, patience);
 
   if (const CURLcode code = *transfer->result; code != CURLE_OK) {
     const std::string detail = *transfer->error ? transfer->error : curl_easy_strerror(code);
@@ -355,9 +355,12 @@ Json EtcdClient::exchange(const std::string& path, const Json& request) {
 }
 
 // A scout that is refused for want of a password has found a member too. One without a leader gives a server error.
-void EtcdClient::finish(const Transfer& transfer) {
-  const bool may_scout = uses_scouts_ && failures_in_a_row_ > 0 && !has_found_member_;
-  Instant scout_at = may_scout ? Clock::now() + kScoutEvery : kNever;
+// A request that is only late has its scouts one by one, since all clients' are late when etcd is overloaded.
+void EtcdClient::finish(const Transfer& transfer, std::optional<Duration> patience) {
+  const bool asks_all = uses_scouts_ && failures_in_a_row_ > 0 && !has_found_member_;
+  Instant scout_at = kNever;
+  if (asks_all || (patience && known_members() > 1)) scout_at = Clock::now() + (asks_all ? kScoutEvery : *patience);
+  std::size_t scouted = 0;
   std::list<std::pair<std::size_t, std::unique_ptr<Transfer>>> scouts;  // With their members.
   for (advance(); !transfer.result; wait(std::clamp<Duration>(scout_at - Clock::now(), 0s, 1s))) {
     if (cancelled_) throw EtcdError(Kind::unavailable, "cancelled");
@@ -371,8 +374,11 @@ void EtcdClient::finish(const Transfer& transfer) {
     scouts.remove_if([](const auto& scout) { return scout.second->result.has_value(); });
     if (Clock::now() < scout_at) continue;
     scout_at = Clock::now() + kScoutEvery;
-    for (std::size_t member = 0; member < known_members(); ++member)
+    for (std::size_t count = asks_all ? known_members() : 1; count > 0; --count, ++scouted) {
+      const std::size_t member = asks_all ? scouted % known_members()
+                                          : (member_ + 1 + scouted % (known_members() - 1)) % known_members();
       scouts.emplace_back(member, start(member, "kv/range", {{"key", to_base64("/ferry/")}}, kFirstLimit));
+    }
   }
 }
 

@@ -67,7 +67,8 @@ class EtcdClient {
 
   // Each tries once. If the member does not answer in time, it moves on to the next, ends the watch, and throws
   // EtcdError. Reads are linearizable.
-  Listing get(const std::string& key);
+  // A get also moves on if it has waited for `patience`, and another member then answers a cheap read first.
+  Listing get(const std::string& key, std::optional<Duration> patience = {});
   void read_in_large_packets();  // Of nothing. The request and the reply each fill a packet of Ethernet.
   bool had_keys(const std::string& prefix, std::int64_t as_of_revision);
   Listing list(const std::string& prefix, std::int64_t from_revision = 0);
@@ -116,14 +117,14 @@ class EtcdClient {
 
  private:
   struct Transfer;
-  Json call(const std::string& path, const Json& request);
-  Json exchange(const std::string& path, const Json& request);
+  Json call(const std::string& path, const Json& request, std::optional<Duration> patience = {});
+  Json exchange(const std::string& path, const Json& request, std::optional<Duration> patience = {});
   // Every reply is read through this. One that is not shaped like etcd's counts as none.
   template <class Read>
   std::invoke_result_t<Read, const Json&> decode(const Json& reply, Read read);
   std::unique_ptr<Transfer> start(std::size_t member, const std::string& path, const Json& request, Duration limit);
   void set_aside(std::unique_ptr<Transfer> transfer, std::function<void(std::string_view)> on_reply);
-  void finish(const Transfer& transfer);
+  void finish(const Transfer& transfer, std::optional<Duration> patience);
   [[noreturn]] void fail(EtcdError::Kind kind, const std::string& why);
   std::size_t known_members() const { return access_.urls.size() - access_.spares; }
   void log_in();

@@ -288,7 +288,7 @@ class EtcdLog final : public EventLog {
     last_read_ = Clock::now();
     try {
       const EtcdHistory::Tip tip = history_.tip();
-      const auto head = etcd_.get(run_.head()).entries;
+      const auto head = etcd_.get(run_.head(), options_.patience).entries;
       if (is_ending_)
         readings_.push_back({INT64_MAX, {}, Clock::now() + kLongestLag});  // In case the watch hangs.
       else if (head.empty() || !tip.may_lead_to(head.front()))

@@ -39,6 +39,9 @@ struct EtcdLogOptions {
   bool comes_late = false;      // The run began without this client, which has been away until now.
   Duration quickest_restore{};  // It cannot go back in less.
   Trust trust;
+  // A read that has waited so long goes to any member that answers sooner. Only for an etcd that cannot go back, since
+  // a change of member costs a canvass otherwise.
+  std::optional<Duration> patience;
 };
 
 std::unique_ptr<EventLog> make_etcd_log(EtcdLogOptions options, EventLog::Listener listener);

@@ -22,7 +22,7 @@ EtcdDoor::~EtcdDoor() = default;
 struct EtcdClient::Transfer {};
 EtcdClient::EtcdClient(EtcdAccess, std::size_t) : multi_(nullptr, nullptr) { refuse(); }
 EtcdClient::~EtcdClient() = default;
-EtcdClient::Listing EtcdClient::get(const std::string&) { refuse(); }
+EtcdClient::Listing EtcdClient::get(const std::string&, std::optional<Duration>) { refuse(); }
 void EtcdClient::read_in_large_packets() { refuse(); }
 bool EtcdClient::had_keys(const std::string&, std::int64_t) { refuse(); }
 EtcdClient::Listing EtcdClient::list(const std::string&, std::int64_t) { refuse(); }

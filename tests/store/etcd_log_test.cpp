@@ -190,6 +190,20 @@ TEST_F(EtcdLog, IsPutBackIntoAnEmptyEtcdWithItsMeeting) {
   EXPECT_TRUE(etcd.keys().empty());
 }
 
+// A machine that loses power takes its member with it, and its clients must have another before their leases run out.
+TEST(ALateRead, LeavesItsMemberForOneThatAnswers) {
+  EtcdCluster etcd(1);
+  const Fd hung = listen_tcp({kLoopback, 0});
+  const std::string hung_url = fmt::format("http://127.0.0.1:{}", local_endpoint(hung.get()).port);
+  EtcdAccess access = etcd.access();
+  access.urls.insert(access.urls.begin(), {hung_url, hung_url});
+  EtcdClient client(access, 0);
+  EXPECT_THROW(client.get("key", 1ms), EtcdError);
+  EXPECT_EQ(client.member(), 2);  // Had the request run out of time, it would be 1.
+  EXPECT_NO_THROW(client.get("key", 1ms));
+  EXPECT_EQ(client.member(), 2);
+}
+
 // When etcd is back, the only client with the whole log is in its longest wait for a member that hangs.
 TEST(AnEtcdWithAnOldDisk, IsFoundInTimeThoughAnotherMemberHangs) {
   EtcdCluster etcd(1);
