@@ -67,11 +67,10 @@ inline void post_view(const NodeMemory& memory, const View& view) {
     memory.entry(NodeId{node}).vacancies = info.vacancies;  // After the roles, which observers read only if it is set.
   }
   memory.header().agent.run = run_of(view);
-  for (std::uint32_t rank = 0; view.started() && rank < view.layout().ranks(); ++rank) {
+  for (std::uint32_t rank = 0; view.started() && rank < view.layout().ranks(); ++rank)
     memory.entry(Rank{rank}).is_admitted.store(view.failed_at(Rank{rank}) == 0, std::memory_order_relaxed);
-    memory.entry(Rank{rank})
-        .state.store(raw(view.placement(shard_of(Rank{rank}, false)).state), std::memory_order_relaxed);
-  }
+  for (const ShardId shard : view.shards())
+    if (view.started()) memory.entry(shard).state.store(raw(view.placement(shard).state), std::memory_order_relaxed);
   posted.set(view.version());
 }
 

@@ -26,8 +26,8 @@ class NodeReader {
     read_agent(agent_is_stopped);
     read_damage();
     for (std::uint32_t rank = 0; rank < shape_.ranks; ++rank) {
-      const RankEntry& entry = memory_.entry(Rank{rank});
-      if (entry.home == shape_.node) report_.ranks.push_back({rank});
+      const ShardEntry& entry = memory_.entry(shard_of(Rank{rank}));
+      if (memory_.entry(Rank{rank}).home == shape_.node) report_.ranks.push_back({rank});
       if (holds_copy(entry)) report_.copies[rank] = entry.copy_bytes;
       for (const NodeId holder : {entry.primary.load(), entry.mirror.load()})
         if (report_.silent_nodes.contains(raw(holder))) report_.held_by_silent[raw(holder)].insert(rank);
@@ -43,7 +43,7 @@ class NodeReader {
  private:
   double age_of(Instant then) const { return std::max(now_ - then, Duration{}) / 1.0s; }
 
-  bool holds_copy(const RankEntry& entry) const {
+  bool holds_copy(const ShardEntry& entry) const {
     return memory_.header().lanes != 0 && (entry.primary == shape_.node || entry.mirror == shape_.node);
   }
 
@@ -179,9 +179,9 @@ class NodeReader {
   }
 
   void place(ShardId shard, Waiter& waiter) const {
-    const RankEntry& entry = memory_.entry(owner_of(shard));
+    const ShardEntry& entry = memory_.entry(shard);
     waiter.target = raw(owner_of(shard));
-    waiter.primary = raw(is_unmirrored(shard) ? entry.home : entry.primary.load());
+    waiter.primary = raw(is_unmirrored(shard) ? memory_.entry(owner_of(shard)).home : entry.primary.load());
     if (is_unmirrored(shard)) return;
     waiter.mirror = raw(entry.mirror.load());
     waiter.state = PlacementState{entry.state.load()};
@@ -201,8 +201,8 @@ class NodeReader {
   void find_held_stripes(std::uint32_t local_rank) {
     for (std::uint32_t target = 0; target < shape_.ranks; ++target) {
       std::uint32_t count = 0;
-      for (const bool unmirrored : {false, true})
-        count += std::popcount(held_by(local_rank, shard_of(Rank{target}, unmirrored)));
+      for (const ShardKind kind : kShardKinds)
+        count += std::popcount(held_by(local_rank, shard_of(Rank{target}, kind)));
       if (count > 0) report_.held_stripes.push_back({report_.ranks[local_rank].rank, target, count});
     }
   }
@@ -236,9 +236,11 @@ ViewReport read_view(const NodeMemory& memory) {
     const bool has_failed = entry.failed_at != 0 && !entry.is_admitted;
     if (has_failed) view.failed_ranks.insert(rank);
     if (has_failed && entry.last_failure == 0) view.vacant_ranks.insert(rank);
-    if (entry.lost[true] && !view.vacant_ranks.contains(rank)) view.ranks_of_lost_nodes.insert(rank);
-    const ShardReport shard{raw(entry.home), raw(entry.primary.load()), raw(entry.mirror.load()),
-                            PlacementState{entry.state.load()}};
+    if (memory.entry(shard_of(Rank{rank}, ShardKind::unmirrored)).lost && !view.vacant_ranks.contains(rank))
+      view.ranks_of_lost_nodes.insert(rank);
+    const ShardEntry& general = memory.entry(shard_of(Rank{rank}));
+    const ShardReport shard{raw(entry.home), raw(general.primary.load()), raw(general.mirror.load()),
+                            PlacementState{general.state.load()}};
     if (shard.state != PlacementState::serving || shard.primary != shard.home || shard.mirror == kNobody)
       view.shards[rank] = shard;
   }

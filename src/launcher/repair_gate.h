@@ -30,7 +30,7 @@ class RepairGate final : public EventLog {
 
   void on_event(const Event& event) {
     if (!is_in_own_etcd_) return;
-    if (event.kind == EventKind::promote || event.kind == EventKind::remirror) unvouched_[event.rank] = ++failovers_;
+    if (event.kind == EventKind::promote || event.kind == EventKind::remirror) unvouched_[event.shard()] = ++failovers_;
     if (event.kind == EventKind::vouch)
       std::erase_if(unvouched_, [&](const auto& entry) { return entry.second <= event.epoch; });
   }
@@ -42,9 +42,9 @@ class RepairGate final : public EventLog {
     if (!is_in_own_etcd_) return;
     const std::lock_guard lock(mutex_);
     is_in_own_etcd_ = is_in_own_etcd;
-    vouched_epochs_.resize(view.layout().ranks());
-    for (Rank rank{0}; raw(rank) < vouched_epochs_.size(); rank = Rank{raw(rank) + 1})
-      if (!unvouched_.contains(rank)) vouched_epochs_[raw(rank)] = view.placement(shard_of(rank, false)).epoch;
+    vouched_epochs_.resize(view.layout().ranks() * kShardKinds.size());
+    for (const ShardId shard : view.shards())
+      if (!unvouched_.contains(shard)) vouched_epochs_[raw(shard)] = view.placement(shard).epoch;
     pass_on();
   }
 
@@ -52,7 +52,7 @@ class RepairGate final : public EventLog {
   // It goes by epochs, since an agent may hear of a failover from another before this launcher does.
   bool must_wait(const Event& event) const {
     return is_in_own_etcd_ && (event.kind == EventKind::repaired || event.kind == EventKind::rejoin) &&
-           (raw(event.rank) >= vouched_epochs_.size() || event.epoch > vouched_epochs_[raw(event.rank)]);
+           (raw(event.shard()) >= vouched_epochs_.size() || event.epoch > vouched_epochs_[raw(event.shard())]);
   }
   void pass_on() {
     auto next = waiting_.begin();
@@ -61,8 +61,8 @@ class RepairGate final : public EventLog {
   }
 
   const std::unique_ptr<EventLog> log_;
-  std::uint32_t failovers_ = 0;              // Events that may have begun a repair.
-  std::map<Rank, std::uint32_t> unvouched_;  // The number of each shard's last such event.
+  std::uint32_t failovers_ = 0;                 // Events that may have begun a repair.
+  std::map<ShardId, std::uint32_t> unvouched_;  // The number of each shard's last such event.
 
   std::mutex mutex_;
   bool is_in_own_etcd_;  // Only the main thread writes it.

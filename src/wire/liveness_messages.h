@@ -97,8 +97,8 @@ struct Tenure {
 // The sender wants to hear that it has not been expelled. See core/lane/vouchers.h. All comes back in the answer.
 struct AskVouch {
   std::uint64_t serial = 0;
-  Tenure tenure;  // Of the rank's mirrored shard. Whoever knows of a later one does not answer.
-  Rank rank{};
+  Tenure tenure;  // Of that mirrored shard. Whoever knows of a later one does not answer.
+  ShardId shard{};
   std::uint32_t unused = 0;
 
   Handling handling() const { return {.passes_bulk = true}; }
@@ -108,7 +108,7 @@ struct AskVouch {
 struct Vouch {
   std::uint64_t serial = 0;
   Tenure tenure;
-  Rank rank{};
+  ShardId shard{};
   std::uint32_t unused = 0;
 
   Handling handling() const { return {.is_reply = true, .passes_bulk = true}; }

@@ -112,13 +112,13 @@ TEST(OneClock, ForAThreadBehindAWriteThatWaitsForAnotherShard) {
   });
 }
 
-void change_entry(pid_t agent, Rank owner, void (*change)(RankEntry&)) {
-  with_memory_of(agent, [&](const NodeMemory& memory) { change(memory.entry(owner)); });
+void change_entry(pid_t agent, Rank owner, void (*change)(ShardEntry&)) {
+  with_memory_of(agent, [&](const NodeMemory& memory) { change(memory.entry(shard_of(owner))); });
 }
 
 // Tells the ranks of that agent what it would if a repair had advanced. No real fault ends a repair at a set time.
 void report_repair_step(pid_t agent, Rank owner) {
-  change_entry(agent, owner, [](RankEntry& entry) { ++entry.repair_news; });
+  change_entry(agent, owner, [](ShardEntry& entry) { ++entry.repair_news; });
 }
 
 TEST(OneClock, RunsThroughARepairForAFenceButNotForABarrier) {
@@ -127,7 +127,7 @@ TEST(OneClock, RunsThroughARepairForAFenceButNotForABarrier) {
   const pid_t agent = job.agent(0);
   job.pause_node(1);
   job.on(0, [=] { put(word, 1); });
-  change_entry(agent, Rank{1}, [](RankEntry& entry) { entry.awaits_holder = true; });
+  change_entry(agent, Rank{1}, [](ShardEntry& entry) { entry.awaits_holder = true; });
   job.start(0, [] { expect_end_within(30s, ferry_fence); });
   for (int step = 0; step < 400 && !job.has_finished(0); ++step)
     report_repair_step(agent, Rank{1}), std::this_thread::sleep_for(100ms);
@@ -140,7 +140,7 @@ TEST(OneClock, RunsThroughARepairForAFenceButNotForABarrier) {
   });
   for (int step = 0; step < 40; ++step) report_repair_step(agent, Rank{1}), std::this_thread::sleep_for(100ms);
   EXPECT_FALSE(job.has_finished(0));
-  change_entry(agent, Rank{1}, [](RankEntry& entry) { entry.awaits_holder = false; });
+  change_entry(agent, Rank{1}, [](ShardEntry& entry) { entry.awaits_holder = false; });
   job.resume(1);
   for (const int rank : {1, 2}) job.start(rank, [] { EXPECT_OK(ferry_barrier()); });
   for (const int rank : {0, 1, 2}) job.finish(rank);
@@ -151,15 +151,15 @@ TEST(OneClock, ForAGetBehindAnswersWhileAHolderIsAwaited) {
   const ferry_address word = {job.allocate(8), 1, 0};
   const pid_t agent = job.agent(0);
   job.pause_node(1);
-  change_entry(agent, Rank{1}, [](RankEntry& entry) { entry.awaits_holder = true; });
+  change_entry(agent, Rank{1}, [](ShardEntry& entry) { entry.awaits_holder = true; });
   job.start(0, [=] {
     uint64_t value = 0;
     expect_end_within(30s, [&] { return ferry_get(&value, word, sizeof value, nullptr); });
   });
   for (int step = 0; step < 400 && !job.has_finished(0); ++step, std::this_thread::sleep_for(100ms))
-    change_entry(agent, Rank{1}, [](RankEntry& entry) { ++entry.queue_news[0]; });
+    change_entry(agent, Rank{1}, [](ShardEntry& entry) { ++entry.queue_news; });
   job.finish(0);
-  change_entry(agent, Rank{1}, [](RankEntry& entry) { entry.awaits_holder = false; });
+  change_entry(agent, Rank{1}, [](ShardEntry& entry) { entry.awaits_holder = false; });
   job.resume(1);
 }
 
@@ -170,16 +170,16 @@ TEST(OneClock, IsNotRestartedByARepairThatSticksNorByAnAnswer) {
   const pid_t agent = job.agent(0);
   job.pause_node(1);
   job.on(0, [=] { put(word, 1); });
-  change_entry(agent, Rank{2}, [](RankEntry& entry) { entry.awaits_holder = true; });
+  change_entry(agent, Rank{2}, [](ShardEntry& entry) { entry.awaits_holder = true; });
   job.start(0, [] { expect_end_within(16s, ferry_fence); });
   job.start(1, [=] {
     uint64_t value = 0;
     expect_end_within(16s, [&] { return ferry_get(&value, word, sizeof value, nullptr); });
   });
   std::this_thread::sleep_for(9s);
-  change_entry(agent, Rank{2}, [](RankEntry& entry) { ++entry.repair_news, ++entry.queue_news[0]; });
+  change_entry(agent, Rank{2}, [](ShardEntry& entry) { ++entry.repair_news, ++entry.queue_news; });
   for (const int rank : {0, 1}) job.finish(rank);
-  change_entry(agent, Rank{2}, [](RankEntry& entry) { entry.awaits_holder = false; });
+  change_entry(agent, Rank{2}, [](ShardEntry& entry) { entry.awaits_holder = false; });
   job.resume(1);
 }
 
@@ -191,7 +191,7 @@ TEST(OneClock, BlamesTheRepairThatLeftTheNextTooLittleTime) {
   job.on(0, [=] { put(second, 1), flush(1); });
   job.pause_node(1), job.pause_node(2);
   job.on(0, [=] { put(first, 1); });
-  change_entry(agent, Rank{1}, [](RankEntry& entry) { entry.awaits_second_copy = true; });
+  change_entry(agent, Rank{1}, [](ShardEntry& entry) { entry.awaits_second_copy = true; });
   with_memory_of(agent, [](const NodeMemory& memory) { memory.header().shards_at_risk.set(2); });
   job.start(0, [] {
     EXPECT_STATUS(ferry_fence(), FERRY_ERR_TIMEOUT);
@@ -200,7 +200,7 @@ TEST(OneClock, BlamesTheRepairThatLeftTheNextTooLittleTime) {
   for (int step = 0; step < 60; ++step) report_repair_step(agent, Rank{2}), std::this_thread::sleep_for(100ms);
   job.resume(2);
   job.finish(0);
-  change_entry(agent, Rank{1}, [](RankEntry& entry) { entry.awaits_second_copy = false; });
+  change_entry(agent, Rank{1}, [](ShardEntry& entry) { entry.awaits_second_copy = false; });
   job.resume(1);
 }
 

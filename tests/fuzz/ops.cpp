@@ -22,7 +22,7 @@ void transfer(Victim& victim, Op& op, Input& input) {
       batch::place_row(victim.memory.at(op.payload), row, {.offset = input.mostly(8 * input.below(5))});
   }
   stage(victim, op, input, input.payload_for(op.action));
-  const Place gate = victim.memory.gate_of(ShardId{input.below(10)});
+  const Place gate = victim.memory.gate_of(ShardId{input.below(20)});
   if (gate == Place{}) return victim.submit(op, 0);
   op.state = victim.memory.at<Gate>(gate)->log.push(op, victim.memory.place_of(&op)) ? Op::pending : Op::done;
 }

@@ -34,7 +34,8 @@ Victim::Victim()
   proposed_.clear();
   for (std::uint32_t node = 0; node < kShape.nodes; ++node) apply(join_of(node));
   poll();
-  for (const ShardId shard : {ShardId{0}, ShardId{1}, ShardId{2}, ShardId{3}}) {
+  for (const ShardId shard : {shard_of(Rank{0}), shard_of(Rank{0}, ShardKind::unmirrored), shard_of(Rank{1}),
+                              shard_of(Rank{1}, ShardKind::unmirrored)}) {
     Op& op = *take_op();
     op.shard = shard;
     op.action = {.segment = kSegment, .offset = kSegmentBytes, .verb = Verb::define};
@@ -43,7 +44,7 @@ Victim::Victim()
   poll();
   for (const NodeId peer : {NodeId{1}, NodeId{2}}) {
     deliver(peer, wire::Pong{.ping_sent_at = now_, .grants_lease = true}, {});
-    deliver(peer, wire::Logged{.shard = ShardId{2 * raw(peer) - 2}, .epoch = 1, .index = 1}, {});
+    deliver(peer, wire::Logged{.shard = shard_of(Rank{raw(peer) - 1}), .epoch = 1, .index = 1}, {});
   }
   poll();
 }
@@ -53,7 +54,7 @@ Victim::~Victim() {
   FERRY_CHECK(memory.shape().heap_bytes == kShape.heap_bytes && memory.shape().ranks == kShape.ranks);
   for (std::uint32_t rank = 0; rank < kShape.ranks; ++rank)
     FERRY_CHECK(raw(memory.entry(Rank{rank}).home) == kNodeOf[rank]);
-  for (std::uint32_t shard = 0; lane && shard < 2 * kShape.ranks; ++shard)
+  for (std::uint32_t shard = 0; lane && shard < kShardKinds.size() * kShape.ranks; ++shard)
     if (const Replica* copy = lane->copy_of(ShardId{shard}))
       for (const auto& [segment, bytes] : copy->segments()) {
         static constexpr std::byte kZeros[kPageBytes] = {};
@@ -138,7 +139,7 @@ void Victim::stir(Input& input) {
                     .incarnation = Incarnation{1},
                     .subject = NodeId{input.below(kShape.nodes)},
                     .rank = rank,
-                    .epoch = conductor_->view().placement(shard_of(rank, false)).epoch});
+                    .epoch = conductor_->view().placement(shard_of(rank)).epoch});
     }
     case 5: {
       std::vector<std::byte> payload;
@@ -147,7 +148,7 @@ void Victim::stir(Input& input) {
     }
     default:
       if (Op* op = take_op()) {
-        op->shard = ShardId{input.below(2 * kShape.ranks)};
+        op->shard = ShardId{input.below(kShardKinds.size() * kShape.ranks)};
         op->action = {.segment = kSegment,
                       .bytes = 8,
                       .verb = Verb(input.below(raw(Verb::compare_swap) + 1)),

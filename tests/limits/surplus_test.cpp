@@ -183,7 +183,7 @@ TEST_P(BuffersUnderRecalls, AnEmptyPoolRefusesNothing) {
   recall_surplus(memory);
   for (const OpUse use : kUses)
     for (std::size_t bytes = 1; bytes <= kMaxPayload; bytes *= 2) {
-      const std::optional<OpSlot> slot = pool.take(shard_of(Rank{0}, false), bytes, use, false);
+      const std::optional<OpSlot> slot = pool.take(shard_of(Rank{0}), bytes, use, false);
       ASSERT_TRUE(slot) << bytes;
       pool.give_back(*slot);
     }
@@ -201,7 +201,8 @@ TEST_P(BuffersUnderRecalls, KeepTheirBytes) {
   std::deque<std::pair<OpSlot, std::vector<std::byte>>> ops;
   for (int step = 0; step < 20000; ++step) {
     const std::vector<std::byte> data(kMaxPayload >> random() % 8, std::byte(step | 1));
-    const auto slot = pool.take(shard_of(Rank{0}, random() % 2 == 0), data.size(), kUses[random() % 3], false);
+    const auto slot =
+        pool.take(shard_of(Rank{0}, ShardKind(random() % 2 == 0)), data.size(), kUses[random() % 3], false);
     ASSERT_TRUE(slot || !ops.empty());
     if (slot) std::ranges::copy(ops.emplace_back(*slot, data).second, pool.buffer(*slot));
     for (const std::size_t left = random() % 16; ops.size() > left; ops.pop_front()) {

@@ -32,7 +32,7 @@ void Cluster::on_view_change(const Event& event, const View& before) {
     world.require(!view().over() || process.is_halted() || has_failed(process), "the job ended under a rank");
   if (!view().started()) return;
   for (std::uint32_t rank = 0; rank < holders_.size(); ++rank) {
-    const ShardId shard = shard_of(Rank{rank}, false);
+    const ShardId shard = shard_of(Rank{rank});
     const Placement placement = view().placement(shard);
     if (placement == before.placement(shard)) continue;
     if (world.is_tracing()) world.trace("view {}: {} is {}", view().version(), describe(shard), describe(placement));
@@ -86,7 +86,7 @@ void Cluster::check_outcome(const Process& process, RankSet team, const Outcome&
 
 // By the true size of the primary's copy and the true state of the node's heap, whatever either has said.
 bool Cluster::has_room(NodeId node, Rank rank) {
-  const ShardId shard = shard_of(rank, false);
+  const ShardId shard = shard_of(rank);
   const NodeId primary = view().placement(shard).primary;
   if (node == primary || !view().is_live(node)) return false;
   const Replica* copy = agent(primary).lanes[lane_of(shard, config.rules.lanes)].lane->copy_of(shard);
@@ -95,7 +95,7 @@ bool Cluster::has_room(NodeId node, Rank rank) {
   if (std::ranges::any_of(view().layout().ranks_on(node), [&](Rank local) { return stalled_ & set_of(local); }))
     return copy->bytes() <= agent(node).memory.header().allowance.get();
   std::uint64_t taken = copy->bytes();
-  for (std::uint32_t index = 0; index < 2 * ranks(); ++index) {
+  for (std::uint32_t index = 0; index < kShardKinds.size() * ranks(); ++index) {
     const Placement other = view().placement(ShardId{index});
     const Replica* held = agent(node).lanes[lane_of(ShardId{index}, config.rules.lanes)].lane->copy_of(ShardId{index});
     if (held != nullptr && (other.primary == node || other.mirror == node)) taken += held->bytes();
@@ -106,13 +106,13 @@ bool Cluster::has_room(NodeId node, Rank rank) {
 // A shard has a mirror if any node has room for one. As far as there is room, its copies are where they began, and
 // on no node that is vacating, and on two machines.
 bool Cluster::is_at_rest(Rank rank) {
-  const Placement shard = view().placement(shard_of(rank, false));
+  const Placement shard = view().placement(shard_of(rank));
   const NodeId home = view().layout().home(rank);
   if (shard.state != PlacementState::serving) return false;
   for (std::uint32_t node = 0; node < nodes(); ++node)
     if (shard.mirror == kNoNode && has_room(NodeId{node}, rank)) return false;
   if (shard.is_moving() || shard.holds_writes) return false;
-  if (view().should_swap(rank) || shard.invited != kNoNode) return false;
+  if (view().should_swap(shard_of(rank)) || shard.invited != kNoNode) return false;
   if (shard.mirror == kNoNode) return true;
   const auto could_come = [&](NodeId node) {
     return node != shard.mirror && has_room(node, rank) && !view().is_vacating(node);
@@ -153,7 +153,7 @@ std::string Cluster::what_is_unsettled() {
     if (view().failed_at(rank) == 0 && has_failed(process(rank))) return "a rank that was admitted has not come in";
   for (const Process& process : processes) {
     if (process.is_halted() && !has_failed(process)) return "a dead rank has not been reported";
-    const Placement shard = view().placement(shard_of(process.rank, false));
+    const Placement shard = view().placement(shard_of(process.rank));
     if (shard.state != PlacementState::lost && !is_at_rest(process.rank))
       return fmt::format("s{} is {}", raw(process.rank), describe(shard));
   }
@@ -216,7 +216,7 @@ void Cluster::audit_collectives(RankSet survivors) {
 void Cluster::audit_copies(RankSet survivors) {
   if (survivors == 0) return;
   const Process& witness = processes[std::countr_zero(survivors)];
-  for (std::uint32_t index = 0; index < 2 * ranks(); ++index) {
+  for (std::uint32_t index = 0; index < kShardKinds.size() * ranks(); ++index) {
     const ShardId shard{index};
     const Placement placement = view().placement(shard);
     if (placement.state == PlacementState::lost) continue;
@@ -251,7 +251,7 @@ void Cluster::audit_room_for_tallies() {
   for (const Machine& machine : machines)
     for (const auto& agent : machine.agents)
       for (std::uint32_t rank = 0; rank < ranks() && agent->is_running(); ++rank) {
-        const ShardId shard = shard_of(Rank{rank}, false);
+        const ShardId shard = shard_of(Rank{rank});
         const Replica* copy = agent->lanes[lane_of(shard, config.rules.lanes)].lane->copy_of(shard);
         if (copy == nullptr || copy->receipts().size() == 0) continue;
         const Receipts& receipts = copy->receipts();

@@ -44,7 +44,7 @@ TEST_P(Background, ARepairThatAdvancesIsNewsForThoseWhoWait) {
   job->crash(n0, true);
   await_copying();
   issue_while_copying(r4, put);
-  const std::atomic<std::uint32_t>& news = job->agent(NodeId{4}).memory.entry(r0).repair_news;
+  const std::atomic<std::uint32_t>& news = job->agent(NodeId{4}).memory.entry(shard_of(r0)).repair_news;
   await([&, before = news.load()] { return news >= before + 2; });
   job->pause(placement(r0).primary, 4 * kLease);
   pass(kLease / 4);
@@ -64,7 +64,8 @@ TEST_P(Background, ThoseWhoWaitAskOnlyAsOftenAsTheirTimeoutNeeds) {
   pass(kLease);
   const std::uint64_t& questions = origin.lanes[0].sent[kKindOf<wire::AskRepair>];
   EXPECT_EQ(questions, 0U);
-  for (int step = 0; step < 4 * 32; ++step, pass(kLease / 32)) origin.memory.entry(r0).wants_repair_news = true;
+  for (int step = 0; step < 4 * 32; ++step, pass(kLease / 32))
+    origin.memory.entry(shard_of(r0)).wants_repair_news = true;
   EXPECT_GT(questions, 8U);
   EXPECT_LE(questions, 12U);
 }

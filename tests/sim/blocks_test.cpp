@@ -12,7 +12,7 @@ namespace {
 
 constexpr SegmentId kSegment{7};
 constexpr std::uint64_t kBytes = 3 * MiB;
-const ShardId kShard = shard_of(r0, false);
+const ShardId kShard = shard_of(r0);
 
 Action on_word(Verb verb, std::uint64_t offset, ferry_type type = FERRY_INT64) {
   return {.segment = kSegment,

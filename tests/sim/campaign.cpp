@@ -185,7 +185,7 @@ void require_contained(Cluster& cluster, NodeId victim, NodeId peer = kNoNode) {
     const bool spared = home != victim && home != peer && cluster.nodes() > 2;
     cluster.world.require(!spared || view.failed_at(process.rank) == 0, "rank {} failed for another's fault",
                           raw(process.rank));
-    cluster.world.require(view.placement(shard_of(process.rank, false)).state != PlacementState::lost,
+    cluster.world.require(view.placement(shard_of(process.rank)).state != PlacementState::lost,
                           "one fault lost the mirrored memory of rank {}", raw(process.rank));
   }
 }
@@ -221,7 +221,7 @@ void add_up(Cluster& cluster, Coverage& total) {
     total.tasks_given_back += process.tasks_given_back;
     for (const auto& [team, outcomes] : process.outcomes) total.collectives += outcomes.size();
     total.lost_shards += process.writer == process.rank &&
-                         cluster.view().placement(shard_of(process.rank, false)).state == PlacementState::lost;
+                         cluster.view().placement(shard_of(process.rank)).state == PlacementState::lost;
   }
   for (const Machine& machine : cluster.machines)
     for (const Inbox& inbox : machine.agents.front()->memory.header().inboxes) {

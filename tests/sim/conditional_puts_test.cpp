@@ -16,7 +16,7 @@ class ConditionalPuts : public Scenario {
   void put(NodeId origin, std::uint64_t value, std::optional<std::uint64_t> expected = {}) {
     Action action{.segment = segment.id, .bytes = sizeof value, .verb = Verb::put};
     if (expected) action.expect(checksum_of(bytes_of(*expected)));
-    const wire::Write write{.shard = shard_of(r0, false),
+    const wire::Write write{.shard = shard_of(r0),
                             .epoch = placement(r0).epoch,
                             .failures = job->view().failures(),
                             .sequence = 1,
@@ -37,7 +37,7 @@ class ConditionalPuts : public Scenario {
     for (const NodeId holder : {placement(r0).primary, placement(r0).mirror}) {
       ASSERT_NE(holder, kNoNode);
       // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): only the lane needs the filter otherwise.
-      auto& copy = const_cast<Replica&>(*lane_of(holder).copy_of(shard_of(r0, false)));
+      auto& copy = const_cast<Replica&>(*lane_of(holder).copy_of(shard_of(r0)));
       EXPECT_EQ(load<std::uint64_t>(copy.find(segment.id, 8)), value);
       const Progress& progress = copy.filter()[n4];
       EXPECT_EQ(progress.applied, 1U);

@@ -156,7 +156,7 @@ TEST_P(Dealing, MirrorsComeToRestThoughTheSpeedSwings) {
 
 TEST_P(Dealing, NothingMovesIntoTheRoomThatRepairsNeed) {
   start_four();
-  const std::uint64_t copy = job->agent(n0).memory.entry(r0).copy_bytes;
+  const std::uint64_t copy = job->agent(n0).memory.entry(shard_of(r0)).copy_bytes;
   start_four(std::vector(kNodes, 9 * copy));
   set_link(55, 2);
   EXPECT_EQ(work_for(8), 0);

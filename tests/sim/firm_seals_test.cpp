@@ -85,7 +85,7 @@ TEST_P(FirmSeal, ALaneAsksForNoVoucher) {
 
 // The paths stand for ranks that were counted out in the middle of a copy, and run on.
 TEST_P(FirmSeal, NoCopyCountsOnceItsPagesHaveBeenFreed) {
-  const ShardId shard = shard_of(r0, false);
+  const ShardId shard = shard_of(r0);
   const Seal firm = job->process(r0).allocations().at(segment.id).seal;
   LocalPath own(job->agent(n0).memory, shard, segment.id, segment.bytes(), 0);
   const MirrorPath mirror(job->agent(n1).memory, shard, segment.id, segment.bytes(), firm);

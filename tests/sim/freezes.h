@@ -20,7 +20,7 @@ class Freezes {
   void freeze(const std::vector<NodeId>& sleepers, Duration duration);
   void trouble_a_node_that_is_awake(const std::vector<NodeId>& sleepers, Duration duration);
   Rank any_rank() { return Rank{random_.below(cluster_.ranks())}; }
-  Placement hot_shard() const { return cluster_.view().placement(shard_of(hot_, false)); }
+  Placement hot_shard() const { return cluster_.view().placement(shard_of(hot_)); }
 
   Cluster& cluster_;
   Random& random_;

@@ -66,7 +66,7 @@ class Holders : public Scenario {
   void write_once(NodeId origin, const Action& action, Bytes payload = {}) {
     pass(kLease / 16);
     const Placement shard = placement(r0);
-    const wire::Write write{.shard = shard_of(r0, false),
+    const wire::Write write{.shard = shard_of(r0),
                             .epoch = shard.epoch,
                             .failures = job->view().failures(),
                             .sequence = 1,
@@ -195,7 +195,7 @@ TEST_P(Holders, AShardThatHasGrownWithoutAMirrorHoldsUpNoMove) {
   const Action growth{.segment = SegmentId{kSegmentSlots + 2}, .offset = 3 * kPageBytes, .verb = Verb::define};
   write_once(n2, growth);
   job->restart(n1);
-  ASSERT_LT(placement(r0).lacks_room, job->agent(n0).lanes[0].lane->copy_of(shard_of(r0, false))->bytes());
+  ASSERT_LT(placement(r0).lacks_room, job->agent(n0).lanes[0].lane->copy_of(shard_of(r0))->bytes());
   EXPECT_TRUE(job->run_until([&] { return placement(r1).primary == n1; }));
 }
 
@@ -252,7 +252,7 @@ TEST_P(Holders, FlushesWarnUntilThereIsAMirrorAndAWriteWaitsForIt) {
   issue(r3, put);
   pass(kLease / 4);
   ASSERT_TRUE(placement(r0).is_being_repaired());
-  EXPECT_TRUE(memory.entry(r0).unprotected);
+  EXPECT_TRUE(memory.entry(shard_of(r0)).unprotected);
   EXPECT_FALSE(is_idle(r3));
 }
 
@@ -323,7 +323,7 @@ TEST_P(Holders, TwoNodesDoNotEachGoOnAloneAfterTheyHaveChangedPlaces) {
                              .author = node,
                              .incarnation = job->agent(node).incarnation,
                              .rank = rank,
-                             .epoch = view->placement(shard_of(rank, false)).epoch,
+                             .epoch = view->placement(shard_of(rank)).epoch,
                              .status = kOutOfTouch}));
   EXPECT_TRUE(view->serves_alone(n1));
   EXPECT_FALSE(view->serves_alone(n0));

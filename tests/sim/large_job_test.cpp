@@ -67,7 +67,7 @@ TEST(LargeJob, RepairsAfterALossGoToDifferentNodes) {
   const View view = started_job();
   std::set<NodeId> new_mirrors;
   for (std::uint32_t rank = 0; rank < view.layout().ranks(); ++rank) {
-    const Placement shard = view.placement(shard_of(Rank{rank}, false));
+    const Placement shard = view.placement(shard_of(Rank{rank}));
     if (shard.primary != kLost && shard.mirror != kLost) continue;
     const NodeId survivor = shard.primary == kLost ? shard.mirror : shard.primary;
     new_mirrors.insert(view.choose_mirror(Rank{rank}, survivor, [&](NodeId node) { return node != kLost; }));
@@ -80,7 +80,7 @@ TEST(LargeJob, TheCopiesOfNeighboursThatLeaveSpreadOverThoseThatStay) {
   const auto stays = [](NodeId node) { return raw(node) < 64 || raw(node) >= 128; };
   std::vector<std::uint32_t> copies(kNodes);
   for (std::uint32_t rank = 0; rank < view.layout().ranks(); ++rank) {
-    const Placement shard = view.placement(shard_of(Rank{rank}, false));
+    const Placement shard = view.placement(shard_of(Rank{rank}));
     if (stays(shard.primary) && stays(shard.mirror)) continue;
     ++copies[raw(view.choose_mirror(Rank{rank}, stays(shard.mirror) ? shard.mirror : shard.primary, stays))];
   }

@@ -70,7 +70,7 @@ std::set<std::uint32_t> MachineFaults::with_failed_ranks(std::uint32_t after_fai
 
 bool MachineFaults::has_lost_data() const {
   return std::ranges::any_of(cluster_.processes, [this](const Process& process) {
-    return cluster_.view().placement(shard_of(process.rank, false)).state == PlacementState::lost;
+    return cluster_.view().placement(shard_of(process.rank)).state == PlacementState::lost;
   });
 }
 
@@ -141,7 +141,7 @@ void unsettle_zones(Cluster& cluster) {
   };
   world.require(cluster.run_until([&] {
     return std::ranges::all_of(cluster.processes, is_in_two_zones,
-                               [&](const Process& process) { return view.placement(shard_of(process.rank, false)); });
+                               [&](const Process& process) { return view.placement(shard_of(process.rank)); });
   }),
                 "some shard does not get copies in two zones");
   cluster.on_placement = [=, &cluster, &view](const Placement& shard) {

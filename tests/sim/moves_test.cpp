@@ -20,7 +20,7 @@ class Moves : public Scenario {
     pass(idle_);
     job->store.on_change = [this, earlier = job->store.on_change](const Event& event, const View& before) {
       earlier(event, before);
-      steps_ += before.placement(shard_of(r0, false)) != placement(r0);
+      steps_ += before.placement(shard_of(r0)) != placement(r0);
       if (placement(r0).invited != kNoNode) third_ = placement(r0).invited;
       if (steps_ == last_step_ && strike_) job->world.after(delay_, std::exchange(strike_, {}));
     };
@@ -83,7 +83,7 @@ class Moves : public Scenario {
     pass(kLease);
   }
 
-  const Replica& copy_on(NodeId node) { return *job->agent(node).lanes[0].lane->copy_of(shard_of(r0, false)); }
+  const Replica& copy_on(NodeId node) { return *job->agent(node).lanes[0].lane->copy_of(shard_of(r0)); }
   bool has_refusal(NodeId node) { return !const_cast<Replica&>(copy_on(node)).filter()[n0].results.empty(); }
 
   Config config_{.node_of = {0, 1, 2, 3, 4, 5}, .rules = {.mirror_width = 1, .lease = kLease, .expel = 40 * kLease}};
@@ -456,14 +456,16 @@ TEST(MovesInALargeJob, EveryNodeHearsOfOneWithinALease) {
   for (const NodeId told : {n0, NodeId{kMostNodes / 2}}) {
     Cluster job(config, 1, getenv("SIM_TRACE"));
     job.world.run_for(4 * kLease);
-    const auto has_swapped = [&] { return job.view().placement(shard_of(r0, false)).primary != n0; };
+    const auto has_swapped = [&] { return job.view().placement(shard_of(r0)).primary != n0; };
     job.store.on_change = [&](const Event&, const View&) {
       for (const std::uint32_t node : config.node_of)
         if (has_swapped() && NodeId{node} != told) job.store.cut_off(NodeId{node}, kLong);
     };
     job.drain(n0, true);
     ASSERT_TRUE(job.run_until(has_swapped, kLong));
-    const auto has_heard = [&](std::uint32_t node) { return job.agent(NodeId{node}).memory.entry(r0).primary != n0; };
+    const auto has_heard = [&](std::uint32_t node) {
+      return job.agent(NodeId{node}).memory.entry(shard_of(r0)).primary != n0;
+    };
     EXPECT_TRUE(job.run_until([&] { return std::ranges::all_of(config.node_of, has_heard); }, kLease));
   }
 }

@@ -11,7 +11,7 @@ struct Segment {
   std::uint64_t start = 0;  // Where its Words are. They may straddle two stripes.
   std::uint64_t extra = 0;  // Allocated after them, and never used.
 
-  Part part(Rank rank) const { return {shard_of(rank, unmirrored), id}; }
+  Part part(Rank rank) const { return {shard_of(rank, unmirrored ? ShardKind::unmirrored : ShardKind::general), id}; }
   std::uint64_t bytes() const { return start + sizeof(Words); }
 };
 

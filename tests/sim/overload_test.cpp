@@ -78,7 +78,7 @@ TEST_P(Overload, APathIsNotProbedAgainWhileItsQueueMoves) {
 // Both shards of n0 are answered on one connection, which holds the later answer up as a full link would.
 TEST_P(Overload, AnAnswerToAnOlderOpOnAnotherShardOfTheNodeIsProgress) {
   start({.node_of = {0, 0, 1, 2, 2}, .rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease}});
-  const std::atomic<std::uint32_t>& news = job->agent(n2).memory.entry(r1).queue_news[0];
+  const std::atomic<std::uint32_t>& news = job->agent(n2).memory.entry(shard_of(r1)).queue_news;
   job->network.slow_down(n0, n2, 3 * kLease / 4);
   issue(r3, get, r0);
   pass(5 * kLease / 8);
@@ -100,7 +100,7 @@ TEST_P(Overload, AnAnswerToALaterOpOnAnotherShardIsNone) {
   pass(kLease / 2);
   for (int i = 0; i < 4; ++i) complete(r4, get);
   EXPECT_FALSE(is_idle(r3));
-  EXPECT_EQ(job->agent(n2).memory.entry(r0).queue_news[0], 0u);
+  EXPECT_EQ(job->agent(n2).memory.entry(shard_of(r0)).queue_news, 0u);
 }
 
 // As in a job that is starved of cores. The delay grows by steps, so that nobody ever falls silent.

@@ -10,7 +10,7 @@ namespace ferry {
 namespace {
 
 constexpr std::array kNodes{NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}};
-constexpr ShardId kShard = shard_of(Rank{0}, false);
+constexpr ShardId kShard = shard_of(Rank{0});
 
 // Epochs and transfers are only compared with those in events, so their numbers are left out.
 auto essence_of(const View& view) {

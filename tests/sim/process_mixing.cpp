@@ -121,9 +121,9 @@ Task Process::get_mixed_directly(WordHistory::Operation& get, Bytes runs, bool& 
 bool Process::get_mixed_from_any_lane(WordHistory::Operation& get, Bytes runs) {
   const ShardId shard = get.part.shard;
   const auto is_ahead = [&](const Slot& slot) { return slot.busy && slot.op->shard == shard; };
-  const RankEntry& entry = memory_.entry(owner_of(shard));
-  const NodeId primary = is_unmirrored(shard) ? entry.home : entry.primary.load();
-  const std::uint32_t epoch = entry.epoch[is_unmirrored(shard)], lanes = memory_.header().lanes;
+  const ShardEntry& entry = memory_.entry(shard);
+  const NodeId primary = is_unmirrored(shard) ? memory_.entry(owner_of(shard)).home : entry.primary.load();
+  const std::uint32_t epoch = entry.epoch, lanes = memory_.header().lanes;
   const std::uint32_t lane = (lane_of(shard, lanes) + 1) % lanes;
   if (primary == kNoNode || primary == agent_.node || epoch == kAnyEpoch || lanes == 1) return false;
   const auto& agents = agent_.around.machines[raw(primary)].agents;

@@ -14,7 +14,7 @@ TEST_P(Refill, AClaimGivesItsCellTheTrueTaskWhileTheCounterIsStillAGap) {
   LaneContext context(agent.memory, agent.heap, agent.lanes[0], 0, {.image_bytes = 8});
   context.view = std::make_shared<View>(job->view());
   OldCopies old_copies(context);
-  const ShardId shard = shard_of(r0, false);
+  const ShardId shard = shard_of(r0);
   Replica copy(agent.memory, agent.heap, *agent.heap.allocate_gate(), shard);
   Tail tail;
   Mirror mirror(context, old_copies, shard, n0, 1, Mirror::Role::third_copy, copy, tail);

@@ -62,7 +62,7 @@ TEST_P(RepairShares, NoMachineTakesInMoreThanItsPartUnlessItSendsAsMany) {
   View view = started_job(GetParam());
   std::vector<std::uint32_t> sends(GetParam().machines), takes(GetParam().machines);
   for (Rank rank{0}; raw(rank) < view.layout().ranks(); rank = Rank{raw(rank) + 1}) {
-    const Placement shard = view.placement(shard_of(rank, false));
+    const Placement shard = view.placement(shard_of(rank));
     const bool takes_over = view.node(shard.primary).machine == kLost;
     if (!takes_over && view.node(shard.mirror).machine != kLost) continue;
     const NodeId survivor = takes_over ? shard.mirror : shard.primary;

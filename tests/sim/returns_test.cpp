@@ -30,7 +30,7 @@ class Returning : public Scenario {
     for (const Rank rank : job->view().layout().ranks_on(node)) bring_back(rank);
     await([&] {
       return std::ranges::none_of(std::array{r0, r1, r2, r3, r4},
-                                  [&](Rank rank) { return job->view().is_astray(rank); });
+                                  [&](Rank rank) { return job->view().is_astray(shard_of(rank)); });
     });
   }
   const Outcome& last_outcome(Rank rank) { return job->process(rank).outcomes.at(kAll).back(); }

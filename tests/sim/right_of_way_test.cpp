@@ -29,7 +29,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, TwoRepairs, testing::Combine(testing::Range(1, 4
 
 TEST_P(TwoRepairs, BulkDataWaitsForBothAndThatIsNewsToItsRank) {
   end_first_repair(put);
-  const std::atomic<std::uint32_t>& news = job->agent(NodeId{3}).memory.entry(r1).repair_news;
+  const std::atomic<std::uint32_t>& news = job->agent(NodeId{3}).memory.entry(shard_of(r1)).repair_news;
   const std::uint32_t before = news;
   pass(kLease / 8);
   EXPECT_GT(news, before);

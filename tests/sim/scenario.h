@@ -68,7 +68,7 @@ class Scenario : public testing::TestWithParam<std::tuple<int, bool>> {
   }
 
   bool is_idle(Rank rank) { return job->process(rank).is_idle(); }
-  Placement placement(Rank rank) { return job->view().placement(shard_of(rank, false)); }
+  Placement placement(Rank rank) { return job->view().placement(shard_of(rank)); }
 
   Segment segment{SegmentId{kSegmentSlots + 1}};
   std::optional<Cluster> job;

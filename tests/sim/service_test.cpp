@@ -26,7 +26,7 @@ class Service : public Scenario {
     pass(kLease / 4);
   }
   // Each change of it restarts the timeouts of that node's ranks.
-  std::uint32_t queue_news(NodeId node) { return job->agent(node).memory.entry(r0).queue_news[0]; }
+  std::uint32_t queue_news(NodeId node) { return job->agent(node).memory.entry(shard_of(r0)).queue_news; }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Service, testing::Combine(kSeeds, testing::Bool()));
 

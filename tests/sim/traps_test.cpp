@@ -61,7 +61,7 @@ TEST_P(Trap, RankKilledInAWriteAccessLeavesNoStoreInEitherCopy) {
   issue(r0, Order::access);
   run_to(r0, Point::stored);
   const auto note_on = [&](NodeId node) {
-    const Replica* copy = job->agent(node).lanes[0].lane->copy_of(shard_of(r0, false));
+    const Replica* copy = job->agent(node).lanes[0].lane->copy_of(shard_of(r0));
     return load<Words>(copy->find(segment.id, segment.bytes()))[kFirstNote];
   };
   job->kill(r0);

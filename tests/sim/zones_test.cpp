@@ -57,7 +57,7 @@ TEST(Buddies, AreEvenlySpreadUnlessAZoneHasMostNodes) {
         std::set<NodeId> buddies;
         for (const Rank rank : view.layout().ranks_on(n0)) {
           buddies.insert(view.buddy(rank));
-          EXPECT_EQ(view.placement(shard_of(rank, false)).mirror, view.buddy(rank));
+          EXPECT_EQ(view.placement(shard_of(rank)).mirror, view.buddy(rank));
         }
         EXPECT_LE(buddies.size(), width);
       }
@@ -104,7 +104,7 @@ TEST(NewMirrors, AreEvenlySpreadAfterTheLossOfAZone) {
   const auto is_left = [](NodeId node) { return raw(node) % 3 != 1; };
   std::vector<std::uint32_t> copies(view.layout().nodes());
   for (Rank rank{0}; raw(rank) < view.layout().ranks(); rank = Rank{raw(rank) + 1}) {
-    const Placement shard = view.placement(shard_of(rank, false));
+    const Placement shard = view.placement(shard_of(rank));
     const NodeId one = is_left(shard.primary) ? shard.primary : shard.mirror;
     ++copies[raw(one)];
     ++copies[raw(one != shard.mirror && is_left(shard.mirror) ? shard.mirror : view.choose_mirror(rank, one, is_left))];

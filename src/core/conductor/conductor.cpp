@@ -43,11 +43,11 @@ void Conductor::apply_news() {
     if (is_in_job()) expulsions_.on_event(event, is_effective);
     if (!is_effective) continue;
     if ((event.kind == EventKind::move || ends_repair) && published_version_ != 0) {
-      const Placement shard = view_.placement(shard_of(event.rank, false));
+      const Placement shard = view_.placement(event.shard());
       if (shard.needs(self_)) gossip_.announce(shard.primary == self_ ? shard.mirror : shard.primary);
     }
     if (event.kind == EventKind::decline && event.status != kOutOfTouch) {
-      failover_.on_lack_of_room(event.rank);
+      failover_.on_lack_of_room(event.shard());
       room_offers_.on_decline(event);
       if (event.incarnation == join_.incarnation) room_offers_.on_own_decline(event.status, now);
     }
@@ -242,18 +242,22 @@ void Conductor::publish_view() {
   header.failures = view_.failures();
   std::uint64_t at_risk = 0, astray = 0;
   bool any_unprotected = false;
-  for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank) {
-    const Placement shard = view_.placement(shard_of(Rank{rank}, false));
-    RankEntry& entry = memory_.entry(Rank{rank});
+  for (Rank rank{0}; raw(rank) < view_.layout().ranks(); rank = Rank{raw(rank) + 1}) {
+    RankEntry& entry = memory_.entry(rank);
+    const ShardId unmirrored = shard_of(rank, ShardKind::unmirrored);
+    memory_.entry(unmirrored).epoch.store(view_.placement(unmirrored).epoch, std::memory_order_relaxed);
+    entry.admitted.store(view_.rank(rank).admission.incarnation, std::memory_order_relaxed);
+    entry.node_failed_at.store(view_.node(entry.home).failed_at, std::memory_order_relaxed);
+    memory_.entry(unmirrored).lost.store(!view_.node(entry.home).has_ranks, std::memory_order_release);
+  }
+  for (const ShardId id : view_.shards()) {
+    const Placement shard = view_.placement(id);
+    ShardEntry& entry = memory_.entry(id);
     entry.primary.store(shard.primary, std::memory_order_relaxed);
     entry.standby.store(shard.standby(), std::memory_order_relaxed);
     entry.mirror.store(shard.mirror, std::memory_order_relaxed);
-    for (const bool unmirrored : {false, true})
-      entry.epoch[unmirrored].store(view_.placement(shard_of(Rank{rank}, unmirrored)).epoch, std::memory_order_relaxed);
-    entry.lost[false].store(shard.state == PlacementState::lost, std::memory_order_relaxed);
-    entry.admitted.store(view_.rank(Rank{rank}).admission.incarnation, std::memory_order_relaxed);
-    entry.node_failed_at.store(view_.node(entry.home).failed_at, std::memory_order_relaxed);
-    entry.lost[true].store(!view_.node(entry.home).has_ranks, std::memory_order_release);
+    entry.lost.store(shard.state == PlacementState::lost, std::memory_order_relaxed);
+    entry.epoch.store(shard.epoch, std::memory_order_release);
     const bool unprotected =
         (shard.is_unprotected() || is_huddled(view_, shard) || view_.is_log_exposed()) && view_.layout().nodes() > 1;
     entry.unprotected.store(unprotected, std::memory_order_relaxed);
@@ -261,7 +265,7 @@ void Conductor::publish_view() {
     entry.awaits_holder.store(shard.holds_writes || (!shard.serves() && shard.state != PlacementState::lost),
                               std::memory_order_relaxed);
     any_unprotected |= unprotected;
-    astray += view_.is_astray(Rank{rank});
+    astray += view_.is_astray(id);
     at_risk += shard.is_being_repaired() || shard.holds_writes || shard.state == PlacementState::orphaned;
   }
   std::size_t ranks_on_machine = 0, nodes_here = 0;

@@ -72,7 +72,7 @@ void Dealing::measure_room() {
   const NodeHeader& header = memory_.header();
   largest_copy_ = 0;
   for (const Rank rank : view_.layout().ranks_on(self_))
-    largest_copy_ = std::max(largest_copy_, memory_.entry(rank).copy_bytes.load());
+    largest_copy_ = std::max(largest_copy_, memory_.entry(shard_of(rank)).copy_bytes.load());
   const std::uint64_t own = header.shape.local_ranks, here = std::max(own, header.ranks_on_machine.get());
   const std::uint64_t copies = 2 + 3 * own * here / std::max<std::uint64_t>(header.shape.ranks - here, 1);
   own_.has_room = std::min(header.allowance.get(), header.spare.get() / here * own) >= copies * largest_copy_;

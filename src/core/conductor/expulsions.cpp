@@ -53,8 +53,8 @@ void Expulsions::add_watched(std::set<NodeId>& others, Instant now) {
       return given_up_.contains(node) ||
              liveness_.silence(node, now) >= std::max(view_.rules().expel - lease() / 2, lease());
     };
-    for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank) {
-      const Placement shard = view_.placement(shard_of(Rank{rank}, false));
+    for (const ShardId id : view_.shards()) {
+      const Placement shard = view_.placement(id);
       const std::array holders{shard.primary, shard.mirror, shard.previous};
       if (std::ranges::any_of(holders, is_long_silent)) fellows_.insert(holders.begin(), holders.end());
     }

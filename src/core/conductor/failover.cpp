@@ -12,24 +12,24 @@ void Failover::on_view() {
   shards_.clear();
   sole_holders_.clear();
   const auto known = std::exchange(standing_by_, {});
-  for (std::uint32_t rank = 0; rank < view_.layout().ranks(); ++rank) {
-    const Placement shard = view_.placement(shard_of(Rank{rank}, false));
-    if (shard.led_by(self_) || shard.successor() == self_ || shard.mirror == self_) shards_.push_back(Rank{rank});
+  for (const ShardId id : view_.shards()) {
+    const Placement shard = view_.placement(id);
+    if (shard.led_by(self_) || shard.successor() == self_ || shard.mirror == self_) shards_.push_back(id);
     if (shard.state != PlacementState::lost &&
         (shard.successor() == kNoNode || shard.state == PlacementState::orphaned))
       sole_holders_.emplace(shard.state == PlacementState::orphaned ? shard.previous : shard.primary, shard.lacks_room);
     if (shard.previous != self_ || shard.mirror == self_) continue;
     // A primary that serves alone trusts the store's word that it is in the job, for as long as a lease.
     if (shard.dormant && shard.state == PlacementState::orphaned) liveness_.assume_grant(shard.primary);
-    const auto found = known.find(Rank{rank});
+    const auto found = known.find(id);
     const bool same = found != known.end() && found->second.epoch == shard.epoch;
     // A primary leaves it to a rival with only copies to go on alone.
     if (shard.mirror == kNoNode && (!same || view_.holds_only_copy(self_))) continue;
-    standing_by_[Rank{rank}] = {shard.epoch, same ? found->second.since : outbox_.now()};
+    standing_by_[id] = {shard.epoch, same ? found->second.since : outbox_.now()};
   }
   std::erase_if(proposed_, [&](const auto& entry) {
-    const auto& [rank, proposal] = entry;
-    const Placement shard = view_.placement(shard_of(rank, false)).seen_by(self_);
+    const auto& [id, proposal] = entry;
+    const Placement shard = view_.placement(id).seen_by(self_);
     const bool takeover = proposal.deposes != kNoNode;
     if (shard.epoch == proposal.epoch && (!takeover || shard.may_take_over(self_))) return false;
     if (takeover) liveness_.took_shard_from(proposal.deposes);
@@ -38,19 +38,20 @@ void Failover::on_view() {
 }
 
 // A mirror that lacked room had heard from the primary, which will now choose another. So standing by goes on.
-void Failover::on_lack_of_room(Rank rank) {
-  const Placement shard = view_.placement(shard_of(rank, false));
-  if (shard.previous == self_) standing_by_[rank] = {shard.epoch, outbox_.now()};
+void Failover::on_lack_of_room(ShardId id) {
+  const Placement shard = view_.placement(id);
+  if (shard.previous == self_) standing_by_[id] = {shard.epoch, outbox_.now()};
 }
 
 // Those with whom this node shares a shard, and two neighbours each way, so that every node is watched.
 void Failover::add_partners(std::set<NodeId>& partners) const {
-  for (Rank rank : shards_) {
-    const Placement shard = view_.placement(shard_of(rank, false));
-    partners.insert({shard.primary, shard.mirror, view_.layout().home(rank)});
+  for (ShardId id : shards_) {
+    const Placement shard = view_.placement(id);
+    partners.insert({shard.primary, shard.mirror, view_.layout().home(owner_of(id))});
     if (shard.primary == self_) partners.insert({shard.invited, shard.retiring});
     if (shard.dormant) partners.insert(shard.previous);  // For its lease.
-    if (shard.primary == self_ && view_.layout().home(rank) == self_) partners.insert(view_.buddy(rank));
+    if (shard.primary == self_ && view_.layout().home(owner_of(id)) == self_)
+      partners.insert(view_.buddy(owner_of(id)));
   }
   const std::uint32_t nodes = view_.layout().nodes();
   for (const std::uint32_t step : {1u, nodes - 1}) {
@@ -71,10 +72,10 @@ void Failover::add_partners(std::set<NodeId>& partners) const {
 }
 
 bool Failover::may_grant(NodeId node) const {
-  for (const auto& [rank, proposal] : proposed_)
+  for (const auto& [id, proposal] : proposed_)
     if (proposal.deposes == node) return false;
-  return std::ranges::none_of(shards_, [&](Rank rank) {
-    const Placement shard = view_.placement(shard_of(rank, false));
+  return std::ranges::none_of(shards_, [&](ShardId id) {
+    const Placement shard = view_.placement(id);
     return shard.state == PlacementState::orphaned && shard.primary == node;
   });
 }
@@ -83,11 +84,11 @@ void Failover::poll(Instant now) {
   const bool trusted = hearing_.is_trusted();
   stragglers_.poll(now);
   std::erase_if(declined_at_, [&](const auto& entry) { return now - entry.second >= lease(); });
-  for (Rank rank : shards_)
-    if (!proposed_.contains(rank)) consider(rank, view_.placement(shard_of(rank, false)).seen_by(self_), now, trusted);
+  for (ShardId id : shards_)
+    if (!proposed_.contains(id)) consider(id, view_.placement(id).seen_by(self_), now, trusted);
 }
 
-void Failover::consider(Rank rank, const Placement& shard, Instant now, bool trusted) {
+void Failover::consider(ShardId id, const Placement& shard, Instant now, bool trusted) {
   const auto propose = [&](EventKind kind, NodeId mirror) {
     FERRY_CHECK(mirror != self_);
     if (mirror == kNoNode && !trusted && !liveness_.watched().empty()) return;  // The others may be there after all.
@@ -99,13 +100,12 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
     if (out_of_touch && view_.holds_only_copy(rival)) return;
     // If the fault is this node's after all, the only copy would be expelled with it.
     if (out_of_touch && paths_.is_blocked(rival) && hearing_.was_suspect_lately(now)) return;
-    proposed_[rank] = {shard.epoch, kind == EventKind::promote ? shard.primary : kNoNode};
-    outbox_.propose({.kind = kind,
-                     .subject = mirror,
-                     .rank = rank,
-                     .epoch = shard.epoch,
-                     .status = out_of_touch ? kOutOfTouch : 0,
-                     .too_large = memory_.entry(rank).copy_bytes});
+    proposed_[id] = {shard.epoch, kind == EventKind::promote ? shard.primary : kNoNode};
+    outbox_.propose(about(id, {.kind = kind,
+                               .subject = mirror,
+                               .epoch = shard.epoch,
+                               .status = out_of_touch ? kOutOfTouch : 0,
+                               .too_large = memory_.entry(id).copy_bytes}));
   };
 
   if (!shard.led_by(self_)) {
@@ -113,17 +113,17 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
       // Only the new mirror can tell the previous holder that a repair has stopped.
       if (shard.successor() == kNoNode || !trusted || !liveness_.is_silent(shard.primary, now)) return;
       // A primary that hears this node will choose it again at once.
-      if (!declined_at_.emplace(rank, now).second) return;
-      proposed_[rank] = {shard.epoch, kNoNode};
-      return outbox_.propose({.kind = EventKind::decline, .rank = rank, .epoch = shard.epoch, .status = kOutOfTouch});
+      if (!declined_at_.emplace(id, now).second) return;
+      proposed_[id] = {shard.epoch, kNoNode};
+      return outbox_.propose(about(id, {.kind = EventKind::decline, .epoch = shard.epoch, .status = kOutOfTouch}));
     }
-    if (!shard.may_take_over(self_) || was_out_of_touch(rank, shard.primary, now)) return;
+    if (!shard.may_take_over(self_) || was_out_of_touch(id, shard.primary, now)) return;
     const NodeInfo& primary = view_.node(shard.primary);
     const bool orphaned = shard.state == PlacementState::orphaned;
     const bool lease_is_unused = orphaned && primary.gone;
     if ((orphaned || (trusted && liveness_.is_silent(shard.primary, now))) &&
         (lease_is_unused || liveness_.grant_has_lapsed(shard.primary, now)))
-      propose(EventKind::promote, choose_mirror(rank, now));
+      propose(EventKind::promote, choose_mirror(id, now));
     return;
   }
 
@@ -131,30 +131,30 @@ void Failover::consider(Rank rank, const Placement& shard, Instant now, bool tru
   const bool repairs_in_vain = shard.is_being_repaired() && store_monitor_.has_lost_store(shard.mirror);
   if (shard.mirror == kNoNode ? shard.state == PlacementState::repairing || waits_in_vain
                               : trusted && (liveness_.is_silent(shard.mirror, now) || repairs_in_vain))
-    return propose(EventKind::remirror, choose_mirror(rank, now));
-  if (trusted && stragglers_.take(rank, now))
-    if (const NodeId other = choose_mirror(rank, now, shard.mirror); other != kNoNode)
+    return propose(EventKind::remirror, choose_mirror(id, now));
+  if (trusted && stragglers_.take(id, now))
+    if (const NodeId other = choose_mirror(id, now, shard.mirror); other != kNoNode)
       return propose(EventKind::remirror, other);
-  if (shard.invited != kNoNode) return moves_.review(rank, shard, now);
+  if (shard.invited != kNoNode) return moves_.review(id, shard, now);
   if (!trusted || shard.state != PlacementState::serving) return;
-  if (shard.retiring != kNoNode) return moves_.review_retirement(rank, shard, now);
-  if (shard.mirror != kNoNode) return moves_.consider(rank, shard, now);
+  if (shard.retiring != kNoNode) return moves_.review_retirement(id, shard, now);
+  if (shard.mirror != kNoNode) return moves_.consider(id, shard, now);
   // The way home is to become the mirror first. The two change places when that copy is whole.
-  const bool goes_home = !shard.dormant && moves_.may_go_home(rank, now);
-  const NodeId mirror = goes_home ? view_.layout().home(rank) : choose_mirror(rank, now);
+  const bool goes_home = !shard.dormant && moves_.may_go_home(id, now);
+  const NodeId mirror = goes_home ? view_.layout().home(owner_of(id)) : choose_mirror(id, now);
   if (mirror != kNoNode) propose(EventKind::remirror, mirror);
 }
 
 // A primary that began a repair when we could no longer hear it was alive then, so its silence tells us nothing. If we
 // took the shard it would take it back, and no repair would ever end.
-bool Failover::was_out_of_touch(Rank rank, NodeId primary, Instant now) const {
-  const auto found = standing_by_.find(rank);
+bool Failover::was_out_of_touch(ShardId id, NodeId primary, Instant now) const {
+  const auto found = standing_by_.find(id);
   return found != standing_by_.end() && liveness_.silence(primary, now) > now - found->second.since;
 }
 
 // Protection comes first, so a node that is vacating is taken if no other gives as much.
-NodeId Failover::choose_mirror(Rank rank, Instant now, NodeId instead_of) const {
-  const Placement shard = view_.placement(shard_of(rank, false)).seen_by(self_);
+NodeId Failover::choose_mirror(ShardId id, Instant now, NodeId instead_of) const {
+  const Placement shard = view_.placement(id).seen_by(self_);
   // A shard that answers gets would stop for a node that cannot record the end of the repair.
   const auto is_able = [&](NodeId node) {
     return !store_monitor_.has_lost_store(node) && !(shard.serves() && liveness_.lacks_store(node));
@@ -163,22 +163,21 @@ NodeId Failover::choose_mirror(Rank rank, Instant now, NodeId instead_of) const 
   const NodeId old = shard.dormant && shard.previous != self_ ? shard.previous : kNoNode;
   if (old != kNoNode && !liveness_.is_silent(old, now) && is_able(old)) return old;
   const auto is_usable = [&](NodeId node) {
-    return node != old && is_able(node) && moves_.can_take(node, rank, now) &&
-           stragglers_.may_replace(instead_of, node);
+    return node != old && is_able(node) && moves_.can_take(node, id, now) && stragglers_.may_replace(instead_of, node);
   };
   Echoes echoes;
   for (const NodeId node : liveness_.watched()) {
     if (liveness_.is_silent(node, now)) echoes.silent.push_back(node);
     if (liveness_.is_connected(node, now)) echoes.answering.push_back(node);
   }
-  const NodeId any = choose_mirror_by(echoes, view_, rank, self_, is_usable);
+  const NodeId any = choose_mirror_by(echoes, view_, owner_of(id), self_, is_usable);
   if (any == kNoNode) return kNoNode;
   // A whole new mirror releases the other holder's copy. One that fails together with this node is no exchange for it.
   const NodeId other = !shard.led_by(self_) ? shard.primary : shard.dormant ? shard.previous : shard.successor();
   const bool is_in_job = view_.is_live(other) && shard.state != PlacementState::orphaned;
   if (is_in_job && distance(view_, any, self_) < distance(view_, other, self_)) return kNoNode;
   if (!view_.is_vacating(any)) return any;
-  const NodeId instead = moves_.choose_replacement(rank, any, now);
+  const NodeId instead = moves_.choose_replacement(id, any, now);
   return instead != kNoNode ? instead : any;
 }
 

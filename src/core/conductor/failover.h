@@ -19,7 +19,7 @@ class Failover : ConductorPart {
       : ConductorPart(part), liveness_(liveness), paths_(paths), hearing_(hearing), store_monitor_(store_monitor) {}
 
   void on_view();
-  void on_lack_of_room(Rank rank);  // The view has just applied such a decline.
+  void on_lack_of_room(ShardId id);  // The view has just applied such a decline.
   void add_partners(std::set<NodeId>& partners) const;
 
   void poll(Instant now);
@@ -36,18 +36,18 @@ class Failover : ConductorPart {
     Instant since;
   };
 
-  void consider(Rank rank, const Placement& shard, Instant now, bool trusted);
-  bool was_out_of_touch(Rank rank, NodeId primary, Instant now) const;
-  NodeId choose_mirror(Rank rank, Instant now, NodeId instead_of = kNoNode) const;
+  void consider(ShardId id, const Placement& shard, Instant now, bool trusted);
+  bool was_out_of_touch(ShardId id, NodeId primary, Instant now) const;
+  NodeId choose_mirror(ShardId id, Instant now, NodeId instead_of = kNoNode) const;
 
   Liveness& liveness_;
   const PathMonitor& paths_;
   const Hearing& hearing_;
   const StoreMonitor& store_monitor_;
-  std::vector<Rank> shards_;             // Those that this node leads or is successor to.
-  std::map<Rank, Proposal> proposed_;    // Those that may still take effect.
-  std::map<Rank, Standby> standing_by_;  // Those whose old copy this node keeps while two others repair them.
-  std::map<Rank, Instant> declined_at_;  // Within the last lease, for the silence of their primaries.
+  std::vector<ShardId> shards_;             // Those that this node leads or is successor to.
+  std::map<ShardId, Proposal> proposed_;    // Those that may still take effect.
+  std::map<ShardId, Standby> standing_by_;  // Those whose old copy this node keeps while two others repair them.
+  std::map<ShardId, Instant> declined_at_;  // Within the last lease, for the silence of their primaries.
   SoleHolders sole_holders_;
   Moves moves_{*this, liveness_, sole_holders_};
   Stragglers stragglers_{memory_, view_, outbox_};

@@ -106,8 +106,8 @@ bool Laggard::may_wait_for_its_mirrors() const {
     return std::max(partner.signs.waits.for_me_us, partner.load.lag_us) >= own_us / 2;
   };
   std::uint32_t served = 0, held_up = 0;
-  for (Rank rank{0}; raw(rank) < view_.layout().ranks(); rank = Rank{raw(rank) + 1}) {
-    const Placement shard = view_.placement(shard_of(rank, false));
+  for (const ShardId id : view_.shards()) {
+    const Placement shard = view_.placement(id);
     if (shard.primary != self_ || shard.mirror == kNoNode) continue;
     ++served;
     held_up += is_slow_too(shard.mirror);

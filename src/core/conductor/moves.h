@@ -23,14 +23,14 @@ class Moves : ConductorPart {
 
   void on_view();
   // Both are for a shard that this node serves with a whole mirror: the first without an invitation, the other with.
-  void consider(Rank rank, const Placement& shard, Instant now);
-  void review(Rank rank, const Placement& shard, Instant now);
-  void review_retirement(Rank rank, const Placement& shard, Instant now);
+  void consider(ShardId id, const Placement& shard, Instant now);
+  void review(ShardId id, const Placement& shard, Instant now);
+  void review_retirement(ShardId id, const Placement& shard, Instant now);
 
-  bool can_take(NodeId node, Rank rank, Instant now) const;
-  bool may_go_home(Rank rank, Instant now) const;
+  bool can_take(NodeId node, ShardId id, Instant now) const;
+  bool may_go_home(ShardId id, Instant now) const;
   // A node that is not vacating, and protects the shard as well as `mirror` does.
-  NodeId choose_replacement(Rank rank, NodeId mirror, Instant now) const;
+  NodeId choose_replacement(ShardId id, NodeId mirror, Instant now) const;
 
  private:
   // What this node last proposed for a shard.
@@ -43,17 +43,17 @@ class Moves : ConductorPart {
     std::uint32_t withdrawn = 0, retired = 0;  // Transfers.
   };
 
-  bool is_ready(NodeId node, Rank rank, Instant now) const;
-  NodeId choose_farther(Rank rank, NodeId mirror, Instant now) const;
+  bool is_ready(NodeId node, ShardId id, Instant now) const;
+  NodeId choose_farther(ShardId id, NodeId mirror, Instant now) const;
   bool protects_as_well(NodeId node, NodeId mirror) const;
   bool is_room_needed(NodeId node, std::uint64_t too_large, Instant now) const;
 
   const Liveness& liveness_;
   const SoleHolders& sole_holders_;
-  std::map<Rank, Attempt> attempts_;
+  std::map<ShardId, Attempt> attempts_;
   Distance widest_ = Distance::node;  // From this node to a live one.
   // The shards that await a second copy, with their epochs.
-  std::vector<std::pair<Rank, std::uint32_t>> repairs_;
+  std::vector<std::pair<ShardId, std::uint32_t>> repairs_;
   Instant repairs_changed_at_;
 };
 

@@ -89,7 +89,7 @@ bool Seats::see_in(std::uint32_t local_rank) {
   Seat& seat = seats_[local_rank];
   const Rank rank = rank_of(local_rank);
   if (seat.called_at == kNever || !view_.is_vacant(rank) || !view_.wants_ranks()) return true;
-  if (view_.placement(shard_of(rank, false)).awaits_second_copy()) return true;  // It may yet turn out to be lost.
+  if (view_.placement(shard_of(rank)).awaits_second_copy()) return true;  // It may yet turn out to be lost.
   if (const LocalRank& place = memory_.local_rank(local_rank); place.exited) {
     if (place.lanes_done < view_.rules().lanes && !planted(Bug::reuse_seat_under_gets)) return false;
     clear(local_rank);

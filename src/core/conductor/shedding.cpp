@@ -211,11 +211,11 @@ bool Shedding::others_can_take_over(const Inquiry& inquiry) const {
   if (staying == 0) return false;
 
   std::uint64_t held = 0, largest = 0;
-  for (Rank rank{0}; raw(rank) < view_.layout().ranks(); rank = Rank{raw(rank) + 1}) {
-    const Placement shard = view_.placement(shard_of(rank, false));
+  for (const ShardId id : view_.shards()) {
+    const Placement shard = view_.placement(id);
     if (shard.primary != self_ && shard.mirror != self_) continue;
-    held += memory_.entry(rank).copy_bytes;
-    largest = std::max(largest, memory_.entry(rank).copy_bytes.load());
+    held += memory_.entry(id).copy_bytes;
+    largest = std::max(largest, memory_.entry(id).copy_bytes.load());
   }
   const std::uint64_t needed = std::max(2 * held / staying, largest);
   return std::ranges::all_of(inquiry.references,

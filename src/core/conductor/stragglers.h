@@ -19,7 +19,7 @@ class Stragglers : ConductorPart {
   void on_view();
   void poll(Instant now);  // Many times in a lease.
   // Whether the shard's new mirror should be replaced. That is true only once, until the shard serves again.
-  bool take(Rank rank, Instant now);
+  bool take(ShardId id, Instant now);
   bool may_replace(NodeId receiver, NodeId other) const;  // Any node may replace none.
 
  private:
@@ -31,9 +31,9 @@ class Stragglers : ConductorPart {
     bool was_taken = false;
   };
 
-  bool crawls(Rank rank, const Copy& copy, Instant now) const;
+  bool crawls(ShardId id, const Copy& copy, Instant now) const;
 
-  std::map<Rank, Copy> copies_;
+  std::map<ShardId, Copy> copies_;
   std::size_t repairs_ = 0, most_repairs_ = 0;  // Of the whole job, since it last had none.
   Traffic traffic_;
   std::uint64_t best_rate_ = 0;

@@ -72,10 +72,9 @@ void Holding::follow_retirement() {
   const bool is_needed = placement_.state == PlacementState::orphaned && placement_.previous == kNoNode;
   if (placement_.retiring != context_.self || !(released_ == move || is_needed)) return;
   if (std::exchange(answered_, move) == move) return;
-  context_.outbox.propose({.kind = released_ == move ? EventKind::retire : EventKind::stand_in,
-                           .subject = context_.self,
-                           .rank = owner_of(shard_),
-                           .epoch = move});
+  context_.outbox.propose(about(
+      shard_,
+      {.kind = released_ == move ? EventKind::retire : EventKind::stand_in, .subject = context_.self, .epoch = move}));
 }
 
 void Holding::begin_epoch(const std::function<Stream&()>& own) {
@@ -201,8 +200,7 @@ void Holding::on_logged(NodeId from, const wire::Logged& logged, Bytes listed) {
 }
 
 void Holding::propose(EventKind kind, std::uint32_t epoch, std::uint64_t too_large, std::int32_t status) {
-  context_.outbox.propose(
-      {.kind = kind, .rank = owner_of(shard_), .epoch = epoch, .status = status, .too_large = too_large});
+  context_.outbox.propose(about(shard_, {.kind = kind, .epoch = epoch, .status = status, .too_large = too_large}));
 }
 
 // ---- Polling ----

@@ -22,8 +22,8 @@ void Lane::on_view(std::shared_ptr<const View> view) {
     if (holding.replica()) holding.replica()->close_mirror();
   const std::uint32_t lanes = context_.view->rules().lanes;
   for (std::uint32_t rank = context_.lane; rank < context_.view->layout().ranks(); rank += lanes)
-    for (const bool unmirrored : {false, true}) {
-      const ShardId shard = shard_of(Rank{rank}, unmirrored);
+    for (const ShardKind kind : kShardKinds) {
+      const ShardId shard = shard_of(Rank{rank}, kind);
       const Placement placement = context_.view->placement(shard);
       const bool is_involved = placement.involves(context_.self);
       if (!is_involved && !holdings_.contains(shard)) continue;
@@ -145,7 +145,7 @@ void Lane::handle(NodeId from, const wire::AskVouch& question, Payload&) { vouch
 void Lane::handle(NodeId from, const wire::Vouch& answer, Payload&) {
   vouchers_.on_answer(from, answer);
   if (!witnesses_.on_answer(from, answer)) return;
-  if (Stream* stream = streams_.find(shard_of(answer.rank, false))) stream->settle_witnessed_gets();
+  if (Stream* stream = streams_.find(answer.shard)) stream->settle_witnessed_gets();
 }
 
 template <class Request>
@@ -188,7 +188,7 @@ bool Lane::poll(Instant now) {
   for (auto& [shard, holding] : holdings_) {
     prober_.answer_roll_call();
     worked |= holding.poll();
-    if (holding.replica() && !is_unmirrored(shard)) publish_size(owner_of(shard), holding.replica()->bytes());
+    if (holding.replica() && !is_unmirrored(shard)) publish_size(shard, holding.replica()->bytes());
   }
   worked |= deliver_loopback();
   vouchers_.poll(now);
@@ -200,8 +200,8 @@ bool Lane::poll(Instant now) {
 }
 
 // Ranks read the same cache line all the time, so it is written only when the size changes.
-void Lane::publish_size(Rank rank, std::uint64_t bytes) {
-  std::atomic<std::uint64_t>& published = context_.memory.entry(rank).copy_bytes;
+void Lane::publish_size(ShardId shard, std::uint64_t bytes) {
+  std::atomic<std::uint64_t>& published = context_.memory.entry(shard).copy_bytes;
   if (published.load(std::memory_order_relaxed) != bytes) published = bytes;
 }
 

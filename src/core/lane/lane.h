@@ -64,7 +64,7 @@ class Lane {
 
   Holding* holding(ShardId shard);
   void submit(Op& op);
-  void publish_size(Rank rank, std::uint64_t bytes);
+  void publish_size(ShardId shard, std::uint64_t bytes);
   bool read_inbox();
   bool deliver_loopback();
   void clear_exited_ranks();

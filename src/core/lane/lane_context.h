@@ -176,8 +176,7 @@ class LaneContext {
   Instant next_question() const;
   // Whether a rank needs the answer. Those that have not told their timeout always do.
   bool take_question(ShardId shard) const {
-    return memory.entry(owner_of(shard)).wants_repair_news.exchange(false) ||
-           memory.header().least_timeout.load() == Duration{};
+    return memory.entry(shard).wants_repair_news.exchange(false) || memory.header().least_timeout.load() == Duration{};
   }
 
   // Every op passes through accept once, and then through finish once. A malformed one is refused here.

@@ -59,7 +59,7 @@ void MirrorWitnesses::on_view() {
 }
 
 bool MirrorWitnesses::on_answer(NodeId from, const wire::Vouch& answer) {
-  const ShardId shard = shard_of(answer.rank, false);
+  const ShardId shard = answer.shard;
   const auto found = horizons_.find(shard);
   if (found == horizons_.end()) return false;
   Horizon& horizon = found->second;
@@ -77,7 +77,7 @@ void MirrorWitnesses::send_questions() {
   for (auto at = to_ask_.begin(); at != to_ask_.end(); at = std::upper_bound(at, to_ask_.end(), *at)) {
     const Placement placement = context_.view->placement(*at);
     const std::uint64_t serial = horizons_.at(*at).asked = context_.last_serial();
-    context_.send(placement.mirror, wire::AskVouch{serial, tenure_of(placement), owner_of(*at)});
+    context_.send(placement.mirror, wire::AskVouch{serial, tenure_of(placement), *at});
   }
   to_ask_.clear();
 }

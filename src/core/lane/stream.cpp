@@ -237,13 +237,13 @@ void Stream::follow_repair() {
 void Stream::on_repair_steps(NodeId from, const wire::RepairSteps& news) {
   if (!is_current(from, news.epoch) || news.steps <= repair_steps_) return;
   repair_steps_ = news.steps;
-  ++context_.memory.entry(owner_of(shard_)).repair_news;
+  ++context_.memory.entry(shard_).repair_news;
 }
 
 // So is an answer to the oldest request, whichever rank's it is: the others only wait for their turn.
 void Stream::note_progress() {
   if (is_blocked_ || std::exchange(progress_noted_in_, context_.round) == context_.round) return;
-  ++context_.memory.entry(owner_of(shard_)).queue_news[is_unmirrored(shard_)];
+  ++context_.memory.entry(shard_).queue_news;
 }
 
 // The streams to one node share a connection, so the op whose turn it is may be another stream's. Only one that is no

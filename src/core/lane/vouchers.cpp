@@ -19,15 +19,13 @@ void Vouchers::on_view() {
   if (context_.lane == 0) context_.memory.header().doubts_membership = context_.doubts_membership;
 }
 
-wire::Tenure Vouchers::tenure_of(Rank rank) const {
-  return ferry::tenure_of(context_.view->placement(shard_of(rank, false)));
-}
+wire::Tenure Vouchers::tenure_of(Rank rank) const { return ferry::tenure_of(context_.view->placement(shard_of(rank))); }
 
 // A lost shard has no holder who must know of an expulsion.
 // An operator can give up even the last holders. So if all are on this machine, the rank's home must answer too.
 Vouchers::Panel Vouchers::panel_of(Rank rank) const {
   const View& view = *context_.view;
-  const Placement shard = view.placement(shard_of(rank, false));
+  const Placement shard = view.placement(shard_of(rank));
   if (shard.state == PlacementState::lost) return {};
   Panel panel;
   const auto add = [&](NodeId node) {
@@ -61,7 +59,7 @@ void Vouchers::choose_shard(std::uint32_t from_rank) {
     if (panel.count == 0) continue;
     Instant shunned_until = now;
     for (const NodeId node : panel) shunned_until = std::max(shunned_until, shunned_until_[raw(node)]);
-    const Placement shard = view.placement(shard_of(rank, false));
+    const Placement shard = view.placement(shard_of(rank));
     const Cost cost{shunned_until, shard.previous != kNoNode, panel.count};
     if (!least || cost < *least) least = cost, chosen_ = rank;
   }
@@ -70,20 +68,24 @@ void Vouchers::choose_shard(std::uint32_t from_rank) {
 
 // A node that has long been out of touch may have been expelled along with the one that asks.
 void Vouchers::on_question(NodeId from, const wire::AskVouch& question) {
-  if (raw(question.rank) >= context_.view->layout().ranks()) return;
-  if (tenure_of(question.rank) > question.tenure && !planted(Bug::witness_after_takeover)) return;
-  if (context_.is_in_touch()) context_.send(from, wire::Vouch{question.serial, question.tenure, question.rank});
+  if (!context_.view->has_mirrored(question.shard)) return;
+  if (ferry::tenure_of(context_.view->placement(question.shard)) > question.tenure &&
+      !planted(Bug::witness_after_takeover))
+    return;
+  if (context_.is_in_touch()) context_.send(from, wire::Vouch{question.serial, question.tenure, question.shard});
 }
 
 // An answer counts however late it is.
 void Vouchers::on_answer(NodeId from, const wire::Vouch& answer) {
-  if (answer.serial > context_.last_serial() || raw(answer.rank) >= context_.view->layout().ranks()) return;
+  if (answer.serial > context_.last_serial() || !context_.view->has_mirrored(answer.shard)) return;
   should_choose_ |= std::exchange(shunned_until_[raw(from)], {}) != Instant{};
-  const Panel panel = panel_of(answer.rank);
-  if (answer.tenure != tenure_of(answer.rank) || std::ranges::count(panel, from) == 0) return;
-  answers_[{answer.rank, from}] = answer;
+  if (kind_of(answer.shard) != ShardKind::general) return;
+  const Rank rank = owner_of(answer.shard);
+  const Panel panel = panel_of(rank);
+  if (answer.tenure != tenure_of(rank) || std::ranges::count(panel, from) == 0) return;
+  answers_[{rank, from}] = answer;
   std::uint64_t serial = answer.serial;
-  for (const NodeId node : panel) serial = std::min(serial, answered_by(node, answer.rank));
+  for (const NodeId node : panel) serial = std::min(serial, answered_by(node, rank));
   context_.vouch_for(serial);
   if (serial < answer.serial) return;
   if (std::exchange(is_voucher_late_, false) || (to_nodes_ && to_nodes_->serial <= serial)) to_nodes_.reset();
@@ -111,7 +113,7 @@ void Vouchers::shun(NodeId silent, Instant now) {
 
 void Vouchers::send_question() {
   for (const NodeId node : panel_of(*chosen_))
-    context_.send(node, wire::AskVouch{to_nodes_->serial, tenure_of(*chosen_), *chosen_});
+    context_.send(node, wire::AskVouch{to_nodes_->serial, tenure_of(*chosen_), shard_of(*chosen_)});
 }
 
 void Vouchers::ask_nodes(Instant now) {

@@ -7,7 +7,7 @@
 // frozen and expelled along with this one. But a shard leaves its holders only if one of them sees it go, and its last
 // holders are never expelled. Without such a shard only the log counts.
 //
-// One question serves all gets that wait. Mostly it is about a shard of this node, and so goes to one other.
+// One question serves all gets that wait. Mostly it is about a general shard of this node, and so goes to one other.
 #pragma once
 
 #include <array>

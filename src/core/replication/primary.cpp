@@ -151,7 +151,7 @@ void Primary::stop() {
 }
 
 void Primary::propose(EventKind kind, std::uint32_t epoch, std::int32_t status) {
-  context_.outbox.propose({.kind = kind, .rank = owner_of(shard_), .epoch = epoch, .status = status});
+  context_.outbox.propose(about(shard_, {.kind = kind, .epoch = epoch, .status = status}));
 }
 
 // Once a rank has been reported, nothing more from it may appear. But the previous holder would bring back any write of
@@ -194,7 +194,7 @@ void Primary::drop_third_copy() {
 
 bool Primary::should_move() const {
   if (placement_.state != PlacementState::serving || !is_logged()) return false;
-  return !placement_.is_moving() && (has_third_copy() || context_.view->should_swap(owner_of(shard_)));
+  return !placement_.is_moving() && (has_third_copy() || context_.view->should_swap(shard_));
 }
 
 // A proposal cannot be taken back, and gives up the mirror whenever it lands. So none goes to a store that hangs
@@ -208,7 +208,7 @@ void Primary::prepare_move() {
   using enum Move::Step;
   gate_.opening = 0;
   if (move_.step == none) {
-    const bool to_third_copy = !context_.view->should_swap(owner_of(shard_));
+    const bool to_third_copy = !context_.view->should_swap(shard_);
     if (to_third_copy && !store_has_answered_lately()) return;
     move_ = {.step = marked, .to_third_copy = to_third_copy};
     // Without the mark a third copy could answer no sealed get until its own mirror had been heard from.

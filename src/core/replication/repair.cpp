@@ -23,7 +23,7 @@ Repair::Repair(LaneContext& context, ShardId shard, Replica& replica, Replicatio
       shard_(shard),
       replica_(replica),
       log_(log),
-      progress_(context.memory.entry(owner_of(shard)).repair),
+      progress_(context.memory.entry(shard).repair),
       stage_(tail ? Stage::joining : Stage::filling),
       tail_(tail) {
   if (tail) {

@@ -21,10 +21,10 @@ class RightOfWay {
   bool is_claimed(const View& view) {
     if (std::exchange(version_, view.version()) == view.version()) return is_claimed_;
     is_claimed_ = false;
-    for (std::uint32_t rank = 0; rank < view.layout().ranks() && !is_claimed_; ++rank) {
-      const Placement shard = view.placement(shard_of(Rank{rank}, false));
-      is_claimed_ = shard.is_being_repaired() && !shard.rejoining && shard.mirror != kNoNode &&
-                    view.are_apart(shard.primary, shard.mirror);
+    for (const ShardId id : view.shards()) {
+      const Placement shard = view.placement(id);
+      is_claimed_ |= shard.is_being_repaired() && !shard.rejoining && shard.mirror != kNoNode &&
+                     view.are_apart(shard.primary, shard.mirror);
     }
     return is_claimed_;
   }

@@ -14,14 +14,14 @@
 
 namespace ferry {
 
-enum class EventKind : std::uint32_t {
+enum class EventKind : std::uint16_t {
   // Appended by agents, and void unless (author, incarnation) is a live agent.
   join,         // The author has started. It waits with this until any earlier agent of its node has failed.
   expel,        // `subject` has been silent for too long. Void if it holds the last copy of a shard, or if
                 // `epoch` is not the author's NodeInfo::neighbours_expelled.
   rank_failed,  // Incarnation `epoch` of `rank` exited without finalising, and all that it wrote is delivered.
   node_done,    // Every rank of the author has gone. Void unless `epoch` is its NodeInfo::newcomers.
-  promote,      // The author takes over the shard of `rank`, and `subject` (or nobody) becomes its mirror.
+  promote,      // The author takes over a shard of `rank`, and `subject` (or nobody) becomes its mirror.
   remirror,     // The author, its primary, makes `subject` (or nobody) the mirror.
   move,         // The author, its primary, swaps roles with the mirror. Or, if `status` names a transfer, that third
                 // copy replaces the mirror. The author serves on until it hears of this, and then hands over.
@@ -121,6 +121,7 @@ inline constexpr std::int32_t kUnlessNeeded = 1;
 
 struct Event {
   EventKind kind{};
+  ShardKind shard_kind{};  // Which shard of `rank` is meant.
   NodeId author = kNoNode;
   Incarnation incarnation{};
   NodeId subject = kNoNode;
@@ -137,9 +138,16 @@ struct Event {
   JobRules rules;
   Zone zone;
 
+  ShardId shard() const { return shard_of(rank, shard_kind); }
   bool operator==(const Event& other) const { return __builtin_memcmp(this, &other, sizeof other) == 0; }
 };
 static_assert(std::has_unique_object_representations_v<Event>, "events are stored as their bytes");
+
+inline Event about(ShardId shard, Event event) {
+  event.rank = owner_of(shard);
+  event.shard_kind = kind_of(shard);
+  return event;
+}
 
 // The newcomers count from the round of the whole job that follows so many. Void unless View::roster is still that.
 inline Event admit_event(std::uint32_t roster, std::uint64_t rounds, Door door) {

@@ -69,28 +69,30 @@ bool View::has_deals() const { return std::ranges::count(nodes_, 0, &NodeInfo::d
 
 // Higher is better. A shard is best at home, where its rank reaches it through shared memory. It gets there by way of
 // the mirror's place, so it must meanwhile be led from another machine, and another zone.
-int View::fitness_to_lead(Rank rank, NodeId id) const {
-  const NodeId home = layout_->home(rank);
+int View::fitness_to_lead(ShardId shard, NodeId id) const {
+  const NodeId home = layout_->home(owner_of(shard));
   const Distance enough = planted(Bug::way_home_ignores_zones) ? Distance::machine : Distance::zone;
-  if (placements_[raw(rank)].invited == home)
+  if (placements_[index_of(shard)].invited == home)
     return 2 * raw(std::min(distance(*this, id, home), enough)) + !is_vacating(id);
   if (is_vacating(id)) return is_leaving(id) ? -1 : 0;
   return id == home ? 2 : 1;
 }
 
-bool View::should_swap(Rank rank) const {
-  const Placement& shard = placements_[raw(rank)];
+bool View::should_swap(ShardId id) const {
+  if (!has_mirrored(id)) return false;
+  const Placement& shard = placements_[index_of(id)];
   return shard.state == PlacementState::serving && shard.mirror != kNoNode && !shard.is_moving() &&
-         fitness_to_lead(rank, shard.mirror) > fitness_to_lead(rank, shard.primary);
+         fitness_to_lead(id, shard.mirror) > fitness_to_lead(id, shard.primary);
 }
 
-bool View::is_astray(Rank rank) const {
-  const Placement& shard = placements_[raw(rank)];
+bool View::is_astray(ShardId id) const {
+  const Placement& shard = placements_[index_of(id)];
+  const Rank rank = owner_of(id);
   if (shard.state == PlacementState::lost) return false;
   if (!shard.serves() || shard.invited != kNoNode || shard.giver != kNoNode) return true;
   if (shard.mirror == kNoNode) return false;
   if (hosts_[raw(rank)] != kNoNode) return true;
-  const auto awaits = [&](NodeId id) { return is_live(id) && !is_vacating(id) && !shard.needs(id); };
+  const auto awaits = [&](NodeId node) { return is_live(node) && !is_vacating(node) && !shard.needs(node); };
   const NodeId home = layout().home(rank);
   const bool awaits_buddy = shard.needs(home) && !is_vacating(home) && awaits(buddy(rank));
   const NodeId other = shard.primary == home ? shard.mirror : shard.primary;

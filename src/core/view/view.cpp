@@ -13,11 +13,19 @@ namespace {
 
 constexpr std::uint32_t kMostSecondTries = 2;
 
+std::vector<ShardId> general_shards(std::uint32_t ranks) {
+  std::vector<ShardId> shards;
+  shards.reserve(ranks);
+  for (std::uint32_t rank = 0; rank < ranks; ++rank) shards.push_back(shard_of(Rank{rank}));
+  return shards;
+}
+
 }  // namespace
 
 View::View(std::span<const std::uint32_t> node_of)
     : layout_(std::make_shared<Layout>(node_of)),
       nodes_(layout_->nodes()),
+      shards_(std::make_shared<std::vector<ShardId>>(general_shards(layout_->ranks()))),
       placements_(layout_->ranks()),
       buddies_(layout_->ranks(), kNoNode),
       hosts_(buddies_),
@@ -83,9 +91,9 @@ bool View::apply(const Event& event) {
     case EventKind::decline:
     case EventKind::retire:
     case EventKind::stand_in:
-      if (!authorised || !names_rank || !started()) return false;
+      if (!authorised || !names_rank || !has_mirrored(event.shard()) || !started()) return false;
       effective = end_retirement(event) || end_handover(event) || end_transfer(event) || move_shard(event);
-      placements_[raw(event.rank)].check();
+      placements_[index_of(event.shard())].check();
       break;
     case EventKind::vacate:
     case EventKind::reoccupy:
@@ -215,7 +223,7 @@ bool View::fail_node(NodeId id, Incarnation incarnation, bool gone) {
 }
 
 bool View::move_shard(const Event& event) {
-  Placement& shard = placements_[raw(event.rank)];
+  Placement& shard = placements_[index_of(event.shard())];
   const NodeId author = event.author, mirror = event.subject;
   if (event.epoch != shard.epoch) return false;
   const bool may_move =
@@ -298,7 +306,7 @@ void View::note_lack_of_room(const Event& decline) {
 }
 
 bool View::end_retirement(const Event& event) {
-  Placement& shard = placements_[raw(event.rank)];
+  Placement& shard = placements_[index_of(event.shard())];
   if (shard.retiring == kNoNode || event.epoch != shard.handed_log) return false;
   const bool stands_in = event.kind == EventKind::stand_in && event.author == shard.retiring &&
                          shard.state == PlacementState::orphaned && shard.previous == kNoNode;
@@ -311,7 +319,7 @@ bool View::end_retirement(const Event& event) {
 }
 
 bool View::end_handover(const Event& event) {
-  Placement& shard = placements_[raw(event.rank)];
+  Placement& shard = placements_[index_of(event.shard())];
   if (event.author != shard.taker() || event.epoch != shard.handed_log) return false;
   if (event.kind == EventKind::handed_over) return shard.giver = kNoNode, true;
   // A complaint of silence is from before the move, and its author may have served since.
@@ -324,7 +332,7 @@ bool View::end_handover(const Event& event) {
 }
 
 bool View::end_transfer(const Event& event) {
-  Placement& shard = placements_[raw(event.rank)];
+  Placement& shard = placements_[index_of(event.shard())];
   const NodeId author = event.author;
   if (event.epoch == 0 || event.epoch != shard.transfer()) return false;
   if (event.kind != EventKind::decline || (author != shard.invited && author != shard.primary)) return false;
@@ -377,8 +385,12 @@ void View::arrived() {
   place_shards();
 }
 
+std::size_t View::index_of(ShardId shard) const {
+  return kind_of(shard) == ShardKind::general ? raw(owner_of(shard)) : SIZE_MAX;
+}
+
 Placement View::placement(ShardId shard) const {
-  if (!is_unmirrored(shard)) return placements_[raw(owner_of(shard))];
+  if (!is_unmirrored(shard)) return has_mirrored(shard) ? placements_[index_of(shard)] : Placement{};
   const NodeId home = layout_->home(owner_of(shard));
   const std::uint32_t epoch = 2 * node(home).agents_with_ranks;
   return node(home).has_ranks ? Placement{epoch - 1, PlacementState::serving, home}

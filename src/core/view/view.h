@@ -93,16 +93,18 @@ class View {
   // The nodes that would take a slow one's copies. There are none if more than a third of all would be vacating.
   std::uint32_t count_takers(NodeId slow) const;
   bool are_apart(NodeId one, NodeId other) const { return node(one).machine != node(other).machine; }
-  Placement placement(ShardId shard) const;
-  // Where its shard's mirror belongs, if anywhere: where it began, unless it has been dealt to a host.
+  std::span<const ShardId> shards() const { return *shards_; }  // The mirrored ones.
+  bool has_mirrored(ShardId shard) const { return index_of(shard) < placements_.size(); }
+  Placement placement(ShardId shard) const;  // One that the job does not have is lost, in epoch 0.
+  // Where its shards' mirrors belong, if anywhere: where they began, unless they have been dealt to a host.
   NodeId buddy(Rank rank) const { return (hosts_[raw(rank)] != kNoNode ? hosts_ : buddies_)[raw(rank)]; }
   bool may_deal() const { return may_deal_; }
   bool has_deals() const;
-  // Whether the rank's shard is serving, and its mirror would be the better primary.
-  bool should_swap(Rank rank) const;
+  // Whether it is serving, and its mirror would be the better primary.
+  bool should_swap(ShardId id) const;
   // Whether its copies are about to change nodes, or should, or would for an allocation that lacks room.
   // Meanwhile some nodes hold more than their share.
-  bool is_astray(Rank rank) const;
+  bool is_astray(ShardId id) const;
   // Whether some other node, silent or not, has not said for sure that a copy of this size is too large for it.
   bool may_fit_beside(NodeId primary, std::uint64_t bytes) const;
   bool is_invited(NodeId id) const;            // To make a third copy of some shard.
@@ -138,10 +140,11 @@ class View {
   // Counts the events that made a move, or ended an invitation and so any move to that node.
   std::uint64_t moves_decided() const { return moves_decided_; }
 
-  // The best mirror for the rank's shard among live nodes that are `usable`, on another machine if there is one.
+  // The best mirror for a shard of the rank among live nodes that are `usable`, on another machine if there is one.
   NodeId choose_mirror(Rank rank, NodeId primary, const std::function<bool(NodeId)>& usable) const;
 
  private:
+  std::size_t index_of(ShardId shard) const;  // In `shards_`, or else beyond its end.
   bool join(const Event& event);
   bool note_safety_of_log(const Event& event);
   bool claim(const Event& event);
@@ -165,7 +168,7 @@ class View {
   bool deal(const Event& event);
   bool end_deals();
   void set_dealt(NodeId id, std::int32_t dealt);
-  int fitness_to_lead(Rank rank, NodeId id) const;
+  int fitness_to_lead(ShardId shard, NodeId id) const;
   void arrived();
   void place_shards();
   void choose_buddies();
@@ -173,7 +176,8 @@ class View {
 
   std::shared_ptr<const Layout> layout_;
   std::vector<NodeInfo> nodes_;
-  std::vector<Placement> placements_;  // Of each rank's mirrored shard.
+  std::shared_ptr<const std::vector<ShardId>> shards_;  // The general ones come first, by rank.
+  std::vector<Placement> placements_;                   // Of each of those.
   std::vector<NodeId> buddies_, hosts_;
   std::vector<RankInfo> ranks_;
   RankAdmission last_admission_;

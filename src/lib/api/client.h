@@ -50,7 +50,7 @@ struct Client {
     Segment* segment;
     if (const Status status = find(address.segment, segment)) return status;
     if (const Status status = check_rank(address.rank)) return status;
-    target = {segment, shard_of(Rank(address.rank), segment->unmirrored), segment->sizes.of(Rank(address.rank))};
+    target = {segment, segment->shard(Rank(address.rank)), segment->sizes.of(Rank(address.rank))};
     return FERRY_OK;
   }
   // Locates it, and checks that the segment's state allows the access.

@@ -21,7 +21,7 @@ int ferry_is_far(ferry_address from) try {
   if (is_failing || the_client == nullptr || std::uint32_t(from.rank) >= the_client->attachment.ranks()) return 0;
   const Segment* segment = the_client->segments.find(SegmentId{from.segment.id});
   if (segment == nullptr) return 0;
-  const Target target{segment, shard_of(Rank(from.rank), segment->unmirrored), segment->sizes.of(Rank(from.rank))};
+  const Target target{segment, segment->shard(Rank(from.rank)), segment->sizes.of(Rank(from.rank))};
   return is_far(*the_client, target, from.offset) ? 1 : 0;
 } catch (const std::bad_alloc&) {
   return 0;

@@ -32,7 +32,7 @@ Status make_room_for_the_failed(Client& client, Rounds& rounds, const Pool::Plan
   Allocation allocation(client.attachment, client.rma, rounds);
   for (std::uint32_t rank = 0; rank < client.attachment.ranks() && plan.host == client.attachment.rank(); ++rank)
     if (segment.sizes.of(Rank{rank}) == 0)
-      rounds.refuse(allocation.reserve(segment.id, segment, shard_of(Rank{rank}, false), room, 0));
+      rounds.refuse(allocation.reserve(segment.id, segment, shard_of(Rank{rank}), room, 0));
   return rounds.run();
 }
 
@@ -40,7 +40,7 @@ Status make_room_for_the_failed(Client& client, Rounds& rounds, const Pool::Plan
 // and the cells. If the host fails meanwhile, another rank takes its place.
 Status create_segment(Client& client, Rounds& rounds, SegmentKind kind, Pool::Plan& plan) {
   const std::uint64_t room = kind.tallies.room(Ledger::job_of(client.attachment)) * kTallyRoom;
-  const std::uint64_t own_room = client.attachment.is_lost(shard_of(client.attachment.rank(), false)) ? 0 : room;
+  const std::uint64_t own_room = client.attachment.is_lost(shard_of(client.attachment.rank())) ? 0 : room;
   for (;;) {
     if (rounds.went_without(plan.host)) {
       if (const Status status = choose_host(client.attachment, rounds, plan.host)) return status;
@@ -134,7 +134,7 @@ Status join_pool(Client& client, Entrance::OpenPool open, Pool::Plan plan) try {
 
 void warn_of_lost_parts(Client& client, Rounds& rounds, const Segment& output) {
   for (std::uint32_t rank = 0; rank < client.attachment.ranks(); ++rank) {
-    const ShardId shard = shard_of(Rank{rank}, output.unmirrored);
+    const ShardId shard = output.shard(Rank{rank});
     if (client.attachment.is_lost(output, Rank{rank}) && output.sizes.of(Rank{rank}) > 0)
       return rounds.warn(explain_if_possible(FERRY_ERR_LOST, [&] { return client.attachment.describe(shard); }));
   }

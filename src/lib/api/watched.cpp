@@ -32,7 +32,7 @@ struct Unwatched<call> {
 // A repair can fill the link to memory that has no part in it, though every node answers its pings. The repair
 // may have ended just before the timeout.
 bool may_be_crowded_out(const NodeMemory& memory, ShardId shard) {
-  const RankEntry& entry = memory.entry(owner_of(shard));
+  const ShardEntry& entry = memory.entry(shard);
   const bool has_met_repair = Deadline::has_seen_risk() || memory.header().shards_at_risk.get() != 0;
   if (!has_met_repair || (entry.awaits_holder && entry.mirror == kNoNode)) return false;
   for (std::uint32_t node = 0; node < memory.shape().nodes; ++node)

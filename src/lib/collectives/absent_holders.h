@@ -17,11 +17,11 @@ inline void tell_absent_holders(const Rounds& rounds, const Attachment& attachme
   };
   if (!any_rank([&](Rank rank) { return attachment.node_failed_at(rank) != 0; })) return;
   for (Rank owner{0}; raw(owner) < attachment.ranks(); owner = Rank{raw(owner) + 1}) {
-    const NodeId primary = attachment.memory().entry(owner).primary;
+    const NodeId primary = attachment.memory().entry(shard_of(owner)).primary;
     const auto was_counted_there = [&](Rank rank) {
       return attachment.memory().entry(rank).home == primary && !rounds.went_without(rank);
     };
-    if (!was_counted_there(owner) && !any_rank(was_counted_there)) ask_for_tally(shard_of(owner, false), {}, rma);
+    if (!was_counted_there(owner) && !any_rank(was_counted_there)) ask_for_tally(shard_of(owner), {}, rma);
   }
 }
 

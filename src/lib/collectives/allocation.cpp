@@ -23,7 +23,7 @@ std::string in_mib(std::uint64_t bytes) { return std::to_string(round_up(bytes, 
 // first adds up what it would have to hold, so that a segment that cannot fit is refused before it fills the memory.
 Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes) {
   const NodeMemory& memory = attachment_.memory();
-  const ShardId shard = shard_of(attachment_.rank(), segment.unmirrored);
+  const ShardId shard = segment.shard(attachment_.rank());
   if (bytes > kMaxSegmentBytes) {
     rounds_.refuse(
         explain_if_possible(FERRY_ERR_NO_MEMORY, [&] { return "no machine has " + std::to_string(bytes) + " bytes"; }));
@@ -65,7 +65,7 @@ Status Allocation::admit(const Segment& segment) const {
   std::uint64_t on_node = 0, on_machine = 0;
   for (std::uint32_t rank = 0; rank < attachment_.ranks(); ++rank) {
     const std::uint64_t bytes = round_up(segment.sizes.of(Rank{rank}), kPageBytes);
-    for (const NodeId holder : attachment_.holders_of(shard_of(Rank{rank}, segment.unmirrored))) {
+    for (const NodeId holder : attachment_.holders_of(segment.shard(Rank{rank}))) {
       if (holder == memory.shape().node) on_node += bytes;
       if (holder != kNoNode && memory.entry(holder).same_machine) on_machine += bytes;
     }
@@ -147,7 +147,7 @@ void Allocation::drop_parts_of_failed(SegmentId id, const Segment& segment) {
 }
 
 void Allocation::drop(SegmentId id, const Segment& segment, Rank rank) {
-  rma_.routes.via_agent.send_control(shard_of(rank, segment.unmirrored), {.segment = id, .verb = Verb::drop}, {});
+  rma_.routes.via_agent.send_control(segment.shard(rank), {.segment = id, .verb = Verb::drop}, {});
 }
 
 }  // namespace ferry

@@ -13,7 +13,7 @@ constexpr std::uint64_t kStrays = 1, kRoomWasMade = 2;  // Flags of the first ro
 // Of the copies that this node is sending.
 std::uint64_t kib_copied(const NodeMemory& memory) {
   std::uint64_t kib = 0;
-  for (std::uint32_t rank = 0; rank < memory.shape().ranks; ++rank) kib += memory.entry(Rank{rank}).repair.sent_kib;
+  memory.for_each_mirrored([&](ShardId shard) { kib += memory.entry(shard).repair.sent_kib; });
   return kib;
 }
 

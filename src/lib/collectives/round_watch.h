@@ -27,8 +27,9 @@ class RoundWatch {
     if (Clock::now() < std::max(memory.header().in_job_until.load(), place.needs_no_log_until.load()))
       had_log_at_ = looked_at_;
     if (looked_at_ - std::min(had_log_at_, longest ? longest->since : looked_at_) < limit) return FERRY_OK;
-    return leave_job(attachment_,
-                     [&] { return longest ? attachment_.describe(shard_of(longest->rank, true)) : "the event log"; });
+    return leave_job(attachment_, [&] {
+      return longest ? attachment_.describe(shard_of(longest->rank, ShardKind::unmirrored)) : "the event log";
+    });
   }
 
  private:

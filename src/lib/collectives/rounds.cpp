@@ -63,7 +63,7 @@ Status Rounds::conclude(Status status) {
 Status Rounds::choose_status(Status status) {
   if (status == FERRY_OK && inexact_first_ && inexact_ && warning_ == FERRY_ERR_RANKS_FAILED) return FERRY_ERR_INEXACT;
   if (inexact_ && warning_ != FERRY_ERR_INEXACT)
-    rma_.flusher.report_later(shard_of(attachment_.rank(), false), FERRY_ERR_INEXACT);
+    rma_.flusher.report_later(shard_of(attachment_.rank()), FERRY_ERR_INEXACT);
   if (status == FERRY_OK) return warning_;
   if (status != warning_) rma_.flusher.report_later(found_at_start_);  // A flush may come before the next collective.
   if (warning_ != FERRY_ERR_RANKS_FAILED) history_.unreported_warning = warning_;
@@ -183,7 +183,7 @@ void Rounds::look_into_failures(std::uint32_t at_last_round) {
   if (is_world())
     warn(FERRY_ERR_INEXACT);
   else
-    rma_.flusher.report_later(shard_of(attachment_.rank(), false), FERRY_ERR_INEXACT);
+    rma_.flusher.report_later(shard_of(attachment_.rank()), FERRY_ERR_INEXACT);
 }
 
 Status Rounds::run(CollectiveCall call, const Values& values) {

@@ -21,8 +21,8 @@ std::byte* Scratch::take(Rounds& rounds) {
   const std::uint64_t plenty = plenty_for(memory);
   if (!has_part_ && memory.header().allowance.get() >= plenty && may_borrow(memory, plenty)) {
     has_part_ = true;
-    if (Allocation(attachment_, rma_, rounds).reserve(segment_.id, segment_, shard_of(rank, true), kBytes, kBytes) !=
-        FERRY_OK)
+    if (Allocation(attachment_, rma_, rounds)
+            .reserve(segment_.id, segment_, shard_of(rank, ShardKind::unmirrored), kBytes, kBytes) != FERRY_OK)
       give_up();
   }
   return has_part_ ? find(rank) : nullptr;
@@ -32,8 +32,8 @@ std::byte* Scratch::take(Rounds& rounds) {
 bool Scratch::give_up() {
   if (!std::exchange(has_part_, false) && find(attachment_.rank()) == nullptr) return false;
   attachment_.memory().give_back(segment_.id);
-  rma_.routes.via_agent.send_control(shard_of(attachment_.rank(), true), {.segment = segment_.id, .verb = Verb::drop},
-                                     {});
+  rma_.routes.via_agent.send_control(shard_of(attachment_.rank(), ShardKind::unmirrored),
+                                     {.segment = segment_.id, .verb = Verb::drop}, {});
   rma_.flusher.settle();
   return true;
 }
@@ -56,7 +56,9 @@ void Scratch::Buffer::keep_at_most(std::size_t bytes) {
 }
 
 std::byte* Scratch::find(Rank rank) const {
-  return LocalPath(attachment_.memory(), shard_of(rank, true), segment_.id, kBytes, attachment_.local_rank()).base();
+  return LocalPath(attachment_.memory(), shard_of(rank, ShardKind::unmirrored), segment_.id, kBytes,
+                   attachment_.local_rank())
+      .base();
 }
 
 }  // namespace ferry

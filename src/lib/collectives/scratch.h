@@ -29,7 +29,7 @@ class Scratch {
     std::size_t bytes_ = 0;
   } draft, terms;
 
-  [[nodiscard]] Target part_of(Rank rank) const { return {&segment_, shard_of(rank, true), kBytes}; }
+  [[nodiscard]] Target part_of(Rank rank) const { return {&segment_, shard_of(rank, ShardKind::unmirrored), kBytes}; }
   [[nodiscard]] std::byte* find(Rank rank) const;  // Null unless this process can reach that part directly.
 
  private:

@@ -30,7 +30,10 @@ bool have_failed_ranks_left_range(std::uint32_t writers, const Team* owners, std
       for (std::uint32_t i = 0; i < attachment.ranks(); ++i) {
         const Rank owner{(raw(attachment.rank()) + i) % attachment.ranks()};
         if (!team.has(owner) || (owners != nullptr && !owners->has(owner))) continue;
-        if (ask_for_tally(shard_of(owner, unmirrored), question, rma).value_or(TaskTally{}).inexact) return true;
+        if (ask_for_tally(shard_of(owner, unmirrored ? ShardKind::unmirrored : ShardKind::general), question, rma)
+                .value_or(TaskTally{})
+                .inexact)
+          return true;
       }
       return false;
     };

@@ -113,7 +113,7 @@ bool was_freed(Rma& rma, const SegmentRecord& record) {
   segment.sizes.steps = record.sizes;
   for (const RankRun& run : record.members)
     for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank) {
-      const Target part{&segment, shard_of(Rank{rank}, segment.unmirrored), segment.sizes.of(Rank{rank})};
+      const Target part{&segment, segment.shard(Rank{rank}), segment.sizes.of(Rank{rank})};
       std::byte first{};
       Status status = part.size > 0 ? FERRY_ERR_UNREACHABLE : FERRY_OK;
       const AmongRanks among_ranks(AmongRanks::Stage::midway);

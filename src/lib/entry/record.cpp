@@ -80,7 +80,7 @@ void RecordMemory::drop(ShardId shard) {
 // A job of one rank has one node, so its unmirrored memory is as safe as any.
 std::optional<ShardId> RecordMemory::shard_of_spare() const {
   const Rank next{(raw(host_) + 1) % attachment_.ranks()};
-  const ShardId spare = shard_of(next, next == host_);
+  const ShardId spare = shard_of(next, next == host_ ? ShardKind::unmirrored : ShardKind::general);
   return attachment_.is_lost(spare) ? std::nullopt : std::optional(spare);
 }
 
@@ -178,7 +178,8 @@ Status RecordMemory::read_from(ShardId shard, Record& record) {
 Status RecordMemory::search(Record& record) {
   const std::uint32_t ranks = attachment_.ranks();
   for (std::uint32_t place = 0; place < std::max(ranks, 2U); ++place) {
-    const Status status = read_from(shard_of(Rank{place % ranks}, place == ranks), record);
+    const Status status =
+        read_from(shard_of(Rank{place % ranks}, place == ranks ? ShardKind::unmirrored : ShardKind::general), record);
     const bool goes_on =
         status == FERRY_OK ? record.lacks_state : status == FERRY_ERR_BOUNDS || status == FERRY_ERR_LOST;
     if (!goes_on) return status;

@@ -50,7 +50,7 @@ class RecordMemory {
   Status search(Record& record);  // The same, for an heir. It does not know the host, and takes what there is.
 
  private:
-  ShardId home() const { return shard_of(host_, false); }
+  ShardId home() const { return shard_of(host_); }
   std::optional<ShardId> shard_of_spare() const;
   void drop(ShardId shard);
   void drop_spare();  // An earlier writer may have left one.

@@ -65,13 +65,13 @@ class Attachment {
   // Costs a system call, but also notices an agent that was killed.
   bool has_lost_agent() const;
   // Whether it can be used no more. An unmirrored one serves again once its rank is back, but without its old parts.
-  bool is_lost(ShardId shard) const { return memory_->entry(owner_of(shard)).lost[is_unmirrored(shard)]; }
+  bool is_lost(ShardId shard) const { return memory_->entry(shard).lost; }
   // Whether what it held after the first so many failures is gone. That never becomes false again.
   bool is_lost_since(ShardId shard, std::uint32_t failures) const {
     return is_lost(shard) || (is_unmirrored(shard) && node_failed_at(owner_of(shard)) > failures);
   }
   bool is_lost(const Segment& segment, Rank owner) const {
-    return is_lost_since(shard_of(owner, segment.unmirrored), segment.failures_before);
+    return is_lost_since(segment.shard(owner), segment.failures_before);
   }
   std::uint32_t node_failed_at(Rank rank) const { return memory_->entry(rank).node_failed_at; }
   // Whether the last round did not count the rank, given that round's count of failures.
@@ -90,8 +90,8 @@ class Attachment {
   }
   // The shard's primary and its mirror, as last published: for messages and estimates, never for safety.
   std::array<NodeId, 2> holders_of(ShardId shard) const {
-    const RankEntry& entry = memory_->entry(owner_of(shard));
-    if (is_unmirrored(shard)) return {entry.home, kNoNode};
+    const ShardEntry& entry = memory_->entry(shard);
+    if (is_unmirrored(shard)) return {memory_->entry(owner_of(shard)).home, kNoNode};
     return {entry.primary.load(std::memory_order_relaxed), entry.mirror.load(std::memory_order_relaxed)};
   }
 

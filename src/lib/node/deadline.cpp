@@ -5,16 +5,13 @@ namespace {
 
 // One number that changes with all news of a shard. That of its queue is in the lower half.
 constexpr std::uint32_t kHalf = 1U << 16U;
-std::uint32_t news_of(const RankEntry& entry, bool is_mirrored) {
-  return is_mirrored ? entry.repair_news * kHalf + entry.queue_news[0] % kHalf : entry.queue_news[1] % kHalf;
-}
+std::uint32_t news_of(const ShardEntry& entry) { return entry.repair_news * kHalf + entry.queue_news % kHalf; }
 
 // A log that is silent cannot say what memory awaits a holder, so all is taken to, for as long as a pause may last.
 bool may_await_holder(const Attachment& attachment, ShardId shard) {
   if (is_unmirrored(shard)) return false;
   const Instant now = Clock::now(), until = attachment.memory().header().in_job_until;
-  return attachment.memory().entry(owner_of(shard)).awaits_holder ||
-         (now >= until && now - attachment.settings().expel < until);
+  return attachment.memory().entry(shard).awaits_holder || (now >= until && now - attachment.settings().expel < until);
 }
 
 }  // namespace
@@ -42,10 +39,10 @@ Status Deadline::advance(const Attachment& attachment, std::optional<ShardId> sh
 // News of a repair is rare, so its end counts as a step too.
 bool Deadline::sees_life(const Attachment& attachment, ShardId shard) {
   call_.awaited = shard;
-  RankEntry& entry = attachment.memory().entry(owner_of(shard));
+  ShardEntry& entry = attachment.memory().entry(shard);
   if (stuck_ >= attachment.settings().timeout / 4) entry.wants_repair_news = true;
-  const bool is_mirrored = !is_unmirrored(shard), awaits_holder = is_mirrored && entry.awaits_holder;
-  const std::uint32_t news = news_of(entry, is_mirrored);
+  const bool awaits_holder = entry.awaits_holder;
+  const std::uint32_t news = news_of(entry);
   const bool has_news = std::exchange(news_, news) != news;
   const bool has_found_holder = std::exchange(awaited_holder_, awaits_holder) && !awaits_holder;
   return std::exchange(watched_, shard) == shard && (has_news || has_found_holder);

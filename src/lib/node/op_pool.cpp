@@ -112,7 +112,7 @@ std::optional<OpSlot> OpPool::take(ShardId shard, std::size_t bytes, OpUse use, 
   const Claim claim{by_node_.of(node_account), by_shard_.of(shard_account), has_just_answered};
   if (!is_within_share(slot, claim, whole_weight_, free_weight_)) return std::nullopt;
   if (slot.pages > 0) {
-    if (use == OpUse::ordinary && !is_unmirrored(shard)) slot.mirror = memory_.entry(owner_of(shard)).mirror;
+    if (use == OpUse::ordinary && !is_unmirrored(shard)) slot.mirror = memory_.entry(shard).mirror;
     const bool has_pages = take_pages(slot, claim);
     let_go_of_extras();
     if (!has_pages) return std::nullopt;

@@ -97,7 +97,10 @@ struct SegmentKind {
   // If this has cells, the segment is a pool's own, and each part is the room for its shard's tallies.
   TallyPlan tallies;
   std::uint32_t failures_before = 0;  // The job's count. A node that fails later takes its unmirrored parts along.
+  ShardKind mirrored_kind = ShardKind::general;
 
+  ShardKind shard_kind() const { return unmirrored ? ShardKind::unmirrored : mirrored_kind; }
+  ShardId shard(Rank owner) const { return shard_of(owner, shard_kind()); }  // That holds the rank's part.
   bool has_tallies() const { return tallies.cells > 0; }
 };
 

@@ -111,7 +111,7 @@ Fold::Block Fold::first_block_of(Slots slots) const {
   const SlotKey key = slots.front().key;
   const auto end = std::ranges::find_if(slots, [&](UsedSlot slot) { return slot.key.address() != key.address(); });
   const Rank rank = Rank(key.rank);
-  const Target home{&segment_, shard_of(rank, segment_.unmirrored), segment_.sizes.of(rank)};
+  const Target home{&segment_, segment_.shard(rank), segment_.sizes.of(rank)};
   const std::uint64_t offset = std::uint64_t{key.block} * kBlockBytes;
   return {home, offset, std::min(kBlockBytes, home.size - offset), {slots.begin(), end}};
 }

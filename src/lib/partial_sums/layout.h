@@ -68,12 +68,12 @@ std::vector<Hosts> hosts_by_node(const Attachment& attachment, const Team& team,
 bool has_nodes_for_partial_sums(const Attachment& attachment, const Team& team, std::uint32_t failures);
 
 inline Target marks_of(const Segment& scratch, Rank home) {
-  return {&scratch, shard_of(home, false), scratch.sizes.of(home)};
+  return {&scratch, scratch.shard(home), scratch.sizes.of(home)};
 }
 
 inline SetPlace place_of(const Segment& scratch, const Hosts& hosts, std::uint32_t set) {
   const Rank host = hosts[set % hosts.size()];
-  return {{&scratch, shard_of(host, false), scratch.sizes.of(host)}, set / hosts.size()};
+  return {{&scratch, scratch.shard(host), scratch.sizes.of(host)}, set / hosts.size()};
 }
 
 }  // namespace ferry

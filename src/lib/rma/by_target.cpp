@@ -22,7 +22,7 @@ ByTarget::ByTarget(const ferry_addresses& addresses, std::size_t bytes, Segment&
     if (rank == ranks) rank = 0;
     const std::span pieces(pieces_.get() + next_[rank], pieces_.get() + next_[rank + 1]);
     if (pieces.empty()) continue;
-    const Target target{&segment, shard_of(Rank{rank}, segment.unmirrored), segment.sizes.of(Rank{rank})};
+    const Target target{&segment, segment.shard(Rank{rank}), segment.sizes.of(Rank{rank})};
     shares_.push_back({target, Patch(0, pieces)});
   }
 }

@@ -52,7 +52,7 @@ Status Flusher::flush(std::optional<Rank> target, bool reports_old_loss, WriteEr
   }
   if (!writer_.has_written_mirrored_memory()) return FERRY_OK;
   if (const Status status = wait_for_right_to_confirm()) return status;
-  const bool unprotected = target ? memory.entry(*target).unprotected : memory.header().unprotected;
+  const bool unprotected = target ? memory.entry(shard_of(*target)).unprotected : memory.header().unprotected;
   return unprotected ? FERRY_ERR_UNPROTECTED : FERRY_OK;
 }
 
@@ -85,11 +85,12 @@ Status Flusher::check_copies(Lock& lock, std::optional<Rank> target, bool report
   for (Rank owner{first}; raw(owner) < end; owner = Rank{raw(owner) + 1}) {
     const WrittenShards::Marks marks = written.of(owner);
     const bool is_covered = target.value_or(owner) == owner, has_sums = marks.hosted && !is_narrow;
-    if (is_covered && marks.unmirrored && attachment_.is_lost_since(shard_of(owner, true), marks.node_failed_at))
-      errors.add(shard_of(owner, true), FERRY_ERR_LOST);
+    if (is_covered && marks.unmirrored &&
+        attachment_.is_lost_since(shard_of(owner, ShardKind::unmirrored), marks.node_failed_at))
+      errors.add(shard_of(owner, ShardKind::unmirrored), FERRY_ERR_LOST);
     if (!(is_covered && marks.ever) && !has_sums) continue;
-    const RankEntry& entry = memory.entry(owner);
-    const ShardId shard = shard_of(owner, false), destination = shard_of(target.value_or(owner), false);
+    const ShardEntry& entry = memory.entry(shard_of(owner));
+    const ShardId shard = shard_of(owner), destination = shard_of(target.value_or(owner));
     const bool is_unflushed = has_sums || marks.mirrored;
     if (is_unflushed ? entry.awaits_holder : entry.awaits_second_copy) {
       if (const Status status = ask_for_two_copies(lock, shard, destination, is_unflushed || reports_old_loss))

@@ -157,8 +157,8 @@ Status Mutexes::await_cut_off(Rank failed) {
   const std::uint32_t failures = attachment_.memory().entry(failed).node_failed_at;
   if (failures <= cut_off_) return FERRY_OK;
   for (std::uint32_t rank = 0; rank < attachment_.ranks(); ++rank)
-    for (const bool unmirrored : {false, true}) {
-      const ShardId shard = shard_of(Rank{rank}, unmirrored);
+    for (const ShardKind kind : {ShardKind::general, ShardKind::unmirrored}) {
+      const ShardId shard = shard_of(Rank{rank}, kind);
       const Status status = ask(shard);
       if (status != FERRY_OK && status != FERRY_ERR_LOST) return refuse_if_timed_out(status, attachment_, shard);
     }

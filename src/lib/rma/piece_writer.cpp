@@ -203,7 +203,8 @@ PackingFacts PieceWriter::packing_facts(ShardId shard, const Action& action) con
 // went to the same target by another shard are finished.
 Status PieceWriter::wait_for_other_shards(Lock& lock, ShardId shard, ShardId destination) {
   if (shard == destination && !in_flight_.may_have_diverted_writes())
-    return wait_for_writes(lock, shard_of(owner_of(shard), !is_unmirrored(shard)));
+    return wait_for_writes(
+        lock, shard_of(owner_of(shard), is_unmirrored(shard) ? ShardKind::general : ShardKind::unmirrored));
   const Status status = in_flight_.wait(lock, Timeout::usual(attachment_), [&](const PendingOp& pending) {
     return pending.is_write() && owner_of(pending.destination) == owner_of(destination) && pending.slot.shard != shard;
   });

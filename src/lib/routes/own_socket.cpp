@@ -53,9 +53,9 @@ bool OwnSocketRoute::send(PendingOp& pending, PendingOp::Kind kind, RequestId re
   Op& op = *pending.op;
   // These may be stale, or of different views. The lane then refuses the get, and it goes to the agent.
   const NodeMemory& memory = attachment_.memory();
-  const RankEntry& entry = memory.entry(owner_of(op.shard));
+  const ShardEntry& entry = memory.entry(op.shard);
   const NodeId primary = attachment_.holders_of(op.shard)[0];
-  std::uint32_t epoch = entry.epoch[is_unmirrored(op.shard)].load(std::memory_order_relaxed);
+  std::uint32_t epoch = entry.epoch.load(std::memory_order_relaxed);
   if (primary == memory.shape().node || epoch == kAnyEpoch) return false;
   if (is_worth_a_witness(memory, op)) return false;
 
@@ -77,7 +77,7 @@ bool OwnSocketRoute::send(PendingOp& pending, PendingOp::Kind kind, RequestId re
 
 // Each rank asks the lane of its own number, so that lanes share the gets evenly, however hot one block is.
 LaneConnection* OwnSocketRoute::connection_for_any_shard(NodeId node) {
-  LaneConnection* connection = ready_connection(node, attachment_.channel_of(shard_of(attachment_.rank(), false)));
+  LaneConnection* connection = ready_connection(node, attachment_.channel_of(shard_of(attachment_.rank())));
   return connection != nullptr && connection->suits_any_shard() ? connection : nullptr;
 }
 

@@ -34,7 +34,8 @@ Status AgentRoute::send_collective(std::initializer_list<Bytes> parts, std::size
                                    RequestId& request) const {
   Lock lock = in_flight_.lock();
   PendingOp* pending;
-  const ShardId own = shard_of(attachment_.rank(), true);  // Only to say whose share of the pool it takes.
+  const ShardId own =
+      shard_of(attachment_.rank(), ShardKind::unmirrored);  // Only to say whose share of the pool it takes.
   if (const Status status = in_flight_.reserve(lock, own, bytes, Timeout::never(), pending)) return status;
   std::byte* payload = pending->buffer;
   for (const Bytes part : parts) payload = std::ranges::copy(part, payload).out;

@@ -85,7 +85,7 @@ Status restore_segment(const Attachment& attachment, Rma& rma, Rounds& rounds, c
   const std::uint32_t ranks = attachment.ranks();
   Steps steps(attachment, rounds, segment.team);
   const auto part_of = [&](Rank rank) {
-    return Target{&segment, shard_of(rank, segment.unmirrored), saved.manifest.size(index, rank)};
+    return Target{&segment, segment.shard(rank), saved.manifest.size(index, rank)};
   };
   const auto restore_parts = [&] {
     for (const Rank rank : steps.parts()) {

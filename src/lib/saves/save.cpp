@@ -21,7 +21,7 @@ Attempt begin_attempt(const Attachment& attachment, const SaveFolder& folder, bo
 }
 
 void append_part(Rma& rma, const Segment& segment, std::size_t index, Rank rank, const Manifest& manifest, File& file) {
-  const Target part{&segment, shard_of(rank, segment.unmirrored), manifest.size(index, rank)};
+  const Target part{&segment, segment.shard(rank), manifest.size(index, rank)};
   const std::uint64_t start = manifest.start(index, rank);
   std::vector<std::uint64_t> checksums;
   std::vector<std::byte> buffer(std::min<std::uint64_t>(kChunkBytes, part.size));

@@ -14,23 +14,23 @@ std::uint64_t most_parts(const Patch& patch) { return 1 + 8 * (patch.bytes() / k
 // ---- Counted ----
 
 // A tally with an earlier window has only parts below the latest.
-void Counted::add(Rank rank, const TaskTally& tally) {
+void Counted::add(ShardId home, const TaskTally& tally) {
   inexact_ |= tally.inexact != 0;
   if (tally.end == 0) return;
   if (tally.window > window_) in_window_.reset();
   window_ = std::max(window_, tally.window);
   if (tally.window == window_) in_window_ |= tally.in_window;
-  ends_[rank] = std::max(ends_[rank], tally.end);
+  ends_[home] = std::max(ends_[home], tally.end);
   checks_[tally.end] = tally.check;
 }
 
-void Counted::add_mark(Rank home, std::uint32_t end, std::uint64_t check) {
+void Counted::add_mark(ShardId home, std::uint32_t end, std::uint64_t check) {
   if (end == 0) return;
   marked_ends_[home] = std::max(marked_ends_[home], end);
   checks_[end] = check;
 }
 
-bool Counted::has(std::uint32_t part, Rank home) const {
+bool Counted::has(std::uint32_t part, ShardId home) const {
   if (part < window_) return true;
   if (const auto marked = marked_ends_.find(home); marked != marked_ends_.end() && part < marked->second) return true;
   if (part - window_ < kWindowParts) return in_window_[part - window_];
@@ -183,7 +183,7 @@ Status Attempt::accumulate_by_pieces(PiecewiseWrite& whole, PartialSums* sums, W
 // A piece is cut only if an earlier run has cut it, which shows that no element straddles two blocks.
 bool Attempt::add_what_is_missing(PiecewiseWrite& out, const Write& write, const Piece& piece) {
   const Receipt& all = write.model.receipt;
-  const auto is_counted = [&](std::uint32_t part) { return counted_.has(part, owner_of(write.destination)); };
+  const auto is_counted = [&](std::uint32_t part) { return counted_.has(part, write.destination); };
   std::uint32_t counted = 0;
   for (std::uint32_t part = all.first; part < all.end(); ++part) counted += is_counted(part);
   if (counted == 0) return out.add(write, piece);

@@ -13,13 +13,13 @@ namespace ferry {
 // What earlier runs of a task have added.
 class Counted {
  public:
-  static constexpr Rank kAnyHome{UINT32_MAX};  // For the tallies of a visitor.
-  void add(Rank rank, const TaskTally& tally);
-  void add_mark(Rank home, std::uint32_t end, std::uint64_t check);  // See memory/shard/unlogged_tasks.h.
+  static constexpr ShardId kAnyHome{UINT32_MAX};  // For the tallies of a visitor.
+  void add(ShardId home, const TaskTally& tally);
+  void add_mark(ShardId home, std::uint32_t end, std::uint64_t check);  // See memory/shard/unlogged_tasks.h.
 
   bool is_empty() const { return checks_.empty(); }
   bool is_inexact() const { return inexact_; }  // Some task of the pool took an exact sum out of its range.
-  bool has(std::uint32_t part, Rank home) const;
+  bool has(std::uint32_t part, ShardId home) const;
   std::uint32_t window() const { return window_; }
   std::uint32_t end() const { return is_empty() ? 0 : checks_.rbegin()->first; }
   // A check covers all pieces before its own, so each one that matches vouches for the task up to there.
@@ -28,8 +28,8 @@ class Counted {
  private:
   std::uint32_t window_ = 0;  // The latest that any shard has seen.
   std::bitset<kWindowParts> in_window_;
-  std::map<Rank, std::uint32_t> ends_;
-  std::map<Rank, std::uint32_t> marked_ends_;      // These hold within the window too.
+  std::map<ShardId, std::uint32_t> ends_;
+  std::map<ShardId, std::uint32_t> marked_ends_;   // These hold within the window too.
   std::map<std::uint32_t, std::uint64_t> checks_;  // By the end of a tally.
   bool inexact_ = false;
 };

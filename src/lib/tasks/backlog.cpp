@@ -18,7 +18,7 @@ void Laggards::renew(std::span<PendingOp* const> ops, std::uint64_t serial) {
 }
 
 bool Laggards::has(ShardId shard) const {
-  return attachment_.memory().entry(owner_of(shard)).awaits_holder || std::ranges::binary_search(shards_, shard);
+  return attachment_.memory().entry(shard).awaits_holder || std::ranges::binary_search(shards_, shard);
 }
 
 bool Backlog::hold(const Write& write, const Piece& piece, PartialSums* sums) try {

@@ -25,9 +25,9 @@ std::uint64_t growth_that_spares_repairs(std::uint64_t bytes, std::uint64_t held
 void Ledger::measure_shards(const Attachment& attachment, SegmentTable& segments, std::span<std::uint64_t> bytes) {
   const NodeMemory& memory = attachment.memory();
   for (std::uint32_t rank = 0; rank < bytes.size(); ++rank) {
-    const auto holders = attachment.holders_of(shard_of(Rank{rank}, false));
+    const auto holders = attachment.holders_of(shard_of(Rank{rank}));
     const bool is_here = std::ranges::count(holders, memory.shape().node) > 0;
-    bytes[rank] = is_here && Rank{rank} != attachment.rank() ? memory.entry(Rank{rank}).copy_bytes.load() : 0;
+    bytes[rank] = is_here && Rank{rank} != attachment.rank() ? memory.entry(shard_of(Rank{rank})).copy_bytes.load() : 0;
   }
   segments.for_each([&](const Segment& segment) {
     if (!segment.unmirrored) bytes[raw(attachment.rank())] += round_up(segment.sizes.of(attachment.rank()), kPageBytes);
@@ -53,7 +53,7 @@ std::uint64_t Ledger::affordable_tallies(const Attachment& attachment, std::span
 Ledger::Ledger(const Attachment& attachment, Rma& rma, const Segment& segment, Rank host, std::uint64_t cells)
     : attachment_(attachment),
       rma_(rma),
-      host_{&segment, shard_of(host, segment.unmirrored), ledger_bytes(cells, attachment.ranks())},
+      host_{&segment, segment.shard(host), ledger_bytes(cells, attachment.ranks())},
       cells_(cells) {}
 
 // ---- The counter and the cells ----
@@ -223,7 +223,7 @@ Status Ledger::gather(const Receipt& name, Gathering& gathering, Resumable& pend
       tallies.assign(reads_archives ? archives : std::min(kShardsAtOnce, job.ranks - first), {});
       pending.request = rma_.requests.open();
       for (std::uint32_t i = 0; i < tallies.size() && status == FERRY_OK; ++i) {
-        const ShardId shard = reads_archives ? plan.archive_of(name.cell, i, job) : shard_of(Rank{first + i}, false);
+        const ShardId shard = reads_archives ? plan.archive_of(name.cell, i, job) : shard_of(Rank{first + i});
         status = rma_.routes.via_agent.send_for_tally(shard, name, tallies[i], pending.request);
       }
     }
@@ -232,13 +232,12 @@ Status Ledger::gather(const Receipt& name, Gathering& gathering, Resumable& pend
     rma_.requests.abandon(std::exchange(pending.request, {}));
     if (status != FERRY_OK && (status != FERRY_ERR_LOST || reads_archives)) return status;
     for (std::uint32_t i = 0; i < tallies.size(); ++i)
-      counted.add(archives > 0 ? Counted::kAnyHome : Rank{first + i}, tallies[i]);
+      counted.add(archives > 0 ? Counted::kAnyHome : shard_of(Rank{first + i}), tallies[i]);
   }
   const NodeMemory& memory = attachment_.memory();
   for (std::uint32_t writer = 0; memory.shape().nodes == 1 && writer < memory.shape().local_ranks; ++writer)
-    memory.local_rank(writer).unlogged_tasks.for_each_mark(name.task, [&](ShardId shard, auto end, auto check) {
-      gathering.counted.add_mark(owner_of(shard), end, check);
-    });
+    memory.local_rank(writer).unlogged_tasks.for_each_mark(
+        name.task, [&](ShardId shard, auto end, auto check) { gathering.counted.add_mark(shard, end, check); });
   return FERRY_OK;
 }
 

@@ -4,7 +4,7 @@
 
 namespace ferry {
 
-NodeMemory::Regions::Regions(const NodeShape& shape) {
+NodeMemory::Regions::Regions(const NodeShape& shape) : rank_count(shape.ranks) {
   std::uint64_t end = sizeof(NodeHeader);
   const auto next = [&](std::uint64_t bytes, std::uint64_t alignment) {
     const std::uint64_t start = round_up(end, alignment);
@@ -12,6 +12,7 @@ NodeMemory::Regions::Regions(const NodeShape& shape) {
     return start;
   };
   ranks = next(shape.ranks * sizeof(RankEntry), 64);
+  shards = next(kShardKinds.size() * shape.ranks * sizeof(ShardEntry), 64);
   nodes = next(shape.nodes * sizeof(NodeEntry), 64);
   local_ranks = next(shape.local_ranks * sizeof(LocalRank), 64);
   rank_stats = next(shape.local_ranks * sizeof(RankStats), kPageBytes);

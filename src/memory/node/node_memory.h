@@ -1,6 +1,6 @@
 // Everything that the processes of one node share: one sparse file, of which each maps the parts that it uses.
 //
-//   header | tables by rank and by node | local ranks | their statistics | ops | bounce buffers |
+//   header | tables by rank, shard and node | local ranks | their statistics | ops | bounce buffers |
 //   registered buffers | cache | heap
 //
 // Tables exist once per node. All of it starts as zeros, which is a valid state of every structure here.
@@ -86,22 +86,26 @@ struct RankEntry {
   std::atomic<std::uint32_t> failed_at;
   std::atomic<std::uint32_t> ended, last_failure;  // As in RankInfo, from the same moment, and whatever the round.
   std::atomic<std::uint32_t> admitted;             // The incarnation of its last process to be in the job.
-  std::atomic<std::uint32_t> node_failed_at;       // As NodeInfo::failed_at, of its home. Set before `lost`.
+  std::atomic<std::uint32_t> node_failed_at;       // As NodeInfo::failed_at, of its home. Set before ShardEntry::lost.
   std::atomic<std::uint64_t> mark;                 // As in RankInfo, from the same moment as `ended`.
-  std::atomic<NodeId> primary, mirror;       // Of its mirrored shard: it may lag, but not behind a counted failure.
-  std::atomic<NodeId> standby;               // Likewise, as Placement::standby.
-  std::atomic<std::uint8_t> state;           // A PlacementState, for observers.
-  std::atomic<bool> is_admitted;             // For observers: it has a process in the job, counted yet or not.
-  std::atomic<bool> unprotected;             // As Placement::is_unprotected, in a job of several nodes.
-  std::atomic<bool> awaits_second_copy;      // As in Placement.
-  std::atomic<bool> awaits_holder;           // Its writes wait for a takeover, a repair or a silent node.
-  std::atomic<std::uint32_t> repair_news;    // Rises while this node's requests wait for a repair that advances.
-  std::atomic<bool> wants_repair_news;       // A rank has used up some of its timeout. Cleared by the lane that asks.
-  std::atomic<bool> lost[2];                 // These four are indexed by is_unmirrored.
-  std::atomic<std::uint32_t> queue_news[2];  // Rises while the oldest of this node's requests are being answered.
-  std::atomic<std::uint32_t> epoch[2];
-  std::atomic<Place> gate[2];
-  std::atomic<std::uint64_t> copy_bytes;  // The room that this node's whole copy of the mirrored shard takes.
+  std::atomic<bool> is_admitted;                   // For observers: it has a process in the job, counted yet or not.
+};
+
+struct ShardEntry {
+  std::atomic<std::uint32_t> epoch;  // 0 while the job has no such shard.
+  std::atomic<bool> lost;
+  std::atomic<std::uint32_t> queue_news;  // Rises while the oldest of this node's requests are being answered.
+  std::atomic<Place> gate;
+  // The rest is for a mirrored one.
+  std::atomic<NodeId> primary, mirror;     // They may lag, but not behind a counted failure.
+  std::atomic<NodeId> standby;             // Likewise, as Placement::standby.
+  std::atomic<std::uint8_t> state;         // A PlacementState, for observers.
+  std::atomic<bool> unprotected;           // As Placement::is_unprotected, in a job of several nodes.
+  std::atomic<bool> awaits_second_copy;    // As in Placement.
+  std::atomic<bool> awaits_holder;         // Its writes wait for a takeover, a repair or a silent node.
+  std::atomic<std::uint32_t> repair_news;  // Rises while this node's requests wait for a repair that advances.
+  std::atomic<bool> wants_repair_news;     // A rank has used up some of its timeout. Cleared by the lane that asks.
+  std::atomic<std::uint64_t> copy_bytes;   // The room that this node's whole copy takes.
   RepairProgress repair;
 };
 
@@ -167,8 +171,8 @@ struct NodeHeader {
   std::atomic<bool> expelled;
   std::atomic<bool> doubts_membership;           // Sealed gets need a voucher (core/lane/vouchers.h).
   std::atomic<bool> short_of_memory;             // The agent is living on its slack (agent/slack.h).
-  std::atomic<bool> unprotected;                 // Some RankEntry says so.
-  std::atomic<bool> can_spare_a_node;            // No RankEntry says so, and View::has_ranks_apart.
+  std::atomic<bool> unprotected;                 // Some ShardEntry says so.
+  std::atomic<bool> can_spare_a_node;            // No ShardEntry says so, and View::has_ranks_apart.
   std::atomic<std::uint32_t> exits, reuses;      // How often a local rank's `exited` has been set, and cleared.
   std::atomic<std::uint32_t> failures;           // As View::failures, before any rank can learn of one.
   std::atomic<Instant> in_job_until;             // Until then, no collective will complete without this node.
@@ -208,7 +212,7 @@ class NodeMemory {
  public:
   // Differs between builds that cannot read each other's memory.
   static constexpr std::uint64_t kLayout =
-      scramble(kProtocolVersion + scramble(sizeof(NodeEntry)) +
+      scramble(kProtocolVersion + scramble(sizeof(NodeEntry) + scramble(sizeof(ShardEntry))) +
                scramble(sizeof(NodeHeader) + scramble(sizeof(LocalRank) + sizeof(ThreadStats) * sizeof(RankEntry))));
 
   static std::uint64_t bytes_needed(const NodeShape& shape) { return Regions(shape).heap + shape.heap_bytes; }
@@ -253,6 +257,16 @@ class NodeMemory {
   NodeHeader& header() const { return *at<NodeHeader>(Place{}); }
   const NodeShape& shape() const { return header().shape; }
   RankEntry& entry(Rank rank) const { return at<RankEntry>(Place{regions_.ranks})[raw(rank)]; }
+  // Kind by kind, so that those which a job does not have take no pages.
+  ShardEntry& entry(ShardId shard) const {
+    return at<ShardEntry>(Place{regions_.shards})[raw(kind_of(shard)) * regions_.rank_count + raw(owner_of(shard))];
+  }
+  // Calls visit(ShardId) for each mirrored shard that the job has.
+  void for_each_mirrored(auto visit) const {
+    for (const ShardKind kind : kMirroredKinds)
+      for (Rank rank{0}; raw(rank) < shape().ranks; rank = Rank{raw(rank) + 1})
+        if (kind == ShardKind::general || entry(shard_of(rank, kind)).epoch != 0) visit(shard_of(rank, kind));
+  }
   NodeEntry& entry(NodeId node) const { return at<NodeEntry>(Place{regions_.nodes})[raw(node)]; }
   LocalRank& local_rank(std::uint32_t local_rank) const {
     return at<LocalRank>(Place{regions_.local_ranks})[local_rank];
@@ -272,7 +286,7 @@ class NodeMemory {
   Place cache() const { return Place{regions_.cache}; }
   Place heap() const { return Place{regions_.heap}; }
 
-  std::atomic<Place>& gate_of(ShardId shard) const { return entry(owner_of(shard)).gate[is_unmirrored(shard)]; }
+  std::atomic<Place>& gate_of(ShardId shard) const { return entry(shard).gate; }
   std::uint32_t local_rank_of(const Op& op) const { return (&op - ops(0)) / shape().ops_per_rank; }
 
   // The agent follows no place that a rank gave it without these. They return null or nothing for a bad one.
@@ -296,7 +310,8 @@ class NodeMemory {
 
   struct Regions {
     explicit Regions(const NodeShape& shape);
-    std::uint64_t ranks, nodes, local_ranks, rank_stats, ops, staging, buffers, cache, heap;
+    std::uint64_t rank_count;
+    std::uint64_t ranks, shards, nodes, local_ranks, rank_stats, ops, staging, buffers, cache, heap;
   };
   Op* reverse(Place newest) const;
 

@@ -9,7 +9,7 @@
 namespace ferry {
 
 // Changes whenever shared memory or the wire format does.
-inline constexpr std::uint64_t kProtocolVersion = 0x6665727279'0029;
+inline constexpr std::uint64_t kProtocolVersion = 0x6665727279'002a;
 
 struct Greeting {
   std::uint64_t version = kProtocolVersion;

@@ -45,7 +45,7 @@ struct TallyPlan {
   ShardId archive_of(std::uint32_t cell, std::uint32_t lane, Job job) const {
     const std::uint32_t shards = (job.ranks - lane + job.lanes - 1) / job.lanes;
     const std::uint32_t step = std::max(shards / std::max(groups(), 1U), 1U);
-    return shard_of(Rank{lane + cell / group_cells() * step % shards * job.lanes}, false);
+    return shard_of(Rank{lane + cell / group_cells() * step % shards * job.lanes});
   }
 
   // It travels with the define of the pool's segment, and with each image of its tallies.

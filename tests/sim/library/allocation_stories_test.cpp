@@ -34,7 +34,7 @@ class AllocationStory : public Scenario {
     pass(kLease);
   }
   std::size_t segments_on(NodeId node) {
-    return job->agent(node).lanes[0].lane->copy_of(shard_of(r0, false))->segments().size();
+    return job->agent(node).lanes[0].lane->copy_of(shard_of(r0))->segments().size();
   }
 
   RankSet may_begin = 0;

@@ -26,7 +26,7 @@ void PoolRecord::note_reserves(const View& view) {
   std::uint32_t living = 0;
   bool has_spare_node = view.has_ranks_apart() && !view.is_log_exposed();
   for (Rank rank{0}; raw(rank) < view.layout().ranks(); rank = Rank{raw(rank) + 1}) {
-    const Placement shard = view.placement(shard_of(rank, false));
+    const Placement shard = view.placement(shard_of(rank));
     living += view.failed_at(rank) == 0 ? 1 : 0;
     has_spare_node &= !shard.is_unprotected() && !is_huddled(view, shard);
   }
@@ -66,7 +66,8 @@ bool PoolUser::has_cause(ferry_status status) const {
   const View& view = cluster_.view();
   const auto has_lost_memory = [&](const Process& owner) {
     const auto is_lost = [&](bool unmirrored) {
-      return view.placement(shard_of(owner.rank, unmirrored)).state == PlacementState::lost;
+      return view.placement(shard_of(owner.rank, unmirrored ? ShardKind::unmirrored : ShardKind::general)).state ==
+             PlacementState::lost;
     };
     return is_lost(false) || (is_lost(true) && script_.has_unmirrored_output());
   };
