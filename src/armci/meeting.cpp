@@ -32,6 +32,7 @@ void await_round(Place& place, std::uint32_t round) {
 
 // `add` takes another rank's values into the caller's, and `across` starts an MPI collective on them.
 void gather(const ARMCI_Group& group, std::span<std::byte> values, auto add, auto across) {
+  const ProfiledWait profiled(values.empty() ? "ARMCI barrier" : "ARMCI reduction");
   if (places.empty() || group.size != job.world.size || values.size() > sizeof Place::values)
     return void(await([&](MPI_Request* request) { across(group.comm, request); }));
 

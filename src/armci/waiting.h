@@ -5,6 +5,7 @@
 
 #include "armci/job.h"
 #include "base/time/clock.h"
+#include "lib/api/for_armci.h"
 
 namespace ferry::armci {
 
@@ -64,9 +65,17 @@ bool may_call_mpi();  // Whether this thread may, now.
 // For every call with which a program can poll for what another rank does. It lets MPI progress now and then.
 void keep_mpi_moving();
 
+// While it lives, a profile shows the thread as waiting for other ranks in that call. With null, it shows nothing.
+struct ProfiledWait {
+  explicit ProfiledWait(const char* call) { ferry_profile_begin_wait(call); }
+  ProfiledWait(const ProfiledWait&) = delete;
+  ~ProfiledWait() { ferry_profile_end_wait(); }
+};
+
 // Completes the non-blocking MPI call that `start` makes with the request that it is given.
 template <class Start>
 MPI_Status await(Start start) {
+  const ProfiledWait profiled("ARMCI message");
   MPI_Request request;
   MPI_Status status;
   start(&request);

@@ -25,6 +25,7 @@ void watch(std::stop_token stop, ferry_address byte, Duration interval) {
   sigset_t all;
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  const ProfiledWait unseen(nullptr);
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any stopping;

@@ -1,5 +1,5 @@
 add_executable(ferry_cli main.cpp bench.cpp bench_calls.cpp bench_jobs.cpp drain.cpp etcd_options.cpp info.cpp
-  metrics.cpp observer.cpp run.cpp secret_file.cpp status.cpp)
+  metrics.cpp observer.cpp profile.cpp run.cpp secret_file.cpp status.cpp)
 set_target_properties(ferry_cli PROPERTIES OUTPUT_NAME ferry)
 target_compile_definitions(ferry_cli PRIVATE VERSION="${PROJECT_VERSION}")
 target_link_libraries(ferry_cli PRIVATE ferry_launcher CLI11::CLI11 nlohmann_json::nlohmann_json)

@@ -14,6 +14,7 @@ Action define_run(CLI::App& command, std::span<char*> words);  // Those of the w
 Action define_status(CLI::App& command);
 Action define_top(CLI::App& command);
 Action define_metrics(CLI::App& command);
+Action define_profile(CLI::App& command);
 Action define_drain(CLI::App& command);
 Action define_info(CLI::App& command);
 Action define_bench(CLI::App& command);

@@ -28,6 +28,7 @@ std::vector<Command> commands(std::span<char*> words) {
       {"status", "Say how a running job stands, and who is waiting for whom", define_status},
       {"top", "Watch a running job's rates, latencies and hottest blocks", define_top},
       {"metrics", "Print or serve the counters of running jobs, for Prometheus", define_metrics},
+      {"profile", "Say where the time of a profiled job went, and write its timeline", define_profile},
       {"drain", "Move a node's shards and mirrors to the others while the job runs", define_drain},
       {"info", "List every setting, with its value and its meaning", define_info},
       {"bench", "Measure ferry on this machine", define_bench},

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "base/config/other_launchers.h"
+#include "base/config/profile_folder.h"
 #include "base/job/zone.h"
 #include "cli/commands.h"
 #include "cli/etcd_options.h"
@@ -21,6 +22,7 @@ struct Options {
   std::string secret_file, start_timeout = "2min";
   std::optional<std::uint32_t> machine, port;
   std::optional<std::string> machines, interface, zone;
+  bool profile = false;
 };
 
 void require(bool condition, const std::string& complaint) {
@@ -100,6 +102,7 @@ int run(Options options) {
   plan.settings = Settings::from_environment();
   plan.settings.interface = options.interface.value_or(plan.settings.interface);
   plan.settings.port = options.port.value_or(plan.settings.port);
+  if (options.profile && plan.settings.profile.empty()) plan.settings.profile = profile::kUsualFolder;
   if (options.zone) plan.zone = Zone::named(*options.zone).name();
   try {
     plan.start_timeout = parse_duration(options.start_timeout);
@@ -179,6 +182,8 @@ Action define_run(CLI::App& command, std::span<char*> words) {
   // signal or watch a node. See journal/bugs/pid_file_follows_symlink.md.
   command.add_option("--pid-file", plan.pid_file, "Keep the job's process ids and ports here, as JSON, while it runs")
       ->type_name("FILE");
+  // FERRY_PROFILE, in base/config/settings.cpp, says why it is off.
+  command.add_flag("--profile", options->profile, "End with a table of where the time went, and write a timeline");
   command.add_option("--start-timeout", options->start_timeout, "How long to wait for every node (default: 2min)")
       ->type_name("TIME");
   define_machines(command, *options, survive);

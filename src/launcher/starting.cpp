@@ -4,10 +4,12 @@
 
 #include <filesystem>
 
+#include "agent/notices.h"
 #include "base/config/other_launchers.h"
 #include "base/sys/background.h"
 #include "base/sys/cores.h"
 #include "base/sys/programs.h"
+#include "inspect/profile.h"
 #include "launcher/limits.h"
 #include "launcher/supervisor.h"
 #include "memory/node/welcome.h"
@@ -31,14 +33,28 @@ AgentConfig common_config(const Plan& plan, const JobStore& store) {
   return config;
 }
 
+// So that a long job does not run in vain. Gives a path that holds wherever the ranks go.
+std::string prepare_profile(const std::string& folder) {
+  std::error_code error;
+  std::filesystem::create_directories(folder, error);
+  if (!error && access(folder.c_str(), W_OK | X_OK) != 0) error = {errno, std::generic_category()};
+  if (error)
+    throw std::invalid_argument(
+        fmt::format("cannot keep a profile in {}: {}; FERRY_PROFILE can name another folder", folder, error.message()));
+  return std::filesystem::absolute(folder);
+}
+
 // Otherwise OpenMP and BLAS start a thread for each core in every rank, and those spin while they wait for each other.
 // The launcher may have threads, so its own environment stays as it is.
 std::vector<std::string> environment_of_ranks(const Plan& plan) {
   const std::uint32_t ranks = plan.nodes * plan.ranks_per_node;
-  if (ranks < 2 || std::getenv("OMP_NUM_THREADS")) return {};
+  std::vector<std::string> additions;
+  if (!plan.settings.profile.empty()) additions.push_back("FERRY_PROFILE=" + prepare_profile(plan.settings.profile));
+  if (ranks < 2 || std::getenv("OMP_NUM_THREADS")) return additions;
   const std::string share = fmt::format("OMP_NUM_THREADS={}", std::max(usable_cores() / ranks, 1U));
   spdlog::info("ranks get {}, their share of this machine's cores", share);
-  return {share};
+  additions.push_back(share);
+  return additions;
 }
 
 }  // namespace
@@ -83,7 +99,10 @@ int launch(Plan plan) {
     while (true) {
       arrival.find_way();
       try {
-        return Supervisor(plan, arrival, rank_command, agent_path, signals, janitor).run();
+        Supervisor supervisor(plan, arrival, rank_command, agent_path, signals, janitor);
+        const int status = supervisor.run();
+        supervisor.show_profile();
+        return status;
       } catch (const Meeting::StartOver&) {
         continue;
       } catch (const std::runtime_error&) {
@@ -114,6 +133,18 @@ Supervisor::Supervisor(const Plan& plan, Arrival& arrival, Command rank_command,
       no_input_(or_throw(open("/dev/null", O_RDONLY | O_CLOEXEC), "cannot open /dev/null")) {
   if (plan.survive && plan.all_nodes() == 1)
     spdlog::warn("this job has one node, so its memory has one copy; it can outlive ranks, but not that node");
+}
+
+// One machine prints it: that of the first rank that is left, or of the very first.
+void Supervisor::show_profile() const try {
+  if (plan_.settings.profile.empty() || !view_.started()) return;
+  const std::filesystem::path folder = profile::folder_of_run(plan_.settings.profile, plan_.job, run_of(view_));
+  std::uint32_t first = 0;
+  while (first < plan_.all_ranks() && view_.failed_at(Rank{first}) != 0) ++first;
+  if (plan_.machine_of(Rank{first % plan_.all_ranks()}) == plan_.machine) return inspect::show_profile(folder, stderr);
+  if (ending_ && exists(folder)) spdlog::warn("for the profile, run: ferry profile {}", folder.string());
+} catch (const std::exception& error) {
+  spdlog::warn("{}", error.what());
 }
 
 // If a node has never joined, the empty agent would pass for the one with the ranks. Otherwise these events are void,

@@ -25,6 +25,7 @@ class Supervisor {
   Supervisor(const Plan& plan, Arrival& arrival, Command rank_command, std::string agent_path, Signals& signals,
              Janitor& janitor);
   int run();
+  void show_profile() const;  // After that, if there is one.
 
  private:
   static constexpr Rank kNoRank{UINT32_MAX};  // In an abort that is the fault of no rank and no node.

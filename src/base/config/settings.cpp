@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/config/profile_folder.h"
 #include "decimal/parse.h"
 
 namespace ferry {
@@ -113,6 +114,10 @@ const SettingDefinition kDefinitions[] = {
     {"FERRY_INPUTS", &Settings::inputs, "", "",
      "The files and folders that the program reads, with commas between, or none. A job that can have newcomers needs "
      "this or ferry_declare_inputs."},
+    // It says why a job is slow. It is off because it writes files, and times every call, which takes about 0.15 us.
+    // Turn it on when a job is slower than it should be. See journal/profile.md.
+    {"FERRY_PROFILE", &Settings::profile, "", "",
+     "The folder in which ranks record where their time goes. on means ferry-profile, and off means none."},
     {"FERRY_LOG", &Settings::log, "warn", "debug|info|warn|error|off", "What agents and the launcher report."},
     {"FERRY_AGENT", &Settings::agent, "", "", "The path of ferry-agent, if it is not installed beside libferry."},
     {"FERRY_CONNECT", &Settings::connect, "", "", "Set by the launcher: a rank's number and its agent's socket."},
@@ -210,6 +215,11 @@ void refuse_if_mistyped(std::string_view name) {
                                   "? `ferry info` lists them");
 }
 
+std::string profile_folder(std::string_view text) {
+  text = decimal::without_blanks(text);
+  return std::string(text == "on" || text == "1" ? profile::kUsualFolder : text == "off" || text == "0" ? "" : text);
+}
+
 }  // namespace
 
 bool is_address_of_service(std::string_view name, std::string_view value) {
@@ -248,6 +258,7 @@ Settings Settings::from(const char* const* environment) {
     timeout_was_given |= name == "FERRY_TIMEOUT";
     give_up_was_given |= name == "FERRY_GIVE_UP";
   }
+  settings.profile = profile_folder(settings.profile);
   if (!expel_was_given) settings.expel = std::max<Duration>(settings.expel, 4 * settings.lease);
   settings.longest_wait = give_up_was_given ? settings.give_up : std::max(settings.give_up, 4 * settings.expel);
   settings.timeout_binds_tasks = timeout_was_given && !give_up_was_given;

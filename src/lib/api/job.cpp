@@ -11,6 +11,7 @@
 #include "lib/api/for_bindings.h"
 #include "lib/api/for_python.h"
 #include "lib/inputs/declared.h"
+#include "lib/node/profile_file.h"
 #include "memory/pages/process_limits.h"
 
 namespace ferry {
@@ -21,6 +22,11 @@ std::atomic<bool> is_failing = false;
 namespace {
 
 std::mutex failing_mutex;  // While is_failing, the client stays for whoever holds this.
+
+void leave_job() {
+  ProfileFile::close();
+  delete std::exchange(the_client, nullptr);
+}
 
 // A failing rank may still ask what it was, and which ranks had failed.
 template <class Question>
@@ -90,6 +96,7 @@ Status join(const ferry_bootstrap* bootstrap) {
     // An agent that a limit has stopped cannot say so to its ranks, but they have the same limits.
     throw std::runtime_error(error.what() + limits_in_force());
   }
+  ProfileFile::open(the_client->attachment);
   // A child shares the rank's ops but not its record of them, so any call of its own would damage them.
   [[maybe_unused]] static const int registered = pthread_atfork(nullptr, nullptr, [] {
     the_client = nullptr;
@@ -124,7 +131,7 @@ ferry_status ferry_init_with(const ferry_bootstrap* bootstrap) {
 ferry_status ferry_finalize() {
   if (is_failing) {
     const std::lock_guard lock(failing_mutex);
-    delete std::exchange(the_client, nullptr);
+    leave_job();
     is_failing = false;
     return guarded(__func__, [] { return FERRY_ERR_EXPELLED; });
   }
@@ -144,7 +151,7 @@ ferry_status ferry_finalize() {
     if (!is_done(ended) || !client.rma.requests.has_untold_loss()) return ended;
     return explain_if_possible(FERRY_ERR_LOST, [] { return "a request that this rank has not waited for"; });
   });
-  if (status == FERRY_OK || status > FERRY_ERR_TIMEOUT) delete std::exchange(the_client, nullptr);
+  if (status == FERRY_OK || status > FERRY_ERR_TIMEOUT) leave_job();
   return status;
 }
 
@@ -215,6 +222,13 @@ int ferry_is_newcomer() {
 }
 
 void ferry_want_standby(int on) { wants_standby = on != 0; }
+
+void ferry_profile_begin_wait(const char* call) {
+  Profile::enter(call);
+  Profile::begin_wait(Profile::Cause::ranks);
+}
+
+void ferry_profile_end_wait() { Profile::leave(); }
 
 ferry_status ferry_node_counters(ferry_counters* counters) {
   return in_job(__func__, [&](Client& client) {

@@ -14,6 +14,7 @@ Status begin_access(Client& client, ferry_address at, size_t bytes, const ferry_
   if (const Status status = require(pointer, "the pointer is null")) return status;
   if (const Status status = client.find(at, access, target)) return status;
   if (const Status status = check(target, Patch(pointer, at.offset, bytes), 1, 1)) return status;
+  Profile::about(target.segment->id, bytes);
   return client.accesses.begin(target, at.offset, bytes, access, pointer, conflict);
 }
 
@@ -36,6 +37,7 @@ ferry_status ferry_segment_name(ferry_segment handle, const char* name) {
     if (name == nullptr) name = "";
     if (std::strlen(name) > SegmentName::kMostBytes) return explain(FERRY_ERR_ARGUMENT, "a name has at most 64 bytes");
     Meters::name(segment->id, segment->sizes.of(client.attachment.rank()), name);
+    Profile::name(segment->id, name);
     return FERRY_OK;
   });
 }

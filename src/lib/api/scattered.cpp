@@ -41,6 +41,7 @@ Status by_target(Client& client, CallKind kind, const ferry_addresses& addresses
   for (const Share& share : sorted.shares())
     if (const Status status = check_share(client, share, alignment)) return status;
   const Metered metered(kind, nullptr, addresses.count * bytes);
+  Profile::about(segment->id, addresses.count * bytes);
   return addresses.count * bytes == 0 ? FERRY_OK : transfer(sorted);
 }
 

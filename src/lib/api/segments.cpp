@@ -226,6 +226,7 @@ ferry_segment expose(Client& client, const Segment& segment) {
   client.attachment.memory().header().exposed += bytes;
   exposure_of(client, segment).bytes += bytes;
   exposure_of(client, segment).ever = true;
+  Profile::name(segment.id, "");
   return {raw(segment.id.load())};
 }
 
@@ -233,7 +234,7 @@ ferry_segment expose(Client& client, const Segment& segment) {
 // was a group's, it is refused at once.
 Status find_together(Client& client, ferry_segment handle, Segment*& segment) {
   const Status refusal = client.find(handle, segment);
-  if (refusal == FERRY_OK) return FERRY_OK;
+  if (refusal == FERRY_OK) return Profile::about(segment->id), FERRY_OK;
   if ((handle.id & kMarkBits) == kGroupMark) {
     note_stray(client, handle);
     return refusal;
@@ -354,6 +355,7 @@ ferry_status ferry_free(ferry_segment handle) {
       client.attachment.memory().header().exposed -= mine;
       exposure_of(client, *segment).bytes -= mine;
       Meters::name(SegmentId{handle.id}, 0, "");
+      Profile::name(SegmentId{handle.id}, nullptr);
       if (segment->team.id != client.world.id) {
         std::shift_right(client.freed.begin(), client.freed.end(), 1);
         client.freed[0] = {SegmentId{handle.id}, segment->team.id};

@@ -57,6 +57,7 @@ Status wait_until(Client& client, ferry_address word, const ferry_type& type, co
     return explain(FERRY_ERR_STATE, "this rank has a write access open on the word; end it first");
   awaited.is_in_pool = client.watch.is_pool_open();
   const Metered metered(CallKind::wait);
+  const Profile::Waiting waiting(Profile::Cause::value, profile::kAnybody, awaited.target.segment->id);
   const CtrlC ends_the_wait;
   return await_value(client.attachment, client.rma, client.history.news, awaited, seen);
 }

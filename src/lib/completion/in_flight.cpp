@@ -193,10 +193,13 @@ void InFlight::deliver_data(const PendingOp& pending) const {
 // too late; callers look again either way.
 void InFlight::sleep_on(Lock& lock, const PendingOp& pending, Duration limit) {
   Op& op = *pending.op;
-  if (pending.transport != nullptr && pending.transport->wait(lock, op, limit)) return;
-  thread_local Spinner spinner;
   const ShardId shard = op.shard;
   const bool is_transfer = pending.kind != PendingOp::Kind::collective;
+  const Profile::Waiting waiting(is_transfer ? Profile::Cause::node : Profile::Cause::ranks,
+                                 is_transfer ? raw(attachment_.holders_of(shard)[0]) : profile::kAnybody,
+                                 op.action.segment);
+  if (pending.transport != nullptr && pending.transport->wait(lock, op, limit)) return;
+  thread_local Spinner spinner;
   lock.unlock();
   const auto is_done = [&] { return op.is_done(); };
   const auto sleep = [&] {

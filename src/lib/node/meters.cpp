@@ -134,6 +134,7 @@ void Meters::sleeping_on_value(ShardId shard) { begin_wait(shard).cause.store(Wa
 
 void Meters::sleeping_on_mutex(ShardId shard, Rank holder) {
   begin_wait(shard).mutex_holder.store(raw(holder) + 1, relaxed);
+  Profile::begin_wait(Profile::Cause::mutex, raw(holder));
 }
 
 // ---- Samples ----

@@ -2,6 +2,7 @@
 // wait is written down only when its thread is about to sleep.
 #pragma once
 
+#include "lib/profile/profile.h"
 #include "lib/status.h"
 #include "memory/node/node_memory.h"
 
@@ -15,10 +16,14 @@ class Meters {
   ~Meters();
 
   // These two bracket every call of the interface.
-  static void enter(const char* call) { thread_.call = call; }
+  static void enter(const char* call) {
+    thread_.call = call;
+    Profile::enter(call);
+  }
   static void leave(Status status) {
     if (thread_.waiting) [[unlikely]]
       end_wait(status);
+    Profile::leave();
   }
 
   // An empty name takes the segment's away.
@@ -59,6 +64,7 @@ class Metered {
     const std::uint64_t count = calls.count.get() + 1;
     calls.count.set(count);
     calls.bytes += bytes;
+    if (address != nullptr) Profile::about(SegmentId{address->segment.id}, bytes);
     if (count >= calls.next_sample.get()) [[unlikely]]
       began_ = begin_sample(kind, address);
   }

@@ -117,4 +117,18 @@ Fd spawn_agent(const Settings& settings, const std::string& socket_name, bool on
   return std::move(ours);
 }
 
+void print_profile(const Settings& settings, const std::string& folder) {
+  const std::string program = fs::path(find_agent(settings)).replace_filename("ferry");
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  posix_spawn_file_actions_adddup2(&files, STDERR_FILENO, STDOUT_FILENO);
+  const char* arguments[] = {"ferry", "profile", "--wait", "2s", folder.c_str(), nullptr};
+  pid_t child;
+  const int error = posix_spawn(&child, program.c_str(), &files, nullptr, const_cast<char**>(arguments), environ);
+  posix_spawn_file_actions_destroy(&files);
+  if (error) throw std::system_error(error, std::generic_category(), "cannot start " + program);
+  while (waitpid(child, nullptr, 0) < 0 && errno == EINTR) {
+  }
+}
+
 }  // namespace ferry
