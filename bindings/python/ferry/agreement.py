@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import Any, Sequence
 
-from . import failing, job
+from . import eras, failing, job
 from ._c import lib
 from .bad_calls import refused_together
 from .digests import digest
@@ -21,7 +21,10 @@ def require_agreement(*description: Any, votes: Sequence[int] = ()) -> list[int]
     Returns the highest of each of the `votes`, which travel along."""
     mine, arrival = digest(description), lib.ferry_arrival()
     while True:
-        highest, negated_lowest, last, negated_first, *outcome = _highest_of(mine, -mine, arrival, -arrival, *votes)
+        news = eras.Round()
+        highest, negated_lowest, last, negated_first, written, *outcome = _highest_of(
+            mine, -mine, arrival, -arrival, news.vote, *votes)
+        news.end(written)
         if highest == -negated_lowest:
             return list(outcome)
         if last == -negated_first or not _seniors_agree(mine, is_senior=arrival == -negated_first):

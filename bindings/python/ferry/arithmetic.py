@@ -1,7 +1,8 @@
 """Element-wise kernels and reductions on global arrays. All of it is collective, and happens once whoever fails.
 
 Each rank works on the tiles that it holds, a block of bounded size at a time. No step writes to an array that it reads.
-So a step can be run twice, and a failed rank's share is simply done again.
+So a step can be run twice, and a failed rank's share is simply done again. On small arrays a call usually takes one
+round (ahead.py), and otherwise two.
 
 An operand is a global array, or a number or a local array that is the same on every rank. A new call is built on
 elementwise(), update() or reduction(). One that moves elements, as transpose() does, is built on compute().
@@ -10,16 +11,17 @@ elementwise(), update() or reduction(). One that moves elements, as transpose() 
 from __future__ import annotations
 
 import numbers
+import weakref
 from typing import Any, Callable, Iterator, Sequence
 
 import numpy as np
 
-from . import job, sharing, shortage
+from . import agreement, ahead, eras, job, sharing, shortage, survival
 from .bad_calls import refused_together
 from .late_warnings import after_the_work
 from .reading import Reading
 from .selection import Selection
-from .sparsity import digest_of, has_values
+from .sparsity import has_values
 from .tiled_array import Blueprint, TiledArray
 from .tiling import Tiling, blocks_of
 from .values import assigned, type_of_sums
@@ -27,6 +29,8 @@ from .values import assigned, type_of_sums
 BLOCK = 1 << 18  # Elements of a result that a rank works on at a time. They stay in its cache.
 Block = tuple[slice, ...]
 Kernel = Callable[..., Any]
+_LOWEST = -2**63
+_blueprints: weakref.WeakKeyDictionary[Tiling, dict[np.dtype[Any], Blueprint]] = weakref.WeakKeyDictionary()
 
 
 @after_the_work
@@ -35,36 +39,70 @@ def elementwise(function: Kernel, *operands: Any, like: TiledArray, dtype: Any =
     """A new array of function(*operands), which are broadcast. The function is given matching blocks, and first empty
     ones to learn the type. The result has the tiles of the first operand of its shape with absent ones, or else those
     of `like`, if that has its shape. NumPy must allow the cast to a `dtype`, as for a ufunc's `out`."""
+    return _computed(function, operands, like, dtype)[0]
+
+
+def _computed(function: Kernel, operands: Sequence[Any], like: TiledArray, dtype: Any,
+              replacing: TiledArray | None = None) -> tuple[Any, bool]:
+    """As elementwise(), and whether the result may change memory with the array that it is `replacing`."""
     operands = tuple(x if isinstance(x, numbers.Number) else operand(x) for x in operands)
     if any(isinstance(x, TiledArray) and not x.shape for x in operands):  # Its value could decide the type.
         raise TypeError("a global array without dimensions is no operand: read it first, with a[()]")
-    shape = np.broadcast_shapes(*map(_shape, operands))
-    samples = [np.empty(0, x.dtype) if _shape(x) else x for x in operands]
+    shapes = list(map(_shape, operands))
+    shape = like.shape if {*shapes} - {()} == {like.shape} else np.broadcast_shapes(*shapes)
+    samples = [np.empty(0, x.dtype) if has_axes else x for x, has_axes in zip(operands, shapes)]
     if not isinstance(sample := function(*samples), np.ndarray) or sample.shape != (0,):
         raise TypeError("the function must give one array, with an element for each element of its operands")
     operand(sample)
-    if dtype is not None:
+    if dtype is not None and dtype != sample.dtype:
         function(*samples, out=np.empty(0, dtype))  # NumPy checks the cast.
+    dtype = sample.dtype if dtype is None else np.dtype(dtype)
     model = next((x for x in operands if _is_sparse(x) and x.shape == shape), like)
     present = _present_in(function, operands, model._tiling) if model.shape == shape else None
-    blueprint = Blueprint(shape, sample.dtype if dtype is None else dtype, present=present,
-                          tile=model.tile if model.shape == shape else None).derived_from(model._tiling)
-    result = blueprint.made(describe(getattr(function, "__name__", ""), sample.dtype.str, *operands), zeroed=False)
-    sources = _readable(operands, shape, result.tile, result._tiling.present, result._owners)
-    compute(result, lambda block: function(*_parts(sources, block)).astype(sample.dtype, casting="safe", copy=False))
+    if model.shape == shape and present is None:
+        blueprint = _dense_blueprint(model._tiling, dtype)
+    else:
+        blueprint = Blueprint(shape, dtype, present=present,
+                              tile=model.tile if model.shape == shape else None).derived_from(model._tiling)
+
+    def values(*parts: Any) -> Any:
+        return function(*parts).astype(sample.dtype, casting="safe", copy=False)
+
+    def early(tiling: Tiling, owners: Sequence[int]) -> list[Any] | None:
+        if not _are_alike(operands, tiling, owners):
+            return None
+        return ahead.attempt(lambda *parts: np.ascontiguousarray(values(*parts), dtype), operands, tiling, owners, _part)
+
+    # A function of the program's must not be shown old values.
+    is_quick = isinstance(function, np.ufunc) and model.shape == shape and _is_small(model._tiling, dtype, operands)
+    result, is_filled, may_swap = blueprint.begun(
+        describe(getattr(function, "__name__", ""), sample.dtype.str, *operands), early=early if is_quick else None,
+        replacing=replacing)
+    if not is_filled:
+        sources = _readable(operands, result._tiling, result._owners)
+        compute(result, lambda block: values(*_parts(sources, block)))
     _follow_where_absent(result, function, operands)
-    return result
+    return result, may_swap
+
+
+def _dense_blueprint(model: Tiling, dtype: np.dtype[Any]) -> Blueprint:
+    """Checking its arguments would take longer than a small call's arithmetic."""
+    known = _blueprints.setdefault(model, {})
+    if dtype not in known:
+        known[dtype] = Blueprint(model.shape, dtype, tile=model.tile).derived_from(model)
+    return known[dtype]
 
 
 @after_the_work
 @refused_together
 def update(a: TiledArray, ufunc: Kernel, *others: Any) -> Any:
     """Does ufunc(a, *others, out=a), through a second array. Otherwise nobody could tell which elements a failed rank
-    had changed."""
+    had changed. Then the two change their memory, unless somebody knows `a` by its segment."""
     for other in others:
         _require_room(a, other)
-    with elementwise(ufunc, a, *others, like=a, dtype=a.dtype)._for_a_moment() as result:
-        assign(a, result)
+    result, may_swap = _computed(ufunc, (a, *others), a, a.dtype, replacing=a)
+    with result._for_a_moment():
+        a._swap_memory(result) if may_swap else assign(a, result)
     return a
 
 
@@ -82,24 +120,51 @@ def reduction(name: str, function: Kernel, *operands: Any, like: TiledArray, com
     tiling = like._tiling.spread_over(job.size())
     if combine is not np.add and tiling.present is not None:
         tiling = Tiling(like.shape, like.tile, job.size())
-    sources = _readable(operands, tiling.shape, tiling.tile, tiling.present, range(job.size()))
+
+    def term(*parts: Any) -> Any:
+        return function(*(parts if wide == dtype else [part.astype(wide) for part in parts]))
+
+    def joined(terms: list[Any]) -> Any:
+        return combine.reduce(terms, dtype=wide) if terms else 0
+
+    def total(partials: Any) -> Any:
+        if combine is not np.add:
+            partials = partials[[tiling.room_of(share) > 0 for share in range(job.size())]]
+        return combine.reduce(partials, dtype=wide).astype(dtype)
+
+    description: Any = describe(name, like, *operands)
+    if _is_small(tiling, wide, operands):
+        if (partials := _in_one_round(description, term, joined, operands, tiling, wide)) is not None:
+            return total(partials)
+        description = None
+    sources = _readable(operands, tiling, range(job.size()))
     # Each share goes to the rank that has its first tile.
     owners = like._owners if tiling is like._tiling else [
         like._owners[like._tiling.place_of(tiles[0])[0] if (tiles := tiling.tiles_of(share)) else 0]
         for share in range(job.size())]
 
-    def term(block: Block) -> Any:
-        return function(*(part if wide == dtype else part.astype(wide) for part in _parts(sources, block)))
-
     def partial(share: int) -> Any:
-        terms = [term(block) for tile in tiling.tiles_of(share) for block in blocks_of(tiling.region_of(tile), BLOCK)]
-        return combine.reduce(terms, dtype=wide) if terms else 0
+        return joined([term(*_parts(sources, block)) for tile in tiling.tiles_of(share)
+                       for block in blocks_of(tiling.region_of(tile), BLOCK)])
 
-    partials = sharing.share_out(job.size(), partial, owners=owners, description=describe(name, like, *operands),
-                                 dtype=wide)
-    if combine is not np.add:
-        partials = partials[[tiling.room_of(share) > 0 for share in range(job.size())]]
-    return combine.reduce(partials, dtype=wide).astype(dtype)
+    return total(sharing.share_out(job.size(), partial, owners=owners, description=description, dtype=wide))
+
+
+def _in_one_round(description: Any, term: Kernel, joined: Kernel, operands: Sequence[Any], tiling: Tiling,
+                  dtype: np.dtype[Any]) -> Any:
+    """Requires agreement. Each rank's partial result travels along, and they are returned if they hold."""
+    era, everyone, words = eras.current, list(range(job.size())), -(-dtype.itemsize // 8)
+    terms = None
+    if _are_alike(operands, tiling, everyone) and survival.survivors() == everyone:
+        terms = ahead.attempt(term, operands, tiling, everyone, _part, then=joined)
+    votes = [_LOWEST] * words * job.size()
+    if terms is not None:
+        mine = np.array(terms, dtype).tobytes().ljust(8 * words, b"\0")
+        votes[words * job.rank():words * (job.rank() + 1)] = memoryview(mine).cast("q")
+    lacks_terms, *votes = agreement.require_agreement(description, votes=[terms is None, *votes])
+    if lacks_terms or eras.current is not era or survival.survivors() != everyone:
+        return None
+    return np.ndarray(job.size(), dtype, np.array(votes, np.int64), strides=(8 * words,)).copy()
 
 
 @after_the_work
@@ -108,7 +173,7 @@ def assign(a: TiledArray, values: Any) -> None:
     """Does a[...] = values once, where `values` may be a global array too."""
     values = values if isinstance(values, TiledArray) else assigned(values, a.dtype)
     _require_room(a, values)
-    values, = _readable([values], a.shape, a.tile, a._tiling.present, a._owners)
+    values, = _readable([values], a._tiling, a._owners)
     require_zeros_where_absent(a, lambda block: _parts([values], block)[0], values)
 
     def copy(block: Block) -> None:
@@ -201,7 +266,7 @@ def describe(*items: Any) -> tuple[Any, ...]:
 
 
 def _require_room(a: TiledArray, values: Any) -> None:
-    if np.broadcast_shapes(a.shape, _shape(values)) != a.shape:
+    if _shape(values) not in (a.shape, ()) and np.broadcast_shapes(a.shape, _shape(values)) != a.shape:
         raise ValueError(f"the shape {_shape(values)} does not fit into {a.shape}")
 
 
@@ -217,13 +282,21 @@ def _blocks(a: TiledArray, holder: int) -> Iterator[Block]:
     return (block for region in a._regions(holder) for block in blocks_of(region, BLOCK))
 
 
-def _readable(operands, shape, tile, present, owners):
+def _readable(operands: Sequence[Any], tiling: Tiling, owners: Sequence[int]) -> list[Any]:
     """Collective. The operands for work that is shared out by such tiles. One that has just those is read where it lies."""
-    def is_alike(x):
-        return (x.shape, x.tile, list(x._owners), digest_of(x._tiling.present)) == (shape, tile, list(owners),
-                                                                                    digest_of(present))
+    return [settled(x) if isinstance(x, TiledArray) and x._write_blocks and not _are_alike([x], tiling, list(owners)) else x
+            for x in operands]
 
-    return [settled(x) if isinstance(x, TiledArray) and x._write_blocks and not is_alike(x) else x for x in operands]
+
+def _are_alike(operands: Sequence[Any], tiling: Tiling, owners: Sequence[int]) -> bool:
+    """Whether the global ones have those tiles, on those ranks."""
+    return all([x._tiling.identity == tiling.identity and x._owners == owners for x in operands if isinstance(x, TiledArray)])
+
+
+def _is_small(tiling: Tiling, dtype: np.dtype[Any], operands: Sequence[Any]) -> bool:
+    """Whether a rank may work ahead. Each tile must be one block, since the bits may depend on where that is cut."""
+    return tiling.largest_share[0] <= BLOCK and ahead.is_small(tiling, dtype.itemsize) and all(
+        [ahead.is_small(x._tiling, x.dtype.itemsize) for x in operands if isinstance(x, TiledArray)])
 
 
 def _is_sparse(operand):
@@ -256,7 +329,9 @@ def _of_zeros(function, operands):
 
 
 def _shape(operand):
-    return operand.shape if isinstance(operand, TiledArray) else np.shape(operand)
+    if type(operand) in (int, float, complex):
+        return ()
+    return operand.shape if isinstance(operand, (TiledArray, np.generic)) else np.shape(operand)
 
 
 def _start(operand, index):
@@ -264,6 +339,10 @@ def _start(operand, index):
     if isinstance(operand, TiledArray):
         return Reading(operand, Selection((*index, ...), operand.shape)).wait
     return lambda: operand[index] if np.ndim(operand) else operand
+
+
+def _part(operand: Any, block: Block) -> Any:
+    return _parts([operand], block)[0] if _shape(operand) else operand
 
 
 def _parts(operands, block):

@@ -13,6 +13,7 @@ from typing import Any, Callable, Iterator
 
 import numpy as np
 
+from . import eras
 from ._c import COLLECTIVES, Address, lib, pass_on
 from .attempts import Attempts
 from .errors import OK, UNPROTECTED, UNREACHABLE, ArgumentError, Conflict, GaveUp, Lost, check, with_message
@@ -43,7 +44,9 @@ def block(address: Address, shape: tuple[int, ...], dtype: np.dtype, write: bool
 
     def end() -> None:
         if beginning.is_done:
+            eras.note_write()
             ending.repeat_while(None, UNREACHABLE)
+            eras.note_write()
         freeze(array)
         if write and beginning.is_done:
             loan.end(array)

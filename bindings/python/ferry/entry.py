@@ -6,7 +6,7 @@ import ctypes
 import os
 from typing import Any, Callable
 
-from . import _c, open_files, other_states, saves, survival, unused, windows
+from . import _c, eras, open_files, other_states, saves, survival, unused, windows
 from ._c import lib
 from .bad_calls import refused_together
 from .errors import RanksFailed, check, with_message
@@ -46,6 +46,7 @@ def admit_before_pool(items: dict[str, Any]) -> None:
 def _enter(admit: Callable[..., int], items: dict[str, Any]) -> None:
     handles, state = saves.described(contents := {"items": items, "watched": unused.watched_ids()})
     unused.never_reuse_named(handles)
+    eras.note_write()  # A newcomer might write and fail before any round has heard of it.
     was_newcomer = is_newcomer()
     try:
         with other_states.offering(contents, state):

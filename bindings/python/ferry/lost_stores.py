@@ -67,6 +67,10 @@ def raise_any(*, check_all=False):
                          "accumulate(), or get() for a copy that may be changed")
 
 
+def is_any_found() -> bool:
+    return bool(_found)
+
+
 def _under_watch(values):
     loan = Loan(np.asarray(values, order="C"))
     return loan.end(loan.array())

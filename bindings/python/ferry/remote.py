@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import ctypes
+import functools
 import math
 from typing import Any, ContextManager, Iterator
 
@@ -281,6 +282,11 @@ def call_and_last_argument(accumulate: Any, combine: Any, dtype: np.dtype, scale
 
 def _give_back(locking, unlocking):
     return unlocking.insist_while(None, UNREACHABLE, TIMEOUT) if locking.is_done else OK
+
+
+@functools.cache
+def one_row(nbytes: int) -> _c.Shape:
+    return _c.Shape(1, (nbytes,))
 
 
 def strides_of(shape, dtype):

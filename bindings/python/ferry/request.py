@@ -7,7 +7,7 @@ import ctypes
 import itertools
 from typing import Any, Iterable
 
-from . import _c, lost_stores
+from . import _c, eras, lost_stores
 from ._c import lib
 from .attempts import Attempts
 from .errors import (OK, TIMEOUT, UNREACHABLE, ArgumentError, Error, GaveUp, StateError, Timeout, Unreachable, check,
@@ -102,7 +102,11 @@ class Request(NoValue):
 
 def run(call, arguments, local, *, returns, wait):
     """Issues a write or an atomic on the array `local`, and returns its result, or its Request if `wait` is false."""
-    return _issue(Request(local, returns), call, arguments, wait)
+    try:
+        eras.note_write()
+        return _issue(Request(local, returns), call, arguments, wait)
+    finally:
+        eras.note_write()
 
 
 def run_get(call, arguments, out, *, wait):

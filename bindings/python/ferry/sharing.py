@@ -6,7 +6,7 @@ from typing import Any, Callable, Sequence
 
 import numpy as np
 
-from . import job, joint_errors, shortage
+from . import eras, job, joint_errors, shortage
 from .agreement import require_agreement
 from .errors import Error, Inexact, class_of, status_of
 from .late_warnings import after_the_work, hold
@@ -36,7 +36,7 @@ def share_out(count: int, work: Callable[[int], Any], *, owners: Sequence[int] |
         require_agreement(count, description)
     owners = owners or [item % job.size() for item in range(count)]
     itemsize = 0 if dtype is None else dtype.itemsize
-    results = np.zeros(1 + -(-count * itemsize // 8), np.int64)  # The first word counts the ranks that raised.
+    results = np.zeros(2 + -(-count * itemsize // 8), np.int64)  # First the ranks that raised, and those that wrote.
     left: Sequence[int] = range(count)
     error: Exception | None = None
     while left:
@@ -46,7 +46,7 @@ def share_out(count: int, work: Callable[[int], Any], *, owners: Sequence[int] |
                 if workers[item] == job.rank():
                     value = work(item)
                     if itemsize:
-                        mine[1:].view(np.uint8)[item * itemsize:][:itemsize].view(dtype)[0] = value
+                        mine[2:].view(np.uint8)[item * itemsize:][:itemsize].view(dtype)[0] = value
         except Inexact as warning:  # From a fence in the program's own function, which it has cut short.
             hold(warning)
             mine[0], error = 1, Error("a share of this call was cut short by an earlier sum that was inexact")
@@ -55,8 +55,11 @@ def share_out(count: int, work: Callable[[int], Any], *, owners: Sequence[int] |
         except Exception as raised:
             mine[0], error = 1, raised
         try:
+            news = eras.Round()
+            mine[1] = news.vote
             # Each byte comes from one survivor at most.
             results += collective(shortage.repeated, job.allreduce_in_passing, mine)
+            news.end(results[1])
             if results[0] and fails_alike:
                 raise joint_errors.error_for(_highest(joint_errors.code_of(error)), error) from error
             if results[0]:
@@ -66,7 +69,7 @@ def share_out(count: int, work: Callable[[int], Any], *, owners: Sequence[int] |
             error = None  # Its traceback has this frame. The cycle would keep the callers' arrays from being freed.
         alive = set(survivors())
         left = [item for item in left if workers[item] not in alive]
-    return results[1:].view(np.uint8)[:count * itemsize].view(dtype) if itemsize else None
+    return results[2:].view(np.uint8)[:count * itemsize].view(dtype) if itemsize else None
 
 
 def _highest(vote: int) -> int:

@@ -11,9 +11,10 @@ from typing import Any, Callable, ClassVar, ContextManager, Iterable, Iterator, 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _c, blocks, job, lost_stores, segment, sharing, shortage, statements, survival, unused
+from . import _c, ahead, blocks, eras, job, lost_stores, segment, sharing, shortage, statements, survival, unused
 from .bad_calls import refused_together
-from .errors import ArgumentError, StateError, TaskError, check
+from .digests import digest
+from .errors import ArgumentError, NoMemory, StateError, TaskError, check
 from .indices import REDUCTIONS, has_arrays
 from .joint_block import joint_block
 from .late_warnings import after_the_work
@@ -21,7 +22,7 @@ from .patience import persist
 from .points import Points, gathered
 from .read_only import Collective, read_only
 from .reading import Reading
-from .remote import RemoteArray, call_and_last_argument
+from .remote import RemoteArray, call_and_last_argument, one_row
 from .request import run
 from .selection import Selection, point_of
 from .sparsity import digest_of, has_values
@@ -31,6 +32,7 @@ from .values import NoValue, assigned, converted, terms_and_scale
 
 MAX_DIMENSIONS = _c.DIMENSIONS - 1
 SMALL = 1 << 20  # Bytes.
+Early = Callable[[Tiling, Sequence[int]], list[Any] | None]
 _NUMBERS = int, float, complex, np.number
 _run_write = functools.partial(run, returns=False)
 
@@ -106,7 +108,7 @@ class TiledArray(NoValue, Collective):
         lost_stores.raise_any()
         if holder < 0:
             return self._tiling.absent_value(self._dtype)[()], point
-        check(persist(_c.lib.ferry_get_strided, element, self._address(holder, offset), _one_row(itemsize), None))
+        check(persist(_c.lib.ferry_get_strided, element, self._address(holder, offset), one_row(itemsize), None))
         return np.frombuffer(element, self._dtype)[0], point
 
     def __getitem__(self, index: Any) -> Any:
@@ -157,7 +159,7 @@ class TiledArray(NoValue, Collective):
         holder, offset = self._tiling.locate(point)
         if holder >= 0:
             data = element.tobytes()
-            arguments = self._address(holder, offset), data, _one_row(len(data)), *rest
+            arguments = self._address(holder, offset), data, one_row(len(data)), *rest
             survival.finished(survival.started(_run_write, call, arguments, data))
         elif has_values(element):
             raise self._no_room(point)
@@ -290,6 +292,7 @@ class TiledArray(NoValue, Collective):
     @refused_together
     def free(self) -> None:
         is_refused = False
+        ahead.forget(self._name)
         try:
             survival.collective(self._segment.free)
         except (ArgumentError, StateError, TaskError):
@@ -298,6 +301,12 @@ class TiledArray(NoValue, Collective):
         finally:
             if not is_refused:
                 unused.forget(self._segment)
+
+    def _swap_memory(self, other: TiledArray) -> None:
+        """With an array that Blueprint.begun() has allowed that."""
+        mine, its = ({"_segment": array._segment, "_tiling": array._tiling} for array in (self, other))
+        vars(self).update(its)
+        vars(other).update(mine)
 
     def _for_a_moment(self) -> Any:
         """A block that frees this array, unless it is so small that the next call had better find its memory."""
@@ -349,11 +358,6 @@ def local(values: Any) -> Any:
     return values
 
 
-@functools.cache
-def _one_row(nbytes: int) -> _c.Shape:
-    return _c.Shape(1, (nbytes,))
-
-
 class Blueprint:
     """The checked arguments of zeros()."""
 
@@ -378,28 +382,59 @@ class Blueprint:
         self.is_default |= self.present is None and all(map(passes_on_default, tilings))
         return self
 
-    @after_the_work
+    @functools.cached_property
+    def _kind(self) -> int:
+        """With the tiles, this decides whether an array can have another's memory."""
+        return digest((self.shape, self.dtype, self.options, self.is_default, digest_of(self.present)))
+
+    def _tile_for(self, owners: Sequence[int]) -> tuple[Any, ...]:
+        return tuple(even_tile(self.shape, len(owners)) if self.tile is None else self.tile)
+
     def made(self, description: tuple[Any, ...] = (), *, zeroed: bool) -> Any:
         """Collective. The ranks also agree on the `description` of the call that the array is for. Unless it must be
         `zeroed`, it may get the memory of an array that nobody refers to, with the values that are in it."""
-        def tile_for(owners: Sequence[int]) -> tuple[Any, ...]:
-            return tuple(even_tile(self.shape, len(owners)) if self.tile is None else self.tile)
+        return self.begun(description, zeroed=zeroed)[0]
 
+    @after_the_work
+    def begun(self, description: tuple[Any, ...], *, zeroed: bool = False, early: Early | None = None,
+              replacing: TiledArray | None = None) -> tuple[Any, bool, bool]:
+        """As made(). Also says whether the array has its values already, which early(tiling, owners) gives as ahead.py
+        describes; and whether it may change memory with the array that it is `replacing`."""
         # The ranks need not agree on the survivors yet: a group hears only of its own members' failures.
-        kind = self.shape, self.dtype, self.options, self.is_default, digest_of(self.present)
-        wanted = None if zeroed else (kind, tile_for(survival.survivors()))
-        if spare := unused.agree_and_free((kind, self.tile, description), wanted):
+        era, owners = eras.current, survival.survivors()
+        wish = unused.Wish(None if zeroed else (self._kind, self._tile_for(owners)), owners)
+        tiles = None
+        if early and (spare := wish.take_idle()) and (tiles := early(spare[1], owners)) is not None:
+            tiles = tiles if ahead.put(spare[0], tiles) else None
+        may_swap = replacing is not None and not blocks.open_blocks and wish.is_met_by(replacing._segment)
+        spare, is_as_wished, (lacks_tiles, must_copy) = unused.agree_and_free(
+            (self._kind, self.tile, description), wish, keep_idle=not zeroed, votes=(tiles is None, not may_swap))
+        if spare:
             memory, tiling, owners = spare
             tiling.zero = None
-            return TiledArray.made_as(memory, self.dtype, tiling, owners)
+            result = TiledArray.made_as(memory, self.dtype, tiling, owners)
+        else:
+            result = self._allocated()
+        ahead.forget(result._name)
+        is_filled = is_as_wished and not lacks_tiles and eras.current is era
+        if is_filled and tiles is not None:
+            ahead.remember(result._name, tiles)
+        return result, is_filled, not must_copy and result._owners == wish.owners
 
-        # A rank that fails during the allocation gets no memory, so the others then begin again without it.
+    def _allocated(self) -> TiledArray:
+        """A rank that fails during the allocation gets no memory, so the others then begin again without it."""
         while True:
             owners = survival.survivors()
-            tiling = Tiling(self.shape, tile_for(owners), len(owners), self.present, is_default=self.is_default)
+            tiling = Tiling(self.shape, self._tile_for(owners), len(owners), self.present, is_default=self.is_default)
             mine = tiling.room_of(owners.index(job.rank())) * self.dtype.itemsize
-            memory = survival.collective(segment.alloc_bytes, mine, **self.options)
+            try:
+                memory = survival.collective(segment.alloc_bytes, mine, **self.options)
+            except NoMemory:
+                if not unused.free_idle():
+                    raise
+                continue
             if survival.survivors() == owners:
-                unused.watch(memory, (kind, tiling.tile), tiling, owners)
+                unused.watch(memory, (self._kind, tiling.tile), tiling, owners,
+                             is_small=ahead.is_small(tiling, self.dtype.itemsize))
                 return TiledArray.made_as(memory, self.dtype, tiling, owners)
             survival.collective(memory.free)

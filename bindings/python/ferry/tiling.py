@@ -27,7 +27,7 @@ class Tiling:
 
     def __init__(self, shape, tile, holders, present=None, padded=False, is_default=False):
         self.shape, self.tile, self.holders, self.present = shape, tile, holders, present
-        self.is_default, self._spread = is_default, {}
+        self.is_default, self._spread, self._regions = is_default, {}, {}
         self.zero = None  # What absent tiles read as, if that has a negative sign.
         self.starts = starts_of(shape, tile)
         self.grid = tuple(map(len, self.starts))
@@ -56,6 +56,12 @@ class Tiling:
         if self.is_regular:
             return range(holder, math.prod(self.grid), self.holders)
         return np.flatnonzero(self._table[0] == holder).tolist()
+
+    def regions_of(self, holder):
+        """Those of its tiles. The list is kept, so this is for holders of a few."""
+        if holder not in self._regions:
+            self._regions[holder] = list(map(self.region_of, self.tiles_of(holder)))
+        return self._regions[holder]
 
     def room_of(self, holder):
         """In elements."""
@@ -108,6 +114,16 @@ class Tiling:
     def bounds(self):
         """For each axis with a tuple of lengths, an array of `starts` and its end."""
         return [np.cumsum([0, *edge]) if isinstance(edge, tuple) else None for edge in self.tile]
+
+    @functools.cached_property
+    def largest_share(self):
+        """The most elements that a holder has, and the most tiles. Infinite if there are gaps between them."""
+        if not self.is_regular:
+            return (math.inf,) * 2 if self.padded else (
+                max(self._table[2]), np.bincount(self._table[0] + 1, minlength=2)[1:].max())
+        if self.padded and any(map(operator.mod, self.shape, self.tile)):
+            return math.inf, math.inf
+        return self.room_of(0) if self.padded else max(self._table[2]), len(self.tiles_of(0))
 
     @functools.cached_property
     def pattern(self):

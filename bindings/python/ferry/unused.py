@@ -2,25 +2,37 @@
 
 Freeing is a collective, and each rank drops its objects at a moment of its own. So the ranks compare notes whenever
 they are about to make another array. If that is of the same kind as an unreachable one, it may have that one's memory.
+In a loop a few small ones are kept idle, so that a call can store its result before the ranks have met (ahead.py).
 """
 
+import collections
 import weakref
+
+import numpy as np
 
 from . import _c, agreement, job, survival
 from ._c import lib
 from .errors import check
-from .segment import Segment, layout
+from .segment import Segment
 
-FITS, UNREACHABLE, REACHABLE = range(3)  # What a rank says of an array. The highest counts.
+FITS_OR_IDLES, FITS, IDLES, UNREACHABLE, REACHABLE = range(5)  # What a rank says of an array. The highest counts.
+MOST_IDLE = 16
+LOOP = 16  # So many wishes for one kind, with no array of zeros between, are taken for a loop.
+_MOST_KINDS = 256
+_UNKNOWN = None, None, None, False
+_BYTE = np.dtype(np.uint8)
+_ANY, _NEW = -1, -2  # What a rank wishes for, unless that is a segment's id.
 
 # Invariant: every survivor has the same keys in the same order, since only collectives change them.
 _watched: dict = {}  # (job, segment's id): a weak reference to the Segment
-_reusable: dict = {}  # By the same keys: the array's kind, owners and tiling. A newcomer knows none of earlier arrays.
+_reusable: dict = {}  # By the same keys: the array's kind, owners, tiling, and whether it is small. A newcomer knows none.
+_idle: list = []  # The keys of those that the last round has found unreachable, and kept.
+_wishes: collections.Counter = collections.Counter()  # By kind.
 
 
-def watch(segment, kind, tiling, owners):
+def watch(segment, kind, tiling, owners, *, is_small):
     _watched[job.jobs_joined, segment._handle.id] = weakref.ref(segment)
-    _reusable[job.jobs_joined, segment._handle.id] = kind, owners, tiling
+    _reusable[job.jobs_joined, segment._handle.id] = kind, owners, tiling, is_small
 
 
 def never_reuse(segment):
@@ -48,25 +60,71 @@ def watch_as_others_do(ids, segments):
         _watched[job.jobs_joined, segment_id] = weakref.ref(segments[segment_id]) if segment_id in segments else lambda: None
 
 
-def agree_and_free(description, kind=None):
-    """Collective, and requires agreement on the description. It keeps one unreachable array of that `kind`, if the
-    survivors are its owners, and returns its Segment, tiling and owners."""
+class Wish:
+    """For the memory of an array of this `kind`, or for none, if those `owners` are still the survivors."""
+
+    def __init__(self, kind, owners):
+        self.kind, self.owners, self.segment = kind, owners, _ANY
+        if len(_wishes) > _MOST_KINDS:
+            _wishes.clear()
+        _wishes[kind] += 1
+
+    def is_met_by(self, segment):
+        return self.fits((job.jobs_joined, segment._handle.id))
+
+    def fits(self, key):
+        return _reusable.get(key, ())[:2] == (self.kind, self.owners)
+
+    def take_idle(self):
+        """The id and the tiling of an idle array. Without one a loop wishes for new memory, to have one next time."""
+        key = next((key for key in _idle if key[0] == job.jobs_joined and self.fits(key)), None)
+        self.segment = key[1] if key else _NEW if _wishes[self.kind] > LOOP else _ANY
+        return key and (key[1], _reusable[key][2])
+
+
+def agree_and_free(description, wish=None, *, keep_idle=True, votes=()):
+    """Collective, and requires agreement on the description. Returns the Segment, tiling and owners of an unreachable
+    array that meets the wish, or None; whether that is the one which all ranks have taken; and the highest votes."""
     def vote(key):
         if _watched[key]() is not None:
             return REACHABLE
-        return FITS if _reusable.get(key, ())[:2] == (kind, owners) else UNREACHABLE
+        kind, owners, _, is_small = _reusable.get(key, _UNKNOWN)
+        idles = is_small and owners == wish.owners and _wishes[kind] > LOOP
+        if (kind, owners) == (wish.kind, wish.owners):
+            return FITS_OR_IDLES if idles else FITS
+        return IDLES if idles else UNREACHABLE
 
-    keys, owners, spare = [key for key in reversed(_watched) if key[0] == job.jobs_joined], survival.survivors(), None
-    for key, verdict in zip(keys, agreement.require_agreement(description, votes=list(map(vote, keys)))):
-        if verdict == FITS and spare is None and survival.survivors() == owners:
-            memory = Segment(*layout(0, "uint8")[:2])
+    if not keep_idle:
+        _wishes.clear()
+    wish, spare = wish or Wish(None, survival.survivors()), None
+    keys = [key for key in reversed(_watched) if key[0] == job.jobs_joined]
+    _idle.clear()
+    highest, negated_lowest, *outcome = agreement.require_agreement(
+        description, votes=[wish.segment, -wish.segment, *votes, *map(vote, keys)])
+    wished = highest if highest == -negated_lowest else _ANY
+    are_owners_alive = survival.survivors() == wish.owners
+    for key, verdict in zip(keys, outcome[len(votes):]):
+        if verdict == REACHABLE:
+            continue
+        if verdict <= FITS and spare is None and are_owners_alive and wished in (_ANY, key[1]):
+            memory = Segment((0,), _BYTE)
             memory._handle.id = key[1]
-            _watched[key], spare = weakref.ref(memory), (memory, _reusable[key][2], owners)
-        elif verdict != REACHABLE:
+            _watched[key], spare = weakref.ref(memory), (memory, _reusable[key][2], wish.owners)
+        elif verdict in (FITS_OR_IDLES, IDLES) and are_owners_alive and len(_idle) < MOST_IDLE:
+            _idle.append(key)
+        else:
             del _watched[key]
             _reusable.pop(key, None)
             survival.collective(_free, key[1])
-    return spare
+    return spare, spare is not None and wished != _ANY, outcome[:len(votes)]
+
+
+def free_idle():
+    """Collective, just after agree_and_free(). Whether there were any."""
+    had_some = bool(_idle)
+    if had_some:
+        agree_and_free("free idle arrays", keep_idle=False)
+    return had_some
 
 
 def _free(segment_id):

@@ -1,0 +1,145 @@
+"""Random loops on arrays with equal tiles, on which ranks work ahead of their rounds, against NumPy. Single ranks write
+in between, without a fence, and nodes are killed: loops_test.py [JOBS [FIRST SEED]]
+"""
+import os
+import random
+import sys
+import unittest
+from unittest import mock
+
+import numpy as np
+from numpy.testing import assert_array_equal
+
+from puppets import Job
+
+JOBS, FIRST_SEED = 8, 0
+STEPS = 150
+COLLECTIVE = ["{0} += 2 * {1}", "{0} -= {1}", "{0} *= -1", "{0} = {1} + 3 * {2}", "{0} = abs({1}) - row", "{0} += {0}",
+              "{0} -= narrow", "answer = {0}.sum()", "answer = np.vdot({0}, {1})", "answer = np.vdot({0}, {1} - {2})",
+              "answer = largest({0})"]
+# Pairs of ferry's words and NumPy's.
+RARE = [("{0}.fill(3)", "{0}[...] = 3"), ("{0}.assign({1})", "{0}[...] = {1}"), ("{0} = {1}.copy()",) * 2,
+        ("ferry.einsum('ij,j->ij', {1}, row, out={0})", "{0}[...] = {1} * row"), ("{0} = {1} @ mixer",) * 2,
+        ("ferry.einsum('ij,jk', {1}, mixer, out={0}, add=True)", "{0} += {1} @ mixer"),
+        ("answer = ({0} @ row)[...].copy()",) * 2, ("answer = (column @ {0})[...].copy()",) * 2,
+        ("{0}.seal(); {0}.unseal()", "pass"), ("ferry.zeros(3)", "pass"),
+        ("{0}.free(); {0} = 0 * ones", "{0} = 0 * ones"),
+        ("for task in ferry.tasks(6, outputs=[{0}] * sums): sums and {0}.accumulate(task, 1)", "{0}[:6] += sums")]
+ALONE = [("{0}[i, j] = 5",) * 2, ("{0}[i] = row",) * 2, ("{0}[[i, 0], [j, 0]] = 7",) * 2, ("{0}[[i, 0]] = row",) * 2,
+         ("sums and {0}.accumulate(i, row)", "{0}[i] += sums * row"),
+         ("sums and np.add.at({0}, [i, i, 1], row)",) * 2]
+PRELUDE = """
+largest = lambda x: ferry.arithmetic.reduction("max", np.max, x, like=x, combine=np.maximum)
+a, b, c, ones = (ferry.array(x, tile=tile) for x in (start, start + 1, -start, 1 + 0 * start))
+alias = a
+ferry.unused.LOOP = loop
+"""
+
+
+def count_rounds(job, code):
+    return set(job.run(f"before = ferry.bad_calls._entered.rounds\n{code}\n"
+                       "answer = ferry.bad_calls._entered.rounds - before").values())
+
+
+class Loops(unittest.TestCase):
+    def start(self, nodes, ranks_per_node=1):
+        job = Job(nodes, ranks_per_node)
+        self.addCleanup(job.end)
+        return job
+
+    def run_well(self, job, code, ranks=None, **variables):
+        answers = job.run(code, ranks, **variables)
+        for answer in answers.values():
+            self.assertNotIsInstance(answer, Exception, code)
+        return answers
+
+    def play(self, job, chance, ranks_per_node):
+        dtype = np.dtype(chance.choice(["int64", "float64", "float32", "complex128", "int16"]))
+        shape = chance.choice([(6, 5), (7, 4), (12, 12)])
+        numbers = np.random.default_rng(chance.randrange(999)).integers
+        start = numbers(-3, 4, shape).astype(dtype)
+        constants = dict(row=numbers(-2, 3, shape[1]).astype(dtype), column=numbers(-2, 3, shape[0]).astype(dtype),
+                         mixer=numbers(-1, 2, (shape[1],) * 2).astype(dtype), narrow=np.ones(shape, np.int8),
+                         sums=dtype != np.int16)
+        tile = chance.choice([None, None, (2, 3), shape, ([1, 0, shape[0] - 1], 2)])
+        self.run_well(job, PRELUDE, start=start, tile=tile, loop=chance.choice([0, 0, 16]), **constants)
+        model = dict(np=np, largest=np.max, a=start.copy(), b=start + 1, c=-start, ones=1 + 0 * start, **constants)
+        model["alias"] = model["a"]
+        doomed = chance.sample(range(4), 2)
+        crashes = dict(zip(sorted(chance.sample(range(20, STEPS - 20, 40), 2)), doomed))
+        safe = [rank for rank in job.ranks if rank // ranks_per_node not in doomed]
+
+        def do(code, like, ranks=None, **variables):
+            model.update(variables, answer=None)
+            exec(like, model)
+            for answer in self.run_well(job, code, ranks, **variables).values():
+                assert_array_equal(answer, model["answer"], code)
+
+        for step in range(STEPS):
+            names, kind = chance.choices("abc", k=3), chance.random()
+            if step in crashes:
+                victim = crashes[step] * ranks_per_node
+                job.run(f"crash_after({chance.randrange(150)}, {chance.random() < 0.5})", [victim])
+            if kind < 0.15:
+                do(*(words.format(*names) for words in chance.choice(ALONE)), [chance.choice(safe)],
+                   i=chance.randrange(shape[0]), j=chance.randrange(shape[1]))
+            if kind < 0.9:
+                do(*[chance.choice(COLLECTIVE).format(*names)] * 2)
+            else:
+                if model["alias"] is model[names[0]]:
+                    do(*["alias = ones"] * 2)
+                do(*(words.format(*names) for words in chance.choice(RARE)))
+            for name in "a", "b", "c", "alias":
+                do(f"answer = {name}.get()", f"answer = {name}", [chance.choice(safe)])
+                if abs(model[name]).max() > 30:
+                    do(f"{name} *= 0; {name} += start", f"{name}[...] = start", start=start)
+        self.assertEqual(list(job.ranks), safe)
+
+    def test_random_loops_give_numpys_answers_through_two_crashes(self):
+        for seed in range(FIRST_SEED, FIRST_SEED + JOBS):
+            with self.subTest(seed=seed):
+                self.play(self.start(4, ranks := 1 + (seed % 4 == 3)), random.Random(seed), ranks)
+            self.doCleanups()
+
+    def test_a_loop_takes_one_round_for_each_operation(self):
+        job = self.start(3)
+        step = "x += 2 * p; p = p - 0 * x; x @ p"
+        self.run_well(job, f"x, p = ferry.zeros(4096), ferry.zeros(4096) + 1\nfor _ in range(19): {step}")
+        self.assertEqual(count_rounds(job, f"for _ in range(10): {step}"), {50})
+        self.assertEqual(set(job.run("answer = x.sum()").values()), {4096 * 2 * 29})
+
+    def test_idle_arrays_make_way(self):
+        with mock.patch.dict(os.environ, FERRY_MEMORY="16MiB"):
+            job = self.start(2)
+        self.run_well(job, "x, many = ferry.zeros(2**15), []\nwhile True:\n try: many.append(ferry.zeros(2**15))\n"
+                           " except ferry.NoMemory: break\nmany.pop()\nfor _ in range(40): x += 1")
+        self.assertEqual(set(job.run("answer = x.sum()").values()), {40 * 2**15})
+
+    def test_a_write_counts_though_its_rank_dies_before_any_round(self):
+        for code in "x.sum()", "(x + 0)[...].sum()":
+            job = self.start(3)
+            self.run_well(job, f"x = ferry.zeros(6)\nfor _ in range(25): {code}")
+            job.run("x[...] = 1; crash_after(0, fenced=True); ferry.fence()", [2])
+            self.assertEqual(job.run(f"answer = {code}"), {0: 6, 1: 6})
+
+    def test_old_values_give_no_warning_and_new_ones_do(self):
+        job = self.start(2)
+        self.run_well(job, "import warnings; warnings.simplefilter('error')\n"
+                           "x = ferry.zeros(2)\nfor _ in range(25): x + 1")
+        self.run_well(job, "x[...] = 2", [0])
+        self.assertEqual(job.run("answer = (1 / x).sum()"), {0: 1, 1: 1})
+        self.run_well(job, "x *= 0")
+        self.assertEqual(set(map(type, job.run("1 / x").values())), {RuntimeWarning})
+
+    def test_a_refused_update_changes_nothing(self):
+        job = self.start(3)
+        self.run_well(job, "x, y = ferry.zeros(6), ferry.zeros(6)\nfor _ in range(25): x += 1; y += 1")
+        for code in "x += ferry.rank()", "z = (x, y)[ferry.rank() % 2]; z += 1", "y.free(); x += y", "x.seal(); x += 1":
+            for answer in job.run(code).values():
+                self.assertIn(type(answer).__name__, ("ArgumentError", "StateError"), code)
+            self.assertEqual(set(job.run("answer = x.sum(), x[...].sum()").values()), {(150, 150)}, code)
+
+
+if __name__ == "__main__":
+    JOBS, FIRST_SEED = (*map(int, sys.argv[1:]), *(JOBS, FIRST_SEED)[len(sys.argv) - 1:])
+    unittest.main(argv=sys.argv[:1])
