@@ -139,7 +139,7 @@ set_tests_properties(Bindings.PythonTilesForANewcomer PROPERTIES PASS_REGULAR_EX
 set_tests_properties(Bindings.PythonEinsum Bindings.PythonEinsumSurvives Bindings.PythonTiles Bindings.PythonTilesForANewcomer
   PROPERTIES ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 
-foreach(suite Agreement Lending Exchange)
+foreach(suite Agreement Lending Exchange Names)
   string(TOLOWER ${suite} file)
   add_test(NAME Bindings.Python${suite} COMMAND ${in_a_new_folder} ${run} ${PYTHON} -B
     ${CMAKE_CURRENT_SOURCE_DIR}/${file}_test.py)

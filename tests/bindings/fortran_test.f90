@@ -49,7 +49,7 @@ contains
     type(ferry_segment) :: pair
     type(ferry_counters) :: counters
     integer(int64) :: bytes
-    integer :: highest(2)
+    integer :: highest(2), stat
     call expect(ferry_node_of(3) == 1 .and. .not. ferry_rank_failed(3), 'the job')
     highest = [me, -me]
     call ferry_allreduce(highest, FERRY_MAX)
@@ -57,6 +57,10 @@ contains
     call ferry_alloc(8_int64*me, pair, group=[mod(me, 2), mod(me, 2) + 2])
     call ferry_segment_size(pair, ieor(me, 2), bytes)
     call expect(bytes == 8*ieor(me, 2), 'a group')
+    call ferry_segment_name(pair, repeat('n', 64)//'   ', stat)
+    call expect(stat == FERRY_OK, 'a name with the blanks that pad it')
+    call ferry_segment_name(pair, repeat('n', 65), stat)
+    call expect(stat == FERRY_ERR_ARGUMENT, 'a name that is too long')
     call ferry_free(pair)
     call ferry_node_counters(counters)
     call expect(counters%failovers == 0, 'the counters')

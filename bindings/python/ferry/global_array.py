@@ -12,6 +12,7 @@ from . import arithmetic, contraction, datasets, saves
 from .bad_calls import refused_together
 from .indices import REDUCTIONS
 from .late_warnings import after_the_work
+from .segment import encoded_name
 from .swallowed import noting_failure
 from .tiled_array import Blueprint, TiledArray, local
 from .values import RemoteValues
@@ -141,6 +142,15 @@ class GlobalArray(TiledArray):
 
     T = property(transpose)
 
+    @property
+    def name(self) -> str | None:
+        """What `ferry status`, `ferry top` and the profile call it, in at most 64 bytes. Each rank sets its own."""
+        return self._segment.name
+
+    @name.setter
+    def name(self, name: str | None) -> None:
+        self._segment.name = name
+
     @refused_together
     def save(self, path: str | os.PathLike[str]) -> None:
         """Writes the array under a folder that all machines share, in place of its last save. load() reads it.
@@ -162,14 +172,17 @@ def _squares(block: Any) -> Any:
 @refused_together
 def zeros(shape: int | Sequence[int], dtype: DTypeLike = float, *, tile: Sequence[int | Sequence[int]] | None = None,
           present: ArrayLike | None = None, mirrored: bool = True, sums: str = "serial",
-          quantum: float = 0.0) -> GlobalArray:
+          quantum: float = 0.0, name: str | None = None) -> GlobalArray:
     """Collective. A global array of zeros. For each axis, `tile` has the length of its tiles, or a list with the length
     of each. Without it, each rank gets about one tile. `present` has a truth value for each tile: see GlobalArray.
 
     `sums` is "serial", "relaxed" or "exact", which rounds to multiples of `quantum`: see ferry_sums in ferry.h.
     """
+    encoded_name(name)
     blueprint = Blueprint(shape, dtype, tile=tile, present=present, mirrored=mirrored, sums=sums, quantum=quantum)
     result: GlobalArray = blueprint.made(zeroed=True)
+    if name:
+        result.name = name
     return result
 
 
@@ -185,11 +198,14 @@ def array(values: ArrayLike, dtype: DTypeLike | None = None, **options: Any) -> 
 
 @after_the_work
 @refused_together
-def from_dataset(source: Any, **options: Any) -> GlobalArray:
+def from_dataset(source: Any, *, name: str | None = None, **options: Any) -> GlobalArray:
     """Collective. A global array with the elements of a Zarr array, an h5py dataset, a NumPy memmap or a SavedArray,
     which every rank has opened for itself. Each reads only its own tiles, or its share of the source's chunks if those
     are longer, or the tiles irregular or absent. The options are zeros()'s."""
     if source.dtype.hasobject:
         raise TypeError("a global array cannot hold Python objects; convert text or lists to a fixed length first")
+    encoded_name(name)
     result: GlobalArray = datasets.copy_of(source, datasets.type_read_from(source).newbyteorder("="), options)
+    if name:
+        result.name = name
     return result

@@ -35,6 +35,7 @@ class Segment(NoValue, Scattering):
     _handle: _c.Handle
     _away: list[int] | None  # The ranks that missed its allocation. If that is unknown, any with an empty part may have.
     _is_of_a_group = False
+    _label: str | None = None
 
     def __init__(self, shape, dtype, away=None):
         vars(self).update(_handle=_c.Handle(), _shape=shape, dtype=dtype, _away=away)
@@ -51,6 +52,16 @@ class Segment(NoValue, Scattering):
         is_missing = not nbytes.value and (self._away is None or rank in self._away)
         kind = MissingPart if is_missing else RemoteArray
         return kind(_c.Address(self._handle, rank, 0), self.dtype, shape, strides)
+
+    @property
+    def name(self) -> str | None:
+        """What `ferry status`, `ferry top` and the profile call it, in at most 64 bytes. Each rank sets its own."""
+        return self._label
+
+    @name.setter
+    def name(self, name: str | None) -> None:
+        check(lib.ferry_segment_name(self._handle, encoded_name(name)))
+        self._label = name or None
 
     def _note_away(self, ranks: list[int]) -> None:
         if self._away is not None:
@@ -106,6 +117,16 @@ class Segment(NoValue, Scattering):
             self.free()
 
 
+def encoded_name(name: str | None) -> bytes:
+    """A collective calls this before it makes an array that it could not name."""
+    if not isinstance(name, str | None):
+        raise TypeError(f"a name is a str, and not a {type(name).__name__}")
+    encoded = (name or "").encode(errors="surrogateescape")
+    if len(encoded) > 64 or b"\0" in encoded:
+        raise ValueError("a name has at most 64 bytes, and no null byte")
+    return encoded
+
+
 def layout(shape, dtype):
     shape = tuple(map(operator.index, shape if np.iterable(shape) else [shape]))
     dtype = np.dtype(dtype)
@@ -124,19 +145,22 @@ def layout(shape, dtype):
 # off, when to choose it, and where the journal has it.
 @refused_together
 def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: bool = True, sums: str = "serial",
-          quantum: float = 0.0, group: Sequence[int] | None = None) -> Segment:
+          quantum: float = 0.0, group: Sequence[int] | None = None, name: str | None = None) -> Segment:
     """Collective, among all ranks or those in `group`. Returns a Segment of zeros. Ranks may differ in shape[0].
 
     `sums` is "serial", "relaxed" or "exact", which rounds to multiples of `quantum`: see ferry_sums in ferry.h.
     `group` cannot be a remote view or a global array.
     """
     ranks = job.members_of(group)
+    encoded_name(name)
     shape, dtype, nbytes = layout(shape, dtype)
     segment, options = Segment(shape, dtype), _options(mirrored, sums, quantum)
     status = with_message(lib.ferry_alloc_typed(*job.among(ranks), _kind_of(segment), nbytes, options, segment._handle))
     segment._is_of_a_group = ranks is not None and len(ranks) < job.size()
     segment._away = [] if ranks is None else list(set(range(job.size())) - set(ranks))
     segment._note_away(job.absentees())
+    if name and segment._handle.id:
+        segment.name = name
     return check(status, segment)
 
 

@@ -307,6 +307,8 @@ class TiledArray(NoValue, Collective):
         mine, its = ({"_segment": array._segment, "_tiling": array._tiling} for array in (self, other))
         vars(self).update(its)
         vars(other).update(mine)
+        if name := other._segment.name:
+            self._segment.name, other._segment.name = name, None
 
     def _for_a_moment(self) -> Any:
         """A block that frees this array, unless it is so small that the next call had better find its memory."""

@@ -109,6 +109,7 @@ def agree_and_free(description, wish=None, *, keep_idle=True, votes=()):
         if verdict <= FITS and spare is None and are_owners_alive and wished in (_ANY, key[1]):
             memory = Segment((0,), _BYTE)
             memory._handle.id = key[1]
+            memory.name = None
             _watched[key], spare = weakref.ref(memory), (memory, _reusable[key][2], wish.owners)
         elif verdict in (FITS_OR_IDLES, IDLES) and are_owners_alive and len(_idle) < MOST_IDLE:
             _idle.append(key)

@@ -1,6 +1,7 @@
 #include "lib/profile/books.h"
 
 #include <map>
+#include <utility>
 
 namespace ferry::profile {
 namespace {
@@ -23,18 +24,22 @@ void Books::add_time(Activity activity, Duration time, std::uint64_t calls, std:
   sum.bytes += bytes;
 }
 
-void Books::add_span(Span::Kind kind, const Stretch& stretch) {
-  std::vector<Stretch>& heap = spans_.at(kind);
-  if (heap.size() == most_spans_) {
-    if (stretch.length <= heap.front().length) return;
-    std::ranges::pop_heap(heap, std::greater(), &Stretch::length);
-    heap.pop_back();
-  }
-  heap.push_back(stretch);
-  std::ranges::push_heap(heap, std::greater(), &Stretch::length);
+void Books::keep(Span::Kind kind, const Stretch& stretch) {
+  spans_.at(kind).push_back(stretch);
+  if (spans_.at(kind).size() == 2 * most_spans_) drop_shortest(kind);
+}
+
+void Books::drop_shortest(Span::Kind kind) {
+  std::vector<Stretch>& spans = spans_.at(kind);
+  if (spans.size() <= most_spans_) return;
+  const auto first_dropped = spans.begin() + std::ptrdiff_t(most_spans_);
+  std::ranges::nth_element(spans, first_dropped, std::greater(), &Stretch::length);
+  too_short_.at(kind) = first_dropped->length;
+  spans.erase(first_dropped, spans.end());
 }
 
 void Books::operator+=(const Books& other) {
+  program_time += other.program_time;
   tasks += other.tasks;
   task_time += other.task_time;
   for (const auto& [activity, sum] : other.sums_) add_time(activity, sum.time, sum.calls, sum.bytes);
@@ -42,8 +47,9 @@ void Books::operator+=(const Books& other) {
     for (const Stretch& stretch : other.spans_.at(kind)) add_span(kind, stretch);
 }
 
-void Books::copy_into(Record& record, Duration to_wall_clock,
-                      const std::function<std::string(std::uint32_t)>& array) const {
+void Books::copy_into(Record& record, Duration to_wall_clock, const std::function<std::string(std::uint32_t)>& array) {
+  add_time({}, std::exchange(program_time, {}));
+  for (const Span::Kind kind : {Span::call, Span::collective, Span::task}) drop_shortest(kind);
   record.head.tasks = tasks;
   record.head.task_ns = task_time.count();
   std::map<std::pair<const char*, std::uint32_t>, std::pair<Text, Text>> known;

@@ -31,13 +31,15 @@ class Books {
 
   // These three throw std::bad_alloc.
   void add_time(Activity activity, Duration time, std::uint64_t calls = 0, std::uint64_t bytes = 0);
-  void add_span(Span::Kind kind, const Stretch& stretch);
+  void add_span(Span::Kind kind, const Stretch& stretch) {
+    if (stretch.length > too_short_.at(kind)) keep(kind, stretch);
+  }
   void operator+=(const Books& other);
 
-  void copy_into(Record& record, Duration to_wall_clock, const std::function<std::string(std::uint32_t)>& array) const;
+  void copy_into(Record& record, Duration to_wall_clock, const std::function<std::string(std::uint32_t)>& array);
 
+  Duration program_time{}, task_time{};
   std::uint64_t tasks = 0;
-  Duration task_time{};
 
  private:
   struct Sum {
@@ -48,9 +50,13 @@ class Books {
     std::size_t operator()(const Activity& activity) const;
   };
 
+  void keep(Span::Kind kind, const Stretch& stretch);
+  void drop_shortest(Span::Kind kind);
+
   std::size_t most_spans_;
+  std::array<Duration, Span::task + 1> too_short_{};
   std::unordered_map<Activity, Sum, Hash> sums_;
-  std::array<std::vector<Stretch>, Span::task + 1> spans_;  // Heaps, with the shortest on top.
+  std::array<std::vector<Stretch>, Span::task + 1> spans_;  // Up to twice as many, so that few calls pay for choosing.
 };
 
 }  // namespace ferry::profile

@@ -46,16 +46,18 @@ struct Thread {
   std::uint32_t array = 0;
   bool is_collective = false, is_ignored = false;
   std::optional<Stretch> task;
+  Duration unbooked{};  // Of the program's own time. It goes along when the desk is next locked.
   Duration cpu_time{};  // When it last looked.
 };
 thread_local Thread this_thread;
 
-void at_desk(const Thread& me, const auto& work) try {
+void at_desk(Thread& me, const auto& work) try {
   Desk& desk = office->desks.at(me.number == 0 ? 0 : 1 + (me.number % (office->desks.size() - 1)));
   const std::lock_guard lock(desk.mutex);
-  work(desk.books);
+  desk.books.program_time += std::exchange(me.unbooked, {});
   desk.open = me.open;
   desk.call_began = me.call.began;
+  work(desk.books);
 } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the program matters more than its profile.
 }
 
@@ -66,7 +68,7 @@ Stretch turn_to(Thread& me, const Activity& next) {
   return std::exchange(me.open, {next, now});
 }
 
-void book(const Thread& me, const Stretch& stretch) {
+void book(Thread& me, const Stretch& stretch) {
   at_desk(me, [&](Books& books) { books.add_time(stretch.activity, stretch.length); });
 }
 
@@ -138,12 +140,10 @@ void Profile::begin_call(const char* call) {
     me = {.started = office->started, .number = office->threads++, .open = {{}, Clock::now()}};
   me.is_ignored = call == nullptr;
   if (me.is_ignored) return;
-  Stretch before = turn_to(me, {call, 0, Cause::call});
-  before.length = without_sleep(me, before.length);
+  me.unbooked += without_sleep(me, turn_to(me, {call, 0, Cause::call}).length);
   me.call = {.activity = me.open.activity, .began = me.open.began, .thread = me.number};
   me.array = 0;
   me.is_collective = false;
-  book(me, before);
 }
 
 void Profile::describe_call(SegmentId segment, std::uint64_t bytes) {
