@@ -137,6 +137,50 @@ TEST_P(SealedGet, OfAnExpelledNodeDoesNotTrustItsOldMirror) {
   EXPECT_FALSE(is_idle(r1));
 }
 
+// The machine that is lost has led the store, so nobody hears from the log. The shard of r0 is on n0 and n1.
+class GetInAnElection : public SealedGet {
+ protected:
+  void SetUp() override {
+    start({.node_of = {0, 1, 2, 3, 4},
+           .rules = {.mirror_width = 1, .lease = kLease, .expel = 5 * kLease},
+           .doubts_clocks = true});
+    complete(r2, accumulate);
+  }
+  void expect_prompt_gets() {
+    for (NodeId node{0}; raw(node) < 5; node = NodeId{raw(node) + 1}) job->store.cut_off(node, 3 * kLease);
+    job->pause(seed() % 2 == 0 ? n0 : n1, 3 * kLease);
+    for (const Time end = job->world.now() + 3 * kLease; job->world.now() < end;)
+      EXPECT_LT(time_to_fetch(r3), kLease / 3);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, GetInAnElection, testing::Combine(kSeeds, testing::Bool()));
+
+TEST_P(GetInAnElection, IsAnsweredByTheOtherCopy) {
+  all(seal);
+  expect_prompt_gets();
+}
+
+TEST_P(GetInAnElection, IsAnsweredUnderAFirmSealToo) {
+  all(seal_firmly);
+  expect_prompt_gets();
+}
+
+// Its own mirror has the sealed bytes, and its clock says that the log's word has lapsed.
+TEST_P(GetInAnElection, IsNotAnsweredIfItsNodeHasMissedAnUnsealing) {
+  all(seal);
+  job->isolate(n1, kLong);
+  job->store.cut_off(n1, kLong);
+  job->agent(n1).conductor.pause_until(kForever);
+  job->agent(n1).memory.header().confirms_until = kNever;
+  const auto others = {r0, r2, r3, r4};
+  for (Rank rank : others) issue(rank, unseal);
+  await([&] { return std::ranges::all_of(others, [&](Rank rank) { return is_idle(rank); }); });
+  complete(r2, accumulate);
+  fetch(r1);
+  pass(kLease);
+  EXPECT_FALSE(is_idle(r1));
+}
+
 // The node of r0 holds no mirrored shard, and is cut off from the log. So it needs the word of both holders of some
 // shard. The bytes are its own, so a get waits for nothing else.
 class DrainedReader : public SealedGet {

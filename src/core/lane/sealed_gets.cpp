@@ -16,7 +16,7 @@ bool SealedGets::submit(const Work& work) {
   const bool is_sealed_get = work.action.verb == Verb::get && work.action.has(Action::sealed) && work.seal;
   if (!is_sealed_get || is_unmirrored(work.shard)) return false;
   const Instant now = context_.outbox.now();
-  if (!context_.memory.header().may_trust_seals(now)) return false;
+  if (!may_trust_any_copy(work)) return false;
   if (share_fetch(work)) return true;
   const NodeId holder = first_holder(work.shard, now);
   if (holder == kNoNode) return false;
@@ -26,6 +26,14 @@ bool SealedGets::submit(const Work& work) {
   else
     window_.wait({work.local_rank, work.shard, fetch.tag});
   return true;
+}
+
+// The log's word that this node is in the job lapses in an election, which the loss of a holder may bring about. But a
+// get under a firm seal needs no such word, and one that waits for a voucher has a better one.
+bool SealedGets::may_trust_any_copy(const Work& get) const {
+  const bool does_without_log = get.skips_voucher || context_.doubts_membership;
+  return context_.memory.header().may_trust_seals(context_.outbox.now()) ||
+         (does_without_log && context_.is_in_touch());
 }
 
 bool SealedGets::share_fetch(const Work& get) {
@@ -174,7 +182,8 @@ void SealedGets::on_data(NodeId from, const wire::Data& data, Bytes payload) {
   const auto found = find(data.shard, data.tag);
   if (!found) return;
   const bool is_whole = data.status == FERRY_OK && payload.size() == (*found)->work.landing.size();
-  if (!is_whole || !context_.memory.header().may_trust_seals(context_.outbox.now()))
+  const auto may_trust = std::bind_front(&SealedGets::may_trust_any_copy, this);
+  if (!is_whole || !may_trust((*found)->work) || !std::ranges::all_of((*found)->sharers, may_trust))
     give_up(*found);
   else
     finish(*found, from, payload);

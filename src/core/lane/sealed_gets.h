@@ -76,6 +76,7 @@ class SealedGets {
     int silences_in_a_row = 0;  // Up to 2.
   };
 
+  bool may_trust_any_copy(const Work& get) const;
   bool share_fetch(const Work& get);
   NodeId first_holder(ShardId shard, Instant now);
   void begin(Fetch& fetch, NodeId holder, std::uint32_t local_rank, Instant now);

@@ -13,7 +13,8 @@ void Vouchers::on_view() {
   context_.doubts_membership = false;
   for (NodeId node{0}; raw(node) < layout.nodes() && !context_.doubts_membership; node = NodeId{raw(node) + 1})
     context_.doubts_membership = context_.view->is_live(node) && context_.may_freeze_without(node);
-  if (!context_.doubts_membership) context_.vouch_for(context_.last_serial());
+  // Gets that wait may have been fetched without the log's word.
+  if (!context_.doubts_membership && context_.is_in_job()) context_.vouch_for(context_.last_serial());
   if (!chosen_) to_nodes_.reset();
   if (to_nodes_) send_question();  // The panel may be another, or have been ahead of this node's view.
   if (context_.lane == 0) context_.memory.header().doubts_membership = context_.doubts_membership;
