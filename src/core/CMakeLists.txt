@@ -1,7 +1,7 @@
 add_library(ferry_core STATIC
   collectives/collectives.cpp collectives/collectives_awaited.cpp
   collectives/collectives_door.cpp collectives/contribution.cpp
-  conductor/seats.cpp view/ranks.cpp
+  conductor/seats.cpp view/ranks.cpp view/shards.cpp
   conductor/conductor.cpp conductor/failover.cpp conductor/gossip.cpp
   conductor/laggard.cpp conductor/moves.cpp conductor/room.cpp
   conductor/expulsions.cpp liveness/crowding.cpp liveness/hearing.cpp

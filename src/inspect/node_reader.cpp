@@ -25,15 +25,9 @@ class NodeReader {
   NodeReport read_all(bool agent_is_stopped) && {
     read_agent(agent_is_stopped);
     read_damage();
-    for (std::uint32_t rank = 0; rank < shape_.ranks; ++rank) {
-      const ShardEntry& entry = memory_.entry(shard_of(Rank{rank}));
+    for (std::uint32_t rank = 0; rank < shape_.ranks; ++rank)
       if (memory_.entry(Rank{rank}).home == shape_.node) report_.ranks.push_back({rank});
-      if (holds_copy(entry)) report_.copies[rank] = entry.copy_bytes;
-      for (const NodeId holder : {entry.primary.load(), entry.mirror.load()})
-        if (report_.silent_nodes.contains(raw(holder))) report_.held_by_silent[raw(holder)].insert(rank);
-      if (const std::uint64_t total = entry.repair.total_kib)
-        report_.repairs[rank] = {entry.repair.sent_kib * KiB, total * KiB};
-    }
+    memory_.for_each_mirrored([this](ShardId shard) { read_shard(raw(owner_of(shard)), memory_.entry(shard)); });
     report_.ranks.resize(shape_.local_ranks);
     for (std::uint32_t local_rank = 0; local_rank < shape_.local_ranks; ++local_rank) read_local_rank(local_rank);
     report_.hot = hottest(report_.hot, kHotPerNode);
@@ -43,8 +37,16 @@ class NodeReader {
  private:
   double age_of(Instant then) const { return std::max(now_ - then, Duration{}) / 1.0s; }
 
-  bool holds_copy(const ShardEntry& entry) const {
-    return memory_.header().lanes != 0 && (entry.primary == shape_.node || entry.mirror == shape_.node);
+  // The shards of one rank are added up.
+  void read_shard(std::uint32_t rank, const ShardEntry& entry) {
+    if (entry.primary == shape_.node || entry.mirror == shape_.node) report_.copies[rank] += entry.copy_bytes;
+    for (const NodeId holder : {entry.primary.load(), entry.mirror.load()})
+      if (report_.silent_nodes.contains(raw(holder))) report_.held_by_silent[raw(holder)].insert(rank);
+    if (const std::uint64_t total = entry.repair.total_kib) {
+      auto& [sent_bytes, total_bytes] = report_.repairs[rank];
+      sent_bytes += entry.repair.sent_kib * KiB;
+      total_bytes += total * KiB;
+    }
   }
 
   void read_agent(bool is_stopped) {
@@ -238,12 +240,20 @@ ViewReport read_view(const NodeMemory& memory) {
     if (has_failed && entry.last_failure == 0) view.vacant_ranks.insert(rank);
     if (memory.entry(shard_of(Rank{rank}, ShardKind::unmirrored)).lost && !view.vacant_ranks.contains(rank))
       view.ranks_of_lost_nodes.insert(rank);
-    const ShardEntry& general = memory.entry(shard_of(Rank{rank}));
-    const ShardReport shard{raw(entry.home), raw(general.primary.load()), raw(general.mirror.load()),
-                            PlacementState{general.state.load()}};
-    if (shard.state != PlacementState::serving || shard.primary != shard.home || shard.mirror == kNobody)
-      view.shards[rank] = shard;
   }
+  // A rank is shown with the shard that is worst off. No later pool uses a ledger's shard that is lost.
+  const auto trouble = [](const ShardReport& shard) {
+    return std::tuple(shard.state, shard.mirror == kNobody, shard.primary != shard.home);
+  };
+  memory.for_each_mirrored([&](ShardId id) {
+    const ShardEntry& entry = memory.entry(id);
+    const ShardReport shard{raw(memory.entry(owner_of(id)).home), raw(entry.primary.load()), raw(entry.mirror.load()),
+                            PlacementState{entry.state.load()}};
+    const bool is_at_home = shard.state == PlacementState::serving && shard.primary == shard.home;
+    if ((is_at_home && shard.mirror != kNobody) || (entry.lost && kind_of(id) == ShardKind::ledger)) return;
+    ShardReport& shown = view.shards.try_emplace(raw(owner_of(id)), shard).first->second;
+    if (trouble(shard) > trouble(shown)) shown = shard;
+  });
   return view;
 }
 

@@ -97,6 +97,10 @@ add_test(NAME sim.deals COMMAND ferry-sim --seeds ${mixed_seeds} -j 4)
 add_test(NAME sim.moves_that_compete COMMAND ferry-sim --seeds 6078231..6078231)
 set_tests_properties(sim.deals sim.moves_that_compete PROPERTIES ENVIRONMENT SIM_DEALS=1)
 
+add_test(NAME sim.further_shards COMMAND ferry-sim --seeds ${mixed_seeds} -j 4)
+add_test(NAME sim.further_shards.machines COMMAND ferry-sim --machines --seeds ${mixed_seeds} -j 4)
+set_tests_properties(sim.further_shards sim.further_shards.machines PROPERTIES ENVIRONMENT SIM_FURTHER_SHARDS=1)
+
 add_test(NAME sim.closed_groups COMMAND ferry-sim --seeds ${mixed_seeds} -j 4)
 set_tests_properties(sim.closed_groups PROPERTIES ENVIRONMENT SIM_CLOSE_GROUPS=1)
 

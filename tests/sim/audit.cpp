@@ -31,8 +31,7 @@ void Cluster::on_view_change(const Event& event, const View& before) {
   for (const Process& process : processes)
     world.require(!view().over() || process.is_halted() || has_failed(process), "the job ended under a rank");
   if (!view().started()) return;
-  for (std::uint32_t rank = 0; rank < holders_.size(); ++rank) {
-    const ShardId shard = shard_of(Rank{rank});
+  for (const ShardId shard : view().shards()) {
     const Placement placement = view().placement(shard);
     if (placement == before.placement(shard)) continue;
     if (world.is_tracing()) world.trace("view {}: {} is {}", view().version(), describe(shard), describe(placement));
@@ -43,21 +42,21 @@ void Cluster::on_view_change(const Event& event, const View& before) {
         (was.invited != kNoNode && (event.author == was.invited || event.subject == was.invited) &&
          event.kind != EventKind::remirror && event.kind != EventKind::promote && event.kind != EventKind::expel);
     world.require(!is_about_a_move || (placement.state == PlacementState::serving && placement.mirror != kNoNode),
-                  "a move cost s{} its service or its mirror", rank);
+                  "a move cost {} its service or its mirror", describe(shard));
     if (event.kind == EventKind::move)
       world.require(view().are_apart(placement.primary, placement.mirror) || !view().are_apart(was.primary, was.mirror),
-                    "a move put both copies of s{} on one machine", rank);
+                    "a move put both copies of {} on one machine", describe(shard));
     world.require(was.previous == kNoNode || placement.needs(was.previous) || !view().is_live(was.previous) ||
                       event.kind == EventKind::join || (placement.serves() && placement.mirror != kNoNode),
-                  "s{} gave up the copy on n{}, and has no new mirror", rank, raw(was.previous));
-    check_holders(Rank{rank}, placement);
+                  "{} gave up the copy on n{}, and has no new mirror", describe(shard), raw(was.previous));
+    check_holders(shard, placement);
     if (before.started()) last_copies_.on_change(shard, before);
     on_placement(placement);
   }
 }
 
-void Cluster::check_holders(Rank rank, const Placement& placement) {
-  Agents& holders = holders_[raw(rank)];
+void Cluster::check_holders(ShardId shard, const Placement& placement) {
+  Agents& holders = holders_[shard];
   const auto agent_of = [this](NodeId node) { return std::pair(node, view().node(node).incarnation); };
   if (placement.serves()) holders = {agent_of(placement.primary)};
   if (placement.state == PlacementState::serving && placement.mirror != kNoNode)
@@ -65,7 +64,7 @@ void Cluster::check_holders(Rank rank, const Placement& placement) {
   if (placement.serves() && placement.dormant) holders.push_back(agent_of(placement.previous));
   if (placement.state != PlacementState::lost) return;
   for (const auto& [node, incarnation] : holders)
-    world.require(!view().is_live(node, incarnation), "s{} is lost, though n{} had a copy", raw(rank), raw(node));
+    world.require(!view().is_live(node, incarnation), "{} is lost, though n{} had a copy", describe(shard), raw(node));
 }
 
 void Cluster::check_outcome(const Process& process, RankSet team, const Outcome& outcome) {
@@ -85,8 +84,7 @@ void Cluster::check_outcome(const Process& process, RankSet team, const Outcome&
 }
 
 // By the true size of the primary's copy and the true state of the node's heap, whatever either has said.
-bool Cluster::has_room(NodeId node, Rank rank) {
-  const ShardId shard = shard_of(rank);
+bool Cluster::has_room(NodeId node, ShardId shard) {
   const NodeId primary = view().placement(shard).primary;
   if (node == primary || !view().is_live(node)) return false;
   const Replica* copy = agent(primary).lanes[lane_of(shard, config.rules.lanes)].lane->copy_of(shard);
@@ -105,17 +103,18 @@ bool Cluster::has_room(NodeId node, Rank rank) {
 
 // A shard has a mirror if any node has room for one. As far as there is room, its copies are where they began, and
 // on no node that is vacating, and on two machines.
-bool Cluster::is_at_rest(Rank rank) {
-  const Placement shard = view().placement(shard_of(rank));
+bool Cluster::is_at_rest(ShardId id) {
+  const Placement shard = view().placement(id);
+  const Rank rank = owner_of(id);
   const NodeId home = view().layout().home(rank);
   if (shard.state != PlacementState::serving) return false;
   for (std::uint32_t node = 0; node < nodes(); ++node)
-    if (shard.mirror == kNoNode && has_room(NodeId{node}, rank)) return false;
+    if (shard.mirror == kNoNode && has_room(NodeId{node}, id)) return false;
   if (shard.is_moving() || shard.holds_writes) return false;
-  if (view().should_swap(shard_of(rank)) || shard.invited != kNoNode) return false;
+  if (view().should_swap(id) || shard.invited != kNoNode) return false;
   if (shard.mirror == kNoNode) return true;
   const auto could_come = [&](NodeId node) {
-    return node != shard.mirror && has_room(node, rank) && !view().is_vacating(node);
+    return node != shard.mirror && has_room(node, id) && !view().is_vacating(node);
   };
   const auto could_mirror = [&](NodeId node) {
     return could_come(node) && !sides_with(view(), node, shard.primary, shard.mirror);
@@ -151,12 +150,11 @@ std::string Cluster::what_is_unsettled() {
   }
   for (Rank rank{0}; raw(rank) < ranks(); rank = Rank{raw(rank) + 1})
     if (view().failed_at(rank) == 0 && has_failed(process(rank))) return "a rank that was admitted has not come in";
-  for (const Process& process : processes) {
+  for (const Process& process : processes)
     if (process.is_halted() && !has_failed(process)) return "a dead rank has not been reported";
-    const Placement shard = view().placement(shard_of(process.rank));
-    if (shard.state != PlacementState::lost && !is_at_rest(process.rank))
-      return fmt::format("s{} is {}", raw(process.rank), describe(shard));
-  }
+  for (const ShardId id : view().shards())
+    if (const Placement shard = view().placement(id); shard.state != PlacementState::lost && !is_at_rest(id))
+      return fmt::format("{} is {}", describe(id), describe(shard));
   return "";
 }
 
@@ -236,7 +234,7 @@ void Cluster::audit_copies(RankSet survivors) {
 
     for (const auto& [id, allocation] : witness.allocations()) {
       const Segment& segment = allocation.segment;
-      if (segment.unmirrored != is_unmirrored(shard) || !(allocation.holders & set_of(owner_of(shard)))) continue;
+      if (segment.part(owner_of(shard)).shard != shard || !(allocation.holders & set_of(owner_of(shard)))) continue;
       if (segment.unmirrored && view().node(placement.primary).failed_at > allocation.failures) continue;
       const std::byte* base = primary->find(id, segment.bytes());
       world.require(base != nullptr, "{} has lost a segment", describe(shard));
@@ -250,8 +248,8 @@ void Cluster::audit_copies(RankSet survivors) {
 void Cluster::audit_room_for_tallies() {
   for (const Machine& machine : machines)
     for (const auto& agent : machine.agents)
-      for (std::uint32_t rank = 0; rank < ranks() && agent->is_running(); ++rank) {
-        const ShardId shard = shard_of(Rank{rank});
+      for (const ShardId shard : view().shards()) {
+        if (!agent->is_running()) break;
         const Replica* copy = agent->lanes[lane_of(shard, config.rules.lanes)].lane->copy_of(shard);
         if (copy == nullptr || copy->receipts().size() == 0) continue;
         const Receipts& receipts = copy->receipts();

@@ -64,6 +64,7 @@ class Programs {
   Programs(Cluster& cluster, Random& random) : cluster_(cluster), random_(random), hot_(any_rank()) {}
 
   void write(Duration length) {
+    if (cluster_.config.has_further_shards) cluster_.open_further_shards();
     for (std::uint32_t slot = 0, slots = random_.between(1, 3); slot < slots; ++slot)
       allocate(segments_.emplace_back(Segment{SegmentId{slot + 1}}));
     const std::uint32_t phases = random_.between(1, 6);
@@ -100,6 +101,8 @@ class Programs {
   void allocate(Segment& segment) {
     const bool straddles = cluster_.config.limits.image_bytes >= 64 * KiB && random_.one_in(8);
     segment = {SegmentId{raw(segment.id) + kSegmentSlots}, random_.one_in(5), straddles ? 64 * KiB - 64 : 0};
+    const ShardKind kind = kMirroredKinds[++allocations_ % kMirroredKinds.size()];
+    if (cluster_.view().has_mirrored(shard_of(hot_, kind))) segment.mirrored_kind = kind;
     give_round_({Order::alloc, segment});
   }
 
@@ -172,6 +175,7 @@ class Programs {
   std::function<void(const Order&)> give_round_ = [this](const Order& order) { cluster_.give_all(order); };
   std::vector<Segment> segments_;
   std::set<SegmentId> sealed_;
+  std::size_t allocations_ = 0;
 };
 
 // Trouble on one node costs no mirrored memory, and no other node its ranks. Of two, nobody can tell which it was;
@@ -185,8 +189,8 @@ void require_contained(Cluster& cluster, NodeId victim, NodeId peer = kNoNode) {
     const bool spared = home != victim && home != peer && cluster.nodes() > 2;
     cluster.world.require(!spared || view.failed_at(process.rank) == 0, "rank {} failed for another's fault",
                           raw(process.rank));
-    cluster.world.require(view.placement(shard_of(process.rank)).state != PlacementState::lost,
-                          "one fault lost the mirrored memory of rank {}", raw(process.rank));
+    cluster.world.require(!cluster.has_lost_shard(process.rank), "one fault lost the mirrored memory of rank {}",
+                          raw(process.rank));
   }
 }
 
@@ -220,8 +224,7 @@ void add_up(Cluster& cluster, Coverage& total) {
     total.tasks_repeated += process.tasks_repeated;
     total.tasks_given_back += process.tasks_given_back;
     for (const auto& [team, outcomes] : process.outcomes) total.collectives += outcomes.size();
-    total.lost_shards += process.writer == process.rank &&
-                         cluster.view().placement(shard_of(process.rank)).state == PlacementState::lost;
+    total.lost_shards += process.writer == process.rank && cluster.has_lost_shard(process.rank);
   }
   for (const Machine& machine : cluster.machines)
     for (const Inbox& inbox : machine.agents.front()->memory.header().inboxes) {

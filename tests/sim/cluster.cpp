@@ -4,7 +4,7 @@
 namespace ferry::sim {
 
 Cluster::Cluster(const Config& config, std::uint64_t seed, bool tracing)
-    : Surroundings{config, World(seed, tracing)}, latest_(config.node_of.size()), holders_(config.node_of.size()) {
+    : Surroundings{config, World(seed, tracing)}, latest_(config.node_of.size()) {
   const Layout& layout = view().layout();
   memory_is_short = false;
   on_expelled = [this](Agent& agent) { on_expelled_agent(agent); };
@@ -49,6 +49,29 @@ void Cluster::leave_vacant(NodeId first) {
     for (const Rank rank : view().layout().ranks_on(node)) process(rank).halt();
   }
   launchers_[0].append({.kind = EventKind::pass_over, .subject = first, .status = int(nodes() - raw(first))});
+}
+
+void Cluster::open_further_shards() {
+  const auto has_view = [this](const Machine& machine) {
+    const std::span inboxes(machine.agents.back()->memory.header().inboxes, config.rules.lanes);
+    return std::ranges::all_of(inboxes, [this](const Inbox& inbox) { return inbox.view_version == view().version(); });
+  };
+  run_until([&] { return view().started() && std::ranges::all_of(machines, has_view); });
+  if (nodes() == 1) return;
+  std::vector wanted{shard_of(Rank{0}, ShardKind::sums)};
+  for (std::uint32_t rank = 0; rank < ranks(); ++rank) wanted.push_back(shard_of(Rank{rank}, ShardKind::ledger));
+  for (const ShardId shard : wanted) agent(NodeId{0}).conductor.propose(about(shard, {.kind = EventKind::open_shards}));
+  const auto are_open = [&] {
+    return view().shards().size() == kMirroredKinds.size() * ranks() && std::ranges::all_of(machines, has_view);
+  };
+  world.require(run_until(are_open), "further shards cannot be opened");
+}
+
+bool Cluster::has_lost_shard(Rank rank) const {
+  return std::ranges::any_of(kMirroredKinds, [&](ShardKind kind) {
+    const ShardId shard = shard_of(rank, kind);
+    return view().has_mirrored(shard) && view().placement(shard).state == PlacementState::lost;
+  });
 }
 
 // A lane may finish ops or send as it closes, so all close while everything else is still there.

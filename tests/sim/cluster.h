@@ -20,6 +20,8 @@ class Cluster : public Surroundings {
   Process& add_process(Agent& agent, Rank rank);
   std::uint32_t end_of(const Process& process) const;  // As in `ends`, or UINT32_MAX while it is in the job.
   void leave_vacant(NodeId first);                     // At once: the job starts without that node and all later ones.
+  void open_further_shards();                          // Before any fault. Every rank gets one of each kind.
+  bool has_lost_shard(Rank rank) const;                // A mirrored one.
   void give_all(const Order& order);
   // Looks now and then. Returns false if it did not happen in time. The scripted sleeps of tasks do not count.
   bool run_until(const std::function<bool()>& happened, Duration limit = 200 * kLease);
@@ -74,12 +76,12 @@ class Cluster : public Surroundings {
   void clear_place(NodeId node);
   void on_expelled_agent(Agent& agent);
   void on_view_change(const Event& event, const View& before);
-  void check_holders(Rank rank, const Placement& placement);
+  void check_holders(ShardId shard, const Placement& placement);
   void check_outcome(const Process& process, RankSet team, const Outcome& outcome);
   void heal();
   void end_stalls();
-  bool has_room(NodeId node, Rank rank);
-  bool is_at_rest(Rank rank);
+  bool has_room(NodeId node, ShardId shard);
+  bool is_at_rest(ShardId id);
   std::string what_is_unsettled();
   void audit_collectives(RankSet survivors);
   void audit_copies(RankSet survivors);
@@ -94,7 +96,7 @@ class Cluster : public Surroundings {
   std::deque<Store::Client> launchers_;
   // By rank: the sets of agents of which each had all of its shard when that last served.
   using Agents = std::vector<std::pair<NodeId, Incarnation>>;
-  std::vector<Agents> holders_;
+  std::map<ShardId, Agents> holders_;
 };
 
 }  // namespace ferry::sim

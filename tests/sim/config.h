@@ -38,6 +38,9 @@ struct Config {
   // No get relies on a lease from another machine, as in a real job. Otherwise all do, as in a job on one machine. It
   // is off because it changes what a seed means. See journal/bugs/stale_get_after_frozen_clock.md.
   bool doubts_clocks = std::getenv("SIM_DOUBT_CLOCKS") != nullptr;
+  // Segments take turns in all kinds of mirrored shard. It is off because it changes what a seed means. Set it after a
+  // change to failovers or moves. See journal/shards-for-sums.md.
+  bool has_further_shards = std::getenv("SIM_FURTHER_SHARDS") != nullptr;
   std::optional<std::uint32_t> library_ops;  // For each rank, if the ranks run the shipped library.
   bool mixes = false;                        // The bytes before a segment's Words take mixed operations, and no others.
   std::size_t staging_per_op = 1 * KiB;

@@ -7,9 +7,7 @@ namespace ferry::sim {
 
 std::string describe(NodeId node) { return node == kNoNode ? "nobody" : fmt::format("n{}", raw(node)); }
 
-std::string describe(ShardId shard) {
-  return fmt::format("{}{}", is_unmirrored(shard) ? 'p' : 's', raw(owner_of(shard)));
-}
+std::string describe(ShardId shard) { return fmt::format("{}{}", "spal"[raw(kind_of(shard))], raw(owner_of(shard))); }
 
 std::string describe(const Placement& placement) {
   constexpr const char* kStates[] = {"serving", "repairing", "orphaned", "lost"};
@@ -62,14 +60,13 @@ std::string describe(const Message& message) {
 
 std::string describe(const Event& event) {
   constexpr const char* kKinds[] = {
-      "join",      "expel",        "rank_failed", "node_done", "promote", "remirror",     "move",
-      "invite",    "handed_over",  "repaired",    "decline",   "offer",   "agent_exited", "node_gone",
-      "abort",     "deserted",     "rejoin",      "turn",      "vacate",  "reoccupy",     "launcher",
-      "log_moves", "vouch",        "miss",        "present",   "retire",  "stand_in",     "claim",
-      "pass_over", "ranks_wanted", "rank_waits",  "admit",     "deal",    "end_deals",    "expect",
-      "rank_notes"};
-  return fmt::format("{} by {}: rank {} epoch {} subject {}", kKinds[raw(event.kind)], describe(event.author),
-                     raw(event.rank), event.epoch, describe(event.subject));
+      "join",        "expel",     "rank_failed", "node_done",  "promote",      "remirror",     "move",       "invite",
+      "handed_over", "repaired",  "decline",     "offer",      "agent_exited", "node_gone",    "abort",      "deserted",
+      "rejoin",      "turn",      "vacate",      "reoccupy",   "launcher",     "log_moves",    "vouch",      "miss",
+      "present",     "retire",    "stand_in",    "claim",      "pass_over",    "ranks_wanted", "rank_waits", "admit",
+      "deal",        "end_deals", "expect",      "rank_notes", "open_shards"};
+  return fmt::format("{} by {}: rank {} ({}) epoch {} subject {}", kKinds[raw(event.kind)], describe(event.author),
+                     raw(event.rank), describe(event.shard()), event.epoch, describe(event.subject));
 }
 
 }  // namespace ferry::sim

@@ -69,9 +69,8 @@ std::set<std::uint32_t> MachineFaults::with_failed_ranks(std::uint32_t after_fai
 }
 
 bool MachineFaults::has_lost_data() const {
-  return std::ranges::any_of(cluster_.processes, [this](const Process& process) {
-    return cluster_.view().placement(shard_of(process.rank)).state == PlacementState::lost;
-  });
+  return std::ranges::any_of(cluster_.processes,
+                             [this](const Process& process) { return cluster_.has_lost_shard(process.rank); });
 }
 
 void run_with_machine_fault(Cluster& cluster, Duration length) {
@@ -140,8 +139,7 @@ void unsettle_zones(Cluster& cluster) {
     return shard.serves() && shard.mirror != kNoNode && distance(view, shard.primary, shard.mirror) == Distance::zone;
   };
   world.require(cluster.run_until([&] {
-    return std::ranges::all_of(cluster.processes, is_in_two_zones,
-                               [&](const Process& process) { return view.placement(shard_of(process.rank)); });
+    return std::ranges::all_of(view.shards(), is_in_two_zones, [&](ShardId shard) { return view.placement(shard); });
   }),
                 "some shard does not get copies in two zones");
   cluster.on_placement = [=, &cluster, &view](const Placement& shard) {

@@ -58,8 +58,7 @@ void OneCrash::crash(NodeId node) {
 
 void OneCrash::require_nothing_lost() {
   for (const Process& process : cluster_.processes)
-    world_.require(cluster_.view().placement(shard_of(process.rank)).state != PlacementState::lost,
-                   "one crash lost the memory of rank {}", raw(process.rank));
+    world_.require(!cluster_.has_lost_shard(process.rank), "one crash lost the memory of rank {}", raw(process.rank));
 }
 
 }  // namespace ferry::sim

@@ -10,8 +10,9 @@ struct Segment {
   bool unmirrored = false;
   std::uint64_t start = 0;  // Where its Words are. They may straddle two stripes.
   std::uint64_t extra = 0;  // Allocated after them, and never used.
+  ShardKind mirrored_kind = ShardKind::general;
 
-  Part part(Rank rank) const { return {shard_of(rank, unmirrored ? ShardKind::unmirrored : ShardKind::general), id}; }
+  Part part(Rank rank) const { return {shard_of(rank, unmirrored ? ShardKind::unmirrored : mirrored_kind), id}; }
   std::uint64_t bytes() const { return start + sizeof(Words); }
 };
 

@@ -97,8 +97,8 @@ void RepairFaults::crash(NodeId node) {
 void RepairFaults::require_nothing_lost() {
   if (crashes_ > 1 || cluster_.nodes() == 1) return;
   for (const Process& process : cluster_.processes)
-    world_.require(cluster_.view().placement(shard_of(process.rank)).state != PlacementState::lost,
-                   "one crash lost the mirrored memory of rank {}", raw(process.rank));
+    world_.require(!cluster_.has_lost_shard(process.rank), "one crash lost the mirrored memory of rank {}",
+                   raw(process.rank));
 }
 
 }  // namespace ferry::sim

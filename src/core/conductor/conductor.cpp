@@ -157,6 +157,9 @@ void Conductor::poll(Instant now) {
     room_offers_.poll(now);
   }
 
+  if (std::atomic<ShardId>& wanted = memory_.header().wanted_shard; wanted != ShardId{})
+    if (const ShardId shard = wanted.exchange({}); view_.may_open(shard))
+      outbox_.propose(about(shard, {.kind = EventKind::open_shards}));
   Inbox& inbox = memory_.header().inboxes[NodeHeader::kConductor];
   memory_.for_each_op(inbox.ops.take(), [this](Op& op) { collectives_.enter(op); });
   const bool lanes_are_current = lanes_at >= view_.version();

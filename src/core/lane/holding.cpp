@@ -24,9 +24,10 @@ Holding::~Holding() {
 
 // ---- Views. Any number of them may have been skipped. ----
 
-void Holding::on_view(const Placement& placement, bool first_view, const std::function<Stream&()>& own) {
+void Holding::on_view(const Placement& placement, bool is_new, const std::function<Stream&()>& own) {
   const NodeId self = context_.self;
   const Placement old = std::exchange(placement_, placement);
+  const bool lacked_gate = std::exchange(lacks_gate_, false);
   FERRY_CHECK(placement.epoch >= old.epoch);
   const bool new_epoch = old.epoch != placement.epoch || is_in_handover_;
   const bool new_transfer = old.transfer() != placement.transfer() || is_in_handover_;
@@ -50,10 +51,16 @@ void Holding::on_view(const Placement& placement, bool first_view, const std::fu
   if (!placement.led_by(self) && placement.previous != self) tail_.clear();
 
   if (relies_on(placement, self) && !replica_) {
-    // Nothing has become durable without this node, so the empty copy that the job began with is still whole.
-    FERRY_CHECK(is_unmirrored(shard_) || (first_view && context_.view->node(self).original));
+    // Nothing has become durable without this node, so the empty copy that the shard began with is still whole.
+    FERRY_CHECK(is_unmirrored(shard_) || is_new || lacked_gate);
     begin_fresh_copy();
-    if (!fresh_) throw std::runtime_error("no room for the copies that it begins with");  // It is still starting.
+    if (!fresh_ && (is_unmirrored(shard_) || kind_of(shard_) == ShardKind::general))
+      throw std::runtime_error("no room for the copies that it begins with");  // It is still starting.
+    if (!fresh_) {
+      placement_ = {};
+      lacks_gate_ = true;
+      return;
+    }
     install_fresh_copy();
   }
   if (new_epoch)

@@ -13,8 +13,8 @@ class Holding {
   Holding(const Holding&) = delete;
   ~Holding();
 
-  // `own` gives this node's stream to the shard.
-  void on_view(const Placement& placement, bool first_view, const std::function<Stream&()>& own);
+  // `is_new` says that the shard has begun since the lane's last view. `own` gives this node's stream to it.
+  void on_view(const Placement& placement, bool is_new, const std::function<Stream&()>& own);
 
   // These two return false if this node follows no such log.
   [[nodiscard]] bool on_entry(NodeId from, const wire::LogEntry& entry, Bytes payload);
@@ -23,6 +23,8 @@ class Holding {
   void evict(std::uint32_t local_rank);
   bool poll();  // As Primary::poll.
 
+  // The heap had no room for the empty copy of a new shard. This takes no part until on_view has found some.
+  bool lacks_gate() const { return lacks_gate_; }
   const Placement& placement() const { return placement_; }
   Primary* primary() const { return primary_.get(); }
   // It is whole if the view has this node as the primary or the successor, though it may lack writes that are not
@@ -62,6 +64,7 @@ class Holding {
   std::unique_ptr<Mirror> transferee_;  // For as long as this node is invited.
   // The view has moved the shard, but the roles above are still those of the epoch before, until its log has ended.
   bool is_in_handover_ = false;
+  bool lacks_gate_ = false;
   Stream* own_ = nullptr;  // Set for a handover.
   // The latest moves, by Placement::handed_log, after which this node was released as the mirror, and said so.
   std::uint32_t released_ = 0, answered_ = 0;

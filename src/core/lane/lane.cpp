@@ -14,9 +14,8 @@ Lane::Lane(const NodeMemory& memory, Heap& heap, Outbox& outbox, std::uint32_t i
 // ---- Views ----
 
 void Lane::on_view(std::shared_ptr<const View> view) {
-  const bool first_view = !context_.view;
-  FERRY_CHECK(first_view || view->version() >= context_.view->version());  // Leases count on a lane never going back.
-  context_.view = std::move(view);
+  const std::shared_ptr<const View> before = std::exchange(context_.view, std::move(view));
+  FERRY_CHECK(!before || context_.view->version() >= before->version());  // Leases count on a lane never going back.
   witnesses_.on_view();
   for (auto& [shard, holding] : holdings_)
     if (holding.replica()) holding.replica()->close_mirror();
@@ -28,7 +27,8 @@ void Lane::on_view(std::shared_ptr<const View> view) {
       const bool is_involved = placement.involves(context_.self);
       if (!is_involved && !holdings_.contains(shard)) continue;
       Holding& mine = holdings_.try_emplace(shard, context_, old_copies_, shard).first->second;
-      mine.on_view(placement, first_view, [&]() -> Stream& { return streams_.to(shard); });
+      const bool is_new = before ? !before->has_mirrored(shard) : context_.view->node(context_.self).original;
+      mine.on_view(placement, is_new, [&]() -> Stream& { return streams_.to(shard); });
       if (!is_involved) holdings_.erase(shard);
     }
   // Deposed primaries have handed their local writes to the streams by now.
@@ -46,6 +46,10 @@ Holding* Lane::holding(ShardId shard) {
 template <class Visit>
 void Lane::for_each_log(Visit visit) const {
   for (const auto& [shard, holding] : holdings_) holding.for_each_log(visit);
+}
+
+bool Lane::any_lacks_gate() const {
+  return std::ranges::any_of(holdings_, [](const auto& entry) { return entry.second.lacks_gate(); });
 }
 
 const Replica* Lane::copy_of(ShardId shard) const {
@@ -194,7 +198,7 @@ bool Lane::poll(Instant now) {
   vouchers_.poll(now);
   witnesses_.send_questions();
   worked |= context_.heap.sweep();
-  if (next_round_ == kNever && (awaits_peers() || prober_.any_open() || !old_copies_.empty()))
+  if (next_round_ == kNever && (awaits_peers() || prober_.any_open() || !old_copies_.empty() || any_lacks_gate()))
     next_round_ = now + context_.view->rules().lease / 4;
   return worked || has_work();
 }
@@ -276,6 +280,7 @@ void Lane::on_timers(Instant now) {
   if (now < next_round_) return;
   next_round_ = kNever;
   old_copies_.tidy(now);
+  if (any_lacks_gate()) on_view(context_.view);
   for (Stream* stream : streams_.stirring()) stream->on_round();
   context_.late_answers.clear();
   std::set<NodeId> silent;

@@ -72,6 +72,7 @@ class Lane {
   template <class Visit>
   void for_each_log(Visit visit) const;
   bool awaits_peers() const;
+  bool any_lacks_gate() const;
   std::map<NodeId, Unanswered> survey(const std::function<std::uint64_t(NodeId)>& before) const;
 
   LaneContext context_;

@@ -96,7 +96,7 @@ void Archiver::pack() {
 void Archiver::send(std::uint32_t first, Parcel& parcel) {
   const View& view = *context_.view;
   const ShardId archive =
-      receipts_.plan().archive_of(first, context_.lane, {view.layout().ranks(), view.rules().lanes});
+      receipts_.plan().archive_of(first, context_.lane, {view.layout().ranks(), view.rules().lanes}, kind_of(shard_));
   const Placement placement = view.placement(archive);
   const wire::Archived answer{shard_, epoch_, parcel.tag};
   ++parcel.sendings;

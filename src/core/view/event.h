@@ -69,6 +69,8 @@ enum class EventKind : std::uint16_t {
   expect,  // The author begins or ceases to expect a newcomer. Void unless `epoch` is its NodeInfo::expectations.
   // Appended by agents, for a rank whose pool's counter is silent.
   rank_notes,  // Incarnation `epoch` of `rank` has the MarkNote in `too_large`. Void after its end, or a later note.
+  // Appended by agents, for a rank that is about to allocate.
+  open_shards,  // The job gets that shard, and if it is for sums, one for every rank. Void unless View::may_open.
 };
 
 // An agent's incarnation begins with the term of its launcher (NodeInfo::term).

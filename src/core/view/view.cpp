@@ -13,24 +13,18 @@ namespace {
 
 constexpr std::uint32_t kMostSecondTries = 2;
 
-std::vector<ShardId> general_shards(std::uint32_t ranks) {
-  std::vector<ShardId> shards;
-  shards.reserve(ranks);
-  for (std::uint32_t rank = 0; rank < ranks; ++rank) shards.push_back(shard_of(Rank{rank}));
-  return shards;
-}
-
 }  // namespace
 
 View::View(std::span<const std::uint32_t> node_of)
     : layout_(std::make_shared<Layout>(node_of)),
       nodes_(layout_->nodes()),
-      shards_(std::make_shared<std::vector<ShardId>>(general_shards(layout_->ranks()))),
       placements_(layout_->ranks()),
       buddies_(layout_->ranks(), kNoNode),
       hosts_(buddies_),
       ranks_(layout_->ranks()),
-      absent_(layout_->nodes()) {}
+      absent_(layout_->nodes()) {
+  shards_ = std::make_shared<const std::vector<ShardId>>(shards_of_all_ranks(ShardKind::general));
+}
 
 bool View::apply(const Event& event) {
   const bool authorised = is_live(event.author, event.incarnation);
@@ -94,6 +88,9 @@ bool View::apply(const Event& event) {
       if (!authorised || !names_rank || !has_mirrored(event.shard()) || !started()) return false;
       effective = end_retirement(event) || end_handover(event) || end_transfer(event) || move_shard(event);
       placements_[index_of(event.shard())].check();
+      break;
+    case EventKind::open_shards:
+      effective = authorised && names_rank && open_shards(event.shard());
       break;
     case EventKind::vacate:
     case EventKind::reoccupy:
@@ -383,10 +380,6 @@ void View::arrived() {
                                   .nodes = neighbours});
   rules_.lanes = std::min(rules_.lanes, kMaxLanes);
   place_shards();
-}
-
-std::size_t View::index_of(ShardId shard) const {
-  return kind_of(shard) == ShardKind::general ? raw(owner_of(shard)) : SIZE_MAX;
 }
 
 Placement View::placement(ShardId shard) const {

@@ -95,6 +95,8 @@ class View {
   bool are_apart(NodeId one, NodeId other) const { return node(one).machine != node(other).machine; }
   std::span<const ShardId> shards() const { return *shards_; }  // The mirrored ones.
   bool has_mirrored(ShardId shard) const { return index_of(shard) < placements_.size(); }
+  // A further shard begins empty, on the holders of its rank's general one. So that must have two, unless it is lost.
+  bool may_open(ShardId shard) const;
   Placement placement(ShardId shard) const;  // One that the job does not have is lost, in epoch 0.
   // Where its shards' mirrors belong, if anywhere: where they began, unless they have been dealt to a host.
   NodeId buddy(Rank rank) const { return (hosts_[raw(rank)] != kNoNode ? hosts_ : buddies_)[raw(rank)]; }
@@ -125,7 +127,7 @@ class View {
   // The same as that round of the whole job has it, which knows of no process that was admitted for a later one.
   std::uint32_t failed_before(Rank id, std::uint64_t round) const;
   bool is_vacant(Rank id) const { return failed_at(id) != 0 && !rank(id).waits; }
-  // A mirrored shard that is lost stays so. A rank without one could hold no part of anything that it is counted for.
+  // A general shard that is lost stays so. A rank without one could hold no part of anything that it is counted for.
   bool may_come_back(Rank id) const { return placements_[raw(id)].state != PlacementState::lost; }
   // Whether some rank would outlive the loss of any one machine, or of any one node if the job has had one machine.
   bool has_ranks_apart() const;
@@ -137,7 +139,7 @@ class View {
   bool has_waiting_ranks() const { return waiting_ranks_ > 0; }
   const RankAdmission& last_admission() const { return last_admission_; }
   std::uint64_t failovers() const { return failovers_; }
-  // Counts the events that made a move, or ended an invitation and so any move to that node.
+  // Counts the events that opened shards, made a move, or ended an invitation and so any move to that node.
   std::uint64_t moves_decided() const { return moves_decided_; }
 
   // The best mirror for a shard of the rank among live nodes that are `usable`, on another machine if there is one.
@@ -145,6 +147,7 @@ class View {
 
  private:
   std::size_t index_of(ShardId shard) const;  // In `shards_`, or else beyond its end.
+  std::vector<ShardId> shards_of_all_ranks(ShardKind kind) const;
   bool join(const Event& event);
   bool note_safety_of_log(const Event& event);
   bool claim(const Event& event);
@@ -159,6 +162,7 @@ class View {
   bool let_wait(const Event& event);
   bool admit(const Event& event);
   bool pass_over(const Event& event);
+  bool open_shards(ShardId wanted);
   bool move_shard(const Event& event);
   void note_lack_of_room(const Event& decline);
   bool end_handover(const Event& event);
@@ -178,6 +182,8 @@ class View {
   std::vector<NodeInfo> nodes_;
   std::shared_ptr<const std::vector<ShardId>> shards_;  // The general ones come first, by rank.
   std::vector<Placement> placements_;                   // Of each of those.
+  std::size_t first_for_sums_ = 0;                      // Where those begin, by rank, once the job has them.
+  std::vector<std::size_t> ledgers_;                    // Where each of those is.
   std::vector<NodeId> buddies_, hosts_;
   std::vector<RankInfo> ranks_;
   RankAdmission last_admission_;

@@ -178,6 +178,7 @@ struct NodeHeader {
   std::atomic<Instant> in_job_until;             // Until then, no collective will complete without this node.
   std::atomic<Instant> confirms_until = kNever;  // Until then, no operator can have given its memory up.
   std::atomic<std::uint32_t> roll_call;          // Counts the times that the conductor has asked the lanes to answer.
+  std::atomic<ShardId> wanted_shard;             // A rank asks for it to be opened. The conductor puts 0 back.
   std::atomic<Duration> least_timeout;           // Of the ranks that have attached, or 0.
   LinkGauge link;
   bool keeps_roles;                   // However slow it is.
@@ -257,15 +258,16 @@ class NodeMemory {
   NodeHeader& header() const { return *at<NodeHeader>(Place{}); }
   const NodeShape& shape() const { return header().shape; }
   RankEntry& entry(Rank rank) const { return at<RankEntry>(Place{regions_.ranks})[raw(rank)]; }
-  // Kind by kind, so that those which a job does not have take no pages.
+  // Kind by kind, so that those which are in use lie together.
   ShardEntry& entry(ShardId shard) const {
     return at<ShardEntry>(Place{regions_.shards})[raw(kind_of(shard)) * regions_.rank_count + raw(owner_of(shard))];
   }
+  bool has(ShardId shard) const { return entry(shard).epoch != 0; }
   // Calls visit(ShardId) for each mirrored shard that the job has.
   void for_each_mirrored(auto visit) const {
     for (const ShardKind kind : kMirroredKinds)
       for (Rank rank{0}; raw(rank) < shape().ranks; rank = Rank{raw(rank) + 1})
-        if (kind == ShardKind::general || entry(shard_of(rank, kind)).epoch != 0) visit(shard_of(rank, kind));
+        if (has(shard_of(rank, kind))) visit(shard_of(rank, kind));
   }
   NodeEntry& entry(NodeId node) const { return at<NodeEntry>(Place{regions_.nodes})[raw(node)]; }
   LocalRank& local_rank(std::uint32_t local_rank) const {

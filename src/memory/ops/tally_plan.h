@@ -2,7 +2,7 @@
 //
 // The first cells are *resident*: every copy has room for a tally of each. All others are *visitors*, and share half as
 // many places. Before a visitor's tally gives up its place, it is merged into one in the cell's *archive*, which is
-// another shard of the same lane (core/replication/archiver.h). journal/room-for-tallies.md has the reasoning.
+// another shard of the same lane and kind (core/replication/archiver.h). journal/room-for-tallies.md has the reasoning.
 #pragma once
 
 #include <algorithm>
@@ -42,10 +42,10 @@ struct TallyPlan {
   std::uint32_t group_cells() const { return std::clamp(resident / 16, 1U, kMostGroupCells); }
   std::uint32_t groups() const { return cells / group_cells() + 1; }
   // The lane must have a shard.
-  ShardId archive_of(std::uint32_t cell, std::uint32_t lane, Job job) const {
+  ShardId archive_of(std::uint32_t cell, std::uint32_t lane, Job job, ShardKind kind = ShardKind::general) const {
     const std::uint32_t shards = (job.ranks - lane + job.lanes - 1) / job.lanes;
     const std::uint32_t step = std::max(shards / std::max(groups(), 1U), 1U);
-    return shard_of(Rank{lane + cell / group_cells() * step % shards * job.lanes});
+    return shard_of(Rank{lane + cell / group_cells() * step % shards * job.lanes}, kind);
   }
 
   // It travels with the define of the pool's segment, and with each image of its tallies.
