@@ -133,8 +133,8 @@ class Table {
       for (Time* time : std::initializer_list<Time*>{&total_, &call, &rank, &node}) time->add(account);
       call.calls += account.calls;
       call.bytes += account.bytes;
-      if (account.cause == Cause::ranks && head.is_final != 0)
-        call.for_ranks_by_rank[head.rank] += double(account.ns) / 1e9;
+      if (head.is_final != 0)
+        call.for_ranks_by_rank[head.rank] += account.cause == Cause::ranks ? double(account.ns) / 1e9 : 0;
       if (account.cause == Cause::node && account.whom != profile::kAnybody)
         nodes_[account.whom].awaited += double(account.ns) / 1e9;
     }

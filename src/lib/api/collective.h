@@ -18,6 +18,7 @@ std::uint64_t signature_of(std::string_view call, Arguments... arguments) {
 template <class Body>
 Status collective(Client& client, const Team& team, std::uint64_t signature, Body body) {
   if (const Status status = client.entrance.before_collective(team)) return status;
+  Profile::in_collective();
   const AmongRanks among_ranks;
   Rounds rounds(client.attachment, client.rma, client.history, team, signature);
   if (const Status status = rounds.begin()) return status;

@@ -153,6 +153,8 @@ void Profile::describe_call(SegmentId segment, std::uint64_t bytes) {
   me.array = me.open.activity.array = me.call.activity.array = array_of(segment);
 }
 
+void Profile::mark_collective() { this_thread.is_collective = true; }
+
 // A wait or a fence names no segment, and counts under the one that it has waited for longest.
 void Profile::end_call() {
   Thread& me = this_thread;

@@ -28,6 +28,10 @@ class Profile {
     if (depth_ == 1) [[unlikely]]
       describe_call(segment, bytes);
   }
+  static void in_collective() {  // The last rank to come may find its answer without any wait.
+    if (depth_ > 0) [[unlikely]]
+      mark_collective();
+  }
 
   // The call in hand waits while this lives. One within another counts as part of that.
   class Waiting {
@@ -54,6 +58,7 @@ class Profile {
   static bool is_on() { return is_on_.load(std::memory_order_acquire); }
   static void begin_call(const char* call);
   static void describe_call(SegmentId segment, std::uint64_t bytes);
+  static void mark_collective();
   static void end_call();
   static void end_wait();
 
