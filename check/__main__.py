@@ -31,6 +31,7 @@ SHORT_RUNS = {
         ["wake_holder_late", "pause_under_open_access", "kill_process_group"],
         ["crash_after_tight_pause", "crash_in_still_pause"],
         ["drain_and_undo", "crash_other_holder", "trouble_in_pool", "trouble_in_save", "kill_in_access"],
+        ["death_after_parking", "death_after_parking"],
     ],
     "machines": [
         ["reset_connections", "isolate_machine", "cut_one_way", "lose_etcd_member", "kill_node", "kill_machine"],
@@ -91,6 +92,7 @@ KNOWN_RUNS = [
     _usual(*4 * ["restore_old_etcd"], **_flat(6, 1), own_clocks=True),
     _usual(*4 * ["restore_old_folder"], "kill_machine", **_flat(5, 1), own_log=True, log_in_folder=True, blocks=True),
     _large(2, 2, *3 * ["restore_old_folder"], own_log=True, log_in_folder=True, restart_agents=True, blocks=True),
+    _usual(*4 * ["death_after_parking"], **_flat(8, 2)),
 ]
 STORMS = ["storm", "crash_in_storm", "power_off_in_storm", "kill_rank_in_storm", "crash_in_storm", "crash_two_in_storm"]
 
@@ -105,6 +107,8 @@ PLANTS = {
     "no_direct_lease_check": [],
     "repair_without_filter": [],
     "repair_without_receipts": ["moves_under_task"],
+    "parcel_loses_place": ["death_after_parking"],
+    "replay_ignores_tallies": ["death_after_parking"],
     "stale_bytes_kept": ["trouble_in_return"],
     "move_without_draining": ["trouble_in_drain"],
     "firm_seal_ends_after_failure": ["kill_rank"],

@@ -15,6 +15,7 @@ def count(history: History) -> Counter[str]:
     for number, pool in pools_of(history).items():
         if pool.begin.watched and pool.end is not None:
             counts.update(_kinds_of(history, pool, pool.end, bool(reads[number]), number in late_in))
+        counts.update("tasks finished beside a silent node by a rank that then died" for _ in _parked(history, pool))
     for end in history.of("block_end"):
         if end.version and end.status in DONE:
             kind = "blocks with a conflict" if end.conflict else "blocks put"
@@ -33,6 +34,13 @@ def count(history: History) -> Counter[str]:
     counts.update("firmly sealed gets in a fault" for get in gets if _in_fault(history, get, get))
     counts.update(f"times that {'a' if n['came'] else 'no'} {n['what']} came" for n in history.notes["move"])
     return counts
+
+
+def _parked(history: History, pool: Pool) -> list[Call]:
+    """The claims that may have left sums parked for others to deliver."""
+    pauses = [fault for fault in history.faults if fault.kind == "pause_for_parking"]
+    claims = [run.finished for run in pool.runs if run.finished and pool.end and run.claim.rank in pool.failed]
+    return [claim for claim in claims if any(f.struck < claim.start and claim.end < f.healed for f in pauses)]
 
 
 def _kinds_of(history: History, pool: Pool, end: Call, was_read: bool, was_late: bool) -> list[str]:

@@ -105,6 +105,8 @@ class NodeReader {
     if (rank.state == stopped) find_held_stripes(index);
     report_.counts.cache_hits += local_rank.cache_hits;
     report_.counts.cache_misses += local_rank.cache_misses;
+    report_.counts.parked_bytes += book.parked_bytes.get();
+    report_.counts.replayed_bytes += book.replayed_bytes.get();
     for (const ThreadStats& thread_stats :
          std::span(book.threads).first(std::min(book.threads_used.load(), RankStats::kThreads))) {
       for (std::size_t kind = 0; kind < kCallKinds; ++kind) {

@@ -73,6 +73,8 @@ void expose_node(Exposition& out, const std::string& labels, const NodeReport& n
   damaged("store", node.damaged_log_records);
   out.counter("cache_hits_total", "Gets that the node's cache answered.", labels, counts.cache_hits);
   out.counter("cache_misses_total", "Gets of sealed memory that it did not.", labels, counts.cache_misses);
+  out.counter("parked_bytes_total", "Copies of late sums that fences have parked.", labels, counts.parked_bytes);
+  out.counter("replayed_bytes_total", "Parked sums delivered for dead ranks.", labels, counts.replayed_bytes);
   out.histogram("mirror_lag_seconds", "From logging a sampled write to the mirror's answer.", labels,
                 counts.mirror_delay);
   out.gauge("mirror_backlog_bytes", "Bytes that mirrors have not yet confirmed.", labels, node.mirror_backlog);

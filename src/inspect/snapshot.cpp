@@ -11,7 +11,8 @@ void combine(Counts& into, const Counts& other, Combine apply) {
     apply(into.calls[kind].latency, other.calls[kind].latency);
   }
   for (const auto field : {&Counts::agent_cpu_ns, &Counts::requests_served, &Counts::bytes_sent, &Counts::merges,
-                           &Counts::retries, &Counts::cache_hits, &Counts::cache_misses})
+                           &Counts::retries, &Counts::cache_hits, &Counts::cache_misses, &Counts::parked_bytes,
+                           &Counts::replayed_bytes})
     apply(into.*field, other.*field);
   apply(into.mirror_delay, other.mirror_delay);
 }

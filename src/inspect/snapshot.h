@@ -37,14 +37,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Calls, count, bytes, latency)
 struct Counts {
   std::array<Calls, kCallKinds> calls;
   std::uint64_t agent_cpu_ns = 0, requests_served = 0, bytes_sent = 0, merges = 0, retries = 0;
-  std::uint64_t cache_hits = 0, cache_misses = 0;
+  std::uint64_t cache_hits = 0, cache_misses = 0, parked_bytes = 0, replayed_bytes = 0;
   Latencies mirror_delay;
 
   void operator+=(const Counts& other);
   void operator-=(const Counts& earlier);
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counts, calls, agent_cpu_ns, requests_served, bytes_sent, merges, retries,
-                                   cache_hits, cache_misses, mirror_delay)
+                                   cache_hits, cache_misses, parked_bytes, replayed_bytes, mirror_delay)
 
 // An address at which recent calls began, as estimated from samples.
 struct Block {

@@ -4,10 +4,11 @@ add_library(ferry SHARED
   node/attachment.cpp node/buffers.cpp node/meters.cpp node/op_pool.cpp node/shared_buffers.cpp node/deadline.cpp
   node/timeout.cpp node/failure_news.cpp
   completion/in_flight.cpp completion/request_lists.cpp completion/requests.cpp api/signals.cpp rma/signals.cpp
+  completion/held_writes.cpp
   routes/cache.cpp routes/lane_connection.cpp routes/own_socket.cpp routes/shared_memory.cpp routes/via_agent.cpp
   rma/access.cpp rma/accesses.cpp rma/deferred_writes.cpp rma/flush.cpp rma/get.cpp rma/write_around.cpp
   rma/mutexes.cpp rma/outcome.cpp rma/piece_writer.cpp rma/plain_writes.cpp rma/spill.cpp rma/under_accesses.cpp
-  rma/block.cpp rma/long_gets.cpp rma/open_accesses.cpp rma/write.cpp
+  rma/block.cpp rma/long_gets.cpp rma/open_accesses.cpp rma/parking.cpp rma/write.cpp
   collectives/allocation.cpp collectives/passing_shortage.cpp collectives/rounds.cpp collectives/untold_sums.cpp
   collectives/scratch.cpp collectives/slices.cpp collectives/vectors.cpp api/groups.cpp
   partial_sums/fold.cpp partial_sums/range_shares.cpp partial_sums/redirect.cpp partial_sums/slots.cpp
@@ -19,8 +20,8 @@ add_library(ferry SHARED
   saves/file.cpp saves/folder.cpp saves/format.cpp saves/missed_saves.cpp saves/restore.cpp saves/save.cpp
   saves/known_disks.cpp
   saves/directory.cpp saves/steps.cpp
-  tasks/attempt.cpp tasks/backlog.cpp tasks/canonical_patch.cpp tasks/ledger.cpp tasks/meeting.cpp
-  tasks/open_tasks.cpp tasks/pool.cpp tasks/pool_ahead.cpp tasks/unheard.cpp
+  tasks/attempt.cpp tasks/canonical_patch.cpp tasks/ledger.cpp tasks/meeting.cpp
+  tasks/open_tasks.cpp tasks/pool.cpp tasks/pool_ahead.cpp tasks/replay.cpp tasks/unheard.cpp
   api/collectives.cpp api/job.cpp api/memory.cpp api/saves.cpp api/segments.cpp api/tasks.cpp api/transfers.cpp
   api/distance.cpp api/entry.cpp api/watched.cpp)
 set_source_files_properties(vector_survey.cpp PROPERTIES COMPILE_OPTIONS -O3)

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/config/settings.h"
+#include "lib/cover.h"
 #include "lib/node/segment.h"
 #include "memory/ops/arithmetic.h"
 #include "memory/ops/packing.h"
@@ -18,12 +19,12 @@ struct Write {
   ShardId shard{};
   Action model;  // All but the range, which each piece supplies.
   Scale scale;
-  ShardId destination = shard;       // The shard that the caller named. It differs if the write goes to a partial sum.
-  Pattern pattern{};                 // Of a fill, whose pieces have no local bytes.
-  bool is_range_checked = false;     // The rank has done that for an exact sum, so the target's warning does not count.
-  bool passes_other_shards = false;  // It need not follow what went to the same target by another shard.
-  bool is_in_haste = false;          // It waits only briefly for a partial sum to be found.
+  ShardId destination = shard;    // The shard that the caller named. It differs if the write goes to a partial sum.
+  Pattern pattern{};              // Of a fill, whose pieces have no local bytes.
+  bool is_range_checked = false;  // The rank has done that for an exact sum, so the target's warning does not count.
+  Cover cover = Cover::ordinary;
 
+  bool is_unseen() const { return cover != Cover::ordinary; }
   bool is_fill() const { return model.has(Action::fill); }
 };
 

@@ -124,6 +124,22 @@ def deaths_in_pool(n: Nemesis):
     _trouble_in(n, "in_pool", "tasks_begin", 0.002, crashes=2)
 
 
+def death_after_parking(n: Nemesis) -> None:
+    """A node falls silent in a pool, so that fences park their sums for it. Another crashes before those can arrive."""
+    second, silent = SecondFault(n), any_node(n)
+    victims = [node for node in n.nodes_up if node != silent and n.can_spare([node])]
+    if not victims:
+        return
+    victim = n.random.choice(victims)
+    _await_all_in(n, "tasks_begin")
+    _await_accumulate(n, n.random.choice(n.survivors))
+    with paused(n, "pause_for_parking", "hamper", second.old[silent], nodes=[silent]):
+        time.sleep(n.random.uniform(0.3, 0.8) * n.shape.lease)
+        second.crash("death_after_parking", victim)
+        time.sleep(n.random.uniform(0, 1.5) * n.shape.lease)
+    second.await_end()
+
+
 def cut_in_pool(n: Nemesis):
     """The tasks on the machine that is cut off run on, and their calls time out."""
     _await_all_in(n, "tasks_begin")

@@ -24,7 +24,7 @@ enum class Bug {
   archive_before_mirror,
   visitor_leaves_window,
   open_task_loses_cell,
-  piece_passes_backlog,
+  piece_passes_held,
   claim_without_mirror,
   join_without_tail,
   serve_past_a_failure,
@@ -52,7 +52,12 @@ enum class Bug {
   old_word_of_witness,
   witness_after_takeover,
   witness_during_move,
-  witnessed_before_durable
+  witnessed_before_durable,
+  parcel_counts_at_once,
+  parcel_loses_place,
+  merged_sum_is_parked,
+  replay_ignores_tallies,
+  newcomer_skips_replay
 };
 
 #ifdef FERRY_PLANT

@@ -30,24 +30,28 @@ void for_each_output(std::span<const ferry_segment> handles, auto visit) {
 Status make_room_for_the_failed(Client& client, Rounds& rounds, const Pool::Plan& plan, std::uint64_t room) {
   const Segment& segment = *plan.hidden;
   Allocation allocation(client.attachment, client.rma, rounds);
+  const ParkingPlan parking = plan.parking(nullptr, client.attachment.ranks());
   for (std::uint32_t rank = 0; rank < client.attachment.ranks() && plan.host == client.attachment.rank(); ++rank)
     if (segment.sizes.of(Rank{rank}) == 0)
-      rounds.refuse(allocation.reserve(segment.id, segment, shard_of(Rank{rank}), room, 0));
+      rounds.refuse(allocation.reserve(segment.id, segment, shard_of(Rank{rank}),
+                                       parking.bytes(Rank{rank}) + room, parking.head_bytes(Rank{rank})));
   return rounds.run();
 }
 
-// Each part is the room for its shard's tallies (core/replication/receipts.h), and the host's begins with the counter
-// and the cells. If the host fails meanwhile, another rank takes its place.
+// Each part has room for parking, and for its shard's tallies (core/replication/receipts.h). The host's begins with the
+// counter and the cells. If the host fails meanwhile, another rank takes its place.
 Status create_segment(Client& client, Rounds& rounds, SegmentKind kind, Pool::Plan& plan) {
   const std::uint64_t room = kind.tallies.room(Ledger::job_of(client.attachment)) * kTallyRoom;
-  const std::uint64_t own_room = client.attachment.is_lost(shard_of(client.attachment.rank())) ? 0 : room;
+  const Rank me = client.attachment.rank();
+  const bool is_lost = room > 0 && client.attachment.is_lost(shard_of(me));
   for (;;) {
     if (rounds.went_without(plan.host)) {
       if (const Status status = choose_host(client.attachment, rounds, plan.host)) return status;
     }
-    kind.backed = plan.host == client.attachment.rank() ? ledger_bytes(plan.cells, client.attachment.ranks()) : 0;
-    if (const Status status = create(client, client.world, rounds, kind, kind.backed + own_room, plan.hidden))
-      return status;
+    const ParkingPlan parking = plan.parking(nullptr, client.attachment.ranks());
+    kind.backed = parking.head_bytes(me);
+    const std::uint64_t bytes = is_lost && plan.host != me ? 0 : parking.bytes(me) + room;
+    if (const Status status = create(client, client.world, rounds, kind, bytes, plan.hidden)) return status;
     const bool lacks_parts = room > 0 && rounds.survivors() < client.attachment.ranks();
     const Status refusal = lacks_parts ? make_room_for_the_failed(client, rounds, plan, room) : FERRY_OK;
     if (refusal == FERRY_OK && !rounds.went_without(plan.host)) return FERRY_OK;
@@ -59,6 +63,7 @@ Status create_segment(Client& client, Rounds& rounds, SegmentKind kind, Pool::Pl
 struct Offer {
   std::uint64_t tallies;   // That a copy may have room for.
   std::uint64_t resident;  // As FERRY_TALLIES, or 0 for a pool that needs none.
+  std::uint64_t parking;   // As ParkingPlan::area_bytes.
   std::uint64_t bid;       // To be the host.
 };
 
@@ -66,12 +71,16 @@ struct Offer {
 Status create_segment_that_fits(Client& client, Rounds& rounds, SegmentKind kind, Offer offer, Pool::Plan& plan) {
   const TallyPlan::Job job = Ledger::job_of(client.attachment);
   const std::uint32_t fewest = std::min(job.ranks, Ledger::kLeastSharedRoom);
-  for (std::uint32_t room = offer.tallies;; room = std::max(fewest, room / 4)) {
+  plan.area_bytes = offer.parking;
+  for (std::uint32_t room = offer.tallies;;) {
     plan.cells = room < Ledger::kLeastSharedRoom ? room : std::max(room, 2 * job.ranks);
     if (offer.resident > 0) kind.tallies = TallyPlan::within(room, plan.cells, offer.resident, job);
     const Status refusal = create_segment(client, rounds, kind, plan);
     if (refusal != FERRY_ERR_NO_MEMORY) return refusal;
-    if (room == fewest) return elaborate(refusal, "that was for the pool's counter and receipts");
+    if (std::exchange(plan.area_bytes, 0) == 0) {
+      if (room == fewest) return elaborate(refusal, "that was for the pool's counter and receipts");
+      room = std::max(fewest, room / 4);
+    }
     if (const Status status = rounds.fence()) return status;  // After the next round, all parts of that try are gone.
     if (const Status status = rounds.run()) return status;
   }
@@ -99,8 +108,10 @@ Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
     if (const Status status = rounds.run(Combine::max, some)) return status;
     rest = rest.subspan(some.size());
   }
-  Offer offer{Ledger::affordable_tallies(client.attachment, shard_bytes),
-              has_tallies ? client.attachment.settings().tallies : 0, bid_to_host(client.attachment)};
+  const std::uint64_t tallies = Ledger::affordable_tallies(client.attachment, shard_bytes);
+  const std::uint64_t parking = Ledger::affordable_parking(client.attachment, shard_bytes, tallies);
+  Offer offer{tallies, has_tallies ? client.attachment.settings().tallies : 0,
+              ParkingPlan::area_within(parking, client.attachment.memory().shape()), bid_to_host(client.attachment)};
   if (const Status status = rounds.run(Combine::min, std::as_writable_bytes(std::span(&offer, 1)))) return status;
   plan.host = bidder_of(offer.bid);
   if (const Status status = create_segment_that_fits(client, rounds, kind, offer, plan)) return status;
@@ -220,7 +231,8 @@ ferry_status ferry_tasks_unwatch(ferry_tasks pool) {
 
 ferry_status ferry_tasks_run_ahead(ferry_tasks pool, int depth) {
   return with_pool(__func__, pool, [depth](Client&, Pool& open) {
-    if (const Status status = require(depth >= 0 && depth <= 1024, "the depth is 0 to 1024 tasks")) return status;
+    if (const Status status = require(depth >= 0 && depth <= int(Pool::kMostOpen), "the depth is 0 to 1024 tasks"))
+      return status;
     open.run_ahead(depth);
     return FERRY_OK;
   });

@@ -39,7 +39,7 @@ struct Outcome final : GetHandler {
 
 Status Rounds::begin() {
   if (is_world()) history_.era = history_.entered + 1;
-  const Status status = rma_.flusher.flush(std::nullopt, false, found_at_start_);
+  const Status status = rma_.flusher.flush(std::nullopt, Flusher::Caller::collective, found_at_start_);
   if (status == FERRY_ERR_TIMEOUT || status == FERRY_ERR_EXPELLED) return status;
   if (is_world()) history_.entered = history_.era;
   warn(status);
@@ -78,7 +78,7 @@ Rank Rounds::first_survivor_of(const Team& team) const {
 Status Rounds::fence(Status* found) {
   const AmongRanks among_ranks(AmongRanks::Stage::midway);
   Status status;
-  do status = rma_.flusher.flush(std::nullopt, false);
+  do status = rma_.flusher.flush(std::nullopt, Flusher::Caller::collective);
   while (status == FERRY_ERR_TIMEOUT);  // A deferred write lacks heap.
   if (found) *found = status;
   if (status == FERRY_ERR_EXPELLED) return status;

@@ -11,39 +11,53 @@ namespace {
 
 constexpr std::uint64_t kSleepsBeforeAsking = 4;  // Among healthy nodes, room has usually come by then.
 
+// As many writes may be held as the rank has ops.
+std::size_t most_tracked(const Attachment& attachment) { return 2 * attachment.memory().shape().ops_per_rank; }
+
 }  // namespace
 
 InFlight::InFlight(const Attachment& attachment)
     : attachment_(attachment),
       pool_(attachment.memory(), attachment.local_rank()),
-      writes_(attachment.memory().shape().ops_per_rank),
-      relayed_writes_(attachment.memory().shape().ops_per_rank),
-      written_(attachment.memory().shape().ranks) {
-  tracked_.reserve(attachment.memory().shape().ops_per_rank);  // Tracking follows the hand-over, so it must not fail.
+      writes_(most_tracked(attachment)),
+      relayed_writes_(most_tracked(attachment)),
+      written_(attachment.memory().shape().ranks),
+      lateness_(attachment.settings()) {
+  tracked_.reserve(most_tracked(attachment));  // Tracking follows the hand-over, so it must not fail.
   records_.reserve(attachment.memory().shape().ops_per_rank);
 }
 
 // ---- Issuing ----
 
 Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout timeout, PendingOp*& pending,
-                         OpUse use) {
+                         OpUse use, bool may_be_held) {
   // A buffer that has just come back is still in the processor's cache, which is worth a look at a short list.
   if (bytes >= kPageBytes && tracked_.size() <= 64) reap();
-  std::optional<OpSlot> slot = take_slot(shard, bytes, use);
   bool has_answered = false;
+  std::optional<OpSlot> slot;
+  const auto find_room = [&] {
+    const bool is_behind = may_be_held && held_.contains(shard) && !planted(Bug::piece_passes_held);
+    if (is_behind || (may_be_held && are_writes_crowding() && lags(shard))) pending = hold(shard, bytes);
+    if (pending != nullptr || is_behind) return pending != nullptr;
+    slot = take_slot(shard, bytes, use, has_answered);
+    if (!slot && may_be_held && lags(shard)) pending = hold(shard, bytes);
+    return slot || pending != nullptr;
+  };
+  pending = nullptr;
+  bool has_room = find_room();
   std::optional<RoomQueue::Waiter> waiter;
   const std::uint64_t last_before_call = last_serial_;
-  for (std::uint64_t oldest_before = 0, sleeps = 0; !slot; ++sleeps) {
+  for (std::uint64_t oldest_before = 0, sleeps = 0; !has_room; ++sleeps) {
     poll();
     // Any op may make room, and the oldest of this shard is the likeliest.
     const auto same = std::ranges::find(tracked_, shard, [](const PendingOp* other) { return other->slot.shard; });
     const std::uint64_t oldest = same != tracked_.end() ? (*same)->serial : 0;
     if (const auto before = std::exchange(oldest_before, oldest); before != 0 && before != oldest) has_answered = true;
-    slot = take_slot(shard, bytes, use, has_answered);
+    has_room = find_room();
     // Room for a call's later pieces comes from its earlier ones. If the shard has none, they were for other shards.
-    if (slot && Deadline::has_issued() && (has_answered || oldest == 0))
+    if (has_room && Deadline::has_issued() && (has_answered || oldest == 0))
       Deadline::note_piece(has_answered ? std::optional(shard) : std::nullopt);
-    if (slot) break;
+    if (has_room) break;
     const bool may_ask = oldest == 0 && !has_answered && needs_sign_of_life(use) && sleeps >= kSleepsBeforeAsking;
     if (may_ask && ask_for_sign_of_life(shard)) {
       oldest_before = last_serial_;
@@ -67,7 +81,7 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
       waiter->sleep_until_first(lock, timeout.slice());
   }
 
-  pending = &prepare(*slot);
+  if (slot) pending = &prepare(*slot);
   Deadline::note_issue();
   return FERRY_OK;
 }
@@ -75,9 +89,15 @@ Status InFlight::reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout t
 PendingOp& InFlight::prepare(const OpSlot& slot) {
   if (slot.index >= records_.size()) records_.resize(slot.index + 1);
   PendingOp& pending = records_[slot.index];
+  describe(pending, slot, pool_.op(slot), pool_.buffer(slot));
+  pending.op->payload = attachment_.memory().place_of(pending.buffer);
+  return pending;
+}
+
+void InFlight::describe(PendingOp& pending, const OpSlot& slot, Op& op, std::byte* buffer) const {
   pending.slot = slot;
-  pending.op = &pool_.op(slot);
-  pending.buffer = pool_.buffer(slot);
+  pending.op = &op;
+  pending.buffer = buffer;
   pending.destination = slot.shard;
   pending.node_failed_at = attachment_.node_failed_at(owner_of(slot.shard));
   pending.rows.clear();
@@ -86,15 +106,15 @@ PendingOp& InFlight::prepare(const OpSlot& slot) {
   pending.local_warning = FERRY_OK;
   pending.is_range_checked = false;
   pending.drops_old_value = false;
+  pending.cover = Cover::ordinary;
+  pending.issued_at = kNever;
+  pending.is_held = false;
 
-  Op& op = *pending.op;
   op.state.store(Op::pending, std::memory_order_relaxed);
   op.shard = slot.shard;
-  op.payload = attachment_.memory().place_of(pending.buffer);
   op.result = {};
   op.checksum = 0;
   op.has_left_queue.store(false, std::memory_order_relaxed);
-  return pending;
 }
 
 // Every shard can give a tally, whichever segments it has. Nobody wants this one.
@@ -128,6 +148,8 @@ void InFlight::track(PendingOp& pending, PendingOp::Kind kind, RequestId request
   if (pending.is_get()) ++gets_;
   if (pending.is_diverted()) ++diverted_writes_;
   if (pending.is_write()) writes_.add(raw(pending.slot.shard), 1);
+  if (pending.is_write() && !pending.is_held) room_of_writes_ += room_of(pending.slot);
+  if (pending.issued_at != kNever) ++timed_ops_;
   written_.note(pending);
   if (pending.is_relayed_write()) relayed_writes_.add(raw(pending.slot.shard), 1);
   tracked_.push_back(&pending);
@@ -141,11 +163,15 @@ void InFlight::poll() {
 }
 
 void InFlight::reap() {
-  std::erase_if(tracked_, [this](PendingOp* pending) {
+  const Instant before = timed_ops_ > 0 ? std::exchange(reaped_at_, Clock::now()) : Instant{};
+  std::erase_if(tracked_, [&](PendingOp* pending) {
     if (!pending->op->is_done()) return false;
+    if (const Instant start = pending->issued_at; start != kNever)
+      --timed_ops_, lateness_.note_wait(before - start, reaped_at_ - start);
     finish(*pending);
     return true;
   });
+  if (!held_.empty()) release_held();
 }
 
 void InFlight::finish(PendingOp& pending) {
@@ -162,6 +188,8 @@ void InFlight::finish(PendingOp& pending) {
     };
     if (pending.kind != PendingOp::Kind::control) note(status);
     if (result.value == PendingOp::kAppliedHere) note(pending.local_warning);
+    if (pending.cover != Cover::ordinary) written_.note(pending), pending.copy = std::vector<std::byte>();
+    room_of_writes_ -= room_of(pending.slot);
     writes_.remove(raw(shard), 1);  // Only now: see Flusher::flush.
     if (pending.is_relayed_write()) relayed_writes_.remove(raw(shard), 1);
   }
@@ -192,6 +220,7 @@ void InFlight::deliver_data(const PendingOp& pending) const {
 // Another thread may finish and reuse the op while the lock is dropped. Then this wakes too early or, within the limit,
 // too late; callers look again either way.
 void InFlight::sleep_on(Lock& lock, const PendingOp& pending, Duration limit) {
+  if (pending.is_held) return sleep_behind(lock, pending.slot.shard, limit);
   Op& op = *pending.op;
   const ShardId shard = op.shard;
   const bool is_transfer = pending.kind != PendingOp::Kind::collective;
@@ -226,6 +255,11 @@ Status InFlight::report_silence(ShardId shard) const {
 }
 
 // ---- What is in flight ----
+
+PendingOp* InFlight::find(std::uint64_t serial) const {
+  const auto found = std::ranges::lower_bound(tracked_, serial, {}, &PendingOp::serial);
+  return found != tracked_.end() && (*found)->serial == serial ? *found : nullptr;
+}
 
 bool InFlight::has_any(const Counts& counts, ShardId shard) {
   if (counts.of(raw(shard)) == 0) return false;

@@ -4,8 +4,11 @@
 // the transports. Every function needs it held unless it says otherwise, and those that take the Lock drop it to sleep.
 #pragma once
 
+#include <list>
+#include <map>
 #include <vector>
 
+#include "lib/completion/lateness.h"
 #include "lib/completion/pending_op.h"
 #include "lib/completion/room_queue.h"
 #include "lib/completion/shard_clocks.h"
@@ -23,9 +26,10 @@ class InFlight {
   // ---- Issuing ----
 
   // Waits for an op with a buffer of that size. Gives FERRY_ERR_UNREACHABLE if none becomes free.
-  // The caller keeps the lock until it has tracked the op.
+  // The caller keeps the lock until it has tracked the op. One that `may_be_held` waits only until its shard lags.
   Status reserve(Lock& lock, ShardId shard, std::size_t bytes, Timeout timeout, PendingOp*& pending,
-                 OpUse use = OpUse::ordinary);
+                 OpUse use = OpUse::ordinary, bool may_be_held = false);
+  PendingOp* reserve_at_once(ShardId shard, std::size_t bytes);  // For an unseen write. It may be held, or be null.
   void track(PendingOp& pending, PendingOp::Kind kind, RequestId request);
 
   // ---- Waiting ----
@@ -39,8 +43,17 @@ class InFlight {
   // Ops that other threads issue meanwhile are not awaited, or it might never end.
   // It does not fail for lack of memory, since the ops go on whatever it says.
   // If there is an is_enough(), the wait also ends once that holds.
-  template <class IsAwaited, class IsEnough = std::nullptr_t>
-  Status wait(Lock& lock, Timeout timeout, IsAwaited is_awaited, IsEnough is_enough = nullptr);
+  // If there is a plan_nap(), that is called before each sleep. It may issue ops, but must keep the lock.
+  struct Nap {
+    const PendingOp* on;  // Or null, for any that is awaited.
+    Duration limit;
+  };
+  template <class IsAwaited, class IsEnough = std::nullptr_t, class PlanNap = std::nullptr_t>
+  Status wait(Lock& lock, Timeout timeout, IsAwaited is_awaited, IsEnough is_enough = nullptr,
+              PlanNap plan_nap = nullptr);
+  // For what only saves time. It gives up after `limit`, whatever moves, or once such an op's shard lags.
+  template <class IsAwaited>
+  bool wait_briefly(Lock& lock, Duration limit, IsAwaited is_awaited);
   // Waits once, until that op is done or the limit has passed.
   void sleep_on(Lock& lock, const PendingOp& pending, Duration limit);
   Status report_silence(ShardId shard) const;
@@ -48,6 +61,10 @@ class InFlight {
   // ---- What is in flight ----
 
   std::span<PendingOp* const> ops() const { return tracked_; }  // Oldest first.
+  std::uint64_t last_serial() const { return last_serial_; }
+  PendingOp* find(std::uint64_t serial) const;  // Null once it is finished.
+  Duration lateness() const { return lateness_.limit(); }
+  bool lags(ShardId shard) const;  // Whether it awaits a holder, or a task's write to it is late.
   std::size_t gets() const { return gets_; }
   // These two count an op until it is reaped, which may be long after it is done. They need no lock.
   bool may_have_writes() const { return writes_.total() > 0; }
@@ -68,12 +85,25 @@ class InFlight {
   WriteErrors& write_errors() { return write_errors_; }
 
  private:
+  struct Held {
+    Op op;
+    PendingOp pending;
+  };
+
   std::optional<OpSlot> take_slot(ShardId shard, std::size_t bytes, OpUse use, bool has_just_answered = false);
   PendingOp& prepare(const OpSlot& slot);
+  void describe(PendingOp& pending, const OpSlot& slot, Op& op, std::byte* buffer) const;
   bool ask_for_sign_of_life(ShardId shard);
   bool has_any(const Counts& counts, ShardId shard);
   void finish(PendingOp& pending);
   void deliver_data(const PendingOp& pending) const;
+  // These are in held_writes.cpp.
+  bool are_writes_crowding() const;
+  std::uint64_t room_of(const OpSlot& slot) const;
+  PendingOp* hold(ShardId shard, std::size_t bytes);
+  void release_held();
+  void release(PendingOp& held, const OpSlot& slot);
+  void sleep_behind(Lock& lock, ShardId shard, Duration limit);
 
   const Attachment& attachment_;
   std::mutex mutex_;
@@ -89,12 +119,18 @@ class InFlight {
   WrittenShards written_;
   RequestTable requests_;
   WriteErrors write_errors_;
+  std::map<ShardId, std::list<Held>> held_;  // None is empty.
+  std::uint64_t held_ops_ = 0, held_bytes_ = 0;
+  std::uint64_t room_of_writes_ = 0;  // In the pool.
+  Lateness lateness_;
+  std::size_t timed_ops_ = 0;  // While there are any, each reaping notes its time.
+  Instant reaped_at_{};
 };
 
 // Sleeps on the newest op that is awaited, since the older ones are usually done by the time that it is.
 // If any op may be enough, it sleeps on the oldest, and looks at the others between naps.
-template <class IsAwaited, class IsEnough>
-Status InFlight::wait(Lock& lock, Timeout timeout, IsAwaited is_awaited, IsEnough is_enough) {
+template <class IsAwaited, class IsEnough, class PlanNap>
+Status InFlight::wait(Lock& lock, Timeout timeout, IsAwaited is_awaited, IsEnough is_enough, PlanNap plan_nap) {
   constexpr bool kWantsAll = std::is_null_pointer_v<IsEnough>;
   ShardClocks clocks(timeout.limit());
   Timeout elapsed = Timeout::never();
@@ -108,6 +144,8 @@ Status InFlight::wait(Lock& lock, Timeout timeout, IsAwaited is_awaited, IsEnoug
       poll();
       if (is_enough()) return FERRY_OK;
     }
+    Nap nap{nullptr, kWantsAll ? Timeout::kSlice : nap_after(elapsed.waited())};
+    if constexpr (!std::is_null_pointer_v<PlanNap>) nap = plan_nap();
     const auto newest = std::find_if(tracked_.rbegin(), tracked_.rend(), awaits);
     if (newest == tracked_.rend()) {
       if (slept_on) Deadline::note_piece(*slept_on);
@@ -132,7 +170,19 @@ Status InFlight::wait(Lock& lock, Timeout timeout, IsAwaited is_awaited, IsEnoug
     }
     const PendingOp& chosen = kWantsAll ? **newest : **std::ranges::find_if(tracked_, awaits);
     slept_on = chosen.slot.shard;
-    sleep_on(lock, chosen, std::min(clocks.interval(), kWantsAll ? Timeout::kSlice : nap_after(elapsed.waited())));
+    sleep_on(lock, nap.on != nullptr ? *nap.on : chosen, std::min({clocks.interval(), nap.limit, Timeout::kSlice}));
+  }
+}
+
+template <class IsAwaited>
+bool InFlight::wait_briefly(Lock& lock, Duration limit, IsAwaited is_awaited) {
+  const auto awaits = [&](const PendingOp* pending) { return is_awaited(*pending); };
+  for (Timeout timeout(limit);;) {
+    poll();
+    const auto oldest = std::ranges::find_if(tracked_, awaits);
+    if (oldest == tracked_.end()) return true;
+    if (timeout.check(attachment_) != FERRY_OK || lags((*oldest)->slot.shard)) return false;
+    sleep_on(lock, **oldest, std::min(timeout.slice(), lateness()));
   }
 }
 

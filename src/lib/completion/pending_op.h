@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "lib/completion/request_table.h"
+#include "lib/cover.h"
 #include "lib/node/deadline.h"
 #include "lib/node/op_pool.h"
 #include "lib/patch.h"
@@ -55,6 +56,9 @@ struct PendingOp {
   bool is_relayed_write() const { return kind == Kind::relayed_write || kind == Kind::control; }
   bool is_write() const { return is_relayed_write() || kind == Kind::logged_write; }
   bool is_diverted() const { return is_write() && destination != slot.shard; }
+  bool is_sum_of(std::uint32_t cell) const {
+    return is_write() && !op->action.receipt.is_empty() && op->action.receipt.cell == cell;
+  }
 
   OpSlot slot;
   Op* op;
@@ -73,6 +77,12 @@ struct PendingOp {
   Status local_warning;
   bool is_range_checked;  // As in Write.
   bool drops_old_value;   // An atomic that may tell its caller nothing, and so needs a flush as a put does.
+
+  Cover cover;
+  Instant issued_at;  // Of a task's sum or a parked copy. Otherwise kNever.
+  bool is_held;       // See held_writes.cpp. Its slot then only names its shard.
+  // Its payload, while it is held, or if a lane may add to the one in its buffer.
+  std::vector<std::byte> copy;
 
   // No request in the node's queue is ahead of an op that is on the rank's own socket, or lacks only its voucher.
   Waiting waiting() const {

@@ -24,16 +24,21 @@ class WrittenShards {
     std::uint32_t node_failed_at : 27;  // As in PendingOp, the least among the `unmirrored` writes.
   };
 
+  // An unseen write counts only once it is done, since a fence may go without it until then.
   void note(const PendingOp& pending) {
     if (!pending.is_write() || pending.kind == PendingOp::Kind::control) return;
+    if (pending.cover != Cover::ordinary && !pending.op->is_done()) return;
     Marks& marks = marks_[raw(owner_of(pending.slot.shard))];
     marks.ever |= !is_unmirrored(pending.slot.shard);
+    if (pending.cover == Cover::parked) return;
     const Verb verb = pending.op->action.verb;
     if (verb != Verb::put && verb != Verb::accumulate && !pending.drops_old_value) return;
     if (!pending.is_diverted()) return note(pending.slot.shard, pending.node_failed_at);
     marks.hosted = marks_[raw(owner_of(pending.destination))].diverted = true;
     may_have_unflushed_.store(true, std::memory_order_release);
   }
+
+  void note_copy(ShardId shard) { marks_[raw(owner_of(shard))].ever = true, note(shard, 0); }  // That is parked there.
 
   // An atomic's request keeps its mark until one of the next two takes it, so that a wait can do away with it.
   void note_later(Request& request, ShardId shard) {

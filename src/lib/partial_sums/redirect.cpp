@@ -65,8 +65,7 @@ class Redirector {
 
   // Earlier pieces may have been accepted, so a lack of memory must not end the write. The block goes without a slot.
   std::optional<Slot> slot_at(std::uint64_t offset) try {
-    const auto [slot, timed_out] =
-        sums_.find(owner_of(write_.shard), offset / kBlockBytes, type(), out_.may_wait(), write_.is_in_haste);
+    const auto [slot, timed_out] = sums_.find(write_, offset / kBlockBytes, out_.may_wait());
     if (timed_out) out_.time_out("no answer from the holders of this node's partial sums");
     return slot;
   } catch (const std::bad_alloc&) {

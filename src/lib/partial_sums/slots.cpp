@@ -9,8 +9,9 @@ namespace {
 constexpr std::uint64_t kFewestSets = 64;
 constexpr std::uint32_t kHotAt = 3, kMostSightings = 7;
 constexpr std::uint32_t kFirstFew = 16;                          // Of a rank's accumulates in a phase.
-constexpr Duration kLookAgainAfter = 2ms, kLongestWait = 500ms;  // For a slot that another rank is taking.
-constexpr Duration kWaitInHaste = 50ms;
+constexpr Duration kLookAgainAfter = 2ms, kLongestWait = 500ms;
+
+Duration patience(const Attachment& attachment) { return std::min(kLongestWait, attachment.settings().timeout / 8); }
 
 }  // namespace
 
@@ -86,8 +87,9 @@ bool PartialSums::may_hold(ferry_type type) const {
   return has_range ? attachment_.settings().phase_exact : scratch_->sums_in_any_order(type);
 }
 
-PartialSums::Found PartialSums::find(Rank target, std::uint64_t block, ferry_type type, bool may_wait,
-                                     bool is_in_haste) {
+PartialSums::Found PartialSums::find(const Write& write, std::uint64_t block, bool may_wait) {
+  const Rank target = owner_of(write.shard);
+  auto type = ferry_type(write.model.type);
   if (plan_.hosts.empty()) return {};
   if (attachment_.memory().entry(target).home == attachment_.memory().shape().node) return {};
   if (scratch_->sizes.of(target) == 0) return {};  // The block could not be marked.
@@ -97,7 +99,7 @@ PartialSums::Found PartialSums::find(Rank target, std::uint64_t block, ferry_typ
   const bool hot = is_hot(scramble(scramble(key.word()) + raw(scratch_->id.load())));
   bool timed_out = false;
   if (hot && !known_way(set, key) && !is_full(set) && may_wait && !stalled_) {
-    const Status status = await_slot(set, key, is_in_haste);
+    const Status status = await_slot(set, key, write.is_unseen());
     timed_out = status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_TIMEOUT;
     if (timed_out) stalled_ = true;
   }
@@ -140,18 +142,19 @@ bool PartialSums::is_full(std::uint32_t set) const {
 
 // A phase begins with all ranks adding into the hottest blocks at once. If all but the taker sent theirs home
 // meanwhile, that node would hold up every fence. But a taker may have died, so only one wait is ever in vain.
-Status PartialSums::await_slot(std::uint32_t set, SlotKey key, bool is_in_haste) {
-  const Duration patience = std::min(is_in_haste ? kWaitInHaste : kLongestWait, attachment_.settings().timeout / 8);
-  for (const Instant end = Clock::now() + patience;; std::this_thread::sleep_for(kLookAgainAfter)) {
+Status PartialSums::await_slot(std::uint32_t set, SlotKey key, bool may_leave) {
+  for (const Instant end = Clock::now() + patience(attachment_);; std::this_thread::sleep_for(kLookAgainAfter)) {
     bool is_being_taken = false;
-    const Status status = look_or_take(set, key, is_in_haste, is_being_taken);
+    const Status status = look_or_take(set, key, may_leave, is_being_taken);
     if (status != FERRY_OK || !is_being_taken || known_way(set, key) || has_waited_in_vain_) return status;
     if (Clock::now() >= end) has_waited_in_vain_ = true;
+    const Lock lock = rma_.in_flight.lock();
+    if (may_leave && rma_.in_flight.lags(scratch_->shard(Rank(key.rank)))) return FERRY_OK;  // The taker waits there.
   }
 }
 
 // Whatever goes wrong here, the block simply goes on without a slot.
-Status PartialSums::look_or_take(std::uint32_t set, SlotKey key, bool is_in_haste, bool& is_being_taken) {
+Status PartialSums::look_or_take(std::uint32_t set, SlotKey key, bool may_leave, bool& is_being_taken) {
   const std::unique_lock only_thread(taking_, std::try_to_lock);
   const SetPlace place = place_of(*scratch_, plan_.hosts, set);
   if (!only_thread || !place.exists()) return FERRY_OK;
@@ -163,17 +166,24 @@ Status PartialSums::look_or_take(std::uint32_t set, SlotKey key, bool is_in_hast
     if (const Status status = rma_.reader.get(place.host, keys, search_.requests.data())) return status;
     search_.step = Search::looking;
   }
-  const Status status = go_on_searching(is_in_haste, is_being_taken);
+  const Status status = go_on_searching(may_leave, is_being_taken);
   if (status != FERRY_OK) drop_search();
   return status;
 }
 
-Status PartialSums::go_on_searching(bool is_in_haste, bool& is_being_taken) try {
+Status PartialSums::go_on_searching(bool may_leave, bool& is_being_taken) try {
   while (search_.step != Search::over) {
-    const Timeout timeout = is_in_haste ? Timeout(kWaitInHaste) : Timeout::usual(attachment_);
+    if (may_leave) {
+      const auto is_of_search = [this](const PendingOp& pending) {
+        return pending.request != RequestId::none && std::ranges::count(search_.requests, pending.request) > 0;
+      };
+      Lock lock = rma_.in_flight.lock();
+      if (!rma_.in_flight.wait_briefly(lock, patience(attachment_), is_of_search)) return FERRY_OK;
+    }
+    const Timeout timeout = Timeout::usual(attachment_);
     for (RequestId& request : search_.requests) {
       const Status status = request != RequestId::none ? rma_.requests.wait(request, timeout) : FERRY_OK;
-      if (status == FERRY_ERR_TIMEOUT) return is_in_haste ? FERRY_OK : status;
+      if (status == FERRY_ERR_TIMEOUT) return status;
       request = RequestId::none;
       if (!is_done(status)) return status;
     }
@@ -194,8 +204,8 @@ Status PartialSums::take_next_step(bool& is_being_taken) {
   const SetPlace place = place_of(*scratch_, plan_.hosts, set);
   const Search::Step finished = std::exchange(step, Search::over);
   if (finished == Search::taking) return old == 0 ? mark(key) : FERRY_OK;
-  if (finished == Search::marking) {
-    if (const Status status = prepare(place, way, key)) return status;
+  if (finished == Search::marking) return prepare(place, way, key);
+  if (finished == Search::preparing) {
     known_[set][way] = key.word();
     return FERRY_OK;
   }
@@ -228,7 +238,7 @@ Status PartialSums::take(const SetPlace& place, std::uint32_t way, SlotKey key) 
   if (const Status status = rma_.routes.via_agent.send_control(place.host.shard, reserve, reserving, timeout))
     return status;
   return rma_.writer.atomic(place.host, swap, {.value = std::int64_t(key.word()), .expected = 0}, &search_.old,
-                            swapping);
+                            swapping, true);
 }
 
 // Only a slot that has been won is counted, or the block would seem to have lost one.
@@ -244,17 +254,24 @@ Status PartialSums::mark(SlotKey key) {
                             true);
 }
 
-// Nothing is waited for: these writes and this rank's accumulates apply in order, and other ranks see the key only
-// once it is durable.
+// No fence waits for these. So this rank, like the others, uses the slot only once its key is durable.
 Status PartialSums::prepare(const SetPlace& place, std::uint32_t way, SlotKey key) {
   const auto type = ferry_type(key.type);
   const std::uint64_t blank = size_of(type) == 8
                                   ? untouched<std::uint64_t>(*scratch_, type)
                                   : untouched<std::uint32_t>(*scratch_, type) * std::uint64_t{0x1'0000'0001};
   if (blank != 0) {
-    if (const Status status = rma_.writer.fill(place.host, place.sum(way), kBlockBytes, bytes_of(blank))) return status;
+    Write fill = describe_fill(place.host, bytes_of(blank));
+    fill.cover = Cover::waived;
+    if (const Status status = rma_.writer.write(fill, Patch(&blank, place.sum(way), kBlockBytes))) return status;
   }
-  return rma_.writer.put(place.host, Patch(&key, place.keys() + way * sizeof key, sizeof key));
+  const Action swap{.segment = scratch_->id,
+                    .offset = place.keys() + way * sizeof key,
+                    .bytes = sizeof key,
+                    .verb = Verb::swap,
+                    .type = FERRY_INT64};
+  search_.step = Search::preparing;
+  return rma_.writer.atomic(place.host, swap, {std::int64_t(key.word())}, &search_.old, search_.requests[0], true);
 }
 
 }  // namespace ferry

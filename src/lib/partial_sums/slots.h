@@ -46,9 +46,9 @@ class PartialSums {
   bool may_hold(ferry_type type) const;
   // Counts an accumulate into the block, and gives the slot that it should go to instead, if any.
   // Looking for a new slot is done with ordinary gets and writes. It may take a whole timeout, and so needs `may_wait`.
-  // In haste, a search that meets a silent shard is left for a later call to finish, and no other begins meanwhile.
-  Found find(Rank target, std::uint64_t block, ferry_type type, bool may_wait, bool is_in_haste);
-  void drop_search();  // Before the fold, if any call was in haste.
+  // For an unseen write, a search that meets a slow shard is left for a later call, and no other begins meanwhile.
+  Found find(const Write& write, std::uint64_t block, bool may_wait);
+  void drop_search();  // Before the fold, if any write was unseen.
   // Whether the rows may go to that slot, as RangeShares::spend.
   bool admit(const Slot& slot, const Write& write, std::span<const Rows> rows) {
     return shares_.spend(slot.number, write, rows);
@@ -62,7 +62,7 @@ class PartialSums {
  private:
   // For the slot of one block. Its requests write into it.
   struct Search {
-    enum Step : std::uint8_t { looking, taking, marking, over };
+    enum Step : std::uint8_t { looking, taking, marking, preparing, over };
     Step step = over;
     std::uint32_t set = 0, way = 0;
     SlotKey key{};
@@ -74,9 +74,9 @@ class PartialSums {
   bool is_hot(std::uint64_t hash);
   std::optional<std::uint32_t> known_way(std::uint32_t set, SlotKey key) const;
   bool is_full(std::uint32_t set) const;
-  Status await_slot(std::uint32_t set, SlotKey key, bool is_in_haste);
-  Status look_or_take(std::uint32_t set, SlotKey key, bool is_in_haste, bool& is_being_taken);
-  Status go_on_searching(bool is_in_haste, bool& is_being_taken);
+  Status await_slot(std::uint32_t set, SlotKey key, bool may_leave);
+  Status look_or_take(std::uint32_t set, SlotKey key, bool may_leave, bool& is_being_taken);
+  Status go_on_searching(bool may_leave, bool& is_being_taken);
   Status take_next_step(bool& is_being_taken);
   Status take(const SetPlace& place, std::uint32_t way, SlotKey key);
   Status mark(SlotKey key);

@@ -14,37 +14,31 @@ bool Flusher::has_nothing_to_cover() const {
 
 Status Flusher::settle() {
   Lock lock = in_flight_.lock();
-  return settle(lock, std::nullopt);
+  return settle(lock, std::nullopt, Caller::collective);
 }
 
-bool Flusher::settle_soon() {
-  Lock lock = in_flight_.lock();
-  const Timeout timeout(std::min<Duration>(500ms, attachment_.settings().timeout / 8));
-  return deferred_.is_empty() && in_flight_.wait(lock, timeout, std::mem_fn(&PendingOp::is_write)) == FERRY_OK;
-}
-
-Status Flusher::settle(Lock& lock, std::optional<Rank> target) {
+Status Flusher::settle(Lock& lock, std::optional<Rank> target, Caller caller) {
   if (!deferred_.is_empty()) {
     // What is in flight comes first, or time spent on one shard's deferred writes would hide another's silence.
-    if (const Status status = wait_for_writes(lock, target)) return status;
+    if (const Status status = wait_for_writes(lock, target, caller)) return status;
     lock.unlock();
     const Status status = deferred_.issue(target);
     if (status == FERRY_ERR_UNREACHABLE) return explain(FERRY_ERR_TIMEOUT, "a large write is still stuck");
     if (status != FERRY_OK) return status;
     lock.lock();
   }
-  return wait_for_writes(lock, target);
+  return wait_for_writes(lock, target, caller);
 }
 
-Status Flusher::flush(std::optional<Rank> target, bool reports_old_loss, WriteErrors::Taken& taken) {
+Status Flusher::flush(std::optional<Rank> target, Caller caller, WriteErrors::Taken& taken) {
   const NodeMemory& memory = attachment_.memory();
   if (!has_nothing_to_cover() || memory.header().shards_at_risk.get() != 0) {
     Lock lock = in_flight_.lock();
     // A copy may be lost during any wait, so the look at the copies comes last.
     for (bool has_asked = true; std::exchange(has_asked, false);) {
-      if (const Status status = settle(lock, target)) return status;
+      if (const Status status = settle(lock, target, caller)) return status;
       in_flight_.written().note(in_flight_.requests());
-      if (const Status status = check_copies(lock, target, reports_old_loss, has_asked)) return status;
+      if (const Status status = check_copies(lock, target, caller == Caller::program, has_asked)) return status;
     }
     ++coverings_;  // Before another thread can find nothing to cover.
     in_flight_.written().on_flush(target, in_flight_.ops());
@@ -126,8 +120,9 @@ void Flusher::report_later(WriteErrors::Taken& taken) {
   in_flight_.write_errors().put_back(taken);
 }
 
-Status Flusher::wait_for_writes(Lock& lock, std::optional<Rank> target) {
+Status Flusher::wait_for_writes(Lock& lock, std::optional<Rank> target, Caller caller) {
   if (!in_flight_.may_have_writes()) return FERRY_OK;
+  if (caller != Caller::collective) return parking_.await_cover(lock, target);
   return in_flight_.wait(lock, Timeout::usual(attachment_), [&](const PendingOp& pending) {
     return pending.is_write() && (!target || owner_of(pending.destination) == *target);
   });

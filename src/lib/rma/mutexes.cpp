@@ -208,7 +208,7 @@ Status Mutexes::release(const Target& target, std::size_t offset, MutexWord mine
   Status fenced = FERRY_OK, status;
   WriteErrors::Taken found;
   try {
-    fenced = rma_.flusher.flush(std::nullopt, true, found);
+    fenced = rma_.flusher.flush(std::nullopt, Flusher::Caller::program, found);
     if (fenced == FERRY_ERR_TIMEOUT && swap.request == RequestId::none)
       return explain_if_possible(FERRY_ERR_UNREACHABLE,
                                  [] { return "the fence that unlocking begins with timed out"; });

@@ -40,8 +40,10 @@ bool may_be_batched(const Attachment& attachment, const Write& write, const Acti
   if (is_unmirrored(write.shard) || attachment.memory().shape().nodes == 1) return false;
   return action.verb == Verb::accumulate && action.runs == 0 && action.bytes <= batch::kLongestRow &&
          action.receipt.is_empty() && !action.receipt.inexact && write.destination == write.shard &&
-         !write.is_range_checked && !write.passes_other_shards;
+         !write.is_range_checked && !write.is_unseen();
 }
+
+bool is_unseen_sum(const Write& write) { return write.is_unseen() && !write.model.receipt.is_empty(); }
 
 bool is_long_fill(const Action& action) { return action.has(Action::fill) && action.bytes > kMaxPayload; }
 
@@ -54,7 +56,7 @@ auto is_write_to(ShardId shard) {
 Status PieceWriter::write(const Write& write, const Piece& piece) {
   const Action action = piece.describe(write.model);
   Lock lock = in_flight_.lock();
-  if (!write.passes_other_shards) {
+  if (!write.is_unseen()) {
     if (const Status status = wait_for_other_shards(lock, write.shard, write.destination)) return status;
   }
   if (is_long_fill(action)) {
@@ -121,9 +123,9 @@ Status PieceWriter::put_if_expected(const Write& put, const Piece& piece, std::i
 }
 
 Status PieceWriter::atomic(ShardId shard, const Action& action, AtomicOperands operands, std::int64_t* old,
-                           RequestId& request, bool passes_other_shards) {
+                           RequestId& request, bool is_unseen) {
   Lock lock = in_flight_.lock();
-  if (!passes_other_shards) {
+  if (!is_unseen) {
     if (const Status status = wait_for_other_shards(lock, shard, shard)) return status;
   }
   LocalPath path = routes_.shared_memory.path_to(shard, action.segment, action.offset + action.bytes);
@@ -139,6 +141,7 @@ Status PieceWriter::atomic(ShardId shard, const Action& action, AtomicOperands o
   pending->op->action = action;
   std::memcpy(pending->buffer, &operands, sizeof operands);
   pending->drops_old_value = old == nullptr;
+  if (is_unseen) pending->cover = Cover::waived;
   request = in_flight_.requests().open();
   in_flight_.requests()[request].old = old;
   send(*pending, request);
@@ -165,13 +168,18 @@ Status PieceWriter::reserve(Lock& lock, const Write& write, const Piece& piece, 
                             PendingOp*& pending) {
   const Action action = piece.describe(write.model);
   if (is_bulk_write(action)) keep_pace(lock, write.shard, action);
-  return in_flight_.reserve(lock, write.shard, action.payload_bytes(), timeout, pending);
+  return in_flight_.reserve(lock, write.shard, action.payload_bytes(), timeout, pending, OpUse::ordinary,
+                            is_unseen_sum(write));
 }
 
 void PieceWriter::stage(const Write& write, const Piece& piece, PendingOp& pending) {
   pending.destination = write.destination;
   pending.is_range_checked = write.is_range_checked;
-  const Action staged = stage(write, piece, piece.describe(write.model), pending.buffer);
+  pending.cover = write.cover;
+  if (is_unseen_sum(write)) pending.issued_at = Clock::now();
+  Action staged = stage(write, piece, piece.describe(write.model), pending.buffer);
+  if (pending.is_held) staged.flags &= ~Action::mergeable;  // Its copy goes when it is released.
+  if (write.cover == Cover::parkable) parking_.spare_from_merging(staged);
   pending.op->action = staged;
   if (leaves_plain(attachment_, write.shard))
     pending.op->checksum = checksum_of({pending.buffer, staged.payload_bytes()});
@@ -206,7 +214,8 @@ Status PieceWriter::wait_for_other_shards(Lock& lock, ShardId shard, ShardId des
     return wait_for_writes(
         lock, shard_of(owner_of(shard), is_unmirrored(shard) ? ShardKind::general : ShardKind::unmirrored));
   const Status status = in_flight_.wait(lock, Timeout::usual(attachment_), [&](const PendingOp& pending) {
-    return pending.is_write() && owner_of(pending.destination) == owner_of(destination) && pending.slot.shard != shard;
+    return pending.is_write() && pending.cover == Cover::ordinary &&
+           owner_of(pending.destination) == owner_of(destination) && pending.slot.shard != shard;
   });
   return refuse_if_timed_out(status, attachment_, destination);
 }
@@ -289,6 +298,7 @@ void PieceWriter::relay(PendingOp& pending, RequestId request) {
 }
 
 void PieceWriter::send(PendingOp& pending, RequestId request) {
+  if (pending.is_held) return routes_.via_agent.send(pending, PendingOp::Kind::relayed_write, request);
   const ShardId shard = pending.slot.shard;
   const Action& action = pending.op->action;
   const Bytes payload(pending.buffer, action.payload_bytes());

@@ -4,6 +4,7 @@
 // the call returned, and has not been. After any other error nothing of it is applied, unless the node is expelled.
 #pragma once
 
+#include "lib/rma/parking.h"
 #include "lib/rma/route.h"
 #include "lib/routes/routes.h"
 
@@ -11,8 +12,8 @@ namespace ferry {
 
 class PieceWriter {
  public:
-  PieceWriter(const Attachment& attachment, InFlight& in_flight, Routes& routes)
-      : attachment_(attachment), in_flight_(in_flight), routes_(routes) {}
+  PieceWriter(const Attachment& attachment, InFlight& in_flight, Routes& routes, Parking& parking)
+      : attachment_(attachment), in_flight_(in_flight), routes_(routes), parking_(parking) {}
 
   // The commonest case, without InFlight's lock: this node serves the shard without a log, and no write to anywhere is
   // in flight. If this returns false, nothing has happened.
@@ -30,9 +31,9 @@ class PieceWriter {
   std::optional<Status> write_without_op(const Write& write, const Piece& piece);
   // For an Action::conditional put, which only the primary's lane carries out. Its answer comes as an old value does.
   Status put_if_expected(const Write& put, const Piece& piece, std::int64_t* was_refused, RequestId& request);
-  // Sets `request` if the old value is still to come. The last is as in Write.
+  // Sets `request` if the old value is still to come. No fence waits for one that `is_unseen` (lib/cover.h).
   Status atomic(ShardId shard, const Action& action, AtomicOperands operands, std::int64_t* old, RequestId& request,
-                bool passes_other_shards);
+                bool is_unseen);
   // Sends an atomic behind one that is in flight, whose old value nobody wants. It needs no heap, and waits only if the
   // rank has no op left at all. Gives FERRY_OK or FERRY_ERR_EXPELLED.
   Status undo(ShardId shard, const Action& action, AtomicOperands operands);
@@ -62,6 +63,7 @@ class PieceWriter {
   const Attachment& attachment_;
   InFlight& in_flight_;
   Routes& routes_;
+  Parking& parking_;
   const std::unique_ptr<std::byte[]> scratch_ = std::make_unique_for_overwrite<std::byte[]>(kMaxPayload);
   // The last op that wrote to each target, which alone may be appended to. Its record may have been used again since.
   std::array<const PendingOp*, 256> newest_{};

@@ -20,11 +20,12 @@ struct Rma {
         in_flight(attachment),
         requests(in_flight, buffers),
         routes(attachment, segments, in_flight),
-        pieces(attachment, in_flight, routes),
+        parking(attachment, in_flight, requests, routes.via_agent),
+        pieces(attachment, in_flight, routes, parking),
         deferred(attachment, pieces),
         reader(attachment, buffers, in_flight, requests, routes, deferred),
         writer(attachment, pieces, deferred),
-        flusher(attachment, in_flight, routes.via_agent, deferred, writer) {}
+        flusher(attachment, in_flight, routes.via_agent, parking, deferred, writer) {}
 
   // Makes the atomic, or resumes the one that `call` holds, and waits for its old value.
   Status atomic(const Target& target, const Action& action, AtomicOperands operands, Resumable& call, Timeout timeout) {
@@ -42,6 +43,7 @@ struct Rma {
   InFlight in_flight;
   Requests requests;
   Routes routes;
+  Parking parking;
   PieceWriter pieces;
   DeferredWrites deferred;
   Reader reader;

@@ -35,9 +35,9 @@ Status Writer::fill(const Target& target, std::uint64_t offset, std::uint64_t by
 }
 
 Status Writer::atomic(const Target& target, const Action& action, AtomicOperands operands, std::int64_t* old,
-                      RequestId& request, bool passes_other_shards) {
+                      RequestId& request, bool is_unseen) {
   if (const Status status = admit(target.shard)) return status;
-  return pieces_.atomic(target.shard, action, operands, old, request, passes_other_shards);
+  return pieces_.atomic(target.shard, action, operands, old, request, is_unseen);
 }
 
 // ---- PiecewiseWrite ----

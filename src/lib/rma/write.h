@@ -40,7 +40,7 @@ class Writer {
   Status fill(const Target& target, std::uint64_t offset, std::uint64_t bytes, Bytes element);
   // Never waits for the old value: that is the caller's to do, if `request` is set.
   Status atomic(const Target& target, const Action& action, AtomicOperands operands, std::int64_t* old,
-                RequestId& request, bool passes_other_shards = false);
+                RequestId& request, bool is_unseen = false);
 
   bool has_written_mirrored_memory() const { return has_written_mirrored_memory_.load(std::memory_order_relaxed); }
 

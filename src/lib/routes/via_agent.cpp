@@ -3,7 +3,7 @@
 namespace ferry {
 
 void AgentRoute::send(PendingOp& pending, PendingOp::Kind kind, RequestId request) const {
-  attachment_.submit(*pending.op, attachment_.channel_of(pending.slot.shard));
+  if (!pending.is_held) attachment_.submit(*pending.op, attachment_.channel_of(pending.slot.shard));
   in_flight_.track(pending, kind, request);
 }
 
@@ -12,6 +12,7 @@ Status AgentRoute::send_control(ShardId shard, const Action& action, RequestId r
   PendingOp* pending;
   if (const Status status = in_flight_.reserve(lock, shard, 0, timeout, pending)) return status;
   pending->op->action = action;
+  if (action.verb == Verb::reserve) pending->cover = Cover::waived;  // Only its request needs it.
   send(*pending, PendingOp::Kind::control, request);
   return FERRY_OK;
 }

@@ -45,8 +45,11 @@ bool Counted::differs_at(const Receipt& piece) const {
 
 // ---- Attempt ----
 
-Attempt::Attempt(Rma& rma, std::optional<Receipt> name, bool is_visitor, Counted counted)
-    : rma_(rma),
+Attempt::Attempt(const Attachment& attachment, Rma& rma, std::optional<Receipt> name, Cover cover, bool is_visitor,
+                 Counted counted)
+    : attachment_(attachment),
+      rma_(rma),
+      cover_(cover),
       has_receipts_(name),
       is_visitor_(is_visitor),
       counted_(std::move(counted)),
@@ -61,7 +64,7 @@ Status Attempt::accumulate(PartialSums* sums, const Write& write, const Patch& g
   std::optional<CanonicalPatch> canonical;
   const Patch& patch = has_receipts_ && !given.is_one_row() ? canonical.emplace(given).patch() : given;
   Write numbered = write;
-  if (backlog_ != nullptr) numbered.passes_other_shards = numbered.is_in_haste = true;
+  numbered.cover = cover_;
   if (has_receipts_) {
     const std::uint64_t reach = last_.end() + most_parts(patch);
     if (reach > UINT32_MAX) return explain(FERRY_ERR_BOUNDS, "one task cannot make four billion accumulates");
@@ -75,10 +78,6 @@ Status Attempt::accumulate(PartialSums* sums, const Write& write, const Patch& g
     if (sums != nullptr && reach - last_.window > kWindowParts) try_to_move_window();
   }
 
-  if (must_hold(write.destination)) {
-    if (hold(sums, numbered, patch)) return FERRY_OK;
-    if (const Status status = backlog_->issue(rma_, write.destination)) return status;
-  }
   Status status = issue(sums, numbered, patch);
   if (status == FERRY_ERR_UNREACHABLE) status = defer(numbered, patch);
   if (differs_) return FERRY_ERR_TASK;
@@ -105,26 +104,6 @@ Receipt Attempt::receipt_after(Receipt receipt, const Write& write, const Piece&
   return piece.is_contiguous() ? receipt.of_blocks(start, start, start + piece.bytes) : receipt;
 }
 
-bool Attempt::must_hold(ShardId shard) const {
-  return backlog_ != nullptr &&
-         (laggards_->has(shard) || (backlog_->has(shard) && !planted(Bug::piece_passes_backlog)));
-}
-
-// All of the call, or none.
-bool Attempt::hold(PartialSums* sums, Write& write, const Patch& patch) {
-  Backlog call = backlog_->another();
-  Receipt& receipt = write.model.receipt = last_;
-  bool has_room = true;
-  patch.cut([&](const Piece& piece) {
-    receipt = receipt_after(receipt, write, piece);
-    return has_room = call.hold(write, piece, receipt.is_in_window() ? sums : nullptr);
-  });
-  if (!has_room) return false;
-  backlog_->append(call);
-  accept(receipt);
-  return true;
-}
-
 // These leave the receipt of the last piece in `write`.
 Status Attempt::issue(PartialSums* sums, Write& write, const Patch& patch) {
   if (!has_receipts_)
@@ -148,9 +127,11 @@ Status Attempt::defer(Write& write, const Patch& patch) try {
 }
 
 // Every run with this window has had to move it by here. So none has left a later part, whose bit would be erased.
+// A part that is only parked is not enough, since a tally would then seem to have it.
 Status Attempt::move_window() {
-  Status status = backlog_ != nullptr ? backlog_->issue_all_but(rma_, nullptr) : FERRY_OK;
-  if (status == FERRY_OK) status = rma_.flusher.settle();
+  Status status = rma_.deferred.issue(std::nullopt);
+  Lock lock = rma_.in_flight.lock();
+  if (status == FERRY_OK) status = rma_.in_flight.wait(lock, Timeout::usual(attachment_), is_own_sum());
   if (status == FERRY_ERR_TIMEOUT) return explain(FERRY_ERR_UNREACHABLE, "the task's earlier writes are stuck");
   if (status == FERRY_OK) last_.window = last_.end();
   return status;
@@ -159,8 +140,12 @@ Status Attempt::move_window() {
 // Parts beyond the window go to their homes, which costs only speed. So a silent node must not hold the task up here.
 // Tries in vain grow ever rarer.
 void Attempt::try_to_move_window() {
-  if (last_.end() < next_try_ || (backlog_ != nullptr && !backlog_->is_empty())) return;
-  if (planted(Bug::window_without_fence) || rma_.flusher.settle_soon())
+  if (last_.end() < next_try_) return;
+  const Duration patience = std::min<Duration>(500ms, attachment_.settings().timeout / 8);
+  const bool has_deferred = !rma_.deferred.is_empty();
+  Lock lock = rma_.in_flight.lock();
+  if (planted(Bug::window_without_fence) ||
+      (!has_deferred && rma_.in_flight.wait_briefly(lock, patience, is_own_sum())))
     last_.window = last_.end();
   else
     next_try_ = 2 * std::uint64_t{last_.end()} + 1;

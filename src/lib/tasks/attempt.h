@@ -5,8 +5,7 @@
 
 #include <map>
 
-#include "lib/rma/rma.h"
-#include "lib/tasks/backlog.h"
+#include "lib/partial_sums/redirect.h"
 
 namespace ferry {
 
@@ -37,10 +36,8 @@ class Counted {
 class Attempt {
  public:
   // `name` has the task and its cell, if there are to be receipts.
-  Attempt(Rma& rma, std::optional<Receipt> name, bool is_visitor, Counted counted);
-
-  // From now on, pieces for those shards go to the backlog, as far as that has room.
-  void hold_back(Backlog& backlog, const Laggards& laggards) { backlog_ = &backlog, laggards_ = &laggards; }
+  Attempt(const Attachment& attachment, Rma& rma, std::optional<Receipt> name, Cover cover, bool is_visitor,
+          Counted counted);
 
   // As Writer::write. `sums` may be null. Gives FERRY_ERR_TASK once the task is seen to differ from an earlier run.
   // A call that times out is accepted if at all possible, as ferry.h promises.
@@ -56,18 +53,19 @@ class Attempt {
   Status defer(Write& write, const Patch& patch);
   Receipt receipt_after(Receipt receipt, const Write& write, const Piece& piece);
   void accept(const Receipt& latest) { last_ = latest; }  // The call that ended with it counts.
-  bool must_hold(ShardId shard) const;
-  bool hold(PartialSums* sums, Write& write, const Patch& patch);
+  auto is_own_sum() const {
+    return [cell = last_.cell](const PendingOp& pending) { return pending.is_sum_of(cell); };
+  }
   Status move_window();
   void try_to_move_window();
   Status accumulate_by_pieces(PiecewiseWrite& whole, PartialSums* sums, Write& write, const Patch& patch);
   bool add_what_is_missing(PiecewiseWrite& out, const Write& write, const Piece& piece);
 
+  const Attachment& attachment_;
   Rma& rma_;
+  const Cover cover_;
   const bool has_receipts_, is_visitor_;
   const Counted counted_;
-  Backlog* backlog_ = nullptr;
-  const Laggards* laggards_ = nullptr;
   Receipt last_;                // Of the latest piece, but with the present window.
   std::uint64_t next_try_ = 0;  // The window stays where it is until this part.
   bool differs_ = false;

@@ -18,6 +18,17 @@ std::uint64_t growth_that_spares_repairs(std::uint64_t bytes, std::uint64_t held
   return growth - growth % kPageBytes;
 }
 
+// A pool gets only a sixteenth of what the node has left, and none that a repair would need.
+std::uint64_t affordable_growth(const Attachment& attachment, std::span<const std::uint64_t> shard_bytes) {
+  const NodeMemory& memory = attachment.memory();
+  const std::uint64_t left = std::min(memory.header().allowance.get(), spare_memory());
+  const std::uint64_t held = 2 * memory.shape().local_ranks;
+  std::uint64_t growth = left / 16 / held;
+  for (const std::uint64_t bytes : shard_bytes)
+    growth = std::min(growth, growth_that_spares_repairs(bytes, held, left));
+  return growth;
+}
+
 }  // namespace
 
 // A rank knows its own shard from its segments, whichever groups they belong to. Its node knows the copies that it
@@ -34,20 +45,20 @@ void Ledger::measure_shards(const Attachment& attachment, SegmentTable& segments
   });
 }
 
-// Tallies get only a sixteenth of what the node has left, and none that a repair would need; but at least enough for
-// two cells a rank. This is only an offer: the allocation that follows decides whether it fits.
+// Tallies get at least enough for two cells a rank. This is only an offer: the allocation that follows decides whether
+// it fits.
 std::uint64_t Ledger::affordable_tallies(const Attachment& attachment, std::span<const std::uint64_t> shard_bytes) {
   const std::uint64_t ranks = attachment.ranks(), most = ranks + std::min<std::uint64_t>(1024 * ranks, 65536);
   if (shard_bytes.empty()) return most;
-  const NodeMemory& memory = attachment.memory();
-  const std::uint64_t left = std::min(memory.header().allowance.get(), spare_memory());
-  const std::uint64_t held = 2 * memory.shape().local_ranks;
-  std::uint64_t growth = left / 16 / held;
-  for (const std::uint64_t bytes : shard_bytes)
-    growth = std::min(growth, growth_that_spares_repairs(bytes, held, left));
-  const std::uint64_t for_each_copy =
-      std::max(growth, std::min<std::uint64_t>(2 * ranks, kLeastSharedRoom) * kTallyRoom);
+  const std::uint64_t for_each_copy = std::max(affordable_growth(attachment, shard_bytes),
+                                               std::min<std::uint64_t>(2 * ranks, kLeastSharedRoom) * kTallyRoom);
   return std::min(most, round_up(for_each_copy, kPageBytes) / kTallyRoom);
+}
+
+std::uint64_t Ledger::affordable_parking(const Attachment& attachment, std::span<const std::uint64_t> shard_bytes,
+                                         std::uint64_t tallies) {
+  const std::uint64_t growth = shard_bytes.empty() ? 0 : affordable_growth(attachment, shard_bytes);
+  return growth - std::min(growth, round_up(tallies * kTallyRoom, kPageBytes));
 }
 
 Ledger::Ledger(const Attachment& attachment, Rma& rma, const Segment& segment, Rank host, std::uint64_t cells)
@@ -140,7 +151,7 @@ Status Ledger::erase_mark() {
 }
 
 Status Ledger::put(std::uint64_t offset, Bytes bytes) {
-  const Write put{.shard = host_.shard, .model = describe_put(*host_.segment), .passes_other_shards = true};
+  const Write put{.shard = host_.shard, .model = describe_put(*host_.segment), .cover = Cover::waived};
   return rma_.writer.write(put, Patch(bytes.data(), offset, bytes.size()));
 }
 
@@ -148,7 +159,7 @@ Status Ledger::record_inexact() { return put(kInexactOffset, bytes_of(std::uint3
 
 Status Ledger::record_loss() { return put(kLossOffset, bytes_of(std::uint32_t{1})); }
 
-Status Ledger::clear(std::uint64_t cell) { return put(offset_of_cell(cell), bytes_of(Cell{})); }
+Status Ledger::record(std::uint64_t cell, Cell value) { return put(offset_of_cell(cell), bytes_of(value)); }
 
 Status Ledger::record_runners(std::uint64_t cell, const Runners& runners) {
   return put(offset_of_runners(cells_, attachment_.ranks(), cell), bytes_of(runners));
@@ -215,7 +226,7 @@ Status Ledger::gather(const Receipt& name, Gathering& gathering, Resumable& pend
   const TallyPlan& plan = host_.segment->tallies;
   const TallyPlan::Job job = job_of(attachment_);
   const std::uint32_t archives = plan.is_visitor(name.cell) ? std::min(job.lanes, job.ranks) : 0;
-  auto& [first, tallies, counted] = gathering;
+  auto& [first, tallies, counted, only] = gathering;
   for (; first < job.ranks + archives; first += tallies.size()) {
     const bool reads_archives = first == job.ranks;
     Status status = FERRY_OK;
@@ -224,6 +235,7 @@ Status Ledger::gather(const Receipt& name, Gathering& gathering, Resumable& pend
       pending.request = rma_.requests.open();
       for (std::uint32_t i = 0; i < tallies.size() && status == FERRY_OK; ++i) {
         const ShardId shard = reads_archives ? plan.archive_of(name.cell, i, job) : shard_of(Rank{first + i});
+        if (!reads_archives && !only.empty() && !only.contains(shard)) continue;
         status = rma_.routes.via_agent.send_for_tally(shard, name, tallies[i], pending.request);
       }
     }

@@ -1,6 +1,7 @@
 // What a pool asks of other nodes: its counter and cells (cell.h), and the receipts in the shards. Thread-safe.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "lib/tasks/attempt.h"
@@ -15,6 +16,7 @@ class Ledger {
     std::uint32_t first = 0;  // How many shards' tallies are in `counted`. Those of the next will be in `tallies`.
     std::vector<TaskTally> tallies;
     Counted counted;
+    std::set<ShardId> only;  // Unless it is empty, no others are asked, except as archives.
   };
   struct Head {
     std::uint64_t counter = 0;
@@ -31,6 +33,9 @@ class Ledger {
   // How many tallies this rank's node would let each copy have room for. The pool takes the least that any rank says.
   // One without tallies has no `shard_bytes`.
   static std::uint64_t affordable_tallies(const Attachment& attachment, std::span<const std::uint64_t> shard_bytes);
+  // How much more each copy may take, beside room for that many.
+  static std::uint64_t affordable_parking(const Attachment& attachment, std::span<const std::uint64_t> shard_bytes,
+                                          std::uint64_t tallies);
   Ledger(const Attachment& attachment, Rma& rma, const Segment& segment, Rank host, std::uint64_t cells);
 
   // How receipts name a task, so that none is taken for one of an earlier pool.
@@ -65,7 +70,7 @@ class Ledger {
   // These four apply before this rank's next claim or store.
   Status record_inexact();
   Status record_loss();
-  Status clear(std::uint64_t cell);
+  Status record(std::uint64_t cell, Cell value);
   Status record_runners(std::uint64_t cell, const Runners& runners);
   // Only once nothing more can arrive from the task's earlier runs. Gives FERRY_ERR_LOST if an archive is.
   Status gather(const Receipt& name, Gathering& gathering, Resumable& pending);

@@ -87,6 +87,7 @@ std::uint64_t Meetings::volunteers_below(std::uint32_t rank) const {
 }
 
 Status Meetings::read_orphans(Survey& survey) {
+  if (const Status status = replay_parked(attachment_, rma_, ledger_, parking_, count_, std::nullopt)) return status;
   Ledger::Head head;
   Status status = ledger_.read(head);
   bool has_waited = false;

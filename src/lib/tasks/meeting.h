@@ -1,10 +1,11 @@
 // The collective in which ranks that have run out of tasks learn whether the pool is done, or else share out what is
 // left. Nobody runs a task meanwhile, and failed ranks are cut off. So every task that is still in a cell is an orphan,
-// and its receipts are final. A newcomer's first round is the first of a meeting, which brings it into step.
+// and its receipts are final once its parked parts are delivered. A newcomer's first round is the first of a meeting,
+// which brings it into step.
 #pragma once
 
 #include "lib/entry/entrance.h"
-#include "lib/tasks/ledger.h"
+#include "lib/tasks/replay.h"
 #include "lib/tasks/watch.h"
 
 namespace ferry {
@@ -34,11 +35,13 @@ class Meetings {
   };
 
   // `failures` counts those from before the first claim. Without `can_repeat`, outputs keep no receipts.
-  Meetings(const Attachment& attachment, Entrance& entrance, Ledger& ledger, std::uint64_t count,
-           std::uint32_t failures, bool can_repeat, Room room)
+  Meetings(const Attachment& attachment, Rma& rma, Entrance& entrance, Ledger& ledger, const ParkingPlan& parking,
+           std::uint64_t count, std::uint32_t failures, bool can_repeat, Room room)
       : attachment_(attachment),
+        rma_(rma),
         entrance_(entrance),
         ledger_(ledger),
+        parking_(parking),
         count_(count),
         can_repeat_(can_repeat),
         failures_(failures),
@@ -61,8 +64,10 @@ class Meetings {
   Verdict judge(const Survey& survey, bool any_stopped) const;
 
   const Attachment& attachment_;
+  Rma& rma_;
   Entrance& entrance_;
   Ledger& ledger_;
+  const ParkingPlan parking_;
   const std::uint64_t count_;
   const bool can_repeat_;
   const std::uint32_t failures_;

@@ -49,8 +49,13 @@ Pool::Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, E
       watch_(watch),
       plan_(std::move(plan)),
       ledger_(attachment, rma, *plan_.hidden, plan_.host, plan_.cells),
-      meetings_(attachment, entrance, ledger_, plan_.count, plan_.failures_before_claims, !plan_.hidden->unmirrored,
-                std::move(room)) {
+      meetings_(attachment, rma, entrance, ledger_, plan_.parking(plan_.hidden, attachment.ranks()), plan_.count,
+                plan_.failures_before_claims, !plan_.hidden->unmirrored, std::move(room)) {
+  // Heirs have no pool, and so would not deliver what is parked. But they cannot read an output with partial sums.
+  const auto is_open_to_heirs = [&](const Segment* output) { return entrance.has_memory() && !output->partial_sums; };
+  may_park_ = plan_.area_bytes > 0 && std::ranges::none_of(plan_.outputs, is_open_to_heirs);
+  if (may_park_)
+    rma.parking.open(plan_.parking(plan_.hidden, attachment.ranks()).areas_of(attachment, attachment.rank()));
   first_visitor_cell = plan_.hidden->tallies.resident;
   UnloggedTasks& unlogged = attachment.memory().local_rank(attachment.local_rank()).unlogged_tasks;
   unlogged.writing = false;  // An earlier process may have died just after its last mark.
@@ -67,14 +72,19 @@ Status Pool::succeed_predecessor(bool has_met) {
   Status status = ledger_.read_own_mark(mark);
   if (status == FERRY_OK) status = ledger_.read(head);
   const auto inherit = [&](const HeldTask& held) {
-    if (!held.runners.is_latest(attachment_.rank())) return;
+    if (held.runners.latest() != attachment_.rank()) return;
     stopped_ |= held.value.fails_pool();
     const bool is_unfinished = held.value.holds_task(plan_.count) && !planted(Bug::newcomer_claims_over_task);
     (is_unfinished ? inherited_ : spare_).push_back(held);
   };
   stopped_ = mark != 0;
   came_late_ = has_met && !planted(Bug::newcomer_inherits_dealt_task);
-  if (status == FERRY_OK && !stopped_ && !came_late_) status = ledger_.for_each_cell(head, inherit);
+  if (status == FERRY_OK && !stopped_ && !came_late_) {
+    const ParkingPlan parking = plan_.parking(plan_.hidden, attachment_.ranks());
+    if (!planted(Bug::newcomer_skips_replay))
+      status = replay_parked(attachment_, rma_, ledger_, parking, plan_.count, attachment_.rank());
+    if (status == FERRY_OK) status = ledger_.for_each_cell(head, inherit);
+  }
   if (mark != 0) watch_.stop_recording();
   stopped_ |= status != FERRY_OK;
   return status == FERRY_ERR_LOST ? FERRY_OK : status;
@@ -182,9 +192,8 @@ Status Pool::claim(Worker& me) {
   const std::lock_guard lock(mutex_);
   claimed_ = std::max(claimed_, std::min<std::uint64_t>(me.held.value.task_after, plan_.count));
   if (me.held.value.holds_task(plan_.count)) {
-    start_attempt(me, {});
     me.may_run_ahead = depth_ > 0;
-    if (me.may_run_ahead && !plan_.hidden->unmirrored) me.attempt->hold_back(me.backlog, me.open.laggards());
+    start_attempt(me, {}, me.may_run_ahead ? Cover::waived : may_park_ ? Cover::parkable : Cover::awaited);
     me.step = Worker::running;
   } else {
     retire(me);
@@ -223,24 +232,32 @@ Status Pool::gather(Worker& me) {
     const std::lock_guard lock(mutex_);
     inexact_ = true;
   }
-  start_attempt(me, std::move(me.receipts.counted));
+  start_attempt(me, std::move(me.receipts.counted), Cover::awaited);
   me.held.runners = me.held.runners.joined_by(attachment_);
   me.step = Worker::adopting;
   return FERRY_OK;
 }
 
-// The store changes nothing, but returns only once the runners are durable.
+// The store changes nothing, but returns only once the runners are durable. If the task was finished, its copies could
+// not be read. That must be on record first, since the runners will no longer lead to them.
 Status Pool::adopt(Worker& me) {
+  if (Cell value = me.held.value; value.is_finished) {
+    value.is_finished = false;
+    if (const Status status = ledger_.record(me.held.cell, value)) return status;
+    me.held.value = value;
+  }
   if (const Status status = ledger_.record_runners(me.held.cell, me.held.runners)) return status;
   if (const Status status = ledger_.store(me.held.cell, me.held.value, me.pending)) return status;
   me.step = Worker::running;
   return FERRY_OK;
 }
 
-void Pool::start_attempt(Worker& me, Counted counted) {
+void Pool::start_attempt(Worker& me, Counted counted, Cover cover) {
   std::optional<Receipt> name;  // With an unmirrored output no other thread ever runs the task, so it needs none.
   if (!plan_.hidden->unmirrored) name = ledger_.name_of(me.held.cell, me.held.value.task());
-  me.attempt.emplace(rma_, name, plan_.hidden->tallies.is_visitor(me.held.cell), std::move(counted));
+  me.cover = name && attachment_.memory().shape().nodes > 1 ? cover : Cover::ordinary;
+  me.attempt.emplace(attachment_, rma_, name, me.cover, plan_.hidden->tallies.is_visitor(me.held.cell),
+                     std::move(counted));
 }
 
 // Once a task has left its cell nobody runs it again, so what its fence has lost must be on record by then. So must
@@ -262,16 +279,17 @@ Status Pool::keep_warnings(Status fenced) {
 }
 
 // A loop ends on any status but FERRY_OK, so warnings are kept for the end of the pool.
+// Nothing says whose a deferred write is, so that takes a fence.
 Status Pool::finish(Worker& me) {
-  if (leave_open(me)) return FERRY_OK;
-  if (const Status status = me.backlog.issue_all_but(rma_, nullptr)) return status;
+  if (me.may_run_ahead && rma_.deferred.is_empty()) return leave_open(me);
   Status fenced;
   {
     const Metered metered(CallKind::flush);
-    fenced = rma_.flusher.flush(std::nullopt, false);
+    fenced = rma_.flusher.flush(std::nullopt, Flusher::Caller::claim);
   }
   if (fenced == FERRY_ERR_TIMEOUT || fenced == FERRY_ERR_EXPELLED) return fenced;
   if (const Status status = keep_warnings(fenced)) return status;
+  if (has_sums_in_flight(me)) return leave_open(me);
   const std::lock_guard lock(mutex_);
   me.held.value.differs = !me.attempt->matches_earlier_runs();
   me.step = may_claim() && !me.held.value.differs && inherited_.empty() ? Worker::claiming : Worker::releasing;
@@ -325,8 +343,7 @@ bool Pool::hire() {
   if (threads_take_turns_ && share_.empty() && !has_idle_cell() && !workers_.empty()) return false;
   if (!std::exchange(has_hired_, true)) earlier_inexact_sums_ = rma_.flusher.inexact_sums();
 
-  Worker& me = workers_.emplace_back(
-      Worker{.open{attachment_, rma_}, .backlog = Backlog(budget_), .has_exited = watch_for_exit()});
+  Worker& me = workers_.emplace_back(Worker{.open{attachment_, rma_}, .has_exited = watch_for_exit()});
   current_worker = {era, &me};
   if (!share_.empty()) {
     me.held = share_.front();

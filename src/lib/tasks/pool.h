@@ -9,7 +9,9 @@
 //  4. A rank whose call has failed does no more work, and the next meeting ends the pool with an error (watch.h).
 //  5. Until a meeting shares them out, cells stay with their rank. So a newcomer inherits those of the process that it
 //     replaces: it runs their tasks again, and then claims with them (journal/joining-a-pool.md).
-//  6. A thread that runs ahead does not fence. It leaves its task open, and claims with another cell (open_tasks.h).
+//  6. A fence may park a copy of late sums. Their task is then left open, and the thread claims with another cell
+//     (open_tasks.h). Whoever takes up a dead rank's cells first delivers those copies (replay.h).
+//  7. A thread that runs ahead leaves its task open without any fence.
 //
 // journal/task-pools.md has the reasoning.
 #pragma once
@@ -25,6 +27,8 @@ namespace ferry {
 
 class Pool {
  public:
+  static constexpr std::uint32_t kMostOpen = 1024;  // Tasks of one thread.
+
   // What a newcomer is told.
   struct Terms {
     std::uint64_t count, signature;  // The latter is that of ferry_tasks_begin.
@@ -32,6 +36,11 @@ class Pool {
     std::uint32_t cells;
     Rank host;
     std::uint32_t failures_before_claims;  // No rank among these can have claimed a task.
+    std::uint32_t area_bytes;              // As in ParkingPlan.
+
+    ParkingPlan parking(const Segment* hidden, std::uint32_t ranks) const {
+      return {hidden, host, ledger_bytes(cells, ranks), area_bytes};
+    }
   };
   struct Plan : Terms {
     std::vector<Segment*> outputs;
@@ -42,6 +51,8 @@ class Pool {
   // It follows the last round of the collective that begins the pool, so it needs no heap.
   Pool(const Attachment& attachment, Rma& rma, CollectiveHistory& history, Entrance& entrance, Watch& watch, Plan plan,
        Meetings::Room room);
+  Pool(const Pool&) = delete;
+  ~Pool() { rma_.parking.close(); }
   // For a newcomer, before any other call. Throws std::bad_alloc.
   Status succeed_predecessor(bool has_met);
 
@@ -86,7 +97,7 @@ class Pool {
     Step step = enrolling;
     HeldTask held{};
     OpenTasks open;
-    Backlog backlog;
+    Cover cover = Cover::ordinary;  // Of its task's sums.
     bool may_run_ahead = false;  // Of its task. A repeat never does, so a task is blamed at most once for a later one.
     std::optional<Attempt> attempt;
     Resumable pending;
@@ -106,10 +117,11 @@ class Pool {
   Status adopt(Worker& me);
   Status finish(Worker& me);
   Status release(Worker& me);
-  void start_attempt(Worker& me, Counted counted);
+  void start_attempt(Worker& me, Counted counted, Cover cover);
   Status keep_warnings(Status fenced);
   // These are in pool_ahead.cpp.
-  bool leave_open(Worker& me);
+  Status leave_open(Worker& me);
+  bool has_sums_in_flight(const Worker& me);
   Status find_cell(Worker& me);
   Status clear_cells(OpenTasks& tasks, std::size_t kept);
   Status close_all(OpenTasks& tasks);
@@ -131,7 +143,7 @@ class Pool {
   Meetings meetings_;  // For the thread that has set `meeting_`.
 
   std::atomic<std::uint32_t> depth_ = 0;
-  Backlog::Budget budget_{attachment_};
+  bool may_park_ = false;
 
   std::mutex mutex_;  // Guards all that follows.
   std::condition_variable changed_;

@@ -4,26 +4,37 @@
 
 namespace ferry {
 
-// Nothing says whose a deferred write is, so that takes a fence.
-bool Pool::leave_open(Worker& me) {
-  if (!me.may_run_ahead || !rma_.deferred.is_empty()) return false;
-  me.open.add(me.held, me.backlog);
-  me.backlog = Backlog(budget_);
+// The ledger hears of it before the next claim. From then on a death costs no other run of the task.
+Status Pool::leave_open(Worker& me) {
+  if (me.cover == Cover::parkable) {
+    Cell finished = me.held.value;
+    finished.is_finished = true;
+    if (const Status status = ledger_.record(me.held.cell, finished); status != FERRY_OK && status != FERRY_ERR_LOST)
+      return status;
+  }
+  me.open.add(me.held);
   me.step = Worker::ahead;
-  return true;
+  return FERRY_OK;
+}
+
+bool Pool::has_sums_in_flight(const Worker& me) {
+  if (me.cover == Cover::ordinary) return false;
+  const Lock lock = rma_.in_flight.lock();
+  return std::ranges::any_of(rma_.in_flight.ops(), [&](const PendingOp* op) { return op->is_sum_of(me.held.cell); });
 }
 
 // One step: to a cell, or else a wait after which there will be one.
 Status Pool::find_cell(Worker& me) {
   const Metered metered(CallKind::flush);
-  if (const Status status = me.open.advance()) return status;
+  me.open.advance();
   if (const Status status = clear_cells(me.open, 1)) return status;
+  const std::uint32_t depth = depth_, most_open = depth > 0 ? depth : kMostOpen;
   std::unique_lock lock(mutex_);
   if (!may_claim()) {
     retire(me);
   } else if (!left_open_.is_empty()) {
     me.open.take_over(left_open_);
-  } else if (me.open.size() > depth_ || (me.open.durable() == 0 && spare_.empty() && is_out_of_cells_)) {
+  } else if (me.open.size() > most_open || (me.open.durable() == 0 && spare_.empty() && is_out_of_cells_)) {
     lock.unlock();
     return me.open.await_oldest();
   } else if (me.open.durable() > 0) {
@@ -43,7 +54,8 @@ Status Pool::clear_cells(OpenTasks& tasks, std::size_t kept) {
   if (const Status status = keep_warnings(FERRY_OK); status != FERRY_OK && status != FERRY_ERR_LOST) return status;
   while (tasks.durable() > kept) {
     const HeldTask held = tasks.next_durable();
-    if (const Status status = ledger_.clear(held.cell); status != FERRY_OK && status != FERRY_ERR_LOST) return status;
+    if (const Status status = ledger_.record(held.cell, {}); status != FERRY_OK && status != FERRY_ERR_LOST)
+      return status;
     tasks.pop_durable();
     const std::lock_guard lock(mutex_);
     if (may_claim()) spare_.push_back(held);
@@ -57,8 +69,8 @@ Status Pool::close_all(OpenTasks& tasks) {
   Status status = FERRY_OK;
   try {
     while (status == FERRY_OK && !tasks.is_empty()) {
-      status = tasks.advance();
-      if (status == FERRY_OK) status = clear_cells(tasks, 0);
+      tasks.advance();
+      status = clear_cells(tasks, 0);
       if (status == FERRY_OK && tasks.size() > 0) status = tasks.await_oldest();
     }
   } catch (const std::bad_alloc&) {

@@ -31,7 +31,9 @@ class Runners {
   }
 
   bool operator==(const Runners&) const = default;
-  bool is_latest(Rank rank) const { return runs_[0].rank_after == raw(rank) + 1; }
+  std::optional<Rank> latest() const {
+    return runs_[0].rank_after == 0 ? std::nullopt : std::optional(Rank{runs_[0].rank_after - 1U});
+  }
 
   // These need every run to be over.
   Runners joined_by(const Attachment& me) const {

@@ -130,6 +130,7 @@ struct RankStats {
 
   std::atomic<std::int32_t> pid;  // 0 until the rank has joined.
   std::atomic<std::uint32_t> threads_used, names_used;
+  Counter parked_bytes, replayed_bytes;  // Of late sums: its own, and what it has delivered for the dead.
   ThreadStats threads[kThreads];
   SegmentName names[kNames];
 };

@@ -53,6 +53,7 @@ struct PoolScript {
   std::vector<std::uint32_t> threads;  // By rank.
   bool admits = false;                 // Newcomers may join it.
   int depth = 0;                       // As in ferry_tasks_run_ahead.
+  std::uint32_t fence_odds = 0;        // One accumulate in so many is followed by a fence, or by a flush.
   // One task in so many is given back, or makes its thread leave the loop, or makes its rank stop.
   std::uint32_t give_back_odds, leaving_odds, stop_odds;
 };

@@ -255,5 +255,35 @@ TEST_P(PoolCampaign, RanksAndNodesAreReplacedAgainAndAgain) {
   for (const auto& [rank, ending] : record->endings) EXPECT_EQ(ending.status, record->endings.begin()->second.status);
 }
 
+// A node's writes get no further than its buddies, while it finishes task after task. Then it dies, and so perhaps does
+// whoever delivers its copies. Some tasks go beyond their window, and some repeat one sum, which a lane merges.
+TEST_P(PoolCampaign, ParkedSumsOutliveTheirNode) {
+  Random random(seed() + 2);
+  const std::vector<std::uint32_t> shapes[] = {{0, 1, 2, 3, 4, 5}, {0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5}};
+  prepare(shapes[random.below(2)], 120, kLease / 100);
+  PoolScript& script = record->script;
+  for (std::vector<PoolScript::Term>& terms : script.tasks) {
+    const PoolScript::Term repeated{0, terms[random.below(terms.size())].target, 1, true, {}};
+    terms.insert(terms.begin(), random.one_of({0, 0, 0, 0, 5, 5, 5, 300}), repeated);
+  }
+  script.admits = random.one_in(2);
+  script.fence_odds = random.one_of({0, 4, 100});
+  script.give_back_odds = random.one_of({0, 0, 0, 30});
+  for (std::uint32_t& threads : script.threads) threads = random.between(1, 2);
+  resident_cells = random.one_of({4, 1536});
+  launch_all();
+  await_run(0, 1);
+  const NodeId victim{random.between(1, 5)}, silent{random.below(6)};
+  job->cut(victim, silent, kLong);
+  pass(random.up_to(kLease));
+  job->crash(victim, true);
+  if (script.admits) await_full_strength();
+  pass(random.any_scale_up_to(4 * kLease));
+  if (random.one_in(2)) job->kill(script.admits ? job->view().layout().ranks_on(victim).front() : r0);
+  job->finish();
+  ASSERT_FALSE(record->endings.empty());
+  for (const auto& [rank, ending] : record->endings) EXPECT_EQ(ending.status, record->endings.begin()->second.status);
+}
+
 }  // namespace
 }  // namespace ferry::sim

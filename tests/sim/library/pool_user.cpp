@@ -62,15 +62,17 @@ ferry_status PoolUser::collective(const char* name, Call body) {
   return status;
 }
 
+bool PoolUser::has_lost_memory() const {
+  return std::ranges::any_of(cluster_.processes, [this](const Process& owner) {
+    const auto is_lost = [&](ShardKind kind) {
+      return cluster_.view().placement(shard_of(owner.rank, kind)).state == PlacementState::lost;
+    };
+    return is_lost(ShardKind::general) || (is_lost(ShardKind::unmirrored) && script_.has_unmirrored_output());
+  });
+}
+
 bool PoolUser::has_cause(ferry_status status) const {
   const View& view = cluster_.view();
-  const auto has_lost_memory = [&](const Process& owner) {
-    const auto is_lost = [&](bool unmirrored) {
-      return view.placement(shard_of(owner.rank, unmirrored ? ShardKind::unmirrored : ShardKind::general)).state ==
-             PlacementState::lost;
-    };
-    return is_lost(false) || (is_lost(true) && script_.has_unmirrored_output());
-  };
   switch (status) {
     case FERRY_OK:
     case FERRY_ERR_TIMEOUT:
@@ -83,7 +85,7 @@ bool PoolUser::has_cause(ferry_status status) const {
     case FERRY_ERR_NO_MEMORY:
       return !cluster_.config.memory.empty() || cluster_.has_been_short_of_memory;
     case FERRY_ERR_LOST:
-      return std::ranges::any_of(cluster_.processes, has_lost_memory);
+      return has_lost_memory();
     case FERRY_ERR_EXPELLED:
       return !process_.agent().is_running();
     case FERRY_ERR_TASK:
@@ -185,17 +187,22 @@ void PoolUser::run_pool() {
 // One thread's loop.
 void PoolUser::work() {
   Random& random = world_.random;
+  std::optional<std::int64_t> handed_in;
   for (bool stays = true; stays;) {
     std::int64_t task;
     const auto asking = record_.asking.insert(&process_);
     const ferry_status status = call("ferry_tasks_next", [&] { return ferry_tasks_next(pool_, &task); });
     if (status == FERRY_OK && !is_out()) record_.asking.erase(asking);
+    if (const auto last = std::exchange(handed_in, {}); last && status == FERRY_OK && script_.depth == 0)
+      record_.finished.insert(*last);
     if (!threads_.is_run_over()) cluster_.audit_room_for_tallies();
     if (status == FERRY_OK && task < 0) return void(stayed_ = true);
     if (status != FERRY_OK) return void(call("ferry_tasks_give_back", [this] { return ferry_tasks_give_back(pool_); }));
     world_.require(task < std::ssize(script_.tasks), "there is no task {}", task);
     if (task >= std::ssize(script_.tasks)) return;
     if (!threads_.is_run_over()) world_.trace("rank {} begins task {}", rank_, task);
+    world_.require(!record_.finished.contains(task) || is_out() || has_lost_memory(),
+                   "task {} was finished already", task);
     process_.tasks_repeated += record_.begun[task]++ > 0;
     record_.runner[task] = process_.rank;
     record_.runs.emplace(task, &process_);
@@ -207,7 +214,10 @@ void PoolUser::work() {
     stays = !random.one_in(script_.leaving_odds);
     const bool means_to_finish = stays && !random.one_in(script_.give_back_odds);
     const std::size_t terms = script_.tasks[task].size();
-    if (run_task(task, means_to_finish ? terms : random.between(0, terms)) && means_to_finish) continue;
+    if (run_task(task, means_to_finish ? terms : random.between(0, terms)) && means_to_finish) {
+      handed_in = task;
+      continue;
+    }
 
     if (!threads_.is_run_over()) world_.trace("rank {} leaves task {} unfinished", rank_, task);
     ++record_.given_back[task], ++process_.tasks_given_back;
@@ -242,6 +252,8 @@ bool PoolUser::run_task(std::int64_t task, std::size_t terms) {
     if (term.thinking != Duration{}) threads_.sleep(term.thinking);
     if (!has_part(term.output, term.target)) continue;
     if (!accumulate(task, [&] { return add(task, term); })) return false;
+    if (script_.fence_odds > 0 && world_.random.one_in(script_.fence_odds))
+      call("ferry_fence", [&] { return world_.random.one_in(2) ? ferry_fence() : ferry_flush(int(term.target)); });
   }
   return true;
 }

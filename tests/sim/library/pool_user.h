@@ -22,6 +22,7 @@ struct PoolRecord {
   RankSet marked = 0;                            // An accumulate of theirs has failed while they were watched.
   bool was_marked_without_loss = false;
   std::map<std::int64_t, Rank> runner;  // The latest of each task.
+  std::set<std::int64_t> finished;      // As docs/pools.md has it, by threads that do not run ahead.
   std::map<Rank, Ending> endings;
   std::set<std::pair<std::int64_t, const Process*>> runs;  // Who has begun which task.
   std::multiset<const Process*> asking;  // Once for each ferry_tasks_next that may have taken a task and not given it.
@@ -66,6 +67,7 @@ class PoolUser {
   ferry_status call(const char* name, Call body, Retry retry = Retry::after_any_timeout);
   template <class Call>
   ferry_status collective(const char* name, Call body);
+  bool has_lost_memory() const;
   bool has_cause(ferry_status status) const;
   bool has_failed(const Process& process) const { return cluster_.end_of(process) != UINT32_MAX; }
   bool is_out() const;
