@@ -47,11 +47,13 @@ void make_20000_gets() {
   std::vector<std::jthread> threads;
   threads.reserve(20);
   for (int i = 0; i < 20; ++i) threads.emplace_back(get, 1000);
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // A child may find their heaps locked.
   for (int i = 0; i < 5; ++i) {
     const pid_t child = fork();
     if (child == 0) _exit(ferry_barrier() == FERRY_ERR_STATE ? 0 : 1);
     if (int status = 1; waitpid(child, &status, 0) != child || status != 0) std::exit(8);
   }
+#endif
 }
 
 void exit_early() {

@@ -155,6 +155,7 @@ _PARAMETERS = {
     "accumulate_begin": [Handle],
     "accumulate_end": [Handle],
     "segment_size": [Handle, c_int, POINTER(c_size_t)],
+    "segment_name": [Handle, c_char_p],
     "buffer_alloc": [c_size_t, _pointer],
     "buffer_free": [c_void_p],
     "fill": [Address, c_size_t, c_int, c_void_p, _handle],
