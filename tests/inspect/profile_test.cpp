@@ -80,6 +80,16 @@ TEST_F(Profiled, NamesTheRankThatTheOthersWaitFor) {
   EXPECT_THAT(output, testing::EndsWith(shell(setting() + FERRY_PROGRAM " profile")));
 }
 
+TEST_F(Profiled, ShowsEveryTaskWithItsCalls) {
+  EXPECT_THAT(run_job("--nodes 2", "tasks"), ContainsRegex("tasks +each"));
+  std::multiset<int> tasks;
+  for (const json& task : timeline("task")) tasks.insert(task["args"]["task"].get<int>());
+  EXPECT_EQ(tasks.size(), 40);
+  EXPECT_EQ(std::set(tasks.begin(), tasks.end()).size(), 40);
+  const std::string get = std::string("ferry_get ") + kName;
+  EXPECT_EQ(count_of(get, timeline("call")), 80);
+}
+
 TEST_F(Profiled, CountsAllCallsOfManyThreadsButKeepsFewSpans) {
   run_job("--nodes 1", "threads");
   EXPECT_EQ(sum("ferry_get", &profile::Account::calls), 20'000);

@@ -219,10 +219,13 @@ ferry_status ferry_tasks_begin(int64_t count, const ferry_segment* outputs, int 
 
 ferry_status ferry_tasks_next(ferry_tasks pool, int64_t* task) {
   if (task != nullptr) *task = -1;
-  return with_pool(__func__, pool, [&](Client&, Pool& open) {
+  Profile::turn_to_task(-1);
+  const Status status = with_pool(__func__, pool, [&](Client&, Pool& open) {
     const AmongRanks among_ranks;
     return task != nullptr ? open.next(*task) : require(false, "the pointer to the task is null");
   });
+  if (task != nullptr) Profile::turn_to_task(*task);
+  return status;
 }
 
 ferry_status ferry_tasks_unwatch(ferry_tasks pool) {
@@ -261,6 +264,7 @@ ferry_status ferry_tasks_progress(ferry_tasks pool, ferry_tasks_report* report) 
 }
 
 ferry_status ferry_tasks_end(ferry_tasks pool) {
+  Profile::turn_to_task(-1);
   return with_pool(__func__, pool, [](Client& client, Pool& open) {
     const AmongRanks among_ranks;
     if (const Status status = open.leave()) return status;
