@@ -267,6 +267,9 @@ ferry_status ferry_gather(void* to, ferry_addresses from, size_t bytes);
 ferry_status ferry_scatter(ferry_addresses to, const void* from, size_t bytes);
 ferry_status ferry_scatter_accumulate(ferry_addresses to, const void* from, ferry_type type, const void* scale);
 ferry_status ferry_scatter_combine(ferry_addresses to, const void* from, ferry_type type, ferry_reduction reduction);
+/* Either of the last two, with a row of `bytes`, which are whole elements, at each address. Only a sum takes a scale. */
+ferry_status ferry_scatter_rows(ferry_addresses to, const void* from, size_t bytes, ferry_type type,
+                                ferry_reduction reduction, const void* scale);
 
 /* Whether a get from there is worth starting long before its data is needed. It is if the bytes must come from another
  * node, and the network's round trips take over 0.15 ms or ranks outnumber cores. So it is for sealed bytes on this

@@ -68,15 +68,20 @@ ferry_status scattered(Scattered call, ferry_segment segment, const CFI_cdesc_t&
                        const CFI_cdesc_t& values, const std::int64_t* elements, ferry_type type, const void* last) {
   const Packed which(ranks, elements[0]), where(offsets, elements[1]), local(values, elements[2]);
   ferry_addresses addresses{segment, nullptr, nullptr, 1};  // Refused.
-  if (elements[0] >= 0 && elements[0] == elements[1] && elements[0] == elements[2]) {
-    if (elements[0] > 0 && !(which.data() && where.data() && local.data())) return no_memory();
+  // With one more dimension than the ranks, the values have a row for each address along their first.
+  const std::int64_t row = values.rank == ranks.rank + 1 ? std::max<std::int64_t>(values.dim[0].extent, 0) : 1;
+  const std::size_t bytes = row * values.elem_len;
+  if (elements[0] >= 0 && elements[0] == elements[1] && elements[0] * row == elements[2]) {
+    if (elements[2] > 0 && !(which.data() && where.data() && local.data())) return no_memory();
     addresses = {segment, static_cast<int*>(which.data()), static_cast<size_t*>(where.data()), size_t(elements[0])};
   }
-  if (call == kScatter) return ferry_scatter(addresses, local.data(), values.elem_len);
+  if (call == kScatter) return ferry_scatter(addresses, local.data(), bytes);
+  const auto reduction = call == kCombine ? ferry_reduction(*static_cast<const int*>(last)) : FERRY_SUM;
+  if (call != kGather && row != 1)
+    return ferry_scatter_rows(addresses, local.data(), bytes, type, reduction, call == kCombine ? nullptr : last);
   if (call == kAccumulate) return ferry_scatter_accumulate(addresses, local.data(), type, last);
-  if (call == kCombine)
-    return ferry_scatter_combine(addresses, local.data(), type, ferry_reduction(*static_cast<const int*>(last)));
-  const ferry_status status = ferry_gather(local.data(), addresses, values.elem_len);
+  if (call == kCombine) return ferry_scatter_combine(addresses, local.data(), type, reduction);
+  const ferry_status status = ferry_gather(local.data(), addresses, bytes);
   if (status == FERRY_OK) local.unpack();
   return status;
 }

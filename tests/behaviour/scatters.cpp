@@ -109,6 +109,52 @@ TEST_F(InJob, AllRanksScatterIntoOneHistogram) {
   EXPECT_EQ(got, expected);
 }
 
+// Rows that repeat and overlap, some longer than a piece. A task that is given back adds its rows twice.
+TEST_F(InJob, AllRanksScatterRows) {
+  for (const size_t width : {size_t{3}, size_t{64}, 40 * KiB + 1}) {
+    const size_t elements = 2 * width + 50, count = width > KiB ? 3 : 700;
+    const ferry_segment table = allocate(8 * elements);
+    std::vector<int64_t> values(count * width), expected(elements), got(elements);
+    std::iota(values.begin(), values.end(), -5);
+    const auto places_of = [&](int64_t task) {
+      Random same(task);
+      return any_addresses(same, count, 8 * (elements - width + 1), 8);
+    };
+    const auto add = [&](int64_t task, size_t bytes, ferry_reduction reduction, const int64_t* scale) {
+      return ferry_scatter_rows(places_of(task).in(table), values.data(), bytes, FERRY_INT64, reduction, scale);
+    };
+    const int64_t two = 2;
+    EXPECT_STATUS(add(me, 8 * width - 4, FERRY_SUM, nullptr), FERRY_ERR_ARGUMENT);
+    EXPECT_STATUS(add(me, 8 * width, FERRY_MAX, &two), FERRY_ERR_ARGUMENT);
+    EXPECT_STATUS(add(me, 8 * elements + 8, FERRY_SUM, nullptr), FERRY_ERR_BOUNDS);
+    EXPECT_OK(add(me, 8 * width, FERRY_MAX, nullptr));
+    EXPECT_OK(ferry_barrier());
+    EXPECT_OK(add(me, 8 * width, FERRY_SUM, &two));
+    ferry_tasks pool;
+    ASSERT_OK(ferry_tasks_begin(ranks, &table, 1, &pool));
+    bool gives_back = me == 0;
+    for (int64_t task = 0; ferry_tasks_next(pool, &task) == FERRY_OK && task >= 0;) {
+      EXPECT_OK(add(task, 8 * width, FERRY_SUM, nullptr));
+      if (std::exchange(gives_back, false)) {
+        EXPECT_OK(ferry_tasks_give_back(pool));
+      }
+    }
+    EXPECT_OK(ferry_tasks_end(pool));
+
+    const auto apply = [&](auto combine) {
+      for (int task = 0; task < ranks; ++task) {
+        const Words places = places_of(task);
+        for (size_t i = 0; i < values.size(); ++i)
+          if (places.ranks[i / width] == me) combine(expected[places.offsets[i / width] / 8 + i % width], values[i]);
+      }
+    };
+    apply([](int64_t& element, int64_t value) { element = std::max(element, value); });
+    apply([](int64_t& element, int64_t value) { element += 3 * value; });
+    EXPECT_OK(ferry_get(got.data(), {table, me, 0}, 8 * elements, nullptr));
+    EXPECT_EQ(got, expected);
+  }
+}
+
 TEST_F(InJob, AllRanksScatterExtremes) {
   const ferry_segment least = allocate(8), greatest = allocate(8);
   const Words low = first_word_of_each(-me - 1), high = first_word_of_each(me + 1);

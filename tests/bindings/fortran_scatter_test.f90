@@ -8,7 +8,7 @@ program fortran_scatter_test
   integer, allocatable :: ranks(:)
   integer(c_size_t), allocatable :: offsets(:, :)
   real(c_double), allocatable :: values(:, :)
-  real(c_double) :: row(4)
+  real(c_double) :: row(4), rows(3, 2)
   type atom
     real(c_double) :: charge = 0, mass = 0
   end type
@@ -48,6 +48,16 @@ program fortran_scatter_test
   if (row(1) /= 2*n*(2*me + 2 + n) .or. row(2) /= me + 2*n) error stop 'a wrong sum or maximum'
   if (me == 0 .and. any(row(3:) /= [-1 - n, -n])) error stop 'a wrong minimum from a backward section'
   if (me == 1 .and. any(row(3:) /= [-n, -2 - n])) error stop 'a wrong minimum from a section with gaps'
+  call ferry_barrier()
+
+  rows = reshape([1, 2, 3, 4, 5, 6], [3, 2])
+  call ferry_scatter(segment, [me, me], 8_c_size_t*[0, 3], rows)
+  call ferry_scatter_accumulate(segment, [me, me], 8_c_size_t*[1, 1], rows(::2, :), scale=10.0_c_double)
+  call ferry_scatter_combine(segment, me, 32_c_size_t, [9.0_c_double, 0.0_c_double], FERRY_MAX)
+  call ferry_gather(rows, segment, [me, me], 8_c_size_t*[3, 0])
+  if (any(reshape(rows, [6]) /= [4, 9, 6, 1, 52, 93])) error stop 'wrong rows'
+  call ferry_scatter(segment, [me], [0_c_size_t], rows, stat)
+  if (stat /= FERRY_ERR_ARGUMENT) error stop 'two rows for one place'
   deallocate (ranks, offsets, values)
   call ferry_finalize()
 end program

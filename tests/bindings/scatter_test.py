@@ -83,6 +83,16 @@ class GlobalArrays(unittest.TestCase):
                               np.s_[[0, 1], ..., 7:], np.s_[[2, 4], None, ...], np.s_[[1], :, 9:2], np.s_[[], 1],
                               np.s_[[1, 2], :, 5:6], np.s_[[1, 2], ::-2], np.s_[[0], ..., None], model[..., 0] % 2 > 0):
                     assert_array_equal(a[index], whole[index], strict=True)
+                    ferry.barrier()
+                    for ufunc in None, *UFUNCS:
+                        values = np.random.default_rng(1).integers(-9, 10**5, whole[index].shape, np.int32)
+                        values *= whole[index] != 0  # Absent tiles take only zeros.
+                        values += (values == 0) & (whole[index] != 0)
+                        for array in [whole := np.array(whole), a][:1 + (ferry.rank() == 1)]:
+                            ufunc.at(array, index, values) if ufunc else array.__setitem__(index, values)
+                        ferry.barrier()
+                        assert_array_equal(a[...], whole)
+                        ferry.barrier()
 
     def test_rows_need_no_address_for_each_element(self):
         with ferry.zeros((64, 4096), tile=(16, 1024)) as a:
@@ -91,11 +101,18 @@ class GlobalArrays(unittest.TestCase):
             most = tracemalloc.get_traced_memory()[1]
             tracemalloc.stop()
             self.assertLess(most, 2 * rows.nbytes)
+            for write in a.accumulate, a.__setitem__:
+                tracemalloc.start()
+                write(np.arange(64)[::-1], rows)
+                most = tracemalloc.get_traced_memory()[1]
+                tracemalloc.stop()
+                self.assertLess(most, rows.nbytes / 2)
 
     def test_an_absent_tile_gives_and_takes_only_zeros(self):
         with ferry.zeros((4, 4), tile=(2, 2), present=np.eye(2)) as a:
             np.add.at(a, ([0, 0, 3], [0, 3, 3]), [1, 0, 2])
             self.assertRaisesRegex(ferry.ArgumentError, r"\[3, 1\] is absent", np.add.at, a, ([0, 3], [0, 1]), 1)
+            self.assertRaisesRegex(ferry.ArgumentError, r"\[1, 3\] is absent", np.add.at, a, [1], [5, 5, 0, 5])
             ferry.barrier()
             assert_array_equal(a[[0, 0, 3], [0, 3, 3]], np.multiply([1, 0, 2], ferry.size()))
 

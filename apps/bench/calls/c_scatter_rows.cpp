@@ -48,6 +48,13 @@ void add_scatter_rows() {
       const ferry_shape shape{2, {8 * s.row, s.rows}, {0, 8 * s.row}, {0, 8 * s.stride}};
       ok(ferry_combine_strided(s.at, s.source, &shape, FERRY_DOUBLE, FERRY_MAX, nullptr)), ok(ferry_fence());
     });
+  add({"C"}, "ferry_scatter_rows", "maximum short rows", [](Scene& s) {
+    const std::vector ranks(s.rows, s.target);
+    std::vector<std::size_t> offsets(s.rows);
+    for (std::size_t i = 0; i < s.rows; ++i) offsets[i] = s.at.offset + 8 * s.stride * i;
+    const ferry_addresses rows{s.at.segment, ranks.data(), offsets.data(), s.rows};
+    ok(ferry_scatter_rows(rows, s.source, 8 * s.row, FERRY_DOUBLE, FERRY_MAX, nullptr)), ok(ferry_fence());
+  });
   add({"C"}, "ferry_combine_vector", "maximum scattered", [](Scene& s) {
     ok(ferry_combine_vector(s.at, s.pieces, s.count, FERRY_DOUBLE, FERRY_MAX, nullptr)), ok(ferry_fence());
   });

@@ -168,6 +168,7 @@ _PARAMETERS = {
     "scatter": [Addresses, c_void_p, c_size_t],
     "scatter_accumulate": [Addresses, c_void_p, c_int, c_void_p],
     "scatter_combine": [Addresses, c_void_p, c_int, c_int],
+    "scatter_rows": [Addresses, c_void_p, c_size_t, c_int, c_int, c_void_p],
     "put_vector": [Address, c_void_p, c_size_t, _handle],
     "get_vector": [Address, c_void_p, c_size_t, _handle],
     "accumulate_vector": [Address, c_void_p, c_size_t, c_int, c_void_p, _handle],

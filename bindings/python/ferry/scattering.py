@@ -17,31 +17,36 @@ from .values import terms_and_scale
 
 
 class Elements:
-    """For each of `positions`, the element that lies so many elements into the part of the rank beside it."""
+    """For each of `positions`, the element that lies so many elements into the part of the rank beside it. With the
+    shape of a `row`, each is where one begins."""
 
-    def __init__(self, segment: _c.Handle, dtype: np.dtype[Any], ranks: ArrayLike, positions: ArrayLike) -> None:
+    def __init__(self, segment: _c.Handle, dtype: np.dtype[Any], ranks: ArrayLike, positions: ArrayLike,
+                 row: tuple[int, ...] = ()) -> None:
         most = np.iinfo(np.intp).max // max(dtype.itemsize, 1)
         ranks, positions = np.broadcast_arrays(_up_to(np.iinfo(np.intc).max, ranks, "rank"),
                                                _up_to(most, positions, "position"))
-        self.shape, self._dtype = ranks.shape, dtype
+        self.shape, self._dtype, self._bytes = ranks.shape + row, dtype, dtype.itemsize * math.prod(row)
         self._ranks = np.ascontiguousarray(ranks, np.intc)
         self._offsets = np.ascontiguousarray(positions, np.intp) * dtype.itemsize
         self._addresses = _c.Addresses(segment, self._ranks.ctypes.data, self._offsets.ctypes.data, ranks.size)
 
-    def get(self, row: tuple[int, ...] = (), *, wait: bool = True) -> Any:
-        """With the shape of a `row`, each position is where one begins."""
-        out = np.empty(self.shape + row, self._dtype)
-        arguments = lib.ferry_gather, out.ctypes.data, self._addresses, out.itemsize * math.prod(row)
+    def get(self, *, wait: bool = True) -> Any:
+        out = np.empty(self.shape, self._dtype)
+        arguments = lib.ferry_gather, out.ctypes.data, self._addresses, self._bytes
         return run_get(_blocking, arguments, out, wait=wait)
 
     def put(self, values: ArrayLike, *, wait: bool = True) -> Any:
-        return self._write(lib.ferry_scatter, values, self._dtype.itemsize, wait=wait)
+        return self._write(lib.ferry_scatter, values, self._bytes, wait=wait)
 
     def accumulate(self, values: ArrayLike, scale: complex | None, reduction: str, *, wait: bool = True) -> Any:
         values, scale = terms_and_scale(values, scale, reduction, self._dtype)
         call, last = call_and_last_argument(lib.ferry_scatter_accumulate, lib.ferry_scatter_combine, self._dtype, scale,
                                             reduction)
-        return self._write(call, values, _c.type_of(self._dtype), last, wait=wait)
+        kind = _c.type_of(self._dtype)
+        if self._bytes == self._dtype.itemsize:
+            return self._write(call, values, kind, last, wait=wait)
+        reduction_and_scale = (0, last) if reduction == "sum" else (last, None)
+        return self._write(lib.ferry_scatter_rows, values, self._bytes, kind, *reduction_and_scale, wait=wait)
 
     def _write(self, call: Callable[..., int], values: ArrayLike, *rest: Any, wait: bool) -> Any:
         data = operand(values, self._dtype, self.shape)

@@ -147,12 +147,17 @@ Status add_all_for_task(Pool& pool, const char* call, std::span<const Share> sha
   return all;
 }
 
-Status scatter_accumulate(const char* call, const ferry_addresses& to, const void* from, const ferry_type& type,
-                          const ferry_reduction& reduction, const void* scale) {
+// Without the bytes of a `row`, each address takes one element.
+Status scatter_accumulate(const char* call, const ferry_addresses& to, const void* from, std::optional<std::size_t> row,
+                          const ferry_type& type, const ferry_reduction& reduction, const void* scale) {
   return issue_watched(call, [&](Client& client) {
     Target own{};
     if (const Status status = find_for_accumulate(client, own_part(client, to), type, reduction, own)) return status;
-    return by_target(client, CallKind::accumulate, to, from, size_of(type), alignment_of(type), [&](ByTarget& sorted) {
+    const std::size_t bytes = row.value_or(size_of(type));
+    if (bytes % size_of(type) != 0) return explain(FERRY_ERR_ARGUMENT, "a row must be a whole number of elements");
+    if (scale != nullptr && reduction != FERRY_SUM)
+      return explain(FERRY_ERR_ARGUMENT, "a minimum or a maximum takes no scale");
+    return by_target(client, CallKind::accumulate, to, from, bytes, alignment_of(type), [&](ByTarget& sorted) {
       sorted.copy_in(from);
       const Action model = describe_accumulate(client, *own.segment, type, reduction);
       PartialSums* const sums = partial_sums_for(*own.segment, type);
@@ -193,9 +198,14 @@ ferry_status ferry_scatter(ferry_addresses to, const void* from, size_t bytes) {
 }
 
 ferry_status ferry_scatter_accumulate(ferry_addresses to, const void* from, ferry_type type, const void* scale) {
-  return scatter_accumulate(__func__, to, from, type, FERRY_SUM, scale);
+  return scatter_accumulate(__func__, to, from, std::nullopt, type, FERRY_SUM, scale);
 }
 
 ferry_status ferry_scatter_combine(ferry_addresses to, const void* from, ferry_type type, ferry_reduction reduction) {
-  return scatter_accumulate(__func__, to, from, type, reduction, nullptr);
+  return scatter_accumulate(__func__, to, from, std::nullopt, type, reduction, nullptr);
+}
+
+ferry_status ferry_scatter_rows(ferry_addresses to, const void* from, size_t bytes, ferry_type type,
+                                ferry_reduction reduction, const void* scale) {
+  return scatter_accumulate(__func__, to, from, bytes, type, reduction, scale);
 }

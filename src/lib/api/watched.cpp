@@ -134,6 +134,7 @@ void* ferry_unwatched(const char* name) {
   FERRY_TWIN(scatter);
   FERRY_TWIN(scatter_accumulate);
   FERRY_TWIN(scatter_combine);
+  FERRY_TWIN(scatter_rows);
   FERRY_TWIN(fetch_add);
   FERRY_TWIN(swap);
   FERRY_TWIN(compare_swap);
