@@ -47,6 +47,7 @@ add_test(NAME behaviour.one_core
                  $<TARGET_FILE:behaviour_test> --gtest_filter=WithOneCore.*)
 set_tests_properties(behaviour.one_core PROPERTIES TIMEOUT 900 ENVIRONMENT FERRY_LEASE=1h)
 behaviour_job(long_vectors 11 3 *AnyLength*:*AllgatherOf*:*TheirOwnColl*)
+behaviour_job(long_sums_in_one_cluster 7 1 *AFloatSumOfAnyLength*)
 behaviour_job(long_vectors_in_rounds 3 2 *AnyLength*:*AllgatherOf*:*TheirOwnColl*:*AllreduceOf* FERRY_MEMORY=64MiB)
 behaviour_job(many_ranks 4 20 *EverySize*)
 behaviour_job(crowd_of_ranks 2 80 WithManyRanks.*)

@@ -56,7 +56,8 @@ void expect_exact_sums(const std::vector<int>& group, ferry_type type, size_t pa
     mine.push_back(terms[place]);
     expected.push_back(exact_sum_of(terms));
   }
-  for (const size_t count : {1, 2, 5, 10, 11, 1000, 100'003 / static_cast<int>(parts)}) {
+  const int longest = ferry_size() == 7 ? 800'003 : 100'003;  // One large cluster takes longer passes.
+  for (const size_t count : {1, 2, 5, 10, 11, 1000, longest / static_cast<int>(parts)}) {
     std::vector<T> values(count * parts);
     for (size_t i = 0; i < values.size(); ++i) values[i] = mine[(count + i) % kDifferent];
     EXPECT_OK(ferry_allreduce_group(group.data(), group.size(), values.data(), count, type, FERRY_SUM));

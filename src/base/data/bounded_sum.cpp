@@ -1,6 +1,7 @@
 #include "base/data/bounded_sum.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cfenv>
 #include <cmath>
@@ -8,10 +9,13 @@
 #include <limits>
 #include <utility>
 
+#include "base/data/vectorised.h"
+
 namespace ferry {
 namespace {
 
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
+constexpr std::size_t kAtATime = 256;
 
 // Runs it with rounding to nearest, with subnormals, and without traps.
 template <class Work>
@@ -35,9 +39,10 @@ bool is_finite(double value) { return std::abs(value) < kInfinity; }
 
 // An overflow loses everything. So where the loss is finite, `high` is infinite or NaN only as the exact sum is.
 void add(BoundedSum& sum, double term) {
-  const bool are_finite = is_finite(sum.high) && is_finite(term);
+  const double zero_if_finite = 0 * sum.high + 0 * term;  // A condition of three parts would not be vectorised.
   const double dropped = add(sum.high, term), lost = size_of(add(sum.low, dropped));
-  sum.lost += are_finite && !is_finite(dropped) ? kInfinity : lost;
+  const double overflow = is_finite(dropped) ? 0 : kInfinity;
+  sum.lost += lost + (zero_if_finite == 0 ? overflow : 0);
 }
 
 // The exact sum lies between two ends. Rounding is monotonic, so it gives what both of them give.
@@ -58,13 +63,36 @@ typename BoundedSums<T>::Bits rounded(BoundedSum sum) {
   return is_sure ? std::bit_cast<Bits>(result) : BoundedSums<T>::kInDoubt;
 }
 
+template <class T>
+FERRY_VECTORISED void add_each(BoundedSum* __restrict sums, const T* __restrict terms, std::size_t count) {
+  for (std::size_t i = 0; i < count; ++i) {
+    BoundedSum sum{sums[i].high, sums[i].low, sums[i].lost};
+    add(sum, terms[i]);
+    sums[i].high = sum.high, sums[i].low = sum.low, sums[i].lost = sum.lost;
+  }
+}
+
+template <class T, class Bits>
+FERRY_VECTORISED void round_each(const BoundedSum* __restrict sums, Bits* __restrict into, std::size_t count) {
+  for (std::size_t i = 0; i < count; ++i) into[i] = rounded<T>({sums[i].high, sums[i].low, sums[i].lost});
+}
+
+template <class Bits>
+FERRY_VECTORISED bool has_any(const std::byte* results, std::size_t count, Bits wanted) {
+  Bits found = 0;
+  for (std::size_t i = 0; i < count; ++i) {
+    Bits bits = 0;
+    std::memcpy(&bits, results + i * sizeof bits, sizeof bits);
+    found |= bits == wanted ? 1 : 0;
+  }
+  return found != 0;
+}
+
 }  // namespace
 
 template <class T>
 void BoundedSums<T>::add_terms(BoundedSum* sums, std::span<const T> terms) {
-  in_default_modes([=] {
-    for (std::size_t i = 0; i < terms.size(); ++i) add(sums[i], terms[i]);
-  });
+  in_default_modes([=] { add_each(sums, terms.data(), terms.size()); });
 }
 
 template <class T>
@@ -80,11 +108,18 @@ void BoundedSums<T>::add_sums(BoundedSum* sums, std::span<const BoundedSum> othe
 template <class T>
 void BoundedSums<T>::round(std::span<const BoundedSum> sums, std::byte* into) {
   in_default_modes([=] {
-    for (std::size_t i = 0; i < sums.size(); ++i) {
-      const Bits bits = rounded<T>(sums[i]);
-      std::memcpy(into + i * sizeof bits, &bits, sizeof bits);
+    std::array<Bits, kAtATime> some{};
+    for (std::size_t i = 0; i < sums.size(); i += some.size()) {
+      const std::size_t count = std::min(some.size(), sums.size() - i);
+      round_each<T>(&sums[i], some.data(), count);
+      std::memcpy(into + i * sizeof(Bits), some.data(), count * sizeof(Bits));
     }
   });
+}
+
+template <class T>
+bool BoundedSums<T>::is_any_in_doubt(std::span<const std::byte> results) {
+  return has_any(results.data(), results.size() / sizeof(Bits), kInDoubt);
 }
 
 template struct BoundedSums<float>;

@@ -25,6 +25,7 @@ struct BoundedSums {
   static void add_sums(BoundedSum* sums, std::span<const BoundedSum> others);
   // Each becomes the bits of a T, or kInDoubt. `into` may be where the sums begin.
   static void round(std::span<const BoundedSum> sums, std::byte* into);
+  static bool is_any_in_doubt(std::span<const std::byte> results);
 };
 
 extern template struct BoundedSums<float>;

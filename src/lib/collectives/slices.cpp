@@ -153,11 +153,17 @@ bool Slices::descend_to_nodes() {
 
 // ---- Collectives. The last step of a pass shares its round with the first of the next. ----
 
+// Clusters hold `width` bytes for each of the vector's. Those are spread thinly enough if there is one large cluster.
+std::size_t Slices::longest_pass(std::size_t width) const {
+  const bool is_one_cluster = steps_ > 0 && top() == 1;
+  return is_one_cluster && members_.size() > width ? kHalf : kHalf / width / kLine * kLine;
+}
+
 // reach_top() takes the steps on the way up, and returns whether to go on.
-std::optional<Status> Slices::in_passes(Bytes values, std::size_t most, MutableBytes result, auto reach_top) {
+std::optional<Status> Slices::in_passes(Bytes values, std::size_t width, MutableBytes result, auto reach_top) {
   unit_ = kLine;
   for (std::size_t at = 0; at < values.size(); at += bytes_) {
-    bytes_ = std::min(most, values.size() - at);
+    bytes_ = std::min(longest_pass(width), values.size() - at);
     if (!lay_out(values.subspan(at, bytes_)) || !reach_top() || !descend_to_nodes()) return verdict_;
     fetch(cluster_of(me_, 1), own_slice(0), &result[at]);
   }
@@ -168,7 +174,7 @@ std::optional<Status> Slices::allreduce(Bytes values, ferry_type type, ferry_red
   const auto take = [&](std::size_t at, Bytes term) {
     reduce_elements(type, reduction, being_written() + at, term.data(), term.size());
   };
-  return in_passes(values, kHalf, result, [&] {
+  return in_passes(values, 1, result, [&] {
     for (std::size_t level = 1; level <= top(); ++level) {
       const Cluster first = cluster_of(cluster_of(me_, level).first, level - 1);
       const auto begin = [&] { fetch(first, own_slice(level), being_written()); };
@@ -184,7 +190,7 @@ template <class T>
 std::optional<Status> Slices::add(Bytes terms, MutableBytes result) {
   using Sums = BoundedSums<T>;
   constexpr std::size_t kWidth = sizeof(BoundedSum) / sizeof(T);
-  return in_passes(terms, kHalf / kWidth / kLine * kLine, result, [&] {
+  return in_passes(terms, kWidth, result, [&] {
     const bool are_terms_shorter = spans_[1] <= kWidth && top() > 1;  // Than the sums of a node.
     for (std::size_t from = 0, to = are_terms_shorter ? 2 : 1; to <= top(); from = to++) {
       const std::span sums(reinterpret_cast<BoundedSum*>(being_written()), own_slice(to).size() / sizeof(T));

@@ -66,7 +66,8 @@ class Slices {
     std::size_t width;     // They hold so many bytes for each of the vector's.
   };
   void ascend(Ascent ascent, auto begin, auto take);
-  std::optional<Status> in_passes(Bytes values, std::size_t most, MutableBytes result, auto reach_top);
+  [[nodiscard]] std::size_t longest_pass(std::size_t width) const;
+  std::optional<Status> in_passes(Bytes values, std::size_t width, MutableBytes result, auto reach_top);
   bool descend_to_nodes();
 
   const Attachment& attachment_;

@@ -110,13 +110,13 @@ template <class T>
 std::optional<Status> Vectors::add_slices(Bytes terms, MutableBytes result) {
   using Bits = typename BoundedSums<T>::Bits;
   if (const auto status = slices().add<T>(terms, result); status != FERRY_OK) return status;
+  if (!BoundedSums<T>::is_any_in_doubt(result)) return FERRY_OK;
   const auto for_each_doubt = [&](auto visit) {
     for (std::size_t at = 0; at < result.size(); at += sizeof(T))
       if (load<Bits>(&result[at]) == BoundedSums<T>::kInDoubt) visit(at);
   };
   std::vector<Bits> doubted;
   for_each_doubt([&](std::size_t at) { doubted.push_back(load<Bits>(&terms[at])); });
-  if (doubted.empty()) return FERRY_OK;
 
   const std::uint32_t survivors = rounds_.survivors();
   std::vector<Bits> sums(doubted.size());
