@@ -108,6 +108,15 @@ class Loops(unittest.TestCase):
         self.assertEqual(count_rounds(job, f"for _ in range(10): {step}"), {50})
         self.assertEqual(set(job.run("answer = x.sum()").values()), {4096 * 2 * 29})
 
+    def test_a_loop_on_large_arrays_stops_allocating_and_keeps_few(self):
+        job = self.start(2)
+        step = "x += 2 * p; p -= (x - p) * 0"
+        self.run_well(job, f"x, p = ferry.zeros(2**20), ferry.zeros(2**20) + 1\nfor _ in range(9): {step}")
+        self.assertEqual(count_rounds(job, f"for _ in range(4): {step}"), {40})
+        self.assertEqual(set(job.run("answer = x.sum()").values()), {2**20 * 2 * 13})
+        for code, kept in ("[x + 1 for _ in range(12)]; y = x + 1", 3 + 8), ("del y; y = ferry.zeros(1)", 3):
+            self.assertEqual(set(job.run(f"{code}; answer = len(ferry.unused.watched_ids())").values()), {kept})
+
     def test_idle_arrays_make_way(self):
         with mock.patch.dict(os.environ, FERRY_MEMORY="16MiB"):
             job = self.start(2)

@@ -14,7 +14,7 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 from . import _c, ahead, blocks, eras, job, lost_stores, segment, sharing, shortage, statements, survival, unused
 from .bad_calls import refused_together
 from .digests import digest
-from .errors import ArgumentError, NoMemory, StateError, TaskError, check
+from .errors import ArgumentError, StateError, TaskError, check
 from .indices import REDUCTIONS, has_arrays
 from .joint_block import joint_block
 from .late_warnings import after_the_work
@@ -51,6 +51,7 @@ class TiledArray(NoValue, Collective):
 
     def __init__(self, memory: segment.Segment, dtype: np.dtype[Any], tiling: Tiling, owners: Sequence[int]) -> None:
         self._segment, self._dtype, self._tiling, self._owners = memory, dtype, tiling, owners
+        self._is_of_a_loop = False  # All ranks made it in one, as unused.py sees that.
         self._write_blocks = 0  # Open blocks of local_tiles() in which any rank may write.
         vars(self)["__array_ufunc__"] = None  # Ufuncs ask the class. np.ma asks here, or else fetches the whole array.
 
@@ -312,7 +313,8 @@ class TiledArray(NoValue, Collective):
 
     def _for_a_moment(self) -> Any:
         """A block that frees this array, unless it is so small that the next call had better find its memory."""
-        return self if self._tiling.stored() * self._dtype.itemsize > SMALL else contextlib.nullcontext(self)
+        most = unused.MOST_IDLE_BYTES * len(self._owners) // 4 if self._is_of_a_loop else SMALL
+        return self if self._tiling.stored() * self._dtype.itemsize > most else contextlib.nullcontext(self)
 
     def __enter__(self) -> Self:
         return self
@@ -395,11 +397,11 @@ class Blueprint:
     def made(self, description: tuple[Any, ...] = (), *, zeroed: bool) -> Any:
         """Collective. The ranks also agree on the `description` of the call that the array is for. Unless it must be
         `zeroed`, it may get the memory of an array that nobody refers to, with the values that are in it."""
-        return self.begun(description, zeroed=zeroed)[0]
+        return self.begun(description, zeroed=zeroed, keep_idle=not zeroed)[0]
 
     @after_the_work
-    def begun(self, description: tuple[Any, ...], *, zeroed: bool = False, early: Early | None = None,
-              replacing: TiledArray | None = None) -> tuple[Any, bool, bool]:
+    def begun(self, description: tuple[Any, ...], *, zeroed: bool = False, keep_idle: bool = True,
+              early: Early | None = None, replacing: TiledArray | None = None) -> tuple[Any, bool, bool]:
         """As made(). Also says whether the array has its values already, which early(tiling, owners) gives as ahead.py
         describes; and whether it may change memory with the array that it is `replacing`."""
         # The ranks need not agree on the survivors yet: a group hears only of its own members' failures.
@@ -409,14 +411,16 @@ class Blueprint:
         if early and (spare := wish.take_idle()) and (tiles := early(spare[1], owners)) is not None:
             tiles = tiles if ahead.put(spare[0], tiles) else None
         may_swap = replacing is not None and not blocks.open_blocks and wish.is_met_by(replacing._segment)
-        spare, is_as_wished, (lacks_tiles, must_copy) = unused.agree_and_free(
-            (self._kind, self.tile, description), wish, keep_idle=not zeroed, votes=(tiles is None, not may_swap))
+        spare, is_as_wished, (lacks_tiles, must_copy, is_single) = unused.agree_and_free(
+            (self._kind, self.tile, description), wish, keep_idle=keep_idle,
+            votes=(tiles is None, not may_swap, not wish.is_in_a_loop))
         if spare:
             memory, tiling, owners = spare
             tiling.zero = None
             result = TiledArray.made_as(memory, self.dtype, tiling, owners)
         else:
             result = self._allocated()
+        result._is_of_a_loop = not is_single
         ahead.forget(result._name)
         is_filled = is_as_wished and not lacks_tiles and eras.current is era
         if is_filled and tiles is not None:
@@ -429,14 +433,9 @@ class Blueprint:
             owners = survival.survivors()
             tiling = Tiling(self.shape, self._tile_for(owners), len(owners), self.present, is_default=self.is_default)
             mine = tiling.room_of(owners.index(job.rank())) * self.dtype.itemsize
-            try:
-                memory = survival.collective(segment.alloc_bytes, mine, **self.options)
-            except NoMemory:
-                if not unused.free_idle():
-                    raise
-                continue
+            memory = unused.with_room(survival.collective, segment.alloc_bytes, mine, **self.options)
             if survival.survivors() == owners:
                 unused.watch(memory, (self._kind, tiling.tile), tiling, owners,
-                             is_small=ahead.is_small(tiling, self.dtype.itemsize))
+                             max(map(tiling.room_of, range(len(owners)))) * self.dtype.itemsize)
                 return TiledArray.made_as(memory, self.dtype, tiling, owners)
             survival.collective(memory.free)
