@@ -217,6 +217,29 @@ TEST(ParkedSums, AreNotThoseThatALaneHasMerged) {
   job.end_without_reruns(2, 6);
 }
 
+// Packed, each would fit into its op. But the lane unpacks one where it lies, to merge the next into it.
+TEST(ParkedSums, HaveRoomToBeUnpackedWhenTheyAreDelivered) {
+  Job job({6, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_MIRROR_WIDTH=1", "FERRY_PACK=on"}});
+  const ferry_address sum{job.allocate(8 * KiB, {.sums = FERRY_SUMS_EXACT}), 3, 0};
+  begin_unwatched(job, sum.segment);
+  job.pause_agent(3);
+  job.on(1, [=] {
+    ASSERT_TRUE(next());
+    const std::vector<double> ones(KiB, 1);
+    for (int turn = 0; turn < 20; ++turn)
+      EXPECT_OK(ferry_accumulate(sum, ones.data(), 8 * KiB, FERRY_DOUBLE, nullptr, nullptr));
+    EXPECT_OK(ferry_fence());
+  });
+  job.crash_node(1);
+  job.crash_node(3);
+  job.on_all([=] {
+    EXPECT_STATUS(end(), FERRY_ERR_TASK);
+    std::vector<double> words(KiB);
+    EXPECT_OK(patiently([&] { return ferry_get(words.data(), sum, 8 * KiB, nullptr); }));
+    EXPECT_THAT(words, testing::Each(20));
+  });
+}
+
 TEST(ParkedSums, AreRunAgainIfBothCopiesAreLost) {
   SilentHome job(FERRY_DOUBLE, {"FERRY_PHASE_NODES=99"});
   job.park(kParked);

@@ -124,16 +124,14 @@ void Parking::collect() {
 
 // ---- Parcels ----
 
-// Gives the request that the fence now waits for, if there is one. A parcel that is late itself makes its shard lag, so
-// that the next goes elsewhere.
+// Gives the request that the fence now waits for, if there is one. Parcels go one at a time, or several threads would
+// park the same sums. One that is late itself makes its shard lag, so that the next goes elsewhere.
 RequestId Parking::park(std::span<PendingOp* const> sums) {
+  for (const Parcel& parcel : parcels_)
+    if (parcel.request != RequestId::none && !in_flight_.lags(parcel.area->shard)) return parcel.request;
   std::vector<std::uint64_t> serials;
   std::uint64_t bytes = 0;
   for (const PendingOp* sum : sums) serials.push_back(sum->serial), bytes += ParkedPiece{sum->op->action}.bytes();
-  for (const Parcel& parcel : parcels_) {
-    const bool is_under_way = parcel.request != RequestId::none && !in_flight_.lags(parcel.area->shard);
-    if (is_under_way && (!parcel.is_whole || std::ranges::includes(parcel.serials, serials))) return parcel.request;
-  }
   std::optional<Parcel> placed = find_place(sums, bytes);
   if (!placed) return RequestId::none;
   Area& area = *placed->area;

@@ -19,7 +19,10 @@ class Replay {
   Replay(const Attachment& attachment, Rma& rma, Ledger& ledger, const ParkingPlan& plan)
       : attachment_(attachment), rma_(rma), ledger_(ledger), plan_(plan) {}
   Replay(const Replay&) = delete;
-  ~Replay() { rma_.requests.abandon(gathering_.request); }
+  ~Replay() {
+    rma_.requests.abandon(gathering_.request);
+    rma_.requests.abandon(sending_);
+  }
 
   // After an error, some of the tasks stay in their cells.
   Status deliver(Rank rank, std::span<const HeldTask> tasks) {
@@ -80,11 +83,14 @@ class Replay {
         if (has_asked_all_) receipts_.only.insert(copy.piece.shard);
       if (const Status status = outlast([&] { return ledger_.gather(name, receipts_, gathering_); })) return status;
     }
+    sending_ = rma_.requests.open();
     for (const auto& [part, copy] : copies) {
       if (receipts_.counted.has(part, copy.piece.shard) && !planted(Bug::replay_ignores_tallies)) continue;
       if (const Status status = outlast([&] { return send(copy); })) return status;
     }
-    if (const Status status = outlast([&] { return rma_.flusher.settle(); })) return status;
+    // No other run could add to memory that is lost either, and the pool's end reports that.
+    const Status sent = outlast([&] { return rma_.requests.wait(sending_, Timeout::usual(attachment_)); });
+    if (!is_done(sent) && sent != FERRY_ERR_LOST) return sent;
     if (receipts_.counted.is_inexact() || rma_.flusher.inexact_sums() != inexact_sums) {
       if (const Status status = outlast([&] { return ledger_.record_inexact(); })) return status;
     }
@@ -92,15 +98,17 @@ class Replay {
     return held.value.is_finished ? outlast([&] { return ledger_.record(held.cell, {}); }) : FERRY_OK;
   }
 
+  // A lane may unpack it where it lies.
   Status send(const Copy& copy) {
+    const std::size_t bytes = copy.piece.action.unpacked().payload_bytes();
     Lock lock = rma_.in_flight.lock();
     PendingOp* pending = nullptr;
-    const Timeout timeout = Timeout::usual(attachment_);
-    if (const Status status = rma_.in_flight.reserve(lock, copy.piece.shard, copy.payload.size(), timeout, pending))
+    if (const Status status =
+            rma_.in_flight.reserve(lock, copy.piece.shard, bytes, Timeout::usual(attachment_), pending))
       return status;
     pending->op->action = copy.piece.action;
     std::ranges::copy(copy.payload, pending->buffer);
-    rma_.routes.via_agent.send(*pending, PendingOp::Kind::relayed_write, RequestId::none);
+    rma_.routes.via_agent.send(*pending, PendingOp::Kind::relayed_write, sending_);
     attachment_.memory().rank_stats(attachment_.local_rank()).replayed_bytes += copy.payload.size();
     return FERRY_OK;
   }
@@ -112,6 +120,7 @@ class Replay {
   std::map<std::uint64_t, std::map<std::uint32_t, Copy>> copies_;  // By their task's name, and their first part.
   Ledger::Gathering receipts_;
   Resumable gathering_;
+  RequestId sending_{};
   bool has_asked_all_ = false;
 };
 
