@@ -96,7 +96,7 @@ def shape_of(plan: Plan) -> Shape:
         machines, nodes = random.Random(f"machines {plan.seed}").choice([(2, 3), (3, 2), (3, 3), (3, 4), (4, 2)])
         layout = {"machines": machines, "nodes_per_launcher": nodes, "ranks_per_node": 1}
         shape = replace(shape, **layout, large_machines=True, own_log=False, fullness=0, pace_us=20_000)
-    if plan.watched_pools:
+    if plan.watched_pools or "death_after_parking" in plan.script:  # The load's puts would hold the fences up.
         load = {"watched_pools": True, "long_accesses": False, "wrapped": False, "timeout": min(shape.timeout, 2)}
         shape = replace(shape, **load, blocks=True, unmirrored_input=shape.unmirrored and plan.seed % 4 == 0)
     return replace(shape, delay_ms=plan.delay.round_trip_ms, jitter_ms=plan.delay.jitter_ms, **plan.changes)

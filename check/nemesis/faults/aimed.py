@@ -126,7 +126,8 @@ def deaths_in_pool(n: Nemesis):
 
 def death_after_parking(n: Nemesis) -> None:
     """A node falls silent in a pool, so that fences park their sums for it. Another crashes before those can arrive."""
-    second, silent = SecondFault(n), any_node(n)
+    counters_home = min(n.survivors) // n.shape.ranks_per_node
+    second, silent = SecondFault(n), n.random.choice(sorted(set(n.nodes_up) - {counters_home}) or n.nodes_up)
     victims = [node for node in n.nodes_up if node != silent and n.can_spare([node])]
     if not victims:
         return
