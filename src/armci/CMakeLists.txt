@@ -31,6 +31,9 @@ function(add_armci suffix mpi_target mpi_module)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${target}.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
   install(DIRECTORY include/ DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/ferry-armci)
   install(DIRECTORY include DESTINATION armci${suffix})
+  # That prefix can also take the place of the folder comex in Global Arrays' sources, for their CMake build.
+  install(DIRECTORY include/ DESTINATION armci${suffix}/src-armci)
+  install(FILES in_place_of_comex.cmake DESTINATION armci${suffix} RENAME CMakeLists.txt)
   install(CODE "
     get_filename_component(prefix \"\${CMAKE_INSTALL_PREFIX}\" ABSOLUTE)
     get_filename_component(libdir \"${CMAKE_INSTALL_LIBDIR}\" ABSOLUTE BASE_DIR \"\${prefix}\")

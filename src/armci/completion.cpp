@@ -83,6 +83,10 @@ void ARMCI_AllFence() {
   fence_all();
 }
 
+void ARMCI_GroupFence(ARMCI_Group* group) {
+  for (int i = 0; i < group->size; ++i) PARMCI_Fence(group->members[i]);
+}
+
 void ARMCI_Barrier() { barrier(job.world); }
 
 void ARMCIX_Progress() {

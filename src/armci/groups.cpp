@@ -1,10 +1,13 @@
 // A group is an MPI communicator, and the world ranks of its members.
 #include <armcix.h>
 
+#include <algorithm>
 #include <numeric>
+#include <string>
 #include <vector>
 
 #include "armci/completion.h"
+#include "armci/meeting.h"
 
 namespace ferry::armci {
 namespace {
@@ -57,17 +60,25 @@ void ARMCI_Group_create(int size, int* ranks, ARMCI_Group* group) {
   ARMCI_Group_create_child(size, ranks, group, &job.default_group);
 }
 
+// Only the members meet, since outsiders need not call.
 void ARMCI_Group_create_child(int size, int* ranks, ARMCI_Group* group, ARMCI_Group* parent) {
-  MPI_Group all, chosen;
-  MPI_Comm_group(parent->comm, &all);
-  MPI_Group_incl(all, size, ranks, &chosen);
-  *group = derive(*parent, MPI_Comm_create, chosen);
-  if (group->comm == MPI_COMM_NULL) {  // Outsiders may still ask who is in it.
-    group->size = size;
-    group->members = world_ranks(chosen, size);
+  int* members = new int[size];
+  for (int i = 0; i < size; ++i) {
+    members[i] = ARMCI_Absolute_id(parent, ranks[i]);
+    if (members[i] < 0) fail("a group of " + std::to_string(parent->size) + " has no rank " + std::to_string(ranks[i]));
   }
-  if (chosen != MPI_GROUP_EMPTY) MPI_Group_free(&chosen);
-  MPI_Group_free(&all);
+  const int rank = std::find(members, members + size, job.world.rank) - members;
+  *group = {.comm = MPI_COMM_NULL, .reserved_comm = MPI_COMM_NULL, .members = members, .rank = -1, .size = size};
+  fence_all();
+  if (rank == size) return;
+  MPI_Group world, chosen;
+  MPI_Comm_group(job.founding, &world);
+  MPI_Group_incl(world, size, members, &chosen);
+  MPI_Comm_create_group(job.founding, chosen, 0, &group->comm);
+  MPI_Group_free(&chosen);
+  MPI_Group_free(&world);
+  group->rank = rank;
+  meet(*group);
 }
 
 int ARMCIX_Group_split(ARMCI_Group* parent, int color, int key, ARMCI_Group* group) {
@@ -91,6 +102,7 @@ int ARMCI_Group_rank(ARMCI_Group* group, int* rank) {
   return group->rank < 0 ? MPI_ERR_GROUP : 0;
 }
 
+MPI_Comm armci_group_comm(ARMCI_Group* group) { return group->comm; }
 void ARMCI_Group_size(ARMCI_Group* group, int* size) { *size = group->size; }
 void ARMCI_Group_set_default(ARMCI_Group* group) { job.default_group = *group; }
 void ARMCI_Group_get_default(ARMCI_Group* group) { *group = job.default_group; }

@@ -86,6 +86,7 @@ int start(MPI_Comm comm) {
   MPI_Comm_dup(comm, &job.world.comm);
   MPI_Comm_set_errhandler(job.world.comm, MPI_ERRORS_ARE_FATAL);
   MPI_Comm_dup(job.world.comm, &job.silent);
+  MPI_Comm_dup(job.world.comm, &job.founding);
   // Segments need one value, and mpirun may give a variable to its own machine only. So rank 0's counts.
   int is_relaxed = job.settings.sums == "relaxed";
   MPI_Bcast(&is_relaxed, 1, MPI_INT, 0, job.world.comm);
@@ -109,6 +110,7 @@ void stop() {
   patiently(ferry_finalize);
   ferry_await_expulsions(true);
   MPI_Comm_free(&job.silent);
+  MPI_Comm_free(&job.founding);
   for (ARMCI_Group* group : {&job.masters, &job.domain, &job.world}) drop_group(*group);
 }
 
@@ -118,7 +120,10 @@ void stop() {
 using namespace ferry::armci;
 
 int ARMCI_Init() { return start(MPI_COMM_WORLD); }
-int ARMCI_Init_args(int*, char***) { return start(MPI_COMM_WORLD); }
+int ARMCI_Init_args(int* argc, char*** argv) {
+  armci_msg_init(argc, argv);
+  return start(MPI_COMM_WORLD);
+}
 int ARMCI_Init_thread(int) { return start(MPI_COMM_WORLD); }
 int ARMCI_Init_thread_comm(int, MPI_Comm world) { return start(world); }
 int ARMCI_Init_mpi_comm(MPI_Comm world) { return start(world) == 0; }
@@ -129,6 +134,13 @@ int ARMCI_Finalize() {
   if (job.depth > 0) --job.depth;
   return 0;
 }
+
+void armci_msg_init(int* argc, char*** argv) {
+  int running;
+  MPI_Initialized(&running);
+  if (!running) MPI_Init(argc, argv);
+}
+void armci_msg_finalize() { MPI_Finalize(); }
 
 void ARMCI_Cleanup() {}  // Nothing outlives the processes.
 void ARMCI_Error(const char* message, int code) {

@@ -20,6 +20,7 @@ struct Job {
   int domain_size;              // Domain d has the ranks from d * domain_size on.
   ARMCI_Group domain, masters;  // The caller's domain, and the first rank of each.
   MPI_Comm silent;              // Of all ranks. No message is ever sent on it.
+  MPI_Comm founding;            // Of all ranks. MPI makes groups by messages, which no program's tag may match.
 };
 extern Job job;
 

@@ -27,6 +27,8 @@ constexpr int kOffsetBits = 44;
 struct Array {
   Block block;                       // A segment id of 0 marks a free place.
   std::vector<std::uint32_t> sizes;  // By world rank. Empty unless it is in a slab.
+  int held_parts = 0;                // Those that are not empty, and that their ranks have not freed.
+  bool is_own_part_freed = false;
 
   bool is_in_slab() const { return !sizes.empty(); }
 };
@@ -117,25 +119,47 @@ Array make_array(std::size_t bytes, const ARMCI_Group& group) {
 }
 
 int allocate(void** bases, armci_size_t bytes, const ARMCI_Group& group) {
+  if (group.rank < 0) fail("ARMCI_Malloc_group on a rank that is not in the group");
   if (bytes < 0 || bytes >> kOffsetBits) fail("ARMCI_Malloc of " + std::to_string(bytes) + " bytes");
   const std::size_t index = index_of(0, 0);
   arrays.resize(std::max(arrays.size(), index + 1));
   arrays[index] = make_array(bytes, group);
   for (int i = 0; i < group.size; ++i) bases[i] = name_part(index, group.members[i]);
-  if (std::count(bases, bases + group.size, nullptr) == group.size) free_array(index, group);  // It has no name.
+  arrays[index].held_parts = group.size - std::count(bases, bases + group.size, nullptr);
+  if (arrays[index].held_parts == 0) free_array(index, group);  // It has no name.
   return 0;
 }
 
+// The same on every member. A rank whose part is empty gives zeros.
+struct Name {
+  std::uint64_t segment, offset;
+};
+
+void note_freed(Name name, int parts, const ARMCI_Group& group) {
+  if (name.segment == 0) return;
+  const std::size_t index = index_of(name.segment, name.offset);
+  if (index == arrays.size()) fail("an allocation is being freed by another group than the one that made it");
+  arrays[index].held_parts -= parts;
+  if (arrays[index].held_parts == 0) free_array(index, group);
+}
+
+// Each rank frees its own part, and not always of the same array as the others.
 int release(void* own_base, const ARMCI_Group& group) {
-  // A rank whose part is empty learns from the others which array is meant.
-  const NearPart own = own_base ? near_part_at(own_base, 0, job.world.rank) : NearPart{};
-  std::uint64_t name[] = {own.start.segment.id, own.start.offset};
+  if (group.rank < 0) fail("ARMCI_Free_group on a rank that is not in the group");
+  const NearPart part = own_base ? near_part_at(own_base, 0, job.world.rank) : NearPart{};
+  if (own_base && std::exchange(arrays[part.index].is_own_part_freed, true)) fail("an allocation is freed twice");
+  const Name own{part.start.segment.id, part.start.offset};
   fence_all();
-  combine(group, name, std::size(name), MPI_UINT64_T, MPI_BOR);
-  if (name[0] == 0) return 0;
-  const std::size_t index = index_of(name[0], name[1]);
-  if (index == arrays.size() || (own_base && index != own.index)) fail("the ranks are freeing different allocations");
-  free_array(index, group);
+
+  // Usually all give one name. Then no bit of it is both set on one rank and clear on another.
+  std::uint64_t bits[] = {own.segment, own.offset, ~own.segment, ~own.offset};
+  combine(group, bits, std::size(bits), MPI_UINT64_T, MPI_BOR);
+  if (bits[0] == ~bits[2] && bits[1] == ~bits[3]) return note_freed(own, group.size, group), 0;
+
+  std::vector<Name> names(group.size);
+  names[group.rank] = own;
+  combine(group, names.data(), 2 * group.size, MPI_UINT64_T, MPI_BOR);
+  for (const Name name : names) note_freed(name, 1, group);
   return 0;
 }
 

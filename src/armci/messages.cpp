@@ -4,7 +4,9 @@
 #include <cmath>
 #include <cstdlib>
 #include <cstring>
+#include <list>
 #include <span>
+#include <vector>
 
 #include "armci/completion.h"
 #include "armci/float_reductions.h"
@@ -93,6 +95,25 @@ void select(const ARMCI_Group& group, void* record, int bytes, std::string_view 
   if (least.rank != INT_MAX) broadcast(group, record, bytes, least.rank);
 }
 
+// Global Arrays has no other way to select within a group.
+const ARMCI_Group& selecting(int scope) { return scope == SCOPE_ALL ? job.default_group : in_scope(scope, job.world); }
+
+// A rank cannot wait until it has itself received, so MPI gets a copy, which stays until it has been read.
+void send_to_self(int tag, const char* data, int bytes) {
+  struct Message {
+    std::vector<char> data;
+    MPI_Request request;
+  };
+  static std::list<Message> unread;
+  unread.remove_if([](Message& message) {
+    int is_read;
+    MPI_Test(&message.request, &is_read, MPI_STATUS_IGNORE);
+    return is_read;
+  });
+  Message& message = unread.emplace_back(Message{{data, data + bytes}});
+  MPI_Isend(message.data.data(), bytes, MPI_BYTE, job.world.rank, tag, job.world.comm, &message.request);
+}
+
 int receive(int tag, void* buffer, int capacity, int* bytes, int from) {
   const MPI_Status status =
       await([&](MPI_Request* request) { MPI_Irecv(buffer, capacity, MPI_BYTE, from, tag, job.world.comm, request); });
@@ -111,6 +132,7 @@ double armci_timer() { return MPI_Wtime(); }
 
 void armci_msg_snd(int tag, void* data, int bytes, int to) {
   fence_all();
+  if (to == job.world.rank) return send_to_self(tag, static_cast<char*>(data), bytes);
   await([&](MPI_Request* request) { MPI_Isend(data, bytes, MPI_BYTE, to, tag, job.world.comm, request); });
 }
 void armci_msg_rcv(int tag, void* buffer, int capacity, int* bytes, int from) {
@@ -171,8 +193,8 @@ FERRY_ARMCI_REDUCTIONS(fgop, float, ARMCI_FLOAT)
 FERRY_ARMCI_REDUCTIONS(dgop, double, ARMCI_DOUBLE)
 
 void armci_msg_sel(void* record, int bytes, const char* operation, int type, int contribute) {
-  select(job.world, record, bytes, operation, type, contribute);
+  select(selecting(SCOPE_ALL), record, bytes, operation, type, contribute);
 }
 void armci_msg_sel_scope(int scope, void* record, int bytes, const char* operation, int type, int contribute) {
-  select(in_scope(scope, job.world), record, bytes, operation, type, contribute);
+  select(selecting(scope), record, bytes, operation, type, contribute);
 }

@@ -205,6 +205,51 @@ TEST(Armci, DisjointGroupsAllocateAtOnceAndNameTargetsByWorldRank) {
   ARMCI_Group_free(&group);
 }
 
+// Meanwhile the outsiders wait in a barrier, and a message with the tag 0 waits unread.
+TEST(Armci, MembersAloneMakeAGroupAndSelectInIt) {
+  if (me == 1) armci_msg_snd(0, &me, sizeof me, 2);
+  if (me == 1 || me == 2) {
+    int members[] = {2, 1};
+    ARMCI_Group world, group;
+    ARMCI_Group_get_world(&world);
+    ARMCI_Group_create(2, members, &group);
+    int rank, largest = me;
+    MPI_Comm_rank(armci_group_comm(&group), &rank);
+    EXPECT_EQ(members[rank], me);
+    ARMCI_Group_set_default(&group);
+    armci_msg_sel_scope(SCOPE_ALL, &largest, sizeof largest, "max", ARMCI_INT, 1);
+    EXPECT_EQ(largest, 2);
+    ARMCI_Group_set_default(&world);
+    ARMCI_Group_free(&group);
+  }
+  ARMCI_Barrier();
+  int sender = 1;
+  if (me == 2) armci_msg_rcv(0, &sender, sizeof sender, nullptr, 1);
+  EXPECT_EQ(sender, 1);
+}
+
+TEST(Armci, AGroupsFenceCompletesWritesToItsMembers) {
+  constexpr int kLength = 1 << 20;
+  const Shared<int> memory(kLength);
+  std::vector<int> sevens(kLength, 7);
+  ARMCI_Group world;
+  ARMCI_Group_get_world(&world);
+  ARMCI_NbPut(sevens.data(), memory[next], kLength * sizeof(int), next, nullptr);
+  ARMCI_GroupFence(&world);
+  MPI_Barrier(MPI_COMM_WORLD);
+  EXPECT_EQ(memory[me][kLength - 1], 7);
+}
+
+TEST(Armci, ARankSendsLongMessagesToItself) {
+  std::vector<int> sent(1 << 20), received(1 << 20);
+  const int bytes = sent.size() * sizeof(int);
+  for (int tag : {1, 2}) std::ranges::fill(sent, tag), armci_msg_snd(tag, sent.data(), bytes, me);
+  for (int tag : {2, 1}) {
+    armci_msg_rcv(tag, received.data(), bytes, nullptr, me);
+    EXPECT_EQ(std::ranges::count(received, tag), std::ssize(received));
+  }
+}
+
 TEST(Armci, ReducesAndSelects) {
   double value = me == 2 ? -9 : me;
   armci_msg_dgop(&value, 1, "absmax  ");

@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <memory>
 #include <optional>
 #include <random>
 #include <vector>
@@ -58,6 +59,38 @@ TEST(Slabs, LiveArraysNeverOverlapAndNewOnesAreZero) {
     std::vector<char> values(sizes[far], slot + 1);
     ARMCI_Put(values.data(), array.bases[far], values.size(), far);
     ARMCI_Barrier();
+  }
+}
+
+// Some arrays have segments of their own, and some parts are empty. An array is made between any two frees.
+TEST(Slabs, RanksFreeTheirPartsInDifferentOrders) {
+  std::mt19937 common(1), own(me);
+  for (int round = 0; round < 10; ++round) {
+    std::vector<std::unique_ptr<Array>> arrays, newer;
+    for (int i = 0; i < 6; ++i) {
+      const std::size_t bytes = i == 0 ? 33 * kMiB : 8 << common() % 14;
+      arrays.push_back(std::make_unique<Array>(int(common() % 8) == me ? 0 : bytes));
+      std::fill_n(arrays[i]->own(), arrays[i]->bytes, 1);
+    }
+    std::ranges::shuffle(arrays, own);
+    while (!arrays.empty()) {
+      EXPECT_TRUE(arrays.back()->holds_only(1));
+      arrays.pop_back();
+      const Array& array = *newer.emplace_back(std::make_unique<Array>(4096));
+      EXPECT_TRUE(array.holds_only(0));
+      std::fill_n(array.own(), array.bytes, 2);
+    }
+    for (const auto& array : newer) EXPECT_TRUE(array->holds_only(2));
+  }
+}
+
+// A node has room for two of them, so none may stay.
+TEST(LittleMemory, ArraysThatAreFreedInDifferentOrdersMakeRoom) {
+  for (int round = 0; round < 3; ++round) {
+    std::optional<Array> arrays[2];
+    for (auto& array : arrays) array.emplace(50 * kMiB);
+    arrays[me % 2].reset();
+    arrays[1 - me % 2].reset();
   }
 }
 

@@ -18,7 +18,7 @@ extern "C" {
 
 typedef long armci_size_t;
 
-/* ---- The job. MPI must be running. Init and Finalize nest. ---- */
+/* ---- The job. MPI must be running, except for ARMCI_Init_args. Init and Finalize nest. ---- */
 
 int ARMCI_Init(void);
 int ARMCI_Init_args(int* argc, char*** argv);
@@ -40,7 +40,8 @@ typedef struct {
   int rank, size; /* rank is -1 on a rank that is not a member */
 } ARMCI_Group;
 
-/* Collective over the parent, or the default group, and in its ranks. Callers may pass lists that are disjoint. */
+/* Collective over the members, whom `ranks` names by their ranks in the parent, or the default group. Others may call
+ * too, and wait for nobody. */
 void ARMCI_Group_create(int size, int* ranks, ARMCI_Group* group);
 void ARMCI_Group_create_child(int size, int* ranks, ARMCI_Group* group, ARMCI_Group* parent);
 void ARMCI_Group_free(ARMCI_Group* group);
@@ -50,6 +51,7 @@ void ARMCI_Group_set_default(ARMCI_Group* group);
 void ARMCI_Group_get_default(ARMCI_Group* group);
 void ARMCI_Group_get_world(ARMCI_Group* group);
 int ARMCI_Absolute_id(ARMCI_Group* group, int group_rank);
+MPI_Comm armci_group_comm(ARMCI_Group* group);
 
 /* ---- Memory ---- */
 
@@ -57,6 +59,7 @@ int ARMCI_Absolute_id(ARMCI_Group* group, int group_rank);
  * followed; the others are only names. */
 int ARMCI_Malloc(void** bases, armci_size_t bytes);
 int ARMCI_Malloc_group(void** bases, armci_size_t bytes, ARMCI_Group* group);
+/* Collective too, but members may free their parts in different orders. The memory goes with the last part. */
 int ARMCI_Free(void* own_base);
 int ARMCI_Free_group(void* own_base, ARMCI_Group* group);
 /* The same: there is only one kind of memory. */
@@ -153,6 +156,7 @@ int ARMCI_WaitAll(void);
 
 /* Earlier writes are visible to everyone on return. */
 void ARMCI_Fence(int rank);
+void ARMCI_GroupFence(ARMCI_Group* group);
 void ARMCI_AllFence(void);
 void ARMCI_Barrier(void);
 

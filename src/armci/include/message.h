@@ -15,6 +15,8 @@ extern "C" {
 enum armci_scope_e { SCOPE_ALL, SCOPE_NODE, SCOPE_MASTERS };
 enum armci_type_e { ARMCI_INT, ARMCI_LONG, ARMCI_LONG_LONG, ARMCI_FLOAT, ARMCI_DOUBLE };
 
+void armci_msg_init(int* argc, char*** argv); /* starts MPI, unless it is running */
+void armci_msg_finalize(void);                /* ends it */
 int armci_msg_me(void);
 int armci_msg_nproc(void);
 void armci_msg_abort(int code);
@@ -54,7 +56,7 @@ void armci_msg_reduce(void* values, int count, const char* operation, int type);
 void armci_msg_reduce_scope(int scope, void* values, int count, const char* operation, int type);
 
 /* Everyone gets the record whose first value is the "min" or "max" among those who contribute one.
- * A NaN counts as both. */
+ * A NaN counts as both. Unlike the calls above, these take SCOPE_ALL to mean the default group. */
 void armci_msg_sel(void* record, int bytes, const char* operation, int type, int contribute);
 void armci_msg_sel_scope(int scope, void* record, int bytes, const char* operation, int type, int contribute);
 
