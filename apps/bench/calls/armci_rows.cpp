@@ -279,6 +279,7 @@ void add_questions() {
   row("ARMCI_Initialized", "ask", [](Scene& s) { s.expect(ARMCI_Initialized() != 0); });
   row("ARMCI_Group_rank", "ask", [](Scene& s) { ARMCI_Group_rank(&world, &answer), s.expect(answer == s.rank); });
   row("ARMCI_Group_size", "ask", [](Scene& s) { ARMCI_Group_size(&world, &answer), s.expect(answer == s.ranks); });
+  row("armci_group_comm", "ask", [](Scene& s) { s.expect(armci_group_comm(&world) != MPI_COMM_NULL); });
   row("ARMCI_Group_get_world", "ask", [](Scene& s) { ARMCI_Group_get_world(&half), s.expect(half.size == s.ranks); });
   row("ARMCI_Group_set_default ARMCI_Group_get_default", "ask", [](Scene& s) {
     ARMCI_Group_set_default(&world), ARMCI_Group_get_default(&half), s.expect(half.size == s.ranks);
