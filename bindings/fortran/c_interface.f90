@@ -65,6 +65,10 @@ module ferry_c_interface
       import
       type(c_ptr), value :: text
     end function
+    subroutine ferry_set_progress(progress) bind(c, name='ferry_set_progress')
+      import
+      type(c_funptr), value :: progress
+    end subroutine
     integer(c_int) function ferry_rank() bind(c, name='ferry_rank')
       import
     end function

@@ -35,6 +35,7 @@ module ferry
     FERRY_INT32, FERRY_INT64, FERRY_SUM, FERRY_MIN, FERRY_MAX, FERRY_READ, FERRY_WRITE, &
     FERRY_SUMS_SERIAL, FERRY_SUMS_EXACT, FERRY_SUMS_RELAXED, &
     ferry_status_name, ferry_last_error, ferry_init, ferry_init_with, ferry_finalize, ferry_rank, ferry_size, &
+    ferry_set_progress, &
     ferry_node_of, ferry_free, ferry_seal, ferry_seal_firmly, ferry_unseal, ferry_segment_size, &
     ferry_segment_name, ferry_at, ferry_is_far, &
     ferry_accumulate_begin, ferry_accumulate_end, ferry_save, ferry_restore, &

@@ -15,6 +15,7 @@ from ._c import lib
 from .bad_calls import refused_together
 from .digests import digest
 from .errors import RanksFailed, check
+from .mpi import keep_moving
 from .patience import persist, persist_in_a_pool
 from .read_only import Collective
 from .values import RemoteValues, unmasked
@@ -48,6 +49,7 @@ def _init_with(comm):
     def broadcast(_, data, nbytes, root):
         return deliver(data, lambda: comm.bcast(ctypes.string_at(data, nbytes), root))
 
+    keep_moving(comm)
     return lib.ferry_init_with(
         _c.Bootstrap(ctypes.sizeof(_c.Bootstrap), comm.rank, comm.size, None, allgather, broadcast))
 

@@ -15,6 +15,9 @@ void* ferry_unwatched(const char* name);
 // queued.
 void ferry_insist(int on);
 
+// As in ferry_mpi.h, which needs an MPI.
+void ferry_set_progress(void (*progress)());
+
 // Why the thread's last call timed out: it was behind a repair that advances, or requests that are being answered; or
 // it has already waited for FERRY_GIVE_UP.
 int ferry_was_only_queued();

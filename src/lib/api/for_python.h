@@ -15,6 +15,9 @@ void ferry_fail();
 // `take` says whether it has come, and makes Python forget it. `give_back` undoes that.
 void ferry_hear_ctrl_c(int (*would_raise)(), int (*take)(), void (*give_back)());
 
+// As ferry_set_progress, with the functions of an MPI (lib/node/mpi_of_python.h).
+void ferry_keep_mpi_moving(void* iprobe, void* finalized, void* is_main, uintptr_t world, int rank);
+
 // As ferry_allreduce, for a caller that could not show the program what was passed over. That stays due.
 ferry_status ferry_allreduce_in_passing(void* values, size_t count, ferry_type type, ferry_reduction reduction);
 

@@ -1,7 +1,10 @@
-// The C interface: signals, waiting for a value or for several requests, and who is dead.
+// The C interface: signals, waiting for a value or for several requests, what moves on meanwhile, and who is dead.
 #include "lib/rma/signals.h"
 
+#include "lib/api/for_bindings.h"
+#include "lib/api/for_python.h"
 #include "lib/api/watched.h"
+#include "lib/node/mpi_of_python.h"
 
 namespace ferry {
 namespace {
@@ -124,4 +127,16 @@ ferry_status ferry_wait_all(ferry_request* requests, int count, ferry_status* st
   return with_requests(__func__, requests, count, [&](Requests& table, std::span<ferry_request> list, Timeout timeout) {
     return table.wait_all(list, timeout, statuses);
   });
+}
+
+void ferry_set_progress(void (*progress)()) { Progress::set(progress); }
+
+void ferry_keep_mpi_moving(void* iprobe, void* finalized, void* is_main, uintptr_t world, int rank) {
+  static MpiOfPython mpi;
+  mpi = {.iprobe = reinterpret_cast<decltype(mpi.iprobe)>(iprobe),
+         .finalized = reinterpret_cast<decltype(mpi.finalized)>(finalized),
+         .is_main = reinterpret_cast<decltype(mpi.is_main)>(is_main),
+         .world = world,
+         .rank = rank};
+  Progress::set([] { mpi.probe(); });
 }

@@ -24,7 +24,8 @@ class Requests {
     Lock lock = in_flight_.lock();
     for (in_flight_.reap(); in_flight_.requests()[id].unfinished_ops > 0; in_flight_.reap()) {
       if (const Status status = check()) return abandon(lock, id), status;
-      in_flight_.sleep_on(lock, **std::ranges::find(in_flight_.ops(), id, &PendingOp::request), Timeout::kSlice);
+      in_flight_.sleep_on(lock, **std::ranges::find(in_flight_.ops(), id, &PendingOp::request),
+                          Progress::nap(Timeout::kSlice));
     }
     return conclude(id);
   }
