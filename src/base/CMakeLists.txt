@@ -1,5 +1,5 @@
 add_library(ferry_base STATIC config/other_launchers.cpp config/settings.cpp data/bounded_sum.cpp data/checksum.cpp
-  sys/programs.cpp sys/queued_stderr.cpp)
+  sys/own_group.cpp sys/programs.cpp sys/queued_stderr.cpp)
 target_include_directories(ferry_base PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include
   ${PROJECT_SOURCE_DIR}/common)
 target_link_libraries(ferry_base PUBLIC Threads::Threads)

@@ -16,7 +16,8 @@ using Kind = EtcdError::Kind;
 // A hung member costs this much. The limit doubles, three times at most, whenever all members have failed in turn.
 constexpr Duration kFirstLimit = 1500ms;
 constexpr Duration kScoutEvery = 400ms, kLimitAside = 5s;
-constexpr int kHttpOk = 200, kHttpServerError = 500, kGrpcNotFound = 5, kGrpcPermissionDenied = 7;
+constexpr int kHttpOk = 200, kHttpNotFound = 404, kHttpServerError = 500;
+constexpr int kGrpcNotFound = 5, kGrpcPermissionDenied = 7;
 constexpr char kAuthenticate[] = "auth/authenticate";
 constexpr char kTransferLeadership[] = "maintenance/transfer-leadership";  // Only its reply has no header.
 
@@ -330,6 +331,8 @@ Json EtcdClient::exchange(const std::string& path, const Json& request, std::opt
   const Json reply = Json::parse(transfer->received, nullptr, false);
   if (!reply.is_object()) {
     const std::string line = transfer->received.substr(0, transfer->received.find('\n')).substr(0, 200);
+    if (transfer->status() == kHttpNotFound)
+      fail(Kind::unavailable, line + "; if that is an etcd, its JSON gateway is off: set enable-grpc-gateway to true");
     fail(line.starts_with("CommonName") ? Kind::refused : Kind::unavailable, "unexpected reply: " + line);
   }
   const bool is_etcds = reply.value("header", Json()).is_object() || (reply.empty() && path == kTransferLeadership);

@@ -9,6 +9,7 @@
 
 #include "base/sys/fd.h"
 #include "base/sys/files.h"
+#include "base/sys/own_group.h"
 #include "net/secret.h"
 #include "store/log_files.h"
 
@@ -23,6 +24,12 @@ constexpr std::size_t kLongestBadge = 256;
 std::int64_t kind_of_disk(const std::string& path) {
   struct statfs disk;
   return statfs(path.c_str(), &disk) == 0 ? disk.f_type : 0;
+}
+
+// Whenever a pod with an `fsGroup` mounts a volume, Kubernetes opens every folder to that group, and sets S_ISGID.
+bool admits_strangers(const struct stat& folder) {
+  if ((folder.st_mode & S_IRWXO) != 0) return true;
+  return (folder.st_mode & S_IRWXG) != 0 && !((folder.st_mode & S_ISGID) != 0 && is_own_group(folder.st_gid));
 }
 
 class FolderPlace final : public MeetingPlace {
@@ -162,10 +169,10 @@ class FolderPlace final : public MeetingPlace {
       or_throw(-1, "the machines cannot meet in " + parent_ + " (--meet-in)");
     Fd folder(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
     struct stat status;
-    if (!folder || fstat(folder.get(), &status) != 0 || status.st_uid != geteuid() ||
-        (status.st_mode & (S_IRWXG | S_IRWXO)) != 0)
+    if (!folder || fstat(folder.get(), &status) != 0 || status.st_uid != geteuid() || admits_strangers(status))
       throw std::runtime_error(path_ + " is to hold the job's secret, so it must be a folder of yours that nobody " +
                                "else can enter; remove it, or choose another place with --meet-in");
+    if ((status.st_mode & S_IRWXG) != 0) fchmod(folder.get(), S_IRWXU);  // Other pods may get that group later.
     return folder;
   }
 

@@ -8,7 +8,8 @@ namespace {
 const std::string kOfOthers =
     "FERRY_ROOT=/opt FERRY_HOME=/opt FERRY_DIR=/opt FERRY_VERSION=0.1.0 FERRY_LIB=/opt FERRY_BIN=/opt FERRY_INC=/opt "
     "FERRY_PATH=/opt FERRY_HOST=a FERRY_REPAIR=background FERRY_SERVICE_HOST=a FERRY_SERVICE_PORT=80 "
-    "FERRY_PORT=tcp://a:80 FERRY_PORT_80_TCP=tcp://a:80 FERRY_PORT_80_TCP_PORT=80 FERRY_AGENT_PORT=tcp://a:80 ";
+    "FERRY_PORT=tcp://a:80 FERRY_PORT_80_TCP=tcp://a:80 FERRY_PORT_80_TCP_PORT=80 FERRY_AGENT_PORT=tcp://a:80 "
+    "FERRY_0_PORT=tcp://a:80 FERRY_0_SERVICE_HOST=a FERRY_B_PORT=udp://a:80 ";
 
 TEST(Variables, OfModuleFilesAndKubernetesStopNoJob) {
   const Barriers program;

@@ -37,3 +37,14 @@ for script in machine.sh with-etcd.sh; do
   on_each 4 by_hand $script >by-hand.out
   grep verified=yes by-hand.out
 done
+
+bash one-computer.sh | grep verified=yes
+
+# Imitations, which give four tasks the variables that the real ones do.
+task_of_pbs() { PBS_NODENUM=$machine PBS_VNODENUM=$machine PBS_TASKNUM=$((machine + 2)) bash -c "$1"; }
+task_of_flux() { FLUX_TASK_RANK=$machine FLUX_JOB_SIZE=4 PMI_RANK=$machine PMI_SIZE=4 "$@"; }
+pbsdsh() { on_each 4 task_of_pbs "$4"; }
+flux() { on_each 4 task_of_flux "${@:5}"; }
+export PBS_O_WORKDIR=$PWD PBS_JOBID=17.server FERRY_INTERFACE=lo
+source batch.sh >batch.out
+(($(grep -c verified=yes batch.out) == 2))

@@ -223,7 +223,7 @@ std::string profile_folder(std::string_view text) {
 }  // namespace
 
 bool is_address_of_service(std::string_view name, std::string_view value) {
-  return name == "FERRY_PORT" && value.find("://") != value.npos;
+  return name.ends_with("_PORT") && value.find("://") != value.npos;
 }
 
 std::span<const SettingDefinition> setting_definitions() { return kDefinitions; }
@@ -248,10 +248,11 @@ Settings Settings::from(const char* const* environment) {
     const std::string_view entry = *environment, name = entry.substr(0, entry.find('='));
     if (!name.starts_with(kPrefix) || name == entry) continue;
     const std::string_view value = entry.substr(name.size() + 1);
+    if (is_address_of_service(name, value)) continue;
     if (const auto known = std::ranges::find(kDefinitions, name, &SettingDefinition::name);
         known == std::end(kDefinitions))
       refuse_if_mistyped(name);
-    else if (!is_address_of_service(name, value))
+    else
       assign(settings, *known, value);
     settings.lease_was_given |= name == "FERRY_LEASE";
     expel_was_given |= name == "FERRY_EXPEL";
