@@ -6,8 +6,8 @@
 #include <set>
 
 #include "agent/notices.h"
-#include "base/sys/cores.h"
 #include "memory/node/liveness_lock.h"
+#include "memory/pages/cores.h"
 #include "memory/pages/process_limits.h"
 #include "net/descriptor_refusals.h"
 #include "store/embedded.h"

@@ -10,6 +10,7 @@
 #include "armci/memory.h"
 #include "base/data/range_set.h"
 #include "base/job/ids.h"
+#include "memory/pages/control_groups.h"
 
 namespace ferry::armci {
 namespace {
@@ -133,6 +134,7 @@ void Slabs::give_back(const ARMCI_Group& group, const Block& block) {
 
 void open_slabs() {
   std::uint64_t memory = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE), neighbours = 0;
+  ControlGroups("memory").for_each([&](const ControlGroup& group) { memory = std::min(memory, group.most_memory()); });
   if (raw(job.settings.memory) != 0) memory = std::min(memory, raw(job.settings.memory));
   for (int rank = 0; rank < job.world.size; ++rank) neighbours += ferry_node_of(rank) == ferry_node_of(job.world.rank);
   budget = std::min<std::uint64_t>(kMostBytes, memory / neighbours / kShareOfMemory);

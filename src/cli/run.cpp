@@ -21,7 +21,7 @@ struct Options {
   EtcdOptions etcd;
   std::string secret_file, start_timeout = "2min";
   std::optional<std::uint32_t> machine, port;
-  std::optional<std::string> machines, interface, zone;
+  std::optional<std::string> machines, interface, zone, output_dir;
   bool profile = false;
 };
 
@@ -99,6 +99,8 @@ void check_pid_file(const std::string& path) {
 int run(Options options) {
   Plan& plan = options.plan;
   check_pid_file(plan.pid_file);
+  require(options.output_dir != "", "--output-dir is empty. Is a variable not set?");
+  plan.output.folder = options.output_dir.value_or("");
   plan.settings = Settings::from_environment();
   plan.settings.interface = options.interface.value_or(plan.settings.interface);
   plan.settings.port = options.port.value_or(plan.settings.port);
@@ -184,6 +186,12 @@ Action define_run(CLI::App& command, std::span<char*> words) {
       ->type_name("FILE");
   // FERRY_PROFILE, in base/config/settings.cpp, says why it is off.
   command.add_flag("--profile", options->profile, "End with a table of where the time went, and write a timeline");
+  // These keep the ranks' messages apart; there is no gain in speed. They are off because a rank then has no terminal:
+  // prompts do not show and C's stdout is buffered. Use one when several ranks print. See journal/ranks-output.md.
+  auto* label = command.add_flag("--label", plan.output.labels, "Print whole lines, each after its rank's number");
+  command.add_option("--output-dir", options->output_dir, "Add each rank's output to the file rank-N.log there")
+      ->type_name("DIR")
+      ->excludes(label);
   command.add_option("--start-timeout", options->start_timeout, "How long to wait for every node (default: 2min)")
       ->type_name("TIME");
   define_machines(command, *options, survive);

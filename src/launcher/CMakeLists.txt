@@ -6,4 +6,5 @@ target_sources(ferry_launcher PRIVATE badge.cpp beacon.cpp arrival.cpp code_file
   fingerprint.cpp lookout.cpp newcomers.cpp usher.cpp)
 target_compile_definitions(ferry_launcher PRIVATE VERSION="${PROJECT_VERSION}")
 target_link_libraries(ferry_launcher PUBLIC ferry_core ferry_store ferry_etcd ferry_inspect spdlog::spdlog fmt::fmt)
-target_sources(ferry_launcher PRIVATE earlier_runs.cpp entry_watch.cpp rank_search.cpp zoning.cpp)
+target_sources(ferry_launcher PRIVATE earlier_runs.cpp entry_watch.cpp line_relay.cpp rank_output.cpp
+  rank_search.cpp zoning.cpp)

@@ -7,6 +7,7 @@
 
 #include "base/config/settings.h"
 #include "base/job/ids.h"
+#include "launcher/rank_output.h"
 #include "store/etcd_client.h"
 
 namespace ferry {
@@ -17,6 +18,7 @@ struct Plan {
   std::uint32_t ranks_per_node = 1;
   bool survive = false, restart_agents = false;
   std::string pid_file;
+  OutputChoice output;
   Duration start_timeout = 2min;
   Settings settings{};
 

@@ -59,12 +59,13 @@ void secure_limits(const Plan& plan) {
 
   // The launcher has two connections with each agent.
   // Each machine may hold two calls to a launcher, and two that it passes on to its member of etcd.
-  const std::uint64_t in_launcher = 3 * plan.nodes + (plan.meet_in && plan.survive ? 6 : 2) * plan.machines;
+  const std::uint64_t pipes = plan.output.labels ? 2 * plan.nodes * plan.ranks_per_node : 0;
+  const std::uint64_t in_launcher = 3 * plan.nodes + (plan.meet_in && plan.survive ? 6 : 2) * plan.machines + pipes;
   require(std::max(descriptors_of_agent(job, plan.settings), with_strangers(in_launcher + kSpareDescriptors)),
           "file descriptors in one process", raise_to_hard_limit(RLIMIT_NOFILE), 0,
           "the hard limit on open files (ulimit -Hn)");
 
-  const std::uint64_t threads = plan.nodes * (plan.ranks_per_node + lanes + 3) + 5;
+  const std::uint64_t threads = plan.nodes * (plan.ranks_per_node + lanes + 3) + 5 + (plan.output.labels ? 1 : 0);
   const auto require_threads = [&](std::uint64_t limit, std::uint64_t used, std::string_view knob) {
     require(threads, "processes and threads on this machine", limit, used, knob);
   };

@@ -7,12 +7,13 @@
 #include "agent/notices.h"
 #include "base/config/other_launchers.h"
 #include "base/sys/background.h"
-#include "base/sys/cores.h"
 #include "base/sys/programs.h"
 #include "inspect/profile.h"
 #include "launcher/limits.h"
 #include "launcher/supervisor.h"
+#include "launcher/writable_folder.h"
 #include "memory/node/welcome.h"
+#include "memory/pages/cores.h"
 #include "memory/pages/pages.h"
 #include "net/socket.h"
 
@@ -35,10 +36,7 @@ AgentConfig common_config(const Plan& plan, const JobStore& store) {
 
 // So that a long job does not run in vain. Gives a path that holds wherever the ranks go.
 std::string prepare_profile(const std::string& folder) {
-  std::error_code error;
-  std::filesystem::create_directories(folder, error);
-  if (!error && access(folder.c_str(), W_OK | X_OK) != 0) error = {errno, std::generic_category()};
-  if (error)
+  if (const std::error_code error = make_writable_folder(folder))
     throw std::invalid_argument(
         fmt::format("cannot keep a profile in {}: {}; FERRY_PROFILE can name another folder", folder, error.message()));
   return std::filesystem::absolute(folder);
@@ -48,10 +46,11 @@ std::string prepare_profile(const std::string& folder) {
 // The launcher may have threads, so its own environment stays as it is.
 std::vector<std::string> environment_of_ranks(const Plan& plan) {
   const std::uint32_t ranks = plan.nodes * plan.ranks_per_node;
+  const std::uint32_t cores = usable_cores();
   std::vector<std::string> additions;
   if (!plan.settings.profile.empty()) additions.push_back("FERRY_PROFILE=" + prepare_profile(plan.settings.profile));
-  if (ranks < 2 || std::getenv("OMP_NUM_THREADS")) return additions;
-  const std::string share = fmt::format("OMP_NUM_THREADS={}", std::max(usable_cores() / ranks, 1U));
+  if ((ranks < 2 && cores == cores_of_affinity()) || std::getenv("OMP_NUM_THREADS")) return additions;
+  const std::string share = fmt::format("OMP_NUM_THREADS={}", std::max(cores / ranks, 1U));
   spdlog::info("ranks get {}, their share of this machine's cores", share);
   additions.push_back(share);
   return additions;
@@ -95,11 +94,12 @@ int launch(Plan plan) {
   Signals signals;
   Janitor janitor(plan.pid_file);
   try {
+    RankOutput output(plan.output, signals);
     Arrival arrival(plan, [&] { return signals.stop_request() != 0; });
     while (true) {
       arrival.find_way();
       try {
-        Supervisor supervisor(plan, arrival, rank_command, agent_path, signals, janitor);
+        Supervisor supervisor(plan, arrival, rank_command, agent_path, signals, janitor, output);
         const int status = supervisor.run();
         supervisor.show_profile();
         return status;
@@ -117,13 +117,14 @@ int launch(Plan plan) {
 }
 
 Supervisor::Supervisor(const Plan& plan, Arrival& arrival, Command rank_command, std::string agent_path,
-                       Signals& signals, Janitor& janitor)
+                       Signals& signals, Janitor& janitor, RankOutput& output)
     : plan_(plan),
       arrival_(arrival),
       rank_command_(std::move(rank_command)),
       agent_path_(std::move(agent_path)),
       signals_(signals),
       janitor_(janitor),
+      output_(output),
       store_(plan, janitor.scratch(), arrival.terms()),
       config_(common_config(plan, store_)),
       secret_(store_.secret(), plan.job, plan.encrypts()),
@@ -264,7 +265,10 @@ void Supervisor::start_all() {
 
 pid_t Supervisor::start_rank(Node& node, Rank rank, const Fd& input) {
   Command command = rank_command_;
+  const auto [out, errors] = output_.streams_of(rank);
   command.descriptors = {{input.get(), STDIN_FILENO}};
+  if (out) command.descriptors.emplace_back(out.get(), STDOUT_FILENO);
+  if (errors) command.descriptors.emplace_back(errors.get(), STDERR_FILENO);
   if (store_.own() && store_.own()->etcd()) command.most_threads = threads_beside_a_member();
   const bool is_heir = view_.wants_ranks() && view_.has_no_rank_left();  // It computes nothing, so needs no input.
   if (plan_.survive && !is_heir) command.additions.push_back(entry_watch_.setting(view_.wants_ranks()));

@@ -23,7 +23,7 @@ namespace ferry {
 class Supervisor {
  public:
   Supervisor(const Plan& plan, Arrival& arrival, Command rank_command, std::string agent_path, Signals& signals,
-             Janitor& janitor);
+             Janitor& janitor, RankOutput& output);
   int run();
   void show_profile() const;  // After that, if there is one.
 
@@ -96,6 +96,7 @@ class Supervisor {
   const std::string agent_path_, agent_version_ = digest_of_file(agent_path_);
   Signals& signals_;
   Janitor& janitor_;
+  RankOutput& output_;
   JobStore store_;
   AgentConfig config_;
   const Secret secret_;

@@ -2,11 +2,12 @@
 add_executable(last_words last_words.cpp)
 target_link_libraries(last_words PRIVATE ferry_base)
 
-add_executable(cli_test numbers_test.cpp variables_test.cpp rank_threads_test.cpp unread_stderr_test.cpp)
+add_executable(cli_test numbers_test.cpp variables_test.cpp rank_output_test.cpp rank_threads_test.cpp
+  unread_stderr_test.cpp)
 target_compile_definitions(cli_test PRIVATE
   FERRY_PROGRAM="$<TARGET_FILE:ferry_cli>" BARRIERS_PROGRAM="$<TARGET_FILE:barriers>"
   HALCYON_PROGRAM="$<TARGET_FILE:halcyon>" LAST_WORDS_PROGRAM="$<TARGET_FILE:last_words>")
-target_link_libraries(cli_test PRIVATE ferry_base test_processes nlohmann_json::nlohmann_json fmt::fmt GTest::gtest_main)
+target_link_libraries(cli_test PRIVATE ferry_memory test_processes nlohmann_json::nlohmann_json fmt::fmt GTest::gtest_main)
 gtest_discover_tests(cli_test TEST_PREFIX cli. DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 180)
 add_dependencies(cli_test ferry_cli ferry_agent barriers halcyon last_words)
 

@@ -1,6 +1,6 @@
 // How many threads the ranks' numerical libraries are told to start.
-#include "base/sys/cores.h"
 #include "launcher/rig.h"
+#include "memory/pages/cores.h"
 
 namespace ferry::test {
 namespace {

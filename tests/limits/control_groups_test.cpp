@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "launcher/rig.h"
+#include "memory/pages/cores.h"
 
 namespace ferry::test {
 namespace {
@@ -78,6 +79,31 @@ TEST_F(ControlGroupFiles, CountTheCachedFilesOfChildrenAsFreeInVersion1) {
                                      "total_active_file {2}\n",
                                      mib(1), mib(100), mib(400)));
   expect_to_spare(428);
+}
+
+TEST_F(ControlGroupFiles, BoundMemoryByTheSoftLimitToo) {
+  show("/", "cgroup2 cgroup2 rw", "0::/job");
+  set("job/memory.max", "max");
+  set("job/memory.high", mib(1024));
+  expect_to_spare(928);
+}
+
+TEST_F(ControlGroupFiles, BoundTheRanksThreadsByTheQuotaOfProcessorTime) {
+  const auto threads_of = [&](int ranks) {
+    return output_of(
+        fmt::format("env -u OMP_NUM_THREADS " FERRY_PROGRAM " run --nodes {} -- printenv OMP_NUM_THREADS", ranks));
+  };
+  if (cores_of_affinity() < 2) GTEST_SKIP() << "no quota can be below the cores";
+  show("/", "cgroup2 cgroup2 rw", "0::/pod/box");
+  set("pod/box/cpu.max", "max 100000");
+  set("pod/cpu.max", "25000 50000");
+  EXPECT_THAT(threads_of(1), testing::ContainsRegex("(^|\n)1\n"));
+  EXPECT_THAT(threads_of(2), testing::ContainsRegex("(^|\n)1\n1\n"));
+  show("/", "cgroup cgroup rw,cpu,cpuacct", "4:cpu,cpuacct:/job");
+  set("cpu.cfs_quota_us", "-1");
+  set("job/cpu.cfs_quota_us", "200000");
+  set("job/cpu.cfs_period_us", "200000");
+  EXPECT_THAT(threads_of(1), testing::ContainsRegex("(^|\n)1\n"));
 }
 
 TEST_F(ControlGroupFiles, BoundTheThreadsOfAJobInVersion1Too) {

@@ -58,6 +58,20 @@ std::uint64_t number_in(std::initializer_list<std::string_view> path, std::strin
   return number;
 }
 
+std::uint64_t ControlGroup::most_memory() const {
+  if (!is_unified) return number("memory.limit_in_bytes", UINT64_MAX);
+  return std::min(number("memory.max", UINT64_MAX), number("memory.high", UINT64_MAX));
+}
+
+// Version 2 has both numbers in one line. No quota is "max" there, and -1 in version 1.
+std::uint64_t ControlGroup::most_cores() const {
+  const std::uint64_t quota = number(is_unified ? "cpu.max" : "cpu.cfs_quota_us", 0);
+  char digits[24];
+  const std::string_view written(digits, std::to_chars(digits, std::end(digits), quota).ptr);
+  const std::uint64_t period = is_unified ? number("cpu.max", 0, written) : number("cpu.cfs_period_us", 0);
+  return quota == 0 || period == 0 ? UINT64_MAX : (quota + period - 1) / period;
+}
+
 // The kernel writes a space as \040. The last slash is dropped, so "/" is empty.
 void ControlGroups::Path::read(std::string_view escaped) {
   std::size_t length = 0;

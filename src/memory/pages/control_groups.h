@@ -19,6 +19,10 @@ struct ControlGroup {
   std::uint64_t number(std::string_view file, std::uint64_t otherwise, std::string_view key = {}) const {
     return number_in({mount, name, "/", file}, key, otherwise);
   }
+
+  // These give UINT64_MAX where there is no limit.
+  std::uint64_t most_memory() const;  // Above memory.high nothing is killed, but everything crawls.
+  std::uint64_t most_cores() const;   // What its quota of processor time keeps busy, rounded up.
 };
 
 class ControlGroups {

@@ -29,7 +29,7 @@ void for_each_limited_group(Visit visit) {
   static const ControlGroups groups("memory");
   groups.for_each([&](const ControlGroup& group) {
     const bool unified = group.is_unified;
-    const std::uint64_t limit = group.number(unified ? "memory.max" : "memory.limit_in_bytes", UINT64_MAX);
+    const std::uint64_t limit = group.most_memory();
     if (limit > installed_memory()) return;
     const std::uint64_t used = group.number(unified ? "memory.current" : "memory.usage_in_bytes", 0);
     const std::uint64_t room = limit +
