@@ -370,7 +370,7 @@ Status Pool::await_work(std::unique_lock<std::mutex>& lock) {
   while (!done_ && !hire()) {
     if (meeting_ || !workers_.empty()) {
       if (attachment_.is_expelled()) return FERRY_ERR_EXPELLED;
-      changed_.wait_for(lock, Timeout::kSlice);
+      if (changed_.wait_for(lock, Progress::nap(Timeout::kSlice)) == std::cv_status::timeout) Progress::make();
     } else if (const Status status = meet(lock)) {
       return status;
     }
