@@ -9,7 +9,7 @@ user=(setpriv --reuid 47335 --regid 47335 --groups 47336 --pdeathsig keep)
 "${user[@]}" ferry --version &>/dev/null || exit 77
 export FERRY_PORT=tcp://192.0.2.9:7000 FERRY_SERVICE_HOST=192.0.2.9
 export FERRY_LOG=info FERRY_INTERFACE=eth0 SAYS_ENTERED=1 HOME=$PWD PATH=$PWD:$PATH XDG_STATE_HOME=
-command=$(sed -n 's/^ *- \(test -e result.*\)/\1/p' "$support/../../examples/kubernetes.yaml")
+command=$(sed -n 's/^ *- \(test -e result.*\)/\1/p' "${support:?}/../../examples/kubernetes.yaml")
 machines 5
 compile steps && mv steps water
 
