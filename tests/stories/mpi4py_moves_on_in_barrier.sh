@@ -4,7 +4,7 @@
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_folder
-(find_python mpi4py) >/dev/null && command -v mpirun.openmpi >/dev/null || exit 77
+command -v mpirun.openmpi >/dev/null || exit 77
 find_python mpi4py
 cat >job.py <<'END'
 import sys, time
