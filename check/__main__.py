@@ -107,7 +107,6 @@ PLANTS = {
     "no_direct_lease_check": [],
     "repair_without_filter": [],
     "repair_without_receipts": ["moves_under_task"],
-    "parcel_loses_place": ["death_after_parking"],
     "replay_ignores_tallies": ["death_after_parking"],
     "stale_bytes_kept": ["trouble_in_return"],
     "move_without_draining": ["trouble_in_drain"],

@@ -57,6 +57,6 @@ side, but the second by turns, on a host of 32 cores whose load was 21 to 67. Al
 
 ## How it is checked
 
-`model/ahead.pml` holds in 242,463 states, and fails without each of four safeguards. From seed 3,000,000 on, `ferry-sim --pools` runs ahead by 1, 3 or 64
+The backlog has since given way to [held writes and parking](parking.md), and the model to `model/parking.pml`. Until then `model/ahead.pml` held in 242,463 states, and failed without each of four safeguards. From seed 3,000,000 on, `ferry-sim --pools` runs ahead by 1, 3 or 64
 tasks. It catches `open_task_loses_cell` at seed 3000077, but missed `piece_passes_backlog` in 1,500 seeds, so that has a story of its own.
 `tests/faults/pool_ahead.cpp` shows the depth, the budget and a crash with 30 open tasks on real processes.
