@@ -15,7 +15,7 @@ class Draft {
         copy_(is_needed ? buffer_.take(destination.size()) : nullptr) {}
   Draft(const Draft&) = delete;
   Draft& operator=(const Draft&) = delete;
-  ~Draft() { buffer_.keep_at_most(Scratch::kBytes); }
+  ~Draft() { buffer_.keep_at_most(kKept); }
 
   [[nodiscard]] MutableBytes bytes() const {
     return copy_ != nullptr ? MutableBytes(copy_, destination_.size()) : destination_;
@@ -25,6 +25,8 @@ class Draft {
   }
 
  private:
+  static constexpr std::size_t kKept = 16 * MiB;  // Faulting a draft in takes as long as the rest of a sum.
+
   Scratch::Buffer& buffer_;
   MutableBytes destination_;
   std::byte* copy_;
