@@ -1,7 +1,7 @@
 # Python's arrays against mpi4py
 
 **Problem.** On four machines a coupled-cluster step was no faster than one process of NumPy. `x += 2 * p` took six rounds, and
-sent its result to the mirror three times. A write of rows had an address for each element. Exact sums were added one by one.
+sent three results to the mirror. A write of rows had an address for each element. Exact sums were added one by one.
 
 **No goal is met.** Rows, the allreduce and small arithmetic came to between 1.2 and 2 times their goals. The rest is far off.
 
@@ -74,13 +74,13 @@ On these machines a round takes 0.09 ms, and 0.15 after a mirrored put. If all f
 
 | | Floor of this design | What lies above it, and what would lower it |
 |---|---|---|
-| `x += 2 * p` | Two rounds with puts: 0.30 ms, or 2.1 times `GA_Add` | Python takes 0.13 ms with warm caches, spread over 290 calls, and about twice that when the agent shares its core. Only a compiled path would help. |
+| `x += 2 * p` | Two rounds with puts: 0.30 ms, or 2.1 times `GA_Add` | Python takes 0.13 ms with warm caches, spread over 590 calls. The rest is probably its sharing a core with the agent. Only a compiled path would help. |
 | CG | 12 rounds and 2 ms of BLAS: 3.6 ms, or 1.8 | The goal is below the floor. The best series took 8.7 ms. A round after a long computation took up to 1 ms, and the product's writes end an era, which costs four gets. |
 | Jacobi | 4 ms of arithmetic, 3 to read the tile and 10 for the mirror: 17 ms, or 4.3 | The goal is below the floor. The rest is NumPy's copies in fresh memory, and waiting for the slowest. |
 | Allreduce | A maximum of the same bytes, which takes 1 or 2 ms less of each core's 25 | The bytes are encrypted, and MPI's are not. |
 | Adding to rows | A plain accumulate of as many bytes: 6 to 11 ms | The bytes travel twice. NumPy takes 1.2 ms for the addresses. |
 | Gathering rows | 3 MiB from other ranks: 4 ms | The same addresses, and a private copy, so that a failed gather stores nothing. |
-| CCD | 240 ms of BLAS, and about 28 results of 3.3 MB a rank for the mirrors, 130 ms: 1.0 | Panels from other ranks, where mpi4py has all amplitudes everywhere; and 75 rounds, in which ranks waited 320 ms for the slowest. |
+| CCD | 240 ms of BLAS, and about 31 results of 3.3 MB a rank for the mirrors, 130 ms: 1.0 | Panels from other ranks, where mpi4py has all amplitudes everywhere; and 75 rounds, in which ranks waited 320 ms for the slowest. |
 
 **Logging the operation, so that the mirror computes it too,** is the only way below the floor of Jacobi. It was not built. The agent has no NumPy, so it would serve a few
 built-in kernels with NumPy's bits, and not a stencil of the program's, which also reads other shards. For small arrays it would save no round.
