@@ -100,7 +100,7 @@ void AgentThread::sleep_until(Time arrival, Instant alarm) {
 
 LaneThread::LaneThread(Agent& agent, std::uint32_t index) : AgentThread(agent, index), pool(agent.memory, agent.heap) {
   LaneLimits limits = around_.config.limits;
-  limits.lend_from = limits.gives_way_from = 1;
+  limits.lend_from = 1;
   limits.trial_bytes = around_.config.trial_bytes;
   lane.emplace(agent.memory, agent.heap, *this, index, limits);
 }

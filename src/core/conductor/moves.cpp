@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "core/replication/right_of_way.h"
+#include "core/replication/repair_order.h"
 
 namespace ferry {
 
@@ -107,7 +107,7 @@ bool Moves::protects_as_well(NodeId node, NodeId mirror) const {
 // One that is too large for it holds up no move, which may well be what frees the room for it elsewhere.
 // Nor do repairs of which none has begun or ended for long: they have their room by then, or their senders are silent.
 bool Moves::is_room_needed(NodeId node, std::uint64_t too_large, Instant now) const {
-  const bool repairs_count = now < repairs_changed_at_ + RightOfWay::kMostLeases * lease();
+  const bool repairs_count = now < repairs_changed_at_ + RepairOrder::kMostLeases * lease();
   return std::ranges::any_of(sole_holders_, [&](const auto& sole) {
     if (sole.second == 0 && !repairs_count) return false;
     return sole.first != node && sole.second < too_large;

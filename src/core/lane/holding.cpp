@@ -9,6 +9,8 @@
 namespace ferry {
 namespace {
 
+constexpr int kLeasesInUse = 3;  // A mirror hears of no write for a lease or more before it takes over.
+
 bool relies_on(const Placement& placement, NodeId node) {
   return placement.led_by(node) || placement.successor() == node || placement.previous == node ||
          placement.retiring == node;
@@ -87,6 +89,7 @@ void Holding::follow_retirement() {
 void Holding::begin_epoch(const std::function<Stream&()>& own) {
   if (placement_.led_by(context_.self))
     primary_ = std::make_unique<Primary>(context_, shard_, placement_, *replica_, tail_, own());
+  was_in_use_ = context_.outbox.now() < in_use_until_;
   if (placement_.mirror == context_.self && placement_.rejoining) {
     mirror_ = follow(placement_.primary, placement_.epoch, Mirror::Role::rejoiner, *replica_);
   } else if (placement_.mirror == context_.self) {
@@ -169,6 +172,7 @@ bool Holding::on_entry(NodeId from, const wire::LogEntry& entry, Bytes payload) 
   if (const auto* last = std::get_if<wire::LogHandOver>(&entry)) return on_hand_over(from, *last);
   const std::uint32_t epoch = position_of(entry).epoch;
   Mirror* follower = follower_of(from, epoch);
+  was_used_ |= std::holds_alternative<wire::LogWrite>(entry);
   const auto* begin = std::get_if<wire::LogBegin>(&entry);
   if (follower) on_step(follower->on_entry(entry, payload), epoch, begin ? begin->copy_bytes : 0);
   return follower != nullptr;
@@ -219,6 +223,9 @@ void Holding::evict(std::uint32_t local_rank) {
 }
 
 bool Holding::poll() {
+  if (std::exchange(was_used_, false) || (primary_ && primary_->has_local_writes()))
+    in_use_until_ = context_.outbox.now() + kLeasesInUse * context_.view->rules().lease;
+  if (primary_ && was_in_use_) primary_->hurry_repair();
   if (primary_) return primary_->poll();
   if (mirror_) mirror_->acknowledge();
   if (transferee_) transferee_->acknowledge();

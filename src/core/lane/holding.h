@@ -20,6 +20,7 @@ class Holding {
   [[nodiscard]] bool on_entry(NodeId from, const wire::LogEntry& entry, Bytes payload);
   [[nodiscard]] bool on_invalid_entry(NodeId from, const wire::LogPosition& at);
   void on_logged(NodeId from, const wire::Logged& logged, Bytes listed);
+  void note_use() { was_used_ = true; }  // By a write, or a get that is not sealed.
   void evict(std::uint32_t local_rank);
   bool poll();  // As Primary::poll.
 
@@ -65,6 +66,9 @@ class Holding {
   // The view has moved the shard, but the roles above are still those of the epoch before, until its log has ended.
   bool is_in_handover_ = false;
   bool lacks_gate_ = false;
+  bool was_used_ = false;  // Since the last poll.
+  Instant in_use_until_;
+  bool was_in_use_ = false;  // When this epoch began. Its repair is then taken to be awaited.
   Stream* own_ = nullptr;  // Set for a handover.
   // The latest moves, by Placement::handed_log, after which this node was released as the mirror, and said so.
   std::uint32_t released_ = 0, answered_ = 0;

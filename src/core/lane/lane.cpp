@@ -101,8 +101,9 @@ void Lane::handle(NodeId from, const wire::Retry& retry, Payload&) {
 
 void Lane::handle(NodeId from, const wire::AskRepair& ask, Payload&) {
   const Holding* mine = holding(ask.shard);
-  if (mine && mine->primary() && mine->placement().epoch == ask.epoch)
-    context_.send(from, wire::RepairSteps{ask.shard, ask.epoch, mine->primary()->repair_steps()});
+  if (!mine || !mine->primary() || mine->placement().epoch != ask.epoch) return;
+  mine->primary()->hurry_repair();
+  context_.send(from, wire::RepairSteps{ask.shard, ask.epoch, mine->primary()->repair_steps()});
 }
 
 void Lane::handle(NodeId from, const wire::RepairSteps& news, Payload&) {
@@ -157,6 +158,7 @@ Primary* Lane::primary_for(NodeId from, const Request& request) {
   if (!context_.owns(request.shard)) return nullptr;
   context_.repair_pace.on_request(request.action.bytes);
   Holding* mine = holding(request.shard);
+  if (mine && !request.action.has(Action::sealed)) mine->note_use();
   const bool leads = mine && mine->primary() && mine->placement().epoch == request.epoch;
   // An origin that knows of a failure is served only once this lane, too, has cut the failed node off.
   if (leads && request.failures <= context_.view->failures()) return mine->primary();

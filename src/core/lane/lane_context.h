@@ -7,8 +7,8 @@
 #include <optional>
 
 #include "core/outbox.h"
+#include "core/replication/repair_order.h"
 #include "core/replication/repair_pace.h"
-#include "core/replication/right_of_way.h"
 #include "core/view/view.h"
 #include "memory/node/heap.h"
 
@@ -26,7 +26,6 @@ struct LaneLimits {
   std::size_t trial_bytes = 64 * KiB;         // The least in a probe that tries a path. It fills the largest packet.
   std::size_t least_get_window = 256 * KiB;   // However late the answers come.
   std::size_t pack_images_from = 4 * KiB;     // The reader of fewer bytes waits for the round trip, and not for them.
-  std::size_t gives_way_from = 4 * KiB;       // A smaller request waits for no repair but its own shard's.
   std::size_t lend_from = kLendFrom;
   Duration holder_patience = 10ms;  // How long a request waits for a stripe before the gate is barred.
 
@@ -119,7 +118,7 @@ class LaneContext {
   std::uint64_t round = 1;         // Rises four times in a lease, while the lane waits for a peer.
   bool doubts_membership = false;  // As in NodeHeader.
   RepairPace repair_pace;
-  RightOfWay right_of_way;
+  RepairOrder repair_order;
   // For each node that has finished an op in this round after over a round: the least Work::accepted_in of those.
   std::map<NodeId, std::uint64_t> late_answers;
 

@@ -262,17 +262,6 @@ bool Stream::waits_since_before(std::uint64_t round) const {
   return false;
 }
 
-bool Stream::has_only_bulk() const {
-  const auto is_bulk = [this](const Request& request) {
-    const Action& action = request.work.action;
-    const bool has_data = action.verb == Verb::get || action.verb == Verb::put || action.verb == Verb::accumulate;
-    return is_empty_write(action) || (has_data && action.bytes >= context_.limits.gives_way_from);
-  };
-  for (const Requests* list : {&writes_, &unsent_gets_, &ready_, &held_})
-    if (!std::ranges::all_of(*list, is_bulk)) return false;
-  return true;
-}
-
 void Stream::give_up() {
   for (Requests* list : {&writes_, &gets_, &unsent_gets_, &aside_, &returned_, &ready_, &held_})
     while (!list->empty()) finish(*list, list->begin(), {0, FERRY_ERR_LOST});
@@ -290,10 +279,6 @@ bool Stream::on_view() {
   repair_steps_ = 0;
   timer_.cancel();
   if (!is_idle()) follow_repair();
-  if (old.is_being_repaired() && placement_.serves() && !is_idle())
-    gives_way_until_ = context_.outbox.now() + RightOfWay::kMostLeases * context_.view->rules().lease;
-  else
-    gives_way_until_ = {};
   start_over();
   return true;
 }

@@ -55,13 +55,6 @@ void Stream::start_over() {
 }
 
 void Stream::resume() {
-  const Instant now = context_.outbox.now();
-  if (now < gives_way_until_ && context_.right_of_way.is_claimed(*context_.view) && has_only_bulk()) {
-    ++context_.memory.entry(shard_).repair_news;  // No rank times out for this.
-    resume_at_ = context_.set_alarm(RightOfWay::next_look(*context_.view, now));
-    return;
-  }
-  gives_way_until_ = {};
   resume_at_ = kNever;
   pump();
 }

@@ -60,6 +60,9 @@ class Primary {
   bool has_local_writes() const { return gate_.log.has_ops(); }
   Instant next_poll() const { return std::min({retry_lock_at_, poll_at_, archive_at_}); }
   std::uint64_t repair_steps() const { return repair_ ? log_.durable() : 0; }
+  void hurry_repair() {
+    if (repair_) repair_->hurry();
+  }
   Archiver& archiver() { return archiver_; }
 
  private:

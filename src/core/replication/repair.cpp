@@ -1,5 +1,7 @@
 #include "core/replication/repair.h"
 
+#include <cmath>
+
 #include "base/debug/check.h"
 #include "base/debug/plant.h"
 #include "core/replication/digest.h"
@@ -8,6 +10,7 @@ namespace ferry {
 namespace {
 
 constexpr std::size_t kSmallChunk = 64 * KiB;
+constexpr Duration kPacedQueue = 125ms;  // About so long do others wait behind a repair that nothing waits for.
 
 // What an entry counts against the window. Zeros and digests take no room on the wire, but as much work as bytes.
 std::size_t cost_of(const wire::LogChunk& chunk) { return weight_of(chunk.range.end - chunk.range.begin); }
@@ -52,7 +55,20 @@ Repair::Repair(LaneContext& context, ShardId shard, Replica& replica, Replicatio
 // Until its first acknowledgement, the receiver may decline, or not know of this log and drop all that comes. So only
 // a little is sent, which is enough for a small shard to be copied in one go.
 bool Repair::has_room() const {
+  if (is_paced() && double(in_flight_) >= lately_delivered() + kMaxPayload) return false;
   return in_flight_ < (log_.durable() == 0 ? std::min(kSmallChunk, limits_.repair_window) : limits_.repair_window);
+}
+
+// Such a repair still takes what the link can carry, but builds no long queue before it.
+bool Repair::is_paced() const {
+  const Placement shard = context_.view->placement(shard_);
+  return !is_awaited_ && shard.is_being_repaired() && !shard.rejoining && shard.mirror != kNoNode &&
+         context_.view->are_apart(shard.primary, shard.mirror);
+}
+
+double Repair::lately_delivered() const {
+  const Duration span = kPacedQueue + 2 * context_.memory.header().pace.round_trip.load();
+  return delivered_ * std::exp(-1.0 * (context_.outbox.now() - delivered_at_) / span);
 }
 
 void Repair::advance() {
@@ -75,15 +91,20 @@ void Repair::send_tail() {
   stage_ = Stage::sent;
 }
 
-// A move can wait for the repairs of other shards, unless one of its holders is about to vanish. It does so only once,
+// A copy can wait for those that come before it, unless one of its holders is about to vanish. It does so only once,
 // and not for long, since a repair whose sender is silent never ends.
 bool Repair::gives_way() {
   const View& view = *context_.view;
   const Placement shard = view.placement(shard_);
-  if (!shard.serves() || view.is_leaving(shard.primary) || view.is_leaving(shard.mirror)) return false;
+  if (view.is_leaving(shard.primary) || view.is_leaving(shard.mirror)) return false;
   const Instant now = context_.outbox.now();
-  if (now >= gives_way_until_ || !context_.right_of_way.is_claimed(view)) return false;
-  gives_way_until_ = context_.set_alarm(std::min(gives_way_until_, now + RightOfWay::kMostLeases * view.rules().lease));
+  RepairOrder& order = context_.repair_order;
+  const auto is_busy = [&](NodeId node) { return order.has_urgent_beside(view, node); };
+  const bool comes_later =
+      shard.serves() ? order.has_any(view) : is_paced() && (is_busy(shard.primary) || is_busy(shard.mirror));
+  if (now >= gives_way_until_ || !comes_later) return false;
+  gives_way_until_ =
+      context_.set_alarm(std::min(gives_way_until_, now + RepairOrder::kMostLeases * view.rules().lease));
   return true;
 }
 
@@ -119,6 +140,8 @@ void Repair::on_logged(const wire::LogEntry& entry, bool listed) {
   const std::size_t cost = std::visit([](const auto& body) { return cost_of(body); }, entry);
   FERRY_CHECK(cost <= in_flight_);
   in_flight_ -= cost;
+  delivered_ = lately_delivered() + double(cost);
+  delivered_at_ = context_.outbox.now();
   FERRY_CHECK(!std::holds_alternative<wire::LogEnd>(entry) || (unsent_.empty() && in_flight_ == 0));
   if (position_of(entry).index == step_ends_at_) context_.repair_pace.on_step_acknowledged(context_.outbox.now());
   if (std::holds_alternative<wire::LogBegin>(entry)) compares_ = listed;

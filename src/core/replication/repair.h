@@ -32,6 +32,7 @@ class Repair {
   void advance();
   // The receiver has applied the entry, and has `listed` it in its acknowledgement or not.
   void on_logged(const wire::LogEntry& entry, bool listed);
+  void hurry() { is_awaited_ = true; }  // Requests wait for it, or are likely to.
   bool is_complete() const { return stage_ == Stage::whole; }
 
  private:
@@ -55,6 +56,8 @@ class Repair {
   bool still_exists(const ByteRange& blocks);
   Payload read(const ByteRange& range) const;
   bool has_room() const;
+  bool is_paced() const;
+  double lately_delivered() const;
   bool gives_way();
 
   LaneContext& context_;
@@ -66,6 +69,9 @@ class Repair {
   Stage stage_;
   std::size_t in_flight_ = 0;  // The cost of the entries that are not acknowledged.
   Instant gives_way_until_ = kNever;
+  bool is_awaited_ = kind_of(shard_) != ShardKind::general;
+  double delivered_ = 0;  // The cost of what was acknowledged. It fades from `delivered_at_` on.
+  Instant delivered_at_;
 
   const Tail* const tail_;  // Null if none is sent.
   std::size_t tail_sent_ = 0;

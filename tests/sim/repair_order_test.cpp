@@ -1,4 +1,4 @@
-// After a loss, bulk requests that have waited for one repair leave the links to the others.
+// After a loss, the copies for which something waits come first, and no request waits for the copy of another shard.
 #include "sim/scenario.h"
 
 namespace ferry::sim {
@@ -10,9 +10,8 @@ using enum Order::What;
 class TwoRepairs : public Scenario {
  protected:
   // Afterwards r3 has waited for the shard of r1, which serves again. The repair of r0's shard crawls.
-  void end_first_repair(Order::What what, std::uint32_t nodes_per_machine = 1) {
+  void end_first_repair(Order::What what) {
     start({.node_of = {0, 1, 2, 3, 4},
-           .nodes_per_machine = nodes_per_machine,
            .rules = {.lanes = 1, .mirror_width = 1, .lease = kLease, .expel = 40 * kLease},
            .limits = {.repair_window = 1, .image_bytes = 8}});
     job->crash(n1, is_crash_reported);
@@ -27,22 +26,8 @@ class TwoRepairs : public Scenario {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, TwoRepairs, testing::Combine(testing::Range(1, 4), testing::Values(true)));
 
-TEST_P(TwoRepairs, BulkDataWaitsForBothAndThatIsNewsToItsRank) {
+TEST_P(TwoRepairs, BulkDataWaitsOnlyForItsOwn) {
   end_first_repair(put);
-  const std::atomic<std::uint32_t>& news = job->agent(NodeId{3}).memory.entry(shard_of(r1)).repair_news;
-  const std::uint32_t before = news;
-  pass(kLease / 8);
-  EXPECT_GT(news, before);
-  EXPECT_FALSE(is_idle(r3));
-  job->network.slow_down(n0, placement(r0).mirror, {});
-  await([&] { return placement(r0).serves(); });
-  pass(kLease / 4);
-  EXPECT_TRUE(is_idle(r3));
-}
-
-TEST_P(TwoRepairs, NothingWaitsLongForTheRepairOfAnotherShard) {
-  end_first_repair(put);
-  pass(RightOfWay::kMostLeases * kLease);
   EXPECT_TRUE(placement(r0).is_being_repaired());
   EXPECT_TRUE(is_idle(r3));
 }
@@ -52,11 +37,44 @@ TEST_P(TwoRepairs, AnAtomicWaitsOnlyForItsOwn) {
   EXPECT_TRUE(is_idle(r3));
 }
 
-TEST_P(TwoRepairs, ARankThatHasNotWaitedIsNotHeldUp) {
-  end_first_repair(put);
-  issue(r4, put, r1);
-  pass(kLease / 4);
-  EXPECT_TRUE(is_idle(r4));
+// Both shards of r0 lose their mirror, and are copied over one slow link. That for sums has twice the bytes.
+class TwoKinds : public Scenario {
+ protected:
+  void lose_mirror(bool is_general_in_use) {
+    build({.node_of = {0, 1, 2, 3, 4},
+           .rules = {.lanes = 1, .mirror_width = 1, .lease = kLease, .expel = 40 * kLease},
+           .limits = {.repair_window = 1, .image_bytes = 64}});
+    job->open_further_shards();
+    for (std::uint32_t slot = 2; slot <= 3; ++slot)
+      job->give_all({alloc, {.id = SegmentId{kSegmentSlots + slot}, .mirrored_kind = ShardKind::sums}});
+    all(alloc);
+    pass(4 * kLease);
+    if (is_general_in_use) complete(r3, put);
+    for (const NodeId node : {n2, NodeId{3}, NodeId{4}}) job->network.slow_down(n0, node, kLease / 32);
+    job->crash(n1, true);
+    await([&] { return placement(r0).is_being_repaired() && placement(r0).mirror != kNoNode; });
+  }
+  bool sums_serve() { return job->view().placement(shard_of(r0, ShardKind::sums)).serves(); }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, TwoKinds, testing::Combine(testing::Range(1, 4), testing::Values(true)));
+
+TEST_P(TwoKinds, SumsComeBeforeWhatNothingWaitsFor) {
+  lose_mirror(false);
+  await([&] { return sums_serve() || placement(r0).serves(); });
+  EXPECT_FALSE(placement(r0).serves());
+  await([&] { return placement(r0).serves(); });
+}
+
+TEST_P(TwoKinds, ARepairThatIsAwaitedDoesNotRest) {
+  lose_mirror(false);
+  complete(r3, put);
+  EXPECT_FALSE(sums_serve());
+}
+
+TEST_P(TwoKinds, NorDoesThatOfAShardWhichWasInUse) {
+  lose_mirror(true);
+  await([&] { return placement(r0).serves(); });
+  EXPECT_FALSE(sums_serve());
 }
 
 // The shard of r3 has lost no copy.
@@ -93,11 +111,6 @@ TEST_P(MoveBesideRepair, GoesOnThoughThatNeverEnds) {
   vacate(Vacancy::drained);
   await([&] { return placement(r3).mirror != kMirror; });
   EXPECT_TRUE(placement(r0).is_being_repaired());
-}
-
-TEST_P(TwoRepairs, WithinOneMachineNoLinkIsKeptFree) {
-  end_first_repair(put, 5);
-  EXPECT_TRUE(is_idle(r3));
 }
 
 }  // namespace
