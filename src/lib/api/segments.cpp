@@ -8,6 +8,7 @@
 #include "lib/api/typed_collectives.h"
 #include "lib/collectives/absent_holders.h"
 #include "lib/collectives/allocation.h"
+#include "lib/collectives/further_shards.h"
 #include "lib/collectives/passing_shortage.h"
 #include "lib/partial_sums/fold.h"
 
@@ -210,6 +211,12 @@ Status try_to_create(Client& client, const Team& team, Rounds& rounds, SegmentKi
 
 Status create(Client& client, const Team& team, Rounds& rounds, SegmentKind kind, std::size_t bytes,
               Segment*& segment) {
+  if (kind.sums != FERRY_SUMS_SERIAL && !kind.unmirrored && team.id == client.world.id) {
+    bool is_usable = false;
+    const ShardId shard = shard_of(client.attachment.rank(), ShardKind::sums);
+    if (const Status status = open_further_shard(client.attachment, rounds, shard, is_usable)) return status;
+    if (is_usable) kind.mirrored_kind = ShardKind::sums;
+  }
   for (PassingShortage shortage(client.attachment, rounds);;) {
     bool lacks_room;
     const Status status = try_to_create(client, team, rounds, kind, bytes, segment, lacks_room);
@@ -287,9 +294,10 @@ Status begin_phase(Client& client, Rounds& rounds, Segment& segment) {
   });
   Segment* scratch;
   bool lacks_room;
+  SegmentKind kind{false, segment.sums, segment.quantum_exponent, SetPlace::kHeadBytes};
+  kind.mirrored_kind = segment.mirrored_kind;
   const Status status =
-      try_to_create(client, segment.team, rounds, {false, segment.sums, segment.quantum_exponent, SetPlace::kHeadBytes},
-                    sums ? sums->plan().bytes : 0, scratch, lacks_room);
+      try_to_create(client, segment.team, rounds, kind, sums ? sums->plan().bytes : 0, scratch, lacks_room);
   if (status == FERRY_ERR_NO_MEMORY) return FERRY_OK;
   if (status != FERRY_OK) return status;
   static_assert(kBlockBytes <= Window::kPieceBytes);

@@ -3,6 +3,7 @@
 #include "lib/api/segments.h"
 #include "lib/api/watched.h"
 #include "lib/collectives/allocation.h"
+#include "lib/collectives/further_shards.h"
 #include "lib/collectives/host.h"
 
 namespace ferry {
@@ -26,38 +27,67 @@ void for_each_output(std::span<const ferry_segment> handles, auto visit) {
     if (std::ranges::find(handles, at->id, &ferry_segment::id) == at) visit(SegmentId{at->id});
 }
 
-// The shards of failed ranks take tasks' writes too, so they need the same room as the others.
-Status make_room_for_the_failed(Client& client, Rounds& rounds, const Pool::Plan& plan, std::uint64_t room) {
+// Those that are not a rank's own part. The shards of failed ranks take tasks' writes too, so they need the same room
+// as the others.
+Status make_further_parts(Client& client, Rounds& rounds, const Pool::Plan& plan, std::uint64_t room) {
   const Segment& segment = *plan.hidden;
+  const Rank me = client.attachment.rank();
   Allocation allocation(client.attachment, client.rma, rounds);
+  const auto reserve = [&](ShardId shard, std::uint64_t bytes, std::uint64_t backed) {
+    rounds.refuse(allocation.reserve(segment.id, segment, shard, bytes, backed));
+  };
+  if (segment.is_also_general) reserve(shard_of(me), room, 0);
+  if (plan.host != me) return rounds.run();
+  const std::uint64_t ledger = ledger_bytes(plan.cells, client.attachment.ranks());
+  if (segment.has_ledger_apart) reserve(shard_of(me, ShardKind::ledger), ledger, ledger);
   const ParkingPlan parking = plan.parking(nullptr, client.attachment.ranks());
-  for (std::uint32_t rank = 0; rank < client.attachment.ranks() && plan.host == client.attachment.rank(); ++rank)
-    if (segment.sizes.of(Rank{rank}) == 0)
-      rounds.refuse(allocation.reserve(segment.id, segment, shard_of(Rank{rank}),
-                                       parking.bytes(Rank{rank}) + room, parking.head_bytes(Rank{rank})));
+  for (Rank rank{0}; room > 0 && raw(rank) < client.attachment.ranks(); rank = Rank{raw(rank) + 1}) {
+    if (segment.sizes.of(rank) == 0) reserve(segment.shard(rank), parking.bytes(rank) + room, parking.head_bytes(rank));
+    if (segment.is_also_general && rounds.went_without(rank)) reserve(shard_of(rank), room, 0);
+  }
   return rounds.run();
 }
 
+Status place_ledger(Client& client, Rounds& rounds, const SegmentKind& kind, Pool::Plan& plan) {
+  if (rounds.went_without(plan.host)) {
+    if (const Status status = choose_host(client.attachment, rounds, plan.host)) return status;
+  }
+  if (kind.unmirrored) return FERRY_OK;
+  return open_further_shard(client.attachment, rounds, shard_of(plan.host, ShardKind::ledger), plan.has_ledger_apart);
+}
+
 // Each part has room for parking, and for its shard's tallies (core/replication/receipts.h). The host's begins with the
-// counter and the cells. If the host fails meanwhile, another rank takes its place.
+// counter and the cells, if those get no shard of their own. If the host fails meanwhile, another rank takes its place.
 Status create_segment(Client& client, Rounds& rounds, SegmentKind kind, Pool::Plan& plan) {
   const std::uint64_t room = kind.tallies.room(Ledger::job_of(client.attachment)) * kTallyRoom;
   const Rank me = client.attachment.rank();
-  const bool is_lost = room > 0 && client.attachment.is_lost(shard_of(me));
+  const bool is_lost = room > 0 && client.attachment.is_lost(kind.shard(me));
   for (;;) {
-    if (rounds.went_without(plan.host)) {
-      if (const Status status = choose_host(client.attachment, rounds, plan.host)) return status;
-    }
+    if (const Status status = place_ledger(client, rounds, kind, plan)) return status;
+    kind.has_ledger_apart = plan.has_ledger_apart;
     const ParkingPlan parking = plan.parking(nullptr, client.attachment.ranks());
     kind.backed = parking.head_bytes(me);
     const std::uint64_t bytes = is_lost && plan.host != me ? 0 : parking.bytes(me) + room;
     if (const Status status = create(client, client.world, rounds, kind, bytes, plan.hidden)) return status;
-    const bool lacks_parts = room > 0 && rounds.survivors() < client.attachment.ranks();
-    const Status refusal = lacks_parts ? make_room_for_the_failed(client, rounds, plan, room) : FERRY_OK;
-    if (refusal == FERRY_OK && !rounds.went_without(plan.host)) return FERRY_OK;
+    const std::uint32_t failures = rounds.failures();
+    const bool lacks_parts =
+        kind.has_ledger_apart || kind.is_also_general || (room > 0 && rounds.survivors() < client.attachment.ranks());
+    const Status refusal = lacks_parts ? make_further_parts(client, rounds, plan, room) : FERRY_OK;
+    const bool has_all = !rounds.went_without(plan.host) && (!kind.is_also_general || rounds.failures() == failures);
+    if (refusal == FERRY_OK && has_all) return FERRY_OK;
     if (const Status status = destroy(client, rounds, *plan.hidden)) return status;
     if (refusal != FERRY_OK) return refusal;
   }
+}
+
+// Every shard that holds an output keeps tallies.
+SegmentKind hidden_kind_for(std::span<Segment* const> outputs) {
+  const auto any_is_in = [&](ShardKind kind) { return std::ranges::count(outputs, kind, &Segment::shard_kind) > 0; };
+  SegmentKind kind{.unmirrored = any_is_in(ShardKind::unmirrored), .sums = FERRY_SUMS_SERIAL};
+  if (kind.unmirrored || !any_is_in(ShardKind::sums)) return kind;
+  kind.mirrored_kind = ShardKind::sums;
+  kind.is_also_general = any_is_in(ShardKind::general);
+  return kind;
 }
 
 struct Offer {
@@ -98,7 +128,7 @@ Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
   Meetings::Room room(client.attachment);
   if (client.pool) rounds.refuse(explain(FERRY_ERR_STATE, "another pool is open"));
   for (const Segment* output : plan.outputs) refuse_unless_phase_can_begin(client, rounds, *output);
-  SegmentKind kind{.unmirrored = std::ranges::any_of(plan.outputs, &Segment::unmirrored), .sums = FERRY_SUMS_SERIAL};
+  const SegmentKind kind = hidden_kind_for(plan.outputs);
   const bool has_tallies = !kind.unmirrored && !plan.outputs.empty();
   std::vector<std::uint64_t> shard_bytes(has_tallies ? client.attachment.ranks() : 0);
   if (const Status status = rounds.run()) return status;  // After it, all ranks agree on `kind`.
@@ -108,8 +138,9 @@ Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
     if (const Status status = rounds.run(Combine::max, some)) return status;
     rest = rest.subspan(some.size());
   }
-  const std::uint64_t tallies = Ledger::affordable_tallies(client.attachment, shard_bytes);
-  const std::uint64_t parking = Ledger::affordable_parking(client.attachment, shard_bytes, tallies);
+  const std::uint64_t kinds = kind.is_also_general ? 2 : 1;
+  const std::uint64_t tallies = Ledger::affordable_tallies(client.attachment, shard_bytes, kinds);
+  const std::uint64_t parking = Ledger::affordable_parking(client.attachment, shard_bytes, kinds * tallies);
   Offer offer{tallies, has_tallies ? client.attachment.settings().tallies : 0,
               ParkingPlan::area_within(parking, client.attachment.memory().shape()), bid_to_host(client.attachment)};
   if (const Status status = rounds.run(Combine::min, std::as_writable_bytes(std::span(&offer, 1)))) return status;

@@ -507,10 +507,10 @@ ferry_status ferry_flush(int rank) {
     if (const Status status = client.check_rank(rank)) return status;
     const Metered metered(CallKind::flush);
     const Status status = client.rma.flusher.flush(Rank(rank));
-    const ShardId shard = shard_of(Rank(rank));
-    if (!client.attachment.is_lost(shard)) return status;
-    if (status == FERRY_ERR_INEXACT) client.rma.flusher.report_later(shard, status);  // It may be of other memory.
-    return explain_if_possible(FERRY_ERR_LOST, [&] { return client.attachment.describe(shard); });
+    const std::optional<ShardId> shard = client.attachment.lost_shard_of(Rank(rank));
+    if (!shard) return status;
+    if (status == FERRY_ERR_INEXACT) client.rma.flusher.report_later(*shard, status);  // It may be of other memory.
+    return explain_if_possible(FERRY_ERR_LOST, [&] { return client.attachment.describe(*shard); });
   });
 }
 

@@ -7,7 +7,7 @@
 
 namespace ferry {
 
-// After the round of an unsealing. Once it returns, some holder of each mirrored shard knows of every node that has
+// After the round of an unsealing. Once it returns, some holder of each general shard knows of every node that has
 // failed.
 inline void tell_absent_holders(const Rounds& rounds, const Attachment& attachment, Rma& rma) {
   const auto any_rank = [&](const auto& holds) {

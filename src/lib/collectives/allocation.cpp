@@ -147,7 +147,9 @@ void Allocation::drop_parts_of_failed(SegmentId id, const Segment& segment) {
 }
 
 void Allocation::drop(SegmentId id, const Segment& segment, Rank rank) {
-  rma_.routes.via_agent.send_control(segment.shard(rank), {.segment = id, .verb = Verb::drop}, {});
+  for (const ShardKind kind : kShardKinds)
+    if (const ShardId shard = shard_of(rank, kind); segment.is_in(kind) && attachment_.memory().has(shard))
+      rma_.routes.via_agent.send_control(shard, {.segment = id, .verb = Verb::drop}, {});
 }
 
 }  // namespace ferry

@@ -7,7 +7,7 @@ namespace ferry {
 
 // The lowest bid wins: that of the first rank whose mirrored memory is not lost, if there is one.
 inline std::uint64_t bid_to_host(const Attachment& attachment) {
-  return raw(attachment.rank()) + (attachment.is_lost(shard_of(attachment.rank())) ? kMaxRanks : 0);
+  return raw(attachment.rank()) + (attachment.lost_shard_of(attachment.rank()) ? kMaxRanks : 0);
 }
 inline Rank bidder_of(std::uint64_t bid) { return static_cast<Rank>(bid % kMaxRanks); }
 

@@ -24,8 +24,10 @@ inline std::optional<TaskTally> ask_for_tally(ShardId shard, const Receipt& ques
 // Each rank begins with its own shard, so that they do not all ask the same one at once.
 inline void shut_out_late_writes(const Attachment& attachment, Rma& rma) {
   for (std::uint32_t i = 0; i < attachment.ranks(); ++i)
-    for (const ShardKind kind : {ShardKind::general, ShardKind::unmirrored})
-      ask_for_tally(shard_of(Rank{(raw(attachment.rank()) + i) % attachment.ranks()}, kind), {}, rma);
+    for (const ShardKind kind : kShardKinds) {
+      const ShardId shard = shard_of(Rank{(raw(attachment.rank()) + i) % attachment.ranks()}, kind);
+      if (attachment.memory().has(shard)) ask_for_tally(shard, {}, rma);
+    }
 }
 
 }  // namespace ferry

@@ -6,10 +6,10 @@ namespace ferry {
 namespace {
 
 // Partial sums, whose segment is backed only in part, are counted with the segment that they are for.
-bool takes_exact_sums(const Segment& segment, bool unmirrored) {
+bool takes_exact_sums(const Segment& segment, ShardKind kind) {
   if (segment.sums != FERRY_SUMS_EXACT || segment.in_pool || segment.sealing != 0) return false;
   if (segment.backed != kMaxSegmentBytes) return false;
-  return segment.unmirrored == unmirrored || (!unmirrored && segment.partial_sums != nullptr);
+  return segment.shard_kind() == kind || (segment.mirrored_kind == kind && segment.partial_sums != nullptr);
 }
 
 }  // namespace
@@ -19,21 +19,18 @@ bool have_failed_ranks_left_range(std::uint32_t writers, const Team* owners, std
                                   const Attachment& attachment, Rma& rma) {
   if (writers == 0) return false;
   const Receipt question{.task = era, .inexact = true, .check = writers};
-  for (const bool unmirrored : {false, true}) {
+  for (const ShardKind kind : kShardKinds) {
     const Team* asked = nullptr;
     const auto has_left_range = [&](const Segment& segment) {
       const Team& team = segment.team;
-      if (!takes_exact_sums(segment, unmirrored)) return false;
+      if (!takes_exact_sums(segment, kind)) return false;
       if (asked != nullptr && (asked->id == team.id || asked->is_all_of(attachment.ranks()))) return false;
       if (!team.find([&](Rank rank) { return (writers & writer_bit(rank)) != 0; })) return false;
       asked = &team;
       for (std::uint32_t i = 0; i < attachment.ranks(); ++i) {
         const Rank owner{(raw(attachment.rank()) + i) % attachment.ranks()};
         if (!team.has(owner) || (owners != nullptr && !owners->has(owner))) continue;
-        if (ask_for_tally(shard_of(owner, unmirrored ? ShardKind::unmirrored : ShardKind::general), question, rma)
-                .value_or(TaskTally{})
-                .inexact)
-          return true;
+        if (ask_for_tally(shard_of(owner, kind), question, rma).value_or(TaskTally{}).inexact) return true;
       }
       return false;
     };

@@ -14,14 +14,24 @@ class WrittenShards {
  public:
   explicit WrittenShards(std::uint32_t ranks) : marks_(ranks) {}
 
+  // A set of one owner's shards.
+  class Kinds {
+   public:
+    void add(ShardId shard) { bits_ |= 1U << raw(kind_of(shard)); }
+    bool has(ShardKind kind) const { return (bits_ >> raw(kind) & 1U) != 0; }
+
+   private:
+    std::uint8_t bits_ = 0;
+  };
+
   // What this rank has done to the shards of one owner.
   struct Marks {
-    bool ever : 1;  // It has written the mirrored one.
+    Kinds ever;  // It has written them.
     // The others speak of writes that no flush has covered. An atomic that has given its old value needs none.
-    bool mirrored : 1, unmirrored : 1;
-    bool diverted : 1;  // One for this owner went to a partial sum.
-    bool hosted : 1;    // One went to a partial sum in this owner's shard. Only a fence covers all of those.
-    std::uint32_t node_failed_at : 27;  // As in PendingOp, the least among the `unmirrored` writes.
+    Kinds unflushed;
+    Kinds hosted;                  // One went to a partial sum in them. Only a fence covers all of those.
+    bool diverted;                 // One for this owner went to a partial sum.
+    std::uint32_t node_failed_at;  // As in PendingOp, the least among the unflushed writes to unmirrored memory.
   };
 
   // An unseen write counts only once it is done, since a fence may go without it until then.
@@ -29,16 +39,19 @@ class WrittenShards {
     if (!pending.is_write() || pending.kind == PendingOp::Kind::control) return;
     if (pending.cover != Cover::ordinary && !pending.op->is_done()) return;
     Marks& marks = marks_[raw(owner_of(pending.slot.shard))];
-    marks.ever |= !is_unmirrored(pending.slot.shard);
+    marks.ever.add(pending.slot.shard);
     if (pending.cover == Cover::parked) return;
     const Verb verb = pending.op->action.verb;
     if (verb != Verb::put && verb != Verb::accumulate && !pending.drops_old_value) return;
     if (!pending.is_diverted()) return note(pending.slot.shard, pending.node_failed_at);
-    marks.hosted = marks_[raw(owner_of(pending.destination))].diverted = true;
+    marks.hosted.add(pending.slot.shard);
+    marks_[raw(owner_of(pending.destination))].diverted = true;
     may_have_unflushed_.store(true, std::memory_order_release);
   }
 
-  void note_copy(ShardId shard) { marks_[raw(owner_of(shard))].ever = true, note(shard, 0); }  // That is parked there.
+  void note_copy(ShardId shard) {
+    marks_[raw(owner_of(shard))].ever.add(shard), note(shard, 0);
+  }  // That is parked there.
 
   // An atomic's request keeps its mark until one of the next two takes it, so that a wait can do away with it.
   void note_later(Request& request, ShardId shard) {
@@ -72,12 +85,9 @@ class WrittenShards {
  private:
   void note(ShardId shard, std::uint32_t node_failed_at) {
     Marks& marks = marks_[raw(owner_of(shard))];
-    if (is_unmirrored(shard)) {
-      if (!marks.unmirrored || node_failed_at < marks.node_failed_at) marks.node_failed_at = node_failed_at;
-      marks.unmirrored = true;
-    } else {
-      marks.mirrored = true;
-    }
+    if (is_unmirrored(shard) && (!marks.unflushed.has(ShardKind::unmirrored) || node_failed_at < marks.node_failed_at))
+      marks.node_failed_at = node_failed_at;
+    marks.unflushed.add(shard);
     may_have_unflushed_.store(true, std::memory_order_release);
   }
 

@@ -66,6 +66,12 @@ class Attachment {
   bool has_lost_agent() const;
   // Whether it can be used no more. An unmirrored one serves again once its rank is back, but without its old parts.
   bool is_lost(ShardId shard) const { return memory_->entry(shard).lost; }
+  // The rank's general shard or its shard for sums, if either is lost.
+  std::optional<ShardId> lost_shard_of(Rank rank) const {
+    for (const ShardKind kind : {ShardKind::general, ShardKind::sums})
+      if (is_lost(shard_of(rank, kind))) return shard_of(rank, kind);
+    return std::nullopt;
+  }
   // Whether what it held after the first so many failures is gone. That never becomes false again.
   bool is_lost_since(ShardId shard, std::uint32_t failures) const {
     return is_lost(shard) || (is_unmirrored(shard) && node_failed_at(owner_of(shard)) > failures);

@@ -98,9 +98,16 @@ struct SegmentKind {
   TallyPlan tallies;
   std::uint32_t failures_before = 0;  // The job's count. A node that fails later takes its unmirrored parts along.
   ShardKind mirrored_kind = ShardKind::general;
+  // A pool's own may have further parts: the counter and the cells in its host's shard for a ledger, and room for
+  // tallies in the general shards, if the outputs are in both kinds.
+  bool has_ledger_apart = false, is_also_general = false;
 
   ShardKind shard_kind() const { return unmirrored ? ShardKind::unmirrored : mirrored_kind; }
   ShardId shard(Rank owner) const { return shard_of(owner, shard_kind()); }  // That holds the rank's part.
+  bool is_in(ShardKind kind) const {
+    return kind == shard_kind() || (kind == ShardKind::ledger && has_ledger_apart) ||
+           (kind == ShardKind::general && is_also_general);
+  }
   bool has_tallies() const { return tallies.cells > 0; }
 };
 

@@ -53,7 +53,7 @@ PartialPlan::PartialPlan(const Attachment& attachment, const Segment& segment, s
   }
   sets = std::clamp(share / SetPlace::kBytes, std::uint64_t{1}, std::clamp(nodes.size(), kFewestSets, kMostSets));
   const std::uint64_t local_rank = std::ranges::find(hosts, attachment.rank()) - hosts.begin();
-  if (attachment.is_lost(shard_of(attachment.rank()))) return;
+  if (attachment.is_lost(shard_of(attachment.rank(), segment.mirrored_kind))) return;
   bytes = kMarkBytes;
   if (local_rank < std::min<std::uint64_t>(hosts.size(), sets))
     bytes = SetPlace::kHeadBytes + (sets + hosts.size() - 1 - local_rank) / hosts.size() * SetPlace::kBytes;

@@ -46,7 +46,9 @@ Status Flusher::flush(std::optional<Rank> target, Caller caller, WriteErrors::Ta
   }
   if (!writer_.has_written_mirrored_memory()) return FERRY_OK;
   if (const Status status = wait_for_right_to_confirm()) return status;
-  const bool unprotected = target ? memory.entry(shard_of(*target)).unprotected : memory.header().unprotected;
+  const auto is_unprotected = [&](ShardKind kind) { return memory.entry(shard_of(*target, kind)).unprotected.load(); };
+  const bool unprotected = target ? is_unprotected(ShardKind::general) || is_unprotected(ShardKind::sums)
+                                  : memory.header().unprotected.load();
   return unprotected ? FERRY_ERR_UNPROTECTED : FERRY_OK;
 }
 
@@ -78,21 +80,25 @@ Status Flusher::check_copies(Lock& lock, std::optional<Rank> target, bool report
   const std::uint32_t first = is_narrow ? raw(*target) : 0, end = is_narrow ? first + 1 : attachment_.ranks();
   for (Rank owner{first}; raw(owner) < end; owner = Rank{raw(owner) + 1}) {
     const WrittenShards::Marks marks = written.of(owner);
-    const bool is_covered = target.value_or(owner) == owner, has_sums = marks.hosted && !is_narrow;
-    if (is_covered && marks.unmirrored &&
+    const bool is_covered = target.value_or(owner) == owner;
+    if (is_covered && marks.unflushed.has(ShardKind::unmirrored) &&
         attachment_.is_lost_since(shard_of(owner, ShardKind::unmirrored), marks.node_failed_at))
       errors.add(shard_of(owner, ShardKind::unmirrored), FERRY_ERR_LOST);
-    if (!(is_covered && marks.ever) && !has_sums) continue;
-    const ShardEntry& entry = memory.entry(shard_of(owner));
-    const ShardId shard = shard_of(owner), destination = shard_of(target.value_or(owner));
-    const bool is_unflushed = has_sums || marks.mirrored;
-    if (is_unflushed ? entry.awaits_holder : entry.awaits_second_copy) {
-      if (const Status status = ask_for_two_copies(lock, shard, destination, is_unflushed || reports_old_loss))
-        return status;
-      has_asked = true;
-    } else if (is_unflushed) {
-      if (entry.unprotected) errors.add(destination, FERRY_ERR_UNPROTECTED);
-      if (attachment_.is_lost(shard)) errors.add(destination, FERRY_ERR_LOST);
+    for (const ShardKind kind : kMirroredKinds) {
+      const bool has_sums = marks.hosted.has(kind) && !is_narrow;
+      if (!(is_covered && marks.ever.has(kind)) && !has_sums) continue;
+      const ShardEntry& entry = memory.entry(shard_of(owner, kind));
+      const ShardId shard = shard_of(owner, kind),
+                    destination = target.value_or(owner) == owner ? shard : shard_of(*target);
+      const bool is_unflushed = has_sums || marks.unflushed.has(kind);
+      if (is_unflushed ? entry.awaits_holder : entry.awaits_second_copy) {
+        if (const Status status = ask_for_two_copies(lock, shard, destination, is_unflushed || reports_old_loss))
+          return status;
+        has_asked = true;
+      } else if (is_unflushed) {
+        if (entry.unprotected) errors.add(destination, FERRY_ERR_UNPROTECTED);
+        if (attachment_.is_lost(shard)) errors.add(destination, FERRY_ERR_LOST);
+      }
     }
   }
   return FERRY_OK;

@@ -157,9 +157,9 @@ Status Mutexes::await_cut_off(Rank failed) {
   const std::uint32_t failures = attachment_.memory().entry(failed).node_failed_at;
   if (failures <= cut_off_) return FERRY_OK;
   for (std::uint32_t rank = 0; rank < attachment_.ranks(); ++rank)
-    for (const ShardKind kind : {ShardKind::general, ShardKind::unmirrored}) {
+    for (const ShardKind kind : kShardKinds) {
       const ShardId shard = shard_of(Rank{rank}, kind);
-      const Status status = ask(shard);
+      const Status status = attachment_.memory().has(shard) ? ask(shard) : FERRY_OK;
       if (status != FERRY_OK && status != FERRY_ERR_LOST) return refuse_if_timed_out(status, attachment_, shard);
     }
   cut_off_ = failures;

@@ -206,13 +206,16 @@ PackingFacts PieceWriter::packing_facts(ShardId shard, const Action& action) con
   return facts;
 }
 
-// Writes to one target apply in the order issued. But a target has two shards, mirrored and unmirrored, its partial
+// Writes to one target apply in the order issued. But a target has several shards, its partial
 // sums lie in yet others, and the agent keeps order only within a shard. So a write waits until the earlier ones that
 // went to the same target by another shard are finished.
 Status PieceWriter::wait_for_other_shards(Lock& lock, ShardId shard, ShardId destination) {
-  if (shard == destination && !in_flight_.may_have_diverted_writes())
-    return wait_for_writes(
-        lock, shard_of(owner_of(shard), is_unmirrored(shard) ? ShardKind::general : ShardKind::unmirrored));
+  const auto has_writes = [&](ShardKind kind) {
+    return kind != kind_of(shard) && in_flight_.has_writes(shard_of(owner_of(shard), kind));
+  };
+  constexpr std::array kSeen{ShardKind::general, ShardKind::unmirrored, ShardKind::sums};
+  if (shard == destination && !in_flight_.may_have_diverted_writes() && std::ranges::none_of(kSeen, has_writes))
+    return FERRY_OK;
   const Status status = in_flight_.wait(lock, Timeout::usual(attachment_), [&](const PendingOp& pending) {
     return pending.is_write() && pending.cover == Cover::ordinary &&
            owner_of(pending.destination) == owner_of(destination) && pending.slot.shard != shard;

@@ -35,11 +35,10 @@ std::uint64_t affordable_growth(const Attachment& attachment, std::span<const st
 // holds, a moment late, and speaks for the ranks that have failed.
 void Ledger::measure_shards(const Attachment& attachment, SegmentTable& segments, std::span<std::uint64_t> bytes) {
   const NodeMemory& memory = attachment.memory();
-  for (std::uint32_t rank = 0; rank < bytes.size(); ++rank) {
-    const auto holders = attachment.holders_of(shard_of(Rank{rank}));
-    const bool is_here = std::ranges::count(holders, memory.shape().node) > 0;
-    bytes[rank] = is_here && Rank{rank} != attachment.rank() ? memory.entry(shard_of(Rank{rank})).copy_bytes.load() : 0;
-  }
+  memory.for_each_mirrored([&](ShardId shard) {
+    const bool is_here = std::ranges::count(attachment.holders_of(shard), memory.shape().node) > 0;
+    if (is_here && owner_of(shard) != attachment.rank()) bytes[raw(owner_of(shard))] += memory.entry(shard).copy_bytes;
+  });
   segments.for_each([&](const Segment& segment) {
     if (!segment.unmirrored) bytes[raw(attachment.rank())] += round_up(segment.sizes.of(attachment.rank()), kPageBytes);
   });
@@ -47,10 +46,11 @@ void Ledger::measure_shards(const Attachment& attachment, SegmentTable& segments
 
 // Tallies get at least enough for two cells a rank. This is only an offer: the allocation that follows decides whether
 // it fits.
-std::uint64_t Ledger::affordable_tallies(const Attachment& attachment, std::span<const std::uint64_t> shard_bytes) {
+std::uint64_t Ledger::affordable_tallies(const Attachment& attachment, std::span<const std::uint64_t> shard_bytes,
+                                         std::uint64_t kinds) {
   const std::uint64_t ranks = attachment.ranks(), most = ranks + std::min<std::uint64_t>(1024 * ranks, 65536);
   if (shard_bytes.empty()) return most;
-  const std::uint64_t for_each_copy = std::max(affordable_growth(attachment, shard_bytes),
+  const std::uint64_t for_each_copy = std::max(affordable_growth(attachment, shard_bytes) / kinds,
                                                std::min<std::uint64_t>(2 * ranks, kLeastSharedRoom) * kTallyRoom);
   return std::min(most, round_up(for_each_copy, kPageBytes) / kTallyRoom);
 }
@@ -64,7 +64,8 @@ std::uint64_t Ledger::affordable_parking(const Attachment& attachment, std::span
 Ledger::Ledger(const Attachment& attachment, Rma& rma, const Segment& segment, Rank host, std::uint64_t cells)
     : attachment_(attachment),
       rma_(rma),
-      host_{&segment, segment.shard(host), ledger_bytes(cells, attachment.ranks())},
+      host_{&segment, segment.has_ledger_apart ? shard_of(host, ShardKind::ledger) : segment.shard(host),
+            ledger_bytes(cells, attachment.ranks())},
       cells_(cells) {}
 
 // ---- The counter and the cells ----
@@ -225,16 +226,22 @@ Status Ledger::gather(const Receipt& name, Gathering& gathering, Resumable& pend
   constexpr std::uint32_t kShardsAtOnce = 128;
   const TallyPlan& plan = host_.segment->tallies;
   const TallyPlan::Job job = job_of(attachment_);
-  const std::uint32_t archives = plan.is_visitor(name.cell) ? std::min(job.lanes, job.ranks) : 0;
+  const std::uint32_t kinds = host_.segment->is_also_general ? 2 : 1, shards = kinds * job.ranks;
+  const std::uint32_t archives = plan.is_visitor(name.cell) ? kinds * std::min(job.lanes, job.ranks) : 0;
+  const auto shard_at = [&](std::uint32_t index) {
+    const ShardKind kind = index % kinds == 0 ? host_.segment->shard_kind() : ShardKind::general;
+    return index < shards ? shard_of(Rank{index / kinds}, kind)
+                          : plan.archive_of(name.cell, (index - shards) / kinds, job, kind);
+  };
   auto& [first, tallies, counted, only] = gathering;
-  for (; first < job.ranks + archives; first += tallies.size()) {
-    const bool reads_archives = first == job.ranks;
+  for (; first < shards + archives; first += tallies.size()) {
+    const bool reads_archives = first == shards;
     Status status = FERRY_OK;
     if (pending.request == RequestId::none) {
-      tallies.assign(reads_archives ? archives : std::min(kShardsAtOnce, job.ranks - first), {});
+      tallies.assign(reads_archives ? archives : std::min(kShardsAtOnce, shards - first), {});
       pending.request = rma_.requests.open();
       for (std::uint32_t i = 0; i < tallies.size() && status == FERRY_OK; ++i) {
-        const ShardId shard = reads_archives ? plan.archive_of(name.cell, i, job) : shard_of(Rank{first + i});
+        const ShardId shard = shard_at(first + i);
         if (!reads_archives && !only.empty() && !only.contains(shard)) continue;
         status = rma_.routes.via_agent.send_for_tally(shard, name, tallies[i], pending.request);
       }
@@ -244,7 +251,7 @@ Status Ledger::gather(const Receipt& name, Gathering& gathering, Resumable& pend
     rma_.requests.abandon(std::exchange(pending.request, {}));
     if (status != FERRY_OK && (status != FERRY_ERR_LOST || reads_archives)) return status;
     for (std::uint32_t i = 0; i < tallies.size(); ++i)
-      counted.add(archives > 0 ? Counted::kAnyHome : shard_of(Rank{first + i}), tallies[i]);
+      counted.add(archives > 0 ? Counted::kAnyHome : shard_at(first + i), tallies[i]);
   }
   const NodeMemory& memory = attachment_.memory();
   for (std::uint32_t writer = 0; memory.shape().nodes == 1 && writer < memory.shape().local_ranks; ++writer)

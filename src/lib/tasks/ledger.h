@@ -28,11 +28,13 @@ class Ledger {
   static constexpr std::uint32_t kLeastSharedRoom = 512;
   static TallyPlan::Job job_of(const Attachment& rank) { return {rank.ranks(), rank.memory().header().lanes}; }
 
-  // What this rank knows of the size of each rank's mirrored shard. The largest that any rank says is the size.
+  // What this rank knows of the size of each rank's mirrored shards together. The largest that any rank says is the
+  // size.
   static void measure_shards(const Attachment& attachment, SegmentTable& segments, std::span<std::uint64_t> bytes);
   // How many tallies this rank's node would let each copy have room for. The pool takes the least that any rank says.
-  // One without tallies has no `shard_bytes`.
-  static std::uint64_t affordable_tallies(const Attachment& attachment, std::span<const std::uint64_t> shard_bytes);
+  // One without tallies has no `shard_bytes`. They are kept in so many `kinds` of shard.
+  static std::uint64_t affordable_tallies(const Attachment& attachment, std::span<const std::uint64_t> shard_bytes,
+                                          std::uint64_t kinds);
   // How much more each copy may take, beside room for that many.
   static std::uint64_t affordable_parking(const Attachment& attachment, std::span<const std::uint64_t> shard_bytes,
                                           std::uint64_t tallies);

@@ -1,6 +1,6 @@
 // Where the ranks of a pool may park (lib/rma/parking.h). It is in the pool's hidden segment:
 //
-//   a rank's part:  the ledger, if it is the host | directories | areas | the room for tallies
+//   a rank's part:  the ledger, if that is here | directories | areas | the room for tallies
 //
 // A rank's areas are in the parts of the next few ranks of its node, itself first, whose mirrors are on different
 // nodes.

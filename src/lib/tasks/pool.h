@@ -35,11 +35,12 @@ class Pool {
     SegmentId id;                    // Of the hidden segment.
     std::uint32_t cells;
     Rank host;
+    bool has_ledger_apart;                 // As in SegmentKind.
     std::uint32_t failures_before_claims;  // No rank among these can have claimed a task.
     std::uint32_t area_bytes;              // As in ParkingPlan.
 
     ParkingPlan parking(const Segment* hidden, std::uint32_t ranks) const {
-      return {hidden, host, ledger_bytes(cells, ranks), area_bytes};
+      return {hidden, host, has_ledger_apart ? 0 : ledger_bytes(cells, ranks), area_bytes};
     }
   };
   struct Plan : Terms {

@@ -25,11 +25,10 @@ bool has_overflowed(const PoolRecord& pool) {
 void PoolRecord::note_reserves(const View& view) {
   std::uint32_t living = 0;
   bool has_spare_node = view.has_ranks_apart() && !view.is_log_exposed();
-  for (Rank rank{0}; raw(rank) < view.layout().ranks(); rank = Rank{raw(rank) + 1}) {
-    const Placement shard = view.placement(shard_of(rank));
+  for (Rank rank{0}; raw(rank) < view.layout().ranks(); rank = Rank{raw(rank) + 1})
     living += view.failed_at(rank) == 0 ? 1 : 0;
-    has_spare_node &= !shard.is_unprotected() && !is_huddled(view, shard);
-  }
+  for (const ShardId shard : view.shards())
+    has_spare_node &= !view.placement(shard).is_unprotected() && !is_huddled(view, view.placement(shard));
   if (living <= 1) failures_with_one_rank = view.failures();
   if (!has_spare_node) failures_without_spare_node = view.failures();
 }
@@ -64,10 +63,9 @@ ferry_status PoolUser::collective(const char* name, Call body) {
 
 bool PoolUser::has_lost_memory() const {
   return std::ranges::any_of(cluster_.processes, [this](const Process& owner) {
-    const auto is_lost = [&](ShardKind kind) {
-      return cluster_.view().placement(shard_of(owner.rank, kind)).state == PlacementState::lost;
-    };
-    return is_lost(ShardKind::general) || (is_lost(ShardKind::unmirrored) && script_.has_unmirrored_output());
+    const Placement unmirrored = cluster_.view().placement(shard_of(owner.rank, ShardKind::unmirrored));
+    return cluster_.has_lost_shard(owner.rank) ||
+           (unmirrored.state == PlacementState::lost && script_.has_unmirrored_output());
   });
 }
 

@@ -1,0 +1,47 @@
+// Agrees on whether a new segment can use a shard for sums or for a ledger. The job gets those only when it needs them.
+// They are only for speed, so no allocation waits long for the event log. See journal/shards-for-sums.md.
+#pragma once
+
+#include <thread>
+
+#include "lib/collectives/rounds.h"
+
+namespace ferry {
+
+// The view opens no shard while one lacks its second copy.
+inline void await_opening(const Attachment& attachment, ShardId shard) {
+  const NodeHeader& header = attachment.memory().header();
+  const auto may_come = [&] {
+    return header.shards_at_risk.get() == 0 && !header.unprotected && Clock::now() < header.in_job_until.load();
+  };
+  Timeout timeout(attachment.settings().lease);
+  while (!attachment.memory().has(shard) && may_come() && timeout.check(attachment) == FERRY_OK)
+    std::this_thread::sleep_for(nap_after(timeout.waited(), 100us));
+}
+
+// For the whole job. It takes one round, or two if some node does not know the shard yet. A round waits for the lanes
+// of each node to have its view, so they all know the shard if `is_usable`.
+inline Status open_further_shard(const Attachment& attachment, Rounds& rounds, ShardId shard, bool& is_usable) {
+  constexpr std::uint64_t kIsUnknown = 1, kIsLost = 2;
+  const NodeMemory& memory = attachment.memory();
+  const auto vote = [&] {
+    const bool is_lost = attachment.is_lost(shard) && !attachment.is_lost(shard_of(owner_of(shard)));
+    rounds.flags = !memory.has(shard) ? kIsUnknown : is_lost ? kIsLost : 0;
+    return rounds.run();
+  };
+  is_usable = false;
+  if (memory.shape().nodes == 1) return FERRY_OK;
+  if (const Status status = vote()) return status;
+  if (rounds.flags == kIsUnknown) {
+    if (rounds.first_survivor() == attachment.rank()) {
+      memory.header().wanted_shard = shard;
+      attachment.ring(NodeHeader::kConductor);
+    }
+    await_opening(attachment, shard);
+    if (const Status status = vote()) return status;
+  }
+  is_usable = std::exchange(rounds.flags, 0) == 0;
+  return FERRY_OK;
+}
+
+}  // namespace ferry
