@@ -121,7 +121,6 @@ class Stream {
   void finish(Requests& list, Requests::iterator request, Result result);
   bool is_waiting() const { return !writes_.empty() || !gets_.empty() || !unsent_gets_.empty(); }
   bool waits_since_before(std::uint64_t round) const;
-  bool has_only_bulk() const;
   bool is_idle() const { return held_.empty() && ready_.empty() && !is_waiting(); }
   std::uint64_t sent() const { return unsent_ == writes_.end() ? numbered_ : unsent_->sequence - 1; }
   bool is_returning() const { return acked_ < put_off_until_; }
@@ -156,7 +155,6 @@ class Stream {
   std::uint32_t attempt_ = 0;
   std::uint64_t attempt_from_ = 0;  // Writes with lower numbers were last sent in earlier attempts.
   Instant resume_at_ = kNever;      // Otherwise, nothing is sent until then.
-  Instant gives_way_until_;         // At the latest. See RightOfWay.
   Instant retry_blocked_at_ = kNever;
   Instant witness_due_ = kNever;  // No later than that of any of gets_.
   Instant ask_at_ = kNever;  // How far the repair has come.
