@@ -142,7 +142,8 @@ TEST(InexactPool, WarnsOfASumThatComesBackInAMerge) {
   job.crash_rank(1);
   job.on(0, [=] { put(word, 1), flush(1); });
   job.crash_node(2);
-  await("the failover", [&] { return job.counter(0, &ferry_counters::failovers) >= 4; });
+  // Node 1 had five shards: those of ranks 0 and 1, general and for sums, and the ledger's.
+  await("the failover", [&] { return job.counter(0, &ferry_counters::failovers) >= 5 + 2; });
   job.resume(1);
   expect_warning(job, to);
 }

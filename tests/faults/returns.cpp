@@ -356,7 +356,7 @@ TEST(Pause, OfOneOfTwoNodesOnlyDelaysAPoolAndItsEnd) {
   static ferry_tasks pool;
   job.on_all([=] { ASSERT_OK(patiently([=] { return ferry_tasks_begin(100, &sum.segment, 1, &pool); })); });
   job.pause_node(1);
-  await("node 0 to go on alone", [&] { return job.counter(0, &ferry_counters::failovers) >= 2; });
+  await("node 0 to go on alone", [&] { return job.counter(0, &ferry_counters::failovers) >= 3; });
   job.start_all([=] {
     int64_t task;
     ferry_status status;
@@ -385,7 +385,7 @@ TEST(Pause, OfOneOfTwoNodesFailsNoCallOfATask) {
   job.on_all([=] { ASSERT_OK(patiently([=] { return ferry_tasks_begin(1, &sum.segment, 1, &pool); })); });
   job.on(0, [] { EXPECT_OK(patiently([] { return ferry_tasks_next(pool, &task); })); });
   job.pause_node(1);
-  await("node 0 to go on alone", [&] { return job.counter(0, &ferry_counters::failovers) >= 2; });
+  await("node 0 to go on alone", [&] { return job.counter(0, &ferry_counters::failovers) >= 3; });
   job.start(0, [=] {
     for (int term = 0; term < 2; ++term) {
       int64_t value = 0;

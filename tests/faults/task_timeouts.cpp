@@ -28,7 +28,8 @@ class TaskInAPause : public testing::TestWithParam<bool> {
       EXPECT_OK(add(sum, 1000));
     });
     job.pause_node(1);
-    await("node 0 to go on alone", [&] { return job.counter(0, &ferry_counters::failovers) >= 2; });
+    const uint64_t shards = GetParam() ? 2 : 3;  // A mirrored pool has one for its ledger.
+    await("node 0 to go on alone", [&] { return job.counter(0, &ferry_counters::failovers) >= shards; });
   }
 
   Job job{{2, 1, {"FERRY_LEASE=500ms", "FERRY_EXPEL=10min", "FERRY_TIMEOUT=1s", "FERRY_STAGING=1MiB"}}};

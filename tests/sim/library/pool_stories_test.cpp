@@ -156,8 +156,9 @@ TEST_P(PoolStory, ACopyHasOnlyAFewTalliesHoweverManyTasksAddToIt) {
   std::size_t most = 0;
   const auto is_half_done = [&] {
     for (const Process& process : job->processes)
-      if (const auto& lane = process.agent().lanes[0].lane; lane && lane->copy_of(shard_of(process.rank)))
-        most = std::max(most, lane->copy_of(shard_of(process.rank))->receipts().size());
+      for (const ShardKind kind : kMirroredKinds)
+        if (const auto& lane = process.agent().lanes[0].lane; lane && lane->copy_of(shard_of(process.rank, kind)))
+          most = std::max(most, lane->copy_of(shard_of(process.rank, kind))->receipts().size());
     return record->begun[50] > 0;
   };
   EXPECT_TRUE(job->run_until(is_half_done));
