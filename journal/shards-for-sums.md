@@ -62,6 +62,16 @@ The model gave such a repair a tenth of the link. That cannot restore two copies
 asked 46 times where `Background.ThoseWhoWaitAskOnlyAsOftenAsTheirTimeoutNeeds` allows 12. No message is needed: both holders know whether the
 shard was in use just before. A rank that waits for a shard which was not is heard after a quarter of its timeout, as before.
 
+## Measured
+
+`bench/slow-links --seconds 10` on four cores of a busy host, one verified run each. The new build also has parking, which hides the lease, and a
+quicker change of etcd's member. So the gain is that of all three. The old build is `fb17c317`.
+
+| | Longest wait, s: old; new | Two copies again after, s | Median claim, ms |
+|---|--:|--:|--:|
+| `cut-small`, 32 MiB a machine | 1.82; 0.17 | 1.16; 1.25 | 3.8; 4.5 |
+| `cut-large`, 512 MiB | 2.86; 0.53 | 2.90; 2.65 | 3.9; 5.0 |
+
 ## What is left
 
 - **A claim still shares its connections.** It has its own stream and log, waits for no sum, and passes flow control. But on each of its four legs it

@@ -206,9 +206,9 @@ PackingFacts PieceWriter::packing_facts(ShardId shard, const Action& action) con
   return facts;
 }
 
-// Writes to one target apply in the order issued. But a target has several shards, its partial
-// sums lie in yet others, and the agent keeps order only within a shard. So a write waits until the earlier ones that
-// went to the same target by another shard are finished.
+// Writes to one target apply in the order issued. But a target has several shards, its partial sums lie in yet others,
+// and the agent keeps order only within a shard. So a write waits until the earlier ones that went to the same target
+// by another shard are finished.
 Status PieceWriter::wait_for_other_shards(Lock& lock, ShardId shard, ShardId destination) {
   const auto has_writes = [&](ShardKind kind) {
     return kind != kind_of(shard) && in_flight_.has_writes(shard_of(owner_of(shard), kind));
