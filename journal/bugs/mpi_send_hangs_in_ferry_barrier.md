@@ -6,7 +6,7 @@
 **Cause.** MPI moves a long message only while both ranks call it, and ferry slept.
 
 **Fix.** `ferry_init_mpi` gives the library a function that probes MPI. Every wait calls it after 200 µs, at each look at its clock.
-Waits for ranks and values then nap for at most 1 ms; waits for an agent keep their 50 ms. The probe asks the rank itself for an
+Waits for ranks, values and mutexes then nap for at most 1 ms; waits for an agent keep their 50 ms. The probe asks the rank itself for an
 unlikely tag, so it needs no communicator of its own, and names no rank that may have failed. Python passes the addresses of MPI's
 functions, since a callback into Python would need the interpreter's lock, and swallow Ctrl-C. Fortran calls `ferry_set_progress`.
 
@@ -16,5 +16,5 @@ functions, since a callback into Python would need the interpreter's lock, and s
 
 **Cost.** Under MPI a waiting rank wakes a thousand times a second. 16 MiB took 15 to 30 ms under Open MPI, and 50 to 65 ms under MPICH.
 
-**What is left.** The naps of `ferry_lock` do not call it. With `MPI_THREAD_SERIALIZED` ferry cannot know whether another thread is in MPI, and does not call it. A program that
+**What is left.** With `MPI_THREAD_SERIALIZED` ferry cannot know whether another thread is in MPI, and does not call it. A program that
 polls with gets or `ferry_test` must call MPI in its loop.

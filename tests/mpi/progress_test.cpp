@@ -72,4 +72,12 @@ TEST(MpiMovesOn, WhileAValueIsAwaited) {
   }
 }
 
+TEST(MpiMovesOn, WhileAMutexIsAwaited) {
+  const ferry_address mutex{words, 1, 8};
+  const auto lock = [&] { EXPECT_EQ(ferry_lock(mutex), FERRY_OK); };
+  const auto unlock = [&] { EXPECT_EQ(ferry_unlock(mutex), FERRY_OK); };
+  if (ferry_rank() == 3) lock();
+  while_a_message_is_open([&] { lock(), unlock(); }, [&] { ferry_rank() == 3 ? unlock() : void(); });
+}
+
 }  // namespace

@@ -54,7 +54,7 @@ Status Mutexes::await_turn(const Target& target, std::size_t offset, Seat& seat,
     return other.second.state == Seat::locking && since < seat.since && Clock::now() - since >= kLongWait;
   };
   Timeout timeout = Timeout::usual(attachment_);
-  for (std::unique_lock lock(mutex_);; turn_ended_.wait_for(lock, Timeout::kSlice)) {
+  for (std::unique_lock lock(mutex_);; turn_ended_.wait_for(lock, Progress::nap(Timeout::kSlice))) {
     if (std::exchange(seat.has_moved_up, false)) held_since = Clock::now(), timeout.restart();
     const auto seats = seats_at(target, offset);
     if (std::none_of(seats[0], seats[1], goes_first)) return FERRY_OK;
@@ -123,7 +123,7 @@ Status Mutexes::acquire(const Target& target, std::size_t offset, Seats::iterato
     if (asked - held_since >= timeout)
       return explain(FERRY_ERR_UNREACHABLE, "rank " + std::to_string(raw(hold.rank())) + " still holds the mutex");
     Meters::sleeping_on_mutex(target.shard, hold.rank());
-    std::this_thread::sleep_for(nap);
+    Progress::sleep_for(nap);
   }
 } catch (const std::bad_alloc&) {
   return FERRY_ERR_NO_MEMORY;
