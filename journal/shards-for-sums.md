@@ -72,6 +72,9 @@ quicker change of etcd's member. So the gain is that of all three. The old build
 | `cut-small`, 32 MiB a machine | 1.82; 0.17 | 1.16; 1.25 | 3.8; 4.5 |
 | `cut-large`, 512 MiB | 2.86; 0.53 | 2.90; 2.65 | 3.9; 5.0 |
 
+On even links (`even-8`, two runs each) the rate was 6,446 and is 6,380, or 0.99. **The median claim hardly changed,** from 44.6 to 42.5 ms. So on the rig
+its stream and its log were not the queues that matter. We have not measured which of those below is.
+
 ## What is left
 
 - **A claim still shares its connections.** It has its own stream and log, waits for no sum, and passes flow control. But on each of its four legs it
