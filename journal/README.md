@@ -57,6 +57,9 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [what-users-type](what-users-type.md) | Numbers, unknown variables, Slurm's shells, and paths that look like URLs |
 | [lifetimes](lifetimes.md) | Knowing that a node, a job or a group has ended |
 | [clusters-as-they-are](clusters-as-they-are.md) | Slurm with no set-up, Global Arrays 5.9, and older systems |
+| [tamm](tamm.md) | TAMM on `libarmci`: what ComEx allows, Global Arrays by CMake, and times against MPI-PR |
+| [ranks-output](ranks-output.md) | Labelled lines, or a file for each rank |
+| [profile](profile.md) | What the profile times and keeps, and what it costs |
 | [armci](armci.md) | Global Arrays and NWChem, and starting under MPI |
 | [slabs](slabs.md) | Making and freeing arrays of uneven sizes |
 | [saves](saves.md) | Restarting from disk, and a save that a crash cannot tear |
@@ -90,6 +93,7 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [dealing](dealing.md) | Mirrors are dealt by the links' speeds |
 | [any-lane](any-lane.md) | Any lane answers a get |
 | [python-tiles](python-tiles.md) | Tiles that take their own room, and small arrays that are cheap |
+| [python-speed](python-speed.md) | One round for an operation, rows that travel whole, and how far Python's arrays remain from mpi4py |
 | [python-einsum](python-einsum.md) | Contractions in one line |
 | [crowds](crowds.md) | Crowds: many threads, many accesses, many rivals for a mutex |
 | [collectives](collectives.md) | Collectives at MPI's speed |
@@ -119,6 +123,9 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [epoll-or-io-uring](epoll-or-io-uring.md) | Why lanes stay on epoll |
 | [mirror-operations-or-bytes](mirror-operations-or-bytes.md) | Sending the mirror each accumulate, or an image of a hot block |
 | [either-copy](either-copy.md) | Gets of sealed memory from the mirror, without a lease |
+| [shards-for-sums](shards-for-sums.md) | Shards for sums and for a pool's ledger; why default sums stay; the order of repairs |
+| [parking](parking.md) | A fence parks a copy of what is late |
+| [after-a-loss](after-a-loss.md) | Where a loss's stall goes, and what gets wait for |
 | [slow-machines](slow-machines.md) | Telling a slow link from a busy one, and shedding its roles |
 | [direct-gets](direct-gets.md) | Gets that bypass the rank's own agent |
 | [hot-blocks-at-scale](hot-blocks-at-scale.md) | An accumulate-only phase against a merging tree |

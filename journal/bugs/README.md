@@ -33,7 +33,6 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: a read-only or hung folder holds up failovers](read_only_folder_stops_failover.md)
 - [Open: the simulator's copies differ after an allocation was refused during a move](refused_segment_stays_on_primary.md)
 - [Open: a restored folder is shunned for 5 s](restored_folder_is_shunned.md)
-- [Open: a sealed get waits for etcd's election](sealed_get_waits_for_election.md)
 - [Open: faults with only a short respite between them count as one](short_respite_joins_two_faults.md)
 - [Open: a wait for a silent word outlasts its limit](silent_word_outlasts_limit.md)
 - [Open: three seeds of the simulator break its bounds on time](simulator_runs_out_of_time.md)
@@ -87,6 +86,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Polling through libarmci kept MPI from making progress](armci_polling_stops_mpi.md)
 - [One thread's ARMCI_Wait held up all others](armci_wait_freezes_other_threads.md)
 - [A call that carried on through a death hid it from barriers, reductions and exports](array_call_hides_a_death_from_barrier.md)
+- [Arrays that were freed in different orders ended the job](arrays_freed_in_different_orders_end_job.md)
 - [An arrival waited for an etcd that the log had left](arrival_waits_for_etcd_that_log_has_left.md)
 - [An atomic under an access gave its new value for the old](atomic_under_access_gives_new_value.md)
 - [A backup that was taken during a save passed for no save](backup_during_save_passes_for_none.md)
@@ -123,6 +123,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [The limits of control groups were missed, or their cached files counted as used](control_groups_were_misread.md)
 - [The copies of many write accesses took nearly all room](copies_of_accesses_take_all_room.md)
 - [A chunk of equal bytes passed for zeros](copy_takes_chunk_for_zeros.md)
+- [A container's quota and soft limit were ignored](cpu_quota_is_ignored.md)
 - [On a full machine, one paused mirror held up transfers to healthy nodes](cramped_buffers_block_healthy_nodes.md)
 - [A large pool that was cramped refused its first op](cramped_large_pool_refuses_first_op.md)
 - [One crash ended a job whose folder had been full](crash_after_full_folder_ends_job.md)
@@ -264,6 +265,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [`ferry drain --gone` expelled a node that answered](gone_said_of_a_living_node.md)
 - [The examples `gram.py` and `gram.f90` stopped at a fault](gram_examples_stop_at_a_fault.md)
 - [A group's collective hid an outsider's death from a wait](group_collective_hides_death_from_wait.md)
+- [A group that only its members made hung](group_made_by_its_members_hangs.md)
 - [Members of a group got different statuses from one collective](group_members_differ_on_inexact_sum.md)
 - [A group's segment was out of reach once all its members had died](group_segment_outlives_its_members.md)
 - [A group used up the report of a failure that the whole job was owed](group_uses_up_report_of_failure.md)
@@ -402,6 +404,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Under MPI, the job ended with its first agent](mpi_job_ends_with_first_agent.md)
 - [A job without a launcher was let in though it would run out of descriptors](mpi_job_outgrows_descriptors.md)
 - [An MPI job applied bytes that a relay had changed](mpi_job_takes_changed_traffic.md)
+- [An open MPI message hung ferry's waits](mpi_send_hangs_in_ferry_barrier.md)
 - [Under MPICH, an agent took the end of its machine's proxy for the end of the job](mpich_proxy_ends_agent_in_cut.md)
 - [Ranks that waited for a mutex kept the agents busy](mutex_waiters_burn_cores.md)
 - [A second job of a name removed the files of the first](namesake_removes_living_jobs_files.md)
@@ -497,6 +500,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [`--pid-file` destroyed a device, a link or a pipe](pid_file_replaces_device.md)
 - [On a fresh Debian, `pip install .` and `scripts/test` failed for want of make](pip_needs_make.md)
 - [A job without `--survive` waited for ever for its first machine](plain_job_outwaits_its_first_machine.md)
+- [Kubernetes' modes and variables stopped jobs](pods_are_locked_out.md)
 - [A request that was only tested never timed out](polled_request_never_times_out.md)
 - [A refused epoll_ctl ended the agent](poller_without_watches.md)
 - [Polling through a repair flooded the errors](polling_in_repair_floods_errors.md)
@@ -666,6 +670,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A sparse matrix differed from an equal array (K23)](scipy_sparse_equals.md)
 - [A sealed get on a cut-off machine never timed out](sealed_get_never_times_out.md)
 - [A sealed get waited for a failover after an outage](sealed_get_waits_after_outage.md)
+- [A sealed get waited for etcd's election](sealed_get_waits_for_election.md)
 - [A second election made healthy members of etcd seem silent](second_election_silences_members.md)
 - [Second init finds port taken](second_init_finds_port_taken.md)
 - [Late machines start a second job of the same name](second_job_takes_a_running_jobs_name.md)
