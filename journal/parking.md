@@ -61,13 +61,15 @@ The last two rows also have a launcher that leaves a late member of etcd sooner,
 
 **Parking only borrows,** as the model said. Beside the wandering link, fences fell from 36% of the ranks' time to 8%, but calls for the
 next task rose from 4% to 41%, and gets from 10% to 28%. Those calls include the wait for open tasks at the pool's end: with a tenth of
-a link, 10 s of tasks left 41 s of sums to drain. Only taking shards away from the slow machine repays that.
+a link, 10 s of tasks left 41 s of sums to drain. Only taking shards away from the slow machine repays that. With shards for sums as well, the
+wandering link left 0.30 of the even rate, and 20 s of tasks left 15 s to drain.
 
 ## How it is checked
 
 - `model/parking.pml` holds in 14 million states, and fails without each of nine safeguards. It replaces `model/ahead.pml`.
 - Every simulated pool may park, and no finished task may be handed out again unless memory was lost. `ParkedSumsOutliveTheirNode` catches
   `parcel_counts_at_once`, `parcel_loses_place`, `merged_sum_is_parked`, `replay_ignores_tallies` and `newcomer_skips_replay` within ten seeds.
+  It missed `piece_passes_held`, which shows only once the budget is used up, and so has a story of its own.
 - `tests/faults/pool_parking.cpp` kills the rank, its node, its buddy and the slow home. The survivors then end the pool without asking for a task.
 - The history check's `death_after_parking` catches `replay_ignores_tallies` in both of two jobs. It missed `parcel_loses_place` in both, since
   a rank seldom parks twice before a get of its task meets the silent node.

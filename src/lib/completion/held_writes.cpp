@@ -29,7 +29,7 @@ bool InFlight::are_writes_crowding() const { return 4 * room_of_writes_ >= attac
 
 std::uint64_t InFlight::room_of(const OpSlot& slot) const {
   const NodeShape& shape = attachment_.memory().shape();
-  return std::max<std::uint64_t>(slot.pages * kPageBytes, shape.staging_bytes / shape.ops_per_rank);
+  return std::max(slot.pages * kPageBytes, round_up(shape.staging_bytes / shape.ops_per_rank, kPageBytes));
 }
 
 PendingOp* InFlight::reserve_at_once(ShardId shard, std::size_t bytes) {

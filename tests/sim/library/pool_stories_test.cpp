@@ -226,6 +226,26 @@ TEST_P(PoolStory, PartsThatWereHeldBackAreNotTakenForAdded) {
   expect_ending(FERRY_OK);
 }
 
+// The task has a few more parts for rank 2 than may be sent and held while that is cut off. It then thinks, and dies.
+TEST_P(PoolStory, APartDoesNotPassThoseThatAreHeld) {
+  prepare({0, 1, 2, 3}, 4, {});
+  for (std::vector<PoolScript::Term>& terms : record->script.tasks) {
+    terms.assign(1096, {0, 2, 1, false, {}});
+    terms[0].thinking = 2 * kLease;
+    terms[1].thinking = kLease / 4;
+    terms.back().thinking = 40 * kLease;
+  }
+  record->script.outputs[0].type = FERRY_DOUBLE;
+  record->script.outputs[0].options.sums = FERRY_SUMS_SERIAL;
+  launch_all();
+  await_run(3, 1);
+  pass(19 * kLease / 10);
+  job->cut(NodeId{3}, n2, 3 * kLease);
+  pass(20 * kLease);
+  job->crash(NodeId{3}, true);
+  expect_ending(FERRY_OK);
+}
+
 // SIM_POOL_SEEDS lengthens it.
 using PoolCampaign = PoolStory;
 int campaign_seeds() { return std::getenv("SIM_POOL_SEEDS") ? std::stoi(std::getenv("SIM_POOL_SEEDS")) : 40; }
