@@ -40,6 +40,21 @@ since each block of 64 KiB evicts the books. Spans are now appended and halved n
 - A call was a collective if it had waited for other ranks. Under load the last rank often finds its answer without a wait,
   so 14 of 25 runs of the test lacked a barrier, and that of the very rank that mattered. The frame of collectives now says so.
 
+## A first use
+
+Somebody who had read only the manual profiled a Python job of 8 ranks on 4 nodes, with slownesses that another had planted, and did
+not read that program. From one run of 2.2 s:
+
+| The table said | So |
+|---|---|
+| 44% in `ferry_barrier`, "rank 3 last". That rank spent 54% in the program, and the median 18%. | Rank 3 has three times the others' arithmetic. Share it evenly, or by a pool. |
+| 20% in 64,000 gets of `screen`, of 500 KiB in all, and 89% of that waiting for node 3 | Each get is one number, and all lie on node 3, whose agent was four times as busy as others, and whose own ranks idled. Get them at once, or seal the array. |
+| 5% and 4% in `ferry_wait` of `density` and `basis`, with no bytes | Nothing could be said. The timeline showed gets of 16 KiB, about 1,300 of each array. If those do not change, sealing would let nodes cache them. |
+
+The last row was the table's fault. Python starts a get and then waits, and the start was too quick to be shown, though only it has the
+bytes. Now a wait brings along the call that has moved most of its array. Two things stay unclear: the table does not say whether an array
+is sealed, or is read again and again; and "ranks 0, 4-7 last", of an allreduce with 2%, named most ranks and pointed at nothing.
+
 ## Not done
 
 The timeline has been parsed, checked for nesting and drawn, but not opened in Perfetto. The bound at 4,096 ranks was checked with

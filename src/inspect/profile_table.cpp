@@ -1,6 +1,8 @@
 // A job's profile on one screen, however large the job.
 #include <fmt/format.h>
 
+#include <set>
+
 #include "inspect/profile.h"
 #include "inspect/words.h"
 
@@ -157,10 +159,22 @@ class Table {
     return text;
   }
 
-  std::string calls() const {
-    constexpr auto kRow = "{:>6} {:>8} {:>10}  {:<{}}  {}\n";
+  // A wait has no bytes. So the call that has moved most of its array is shown too, however quickly that returns.
+  auto notable_calls() const {
     auto shown = largest(calls_, kMostCalls, &Time::all);
     std::erase_if(shown, [&](auto* entry) { return total_.share(entry->second.all) < kLeastShare; });
+    std::set<std::string> awaited;
+    for (const auto* entry : shown)
+      if (entry->second.bytes == 0 && !entry->first.second.empty()) awaited.insert(entry->first.second);
+    for (const auto* entry : largest(calls_, calls_.size(), &CallTime::bytes))
+      if (entry->second.bytes > 0 && awaited.erase(entry->first.second) > 0 && std::ranges::count(shown, entry) == 0)
+        shown.push_back(entry);
+    return shown;
+  }
+
+  std::string calls() const {
+    constexpr auto kRow = "{:>6} {:>8} {:>10}  {:<{}}  {}\n";
+    const auto shown = notable_calls();
     const auto title = [](const Call& call) {
       if (call.first.empty()) return std::string("the program itself");
       return call.second.empty() ? call.first : call.first + " of " + call.second;

@@ -164,6 +164,19 @@ TEST_F(Profiled, LeavesFilesOnlyIfAskedTo) {
   EXPECT_THAT(shell(there + FERRY_PROGRAM " profile"), HasSubstr(folder_ / "ferry-profile/local-"));
 }
 
+TEST(Profile, ShowsTheBytesThatWereWaitedFor) {
+  inspect::JobProfile job;
+  profile::Record& record = job.records.emplace_back();
+  record.head = {.ranks = 1, .is_final = 1, .ended = 1'000'000'000};
+  const profile::Text get = record.text_of("ferry_get"), basis = record.text_of("basis");
+  record.accounts = {{record.text_of("ferry_wait"), basis, Cause::node, 0, 3, 0, 900'000'000},
+                     {get, basis, Cause::call, 0, 3, 3 << 20, 10},
+                     {get, record.text_of("other"), Cause::call, 0, 3, 4 << 20, 10}};
+  const std::string table = inspect::profile_table(job);
+  EXPECT_THAT(table, ContainsRegex("ferry_wait of basis.* 3[.0]* MiB +ferry_get of basis"));
+  EXPECT_THAT(table, testing::Not(HasSubstr("of other")));
+}
+
 TEST(Profile, OfTheLargestJobFitsOnAScreenAndInAViewer) {
   constexpr std::uint32_t kRanks = 4096;
   inspect::JobProfile job;

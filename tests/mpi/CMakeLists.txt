@@ -48,6 +48,8 @@ foreach(mpi openmpi mpich)
   add_test(NAME ${mpi}.armci.setting_of_one_machine
            COMMAND ${${mpi}_launcher} ${${mpi}_options} -n 2 env FERRY_SUMS=relaxed ${program} : -n 2 ${program})
   set_tests_properties(${mpi}.armci.setting_of_one_machine PROPERTIES ENVIRONMENT FERRY_RANKS_PER_NODE=2)
+  mpi_test(armci.profile WRAPPER ${CMAKE_CURRENT_SOURCE_DIR}/profiled.sh $<TARGET_FILE:ferry_cli>
+           RUN newer_clients_test --gtest_filter=*LongMisalignedRow*)
   mpi_test(armci.fork RUN newer_clients_test --gtest_filter=*Forked*)
   foreach(size 2 3 4)
     mpi_test(armci.nodes_of_${size} NODE_SIZE ${size} RUN armci_test --gtest_filter=Armci.*)
