@@ -1,3 +1,4 @@
+#include "base/x.h"
 #include "wire/decoder.h"
 
 #include <algorithm>
@@ -41,7 +42,7 @@ bool Decoder::begin_payload(Bytes& bytes, Sink& sink) {
   }
   payload_bytes_ = 0;
   unwanted_ = false;
-  lands_in_place_ = handling.lands_in_place && message_.mask == 0 && !trusts_payloads_;
+  lands_in_place_ = handling.lands_in_place && message_.mask == 0 && (!trusts_payloads_ || X("LAND", 0));
   if (!lands_in_place_) payload_ = sink.allocate(message_);
   return true;
 }
