@@ -1,4 +1,3 @@
-#include "base/x.h"
 #include "agent/crew.h"
 
 #include <fmt/format.h>
@@ -110,11 +109,8 @@ void Crew::run(Seat& self, ReadSet& watched) {
   };
   Spinner spinner;
   while (!is_stopping_) {
-    x_count(3, 0, 2);
     if (run_own_jobs(self)) continue;
     const Duration limit = may_poll_ && self.runner == &self ? options_.spin : Duration{};
-    if (X("NOPAUSE", 0)) spinner.resume_at_ = {};
-    if (X("ALWAYS", 0)) spinner.usual_wait_ = {};
     spinner.wait(options_.spin, pace_.round_trip, limit, finds_work, [&] {
       if (std::exchange(is_polling, false)) ask_for_short_slices();
       if (ranks_compute_ || !sleep_in_own_job(self)) sleep(self, watched);
@@ -223,11 +219,11 @@ void Crew::review(Instant now) {
   const std::optional<Duration> wait = pace_.usual_wait(now);
   const Duration sample = std::clamp(wait.value_or(Duration{}), Duration{}, Spinner::kLongestWait * options_.spin);
   wait_of_ranks_ += std::chrono::duration_cast<Duration>((sample - wait_of_ranks_) * weight);
-  may_poll_ = X("MAY", 0) || wait_of_ranks_ < options_.spin * 3 / 2;
+  may_poll_ = wait_of_ranks_ < options_.spin * 3 / 2;
   // Otherwise a runner has lost its core only for a moment, and a stand-in would drag the lane's data to another cache.
   const Duration work = wait ? std::clamp(pace_.usual_work(), Duration{}, 2 * kComputing) : 2 * kComputing;
   work_of_ranks_ += std::chrono::duration_cast<Duration>((work - work_of_ranks_) * weight);
-  ranks_compute_ = X("STAND", 0) || work_of_ranks_ > kComputing;
+  ranks_compute_ = work_of_ranks_ > kComputing;
 
   double total = 0;
   for (const auto& seat : seats_) {

@@ -1,4 +1,3 @@
-#include "base/x.h"
 #include "agent/lane_shell.h"
 
 #include <utility>
@@ -38,7 +37,6 @@ bool LaneShell::take_turn(Instant now) {
   if (!has_heard && now < next_turn()) return false;
   fit_queues(now);
   bool again = lane_.poll(has_heard ? Clock::now() : now);
-  x_busy = has_heard;
   again |= transport_->flush();
   due_ = again ? Instant{} : std::min({lane_.next_poll(), transport_->next_flush(), poller_.next_offer()});
   inbox_.busy_ns += (Clock::now() - now) / 1ns;

@@ -1,4 +1,3 @@
-#include "base/x.h"
 #include "net/links.h"
 
 #include <netinet/in.h>
@@ -68,7 +67,6 @@ struct Links::Connection final : MessageChannel, Decoder::Sink, Flow {
   Fd scout;  // A later call, while the first is unanswered. Whichever is answered first becomes the socket.
   Instant call_at = kNever;  // From then on it waits for its turn: to get a socket, or else a scout.
   Instant open_by = kNever;
-  Instant listed_at;
   Instant called_at;  // When it got its socket.
   Poller::Handler handler;
   State state = State::open;
@@ -278,15 +276,14 @@ void Links::put(NodeId to, const Message& message, Bytes bytes, const NodeFile* 
 void Links::write(Connection& connection, const Message& header, Bytes payload, const NodeFile* lender) {
   const bool writable = connection.is_writable();
   connection.small_run = payload.size() >= kSendAtOnce ? 0 : connection.small_run + 1;
-  connection.holds_echo |= header.is<wire::Echo>() || header.is<wire::Grant>();
-  const bool at_once = writable && payload.size() >= kSendAtOnce && !X("GATHER", 0);
+  connection.holds_echo |= header.is<wire::Echo>();
+  const bool at_once = writable && payload.size() >= kSendAtOnce;
   connection.append(bytes_of(header));
   if (!at_once) connection.append(payload);
   backlog_ += sizeof header + (at_once ? 0 : payload.size());
   if (at_once) return transmit(connection, payload, lender);
   if (writable && !connection.listed) {
     connection.listed = true;
-    connection.listed_at = Clock::now();
     unflushed_.push_back(&connection);
   }
 }
@@ -329,7 +326,7 @@ bool Links::congested(NodeId node) {
 // A lane that is busy with small requests spends most of its time on system calls, and this halves them.
 void Links::carry_replies(Connection& dialled) {
   Connection* accepted = peers_[dialled.node].accepted.get();
-  if (self_.channel == NodeHeader::kConductor || (dialled.small_run < kLightRun && !X("RIDE", 0)) || dialled.unsent() == 0) return;
+  if (self_.channel == NodeHeader::kConductor || dialled.small_run < kLightRun || dialled.unsent() == 0) return;
   if (accepted == nullptr || !accepted->is_writable() || accepted->unsent() == 0 || accepted->holds_echo) return;
   if (dialled.is_encrypted() != accepted->is_encrypted()) return;  // Only one of them needs checksums.
   dialled.take(*accepted);
@@ -340,30 +337,14 @@ bool Links::flush() {
   const Instant now = Clock::now();
   if (now >= call_at_) call_again(now);
   if (now >= open_by_) end_late_handshakes(now);
-  flush_at_ = kNever;
-  std::vector<Connection*> waiting;
-  const bool is_lane = self_.channel != NodeHeader::kConductor;
   for (Connection* connection : unflushed_)
     if (connection->dialled && connection->is_writable()) carry_replies(*connection);
-  std::erase_if(unflushed_, [&](Connection* connection) {
-    if (!is_lane || !connection->is_writable() || connection->unsent() == 0 || connection->unsent() > 40 * KiB) return false;
-    const Duration age = now - connection->listed_at;
-    if (X("WAIT", 0) && x_busy && age < X("US", 600) * 1us)
-      flush_at_ = {};
-    else if (X("LAZY", 0) && !connection->dialled && connection->unsent() < 2 * KiB && age < X("LUS", 200) * 1us)
-      flush_at_ = std::min(flush_at_, connection->listed_at + X("LUS", 200) * 1us);
-    else
-      return false;
-    waiting.push_back(connection);
-    return true;
-  });
   flow_control_.poll(now);  // Only now, since a Grant must not ride: nothing would make up for its loss.
   for (Connection* connection : unflushed_) {
     connection->listed = false;
     if (connection->is_writable()) transmit(*connection);
   }
-  unflushed_ = waiting;
-  std::erase_if(unflushed_, [](Connection* connection) { return connection->state == Connection::State::dropped; });
+  unflushed_.clear();
   if (dropped_.empty()) return false;
   for (const auto& connection : std::exchange(dropped_, {})) {
     flow_control_.close(*connection, now);

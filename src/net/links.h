@@ -46,8 +46,7 @@ class Links {
   bool awaits_turn(NodeId node);  // Whether its requests are queued for a call that has yet to be made.
   // Also reports resets, and returns whether there were any. Not to be called from a handler.
   bool flush();
-  Instant next_flush() const { return std::min({flow_control_.next_poll(), call_at_, open_by_, flush_at_}); }
-  Instant flush_at_ = kNever;
+  Instant next_flush() const { return std::min({flow_control_.next_poll(), call_at_, open_by_}); }
 
  private:
   struct Connection;

@@ -1,4 +1,3 @@
-#include "base/x.h"
 #include "wire/decoder.h"
 
 #include <algorithm>
@@ -42,7 +41,7 @@ bool Decoder::begin_payload(Bytes& bytes, Sink& sink) {
   }
   payload_bytes_ = 0;
   unwanted_ = false;
-  lands_in_place_ = handling.lands_in_place && message_.mask == 0 && (!trusts_payloads_ || X("LAND", 0));
+  lands_in_place_ = handling.lands_in_place && message_.mask == 0 && !trusts_payloads_;
   if (!lands_in_place_) payload_ = sink.allocate(message_);
   return true;
 }

@@ -1,7 +1,6 @@
 // How long a node's requests take, which decides who polls (spinner.h). It lies in the node's memory.
 #pragma once
 
-#include "base/x.h"
 #include <atomic>
 #include <optional>
 
@@ -28,7 +27,7 @@ class alignas(64) Pace {
   Duration usual_work() const { return usual_work_.load(std::memory_order_relaxed); }
 
   // Whether a request to another node waits long however little else is under way: for the network, or for a core.
-  bool are_other_nodes_far() const { return round_trip.load(std::memory_order_relaxed) > 150us || !ranks_have_cores || X("FAR", 0); }
+  bool are_other_nodes_far() const { return round_trip.load(std::memory_order_relaxed) > 150us || !ranks_have_cores; }
 
   std::atomic<Duration> round_trip;  // The least that it takes to the farthest partner.
   bool ranks_have_cores = false;     // Each has one. It is set before they attach.

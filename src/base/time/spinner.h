@@ -2,7 +2,6 @@
 // measured times. journal/polling-by-measure.md has the measurements.
 #pragma once
 
-#include "base/x.h"
 #include <sched.h>
 
 #include <algorithm>
@@ -30,23 +29,20 @@ class Spinner {
   // waits for two round trips anyway.
   template <class Ready, class Sleep>
   void wait(Duration spin, Duration round_trip, Duration limit, Ready ready, Sleep sleep) {
-    if (X("NOPAUSE", 0)) resume_at_ = {};
-    poll_or_sleep(X("ALWAYS", 0) || std::max(usual_wait_, 2 * round_trip) < spin / 3, spin, limit, ready, sleep);
+    poll_or_sleep(std::max(usual_wait_, 2 * round_trip) < spin / 3, spin, limit, ready, sleep);
   }
 
   // The same for a rank that waits for a transfer. It tells its agent how long that usually takes. With a core of its
   // own it polls beside longer waits too, since it takes that core from nobody.
   template <class Ready, class Sleep>
   void wait(Duration spin, Pace& pace, Duration limit, Ready ready, Sleep sleep) {
-    if (X("RNOPAUSE", 0)) resume_at_ = {};
-    if (X("RALWAYS", 0)) usual_wait_ = {};
     const bool pays = 2 * pace.round_trip.load() < spin / 3 && usual_wait_ < (pace.ranks_have_cores ? spin : spin / 3);
     const auto [began, ended] = poll_or_sleep(pays, spin, limit, ready, sleep);
     usual_work_ += (std::min(began - std::exchange(works_since_, ended), kTimeSlice) - usual_work_) / 16;
     pace.note_wait(mean_wait_, ended, usual_work_);
   }
 
- public:
+ private:
   static constexpr Duration kTimeSlice =
       1ms;  // Longer than a turn of a lane, and shorter than the kernel's usual slice.
   static constexpr Duration kShortestPause = 200us, kLongestPause = 500ms;

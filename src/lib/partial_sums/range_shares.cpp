@@ -1,4 +1,3 @@
-#include "base/x.h"
 #include "lib/partial_sums/range_shares.h"
 
 #include "memory/ops/arithmetic.h"
@@ -56,7 +55,7 @@ bool spend_of(std::atomic<std::uint64_t>& spent, double shares, const Write& wri
 
 bool RangeShares::spend(std::size_t slot, const Write& write, std::span<const Rows> rows) {
   const auto type = ferry_type(write.model.type);
-  if (X("RANGE", 0) || !write.model.has(Action::exact) || type < FERRY_FLOAT) return true;
+  if (!write.model.has(Action::exact) || type < FERRY_FLOAT) return true;
   return alignment_of(type) == sizeof(float) ? spend_of<float>(spent_[slot], shares_, write, rows)
                                              : spend_of<double>(spent_[slot], shares_, write, rows);
 }

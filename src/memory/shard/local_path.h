@@ -2,7 +2,6 @@
 // killed between any two of these calls, or inside one, and the simulator does just that.
 #pragma once
 
-#include "base/x.h"
 #include "base/debug/plant.h"
 #include "memory/node/node_memory.h"
 #include "memory/ops/arithmetic.h"
@@ -87,7 +86,7 @@ class LocalPath {
   [[nodiscard]] bool begin_logged_write(Op& op) {
     LoggedWrite& write = memory_.local_rank(local_rank_).logged_write;
     const Bytes payload(memory_.at(op.payload), op.action.payload_bytes());
-    if (op.action.verb != Verb::put && !X("BEFORE", 0)) gather(op.action, payload, base_, write.before);
+    if (op.action.verb != Verb::put) gather(op.action, payload, base_, write.before);
     op.ticket = advance_ticket();
     if (is_open() && gate_->log.push(op, memory_.place_of(&op))) {
       gate_->begin_write(locked_);

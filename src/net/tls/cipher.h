@@ -35,7 +35,6 @@ class Cipher {
 std::unique_ptr<Cipher> make_openssl_cipher(const Cipher::Key& key, Cipher::Use use);
 std::unique_ptr<Cipher> make_ipsec_mb_cipher(const Cipher::Key& key, Cipher::Use use);
 std::string ipsec_mb_version();
-std::unique_ptr<Cipher> make_ocb_cipher(const Cipher::Key& key, Cipher::Use use);
 
 using TrafficSecret = std::array<std::byte, 32>;
 

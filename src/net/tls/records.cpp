@@ -1,4 +1,3 @@
-#include "base/x.h"
 #include "net/tls/records.h"
 
 #include <algorithm>
@@ -18,7 +17,7 @@ static_assert(2 * (kBefore + kAfter) + sizeof kKeyUpdate <= RecordWriter::kMostA
 
 Header header_for(std::size_t content_bytes) {
   const std::size_t length = content_bytes + kAfter;
-  return {kData, std::byte{3}, std::byte(3 + X("OCB", 0)), std::byte(length >> 8), std::byte(length)};
+  return {kData, std::byte{3}, std::byte{3}, std::byte(length >> 8), std::byte(length)};
 }
 
 }  // namespace
@@ -32,7 +31,6 @@ void TrafficKey::derive() {
   expand_secret(secret_, "key", key);
   expand_secret(secret_, "iv", first_nonce_);
   cipher_ = Cipher::make(key, use_);
-  ocb_ = make_ocb_cipher(key, use_);
   explicit_bzero(&key, sizeof key);
   records_ = 0;
 }
@@ -47,9 +45,8 @@ Cipher& TrafficKey::begin_record(Bytes header) {
   for (std::size_t byte = 0; byte < sizeof records_; ++byte)
     nonce[nonce.size() - 1 - byte] ^= std::byte(records_ >> 8 * byte);
   ++records_;
-  Cipher& cipher = header[2] == std::byte{4} ? *ocb_ : *cipher_;
-  cipher.begin(nonce, header);
-  return cipher;
+  cipher_->begin(nonce, header);
+  return *cipher_;
 }
 
 // ---- Writing ----

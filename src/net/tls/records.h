@@ -30,7 +30,7 @@ class TrafficKey {
   TrafficSecret secret_;
   const Cipher::Use use_;
   Cipher::Nonce first_nonce_{};
-  std::unique_ptr<Cipher> cipher_, ocb_;
+  std::unique_ptr<Cipher> cipher_;
   std::uint64_t records_ = 0;
 };
 
