@@ -50,6 +50,7 @@ void start_ferry(MPI_Comm comm) {
   ferry_await_expulsions(!choose_expel);
   const bool choose_limit = !std::getenv("FERRY_ACCEPT_CPU_LIMIT");
   if (choose_limit) setenv("FERRY_ACCEPT_CPU_LIMIT", "on", 0);
+  ferry_want_guesses();
   ferry_want_standby(false);
   const ferry_status status = ferry_init_mpi(comm);
   ferry_want_standby(true);

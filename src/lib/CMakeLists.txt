@@ -5,7 +5,8 @@ add_library(ferry SHARED
   node/timeout.cpp node/failure_news.cpp
   completion/in_flight.cpp completion/request_lists.cpp completion/requests.cpp api/signals.cpp rma/signals.cpp
   completion/held_writes.cpp
-  routes/cache.cpp routes/lane_connection.cpp routes/own_socket.cpp routes/shared_memory.cpp routes/via_agent.cpp
+  routes/cache.cpp routes/guesses.cpp routes/lane_connection.cpp routes/own_socket.cpp routes/shared_memory.cpp
+  routes/via_agent.cpp
   rma/access.cpp rma/accesses.cpp rma/deferred_writes.cpp rma/flush.cpp rma/get.cpp rma/write_around.cpp
   rma/mutexes.cpp rma/outcome.cpp rma/piece_writer.cpp rma/plain_writes.cpp rma/spill.cpp rma/under_accesses.cpp
   rma/block.cpp rma/long_gets.cpp rma/open_accesses.cpp rma/parking.cpp rma/write.cpp

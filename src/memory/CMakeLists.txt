@@ -1,7 +1,7 @@
 add_library(ferry_memory STATIC
   node/cache.cpp node/heap.cpp node/node_file.cpp node/node_memory.cpp node/receive_pool.cpp node/surplus.cpp
   node/warm_blocks.cpp
-  ops/action.cpp ops/arithmetic.cpp ops/packing.cpp ops/packing_kernels.cpp ops/store_once.cpp
+  ops/action.cpp ops/arithmetic.cpp ops/guess.cpp ops/packing.cpp ops/packing_kernels.cpp ops/store_once.cpp
   pages/address_range.cpp pages/control_groups.cpp pages/pages.cpp pages/process_limits.cpp pages/window.cpp
   telemetry/profile_record.cpp)
 target_link_libraries(ferry_memory PUBLIC ferry_base)

@@ -1,4 +1,5 @@
-// A put that expects certain bytes is decided once, whichever copy is asked and however often.
+// A put that expects certain bytes is decided once, whichever copy is asked and however often. A get with a guess
+// ends as it would without one.
 #include "base/data/checksum.h"
 #include "sim/scenario.h"
 
@@ -72,6 +73,55 @@ TEST_P(ConditionalPuts, OneThatTheMirrorNeverGotIsDecidedAgain) {
   put(n3, 5);
   put(n4, 7, 0);
   expect_outcome(5, true);
+}
+
+using enum Order::What;
+
+class Guesses : public Scenario {
+ protected:
+  void SetUp() override {
+    start({.node_of = {0, 0, 1, 2, 2}, .doubts_clocks = true});
+    job->process(r1).guesses = job->process(r3).guesses = true;
+    complete(r4, Order::put);
+    complete(r4, fence);
+    complete(r3, get);
+    complete(r3, fence);
+  }
+  bool guesses_right(Rank rank) {
+    const Process& process = job->process(rank);
+    const std::uint64_t right = process.right_guesses, all = right + process.wrong_guesses;
+    job->process(rank).give({.what = get, .segment = segment, .target = r0, .relayed = true});
+    await([&] { return process.right_guesses + process.wrong_guesses > all; });
+    return process.right_guesses > right;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Guesses, testing::Combine(kSeeds, testing::Bool()));
+
+TEST_P(Guesses, AreRightUntilAWrite) {
+  EXPECT_TRUE(guesses_right(r3));
+  complete(r4, Order::put);
+  complete(r4, fence);
+  EXPECT_FALSE(guesses_right(r3));
+  EXPECT_TRUE(guesses_right(r3));
+}
+
+TEST_P(Guesses, AreJudgedByWhoeverHasTakenOver) {
+  job->pause(n0, 8 * kLease);
+  EXPECT_TRUE(guesses_right(r3));
+  EXPECT_NE(placement(r0).primary, n0);
+}
+
+TEST_P(Guesses, AreNotConfirmedByAPrimaryWhoseClockHasStoodStill) {
+  guesses_right(r1);
+  ASSERT_TRUE(guesses_right(r1));
+  constexpr Duration kFrozenFor = 6 * kLease;
+  job->pause(n0, kFrozenFor);
+  job->isolate(n0, kFrozenFor + kLease);
+  job->store.cut_off(n0, kFrozenFor + kLease);
+  complete(r4, Order::put);
+  complete(r4, fence);
+  job->machines[raw(n0)].watch.offset -= kFrozenFor;
+  EXPECT_FALSE(guesses_right(r1));
 }
 
 }  // namespace

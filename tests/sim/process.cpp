@@ -1,6 +1,8 @@
 // A rank's main loop, and the life of its ops.
 #include "sim/process.h"
 
+#include "memory/ops/guess.h"
+
 #include "sim/describe.h"
 
 namespace ferry::sim {
@@ -209,6 +211,11 @@ void Process::relay(Slot& slot) {
   agent_.thread(lane).ring();
 }
 
+void Process::guess(Slot& get, Bytes bytes) {
+  get.guess.assign(bytes.begin(), bytes.end());
+  attach_guess(get.op->action, bytes, right_guesses + wrong_guesses);
+}
+
 void Process::reap() {
   for (Slot& slot : slots_)
     if (slot.busy && slot.op->is_done()) complete(slot);
@@ -227,7 +234,10 @@ bool Process::is_lost(const Op& op) const {
 void Process::complete(Slot& slot) {
   slot.busy = slot.relayed_write = false;
   const Op& op = *slot.op;
-  const std::int64_t status = op.result.status;
+  const bool has_guessed_right = !slot.guess.empty() && op.result.status == kGuessedRight;
+  if (has_guessed_right) std::ranges::copy(slot.guess, memory_.at(op.landing));
+  if (!slot.guess.empty()) ++(has_guessed_right ? right_guesses : wrong_guesses);
+  const std::int64_t status = has_guessed_right ? std::int64_t{FERRY_OK} : op.result.status;
   const View& truth = agent_.around.store.view();
   if (world_.is_tracing())
     world_.trace("rank {} has finished {} on {}: status {}, value {:#x}", raw(rank),
@@ -251,6 +261,7 @@ void Process::complete(Slot& slot) {
   } else if (slot.read) {
     const auto words = load<Words>(memory_.at(op.landing));
     model_.end_read(*slot.read, words);
+    last_fetched_[op.shard] = words;
     if (slot.line) cache_.insert(*slot.line, bytes_of(words));
   }
   if (slot.write != nullptr) slot.write->excused = true;

@@ -63,7 +63,8 @@ class Process : public Actor {
   std::function<void(RankSet team, const Outcome&)> on_outcome;
   std::uint64_t direct_reads = 0, direct_writes = 0, mirror_reads = 0, cache_hits = 0;
   std::uint64_t pools_checked = 0, tasks_repeated = 0, tasks_given_back = 0;
-  std::uint64_t mixed_in_repairs = 0, mixed_in_moves = 0, any_lane_reads = 0;
+  std::uint64_t mixed_in_repairs = 0, mixed_in_moves = 0, any_lane_reads = 0, right_guesses = 0, wrong_guesses = 0;
+  bool guesses = false;  // Its unsealed gets guess what it last fetched. Odd ranks' mixed gets always guess zeros.
 
   struct Allocation {
     Segment segment;
@@ -87,11 +88,14 @@ class Process : public Actor {
     WordHistory::Operation* mixed = nullptr;
     std::optional<Read> read;
     std::optional<CacheKey> line;
+    std::vector<std::byte> guess;
   };
   struct Pause : std::suspend_always {
     Process& process;
     void await_suspend(std::coroutine_handle<> at) const { process.resume_at_ = at; }
   };
+
+  std::map<ShardId, Words> last_fetched_;  // For guesses, even if it was of another segment.
 
   // process.cpp
   void step() override { program ? wake_at(program->step()) : resume_at_.resume(); }
@@ -106,6 +110,7 @@ class Process : public Actor {
   Slot& prepare(ShardId shard, const Action& action);
   MutableBytes payload_of(const Slot& slot) const;
   void relay(Slot& slot);
+  void guess(Slot& get, Bytes bytes);
   void reap();
   void complete(Slot& slot);
   bool is_lost(const Op& op) const;

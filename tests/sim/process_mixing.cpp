@@ -43,6 +43,7 @@ Task Process::mix(Order order) {
     slot.mixed = &operation;
     std::ranges::copy(drawn.payload, payload_of(slot).begin());
     if (action.verb == Verb::get) {
+      if (raw(rank) % 2 == 1) guess(slot, std::vector<std::byte>(action.bytes));
       for (relay(slot); slot.busy; reap()) co_await wait();
       continue;
     }

@@ -172,6 +172,7 @@ Task Process::get(Order order, std::uint64_t sealing, Seal seal, bool is_firm) {
   slot.op->seal = seal;
   slot.op->skips_voucher = !needs_voucher(is_firm, false);
   if (sealing != 0 && cache_.wants(key, false)) slot.line = key;
+  if (sealing == 0 && guesses) guess(slot, bytes_of(last_fetched_[read.part.shard]));
   relay(slot);
 }
 

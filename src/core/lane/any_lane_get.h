@@ -6,6 +6,7 @@
 #pragma once
 
 #include "core/lane/lane_context.h"
+#include "memory/ops/guess.h"
 #include "memory/shard/local_path.h"
 
 namespace ferry {
@@ -39,9 +40,10 @@ inline void answer_for_other_lane(LaneContext& context, NodeId from, const wire:
   const Bytes copy = read_for_other_lane(context, get, runs);
   if (copy.empty()) return context.send(from, retry_of(get));
   context.inbox.requests_served += 1;
-  const wire::Data reply{
+  wire::Data reply{
       .shard = get.shard, .epoch = get.epoch, .tag = get.tag, .rank_connection = get.rank_connection, .sealed = true};
-  context.outbox.send(from, reply, copy);
+  if (has_guessed(get.action, copy)) reply.status = kGuessedRight;
+  context.outbox.send(from, reply, reply.status == FERRY_OK ? copy : Bytes());
 }
 
 }  // namespace ferry

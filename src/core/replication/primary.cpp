@@ -4,6 +4,7 @@
 #include "base/debug/check.h"
 #include "base/debug/plant.h"
 #include "core/liveness/liveness.h"
+#include "memory/ops/guess.h"
 
 namespace ferry {
 namespace {
@@ -463,7 +464,10 @@ bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
     context_.inbox.requests_served += found;
     context_.inbox.remote_gets += found && from != context_.self && !is_unmirrored(shard_);
     Payload data = found ? read(action, runs) : Payload();
-    if (found && from != context_.self && get.rank_connection == 0 && action.bytes >= context_.limits.pack_images_from)
+    const bool may_pack = found && from != context_.self && get.rank_connection == 0;
+    if (has_guessed(action, data.bytes()))
+      reply.status = kGuessedRight, data = {};
+    else if (may_pack && action.bytes >= context_.limits.pack_images_from)
       data = wire::pack_image(std::move(data), replica_.quantum_of(action.segment), reply.format);
     const bool needs_witness = has_lease && get.has_witness && doubts_clock() && can_leave_doubt_to_origin();
     const bool doubts_lease = !has_lease || (doubts_clock() && !needs_witness);

@@ -15,6 +15,9 @@ ferry_status ferry_accumulate_misaligned(ferry_address to, const void* from, siz
 // Off is for a caller whose job ends at any loss. Its event log then need not outlive the first node's agent.
 void ferry_want_standby(int on);
 
+// For a caller whose programs cannot seal. Large gets that repeat then come with guesses (lib/routes/guesses.h).
+void ferry_want_guesses(void);
+
 // A profile counts the thread's time between these as a wait for other ranks in `call`, a literal. With null, it does
 // not count that time at all.
 void ferry_profile_begin_wait(const char* call);

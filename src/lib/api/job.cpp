@@ -223,6 +223,8 @@ int ferry_is_newcomer() {
 
 void ferry_want_standby(int on) { wants_standby = on != 0; }
 
+void ferry_want_guesses(void) { Guesses::turn_on(); }
+
 void ferry_profile_begin_wait(const char* call) {
   Profile::enter(call);
   Profile::begin_wait(Profile::Cause::ranks);

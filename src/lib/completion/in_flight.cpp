@@ -5,6 +5,7 @@
 #include "base/sys/futex.h"
 #include "base/time/spinner.h"
 #include "lib/node/meters.h"
+#include "memory/ops/guess.h"
 
 namespace ferry {
 namespace {
@@ -102,6 +103,7 @@ void InFlight::describe(PendingOp& pending, const OpSlot& slot, Op& op, std::byt
   pending.node_failed_at = attachment_.node_failed_at(owner_of(slot.shard));
   pending.rows.clear();
   pending.handler = nullptr;
+  pending.guess.reset();
   pending.transport = nullptr;
   pending.local_warning = FERRY_OK;
   pending.is_range_checked = false;
@@ -176,9 +178,14 @@ void InFlight::reap() {
 
 void InFlight::finish(PendingOp& pending) {
   const Result result = pending.op->result;
-  const auto status = static_cast<Status>(result.status);
+  const std::unique_ptr guess = std::move(pending.guess);
+  const bool has_guessed_right = guess && result.status == kGuessedRight;
+  const auto status = has_guessed_right ? FERRY_OK : static_cast<Status>(result.status);
   const ShardId shard = pending.slot.shard;
-  if (status == FERRY_OK) deliver_data(pending);
+  if (has_guessed_right)
+    Piece(pending.rows, 0).unpack(guess.get());
+  else if (status == FERRY_OK)
+    deliver_data(pending);
   if (pending.is_get()) --gets_;
   if (pending.is_diverted()) --diverted_writes_;
   if (pending.is_write()) {

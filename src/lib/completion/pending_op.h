@@ -1,6 +1,7 @@
 // The rank's private record of one op in flight: what to do when it is done, and who is waiting for it.
 #pragma once
 
+#include <memory>
 #include <mutex>
 #include <vector>
 
@@ -71,6 +72,7 @@ struct PendingOp {
 
   std::vector<Rows> rows;  // Empty, and without a handler, if nobody wants the data any more.
   GetHandler* handler;     // Or null, for a plain copy.
+  std::unique_ptr<std::byte[]> guess;  // Of a get that has one (memory/ops/guess.h).
   Transport* transport;    // Or null, for the agent. It may have passed the op on to the agent since.
   // What a logged exact sum met. It counts only if the op comes back with kAppliedHere. Otherwise this node's copy had
   // been deposed and may have held anything, and the op's own status is the true one.

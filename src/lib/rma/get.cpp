@@ -151,6 +151,7 @@ Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run
   const Piece asked = line ? Piece(whole_line) : piece;
   const Action action = asked.describe(
       {.segment = target.segment->id, .verb = Verb::get, .flags = std::uint8_t(sealing != 0 ? Action::sealed : 0)});
+  const bool is_guessable = routes_.guesses.concerns(target.shard, action, piece);
 
   Lock lock = in_flight_.lock();
   PendingOp* pending;
@@ -159,7 +160,7 @@ Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run
     const OpUse use = sealing != 0 ? OpUse::sealed_get : OpUse::get;
     return in_flight_.reserve(lock, target.shard, room, Timeout::usual(attachment_), pending, use);
   };
-  const Place registered = line ? Place{} : place_to_land(piece);
+  const Place registered = line || is_guessable ? Place{} : place_to_land(piece);
   bool in_place = registered != Place{};
   if (const Status status = reserve(in_place)) return status;
   // The lock was dropped if that had to wait, so another thread's get may have taken the pages.
@@ -172,6 +173,7 @@ Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run
   asked.store_runs(pending->buffer);
   Op& op = *pending->op;
   op.action = action;
+  if (is_guessable) routes_.guesses.attend(*pending);
   op.landing = in_place ? registered : Place{raw(op.payload) + action.data_offset()};
   op.sealing = sealing;
   op.seal = sealing != 0 ? target.segment->seal.load() : Seal{};

@@ -14,6 +14,7 @@ class CacheRoute final : public GetHandler {
  public:
   CacheRoute(const Attachment& attachment, const SegmentTable& segments);
 
+  Cache& lines() { return cache_; }
   void grow() { cache_.grow(); }
   bool has(const Target& target, std::uint64_t offset) const;  // That line, at this moment.
 

@@ -4,6 +4,7 @@
 
 #include "base/sys/futex.h"
 #include "base/time/spinner.h"
+#include "memory/ops/guess.h"
 
 namespace ferry {
 namespace {
@@ -125,7 +126,7 @@ MutableBytes LaneConnection::landing(const Message& reply) {
 
 void LaneConnection::deliver(const Message& reply, Payload payload) {
   if (const auto data = reply.as<wire::Data>()) {
-    end_get(data->tag, data->status == FERRY_OK ? payload.bytes() : Bytes());
+    end_get(data->tag, data->status == FERRY_OK ? payload.bytes() : Bytes(), data->status == kGuessedRight);
   }
   if (const auto retry = reply.as<wire::Retry>()) {
     refused_at_ = Clock::now();
@@ -133,8 +134,8 @@ void LaneConnection::deliver(const Message& reply, Payload payload) {
   }
 }
 
-// A get is never empty, so one that has no data goes to the agent.
-void LaneConnection::end_get(std::uint64_t tag, Bytes data) {
+// A get is never empty, so one that has neither data nor a right guess goes to the agent.
+void LaneConnection::end_get(std::uint64_t tag, Bytes data, bool has_guessed_right) {
   const auto found = std::ranges::find(gets_, tag, &Get::tag);
   if (found == gets_.end()) return;
   Op* const op = found->op;
@@ -146,10 +147,11 @@ void LaneConnection::end_get(std::uint64_t tag, Bytes data) {
   awaited_bytes_ -= sizeof(Message) + into.size();
   if (op == nullptr) return;
 
-  if (data.size() != into.size() || !is_trusted) return pass_to_agent(*op);
-  if (data.data() != into.data()) copy_bytes(into.data(), data.data(), data.size());
+  const bool is_guessed = has_guessed_right && op->action.has(Action::conditional);
+  if ((data.size() != into.size() && !is_guessed) || !is_trusted) return pass_to_agent(*op);
+  if (!is_guessed && data.data() != into.data()) copy_bytes(into.data(), data.data(), data.size());
   if (into.data() != attachment_.memory().at(op->landing)) op->landing = Place{};
-  if (op->finish({})) wake_all(op->state);
+  if (op->finish(is_guessed ? Result{.status = kGuessedRight} : Result{})) wake_all(op->state);
   backoff_.reset();
 }
 

@@ -53,7 +53,7 @@ class LaneConnection final : public Transport, Decoder::Sink {
 
   MutableBytes landing(const Message& reply) override;
   void deliver(const Message& reply, Payload payload) override;
-  void end_get(std::uint64_t tag, Bytes data);
+  void end_get(std::uint64_t tag, Bytes data, bool has_guessed_right = false);
   void secure();
   bool send(const wire::Get& get, Bytes runs);
   Reception receive();

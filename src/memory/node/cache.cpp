@@ -13,7 +13,8 @@ constexpr unsigned kMostCounted = 31;  // A counter that has reached this is no 
 constexpr std::uint64_t kMissesPerAgeing = 256;
 // New lines must be cleared and filled long before they pay. At this pace, a program that ends too soon loses little.
 constexpr std::uint64_t kStepIfCrowded = 8 * MiB;
-constexpr Duration kBetweenSteps = 250ms;
+constexpr Duration kBetweenSteps = 250ms, kBetweenPages = 10ms;
+constexpr std::uint64_t kHitsPerPage = 64;  // So many right guesses save what a fresh huge page costs.
 
 std::uint64_t parent_of(std::uint64_t set) { return set - std::bit_floor(set); }
 
@@ -92,7 +93,7 @@ Cache::Found Cache::find(const CacheKey& key, std::uint64_t hash) const {
   for (Set* set = own; set != nullptr;) {
     for (int way = 0; way < kWays; ++way) {
       if (set->hashes[way].load(std::memory_order_relaxed) != hash) continue;
-      const Tag& tag = set->tags[way];
+      Tag& tag = set->tags[way];
       const std::uint64_t version = tag.version.load(std::memory_order_acquire);
       if (version % 2 != 0 || tag.key() != key) continue;
       return {&tag, version, line(*set, way), set};
@@ -143,9 +144,12 @@ void Cache::on_miss(const Set* set) {
     counter.store(counter.load(std::memory_order_relaxed) / 2, std::memory_order_relaxed);
 }
 
+bool Cache::is_full(const Set& set) const {
+  return std::ranges::all_of(set.tags, [this](const Tag& tag) { return is_current_(tag.segment, tag.sealing); });
+}
+
 void Cache::grow_if_full(const Set& set) {
-  const auto is_in_use = [this](const Tag& tag) { return is_current_(tag.segment, tag.sealing); };
-  if (header_.cache_sets >= sets_if_crowded_ || !std::ranges::all_of(set.tags, is_in_use)) return;
+  if (header_.cache_sets >= sets_if_crowded_ || !is_full(set)) return;
   const Instant now = Clock::now();
   if (now < header_.cache_grows_at.load()) return;
   header_.cache_grows_at = now + kBetweenSteps;
@@ -189,6 +193,38 @@ void Cache::insert(const CacheKey& key, Bytes data) {
   set.hashes[way] = hash_of(key);
   std::memcpy(line(set, way), data.data(), data.size());
   tag.unlock();
+}
+
+// ---- Guesses ----
+
+bool Cache::is_popular(const CacheKey& key) {
+  const Found found = look_up(key);
+  const bool has_earned_a_page =
+      found.tag != nullptr && scramble(Clock::now().time_since_epoch().count()) % kHitsPerPage == 0;
+  if (found.set == nullptr || (has_earned_a_page && is_full(*found.set))) grow_for_guesses();
+  return found.tag != nullptr || wants(key, true);
+}
+
+void Cache::grow_for_guesses() {
+  const Instant now = Clock::now();
+  if (now < header_.cache_grows_at.load()) return;
+  header_.cache_grows_at = now + kBetweenPages;
+  grow_towards(std::min<std::uint64_t>(most_sets_, header_.exposed / 8 / kSetBytes), kHugePageBytes);
+}
+
+bool Cache::peek(const CacheKey& key, MutableBytes into) const {
+  const Found found = find(key, hash_of(key));
+  if (found.tag != nullptr) std::memcpy(into.data(), found.line, into.size());
+  return found.tag != nullptr;
+}
+
+void Cache::forget(const CacheKey& key) {
+  const Found found = find(key, hash_of(key));
+  if (found.tag == nullptr || !found.tag->lock()) return;
+  found.tag->segment = SegmentId{};
+  found.tag->unlock();
+  const auto [first, second] = counters_of(*found.set, hash_of(key));
+  for (auto* counter : {first, second}) counter->store(0, std::memory_order_relaxed);
 }
 
 }  // namespace ferry

@@ -52,6 +52,13 @@ class Cache {
   bool wants(const CacheKey& key, bool is_part) const;
   void insert(const CacheKey& key, Bytes data);
 
+  // These three are for guesses (lib/routes/guesses.h). Their keys have no sealing, and their lines may be out of date.
+  // The first counts the request, and says whether the line is here or would be taken. Hits in full sets make the cache
+  // grow, up to 1/8 of what the node exposes.
+  bool is_popular(const CacheKey& key);
+  [[nodiscard]] bool peek(const CacheKey& key, MutableBytes into) const;  // The copy may be torn.
+  void forget(const CacheKey& key);                                       // The line, and its requests.
+
  private:
   static constexpr int kWays = 8;
   static constexpr std::size_t kSetBytes = kWays * kLineBytes, kSetsPerPage = kHugePageBytes / kSetBytes;
@@ -73,7 +80,7 @@ class Cache {
     std::atomic<std::uint8_t> counters[kCountersPerSet];
   };
   struct Found {
-    const Tag* tag = nullptr;
+    Tag* tag = nullptr;
     std::uint64_t version = 0;
     const std::byte* line = nullptr;
     Set* set = nullptr;  // That holds the block, or else would.
@@ -94,7 +101,9 @@ class Cache {
   void count(Set& set, std::uint64_t hash);
   unsigned frequency(const Set& set, std::uint64_t hash) const;
   void on_miss(const Set* set);
+  bool is_full(const Set& set) const;
   void grow_if_full(const Set& set);
+  void grow_for_guesses();
   int victim(const Set& set, const CacheKey& key) const;
 
   NodeMemory memory_;

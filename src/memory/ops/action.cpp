@@ -42,8 +42,9 @@ bool is_well_formed(const Action& action, Bytes payload) {
   if (action.packed_bytes != 0 && (!can_pack(action) || action.packed_bytes >= action.bytes)) return false;
   if (action.has(Action::misaligned) && (action.verb != Verb::accumulate || action.flags != Action::misaligned))
     return false;
-  if (action.has(Action::conditional) && (action.verb != Verb::put || action.runs != 0 || action.has(Action::fill)))
-    return false;
+  const bool is_plain_put = action.verb == Verb::put && action.runs == 0 && !action.has(Action::fill);
+  const bool has_guess = action.verb == Verb::get && action.flags == Action::conditional;
+  if (action.has(Action::conditional) && !is_plain_put && !has_guess) return false;
   if (action.has(Action::fill))
     return action.verb == Verb::put && action.runs == 0 && action.bytes > 0 && action.bytes <= kMaxFill;
   if (action.verb == Verb::tallies) return action.runs == 0 && action.bytes <= kMaxPayload;

@@ -89,6 +89,7 @@ struct Action {
     misaligned = 32,
     // A contiguous put that the primary carries out only if the bytes there have the expected checksum. Its result's
     // value is 1 if they have not. Only the primary compares: what it logs is stored by every other copy.
+    // Or a get with a guess (guess.h).
     conditional = 64,
     // A get, not of bytes, but of the TaskTally of the receipt's task. Or the define of a pool's segment.
     receipts = 128,
