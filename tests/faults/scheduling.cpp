@@ -92,7 +92,7 @@ TEST(Scheduling, NodesThatShareAMachineGetMoreLanesWhileItsConnectionsStayFew) {
   EXPECT_EQ(lanes_of(4, 16), 4u);
   EXPECT_EQ(lanes_of(9, 16), 8u);
   EXPECT_EQ(lanes_of(12, 16), 4u);
-  EXPECT_EQ(lanes_of(16, 16), 1u);
+  EXPECT_EQ(lanes_of(16, 16), 2u);
   EXPECT_EQ(lanes_of(256, 16), 1u);
   EXPECT_EQ(default_lanes({.cores = 8, .ranks = 16, .nodes = 4}), 1u);
 }

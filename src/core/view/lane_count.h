@@ -35,7 +35,7 @@ constexpr std::uint32_t default_lanes(const LaneFacts& node) {
   const std::uint32_t others = node.nodes - 1;
   const std::uint32_t wanted = std::clamp(others * node.ranks / kRanksOfALane, kFewest, kMostInAMachine);
   const std::uint32_t allowed = std::bit_floor(std::min({wanted, node.ranks, kConnections / node.nodes / others}));
-  return allowed < kFewest ? own : std::max(own, allowed);
+  return std::max(own, allowed);
 }
 
 }  // namespace ferry
