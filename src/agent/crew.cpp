@@ -1,4 +1,3 @@
-#include "base/x.h"
 #include "agent/crew.h"
 
 #include <fmt/format.h>
@@ -110,17 +109,12 @@ void Crew::run(Seat& self, ReadSet& watched) {
   };
   Spinner spinner;
   while (!is_stopping_) {
-    x_count(3, 0, 2);
     if (run_own_jobs(self)) continue;
     const Duration limit = may_poll_ && self.runner == &self ? options_.spin : Duration{};
-    const Duration usual = spinner.usual_wait_;
-    if (X("LSPIN", 0) && usual < options_.spin) spinner.usual_wait_ = {};
-    const Duration hidden = usual - spinner.usual_wait_;
     spinner.wait(options_.spin, pace_.round_trip, limit, finds_work, [&] {
       if (std::exchange(is_polling, false)) ask_for_short_slices();
       if (ranks_compute_ || !sleep_in_own_job(self)) sleep(self, watched);
     });
-    spinner.usual_wait_ += hidden - hidden / 16;
   }
 }
 

@@ -2,7 +2,6 @@
 // measured times. journal/polling-by-measure.md has the measurements.
 #pragma once
 
-#include "base/x.h"
 #include <sched.h>
 
 #include <algorithm>
@@ -37,33 +36,23 @@ class Spinner {
   // own it polls beside longer waits too, since it takes that core from nobody.
   template <class Ready, class Sleep>
   void wait(Duration spin, Pace& pace, Duration limit, Ready ready, Sleep sleep) {
-    is_rank_ = true;
     const bool pays = 2 * pace.round_trip.load() < spin / 3 && usual_wait_ < (pace.ranks_have_cores ? spin : spin / 3);
     const auto [began, ended] = poll_or_sleep(pays, spin, limit, ready, sleep);
     usual_work_ += (std::min(began - std::exchange(works_since_, ended), kTimeSlice) - usual_work_) / 16;
     pace.note_wait(mean_wait_, ended, usual_work_);
   }
 
- public:
-  Instant at_[4];
-  int score_[4] = {};
-  Duration pauses_[4] = {};
-  bool is_rank_ = false;
-  Duration streak_pause_ = 200us;
+ private:
   static constexpr Duration kTimeSlice =
       1ms;  // Longer than a turn of a lane, and shorter than the kernel's usual slice.
   static constexpr Duration kShortestPause = 200us, kLongestPause = 500ms;
 
-  Instant resume() const {
-    const Instant modes[] = {resume_at_, at_[1], at_[2], at_[3]};
-    return modes[is_rank_ ? X("STREAK", 0) + 2 * X("CAP", 0) : 0];
-  }
   // Returns when the wait began and ended.
   template <class Ready, class Sleep>
   std::pair<Instant, Instant> poll_or_sleep(bool polling_pays, Duration spin, Duration limit, Ready ready,
                                             Sleep sleep) {
     const Instant began = Clock::now();
-    if (!polling_pays || began < resume() || !poll(began, began + std::min(spin, limit), ready)) sleep();
+    if (!polling_pays || began < resume_at_ || !poll(began, began + std::min(spin, limit), ready)) sleep();
     const Instant ended = Clock::now();
     usual_wait_ += (std::min(ended - began, 2 * spin) - usual_wait_) / 16;
     mean_wait_ += (std::min(ended - began, kLongestWait * spin) - mean_wait_) / 16;
@@ -78,19 +67,12 @@ class Spinner {
     while (now < end) {
       if (ready()) {
         pause_ = std::max(pause_ - pause_ / 16, kShortestPause);
-        for (int m : {1, 2, 3}) score_[m] = std::max(score_[m] - 1, 0), pauses_[m] -= pauses_[m] / 16;
         return true;
       }
       const Instant before = Clock::now();
       sched_yield();
       now = Clock::now();
       if (now - before < kTimeSlice) continue;
-      for (int m : {1, 2, 3}) {
-        score_[m] = std::min(score_[m] + (1 << m), 64);
-        if (score_[m] <= 3 << m) continue;
-        pauses_[m] = std::clamp(2 * pauses_[m], kShortestPause, kLongestPause);
-        at_[m] = now + pauses_[m];
-      }
       resume_at_ = now + pause_;
       pause_ = std::min(2 * pause_, kLongestPause);
       break;

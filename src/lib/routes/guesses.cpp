@@ -1,4 +1,3 @@
-#include "base/x.h"
 #include "lib/routes/guesses.h"
 
 #include <sys/random.h>
@@ -29,7 +28,7 @@ void Guesses::turn_on() {
 }
 
 bool Guesses::concerns(ShardId shard, const Action& get, const Piece& piece) {
-  if (!is_on_ || !X("GUESS", 1) || get.bytes < kFewestBytes || get.flags != 0 || get.in_stretch) return false;
+  if (!is_on_ || get.bytes < kFewestBytes || get.flags != 0 || get.in_stretch) return false;
   if (attachment_.holders_of(shard)[0] == attachment_.memory().shape().node) return false;
   bool is_worth_keeping = true;
   try {
