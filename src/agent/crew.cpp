@@ -111,6 +111,7 @@ void Crew::run(Seat& self, ReadSet& watched) {
   while (!is_stopping_) {
     if (run_own_jobs(self)) continue;
     const Duration limit = may_poll_ && self.runner == &self ? options_.spin : Duration{};
+    spinner.set_has_core(has_cores_);
     spinner.wait(options_.spin, pace_.round_trip, limit, finds_work, [&] {
       if (std::exchange(is_polling, false)) ask_for_short_slices();
       if (ranks_compute_ || !sleep_in_own_job(self)) sleep(self, watched);
@@ -237,6 +238,7 @@ void Crew::review(Instant now) {
   }
   // A rank that waits leaves its core, and nobody knows which will. So each core should have a thread that polls.
   const bool all_poll = wait && may_poll_ && seats_.size() <= options_.cores;
+  has_cores_ = all_poll && pace_.ranks_have_cores;
   if (all_poll || total < kIdle)
     for (const auto& seat : seats_) rota_[seat->index].runner = seat->index;
   else

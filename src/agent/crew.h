@@ -68,7 +68,7 @@ class Crew {
   const Pace& pace_;
   std::vector<std::unique_ptr<Seat>> seats_;
   std::atomic<bool> is_stopping_ = false;
-  std::atomic<bool> may_poll_ = true, ranks_compute_ = true;
+  std::atomic<bool> may_poll_ = true, ranks_compute_ = true, has_cores_ = false;
   std::atomic<Instant> reviewed_at_ = Clock::now();
 
   std::mutex reviewing_;  // Guards the next three. Nobody waits for it.

@@ -118,5 +118,22 @@ TEST(Scheduling, AThreadPollsOnlyWhileItsWaitsAreShort) {
   await("polling", [&] { return polls(spinner, {}); });
 }
 
+TEST(Scheduling, AThreadWithACorePollsBesideLongerWaits) {
+  Spinner spinner;
+  const auto polls_within = [&](Duration spin) {
+    bool has_polled = false;
+    spinner.wait(
+        spin, {}, 1h, [&] { return has_polled = true; }, [] {});
+    return has_polled;
+  };
+  // No wait counts for more than twice the time to poll. So the usual one ends at 0.72 ms, however long these take.
+  for (int i = 0; i < 7; ++i)
+    spinner.wait(
+        1ms, 1s, 1s, [] { return true; }, [] { std::this_thread::sleep_for(2ms); });
+  EXPECT_FALSE(polls_within(1ms));
+  spinner.set_has_core(true);
+  EXPECT_TRUE(polls_within(1ms));
+}
+
 }  // namespace
 }  // namespace ferry::test

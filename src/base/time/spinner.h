@@ -29,15 +29,16 @@ class Spinner {
   // waits for two round trips anyway.
   template <class Ready, class Sleep>
   void wait(Duration spin, Duration round_trip, Duration limit, Ready ready, Sleep sleep) {
-    poll_or_sleep(std::max(usual_wait_, 2 * round_trip) < spin / 3, spin, limit, ready, sleep);
+    poll_or_sleep(pays_to_poll(spin, round_trip), spin, limit, ready, sleep);
   }
+  // A thread that takes its core from nobody polls beside longer waits too.
+  void set_has_core(bool has_core) { has_core_ = has_core; }
 
-  // The same for a rank that waits for a transfer. It tells its agent how long that usually takes. With a core of its
-  // own it polls beside longer waits too, since it takes that core from nobody.
+  // The same for a rank that waits for a transfer. It tells its agent how long that usually takes.
   template <class Ready, class Sleep>
   void wait(Duration spin, Pace& pace, Duration limit, Ready ready, Sleep sleep) {
-    const bool pays = 2 * pace.round_trip.load() < spin / 3 && usual_wait_ < (pace.ranks_have_cores ? spin : spin / 3);
-    const auto [began, ended] = poll_or_sleep(pays, spin, limit, ready, sleep);
+    has_core_ = forgives_ = pace.ranks_have_cores;
+    const auto [began, ended] = poll_or_sleep(pays_to_poll(spin, pace.round_trip), spin, limit, ready, sleep);
     usual_work_ += (std::min(began - std::exchange(works_since_, ended), kTimeSlice) - usual_work_) / 16;
     pace.note_wait(mean_wait_, ended, usual_work_);
   }
@@ -46,6 +47,12 @@ class Spinner {
   static constexpr Duration kTimeSlice =
       1ms;  // Longer than a turn of a lane, and shorter than the kernel's usual slice.
   static constexpr Duration kShortestPause = 200us, kLongestPause = 500ms;
+  // A poll that meets a long yield adds the first to the thread's doubt, and one that succeeds takes 1 off.
+  static constexpr int kDoubtOfALongYield = 2, kForgiven = 3 * kDoubtOfALongYield, kMostDoubt = 64;
+
+  bool pays_to_poll(Duration spin, Duration round_trip) const {
+    return 2 * round_trip < spin / 3 && usual_wait_ < (has_core_ ? spin : spin / 3);
+  }
 
   // Returns when the wait began and ended.
   template <class Ready, class Sleep>
@@ -61,18 +68,22 @@ class Spinner {
 
   // A yield costs far less than a wake-up, so threads that hand work to each other can share a core this way. If one
   // takes long, the core has gone to a thread that computes. Only a thread that wakes can take it back at once, so
-  // polling is given up for a time that grows.
+  // polling is given up for a time that grows. But a rank with a core of its own meets a long yield now and then
+  // anyway, as when a lane is busy there, and is forgiven those (journal/winning-back.md).
   template <class Ready>
   bool poll(Instant now, Instant end, Ready ready) {
     while (now < end) {
       if (ready()) {
         pause_ = std::max(pause_ - pause_ / 16, kShortestPause);
+        doubt_ = std::max(doubt_ - 1, 0);
         return true;
       }
       const Instant before = Clock::now();
       sched_yield();
       now = Clock::now();
       if (now - before < kTimeSlice) continue;
+      doubt_ = std::min(doubt_ + kDoubtOfALongYield, kMostDoubt);
+      if (forgives_ && doubt_ <= kForgiven) break;
       resume_at_ = now + pause_;
       pause_ = std::min(2 * pause_, kLongestPause);
       break;
@@ -85,6 +96,8 @@ class Spinner {
   static inline thread_local Instant works_since_;  // A thread has a spinner for each route.
   Instant resume_at_;
   Duration pause_ = kShortestPause;
+  int doubt_ = 0;
+  bool has_core_ = false, forgives_ = false;
 };
 
 }  // namespace ferry
