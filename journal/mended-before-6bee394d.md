@@ -192,7 +192,7 @@ The fixes as users saw them, by subject. [Each bug has a page](bugs/README.md).
   in `/dev/shm`.
 - `ferry` exits with 1 if it cannot write its own output.
 - Without a launcher, agents that have ranks wait for a silent node 0 without limit. One whose ranks have gone gives up a silent
-  node only [once `mpirun` has gone too](../docs/faults.md#the-job-ends).
+  node only [once `mpirun` has gone too](../docs/internals/faults.md#the-job-ends).
 - Without a launcher, a `FERRY_PORT` that is in use is tried for 10 s, so a program can initialise ferry again at once.
 - The first SIGTERM after a SIGHUP no longer ends a machine at once.
 - SIGHUP is never a second warning, and a copy of a warning counts once however late the launcher reads it. For that, a warned launcher

@@ -8,7 +8,7 @@ sys.dont_write_bytecode = True
 from examples import FENCED, ROOT, blocks_of
 
 DOCUMENTS = [ROOT / "README.md", ROOT / "CONTRIBUTING.md", ROOT / "CHANGELOG.md", ROOT / "journal/README.md",
-             *ROOT.glob("docs/*.md")]
+             *ROOT.glob("docs/**/*.md")]
 MISTYPED_ON_PURPOSE = {"FERRY_TIMOUT", "FERRY_REPAIR", "FERRY_ROOT", "FERRY_WRITE_IN_PLACE"}  # Or named because they are no settings.
 
 
