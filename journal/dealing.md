@@ -1,5 +1,7 @@
 # Mirrors are dealt by the links' speeds
 
+**Deals are gone.** [Eviction](eviction.md) has replaced them. The rule for repairs stays.
+
 **The problem.** On [real machines](sixteen-machines.md) the slowest link has 0.55 to 0.6 of the average, and Halcyon used 77% of the links, or 55% with full precision. Among 64 there are one or two
 whose host takes their cores, and the share was 59%. [Shedding](slow-machines.md) acts only below a third, and never while a node's lanes are busy, so it did nothing there.
 

@@ -1,5 +1,7 @@
 # A node that lags far behind stops serving
 
+**This rule is gone.** [Eviction](eviction.md) has replaced it.
+
 **The problem.** At [the full size](full-size.md), machine 77 lost half its cores and set everybody's pace. [Deals](dealing.md) move only mirrors, and [shedding](slow-machines.md) spares a node whose lane is busy.
 
 And speed tests did harm by themselves: they fired in allocations and fills, fed each other, and shed healthy nodes.

@@ -1,5 +1,7 @@
 # A slow machine sheds its roles
 
+**This rule is gone.** [Eviction](eviction.md) has replaced it.
+
 Capping one link of 16 left 26% of the rate. Tasks already go to whoever is free, but every rank soon waits for a shard that the
 slow node serves or mirrors. `ferry drain` can move those. The question here is who decides, and on what evidence.
 

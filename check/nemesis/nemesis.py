@@ -27,6 +27,7 @@ class Nemesis:
         self.failed: set[int] = set()  # Ranks.
         self.vacating: set[int] = set()  # Nodes, when `ferry status` was last asked.
         self.slow: list[int] = []
+        self.evictions: dict[int, int] = {}  # Of each of those.
         self.in_force: dict[int, tuple[str, list[int]]] = {}  # The effect and the nodes of each fault, by its number.
         self.orders = ThreadPoolExecutor(1)  # For commands that are not waited for. They run in turn.
         self.times = Settings(*(getattr(self.shape, name) * SECOND for name in ("lease", "timeout", "expel")))
@@ -99,7 +100,8 @@ class Nemesis:
         asked = time.monotonic_ns()
         if status := self.cluster.status():
             self.vacating = {entry["node"] for entry in status["nodes"] if entry.get("vacating")}
-            self.slow = [entry["node"] for entry in status["nodes"] if "slow" in entry.get("vacating", ())]
+            self.slow = [entry["node"] for entry in status["nodes"] if "slow" in entry]
+            self.evictions = {entry["node"]: entry["slow"]["evictions"] for entry in status["nodes"] if "slow" in entry}
             self.log(note="shards", listed=status["shards"], slow=self.slow, **{"from": asked})
             return status["shards"]
         return None

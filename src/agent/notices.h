@@ -63,8 +63,13 @@ inline void post_view(const NodeMemory& memory, const View& view) {
     const NodeInfo& info = view.node(NodeId{node});
     memory.entry(NodeId{node}).state.store(raw(info.state), std::memory_order_relaxed);
     memory.entry(NodeId{node}).has_joined = info.joins > 0;
-    if (info.vacancies != 0) memory.entry(NodeId{node}).roles = view.roles_of(NodeId{node});
-    memory.entry(NodeId{node}).vacancies = info.vacancies;  // After the roles, which observers read only if it is set.
+    NodeEntry& entry = memory.entry(NodeId{node});
+    if (info.vacancies != 0 || info.is_slow) entry.roles = view.roles_of(NodeId{node});
+    entry.evictions = info.slowness.evictions;
+    entry.wait_us = info.slowness.wait_us;
+    entry.usual_wait_us = info.slowness.usual_wait_us;
+    entry.vacancies = info.vacancies;  // These two come last, since observers read the rest only if one is set.
+    entry.is_slow = info.is_slow;
   }
   memory.header().agent.run = run_of(view);
   for (std::uint32_t rank = 0; view.started() && rank < view.layout().ranks(); ++rank)

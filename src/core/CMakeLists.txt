@@ -3,9 +3,9 @@ add_library(ferry_core STATIC
   collectives/collectives_door.cpp collectives/contribution.cpp
   conductor/seats.cpp view/ranks.cpp view/shards.cpp
   conductor/conductor.cpp conductor/failover.cpp conductor/gossip.cpp
-  conductor/laggard.cpp conductor/moves.cpp conductor/room.cpp
+  conductor/lateness.cpp conductor/moves.cpp conductor/room.cpp
   conductor/expulsions.cpp liveness/crowding.cpp liveness/hearing.cpp
-  conductor/shedding.cpp lane/link_meter.cpp conductor/dealing.cpp conductor/stragglers.cpp view/deal.cpp
+  conductor/shedding.cpp conductor/evictions.cpp conductor/stragglers.cpp view/slow_nodes.cpp
   lane/holding.cpp lane/lane.cpp lane/lane_context.cpp lane/stream.cpp lane/stream_blocked.cpp lane/stream_repeats.cpp
   liveness/liveness.cpp liveness/path_monitor.cpp liveness/path_prober.cpp liveness/store_monitor.cpp liveness/watchdog.cpp
   replication/block_set.cpp replication/mirror.cpp replication/old_copies.cpp replication/primary.cpp

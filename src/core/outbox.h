@@ -30,7 +30,7 @@ class Outbox {
   virtual bool is_link_full() { return false; }
   // How many bytes the connection for requests to that node has carried, both ways, if the shell can tell.
   virtual std::uint64_t bytes_moved(NodeId) { return 0; }
-  virtual PacketCounts packets(NodeId) { return {}; }  // That it has sent, likewise.
+  virtual PacketCounts packets(NodeId) { return {}; }  // Of that connection, likewise.
   // Whether that node's agent is proved to have ended. That can be known only if it was watched while it ran.
   virtual bool has_exited(NodeId) { return false; }
   virtual void watch_for_exit(NodeId) {}

@@ -233,7 +233,10 @@ ViewReport read_view(const NodeMemory& memory) {
     if (state == NodeState::failed && !memory.entry(NodeId{node}).has_joined) view.vacant_nodes.insert(node);
     if (const std::uint32_t reasons = memory.entry(NodeId{node}).vacancies)
       view.vacating[node] = {reasons, memory.entry(NodeId{node}).roles};
+    if (const NodeEntry& entry = memory.entry(NodeId{node}); entry.is_slow)
+      view.slow[node] = {entry.wait_us, entry.usual_wait_us, entry.evictions, entry.roles};
   }
+  view.evictions = header.evictions.get();
   if (header.lanes == 0) return view;  // Nothing has been placed yet.
   for (std::uint32_t rank = 0; rank < view.ranks; ++rank) {
     const RankEntry& entry = memory.entry(Rank{rank});

@@ -97,6 +97,7 @@ std::string prometheus_text(std::span<const Snapshot> jobs) {
     const std::string of_job = fmt::format(R"(ferry_job="{}")", escaped(job.job));  // Prometheus sets "job" itself.
     const ViewReport view = view_in_use(job);
     out.counter("failovers_total", "Times that a shard lost its primary or its mirror.", of_job, view.failovers);
+    out.counter("evictions_total", "Times that a shard left a slow node.", of_job, view.evictions);
     out.gauge("failed_nodes", "Nodes that are out of the job.", of_job,
               job.view.failed_nodes.size() - job.view.vacant_nodes.size());
     out.gauge("failed_ranks", "Ranks that have failed.", of_job, job.view.dead_ranks().size());
@@ -119,6 +120,8 @@ std::string prometheus_text(std::span<const Snapshot> jobs) {
       const std::string of_node = fmt::format(R"({},node="{}")", of_job, id);
       out.gauge("node_up", "Whether the node is in the job and its agent runs.", of_node,
                 health_of(job, id) == Health::up);
+      out.gauge("node_slow", "Whether messages have waited far longer for the node than for others.", of_node,
+                job.view.slow.contains(id));
       for (const auto& [name, bytes] : node.arrays)
         out.gauge("array_bytes", "The parts that the node's ranks have in segments of that name.",
                   fmt::format(R"({},array="{}")", of_node, escaped(name)), bytes);

@@ -154,6 +154,12 @@ struct VacatingReport {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VacatingReport, reasons, roles)
 
+struct SlowReport {
+  std::uint32_t wait_us = 0, usual_wait_us = 0, evictions = 0;  // As in Slowness. The waits may not be known yet.
+  std::uint32_t roles = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlowReport, wait_us, usual_wait_us, evictions, roles)
+
 // Only what is out of the ordinary, so that it is small for a large job.
 struct ViewReport {
   std::uint64_t version = 0, failovers = 0;
@@ -163,11 +169,14 @@ struct ViewReport {
   Ranks ranks_of_lost_nodes;                         // Their unmirrored memory is gone.
   std::map<std::uint32_t, ShardReport> shards;       // By rank: those that are not serving at home with a mirror.
   std::map<std::uint32_t, VacatingReport> vacating;  // By node.
+  std::map<std::uint32_t, SlowReport> slow;          // Likewise.
+  std::uint64_t evictions = 0;
 
   Ranks dead_ranks() const;  // The failed that are not vacant.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ViewReport, version, failovers, nodes, ranks, absent_nodes, failed_nodes,
-                                   failed_ranks, vacant_nodes, vacant_ranks, ranks_of_lost_nodes, shards, vacating)
+                                   failed_ranks, vacant_nodes, vacant_ranks, ranks_of_lost_nodes, shards, vacating,
+                                   slow, evictions)
 
 struct Snapshot {
   std::string job;

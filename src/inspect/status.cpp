@@ -35,9 +35,15 @@ Lines blocked_path_lines(const Snapshot& job) {
 std::vector<std::string> reasons_of(const VacatingReport& node) {
   std::vector<std::string> reasons;
   if ((node.reasons & raw(Vacancy::drained)) != 0) reasons.push_back("drained");
-  if ((node.reasons & raw(Vacancy::slow)) != 0) reasons.push_back("slow");
   if ((node.reasons & raw(Vacancy::leaving)) != 0) reasons.push_back("leaving");
   return reasons;
+}
+
+std::string slow_line(std::uint32_t id, const SlowReport& node) {
+  const std::string why = fmt::format(": its messages waited {}, and others' {}", time_of(node.wait_us / 1e6),
+                                      time_of(node.usual_wait_us / 1e6));
+  return fmt::format("node {} is slow{}; it has given up {}, and holds {}", id, node.wait_us > 0 ? why : "",
+                     counted(node.evictions, "shard"), node.roles);
 }
 
 std::string trouble_line(const Snapshot& job, std::uint32_t id, Health health) {
@@ -65,6 +71,7 @@ Lines node_lines(const Snapshot& job) {
     lines.push_back(
         fmt::format("node {} is {}, and {}", id, fmt::join(reasons_of(node), " and "),
                     node.roles == 0 ? "holds no shard" : "has yet to give up " + counted(node.roles, "shard")));
+  for (const auto& [id, node] : job.view.slow) lines.push_back(slow_line(id, node));
   std::ranges::copy(blocked_path_lines(job), std::back_inserter(lines));
   return lines;
 }
@@ -261,6 +268,13 @@ Json status_json(const Snapshot& job, double least_wait) {
     nodes.push_back({{"node", id}, {"state", kHealthNames[raw(health_of(job, id))]}});
     if (const auto found = job.view.vacating.find(id); found != job.view.vacating.end())
       nodes.back().update({{"vacating", reasons_of(found->second)}, {"roles", found->second.roles}});
+    if (const auto found = job.view.slow.find(id); found != job.view.slow.end()) {
+      const SlowReport& slow = found->second;
+      nodes.back()["slow"] = {{"wait_seconds", slow.wait_us / 1e6},
+                              {"usual_wait_seconds", slow.usual_wait_us / 1e6},
+                              {"evictions", slow.evictions}};
+      nodes.back()["roles"] = slow.roles;
+    }
     if (!job.nodes.contains(id)) continue;
     const NodeReport& node = job.nodes.at(id);
     nodes.back().update({{"host", node.host}, {"pid", node.pid}, {"silent_seconds", node.silent}});
@@ -296,6 +310,7 @@ Json status_json(const Snapshot& job, double least_wait) {
   return {{"job", job.job},
           {"seconds", job.age()},
           {"failovers", view.failovers},
+          {"evictions", view.evictions},
           {"nodes", nodes},
           {"ranks", ranks},
           {"failed_ranks", job.view.dead_ranks()},

@@ -6,7 +6,6 @@
 #include <sys/wait.h>
 
 #include "base/sys/wait_for_memory.h"
-#include "core/view/deal.h"
 #include "inspect/words.h"
 
 namespace ferry {
@@ -198,10 +197,13 @@ void Supervisor::on_event(const Event& event) {
             "one more crash could end the job's etcd, and its folder does not take the log; until one of them "
             "recovers, fences give FERRY_ERR_UNPROTECTED");
       break;
-    case EventKind::deal:
-      if (plan_.is_here(event.author))
-        spdlog::info("for the speed of its link, node {} leaves {}% of its mirrors to others", raw(event.author),
-                     100 * event.status / kAllMirrors);
+    case EventKind::lags:
+      if (const Slowness why = view_.node(event.author).slowness; plan_.is_here(event.author))
+        spdlog::info("node {} is slow: its messages wait {} ms, and others' {} ms", raw(event.author),
+                     why.wait_us / 1000, why.usual_wait_us / 1000);
+      break;
+    case EventKind::keeps_up:
+      if (plan_.is_here(event.author)) spdlog::info("node {} takes its memory back", raw(event.author));
       break;
     case EventKind::expel:
       on_expel(event);

@@ -35,28 +35,13 @@ struct Ping {
   bool is_valid(Bytes payload) const { return payload.empty(); }
 };
 
-// How long writes have lately taken, or 0 if there were none. See core/conductor/laggard.h.
-struct WriteWaits {
-  std::uint32_t for_you_us = 0;  // The sender's, to the receiver.
-  std::uint32_t usual_us = 0;    // The sender's, to a usual node.
-  std::uint32_t for_me_us = 0;   // Its partners', to the sender.
-};
-
-// What a node notices of its own link in passing. See core/conductor/shedding.h.
-struct LinkSigns {
-  WriteWaits waits;
-  Flag is_lossy;
-  std::uint32_t usual_kib_s = 0;  // The most that any inquiry in the job has found usual, as far as it knows.
-};
-
-// What the job makes of a node's link. See core/conductor/dealing.h.
-struct LinkLoad {
-  std::uint32_t kib_s = 0;        // The busier way.
-  std::uint32_t lag_us = 0;       // Of the logs between it and a usual partner.
-  std::uint32_t your_lag_us = 0;  // Of its own logs to the receiver.
-  Flag has_room;                  // For more mirrors.
+// See core/conductor/lateness.h.
+struct Load {
+  std::uint32_t with_you_us = 0;  // How long the sender's messages to the receiver wait.
+  std::uint32_t wait_us = 0;      // The same between it and a usual partner, whichever way is worse.
+  std::uint32_t kib_s = 0;        // What it carries, the busier way.
   std::uint32_t best_kib_s = 0;   // Lately.
-  std::uint32_t unused = 0;
+  Flag may_host;                  // A copy that leaves a slow node.
 };
 
 struct Pong {
@@ -68,8 +53,7 @@ struct Pong {
   Flag store_is_silent;       // The store does not answer the sender.
   std::uint32_t stalled = 0;  // As in Ping.
   TrialSigns trials;
-  LinkSigns link;
-  LinkLoad load;
+  Load load;
   Flag is_strained;
 
   Handling handling() const { return {.is_reply = true, .is_datagram = answers_repeat}; }
@@ -115,18 +99,29 @@ struct Vouch {
   bool is_valid(Bytes payload) const { return payload.empty(); }
 };
 
-// The sender wants to compare its link with the receiver's. See core/conductor/shedding.h.
-struct AskSpeed {
-  Handling handling() const { return {}; }
+// Waits its turn behind all requests and log entries for that shard. See core/lane/queue_timer.h.
+struct Marker {
+  Instant sent_at;
+  ShardId shard{};
+  std::uint32_t unused = 0;
+
+  Handling handling() const { return {.in_order_for = shard}; }
   bool is_valid(Bytes payload) const { return payload.empty(); }
 };
 
-// The answer, which may take most of a lease.
-struct Speed {
-  std::uint64_t rate = 0;  // What the sender's link can carry, in bytes a second.
-  std::uint64_t room = 0;  // For how many bytes of copies it has memory.
-  Flag is_lossy;
-  std::uint32_t unused = 0;
+struct Marked {
+  Instant sent_at;  // Of the marker.
+
+  Handling handling() const { return {.is_reply = true, .passes_bulk = true}; }
+  bool is_valid(Bytes payload) const { return payload.empty() && sent_at >= Instant{}; }
+};
+
+// The sender is too slow for this shard, whose other holder should go on without it. See core/conductor/shedding.h.
+struct Relieve {
+  ShardId shard{};
+  std::uint32_t epoch = 0;
+  Flag is_due;  // Otherwise it will probably be within a lease, and the sender's lease should run out meanwhile.
+  Flag if_used;  // No write has reached the sender, which is the mirror. Some may be waiting at the primary.
 
   Handling handling() const { return {}; }
   bool is_valid(Bytes payload) const { return payload.empty(); }

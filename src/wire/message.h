@@ -46,7 +46,7 @@ using Bodies = BodyList<
     Write, Get, Data, Durable, Retry, AskRepair, RepairSteps,
     LogWrite, LogCutOff, LogBegin, LogImage, LogFilter, LogTail, LogJoin, LogChunk, LogDigest, LogEnd,
     LogHandOver, Logged, LogRetry,
-    Ping, Pong, Probe, Echo, AskSpeed, Speed, Rumour,
+    Ping, Pong, Probe, Echo, Marker, Marked, Relieve, Rumour,
     Arrive, Query, Outcome,
     Want, Grant,
     Archive, Archived,

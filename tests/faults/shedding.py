@@ -36,6 +36,7 @@ def parse():
     parser.add_argument("--mend-after", type=float, help="seconds until that link is like the others again")
     parser.add_argument("--set", action="append", default=[], metavar="FERRY_NAME=VALUE")
     parser.add_argument("--expect", help="fail unless the changes in status are these, such as 'slow,well' or ''")
+    parser.add_argument("--may-keep-up", action="store_true", help="that link may be called slow or not, but no other")
     return parser.parse_args()
 
 
@@ -79,7 +80,8 @@ def main(options, job: Job):
     printed = job.output()
     print(*(line for line in printed.splitlines() if "verified=" in line), sep="\n")
     assert set(statuses) == {0} and "verified=yes" in printed, printed
-    assert options.expect in (None, ",".join(changes)), changes
+    blames_no_other = options.may_keep_up and {*changes} <= {"slow", "well"}
+    assert options.expect in (None, ",".join(changes)) or blames_no_other, changes
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 """slow_way_home.py BIN: an allocation fits only once a machine has its copies back, and its link is so slow that each
-takes longer than FERRY_TIMEOUT. That is the rule when dealt mirrors go back. Here a drain has taken them away."""
+takes longer than FERRY_TIMEOUT. That is the rule for a slow node. Here a drain has taken them away."""
 
 import importlib
 import sys

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Copies go back to node 1 on a slow link, and an allocation fits only once they have. That of a group without a rank on a node
-# that sends them gives FERRY_ERR_NO_MEMORY meanwhile. Here a drain has taken them away; dealt mirrors go back by the same rule.
+# that sends them gives FERRY_ERR_NO_MEMORY meanwhile. Here a drain has taken them away; a slow node's copies go back by the same rule.
 # With CONTROL=1 the group has all ranks, and waits.
 # Cause: a rank sees the progress only of the copies that its own node sends. See journal/bugs/group_allocation_misses_slow_moves.md.
 source "$(dirname "$0")/../support/scene.sh"

@@ -100,8 +100,12 @@ class ConductorThread : public AgentThread {
  public:
   explicit ConductorThread(Agent& agent);
   void report_exit(std::uint32_t local_rank);
+  bool is_in_job() const { return conductor_->is_in_job(); }
   std::map<std::uint32_t, std::function<void()>> callers;  // By local rank: what a new process does once it is in.
   Store::Client log;
+  std::map<NodeId, Duration> round_trips;  // The part of a delay that is distance, and no queue.
+
+  PacketCounts packets(NodeId node) override { return {.least_round_trip = round_trips[node]}; }
 
  private:
   void step() override;

@@ -210,6 +210,7 @@ void add_up(Cluster& cluster, Coverage& total) {
   total.words_undecided += cluster.words.words_undecided;
   total.longest_turn = std::max(total.longest_turn, cluster.longest_turn);
   total.failovers += cluster.view().failovers();
+  total.evictions += cluster.view().evictions();
   total.newcomers += cluster.processes.size() - cluster.ranks();
   total.outlived += has_outlived_first_nodes(cluster);
   total.failures += cluster.view().failures();

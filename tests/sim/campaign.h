@@ -9,7 +9,7 @@ namespace ferry::sim {
 // How much of the protocol a run reached. A campaign whose totals drop has gone blind somewhere.
 struct Coverage {
   std::uint64_t runs, steps, writes, reads, direct_writes, direct_reads, cache_hits, merges, retries, collectives;
-  std::uint64_t failovers, failures, lost_shards;
+  std::uint64_t failovers, evictions, failures, lost_shards;
   std::uint64_t newcomers, outlived;  // The second counts jobs that finished without any of their first agents.
   std::uint64_t pools_checked, tasks_repeated, tasks_given_back;
   std::uint64_t mixed, mixed_in_repairs, mixed_in_moves, any_lane_reads, words_judged, words_undecided;

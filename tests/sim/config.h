@@ -32,9 +32,9 @@ struct Config {
   // journal/bugs/empty_round_hides_failure.md; what else it adds was not measured. It is off because it changes what a
   // seed means. Set it after a change to collectives.
   bool closes_groups = std::getenv("SIM_CLOSE_GROUPS") != nullptr;
-  // Nodes deal mirrors at random, beside the faults. It is off because it changes what a seed means. Set it after a
-  // change to moves. See journal/dealing.md.
-  bool deals = std::getenv("SIM_DEALS") != nullptr;
+  // Links turn slow at random, beside the faults, so that holders are evicted. It is off because it changes what a seed
+  // means. Set it after a change to failovers or moves. See journal/eviction.md.
+  bool slow_links = std::getenv("SIM_SLOW_LINKS") != nullptr;
   // No get relies on a lease from another machine, as in a real job. Otherwise all do, as in a job on one machine. It
   // is off because it changes what a seed means. See journal/bugs/stale_get_after_frozen_clock.md.
   bool doubts_clocks = std::getenv("SIM_DOUBT_CLOCKS") != nullptr;

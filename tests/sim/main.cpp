@@ -86,6 +86,7 @@ void print_totals(const Board& board, Duration elapsed) {
   std::uint64_t longest_turn = 0;
   for (const Board::Worker& worker : board.workers) longest_turn = std::max(longest_turn, worker.coverage.longest_turn);
   fmt::print("the longest turn of a lane took {} units of work\n", longest_turn);
+  if (total(&Coverage::evictions) != 0) fmt::print("{} slow holders were evicted\n", total(&Coverage::evictions));
   if (total(&Coverage::newcomers) != 0)
     fmt::print("{} newcomers, {} jobs outlived all their first nodes\n", total(&Coverage::newcomers),
                total(&Coverage::outlived));

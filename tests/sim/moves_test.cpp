@@ -430,9 +430,9 @@ TEST_P(Moves, ASegmentThatOnlyOneCopyKeepsHarmsNoSwapOrTakeover) {
     await([&] { return placement(r0).mirror == n4 && placement(r0).giver == kNoNode; });
     ASSERT_TRUE(copy_on(n0).segments().contains(refused.id) && !copy_on(n4).segments().contains(refused.id));
     if (swaps) {
-      job->agent(n0).conductor.propose({.kind = EventKind::vacate, .subject = n0, .status = raw(Vacancy::slow)});
+      job->agent(n0).conductor.propose({.kind = EventKind::vacate, .subject = n0, .status = raw(Vacancy::drained)});
       await_move();
-      job->agent(n0).conductor.propose({.kind = EventKind::reoccupy, .subject = n0, .status = raw(Vacancy::slow)});
+      job->agent(n0).conductor.propose({.kind = EventKind::reoccupy, .subject = n0, .status = raw(Vacancy::drained)});
     }
     bool is_breaking = breaks_repair;
     job->on_placement = [&](const Placement&) {

@@ -16,11 +16,33 @@ Cluster::Reach any_reach(Cluster& cluster) {
           random.one_in(3)};
 }
 
-void deal_at_random(Cluster& cluster) {
+void ask_for_relief(Cluster& cluster, NodeId holder) {
+  Agent& agent = cluster.agent(holder);
+  if (!agent.is_running() || !agent.conductor.is_in_job()) return;
+  for (const ShardId id : cluster.view().shards()) {
+    const Placement shard = cluster.view().placement(id);
+    if (!shard.serves() || shard.mirror == kNoNode || (shard.primary != holder && shard.mirror != holder)) continue;
+    const NodeId other = shard.primary == holder ? shard.mirror : shard.primary;
+    agent.conductor.send(other, wire::Relieve{.shard = id, .epoch = shard.epoch, .is_due = true}, {});
+  }
+}
+
+// A holder also asks to be relieved without cause, since that must be safe at any moment.
+void slow_link_at_random(Cluster& cluster) {
   Random& random = cluster.world.random;
-  Agent& agent = cluster.agent(NodeId{random.below(cluster.nodes())});
-  const EventKind kind = random.one_in(16) ? EventKind::end_deals : EventKind::deal;
-  if (agent.is_running()) agent.conductor.propose({.kind = kind, .status = random.one_of({0, 0, 8, 16, 16})});
+  const NodeId slow{random.below(cluster.nodes())};
+  const auto set_delay = [&cluster, slow](Duration delay) {
+    for (NodeId other{0}; raw(other) < cluster.nodes(); other = NodeId{raw(other) + 1}) {
+      cluster.network.slow_down(slow, other, delay);
+      cluster.network.slow_down(other, slow, delay);
+    }
+  };
+  if (random.one_in(2)) {
+    set_delay(kLease / 16 + random.up_to(kLease / 4));
+    return cluster.world.after(random.up_to(6 * kLease), [=] { set_delay({}); });
+  }
+  for (int quarter = 0; quarter < 8; ++quarter)
+    cluster.world.after(quarter * kLease / 4, [&cluster, slow] { ask_for_relief(cluster, slow); });
 }
 
 }  // namespace
@@ -67,8 +89,8 @@ Nemesis::Nemesis(Cluster& cluster, Duration length)
   cluster.store.set_duplicating(random_.one_in(2));
   for (std::uint32_t strikes = random_.between(1, 12); strikes > 0; --strikes)
     world_.after(random_.one_in(16) ? random_.any_scale_up_to(length) : random_.up_to(length), [this] { arm(); });
-  for (int deals = 0; cluster.config.deals && deals < 8; ++deals)
-    world_.after(random_.up_to(length), [&cluster] { deal_at_random(cluster); });
+  for (int spells = 0; cluster.config.slow_links && spells < 4; ++spells)
+    world_.after(random_.up_to(length), [&cluster] { slow_link_at_random(cluster); });
 
   world_.on_moment = [this](Moment moment) {
     if (awaited_ != moment || !random_.one_in(2)) return;

@@ -1,7 +1,6 @@
 // Which machines take in the copies of one that is lost, or slow.
 #include <gtest/gtest.h>
 
-#include "core/view/deal.h"
 #include "core/view/zones.h"
 
 namespace ferry {
@@ -30,31 +29,6 @@ class RepairShares : public testing::TestWithParam<Shape> {};
 INSTANTIATE_TEST_SUITE_P(Shapes, RepairShares,
                          testing::Values(Shape{8, 1, 4}, Shape{8, 16, 1}, Shape{8, 5, 7}, Shape{16, 1, 16},
                                          Shape{16, 4, 16}, Shape{64, 1, 16}));
-
-// A machine's nodes deal one by one.
-TEST_P(RepairShares, DealtMirrorsAreSpreadEvenlyOverOtherMachinesAndAllComeBack) {
-  constexpr std::uint32_t kSlow = 2;
-  const View before = started_job(GetParam());
-  View view = before;
-  const auto deal = [&](std::int32_t part) {
-    const std::uint32_t each = GetParam().nodes_each;
-    for (std::uint32_t node = kSlow * each; node < (kSlow + 1) * each; ++node)
-      view.apply({.kind = EventKind::deal, .author = NodeId{node}, .incarnation = Incarnation{1}, .status = part});
-    return view;
-  };
-  const View half = deal(kAllMirrors / 2), all = deal(kAllMirrors), none = deal(0);
-  std::vector<std::uint32_t> hosted(view.layout().nodes());
-  for (Rank rank{0}; raw(rank) < view.layout().ranks(); rank = Rank{raw(rank) + 1}) {
-    const NodeId buddy = before.buddy(rank), host = all.buddy(rank);
-    EXPECT_EQ(host != buddy, view.node(buddy).machine == kSlow);
-    EXPECT_NE(view.node(host).machine, kSlow);
-    EXPECT_TRUE(view.are_apart(host, view.layout().home(rank)));
-    EXPECT_TRUE(half.buddy(rank) == buddy || half.buddy(rank) == host) << "it was copied twice";
-    EXPECT_EQ(none.buddy(rank), buddy);
-    hosted[raw(host)] += host != buddy;
-  }
-  EXPECT_LE(std::ranges::max(hosted), GetParam().ranks_each / (GetParam().machines - 2) + 1);
-}
 
 // Each choice is made in a view that has all the failovers before it.
 TEST_P(RepairShares, NoMachineTakesInMoreThanItsPartUnlessItSendsAsMany) {

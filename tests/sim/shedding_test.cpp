@@ -1,5 +1,5 @@
-// A node whose link is far slower than the others gives up its roles. The simulated network has delays and no
-// bandwidth, so a link carries what fits in a window: one with six times the delay is six times slower.
+// A node for which messages wait loses the copies that are in use. The simulated network has delays and no bandwidth,
+// so the stories say how long each link's queue is, and what it carries.
 #include "sim/scenario.h"
 
 namespace ferry::sim {
@@ -9,408 +9,511 @@ using enum Order::What;
 
 class Shedding : public Scenario {
  protected:
-  static constexpr std::uint32_t kNodes = 6;
-  static constexpr Duration kDelay = kLease / 128;
+  static constexpr Duration kDelay = kLease / 256;
+  // Times the usual delay. With the first a round trip takes half a lease.
+  static constexpr int kFarBehind = 64, kBehind = 6;
+  static constexpr NodeId n3{3}, n4{4}, n5{5};
 
-  void start_six(std::vector<std::uint64_t> memory = {}) {
-    start({.node_of = {0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5}, .latency = 20us, .memory = memory});
+  // In percent of what a healthy link can carry.
+  struct Load {
+    std::uint64_t sent, received, of_others;
+  };
+  static constexpr Load kEven{100, 100, 100}, kStarved{10, 10, 40}, kQuiet{1, 1, 1};
+
+  void start_six(Config config = {}) {
+    if (config.node_of.size() == 3) config.node_of = {0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5};
+    config.latency = 20us;
+    start(config);
+    set_lag({}, 1);
+    ASSERT_EQ(work_for(3, kEven), 0U);
   }
-  // The paths of one node have the first delay, and all others the second.
-  void set_delays(Duration of_one, Duration of_others = kDelay, NodeId one = n1) {
-    for (std::uint32_t from = 0; from < kNodes; ++from)
-      for (std::uint32_t to = 0; to < kNodes; ++to)
-        job->network.slow_down(NodeId{from}, NodeId{to}, from == raw(one) || to == raw(one) ? of_one : of_others);
+  void set_lag(const std::set<NodeId>& slow, int lag, int of_others = 1) {
+    for (const NodeId from : nodes())
+      for (const NodeId to : nodes())
+        job->network.slow_down(from, to, (slow.contains(from) || slow.contains(to) ? lag : of_others) * kDelay);
   }
-  // Ranks write to each shard in turn. Returns how often any node became or ceased to be vacating.
-  int work_for(double leases) {
-    int changes = 0;
+  // Ranks keep writing. Returns how many holders were evicted.
+  std::uint64_t work_for(double leases, Load load = kStarved) {
+    const std::uint64_t before = job->view().evictions();
     for (int step = 0; step < 8 * leases; ++step) {
-      for (Process& process : job->processes)
-        if (process.is_idle() && writes(process.rank))
-          for (int i = 0; i < 4; ++i)
-            issue(process.rank, put, hot_rank.value_or(Rank(puts_[raw(process.rank)]++ % job->processes.size())));
-      pass(kLease / 8);
-      if (busy_node) job->agent(*busy_node).memory.header().inboxes[0].busy_ns += kLease / 8 / 1ns;
-      for (std::uint32_t node = 0; node < job->nodes(); ++node) {
-        const bool is_vacating = job->view().is_vacating(NodeId{node});
-        changes += std::exchange(was_vacating_[node], is_vacating) != is_vacating;
+      for (Process& process : job->processes) {
+        if (!process.is_idle()) continue;
+        for (int i = 0; i < 4; ++i) issue(process.rank, put, target(process.rank, puts_[raw(process.rank)]++));
+        if (all_read_from) process.give({get, read_segment, *all_read_from});
+      }
+      for (int moment = 0; moment < 8; ++moment) pass(kLease / 64), expect_two_copies();
+      for (const NodeId node : nodes()) {
+        Inbox& lane = job->agent(node).memory.header().inboxes[0];
+        lane.bytes_sent += (node == n1 ? load.sent : load.of_others) * bytes_a_percent;
+        lane.bytes_received += (node == n1 ? load.received : load.of_others) * bytes_a_percent;
       }
     }
-    return changes;
+    return job->view().evictions() - before;
   }
-  // Until the first test of node 1 has begun, its link seems to carry that much more in each step.
-  void work_until_first_test(std::uint64_t bytes) {
-    NodeHeader& header = job->agent(n1).memory.header();
-    for (int step = 0; step < 8 * 12 && header.link.saturate_until.load() == Instant{}; ++step) {
-      header.inboxes[0].bytes_received += bytes;
-      work_for(0.125);
+  void expect_two_copies() {
+    for (const Process& process : job->processes) {
+      const Placement shard = placement(process.rank);
+      EXPECT_TRUE(has_faults || (shard.serves() && shard.mirror != kNoNode) || shard.previous != kNoNode);
+    }
+    EXPECT_TRUE(has_faults || (job->view().failovers() == 0 && job->view().failures() == 0));
+  }
+  void shed_n1() {
+    start_six();
+    set_lag({n1}, kFarBehind);
+    ASSERT_EQ(work_for(4), 4U);
+    ASSERT_EQ(roles_of(n1), 0U);
+  }
+  void fall_silent(int times) {
+    for (int time = 0; time < times; ++time) {
+      job->pause(n1, 2 * kLease);
+      pass(6 * kLease);
     }
   }
-  Instant end_of_test(NodeId node) { return job->agent(node).memory.header().link.saturate_until; }
-  void start_with_hot_n1() {  // All links are alike.
-    start_six();
-    hot_rank = r2;
-    set_delays(kDelay);
+  void wait_for_room(NodeId node, int leases) {
+    for (int step = 0; step < 8 * leases; ++step, work_for(0.125)) ++job->agent(node).memory.header().room_waits;
   }
-  int roles_of(NodeId node) {
-    return std::ranges::count_if(job->processes, [&](const Process& process) {
-      return placement(process.rank).primary == node || placement(process.rank).mirror == node;
-    });
+  std::vector<NodeId> nodes() {
+    std::vector<NodeId> all;
+    for (NodeId node{0}; raw(node) < job->nodes(); node = NodeId{raw(node) + 1}) all.push_back(node);
+    return all;
   }
+  std::uint32_t roles_of(NodeId node) { return job->view().roles_of(node); }
+  bool is_slow(NodeId node) { return job->view().node(node).is_slow; }
 
-  std::function<bool(Rank)> writes = [](Rank) { return true; };
-  std::optional<NodeId> busy_node;  // Its first lane says that it works all the time.
-  std::optional<Rank> hot_rank;     // Every write goes there.
+  bool has_faults = false;
+  std::uint64_t bytes_a_percent = 64 * KiB;  // In each eighth of a lease.
+  std::optional<Rank> all_read_from;
+  Segment read_segment = segment;
+  // Of a rank's put with that number.
+  std::function<Rank(Rank, std::uint32_t)> target = [this](Rank rank, std::uint32_t number) {
+    return Rank((4 * raw(rank) + number) % job->processes.size());
+  };
 
  private:
-  bool was_vacating_[kNodes] = {};
-  std::size_t puts_[2 * kNodes] = {};  // By rank.
+  std::uint32_t puts_[kMostRanks] = {};
 };
-INSTANTIATE_TEST_SUITE_P(, Shedding, testing::Combine(testing::Range(1, 3), testing::Values(true)));
+INSTANTIATE_TEST_SUITE_P(Seeds, Shedding, testing::Combine(testing::Range(1, 4), testing::Values(true)));
 
-TEST_P(Shedding, ASlowNodeShedsItsRolesStaysSoWhileIdleAndReturnsOnceMended) {
+// ---- Who is slow ----
+
+TEST_P(Shedding, ASlowNodeLosesItsCopiesAndGetsNoneBackUntilItHasMended) {
+  shed_n1();
+  const Slowness why = job->view().node(n1).slowness;
+  EXPECT_EQ(why.evictions, 4U);
+  EXPECT_GE(why.wait_us, 4 * why.usual_wait_us + kLease / 4us);
+  EXPECT_EQ(work_for(40), 0U);
+  EXPECT_EQ(roles_of(n1), 0U);
+  set_lag({}, 1);
+  EXPECT_EQ(work_for(30, kEven), 0U);
+  EXPECT_FALSE(is_slow(n1));
+  EXPECT_EQ(job->agent(n0).memory.header().shards_astray.get(), 0U);
+}
+
+TEST_P(Shedding, NoCopyCrossesTheSlowLink) {
   start_six();
-  set_delays(6 * kDelay);
-  EXPECT_EQ(work_for(6), 1);
-  EXPECT_EQ(work_for(40), 0);
-  EXPECT_EQ(roles_of(n1), 0);
-  set_delays(kDelay);
-  EXPECT_EQ(work_for(50), 1);
+  const auto copies_begun = [&](NodeId node) { return job->agent(node).lanes[0].sent[kKindOf<wire::LogBegin>]; };
+  job->on_placement = [&](const Placement& shard) { EXPECT_TRUE(shard.serves() || shard.mirror != n1); };
+  set_lag({n1}, kFarBehind);
+  EXPECT_EQ(work_for(4), 4U);
+  EXPECT_EQ(copies_begun(n1), 0U);
+  job->on_placement = [](const Placement&) {};
+}
+
+TEST_P(Shedding, ShortWaitsCountOnlyAfterSomeLeases) {
+  start_six();
+  for (int spell = 0; spell < 4; ++spell) {
+    set_lag({n1}, kBehind);
+    EXPECT_EQ(work_for(3), 0U);
+    set_lag({}, 1);
+    EXPECT_EQ(work_for(2, kEven), 0U);
+  }
+  set_lag({n1}, kBehind);
+  EXPECT_EQ(work_for(11), 4U);
+}
+
+TEST_P(Shedding, OneThatKeepsUpAfterLosingSomeKeepsTheRest) {
+  start_six();
+  set_lag({n1}, kBehind);
+  for (int step = 0; step < 8 * 12 && roles_of(n1) == 4; ++step) work_for(0.125);
+  set_lag({}, 1);
+  work_for(4, kEven);
+  EXPECT_GT(roles_of(n1), 0U);
+  EXPECT_LT(roles_of(n1), 4U);
+}
+
+TEST_P(Shedding, NothingMovesIfAllLag) {
+  start_six();
+  set_lag({}, 1, kFarBehind);
+  EXPECT_EQ(work_for(20), 0U);
+  set_lag({}, 1);
+  EXPECT_EQ(work_for(4), 0U);
+}
+
+TEST_P(Shedding, NothingMovesForThreeTimesTheUsualWait) {
+  start_six();
+  set_lag({n1}, 48, 16);
+  EXPECT_EQ(work_for(20), 0U);
+}
+
+TEST_P(Shedding, NothingMovesForAPauseOrACutShorterThanALease) {
+  start_six();
+  for (int time = 0; time < 4; ++time) {
+    time % 2 == 0 ? job->pause(n1, kLease * 5 / 8) : job->isolate(n1, kLease * 5 / 8);
+    EXPECT_EQ(work_for(3), 0U);
+  }
+}
+
+TEST_P(Shedding, AHotShardsPrimaryStays) {
+  start_six();
+  set_lag({n1}, kFarBehind);
+  EXPECT_EQ(work_for(12, {100, 100, 20}), 0U);
+}
+
+TEST_P(Shedding, AHotShardsMirrorStays) {
+  start_six();
+  set_lag({n1}, kBehind);
+  EXPECT_EQ(work_for(12, {10, 90, 20}), 0U);
+}
+
+TEST_P(Shedding, OneWhoseRanksFillItsLinkWithTheirOwnGetsStays) {
+  start_six();
+  set_lag({n1}, kBehind);
+  for (int step = 0; step < 8 * 12; ++step) {
+    job->agent(n1).memory.header().ranks_received += 85 * bytes_a_percent;
+    EXPECT_EQ(work_for(0.125, {10, 10, 20}), 0U);
+  }
+}
+
+TEST_P(Shedding, AHotShardLeavesALinkThatIsSlowerThanOthersHaveBeen) {
+  start_six();
+  set_lag({n1}, kFarBehind);
+  EXPECT_EQ(work_for(5, {25, 25, 5}), 4U);
+}
+
+// Wherever it is served, it makes that node late, and the traffic does not show why.
+TEST_P(Shedding, AShardThatSlowsEachOfItsPrimariesMovesEverMoreRarely) {
+  target = [](Rank, std::uint32_t) { return r2; };
+  start_six();
+  const auto follow_for = [&](int leases) {
+    std::uint64_t evictions = 0;
+    for (int step = 0; step < 8 * leases; ++step) {
+      set_lag({placement(r2).primary}, kFarBehind);
+      evictions += work_for(0.125, {40, 40, 40});
+    }
+    return evictions;
+  };
+  EXPECT_GE(follow_for(60), 2U);
+  EXPECT_LE(follow_for(60), 3U);
+}
+
+TEST_P(Shedding, OneThatTakesMemoryStaysMeanwhile) {
+  start_six();
+  set_lag({n1}, kFarBehind);
+  Heap& heap = job->agent(n1).heap;
+  for (int step = 0; step < 4 * 12; ++step) {
+    Room none{};
+    const Place place = heap.allocate(MiB, none);
+    for (int mib = 0; mib < 32; ++mib) ASSERT_TRUE(heap.reserve(place, MiB, none));
+    heap.release(place, MiB);
+    EXPECT_EQ(work_for(0.25), 0U);
+  }
+  EXPECT_EQ(work_for(5), 4U);
+}
+
+TEST_P(Shedding, ADistantNodeStays) {
+  start_six();
+  for (const NodeId other : nodes())
+    job->agent(other).conductor.round_trips[n1] = job->agent(n1).conductor.round_trips[other] = 2 * 16 * kDelay;
+  set_lag({n1}, 16);
+  EXPECT_EQ(work_for(12), 0U);
+}
+
+TEST_P(Shedding, ANodeIsNotBlamedForItsSlowWriters) {
+  start_six();
+  const auto is_writer = [](Rank rank) { return raw(rank) < 2 || raw(rank) >= 10; };
+  target = [&](Rank rank, std::uint32_t) { return is_writer(rank) ? r2 : rank; };
+  set_lag({n0, n5}, kFarBehind);
+  work_for(12);
+  EXPECT_FALSE(is_slow(n1));
   EXPECT_EQ(placement(r2).primary, n1);
-  EXPECT_EQ(job->view().failovers(), 0u);
 }
 
-// Its agent is kept from running as its first test ends, as on a crowded machine.
-TEST_P(Shedding, ATestThatMeasuredNothingDoesNotPutOffAReturn) {
+TEST_P(Shedding, NobodyIsBlamedForOneSlowPath) {
   start_six();
-  set_delays(6 * kDelay);
-  ASSERT_EQ(work_for(6), 1);
-  set_delays(kDelay);
-  const auto& test_end = job->agent(n1).memory.header().link.saturate_until;
-  const Instant last = test_end;
-  for (int step = 0; step < 16 * 16 && test_end.load() == last; ++step) pass(kLease / 16);
-  ASSERT_NE(test_end.load(), last);
-  pass(kLease * 5 / 8);
-  job->pause(n1, kLease / 2);
-  EXPECT_EQ(work_for(14), 1);
+  job->network.slow_down(n0, n1, 2 * kFarBehind * kDelay);
+  EXPECT_EQ(work_for(12), 0U);
 }
 
-// Its probes compete with all the job's traffic, so now and then a mended link tests as badly as a slow one.
-TEST_P(Shedding, OneBadTestDoesNotPutOffAReturn) {
-  start_six();
-  set_delays(6 * kDelay);
-  ASSERT_EQ(work_for(6), 1);
-  const auto& test_end = job->agent(n1).memory.header().link.saturate_until;
-  const Instant last = test_end;
-  for (int step = 0; step < 16 * 16 && test_end.load() == last; ++step) pass(kLease / 16);
-  ASSERT_NE(test_end.load(), last);
-  pass(kLease);
-  set_delays(kDelay);
-  EXPECT_EQ(work_for(14), 1);
+TEST_P(Shedding, ANodeIsNotBlamedForItsOnlyMirror) {
+  start_six({.node_of = {0, 1, 2, 3, 4, 5}});
+  const NodeId mirror = placement(r1).mirror;
+  set_lag({mirror}, kFarBehind);
+  EXPECT_EQ(work_for(8), 2U);
+  EXPECT_EQ(roles_of(mirror), 0U);
 }
 
-// Its references do not probe it. If they filled their links meanwhile, it would measure only its share of those.
-TEST_P(Shedding, AShedNodeIsTestedWhileItsReferencesHaveRoom) {
+TEST_P(Shedding, OneOfThreeMachinesIsFound) {
+  start_six({.node_of = {0, 0, 1, 1, 2, 2}});
+  set_lag({n1}, kFarBehind);
+  EXPECT_EQ(work_for(6), 4U);
+  EXPECT_EQ(roles_of(n1), 0U);
+}
+
+TEST_P(Shedding, AllNodesOfASlowMachineLoseTheirCopies) {
+  start_six({.node_of = {0, 1, 2, 3, 4, 5, 6, 7}, .nodes_per_machine = 2});
+  set_lag({n0, n1}, kFarBehind);
+  work_for(8);
+  EXPECT_EQ(roles_of(n0) + roles_of(n1), 0U);
+}
+
+// Its waits may be the fault of what ails it, and not of its link.
+TEST_P(Shedding, OneThatLacksDescriptorsStaysMeanwhile) {
   start_six();
-  set_delays(6 * kDelay);
-  ASSERT_EQ(work_for(6), 1);
-  set_delays(kDelay);
-  const auto test_ends = [&] {
-    std::vector<Instant> ends;
-    for (std::uint32_t node = 0; node < kNodes; ++node)
-      ends.push_back(job->agent(NodeId{node}).memory.header().link.saturate_until);
-    return ends;
-  };
-  std::vector<Instant> expected = test_ends();
-  for (int step = 0; step < 16 * 16 && test_ends()[1] == expected[1]; ++step) {
-    expected = test_ends();
-    pass(kLease / 16);
+  set_lag({n1}, kBehind);
+  EXPECT_EQ(work_for(2), 0U);
+  for (int step = 0; step < 10; ++step) {
+    job->network.refuse_descriptor(n1);
+    EXPECT_EQ(work_for(0.5), 0U);
   }
-  ASSERT_NE(test_ends()[1], expected[1]);
-  expected[1] = test_ends()[1];
-  pass(kLease / 2);
-  EXPECT_EQ(test_ends(), expected);
-  EXPECT_EQ(work_for(10), 1);
+  EXPECT_EQ(work_for(5), 4U);
 }
 
-// Its link dropped packets while it was full, and it has sent too few since then for another reading.
-TEST_P(Shedding, OneOldReadingOfLossesDoesNotPutOffAReturn) {
-  start_six();
-  set_delays(6 * kDelay);
-  ASSERT_EQ(work_for(6), 1);
-  LinkGauge& gauge = job->agent(n1).memory.header().link;
-  gauge.lossy = true;
-  gauge.lossy_readings = 1;
-  set_delays(kDelay);
-  EXPECT_EQ(work_for(20), 1);
-}
-
-TEST_P(Shedding, ALinkThatHasBegunToKeepLosingPacketsStaysShed) {
-  start_six();
-  set_delays(6 * kDelay);
-  ASSERT_EQ(work_for(6), 1);
-  LinkGauge& gauge = job->agent(n1).memory.header().link;
-  gauge.lossy = true;
-  gauge.lossy_readings = 3;
-  set_delays(kDelay);
-  EXPECT_EQ(work_for(20), 0);
-}
-
-// The view says that it has shed, but only the agent that died knew why.
-TEST_P(Shedding, ALossyLinkStaysShedWhenItsAgentIsRestarted) {
-  const auto lose_packets = [&](std::uint32_t readings) {
-    LinkGauge& gauge = job->agent(n1).memory.header().link;
-    gauge.lossy = readings > 0;
-    gauge.lossy_readings = readings;
-  };
-  start_six();
-  set_delays(kDelay * 5 / 2);
-  lose_packets(3);
-  ASSERT_EQ(work_for(8), 1);
-  set_delays(kDelay);
-  job->crash(n1, true);
-  pass(4 * kLease);
-  job->restart(n1);
-  pass(kLease);
-  ASSERT_TRUE(job->view().is_live(n1));
-  lose_packets(1);
-  EXPECT_EQ(work_for(20), 0);
-  lose_packets(0);
-  EXPECT_EQ(work_for(40), 1);
-}
-
-TEST_P(Shedding, LossesDoNotCountWhileOthersWaitLongerForAnotherNode) {
-  start_six();
-  set_delays(kDelay * 5 / 2);
-  busy_node = NodeId{5};
-  for (NodeId from{0}; raw(from) < kNodes; from = NodeId{raw(from) + 1})
-    job->network.slow_down(from, *busy_node, 8 * kDelay);
-  EXPECT_EQ(work_for(2), 0);
-  LinkGauge& gauge = job->agent(n1).memory.header().link;
-  gauge.lossy = true;
-  gauge.lossy_readings = 3;
-  EXPECT_EQ(work_for(12), 0);
-}
-
-TEST_P(Shedding, ALinkThatStaysUnderHalfAsFastStaysShed) {
-  start_six();
-  set_delays(6 * kDelay);
-  ASSERT_EQ(work_for(6), 1);
-  set_delays(kDelay * 5 / 2);
-  EXPECT_EQ(work_for(50), 0);
-}
-
-TEST_P(Shedding, ASlowNodeWhoseOwnRanksAreIdleShedsToo) {
-  start_six();
-  writes = [&](Rank rank) { return job->view().layout().home(rank) != n1; };
-  set_delays(10 * kDelay);  // Without a bandwidth, the probes of its primaries add to what its link seems to carry.
-  EXPECT_EQ(work_for(12), 1);
-  EXPECT_TRUE(job->view().is_vacating(n1));
-}
-
-// Half of each partner's logs go to it, so on average they lag over half as much as it does.
-TEST_P(Shedding, TheLagThatItCausesDoesNotHideASlowNode) {
-  start({.node_of = {0, 0, 1, 1, 2, 2}, .latency = 20us});
-  set_delays(9 * kDelay);
-  EXPECT_EQ(work_for(7), 1);
-  EXPECT_TRUE(job->view().is_vacating(n1));
-}
-
-// Its link slows just as its own inquiry begins.
-TEST_P(Shedding, TrafficFromBeforeAnInquiryDoesNotBeginARest) {
-  start_six();
-  set_delays(16 * kDelay);
-  work_until_first_test(2 * MiB);
-  EXPECT_EQ(work_for(7), 1);
-}
-
-// In every third test the link seems nearly half as fast as the others, as if TCP had held bytes back until then.
-TEST_P(Shedding, ALuckyTestDoesNotClearASlowLink) {
-  start_six();
-  set_delays(16 * kDelay);
-  NodeHeader& header = job->agent(n1).memory.header();
-  Instant test_end;
-  for (int step = 0, tests = 0; step < 8 * 12 && !job->view().is_vacating(n1); ++step) {
-    work_for(0.125);
-    tests += std::exchange(test_end, header.link.saturate_until) != header.link.saturate_until.load();
-    if (tests % 3 == 0) header.inboxes[0].bytes_received += 384 * KiB;
-  }
-  EXPECT_TRUE(job->view().is_vacating(n1));
-}
-
-TEST_P(Shedding, NothingMovesWhenAllAreEquallySlow) {
-  start_six();
-  set_delays(6 * kDelay, 6 * kDelay);
-  EXPECT_EQ(work_for(20), 0);
-}
-
-TEST_P(Shedding, NothingMovesForALittleOverAFactorOfTwo) {
-  start_six();
-  set_delays(kDelay * 5 / 2);
-  EXPECT_EQ(work_for(20), 0);
-  EXPECT_EQ(job->agent(n1).memory.header().link.saturate_until.load(), Instant{});
-}
-
-// The slowest link is full of the job's own traffic, and then another is.
-TEST_P(Shedding, OneInquirySparesAllLinksThatAreFastEnough) {
-  start_six();
-  set_delays(kDelay * 5 / 2);
-  const auto work_hard_for = [this](int leases) {
-    for (int step = 0; step < 8 * leases; ++step, work_for(0.125))
-      for (NodeId node{0}; raw(node) < kNodes; node = NodeId{raw(node) + 1})
-        job->agent(node).memory.header().inboxes[0].bytes_received += 768 * KiB;
-  };
-  work_hard_for(6);
-  for (const NodeId slowest : {n1, n0}) {
-    set_delays(kDelay * 5 / 2, kDelay, slowest);
-    NodeHeader& header = job->agent(slowest).memory.header();
-    const Instant last_test = header.link.saturate_until;
-    work_hard_for(20);
-    EXPECT_EQ(header.link.saturate_until.load(), last_test);
-  }
-  set_delays(6 * kDelay);
-  EXPECT_EQ(work_for(7), 1);
-}
-
-TEST_P(Shedding, NothingMovesWhenTheOthersLackRoom) {
-  start_six(std::vector<std::uint64_t>(kNodes, 4 * kPageBytes));
-  ASSERT_EQ(job->process(r0).allocations().size(), 1u);
-  set_delays(6 * kDelay);
-  EXPECT_EQ(work_for(20), 0);
-}
-
-TEST_P(Shedding, NodesThatShareAMachineNeverTestItsLink) {
-  start({.node_of = {0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5}, .nodes_per_machine = 2, .latency = 20us});
-  set_delays(6 * kDelay);
-  EXPECT_EQ(work_for(10), 0);
-  EXPECT_EQ(job->agent(n1).memory.header().link.saturate_until.load(), Instant{});
-}
-
-TEST_P(Shedding, AMomentOfSlownessMovesNothing) {
-  start_six();
-  for (int i = 0; i < 4; ++i) {
-    set_delays(6 * kDelay);
-    EXPECT_EQ(work_for(2), 0);
-    set_delays(kDelay);
-    EXPECT_EQ(work_for(4), 0);
-  }
-}
-
-// All links are alike. Each in turn has a bad spell, which outlasts three tests.
-TEST_P(Shedding, NothingMovesWhenAllAreEquallyNoisy) {
-  start_six();
-  for (std::uint32_t node = 0; node < kNodes; ++node) {
-    set_delays(6 * kDelay, kDelay, NodeId{node});
-    EXPECT_EQ(work_for(4), 0);
-    set_delays(kDelay);
-    EXPECT_EQ(work_for(2), 0);
-  }
-}
-
-// Its link is good enough, though it lags enough to be tested. The probes go nowhere while it cannot connect.
-TEST_P(Shedding, ANodeWithoutDescriptorsIsNotTakenForASlowLink) {
-  start_six();
-  set_delays(kDelay * 5 / 2);
-  EXPECT_EQ(work_for(1), 0);
-  job->network.deny_descriptors(n1, true);
-  for (LaneThread& lane : job->agent(n1).lanes) job->network.reset_all_of(lane.port);
-  EXPECT_EQ(work_for(6), 0);
-  job->network.deny_descriptors(n1, false);
-  EXPECT_EQ(work_for(12), 0);
-}
-
-// As when it takes gigabytes from a kernel that is slow to give them. Its link is not even tested.
-TEST_P(Shedding, ABusyNodeIsNotTakenForASlowLink) {
-  start_six();
-  set_delays(6 * kDelay);
-  busy_node = n1;
-  EXPECT_EQ(work_for(12), 0);
-  EXPECT_EQ(job->agent(n1).memory.header().link.saturate_until.load(), Instant{});
-  busy_node.reset();
-  EXPECT_EQ(work_for(8), 1);
-}
-
-TEST_P(Shedding, ATestCountsForNothingIfTheNodeWasBusy) {
-  start_six();
-  set_delays(6 * kDelay);
-  work_until_first_test(0);
-  ASSERT_NE(job->agent(n1).memory.header().link.saturate_until.load(), Instant{});
-  busy_node = n1;
-  EXPECT_EQ(work_for(12), 0);
-}
-
-TEST_P(Shedding, ANodeThatAllWriteToIsTestedAndStays) {
-  start_with_hot_n1();
-  EXPECT_EQ(work_for(8), 0);
-  EXPECT_NE(end_of_test(n1), Instant{});
-}
-
-TEST_P(Shedding, AHotNodeIsNotTestedAgainWhileItCarriesEnough) {
-  start_with_hot_n1();
-  work_until_first_test(2 * MiB);
-  const Instant first = end_of_test(n1);
-  for (int step = 0; step < 8 * 16; ++step) {
-    job->agent(n1).memory.header().inboxes[0].bytes_received += 2 * MiB;
-    EXPECT_EQ(work_for(0.125), 0);
-  }
-  EXPECT_EQ(end_of_test(n1), first);
-}
-
-TEST_P(Shedding, OneBadTestDoesNotShedALinkThatHasJustCarriedMuch) {
-  start_with_hot_n1();
-  work_until_first_test(2 * MiB);
-  set_delays(16 * kDelay);
-  EXPECT_EQ(work_for(0.75), 0);
-  set_delays(kDelay);
-  EXPECT_EQ(work_for(6), 0);
-}
-
-TEST_P(Shedding, AHotNodeWithoutDescriptorsIsNotTakenForASlowLink) {
-  start_with_hot_n1();
-  work_until_first_test(0);
-  job->network.deny_descriptors(n1, true);
-  for (LaneThread& lane : job->agent(n1).lanes) job->network.reset_all_of(lane.port);
-  EXPECT_EQ(work_for(3), 0);
-  job->network.deny_descriptors(n1, false);
-  EXPECT_EQ(work_for(6), 0);
-}
-
-// Neither knows of the other's verdict when it comes to its own.
-TEST_P(Shedding, NoMoreThanAThirdShed) {
-  start({.node_of = {0, 0, 1, 1, 2, 2, 3, 3, 4, 4}, .latency = 20us});
-  for (const NodeId node : {n1, n2})
-    job->agent(node).conductor.propose({.kind = EventKind::vacate, .subject = node, .status = raw(Vacancy::slow)});
-  EXPECT_EQ(work_for(1), 1);
-}
-
-TEST_P(Shedding, ANodeBeyondTheThirdIsNotEvenTested) {
-  start_six();
-  for (const NodeId node : {NodeId{4}, NodeId{5}})
-    job->agent(node).conductor.propose({.kind = EventKind::vacate, .subject = node, .status = raw(Vacancy::drained)});
-  ASSERT_EQ(work_for(4), 2);
-  set_delays(6 * kDelay);
-  EXPECT_EQ(work_for(12), 0);
-  EXPECT_EQ(end_of_test(n1), Instant{});
-}
-
-TEST_P(Shedding, LossesThatAreCommonBeginNoTest) {
-  start_six();
-  set_delays(kDelay * 5 / 2);
-  for (NodeId node{0}; raw(node) < kNodes; node = NodeId{raw(node) + 1}) {
-    LinkGauge& gauge = job->agent(node).memory.header().link;
-    gauge.lossy = true;
-    gauge.lossy_readings = 3;
-  }
-  EXPECT_EQ(work_for(8), 0);
-  EXPECT_EQ(end_of_test(n1), Instant{});
-}
-
-TEST_P(Shedding, ANodeThatKeepsItsRolesIsNotEvenTested) {
+TEST_P(Shedding, OneThatKeepsItsRolesIsNotEvenCalledSlow) {
   start_six();
   job->agent(n1).memory.header().keeps_roles = true;
-  set_delays(6 * kDelay);
-  EXPECT_EQ(work_for(8), 0);
-  EXPECT_EQ(end_of_test(n1), Instant{});
+  set_lag({n1}, kFarBehind);
+  EXPECT_EQ(work_for(8), 0U);
+  EXPECT_FALSE(is_slow(n1));
+}
+
+// ---- What leaves it ----
+
+// It must send its own ranks' bytes wherever its shards are.
+TEST_P(Shedding, NothingMovesWhileRanksFillTheirOwnMemory) {
+  target = [](Rank rank, std::uint32_t) { return rank; };
+  start_six();
+  set_lag({n1}, kFarBehind);
+  EXPECT_EQ(work_for(20), 0U);
+  EXPECT_FALSE(is_slow(n1));
+}
+
+TEST_P(Shedding, AMirrorLeavesThoughItSeesNoneOfItsWrites) {
+  start_six();
+  ASSERT_EQ(placement(r0).mirror, n1);
+  set_lag({n1}, kFarBehind);
+  auto& demand = job->agent(n1).memory.entry(shard_of(r0)).demand;
+  for (Duration delay{}; delay < 4 * kLease; delay += 5us) job->world.after(delay, [&] { demand = Demand::none; });
+  EXPECT_EQ(work_for(4), 4U);
+}
+
+TEST_P(Shedding, AMirrorThatNobodyWritesToStays) {
+  start_six();
+  ASSERT_EQ(placement(r0).mirror, n1);
+  target = [](Rank, std::uint32_t) { return r2; };
+  work_for(1, kEven);
+  set_lag({n1}, kFarBehind);
+  EXPECT_EQ(work_for(8), 1U);
+  EXPECT_EQ(placement(r0).mirror, n1);
+}
+
+TEST_P(Shedding, NothingMovesDuringCollectives) {
+  start_six();
+  set_lag({n1}, 16);
+  for (const Time end = job->world.now() + 20 * kLease; job->world.now() < end;) all(allreduce);
+  EXPECT_EQ(job->view().evictions(), 0U);
+  EXPECT_FALSE(is_slow(n1));
+}
+
+TEST_P(Shedding, AShardLeavesThoughOthersOnlyReadFromIt) {
+  target = [](Rank rank, std::uint32_t) { return rank; };
+  all_read_from = r2;
+  start_six();
+  set_lag({n1}, kFarBehind);
+  work_for(6);
+  EXPECT_NE(placement(r2).primary, n1);
+  EXPECT_EQ(placement(r3).primary, n1);
+}
+
+TEST_P(Shedding, AShardStaysIfOthersReadOnlyWhatCannotMove) {
+  target = [](Rank rank, std::uint32_t) { return rank; };
+  start_six();
+  read_segment = {.id = SegmentId{kSegmentSlots + 2}, .unmirrored = true};
+  job->give_all({alloc, read_segment});
+  all_read_from = r2;
+  ASSERT_EQ(work_for(2, kEven), 0U);
+  set_lag({n1}, kFarBehind);
+  EXPECT_EQ(work_for(8), 0U);
+}
+
+// ---- Where it goes ----
+
+TEST_P(Shedding, NothingMovesIfTheOthersLackRoom) {
+  start_six({.memory = std::vector<std::uint64_t>(6, 4 * kPageBytes)});
+  set_lag({n1}, kFarBehind);
+  EXPECT_EQ(work_for(12), 0U);
+}
+
+TEST_P(Shedding, NothingMovesIntoTheRoomThatRepairsNeed) {
+  start_six();
+  const std::uint64_t copy = job->agent(n0).memory.entry(shard_of(r0)).copy_bytes;
+  job->finish();
+  start_six({.memory = std::vector<std::uint64_t>(6, 5 * copy + copy / 2)});
+  set_lag({n1}, kFarBehind);
+  EXPECT_EQ(work_for(8), 0U);
+}
+
+TEST_P(Shedding, NoNodeTakesOverHalfAsManyCopiesAgain) {
+  start_six();
+  for (const NodeId node : {n3, n4}) job->drain(node, true), work_for(4, kEven);
+  const std::vector before{roles_of(n0), roles_of(n2), roles_of(n5)};
+  set_lag({n1}, kFarBehind);
+  work_for(8);
+  EXPECT_EQ(roles_of(n3) + roles_of(n4), 0U);
+  EXPECT_LE(roles_of(n0), std::max(before[0], 6U));
+  EXPECT_LE(roles_of(n2), std::max(before[1], 6U));
+  EXPECT_LE(roles_of(n5), std::max(before[2], 6U));
+  EXPECT_GT(roles_of(n1), 0U);
+}
+
+TEST_P(Shedding, NoCopyGoesToAnotherSlowNode) {
+  start_six();
+  job->on_placement = [&](const Placement& shard) {
+    EXPECT_TRUE(shard.serves() || (shard.mirror != n1 && shard.mirror != n4));
+  };
+  set_lag({n1, n4}, kFarBehind);
+  EXPECT_GE(work_for(12), 6U);
+  job->on_placement = [](const Placement&) {};
+}
+
+TEST_P(Shedding, TheTwoCopiesStayInDifferentZones) {
+  start_six({.zones = "aabbcc"});
+  set_lag({n1}, kFarBehind);
+  EXPECT_GE(work_for(6), 3U);
+  for (const Process& process : job->processes)
+    EXPECT_NE(job->view().node(placement(process.rank).primary).zone,
+              job->view().node(placement(process.rank).mirror).zone);
+}
+
+TEST_P(Shedding, TheSlowNodesCopyTakesOverIfTheOtherHolderIsLostInTheRepair) {
+  start_six();
+  bool has_struck = false;
+  job->on_placement = [&](const Placement&) {
+    const Placement shard = placement(r2);
+    if (!shard.is_being_repaired() || std::exchange(has_struck, true)) return;
+    has_faults = true;
+    job->world.after({}, [this, shard] { job->crash(shard.primary, true); });
+  };
+  set_lag({n1}, kFarBehind);
+  work_for(8);
+  job->on_placement = [](const Placement&) {};
+  EXPECT_TRUE(has_struck);
+  EXPECT_TRUE(placement(r2).serves());
+}
+
+TEST_P(Shedding, RepairsAvoidTheSlowNode) {
+  shed_n1();
+  has_faults = true;
+  job->crash(n2, false);
+  pass(4 * kLease);
+  EXPECT_EQ(roles_of(n2), 0U);
+  EXPECT_EQ(roles_of(n1), 0U);
+}
+
+// Its ranks read through shared memory, and nothing but the lease tells them that the shard has left.
+TEST_P(Shedding, ATakeoverWaitsForTheLease) {
+  start_six();
+  const NodeId mirror = placement(r2).mirror;
+  const auto& lease = job->agent(n1).memory.entry(mirror).lease;
+  const wire::Relieve request{.shard = shard_of(r2), .epoch = placement(r2).epoch, .is_due = true};
+  for (int step = 0; step < 64 * 3 && placement(r2).primary == n1; ++step, pass(kLease / 64))
+    job->agent(n1).conductor.send(mirror, request, {});
+  EXPECT_EQ(placement(r2).primary, mirror);
+  EXPECT_LE(lease.load(), job->agent(n1).conductor.now());
+}
+
+// ---- Coming back ----
+
+TEST_P(Shedding, CopiesComeBackSoonerWhenTheJobIsQuiet) {
+  shed_n1();
+  set_lag({}, 1);
+  EXPECT_EQ(work_for(12, kEven), 0U);
+  EXPECT_EQ(roles_of(n1), 0U);
+  work_for(7, kQuiet);
+  EXPECT_EQ(roles_of(n1), 4U);
+  EXPECT_EQ(placement(r2).primary, n1);
+}
+
+// It looks well whenever it holds nothing.
+TEST_P(Shedding, OneThatLagsOnlyWhileItServesComesBackEverMoreRarely) {
+  shed_n1();
+  std::vector<int> leases_away{0};
+  for (int lease = 0; lease < 200; ++lease) {
+    const bool was_slow = is_slow(n1);
+    set_lag({n1}, roles_of(n1) == 0 ? 1 : kFarBehind);
+    leases_away.back() += was_slow;
+    work_for(1);
+    if (was_slow && !is_slow(n1)) leases_away.push_back(0);
+  }
+  ASSERT_EQ(leases_away.size(), 4U);
+  for (int time = 0; time < 3; ++time) EXPECT_GE(leases_away[time], 24 << time);
+}
+
+TEST_P(Shedding, OneThatHasMendedTakesCopiesFromTheNextSlowNode) {
+  shed_n1();
+  set_lag({}, 1);
+  work_for(5, kEven);
+  set_lag({n3}, kFarBehind);
+  work_for(6, kEven);
+  EXPECT_EQ(roles_of(n3), 0U);
+  EXPECT_GT(roles_of(n1), 0U);
+}
+
+TEST_P(Shedding, AnAllocationThatLacksRoomGetsAllCopiesBackAndCanWaitForThat) {
+  start_six();
+  set_lag({n1}, 16);
+  ASSERT_EQ(work_for(7), 4U);
+  const Counter& strays = job->agent(n2).memory.header().shards_astray;
+  EXPECT_EQ(strays.get(), 4U);
+  wait_for_room(n2, 12);
+  EXPECT_EQ(strays.get(), 0U);
+  EXPECT_EQ(job->view().evictions(), 4U);
+  EXPECT_EQ(work_for(8), 4U);
+}
+
+TEST_P(Shedding, ANewAgentGetsTheCopiesOfItsNode) {
+  shed_n1();
+  has_faults = true;
+  set_lag({}, 1);
+  job->crash(n1, true);
+  pass(2 * kLease);
+  job->restart(n1);
+  await([&] { return roles_of(n1) == 4 && placement(r3).primary == n1; });
+  EXPECT_FALSE(job->view().has_slow_nodes());
+}
+
+TEST_P(Shedding, OneThatKeepsFallingSilentGetsItsShardsBackOnlyWhenThatEnds) {
+  start({.node_of = {0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5}, .latency = 20us});
+  fall_silent(2);
+  EXPECT_EQ(placement(r2).primary, n1);
+  fall_silent(1);
+  const auto failovers = job->view().failovers();
+  fall_silent(10);
+  EXPECT_EQ(roles_of(n1), 0U);
+  EXPECT_EQ(job->view().failovers(), failovers);
+  pass(34 * kLease);
+  EXPECT_EQ(placement(r2).primary, n1);
+  pass(32 * kLease);
+  fall_silent(1);
+  EXPECT_EQ(placement(r2).primary, n1);
+}
+
+TEST_P(Shedding, OneThatKeptFallingSilentGetsThemAtOnceIfAnAllocationWaits) {
+  start_six();
+  fall_silent(5);
+  ASSERT_EQ(roles_of(n1), 0U);
+  for (const NodeId node : nodes()) ++job->agent(node).memory.header().room_waits;
+  pass(3 * kLease);
+  EXPECT_EQ(job->agent(n0).memory.header().shards_astray.get(), 0U);
 }
 
 }  // namespace

@@ -162,7 +162,7 @@ NEVER_DRAWN += [storms.crash_two_in_storm, storms.power_off_in_storm]
 NEVER_DRAWN += [stale.echo_into_cut, stale.hold_packets, stale.restore_old_etcd, stale.restore_old_folder]
 # Drawing these would change what every seed means.
 NEVER_DRAWN += [aimed.death_after_parking]
-UNEVEN = [uneven.trouble_in_deal, uneven.trouble_with_starved_machine, uneven.trouble_with_slow_link]
+UNEVEN = [uneven.trouble_with_uneven_links, uneven.trouble_with_starved_machine, uneven.trouble_with_slow_link]
 BY_NAME = {
     fault.__name__: fault
     for faults in (ANYWHERE, ON_MACHINES, WITH_WRAPPED_RANKS, WITH_LONG_ACCESSES, WITH_BULK, WITH_LITTLE_MEMORY)

@@ -105,8 +105,8 @@ def fill_link(n: Nemesis):
         with n.cluster.network.throttled(machine, mbit):
             struck()
             time.sleep(1.3 * n.shape.expel)
-            if may_shed and serves:  # It is tested only if the mirrors of what it serves lag.
-                did = wait_until(lambda: n.note_shards() is not None and machine in n.slow, n.shape.expel)
+            if may_shed and serves:
+                did = wait_until(lambda: n.note_shards() is not None and n.evictions.get(machine, 0) > 0, n.shape.expel)
                 n.log(note="should_shed", node=machine, mbit=mbit, did=did)
 
 

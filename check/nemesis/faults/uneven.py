@@ -1,6 +1,5 @@
-"""One machine that is slower than the others. It deals its mirrors to them, or if far slower, sheds everything."""
+"""One machine that is slower than the others. Shards leave it, and come back."""
 
-import re
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -12,8 +11,6 @@ from rig.processes import wait_until
 from ..nemesis import Nemesis
 from .passing import any_node, send, shuffled_machines
 from .repairing import SecondFault
-
-DEAL = re.compile(r"node (\d+) leaves (\d+)% of its mirrors")  # `ferry status` does not show deals, but the log does.
 
 
 def _usual_mbit(n: Nemesis) -> float:
@@ -85,20 +82,18 @@ def _strike_in_move(
     second.await_end()
 
 
-def trouble_in_deal(n: Nemesis) -> None:
-    slow = shuffled_machines(n)[0]
-    log = n.cluster.directory / f"machine-{slow}.log"
-    _strike_in_move(n, "deal", slow, _uneven(n, "uneven_links", slow, 0.5, 1.2), lambda: DEAL.findall(log.read_text()))
-
-
-def _trouble_in_shedding(n: Nemesis, kind: str, its_link: float, stops: float) -> None:
-    slow = min(shuffled_machines(n), key=lambda machine: n.cluster.nodes_on(machine)[0] in n.vacating)
+def _trouble_in_shedding(n: Nemesis, kind: str, its_link: float, stops: float, other_links: float = 2) -> None:
+    slow = min(shuffled_machines(n), key=lambda machine: n.cluster.nodes_on(machine)[0] in n.vacating | set(n.slow))
 
     def sheds() -> bool:
         n.note_shards()
-        return n.cluster.nodes_on(slow)[0] in n.vacating
+        return any(n.evictions.get(node, 0) > 0 for node in n.cluster.nodes_on(slow))
 
-    _strike_in_move(n, f"shedding_by_{kind}", slow, _uneven(n, kind, slow, its_link, 2, stops), sheds)
+    _strike_in_move(n, f"shedding_by_{kind}", slow, _uneven(n, kind, slow, its_link, other_links, stops), sheds)
+
+
+def trouble_with_uneven_links(n: Nemesis) -> None:
+    _trouble_in_shedding(n, "uneven_links", its_link=0.5, stops=0, other_links=1.2)
 
 
 def trouble_with_slow_link(n: Nemesis) -> None:

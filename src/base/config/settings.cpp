@@ -30,7 +30,7 @@ const SettingDefinition kDefinitions[] = {
      "Over how many buddies a node's shards are mirrored. Wider repairs faster; narrower survives more double "
      "crashes."},
     {"FERRY_SHED", &Settings::shed, "on", "",
-     "Whether a node with a slower link hands mirrors to others, and one with a far slower or lossy link its shards."},
+     "Whether a node for which messages wait far longer than for others gives up the shards that they use."},
     // `on` cuts a get on the rank's own node from over 30 us to 0.08 us. It is not the default because a machine that
     // is frozen with its clock then shows old bytes. Choose it on bare metal. See
     // journal/bugs/stale_get_after_frozen_clock.md.

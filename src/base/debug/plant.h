@@ -57,7 +57,8 @@ enum class Bug {
   parcel_loses_place,
   merged_sum_is_parked,
   replay_ignores_tallies,
-  newcomer_skips_replay
+  newcomer_skips_replay,
+  evict_under_lease
 };
 
 #ifdef FERRY_PLANT

@@ -100,8 +100,9 @@ void Conductor::handle(NodeId from, const wire::Rumour& rumour, Bytes payload) {
 void Conductor::handle(NodeId from, const wire::Ping& ping, Bytes) {
   if (!ping.is_repeat) gossip_.help(from, ping.events_known);
   paths_.on_ping(from, ping, outbox_.now());
-  liveness_.set_link_signs(shedding_.signs_for(from, outbox_.now()));
-  liveness_.set_link_load(dealing_.load_for(from, outbox_.now()));
+  wire::Load load = lateness_.load_for(from, outbox_.now());
+  load.may_host = shedding_.may_host() && follows_log();
+  liveness_.set_load(load);
   if (!watchdog_.is_unfit() && paths_.may_answer(from))
     liveness_.on_ping(from, ping, failover_.may_grant(from), follows_log(), store_is_up(outbox_.now()));
 }
@@ -109,8 +110,7 @@ void Conductor::handle(NodeId from, const wire::Ping& ping, Bytes) {
 void Conductor::handle(NodeId from, const wire::Pong& pong, Bytes) {
   const Instant now = outbox_.now();
   paths_.on_pong(from, pong, now);
-  shedding_.on_pong(from, pong, now);
-  dealing_.on_partner_load(from, pong.load, now);
+  lateness_.on_pong(from, pong, now);
   const bool is_astray = store_monitor_.on_pong(from, pong.store_is_silent, store_is_up(now), now);
   if (!is_astray && !paths_.is_blocked(from)) liveness_.on_pong(from, pong);
   if (view_.is_live(from) && liveness_.is_connected(from, now)) outbox_.watch_for_exit(from);
@@ -134,8 +134,8 @@ void Conductor::poll(Instant now) {
     watched_at_ = now;
     watch_progress(now, elapsed);
     take_orders();
-    shedding_.poll(now);
-    dealing_.poll(now);
+    lateness_.poll(now);
+    if (!watchdog_.is_ailing()) shedding_.poll(now);  // Its waits may be the fault of what ails it.
     std::set<NodeId> partners, others = paths_.on_trial(now);
     failover_.add_partners(partners);
     collectives_.add_partners(partners);
@@ -289,6 +289,7 @@ void Conductor::publish_view() {
   header.shards_astray.set(astray);
   if (astray > 0) header.views_with_strays.set(header.views_with_strays.get() + 1);
   header.failovers.set(view_.failovers());
+  header.evictions.set(view_.evictions());
   failover_.on_view();
   tick_at_ = {};
   apply_at_ = outbox_.now() + between_views(view_);

@@ -4,7 +4,6 @@
 #pragma once
 
 #include "core/collectives/collectives.h"
-#include "core/conductor/dealing.h"
 #include "core/conductor/expulsions.h"
 #include "core/conductor/failover.h"
 #include "core/conductor/gossip.h"
@@ -57,8 +56,7 @@ class Conductor {
   void handle(NodeId from, const wire::Ping& ping, Bytes payload);
   void handle(NodeId from, const wire::Pong& pong, Bytes payload);
   void handle(NodeId from, const wire::Rumour& rumour, Bytes payload);
-  void handle(NodeId from, const wire::AskSpeed&, Bytes) { shedding_.on_ask_speed(from, outbox_.now()); }
-  void handle(NodeId from, const wire::Speed& speed, Bytes) { shedding_.on_speed(from, speed); }
+  void handle(NodeId from, const wire::Relieve& request, Bytes) { failover_.on_request(from, request, outbox_.now()); }
   void handle(NodeId from, const wire::Arrive& arrive, Bytes payload) { collectives_.on_arrive(from, arrive, payload); }
   void handle(NodeId from, const wire::Query& query, Bytes payload) { collectives_.on_query(from, query, payload); }
   void handle(NodeId from, const wire::Outcome& outcome, Bytes payload) {
@@ -90,11 +88,11 @@ class Conductor {
   Watchdog watchdog_{part_};
   StoreMonitor store_monitor_{part_, liveness_};
   Hearing hearing_{part_, liveness_, paths_, watchdog_};
-  Failover failover_{part_, liveness_, paths_, hearing_, store_monitor_};
+  Lateness lateness_{part_, heap_};
+  Shedding shedding_{part_, lateness_};
+  Failover failover_{part_, liveness_, paths_, hearing_, store_monitor_, lateness_};
   Expulsions expulsions_{part_, liveness_, hearing_, watchdog_};
   RoomOffers room_offers_{part_, heap_};
-  Dealing dealing_{memory_, view_, outbox_};
-  Shedding shedding_{part_, heap_, watchdog_, dealing_};
   Collectives collectives_{part_, heap_};
   Seats seats_{part_, heap_, collectives_};
   Gossip gossip_{outbox_, view_.layout().ranks()};

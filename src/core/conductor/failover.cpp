@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/debug/check.h"
+#include "base/debug/plant.h"
 
 namespace ferry {
 
@@ -72,6 +73,7 @@ void Failover::add_partners(std::set<NodeId>& partners) const {
 }
 
 bool Failover::may_grant(NodeId node) const {
+  if (evictions_.deposes(node)) return false;
   for (const auto& [id, proposal] : proposed_)
     if (proposal.deposes == node) return false;
   return std::ranges::none_of(shards_, [&](ShardId id) {
@@ -83,12 +85,34 @@ bool Failover::may_grant(NodeId node) const {
 void Failover::poll(Instant now) {
   const bool trusted = hearing_.is_trusted();
   stragglers_.poll(now);
+  evictions_.poll(now);
   std::erase_if(declined_at_, [&](const auto& entry) { return now - entry.second >= lease(); });
   for (ShardId id : shards_)
     if (!proposed_.contains(id)) consider(id, view_.placement(id).seen_by(self_), now, trusted);
 }
 
+// Returns whether it has proposed anything.
+bool Failover::evict(ShardId id, const Placement& shard, Instant now) {
+  const bool leads = shard.led_by(self_);
+  // Its first choice has declined, or was over its bound by then.
+  const bool chooses_again = leads && shard.is_being_repaired() && shard.mirror == kNoNode && !shard.dormant &&
+                             shard.previous != kNoNode && view_.node(shard.previous).is_slow &&
+                             !liveness_.is_silent(shard.previous, now);
+  if (!leads && !liveness_.grant_has_lapsed(shard.primary, now) && !planted(Bug::evict_under_lease)) return false;
+  const NodeId host = chooses_again ? evictions_.choose_host(id, shard.previous, now) : evictions_.host_for(id, now);
+  if (host == kNoNode && !chooses_again) return false;
+  // Without a host the slow node's copy becomes dormant, and then the mirror again, for which it needs only the tail.
+  proposed_[id] = {shard.epoch, leads ? kNoNode : shard.primary};
+  outbox_.propose(about(id, {.kind = leads ? EventKind::remirror : EventKind::promote,
+                             .subject = host,
+                             .epoch = shard.epoch,
+                             .status = kTooSlow,
+                             .too_large = memory_.entry(id).copy_bytes}));
+  return true;
+}
+
 void Failover::consider(ShardId id, const Placement& shard, Instant now, bool trusted) {
+  if (trusted && evict(id, shard, now)) return;
   const auto propose = [&](EventKind kind, NodeId mirror) {
     FERRY_CHECK(mirror != self_);
     if (mirror == kNoNode && !trusted && !liveness_.watched().empty()) return;  // The others may be there after all.

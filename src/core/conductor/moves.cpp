@@ -44,14 +44,14 @@ void Moves::consider(ShardId id, const Placement& shard, Instant now) {
 }
 
 void Moves::review(ShardId id, const Placement& shard, Instant now) {
-  const bool has_purpose = shard.invited == view_.layout().home(owner_of(id)) ||
-                           shard.invited == view_.buddy(owner_of(id)) || view_.is_vacating(shard.mirror) ||
-                           !protects_as_well(shard.mirror, shard.invited);
+  const Rank rank = owner_of(id);
+  const bool goes_back = shard.invited == view_.layout().home(rank) || shard.invited == view_.buddy(rank);
   const NodeInfo& invited = view_.node(shard.invited);
   const std::uint64_t too_large = std::max(invited.too_large, attempts_[id].too_large);
   const bool is_in_the_way = invited.may_regain_room && is_room_needed(shard.invited, too_large, now);
+  const bool is_needed = view_.is_vacating(shard.mirror) || !protects_as_well(shard.mirror, shard.invited);
   const bool is_fit = view_.may_relieve(shard.invited, shard.mirror) && !liveness_.is_silent(shard.invited, now);
-  if (has_purpose && !is_in_the_way && is_fit) return;
+  if ((is_needed || (goes_back && !invited.is_slow)) && !is_in_the_way && is_fit) return;
   if (std::exchange(attempts_[id].withdrawn, shard.transfer()) == shard.transfer()) return;
   outbox_.propose(about(id, {.kind = EventKind::decline, .epoch = shard.transfer(), .status = kOutOfTouch}));
 }
@@ -78,14 +78,18 @@ bool Moves::may_go_home(ShardId id, Instant now) const {
 
 // To take back a copy that it once had.
 bool Moves::is_ready(NodeId node, ShardId id, Instant now) const {
-  return view_.is_live(node) && !view_.is_vacating(node) && liveness_.is_steady(node, now) && can_take(node, id, now);
+  return view_.is_live(node) && !view_.is_vacating(node) && !view_.node(node).is_slow &&
+         liveness_.is_steady(node, now) && can_take(node, id, now);
 }
 
 // A mirror that is about to vanish is better off in this zone than nowhere.
 NodeId Moves::choose_replacement(ShardId id, NodeId mirror, Instant now) const {
-  const NodeId best = view_.choose_mirror(owner_of(id), self_, [&](NodeId node) {
+  const auto will_do = [&](NodeId node) {
     return !view_.is_vacating(node) && protects_as_well(node, mirror) && can_take(node, id, now);
-  });
+  };
+  const auto is_quick_too = [&](NodeId node) { return !view_.node(node).is_slow && will_do(node); };
+  NodeId best = view_.choose_mirror(owner_of(id), self_, is_quick_too);
+  if (best == kNoNode) best = view_.choose_mirror(owner_of(id), self_, will_do);
   if (best != kNoNode || !view_.is_leaving(mirror)) return best;
   return view_.choose_mirror(owner_of(id), self_, [&](NodeId node) {
     return (view_.are_apart(node, self_) || protects_as_well(node, mirror)) && view_.may_relieve(node, mirror) &&

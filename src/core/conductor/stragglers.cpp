@@ -34,7 +34,7 @@ void Stragglers::poll(Instant now) {
 
 bool Stragglers::take(ShardId id, Instant now) {
   const auto found = copies_.find(id);
-  if (found == copies_.end() || 2 * repairs_ > most_repairs_ || view_.node(self_).has_slow_link) return false;
+  if (found == copies_.end() || 2 * repairs_ > most_repairs_ || view_.node(self_).is_slow) return false;
   Copy& copy = found->second;
   if (now < copy.began + kLeastLeases * lease()) return false;
   const auto crawls_too = [&](const auto& other) {

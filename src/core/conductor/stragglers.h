@@ -7,7 +7,7 @@
 
 #include <map>
 
-#include "core/conductor/speed_test.h"
+#include "core/conductor/traffic.h"
 #include "core/conductor_part.h"
 
 namespace ferry {

@@ -74,11 +74,13 @@ void Lane::on_message(NodeId from, const Message& message, Payload payload) {
 }
 
 void Lane::handle(NodeId from, const wire::Write& write, Payload& payload) {
+  note_demand(from, write.shard, write.action);
   if (Primary* primary = primary_for(from, write)) primary->on_request({from, write, std::move(payload)});
 }
 
 void Lane::handle(NodeId from, const wire::Get& get, Payload& payload) {
   if (get.epoch == kAnyEpoch) return answer_sealed_get(context_, copy_of(get.shard), from, get, payload.bytes());
+  note_demand(from, get.shard, get.action);
   if (get.rank_connection != 0 && !context_.owns(get.shard))
     return answer_for_other_lane(context_, from, get, payload.bytes());
   if (Primary* primary = primary_for(from, get)) primary->on_request({from, get, std::move(payload)});
@@ -122,6 +124,8 @@ void Lane::handle(NodeId, const wire::Archived& answer, Payload&) {
 template <wire::IsLogEntry Entry>
 void Lane::handle(NodeId from, const Entry& entry, Payload& payload) {
   if (!context_.owns(entry.at.shard)) return;
+  if constexpr (std::is_same_v<Entry, wire::LogWrite>)
+    note_demand(from, entry.at.shard, entry.action, entry.origin == from ? Demand::by_its_primary : Demand::by_others);
   Holding* mine = holding(entry.at.shard);
   if (mine == nullptr || !mine->on_entry(from, entry, payload.bytes())) context_.send(from, retry_of(entry.at));
 }
@@ -140,10 +144,7 @@ void Lane::handle(NodeId from, const wire::LogRetry& retry, Payload&) {
 
 void Lane::handle(NodeId from, const wire::Probe&, Payload& payload) { prober_.on_probe(from, payload.bytes()); }
 
-void Lane::handle(NodeId from, const wire::Echo&, Payload& payload) {
-  prober_.on_echo(from, payload.bytes());
-  link_meter_.on_echo(from, payload.bytes());
-}
+void Lane::handle(NodeId from, const wire::Echo&, Payload& payload) { prober_.on_echo(from, payload.bytes()); }
 
 void Lane::handle(NodeId from, const wire::AskVouch& question, Payload&) { vouchers_.on_question(from, question); }
 
@@ -151,6 +152,13 @@ void Lane::handle(NodeId from, const wire::Vouch& answer, Payload&) {
   vouchers_.on_answer(from, answer);
   if (!witnesses_.on_answer(from, answer)) return;
   if (Stream* stream = streams_.find(answer.shard)) stream->settle_witnessed_gets();
+}
+
+// Sealed gets go to the quicker holder by themselves. Ranks read this cache line all the time, so it is seldom written.
+void Lane::note_demand(NodeId from, ShardId shard, const Action& action, Demand demand) {
+  if (from == context_.self || action.has(Action::sealed) || !context_.view->has_mirrored(shard)) return;
+  std::atomic<Demand>& noted = context_.memory.entry(shard).demand;
+  if (noted.load(std::memory_order_relaxed) < demand) noted = demand;
 }
 
 template <class Request>
@@ -185,7 +193,6 @@ void Lane::on_reset(NodeId node) {
 
 bool Lane::poll(Instant now) {
   prober_.answer_roll_call();
-  link_meter_.poll(now);
   context_.repair_pace.on_turn(now);
   on_timers(now);
   bool worked = read_inbox();
@@ -288,7 +295,15 @@ void Lane::on_timers(Instant now) {
   std::set<NodeId> silent;
   for (Stream* stream : streams_.stirring()) silent.insert(stream->take_silent_node());
   for_each_log([&](ReplicationLog& log) { silent.insert(log.take_silent_node()); });
-  link_meter_.on_round(now);
+  const auto time_queue = [this](const auto& sender) {
+    queue_timer_.note(sender.awaited_node(), sender.shard(), sender.weight());
+  };
+  for (const Stream* stream : streams_.stirring()) time_queue(*stream);
+  for_each_log([&](const ReplicationLog& log) {
+    time_queue(log);
+    if (log.weight() > 0) note_demand(log.awaited_node(), log.shard(), {}, Demand::by_its_primary);
+  });
+  queue_timer_.on_round(now);
   prober_.on_round(std::bind_front(&Lane::survey, this), std::move(silent));
   streams_.let_rest();
 }

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "core/lane/holding.h"
-#include "core/lane/link_meter.h"
+#include "core/lane/queue_timer.h"
 #include "core/lane/sealed_gets.h"
 #include "core/lane/streams.h"
 #include "core/lane/vouchers.h"
@@ -53,6 +53,8 @@ class Lane {
   void handle(NodeId from, const wire::LogRetry& retry, Payload& payload);
   void handle(NodeId from, const wire::Probe& probe, Payload& payload);
   void handle(NodeId from, const wire::Echo& echo, Payload& payload);
+  void handle(NodeId from, const wire::Marker& marker, Payload&) { context_.send(from, wire::Marked{marker.sent_at}); }
+  void handle(NodeId from, const wire::Marked& answer, Payload&) { queue_timer_.on_answer(from, answer); }
   void handle(NodeId from, const wire::AskVouch& question, Payload&);
   void handle(NodeId from, const wire::Vouch& answer, Payload&);
   template <class Body>
@@ -63,6 +65,7 @@ class Lane {
   Primary* primary_for(NodeId from, const Request& request);
 
   Holding* holding(ShardId shard);
+  void note_demand(NodeId from, ShardId shard, const Action& action, Demand demand = Demand::by_others);
   void submit(Op& op);
   void publish_size(ShardId shard, std::uint64_t bytes);
   bool read_inbox();
@@ -76,7 +79,7 @@ class Lane {
   std::map<NodeId, Unanswered> survey(const std::function<std::uint64_t(NodeId)>& before) const;
 
   LaneContext context_;
-  LinkMeter link_meter_{context_};
+  QueueTimer queue_timer_{context_};
   PathProber prober_{context_};
   SealedGets sealed_gets_{context_, [this](const Work& get) { streams_.to(get.shard).submit(get); }};
   Vouchers vouchers_{context_};

@@ -201,7 +201,6 @@ void Stream::transmit_fresh(Request& write) {
   write_throttle_.on_sent(write.work.weight());
   if (placement_.holds_writes) return;
   write.round = context_.round;
-  if (!is_unmirrored(shard_)) timer_.on_sent(context_, placement_.primary, write.sequence);
   Message message = message_for(write);
   message.payload_checksum = write.work.checksum;
   if (placement_.primary != context_.self)
@@ -249,7 +248,6 @@ void Stream::note_progress() {
 // The streams to one node share a connection, so the op whose turn it is may be another stream's. Only one that is no
 // younger than ours counts, and there are only so many of those.
 void Stream::on_round() {
-  timer_.on_round(context_);
   const auto answered = context_.late_answers.find(awaited_node());
   if (answered == context_.late_answers.end() || !is_waiting()) return;
   if (!waits_since_before(answered->second)) note_progress();
@@ -277,7 +275,6 @@ bool Stream::on_view() {
   if (placement_.state == PlacementState::lost || has_begun_anew) return give_up(), false;
   if (placement_.epoch == old.epoch && placement_.serves() == old.serves()) return true;
   repair_steps_ = 0;
-  timer_.cancel();
   if (!is_idle()) follow_repair();
   start_over();
   return true;
@@ -315,7 +312,6 @@ void Stream::on_durable(NodeId from, const wire::Durable& durable, Bytes results
   if (!is_current(from, durable.epoch)) return;
   heard_ = true;
   if (durable.sequence <= acked_ || durable.sequence > numbered_) return;
-  timer_.on_durable(context_, durable.sequence);
   const bool unprotected = placement_.is_unprotected() && !is_unmirrored(shard_) && context_.view->layout().nodes() > 1;
   while (acked_ < durable.sequence) {
     ++acked_;

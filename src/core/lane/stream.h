@@ -19,7 +19,6 @@
 #include "core/lane/lane_context.h"
 #include "core/lane/mirror_witnesses.h"
 #include "core/lane/throttle.h"
-#include "core/lane/write_timer.h"
 
 namespace ferry {
 
@@ -56,6 +55,8 @@ class Stream {
     return is_idle() && aside_.empty() && returned_.empty() &&
            std::min({resume_at_, retry_blocked_at_, ask_at_, witness_due_}) == kNever;
   }
+  ShardId shard() const { return shard_; }
+  std::size_t weight() const { return in_flight_ + gets_.size(); }  // Of what awaits an answer.
   std::uint64_t acked() const { return acked_; }
   bool is_full() const { return in_flight_ >= context_.limits.stream_window; }
   // Whether a copy whose filter has reached `applied` holds every write submitted so far.
@@ -150,7 +151,6 @@ class Stream {
   std::uint64_t put_off_until_ = 0;
   std::uint64_t acked_ = 0, numbered_ = 0, last_tag_ = 0;
   std::size_t in_flight_ = 0;  // The weight of writes_.
-  WriteTimer timer_;
 
   std::uint32_t attempt_ = 0;
   std::uint64_t attempt_from_ = 0;  // Writes with lower numbers were last sent in earlier attempts.

@@ -142,8 +142,7 @@ void Liveness::on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool
                         .store_is_silent = !store_is_up,
                         .stalled = pinger.stalled,
                         .trials = crowding_.incoming(from, now),
-                        .link = link_signs_,
-                        .load = link_load_,
+                        .load = load_,
                         .is_strained = strain_.is_strained(now)};
   outbox_.send(from, pong, {});
 }
@@ -191,7 +190,7 @@ bool Liveness::is_steady(NodeId node, Instant now) const {
   const auto found = peers_.find(node);
   return found != peers_.end() && found->second.watched && found->second.follows_log &&
          now >= found->second.steady_from && silence(node, now) < lease() / 2 &&
-         (now >= found->second.doubted_until || memory_.header().link.room_is_awaited);
+         (now >= found->second.doubted_until || memory_.header().room_waits != 0);
 }
 
 bool Liveness::lacks_store(NodeId node) const {

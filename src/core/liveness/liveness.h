@@ -33,8 +33,7 @@ class Liveness : ConductorPart {
   void set_examining(std::uint32_t probe_bytes) { examining_ = probe_bytes; }
   Crowding& crowding() { return crowding_; }
   const Strain& strain() const { return strain_; }
-  void set_link_signs(wire::LinkSigns signs) { link_signs_ = signs; }  // The same on behalf of Shedding.
-  void set_link_load(wire::LinkLoad load) { link_load_ = load; }       // And of Dealing.
+  void set_load(wire::Load load) { load_ = load; }  // The same on behalf of Lateness.
   // And of Gossip.
   void set_events_known(std::uint32_t count, bool is_flooded) { events_known_ = count, is_flooded_ = is_flooded; }
   // `lanes_version` is the newest view that every lane has acted on.
@@ -97,8 +96,7 @@ class Liveness : ConductorPart {
   std::uint64_t pings_ = 0;
   NodeId asked_last_ = self_;  // Each node begins elsewhere, so none is asked by all at once.
   bool is_flooded_ = false;
-  wire::LinkSigns link_signs_;
-  wire::LinkLoad link_load_;
+  wire::Load load_;
   Instant last_poll_ = kNever;
   Instant starting_until_;  // Until then, a partner that has never answered is not silent.
 };

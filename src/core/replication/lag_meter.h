@@ -9,8 +9,7 @@ namespace ferry {
 
 class LagMeter {
  public:
-  LagMeter(LaneContext& context, NodeId mirror)
-      : lag_(context.inbox.mirror_lag), outbox_(context.outbox), memory_(context.memory), mirror_(mirror) {}
+  explicit LagMeter(LaneContext& context) : lag_(context.inbox.mirror_lag), outbox_(context.outbox) {}
   LagMeter(const LagMeter&) = delete;
   ~LagMeter() { lag_.bytes -= bytes_; }
 
@@ -25,11 +24,7 @@ class LagMeter {
     bytes_ -= bytes;
     lag_.bytes -= bytes;
     if (index != timed_) return;
-    const Instant now = outbox_.now();
-    lag_.delay.add(now - sent_at_, 1);
-    // Ranks read that cache line, and the conductor looks only now and then.
-    if (NodeEntry& entry = memory_.entry(mirror_); now - entry.lag_at.load() >= 1ms)
-      entry.lag = now - sent_at_, entry.lag_at = now;
+    lag_.delay.add(outbox_.now() - sent_at_, 1);
     next_timed_ = std::exchange(timed_, 0) + kLeastGap;
   }
 
@@ -38,8 +33,6 @@ class LagMeter {
 
   MirrorLag& lag_;
   Outbox& outbox_;
-  const NodeMemory& memory_;
-  const NodeId mirror_;
   std::uint64_t bytes_ = 0, timed_ = 0, next_timed_ = 0;
   Instant sent_at_;
 };

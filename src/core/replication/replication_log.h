@@ -27,6 +27,7 @@ class ReplicationLog {
 
   std::uint64_t end() const { return durable_ + entries_.size(); }  // The index of the last entry.
   std::uint64_t durable() const { return durable_; }
+  ShardId shard() const { return shard_; }
   std::size_t weight() const { return weight_; }
   const std::deque<Entry>& entries() const { return entries_; }  // Those that are not durable.
   bool listens_to(NodeId from, std::uint32_t epoch) const { return from == mirror_ && epoch == epoch_; }
@@ -111,7 +112,7 @@ class ReplicationLog {
   Instant resume_at_ = kNever;
   Backoff backoff_ = kResendBackoff;
   bool heard_ = true;
-  LagMeter lag_{context_, mirror_};
+  LagMeter lag_{context_};
 };
 
 }  // namespace ferry

@@ -62,9 +62,10 @@ enum class EventKind : std::uint16_t {
   ranks_wanted,  // The program has opened a door, so vacant ranks should get new processes. See admit_event.
   rank_waits,    // The vacant `rank` has a process that follows its incarnation `epoch`, and is not yet in the job.
   admit,         // All that wait, and may come back, are in the job. See admit_event.
-  // Appended by agents. See core/view/deal.h.
-  deal,       // The author's NodeInfo::dealt becomes `status`.
-  end_deals,  // An allocation lacks room. All mirrors go back to their buddies, and stay there.
+  // Appended by agents. See core/conductor/shedding.h. The first two are void unless `epoch` is NodeInfo::verdicts.
+  lags,      // The author is slow. See lags_event.
+  keeps_up,  // It is no longer, and wants its copies back.
+  recall,    // An allocation lacks room, so all slow nodes should. Void unless `epoch` is View::recalls.
   // Appended by agents that have no rank in the job.
   expect,  // The author begins or ceases to expect a newcomer. Void unless `epoch` is its NodeInfo::expectations.
   // Appended by agents, for a rank whose pool's counter is silent.
@@ -84,7 +85,6 @@ inline std::uint32_t term_of(Incarnation incarnation) { return raw(incarnation) 
 // term of its launcher.
 enum class Vacancy : std::int32_t {
   drained = 1,  // Its operator wants it so.
-  slow = 2,     // It holds up the others.
   leaving = 4,  // Its machine has been warned that it will be taken away. This reason ends with its agent.
 };
 
@@ -116,6 +116,8 @@ inline constexpr std::int32_t kSparesOnlyCopies = 2;
 inline constexpr std::int32_t kLastResort = 3;
 // Marks one whose subject has been seen to exit. It is void once the job is over, since all agents then do.
 inline constexpr std::int32_t kHasExited = 4;
+// Marks a promote or remirror that goes on without the other holder because that has asked for it.
+inline constexpr std::int32_t kTooSlow = 6;
 // Marks a vouch or a log_moves after which one crash could take the log away.
 inline constexpr std::int32_t kLogIsExposed = 1;
 // Marks an agent_exited that is void if some shard needs the subject's copy.
@@ -150,6 +152,19 @@ inline Event about(ShardId shard, Event event) {
   event.shard_kind = kind_of(shard);
   return event;
 }
+
+// Why a node is slow, and what that has cost it.
+struct Slowness {
+  std::uint32_t wait_us = 0, usual_wait_us = 0;  // When it was last found so. See core/conductor/lateness.h.
+  std::uint32_t evictions = 0;
+};
+inline Event lags_event(std::uint32_t verdicts, Duration wait, Duration usual_wait) {
+  return {.kind = EventKind::lags,
+          .epoch = verdicts,
+          .kernel = std::uint32_t(wait / 1us),
+          .cores = std::uint32_t(usual_wait / 1us)};
+}
+inline Slowness slowness_in(const Event& lags, std::uint32_t evictions) { return {lags.kernel, lags.cores, evictions}; }
 
 // The newcomers count from the round of the whole job that follows so many. Void unless View::roster is still that.
 inline Event admit_event(std::uint32_t roster, std::uint64_t rounds, Door door) {

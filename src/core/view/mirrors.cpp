@@ -7,7 +7,6 @@
 #include "base/data/bytes.h"
 #include "base/debug/plant.h"
 #include "core/view/buddies.h"
-#include "core/view/deal.h"
 
 namespace ferry {
 
@@ -44,29 +43,6 @@ void View::place_shards() {
   }
 }
 
-bool View::deal(const Event& event) {
-  if (!started() || !may_deal_ || event.status < 0 || event.status > kAllMirrors) return false;
-  if (event.status == node(event.author).dealt) return false;
-  set_dealt(event.author, event.status);
-  return true;
-}
-
-void View::set_dealt(NodeId id, std::int32_t dealt) {
-  nodes_[raw(id)].dealt = dealt;
-  std::map<std::uint64_t, std::int32_t> excess;  // By machine.
-  for (const NodeInfo& info : nodes_) excess[info.machine] += info.dealt - kAllMirrors * 5 / 8;
-  for (NodeInfo& info : nodes_) info.has_slow_link = excess[info.machine] > 0;
-  deal_mirrors(*this, buddies_, hosts_);
-}
-
-bool View::end_deals() {
-  for (NodeInfo& info : nodes_) info.dealt = 0, info.has_slow_link = false;
-  std::ranges::fill(hosts_, kNoNode);
-  return std::exchange(may_deal_, false);
-}
-
-bool View::has_deals() const { return std::ranges::count(nodes_, 0, &NodeInfo::dealt) < std::ssize(nodes_); }
-
 // Higher is better. A shard is best at home, where its rank reaches it through shared memory. It gets there by way of
 // the mirror's place, so it must meanwhile be led from another machine, and another zone.
 int View::fitness_to_lead(ShardId shard, NodeId id) const {
@@ -91,7 +67,6 @@ bool View::is_astray(ShardId id) const {
   if (shard.state == PlacementState::lost) return false;
   if (!shard.serves() || shard.invited != kNoNode || shard.giver != kNoNode) return true;
   if (shard.mirror == kNoNode) return false;
-  if (hosts_[raw(rank)] != kNoNode) return true;
   const auto awaits = [&](NodeId node) { return is_live(node) && !is_vacating(node) && !shard.needs(node); };
   const NodeId home = layout().home(rank);
   const bool awaits_buddy = shard.needs(home) && !is_vacating(home) && awaits(buddy(rank));

@@ -17,7 +17,7 @@ class Plan {
 
   Plan(const View& view, NodeId lost) : view_(view), taken_by_node_(view.layout().nodes()) {
     const auto survives = [&](NodeId id) { return view.is_live(id) && view.are_apart(id, lost); };
-    const auto may_take = [&](NodeId id) { return survives(id) && !view.node(id).has_slow_link; };
+    const auto may_take = [&](NodeId id) { return survives(id) && !view.node(id).is_slow; };
     for (NodeId id{0}; raw(id) < view.layout().nodes(); id = NodeId{raw(id) + 1})
       if (may_take(id)) machine_of(id).nodes.push_back(id);
     for (Rank rank{0}; raw(rank) < view.layout().ranks(); rank = Rank{raw(rank) + 1}) {

@@ -20,7 +20,6 @@ View::View(std::span<const std::uint32_t> node_of)
       nodes_(layout_->nodes()),
       placements_(layout_->ranks()),
       buddies_(layout_->ranks(), kNoNode),
-      hosts_(buddies_),
       ranks_(layout_->ranks()),
       absent_(layout_->nodes()) {
   shards_ = std::make_shared<const std::vector<ShardId>>(shards_of_all_ranks(ShardKind::general));
@@ -96,11 +95,10 @@ bool View::apply(const Event& event) {
     case EventKind::reoccupy:
       effective = authorised && set_vacancy(event);
       break;
-    case EventKind::deal:
-      effective = authorised && deal(event);
-      break;
-    case EventKind::end_deals:
-      effective = authorised && end_deals();
+    case EventKind::lags:
+    case EventKind::keeps_up:
+    case EventKind::recall:
+      effective = authorised && note_pace(event);
       break;
     case EventKind::abort:
       return is_of_present_term(event.author, event.incarnation) && (event.epoch != kUnlessStarted || !started());
@@ -176,7 +174,6 @@ bool View::join(const Event& event) {
     ++busy_;
     arrived();
   }
-  if (has_deals()) set_dealt(event.author, 0);  // It may have another link than before, and be in another zone.
   return true;
 }
 
@@ -208,6 +205,8 @@ bool View::fail_node(NodeId id, Incarnation incarnation, bool gone) {
   busy_ -= info.is_busy();
   info.state = NodeState::failed;
   info.vacancies &= ~raw(Vacancy::leaving);
+  info.is_slow = false;
+  info.slowness = {};
   info.incarnation = incarnation;
   for (NodeInfo& other : nodes_) other.second_tries = 0;
   if (std::exchange(info.original, false)) info.first_incarnation = incarnation;
@@ -225,26 +224,30 @@ bool View::move_shard(const Event& event) {
   if (event.epoch != shard.epoch) return false;
   const bool may_move =
       shard.led_by(author) && shard.state == PlacementState::serving && shard.mirror != kNoNode && !shard.is_moving();
+  const bool evicts = event.status == kTooSlow;
   const auto take_choice = [&] {
     // Two nodes that have lost touch must not each keep some shards, since one of them may be expelled.
     // The first to go on alone gets them all.
     const NodeId rival = shard.successor();
     const bool comes_second = event.status == kOutOfTouch && is_live(rival) && holds_only_copy(rival);
     // A choice that has failed meanwhile leaves the shard waiting for another, and not unprotected.
-    if (mirror != author && is_live(mirror)) shard.set_mirror(mirror);
+    const bool is_fit = mirror != author && is_live(mirror) && (!evicts || places_for_copies()[raw(mirror)] > 0);
+    if (is_fit) shard.set_mirror(mirror);
     if (mirror == kNoNode && !comes_second) shard.go_on_alone(event.too_large, may_fit_beside(author, event.too_large));
   };
   switch (event.kind) {
     case EventKind::promote:
       if (!shard.seen_by(author).may_take_over(author)) return false;
       shard = shard.seen_by(author);
-      failovers_ += shard.state != PlacementState::orphaned;
+      if (evicts && shard.serves()) note_eviction(event.shard(), shard.primary);
+      failovers_ += !evicts && shard.state != PlacementState::orphaned;
       shard.promote_successor();
       take_choice();
       return true;
     case EventKind::remirror:
       if (!shard.led_by(author) || shard.is_swapping()) return false;
-      failovers_ += shard.mirror != kNoNode && mirror != layout_->home(event.rank);
+      if (evicts && shard.serves() && shard.mirror != kNoNode) note_eviction(event.shard(), shard.mirror);
+      failovers_ += !evicts && shard.mirror != kNoNode && mirror != layout_->home(event.rank);
       shard.lose_mirror();
       take_choice();
       return true;
@@ -269,6 +272,7 @@ bool View::move_shard(const Event& event) {
       transfer == 0 ? shard.serve_on(shard.mirror, author) : shard.serve_on(author, invited);
       if (transfer == 0 && invited == layout_->home(event.rank)) shard.invited = invited, ++shard.transfers;
       if (transfer != 0) shard.retiring = old_mirror;
+      if (transfer != 0 && evictions_of(event.shard()) > 0) --evictions_of_[event.shard()];
       shard.giver = author;
       shard.handed_log = transfer == 0 ? event.epoch : transfer;
       return true;
@@ -342,21 +346,12 @@ bool View::end_transfer(const Event& event) {
 bool View::set_vacancy(const Event& event) {
   if (raw(event.subject) >= nodes_.size()) return false;
   if (event.subject != event.author && event.epoch != node(event.subject).term) return false;
-  const bool sheds = event.kind == EventKind::vacate && event.status == raw(Vacancy::slow);
-  if (sheds && count_takers(event.subject) == 0) return false;
   NodeInfo& info = nodes_[raw(event.subject)];
   if (event.kind == EventKind::vacate && event.status == raw(Vacancy::leaving))
     info.warned_stays |= stay_bit(info.joins);
   std::uint32_t& reasons = info.vacancies;
   const std::uint32_t wanted = event.kind == EventKind::vacate ? reasons | event.status : reasons & ~event.status;
   return std::exchange(reasons, wanted) != wanted;
-}
-
-std::uint32_t View::count_takers(NodeId slow) const {
-  std::uint32_t staying = 0, leaving = 1;
-  for (NodeId id{0}; raw(id) < nodes_.size(); id = NodeId{raw(id) + 1})
-    if (id != slow && is_live(id)) ++(is_vacating(id) ? leaving : staying);
-  return staying < 2 * leaving ? 0 : staying;
 }
 
 // Once nobody is absent, every shard is placed. All are empty, so their mirrors are whole at once.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -40,8 +41,9 @@ struct NodeInfo {
   std::uint32_t second_tries = 0;  // How often a copy that failed despite room has set that, since a node last failed.
   std::uint32_t vacancies = 0;     // The set of reasons why it should neither serve nor mirror, each a Vacancy.
   std::uint32_t neighbours_expelled = 0;  // How many nodes of its machine or zone other ones have expelled.
-  std::int32_t dealt = 0;      // How many sixteenths of its mirrors it hands to others, since its link is slower.
-  bool has_slow_link = false;  // Its machine hands over most, so repairs avoid it.
+  bool is_slow = false;  // No copy goes back to it, and repairs avoid it.
+  Slowness slowness;
+  std::uint32_t verdicts = 0;  // How often it has said that it lags, or keeps up.
   std::uint32_t expectations = 0;  // How often its agent has begun or ceased to expect a newcomer.
 
   bool expects_newcomer() const { return state == NodeState::live && expectations % 2 == 1; }
@@ -86,22 +88,17 @@ class View {
   // Roles leave such a node, as far as that costs no protection. Its ranks and their unmirrored memory stay.
   bool is_vacating(NodeId id) const { return node(id).vacancies != 0; }
   bool is_leaving(NodeId id) const { return is_live(id) && (node(id).vacancies & raw(Vacancy::leaving)) != 0; }
-  // Whether a move may bring it the mirror's copy. To be drained or slow is still better than to be about to vanish.
+  // Whether a move may bring it the mirror's copy. To be drained is still better than to be about to vanish.
   bool may_relieve(NodeId id, NodeId mirror) const {
     return !is_vacating(id) || (is_leaving(mirror) && !is_leaving(id));
   }
-  // The nodes that would take a slow one's copies. There are none if more than a third of all would be vacating.
-  std::uint32_t count_takers(NodeId slow) const;
   bool are_apart(NodeId one, NodeId other) const { return node(one).machine != node(other).machine; }
   std::span<const ShardId> shards() const { return *shards_; }  // The mirrored ones.
   bool has_mirrored(ShardId shard) const { return index_of(shard) < placements_.size(); }
   // A further shard begins empty, on the holders of its rank's general one. So that must have two, unless it is lost.
   bool may_open(ShardId shard) const;
   Placement placement(ShardId shard) const;  // One that the job does not have is lost, in epoch 0.
-  // Where its shards' mirrors belong, if anywhere: where they began, unless they have been dealt to a host.
-  NodeId buddy(Rank rank) const { return (hosts_[raw(rank)] != kNoNode ? hosts_ : buddies_)[raw(rank)]; }
-  bool may_deal() const { return may_deal_; }
-  bool has_deals() const;
+  NodeId buddy(Rank rank) const { return buddies_[raw(rank)]; }  // Where its shards' mirrors belong, if anywhere.
   // Whether it is serving, and its mirror would be the better primary.
   bool should_swap(ShardId id) const;
   // Whether its copies are about to change nodes, or should, or would for an allocation that lacks room.
@@ -139,6 +136,11 @@ class View {
   bool has_waiting_ranks() const { return waiting_ranks_ > 0; }
   const RankAdmission& last_admission() const { return last_admission_; }
   std::uint64_t failovers() const { return failovers_; }
+  std::uint64_t evictions() const { return evictions_; }  // Of slow holders. Those count as no failovers.
+  std::uint32_t evictions_of(ShardId shard) const;        // Less one for each copy that has moved on purpose.
+  bool has_slow_nodes() const;
+  std::uint32_t recalls() const { return recalls_; }
+  std::vector<int> places_for_copies() const;  // By node: how many more it may take from slow ones.
   // Counts the events that opened shards, made a move, or ended an invitation and so any move to that node.
   std::uint64_t moves_decided() const { return moves_decided_; }
 
@@ -169,9 +171,8 @@ class View {
   bool end_retirement(const Event& event);
   bool end_transfer(const Event& event);
   bool set_vacancy(const Event& event);
-  bool deal(const Event& event);
-  bool end_deals();
-  void set_dealt(NodeId id, std::int32_t dealt);
+  bool note_pace(const Event& event);
+  void note_eviction(ShardId shard, NodeId slow);
   int fitness_to_lead(ShardId shard, NodeId id) const;
   void arrived();
   void place_shards();
@@ -184,7 +185,8 @@ class View {
   std::vector<Placement> placements_;                   // Of each of those.
   std::size_t first_for_sums_ = 0;                      // Where those begin, by rank, once the job has them.
   std::vector<std::size_t> ledgers_;                    // Where each of those is.
-  std::vector<NodeId> buddies_, hosts_;
+  std::vector<NodeId> buddies_;
+  std::map<ShardId, std::uint32_t> evictions_of_;
   std::vector<RankInfo> ranks_;
   RankAdmission last_admission_;
   Door first_door_;
@@ -192,9 +194,9 @@ class View {
   JobRules rules_;
   std::uint32_t log_moves_ = 0;
   std::optional<std::uint32_t> log_exposed_by_;
-  bool has_rules_ = false, wants_ranks_ = false, may_deal_ = true;
-  std::uint64_t version_ = 0, failovers_ = 0, moves_decided_ = 0;
-  std::uint32_t failures_ = 0, admissions_ = 0, waiting_ranks_ = 0;
+  bool has_rules_ = false, wants_ranks_ = false;
+  std::uint64_t version_ = 0, failovers_ = 0, evictions_ = 0, moves_decided_ = 0;
+  std::uint32_t failures_ = 0, admissions_ = 0, waiting_ranks_ = 0, recalls_ = 0;
   std::uint32_t absent_;
   std::uint32_t busy_ = 0;     // As NodeInfo::is_busy.
   std::uint32_t packing_ = 1;  // Nodes this far apart are on different machines.

@@ -28,8 +28,7 @@ NodeId choose_mirror_by(const Echoes& echoes, const View& view, Rank rank, NodeI
     if (id != kNoNode && (best == kNoNode || distance(view, id, primary) > distance(view, best, primary))) best = id;
   };
   const auto is_far_from_silence = [&](NodeId id) { return !domains.contains(fault_domain(view, id, primary)); };
-  if (view.has_deals())
-    choose_among([&](NodeId id) { return is_far_from_silence(id) && !view.node(id).has_slow_link; });
+  if (view.has_slow_nodes()) choose_among([&](NodeId id) { return is_far_from_silence(id) && !view.node(id).is_slow; });
   choose_among(is_far_from_silence);
   choose_among([&](NodeId id) { return !machines.contains(view.node(id).machine); });
   choose_among([](NodeId) { return true; });

@@ -62,9 +62,9 @@ bool PassingShortage::await_surplus() {
 // this node's copies further. The ranks of nodes that send none wait for these in the next round.
 Status PassingShortage::await_strays() {
   const Counter& strays = attachment_.memory().header().shards_astray;
-  attachment_.memory().header().link.room_is_awaited = true;
   Timeout timeout(attachment_.settings().timeout + 2 * attachment_.settings().lease);
   for (std::uint64_t fewest = UINT64_MAX, furthest = 0; const std::uint64_t now = strays.get();) {
+    ++attachment_.memory().header().room_waits;
     const std::uint64_t copied = kib_copied(attachment_.memory());
     if (now < fewest || copied > furthest) fewest = std::min(fewest, now), furthest = copied, timeout.restart();
     if (const Status status = timeout.check(attachment_)) return status;

@@ -91,6 +91,9 @@ struct RankEntry {
   std::atomic<bool> is_admitted;                   // For observers: it has a process in the job, counted yet or not.
 };
 
+// Which other nodes use a copy. Only a mirror can have the second.
+enum class Demand : std::uint8_t { none, by_its_primary, by_others };
+
 struct ShardEntry {
   std::atomic<std::uint32_t> epoch;  // 0 while the job has no such shard.
   std::atomic<bool> lost;
@@ -105,6 +108,7 @@ struct ShardEntry {
   std::atomic<bool> awaits_holder;         // Its writes wait for a takeover, a repair or a silent node.
   std::atomic<std::uint32_t> repair_news;  // Rises while this node's requests wait for a repair that advances.
   std::atomic<bool> wants_repair_news;     // A rank has used up some of its timeout. Cleared by the lane that asks.
+  std::atomic<Demand> demand;              // For the copy here, since the conductor last reset this.
   std::atomic<std::uint64_t> copy_bytes;   // The room that this node's whole copy takes.
   RepairProgress repair;
 };
@@ -115,7 +119,7 @@ enum class OperatorOrder : std::uint8_t { none, drain, undo_drain, give_up };
 struct NodeEntry {
   std::atomic<Instant> lease;               // Until then, that node will not take over any shard from this one.
   std::atomic<std::uint64_t> damaged;       // Messages from that node that failed their checksum here.
-  std::atomic<std::uint32_t> roles;         // For observers, while it is vacating: as View::roles_of.
+  std::atomic<std::uint32_t> roles;         // For observers, while it is vacating or slow: as View::roles_of.
   std::atomic<std::uint32_t> stay;          // As NodeInfo::joins, but 0 while it has failed.
   std::atomic<std::uint64_t> warned_stays;  // As in NodeInfo. Set before `stay`.
   std::atomic<bool> same_machine;
@@ -131,18 +135,12 @@ struct NodeEntry {
   std::atomic<std::uint32_t> on_trial, moved;
   // Bytes of probes: the least that the conductor wants in the trial that it asks for, and the most in an open trial.
   std::atomic<std::uint32_t> wanted_probe, largest_probe;
-  // How long it last took to acknowledge as a mirror, and when that was.
-  std::atomic<Duration> lag;
-  std::atomic<Instant> lag_at;
-  TypicalWait write_wait;  // Of this node's writes to the mirrored shards that it serves.
-};
-
-// Between the conductor and the lanes. See core/lane/link_meter.h.
-struct LinkGauge {
-  std::atomic<Instant> saturate_until;        // The conductor wants the link saturated with probes until then.
-  std::atomic<bool> lossy;                    // The lane finds that packets are lost toward most of its peers.
-  std::atomic<std::uint32_t> lossy_readings;  // How often in a row. No reading covers a speed test.
-  std::atomic<bool> room_is_awaited;          // By a rank, so no node should hold more than its share of the mirrors.
+  // The conductor wants the lanes to time their queues to that node, and they have (core/lane/queue_timer.h).
+  std::atomic<bool> is_timed;
+  TypicalWait queue_wait;
+  // For observers, as in NodeInfo.
+  std::atomic<bool> is_slow;
+  std::atomic<std::uint32_t> evictions, wait_us, usual_wait_us;
 };
 
 struct NodeShape {
@@ -180,7 +178,7 @@ struct NodeHeader {
   std::atomic<std::uint32_t> roll_call;          // Counts the times that the conductor has asked the lanes to answer.
   std::atomic<ShardId> wanted_shard;             // A rank asks for it to be opened. The conductor puts 0 back.
   std::atomic<Duration> least_timeout;           // Of the ranks that have attached, or 0.
-  LinkGauge link;
+  std::atomic<std::uint32_t> room_waits;         // Rises while an allocation waits for copies to go where they belong.
   bool keeps_roles;                   // However slow it is.
   Counter allowance;                  // What FERRY_MEMORY still lets the node take.
   Counter spare;                      // What the machine could still give it, when last measured.
@@ -190,7 +188,7 @@ struct NodeHeader {
   // These three stop the borrowing of memory (memory/node/surplus.h).
   std::atomic<std::uint64_t> promised;  // To copies that the node has accepted, and not yet taken from the machine.
   std::atomic<bool> is_recalled, repair_lacks_room;
-  Counter failovers, shards_at_risk;
+  Counter failovers, evictions, shards_at_risk;
   Counter shards_astray, views_with_strays;  // As View::is_astray: how many are, and how many views have had any.
   Counter damaged_log_records;               // Between this node and the event log, either way.
   std::atomic<std::uint64_t> exposed;        // By this node's ranks. These five are the Cache's.
