@@ -27,7 +27,7 @@ class Agreement(unittest.TestCase):
             lambda: ferry.agree(bad), ferry.agree, ferry.tasks, ferry.restore, ferry.load, ferry.zeros, ferry.array,
             lambda: ferry.save("s", x=object()), lambda: ferry.save("s", x=loop), lambda: ferry.save(bad, a=a),
             lambda: ferry.admit(1), lambda: ferry.from_dataset(None), lambda: ferry.to_zarr(a, bad),
-            lambda: ferry.to_hdf5(None, "file", "name"), lambda: a.sum(0), a.fill, a.fill_tiles, a.assign, a.save,
+            lambda: ferry.to_hdf5(None, "file", "name"), lambda: a.sum(bad), a.fill, a.fill_tiles, a.assign, a.save,
             lambda: a + bad, lambda: a @ bad, lambda: a.vdot(bad), lambda: a.copy(1), lambda: a.transpose(bad),
             lambda: a.local_tiles(bad), lambda: a.free(1), lambda: segment.seal(1), segment.save]
         for count, mistake in enumerate(mistakes, 1):

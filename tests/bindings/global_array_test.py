@@ -145,7 +145,7 @@ class LikeNumPy(unittest.TestCase):
         with ferry.zeros((4, 4), np.int64) as a:
             for index in [0, 4], np.array([0.]), np.ones((4, 3), bool), True, 1.0, "x", 4, (0, 0, 0), (..., ...):
                 self.assertRaises(IndexError, a.__getitem__, index)
-            for misuse in bool, copy.copy, np.sin, lambda a: a == 0, lambda a: a ** 2, lambda a: 0 in a:
+            for misuse in bool, copy.copy, np.sort, np.add.accumulate, lambda a: 0 in a:
                 self.assertRaises(TypeError, misuse, a)
             self.assertRaises(ValueError, a.__setitem__, 0, np.ones(3))
             self.assertRaises(TypeError, a.accumulate, 0, 0.5)
@@ -185,7 +185,7 @@ class LikeNumPy(unittest.TestCase):
 
     def test_nothing_fetches_the_whole_array_unasked(self):
         with ferry.zeros((4, 4)) as a, ferry.zeros((4, 4)) as b:
-            for misuse in (sum, list, reversed, np.mean, np.linalg.inv, ferry.array, lambda a: a == b, lambda a: a != a,
+            for misuse in (sum, list, reversed, np.median, np.linalg.inv, ferry.array, lambda a: bool(a == b),
                            lambda a: b.accumulate(..., a), lambda a: operator.setitem(b, ..., a)):
                 self.assertRaises(TypeError, misuse, a)
 
@@ -228,7 +228,7 @@ class LikeNumPy(unittest.TestCase):
             self.assertRaises(ferry.StateError, a.T.__setitem__, 0, 1)
             self.assertRaises(ValueError, operator.mul, a, ferry.rank())
             self.assertRaises(ValueError, a.sum if ferry.rank() else a.norm)
-            self.assertRaises(TypeError, np.sum, a, axis=0)
+            self.assertRaises(TypeError, np.sum, a, initial=1)
             self.assertRaises(TypeError, operator.imul, a, 0.5)
             a.seal()
             self.assertRaises(ferry.StateError, operator.iadd, a, 1)

@@ -341,7 +341,10 @@ class Values(unittest.TestCase):
                     sparse = kind(self.model % 5)
                     assert_array_equal(compare(sparse, self.remote), compare(self.model % 5, self.model), strict=True)
                     assert_array_equal(compare(self.remote, sparse), compare(self.model, self.model % 5), strict=True)
-                    self.assertRaises(TypeError, compare, sparse, a)
+                    if kind is scipy.sparse.csc_array:  # The others would compare as an np.matrix.
+                        assert_array_equal(compare(sparse, a).get(), compare(self.model % 5, self.model), strict=True)
+                    else:
+                        self.assertRaises(TypeError, compare, sparse, a)
             self.assertNotIsInstance(a, np.ndarray)
 
     def test_a_store_that_ignores_the_read_only_flag_is_reported(self):

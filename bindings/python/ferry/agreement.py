@@ -2,17 +2,22 @@
 
 from __future__ import annotations
 
+import collections
+import itertools
 from typing import Any, Sequence
+
+import numpy as np
 
 from . import eras, failing, job
 from ._c import lib
 from .bad_calls import refused_together
-from .digests import digest
+from .digests import digest, in_words
 from .errors import ArgumentError
 from .late_warnings import after_the_work
 from .survival import collective
 
 _ABSTAINS = -2**62
+_TEXT, _ITEM = 2048, 200  # Bytes of a description in words, and characters of one of its items.
 
 
 @after_the_work
@@ -28,7 +33,27 @@ def require_agreement(*description: Any, votes: Sequence[int] = ()) -> list[int]
         if highest == -negated_lowest:
             return list(outcome)
         if last == -negated_first or not _seniors_agree(mine, is_senior=arrival == -negated_first):
-            raise ArgumentError("the ranks made different calls, or passed different shapes, types, tiles or values")
+            raise ArgumentError("the ranks made different calls, or passed different shapes, types, tiles or values"
+                                + _difference(mine, description))
+
+
+def _difference(mine: int, description: Any) -> str:
+    """Collective. Names the first rank that differs from most, and the first item in which it does."""
+    digests = _highest_of(*(mine if rank == job.rank() else -1 for rank in range(job.size())))
+    usual = collections.Counter(each for each in digests if each >= 0).most_common(1)[0][0]
+    odd = [rank for rank, each in enumerate(digests) if each not in (usual, -1)]
+    if not odd:  # It has died since.
+        return ""
+    pair, texts = (odd[0], digests.index(usual)), np.zeros((2, _TEXT), np.uint8)
+    if job.rank() in pair:
+        text = "\n".join(words[:_ITEM] for words in in_words(description)).encode(errors="replace")[:_TEXT]
+        texts[pair.index(job.rank()), :len(text)] = list(text)
+    both = collective(job.allreduce_in_passing, texts.view(np.int64), "sum")
+    items = [text.tobytes().rstrip(b"\0").decode(errors="replace").split("\n") for text in both]
+    for own, other in itertools.zip_longest(*items, fillvalue="nothing more") if both.any(axis=1).all() else ():
+        if own != other:
+            return f": rank {pair[0]} has {own}, where rank {pair[1]} has {other}"
+    return f": rank {pair[0]} differs from rank {pair[1]}"
 
 
 def _highest_of(*votes: int) -> Any:

@@ -65,22 +65,22 @@ def _computed(function: Kernel, operands: Sequence[Any], like: TiledArray, dtype
         blueprint = Blueprint(shape, dtype, present=present,
                               tile=model.tile if model.shape == shape else None).derived_from(model._tiling)
 
-    def values(*parts: Any) -> Any:
-        return function(*parts).astype(sample.dtype, casting="safe", copy=False)
+    def values(*blocks: Any) -> Any:
+        return function(*blocks).astype(sample.dtype, casting="safe", copy=False)
 
     def early(tiling: Tiling, owners: Sequence[int]) -> list[Any] | None:
         if not _are_alike(operands, tiling, owners):
             return None
-        return ahead.attempt(lambda *parts: np.ascontiguousarray(values(*parts), dtype), operands, tiling, owners, _part)
+        return ahead.attempt(lambda *each: np.ascontiguousarray(values(*each), dtype), operands, tiling, owners, _part)
 
     # A function of the program's must not be shown old values.
     is_quick = isinstance(function, np.ufunc) and model.shape == shape and _is_small(model._tiling, dtype, operands)
     result, is_filled, may_swap = blueprint.begun(
-        describe(getattr(function, "__name__", ""), sample.dtype.str, *operands), early=early if is_quick else None,
-        replacing=replacing)
+        describe(getattr(function, "__name__", ""), *operands, sample.dtype.str, replacing),
+        early=early if is_quick else None, replacing=replacing)
     if not is_filled:
         sources = _readable(operands, result._tiling, result._owners)
-        compute(result, lambda block: values(*_parts(sources, block)))
+        compute(result, lambda block: values(*parts(sources, block)))
     _follow_where_absent(result, function, operands)
     return result, may_swap
 
@@ -95,12 +95,12 @@ def _dense_blueprint(model: Tiling, dtype: np.dtype[Any]) -> Blueprint:
 
 @after_the_work
 @refused_together
-def update(a: TiledArray, ufunc: Kernel, *others: Any) -> Any:
-    """Does ufunc(a, *others, out=a), through a second array. Otherwise nobody could tell which elements a failed rank
+def update(a: TiledArray, ufunc: Kernel, *operands: Any) -> Any:
+    """Does ufunc(*operands, out=a), through a second array. Otherwise nobody could tell which elements a failed rank
     had changed. Then the two change their memory, unless somebody knows `a` by its segment."""
-    for other in others:
+    for other in operands:
         _require_room(a, other)
-    result, may_swap = _computed(ufunc, (a, *others), a, a.dtype, replacing=a)
+    result, may_swap = _computed(ufunc, operands, a, a.dtype, replacing=a)
     with result._for_a_moment():
         a._swap_memory(result) if may_swap else assign(a, result)
     return a
@@ -108,7 +108,7 @@ def update(a: TiledArray, ufunc: Kernel, *others: Any) -> Any:
 
 @after_the_work
 @refused_together
-def reduction(name: str, function: Kernel, *operands: Any, like: TiledArray, combine: np.ufunc = np.add) -> Any:
+def reduction(name: Any, function: Kernel, *operands: Any, like: TiledArray, combine: np.ufunc = np.add) -> Any:
     """One number, on every rank. function(*blocks) gives one for matching blocks of the operands, which have the shape
     of `like`, and `combine` joins those. Its bits depend on the tiling, but not on who has failed. A sum passes over
     the absent tiles of `like`."""
@@ -121,8 +121,8 @@ def reduction(name: str, function: Kernel, *operands: Any, like: TiledArray, com
     if combine is not np.add and tiling.present is not None:
         tiling = Tiling(like.shape, like.tile, job.size())
 
-    def term(*parts: Any) -> Any:
-        return function(*(parts if wide == dtype else [part.astype(wide) for part in parts]))
+    def term(*blocks: Any) -> Any:
+        return function(*(blocks if wide == dtype else [block.astype(wide) for block in blocks]))
 
     def joined(terms: list[Any]) -> Any:
         return combine.reduce(terms, dtype=wide) if terms else 0
@@ -144,7 +144,7 @@ def reduction(name: str, function: Kernel, *operands: Any, like: TiledArray, com
         for share in range(job.size())]
 
     def partial(share: int) -> Any:
-        return joined([term(*_parts(sources, block)) for tile in tiling.tiles_of(share)
+        return joined([term(*parts(sources, block)) for tile in tiling.tiles_of(share)
                        for block in blocks_of(tiling.region_of(tile), BLOCK)])
 
     return total(sharing.share_out(job.size(), partial, owners=owners, description=description, dtype=wide))
@@ -174,17 +174,24 @@ def assign(a: TiledArray, values: Any) -> None:
     values = values if isinstance(values, TiledArray) else assigned(values, a.dtype)
     _require_room(a, values)
     values, = _readable([values], a._tiling, a._owners)
-    require_zeros_where_absent(a, lambda block: _parts([values], block)[0], values)
+    store_pieces(a, describe("assign", values), lambda block: (block, parts([values], block)[0]), values)
+    _follow_where_absent(a, np.asarray, [values])
+
+
+def store_pieces(a: TiledArray, description: Any, piece_in: Callable[[Block], Any], source: Any = None) -> None:
+    """Collective. piece_in(block) gives an index within that block of `a` and the values for it, or None. It must not
+    read `a`. Where the `source` of those values has absent tiles, they are zeros."""
+    require_zeros_where_absent(a, lambda block: (piece_in(block) or (0, np.zeros((), a.dtype)))[1], source)
 
     def copy(block: Block) -> None:
-        a[block] = _parts([values], block)[0]
+        if piece := piece_in(block):
+            a[piece[0]] = piece[1]
 
     def store(holder: int) -> None:  # Other ranks may have done their shares, so this one cannot be refused.
         for block in _blocks(a, holder):
             shortage.outlast(copy, block)
 
-    a._share_out(describe("assign", values), store)
-    _follow_where_absent(a, np.asarray, [values])
+    a._share_out(description, store)
 
 
 @after_the_work
@@ -206,11 +213,12 @@ def transpose(a: TiledArray, *axes: Any) -> Any:
     return result
 
 
-def compute(result: TiledArray, values_of: Callable[[Block], Any]) -> None:
+def compute(result: TiledArray, values_of: Callable[[Block], Any],
+            cut: Callable[[Block], Iterator[Block]] | None = None) -> None:
     """Sets each block of a new array, on which the ranks have just agreed, to values_of(block). That may read any
-    other array that is settled()."""
+    other array that is settled(). cut(tile) may choose the blocks."""
     def store(holder: int) -> None:
-        for block in _blocks(result, holder):
+        for block in _blocks(result, holder, cut):
             result._store(Selection(block, result.shape), values_of(block), may_refuse=True)
 
     result._share_out(None, store)
@@ -262,7 +270,7 @@ def operand(value: Any) -> Any:
 
 def describe(*items: Any) -> tuple[Any, ...]:
     """What the ranks must agree on."""
-    return tuple(("global", item._name) if isinstance(item, TiledArray) else item for item in items)
+    return tuple(f"the global array {item._name}" if isinstance(item, TiledArray) else item for item in items)
 
 
 def _require_room(a: TiledArray, values: Any) -> None:
@@ -278,8 +286,8 @@ def _follow_where_absent(a: TiledArray, function: Kernel, operands: Sequence[Any
         a._tiling.set_absent_value(value.astype(complex) if a.dtype.kind == "c" else value.real)
 
 
-def _blocks(a: TiledArray, holder: int) -> Iterator[Block]:
-    return (block for region in a._regions(holder) for block in blocks_of(region, BLOCK))
+def _blocks(a: TiledArray, holder: int, cut: Callable[[Block], Iterator[Block]] | None = None) -> Iterator[Block]:
+    return (block for region in a._regions(holder) for block in (cut(region) if cut else blocks_of(region, BLOCK)))
 
 
 def _readable(operands: Sequence[Any], tiling: Tiling, owners: Sequence[int]) -> list[Any]:
@@ -342,10 +350,10 @@ def _start(operand, index):
 
 
 def _part(operand: Any, block: Block) -> Any:
-    return _parts([operand], block)[0] if _shape(operand) else operand
+    return parts([operand], block)[0] if _shape(operand) else operand
 
 
-def _parts(operands, block):
+def parts(operands: Sequence[Any], block: Block) -> list[Any]:
     """What each operand contributes to a block of the shape to which they are broadcast."""
     def index(shape):
         return tuple(slice(None) if length == 1 else side for length, side in zip(shape, block[len(block) - len(shape):]))

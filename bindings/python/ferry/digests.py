@@ -18,10 +18,37 @@ def digest(description: Any) -> int:
     return int.from_bytes(hashlib.blake2b(repr(_plain(description)).encode(), digest_size=8).digest(), "little") >> 2
 
 
+class Summary(int):
+    """The digest of some named items, in whose place it stands in a description."""
+    items: dict[str, Any]
+
+    @classmethod
+    def of(cls, **items: Any) -> Summary:
+        summary = cls(digest(tuple(items.values())))
+        summary.items = items
+        return summary
+
+
+def in_words(item: Any, name: str = "") -> list[str]:
+    """The items of a description, for a person who looks for the one that differs."""
+    if isinstance(item, (Summary, dict)):
+        named = item.items if isinstance(item, Summary) else item
+        return [words for key in named for words in in_words(named[key], f"{key} = ")]
+    if isinstance(item, (tuple, list)) and not name:
+        return [words for each in item for words in in_words(each)]
+    if isinstance(item, np.ndarray) and item.ndim:
+        return [f"{name}a local array of {item.dtype} {item.shape} with the checksum {_checksum(item)}"]
+    if isinstance(item, (np.ndarray, np.dtype)):
+        return [f"{name}{item}"]
+    return [name + (item if isinstance(item, str) else repr(_plain(item)))]
+
+
 def _plain(item: Any) -> Any:
     """Lists of Python's own values, each of which prints in one way."""
     if type(item) in _PLAIN:
         return item
+    if type(item) is Summary:
+        return int(item)
     if isinstance(item, (tuple, list)):
         return list(map(_plain, item))
     if isinstance(item, dict):

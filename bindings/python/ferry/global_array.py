@@ -3,37 +3,46 @@
 from __future__ import annotations
 
 import os
+import sys
 from typing import Any, Callable, Sequence
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from . import arithmetic, contraction, datasets, saves
+from . import arithmetic, datasets, like_numpy, rearranging, saves, swallowed
 from .bad_calls import refused_together
 from .indices import REDUCTIONS
 from .late_warnings import after_the_work
+from .like_numpy import applied
 from .segment import encoded_name
-from .swallowed import noting_failure
 from .tiled_array import Blueprint, TiledArray, local
-from .values import RemoteValues
 
-Operator = Callable[[Any, Any], Any]
-_REFLECTED = {np.add: "__radd__", np.subtract: "__rsub__", np.multiply: "__rmul__", np.true_divide: "__rtruediv__",
-              np.matmul: "__rmatmul__"}
-_METHODS = {np.sum: "sum", np.vdot: "vdot", np.linalg.norm: "norm", np.transpose: "transpose", np.copy: "copy"}
+Method = Callable[..., Any]
 
 
-def _operators(ufunc: np.ufunc) -> tuple[Operator, Operator, Operator]:
+def _operators(ufunc: Any) -> tuple[Method, Method, Method]:
     """The methods for `a + x`, `x + a` and `a += x`."""
-    return (lambda a, x: arithmetic.elementwise(ufunc, a, x, like=a),
-            lambda a, x: arithmetic.elementwise(ufunc, _fetched(x), a, like=a),
-            lambda a, x: arithmetic.update(a, ufunc, x))
+    return (lambda a, x: applied(ufunc, a, x), lambda a, x: applied(ufunc, x, a),
+            lambda a, x: applied(ufunc, a, x, out=(a,)))
 
 
-@refused_together
-def _fetched(operand: Any) -> Any:
-    """A remote element becomes a number, and so agrees with that number on another rank."""
-    return operand.get() if isinstance(operand, RemoteValues) else operand  # type: ignore[attr-defined]
+def _operator(ufunc: Any) -> Method:
+    return lambda *operands: applied(ufunc, *operands)
+
+
+def _equality(ufunc: np.ufunc) -> Method:
+    def compare(a: GlobalArray, x: Any) -> Any:
+        swallowed.raise_swallowed(a)
+        return ufunc is np.not_equal if x is None else applied(ufunc, a, x)
+    return compare
+
+
+def _method(function: Any) -> Method:
+    def method(a: GlobalArray, /, *arguments: Any, **options: Any) -> Any:
+        return like_numpy.function_call(function, (a, *arguments), options)
+
+    method.__doc__ = f"Collective. As NumPy's {function.__name__}(). A view becomes a sealed copy."
+    return method
 
 
 class GlobalArray(TiledArray):
@@ -56,67 +65,75 @@ class GlobalArray(TiledArray):
 
     __array_priority__ = 1000  # So sparse matrices leave `x + a` to us.
 
-    @noting_failure  # type: ignore[misc]
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
-        """An ndarray's `x + a` comes here, and so does np.add.at(a, ...). All else is refused, such as np.sin(a)."""
+        """np.exp(a) comes here, and so do an ndarray's `x + a` and np.add.at(a, ...)."""
         if method == "at" and inputs[0] is self and ufunc in REDUCTIONS:
             return self._ufunc_at(ufunc, *inputs[1:])
-        if method != "__call__" or options or ufunc not in _REFLECTED or isinstance(inputs[0], GlobalArray):
-            self._refuse()
-        return getattr(self, _REFLECTED[ufunc])(inputs[0])
+        try:
+            return like_numpy.ufunc_call(ufunc, method, inputs, options)
+        except Exception as error:
+            if ufunc in (np.equal, np.not_equal):
+                swallowed.keep_for_comparison(self, error, sys._getframe().f_back)
+            raise
 
     def __array_function__(self, function: Any, types: Any, arguments: Any, options: Any) -> Any:
-        if function is np.dot and not options:
-            return contraction.product(*arguments, like=self)
-        method = _METHODS.get(function)
-        if method and arguments and isinstance(arguments[0], GlobalArray):
-            return getattr(arguments[0], method)(*arguments[1:], **options)
-        raise TypeError(f"numpy.{function.__name__} would fetch the whole array: if that is meant, pass np.asarray(a)")
+        return like_numpy.function_call(function, arguments, options)
+
+    _data = property(TiledArray._refuse)  # np.ma asks for this in a comparison, and would then fetch the whole array.
 
     __add__, __radd__, __iadd__ = _operators(np.add)
     __sub__, __rsub__, __isub__ = _operators(np.subtract)
     __mul__, __rmul__, __imul__ = _operators(np.multiply)
     __truediv__, __rtruediv__, __itruediv__ = _operators(np.true_divide)
+    __floordiv__, __rfloordiv__, __ifloordiv__ = _operators(np.floor_divide)
+    __mod__, __rmod__, __imod__ = _operators(np.remainder)
+    __pow__, __rpow__, __ipow__ = _operators(like_numpy.power)
+    __and__, __rand__, __iand__ = _operators(np.bitwise_and)
+    __or__, __ror__, __ior__ = _operators(np.bitwise_or)
+    __xor__, __rxor__, __ixor__ = _operators(np.bitwise_xor)
+    __lshift__, __rlshift__, __ilshift__ = _operators(np.left_shift)
+    __rshift__, __rrshift__, __irshift__ = _operators(np.right_shift)
+    __divmod__, __rdivmod__ = _operators(np.divmod)[:2]
+    __lt__, __le__, __gt__, __ge__ = map(_operator, (np.less, np.less_equal, np.greater, np.greater_equal))
+    __neg__, __pos__, __abs__, __invert__ = map(_operator, (np.negative, np.positive, np.absolute, np.invert))
+    __eq__, __ne__ = _equality(np.equal), _equality(np.not_equal)
+    __hash__ = TiledArray.__hash__
 
-    def __neg__(self) -> Any:
-        return arithmetic.elementwise(np.negative, self, like=self)
-
-    def __abs__(self) -> Any:
-        return arithmetic.elementwise(np.absolute, self, like=self)
+    def __bool__(self) -> bool:  # type: ignore[override]
+        raise TypeError("a global array is neither true nor false: use a.any() or a.all(), or read an element")
 
     def __matmul__(self, other: Any) -> Any:
-        return contraction.product(self, other, like=self)
+        return like_numpy.ufunc_call(np.matmul, "__call__", (self, other), {})
 
     def __rmatmul__(self, other: Any) -> Any:
-        return contraction.product(other, self, like=self)
+        return like_numpy.ufunc_call(np.matmul, "__call__", (other, self), {})
 
     def __imatmul__(self, other: Any) -> Any:
         raise TypeError("a product is a new array: write a = a @ b")
 
-    @refused_together
-    def dot(self, other: Any) -> Any:
-        """self @ other, for vectors and matrices."""
-        return contraction.product(self, other, like=self)
+    # ---- Reductions and products. Their bits depend on the tiling, but not on who has failed. ----
 
-    # ---- Numbers. Their bits depend on the tiling, but not on who has failed. ----
-
-    @refused_together
-    def sum(self) -> Any:
-        """The sum of all elements."""
-        return arithmetic.reduction("sum", np.sum, self, like=self)
-
-    @refused_together
-    def vdot(self, other: Any) -> Any:
-        """The sum of conj(self) * other, for arrays of one shape. For real arrays, that is Global Arrays' dot."""
-        return arithmetic.reduction("vdot", np.vdot, self, other, like=self)
-
-    @after_the_work
-    @refused_together
-    def norm(self) -> Any:
-        """The Euclidean or Frobenius norm."""
-        return np.sqrt(arithmetic.reduction("norm", _squares, self, like=self))
+    sum, prod, max, min, any, all = map(_method, (np.sum, np.prod, np.max, np.min, np.any, np.all))
+    mean, var, std, argmax, argmin = map(_method, (np.mean, np.var, np.std, np.argmax, np.argmin))
+    trace, norm, dot, vdot = map(_method, (np.trace, np.linalg.norm, np.dot, np.vdot))
 
     # ---- Arrays ----
+
+    astype, round, diagonal = map(_method, (like_numpy.astype, np.round, np.diagonal))
+    reshape, flatten, ravel = map(_method, (np.ndarray.reshape, np.ndarray.flatten, np.ravel))
+    squeeze, swapaxes = map(_method, (np.squeeze, np.swapaxes))
+    real, imag = property(_method(np.real)), property(_method(np.imag))
+    part = property(rearranging.Parts, doc=rearranging.Parts.__doc__)
+
+    def conj(self) -> Any:
+        """Collective. As in NumPy, a real array is its own conjugate."""
+        return applied(np.conjugate, self) if self.dtype.kind == "c" else self
+
+    conjugate = conj
+
+    def clip(self, min: Any = None, max: Any = None) -> Any:
+        """Collective. As NumPy's clip()."""
+        return np.clip(self, min, max)
 
     @refused_together
     def assign(self, values: Any) -> None:
@@ -160,11 +177,6 @@ class GlobalArray(TiledArray):
 
 
 TiledArray.made_as = GlobalArray
-
-
-def _squares(block: Any) -> Any:
-    block = block if block.dtype.kind in "fc" else block.astype(float)
-    return np.vdot(block, block).real
 
 
 # `mirrored=False` and `sums` are ferry_alloc_options' `unmirrored` and `sums`. ferry.h says what each gains, why it is

@@ -38,6 +38,11 @@ def refuse_update_in_place():
         raise TypeError(ADVICE)
 
 
+def is_update_in_place():
+    """For a __getitem__ whose statement may assign what it gives."""
+    return _instruction(sys._getframe(1).f_back)[1]
+
+
 def watched(value, element):
     """What __getitem__ gives for a scalar. `element` is anything hashable that names it."""
     frame = sys._getframe(1).f_back

@@ -34,6 +34,8 @@ def never_swallowed(convert):
         swallows = caller.f_code.co_name in ("array_equal", "array_equiv") and _module(caller).startswith("numpy.")
         is_asked_again = vars(self).pop("_ufunc_failed_at", None) == _place(caller)
         try:
+            if "_swallowed" in vars(self):  # NumPy asks only to word its warning.
+                raise TypeError
             values = convert(self, *arguments, **options)
             if values.ndim == 0 and swallows and not any(self is operand for operand in caller.f_locals.values()):
                 _keep_element(self, values[()], caller)
@@ -60,6 +62,19 @@ def noting_failure(apply):
             vars(self)["_ufunc_failed_at"] = _place(sys._getframe().f_back)
             raise
     return __array_ufunc__
+
+
+def keep_for_comparison(handle, error, frame):
+    """For an __array_ufunc__ that is collective, and so must not be run again when NumPy asks the handle's __eq__."""
+    if np.lib.NumpyVersion(np.__version__) < "1.25.0" and statements.is_comparing(frame):
+        _let_comparison_fail(frame, "ignore")
+        vars(handle).update(_swallowed=error, _ufunc_failed_at=_place(frame))
+
+
+def raise_swallowed(handle):
+    """For that __eq__."""
+    if "_swallowed" in vars(handle):
+        raise vars(handle).pop("_swallowed")
 
 
 def element_of(view):
@@ -93,9 +108,9 @@ def _module(frame):
     return str(frame.f_globals.get("__name__", "<string>"))
 
 
-def _let_comparison_fail(frame):
+def _let_comparison_fail(frame, action="error"):
     """Makes an error of NumPy's warning, on this one line."""
-    warnings.filterwarnings("error", "elementwise .*comparison failed", module=re.escape(_module(frame)) + r"\Z",
+    warnings.filterwarnings(action, "elementwise .*comparison failed", module=re.escape(_module(frame)) + r"\Z",
                             lineno=frame.f_lineno or 0)
 
 

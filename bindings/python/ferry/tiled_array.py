@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from . import _c, ahead, blocks, eras, job, lost_stores, segment, sharing, shortage, statements, survival, unused
 from .bad_calls import refused_together
-from .digests import digest
+from .digests import Summary
 from .errors import ArgumentError, StateError, TaskError, check
 from .indices import REDUCTIONS, has_arrays
 from .joint_block import joint_block
@@ -43,11 +43,6 @@ class TiledArray(NoValue, Collective):
     made_as: ClassVar[type[TiledArray]]  # The class of every array, which global_array.py sets.
     _advice = "read it first, with a[...] or np.asarray(a)"
     __iter__ = __reversed__ = NoValue._refuse
-    __hash__ = NoValue.__hash__
-
-    def __eq__(self, other: object) -> bool:
-        """NumPy would compare the elements of two arrays, so even that is refused."""
-        return other is not None and self._refuse()
 
     def __init__(self, memory: segment.Segment, dtype: np.dtype[Any], tiling: Tiling, owners: Sequence[int]) -> None:
         self._segment, self._dtype, self._tiling, self._owners = memory, dtype, tiling, owners
@@ -271,8 +266,8 @@ class TiledArray(NoValue, Collective):
     def _share_out(self, description: tuple[Any, ...] | None, work: Callable[[int], Any],
                    dtype: np.dtype[Any] | None = None) -> Any:
         """Calls work(holder) for each holder of tiles, as sharing.share_out does."""
-        return sharing.share_out(len(self._owners), work, owners=self._owners,
-                                 description=description and (self._name, description), dtype=dtype)
+        return sharing.share_out(len(self._owners), work, owners=self._owners, dtype=dtype,
+                                 description=description and (description, f"the global array {self._name}"))
 
     @refused_together
     def seal(self) -> None:
@@ -389,7 +384,8 @@ class Blueprint:
     @functools.cached_property
     def _kind(self) -> int:
         """With the tiles, this decides whether an array can have another's memory."""
-        return digest((self.shape, self.dtype, self.options, self.is_default, digest_of(self.present)))
+        return Summary.of(shape=self.shape, dtype=self.dtype, options=self.options, default_tiles=self.is_default,
+                          present=digest_of(self.present))
 
     def _tile_for(self, owners: Sequence[int]) -> tuple[Any, ...]:
         return tuple(even_tile(self.shape, len(owners)) if self.tile is None else self.tile)
@@ -412,7 +408,7 @@ class Blueprint:
             tiles = tiles if ahead.put(spare[0], tiles) else None
         may_swap = replacing is not None and not blocks.open_blocks and wish.is_met_by(replacing._segment)
         spare, is_as_wished, (lacks_tiles, must_copy, is_single) = unused.agree_and_free(
-            (self._kind, self.tile, description), wish, keep_idle=keep_idle,
+            (description, self._kind, {"tile": self.tile}), wish, keep_idle=keep_idle,
             votes=(tiles is None, not may_swap, not wish.is_in_a_loop))
         if spare:
             memory, tiling, owners = spare
