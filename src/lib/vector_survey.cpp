@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "memory/ops/vectorised.h"
+#include "base/data/vectorised.h"
 
 namespace ferry {
 namespace {

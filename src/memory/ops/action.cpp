@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/data/vectorised.h"
 #include "memory/ops/packing.h"
-#include "memory/ops/vectorised.h"
 
 namespace ferry {
 namespace {

@@ -4,10 +4,10 @@
 #include <atomic>
 #include <cmath>
 
+#include "base/data/vectorised.h"
 #include "memory/ops/load_whole.h"
 #include "memory/ops/packing.h"
 #include "memory/ops/rounding.h"
-#include "memory/ops/vectorised.h"
 
 // Wider vectors change the speed and never a result: each element is computed alone, with the same operations.
 namespace ferry {
