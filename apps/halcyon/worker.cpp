@@ -3,6 +3,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <condition_variable>
+#include <thread>
 
 #include "common/patient.h"
 
@@ -39,6 +41,19 @@ class Progress {
   Clock::time_point next_;
 };
 
+// Stops the pool at the deadline, also for a rank that is waiting for a task just then, as on a slow machine.
+std::jthread stop_at(Clock::time_point deadline, ferry_tasks pool) try {
+  if (deadline == Clock::time_point::max()) return {};
+  return std::jthread([=](const std::stop_token& is_over) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any().wait_until(lock, is_over, deadline, [] { return false; });
+    if (!is_over.stop_requested()) ferry_tasks_stop(pool);
+  });
+} catch (const std::system_error&) {
+  return {};  // The rank looks at the clock itself after each claim.
+}
+
 }  // namespace
 
 Worker::Worker(const Options& options, const Arrays& arrays, Meter& meter, Timeline& timeline)
@@ -47,6 +62,7 @@ Worker::Worker(const Options& options, const Arrays& arrays, Meter& meter, Timel
 void Worker::run(const Problem& problem, ferry_tasks pool, Clock::time_point deadline) {
   Progress progress(options_.tasks);
   patient::require(ferry_tasks_run_ahead(pool, options_.run_ahead));
+  const std::jthread alarm = stop_at(deadline, pool);
   timeline_.begin(Phase::tasks);
   timeline_.finish();  // It may get no claim.
   for (std::int64_t claim; next_claim(pool, claim);) {

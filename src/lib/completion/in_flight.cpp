@@ -4,6 +4,7 @@
 
 #include "base/sys/futex.h"
 #include "base/time/spinner.h"
+#include "lib/completion/long_waits.h"
 #include "lib/node/meters.h"
 #include "memory/ops/guess.h"
 
@@ -228,6 +229,7 @@ void InFlight::deliver_data(const PendingOp& pending) const {
 // too late; callers look again either way.
 void InFlight::sleep_on(Lock& lock, const PendingOp& pending, Duration limit) {
   if (pending.is_held) return sleep_behind(lock, pending.slot.shard, limit);
+  const LongWait long_wait(attachment_.settings().lease);
   Op& op = *pending.op;
   const ShardId shard = op.shard;
   const bool is_transfer = pending.kind != PendingOp::Kind::collective;

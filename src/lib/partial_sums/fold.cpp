@@ -5,7 +5,7 @@
 namespace ferry {
 namespace {
 
-constexpr std::uint64_t kSomeUsed = 1, kSomeRounded = 2;  // Flags of the rounds.
+constexpr std::uint64_t kSomeUsed = 1, kSomeRounded = 2, kSomeSlow = 4;  // Flags of the rounds.
 constexpr std::size_t kReadsAhead = 32;
 
 // Calls visit(offset, bytes) for each run of elements that differ from `blank`.
@@ -21,18 +21,14 @@ bool begins_block(std::span<const UsedSlot> slots, std::size_t index) {
   return index == 0 || slots[index].key.address() != slots[index - 1].key.address();
 }
 
-// Where this rank stands among those that the last round has counted, node by node, and how many they are.
-std::pair<std::uint64_t, std::uint64_t> place_among_survivors(const Attachment& attachment, const Team& team,
-                                                              std::uint32_t failures) {
-  const auto order_of = [&](Rank rank) { return std::pair(attachment.memory().entry(rank).home, rank); };
-  std::uint64_t place = 0, survivors = 0;
+// How many of the ranks that the last round has counted are such.
+template <class IsSuch>
+std::uint64_t count_survivors(const Attachment& attachment, const Team& team, std::uint32_t failures, IsSuch is_such) {
+  std::uint64_t count = 0;
   for (const RankRun& run : team.runs)
-    for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank) {
-      if (attachment.has_failed(Rank{rank}, failures)) continue;
-      place += order_of(Rank{rank}) < order_of(attachment.rank());
-      ++survivors;
-    }
-  return {place, survivors};
+    for (Rank rank{run.first}; raw(rank) < run.first + run.count; rank = Rank{raw(rank) + 1})
+      count += !attachment.has_failed(rank, failures) && is_such(std::pair(attachment.memory().entry(rank).home, rank));
+  return count;
 }
 
 }  // namespace
@@ -47,9 +43,15 @@ Fold::Fold(const Attachment& attachment, Rma& rma, Rounds& rounds, Segment& segm
 
 // After the first round no slot changes any more: every rank has either fenced or been cut off.
 Status Fold::run() {
-  rounds_.flags = sums_.is_used() ? kSomeUsed : 0;
+  const bool is_node_slow = segment_.in_pool && attachment_.memory().header().shift.most_at_work != 0;
+  rounds_.flags = (sums_.is_used() ? kSomeUsed : 0) | (is_node_slow ? kSomeSlow : 0);
   if (const Status status = rounds_.run()) return status;
-  if (rounds_.flags == 0 && rounds_.failures() == sums_.plan().failures) return FERRY_OK;
+  if ((rounds_.flags & kSomeUsed) == 0 && rounds_.failures() == sums_.plan().failures) return FERRY_OK;
+  if ((rounds_.flags & kSomeSlow) != 0) {
+    if (is_node_slow) add(slow_nodes_, raw(attachment_.memory().shape().node) % kMostSets);
+    if (const Status status = rounds_.run(Combine::bitwise_or, std::as_writable_bytes(std::span(slow_nodes_))))
+      return status;
+  }
   if (const Status status = repeat(&Fold::stage)) return status;
   if (const Status status = rounds_.confirm()) return status;  // Nobody may stage again once a home has changed.
   if (const Status status = repeat(&Fold::commit)) return status;
@@ -78,14 +80,41 @@ void Fold::note_lost_blocks(Rank home) {
   }
 }
 
+// The survivors stand in a row, node by node, and each has the next equal share. Only the shares of slow nodes are dealt
+// out again, so that the other sets stay with the node of their twins.
+Fold::SetBits Fold::own_sets(std::uint32_t failures) const {
+  const auto count = [&](auto is_such) { return count_survivors(attachment_, segment_.team, failures, is_such); };
+  const std::pair self(attachment_.memory().shape().node, attachment_.rank());
+  const std::uint64_t sets = sums_.plan().sets, survivors = count([](auto) { return true; });
+  SetBits own{};
+  const auto for_each_set = [&](std::uint64_t from_place, std::uint64_t to_place, auto visit) {
+    for (std::uint64_t set = 0; set < sets; ++set)
+      if (const std::uint64_t place = set * survivors / sets; place >= from_place && place < to_place) visit(set);
+  };
+  const std::uint64_t quick = count([&](auto other) { return !is_slow(other.first); });
+  if (quick > 0 && is_slow(self.first)) return own;
+  const std::uint64_t place = count([&](auto other) { return other < self; });
+  for_each_set(place, place + 1, [&](std::uint64_t set) { add(own, set); });
+  if (quick == 0 || quick == survivors) return own;
+
+  const std::uint64_t quick_place = count([&](auto other) { return other < self && !is_slow(other.first); });
+  for (NodeId node{0}; raw(node) < attachment_.memory().shape().nodes; node = NodeId{raw(node) + 1}) {
+    if (!is_slow(node)) continue;
+    for_each_set(count([&](auto other) { return other.first < node; }),
+                 count([&](auto other) { return other.first <= node; }), [&](std::uint64_t set) {
+                   if (scramble(set) % quick == quick_place) add(own, set);
+                 });
+  }
+  return own;
+}
+
 Status Fold::repeat(void (Fold::*step)(Slots)) {
-  const std::uint64_t sets = sums_.plan().sets;
   std::uint32_t failures;
   do {
     failures = rounds_.failures();
-    const auto [place, survivors] = place_among_survivors(attachment_, segment_.team, failures);
-    for (std::uint32_t set = 0; set < sets; ++set)
-      if (set * survivors / sets == place) take_step(step, set);
+    const SetBits own = own_sets(failures);
+    for (std::uint32_t set = 0; set < sums_.plan().sets; ++set)
+      if (has(own, set)) take_step(step, set);
     if (expelled_) return FERRY_ERR_EXPELLED;
     if (const Status status = rounds_.fence()) return status;
     if (const Status status = rounds_.run(Combine::bitwise_or, std::as_writable_bytes(std::span(broken_))))
@@ -273,8 +302,7 @@ bool Fold::succeeded(const Target& target, Status status) {
     return false;
   }
   rounds_.warn(FERRY_ERR_LOST);
-  if (target.segment != &segment_ || status != FERRY_ERR_LOST)
-    broken_[*listed_ / 64] |= std::uint64_t{1} << *listed_ % 64;
+  if (target.segment != &segment_ || status != FERRY_ERR_LOST) add(broken_, *listed_);
   return false;
 }
 

@@ -6,6 +6,7 @@
 // Each step may therefore be repeated, and is, by the survivors, until a round reports no new failure. One more
 // round follows each step, so that no survivor can be behind when its inputs change (Rounds::confirm). The sets are
 // dealt out among the ranks, so a node takes in about as many blocks as it has slots, however hot any one of them is.
+// The sets of a node that its pool has found slow go to the others.
 #pragma once
 
 #include "lib/collectives/rounds.h"
@@ -27,6 +28,9 @@ class Fold {
 
  private:
   using Slots = std::span<const UsedSlot>;  // Those of whole blocks, from `room_`.
+  using SetBits = std::array<std::uint64_t, kMostSets / 64>;
+  static bool has(const SetBits& bits, std::uint64_t index) { return (bits[index / 64] >> index % 64 & 1) != 0; }
+  static void add(SetBits& bits, std::uint64_t index) { bits[index / 64] |= std::uint64_t{1} << index % 64; }
   // The total is staged in the twin of the first slot.
   struct Block {
     Target home;
@@ -38,9 +42,11 @@ class Fold {
     std::uint64_t offset, bytes;  // One of no bytes is passed over.
   };
 
+  SetBits own_sets(std::uint32_t failures) const;
+  bool is_slow(NodeId node) const { return has(slow_nodes_, raw(node) % kMostSets); }
   Status repeat(void (Fold::*step)(Slots));
   void take_step(void (Fold::*step)(Slots), std::uint32_t set);
-  bool is_broken(std::uint32_t set) const { return (broken_[set / 64] >> set % 64 & 1) != 0; }
+  bool is_broken(std::uint32_t set) const { return has(broken_, set); }
   bool has_all_slots(const Block& block);
   void note_lost_blocks(Rank home);
   void list_slots(std::uint32_t set);
@@ -61,9 +67,10 @@ class Fold {
   Segment& segment_;
   PartialSums& sums_;
   PartialSums::FoldRoom& room_;
-  std::optional<std::uint32_t> listed_;                 // The set whose slots are in `room_`.
-  std::unique_ptr<std::byte[]> ahead_;                  // For the reads that are under way, if the heap has had room.
-  std::array<std::uint64_t, kMostSets / 64> broken_{};  // A bit for each set that some node has lost.
+  std::optional<std::uint32_t> listed_;  // The set whose slots are in `room_`.
+  std::unique_ptr<std::byte[]> ahead_;   // For the reads that are under way, if the heap has had room.
+  SetBits broken_{};                     // A bit for each set that some node has lost.
+  SetBits slow_nodes_{};                 // In a job of still more nodes, several share a bit.
   bool expelled_ = false;
 };
 

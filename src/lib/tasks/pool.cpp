@@ -180,6 +180,7 @@ Status Pool::enrol(Worker& me) {
 
 // The claim is durable when it returns, so no receipt of the new task can replace one that may yet be needed.
 Status Pool::claim(Worker& me) {
+  if (me.pending.request == RequestId::none && resting_.is_due()) return step_back(me);
   if (const Runners alone = Runners::only(attachment_); me.held.runners != alone) {
     if (const Status status = ledger_.record_runners(me.held.cell, alone)) return status;
     me.held.runners = alone;
@@ -192,12 +193,21 @@ Status Pool::claim(Worker& me) {
   const std::lock_guard lock(mutex_);
   claimed_ = std::max(claimed_, std::min<std::uint64_t>(me.held.value.task_after, plan_.count));
   if (me.held.value.holds_task(plan_.count)) {
+    resting_.on_claim(me.lap, me.held.value.task(), workers_.size());
     me.may_run_ahead = depth_ > 0;
     start_attempt(me, {}, me.may_run_ahead ? Cover::waived : may_park_ ? Cover::parkable : Cover::awaited);
     me.step = Worker::running;
   } else {
+    resting_.on_last_claim();
     retire(me);
   }
+  return FERRY_OK;
+}
+
+// Before a rest. Nobody would see to its open tasks meanwhile.
+Status Pool::step_back(Worker& me) {
+  if (const Status status = close_all(me.open)) return status;
+  me.step = Worker::releasing;
   return FERRY_OK;
 }
 
@@ -329,6 +339,7 @@ void Pool::give_back(Worker& me) {
 void Pool::retire(Worker& me) {
   left_open_.take_over(me.open);
   workers_.remove_if([&me](const Worker& worker) { return &worker == &me; });
+  resting_.set_at_work(!workers_.empty());
   current_worker = {};
   changed_.notify_all();
 }
@@ -345,6 +356,7 @@ bool Pool::hire() {
 
   Worker& me = workers_.emplace_back(Worker{.open{attachment_, rma_}, .has_exited = watch_for_exit()});
   current_worker = {era, &me};
+  resting_.set_at_work(true);
   if (!share_.empty()) {
     me.held = share_.front();
     share_ = share_.subspan(1);
@@ -365,8 +377,19 @@ bool Pool::hire() {
   return true;
 }
 
+Status Pool::rest(std::unique_lock<std::mutex>& lock) {
+  while (may_claim() && !is_marked() && inherited_.empty() && resting_.is_due()) {
+    if (attachment_.is_expelled()) return FERRY_ERR_EXPELLED;
+    const Instant began = Clock::now();
+    changed_.wait_for(lock, Timeout::kSlice);
+    if (workers_.empty()) waited_ += Clock::now() - std::max(began, std::exchange(rested_until_, Clock::now()));
+  }
+  return FERRY_OK;
+}
+
 // Leaves the thread without a worker only if the pool is done.
 Status Pool::await_work(std::unique_lock<std::mutex>& lock) {
+  if (const Status status = rest(lock)) return status;
   while (!done_ && !hire()) {
     if (meeting_ || !workers_.empty()) {
       if (attachment_.is_expelled()) return FERRY_ERR_EXPELLED;
@@ -430,6 +453,7 @@ Status Pool::announce_mark(Timeout patience, bool& is_logged) {
 void Pool::stop() {
   const std::lock_guard lock(mutex_);
   stopped_ = true;
+  changed_.notify_all();
 }
 
 ferry_tasks_report Pool::report() {

@@ -22,6 +22,7 @@
 #include "lib/tasks/attempt.h"
 #include "lib/tasks/meeting.h"
 #include "lib/tasks/open_tasks.h"
+#include "lib/tasks/resting.h"
 
 namespace ferry {
 
@@ -102,6 +103,7 @@ class Pool {
     bool may_run_ahead = false;  // Of its task. A repeat never does, so a task is blamed at most once for a later one.
     std::optional<Attempt> attempt;
     Resumable pending;
+    Resting::Lap lap;
     Ledger::Gathering receipts;
     std::shared_ptr<const std::atomic<bool>> has_exited;  // Its thread.
 
@@ -113,6 +115,7 @@ class Pool {
   Status advance(Worker& me);
   Status enrol(Worker& me);
   Status claim(Worker& me);
+  Status step_back(Worker& me);
   Status judge(Worker& me);
   Status gather(Worker& me);
   Status adopt(Worker& me);
@@ -126,10 +129,11 @@ class Pool {
   Status find_cell(Worker& me);
   Status clear_cells(OpenTasks& tasks, std::size_t kept);
   Status close_all(OpenTasks& tasks);
-  // These four need the mutex.
+  // These need the mutex.
   void give_back(Worker& me);
   void retire(Worker& me);
   bool hire();
+  Status rest(std::unique_lock<std::mutex>& lock);
   Status await_work(std::unique_lock<std::mutex>& lock);
   Status meet(std::unique_lock<std::mutex>& lock);
   bool may_claim() const { return !stopped_ && !came_late_ && !leaving_ && claimed_ < plan_.count; }
@@ -143,6 +147,7 @@ class Pool {
   Ledger ledger_;
   Meetings meetings_;  // For the thread that has set `meeting_`.
 
+  Resting resting_{attachment_};
   std::atomic<std::uint32_t> depth_ = 0;
   bool may_park_ = false;
 
@@ -161,6 +166,7 @@ class Pool {
   std::uint64_t claimed_ = 0;  // Tasks that this rank knows to have been handed out.
   std::uint64_t repeated_ = 0, retaken_ = 0;
   Duration waited_{};
+  Instant rested_until_;  // Threads that rest together count once in that.
   Status warning_ = FERRY_OK;
   std::uint64_t earlier_inexact_sums_ = 0;  // Those of this rank before it took its first task.
   bool inexact_ = false, inexact_is_recorded_ = false, loss_is_recorded_ = false;

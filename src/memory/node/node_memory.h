@@ -13,6 +13,7 @@
 #include "base/time/pace.h"
 #include "memory/node/extra_buffers.h"
 #include "memory/node/loan.h"
+#include "memory/node/shift.h"
 #include "memory/node/typical_wait.h"
 #include "memory/node/welcome.h"
 #include "memory/ops/door.h"
@@ -51,6 +52,7 @@ struct alignas(64) LocalRank {
   std::atomic<bool> finalised;
   std::atomic<bool> exited;
   std::atomic<bool> has_left;  // It has given up a wait, and will enter no more rounds.
+  std::atomic<bool> is_at_work;  // On the open pool. See shift.h.
   LendablePage first_staging_page;
   std::atomic<std::uint32_t> lanes_cleared;  // After it exited: lanes that have delivered all its writes.
   std::atomic<std::uint32_t> lanes_done;     // And that have finished its gets too.
@@ -197,6 +199,7 @@ struct NodeHeader {
   alignas(64) std::atomic<std::uint64_t> cache_clock;
   alignas(64) std::atomic<std::uint64_t> ranks_received;   // Bytes, on sockets of their own. No lane sees those.
   alignas(64) std::atomic<std::uint32_t> sightings[4096];  // Of blocks, by ranks that look for hot ones. Only hints.
+  Shift shift;
   Inbox inboxes[kMaxLanes + 1];
 
   bool have_ranks_gone() const { return exits - reuses == shape.local_ranks; }

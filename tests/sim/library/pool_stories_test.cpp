@@ -306,5 +306,90 @@ TEST_P(PoolCampaign, ParkedSumsOutliveTheirNode) {
   for (const auto& [rank, ending] : record->endings) EXPECT_EQ(ending.status, record->endings.begin()->second.status);
 }
 
+// Five nodes have four ranks each, and all that the last of them sends or is sent takes a quarter of a lease longer.
+class SlowNodeInAPool : public PoolStory {
+ protected:
+  static constexpr NodeId kSlow{4};
+  static constexpr std::uint32_t kRanksOfNode = 4;
+
+  // Each task adds to one rank of the first three nodes. Their blocks are hot, and so have partial sums to fold.
+  void start_pool(Duration further_thinking_of_slow_node) {
+    std::vector<std::uint32_t> node_of;
+    for (std::uint32_t rank = 0; rank < 5 * kRanksOfNode; ++rank) node_of.push_back(rank / kRanksOfNode);
+    prepare(node_of, 1500, kLease / 8);
+    for (const Rank rank : job->view().layout().ranks_on(kSlow))
+      record->further_thinking[rank] = further_thinking_of_slow_node;
+    PoolScript& script = record->script;
+    script.outputs[0].type = FERRY_INT64;
+    script.outputs[0].start = 704 * KiB;  // So that every node has a share of the fold.
+    for (std::size_t task = 0; task < script.tasks.size(); ++task) script.tasks[task] = {script.tasks[task][task % 12]};
+    launch_all();
+    await_run(0, 1);
+  }
+  void set_delay(Duration delay) {
+    for (const NodeId other : {n0, n1, n2, NodeId{3}}) {
+      job->network.slow_down(other, kSlow, delay);
+      job->network.slow_down(kSlow, other, delay);
+    }
+  }
+  std::uint32_t most_at_work() { return job->agent(kSlow).memory.header().shift.most_at_work; }
+  std::vector<Rank> ranks_at_work() {
+    std::vector<Rank> ranks;
+    for (std::uint32_t index = 0; index < kRanksOfNode; ++index)
+      if (job->agent(kSlow).memory.local_rank(index).is_at_work) ranks.push_back(Rank{raw(kSlow) * kRanksOfNode + index});
+    return ranks;
+  }
+  void expect_no_rest() {
+    EXPECT_TRUE(job->run_until([&] { return most_at_work() != 0 || record->begun.back() > 0; }, kLong));
+    EXPECT_EQ(most_at_work(), 0);
+    expect_ending(FERRY_OK);
+  }
+  void await_rest() {
+    start_pool({});
+    set_delay(kLease / 4);
+    ASSERT_TRUE(job->run_until([&] { return most_at_work() == 1 && ranks_at_work().size() == 1; }, kLong));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, SlowNodeInAPool, testing::Combine(testing::Values(1, 2, 3), testing::Values(true)));
+
+TEST_P(SlowNodeInAPool, RunsOneRankAndLeavesTheFoldToOthers) {
+  await_rest();
+  EXPECT_TRUE(job->run_until([&] { return !record->endings.empty(); }, kLong));
+  EXPECT_NE(most_at_work(), 0);
+  expect_ending(FERRY_OK);
+  EXPECT_EQ(record->endings.size(), 5 * kRanksOfNode);
+}
+
+TEST_P(SlowNodeInAPool, RunsAllAgainOnceItHasRecovered) {
+  await_rest();
+  set_delay({});
+  EXPECT_TRUE(job->run_until([&] { return ranks_at_work().size() == kRanksOfNode && most_at_work() == 0; }, kLong));
+  EXPECT_EQ(record->begun.back(), 0);
+  expect_ending(FERRY_OK);
+}
+
+TEST_P(SlowNodeInAPool, GoesOnWithAnotherRankIfTheOneAtWorkDies) {
+  await_rest();
+  const Rank dead = ranks_at_work().front();
+  job->kill(dead);
+  EXPECT_TRUE(job->run_until([&] { return ranks_at_work().size() > 1; }, kLong));
+  EXPECT_EQ(record->begun.back(), 0);
+  expect_ending(FERRY_OK);
+}
+
+// Every task of the last node computes for two leases, beside which its long waits are of no account.
+TEST_P(SlowNodeInAPool, RestsNoRankForTasksThatCompute) {
+  start_pool(2 * kLease);
+  set_delay(kLease / 16);
+  expect_no_rest();
+}
+
+TEST_P(SlowNodeInAPool, RestsNoRankThatComputesForOneStall) {
+  start_pool(kLease * 9 / 16);
+  await_run(200, 1);
+  for (const NodeId other : {n0, n1, n2, NodeId{3}}) job->network.back_off(other, kSlow, 2 * kLease);
+  expect_no_rest();
+}
+
 }  // namespace
 }  // namespace ferry::sim

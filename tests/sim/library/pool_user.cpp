@@ -212,6 +212,7 @@ void PoolUser::work() {
     stays = !random.one_in(script_.leaving_odds);
     const bool means_to_finish = stays && !random.one_in(script_.give_back_odds);
     const std::size_t terms = script_.tasks[task].size();
+    if (record_.further_thinking.contains(process_.rank)) threads_.sleep(record_.further_thinking[process_.rank]);
     if (run_task(task, means_to_finish ? terms : random.between(0, terms)) && means_to_finish) {
       handed_in = task;
       continue;

@@ -24,6 +24,7 @@ struct PoolRecord {
   std::map<std::int64_t, Rank> runner;  // The latest of each task.
   std::set<std::int64_t> finished;      // As docs/pools.md has it, by threads that do not run ahead.
   std::map<Rank, Ending> endings;
+  std::map<Rank, Duration> further_thinking;  // Of that rank, in each task.
   std::set<std::pair<std::int64_t, const Process*>> runs;  // Who has begun which task.
   std::multiset<const Process*> asking;  // Once for each ferry_tasks_next that may have taken a task and not given it.
   // View::failures when the job was last seen with only one rank, and such that one more crash could lose data.
