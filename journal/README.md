@@ -125,6 +125,10 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [either-copy](either-copy.md) | Gets of sealed memory from the mirror, without a lease |
 | [shards-for-sums](shards-for-sums.md) | Shards for sums and for a pool's ledger; why default sums stay; the order of repairs |
 | [parking](parking.md) | A fence parks a copy of what is late |
+| [eviction](eviction.md) | A holder for which writes wait loses that shard, in place of deals, laggards and link tests |
+| [resting](resting.md) | A slow node runs fewer ranks |
+| [winning-back](winning-back.md) | Where the time goes with a cipher; polling, lanes, OCB, and batches that lost |
+| [guesses](guesses.md) | Gets that carry a fingerprint of a kept copy |
 | [after-a-loss](after-a-loss.md) | Where a loss's stall goes, and what gets wait for |
 | [slow-machines](slow-machines.md) | Telling a slow link from a busy one, and shedding its roles |
 | [direct-gets](direct-gets.md) | Gets that bypass the rank's own agent |
