@@ -4,6 +4,7 @@
 sent three results to the mirror. A write of rows had an address for each element. Exact sums were added one by one.
 
 **No goal is met.** Rows, the allreduce and small arithmetic came to between 1.2 and 2 times their goals. The rest is far off.
+The figures up to [the review](#what-a-review-took-out) are with idle arrays, which it removed.
 
 ## Figures
 
@@ -55,6 +56,37 @@ Each design's own gain, switched by turns within one job. Milliseconds, as the l
 | Changing memory | 2.2, 2.6 | 80, 92 | |
 | And idle arrays, with work ahead where they are small | 0.89, 0.97 | 69, 69 | |
 | And remembered tiles | 0.63, 0.71 | | 23, 31 |
+
+## What a review took out
+
+**Idle arrays are gone,** and with them the work ahead of all but reductions. They broke the promise that a dropped array is freed when
+the next is made. With 32 MiB a node, the largest `ferry.alloc` fell from 252 to 246 blocks of 64 KiB after a loop on small arrays.
+
+| Option | Why not, or why |
+|---|---|
+| Free them whenever a call lacks room | A free is a collective of the whole job. A group's allocation, C code, an access and a repair cannot begin one, and the first was seen to lose the same room. |
+| Keep them only while memory is plentiful, or only small ones | The loss gets smaller, and the promise stays broken. |
+| Keep only the memory that an update has just left | `x += 2 * p` still needs one more array between its two calls. |
+| Let the library own them as surplus, which any node may drop | That would be sound. It needs segments whose parts and mirrors can vanish one by one, through failovers. Not built. |
+| **Free them as before** | A rank still computes from remembered tiles, but after the round, and an update still changes memory. |
+
+The price, in milliseconds, as medians of three runs by turns on the rig, under a load of 63:
+
+| | Peer | With idle arrays | Without |
+|---|--:|--:|--:|
+| `x += 2 * p` | 0.13 | 0.64 | 1.58 |
+| CG | 2.3 | 12.7 | 19.4 |
+| CCD | 390 | 1,020 | 1,280 |
+
+On one machine the first took 1.9 before all this work, 0.58 with idle arrays, and 1.2 without. Each step now frees one array and allocates another,
+so a quicker allocation is what would help.
+
+Changing memory had two faults of its own: [a thread read another array](bugs/thread_reads_swapped_memory.md), and
+[Ctrl-C left ranks with different arrays](bugs/interrupted_update_splits_array.md).
+
+Nothing else was found. Every write of the package ends an era, and no documented call gives a global array's segment to C code. Four jobs with a newcomer and a paused
+rank gave NumPy's answers, as did 9,700 random writes of rows. Long sums of random bits, infinities, NaNs, subnormals and signed zeros had the bits of
+`a449618c` in five layouts of 2 to 7 ranks.
 
 ## Rows, and long sums
 

@@ -135,7 +135,7 @@ class Comparisons(unittest.TestCase):
     def test_each_call_gives_numpys_answer_through_crashes(self):
         for seed in range(FIRST_SEED, FIRST_SEED + JOBS):
             chance, job = random.Random(seed), self.start(4)
-            job.run(f"ferry.arithmetic.BLOCK, ferry.unused.LOOP = {(5, 16) if seed % 2 else (2**18, 0)}")
+            job.run(f"ferry.arithmetic.BLOCK = {5 if seed % 2 else 2**18}")
             crashes = dict(zip(chance.sample(range(10, len(CALLS) - 10, 25), 2), chance.sample(range(4), 2)))
             for step, (call, table) in enumerate(chance.sample(CALLS, len(CALLS))):
                 for _ in range(4):  # Until NumPy has an answer.

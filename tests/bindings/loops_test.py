@@ -1,5 +1,5 @@
-"""Random loops on arrays with equal tiles, on which ranks work ahead of their rounds, against NumPy. Single ranks write
-in between, without a fence, and nodes are killed: loops_test.py [JOBS [FIRST SEED]]
+"""Random loops on arrays with equal tiles, which ranks remember, against NumPy. Single ranks write in between,
+without a fence, and nodes are killed: loops_test.py [JOBS [FIRST SEED]]
 """
 import os
 import random
@@ -32,7 +32,44 @@ PRELUDE = """
 largest = lambda x: ferry.arithmetic.reduction("max", np.max, x, like=x, combine=np.maximum)
 a, b, c, ones = (ferry.array(x, tile=tile) for x in (start, start + 1, -start, 1 + 0 * start))
 alias = a
-ferry.unused.LOOP = loop
+"""
+ROOM = """
+alone = lambda *shape: ferry.alloc(*shape, group=[ferry.rank()])
+def room(allocate, least=0, most=2**9):
+    while most - least > 1:
+        try:
+            getattr(allocate((middle := (least + most) // 2, 2**13)), "free", int)()
+            least = middle
+        except ferry.NoMemory:
+            most = middle
+    return least
+"""
+SLOW_READER = """
+import concurrent.futures, sys, threading
+arrived, go = threading.Event(), threading.Event()
+def read():
+    sys.setprofile(lambda frame, *_: frame.f_code.co_name == "persist" and (arrived.set(), go.wait()))
+    return x[0]
+reading = concurrent.futures.ThreadPoolExecutor().submit(read)
+arrived.wait()
+"""
+INTERRUPTION = """
+import itertools, sys
+def update(x, after, lines):
+    rounds, left, allreduce = [], itertools.count(lines - 1, -1), ferry._c.lib.ferry_allreduce_in_passing
+    def trace(frame, event, _):
+        if len(rounds) == after and event == "line" and next(left) == 0:
+            raise KeyboardInterrupt
+        return trace
+    try:
+        ferry._c.lib.ferry_allreduce_in_passing = lambda *all: rounds.append(allreduce(*all)) or rounds[-1]
+        sys.settrace(trace)
+        x += 1
+    except KeyboardInterrupt:
+        return True
+    finally:
+        sys.settrace(None)
+        ferry._c.lib.ferry_allreduce_in_passing = allreduce
 """
 
 
@@ -62,7 +99,7 @@ class Loops(unittest.TestCase):
                          mixer=numbers(-1, 2, (shape[1],) * 2).astype(dtype), narrow=np.ones(shape, np.int8),
                          sums=dtype != np.int16)
         tile = chance.choice([None, None, (2, 3), shape, ([1, 0, shape[0] - 1], 2)])
-        self.run_well(job, PRELUDE, start=start, tile=tile, loop=chance.choice([0, 0, 16]), **constants)
+        self.run_well(job, PRELUDE, start=start, tile=tile, **constants)
         model = dict(np=np, largest=np.max, a=start.copy(), b=start + 1, c=-start, ones=1 + 0 * start, **constants)
         model["alias"] = model["a"]
         doomed = chance.sample(range(4), 2)
@@ -101,28 +138,42 @@ class Loops(unittest.TestCase):
                 self.play(self.start(4, ranks := 1 + (seed % 4 == 3)), random.Random(seed), ranks)
             self.doCleanups()
 
-    def test_a_loop_takes_one_round_for_each_operation(self):
+    def test_a_small_sum_takes_one_round_and_an_update_two(self):
         job = self.start(3)
-        step = "x += 2 * p; p = p - 0 * x; x @ p"
-        self.run_well(job, f"x, p = ferry.zeros(4096), ferry.zeros(4096) + 1\nfor _ in range(19): {step}")
-        self.assertEqual(count_rounds(job, f"for _ in range(10): {step}"), {50})
-        self.assertEqual(set(job.run("answer = x.sum()").values()), {4096 * 2 * 29})
+        self.run_well(job, "x, p = ferry.zeros(4096), ferry.zeros(4096) + 1\nx += p")
+        self.assertEqual(count_rounds(job, "for _ in range(10): x += p; x @ p"), {30})
+        self.assertEqual(set(job.run("answer = x.sum()").values()), {4096 * 11})
 
-    def test_a_loop_on_large_arrays_stops_allocating_and_keeps_few(self):
-        job = self.start(2)
-        step = "x += 2 * p; p -= (x - p) * 0"
-        self.run_well(job, f"x, p = ferry.zeros(2**20), ferry.zeros(2**20) + 1\nfor _ in range(9): {step}")
-        self.assertEqual(count_rounds(job, f"for _ in range(4): {step}"), {40})
-        self.assertEqual(set(job.run("answer = x.sum()").values()), {2**20 * 2 * 13})
-        for code, kept in ("[x + 1 for _ in range(12)]; y = x + 1", 3 + 8), ("del y; y = ferry.zeros(1)", 3):
-            self.assertEqual(set(job.run(f"{code}; answer = len(ferry.unused.watched_ids())").values()), {kept})
-
-    def test_idle_arrays_make_way(self):
-        with mock.patch.dict(os.environ, FERRY_MEMORY="16MiB"):
+    def test_a_loop_leaves_as_much_room_as_one_step(self):
+        with mock.patch.dict(os.environ, FERRY_MEMORY="32MiB"):
             job = self.start(2)
-        self.run_well(job, "x, many = ferry.zeros(2**15), []\nwhile True:\n try: many.append(ferry.zeros(2**15))\n"
-                           " except ferry.NoMemory: break\nmany.pop()\nfor _ in range(40): x += 1")
-        self.assertEqual(set(job.run("answer = x.sum()").values()), {40 * 2**15})
+        self.run_well(job, ROOM)
+        for length in 2**15, 2**18:
+            self.run_well(job, f"x = ferry.zeros({length})")
+            rooms = []
+            for steps in 1, 30:
+                self.run_well(job, f"y = None\nfor _ in range({steps}): x += 2 * (x - x)\ny = x + 1")
+                rooms.append([self.run_well(job, "answer = room(alone)", [0]),
+                              self.run_well(job, "answer = room(ferry.alloc)")])
+            self.assertEqual(*rooms)
+
+    def test_another_thread_reads_old_values_or_new_ones(self):
+        job = self.start(2)
+        self.run_well(job, "x, one = ferry.zeros(6), ferry.zeros(6) + 1")
+        self.run_well(job, SLOW_READER, [0])
+        self.run_well(job, "x += 1; t, u = 77 * one, 77 * one")
+        self.assertIn(self.run_well(job, "go.set(); answer = reading.result()", [0])[0], (0, 1))
+
+    def test_an_interrupted_update_leaves_all_ranks_one_array(self):
+        """Rank 0's handler raises at each line in turn, from the end of the last round on."""
+        job = self.start(2)
+        self.run_well(job, INTERRUPTION + "x = ferry.zeros(6, name='x')")
+        for lines in range(1, 999):
+            counted = self.run_well(job, "answer = update(x, after, lines * (ferry.rank() == 0))", after=2, lines=lines)
+            self.assertEqual(set(job.run("answer = (*x.get(), x.name)").values()), {(*[lines] * 6, "x")}, lines)
+            if not counted[0]:
+                break
+        self.assertGreater(lines, 10)
 
     def test_a_write_counts_though_its_rank_dies_before_any_round(self):
         for code in "x.sum()", "(x + 0)[...].sum()":

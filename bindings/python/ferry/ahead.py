@@ -1,7 +1,8 @@
-"""A rank's share of a call on small arrays, done ahead of the round in which the ranks agree on that call.
+"""A rank's share of a call on small arrays, from tiles that it remembers.
 
-If that round finds that nobody has written since the last, and nobody has failed, it is the call's only one. Otherwise
-the work counts for nothing, and is done again. So it writes only to memory that no rank refers to, and raises nothing.
+A reduction does that ahead of the round in which the ranks agree on the call. If that round finds that nobody has
+written since the last, and nobody has failed, it is the call's only one. Otherwise the work counts for nothing, and is
+done again. So nothing here raises.
 journal/python-speed.md has the measurements.
 """
 
@@ -54,16 +55,18 @@ def attempt(function: Callable[..., Any], operands: Sequence[Any], tiling: Tilin
 
 
 def put(segment: int, tiles: list[Any]) -> bool:
-    """Stores this rank's tiles of an array that no rank refers to. So no era need end."""
-    forget(segment)
+    """Stores this rank's tiles of a new array. No rank remembers others of it, so no era need end."""
     try:
         data = tiles[0].tobytes() if len(tiles) == 1 else b"".join([tile.tobytes() for tile in tiles])
     except MemoryError:
         return False
-    return not data or bool(_c.lib.ferry_put_strided(_own_part(segment), data, one_row(len(data)), None) == OK)
+    if data and _c.lib.ferry_put_strided(_own_part(segment), data, one_row(len(data)), None) != OK:
+        return False
+    _remember(segment, tiles)
+    return True
 
 
-def remember(segment: int, tiles: list[Any]) -> None:
+def _remember(segment: int, tiles: list[Any]) -> None:
     _end_old_era()
     _tiles[segment] = tiles
     if len(_tiles) > REMEMBERED:
@@ -93,7 +96,7 @@ def _own_tiles(array: Any, regions: Sequence[Block]) -> list[Any] | None:
         for shape in shapes:
             tiles.append(np.ndarray(shape, array.dtype, data, offset))
             offset += tiles[-1].nbytes
-    remember(array._name, tiles)
+    _remember(array._name, tiles)
     return tiles
 
 

@@ -1,8 +1,8 @@
 """Element-wise kernels and reductions on global arrays. All of it is collective, and happens once whoever fails.
 
 Each rank works on the tiles that it holds, a block of bounded size at a time. No step writes to an array that it reads.
-So a step can be run twice, and a failed rank's share is simply done again. On small arrays a call usually takes one
-round (ahead.py), and otherwise two.
+So a step can be run twice, and a failed rank's share is simply done again. A call takes two rounds, but a reduction
+of small arrays usually one (ahead.py).
 
 An operand is a global array, or a number or a local array that is the same on every rank. A new call is built on
 elementwise(), update() or reduction(). One that moves elements, as transpose() does, is built on compute().
@@ -44,7 +44,7 @@ def elementwise(function: Kernel, *operands: Any, like: TiledArray, dtype: Any =
 
 def _computed(function: Kernel, operands: Sequence[Any], like: TiledArray, dtype: Any,
               replacing: TiledArray | None = None) -> tuple[Any, bool]:
-    """As elementwise(), and whether the result may change memory with the array that it is `replacing`."""
+    """As elementwise(), and whether the result has changed memory with the array that it is `replacing`."""
     operands = tuple(x if isinstance(x, numbers.Number) else operand(x) for x in operands)
     if any(isinstance(x, TiledArray) and not x.shape for x in operands):  # Its value could decide the type.
         raise TypeError("a global array without dimensions is no operand: read it first, with a[()]")
@@ -68,20 +68,26 @@ def _computed(function: Kernel, operands: Sequence[Any], like: TiledArray, dtype
     def values(*blocks: Any) -> Any:
         return function(*blocks).astype(sample.dtype, casting="safe", copy=False)
 
-    def early(tiling: Tiling, owners: Sequence[int]) -> list[Any] | None:
-        if not _are_alike(operands, tiling, owners):
-            return None
-        return ahead.attempt(lambda *each: np.ascontiguousarray(values(*each), dtype), operands, tiling, owners, _part)
+    def store(holder: int) -> None:
+        if is_quick and result._owners[holder] == job.rank():
+            tiles = ahead.attempt(lambda *each: np.ascontiguousarray(values(*each), dtype), operands, result._tiling,
+                                  result._owners, _part)
+            if tiles is not None and ahead.put(result._name, tiles):
+                return
+        _store_share(result, holder, lambda block: values(*parts(sources, block)))
 
-    # A function of the program's must not be shown old values.
-    is_quick = isinstance(function, np.ufunc) and model.shape == shape and _is_small(model._tiling, dtype, operands)
-    result, is_filled, may_swap = blueprint.begun(
-        describe(getattr(function, "__name__", ""), *operands, sample.dtype.str, replacing),
-        early=early if is_quick else None, replacing=replacing)
-    if not is_filled:
-        sources = _readable(operands, result._tiling, result._owners)
-        compute(result, lambda block: values(*parts(sources, block)))
-    _follow_where_absent(result, function, operands)
+    result, may_swap = blueprint.begun(
+        describe(getattr(function, "__name__", ""), *operands, sample.dtype.str, replacing), replacing=replacing)
+    # A function of the program's might change the tiles that are remembered.
+    is_quick = (isinstance(function, np.ufunc) and model.shape == shape and _is_small(result._tiling, dtype, operands)
+                and _are_alike(operands, result._tiling, result._owners))
+    sources = _readable(operands, result._tiling, result._owners)
+    if replacing is not None and may_swap:
+        _follow_where_absent(result, function, operands)
+        result._share_out(None, store, then=replacing._swapping_memory(result))
+    else:
+        result._share_out(None, store)
+        _follow_where_absent(result, function, operands)
     return result, may_swap
 
 
@@ -100,9 +106,10 @@ def update(a: TiledArray, ufunc: Kernel, *operands: Any) -> Any:
     had changed. Then the two change their memory, unless somebody knows `a` by its segment."""
     for other in operands:
         _require_room(a, other)
-    result, may_swap = _computed(ufunc, operands, a, a.dtype, replacing=a)
+    result, has_swapped = _computed(ufunc, operands, a, a.dtype, replacing=a)
     with result._for_a_moment():
-        a._swap_memory(result) if may_swap else assign(a, result)
+        if not has_swapped:
+            assign(a, result)
     return a
 
 
@@ -217,11 +224,13 @@ def compute(result: TiledArray, values_of: Callable[[Block], Any],
             cut: Callable[[Block], Iterator[Block]] | None = None) -> None:
     """Sets each block of a new array, on which the ranks have just agreed, to values_of(block). That may read any
     other array that is settled(). cut(tile) may choose the blocks."""
-    def store(holder: int) -> None:
-        for block in _blocks(result, holder, cut):
-            result._store(Selection(block, result.shape), values_of(block), may_refuse=True)
+    result._share_out(None, lambda holder: _store_share(result, holder, values_of, cut))
 
-    result._share_out(None, store)
+
+def _store_share(result: TiledArray, holder: int, values_of: Callable[[Block], Any],
+                 cut: Callable[[Block], Iterator[Block]] | None = None) -> None:
+    for block in _blocks(result, holder, cut):
+        result._store(Selection(block, result.shape), values_of(block), may_refuse=True)
 
 
 @after_the_work

@@ -52,8 +52,7 @@ class GlobalArray(TiledArray):
     since a store into it would not reach the array as it does in NumPy; get() gives one that can be changed.
     Other ranks see a write after the writer's next fence or collective. Every call waits out a silent node, for up to
     FERRY_GIVE_UP, and none minds that ranks have failed: their tiles are still there. In a `with` block the array is
-    freed at the end. Otherwise it is freed once no rank refers to it, when the next array is made. A loop may keep
-    its memory for later results, as docs/python-speed.md says.
+    freed at the end. Otherwise it is freed once no rank refers to it, when the next array is made.
 
     What computes is collective: every rank makes the call, which happens once. An operand is a global array, or a
     number or a local array that is the same on every rank. Shapes and types combine as in NumPy. A result that is an

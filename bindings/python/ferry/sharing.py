@@ -13,6 +13,8 @@ from .late_warnings import after_the_work, hold
 from .survival import collective, survivors
 from .swallowed import Unswallowable
 
+_RAISED, _WROTE, _ENTERED, _WORDS = range(4)  # A round first counts such ranks.
+
 
 def workers_of(owners: Sequence[int]) -> list[int]:
     """The survivor that stands for each of `owners`: itself, unless it has failed."""
@@ -23,7 +25,8 @@ def workers_of(owners: Sequence[int]) -> list[int]:
 
 @after_the_work
 def share_out(count: int, work: Callable[[int], Any], *, owners: Sequence[int] | None = None, description: Any = (),
-              dtype: np.dtype[Any] | None = None, fails_alike: bool = False) -> Any:
+              dtype: np.dtype[Any] | None = None, fails_alike: bool = False,
+              then: Callable[[], None] = lambda: None) -> Any:
     """Collective. Calls work(i) for each i below `count`, on owners[i] if it lives, and again if its rank fails.
 
     So `work` must be safe to repeat. It begins after every rank has entered with the same description, and its writes
@@ -31,45 +34,63 @@ def share_out(count: int, work: Callable[[int], Any], *, owners: Sequence[int] |
     computed it. The description is None if the ranks have just agreed.
 
     If `work` raises on one rank, this raises on all. That rank keeps its own error, unless the call `fails_alike`.
+
+    then() is called on all survivors or on none, even if a signal's handler raises on one. It may be called twice.
     """
     if description is not None:
         require_agreement(count, description)
     owners = owners or [item % job.size() for item in range(count)]
     itemsize = 0 if dtype is None else dtype.itemsize
-    results = np.zeros(2 + -(-count * itemsize // 8), np.int64)  # First the ranks that raised, and those that wrote.
+    results = np.zeros(_WORDS + -(-count * itemsize // 8), np.int64)
     left: Sequence[int] = range(count)
     error: Exception | None = None
     while left:
-        workers, mine = workers_of(owners), np.zeros_like(results)
+        workers, sums = workers_of(owners), np.zeros_like(results)
         try:
             for item in left:
                 if workers[item] == job.rank():
                     value = work(item)
                     if itemsize:
-                        mine[2:].view(np.uint8)[item * itemsize:][:itemsize].view(dtype)[0] = value
+                        sums[_WORDS:].view(np.uint8)[item * itemsize:][:itemsize].view(dtype)[0] = value
         except Inexact as warning:  # From a fence in the program's own function, which it has cut short.
             hold(warning)
-            mine[0], error = 1, Error("a share of this call was cut short by an earlier sum that was inexact")
+            sums[_RAISED], error = 1, Error("a share of this call was cut short by an earlier sum that was inexact")
         except Unswallowable as raised:
-            mine[0], error = 1, raised.error
+            sums[_RAISED], error = 1, raised.error
         except Exception as raised:
-            mine[0], error = 1, raised
+            sums[_RAISED], error = 1, raised
         try:
             news = eras.Round()
-            mine[1] = news.vote
-            # Each byte comes from one survivor at most.
-            results += collective(shortage.repeated, job.allreduce_in_passing, mine)
-            news.end(results[1])
-            if results[0] and fails_alike:
+            sums[_WROTE], sums[_ENTERED] = news.vote, 1
+            try:
+                collective(shortage.repeated, _add_up, sums)
+                if not (rest := _left_after(sums, left, workers)):
+                    then()
+            except BaseException:
+                if sums[_ENTERED] >= len(survivors()) and not _left_after(sums, left, workers):
+                    then()
+                raise
+            results += sums  # Each byte comes from one survivor at most.
+            news.end(results[_WROTE])
+            if results[_RAISED] and fails_alike:
                 raise joint_errors.error_for(_highest(joint_errors.code_of(error)), error) from error
-            if results[0]:
+            if results[_RAISED]:
                 status = _highest(status_of(error))
                 raise error or class_of(status)(joint_errors.ELSEWHERE)
         finally:
             error = None  # Its traceback has this frame. The cycle would keep the callers' arrays from being freed.
-        alive = set(survivors())
-        left = [item for item in left if workers[item] not in alive]
-    return results[2:].view(np.uint8)[:count * itemsize].view(dtype) if itemsize else None
+        left = rest
+    return results[_WORDS:].view(np.uint8)[:count * itemsize].view(dtype) if itemsize else None
+
+
+def _add_up(sums: Any) -> None:
+    """In place, so that a rank still has them after an interruption."""
+    job.allreduce_in_passing(sums, in_place=True)
+
+
+def _left_after(sums: Any, items: Sequence[int], workers: Sequence[int]) -> Sequence[int]:
+    alive = set(survivors())
+    return [item for item in items if sums[_RAISED] or workers[item] not in alive]
 
 
 def _highest(vote: int) -> int:

@@ -53,7 +53,7 @@ def queues_of(homes: Sequence[int], costs: Sequence[int], ranks: Sequence[int]) 
 def _with_stealing(queues: list[list[int]], ranks: list[int], work: Callable[[int], object]) -> list[int]:
     """Returns the tasks that no survivor has done."""
     done = np.zeros(sum(map(len, queues)), np.int32)
-    counters = shortage.repeated(lambda: Blueprint(len(ranks), np.int64, tile=(1,)).begun((), zeroed=True)[0])
+    counters = shortage.repeated(lambda: Blueprint(len(ranks), np.int64, tile=(1,)).made(zeroed=True))
 
     def drain(position: int) -> None:
         if ranks[position] != job.rank():  # It has failed, and all survivors will share what it has left.

@@ -6,12 +6,13 @@ import contextlib
 import ctypes
 import functools
 import math
+import sys
 from typing import Any, Callable, ClassVar, ContextManager, Iterable, Iterator, Self, Sequence, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _c, ahead, blocks, eras, job, lost_stores, segment, sharing, shortage, statements, survival, unused
+from . import _c, ahead, blocks, job, lost_stores, segment, sharing, shortage, statements, survival, unused
 from .bad_calls import refused_together
 from .digests import Summary
 from .errors import ArgumentError, StateError, TaskError, check
@@ -32,7 +33,6 @@ from .values import NoValue, assigned, converted, terms_and_scale
 
 MAX_DIMENSIONS = _c.DIMENSIONS - 1
 SMALL = 1 << 20  # Bytes.
-Early = Callable[[Tiling, Sequence[int]], list[Any] | None]
 _NUMBERS = int, float, complex, np.number
 _run_write = functools.partial(run, returns=False)
 
@@ -46,7 +46,6 @@ class TiledArray(NoValue, Collective):
 
     def __init__(self, memory: segment.Segment, dtype: np.dtype[Any], tiling: Tiling, owners: Sequence[int]) -> None:
         self._segment, self._dtype, self._tiling, self._owners = memory, dtype, tiling, owners
-        self._is_of_a_loop = False  # All ranks made it in one, as unused.py sees that.
         self._write_blocks = 0  # Open blocks of local_tiles() in which any rank may write.
         vars(self)["__array_ufunc__"] = None  # Ufuncs ask the class. np.ma asks here, or else fetches the whole array.
 
@@ -264,9 +263,9 @@ class TiledArray(NoValue, Collective):
         self._share_out(("fill_tiles",), store)
 
     def _share_out(self, description: tuple[Any, ...] | None, work: Callable[[int], Any],
-                   dtype: np.dtype[Any] | None = None) -> Any:
+                   dtype: np.dtype[Any] | None = None, **options: Any) -> Any:
         """Calls work(holder) for each holder of tiles, as sharing.share_out does."""
-        return sharing.share_out(len(self._owners), work, owners=self._owners, dtype=dtype,
+        return sharing.share_out(len(self._owners), work, owners=self._owners, dtype=dtype, **options,
                                  description=description and (description, f"the global array {self._name}"))
 
     @refused_together
@@ -298,18 +297,21 @@ class TiledArray(NoValue, Collective):
             if not is_refused:
                 unused.forget(self._segment)
 
-    def _swap_memory(self, other: TiledArray) -> None:
-        """With an array that Blueprint.begun() has allowed that."""
+    def _swapping_memory(self, other: TiledArray) -> Callable[[], None]:
+        """What does that, however often it is called. Blueprint.begun() must have allowed it."""
         mine, its = ({"_segment": array._segment, "_tiling": array._tiling} for array in (self, other))
-        vars(self).update(its)
-        vars(other).update(mine)
-        if name := other._segment.name:
-            self._segment.name, other._segment.name = name, None
+        name = self._segment.name
+
+        def swap() -> None:
+            vars(self).update(its)
+            vars(other).update(mine)
+            if name:
+                self._segment.name, other._segment.name = name, None
+        return swap
 
     def _for_a_moment(self) -> Any:
         """A block that frees this array, unless it is so small that the next call had better find its memory."""
-        most = unused.MOST_IDLE_BYTES * len(self._owners) // 4 if self._is_of_a_loop else SMALL
-        return self if self._tiling.stored() * self._dtype.itemsize > most else contextlib.nullcontext(self)
+        return self if self._tiling.stored() * self._dtype.itemsize > SMALL else contextlib.nullcontext(self)
 
     def __enter__(self) -> Self:
         return self
@@ -393,35 +395,27 @@ class Blueprint:
     def made(self, description: tuple[Any, ...] = (), *, zeroed: bool) -> Any:
         """Collective. The ranks also agree on the `description` of the call that the array is for. Unless it must be
         `zeroed`, it may get the memory of an array that nobody refers to, with the values that are in it."""
-        return self.begun(description, zeroed=zeroed, keep_idle=not zeroed)[0]
+        return self.begun(description, zeroed=zeroed)[0]
 
     @after_the_work
-    def begun(self, description: tuple[Any, ...], *, zeroed: bool = False, keep_idle: bool = True,
-              early: Early | None = None, replacing: TiledArray | None = None) -> tuple[Any, bool, bool]:
-        """As made(). Also says whether the array has its values already, which early(tiling, owners) gives as ahead.py
-        describes; and whether it may change memory with the array that it is `replacing`."""
+    def begun(self, description: tuple[Any, ...], *, zeroed: bool = False,
+              replacing: TiledArray | None = None) -> tuple[Any, bool]:
+        """As made(). Also says whether the array may change memory with the one that it is `replacing`."""
         # The ranks need not agree on the survivors yet: a group hears only of its own members' failures.
-        era, owners = eras.current, survival.survivors()
-        wish = unused.Wish(None if zeroed else (self._kind, self._tile_for(owners)), owners)
-        tiles = None
-        if early and (spare := wish.take_idle()) and (tiles := early(spare[1], owners)) is not None:
-            tiles = tiles if ahead.put(spare[0], tiles) else None
-        may_swap = replacing is not None and not blocks.open_blocks and wish.is_met_by(replacing._segment)
-        spare, is_as_wished, (lacks_tiles, must_copy, is_single) = unused.agree_and_free(
-            (description, self._kind, {"tile": self.tile}), wish, keep_idle=keep_idle,
-            votes=(tiles is None, not may_swap, not wish.is_in_a_loop))
+        owners = survival.survivors()
+        kind = None if zeroed else (self._kind, self._tile_for(owners))
+        # Another thread may be about to read the old memory, which a later array will get.
+        may_swap = (replacing is not None and unused.fits(replacing._name, kind, owners) and not blocks.open_blocks
+                    and len(sys._current_frames()) == 1)
+        spare, must_copy = unused.agree_and_free((description, self._kind, {"tile": self.tile}), kind, not may_swap)
         if spare:
-            memory, tiling, owners = spare
+            memory, tiling, holders = spare
             tiling.zero = None
-            result = TiledArray.made_as(memory, self.dtype, tiling, owners)
+            result = TiledArray.made_as(memory, self.dtype, tiling, holders)
         else:
             result = self._allocated()
-        result._is_of_a_loop = not is_single
         ahead.forget(result._name)
-        is_filled = is_as_wished and not lacks_tiles and eras.current is era
-        if is_filled and tiles is not None:
-            ahead.remember(result._name, tiles)
-        return result, is_filled, not must_copy and result._owners == wish.owners
+        return result, not must_copy and result._owners == owners
 
     def _allocated(self) -> TiledArray:
         """A rank that fails during the allocation gets no memory, so the others then begin again without it."""
@@ -429,9 +423,8 @@ class Blueprint:
             owners = survival.survivors()
             tiling = Tiling(self.shape, self._tile_for(owners), len(owners), self.present, is_default=self.is_default)
             mine = tiling.room_of(owners.index(job.rank())) * self.dtype.itemsize
-            memory = unused.with_room(survival.collective, segment.alloc_bytes, mine, **self.options)
+            memory = survival.collective(segment.alloc_bytes, mine, **self.options)
             if survival.survivors() == owners:
-                unused.watch(memory, (self._kind, tiling.tile), tiling, owners,
-                             max(map(tiling.room_of, range(len(owners)))) * self.dtype.itemsize)
+                unused.watch(memory, (self._kind, tiling.tile), tiling, owners)
                 return TiledArray.made_as(memory, self.dtype, tiling, owners)
             survival.collective(memory.free)
