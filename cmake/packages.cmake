@@ -12,7 +12,7 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "python3-numpy, pkgconf")
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, gfortran, python3-zarr, python3-h5py")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, gfortran, python3-scipy, python3-zarr, python3-h5py")
 
 set(CPACK_SOURCE_GENERATOR TGZ)
 set(CPACK_SOURCE_PACKAGE_FILE_NAME ferry-${PROJECT_VERSION})

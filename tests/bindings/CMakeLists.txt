@@ -128,7 +128,8 @@ set_tests_properties(Example.Python Bindings.PythonInexactSums Bindings.Python B
 set(in_a_new_folder sh -c [[folder=$(mktemp -d) && cd "$folder" && "$@" && rm -r "$folder"]] sh)
 add_test(NAME Bindings.PythonLoops COMMAND ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/loops_test.py)
 add_test(NAME Bindings.PythonLikeNumPy COMMAND ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/like_numpy_test.py)
-set_tests_properties(Bindings.PythonLoops Bindings.PythonLikeNumPy PROPERTIES TIMEOUT 600
+add_test(NAME Bindings.PythonLinearAlgebra COMMAND ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/linalg_test.py)
+set_tests_properties(Bindings.PythonLoops Bindings.PythonLikeNumPy Bindings.PythonLinearAlgebra PROPERTIES TIMEOUT 600
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1" LABELS unsanitized)
 add_test(NAME Bindings.PythonEinsum COMMAND ${run} ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/einsum_test.py)
 add_test(NAME Bindings.PythonEinsumSurvives COMMAND ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/einsum_crash_test.py 19)
@@ -202,7 +203,9 @@ set_tests_properties(Bindings.Pip PROPERTIES LABELS "unsanitized;no_faults" PROC
 add_example_test(Ladder "the ladder agrees with NumPy" ${PYTHON} ${PROJECT_SOURCE_DIR}/examples/ccsd_ladder.py)
 add_test(NAME Example.MP2 COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/df_mp2_test.sh ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry
   ${PYTHON} ${PROJECT_SOURCE_DIR}/examples/df_mp2.py)
-set_tests_properties(Example.Ladder Example.MP2 PROPERTIES LABELS unsanitized PROCESSORS 4 SKIP_RETURN_CODE 77
+add_test(NAME Example.CCD COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/ccd_test.sh ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry
+  ${PYTHON} ${PROJECT_SOURCE_DIR}/examples/ccd.py)
+set_tests_properties(Example.Ladder Example.MP2 Example.CCD PROPERTIES LABELS unsanitized PROCESSORS 4 SKIP_RETURN_CODE 77
   ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;OPENBLAS_NUM_THREADS=1;OMP_NUM_THREADS=1")
 
 add_test(NAME Example.HartreeFock COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/hartree_fock_test.sh ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ferry

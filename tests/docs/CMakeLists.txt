@@ -7,7 +7,7 @@ add_test(NAME docs.references COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/refe
 add_test(NAME docs.manual COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/manual.py $<TARGET_FILE:ferry_cli>)
 add_test(NAME docs.layers COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/layers.py)
 foreach(document README.md docs/guide.md docs/coming-back.md docs/collectives.md docs/clusters.md docs/slurm.md docs/spot.md
-  docs/python.md docs/einsum.md docs/scatter.md docs/signals.md
+  docs/python.md docs/einsum.md docs/linalg.md docs/scatter.md docs/signals.md
   docs/global-arrays.md)
   cmake_path(GET document STEM name)
   add_test(NAME docs.${name} COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/examples.py ${document} ${PROJECT_BINARY_DIR})

@@ -10,6 +10,7 @@ Start the program with `ferry run --nodes N --ranks-per-node R -- python3 progra
 ferry.h says what each call guarantees.
 """
 
+from . import linalg
 from ._library import VERSION as __version__
 from .agreement import agree
 from .collectives import allgather, broadcast
@@ -39,6 +40,6 @@ __all__ = ["ArgumentError", "BoundsError", "DiskError", "Error", "Expelled", "Gl
            "session", "size", "tasks", "zeros"]
 __all__ += ["DeadRank", "dead_ranks", "wait_all", "wait_any"]
 __all__ += ["allgather", "broadcast"]
-__all__ += ["einsum", "elementwise", "owner_of", "sum_over", "tiles_of"]
+__all__ += ["einsum", "elementwise", "owner_of", "sum_over", "tiles_of", "linalg"]
 __all__ += ["GaveUp", "NotSaved", "SavedArray", "SavedSegment", "from_dataset", "open_save", "save", "to_hdf5",
             "to_zarr", "Conflict", "admit", "catch_up", "declare_inputs", "is_newcomer"]
