@@ -1,6 +1,5 @@
 // Each allocation of each public call fails in turn, on one rank: that one alone, or all from there to the call's end.
 // A call that is refused is made again, and every rank must have the right results.
-#include <dlfcn.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -9,6 +8,7 @@
 #include <numeric>
 #include <thread>
 
+#include "faults/failing_heap.h"
 #include "faults/job.h"
 #include "faults/steps.h"
 #include "lib/api/for_python.h"
@@ -27,10 +27,9 @@ long allocations_left = -1;  // Before the one that fails. Only those in the cal
 bool heap_stays_full = false;
 
 ferry_status once(auto call) {
-  static const auto fail_after = reinterpret_cast<long (*)(long, bool)>(dlsym(RTLD_DEFAULT, "fail_allocations_after"));
-  fail_after(allocations_left, heap_stays_full);
+  fail_allocations_after(allocations_left, heap_stays_full);
   const ferry_status status = call();
-  allocations_left = fail_after(-1, false);
+  allocations_left = fail_allocations_after(-1, false);
   return status;
 }
 

@@ -2,7 +2,9 @@
 // so parks on nodes 1 and 2. They add to rank 3, whose node is silent, and nobody takes over from it.
 #include <thread>
 
+#include "faults/failing_heap.h"
 #include "faults/task_steps.h"
+#include "support/scattered.h"
 
 namespace ferry::test::tasks {
 namespace {
@@ -41,7 +43,8 @@ class SilentHome : public Job {
     pause_agent(3);
   }
 
-  static void enter(ferry_type terms, bool admits) {
+  // ferry_tasks_begin gets only so many `allocations`, unless that is negative.
+  static void enter(ferry_type terms, bool admits, long allocations = -1) {
     type = terms;
     const ferry_saved* saved = nullptr;
     if (admits) {
@@ -49,12 +52,12 @@ class SilentHome : public Job {
       EXPECT_OK(ferry_catch_up(nullptr, &saved));
     }
     EXPECT_OK(saved ? ferry_saved_restore(saved, 0, &sums)
-                    : ferry_alloc(ferry_rank() == 3 ? kBlock : 0, nullptr, &sums));
+                    : ferry_alloc(ferry_rank() == 3 ? 2 * kBlock : 0, nullptr, &sums));
     ferry_saved_close(saved);
     if (admits) {
       EXPECT_OK(ferry_admit(&sums, 1, nullptr, 0));
     }
-    EXPECT_OK(ferry_tasks_begin(kTasks, &sums, 1, &pool));
+    EXPECT_OK(with_allocations(allocations, [] { return ferry_tasks_begin(kTasks, &sums, 1, &pool); }));
     EXPECT_OK(ferry_tasks_unwatch(pool));
   }
 
@@ -73,12 +76,12 @@ class SilentHome : public Job {
     await_mirrors();
   }
 
-  void finish_with(int64_t repeats, int turns = 1) {
+  void finish_with(std::optional<int64_t> repeats, int turns = 1) {
     on_all([=] {
       while (next()) EXPECT_OK(add_for(task, turns));
       ferry_tasks_report report{.size = sizeof report};
       EXPECT_OK(ferry_tasks_progress(pool, &report));
-      EXPECT_EQ(report.repeated, repeats);
+      EXPECT_EQ(report.repeated, repeats.value_or(report.repeated));
       EXPECT_PRED1(is_done, end());
       expect_counted(kTasks, turns);
     });
@@ -296,6 +299,102 @@ TEST(ParkedSums, GoToAnotherBuddyIfTheFirstIsSilentToo) {
     job.resume(4);
     job.resume(buddy);
     expect_end(job, sum, 5);
+  }
+}
+
+// ---- Without heap ----
+
+class ParkingWithoutHeap : public testing::Test {
+ protected:
+  static constexpr char kPreload[] = "LD_PRELOAD=" FAILING_HEAP_LIBRARY;
+
+  void SetUp() override {
+    if (!kHeapCanFail) GTEST_SKIP() << "the sanitizers have a malloc of their own";
+  }
+
+  // Rank 1's newcomer runs out of heap as it reads the copies. So it is to run all those tasks again.
+  static void fail_delivery(SilentHome& job, ferry_type terms) {
+    job.park(kParked);
+    job.crash_rank(1);
+    job.resume(3);
+    job.await_newcomer(1);
+    job.on(1, [=] { SilentHome::enter(terms, true, 2 * kParked); });
+  }
+};
+
+// A claim that fails as it gathers receipts leaves its task in its cell, where it is still marked as finished.
+TEST_F(ParkingWithoutHeap, OverwritesNoCopyThatIsUndelivered) {
+  SilentHome job(FERRY_DOUBLE, {kPreload, "FERRY_TIMEOUT=2s"}, true);
+  fail_delivery(job, FERRY_DOUBLE);
+  job.on(1, [] {
+    while (next() && task < kParked - 10) EXPECT_OK(add_for(task));
+    EXPECT_OK(ferry_tasks_give_back(pool));
+    for (long allocations = 0; with_allocations(allocations, ask) == FERRY_ERR_NO_MEMORY;) ++allocations;
+    while (task <= kParked && add_for(task) == FERRY_OK && next()) continue;
+  });
+  job.pause_agent(3);
+  job.on(1, [] {
+    do EXPECT_OK(add_for(task));
+    while (task < 2 * kParked && ferry_tasks_next(pool, &task) == FERRY_OK);
+  });
+  job.resume(3);
+  job.finish_with(std::nullopt);
+}
+
+// The newcomer's runs go to a partial sum, and the copies name the block's home.
+TEST_F(ParkingWithoutHeap, DeliversNothingThatAnotherRunHasAddedElsewhere) {
+  SilentHome job(FERRY_INT64, {kPreload}, true);
+  // A rank seeks one partial sum at a time. The first process is left waiting for that of the other block.
+  const auto run_first_task = [] {
+    ASSERT_TRUE(next() && task == 0);
+    for (int turn = 0; turn < 8; ++turn) EXPECT_OK(add({sums, 3, kBlock}, 1));
+    EXPECT_OK(add_for(task));
+  };
+  job.on(1, run_first_task);
+  fail_delivery(job, FERRY_INT64);
+  job.on(1, run_first_task);
+  job.on(1, [] {
+    while (next() && task < kParked - 2) EXPECT_OK(add_for(task));
+    ASSERT_EQ(task, kParked - 2);
+    EXPECT_OK(add_for(task));
+    EXPECT_OK(ferry_tasks_give_back(pool));
+    ASSERT_TRUE(next());
+    EXPECT_OK(add_for(task));
+    EXPECT_OK(ferry_fence());
+  });
+  job.crash_rank(1);
+  job.await_newcomer(1);
+  job.on(1, [] { SilentHome::enter(FERRY_INT64, true); });
+  job.finish_with(std::nullopt);
+}
+
+// A scatter runs out of heap after its share for rank 3. Its task is left open: it runs ahead, or that share is parked.
+TEST_F(ParkingWithoutHeap, TakesNoTaskForFinishedWhoseScatterIsHalfDone) {
+  for (const int depth : {0, 4}) {
+    Job job({6, 1, {kPreload, "FERRY_TIMEOUT=1s", "FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_MIRROR_WIDTH=1"}});
+    const ferry_segment output = job.allocate(KiB);
+    begin_unwatched(job, output, 2);
+    job.pause_agent(3);
+    job.on(1, [=] {
+      EXPECT_OK(ferry_tasks_run_ahead(pool, depth));
+      ASSERT_TRUE(next());
+      Scattered<int64_t> ones;
+      for (size_t i = 0; i < 100; ++i) ones.add(i < 10 ? 3 : 4, 8 * (i * i % 127), 1);
+      const auto scatter = [&] {
+        return ferry_scatter_accumulate(ones.in(output), ones.values.data(), FERRY_INT64, nullptr);
+      };
+      ferry_status status;
+      for (long allocations = 0; (status = with_allocations(allocations, scatter)) == FERRY_ERR_NO_MEMORY;)
+        ++allocations;
+      EXPECT_STATUS(status, FERRY_ERR_TASK);
+      EXPECT_STATUS(ferry_tasks_next(pool, &task), FERRY_ERR_TIMEOUT);  // It takes no further task, and waits to meet.
+    });
+    job.resume(3);
+    job.on_all([] {
+      while (ask() == FERRY_OK && task >= 0) continue;
+      EXPECT_STATUS(end(), FERRY_ERR_TASK);
+      EXPECT_THAT(ferry_last_error(), testing::HasSubstr("task 0 lacks part of a scatter"));
+    });
   }
 }
 

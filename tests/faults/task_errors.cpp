@@ -1,8 +1,7 @@
 // A call that fails while a pool is open never leaves a wrong sum that the pool vouches for.
-#include <dlfcn.h>
-
 #include <thread>
 
+#include "faults/failing_heap.h"
 #include "faults/task_steps.h"
 
 namespace ferry::test::tasks {
@@ -144,12 +143,6 @@ TEST(ATaskThatPassesOver, AnAccumulateThatIsOutOfBoundsOrOfAnotherThreadFailsIts
 
 // ---- No room ----
 
-// After so many allocations, one fails, or all do.
-long fail_allocations_after(long count, bool for_good) {
-  static const auto fail_after = reinterpret_cast<long (*)(long, bool)>(dlsym(RTLD_DEFAULT, "fail_allocations_after"));
-  return fail_after(count, for_good);
-}
-
 // Rows that overlap in the caller's memory need a private copy, so this needs the heap every time.
 ferry_status get_twice(ferry_address from) {
   const ferry_shape shape{2, {8, 2}, {0, 0}, {0, 0}};
@@ -167,9 +160,7 @@ ferry_status get_without_heap(ferry_address from, bool for_good) {
 class TaskWithoutRoom : public testing::Test {
  protected:
   void SetUp() override {
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-    GTEST_SKIP() << "the sanitizers have a malloc of their own";
-#endif
+    if (!kHeapCanFail) GTEST_SKIP() << "the sanitizers have a malloc of their own";
     owned_job = std::make_unique<Job>(Shape{2, 1, {"LD_PRELOAD=" FAILING_HEAP_LIBRARY, "FERRY_TIMEOUT=1s"}});
     sum = {job().allocate(8), 0, 0}, input = {job().allocate(8), 1, 0};
     job().on(0, [input = input] { put(input, 5); });

@@ -87,7 +87,8 @@ std::uint64_t Meetings::volunteers_below(std::uint32_t rank) const {
 }
 
 Status Meetings::read_orphans(Survey& survey) {
-  if (const Status status = replay_parked(attachment_, rma_, ledger_, parking_, count_, std::nullopt)) return status;
+  if (replay_parked(attachment_, rma_, ledger_, parking_, count_, std::nullopt) == FERRY_ERR_EXPELLED)
+    return FERRY_ERR_EXPELLED;
   Ledger::Head head;
   Status status = ledger_.read(head);
   bool has_waited = false;
@@ -129,6 +130,7 @@ Meetings::Verdict Meetings::judge(const Survey& survey, bool any_stopped) const 
   if (survey.counter_lost) return {FERRY_ERR_LOST, "the pool's counter"};
   if (const Cell cell = survey.hopeless; cell.holds_task(count_)) {
     if (cell.lost) return {FERRY_ERR_LOST, "the receipts of a task that was left unfinished"};
+    if (cell.differs && !cell.is_repeated) return blame(cell.task(), "lacks part of a scatter, and was not given back");
     if (cell.differs) return blame(cell.task(), "did not make the same accumulates when it was run again");
     if (!can_repeat_) return blame(cell.task(), "was left unfinished, and cannot be run again on an unmirrored output");
     static_assert(kMostAttempts == 3);

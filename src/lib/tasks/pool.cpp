@@ -83,7 +83,8 @@ Status Pool::succeed_predecessor(bool has_met) {
     const ParkingPlan parking = plan_.parking(plan_.hidden, attachment_.ranks());
     if (!planted(Bug::newcomer_skips_replay))
       status = replay_parked(attachment_, rma_, ledger_, parking, plan_.count, attachment_.rank());
-    if (status == FERRY_OK) status = ledger_.for_each_cell(head, inherit);
+    may_park_ &= status == FERRY_OK;  // Or it would overwrite copies on which a later delivery relies.
+    if (status != FERRY_ERR_EXPELLED) status = ledger_.for_each_cell(head, inherit);
   }
   if (mark != 0) watch_.stop_recording();
   stopped_ |= status != FERRY_OK;
@@ -248,14 +249,11 @@ Status Pool::gather(Worker& me) {
   return FERRY_OK;
 }
 
-// The store changes nothing, but returns only once the runners are durable. If the task was finished, its copies could
-// not be read. That must be on record first, since the runners will no longer lead to them.
+// The store changes nothing, but returns only once the runners are durable. Copies that could not be delivered are given
+// up, since this run may send their parts elsewhere. That goes on record first, as the runners no longer lead to them.
 Status Pool::adopt(Worker& me) {
-  if (Cell value = me.held.value; value.is_finished) {
-    value.is_finished = false;
-    if (const Status status = ledger_.record(me.held.cell, value)) return status;
-    me.held.value = value;
-  }
+  me.held.value.is_repeated = true;
+  if (const Status status = ledger_.record(me.held.cell, me.held.value)) return status;
   if (const Status status = ledger_.record_runners(me.held.cell, me.held.runners)) return status;
   if (const Status status = ledger_.store(me.held.cell, me.held.value, me.pending)) return status;
   me.step = Worker::running;
@@ -291,7 +289,8 @@ Status Pool::keep_warnings(Status fenced) {
 // A loop ends on any status but FERRY_OK, so warnings are kept for the end of the pool.
 // Nothing says whose a deferred write is, so that takes a fence.
 Status Pool::finish(Worker& me) {
-  if (me.may_run_ahead && rma_.deferred.is_empty()) return leave_open(me);
+  const bool is_whole = me.attempt->matches_earlier_runs();
+  if (is_whole && me.may_run_ahead && rma_.deferred.is_empty()) return leave_open(me);
   Status fenced;
   {
     const Metered metered(CallKind::flush);
@@ -299,9 +298,9 @@ Status Pool::finish(Worker& me) {
   }
   if (fenced == FERRY_ERR_TIMEOUT || fenced == FERRY_ERR_EXPELLED) return fenced;
   if (const Status status = keep_warnings(fenced)) return status;
-  if (has_sums_in_flight(me)) return leave_open(me);
+  if (is_whole && has_sums_in_flight(me)) return leave_open(me);
   const std::lock_guard lock(mutex_);
-  me.held.value.differs = !me.attempt->matches_earlier_runs();
+  me.held.value.differs = !is_whole;
   me.step = may_claim() && !me.held.value.differs && inherited_.empty() ? Worker::claiming : Worker::releasing;
   return FERRY_OK;
 }
@@ -311,7 +310,8 @@ Status Pool::release(Worker& me) {
   const bool has_failed = me.held.value.fails_pool();
   if (const Status status = ledger_.store(me.held.cell, has_failed ? me.held.value : Cell{}, me.pending)) return status;
   const std::lock_guard lock(mutex_);
-  stopped_ |= has_failed;  // Each further task might use up a cell.
+  stopped_ |= has_failed;    // Each further task might use up a cell.
+  gave_back_ |= has_failed;  // Or no meeting might look into the cells.
   if (may_claim()) spare_.push_back(me.held);
   retire(me);
   return FERRY_OK;

@@ -124,23 +124,25 @@ class Replay {
   bool has_asked_all_ = false;
 };
 
-// Gives FERRY_OK or FERRY_ERR_EXPELLED.
 Status deliver_all(const Attachment& attachment, Rma& rma, Ledger& ledger, const ParkingPlan& plan, std::uint64_t count,
                    std::optional<Rank> only) try {
   std::map<Rank, std::vector<HeldTask>> by_rank;
   const auto note = [&](const HeldTask& held) {
     const std::optional<Rank> rank = held.runners.latest();
-    if (held.value.holds_task(count) && rank && only.value_or(*rank) == *rank) by_rank[*rank].push_back(held);
+    const bool may_have_copies = held.value.holds_task(count) && !held.value.is_repeated;
+    if (may_have_copies && rank && only.value_or(*rank) == *rank) by_rank[*rank].push_back(held);
   };
   Ledger::Head head;
   Status status = ledger.read(head);
   if (status == FERRY_OK) status = ledger.for_each_cell(head, note);
   Replay replay(attachment, rma, ledger, plan);
-  for (const auto& [rank, tasks] : by_rank)
-    if (status != FERRY_ERR_EXPELLED) status = replay.deliver(rank, tasks);
-  return status == FERRY_ERR_EXPELLED ? status : FERRY_OK;
+  for (const auto& [rank, tasks] : by_rank) {
+    if (status == FERRY_ERR_EXPELLED) break;
+    if (const Status failure = replay.deliver(rank, tasks)) status = failure;
+  }
+  return status;
 } catch (const std::bad_alloc&) {
-  return FERRY_OK;
+  return FERRY_ERR_NO_MEMORY;
 }
 
 }  // namespace
@@ -149,8 +151,9 @@ Status replay_parked(const Attachment& attachment, Rma& rma, Ledger& ledger, con
                      std::uint64_t tasks, std::optional<Rank> only) {
   if (plan.area_bytes == 0) return FERRY_OK;
   const AmongRanks among_ranks(AmongRanks::Stage::midway);
-  if (const Status status = deliver_all(attachment, rma, ledger, plan, tasks, only)) return status;
-  return outlast([&] { return rma.flusher.settle(); }) == FERRY_ERR_EXPELLED ? FERRY_ERR_EXPELLED : FERRY_OK;
+  const Status status = deliver_all(attachment, rma, ledger, plan, tasks, only);
+  if (status == FERRY_ERR_EXPELLED) return status;
+  return outlast([&] { return rma.flusher.settle(); }) == FERRY_ERR_EXPELLED ? FERRY_ERR_EXPELLED : status;
 }
 
 }  // namespace ferry
