@@ -26,6 +26,8 @@ These choices were reasoned, and not timed against each other.
   comparison found that in four of ten seeds. It now raises, and names `a * x`.
 - Before NumPy 1.25, `x == a` swallows an error, converts `a` to an array to word a warning, and then calls `a == x`. That
   would fetch the whole array and run a collective twice. The error is now kept, and the second call raises it.
+- In NumPy 1.24, `einsum(..., optimize=True)` gives a narrower type than without that option, if a step's result is a
+  number. ferry always gives the type that NumPy does without it.
 - `np.ma` fetches the other side of a comparison without asking it. It does look for `_data`, which now raises.
 
 **Left.** A rank whose own arguments are invalid enters a round that the library refuses, and the library does not say

@@ -49,8 +49,8 @@ a.trace(k) | np.trace(a, 0, one, -1) | a.norm() | np.linalg.norm(a, axis=one, ke
 PRODUCTS = """
 np.matmul(a, v) | a @ b.swapaxes(-1, -2) | row @ a.swapaxes(-1, -2) | np.dot(a, b.swapaxes(-1, -2))
 np.inner(a, b) | np.outer(v, row) | np.vdot(x, a) | np.tensordot(a, b, (one, one)) | np.tensordot(a, v, 1)
-np.einsum("...i,i", a, v) | np.einsum("...i->i...", a) | np.einsum("i,j,j,k->ki", v, row, v, v, optimize=True)
-np.einsum("i,i,i", v, row, v)
+np.einsum("...i,i", a, v) | np.einsum("...i->i...", a) | np.einsum("i,j,j,k->ki", v, row, v, v)
+np.einsum("i,i,i", v, row, v, optimize=True)
 """
 STORES = "aP[index] = bP[index] | aP[index] = 1 | aP[index] += 1 | aP[..., ::-1] = a | aP[..., :] = v"
 CALLS = [(call.strip(), table) for table in (EXACT, CLOSE, PRODUCTS, STORES) for call in re.split(r"\||\n", table)
