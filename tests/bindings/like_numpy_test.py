@@ -168,6 +168,7 @@ class Comparisons(unittest.TestCase):
                 "a.sum(0, None, a)": "a.assign", "np.round(a, 0, a)": "a.assign", "a.max(initial=0)": "axis, keepdims",
                 "a.reshape(16, order='F')": "a.T", "np.linalg.norm(a, 2)": "Frobenius", "bool(a > 0)": "a.any",
                 "np.ma.ones(4) < a": "read it first", "a.part[[0, 1]]": "integers, slices", "a.part[0] = a": "not fit",
+                "a[a > 1] = 0": "np.where", "a[a > 1]": "np.where", "a.accumulate(a.part[0] > 1, 1)": "np.where",
                 "a.part[0][0] = 1": "seal", "a.reshape(-1)[0] = 1": "seal", "a.diagonal().fill(0)": "seal",
                 "np.einsum('ii->i', a)[0] = 1": "seal", "s.part[:, 1:3] = 2": "absent",
                 "a.part[int(odd)] = 0": r"rank 1 has the index = \[slice\(1, 2.*rank 0 has the index = \[slice\(0, 1",

@@ -7,6 +7,8 @@ from typing import Any, Sequence
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from .read_only import Collective
+
 REDUCTIONS = {np.add: "sum", np.minimum: "min", np.maximum: "max"}
 
 
@@ -80,6 +82,8 @@ def _items_and_spans(index: Any) -> tuple[tuple[Any, ...], list[int]]:
 def _as_array(item: Any) -> Any:
     if item is None or item is ... or isinstance(item, slice):
         return item
+    if isinstance(item, Collective) and getattr(item, "dtype", None) == bool:
+        raise IndexError("a global mask would be fetched whole: use np.where(mask, x, a), or pass np.asarray(mask)")
     array = np.asanyarray(item)
     return np.asarray(array) if array.dtype == bool and array.ndim else integers(array)
 
