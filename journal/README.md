@@ -93,7 +93,9 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [dealing](dealing.md) | Mirrors are dealt by the links' speeds |
 | [any-lane](any-lane.md) | Any lane answers a get |
 | [python-tiles](python-tiles.md) | Tiles that take their own room, and small arrays that are cheap |
-| [python-speed](python-speed.md) | One round for an operation, rows that travel whole, and how far Python's arrays remain from mpi4py |
+| [python-speed](python-speed.md) | One round for a sum, rows that travel whole, why a loop keeps no idle arrays, and how far Python's arrays remain from mpi4py |
+| [python-numpy](python-numpy.md) | NumPy's calls as tables over three mechanisms, and slices as operands |
+| [python-linalg](python-linalg.md) | Cholesky and solves on pools, and two wrong answers of the first eigensolver |
 | [python-einsum](python-einsum.md) | Contractions in one line |
 | [crowds](crowds.md) | Crowds: many threads, many accesses, many rivals for a mutex |
 | [collectives](collectives.md) | Collectives at MPI's speed |

@@ -310,6 +310,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [ferry info showed defaults that were not in force](info_shows_wrong_defaults.md)
 - [A rank that ran out of heap in `ferry_init` could never join](init_without_heap_cannot_be_repeated.md)
 - [A rank without heap left ferry_init_mpi alone](init_without_heap_leaves_alone.md)
+- [Ctrl-C at the end of `a += b` left the ranks with different arrays](interrupted_update_splits_array.md)
 - [A job never began if its keeper went before the first event](keeper_goes_before_first_event.md)
 - [A kernel without memory would kill the agent first](kernel_kills_agent_first.md)
 - [Killed job leaves etcd in memory](killed_job_leaves_etcd_in_memory.md)
@@ -764,6 +765,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A task's accumulates had no timeout](task_waits_without_timeout.md)
 - [Testing a read of a global array raised Timeout](tested_reading_raises_timeout.md)
 - [A test's cut let one connection through](tests_cut_leaks_a_connection.md)
+- [A thread that read an array during `a += b` got another array's values](thread_reads_swapped_memory.md)
 - [The launcher asked for fewer threads than a job has](threads_were_undercounted.md)
 - [After a reset, a get could wait behind another rank's held writes again](throttle_stays_shut_behind_held_writes.md)
 - [A tight limit on data stalled the agents after a pause](tight_limit_stalls_agent.md)

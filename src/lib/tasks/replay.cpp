@@ -84,9 +84,10 @@ class Replay {
       if (const Status status = outlast([&] { return ledger_.gather(name, receipts_, gathering_); })) return status;
     }
     sending_ = rma_.requests.open();
-    for (const auto& [part, copy] : copies) {
-      if (receipts_.counted.has(part, copy.piece.shard) && !planted(Bug::replay_ignores_tallies)) continue;
-      if (const Status status = outlast([&] { return send(copy); })) return status;
+    for (const auto& entry : copies) {
+      if (receipts_.counted.has(entry.first, entry.second.piece.shard) && !planted(Bug::replay_ignores_tallies))
+        continue;
+      if (const Status status = outlast([&] { return send(entry.second); })) return status;
     }
     // No other run could add to memory that is lost either, and the pool's end reports that.
     const Status sent = outlast([&] { return rma_.requests.wait(sending_, Timeout::usual(attachment_)); });
