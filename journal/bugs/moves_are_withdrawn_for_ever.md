@@ -11,9 +11,10 @@ was withdrawn. Then the node offered its room, and both began again.
 **What lost.** Not to let the refusal of an optional copy say that room may come back. A repair could then take the node for full, and go
 unprotected.
 
-**Test.** `sim.moves_that_compete`, which is that seed.
+**Test.** `Room.AMoveDoesNotGiveWayToAShardThatIsTooLargeForItsNode`, in `tests/sim/room_test.cpp`. All its 20 runs fail if `Moves::review` passes
+`kNeverDeclined` for `too_large`.
 
 **Cost.** None.
 
-A change to the simulator can change what a seed means, and for a while this one seemed to pass without the fix. At `e6bdf8c9` it fails without it, with "no progress", so the seed stays.
-To try that, let `Moves::review` pass `kNeverDeclined` for `too_large`.
+The first test was that seed, which went with the deals. A story that only waits for one move to end passes without the fix: the two shards back off at
+different times, and one gets through. So this one demands that the first move is not withdrawn at all.

@@ -31,6 +31,7 @@ void Cluster::on_view_change(const Event& event, const View& before) {
   for (const Process& process : processes)
     world.require(!view().over() || process.is_halted() || has_failed(process), "the job ended under a rank");
   if (!view().started()) return;
+  if (event.kind == EventKind::promote && event.status == kTooSlow) check_eviction(event, before);
   for (const ShardId shard : view().shards()) {
     const Placement placement = view().placement(shard);
     if (placement == before.placement(shard)) continue;
@@ -53,6 +54,16 @@ void Cluster::on_view_change(const Event& event, const View& before) {
     if (before.started()) last_copies_.on_change(shard, before);
     on_placement(placement);
   }
+}
+
+// An evicted primary hears the news within milliseconds, so its ranks would seldom have the time to read old bytes.
+void Cluster::check_eviction(const Event& takeover, const View& before) {
+  const Placement was = before.placement(takeover.shard());
+  if (was == view().placement(takeover.shard()) || config.doubts_clocks) return;  // A clock may have stood still.
+  Agent& evicted = agent(was.primary);
+  world.require(!evicted.is_running() || evicted.memory.entry(takeover.author).lease.load() <= evicted.conductor.now(),
+                "n{} took {} from n{}, which still has its lease", raw(takeover.author), describe(takeover.shard()),
+                raw(was.primary));
 }
 
 void Cluster::check_holders(ShardId shard, const Placement& placement) {

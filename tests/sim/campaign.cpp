@@ -238,6 +238,7 @@ void add_up(Cluster& cluster, Coverage& total) {
 // memory away. It must instead say what it waits for, and finish with all its ranks once the lane runs.
 void run_with_half_failure(Cluster& cluster, Duration length) {
   const HalfFailure fault = schedule_half_failure(cluster, length);
+  schedule_slow_links(cluster, length);
   cluster.world.run_for(length);
   if (fault.stops_only_node) {
     cluster.world.run_for(4 * cluster.config.rules.expel + 100 * kLease);
@@ -253,6 +254,7 @@ void run_with_half_failure(Cluster& cluster, Duration length) {
 
 void run_with_faults_in_repairs(Cluster& cluster, Duration length) {
   RepairFaults faults(cluster, length);
+  schedule_slow_links(cluster, length);
   cluster.world.run_for(length + 6 * kLease);
   cluster.finish();
   faults.require_nothing_lost();
@@ -294,7 +296,7 @@ std::string run_seed(std::uint64_t seed, bool datagrams, bool pools, bool tracin
     add_up(cluster, coverage);
     return cluster.world.violation();
   }
-  if (victim == kNoNode) nemesis.emplace(cluster, length);
+  victim == kNoNode ? void(nemesis.emplace(cluster, length)) : schedule_slow_links(cluster, length);
   cluster.world.run_for(length);
   cluster.finish();
   if (victim != kNoNode) require_contained(cluster, victim);
@@ -317,6 +319,7 @@ std::string run_machines_seed(std::uint64_t seed, bool datagrams, bool tracing, 
   const Duration length = random.between(3, 14) * kLease;
   Programs programs(cluster, random);
   programs.write(length);
+  schedule_slow_links(cluster, length);
   run_with_machine_fault(cluster, length);
   add_up(cluster, coverage);
   return cluster.world.violation();
@@ -343,6 +346,7 @@ std::string run_zones_seed(std::uint64_t seed, bool datagrams, bool tracing, Cov
     cluster.finish();
   } else {
     unsettle_zones(cluster);
+    schedule_slow_links(cluster, length / 4);
     run_with_machine_fault(cluster, length / 4);
   }
   add_up(cluster, coverage);
@@ -362,6 +366,7 @@ std::string run_frozen_seed(std::uint64_t seed, bool datagrams, bool tracing, Co
   Cluster cluster(drawn, seed, tracing);
   cluster.world.trace("{} machines of {} nodes; expel {} ms", machines, drawn.nodes_per_machine,
                       drawn.rules.expel / 1ms);
+  schedule_slow_links(cluster, 8 * kLease);
   Freezes(cluster).run();
   add_up(cluster, coverage);
   return cluster.world.violation();
@@ -416,6 +421,7 @@ std::string run_mixed_seed(std::uint64_t seed, bool datagrams, bool tracing, Cov
     run_with_faults_in_repairs(cluster, length / 2);
   } else if (faults == one_crash) {
     OneCrash story(cluster, length);
+    schedule_slow_links(cluster, length);
     cluster.world.run_for(length);
     cluster.finish();
     story.require_nothing_lost();

@@ -76,6 +76,7 @@ class Cluster : public Surroundings {
   void clear_place(NodeId node);
   void on_expelled_agent(Agent& agent);
   void on_view_change(const Event& event, const View& before);
+  void check_eviction(const Event& takeover, const View& before);
   void check_holders(ShardId shard, const Placement& placement);
   void check_outcome(const Process& process, RankSet team, const Outcome& outcome);
   void heal();

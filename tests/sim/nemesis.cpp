@@ -47,6 +47,11 @@ void slow_link_at_random(Cluster& cluster) {
 
 }  // namespace
 
+void schedule_slow_links(Cluster& cluster, Duration length) {
+  for (int spells = 0; cluster.config.slow_links && spells < 4; ++spells)
+    cluster.world.after(cluster.world.random.up_to(length), [&cluster] { slow_link_at_random(cluster); });
+}
+
 HalfFailure schedule_half_failure(Cluster& cluster, Duration length) {
   Random& random = cluster.world.random;
   const NodeId node{random.below(cluster.nodes())};
@@ -89,8 +94,7 @@ Nemesis::Nemesis(Cluster& cluster, Duration length)
   cluster.store.set_duplicating(random_.one_in(2));
   for (std::uint32_t strikes = random_.between(1, 12); strikes > 0; --strikes)
     world_.after(random_.one_in(16) ? random_.any_scale_up_to(length) : random_.up_to(length), [this] { arm(); });
-  for (int spells = 0; cluster.config.slow_links && spells < 4; ++spells)
-    world_.after(random_.up_to(length), [&cluster] { slow_link_at_random(cluster); });
+  schedule_slow_links(cluster, length);
 
   world_.on_moment = [this](Moment moment) {
     if (awaited_ != moment || !random_.one_in(2)) return;

@@ -6,6 +6,9 @@
 
 namespace ferry::sim {
 
+// With Config::slow_links, beside any faults: a slow link is none, and an eviction must add nothing to what they cost.
+void schedule_slow_links(Cluster& cluster, Duration length);
+
 // Instead of a Nemesis: one fault, of any length, on one node. Returns that node.
 NodeId schedule_single_fault(Cluster& cluster, Duration length);
 

@@ -203,6 +203,28 @@ TEST_P(Room, AMoveGivesItsRoomToAShardThatHasLostACopy) {
   EXPECT_TRUE(placement(bereft).needs(n3));
 }
 
+// Two moves want the one page that n3 has to spare. It declines the second, and so may regain room; but never enough
+// for the large shard of r4, which has lost its mirror.
+TEST_P(Room, AMoveDoesNotGiveWayToAShardThatIsTooLargeForItsNode) {
+  const NodeId n3{3}, n5{5};
+  build({.node_of = {0, 1, 2, 3, 4, 5},
+         .rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease},
+         .limits = {.repair_window = 1, .image_bytes = 8},
+         .latency = 1ms,
+         .memory = {2 * kPageBytes, 2 * kPageBytes, 2 * kPageBytes, 4 * kPageBytes, 4 * kPageBytes, 4 * kPageBytes}});
+  for (Process& process : job->processes)
+    process.give({alloc, Segment{segment.id, false, 0, process.rank == r4 ? 2 * kPageBytes : 0}});
+  pass(2 * kLease);
+  job->crash(n5, true);
+  await([&] { return placement(r4).is_unprotected() && placement(Rank{5}).serves() && placement(Rank{5}).needs(n3); });
+  job->drain(n1, true);
+  await([&] { return job->view().node(n3).may_regain_room; });
+  const Rank first = placement(r0).invited == n3 ? r0 : r1;
+  ASSERT_EQ(placement(first).invited, n3);
+  await([&] { return placement(first).invited != n3; });
+  EXPECT_EQ(placement(first).mirror, n3);
+}
+
 // The new mirror's machine runs short, and stays so. The paused node's copy must count again when it is back.
 TEST_P(Room, ACopyThatFailsForMemoryLeavesThePausedNodeItsPlace) {
   start_with_pages({4, 4, 4});
