@@ -99,7 +99,8 @@ struct Memory {
   Segment sealed{"sealed", {.size = sizeof(ferry_alloc_options)}};
   Segment mixed{"mixed", {.size = sizeof(ferry_alloc_options)}, 512 << 10};  // It has no blocks: see mixed.h.
   Segment owned{"owned", {.size = sizeof(ferry_alloc_options)}};             // See owning.cpp.
-  Segment mail{"mail", {.size = sizeof(ferry_alloc_options)}, 264 << 10};    // See signals.h.
+  Segment mail{"mail", {.size = sizeof(ferry_alloc_options)}, 524 << 10};    // See signals.h.
+  Segment relaxed_mail{"relaxed-mail", {.size = sizeof(ferry_alloc_options), .sums = FERRY_SUMS_RELAXED}, 524 << 10};
   FirmSegment firm;
   std::vector<Block> blocks;
   mutable std::mutex owning;     // Held to use `owned`, since the rank's gets would show an open block's stores.

@@ -267,12 +267,12 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
     const Blocks owned = weighted(memory, [&](const Block& b) { return b.segment == &memory.owned; });
     repeat(1, [&memory, owned](Worker& w) { add_to_owned(w, memory, owned); });
   }
-  repeat(4, [&memory, sent = LetterNumbers{}](Worker& w) mutable { send_letter(w, memory.mail, sent); });
+  repeat(4, [&memory, sent = LetterNumbers{}](Worker& w) mutable { send_letter(w, memory, sent); });
   // A rank reads its own boxes, and rank 0 also those that it writes.
   for (int sender = 0; sender < ferry_size(); ++sender)
     if (opposite(sender) == ferry_rank() || (sender == 0 && ferry_rank() == 0))
       watch(2, [&memory, sender, seen = LetterNumbers{}](Worker& w) mutable {
-        read_letter(w, memory.mail, sender, seen);
+        read_letter(w, memory, sender, seen);
       });
   repeat(20, [&memory](Worker& w) { try_mutex(w, memory.mirrored); });
   watch(6, [&memory](Worker& w) { read_firmly_sealed(w, memory.firm); });

@@ -70,7 +70,7 @@ void Rounds::read_all(const std::function<bool(int)>& wanted) {
 void Rounds::allocate() {
   std::size_t exposed = 0;
   for (Segment* segment : {&memory_.mirrored, &memory_.unmirrored, &memory_.exact, &memory_.sealed, &memory_.mixed,
-                           &memory_.owned, &memory_.mail}) {
+                           &memory_.owned, &memory_.mail, &memory_.relaxed_mail}) {
     if (segment->bytes == 0 || (segment == &memory_.unmirrored && !options_.unmirrored)) continue;
     collective("alloc", [&](Json&) { return ferry_alloc(segment->bytes, &segment->options, &segment->handle); });
     exposed += segment->bytes;

@@ -12,24 +12,32 @@ constexpr double kSeconds = 0.05;
 
 std::atomic<bool> spares_pool = true;
 
-ferry_address word_of(const Segment& segment, int sender, const Mailbox& box, std::size_t word) {
+ferry_address word_of(const Memory& memory, int sender, const Mailbox& box, std::size_t word) {
+  const Segment& segment = memory.*(word == box.words ? box.signal_in : box.letter_in);
   return {segment.handle, opposite(sender), (box.first_word + word) * sizeof(Word)};
 }
 
-Json describe(const Segment& segment, int sender, std::size_t box) {
-  return {{"segment", segment.name}, {"target", opposite(sender)}, {"sender", sender}, {"box", box}};
+Json describe(const Memory& memory, int sender, std::size_t box) {
+  return {{"segment", memory.mail.name}, {"target", opposite(sender)}, {"sender", sender}, {"box", box}};
+}
+
+// Each long letter has a chance of about one in `rarity`.
+std::size_t draw_box(Worker& worker, int rarity) {
+  for (std::size_t index = 1; index < kMailboxes.size(); ++index)
+    if (worker.one_in(rarity)) return index;
+  return 0;
 }
 
 // Gets the letter in parts, and looks at each as soon as a wait has given it. Gives the numbers of its oldest and its
 // newest word, or nothing if a get has failed.
-std::optional<Json> open_letter(Worker& worker, const Segment& segment, int sender, std::size_t index) {
+std::optional<Json> open_letter(Worker& worker, const Memory& memory, int sender, std::size_t index) {
   const Mailbox& box = kMailboxes.at(index);
-  const Json where = describe(segment, sender, index);
+  const Json where = describe(memory, sender, index);
   std::vector<std::vector<Word>> parts(kParts, std::vector<Word>(box.words / kParts, -1));
   std::array<ferry_request, kParts> requests{};
   bool is_whole = true;
   for (std::size_t i = 0; i < kParts && is_whole; ++i) {
-    const ferry_address from = word_of(segment, sender, box, i * parts[i].size());
+    const ferry_address from = word_of(memory, sender, box, i * parts[i].size());
     const auto get = [&] { return ferry_get(parts[i].data(), from, parts[i].size() * sizeof(Word), &requests.at(i)); };
     is_whole = done(recorded("issue", where, get));
   }
@@ -56,31 +64,31 @@ std::optional<Json> open_letter(Worker& worker, const Segment& segment, int send
 
 void let_waits_spare_pool(bool spare) { spares_pool = spare; }
 
-void send_letter(Worker& worker, const Segment& segment, LetterNumbers& sent) {
+void send_letter(Worker& worker, const Memory& memory, LetterNumbers& sent) {
   const int me = ferry_rank();
-  const std::size_t index = worker.one_in(8) ? 1 : 0;
+  const std::size_t index = draw_box(worker, 8);
   const Mailbox& box = kMailboxes.at(index);
   const Word number = sent.at(index) + 1;
   const std::vector<Word> letter(box.words, number);
-  Json arguments = describe(segment, me, index);
+  Json arguments = describe(memory, me, index);
   arguments["number"] = number;
   const ferry_status status = recorded("put_signal", arguments, [&] {
-    return ferry_put_signal(word_of(segment, me, box, 0), letter.data(), letter.size() * sizeof(Word),
-                            word_of(segment, me, box, box.words), box.op == FERRY_SIGNAL_SET ? number : 1, box.op);
+    return ferry_put_signal(word_of(memory, me, box, 0), letter.data(), letter.size() * sizeof(Word),
+                            word_of(memory, me, box, box.words), box.op == FERRY_SIGNAL_SET ? number : 1, box.op);
   });
   if (!refused(status)) sent.at(index) = number;
 }
 
-void read_letter(Worker& worker, const Segment& segment, int sender, LetterNumbers& seen) {
-  const std::size_t index = worker.one_in(4) ? 1 : 0;
+void read_letter(Worker& worker, const Memory& memory, int sender, LetterNumbers& seen) {
+  const std::size_t index = draw_box(worker, 4);
   const Mailbox& box = kMailboxes.at(index);
   Word& number = seen.at(index);
   const auto wait = [&](auto until) {
-    Json arguments = describe(segment, sender, index);
+    Json arguments = describe(memory, sender, index);
     arguments.update({{"above", number}, {"seconds", kSeconds}, {"marks_nothing", until != ferry_wait_until}});
     const Call call("wait_until", arguments);
     const ferry_status status =
-        until(word_of(segment, sender, box, box.words), FERRY_INT64, FERRY_GT, number, sender, kSeconds, &number);
+        until(word_of(memory, sender, box, box.words), FERRY_INT64, FERRY_GT, number, sender, kSeconds, &number);
     return call.returned(status, {{"number", number}});
   };
   // Most waits run out of time, or find their sender dead, which would fail every watched pool and leave no sums to
@@ -89,7 +97,7 @@ void read_letter(Worker& worker, const Segment& segment, int sender, LetterNumbe
   const ferry_status status = wait(spares_pool ? unwatched : ferry_wait_until);
   if (status == FERRY_ERR_DEAD_RANK && worker.one_in(100)) wait(ferry_wait_until);
   if (status != FERRY_OK) return;
-  if (std::optional<Json> letter = open_letter(worker, segment, sender, index)) {
+  if (std::optional<Json> letter = open_letter(worker, memory, sender, index)) {
     letter->update({{"sender", sender}, {"box", index}, {"number", number}});
     note("letter", *letter);
   }
