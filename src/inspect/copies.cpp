@@ -19,11 +19,13 @@ bool is_mirrored_in_view(const Snapshot& job, std::uint32_t rank) {
 
 // By rank. A shard outlives its rank, so its holders speak for a rank that has failed or is not seen.
 std::map<std::uint32_t, std::uint64_t> shard_sizes(const Snapshot& job) {
-  std::map<std::uint32_t, std::uint64_t> sizes;
+  std::map<ShardId, std::uint64_t> held;
   for (const auto& [id, node] : job.nodes)
     if (health_of(job, id) != Health::failed)
-      for (const auto& [rank, bytes] : node.copies)
-        if (bytes > 0) sizes[rank] = std::max(sizes[rank], bytes);
+      for (const auto& [shard, bytes] : node.copies)
+        if (bytes > 0) held[shard] = std::max(held[shard], bytes);
+  std::map<std::uint32_t, std::uint64_t> sizes;
+  for (const auto& [shard, bytes] : held) sizes[raw(owner_of(shard))] += bytes;
   for (const auto& [id, node] : job.nodes)
     for (const RankReport& rank : node.ranks)
       if (!job.view.failed_ranks.contains(rank.rank) && !job.view.ranks_of_lost_nodes.contains(rank.rank))

@@ -20,8 +20,8 @@ class Holdings {
     spare_[host->second] = report.spare_bytes;
     nodes_[id] = {host->second, zones_.try_emplace(report.machine.zone, zones_.size()).first->second,
                   report.allowance_bytes};
-    for (const auto& [rank, bytes] : report.copies) {
-      Shard& shard = shards_[rank];
+    for (const auto& [name, bytes] : report.copies) {
+      Shard& shard = shards_[name];
       shard.bytes = std::max(shard.bytes, bytes);
       shard.second = std::exchange(shard.first, id);
     }
@@ -41,7 +41,7 @@ class Holdings {
 
   // Other nodes of its machine can use the memory that it held.
   void crash(std::uint32_t id) {
-    for (auto& [rank, shard] : shards_) {
+    for (auto& [name, shard] : shards_) {
       if (shard.first == id) std::swap(shard.first, shard.second);
       if (shard.second != id) continue;
       shard.second = kNobody;
@@ -51,14 +51,12 @@ class Holdings {
   }
 
   // A copy on a node that does not count.
-  void add_elsewhere(std::uint32_t rank, std::uint64_t bytes) {
-    shards_[rank].bytes = std::max(shards_[rank].bytes, bytes);
-  }
+  void add_elsewhere(ShardId name, std::uint64_t bytes) { shards_[name].bytes = std::max(shards_[name].bytes, bytes); }
 
   // Returns the bytes for which no mirror was found.
   std::uint64_t find_mirrors() {
     std::uint64_t lacking = 0;
-    for (auto& [rank, shard] : shards_) {
+    for (auto& [name, shard] : shards_) {
       if (shard.first == kNobody) lacking += place(shard.first, shard);
       if (shard.second == kNobody) lacking += place(shard.second, shard);
     }
@@ -94,7 +92,7 @@ class Holdings {
   // Whether the other copies that must move are many enough, and large enough, to fill all nodes that may take it.
   bool may_be_crowded_out(const Shard& shard) const {
     std::uint64_t rivals = 0, bytes = 0, largest = 1;
-    for (const auto& [rank, other] : shards_) {
+    for (const auto& [name, other] : shards_) {
       const int copies = (other.first == kNobody) + (other.second == kNobody) - (&other == &shard);
       if (copies > 0 && other.bytes > 0)
         rivals += copies, bytes += copies * other.bytes, largest = std::max(largest, other.bytes);
@@ -135,7 +133,7 @@ class Holdings {
   std::map<std::string, std::size_t> zones_;
   std::vector<std::uint64_t> spare_;  // By host. Its nodes share it.
   std::map<std::uint32_t, Node> nodes_;
-  std::map<std::uint32_t, Shard> shards_;
+  std::map<ShardId, Shard> shards_;
 };
 
 // Crashes the node that leaves the most without a mirror, or else the least room. Returns the former.
@@ -156,7 +154,7 @@ Holdings holdings_of(const Snapshot& job, const Ranks& staying, bool keeps_zones
   Holdings holdings(keeps_zones_apart);
   for (const auto& [id, report] : job.nodes) {
     if (staying.contains(id)) holdings.add(id, report);
-    for (const auto& [rank, bytes] : report.copies) holdings.add_elsewhere(rank, bytes);
+    for (const auto& [shard, bytes] : report.copies) holdings.add_elsewhere(shard, bytes);
   }
   return holdings;
 }

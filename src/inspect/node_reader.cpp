@@ -27,7 +27,7 @@ class NodeReader {
     read_damage();
     for (std::uint32_t rank = 0; rank < shape_.ranks; ++rank)
       if (memory_.entry(Rank{rank}).home == shape_.node) report_.ranks.push_back({rank});
-    memory_.for_each_mirrored([this](ShardId shard) { read_shard(raw(owner_of(shard)), memory_.entry(shard)); });
+    memory_.for_each_mirrored([this](ShardId shard) { read_shard(shard); });
     report_.ranks.resize(shape_.local_ranks);
     for (std::uint32_t local_rank = 0; local_rank < shape_.local_ranks; ++local_rank) read_local_rank(local_rank);
     report_.hot = hottest(report_.hot, kHotPerNode);
@@ -37,9 +37,11 @@ class NodeReader {
  private:
   double age_of(Instant then) const { return std::max(now_ - then, Duration{}) / 1.0s; }
 
-  // The shards of one rank are added up.
-  void read_shard(std::uint32_t rank, const ShardEntry& entry) {
-    if (entry.primary == shape_.node || entry.mirror == shape_.node) report_.copies[rank] += entry.copy_bytes;
+  // The repairs of one rank's shards are added up.
+  void read_shard(ShardId shard) {
+    const std::uint32_t rank = raw(owner_of(shard));
+    const ShardEntry& entry = memory_.entry(shard);
+    if (entry.primary == shape_.node || entry.mirror == shape_.node) report_.copies[shard] = entry.copy_bytes;
     for (const NodeId holder : {entry.primary.load(), entry.mirror.load()})
       if (report_.silent_nodes.contains(raw(holder))) report_.held_by_silent[raw(holder)].insert(rank);
     if (const std::uint64_t total = entry.repair.total_kib) {

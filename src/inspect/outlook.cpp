@@ -20,12 +20,34 @@ void note_needs(const Machines& machines, std::size_t least, Outlook::Places& ne
   }
 }
 
+// The machines that are up and have a whole copy, for each shard that is not lost. The view shows a rank's worst one.
+std::map<ShardId, Machines> holders_of_shards(const Snapshot& job) {
+  const auto shown = [&](Rank rank) {
+    const auto found = job.view.shards.find(raw(rank));
+    return found != job.view.shards.end() ? found->second : ShardReport{};
+  };
+  std::map<ShardId, Machines> holders;
+  for (Rank rank{0}; raw(rank) < job.view.ranks; rank = Rank{raw(rank) + 1})
+    if (shown(rank).state != PlacementState::lost) holders.try_emplace(shard_of(rank));
+  for (const auto& [id, node] : job.nodes) {
+    const Health health = health_of(job, id);
+    if (health == Health::failed) continue;
+    for (const auto& [shard, bytes] : node.copies) {
+      const ShardReport worst = shown(owner_of(shard));
+      const bool is_copying = worst.state == PlacementState::repairing || worst.state == PlacementState::orphaned;
+      Machines& machines = holders[shard];
+      if (health == Health::up && (!is_copying || worst.primary == id))
+        machines.emplace(node.machine.number, node.machine.zone);
+    }
+  }
+  return holders;
+}
+
 }  // namespace
 
 std::optional<Outlook> outlook_of(const Snapshot& job) {
   if (!uses_shards(job)) return std::nullopt;
   Outlook outlook;
-  std::vector<Machines> holders(job.view.ranks);
   Machines voters, with_ranks;
   std::uint32_t votes = 0;
   for (std::uint32_t id = 0; id < job.view.nodes; ++id) {
@@ -40,20 +62,13 @@ std::optional<Outlook> outlook_of(const Snapshot& job) {
     if (machine.has_vote && !job.nodes.at(id).launcher_is_stopped) voters.emplace(machine.number, machine.zone);
     for (const RankReport& rank : job.nodes.at(id).ranks)
       if (!job.view.failed_ranks.contains(rank.rank)) with_ranks.emplace(machine.number, machine.zone);
-    for (const auto& [rank, bytes] : job.nodes.at(id).copies) {
-      const auto shard = job.view.shards.find(rank);
-      if (shard == job.view.shards.end() || shard->second.state == PlacementState::serving ||
-          shard->second.primary == id)
-        holders.at(rank).emplace(machine.number, machine.zone);
-    }
   }
 
   bool is_stuck = votes > 0 && voters.size() <= votes / 2;
   note_needs(voters, votes / 2 + 1, outlook.log_needs);
-  for (std::uint32_t rank = 0; rank < job.view.ranks; ++rank) {
-    if (job.view.shards.contains(rank) && job.view.shards.at(rank).state == PlacementState::lost) continue;
-    is_stuck |= holders[rank].empty();
-    note_needs(holders[rank], 1, outlook.memory_needs);
+  for (const auto& [shard, holders] : holders_of_shards(job)) {
+    is_stuck |= holders.empty();
+    note_needs(holders, 1, outlook.memory_needs);
   }
   note_needs(with_ranks, 1, outlook.program_needs);  // A job ends with its last rank, and its memory goes too.
   bool needs_machine = is_stuck, needs_zone = false;

@@ -122,7 +122,7 @@ struct NodeReport {
   std::vector<Waiter> waiters;
   std::vector<HeldStripes> held_stripes;
   std::map<std::uint32_t, RepairReport> repairs;       // By rank, of the shards that it is copying out.
-  std::map<std::uint32_t, std::uint64_t> copies;       // By rank, the bytes of the shards that it serves or mirrors.
+  std::map<ShardId, std::uint64_t> copies;             // The bytes of the shards that it serves or mirrors.
   std::uint64_t allowance_bytes = 0, spare_bytes = 0;  // As in Room.
   Counts counts;
   std::uint64_t mirror_backlog = 0;  // Bytes.

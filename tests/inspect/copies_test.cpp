@@ -91,7 +91,7 @@ TEST(Copies, AShardOfUnknownSizeIsNamed) {
 TEST(Room, ThatAMoveHasTakenIsNotMissed) {
   inspect::Snapshot job;
   for (const std::uint32_t node : {0, 1, 2}) job.nodes[node].host = std::to_string(node);
-  job.nodes[0].copies[0] = job.nodes[2].copies[0] = MiB;
+  job.nodes[0].copies[shard_of(Rank{0})] = job.nodes[2].copies[shard_of(Rank{0})] = MiB;
   EXPECT_EQ(inspect::bytes_without_room(job, {0, 1}), MiB);
   job.nodes[0].repairs[0] = {.total_bytes = MiB};
   EXPECT_EQ(inspect::bytes_without_room(job, {0, 1}), 0);
