@@ -22,11 +22,13 @@ inline void await_opening(const Attachment& attachment, ShardId shard) {
 // For the whole job. It takes one round, or two if some node does not know the shard yet. A round waits for the lanes
 // of each node to have its view, so they all know the shard if `is_usable`.
 inline Status open_further_shard(const Attachment& attachment, Rounds& rounds, ShardId shard, bool& is_usable) {
-  constexpr std::uint64_t kIsUnknown = 1, kIsLost = 2;
+  constexpr std::uint64_t kIsUnknown = 1, kIsUnfit = 2;
   const NodeMemory& memory = attachment.memory();
   const auto vote = [&] {
     const bool is_lost = attachment.is_lost(shard) && !attachment.is_lost(shard_of(owner_of(shard)));
-    rounds.flags = !memory.has(shard) ? kIsUnknown : is_lost ? kIsLost : 0;
+    // Where a ulimit bounds the heap, segments may have left no room for more gates.
+    const bool is_unfit = is_lost || memory.shape().cramped_by != 0;
+    rounds.flags = is_unfit ? kIsUnfit : memory.has(shard) ? 0 : kIsUnknown;
     return rounds.run();
   };
   is_usable = false;
