@@ -327,6 +327,14 @@ Status null_shape(const char* call) {
                        [](Client&) { return explain(FERRY_ERR_ARGUMENT, "the shape or the list of pieces is null"); });
 }
 
+// A shard for sums outlasts its segments, and may be lost by itself. That is no loss to a rank with nothing there.
+std::optional<ShardId> loss_for_flush(const Client& client, Rank target) {
+  const std::optional<ShardId> shard = client.attachment.lost_shard_of(target);
+  if (!shard || kind_of(*shard) == ShardKind::general) return shard;
+  const auto is_there = [&](const Segment& segment) { return segment.shard(target) == *shard; };
+  return client.rma.flusher.has_ever_written(*shard) && client.segments.any_of(is_there) ? shard : std::nullopt;
+}
+
 }  // namespace
 }  // namespace ferry
 
@@ -507,7 +515,7 @@ ferry_status ferry_flush(int rank) {
     if (const Status status = client.check_rank(rank)) return status;
     const Metered metered(CallKind::flush);
     const Status status = client.rma.flusher.flush(Rank(rank));
-    const std::optional<ShardId> shard = client.attachment.lost_shard_of(Rank(rank));
+    const std::optional<ShardId> shard = loss_for_flush(client, Rank(rank));
     if (!shard) return status;
     if (status == FERRY_ERR_INEXACT) client.rma.flusher.report_later(*shard, status);  // It may be of other memory.
     return explain_if_possible(FERRY_ERR_LOST, [&] { return client.attachment.describe(*shard); });

@@ -116,6 +116,11 @@ Status Flusher::ask_for_two_copies(Lock& lock, ShardId shard, ShardId destinatio
   return FERRY_OK;
 }
 
+bool Flusher::has_ever_written(ShardId shard) const {
+  const Lock lock = in_flight_.lock();
+  return in_flight_.written().of(owner_of(shard)).ever.has(kind_of(shard));
+}
+
 void Flusher::report_later(ShardId shard, Status status) {
   const Lock lock = in_flight_.lock();
   in_flight_.write_errors().add(shard, status);

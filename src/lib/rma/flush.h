@@ -34,6 +34,7 @@ class Flusher {
   Status settle();
   // How many writes have left the range of an exact sum so far, whichever flush has reported them.
   std::uint64_t inexact_sums() const { return in_flight_.write_errors().inexact_sums(); }
+  bool has_ever_written(ShardId shard) const;
   // Keeps a status that the caller could not report for the next flush that covers the shard.
   void report_later(ShardId shard, Status status);
   void report_later(WriteErrors::Taken& taken);
