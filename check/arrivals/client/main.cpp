@@ -19,6 +19,7 @@ using std::filesystem::path;
 
 constexpr std::size_t kCells = 0, kBulk = 1, kMail = 2, kSums = 3;
 constexpr std::size_t kBulkBytes = 4 << 20;  // So that repairs and homecomings last.
+constexpr ferry_alloc_options kRelaxed{.size = sizeof(ferry_alloc_options), .sums = FERRY_SUMS_RELAXED};
 
 class Process {
  public:
@@ -92,7 +93,7 @@ class Process {
       return;
     }
     collective("alloc_cells", [&] { return ferry_alloc(Cells::bytes(), nullptr, &segments_[kCells]); });
-    collective("alloc_mail", [&] { return ferry_alloc(Mail::bytes(), nullptr, &segments_[kMail]); });
+    collective("alloc_mail", [&] { return ferry_alloc(Mail::bytes(), &kRelaxed, &segments_[kMail]); });
     collective("alloc_bulk", [&] { return ferry_alloc(kBulkBytes, nullptr, &segments_[kBulk]); });
     std::vector<std::uint64_t> noise(kBulkBytes / sizeof(std::uint64_t));
     std::ranges::generate(noise, std::mt19937_64(seed_));
@@ -132,8 +133,9 @@ class Process {
                         .threads = 1 + static_cast<int>(dice() % 3),
                         .depth = std::array{0, 0, 2, 16}[dice() % 4],
                         .brake = records_ / "brake"};
+    const ferry_alloc_options* const options = step_ % 2 == 0 ? nullptr : &kRelaxed;
     if (!ferry_is_newcomer())
-      collective("alloc", [&] { return ferry_alloc(plan.bytes(), nullptr, &segments_[kSums]); });
+      collective("alloc", [&] { return ferry_alloc(plan.bytes(), options, &segments_[kSums]); });
     Json segments;
     for (const ferry_segment segment : segments_) segments.push_back({segment.id, holders_of(segment)});
     note("entry", {{"step", step_}, {"segments", segments}, {"newcomer", ferry_is_newcomer() != 0}});

@@ -61,11 +61,19 @@ ferry_status PoolUser::collective(const char* name, Call body) {
   return status;
 }
 
+// A further shard counts only if this pool can have something there.
 bool PoolUser::has_lost_memory() const {
-  return std::ranges::any_of(cluster_.processes, [this](const Process& owner) {
-    const Placement unmirrored = cluster_.view().placement(shard_of(owner.rank, ShardKind::unmirrored));
-    return cluster_.has_lost_shard(owner.rank) ||
-           (unmirrored.state == PlacementState::lost && script_.has_unmirrored_output());
+  const bool has_sums_apart = std::ranges::any_of(script_.outputs, [](const PoolScript::Output& output) {
+    return !output.options.unmirrored && output.options.sums != FERRY_SUMS_SERIAL;
+  });
+  return std::ranges::any_of(cluster_.processes, [&](const Process& owner) {
+    const auto is_lost = [&](ShardKind kind) {
+      const Placement shard = cluster_.view().placement(shard_of(owner.rank, kind));
+      return shard.state == PlacementState::lost && (shard.epoch != 0 || kind == ShardKind::unmirrored);
+    };
+    return is_lost(ShardKind::general) || (is_lost(ShardKind::unmirrored) && script_.has_unmirrored_output()) ||
+           (is_lost(ShardKind::sums) && has_sums_apart) ||
+           (is_lost(ShardKind::ledger) && !lost_ledgers_.contains(owner.rank));
   });
 }
 
@@ -130,6 +138,9 @@ bool PoolUser::may_spare_the_last(std::int64_t task) const {
 // ---- The program ----
 
 bool PoolUser::run() {
+  for (const Process& owner : cluster_.processes)
+    if (!script_.admits && process_.agent().memory.entry(shard_of(owner.rank, ShardKind::ledger)).lost)
+      lost_ledgers_.insert(owner.rank);
   if (script_.admits && !catch_up()) return false;
   for (const PoolScript::Output& output : std::span(script_.outputs).subspan(outputs_.size())) {
     ferry_segment segment;

@@ -84,6 +84,7 @@ class PoolUser {
   const std::uint32_t rank_ = raw(process_.rank);
 
   std::vector<ferry_segment> outputs_;
+  std::set<Rank> lost_ledgers_;  // As this rank knew before the pool, which therefore uses none of them.
   ferry_tasks pool_{};
   bool stayed_ = false;  // Some thread has been given -1.
   bool is_watched_ = false;
