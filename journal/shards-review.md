@@ -55,6 +55,7 @@ Across a network a pair takes at least a round trip. With a fence after each pai
 
 The independent check had exact sums and pools of both kinds, but no order between the kinds, and its jobs with newcomers had no shard for sums at all.
 Now two of four mailboxes have the letter in one kind and the signal in the other. The newcomers' mail, and every second pool of theirs, has relaxed sums.
+With 2 to 3 ms of delay it found nothing in 146 faults: 64 drawn ones, 56 among arrivals (32 of them with those sums) and 26 on uneven machines.
 
 The simulator's pools excused `FERRY_ERR_LOST` by the loss of any shard. Now a shard for sums counts only if an output can lie there, and a ledger's only if it was not known
 to be lost before the pool.
