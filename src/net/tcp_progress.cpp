@@ -25,11 +25,20 @@ std::size_t tcp_unacknowledged(int socket) {
   return bytes;
 }
 
+// A packet that was sent again and arrived twice was only late. Linux tells of those from 4.19 on.
 PacketCounts tcp_packets(int socket) {
+  struct {
+    std::byte older[offsetof(tcp_info, tcpi_sndbuf_limited) + sizeof(std::uint64_t)];
+    std::uint32_t delivered, delivered_ce;
+    std::uint64_t bytes_sent, bytes_retrans;
+    std::uint32_t dsack_dups;
+  } newer{};
   tcp_info info{};
-  socklen_t size = sizeof info;
+  socklen_t size = sizeof info, newer_size = sizeof newer;
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return {std::chrono::microseconds(info.tcpi_min_rtt == UINT32_MAX ? 0 : info.tcpi_min_rtt),
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &newer, &newer_size);
+  return {info.tcpi_data_segs_out, info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, newer.dsack_dups),
+          std::chrono::microseconds(info.tcpi_min_rtt == UINT32_MAX ? 0 : info.tcpi_min_rtt),
           std::int64_t(info.tcpi_bytes_acked - info.tcpi_bytes_received)};
 }
 

@@ -96,6 +96,8 @@ endforeach()
 add_test(NAME sim.slow_links COMMAND ferry-sim --seeds ${mixed_seeds} -j 4)
 add_test(NAME sim.slow_links.pools COMMAND ferry-sim --seeds ${zone_seeds} -j 4 --pools)
 set_tests_properties(sim.slow_links sim.slow_links.pools PROPERTIES ENVIRONMENT SIM_SLOW_LINKS=1)
+add_test(NAME sim.slow_links.large_shards COMMAND ferry-sim --seeds ${mixed_seeds} -j 4)
+set_tests_properties(sim.slow_links.large_shards PROPERTIES ENVIRONMENT "SIM_SLOW_LINKS=1;SIM_LARGE_SHARDS=1")
 
 add_test(NAME sim.further_shards COMMAND ferry-sim --seeds ${mixed_seeds} -j 4)
 add_test(NAME sim.further_shards.machines COMMAND ferry-sim --machines --seeds ${mixed_seeds} -j 4)

@@ -4,6 +4,8 @@ namespace ferry::sim {
 
 namespace {
 
+const bool kAllShardsAreLarge = std::getenv("SIM_LARGE_SHARDS") != nullptr;  // Or so their holders mostly think.
+
 Cluster::Half any_half_failure(Random& random) {
   using enum Cluster::Half;
   return random.one_of({loses_large, loses_large, damages_large, no_descriptors, stuck_lane});
@@ -23,7 +25,11 @@ void ask_for_relief(Cluster& cluster, NodeId holder) {
     const Placement shard = cluster.view().placement(id);
     if (!shard.serves() || shard.mirror == kNoNode || (shard.primary != holder && shard.mirror != holder)) continue;
     const NodeId other = shard.primary == holder ? shard.mirror : shard.primary;
-    agent.conductor.send(other, wire::Relieve{.shard = id, .epoch = shard.epoch, .is_due = true}, {});
+    if (!kAllShardsAreLarge || cluster.world.random.one_in(8))
+      agent.conductor.send(other, wire::Relieve{.shard = id, .epoch = shard.epoch, .is_due = true}, {});
+    Agent& partner = cluster.agent(other);
+    if (!kAllShardsAreLarge || !partner.is_running() || !partner.conductor.is_in_job()) continue;
+    partner.conductor.propose(about(id, {.kind = EventKind::shun, .subject = holder, .epoch = shard.epoch}));
   }
 }
 

@@ -63,6 +63,20 @@ class Shedding : public Scenario {
     ASSERT_EQ(work_for(4), 4U);
     ASSERT_EQ(roles_of(n1), 0U);
   }
+  void start_large(ShardKind kind = ShardKind::general) {
+    bytes_a_percent = KiB;
+    start_six();
+    segment = {.id = SegmentId{kSegmentSlots + 2}, .extra = MiB, .mirrored_kind = kind};
+    if (kind != ShardKind::general) {
+      job->agent(n0).conductor.propose(about(shard_of(r0, kind), {.kind = EventKind::open_shards}));
+      pass(kLease);
+    }
+    job->give_all({alloc, segment});
+    ASSERT_EQ(work_for(4, kEven), 0U);
+  }
+  void set_pool_open(bool is_open) {
+    for (const NodeId node : nodes()) job->agent(node).memory.header().shift.is_open = is_open;
+  }
   void fall_silent(int times) {
     for (int time = 0; time < times; ++time) {
       job->pause(n1, 2 * kLease);
@@ -220,6 +234,19 @@ TEST_P(Shedding, OneThatTakesMemoryStaysMeanwhile) {
   EXPECT_EQ(work_for(5), 4U);
 }
 
+TEST_P(Shedding, OneThatTakesALittleMemoryForWhatItParksGoesAsSoon) {
+  start_six();
+  set_lag({n1}, kFarBehind);
+  Heap& heap = job->agent(n1).heap;
+  for (int step = 0; step < 4 * 4; ++step, work_for(0.25)) {
+    Room none{};
+    const Place place = heap.allocate(MiB, none);
+    for (int mib = 0; mib < 4; ++mib) ASSERT_TRUE(heap.reserve(place, MiB, none));
+    heap.release(place, MiB);
+  }
+  EXPECT_EQ(roles_of(n1), 0U);
+}
+
 TEST_P(Shedding, ADistantNodeStays) {
   start_six();
   for (const NodeId other : nodes())
@@ -345,6 +372,34 @@ TEST_P(Shedding, AShardStaysIfOthersReadOnlyWhatCannotMove) {
   EXPECT_EQ(work_for(8), 0U);
 }
 
+TEST_P(Shedding, ALargeShardServesWhileItLeavesAndNoCopyCrossesTheSlowLink) {
+  start_large();
+  job->on_placement = [](const Placement& shard) { EXPECT_TRUE(shard.serves() && shard.mirror != kNoNode); };
+  set_lag({n1}, kFarBehind);
+  EXPECT_EQ(work_for(16), 4U);
+  EXPECT_EQ(roles_of(n1), 0U);
+  EXPECT_EQ(job->agent(n1).lanes[0].sent[kKindOf<wire::LogBegin>], 0U);
+  set_lag({}, 1);
+  EXPECT_EQ(work_for(40, kEven), 0U);
+  EXPECT_EQ(placement(r2).primary, n1);
+  EXPECT_EQ(roles_of(n1), 4U);
+  job->on_placement = [](const Placement&) {};
+}
+
+TEST_P(Shedding, ALargeShardForSumsWaitsForItsCopyOnlyInAPool) {
+  for (const bool is_open : {false, true}) {
+    if (is_open) job->finish(), segment = read_segment;
+    start_large(ShardKind::sums);
+    set_pool_open(is_open);
+    bool has_waited = false;
+    job->on_placement = [&](const Placement& shard) { has_waited |= !shard.serves(); };
+    set_lag({n1}, kFarBehind);
+    EXPECT_EQ(work_for(16), 4U);
+    EXPECT_EQ(has_waited, is_open);
+    job->on_placement = [](const Placement&) {};
+  }
+}
+
 // ---- Where it goes ----
 
 TEST_P(Shedding, NothingMovesIfTheOthersLackRoom) {
@@ -441,6 +496,17 @@ TEST_P(Shedding, CopiesComeBackSoonerWhenTheJobIsQuiet) {
   work_for(7, kQuiet);
   EXPECT_EQ(roles_of(n1), 4U);
   EXPECT_EQ(placement(r2).primary, n1);
+}
+
+TEST_P(Shedding, ButNotJustBeforeTheFoldOfAPool) {
+  shed_n1();
+  const Shift& shift = job->agent(n1).memory.header().shift;
+  EXPECT_TRUE(shift.is_late);
+  set_pool_open(true);
+  set_lag({}, 1);
+  work_for(19, kQuiet);
+  EXPECT_EQ(roles_of(n1), 0U);
+  EXPECT_FALSE(shift.is_late);
 }
 
 // It looks well whenever it holds nothing.

@@ -5,12 +5,34 @@
 #include "base/data/bytes.h"
 
 namespace ferry {
+namespace {
+
+constexpr std::uint64_t kShortCopy = 1 * MiB;  // On any link, even if the job has never filled one.
+
+}  // namespace
 
 void Evictions::on_request(NodeId from, const wire::Relieve& request, Instant now) {
   const Request noted{from, request.epoch, request.is_due, now + lease() / 2};
   if (!view_.has_mirrored(request.shard) || !holds(request.shard, noted)) return;
   if (request.if_used && !has_been_used(request.shard, now)) return;
-  if (choose_host(request.shard, from, now) != kNoNode) requests_[request.shard] = noted;
+  if (choose_host(request.shard, from, now) == kNoNode) return;
+  if (can_wait_for_copy(request.shard))
+    requests_[request.shard] = noted;
+  else if (request.is_due)
+    shun(request.shard, from, request.epoch);
+}
+
+// Once, however long the store takes. A node that says that it keeps up is shunned no longer.
+void Evictions::shun(ShardId id, NodeId slow, std::uint32_t epoch) {
+  const std::pair occasion(epoch, view_.node(slow).verdicts);
+  if (view_.shuns(id, slow) || std::exchange(shunned_in_[id], occasion) == occasion) return;
+  outbox_.propose(about(id, {.kind = EventKind::shun, .subject = slow, .epoch = epoch}));
+}
+
+// While a pool is open nobody can read its outputs, and fences park their sums.
+bool Evictions::can_wait_for_copy(ShardId id) const {
+  if (kind_of(id) != ShardKind::general && memory_.header().shift.is_open) return true;
+  return memory_.entry(id).copy_bytes <= std::max(kShortCopy, lateness_.bytes_carried_in(lease() / 4));
 }
 
 // Since the first of a series of requests.

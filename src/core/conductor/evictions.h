@@ -2,6 +2,9 @@
 //
 // Failover does the rest, as if that node had fallen silent for this one shard. So the new copy comes from the quick
 // holder, and the slow one keeps its own until that is whole.
+//
+// That needs no answer from behind the slow node's queue, but the shard serves nothing during the copy. So a large one
+// only *shuns* that node, and leaves by ordinary moves (moves.h): a swap if need be, and then a third copy.
 #pragma once
 
 #include <map>
@@ -33,6 +36,8 @@ class Evictions : ConductorPart {
     Instant until;
   };
 
+  bool can_wait_for_copy(ShardId id) const;
+  void shun(ShardId id, NodeId slow, std::uint32_t epoch);
   bool has_been_used(ShardId id, Instant now);
   bool holds(ShardId id, const Request& request) const;
 
@@ -40,6 +45,7 @@ class Evictions : ConductorPart {
   const Moves& moves_;
   std::map<ShardId, Request> requests_;
   std::map<ShardId, Instant> watched_until_;
+  std::map<ShardId, std::pair<std::uint32_t, std::uint32_t>> shunned_in_;  // The epoch, and NodeInfo::verdicts.
 };
 
 }  // namespace ferry

@@ -162,7 +162,10 @@ void Failover::consider(ShardId id, const Placement& shard, Instant now, bool tr
   if (shard.invited != kNoNode) return moves_.review(id, shard, now);
   if (!trusted || shard.state != PlacementState::serving) return;
   if (shard.retiring != kNoNode) return moves_.review_retirement(id, shard, now);
-  if (shard.mirror != kNoNode) return moves_.consider(id, shard, now);
+  if (shard.mirror != kNoNode) {
+    const NodeId host = view_.shuns(id, shard.mirror) ? evictions_.choose_host(id, shard.mirror, now) : kNoNode;
+    return moves_.consider(id, shard, host, now);
+  }
   // The way home is to become the mirror first. The two change places when that copy is whole.
   const bool goes_home = !shard.dormant && moves_.may_go_home(id, now);
   const NodeId mirror = goes_home ? view_.layout().home(owner_of(id)) : choose_mirror(id, now);

@@ -10,6 +10,7 @@ constexpr int kLateBy = 4;                // Healthy machines differ by a factor
 constexpr int kLeastWaitsInLease = 32;    // Shorter ones never count.
 constexpr double kLeastWeight = 1.0 / 6;  // See Lateness::debt.
 constexpr std::uint64_t kReadingsRemembered = 256;
+constexpr std::uint64_t kTakenInPassing = 16 * MiB;  // Of the heap, between two readings.
 
 std::uint32_t in_us(Duration wait) { return std::uint32_t(std::clamp<Duration>(wait, {}, 1h) / 1us); }
 
@@ -49,7 +50,7 @@ void Lateness::poll(Instant now) {
     debt_ = std::max(0.0, debt_ - leases * (debt_ + 2 * kLeastWeight));
     return;
   }
-  const bool is_in_doubt = now < doubts_until_ || is_repairing();
+  const bool is_in_doubt = now < doubts_until_ || (2 * kib_s_ >= usual_kib_s_ && is_repairing());
   weight_ = std::clamp(4.0 * wait_ / lease(), kLeastWeight, is_in_doubt ? kLeastWeight : 1.0);
   debt_ += leases * weight_;
 }
@@ -77,10 +78,10 @@ void Lateness::measure_traffic(Instant now) {
   kib_s_ = std::max(kib_s, (kib_s_ + kib_s) / 2);  // A node must be seen to be hot before its debt is due.
   inward_kib_s_ = (3 * inward_kib_s_ + inward) / 4;
   record_kib_s_ = std::max(record_kib_s_ - record_kib_s_ / kReadingsRemembered, inward_kib_s_);
-  // Caches and sums take a little all the time, for bytes that arrive. An allocation takes far more, and keeps lanes
-  // busy.
+  // Caches and sums take some for bytes that arrive, and parking takes most when a node is slow. An allocation takes
+  // far more, and keeps lanes busy.
   const std::uint64_t taken_before = std::exchange(heap_taken_, heap_.taken());
-  is_allocating_ = heap_taken_ - taken_before > traffic_.received - earlier.received;
+  is_allocating_ = heap_taken_ - taken_before > traffic_.received - earlier.received + kTakenInPassing;
 }
 
 // Over the machines, each with the greatest figure of its nodes. Of an even number, the lower.
@@ -119,7 +120,7 @@ bool Lateness::compare(Instant now) {
 
 bool Lateness::is_hot() const { return 8 * kib_s_ > 9 * usual_kib_s_ && 8 * kib_s_ >= 7 * usual_best_kib_s_; }
 
-// A repair fills the links of both holders, however quick they are.
+// A repair fills the links of both holders, however quick they are. That excuses no node which carries little.
 bool Lateness::is_repairing() const {
   return std::ranges::any_of(view_.shards(), [this](ShardId id) {
     const Placement shard = view_.placement(id);

@@ -16,7 +16,7 @@ void Moves::on_view() {
   if (std::exchange(repairs_, repairs) != repairs) repairs_changed_at_ = outbox_.now();
 }
 
-void Moves::consider(ShardId id, const Placement& shard, Instant now) {
+void Moves::consider(ShardId id, const Placement& shard, NodeId host, Instant now) {
   if (view_.should_swap(id) || shard.is_moving()) return;  // The lane sees to those.
   const NodeId buddy = view_.buddy(owner_of(id));
   NodeId node = kNoNode;
@@ -27,6 +27,8 @@ void Moves::consider(ShardId id, const Placement& shard, Instant now) {
     node = buddy;
   else if (view_.is_vacating(shard.mirror))
     node = choose_replacement(id, shard.mirror, now);
+  else if (host != kNoNode)
+    node = host;
   else if (distance(view_, shard.mirror, self_) < widest_)
     node = choose_farther(id, shard.mirror, now);
   if (node == kNoNode) return;
@@ -40,7 +42,8 @@ void Moves::consider(ShardId id, const Placement& shard, Instant now) {
   // A move that keeps failing, say because the node cannot keep up, is tried ever more rarely.
   const Duration pause = is_repeat ? std::min(2 * attempt.pause, view_.rules().expel) : lease() / 2;
   attempt = {shard.epoch, shard.mirror, pause, now + pause, too_large};
-  outbox_.propose(about(id, {.kind = EventKind::invite, .subject = node, .epoch = shard.epoch}));
+  const std::int32_t why = node == host ? kTooSlow : 0;
+  outbox_.propose(about(id, {.kind = EventKind::invite, .subject = node, .epoch = shard.epoch, .status = why}));
 }
 
 void Moves::review(ShardId id, const Placement& shard, Instant now) {
@@ -49,7 +52,8 @@ void Moves::review(ShardId id, const Placement& shard, Instant now) {
   const NodeInfo& invited = view_.node(shard.invited);
   const std::uint64_t too_large = std::max(invited.too_large, attempts_[id].too_large);
   const bool is_in_the_way = invited.may_regain_room && is_room_needed(shard.invited, too_large, now);
-  const bool is_needed = view_.is_vacating(shard.mirror) || !protects_as_well(shard.mirror, shard.invited);
+  const bool should_leave = view_.is_vacating(shard.mirror) || view_.shuns(id, shard.mirror);
+  const bool is_needed = should_leave || !protects_as_well(shard.mirror, shard.invited);
   const bool is_fit = view_.may_relieve(shard.invited, shard.mirror) && !liveness_.is_silent(shard.invited, now);
   if ((is_needed || (goes_back && !invited.is_slow)) && !is_in_the_way && is_fit) return;
   if (std::exchange(attempts_[id].withdrawn, shard.transfer()) == shard.transfer()) return;

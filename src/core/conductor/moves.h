@@ -23,7 +23,8 @@ class Moves : ConductorPart {
 
   void on_view();
   // Both are for a shard that this node serves with a whole mirror: the first without an invitation, the other with.
-  void consider(ShardId id, const Placement& shard, Instant now);
+  // `host` is to replace a mirror that the shard shuns, unless it is kNoNode.
+  void consider(ShardId id, const Placement& shard, NodeId host, Instant now);
   void review(ShardId id, const Placement& shard, Instant now);
   void review_retirement(ShardId id, const Placement& shard, Instant now);
 

@@ -8,7 +8,7 @@ namespace ferry {
 namespace {
 
 constexpr int kLeasesToHost = 2, kLeasesToReturn = 8, kMostLeasesToReturn = 24, kLeasesToForget = 64;
-constexpr int kLeasesQuiet = 2;  // The last tasks of a pool leave the links idle too, but its fold follows.
+constexpr int kLeasesQuiet = 2;
 constexpr int kLeasesRecalled = 4, kMostDoublings = 6;
 constexpr double kLeastPatience = 0.75;  // What partners say of themselves is up to half a lease old.
 
@@ -23,7 +23,9 @@ void Shedding::poll(Instant now) {
   has_been_calm_ |= now >= late_at_ + rest(kLeasesToReturn) / 2;
   if (lateness_.is_late() && lateness_.debt() >= kLeastPatience) late_at_ = now;
   if (lateness_.is_late() && may_shed) shed(now);
-  if (!lateness_.is_job_quiet()) busy_at_ = now;
+  Shift& shift = memory_.header().shift;
+  shift.is_late = is_slow() && now < late_at_ + lease();
+  if (!lateness_.is_job_quiet() || shift.is_open) busy_at_ = now;
   if (is_slow() && (now < recalled_until_ || may_return(now)))
     propose({.kind = EventKind::keeps_up, .epoch = view_.node(self_).verdicts}, now);
   if (now < hosts_checked_at_ + lease() / 4) return;
@@ -78,7 +80,7 @@ double Shedding::patience(ShardId id) const {
   return (kLeastPatience + lot / 2) * (1 << std::clamp(int(view_.evictions_of(id)) - 1, 0, kMostDoublings));
 }
 
-// In a busy job the copies take links from the work.
+// In a busy job the copies take links from the work. The last tasks of a pool leave them idle, but its fold follows.
 bool Shedding::may_return(Instant now) const {
   const bool is_quiet = now >= busy_at_ + kLeasesQuiet * lease();
   return now >= late_at_ + rest(is_quiet ? kLeasesToReturn : kMostLeasesToReturn);

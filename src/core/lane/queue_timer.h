@@ -3,6 +3,9 @@
 // The age of a write would not tell whether it waits for the primary or for the mirror. So once in a round a marker
 // goes behind the writes, and the other lane answers it at once. Its wait is of two nodes alone, and includes flow
 // control, both sockets, the link, and a lane without a core.
+//
+// One small marker seldom meets a lost packet, though most large writes on a lossy link do. So its wait counts as no
+// less than what the connection's losses cost such a write.
 #pragma once
 
 #include <map>
@@ -25,21 +28,45 @@ class QueueTimer {
   void on_round(Instant now) {
     std::erase_if(unanswered_since_, [this](const auto& entry) { return !heaviest_.contains(entry.first); });
     for (const auto& [node, heaviest] : heaviest_) {
+      losses_[node].read(context_.outbox.packets(node), now);
       const auto [since, is_first] = unanswered_since_.try_emplace(node, now);
-      if (!is_first) context_.memory.entry(node).queue_wait.add(now - since->second);
+      if (!is_first) add_wait(node, since->second, now);
       context_.send(node, wire::Marker{.sent_at = now, .shard = heaviest.second});
     }
     heaviest_.clear();
   }
   void on_answer(NodeId from, const wire::Marked& answer) {
-    context_.memory.entry(from).queue_wait.add(context_.outbox.now() - answer.sent_at);
+    add_wait(from, answer.sent_at, context_.outbox.now());
     unanswered_since_.erase(from);
   }
 
  private:
+  struct Losses {
+    static constexpr std::uint64_t kLeastPackets = 64;
+    static constexpr Duration kIfAllAreLost = 20 * 200ms;  // The packets of a write, and TCP's least timeout.
+
+    PacketCounts counts;
+    Instant read_at;
+    Duration cost{};
+
+    // A new connection counts afresh, and a loss is taken back if its packet was only late.
+    void read(const PacketCounts& latest, Instant now) {
+      if (latest.sent < counts.sent) counts = {};
+      const std::uint64_t sent = latest.sent - counts.sent, lost = latest.lost - std::min(latest.lost, counts.lost);
+      if (sent >= kLeastPackets) *this = {latest, now, kIfAllAreLost / std::int64_t(sent) * std::int64_t(lost)};
+    }
+  };
+
+  void add_wait(NodeId node, Instant since, Instant now) {
+    const Losses& losses = losses_[node];
+    const bool is_fresh = now < losses.read_at + context_.view->rules().lease;
+    context_.memory.entry(node).queue_wait.add(std::max(now - since, is_fresh ? losses.cost : Duration{}));
+  }
+
   LaneContext& context_;
   std::map<NodeId, std::pair<std::size_t, ShardId>> heaviest_;
   std::map<NodeId, Instant> unanswered_since_;
+  std::map<NodeId, Losses> losses_;
 };
 
 }  // namespace ferry

@@ -72,6 +72,8 @@ enum class EventKind : std::uint16_t {
   rank_notes,  // Incarnation `epoch` of `rank` has the MarkNote in `too_large`. Void after its end, or a later note.
   // Appended by agents, for a rank that is about to allocate.
   open_shards,  // The job gets that shard, and if it is for sums, one for every rank. Void unless View::may_open.
+  // Appended by agents. See core/conductor/evictions.h.
+  shun,  // The shard should leave `subject`, which is slow, by a move. Void unless the author is its other holder.
 };
 
 // An agent's incarnation begins with the term of its launcher (NodeInfo::term).
@@ -116,7 +118,7 @@ inline constexpr std::int32_t kSparesOnlyCopies = 2;
 inline constexpr std::int32_t kLastResort = 3;
 // Marks one whose subject has been seen to exit. It is void once the job is over, since all agents then do.
 inline constexpr std::int32_t kHasExited = 4;
-// Marks a promote or remirror that goes on without the other holder because that has asked for it.
+// Marks a promote, remirror or invite that replaces the other holder because that has asked for it.
 inline constexpr std::int32_t kTooSlow = 6;
 // Marks a vouch or a log_moves after which one crash could take the log away.
 inline constexpr std::int32_t kLogIsExposed = 1;

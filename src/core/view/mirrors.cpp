@@ -49,8 +49,8 @@ int View::fitness_to_lead(ShardId shard, NodeId id) const {
   const NodeId home = layout_->home(owner_of(shard));
   const Distance enough = planted(Bug::way_home_ignores_zones) ? Distance::machine : Distance::zone;
   if (placements_[index_of(shard)].invited == home)
-    return 2 * raw(std::min(distance(*this, id, home), enough)) + !is_vacating(id);
-  if (is_vacating(id)) return is_leaving(id) ? -1 : 0;
+    return 2 * raw(std::min(distance(*this, id, home), enough)) + !(is_vacating(id) || shuns(shard, id));
+  if (is_vacating(id) || shuns(shard, id)) return is_leaving(id) ? -1 : 0;
   return id == home ? 2 : 1;
 }
 

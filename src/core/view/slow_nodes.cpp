@@ -14,9 +14,33 @@ bool View::note_pace(const Event& event) {
   }
   if (event.epoch != info.verdicts) return false;
   ++info.verdicts;
-  info.is_slow = event.kind == EventKind::lags;
-  info.slowness = info.is_slow ? slowness_in(event, info.slowness.evictions) : Slowness{};
+  if (event.kind == EventKind::keeps_up) return end_slowness(event.author), true;
+  info.is_slow = true;
+  info.slowness = slowness_in(event, info.slowness.evictions);
   return true;
+}
+
+void View::end_slowness(NodeId id) {
+  nodes_[raw(id)].is_slow = false;
+  nodes_[raw(id)].slowness = {};
+  std::erase_if(shunned_, [id](const auto& entry) { return entry.first == id; });
+}
+
+// A shard shuns only one of its holders, so that the other can make the new copy.
+bool View::shun(const Event& event) {
+  const Placement shard = placement(event.shard());
+  if (event.epoch != shard.epoch || !shard.serves() || !is_live(event.subject)) return false;
+  if (std::minmax(shard.primary, shard.mirror) != std::minmax(event.author, event.subject)) return false;
+  nodes_[raw(event.subject)].is_slow = true;
+  shunned_.erase({event.author, event.shard()});
+  return shunned_.emplace(event.subject, event.shard()).second;
+}
+
+void View::note_copy_has_moved(ShardId shard, NodeId from) {
+  if (shuns(shard, from))
+    note_eviction(shard, from);
+  else if (evictions_of(shard) > 0)
+    --evictions_of_[shard];
 }
 
 // The slow node's own event may still be on its way.
@@ -26,6 +50,7 @@ void View::note_eviction(ShardId shard, NodeId slow) {
   ++info.slowness.evictions;
   ++evictions_;
   ++evictions_of_[shard];
+  shunned_.erase({slow, shard});
 }
 
 bool View::has_slow_nodes() const { return std::ranges::any_of(nodes_, &NodeInfo::is_slow); }
@@ -41,7 +66,7 @@ std::vector<int> View::places_for_copies() const {
   for (const ShardId id : shards()) ++places[raw(layout_->home(owner_of(id)))];
   for (int& own : places) own = 2 * own + std::max(own, 2);
   for (const Placement& shard : placements_)
-    for (const NodeId holder : {shard.primary, shard.mirror})
+    for (const NodeId holder : {shard.primary, shard.mirror, shard.invited})
       if (holder != kNoNode) --places[raw(holder)];
   return places;
 }

@@ -100,6 +100,9 @@ bool View::apply(const Event& event) {
     case EventKind::recall:
       effective = authorised && note_pace(event);
       break;
+    case EventKind::shun:
+      effective = authorised && names_rank && has_mirrored(event.shard()) && shun(event);
+      break;
     case EventKind::abort:
       return is_of_present_term(event.author, event.incarnation) && (event.epoch != kUnlessStarted || !started());
     case EventKind::claim:
@@ -205,8 +208,7 @@ bool View::fail_node(NodeId id, Incarnation incarnation, bool gone) {
   busy_ -= info.is_busy();
   info.state = NodeState::failed;
   info.vacancies &= ~raw(Vacancy::leaving);
-  info.is_slow = false;
-  info.slowness = {};
+  end_slowness(id);
   info.incarnation = incarnation;
   for (NodeInfo& other : nodes_) other.second_tries = 0;
   if (std::exchange(info.original, false)) info.first_incarnation = incarnation;
@@ -259,6 +261,7 @@ bool View::move_shard(const Event& event) {
     case EventKind::invite:
       if (!may_move || shard.invited != kNoNode) return false;
       if (!is_live(mirror) || mirror == author || mirror == shard.mirror) return false;
+      if (evicts && places_for_copies()[raw(mirror)] <= 0) return false;
       shard.invited = mirror;
       ++shard.transfers;
       return true;
@@ -272,7 +275,7 @@ bool View::move_shard(const Event& event) {
       transfer == 0 ? shard.serve_on(shard.mirror, author) : shard.serve_on(author, invited);
       if (transfer == 0 && invited == layout_->home(event.rank)) shard.invited = invited, ++shard.transfers;
       if (transfer != 0) shard.retiring = old_mirror;
-      if (transfer != 0 && evictions_of(event.shard()) > 0) --evictions_of_[event.shard()];
+      if (transfer != 0) note_copy_has_moved(event.shard(), old_mirror);
       shard.giver = author;
       shard.handed_log = transfer == 0 ? event.epoch : transfer;
       return true;

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/job/layout.h"
@@ -138,6 +139,8 @@ class View {
   std::uint64_t failovers() const { return failovers_; }
   std::uint64_t evictions() const { return evictions_; }  // Of slow holders. Those count as no failovers.
   std::uint32_t evictions_of(ShardId shard) const;        // Less one for each copy that has moved on purpose.
+  // Whether it should leave that slow node by a move, as it would one that is vacating.
+  bool shuns(ShardId shard, NodeId node) const { return shunned_.contains({node, shard}); }
   bool has_slow_nodes() const;
   std::uint32_t recalls() const { return recalls_; }
   std::vector<int> places_for_copies() const;  // By node: how many more it may take from slow ones.
@@ -172,6 +175,9 @@ class View {
   bool end_transfer(const Event& event);
   bool set_vacancy(const Event& event);
   bool note_pace(const Event& event);
+  bool shun(const Event& event);
+  void end_slowness(NodeId id);
+  void note_copy_has_moved(ShardId shard, NodeId from);
   void note_eviction(ShardId shard, NodeId slow);
   int fitness_to_lead(ShardId shard, NodeId id) const;
   void arrived();
@@ -187,6 +193,7 @@ class View {
   std::vector<std::size_t> ledgers_;                    // Where each of those is.
   std::vector<NodeId> buddies_;
   std::map<ShardId, std::uint32_t> evictions_of_;
+  std::set<std::pair<NodeId, ShardId>> shunned_;
   std::vector<RankInfo> ranks_;
   RankAdmission last_admission_;
   Door first_door_;

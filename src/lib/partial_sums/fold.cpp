@@ -43,7 +43,8 @@ Fold::Fold(const Attachment& attachment, Rma& rma, Rounds& rounds, Segment& segm
 
 // After the first round no slot changes any more: every rank has either fenced or been cut off.
 Status Fold::run() {
-  const bool is_node_slow = segment_.in_pool && attachment_.memory().header().shift.most_at_work != 0;
+  const Shift& shift = attachment_.memory().header().shift;
+  const bool is_node_slow = (segment_.in_pool && shift.most_at_work != 0) || shift.is_late;
   rounds_.flags = (sums_.is_used() ? kSomeUsed : 0) | (is_node_slow ? kSomeSlow : 0);
   if (const Status status = rounds_.run()) return status;
   if ((rounds_.flags & kSomeUsed) == 0 && rounds_.failures() == sums_.plan().failures) return FERRY_OK;

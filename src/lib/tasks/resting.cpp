@@ -14,6 +14,7 @@ constexpr int kRestsForClaims = 4;                  // For the time of so many l
 Resting::Resting(const Attachment& attachment) : attachment_(attachment), shift_(attachment.memory().header().shift) {
   shift_.most_at_work = shift_.slow_claims = 0;
   shift_.has_run_out = false;
+  shift_.is_open = true;
   set_at_work(false);
 }
 

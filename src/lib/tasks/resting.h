@@ -27,6 +27,8 @@ class Resting {
   };
 
   explicit Resting(const Attachment& attachment);  // For each pool. The node begins with all its ranks.
+  Resting(const Resting&) = delete;
+  ~Resting() { shift_.is_open = false; }
 
   // The thread has claimed that task. This rank has so many `threads` at work, and every other is taken to have as
   // many.
