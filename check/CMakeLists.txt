@@ -2,7 +2,7 @@ add_executable(ferry-check-client client/atomics.cpp client/blocks.cpp client/ch
                                   client/late_gets.cpp client/load.cpp client/main.cpp client/phases.cpp
                                   client/pools.cpp client/record.cpp client/rounds.cpp client/saves.cpp client/vectors.cpp
                                   client/mixed.cpp client/nested.cpp client/owning.cpp client/rest.cpp client/scatters.cpp
-                                  client/firm.cpp client/signals.cpp client/still.cpp client/worker.cpp)
+                                  client/firm.cpp client/signals.cpp client/still.cpp client/tips.cpp client/worker.cpp)
 target_include_directories(ferry-check-client PRIVATE ${PROJECT_SOURCE_DIR}/src)  # For lib/api/for_python.h alone.
 target_link_libraries(ferry-check-client PRIVATE ferry CLI11::CLI11 nlohmann_json::nlohmann_json Threads::Threads)
 add_executable(ferry-check-arrivals arrivals/client/cells.cpp arrivals/client/main.cpp arrivals/client/tasks.cpp

@@ -9,6 +9,7 @@
 #include "rest.h"
 #include "signals.h"
 #include "still.h"
+#include "tips.h"
 
 namespace check {
 namespace {
@@ -38,7 +39,7 @@ std::vector<int> ranks_where(bool on_my_node) {
 // Every rank of the job favours the same target for a while, so that accumulates meet and merge.
 int hot_rank() { return static_cast<int>(now_ns() / 500'000'000 % ferry_size()); }
 
-void write_burst(Worker& worker, const Blocks& blocks) {
+void write_burst(Worker& worker, const Blocks& blocks, Tips& tips) {
   const int me = ferry_rank();
   const int target = worker.one_in(3) ? hot_rank() : worker.any_rank();
   const Block* block = nullptr;
@@ -53,6 +54,9 @@ void write_burst(Worker& worker, const Blocks& blocks) {
     recorded("fence", Json::object(), ferry_fence);
   else if (worker.one_in(2))
     recorded("flush", {{"target", target}}, [&] { return ferry_flush(target); });
+  else
+    return;
+  if (wrote) tips.give(*block, target);
 }
 
 void read_one(Worker& worker, const Blocks& blocks, int target) {
@@ -201,8 +205,9 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
   const auto is_direct = [](const Block& b) { return b.update == Update::direct; };
   const auto is_shared = [](const Block& b) { return b.update != Update::direct; };
 
-  repeat(4, [b = blocks(false, is_put)](Worker& w) { write_burst(w, b); });
-  repeat(3, [b = blocks(false, is_sum)](Worker& w) { write_burst(w, b); });
+  const auto tips = std::make_shared<Tips>(memory, options.records);
+  repeat(4, [tips, b = blocks(false, is_put)](Worker& w) { write_burst(w, b, *tips); });
+  repeat(3, [tips, b = blocks(false, is_sum)](Worker& w) { write_burst(w, b, *tips); });
   repeat(3, [b = blocks(false, is_direct), linger = request("linger")](Worker& w) { access_one(w, b, linger); });
   // A reader of its own node's memory, which still runs when the node is cut off, and a reader of the rest.
   for (const bool local : {true, false})
@@ -212,8 +217,8 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
   });
   repeat(10, [&memory](Worker& w) { use_mutex(w, memory.mirrored); });
   if (options.unmirrored) {
-    repeat(6, [&memory, shared = blocks(true, is_shared), direct = blocks(true, is_direct)](Worker& w) {
-      write_burst(w, shared);
+    repeat(6, [&memory, tips, shared = blocks(true, is_shared), direct = blocks(true, is_direct)](Worker& w) {
+      write_burst(w, shared, *tips);
       read_one(w, shared, w.any_rank());
       w.one_in(2) ? access_one(w, direct) : use_counter(w, memory.unmirrored);
     });
@@ -276,6 +281,9 @@ std::vector<std::jthread> start_load(const Memory& memory, const Options& option
       });
   repeat(20, [&memory](Worker& w) { try_mutex(w, memory.mirrored); });
   watch(6, [&memory](Worker& w) { read_firmly_sealed(w, memory.firm); });
+  watch(0, [tips](Worker& w) {
+    if (const std::optional<Range> flushed = tips->take()) w.read(*flushed);
+  });
   return threads;
 }
 
