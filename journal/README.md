@@ -131,6 +131,8 @@ A page tells what was known when it was written. [The architecture](../docs/arch
 | [resting](resting.md) | A slow node runs fewer ranks |
 | [winning-back](winning-back.md) | Where the time goes with a cipher; polling, lanes, OCB, and batches that lost |
 | [guesses](guesses.md) | Gets that carry a fingerprint of a kept copy |
+| [parking-review](parking-review.md) | Trying to break parking, and a gap in the history check |
+| [shards-review](shards-review.md) | Trying to break the further shards |
 | [after-a-loss](after-a-loss.md) | Where a loss's stall goes, and what gets wait for |
 | [slow-machines](slow-machines.md) | Telling a slow link from a busy one, and shedding its roles |
 | [direct-gets](direct-gets.md) | Gets that bypass the rank's own agent |

@@ -282,6 +282,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A resumed Halcyon stopped if a rank failed while it allocated](halcyon_resume_loses_a_rank_early.md)
 - [A resumed Halcyon said that its input was mirrored, and it was not](halcyon_resumes_unmirrored_input.md)
 - [Halcyon started gets twice, and gave wrong answers](halcyon_starts_gets_twice.md)
+- [Half a scatter passed for a whole task](half_a_scatter_passes_for_a_task.md)
 - [Half-made copies filled a machine for good](half_copies_fill_machine.md)
 - [A machine with a wrong MTU expelled healthy nodes](half_failed_machine_expels_others.md)
 - [A half-failed machine was slow to fail](half_failed_machine_is_slow_to_fail.md)
@@ -327,6 +328,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [The last machine went on with a job that a rejoiner had ended](last_machine_revives_ended_job.md)
 - [A launcher gave 0 for a job in which nothing was alive](last_nodes_die_exit_0.md)
 - [A copy of a warning that was read late counted as a second one](late_copy_of_warning.md)
+- [A late delivery doubled a sum that another run had made](late_delivery_doubles_a_repeated_sum.md)
 - [A look that failed did not guard the save](late_disk_behind_link_loses_its_save.md)
 - [A late disk passed for the folder that it hid](late_disk_with_same_inode_loses_its_save.md)
 - [A late machine took the job's output for an input](late_machine_takes_output_for_input.md)
@@ -427,6 +429,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A newcomer mapped a changed input](newcomer_holds_changed_input.md)
 - [A newcomer added sums with an upgraded package](newcomer_imports_other_package.md)
 - [A newcomer's first collective left dead ranks out in silence](newcomer_is_not_told_of_deaths.md)
+- [A newcomer overwrote copies that it had not delivered](newcomer_overwrites_undelivered_copies.md)
 - [A newcomer read a changed file in a named folder](newcomer_reads_changed_folder.md)
 - [A newcomer read a replaced input that ranks had opened for update](newcomer_reads_input_opened_for_update.md)
 - [A newcomer reads other input than the job](newcomer_reads_unnamed_input.md)
@@ -809,6 +812,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A warning moved the log into a read-only folder](warning_moves_log_into_read_only_folder.md)
 - [Two warnings that were read together counted twice](warnings_read_together_count_twice.md)
 - [A wide cut used up the descriptors of a large job](wide_cut_uses_up_descriptors.md)
+- [A rank's wish for a shard did not wake the conductor](wish_for_a_shard_wakes_nobody.md)
 - [One answer gave a withheld get another whole timeout](withheld_get_gets_second_timeout.md)
 - [A woken machine barred its job's name](woken_machine_bars_its_jobs_name.md)
 - [A write appeared after a group had reported its rank](write_appears_after_group_has_reported_its_rank.md)

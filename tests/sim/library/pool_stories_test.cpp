@@ -336,7 +336,8 @@ class SlowNodeInAPool : public PoolStory {
   std::vector<Rank> ranks_at_work() {
     std::vector<Rank> ranks;
     for (std::uint32_t index = 0; index < kRanksOfNode; ++index)
-      if (job->agent(kSlow).memory.local_rank(index).is_at_work) ranks.push_back(Rank{raw(kSlow) * kRanksOfNode + index});
+      if (job->agent(kSlow).memory.local_rank(index).is_at_work)
+        ranks.push_back(Rank{raw(kSlow) * kRanksOfNode + index});
     return ranks;
   }
   void expect_no_rest() {
