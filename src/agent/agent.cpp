@@ -114,7 +114,8 @@ int Agent::run() {
 // A rank pushes and then reads `asleep`; we set it and then look for work. One of us sees the other.
 void Agent::sleep_until(Instant due) {
   inbox_.asleep = 1;
-  const bool has_work = conductor_.is_in_job() && inbox_.ops.has_ops();
+  const bool wants_shard = file_.memory().header().wanted_shard != ShardId{};
+  const bool has_work = conductor_.is_in_job() && (inbox_.ops.has_ops() || wants_shard);
   const Duration limit = has_work ? Duration{} : due == kNever ? 1h : due - Clock::now();
   poller_.wait(limit, [this] { inbox_.asleep.store(0, std::memory_order_relaxed); });
 }
