@@ -51,6 +51,11 @@ enum {
   SPOT_CHECK_EVERY = 512,  /* elements */
 };
 
+/* No get brings what an earlier one has, or a runtime that keeps copies would have nothing to move. Each get begins a
+ * cache line further on than the last. That is not enough for long ones, which may be cut at fixed addresses. So before
+ * each step of those, 1 is added to an element in every 64 KiB, which is timed with them. Lengths are in doubles. */
+enum { SLIDE = 8, MOST_SLID = 4 * MIB / 8, LONGEST_SLIDING = 256 * KIB / 8, CHANGE_EVERY = 64 * KIB / 8 };
+
 typedef enum { GET, PUT, ACCUMULATE } Verb;
 static const char* const verb_name[] = {"get", "put", "acc"};
 
@@ -59,6 +64,7 @@ typedef struct {
   Verb verb;
   int strided, blocking;
   int len, row_len, window; /* lengths are in doubles */
+  long steps;               /* that have begun */
 } Shape;
 
 static void** parts;
@@ -67,10 +73,30 @@ static int target, source; /* whom this rank sends to, and who sends to it; -1 f
 
 static long remote_index(const Shape* s, long i) { return s->strided ? i + (i & -(long)s->row_len) : i; }
 
+static int slides(const Shape* s) { return s->verb == GET && s->len <= LONGEST_SLIDING; }
+static int changes(const Shape* s) { return s->verb == GET && !slides(s); }
+static long slid(const Shape* s, long slot) { return slides(s) ? (s->steps * WINDOW + slot) * SLIDE % MOST_SLID : 0; }
+
+/* What the latest step's gets must have left in element i. */
+static double fetched(const Shape* s, long i) {
+  int has_changed = changes(s) && i % CHANGE_EVERY == CHANGE_EVERY - 1;
+  return target + remote_index(s, i) + slid(s, i / s->len) + (has_changed ? s->steps : 0);
+}
+
+static void change_what_is_fetched(const Shape* s) {
+  static double ones[WINDOW_BYTES / sizeof(double) / CHANGE_EVERY];
+  int count[2] = {sizeof(double), (long)s->window * s->len / CHANGE_EVERY};
+  int dense = sizeof(double), wide = remote_index(s, CHANGE_EVERY) * sizeof(double);
+  for (int i = 0; i < count[1]; i++) ones[i] = 1;
+  double* first = (double*)parts[target] + remote_index(s, CHANGE_EVERY - 1);
+  check(ARMCI_AccS(ARMCI_ACC_DBL, ones, ones, &dense, first, &wide, count, 1, target));
+  ARMCI_Fence(target);
+}
+
 /* Global Arrays makes the strided calls for every patch, with no levels for a contiguous one. */
 static void transfer(const Shape* s, int slot, armci_hdl_t* handle) {
   double one = 1, *here = local + (long)slot * s->len;
-  double* there = (double*)parts[target] + remote_index(s, (long)slot * s->len);
+  double* there = (double*)parts[target] + remote_index(s, (long)slot * s->len) + slid(s, slot);
   int count[2] = {s->row_len * sizeof(double), s->len / s->row_len}, levels = s->strided;
   int dense = count[0], wide = 2 * count[0];
   if (s->blocking) {
@@ -89,31 +115,32 @@ static void transfer(const Shape* s, int slot, armci_hdl_t* handle) {
 
 /* A window of transfers, complete at their target. Every get has some of its elements spoilt first and checked after.
  */
-static void step(const Shape* s) {
+static void step(Shape* s) {
   armci_hdl_t handles[WINDOW];
+  s->steps++;
+  if (changes(s)) change_what_is_fetched(s);
   long len = (long)s->window * s->len, spacing = s->len < SPOT_CHECK_EVERY ? s->len : SPOT_CHECK_EVERY;
   for (long i = spacing - 1; s->verb == GET && i < len; i += spacing) local[i] = -1;
   for (int slot = 0; slot < s->window; slot++) transfer(s, slot, &handles[slot]);
   for (int slot = 0; slot < s->window && !s->blocking; slot++) ARMCI_Wait(&handles[slot]);
   if (s->verb != GET) ARMCI_Fence(target);
-  for (long i = spacing - 1; s->verb == GET && i < len; i += spacing)
-    wrong_values += local[i] != target + remote_index(s, i);
+  for (long i = spacing - 1; s->verb == GET && i < len; i += spacing) wrong_values += local[i] != fetched(s, i);
 }
 
 /* Element j of a rank's part starts as rank + j, and element i of what is written is i + 1. */
 static void reset(const Shape* s) {
   long len = (long)s->window * s->len;
-  for (long j = 0; source >= 0 && j < remote_index(s, len); j++) ((double*)parts[me])[j] = me + j;
+  for (long j = 0; source >= 0 && j < remote_index(s, len) + slides(s) * MOST_SLID; j++)
+    ((double*)parts[me])[j] = me + j;
   for (long i = 0; target >= 0 && i < len; i++) local[i] = s->verb == GET ? -1 : i + 1;
 }
 
 /* Checks every element, and those between the rows too. */
-static void verify(const Shape* s, long my_steps) {
+static void verify(const Shape* s) {
   long len = (long)s->window * s->len, *steps = calloc(ranks, sizeof(long));
-  steps[me] = my_steps;
+  steps[me] = s->steps;
   armci_msg_lgop(steps, ranks, "+");
-  for (long i = 0; s->verb == GET && target >= 0 && i < len; i++)
-    wrong_values += local[i] != target + remote_index(s, i);
+  for (long i = 0; s->verb == GET && target >= 0 && i < len; i++) wrong_values += local[i] != fetched(s, i);
   for (long i = 0; s->verb != GET && source >= 0 && i < len; i++) {
     long j = remote_index(s, i);
     const double* part = parts[me];
@@ -140,7 +167,7 @@ static void measure(Verb verb, int strided, int blocking, int bytes, double dura
   for (; target >= 0 && (steps == 0 || now() < start + duration); steps++) step(&s);
   double elapsed = reduced(now() - start, "max");
   ARMCI_Barrier();
-  verify(&s, steps + 1);
+  verify(&s);
   double moved = reduced((double)steps * s.window * bytes, "+");
   if (me == 0) printf("%s_mb_per_s=%.1f ", name, moved / elapsed / 1e6);
 }

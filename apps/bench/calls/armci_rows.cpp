@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cstdlib>
 #include <thread>
 #include <vector>
 
@@ -337,7 +338,8 @@ void runtime::aim(Scene& scene, Place /*place*/) {
 void runtime::store(std::span<const double> values) { std::ranges::copy(values, memory_of(rank())); }
 void runtime::load(std::span<double> values) { std::copy_n(memory_of(rank()), values.size(), values.begin()); }
 
-void join_job() { MPI_Init(nullptr, nullptr), ARMCI_Init(); }
+// Every step of a row gets the same bytes, which a cache would spare it from moving.
+void join_job() { setenv("FERRY_CACHE", "0B", 0), MPI_Init(nullptr, nullptr), ARMCI_Init(); }
 void leave_job() { ARMCI_Finalize(), MPI_Finalize(); }
 
 void add_rows() {
