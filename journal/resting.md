@@ -42,3 +42,16 @@ Half of each uneven run is the wait for the sums that the slow machine must stil
 
 `SlowNodeInAPool` runs the library in the simulator: a node rests, recovers, loses the rank at work, computes for long, and meets one stall. Its fold test first passed with the slow node's sets left out,
 since the simulator healed the links before the pool ended. For one trial half of all nodes were called slow in 1,500 random pools with faults, and every sum was right.
+
+## The review
+
+Somebody who had not written it found no hang, no task left undone and no set folded twice or never.
+
+- **Rests by lot.** In a trial build two claims of three left one rank of their node at work, for one to five leases, and each rank called its node slow at the fold by a lot of its own. 3,700 random jobs with threads, faults
+  and running ahead then had some 30,000 rests, and every sum was right. Those pools have no newcomers. By the code, one only resets the advice, and rests only once it has run what it inherited.
+- **The fold.** A rank reads its node's state once, and the shares follow from the union that a round has agreed on. So ranks of one node may disagree, and a node may recover between rounds.
+- **Tasks that wait for each other** can lose the time of one rest, since only claims prolong it. That was read, and not tried.
+- **One defect.** A resting rank did not [keep MPI moving](bugs/mpi_send_hangs_in_ferry_barrier.md), so a rank that waited for its message stood still for the whole rest. Both of a pool's waits now share one nap,
+  which probes without the pool's lock. `KeepsTheMessagesOfRestingRanksMoving` fails without that.
+- **Halcyon's thread** is joined before the pool ends, and `ferry_tasks_stop` takes the pool's lock. It only takes claims away, so it can flatter no count of tasks. It does shorten the tail of an uneven run,
+  as the figures above intend: a program that looks at its clock between tasks gains less.

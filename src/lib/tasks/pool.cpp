@@ -377,11 +377,18 @@ bool Pool::hire() {
   return true;
 }
 
+void Pool::nap(std::unique_lock<std::mutex>& lock) {
+  if (changed_.wait_for(lock, Progress::nap(Timeout::kSlice)) != std::cv_status::timeout) return;
+  lock.unlock();
+  Progress::make();
+  lock.lock();
+}
+
 Status Pool::rest(std::unique_lock<std::mutex>& lock) {
   while (may_claim() && !is_marked() && inherited_.empty() && resting_.is_due()) {
     if (attachment_.is_expelled()) return FERRY_ERR_EXPELLED;
     const Instant began = Clock::now();
-    changed_.wait_for(lock, Timeout::kSlice);
+    nap(lock);
     if (workers_.empty()) waited_ += Clock::now() - std::max(began, std::exchange(rested_until_, Clock::now()));
   }
   return FERRY_OK;
@@ -393,7 +400,7 @@ Status Pool::await_work(std::unique_lock<std::mutex>& lock) {
   while (!done_ && !hire()) {
     if (meeting_ || !workers_.empty()) {
       if (attachment_.is_expelled()) return FERRY_ERR_EXPELLED;
-      if (changed_.wait_for(lock, Progress::nap(Timeout::kSlice)) == std::cv_status::timeout) Progress::make();
+      nap(lock);
     } else if (const Status status = meet(lock)) {
       return status;
     }

@@ -133,6 +133,7 @@ class Pool {
   void give_back(Worker& me);
   void retire(Worker& me);
   bool hire();
+  void nap(std::unique_lock<std::mutex>& lock);
   Status rest(std::unique_lock<std::mutex>& lock);
   Status await_work(std::unique_lock<std::mutex>& lock);
   Status meet(std::unique_lock<std::mutex>& lock);

@@ -1,4 +1,5 @@
 // Fixed stories about pools, on the shipped library. Random jobs seldom aim so many faults at one task.
+#include "lib/api/for_bindings.h"
 #include "sim/library/pool_user.h"
 #include "sim/scenario.h"
 
@@ -35,11 +36,13 @@ class PoolStory : public Scenario {
     const std::vector<std::uint32_t> never(tasks);
     record.emplace(PoolRecord{.script = script, .begun = never, .given_back = never});
   }
+  void (*progress)() = nullptr;  // Of every rank.
   void launch(Process& process) {
     const std::size_t index = ranks_.size();
     const std::vector<std::string> settings{"FERRY_SPIN=0", "FERRY_LOG=error", "FERRY_LEASE=40ms",
                                             fmt::format("FERRY_TALLIES={}", resident_cells)};
     ranks_.emplace_back(job->agent(job->view().layout().home(process.rank)), process, settings, [=, this, &process] {
+      if (progress != nullptr) ferry_set_progress(progress);
       bool is_owed_warning = false;
       PoolUser(*job, process, ranks_[index], *record, is_owed_warning).run();
     });
@@ -374,6 +377,22 @@ TEST_P(SlowNodeInAPool, GoesOnWithAnotherRankIfTheOneAtWorkDies) {
   const Rank dead = ranks_at_work().front();
   job->kill(dead);
   EXPECT_TRUE(job->run_until([&] { return ranks_at_work().size() > 1; }, kLong));
+  EXPECT_EQ(record->begun.back(), 0);
+  expect_ending(FERRY_OK);
+}
+
+// The rank at work may be waiting for one of their messages.
+TEST_P(SlowNodeInAPool, KeepsTheMessagesOfRestingRanksMoving) {
+  static std::map<Rank, int> calls;
+  progress = [] { ++calls[Rank(ferry_rank())]; };
+  await_rest();
+  calls.clear();
+  const auto has_called_at_rest = [&] {
+    if (record->begun.back() > 0) return true;
+    for (const Rank rank : ranks_at_work()) calls[rank] = 0;
+    return std::ranges::any_of(job->view().layout().ranks_on(kSlow), [](Rank rank) { return calls[rank] >= 20; });
+  };
+  EXPECT_TRUE(job->run_until(has_called_at_rest, kLong));
   EXPECT_EQ(record->begun.back(), 0);
   expect_ending(FERRY_OK);
 }
