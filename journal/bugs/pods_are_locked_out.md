@@ -16,4 +16,6 @@ members: a directory service need not list them. To look for Kubernetes' variabl
 **Test.** `stories.pods_share_secret_and_volume`, which runs the manifest's command; `Variables.OfModuleFilesAndKubernetesStopNoJob`;
 `stories.etcd_without_gateway_is_explained`. No real Kubernetes was to be had.
 
-**What is left.** A shared group whose name cannot be looked up just then passes for the user's own.
+**A hole that the review closed.** A directory service that is down may answer "no such group", so a shared group passed for the user's own. A missing name now counts
+only if `/etc/nsswitch.conf` lists no directory service for groups that is installed. Being listed is not enough, since images list `sss` without having it.
+The story has a module that knows no group.

@@ -1,7 +1,7 @@
 #!/bin/bash
 # An imitation of Kubernetes: each pod is process 1 of a nameless user with an fsGroup, and has the variables of a Service.
 # The command of examples/kubernetes.yaml outlives a pod, though the volume is opened to the fsGroup for the replacement.
-# A Secret of that group is taken too. Neither is if the group has another user.
+# A Secret of that group is taken too. Neither is if the group has another user, or may have.
 # shellcheck source=tests/support/fleet.sh
 source "$(dirname "$0")/../support/fleet.sh"
 in_own_namespaces "$@"
@@ -42,6 +42,12 @@ runs "${place[@]}" || fail "a Secret of the fsGroup was refused"
 chmod 444 secret
 ! runs "${place[@]}" && grep -q defaultMode log || fail "a Secret that everybody can read was not refused"
 chmod 440 secret
+echo 'group: files down # Images list services that they lack.' >/run/nsswitch
+mount --bind /run/nsswitch /etc/nsswitch.conf || broken "the name services cannot be replaced"
+runs "${place[@]}" || fail "a Secret was refused because of a directory service that is not installed"
+echo 'int _nss_down_getgrgid_r(void) { return 0; }' | cc -shared -fPIC -x c - -o libnss_down.so.2 || broken "no module"
+! LD_LIBRARY_PATH=$PWD runs "${place[@]}" && grep -q 'other users can read' log ||
+  fail "a secret was not refused while the directory service knew no group"
 share_group
 ! runs "${place[@]}" && grep -q 'other users can read' log || fail "a secret of a shared group was not refused"
 mount_volume

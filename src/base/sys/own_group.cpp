@@ -1,11 +1,14 @@
 #include "base/sys/own_group.h"
 
+#include <dlfcn.h>
 #include <grp.h>
 #include <pwd.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <fstream>
 #include <mutex>
+#include <sstream>
 #include <string>
 
 namespace ferry {
@@ -16,11 +19,26 @@ std::string own_name() {
   return user != nullptr ? user->pw_name : "";
 }
 
+// Such a service may know no group at all while it is down. Many images list one that they do not have.
+bool asks_directory_for_groups() {
+  std::ifstream file("/etc/nsswitch.conf");
+  for (std::string line; std::getline(file, line);) {
+    std::istringstream words(line.substr(0, line.find('#')));
+    std::string word;
+    if (!std::getline(words >> std::ws, word, ':') || !word.starts_with("group")) continue;
+    while (words >> word) {
+      const bool is_local = word == "files" || word == "compat" || word == "systemd";
+      if (!is_local && dlopen(("libnss_" + word + ".so.2").c_str(), RTLD_LAZY) != nullptr) return true;
+    }
+  }
+  return false;
+}
+
 bool names_no_other_user(gid_t number) {
   const std::string user = own_name();
   errno = 0;
   const group* const entry = getgrgid(number);
-  if (entry == nullptr) return errno == 0 || errno == ENOENT;
+  if (entry == nullptr) return (errno == 0 || errno == ENOENT) && !asks_directory_for_groups();
   for (char* const* member = entry->gr_mem; *member != nullptr; ++member)
     if (user != *member) return false;
   return user == entry->gr_name;
