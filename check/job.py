@@ -87,6 +87,7 @@ def draw_shape(seed: int, mode: str, script: list[str]) -> Shape:
         exact_partial_sums=bool(script) or seed % 4 != 2,
         relayed_store="trouble_with_slow_store" in script,
         blocks=not script,
+        guesses=not script and seed % 8 in (1, 2, 4, 7),
     )
 
 

@@ -40,8 +40,53 @@ Thousands of operations a second, on a quiet Zen 3 of 32 cores. Each is one veri
 At 16×16 it first gained nothing. The cache grew whenever a repeated piece found its set full, by up to 200 MB a second on each node, and a profile had 9% of all time in clearing those pages.
 A short run there has too few hits to pay for them. So hits now pay for growth: one huge page for 64 hits in full sets.
 
+## The review
+
+Somebody who had not written it looked for a wrong answer, and found none.
+
+**The bound.** With a random key, NH on halves of 32 bits collides with a chance of 2^-32 for bytes of equal length, and a second round with the key shifted by a word squares that (UMAC's Toeplitz
+construction). Lengths are equal, since both ends hash `get.bytes`. Chunks share the key, which the proof allows: one chunk that differs is enough. Two steps have no proof: the generator, and XXH3 over the chunks' sums.
+So the real generator was tried with halves of 8 bits, taken from either end of its words, on 2^26 seeds, and with 10 bits on 2^27. These are the collisions, as a multiple of the bound, for 8 low bits.
+
+| Change | One round | Both |
+|---|--:|--:|
+| 0 to −0; the lowest bit; both top bits; a word's halves swapped | 1.00 | 0.96 to 0.99 |
+| Two signs, of neighbours or 256 words apart; four signs | 0.50 | 0.23 to 0.26 |
+| Two words swapped | 0.63 to 0.99 | 0.41 to 0.99 |
+| Three neighbours, by 1, −2 and 1 | 0.49 | 0.32 |
+
+No series exceeded the bound by more than its noise. The weak keys are those with a half that cancels the data's, and the bound counts them. But "however the bytes were chosen" was too much: NH is linear in either half,
+so one can solve for two blocks that collide under thousands of chosen seeds, and reach about 2^-50. Only a longer seed would mend that, and ranks trust each other.
+
+**A library?** None is as cheap. These are the least times in µs, on one busy core.
+
+| | 16 KiB | 64 KiB | 256 KiB | |
+|---|--:|--:|--:|---|
+| Ours, with its key | 1.2 | 2.8 | 9.6 | |
+| OpenSSL's Poly1305 | 1.4 | 5.2 | 21 | The one to take if ours must go. Its bound is proved, but needs a longer key than a get has room for beside its tag |
+| Nettle's UMAC-64, with its key | 3.2 | 7.9 | 26 | A new dependency |
+| OpenSSL's GMAC | 2.5 | 12 | 49 | |
+| libsodium's Poly1305 | 4.5 | 23 | 95 | |
+| XXH3-128 with a seed | 0.4 | 1.5 | 6.0 | One round of products. By its code, two signs in one lane pass about once in 2^33 |
+
+Without AVX2 ours took 22 µs for 64 KiB, since every word was copied with a variable length. It now takes 6.
+
+**What they cost where they do not help.** Two ranks of a node took turns, one with guesses, on a busy machine without encryption. This is the median of 61 ratios of the time of a get.
+
+| | 16 KiB | 64 KiB | 256 KiB |
+|---|--:|--:|--:|
+| Eight blocks that change before each get | 0.94 | 1.02 | 1.13 |
+| Gets that never repeat | 1.01 | 1.02 | 1.02 |
+| Eight blocks that stay the same | 1.03 | 0.82 | 0.72 |
+
+**The comparison.** `transfers` sent under half of the bytes that it counted, and `latency` a third. Both now send all. Letting each get begin further on was not enough, since long gets are cut at fixed addresses,
+and their inner pieces repeat. Changing the bytes before every step would add a round trip to short gets, and would let a peer whose target is busy wait outside the clock. So short gets slide, and long ones are changed.
+
+**The checks.** Half of the history check's drawn jobs now guess, and one thread repeats its gets. With a holder that takes every guess for right, one job broke ten rules, the simulator's first mixed seed failed,
+and so did eight of Global Arrays' tests. A fork, and a recall of the cache during a guess, were only read: the guess is a private copy, and any bytes will do for one.
+
 ## What is left
 
 - The first 2 MiB count about a thousand requests. A program whose blocks come round more seldom than that never gets a hit, and so no larger cache.
-- A block that is read often and changes as often costs a copy and two fingerprints in about one get of five. That was not timed.
-- Rows of `scripts/compare` that get the same bytes again and again, such as `transfers` and `latency`, now partly time guesses. `FERRY_CACHE=0B` gives the old meaning.
+- A block that is read often and changes as often costs a copy and two fingerprints in about one get of five.
+- No counter says how many guesses were right.

@@ -21,6 +21,7 @@ struct Options {
   bool long_accesses = false;
   bool nested_accesses = false;
   bool blocks = false;
+  bool guesses = false;
   bool watched_pools = false;
   bool monotonic = false;
 };

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "chatter.h"
+#include "rereads.h"
 #include "rounds.h"
 
 namespace check {
@@ -51,6 +52,7 @@ void run(const Options& options) {
   Rounds rounds(memory, options);
   rounds.allocate();
   std::vector<std::jthread> load = start_load(memory, options);
+  if (options.guesses) load.push_back(start_rereading(memory, options));
   const double deadline = now_ns() + options.seconds * 1e9;
   for (std::int64_t round = 1; rounds.run_one(now_ns() > deadline || exists(options.records / "stop")); ++round)
     publish_progress(options.records / (name + ".progress"), round);
@@ -88,6 +90,9 @@ int main(int argc, char** argv) {
   app.add_flag("--blocks", options.blocks, "Add to shared sums in blocks that own their bytes, as Python's do");
   app.add_flag("--watched-pools", options.watched_pools, "Have a pool in every round, and watch them all")
       ->excludes("--long-accesses");
+  // It is off so that the fixed jobs keep their load, and since guesses keep gets from landing in place. Use it after a
+  // change to the path of gets. journal/guesses.md has what it catches.
+  app.add_flag("--guesses", options.guesses, "Let large gets carry guesses, as libarmci's do, and repeat some");
   // Orders calls without an allowance for skew; there is no gain to measure. It is off because real machines share no
   // such clock. Use it when all ranks are on one. journal/independent-check.md has the skew of real machines.
   app.add_flag("--monotonic", options.monotonic, "Record this machine's monotonic clock, not the time of day");

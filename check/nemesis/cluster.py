@@ -55,6 +55,7 @@ class Shape:
     own_clocks: bool = False  # Each machine has been up for another time, and one that rejoins has just booted.
     log_in_folder: bool = False  # With own_log: the machines have no etcd.
     blocks: bool = False  # That own their bytes, as Python's do.
+    guesses: bool = False  # In large gets, as libarmci's have them.
     watched_pools: bool = False  # All of them, and the other threads rest in most.
     delay_ms: float = 0  # Added to each round trip between machines.
     jitter_ms: float = 0
@@ -143,6 +144,7 @@ class Cluster(ExitStack):
         command += ["--seconds", 3600, "--pace-us", shape.pace_us] + ["--no-unmirrored"] * (not shape.unmirrored)
         command += ["--nested-accesses"] * shape.nested_accesses + ["--unmirrored-input"] * shape.unmirrored_input
         command += ["--blocks"] * shape.blocks + ["--watched-pools"] * shape.watched_pools
+        command += ["--guesses"] * shape.guesses
         command += ["--keep-ms", round(1000 * shape.timeout) + 5000, "--bulk-mib", shape.bulk_mib]
         return command + (["--expose-bytes", EXPOSED] if shape.fullness else ["--saves", self._saves])
 

@@ -42,6 +42,19 @@ TEST(Fingerprints, NoticeWordsThatChangePlaces) {
   EXPECT_TRUE(has_guessed(get, bytes));
 }
 
+// Two such flips cancel in any sum of words.
+TEST(Fingerprints, NoticeTwoSignsThatFlip) {
+  std::vector<double> zeros(kMaxPayload / sizeof(double));
+  const Bytes bytes = std::as_bytes(std::span(zeros));
+  const Action get = get_with_guess(bytes, 0);
+  zeros[0] = -0.0;
+  for (std::size_t other = 1; other < zeros.size(); other *= 2) {
+    zeros[other] = -0.0;
+    EXPECT_FALSE(has_guessed(get, bytes)) << other;
+    zeros[other] = 0.0;
+  }
+}
+
 TEST(Fingerprints, DependOnTheirSeedAndMatchNothingWithoutAGuess) {
   const std::vector<std::byte> bytes(64);
   EXPECT_NE(get_with_guess(bytes, 1).receipt.task, get_with_guess(bytes, 2).receipt.task);
@@ -62,6 +75,8 @@ class Guesses : public testing::TestWithParam<Route> {
     job.on(0, [] { ferry_want_guesses(); });
     job.on(2, [memory = memory] { put_pattern(memory, kBytes, 1), flush(2); });
   }
+
+  ferry_segment allocate() { return job.allocate(32 * MiB, {.unmirrored = GetParam().is_unmirrored ? 1 : 0}); }
 
   // What the holder's node sends for so many gets. All must bring that pattern.
   std::uint64_t bytes_for_gets(int count, std::uint64_t identity) {
@@ -84,7 +99,7 @@ class Guesses : public testing::TestWithParam<Route> {
            1,
            {GetParam().is_direct ? "FERRY_DIRECT_GETS=64" : "FERRY_DIRECT_GETS=0", "FERRY_LANES=3",
             "FERRY_MIRROR_WIDTH=1", "FERRY_EXPEL=2s"}}};
-  const ferry_address memory{job.allocate(32 * MiB, {.unmirrored = GetParam().is_unmirrored ? 1 : 0}), 2, 24};
+  ferry_address memory{allocate(), 2, 24};
 };
 INSTANTIATE_TEST_SUITE_P(Routes, Guesses,
                          testing::Values(Route{false, false}, Route{true, false}, Route{false, true},
@@ -105,6 +120,44 @@ TEST_P(Guesses, DoNotHideARanksOwnWriteOfOneWord) {
     put({memory.segment, memory.rank, memory.offset + kBytes - 8}, ++right.back());
     EXPECT_OK(patiently([&] { return ferry_get(found.data(), memory, kBytes, nullptr); }));
     EXPECT_TRUE(found == right);
+  });
+}
+
+TEST_P(Guesses, FollowAStoreThroughAPointer) {
+  await_guesses(1);
+  job.on(2, [memory = memory] {
+    void* place = nullptr;
+    ASSERT_OK(patiently([&] { return ferry_access_begin(memory, kBytes, FERRY_WRITE, &place); }));
+    std::memcpy(place, pattern(kBytes, 2).data(), kBytes);
+    EXPECT_OK(ferry_access_end(place));
+    flush(2);
+  });
+  bytes_for_gets(1, 2);
+}
+
+TEST_P(Guesses, DoNotOutliveTheirSegment) {
+  await_guesses(1);
+  job.on_all([memory = memory] { EXPECT_OK(patiently([&] { return ferry_free(memory.segment); })); });
+  memory.segment = allocate();
+  bytes_for_gets(1, 0);
+  await_guesses(0);
+}
+
+TEST_P(Guesses, GoEachToItsOwnBufferUnlessThatIsAbandoned) {
+  await_guesses(1);
+  job.on(0, [memory = memory] {
+    const std::vector<std::uint64_t> right = pattern(kBytes, 1), untouched(right.size(), 7);
+    std::vector<std::vector<std::uint64_t>> found(4, untouched);
+    std::vector<ferry_request> requests(found.size());
+    for (std::size_t i = 0; i < found.size(); ++i) {
+      EXPECT_OK(patiently([&] { return ferry_get(found[i].data(), memory, kBytes, &requests[i]); }));
+      if (i % 2 == 0) continue;
+      EXPECT_OK(ferry_abandon(&requests[i]));
+      found[i] = untouched;
+    }
+    for (std::size_t i = 0; i < found.size(); i += 2) EXPECT_OK(patiently([&] { return ferry_wait(&requests[i]); }));
+    EXPECT_TRUE(holds_pattern(memory, kBytes, 1));
+    for (std::size_t i = 0; i < found.size(); ++i) EXPECT_TRUE(found[i] == (i % 2 == 0 ? right : untouched)) << i;
   });
 }
 

@@ -20,13 +20,17 @@ Word product_of_halves(Word data, Word key) {
   return Word{std::uint32_t(data + key)} * std::uint32_t((data >> 32) + (key >> 32));
 }
 
+// Zeros fill the last word up. Only bytes of equal length are ever compared.
 void add_words(Bytes bytes, const Word* key, Rounds& sums) {
-  for (std::size_t at = 0; at < bytes.size(); at += sizeof(Word), ++key) {
-    Word word = 0;
-    std::memcpy(&word, &bytes[at], std::min(sizeof word, bytes.size() - at));
+  const auto add = [&](Word word) {
     sums[0] += product_of_halves(word, key[0]);
-    sums[1] += product_of_halves(word, key[1]);
-  }
+    sums[1] += product_of_halves(word, *++key);
+  };
+  for (; bytes.size() >= sizeof(Word); bytes = bytes.subspan(sizeof(Word))) add(load<Word>(bytes.data()));
+  if (bytes.empty()) return;
+  Word last = 0;
+  std::memcpy(&last, bytes.data(), bytes.size());
+  add(last);
 }
 
 #ifdef __x86_64__

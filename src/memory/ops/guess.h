@@ -3,7 +3,8 @@
 // nobody has to keep it fresh, or even whole. journal/guesses.md has the measurements.
 //
 // The fingerprint is two rounds of NH, the universal hash of UMAC (RFC 4418), under a key that is drawn for it.
-// So however the bytes were chosen, a wrong guess passes with a chance of about 2^-64 at most.
+// A wrong guess passes with a chance of about 2^-64 at most. That is proved for a random key, and measured for ours,
+// which comes from a seed of 64 bits. So it is no defence against bytes that were computed to match many seeds.
 #pragma once
 
 #include "memory/ops/action.h"
