@@ -29,8 +29,6 @@ EXCUSED = {
     "Python": {"session": ONCE, "GlobalArray.__imatmul__": "it is always refused"},
     "libarmci": {
         "ARMCI_Init_args ARMCI_Init_thread ARMCI_Init_thread_comm ARMCI_Init_mpi_comm": ONCE,
-        "armci_msg_init armci_msg_finalize": "it only passes the call to MPI",
-        "ARMCI_GroupFence": "it calls ARMCI_Fence, which has a row, for each member",
         "ARMCI_Error armci_msg_abort": "it ends the job",
         "ARMCI_Cleanup ARMCI_Set_shm_limit ARMCIX_Progress": "it does nothing",
         "ARMCI_SET_AGGREGATE_HANDLE ARMCI_UNSET_AGGREGATE_HANDLE": "it does nothing",

@@ -43,6 +43,8 @@ void add_contiguous() {
       [](Scene& s) { ARMCI_Acc(ARMCI_ACC_DBL, &scale, t.from, t.to, t.bytes, s.target), ARMCI_AllFence(); });
   row("ARMCI_NbGet ARMCI_INIT_HANDLE ARMCI_Wait", "get",
       [](Scene& s) { ARMCI_INIT_HANDLE(&handle), ARMCI_NbGet(t.from, t.to, t.bytes, s.target, &handle), wait(); });
+  row("ARMCI_GroupFence", "put",
+      [](Scene& s) { ARMCI_Put(t.from, t.to, t.bytes, s.target), ARMCI_GroupFence(&world); });
   row("ARMCI_NbPut", "put", [](Scene& s) { ARMCI_NbPut(t.from, t.to, t.bytes, s.target, &handle), wait(), fence(s); });
   row("ARMCI_NbAcc", "accumulate",
       [](Scene& s) { ARMCI_NbAcc(ARMCI_ACC_DBL, &scale, t.from, t.to, t.bytes, s.target, &handle), wait(), fence(s); });
@@ -233,7 +235,7 @@ double* broadcast_buffer(const Scene& s) { return s.rank == 0 ? s.summands() : s
 void send(int to) { armci_msg_snd(0, t.from, t.bytes, to); }
 
 void add_messages() {
-  row("ARMCI_Init ARMCI_Finalize", "start", nullptr);
+  row("armci_msg_init ARMCI_Init ARMCI_Finalize armci_msg_finalize", "start", nullptr);
   row("ARMCI_Barrier", "barrier", [](Scene&) { ARMCI_Barrier(); });
   row("armci_msg_barrier", "barrier", [](Scene&) { armci_msg_barrier(); });
   row("armci_msg_group_barrier", "barrier", [](Scene&) { armci_msg_group_barrier(&world); });
@@ -339,8 +341,8 @@ void runtime::store(std::span<const double> values) { std::ranges::copy(values, 
 void runtime::load(std::span<double> values) { std::copy_n(memory_of(rank()), values.size(), values.begin()); }
 
 // Every step of a row gets the same bytes, which a cache would spare it from moving.
-void join_job() { setenv("FERRY_CACHE", "0B", 0), MPI_Init(nullptr, nullptr), ARMCI_Init(); }
-void leave_job() { ARMCI_Finalize(), MPI_Finalize(); }
+void join_job() { setenv("FERRY_CACHE", "0B", 0), armci_msg_init(nullptr, nullptr), ARMCI_Init(); }
+void leave_job() { ARMCI_Finalize(), armci_msg_finalize(); }
 
 void add_rows() {
   add_contiguous();
