@@ -2,7 +2,7 @@ add_library(ferry_base STATIC config/other_launchers.cpp config/settings.cpp dat
   sys/own_group.cpp sys/programs.cpp sys/queued_stderr.cpp)
 target_include_directories(ferry_base PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include
   ${PROJECT_SOURCE_DIR}/common)
-target_link_libraries(ferry_base PUBLIC Threads::Threads)
+target_link_libraries(ferry_base PUBLIC Threads::Threads PRIVATE ${CMAKE_DL_LIBS})
 target_include_directories(ferry_base PRIVATE ${xxhash_INCLUDE_DIRS})
 
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
