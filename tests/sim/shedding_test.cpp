@@ -37,7 +37,7 @@ class Shedding : public Scenario {
     const std::uint64_t before = job->view().evictions();
     for (int step = 0; step < 8 * leases; ++step) {
       for (Process& process : job->processes) {
-        if (!process.is_idle()) continue;
+        if (!process.is_idle() || process.agent().node == idle_node) continue;
         for (int i = 0; i < 4; ++i) issue(process.rank, put, target(process.rank, puts_[raw(process.rank)]++));
         if (all_read_from) process.give({get, read_segment, *all_read_from});
       }
@@ -96,6 +96,7 @@ class Shedding : public Scenario {
 
   bool has_faults = false;
   std::uint64_t bytes_a_percent = 64 * KiB;  // In each eighth of a lease.
+  NodeId idle_node = kNoNode;
   std::optional<Rank> all_read_from;
   Segment read_segment = segment;
   // Of a rank's put with that number.
@@ -279,6 +280,32 @@ TEST_P(Shedding, ANodeIsNotBlamedForItsOnlyMirror) {
   EXPECT_EQ(roles_of(mirror), 0U);
 }
 
+TEST_P(Shedding, OneWhoseOwnRanksAreIdleIsFound) {
+  start_six();
+  idle_node = n1;
+  set_lag({n1}, 10);
+  EXPECT_EQ(work_for(12), 4U);
+}
+
+TEST_P(Shedding, OneIsFoundThoughAllWritesWaitForIt) {
+  start_six();
+  ASSERT_EQ(placement(r0).mirror, n1);
+  const std::array held{r0, r2, r3};
+  target = [=](Rank, std::uint32_t number) { return held[number % held.size()]; };
+  set_lag({n1}, 16);
+  EXPECT_EQ(work_for(8, {5, 5, 5}), held.size());
+}
+
+TEST_P(Shedding, AWriteThatIsStuckCountsBeforeItEnds) {
+  start_six();
+  pass(kLease);
+  job->pause(n1, kLease);
+  job->agent(n0).conductor.pause_until(job->world.now() + kLease * 3 / 4);  // It would take the figure.
+  issue(r0, put, r2);
+  TypicalWait& wait = job->agent(n0).memory.entry(n1).queue_wait;
+  EXPECT_TRUE(job->run_until([&] { return wait.take().value_or(Duration{}) >= kLease / 8; }, kLease * 3 / 4));
+}
+
 TEST_P(Shedding, OneOfThreeMachinesIsFound) {
   start_six({.node_of = {0, 0, 1, 1, 2, 2}});
   set_lag({n1}, kFarBehind);
@@ -428,6 +455,23 @@ TEST_P(Shedding, NoNodeTakesOverHalfAsManyCopiesAgain) {
   EXPECT_LE(roles_of(n2), std::max(before[1], 6U));
   EXPECT_LE(roles_of(n5), std::max(before[2], 6U));
   EXPECT_GT(roles_of(n1), 0U);
+}
+
+// The hosts reach their bound while some large shards are still to leave.
+TEST_P(Shedding, ADrainEndsThoughAShardShunsItsOtherHolder) {
+  start_large();
+  job->drain(n3, true);
+  work_for(6, kEven);
+  set_lag({n1}, kFarBehind);
+  work_for(12);
+  const View& view = job->view();
+  const auto stays = [&](ShardId id) { return view.shuns(id, n1) && view.placement(id).mirror == n1; };
+  const auto shard = std::ranges::find_if(view.shards(), stays);
+  ASSERT_NE(shard, view.shards().end());
+  const NodeId drained = view.placement(*shard).primary;
+  job->drain(drained, true);
+  work_for(12);
+  EXPECT_EQ(roles_of(drained), 0U);
 }
 
 TEST_P(Shedding, NoCopyGoesToAnotherSlowNode) {

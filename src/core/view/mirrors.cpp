@@ -50,7 +50,8 @@ int View::fitness_to_lead(ShardId shard, NodeId id) const {
   const Distance enough = planted(Bug::way_home_ignores_zones) ? Distance::machine : Distance::zone;
   if (placements_[index_of(shard)].invited == home)
     return 2 * raw(std::min(distance(*this, id, home), enough)) + !(is_vacating(id) || shuns(shard, id));
-  if (is_vacating(id) || shuns(shard, id)) return is_leaving(id) ? -1 : 0;
+  if (is_vacating(id)) return is_leaving(id) ? -2 : -1;
+  if (shuns(shard, id)) return 0;  // It may have to stay, and a drain must end all the same.
   return id == home ? 2 : 1;
 }
 

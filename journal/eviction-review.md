@@ -1,0 +1,62 @@
+# Eviction, read and attacked by somebody who did not write it
+
+[Eviction](eviction.md) is a failover whose loser is alive, busy and in touch. Older failovers seldom met such a node. **No loss, wrong answer, `UNPROTECTED` or wrong expulsion was found.**
+
+## What is promised, and why it should hold
+
+| Promise | The attack | Why it holds |
+|---|---|---|
+| A get shows every fenced write, on either path | The evicted node's ranks read through shared memory, and it does not know yet | The mirror waits out its last grant, as for a silent node. |
+| The same | One shard's lease is withheld, and another's granted | A lease is of two nodes, and covers all their shards. Those that stay have their gets vouched for by the mirror meanwhile. The next grant counts only once the lanes have seen the takeover. |
+| The same, with a frozen clock, a witness, a rank's own socket or a sealed copy | The loser answers for the old epoch | None of these asks why the epoch ended. No shard is evicted during a move. |
+| An accumulate counts once | The loser has applied writes that its mirror lacks | They were never confirmed, and their origins send them again. |
+| One crash loses nothing that was fenced | The takeover names a host over its bound, or one that declines | The shard serves nothing without a new mirror, and the evicted copy stays on record. If no host is left, that copy is dormant and writes wait. |
+| A zone may be lost | The host is in the primary's zone | It must be as far from that as the evicted node was. |
+| A crash finds room for its repairs | Hosts fill up | With room for 5 to 11 copies a node and a share of 4, eviction began at 7. A crash after it left nothing unprotected. |
+| A slow node is no failure | It is expelled | An eviction is no silence. Round trips of up to 1.6 leases, for 60 leases each, failed no node. |
+| Healthy memory carries on without the event log | The takeover cannot land, so the lease stays withheld | Writes need none, and the mirror vouches for gets. |
+| A drain ends | The drained node's partner is slow | **It did not.** See below. |
+
+One promise is smaller than it was. Shedding used to stop a shard for a few round trips. An eviction stops a small one for a repair, and until the event log is back if that fails meanwhile.
+
+## What was found
+
+- **A drain never ended** if its node led a large shard that shunned its mirror, and no host was left. [Mended](bugs/drain_waits_for_shunned_mirror.md).
+- **A pause can cost its whole length** if it strikes the quick holder just after an eviction that found no host. The evicted copy is then dormant, and may not take over until it has rejoined across the slow link.
+  Full nodes have long had that wait, but now a slow link alone leads there. Nothing is lost. It is open, as `open.eviction_without_host`. A host that set its room aside first would avoid it.
+- **Evictions met only one kind of the simulator's faults.** `SIM_SLOW_LINKS` was part of `Nemesis`, so lost machines and zones, frozen clocks, faults in repairs and the stories of one crash had none.
+  Those are the campaigns that demand that nothing is lost and no bystander expelled. All have them now.
+- **No seed caught a takeover under a live lease.** Probably the loser hears the news before the repair ends, so its ranks have no time to read old bytes. The audit now looks at the loser's lease at each eviction, and 48 of the first 100 seeds catch the plant.
+- **A request without cause seldom reaches the dormant copy,** since its node says at once that it keeps up. So we changed the code by hand for one run: two takeovers in three found their host over its bound, none found another, and the node stayed slow.
+  4,300 seeds of five campaigns passed, with 14,719 evictions.
+
+## The runs
+
+The history check ran on the rig with 2 to 3 ms of delay, on four cores of a host with a load near 100. None of this has run on real machines.
+In the aimed jobs one link was cut to a seventh of the usual traffic before each fault. The fault struck as soon as a shard had left, and was drawn towards the slow machine.
+
+| Jobs | Faults, with the slow links | Calls | Violations |
+|---|--:|--:|--:|
+| Two of `scripts/check uneven` | 17 | 1,023,458 | 0 |
+| Two with `FERRY_TRUST_CLOCK=on`: agents stopped under running ranks, cuts, open accesses, the loss of etcd, crashes | 28 | 508,863 | 0 |
+| Watched pools, with deaths after parking | 13 | 162,968 | 0 |
+| Drains, a warned machine and a lost one, with 16 MiB a rank | 14 | 215,155 | 0 |
+| Machines of two nodes | 10 | 296,732 | 0 |
+| Nodes that are 60% full, where no shard left | 10 | 214,265 | 0 |
+
+Three more jobs failed, and say nothing of eviction. In one the agent's file was replaced meanwhile, so its launcher would not restart it. Two, of 12 and 14 ranks, shared the cores with a third job and the simulator.
+Their calls timed out, and they were given up before any fault or eviction. The later jobs were smaller, and ran one at a time.
+
+## The tests that the change replaced
+
+| Test | Verdict |
+|---|---|
+| `sim.moves_that_compete` | It had no successor. [Now a story](bugs/moves_are_withdrawn_for_ever.md). |
+| `AWriteThatIsStuckCountsBeforeItEnds` | Its mechanism stayed, and all 42 stories passed without that. Restored. |
+| A slow node whose own ranks are idle, and one for which all writes wait | Dropped, though both still hold. Restored. |
+| `OneThatTakesMemoryStaysMeanwhile` | Weaker: the node now takes memory four times in a lease, and the old story, with once, fails. That node is late for most of each lease while it allocates nothing, so the eviction is by the rule. |
+| `NothingMovesWhenAllAreEquallyNoisy` | Dropped, and it fails: four leases at six times the usual wait sometimes cost a shard. The manual says four to eight. |
+| `Cluster::run_until` | Sound. It used to stop looking a sixteenth of a lease before its limit. The story that needed that ends at 425 to 443 ms over its 20 runs, and at `fb17c317` at 425 to 439, so it has always been at the edge. |
+| `should_shed` in the check | Stricter. |
+| `faults.shedding.lossy` | As at `fb17c317` again. |
+| `faults.shedding.half_as_fast` | It demanded that no node is called slow. Now that one may be, since it loses copies where it used to deal them. No other may, and no copy may move twice. |
