@@ -14,3 +14,11 @@ foreach(script ${scripts})
   set_tests_properties(open.${name} PROPERTIES WILL_FAIL ON SKIP_RETURN_CODE 77 FIXTURES_REQUIRED installed LABELS open
                                                TIMEOUT 300)
 endforeach()
+
+# A story of the simulator, which counts only for its own symptom.
+if(TARGET sim_scenarios)
+  add_test(NAME open.eviction_without_host
+           COMMAND sim_scenarios --gtest_also_run_disabled_tests --gtest_filter=*AnEvictionThatFoundNoHost*/0)
+  set_tests_properties(open.eviction_without_host PROPERTIES PASS_REGULAR_EXPRESSION "the get waits for the paused node"
+                                                             LABELS open)
+endif()

@@ -225,6 +225,24 @@ TEST_P(Room, AMoveDoesNotGiveWayToAShardThatIsTooLargeForItsNode) {
   EXPECT_EQ(placement(first).mirror, n3);
 }
 
+// An open bug, which tests/open expects. The hosts seem to have room and then fail, so the evicted copy is dormant until
+// it has rejoined, and may not take over. The host could set its room aside before the eviction.
+TEST_P(Room, DISABLED_APauseJustAfterAnEvictionThatFoundNoHostCostsLittle) {
+  start({.node_of = {0, 1, 2, 3}, .rules = {.mirror_width = 1, .lease = kLease, .expel = 24 * kLease}});
+  for (const int node : {2, 3}) job->machines[node].full_until = job->world.now() + kLong;
+  job->store.cut_off(n0, 3 * kLease);  // Or it would say at once that it keeps up.
+  const wire::Relieve request{.shard = shard_of(r0), .epoch = placement(r0).epoch, .is_due = true};
+  bool has_paused = false;
+  job->on_placement = [&](const Placement& shard) {
+    if (shard.dormant && !std::exchange(has_paused, true)) job->pause(shard.primary, kLong);
+  };
+  await([&] { return job->agent(n0).conductor.send(n1, request, {}), has_paused; });
+  job->on_placement = [](const Placement&) {};
+  ASSERT_TRUE(has_paused);
+  issue(r2, get);
+  EXPECT_TRUE(job->run_until([&] { return is_idle(r2); }, kLong / 2)) << "the get waits for the paused node";
+}
+
 // The new mirror's machine runs short, and stays so. The paused node's copy must count again when it is back.
 TEST_P(Room, ACopyThatFailsForMemoryLeavesThePausedNodeItsPlace) {
   start_with_pages({4, 4, 4});
