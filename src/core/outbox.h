@@ -1,6 +1,7 @@
 // All that the protocol core can do to the world. The agent implements it with sockets, and the simulator without.
 #pragma once
 
+#include "base/sys/futex.h"
 #include "base/sys/packet_counts.h"
 #include "core/view/event.h"
 #include "memory/ops/op.h"
@@ -36,6 +37,7 @@ class Outbox {
   virtual void watch_for_exit(NodeId) {}
 
   virtual void wake(Op& op) = 0;
+  virtual void wake_sleepers(std::atomic<std::uint32_t>& word) { wake_all(word); }
 
   // As EventLog::append, which signs it with this agent's name, and EventLog::confirm.
   virtual void propose(Event event) = 0;

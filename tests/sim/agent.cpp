@@ -68,6 +68,7 @@ void AgentThread::transmit(NodeId to, const Message& message, Bytes payload, Net
 
 bool AgentThread::congested(NodeId node) { return around_.network.replies_in_flight(port, node) >= kCongestedAt; }
 void AgentThread::wake(Op& op) { agent_.on_done(op); }
+void AgentThread::wake_sleepers(std::atomic<std::uint32_t>& word) { agent_.on_proof(&word); }
 void AgentThread::confirm(Instant asked) { agent_.conductor.log.confirm(asked); }
 void AgentThread::ring() { wake_at(around_.world.now() + around_.world.random.up_to(around_.config.reaction)); }
 

@@ -52,6 +52,7 @@ class AgentThread : public Actor, public Outbox, protected Network::Receiver {
   bool is_link_full() override { return link_is_full.value_or(around_.world.now() % 8ms < 1ms); }
   bool has_exited(NodeId node) override { return seen_to_exit.contains(node); }
   void wake(Op& op) override;
+  void wake_sleepers(std::atomic<std::uint32_t>& word) override;
   void propose(Event event) override;
   void confirm(Instant asked) override;
   void ring();
@@ -138,6 +139,7 @@ class Agent {
   const NodeMemory memory;
   Heap heap;
   std::function<void(Op&)> on_done;
+  std::function<void(const void* word)> on_proof = [](const void*) {};
   ConductorThread conductor;
   std::deque<LaneThread> lanes;
 };

@@ -34,6 +34,10 @@ Process& Cluster::add_process(Agent& agent, Rank rank) {
     if (process.agent().memory.local_rank_of(op) != process.local_rank) return others(op);
     process.program ? process.program->wake(&op.state) : process.on_done();
   };
+  agent.on_proof = [&process, others = agent.on_proof](const void* word) {
+    others(word);
+    process.program ? process.program->wake(word) : process.on_done();
+  };
   return process;
 }
 

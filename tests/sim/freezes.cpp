@@ -18,8 +18,7 @@ void Freezes::run() {
   cluster_.finish();
 }
 
-// A rank that only reads is never held up by a write, so it asks again as soon as it wakes. Sealed gets go to the lane:
-// libferry asks for a voucher after any other sealed read, but a Process does not.
+// A rank that only reads is never held up by a write, so it asks again as soon as it wakes.
 void Freezes::keep_ranks_busy(Duration duration) {
   using enum Order::What;
   World& world = cluster_.world;
@@ -34,7 +33,7 @@ void Freezes::keep_ranks_busy(Duration duration) {
                       .segment = may_be_sealed ? sealable_ : plain_,
                       .target = target,
                       .strided = random_.one_in(8),
-                      .relayed = may_be_sealed || random_.one_in(4)});
+                      .relayed = random_.one_in(may_be_sealed ? 2 : 4)});
       }
     }
     world.run_for(random_.up_to(kLease / 3));

@@ -182,5 +182,60 @@ TEST_P(Witnessed, AMirrorThatTheOriginCannotReachDelaysOneGet) {
   EXPECT_LT(time_to_get(), kTrip * 3 / 2) << "it is not relied on again";
 }
 
+// A rank reads its node's bytes itself, and the answer to a later question proves its ticket.
+class Ticketed : public Witnessed {
+ protected:
+  Process& reader() { return job->process(r0); }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Ticketed, testing::Combine(kSeeds, testing::Bool()));
+
+TEST_P(Ticketed, ManyGetsShareOneRoundTrip) {
+  slow_all_links();
+  const std::uint64_t reads = reader().direct_reads,
+                      served = job->agent(n0).memory.header().inboxes[0].requests_served.get();
+  for (int i = 0; i < 3; ++i) issue(r0, get);
+  const Duration took = time_to_get(r0);
+  EXPECT_GT(took, kTrip * 3 / 4);
+  EXPECT_LT(took, kTrip * 3 / 2);
+  EXPECT_EQ(reader().direct_reads, reads + 4);
+  EXPECT_EQ(job->agent(n0).memory.header().inboxes[0].requests_served.get(), served);
+}
+
+TEST_P(Ticketed, OldBytesAreFetchedAgainFromTheNewPrimary) {
+  freeze({n0});
+  overwrite();
+  complete(r0, get);
+  EXPECT_EQ(reader().lapsed_tickets, 1U);
+}
+
+// The mirror answers before it takes over, and the answer arrives once the node has woken and drawn another ticket.
+TEST_P(Ticketed, AnAnswerProvesNoLaterTicket) {
+  job->network.slow_down(n1, n0, kTrip);
+  issue(r0, get);
+  pass(kTrip / 2);
+  wakes_at_ = job->world.now() + kFrozenFor;
+  frozen_ = {n0};
+  job->pause(n0, kFrozenFor);
+  job->store.cut_off(n0, kFrozenFor + kLease);
+  pass(kTrip);
+  job->isolate(n0, kFrozenFor + kLease);
+  overwrite();
+  job->agent(n0).thread(0).pause_until(wakes_at_ + kTrip / 2);
+  complete(r0, get);
+}
+
+TEST_P(Ticketed, SealedBytesWaitUntilAnotherMachineAnswers) {
+  all(seal);
+  complete(r0, get);
+  job->isolate(n0, kLease / 2);
+  job->store.cut_off(n0, kLease / 2);
+  const std::uint64_t reads = reader().direct_reads;
+  issue(r0, get);
+  pass(kLease / 4);
+  EXPECT_EQ(reader().direct_reads, reads + 1);
+  EXPECT_FALSE(is_idle(r0));
+  await([&] { return is_idle(r0); });
+}
+
 }  // namespace
 }  // namespace ferry::sim

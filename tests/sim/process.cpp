@@ -194,7 +194,6 @@ Process::Slot& Process::prepare(ShardId shard, const Action& action) {
   op.landing = Place{raw(op.payload) + room / 2};
   op.result = {};
   op.sealing = op.checksum = 0;
-  op.skips_voucher = false;
   std::memset(memory_.at(op.payload), 0, std::min(room, KiB));
   return slot;
 }
@@ -218,7 +217,21 @@ void Process::guess(Slot& get, Bytes bytes) {
 
 void Process::reap() {
   for (Slot& slot : slots_)
-    if (slot.busy && slot.op->is_done()) complete(slot);
+    if (slot.busy && slot.op->is_done() && is_proved(slot)) complete(slot);
+}
+
+// As InFlight does, except that no ticket is ever late.
+bool Process::is_proved(Slot& slot) {
+  if (!slot.ticket || slot.op->result.status != FERRY_OK) return true;
+  slot.ticket.watch();
+  const GetTicket::State state = slot.ticket.state();
+  if (state != GetTicket::State::lapsed) return state == GetTicket::State::proved;
+  world_.trace("a ticket of rank {} has lapsed", raw(rank));
+  ++lapsed_tickets;
+  slot.ticket = {};
+  slot.op->state = Op::watched;
+  relay(slot);
+  return false;
 }
 
 bool Process::is_lost(const Op& op) const {

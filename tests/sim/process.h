@@ -61,7 +61,7 @@ class Process : public Actor {
   std::map<RankSet, std::vector<Outcome>> outcomes;  // By team, in order.
   std::map<RankSet, std::size_t> rounds_entered;
   std::function<void(RankSet team, const Outcome&)> on_outcome;
-  std::uint64_t direct_reads = 0, direct_writes = 0, mirror_reads = 0, cache_hits = 0;
+  std::uint64_t direct_reads = 0, direct_writes = 0, mirror_reads = 0, cache_hits = 0, lapsed_tickets = 0;
   std::uint64_t pools_checked = 0, tasks_repeated = 0, tasks_given_back = 0;
   std::uint64_t mixed_in_repairs = 0, mixed_in_moves = 0, any_lane_reads = 0, right_guesses = 0, wrong_guesses = 0;
   bool guesses = false;  // Its unsealed gets guess what it last fetched. Odd ranks' mixed gets always guess zeros.
@@ -88,6 +88,7 @@ class Process : public Actor {
     WordHistory::Operation* mixed = nullptr;
     std::optional<Read> read;
     std::optional<CacheKey> line;
+    GetTicket ticket{};
     std::vector<std::byte> guess;
   };
   struct Pause : std::suspend_always {
@@ -112,6 +113,8 @@ class Process : public Actor {
   void relay(Slot& slot);
   void guess(Slot& get, Bytes bytes);
   void reap();
+  bool is_proved(Slot& slot);
+  void ring(ShardId shard) { agent_.thread(lane_of(shard, memory_.header().lanes)).ring(); }
   void complete(Slot& slot);
   bool is_lost(const Op& op) const;
   bool is_fenced() const { return std::ranges::none_of(slots_, &Slot::busy); }
@@ -124,8 +127,8 @@ class Process : public Actor {
   Task seal(Allocation* allocation, bool firmly);
   Task unseal(Allocation* allocation);
   Task get(Order order, std::uint64_t sealing, Seal seal, bool is_firm);
-  Task read_mirror(MirrorPath path, Order order, Read read, bool& done);
-  Task read_directly(LocalPath path, Order order, Read read, bool sealed, Seal seal, bool& done);
+  Task read_mirror(MirrorPath path, Order order, std::optional<Words>& found);
+  Task read_directly(LocalPath path, Order order, bool sealed, Seal seal, std::optional<Words>& found);
   Task access(Order order);
   void stray(const Order& order);
   Slot& prepare(const Order& order, const Write& write);

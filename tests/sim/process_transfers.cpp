@@ -117,7 +117,7 @@ Task Process::write_directly(LocalPath path, Slot& slot, bool& done) {
   if (slot.write != nullptr) slot.write->interrupted = false;
   claim.reset();
   if (path.is_logged())
-    agent_.thread(lane_of(op.shard, memory_.header().lanes)).ring();
+    ring(op.shard);
   else
     (void)op.finish(result);
 }
@@ -147,10 +147,9 @@ Task Process::get(Order order, std::uint64_t sealing, Seal seal, bool is_firm) {
                                        .mirrored_here = mirror && !order.relayed,
                                        .cacheable = !order.relayed,
                                        .behind_unapplied_write = has_relayed_writes(read.part.shard)});
-  bool done = false;
-  if (route == GetRoute::shared_memory) co_await read_directly(path, order, read, sealing != 0, seal, done);
-  if (route == GetRoute::local_mirror) co_await read_mirror(mirror, order, read, done);
-  if (done) co_return;
+  std::optional<Words> found;
+  if (route == GetRoute::shared_memory) co_await read_directly(path, order, sealing != 0, seal, found);
+  if (route == GetRoute::local_mirror) co_await read_mirror(mirror, order, found);
 
   // What the node has kept is good only while no collective can have unsealed it behind our back.
   const CacheKey key{order.segment.id, sealing, 0, raw(order.target)};
@@ -158,8 +157,12 @@ Task Process::get(Order order, std::uint64_t sealing, Seal seal, bool is_firm) {
   const auto copy = [&](const std::byte* line) { words = load<Words>(line); };
   if (route == GetRoute::cache && cache_.read(key, copy) && now() < memory_.header().in_job_until.load()) {
     ++cache_hits;
-    co_return model_.end_read(read, words);
+    found = words;
   }
+  const bool asks_voucher = sealing != 0 && memory_.header().doubts_membership && needs_voucher(is_firm, false);
+  const bool asks_mirror = sealing == 0 && found && path.doubts_lease();
+  if (found && !asks_voucher && !asks_mirror) co_return model_.end_read(read, *found);
+
   Slot& slot = prepare(read.part.shard, {.segment = order.segment.id,
                                          .offset = order.segment.start,
                                          .bytes = sizeof(Words),
@@ -170,14 +173,22 @@ Task Process::get(Order order, std::uint64_t sealing, Seal seal, bool is_firm) {
   slot.read = read;
   slot.op->sealing = sealing;
   slot.op->seal = seal;
-  slot.op->skips_voucher = !needs_voucher(is_firm, false);
+  slot.op->needs_no_log = is_firm || asks_voucher;
+  if (asks_mirror) slot.ticket = path.draw_ticket();
+  if (asks_voucher)
+    slot.ticket = GetTicket(memory_.header().inboxes[lane_of(read.part.shard, memory_.header().lanes)].horizon);
+  if (found) {
+    std::ranges::copy(bytes_of(*found), memory_.at(slot.op->landing));
+    slot.op->state = Op::done;
+    co_return ring(read.part.shard);
+  }
   if (sealing != 0 && cache_.wants(key, false)) slot.line = key;
-  if (sealing == 0 && guesses) guess(slot, bytes_of(last_fetched_[read.part.shard]));
   relay(slot);
 }
 
-Task Process::read_directly(LocalPath path, Order order, Read read, bool sealed, Seal seal, bool& done) {
+Task Process::read_directly(LocalPath path, Order order, bool sealed, Seal seal, std::optional<Words>& found) {
   const Segment& segment = order.segment;
+  if (!sealed) path.leave_doubt_to_ticket();
   co_await reach(Point::found_gate);
   if (!path.begin_read(stripes_of(segment.id, segment.start, sizeof(Words)), sealed)) co_return;
   co_await reach(Point::reading);
@@ -189,21 +200,19 @@ Task Process::read_directly(LocalPath path, Order order, Read read, bool sealed,
   if (!path.end_read()) co_return;
   co_await reach(Point::copied);
   if (!path.may_trust([this] { return now(); }, seal)) co_return;
-  done = true;
+  found = words;
   ++direct_reads;
   world_.trace("rank {} has read directly", raw(rank));
-  model_.end_read(read, words);
 }
 
-Task Process::read_mirror(MirrorPath path, Order order, Read read, bool& done) {
+Task Process::read_mirror(MirrorPath path, Order order, std::optional<Words>& found) {
   co_await reach(Point::reading);
   const auto words = load<Words>(path.base() + order.segment.start);
   co_await reach(Point::copied);
   if (!path.may_trust([this] { return now(); })) co_return;
-  done = true;
+  found = words;
   ++mirror_reads;
   world_.trace("rank {} has read its node's mirror", raw(rank));
-  model_.end_read(read, words);
 }
 
 // ---- Direct access ----

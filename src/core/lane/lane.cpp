@@ -227,7 +227,6 @@ bool Lane::read_inbox() {
 void Lane::submit(Op& op) {
   prober_.answer_roll_call();
   const auto work = context_.accept(op);
-  if (work && work->action.only_vouches) return context_.finish(*work, {});
   if (!work || sealed_gets_.submit(*work)) return;
   // Even a get must come after the local writes so far, in case it is sent again to another primary.
   if (Holding* mine = holding(work->shard); mine && mine->primary()) {
@@ -331,8 +330,9 @@ bool Lane::awaits_peers() const {
 
 bool Lane::has_work() const {
   if (context_.inbox.ops.has_ops() || !context_.loopback.empty() || context_.memory.header().is_recalled) return true;
+  if (vouchers_.has_new_tickets()) return true;
   return context_.memory.header().exits != exits_seen_ || std::ranges::any_of(holdings_, [](const auto& entry) {
-           return entry.second.primary() && entry.second.primary()->has_local_writes();
+           return entry.second.primary() && entry.second.primary()->has_local_work();
          });
 }
 

@@ -27,8 +27,8 @@ std::optional<Work> LaneContext::accept(Op& op) {
             .checksum = op.checksum,
             .seal = op.seal,
             .accepted_in = round,
-            .serial = count_on(last_serial_),
-            .skips_voucher = op.skips_voucher};
+            .serial = next_serial(),
+            .needs_no_log = op.needs_no_log};
   const bool is_get = work.action.verb == Verb::get;
   Place start = op.payload;
   if (batch::is_one(work.action))
@@ -64,19 +64,7 @@ Instant LaneContext::next_question() const {
   return now + step - (now.time_since_epoch() + step * raw(self) / 16) % step;
 }
 
-void LaneContext::vouch_for(std::uint64_t serial) {
-  vouched_serial_ = std::max(vouched_serial_, serial);
-  while (!unvouched_.empty() && unvouched_.begin()->first <= serial)
-    finish(unvouched_.extract(unvouched_.begin()).mapped(), {});
-}
-
 void LaneContext::finish(const Work& work, Result result) {
-  const bool has_sealed_bytes = work.action.verb == Verb::get && work.action.has(Action::sealed) && result == Result{};
-  if (doubts_membership && has_sealed_bytes && !work.skips_voucher && work.serial > vouched_serial_) {
-    work.op->has_left_queue.store(true, std::memory_order_relaxed);
-    unvouched_.emplace(work.serial, work);
-    return;
-  }
   FERRY_CHECK(unfinished_ > 0 && (work.action.verb == Verb::get || has_unfinished_writes(work.local_rank)));
   --unfinished_;
   --unfinished_of_[work.local_rank];

@@ -57,8 +57,8 @@ struct Work {
   std::uint64_t checksum;  // As Op::checksum.
   Seal seal;
   std::uint64_t accepted_in;  // LaneContext::round.
-  std::uint64_t serial = 0;   // Counts the ops that its lane has accepted.
-  bool skips_voucher = false;
+  std::uint64_t serial = 0;   // Rises with each op that its lane accepts.
+  bool needs_no_log = false;
 
   // Both work in the op's own buffer, which has room for the plain form. Packing may fail, and then changes nothing.
   void pack(std::byte* scratch);
@@ -116,7 +116,6 @@ class LaneContext {
   std::deque<Envelope> loopback;   // Messages from this lane to itself. They are never lost.
   Instant alarm = kNever;          // The earliest time at which a stream or a log wants to resend.
   std::uint64_t round = 1;         // Rises four times in a lease, while the lane waits for a peer.
-  bool doubts_membership = false;  // As in NodeHeader.
   RepairPace repair_pace;
   RepairOrder repair_order;
   // For each node that has finished an op in this round after over a round: the least Work::accepted_in of those.
@@ -180,21 +179,19 @@ class LaneContext {
 
   // Every op passes through accept once, and then through finish once. A malformed one is refused here.
   std::optional<Work> accept(Op& op);
-  void finish(const Work& work, Result result);  // A sealed get may have to wait for a voucher (vouchers.h).
+  void finish(const Work& work, Result result);
   // The next number for a question. Answers to an earlier agent of this node may yet come, and must match none.
   std::uint64_t count_on(std::uint64_t& last) const {
     return last = std::max(last, wire::sequence_before(view->node(self).joins)) + 1;
   }
   std::uint64_t last_serial() const { return last_serial_; }
-  bool awaits_voucher() const { return !unvouched_.empty(); }
-  void vouch_for(std::uint64_t serial);  // This node was in the job after it had accepted the ops up to that one.
+  std::uint64_t next_serial() { return count_on(last_serial_); }
   bool has_unfinished() const { return unfinished_ > 0; }
   bool has_unfinished(std::uint32_t local_rank) const { return unfinished_of_[local_rank] > 0; }
   bool has_unfinished_writes(std::uint32_t local_rank) const { return unfinished_writes_[local_rank] > 0; }
 
  private:
-  std::uint64_t last_serial_ = 0, vouched_serial_ = 0;
-  std::map<std::uint64_t, Work> unvouched_;  // By serial.
+  std::uint64_t last_serial_ = 0;
   std::size_t unfinished_ = 0;
   std::vector<std::uint32_t> unfinished_of_, unfinished_writes_;  // By local rank.
 };

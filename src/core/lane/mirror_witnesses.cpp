@@ -20,8 +20,9 @@ bool MirrorWitnesses::enlist(const Work& get, const Placement& placement) {
   if (placement.mirror == context_.self) return true;
   Standing& mirror = mirrors_[raw(placement.mirror)];
   if (!mirror.is_relied_on && !begin_trial(mirror)) return false;
-  Horizon& horizon = horizons_.try_emplace(get.shard, Horizon{.epoch = placement.epoch}).first->second;
-  const bool is_covered = mirror.is_relied_on && get.serial <= horizon.asked;
+  Hearing& hearing = hearings_[get.shard];
+  hearing.epoch = placement.epoch;
+  const bool is_covered = mirror.is_relied_on && get.serial <= hearing.horizon.asked;
   if (!is_covered && (to_ask_.empty() || to_ask_.back() != get.shard)) to_ask_.push_back(get.shard);
   return mirror.is_relied_on;
 }
@@ -37,9 +38,10 @@ bool MirrorWitnesses::begin_trial(Standing& mirror) {
 // If this node is the mirror, this very lane would have taken over.
 bool MirrorWitnesses::has_proved(const Work& get, const Placement& placement) const {
   if (placement.mirror == context_.self) return true;
-  const auto horizon = horizons_.find(get.shard);
-  if (horizon == horizons_.end() || horizon->second.epoch != placement.epoch) return false;
-  return get.serial <= horizon->second.proved || (planted(Bug::old_word_of_witness) && horizon->second.proved > 0);
+  const auto found = hearings_.find(get.shard);
+  if (found == hearings_.end() || found->second.epoch != placement.epoch) return false;
+  const std::uint64_t proved = found->second.horizon.proved;
+  return get.serial <= proved || (planted(Bug::old_word_of_witness) && proved > 0);
 }
 
 void MirrorWitnesses::stop_relying_on(NodeId mirror) {
@@ -49,23 +51,23 @@ void MirrorWitnesses::stop_relying_on(NodeId mirror) {
 // A mirror that was ahead of this node's view has ignored its questions.
 void MirrorWitnesses::on_view() {
   mirrors_.resize(context_.view->layout().nodes());
-  std::erase_if(horizons_, [this](const auto& entry) {
+  std::erase_if(hearings_, [this](const auto& entry) {
     return entry.second.epoch != context_.view->placement(entry.first).epoch;
   });
-  std::erase_if(to_ask_, [this](ShardId shard) { return !horizons_.contains(shard); });
-  for (const auto& [shard, horizon] : horizons_)
-    if (horizon.proved < horizon.asked && is_relied_on(context_.view->placement(shard).mirror))
+  std::erase_if(to_ask_, [this](ShardId shard) { return !hearings_.contains(shard); });
+  for (const auto& [shard, hearing] : hearings_)
+    if (hearing.horizon.proved < hearing.horizon.asked && is_relied_on(context_.view->placement(shard).mirror))
       to_ask_.push_back(shard);
 }
 
 bool MirrorWitnesses::on_answer(NodeId from, const wire::Vouch& answer) {
   const ShardId shard = answer.shard;
-  const auto found = horizons_.find(shard);
-  if (found == horizons_.end()) return false;
-  Horizon& horizon = found->second;
-  if (answer.tenure.epoch != horizon.epoch || answer.serial > horizon.asked) return false;
+  const auto found = hearings_.find(shard);
+  if (found == hearings_.end()) return false;
+  auto& [epoch, horizon] = found->second;
+  if (answer.tenure.epoch != epoch || answer.serial > horizon.asked) return false;
   if (from != context_.view->placement(shard).mirror) return false;
-  horizon.proved = std::max(horizon.proved, answer.serial);
+  horizon.prove(answer.serial);
   Standing& mirror = mirrors_[raw(from)];
   if (!mirror.is_relied_on && mirror.tried_at != kNever && answer.serial >= mirror.trial)
     mirror.is_relied_on = context_.outbox.now() < mirror.tried_at + patience_for_vouchers(*context_.view);
@@ -76,7 +78,7 @@ void MirrorWitnesses::send_questions() {
   std::ranges::sort(to_ask_);
   for (auto at = to_ask_.begin(); at != to_ask_.end(); at = std::upper_bound(at, to_ask_.end(), *at)) {
     const Placement placement = context_.view->placement(*at);
-    const std::uint64_t serial = horizons_.at(*at).asked = context_.last_serial();
+    const std::uint64_t serial = hearings_.at(*at).horizon.asked = context_.last_serial();
     context_.send(placement.mirror, wire::AskVouch{serial, tenure_of(placement), *at});
   }
   to_ask_.clear();

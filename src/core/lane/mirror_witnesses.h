@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "core/lane/lane_context.h"
+#include "memory/ops/horizon.h"
 
 namespace ferry {
 
@@ -29,10 +30,10 @@ class MirrorWitnesses {
   void send_questions();                                   // At the end of each turn.
 
  private:
-  // How far the mirror of one epoch has been asked, and has answered. Both are serials of ops, as in Work.
-  struct Horizon {
+  // How far the mirror of one epoch has been asked, and has answered. The tickets are serials of ops, as in Work.
+  struct Hearing {
     std::uint32_t epoch = 0;
-    std::uint64_t asked = 0, proved = 0;
+    Horizon horizon{};
   };
   struct Standing {
     bool is_relied_on = false;
@@ -44,7 +45,7 @@ class MirrorWitnesses {
   bool begin_trial(Standing& mirror);
 
   LaneContext& context_;
-  std::unordered_map<ShardId, Horizon> horizons_;
+  std::unordered_map<ShardId, Hearing> hearings_;
   std::vector<Standing> mirrors_;  // By node.
   std::vector<ShardId> to_ask_;
 };

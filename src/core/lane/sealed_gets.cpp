@@ -29,11 +29,10 @@ bool SealedGets::submit(const Work& work) {
 }
 
 // The log's word that this node is in the job lapses in an election, which the loss of a holder may bring about. But a
-// get under a firm seal needs no such word, and one that waits for a voucher has a better one.
+// get under a firm seal needs no such word, and one with a ticket waits for a better one.
 bool SealedGets::may_trust_any_copy(const Work& get) const {
-  const bool does_without_log = get.skips_voucher || context_.doubts_membership;
   return context_.memory.header().may_trust_seals(context_.outbox.now()) ||
-         (does_without_log && context_.is_in_touch());
+         (get.needs_no_log && context_.is_in_touch());
 }
 
 bool SealedGets::share_fetch(const Work& get) {

@@ -10,14 +10,12 @@ void Vouchers::on_view() {
   const Layout& layout = context_.view->layout();
   shunned_until_.resize(layout.nodes());
   choose_shard(raw(chosen_.value_or(layout.ranks_on(context_.self).front())));
-  context_.doubts_membership = false;
-  for (NodeId node{0}; raw(node) < layout.nodes() && !context_.doubts_membership; node = NodeId{raw(node) + 1})
-    context_.doubts_membership = context_.view->is_live(node) && context_.may_freeze_without(node);
-  // Gets that wait may have been fetched without the log's word.
-  if (!context_.doubts_membership && context_.is_in_job()) context_.vouch_for(context_.last_serial());
+  doubts_membership_ = false;
+  for (NodeId node{0}; raw(node) < layout.nodes() && !doubts_membership_; node = NodeId{raw(node) + 1})
+    doubts_membership_ = context_.view->is_live(node) && context_.may_freeze_without(node);
   if (!chosen_) to_nodes_.reset();
   if (to_nodes_) send_question();  // The panel may be another, or have been ahead of this node's view.
-  if (context_.lane == 0) context_.memory.header().doubts_membership = context_.doubts_membership;
+  if (context_.lane == 0) context_.memory.header().doubts_membership = doubts_membership_;
 }
 
 wire::Tenure Vouchers::tenure_of(Rank rank) const { return ferry::tenure_of(context_.view->placement(shard_of(rank))); }
@@ -87,7 +85,7 @@ void Vouchers::on_answer(NodeId from, const wire::Vouch& answer) {
   answers_[{rank, from}] = answer;
   std::uint64_t serial = answer.serial;
   for (const NodeId node : panel) serial = std::min(serial, answered_by(node, rank));
-  context_.vouch_for(serial);
+  prover_.on_answer(serial);
   if (serial < answer.serial) return;
   if (std::exchange(is_voucher_late_, false) || (to_nodes_ && to_nodes_->serial <= serial)) to_nodes_.reset();
 }
@@ -97,8 +95,10 @@ void Vouchers::on_answer(NodeId from, const wire::Vouch& answer) {
 void Vouchers::poll(Instant now) {
   const Instant confirmed_at =
       context_.memory.header().in_job_until.load() - trusted_part(context_.view->rules().lease);
-  if (to_log_ && confirmed_at >= to_log_->asked_at) context_.vouch_for(std::exchange(to_log_, {})->serial);
-  if (!context_.awaits_voucher()) return;
+  if (to_log_ && confirmed_at >= to_log_->asked_at) prover_.on_answer(std::exchange(to_log_, {})->serial);
+  if (has_new_tickets()) prover_.cover_new_tickets([this] { return context_.next_serial(); });
+  if (prover_.is_waiting() && !doubts_membership_ && context_.is_in_job()) prover_.pass_all();
+  if (!prover_.is_waiting()) return;
   if (chosen_) ask_nodes(now);
   if (!chosen_ || is_voucher_late_) ask_log(now);
 }

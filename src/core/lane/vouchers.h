@@ -1,11 +1,11 @@
-// Finds out whether this node was still in the job when it was given a sealed get.
+// Finds out whether this node was still in the job when one of its ranks began a sealed get.
 //
 // Sealed bytes hold until an unsealing, and none ends without this node unless it has been expelled. Its clock cannot
-// rule that out, since a machine may be frozen together with its clock. So LaneContext holds each sealed get that has
-// its bytes, until somebody who would know of that has answered a later question. That is the event log, or all other
-// holders of any one mirrored shard, if none knows of a later placement of it. Any number of machines may have been
-// frozen and expelled along with this one. But a shard leaves its holders only if one of them sees it go, and its last
-// holders are never expelled. Without such a shard only the log counts.
+// rule that out, since a machine may be frozen together with its clock. So such a get has a ticket
+// (memory/ops/horizon.h), which somebody who would know of that proves by answering a later question. That is the event
+// log, or all other holders of any one mirrored shard, if none knows of a later placement of it.
+// Any number of machines may have been frozen and expelled along with this one. But a shard leaves its holders only if
+// one of them sees it go, and its last holders are never expelled. Without such a shard only the log counts.
 //
 // One question serves all gets that wait. Mostly it is about a general shard of this node, and so goes to one other.
 #pragma once
@@ -14,6 +14,7 @@
 #include <map>
 
 #include "core/lane/lane_context.h"
+#include "core/lane/prover.h"
 
 namespace ferry {
 
@@ -23,16 +24,17 @@ inline Duration patience_for_vouchers(const View& view) { return std::min<Durati
 
 class Vouchers {
  public:
-  explicit Vouchers(LaneContext& context) : context_(context) {}
+  explicit Vouchers(LaneContext& context) : context_(context), prover_(context.inbox.horizon, context.outbox) {}
 
   void on_view();
   void on_question(NodeId from, const wire::AskVouch& question);
   void on_answer(NodeId from, const wire::Vouch& answer);
   void poll(Instant now);
+  bool has_new_tickets() const { return prover_.has_new_tickets(); }
 
  private:
   struct Question {
-    std::uint64_t serial = 0;  // Of the last op before it.
+    std::uint64_t serial = 0;  // The lane's last before it.
     Instant asked_at;
   };
   struct Panel {
@@ -54,6 +56,8 @@ class Vouchers {
   Duration patience() const { return patience_for_vouchers(*context_.view); }
 
   LaneContext& context_;
+  Prover prover_;
+  bool doubts_membership_ = false;  // As in NodeHeader.
   std::optional<Rank> chosen_;  // Questions are about its shard.
   std::map<std::pair<Rank, NodeId>, wire::Vouch> answers_;
   std::vector<Instant> shunned_until_;  // By node.

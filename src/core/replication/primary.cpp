@@ -40,6 +40,7 @@ bool Primary::poll() {
   if (state_ == State::waiting && repair_) repair_->advance();
   if (state_ == State::waiting && placement_.serves()) release_old_mirror();
   if (move_.step == Move::Step::draining) end_log();
+  ask_for_tickets();
   if (state_ != State::serving || is_handing_over()) return false;
 
   bool worked = has_local_writes();
@@ -146,6 +147,7 @@ void Primary::stop() {
       if (const auto* write = std::get_if<wire::LogWrite>(&entry.message))
         tail_.push_back({*write, Payload(entry.payload.bytes()).keep()});
   gate_.opening = 0;
+  prover_.pass_all();
   gate_.wanted = 0;
   retry_lock_at_ = poll_at_ = kNever;
   bar_gate();
@@ -503,6 +505,18 @@ void Primary::ask_followers() {
   if (waits_for_third_copy()) third_copy_->log.append(wire::LogCutOff{.failures = replica_.cut_off()});
 }
 
+// The gate closes before a move begins, so while a ticket has not lapsed, only the mirror can take over.
+// A ticket follows its rank's earlier writes, so that a direct access then finds them durable.
+void Primary::ask_for_tickets() {
+  if (gate_.opening == 0 || !gate_.in_doubt) return prover_.pass_all();
+  if (!prover_.has_new_tickets()) return;
+  prover_.cover_new_tickets([this] {
+    take_local_log();
+    ask_followers();
+    return log_.end();
+  });
+}
+
 // A dormant copy serves again only after this node has failed, so membership of the job is then the lease.
 // That copy's node also waits out a lease of its own, which needs no store.
 bool Primary::holds_lease() const {
@@ -602,6 +616,7 @@ void Primary::settle(std::uint64_t index, Bytes listed) {
     confirm(write->origin, write->sequence);
   });
   if (!gate_.cut_off.load(std::memory_order_relaxed) && log_.durable() >= cut_off_index_) gate_.cut_off = true;
+  prover_.on_answer(log_.durable());
   release_held();
 }
 

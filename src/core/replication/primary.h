@@ -13,6 +13,7 @@
 #include <deque>
 #include <optional>
 
+#include "core/lane/prover.h"
 #include "core/lane/stream.h"
 #include "core/replication/archiver.h"
 #include "core/replication/repair.h"
@@ -58,6 +59,7 @@ class Primary {
   // Does what has become possible, and returns whether there was anything.
   bool poll();
   bool has_local_writes() const { return gate_.log.has_ops(); }
+  bool has_local_work() const { return has_local_writes() || prover_.has_new_tickets(); }
   Instant next_poll() const { return std::min({retry_lock_at_, poll_at_, archive_at_}); }
   std::uint64_t repair_steps() const { return repair_ ? log_.durable() : 0; }
   void hurry_repair() {
@@ -117,6 +119,7 @@ class Primary {
   bool doubts_clock() const;
   bool can_leave_doubt_to_origin() const;
   void ask_followers();
+  void ask_for_tickets();
   void release_held();
   bool has_lease_from(NodeId node) const { return context_.outbox.now() < context_.memory.entry(node).lease.load(); }
   bool is_durable(StripeSet stripes) const;
@@ -152,6 +155,7 @@ class Primary {
   std::uint32_t last_transfer_ = 0;        // Each invitation is tried once.
   Archiver archiver_{context_, shard_, placement_.epoch, replica_.receipts(), log_};
   RowSnapshots snapshots_;
+  Prover prover_{gate_.horizon, context_.outbox};  // Its questions are entries of log_.
   std::deque<Request> parked_;
   std::deque<HeldReply> held_;
   std::size_t waiting_weight_ = 0;  // Of parked_ and held_.

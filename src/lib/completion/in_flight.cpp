@@ -106,6 +106,7 @@ void InFlight::describe(PendingOp& pending, const OpSlot& slot, Op& op, std::byt
   pending.handler = nullptr;
   pending.guess.reset();
   pending.transport = nullptr;
+  pending.ticket = {};
   pending.local_warning = FERRY_OK;
   pending.is_range_checked = false;
   pending.drops_old_value = false;
@@ -117,7 +118,6 @@ void InFlight::describe(PendingOp& pending, const OpSlot& slot, Op& op, std::byt
   op.shard = slot.shard;
   op.result = {};
   op.checksum = 0;
-  op.has_left_queue.store(false, std::memory_order_relaxed);
 }
 
 // Every shard can give a tally, whichever segments it has. Nobody wants this one.
@@ -167,14 +167,29 @@ void InFlight::poll() {
 
 void InFlight::reap() {
   const Instant before = timed_ops_ > 0 ? std::exchange(reaped_at_, Clock::now()) : Instant{};
+  Instant now{};
   std::erase_if(tracked_, [&](PendingOp* pending) {
-    if (!pending->op->is_done()) return false;
+    if (!pending->op->is_done() || (pending->lacks_only_proof() && !is_proved(*pending, now))) return false;
     if (const Instant start = pending->issued_at; start != kNever)
       --timed_ops_, lateness_.note_wait(before - start, reaped_at_ - start);
     finish(*pending);
     return true;
   });
   if (!held_.empty()) release_held();
+}
+
+// A get whose ticket has lapsed or is late goes to the agent after all, and so outlasts a failover as any other does.
+// `now` is read when it is first needed.
+bool InFlight::is_proved(PendingOp& get, Instant& now) {
+  const GetTicket::State state = get.ticket.state();
+  if (state == GetTicket::State::proved || !get.ticket.can_lapse()) return state == GetTicket::State::proved;
+  if (now == Instant{}) now = Clock::now();
+  if (state == GetTicket::State::waiting && now < get.ticket_due) return false;
+  get.ticket = {};
+  get.kind = PendingOp::Kind::get;
+  get.op->state.store(Op::pending, std::memory_order_relaxed);
+  attachment_.submit(*get.op, attachment_.channel_of(get.slot.shard));
+  return false;
 }
 
 void InFlight::finish(PendingOp& pending) {
@@ -213,7 +228,8 @@ void InFlight::finish(PendingOp& pending) {
 
 void InFlight::deliver_data(const PendingOp& pending) const {
   const Op& op = *pending.op;
-  const bool in_place = pending.kind == PendingOp::Kind::get_in_place || op.landing == Place{};
+  const bool in_place = pending.kind == PendingOp::Kind::get_in_place || pending.kind == PendingOp::Kind::copied_get ||
+                        op.landing == Place{};
   if (in_place || (pending.rows.empty() && pending.handler == nullptr)) return;
   const std::byte* data = attachment_.memory().at(op.landing);
   const Piece wanted{pending.rows, 0};
@@ -238,10 +254,12 @@ void InFlight::sleep_on(Lock& lock, const PendingOp& pending, Duration limit) {
                                  op.action.segment);
   if (pending.transport != nullptr && pending.transport->wait(lock, op, limit)) return;
   thread_local Spinner spinner;
+  const GetTicket ticket = pending.lacks_only_proof() ? pending.ticket : GetTicket{};
   lock.unlock();
-  const auto is_done = [&] { return op.is_done(); };
+  const auto is_done = [&] { return ticket ? ticket.state() != GetTicket::State::waiting : op.is_done(); };
   const auto sleep = [&] {
-    Meters::sleeping_on(op, shard);
+    Meters::sleeping_on(op, shard, ticket ? Wait::Cause::ticket : Wait::Cause::op);
+    if (ticket) return ticket.sleep(limit);
     std::uint32_t state = Op::pending;
     if (op.state.compare_exchange_strong(state, Op::watched) || state == Op::watched)
       sleep_while(op.state, Op::watched, limit);

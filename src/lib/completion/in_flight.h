@@ -95,6 +95,7 @@ class InFlight {
   void describe(PendingOp& pending, const OpSlot& slot, Op& op, std::byte* buffer) const;
   bool ask_for_sign_of_life(ShardId shard);
   bool has_any(const Counts& counts, ShardId shard);
+  bool is_proved(PendingOp& get, Instant& now);
   void finish(PendingOp& pending);
   void deliver_data(const PendingOp& pending) const;
   // These are in held_writes.cpp.

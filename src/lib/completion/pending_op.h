@@ -10,6 +10,7 @@
 #include "lib/node/deadline.h"
 #include "lib/node/op_pool.h"
 #include "lib/patch.h"
+#include "memory/ops/horizon.h"
 
 namespace ferry {
 
@@ -45,6 +46,7 @@ struct PendingOp {
   enum class Kind : std::uint8_t {
     get,            // Its data is copied to `rows`.
     get_in_place,   // The agent writes its data straight into a registered buffer.
+    copied_get,     // The rank has read the bytes itself. Its op counts as done, and is sent only if its ticket fails.
     relayed_write,  // The agent has it, and it may not be applied yet.
     logged_write,   // This rank has applied it in shared memory, and it waits only for the mirror.
     control,        // Defines, reserves or drops a segment. Only its request hears how it went.
@@ -53,7 +55,8 @@ struct PendingOp {
   // The value with which a logged exact sum comes back, unless it had to be applied anew on another copy.
   static constexpr std::int64_t kAppliedHere = 1;
 
-  bool is_get() const { return kind == Kind::get || kind == Kind::get_in_place; }
+  bool is_get() const { return kind == Kind::get || kind == Kind::get_in_place || kind == Kind::copied_get; }
+  bool lacks_only_proof() const { return ticket && op->is_done() && op->result.status == FERRY_OK; }
   bool is_relayed_write() const { return kind == Kind::relayed_write || kind == Kind::control; }
   bool is_write() const { return is_relayed_write() || kind == Kind::logged_write; }
   bool is_diverted() const { return is_write() && destination != slot.shard; }
@@ -80,17 +83,19 @@ struct PendingOp {
   bool is_range_checked;  // As in Write.
   bool drops_old_value;   // An atomic that may tell its caller nothing, and so needs a flush as a put does.
 
+  GetTicket ticket;    // Of a get that is not complete without it.
+  Instant ticket_due;  // If it can lapse, the agent gets the op then.
+
   Cover cover;
   Instant issued_at;  // Of a task's sum or a parked copy. Otherwise kNever.
   bool is_held;       // See held_writes.cpp. Its slot then only names its shard.
   // Its payload, while it is held, or if a lane may add to the one in its buffer.
   std::vector<std::byte> copy;
 
-  // No request in the node's queue is ahead of an op that is on the rank's own socket, or lacks only its voucher.
+  // No request in the node's queue is ahead of an op that is on the rank's own socket, or lacks only a proof.
   Waiting waiting() const {
     const bool is_on_socket = transport != nullptr && transport->has(*op);
-    return is_on_socket || op->has_left_queue.load(std::memory_order_relaxed) ? Waiting::outside_queue
-                                                                              : Waiting::in_queue;
+    return is_on_socket || lacks_only_proof() ? Waiting::outside_queue : Waiting::in_queue;
   }
 };
 

@@ -92,6 +92,7 @@ void Requests::abandon(Lock& lock, RequestId id) {
     pending->request = RequestId::none;
     pending->rows.clear();
     pending->handler = nullptr;
+    pending->ticket = {};
   }
   const auto is_left = [id](const PendingOp& pending) { return pending.request == id; };
   if (has_left_some && in_flight_.wait(lock, Timeout::never(), is_left) != FERRY_OK)

@@ -118,10 +118,10 @@ void Meters::end_wait(Status status) {
   thread_.waiting = false;
 }
 
-void Meters::sleeping_on(const Op& op, ShardId shard) {
+void Meters::sleeping_on(const Op& op, ShardId shard, Wait::Cause cause) {
   Wait& wait = begin_wait(shard);
   wait.op.store(node_memory->place_of(&op), relaxed);
-  wait.cause.store(Wait::Cause::op, relaxed);
+  wait.cause.store(cause, relaxed);
 }
 
 void Meters::sleeping_on_stripes(ShardId shard, StripeSet stripes) {

@@ -30,7 +30,7 @@ class Meters {
   static void name(SegmentId segment, std::uint64_t bytes, const char* name);
 
   // Before each sleep.
-  static void sleeping_on(const Op& op, ShardId shard);
+  static void sleeping_on(const Op& op, ShardId shard, Wait::Cause cause);
   static void sleeping_on_stripes(ShardId shard, StripeSet stripes);
   static void sleeping_on_value(ShardId shard);
   static void sleeping_on_mutex(ShardId shard, Rank holder);

@@ -66,10 +66,7 @@ Status Accesses::begin(const Target& target, std::size_t offset, std::size_t byt
   if (const Status status = refuse_overlap(access, conflict ? *pointer : nullptr)) return status;
   if (conflict) access.copy = {*pointer, [](void*) {}};
   auto path = access.copy || bytes == 0 ? std::nullopt : rma_.reader.path_for_access(target, access.range.end);
-  if (path && (target.segment->sealing == 0 ? path->doubts_lease() : rma_.reader.needs_voucher(target))) {
-    if (const Status status = rma_.reader.ask_lane(target, offset)) return status;
-    path->end_doubt();
-  }
+  if (const Status status = path ? rma_.reader.end_doubt(target, offset, *path) : FERRY_OK) return status;
   if (!path || !open_in_place(access, *path)) {
     if (const Status status = open_in_copy(access, path)) return status;
   }

@@ -16,9 +16,9 @@ Status Reader::get(const Target& target, const Patch& patch, RequestId* request)
         status = get_odd_row(target, *piece.cut_from, piece.rows[0].local);
       return status == FERRY_OK;
     });
-    // Any piece that is fetched brings a voucher along.
+    // Any piece that is fetched brings a ticket along.
     if (status == FERRY_OK && id == RequestId::none && patch.bytes() > 0 && needs_voucher(target))
-      status = ask_voucher(target, id);
+      status = await_proof(target, Piece(Rows{{0, 0, 1, 1}}), nullptr, id);
   } catch (const std::bad_alloc&) {
     status = FERRY_ERR_NO_MEMORY;  // Earlier pieces are in flight, and must be abandoned.
   }
@@ -36,33 +36,65 @@ Status Reader::finish(const Target& target, RequestId request, Status so_far) {
   return refuse_if_timed_out(status, attachment_, target.shard);
 }
 
-Status Reader::ask_lane(const Target& target, std::uint64_t offset) {
+Status Reader::end_doubt(const Target& target, std::uint64_t offset, LocalPath& path) {
+  const bool is_sealed = target.segment->sealing != 0;
+  if (!(is_sealed ? needs_voucher(target) : path.doubts_lease())) return FERRY_OK;
   std::byte unused{};
   const Rows row{{offset, 0, 1, 1}, &unused, 0};
   RequestId request = RequestId::none;
-  const Status status = fetch(target, Piece(row), std::nullopt, request, false);
+  const Status status = await_proof(target, Piece(row), is_sealed ? nullptr : &path, request);
+  if (!is_sealed) path.leave_doubt_to_ticket();
   return finish(target, request, status);
 }
 
-Status Reader::ask_voucher(const Target& target, RequestId& request) {
-  const Action question{
-      .segment = target.segment->id, .bytes = 1, .verb = Verb::get, .flags = Action::sealed, .only_vouches = 1};
-  return fetch_as(target, question, {}, request);
+GetTicket Reader::ask_voucher(ShardId shard) const {
+  const std::uint32_t lane = attachment_.channel_of(shard);
+  const GetTicket ticket(attachment_.memory().header().inboxes[lane].horizon);
+  attachment_.ring(lane);
+  return ticket;
+}
+
+Status Reader::await_proof(const Target& target, const Piece& piece, const LocalPath* path, RequestId& request) {
+  const Action action = piece.describe({.segment = target.segment->id, .verb = Verb::get});
+  Lock lock = in_flight_.lock();
+  PendingOp* pending = nullptr;
+  if (const Status status =
+          in_flight_.reserve(lock, target.shard, action.data_offset() + action.bytes, Timeout::usual(attachment_),
+                             pending, path ? OpUse::get : OpUse::sealed_get))
+    return status;
+  pending->rows.assign(piece.rows.begin(), piece.rows.end());
+  piece.store_runs(pending->buffer);
+  Op& op = *pending->op;
+  op.action = action;
+  op.landing = Place{raw(op.payload) + action.data_offset()};
+  op.sealing = 0;
+  op.seal = {};
+  op.state.store(Op::done, std::memory_order_relaxed);
+  if (request == RequestId::none) request = in_flight_.requests().open();
+  if (path != nullptr) {
+    pending->ticket = path->draw_ticket();
+    attachment_.ring(attachment_.channel_of(target.shard));
+    const Duration patience = 100ms + 2 * attachment_.memory().header().pace.round_trip.load();
+    pending->ticket_due = Clock::now() + std::min(patience, attachment_.settings().timeout / 4);
+  } else {
+    pending->ticket = ask_voucher(target.shard);
+  }
+  in_flight_.track(*pending, PendingOp::Kind::copied_get, request);
+  return FERRY_OK;
 }
 
 Status Reader::fetch_as(const Target& target, const Action& get, std::span<const Rows> rows, RequestId& request) {
   Lock lock = in_flight_.lock();
   PendingOp* pending = nullptr;
-  const OpUse use = get.has(Action::sealed) ? OpUse::sealed_get : OpUse::get;
   const Timeout timeout = Timeout::usual(attachment_);
-  if (const Status status = in_flight_.reserve(lock, target.shard, get.bytes, timeout, pending, use)) return status;
+  if (const Status status = in_flight_.reserve(lock, target.shard, get.bytes, timeout, pending, OpUse::get))
+    return status;
   pending->rows.assign(rows.begin(), rows.end());
   Op& op = *pending->op;
   op.action = get;
   op.landing = op.payload;
   op.sealing = 0;
   op.seal = {};
-  op.skips_voucher = false;
   if (request == RequestId::none) request = in_flight_.requests().open();
   send(*pending, PendingOp::Kind::get, request, false);
   return FERRY_OK;
@@ -115,7 +147,10 @@ Status Reader::get_piece(const Target& target, const Piece& piece, RequestId& re
   const GetRoute route = route_of_get(facts);
   if (route == GetRoute::local_mirror && SharedMemoryRoute::try_get(mirror, piece)) return FERRY_OK;
   if (route == GetRoute::cache) return get_by_lines(target, piece, request);
-  if (route == GetRoute::shared_memory) {
+  if (route == GetRoute::shared_memory && !facts.sealed && path.doubts_lease() && !piece.may_overlap(path.base())) {
+    path.leave_doubt_to_ticket();
+    if (SharedMemoryRoute::try_get(path, *target.segment, piece)) return await_proof(target, piece, &path, request);
+  } else if (route == GetRoute::shared_memory) {
     if (const auto status = routes_.shared_memory.get(path, target, piece)) return *status;
   }
   return fetch(target, piece, std::nullopt, request);
@@ -144,8 +179,7 @@ Place Reader::place_to_land(const Piece& piece) {
   return buffers_.prepare_to_withdraw(in_flight_.gets() + 1) ? registered : Place{};
 }
 
-Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run> line, RequestId& request,
-                     bool may_use_socket) {
+Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run> line, RequestId& request) {
   const std::uint64_t sealing = target.segment->sealing;
   const Rows whole_line{line.value_or(Run{})};
   const Piece asked = line ? Piece(whole_line) : piece;
@@ -177,25 +211,21 @@ Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run
   op.landing = in_place ? registered : Place{raw(op.payload) + action.data_offset()};
   op.sealing = sealing;
   op.seal = sealing != 0 ? target.segment->seal.load() : Seal{};
-  op.skips_voucher = sealing != 0 && skips_voucher(target);
   if (request == RequestId::none) request = in_flight_.requests().open();
-  const GetRoute route =
-      send(*pending, in_place ? PendingOp::Kind::get_in_place : PendingOp::Kind::get, request, may_use_socket);
-  lock.unlock();
-  // The agent asks of its own accord only for what it fetches.
-  return route == GetRoute::own_socket && needs_voucher(target) ? ask_voucher(target, request) : FERRY_OK;
+  if (needs_voucher(target)) pending->ticket = ask_voucher(target.shard);
+  op.needs_no_log = sealing != 0 && (pending->ticket || skips_voucher(target));
+  send(*pending, in_place ? PendingOp::Kind::get_in_place : PendingOp::Kind::get, request, true);
+  return FERRY_OK;
 }
 
 // Decides between the routes that need an op.
-GetRoute Reader::send(PendingOp& pending, PendingOp::Kind kind, RequestId request, bool may_use_socket) {
+void Reader::send(PendingOp& pending, PendingOp::Kind kind, RequestId request, bool may_use_socket) {
   const Action& get = pending.op->action;
   GetFacts facts{.sealed = get.has(Action::sealed), .socket_pays = may_use_socket && routes_.own_socket.pays(get)};
   if (facts.socket_pays && !facts.sealed)
     facts.behind_unfinished_write = !deferred_.is_empty() || in_flight_.has_writes(pending.slot.shard);
-  if (route_of_get(facts) == GetRoute::own_socket && routes_.own_socket.send(pending, kind, request))
-    return GetRoute::own_socket;
-  routes_.via_agent.send(pending, kind, request);
-  return GetRoute::via_agent;
+  if (route_of_get(facts) != GetRoute::own_socket || !routes_.own_socket.send(pending, kind, request))
+    routes_.via_agent.send(pending, kind, request);
 }
 
 }  // namespace ferry

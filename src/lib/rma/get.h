@@ -38,8 +38,8 @@ class Reader {
 
   // The path to the target's first `reach` bytes, if a get of them would go through shared memory.
   std::optional<LocalPath> path_for_access(const Target& target, std::uint64_t reach);
-  // Gets the byte at `offset` through the agent, which answers only once it knows who serves the shard.
-  Status ask_lane(const Target& target, std::uint64_t offset);
+  // Waits for the proof that bytes read through that path need, if any. It holds for the rest of the call.
+  Status end_doubt(const Target& target, std::uint64_t offset, LocalPath& path);
   // Whether sealed bytes count only once another machine has vouched for this node (core/lane/vouchers.h).
   bool needs_voucher(const Target& target) const {
     return target.segment->sealing != 0 && attachment_.memory().header().doubts_membership && !skips_voucher(target);
@@ -60,14 +60,15 @@ class Reader {
   Status get_piece(const Target& target, const Piece& piece, RequestId& request);
   Status get_by_lines(const Target& target, const Piece& piece, RequestId& request);
   Status get_from_line(const Target& target, const Piece& piece, RequestId& request);
-  Status ask_voucher(const Target& target, RequestId& request);
+  GetTicket ask_voucher(ShardId shard) const;
+  // For a piece that the rank has read itself: under a seal, or else through `path`.
+  Status await_proof(const Target& target, const Piece& piece, const LocalPath* path, RequestId& request);
   Place place_to_land(const Piece& piece);  // Or none, for the op's own buffer. It needs the lock.
   // Sends an op for the piece, or for all of `line` if there is one.
-  Status fetch(const Target& target, const Piece& piece, std::optional<Run> line, RequestId& request,
-               bool may_use_socket = true);
+  Status fetch(const Target& target, const Piece& piece, std::optional<Run> line, RequestId& request);
   // Hands the agent just that get, whose bytes then go to `rows`.
   Status fetch_as(const Target& target, const Action& get, std::span<const Rows> rows, RequestId& request);
-  GetRoute send(PendingOp& pending, PendingOp::Kind kind, RequestId request, bool may_use_socket);
+  void send(PendingOp& pending, PendingOp::Kind kind, RequestId request, bool may_use_socket);
   Status finish(const Target& target, RequestId request, Status so_far);
 
   // ---- long_gets.cpp ----

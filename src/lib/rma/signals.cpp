@@ -132,7 +132,7 @@ class ValueWait {
       return std::this_thread::sleep_for(nap);
     }
     Stripe& stripe = stripe_of(path);
-    path.end_doubt();  // No value is read through it.
+    path.leave_doubt_to_ticket();  // No value is read through it.
     // To wait here for the mirror spares a get through the agent.
     const auto has_changed = [&] {
       return stripe.version.load(std::memory_order_relaxed) != version && path.begin_read(stripes(), false);

@@ -36,6 +36,7 @@ struct Inbox {
   Counter remote_gets;  // Of mirrored memory, that it has served to other nodes as a primary.
   Counter bulk_writes;  // That it has taken from ranks, and not finished.
   MirrorLag mirror_lag;
+  alignas(64) Horizon horizon;  // Of sealed gets (core/lane/vouchers.h).
 };
 
 // What lets the lane complete a logged write whose rank has stalled or died in the middle of it.

@@ -106,8 +106,7 @@ struct Action {
   std::uint8_t listed : 1 = 0;  // Each run is one row, all are equally long, and only their offsets are given.
   // A contiguous get or put that is one piece of a stretch. It counts as touching all of that.
   std::uint8_t in_stretch : 1 = 0;
-  std::uint8_t only_vouches : 1 = 0;  // A sealed get that reads nothing, and only waits as one must.
-  std::uint8_t unused : 3 = 0;
+  std::uint8_t unused : 4 = 0;
   std::int32_t quantum_exponent = 0;
   Receipt receipt;                 // Empty unless this is an accumulate of a task.
   std::uint64_t packed_bytes = 0;  // What the data takes in the payload if it is packed (packing.h). Otherwise 0.

@@ -29,8 +29,7 @@ struct alignas(64) Op {
   std::byte small[120];    // Payloads that fit here take no bounce buffer.
   std::uint64_t checksum;  // Of a write's payload, if the rank took it while the bytes were in its cache. Otherwise 0.
   std::atomic<std::uint32_t> open_rows;  // Of a batch (batch.h). 0 once the lane has closed it.
-  bool skips_voucher;                    // Of a sealed get: see needs_voucher in seal.h.
-  std::atomic<bool> has_left_queue;      // Set by the lane once the op waits only for a voucher.
+  bool needs_no_log;                     // Of a sealed get: it has a ticket (horizon.h), or can do without (seal.h).
 
   bool is_done() const { return state.load(std::memory_order_acquire) == done; }
   // Returns whether somebody must be woken.

@@ -11,6 +11,7 @@
 
 #include "base/debug/plant.h"
 #include "base/sys/futex.h"
+#include "memory/ops/horizon.h"
 #include "memory/ops/op.h"
 
 namespace ferry {
@@ -89,6 +90,7 @@ struct Gate {
   // Closed while this node has relayed writes to the shard that are not applied yet.
   alignas(64) OpStack log;
   alignas(64) std::atomic<StripeSet> wanted;  // The lane is waiting for these; ranks let it go first.
+  alignas(64) Horizon horizon;                // Of gets while it is `in_doubt`. The mirror's answers move it on.
   Stripe stripes[64];
   Extent extents[kSegmentSlots];
 

@@ -34,7 +34,9 @@ class LocalPath {
   Gate& gate() const { return *gate_; }
   bool is_logged() const { return logged_; }
   bool doubts_lease() const { return doubts_lease_; }
-  void end_doubt() { doubts_lease_ = false; }  // The lane has answered a get that was sent after this path was made.
+  // What is read from now on counts only once a ticket of this path is proved, whether it was drawn before or after.
+  void leave_doubt_to_ticket() { doubts_lease_ = false; }
+  GetTicket draw_ticket() const { return {gate_->horizon, gate_->opening, opening_}; }
   bool is_open() const { return gate_->opening.load() == opening_ && !(opening_ & Gate::kBarred); }
 
   // ---- Reading takes no lock: begin_read, copy, end_read, and then may_trust with a time taken after the copy. ----

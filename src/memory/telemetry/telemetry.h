@@ -71,7 +71,7 @@ inline constexpr std::size_t kCallKinds = kCallKindNames.size();
 
 // Why a thread sleeps. It stays from the first sleep of a call until the call returns.
 struct Wait {
-  enum class Cause : std::uint32_t { op, stripes, value };
+  enum class Cause : std::uint32_t { op, stripes, value, ticket };
 
   std::atomic<Instant> since;  // Zero if there is none.
   Label<32> call;
