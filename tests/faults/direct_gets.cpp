@@ -96,6 +96,29 @@ TEST(DirectGets, AGetShowsNoWriteThatIsNotMirrored) {
   job.on(0, [=] { EXPECT_EQ(get(memory), 42u); });
 }
 
+// Between machines, only a trusted clock lets gets of mirrored memory that is not sealed take the rank's socket.
+TEST(DirectGets, BetweenTrustedMachinesShowOnlyWhatOutlastsThePrimary) {
+  Shape shape = with_direct_gets(3, 1, "2s");
+  shape.settings.emplace_back("FERRY_TRUST_CLOCK=on");
+  shape.apart = true;
+  Job job(shape);
+  const ferry_address memory = filled(job, 1, 8);
+  await_connection(job, 0, memory);
+  job.on(1, [=] { put(memory, 42), flush(1); });
+  job.pause_agent(2);
+  job.on(1, [=] { put(memory, 43); });
+  job.start(0, [=] { return int64_t(get(memory)); });
+  job.crash_node(1);
+  job.resume(2);
+  const int64_t seen = job.finish(0);
+  EXPECT_TRUE(seen == 42 || seen == 43) << seen;
+  job.expect_failures_reported();
+  job.on(0, [=] { EXPECT_GE(int64_t(get(memory)), seen); });
+  job.await_mirrors();
+  job.on(2, [=] { put(memory, 44), flush(1); });
+  job.on(0, [=] { EXPECT_EQ(get(memory), 44U); });
+}
+
 // Rank 0 asks lane 0 of each node, and the shards of odd ranks belong to lane 1.
 class GetsFromAnotherLane : public testing::Test {
  protected:

@@ -201,6 +201,16 @@ TEST_P(Ticketed, ManyGetsShareOneRoundTrip) {
   EXPECT_EQ(job->agent(n0).memory.header().inboxes[0].requests_served.get(), served);
 }
 
+TEST_P(Ticketed, ASealedGetOnALongLinkWaitsForNoEarlierQuestion) {
+  all(seal);
+  slow_all_links();
+  job->agent(n0).conductor.pause_until(job->world.now() + 4 * kTrip);  // It would measure no round trip here.
+  job->agent(n0).memory.header().pace.round_trip = kTrip;
+  issue(r0, get);
+  pass(kTrip / 4);
+  EXPECT_LT(time_to_get(r0), kTrip * 5 / 4);
+}
+
 TEST_P(Ticketed, OldBytesAreFetchedAgainFromTheNewPrimary) {
   freeze({n0});
   overwrite();

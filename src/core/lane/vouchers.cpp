@@ -14,7 +14,7 @@ void Vouchers::on_view() {
   for (NodeId node{0}; raw(node) < layout.nodes() && !doubts_membership_; node = NodeId{raw(node) + 1})
     doubts_membership_ = context_.view->is_live(node) && context_.may_freeze_without(node);
   if (!chosen_) to_nodes_.reset();
-  if (to_nodes_) send_question();  // The panel may be another, or have been ahead of this node's view.
+  if (to_nodes_) send_question(to_nodes_->serial);  // The panel may be another, or have been ahead of this node's view.
   if (context_.lane == 0) context_.memory.header().doubts_membership = doubts_membership_;
 }
 
@@ -96,7 +96,10 @@ void Vouchers::poll(Instant now) {
   const Instant confirmed_at =
       context_.memory.header().in_job_until.load() - trusted_part(context_.view->rules().lease);
   if (to_log_ && confirmed_at >= to_log_->asked_at) prover_.on_answer(std::exchange(to_log_, {})->serial);
-  if (has_new_tickets()) prover_.cover_new_tickets([this] { return context_.next_serial(); });
+  if (has_new_tickets()) {
+    prover_.cover_new_tickets([this] { return context_.next_serial(); });
+    if (to_nodes_ && context_.memory.header().pace.round_trip.load() > 500us) send_question(context_.last_serial());
+  }
   if (prover_.is_waiting() && !doubts_membership_ && context_.is_in_job()) prover_.pass_all();
   if (!prover_.is_waiting()) return;
   if (chosen_) ask_nodes(now);
@@ -112,9 +115,9 @@ void Vouchers::shun(NodeId silent, Instant now) {
   shunned_until_[raw(silent)] = now + view.rules().lease;
 }
 
-void Vouchers::send_question() {
+void Vouchers::send_question(std::uint64_t serial) {
   for (const NodeId node : panel_of(*chosen_))
-    context_.send(node, wire::AskVouch{to_nodes_->serial, tenure_of(*chosen_), shard_of(*chosen_)});
+    context_.send(node, wire::AskVouch{serial, tenure_of(*chosen_), shard_of(*chosen_)});
 }
 
 void Vouchers::ask_nodes(Instant now) {
@@ -128,7 +131,7 @@ void Vouchers::ask_nodes(Instant now) {
   if (!to_nodes_) {
     if (should_choose_) choose_shard(raw(*chosen_));
     to_nodes_ = {context_.last_serial(), now};
-    send_question();
+    send_question(to_nodes_->serial);
   }
   context_.set_alarm(to_nodes_->asked_at + patience());
 }

@@ -8,6 +8,7 @@
 // one of them sees it go, and its last holders are never expelled. Without such a shard only the log counts.
 //
 // One question serves all gets that wait. Mostly it is about a general shard of this node, and so goes to one other.
+// The next waits for its answer, unless the round trip is long.
 #pragma once
 
 #include <array>
@@ -50,7 +51,7 @@ class Vouchers {
   std::uint64_t answered_by(NodeId node, Rank rank) const;  // The last serial, in the shard's present tenure.
   void choose_shard(std::uint32_t from_rank);
   void shun(NodeId silent, Instant now);
-  void send_question();
+  void send_question(std::uint64_t serial);
   void ask_nodes(Instant now);
   void ask_log(Instant now);
   Duration patience() const { return patience_for_vouchers(*context_.view); }
