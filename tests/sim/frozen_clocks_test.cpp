@@ -218,20 +218,15 @@ TEST_P(Ticketed, OldBytesAreFetchedAgainFromTheNewPrimary) {
   EXPECT_EQ(reader().lapsed_tickets, 1U);
 }
 
-// The mirror answers before it takes over, and the answer arrives once the node has woken and drawn another ticket.
+// The mirror may take over as soon as it has answered.
 TEST_P(Ticketed, AnAnswerProvesNoLaterTicket) {
-  job->network.slow_down(n1, n0, kTrip);
-  issue(r0, get);
-  pass(kTrip / 2);
-  wakes_at_ = job->world.now() + kFrozenFor;
-  frozen_ = {n0};
-  job->pause(n0, kFrozenFor);
-  job->store.cut_off(n0, kFrozenFor + kLease);
-  pass(kTrip);
-  job->isolate(n0, kFrozenFor + kLease);
-  overwrite();
-  job->agent(n0).thread(0).pause_until(wakes_at_ + kTrip / 2);
-  complete(r0, get);
+  slow_all_links();
+  for (const bool is_sealed : {false, true}) {
+    if (is_sealed) all(seal);
+    issue(r0, get);
+    pass(kTrip * 3 / 4);
+    EXPECT_GE(time_to_get(r0), kTrip);
+  }
 }
 
 TEST_P(Ticketed, SealedBytesWaitUntilAnotherMachineAnswers) {
