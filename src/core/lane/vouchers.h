@@ -59,7 +59,7 @@ class Vouchers {
   LaneContext& context_;
   Prover prover_;
   bool doubts_membership_ = false;  // As in NodeHeader.
-  std::optional<Rank> chosen_;  // Questions are about its shard.
+  std::optional<Rank> chosen_;      // Questions are about its shard.
   std::map<std::pair<Rank, NodeId>, wire::Vouch> answers_;
   std::vector<Instant> shunned_until_;  // By node.
   bool should_choose_ = false;          // One of those has answered after all.
