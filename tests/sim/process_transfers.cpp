@@ -183,6 +183,7 @@ Task Process::get(Order order, std::uint64_t sealing, Seal seal, bool is_firm) {
     co_return ring(read.part.shard);
   }
   if (sealing != 0 && cache_.wants(key, false)) slot.line = key;
+  if (sealing == 0 && guesses) guess(slot, bytes_of(last_fetched_[read.part.shard]));
   relay(slot);
 }
 
