@@ -34,7 +34,7 @@ Timers decide only which path a get takes. A get that fails may leave old bytes 
 
 ## When the primary still asks
 
-- The node's own shards, sealed gets that went down the stream, and pieces of a misaligned stretch, whose snapshot should be read once.
+- The node's own shards (since then mostly by [tickets](tickets.md)), sealed gets that went down the stream, and pieces of a misaligned stretch, whose snapshot should be read once.
 - A move, a repair, a dormant copy, or a lease that has lapsed.
 - A mirror that has not yet answered this lane within 50 ms (or an eighth of a lease). It is tried at most twice in a lease, by a question
   that no get waits for. So a first dial, or a mirror that only the primary can reach, delays nothing. Links of over 50 ms gain nothing.

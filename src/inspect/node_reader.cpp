@@ -164,7 +164,7 @@ class NodeReader {
       if (waiter.holders == Ranks{rank}) return;  // It has got them since. A wait is erased only when its call ends.
     } else {
       const Op* op = memory_.checked_op(wait.op);
-      if (op == nullptr || op->is_done()) return;
+      if (op == nullptr || (op->is_done() && wait.cause != Wait::Cause::ticket)) return;
       waiter.what = op->action.segment == SegmentId{} ? collective : op->action.verb == Verb::get ? read : write;
       if (waiter.what == collective) read_team(*op, waiter);
       waiter.array = name_of(op->action.segment);

@@ -70,8 +70,10 @@ TEST_F(Tickets, OfSealedBytesAreNotProvedWhileNobodyAsks) {
   job.on_all([=] { EXPECT_OK(patiently([&] { return ferry_seal(memory.segment); })); });
   job.pause_agent(0);
   job.on(0, [=] { start_gets(memory), expect_no_proof(); });
+  job.start(0, [] { finish_gets(); });
+  await("a status that shows the wait", [&] { return job.status("").find("ferry_wait") != std::string::npos; });
   job.resume(0);
-  job.on(0, [] { finish_gets(); });
+  job.finish(0);
 }
 
 TEST_F(Tickets, GetsOutlastTheLossOfTheMirror) {
