@@ -106,6 +106,7 @@ PLANTS = {
     "flush_without_mirror": [],
     "no_direct_lease_check": [],
     "repair_without_filter": [],
+    "guess_is_not_compared": [],
     "repair_without_receipts": ["moves_under_task"],
     "replay_ignores_tallies": ["death_after_parking"],
     "stale_bytes_kept": ["trouble_in_return"],

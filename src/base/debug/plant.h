@@ -61,7 +61,8 @@ enum class Bug {
   merged_sum_is_parked,
   replay_ignores_tallies,
   newcomer_skips_replay,
-  evict_under_lease
+  evict_under_lease,
+  guess_is_not_compared
 };
 
 #ifdef FERRY_PLANT

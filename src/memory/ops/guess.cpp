@@ -4,6 +4,7 @@
 
 #include "base/data/checksum.h"
 #include "base/debug/check.h"
+#include "base/debug/plant.h"
 
 #ifdef __x86_64__
 #include <immintrin.h>
@@ -84,8 +85,9 @@ void attach_guess(Action& get, Bytes guess, std::uint64_t seed) {
 }
 
 bool has_guessed(const Action& get, Bytes data) {
+  if (!get.has(Action::conditional) || data.size() != get.bytes) return false;
   const Receipt& guess = get.receipt;
-  return get.has(Action::conditional) && data.size() == get.bytes &&
+  return planted(Bug::guess_is_not_compared) ||
          fingerprint_of(data, Word{guess.window} << 32 | guess.first) == Rounds{guess.task, guess.check};
 }
 
