@@ -83,7 +83,7 @@ Without AVX2 ours took 22 µs for 64 KiB, since every word was copied with a var
 and their inner pieces repeat. Changing the bytes before every step would add a round trip to short gets, and would let a peer whose target is busy wait outside the clock. So short gets slide, and long ones are changed.
 
 **The checks.** Half of the history check's drawn jobs now guess, and one thread repeats its gets. With a holder that takes every guess for right (`guess_is_not_compared`), one job broke ten rules, the simulator's first mixed seed failed,
-and so did eight of Global Arrays' tests. A fork, and a recall of the cache during a guess, were only read: the guess is a private copy, and any bytes will do for one.
+and so did eight of Global Arrays' tests. No test noticed a right guess that skips its witness (`guess_without_witness`), since the only one with a frozen clock asked from the holder's own node. One of `Witnessed` now does. A fork, and a recall of the cache during a guess, were only read: the guess is a private copy, and any bytes will do for one.
 
 ## What is left
 

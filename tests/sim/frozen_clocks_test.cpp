@@ -126,6 +126,18 @@ TEST_P(Witnessed, AnOriginThatWasFrozenWithThePrimaryReadsNoOldBytes) {
   complete(kReader, get);
 }
 
+// The old primary still has the bytes that are guessed.
+TEST_P(Witnessed, NorDoesItTakeThatPrimarysWordForAGuess) {
+  job->process(kReader).guesses = true;
+  complete(kReader, get);
+  await([&] { return job->process(kReader).right_guesses == 1; });
+  freeze({n0, kOrigin});
+  overwrite();
+  complete(kReader, get);
+  await([&] { return job->process(kReader).right_guesses + job->process(kReader).wrong_guesses == 2; });
+  EXPECT_EQ(job->process(kReader).wrong_guesses, 1);
+}
+
 // The origin wakes with no view but the old one, and can reach both of that view's holders.
 TEST_P(Witnessed, AMirrorThatHasTakenOverDoesNotVouch) {
   freeze({n0, kOrigin}, n1);

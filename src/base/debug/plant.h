@@ -62,7 +62,8 @@ enum class Bug {
   replay_ignores_tallies,
   newcomer_skips_replay,
   evict_under_lease,
-  guess_is_not_compared
+  guess_is_not_compared,
+  guess_without_witness
 };
 
 #ifdef FERRY_PLANT

@@ -473,7 +473,7 @@ bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
       data = wire::pack_image(std::move(data), replica_.quantum_of(action.segment), reply.format);
     const bool needs_witness = has_lease && get.has_witness && doubts_clock() && can_leave_doubt_to_origin();
     const bool doubts_lease = !has_lease || (doubts_clock() && !needs_witness);
-    reply.needs_witness = needs_witness;
+    reply.needs_witness = needs_witness && !(reply.status == kGuessedRight && planted(Bug::guess_without_witness));
     const bool skips_mirror = needs_witness && planted(Bug::witnessed_before_durable);
     if (!doubts_lease && (stable || is_durable(stripes) || skips_mirror)) {
       context_.send(from, reply, std::move(data));
