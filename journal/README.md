@@ -1,7 +1,7 @@
 # The journal
 
 One page for each decision: the problem, the options with their figures, the choice, and what went wrong on the way.
-A page tells what was known when it was written. [The architecture](../docs/architecture.md) tells how things are now.
+A page tells what was known when it was written. [The architecture](../docs/internals/architecture.md) tells how things are now.
 "The design" is the plan that was drawn up before the first line of code, and a "goal" is a figure that was set before the work began.
 
 | Design | |

@@ -21,7 +21,7 @@ Only the last was built.
 | **Serve until the event is seen, and pass the log from agent to agent** | Until some node has seen it, all are in the old epoch, which works. Once one has, all can learn it without the store. |
 
 The event now comes first, and the stop second. So the event cannot say that the copies are equal, but only that both have every
-durable write. The holders make them equal by themselves. [Recovery](../docs/recovery.md#moving-a-shard-on-purpose) has the steps.
+durable write. The holders make them equal by themselves. [Recovery](../docs/internals/recovery.md#moving-a-shard-on-purpose) has the steps.
 The calls and their answers are gone, and so is the choice of the best two of three: the old primary always stays, so that no third
 node's lease or log matters afterwards. Going home is therefore two moves.
 

@@ -6,7 +6,7 @@ quarter that moves every 5 s, half of all fences took over 0.9 s, against 45 ms 
 
 **What a fence does now.** In a pool it puts a copy of its late sums, with their receipts, into the pool's hidden segment on its own
 node, and returns once that is mirrored. The sums stay on their way, and their task stays in its cell. Only after a death is the copy
-read. [The architecture](../docs/architecture.md#pools-of-tasks) names the parts. No line of the agents changed.
+read. [The architecture](../docs/internals/architecture.md#pools-of-tasks) names the parts. No line of the agents changed.
 
 ## Choices
 

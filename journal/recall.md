@@ -14,7 +14,7 @@ would have to ask each other. A timer is too long whenever everybody is there, a
 
 ## The rules
 
-They are in [docs/recovery.md](../docs/recovery.md#a-store-that-forgets), and `core/canvass/canvass.cpp` is all of them, without I/O. A store tells it two things, how long it
+They are in [docs/recovery.md](../docs/internals/recovery.md#a-store-that-forgets), and `core/canvass/canvass.cpp` is all of them, without I/O. A store tells it two things, how long it
 has been out of touch and whether it lacks what it has delivered, and asks whether it may act (`store/trust.h`). The first draft had five rules. These parts of it changed.
 
 | The draft | What was built | Why |

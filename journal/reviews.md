@@ -413,8 +413,8 @@ and looked for where an element-wise maximum would go. All of this was reading: 
 
 | What had to be guessed | Mended in |
 |---|---|
-| **The recipe for a new write gave wrong answers.** It left out `SharedMemoryRoute::write`, where a maximum would have been a put, on one route only. Nor did it say that the order of verbs matters, or that the protocol's version must rise | [The steps](../docs/data-path.md#adding-a-kind-of-write), and comments at both places |
-| How a get ends, who frees an op, and which functions and messages lie between the files that were named. Deferred writes were not mentioned | The architecture, and [a new section](../docs/data-path.md#from-a-call-to-its-completion) |
+| **The recipe for a new write gave wrong answers.** It left out `SharedMemoryRoute::write`, where a maximum would have been a put, on one route only. Nor did it say that the order of verbs matters, or that the protocol's version must rise | [The steps](../docs/internals/data-path.md#adding-a-kind-of-write), and comments at both places |
+| How a get ends, who frees an op, and which functions and messages lie between the files that were named. Deferred writes were not mentioned | The architecture, and [a new section](../docs/internals/data-path.md#from-a-call-to-its-completion) |
 | That a small job's gets usually skip the agent, and what "small" is | The architecture |
 | "Applied" against "finished", and "the lane is taking such writes just now". Two reasons to relay a write were missing | The tables of routes |
 | What a local get does when its checks fail. One check was said to follow the copy, but comes before it | The data path |

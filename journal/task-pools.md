@@ -60,7 +60,7 @@ A separate review broke the first design four times, always where it kept a rece
 
 Now a copy keeps one **tally** for each cell, and the cell's next task replaces it. That task's writes begin only when its claim is
 durable, so nothing is forgotten on anybody's reading of anything. The sweep, its verb, the deposits and the paging are gone.
-[The architecture](../docs/architecture.md#pools-of-tasks) has the result.
+[The architecture](../docs/internals/architecture.md#pools-of-tasks) has the result.
 
 **What is in a tally?** A rank's writes to one shard apply in order, so we first thought that one number would do. Partial sums spoil
 that: part 7 may have gone to one and been lost, while part 8 went home and arrived. These were weighed on paper.

@@ -1,4 +1,4 @@
-"""docs/architecture.md lists the folders of src/, and each includes only from itself and from those above it."""
+"""docs/internals/architecture.md lists the folders of src/, and each includes only from itself and from those above it."""
 import ast
 import graphlib
 import re
@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 root = Path(__file__).resolve().parents[2]
-layers = re.findall(r"^\| `src/(\w+)` \|", (root / "docs/architecture.md").read_text(), re.MULTILINE)
+layers = re.findall(r"^\| `src/(\w+)` \|", (root / "docs/internals/architecture.md").read_text(), re.MULTILINE)
 folders = {path.name for path in (root / "src").iterdir() if path.is_dir()}
 faults = [f"src/{name} is missing from the tree or from the table" for name in folders ^ set(layers)]
 
@@ -24,7 +24,7 @@ for folder, others in forbidden.items():
                 faults += [f"{path.relative_to(root)} includes from apps/{name}" for name in used if name in of_apps]
 
 # The same holds for the folders of the library.
-lib_layers = re.findall(r"^\| `src/lib/(\w+)` \|", (root / "docs/architecture.md").read_text(), re.MULTILINE)
+lib_layers = re.findall(r"^\| `src/lib/(\w+)` \|", (root / "docs/internals/architecture.md").read_text(), re.MULTILINE)
 lib_folders = {path.name for path in (root / "src/lib").iterdir() if path.is_dir()}
 faults += [f"src/lib/{name} is missing from the tree or from the table" for name in lib_folders ^ set(lib_layers)]
 for i, folder in enumerate(lib_layers):
@@ -45,7 +45,7 @@ def imported_by(path):
 
 # Python's modules import each other in no circle. Each in the table imports, even through others, none below it.
 imports = {path.stem: imported_by(path) for path in (root / "bindings/python/ferry").glob("*.py")}
-modules = re.findall(r"^\| `ferry/(\w+)\.py` \|", (root / "docs/architecture.md").read_text(), re.MULTILINE)
+modules = re.findall(r"^\| `ferry/(\w+)\.py` \|", (root / "docs/internals/architecture.md").read_text(), re.MULTILINE)
 faults += [f"ferry/{name}.py is missing from the tree or from the table"
            for name in {*modules, "tiled_array", "global_array"} if name not in imports or name not in modules]
 try:

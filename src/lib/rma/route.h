@@ -1,5 +1,5 @@
 // The one place that decides how an operation travels. Facts go in and a route comes out; the simulator asks too.
-// The routes themselves are in lib/routes, and docs/architecture.md has them as a table.
+// The routes themselves are in lib/routes, and docs/internals/architecture.md has them as a table.
 //
 // Every default is the cautious value, so a caller may leave out a fact that would be dear to learn. A route can still
 // fail to take the operation, as when a gate closes or the cache misses. The caller then asks again without the fact

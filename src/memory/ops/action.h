@@ -15,7 +15,7 @@ namespace ferry {
 inline constexpr std::size_t kMaxPayload = 256 * KiB;
 inline constexpr std::size_t kMaxSegmentBytes = (std::size_t{1} << 43) - 1;
 
-// The order matters: the tests below and is_well_formed compare verbs. docs/data-path.md says how to add one.
+// The order matters: the tests below and is_well_formed compare verbs. docs/internals/data-path.md says how to add one.
 enum class Verb : std::uint8_t {
   get,
   put,
