@@ -24,6 +24,9 @@ One promise is smaller than it was. Shedding used to stop a shard for a few roun
 - **A drain never ended** if its node led a large shard that shunned its mirror, and no host was left. [Mended](bugs/drain_waits_for_shunned_mirror.md).
 - **A pause can cost its whole length** if it strikes the quick holder just after an eviction that found no host. The evicted copy is then dormant, and may not take over until it has rejoined across the slow link.
   Full nodes have long had that wait, but now a slow link alone leads there. Nothing is lost. It is open, as `open.eviction_without_host`. A host that set its room aside first would avoid it.
+- **A job of two nodes can hang for good,** without any eviction, if a lane of one sticks for good and their link is slow for a while. `SIM_SLOW_LINKS` seeds 13679 and 14257 showed it, of about 20,000.
+  Strain during a silence excuses all of it (`Expulsions::must_give_way`), and both seeds pass without that line. The stuck node has a dormant copy, so it does not expel itself, and its questions in the log pass for signs of life.
+  It is open, as `open.stuck_lane_after_strain`. We found no fixed story. To excuse no node that says that it ails should mend it, but a healthy machine whose connections are stuck after strain says the same, so the ping must tell which ailment.
 - **Evictions met only one kind of the simulator's faults.** `SIM_SLOW_LINKS` was part of `Nemesis`, so lost machines and zones, frozen clocks, faults in repairs and the stories of one crash had none.
   Those are the campaigns that demand that nothing is lost and no bystander expelled. All have them now.
 - **No seed caught a takeover under a live lease.** Probably the loser hears the news before the repair ends, so its ranks have no time to read old bytes. The audit now looks at the loser's lease at each eviction, and 48 of the first 100 seeds catch the plant.
@@ -38,13 +41,16 @@ In the aimed jobs one link was cut to a seventh of the usual traffic before each
 | Jobs | Faults, with the slow links | Calls | Violations |
 |---|--:|--:|--:|
 | Two of `scripts/check uneven` | 17 | 1,023,458 | 0 |
-| Two with `FERRY_TRUST_CLOCK=on`: agents stopped under running ranks, cuts, open accesses, the loss of etcd, crashes | 28 | 508,863 | 0 |
-| Watched pools, with deaths after parking | 13 | 162,968 | 0 |
+| Three with `FERRY_TRUST_CLOCK=on`: agents stopped under running ranks, cuts, open accesses, the loss of etcd, crashes | 43 | 824,062 | 0 |
+| Two with watched pools, and deaths after parking | 24 | 345,861 | 0 |
 | Drains, a warned machine and a lost one, with 16 MiB a rank | 14 | 215,155 | 0 |
 | Machines of two nodes | 10 | 296,732 | 0 |
 | Nodes that are 60% full, where no shard left | 10 | 214,265 | 0 |
 
-Three more jobs failed, and say nothing of eviction. In one the agent's file was replaced meanwhile, so its launcher would not restart it. Two, of 12 and 14 ranks, shared the cores with a third job and the simulator.
+Two more broke the rule `progress`, and no other: one with drains and a lost machine, and one with newcomers that lost a zone. Both had to finish two rounds within about a minute while a link still had 15 or 8 Mbit/s.
+The silent machines were expelled, no shard was at risk, and calls on the slow machine went on ending, after seconds each. We take that for slowness, but did not run them longer. So zones and newcomers have passed beside evictions only in the simulator.
+
+Three others failed, and say nothing of eviction. In one the agent's file was replaced meanwhile, so its launcher would not restart it. Two, of 12 and 14 ranks, shared the cores with a third job and the simulator.
 Their calls timed out, and they were given up before any fault or eviction. The later jobs were smaller, and ran one at a time.
 
 ## The tests that the change replaced

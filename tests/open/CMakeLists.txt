@@ -22,3 +22,11 @@ if(TARGET sim_scenarios)
   set_tests_properties(open.eviction_without_host PROPERTIES PASS_REGULAR_EXPRESSION "the get waits for the paused node"
                                                              LABELS open)
 endif()
+
+# Of two nodes, one has a stuck lane for good, and their link is slow for a while. Strain in a silence excuses all of it
+# (Expulsions::must_give_way), and a node with a dormant copy does not expel itself. A change can give the seed another story.
+if(TARGET ferry-sim)
+  add_test(NAME open.stuck_lane_after_strain COMMAND ferry-sim --seeds 13679..13679)
+  set_tests_properties(open.stuck_lane_after_strain PROPERTIES ENVIRONMENT SIM_SLOW_LINKS=1 LABELS open
+                       PASS_REGULAR_EXPRESSION "hangs in" SKIP_REGULAR_EXPRESSION ", 0 failed")
+endif()
