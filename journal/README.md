@@ -130,6 +130,8 @@ A page tells what was known when it was written. [The architecture](../docs/inte
 | [eviction](eviction.md) | A holder for which writes wait loses that shard, in place of deals, laggards and link tests |
 | [resting](resting.md) | A slow node runs fewer ranks |
 | [winning-back](winning-back.md) | Where the time goes with a cipher; polling, lanes, OCB, and batches that lost |
+| [tickets](tickets.md) | Local gets that share one question, in place of four mechanisms |
+| [eviction-review](eviction-review.md) | Trying to break eviction |
 | [guesses](guesses.md) | Gets that carry a fingerprint of a kept copy |
 | [parking-review](parking-review.md) | Trying to break parking, and a gap in the history check |
 | [shards-review](shards-review.md) | Trying to break the further shards |

@@ -149,6 +149,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A move hid a half-failure](drain_hides_half_failure.md)
 - [`ferry drain` handed its order to a paused launcher](drain_order_goes_to_paused_launcher.md)
 - [`ferry drain` called a piped secret empty](drain_reads_piped_secret_twice.md)
+- [A drain never ended beside a slow node](drain_waits_for_shunned_mirror.md)
 - [A double crash just after the start was waited for without end](early_double_crash_is_waited_for.md)
 - [A copy that was accepted could not be filled](earmarked_memory_is_refused.md)
 - [einsum rounded its scale before it multiplied](einsum_rounds_its_scale.md)
@@ -404,6 +405,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A move gave up a healthy mirror for a dead node](move_lands_on_dead_node.md)
 - [Nobody said that the log had moved](move_of_log_goes_untold.md)
 - [Two moves were begun and withdrawn for ever](moves_are_withdrawn_for_ever.md)
+- [An MPI operator that calls ferry hangs a wait (open)](mpi_callback_deadlocks_in_wait.md)
 - [Under MPI, the job ended with its first agent](mpi_job_ends_with_first_agent.md)
 - [A job without a launcher was let in though it would run out of descriptors](mpi_job_outgrows_descriptors.md)
 - [An MPI job applied bytes that a relay had changed](mpi_job_takes_changed_traffic.md)
