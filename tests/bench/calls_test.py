@@ -66,9 +66,11 @@ def fortran_calls():
 def python_calls():
     """Functions, methods, indexing and arithmetic. A view's arithmetic is NumPy's, on what __array__ gets."""
     import ferry
-    verbs = "add sub mul truediv floordiv mod pow matmul and or xor".split()
-    arithmetic = {f"__{side}{verb}__" for verb in verbs for side in ("", "r", "i")} | {"__neg__", "__abs__"}
-    calls = set()
+    verbs = "add sub mul truediv floordiv mod pow matmul and or xor lshift rshift divmod".split()
+    arithmetic = {f"__{side}{verb}__" for verb in verbs for side in ("", "r", "i")}
+    arithmetic |= {"__neg__", "__pos__", "__abs__", "__invert__"}
+    calls = {f"linalg.{name}" for name in ferry.linalg.__all__}
+    calls |= {f"GlobalArray.__{comparison}__" for comparison in "lt le gt ge eq ne".split()}
     for name, thing in [*((name, getattr(ferry, name)) for name in ferry.__all__), ("Pool", ferry.pool.Pool)]:
         if not inspect.isclass(thing):
             calls |= {name} if callable(thing) else set()

@@ -19,16 +19,17 @@ import numpy as np
 from cases import CASES, Action, Case, Plan, Prepared, add_numpy, numbers, same
 
 
-def scene_of(side: int, seed: int, folder: str) -> Any:
-    a, b = numbers((side, side), seed, 0), numbers((side, side), seed, 1)
+def scene_of(side: int, seed: int, folder: str, values: Action) -> Any:
+    a, b = (values(numbers((side, side), seed, stream)) for stream in (0, 1))
     return types.SimpleNamespace(a=a, b=b, x=b, v=numbers(side, seed, 2), w=numbers((side, 64), seed, 3), folder=folder,
                                  new_path=(f"{folder}-{number}" for number in itertools.count()))
 
 
 def row(plan: Plan, calls: str, work: str, action: Action, plain: Action | None = None, *, place: str = "all",
-        before: Action = lambda s: None, tile: tuple[int, int] | None = None) -> None:
+        before: Action = lambda s: None, tile: tuple[int, int] | None = None, values: Action = lambda x: x) -> None:
     """`plain` is the same in NumPy, if that is spelt differently. Both must give the same answer, and leave the same
-    `a`. An action whose answer takes time to fetch returns a function that does so. Only rank 0 checks."""
+    `a`. An action whose answer takes time to fetch returns a function that does so. Only rank 0 checks.
+    `values` makes each of `a` and `b` from a matrix of whole numbers."""
     in_numpy = plain or action
 
     def fetched(answer: Any) -> Any:
@@ -40,18 +41,18 @@ def row(plan: Plan, calls: str, work: str, action: Action, plain: Action | None 
             def is_right(answer: Any) -> bool:
                 if ferry.rank() != 0:
                     return True
-                model = scene_of(side, plan["seed"], f"{folder}-model")
+                model = scene_of(side, plan["seed"], f"{folder}-model", values)
                 right = in_numpy(model)
                 return (right is None or same(fetched(answer), fetched(right))) and same(s.a.get(), model.a)
 
-            s = scene_of(side, plan["seed"], folder)
+            s = scene_of(side, plan["seed"], folder, values)
             s.a, s.b, s.v, s.w = ferry.array(s.a, tile=tile), ferry.array(s.b, tile=tile), *map(ferry.array, (s.v, s.w))
             before(s)
             yield lambda: action(s), is_right
 
         given = f"{side}x{side}"
         CASES.append(Case("Python", calls, work, place, size, given, {"interface": "NumPy", "place": place}, prepare))
-        add_numpy(work, place, size, lambda folder: scene_of(side, plan["seed"], folder), in_numpy)
+        add_numpy(work, place, size, lambda folder: scene_of(side, plan["seed"], folder, values), in_numpy)
 
     add("small", 58 + plan["small"])
     add("large", math.isqrt(plan["large"] * plan["ranks"]))
@@ -98,11 +99,11 @@ def add_reads_and_writes(plan: Plan) -> None:
     alone("GlobalArray.accumulate", "a.accumulate(..., x)", accumulate_x, add_x)
 
 
-def add_operators(plan: Plan, name: str, sign: str) -> None:
-    apply, update = getattr(operator, name), getattr(operator, f"i{name}")
-    row(plan, f"GlobalArray.__{name}__", f"a {sign} b", lambda s: apply(s.a, s.b))
-    row(plan, f"GlobalArray.__r{name}__", f"2 {sign} a", lambda s: apply(2, s.a))
-    row(plan, f"GlobalArray.__i{name}__", f"a {sign}= -1", lambda s: update(s.a, -1))
+def add_operators(plan: Plan, name: str, sign: str, step: int = -1, **options: Any) -> None:
+    apply, update = getattr(operator, f"__{name}__"), getattr(operator, f"__i{name}__")
+    row(plan, f"GlobalArray.__{name}__", f"a {sign} b", lambda s: apply(s.a, s.b), **options)
+    row(plan, f"GlobalArray.__r{name}__", f"2 {sign} a", lambda s: apply(2, s.a), **options)
+    row(plan, f"GlobalArray.__i{name}__", f"a {sign}= {step}", lambda s: update(s.a, step), **options)
 
 
 def negate_tiles(s: Any) -> None:

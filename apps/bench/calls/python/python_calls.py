@@ -7,6 +7,7 @@ from typing import Any
 
 import array_rows
 import ferry
+import numeric_rows
 import scatter_rows
 import segment_rows
 import signal_rows
@@ -72,6 +73,7 @@ def main() -> None:
     scatter_rows.add_rows(plan)
     segment_rows.add_rows(plan)
     array_rows.add_rows(plan)
+    numeric_rows.add_rows(plan)
     if "cases" in plan:
         run(plan)
     else:
