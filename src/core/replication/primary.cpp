@@ -464,7 +464,6 @@ bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
     context_.send(from, retry_of(get));
   } else {
     context_.inbox.requests_served += found;
-    context_.inbox.remote_gets += found && from != context_.self && !is_unmirrored(shard_);
     Payload data = found ? read(action, runs) : Payload();
     const bool may_pack = found && from != context_.self && get.rank_connection == 0;
     if (has_guessed(action, data.bytes()))

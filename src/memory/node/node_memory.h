@@ -33,7 +33,6 @@ struct Inbox {
   std::atomic<std::uint32_t> answered_call;             // The last NodeHeader::roll_call that the lane has seen.
   Counter requests_served, bytes_sent, bytes_received, merges, retries;
   Counter busy_ns;      // How long a lane has worked, page faults included. Polling and sleeping do not count.
-  Counter remote_gets;  // Of mirrored memory, that it has served to other nodes as a primary.
   Counter bulk_writes;  // That it has taken from ranks, and not finished.
   MirrorLag mirror_lag;
   alignas(64) Horizon horizon;  // Of sealed gets (core/lane/vouchers.h).
