@@ -25,6 +25,7 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: ranks that run ahead keep their room in a pool](late_thread_finds_pool_without_room.md)
 - [Open: lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
 - [Open: a long collective keeps 4 MiB for each rank](long_collective_keeps_its_room.md)
+- [Open: an MPI operator that calls ferry hangs a wait](mpi_callback_deadlocks_in_wait.md)
 - [Open: a long put with an odd end waits for an overfull mirror](odd_row_waits_for_overfull_mirror.md)
 - [Open: an outage of the log and a crash stop the fences of healthy memory](outage_and_crash_stop_healthy_fences.md)
 - [Open: Python's writes, gathers, fences and collectives hear Ctrl-C only when they return](python_calls_miss_ctrl_c.md)
@@ -405,7 +406,6 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A move gave up a healthy mirror for a dead node](move_lands_on_dead_node.md)
 - [Nobody said that the log had moved](move_of_log_goes_untold.md)
 - [Two moves were begun and withdrawn for ever](moves_are_withdrawn_for_ever.md)
-- [An MPI operator that calls ferry hangs a wait (open)](mpi_callback_deadlocks_in_wait.md)
 - [Under MPI, the job ended with its first agent](mpi_job_ends_with_first_agent.md)
 - [A job without a launcher was let in though it would run out of descriptors](mpi_job_outgrows_descriptors.md)
 - [An MPI job applied bytes that a relay had changed](mpi_job_takes_changed_traffic.md)

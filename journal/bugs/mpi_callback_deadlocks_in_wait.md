@@ -1,4 +1,4 @@
-# An MPI operator that calls ferry hangs a wait (open)
+# Open: an MPI operator that calls ferry hangs a wait
 
 **How it shows.** A program begins `MPI_Iallreduce` with an operator of its own, which calls `ferry_get`, and then enters `ferry_barrier`. The rank hangs.
 The last release ran that program.

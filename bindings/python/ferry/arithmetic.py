@@ -274,7 +274,10 @@ def require_zeros_where_absent(a: TiledArray, values_of: Callable[[Block], Any],
 def operand(value: Any) -> Any:
     if isinstance(value, (np.matrix, np.ma.MaskedArray)):
         raise TypeError(f"a {type(value).__name__} has arithmetic of its own: for a plain array's, pass np.asarray(x)")
-    return value if isinstance(value, TiledArray) else np.asarray(value)
+    array = value if isinstance(value, TiledArray) else np.asarray(value)
+    if array.dtype == object:
+        raise TypeError(f"a {type(value).__name__} of Python objects is no operand: pass a dense array of numbers")
+    return array
 
 
 def describe(*items: Any) -> tuple[Any, ...]:

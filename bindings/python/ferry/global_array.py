@@ -33,6 +33,8 @@ def _operator(ufunc: Any) -> Method:
 def _equality(ufunc: np.ufunc) -> Method:
     def compare(a: GlobalArray, x: Any) -> Any:
         swallowed.raise_swallowed(a)
+        if type(x).__module__.startswith("scipy.sparse"):  # Older versions of SciPy do this before they ask.
+            x = x.todense()
         return ufunc is np.not_equal if x is None else applied(ufunc, a, x)
     return compare
 

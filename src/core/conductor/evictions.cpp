@@ -77,7 +77,7 @@ NodeId Evictions::choose_host(ShardId id, NodeId slow, Instant now) const {
   for (const ShardId other : view_.shards())
     if (const Placement shard = view_.placement(other); shard.is_being_repaired()) ++repairs[shard.mirror];
   const std::uint64_t lot = scramble(scramble(raw(id)) + view_.placement(id).epoch);
-  return std::ranges::max({hosts[lot % hosts.size()], hosts[scramble(lot) % hosts.size()]}, {},
+  return std::ranges::max(hosts[lot % hosts.size()], hosts[scramble(lot) % hosts.size()], {},
                           [&](NodeId node) { return std::pair(-repairs[node], places[raw(node)]); });
 }
 
