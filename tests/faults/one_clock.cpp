@@ -79,25 +79,19 @@ TEST(OneClock, ForHeldWritesBehindAGetThatAFailoverCompletes) {
   job.finish(0);
 }
 
-// A task's accumulate is deferred behind a put to the paused node's unmirrored memory. Its own destination has moved,
+// A signal is deferred behind its data, which goes to the paused node's unmirrored memory. Its own shard has moved,
 // and answers a neighbour all the while.
 TEST(OneClock, ForAThreadBehindAWriteThatWaitsForAnotherShard) {
   Job job({3, 2, {"FERRY_TIMEOUT=4s", "FERRY_LEASE=500ms", "FERRY_EXPEL=1h"}});
   const ferry_address sum = {job.allocate(8), 2, 0}, word = {job.allocate(8), 2, 0};
   const ferry_address unmirrored = {job.allocate(8, {.unmirrored = true}), 2, 0};
-  static ferry_tasks pool;
-  static int64_t task;
-  job.on_all([=] { ASSERT_OK(patiently([=] { return ferry_tasks_begin(1, &sum.segment, 1, &pool); })); });
-  job.on_all([] { EXPECT_OK(ferry_tasks_unwatch(pool)); });
-  job.on(0, [] { EXPECT_OK(patiently([] { return ferry_tasks_next(pool, &task); })); });
+  static constexpr int64_t kOne = 1;
   job.pause_node(1);
   job.on(0, [=] {
-    const int64_t one = 1;
-    put(unmirrored, 1);
-    EXPECT_STATUS(ferry_accumulate(sum, &one, sizeof one, FERRY_INT64, nullptr, nullptr), FERRY_ERR_TIMEOUT);
+    EXPECT_STATUS(ferry_put_signal(unmirrored, &kOne, sizeof kOne, sum, 1, FERRY_SIGNAL_ADD), FERRY_ERR_TIMEOUT);
   });
   job.start(0, [=] {
-    const auto put_word = [=] { expect_end_within(6500ms, [=] { return ferry_put(word, &task, 8, nullptr); }); };
+    const auto put_word = [=] { expect_end_within(6500ms, [=] { return ferry_put(word, &kOne, 8, nullptr); }); };
     const std::jthread first(put_word);
     std::this_thread::sleep_for(200ms);
     const std::jthread second(put_word);
@@ -106,9 +100,9 @@ TEST(OneClock, ForAThreadBehindAWriteThatWaitsForAnotherShard) {
   job.finish(0);
   job.resume(1);
   job.on_all([=] {
-    EXPECT_OK(patiently([] { return ferry_tasks_next(pool, &task); }));
-    EXPECT_OK(patiently([] { return ferry_tasks_end(pool); }));
+    EXPECT_OK(patiently(ferry_barrier));
     EXPECT_EQ(get(sum), 1u);
+    EXPECT_EQ(get(unmirrored), 1u);
   });
 }
 
