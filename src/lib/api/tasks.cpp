@@ -212,6 +212,7 @@ Status with_pool(const char* call, ferry_tasks handle, Body body) {
   return outlasting_timeouts(call, [&](Client& client) {
     const bool is_open = client.pool && raw(client.pool->plan().id) == handle.id;
     if (const Status status = require(is_open, "the pool has ended, or never began")) return status;
+    Deadline::announce_delays();
     return body(client, *client.pool);
   });
 }

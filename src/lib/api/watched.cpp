@@ -1,6 +1,5 @@
 #include "lib/api/watched.h"
 
-#include <cstdio>
 #include <cstdlib>
 #include <thread>
 
@@ -12,8 +11,6 @@ namespace {
 
 enum class Caller { may_not_look, raises, insists };
 [[gnu::tls_model("initial-exec")]] constinit thread_local Caller caller = Caller::may_not_look;
-// It outlasts a call, since each test of a request that has timed out is a new call, and times out at once.
-[[gnu::tls_model("initial-exec")]] constinit thread_local Instant quiet_until{};
 
 constexpr Duration kNap = 10ms;  // A refusal for lack of memory comes at once.
 
@@ -79,10 +76,7 @@ bool Repeats::go_on(Status status) {
   if (status == FERRY_ERR_NO_MEMORY && waited_ >= settings.timeout) return false;
   if (waited_ >= settings.longest_wait || Deadline::last_delay() == Delay::given_up)
     return add_to_report("ferry gave up after FERRY_GIVE_UP"), false;
-  if (now >= quiet_until && settings.log != "error" && settings.log != "off") {
-    quiet_until = now + settings.timeout / 2;
-    std::fprintf(stderr, "ferry: rank %d still waits: %s\n", ferry_rank(), ferry_last_error());
-  }
+  say_still_waiting(the_client->attachment, ferry_last_error());
   std::this_thread::sleep_for(kNap);
   return true;
 }

@@ -1,5 +1,7 @@
 #include "lib/node/deadline.h"
 
+#include <cstdio>
+
 namespace ferry {
 namespace {
 
@@ -14,7 +16,25 @@ bool may_await_holder(const Attachment& attachment, ShardId shard) {
   return attachment.memory().entry(shard).awaits_holder || (now >= until && now - attachment.settings().expel < until);
 }
 
+// It outlasts a call, since each test of a request that has timed out is a new call, and times out at once.
+[[gnu::tls_model("initial-exec")]] constinit thread_local Instant quiet_until{};
+
+void announce_silence(const Attachment& attachment, ShardId shard) try {
+  if (Clock::now() < quiet_until) return;
+  say_still_waiting(attachment, ("no answer from " + attachment.describe(shard)).c_str());
+} catch (const std::bad_alloc&) {
+  say_still_waiting(attachment, "no answer from a node");
+}
+
 }  // namespace
+
+void say_still_waiting(const Attachment& attachment, const char* reason) {
+  const Settings& settings = attachment.settings();
+  const Instant now = Clock::now();
+  if (now < quiet_until || settings.log == "error" || settings.log == "off") return;
+  quiet_until = now + settings.timeout / 2;
+  std::fprintf(stderr, "ferry: rank %u still waits: %s\n", raw(attachment.rank()), reason);
+}
 
 Status Deadline::advance(const Attachment& attachment, std::optional<ShardId> shard, Duration step, Duration limit,
                          Waiting waiting) {
@@ -72,7 +92,11 @@ Status Deadline::judge_collective(const Attachment& attachment, std::optional<Sh
   }
   if (shard && may_await_holder(attachment, *shard)) waited_ = {};
   const bool gives_up = stuck_ >= settings.timeout + settings.longest_wait;
-  if (!gives_up && waited_ < limit) return FERRY_OK;
+  if (!gives_up && waited_ < limit) {
+    if (call_.announces_delays && shard && stuck_ >= settings.timeout && awaited_holder_)
+      announce_silence(attachment, *shard);
+    return FERRY_OK;
+  }
   call_.delay = gives_up ? Delay::given_up : Delay::silence;
   return FERRY_ERR_TIMEOUT;
 }

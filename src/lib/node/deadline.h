@@ -39,6 +39,8 @@ class Deadline {
   }
   // The call ends after so long, if that is sooner.
   static void cut_short(Duration limit) { call_.limit = limit; }
+  // If it outlasts a timeout because memory awaits a silent holder, it says so, as a call that is repeated does.
+  static void announce_delays() { call_.announces_delays = true; }
   static Duration spent() { return call_.spent + call_.slowest_piece; }
   static ShardId last_awaited() { return call_.awaited; }
   static Delay last_delay() { return call_.delay; }
@@ -57,7 +59,7 @@ class Deadline {
     std::optional<ShardId> answered_last;
     Duration limit;  // Or 0.
     ShardId awaited;
-    bool has_issued, has_seen_repair, has_seen_risk;
+    bool has_issued, has_seen_repair, has_seen_risk, announces_delays;
     Delay delay;
   };
   [[gnu::tls_model("initial-exec")]] static inline constinit thread_local Call call_{};
@@ -94,6 +96,9 @@ class AmongRanks {
   [[gnu::tls_model("initial-exec")]] static inline constinit thread_local Stage stage_ = Stage::outside;
   Stage outer_;
 };
+
+// Tells the user, unless this thread has done so within half a timeout.
+void say_still_waiting(const Attachment& attachment, const char* reason);
 
 // No limit cuts the wait for an answer shorter than this, or a healthy node could not give it.
 inline Duration time_to_answer(const Settings& settings) {
