@@ -12,7 +12,7 @@
 
 namespace ferry {
 
-template <class Holder>  // It has a `machine`.
+template <class Holder>  // It has a `machine`, and says whether it `is_clogged()`.
 class Budget {
  public:
   void set_limit(std::size_t bytes) { limit_ = bytes; }
@@ -48,11 +48,11 @@ class Budget {
   void wait(Holder& holder) { line_.push_back(&holder); }
   const std::list<Holder*>& line() const { return line_; }
 
-  // Calls take_turn(holder) for those in line that are admitted, in order. It may put the holder back in line.
+  // Calls take_turn(holder) for those in line that are admitted and not clogged, in order. It may put the holder back.
   template <class TakeTurn>
   void serve(TakeTurn take_turn) {
     for (auto turn = line_.begin(); turn != line_.end() && total_ < limit_;) {
-      const bool is_admitted = admits(**turn);
+      const bool is_admitted = admits(**turn) && !(*turn)->is_clogged();
       if (is_admitted) take_turn(**turn);
       turn = is_admitted ? line_.erase(turn) : std::next(turn);
     }

@@ -9,6 +9,7 @@ namespace ferry {
 namespace {
 
 constexpr std::size_t kBulkFrom = 512;  // Below that, asking would cost as much as sending.
+constexpr std::size_t kLeastWindow = 64 * KiB;
 constexpr Duration kLeastReviewGap = 50us, kMostReviewGap = 1ms;
 constexpr Duration kLately = 80ms;  // Well below the 200 ms after which TCP takes a queued packet for lost.
 
@@ -42,9 +43,11 @@ void FlowControl::set_limits(const FlowLimits& limits) {
 
 bool FlowControl::admit(Flow& flow, const Message& header, Bytes payload, Instant now) {
   const std::optional<ShardId> shard = header.handling().in_order_for;
+  if (is_bulk_request(header)) set_window(flow, now);
   if (!is_bulk(header)) {
     if (!shard || !flow.held_by_shard_.contains(*shard)) return true;
-  } else if (flow.held_.empty() && budget_for(header).admits(flow) && !needs_grant(flow, header)) {
+  } else if (flow.held_.empty() && budget_for(header).admits(flow) && !flow.is_clogged() &&
+             !needs_grant(flow, header)) {
     charge(flow, header, now);
     return true;
   }
@@ -72,16 +75,30 @@ bool FlowControl::needs_grant(Flow& flow, const Message& header) {
   return exceeds_allowance();
 }
 
+void FlowControl::set_window(Flow& flow, Instant now) const {
+  const bool is_due = now >= flow.window_set_at_ + limits_.patience;
+  if (is_due || flow.is_clogged()) flow.under_way_ = std::min(flow.under_way_, flow.unacknowledged());
+  if (!is_due) return;
+  const std::uint64_t delivered = flow.written_ - flow.under_way_;
+  const double periods = 1.0 * (now - std::exchange(flow.window_set_at_, now)) / limits_.patience;
+  const auto lately = std::size_t(double(delivered - std::exchange(flow.was_delivered_, delivered)) / periods);
+  if (delivered < std::exchange(flow.was_written_, flow.written_))
+    flow.window_ = std::max(lately, kLeastWindow);
+  else if (flow.window_ != SIZE_MAX)
+    flow.window_ = flow.held_.empty() ? SIZE_MAX : 2 * std::max(lately, kLeastWindow);
+}
+
 void FlowControl::charge(Flow& flow, const Message& header, Instant now) {
   budget_for(header).charge(flow, header.payload_bytes, now);
   flow.under_way_ += header.payload_bytes;
+  flow.written_ += header.payload_bytes;
   flow.credit_ -= std::min<std::size_t>(flow.credit_, header.payload_bytes);
 }
 
 // For a flow that is in neither of the invariant's states.
 void FlowControl::take_next_step(Flow& flow) {
-  FERRY_CHECK(flow.asked_ == 0 && (flow.credit_ == 0 || !flow.held_.empty()));
-  if (flow.held_.empty()) return;
+  FERRY_CHECK(flow.asked_ == 0);
+  if (flow.held_.empty()) return void(flow.credit_ = 0);  // Some may have been for what was discarded.
   if (needs_grant(flow, flow.held_.front().header)) return ask(flow);
   budget_for(flow.held_.front().header).wait(flow);
 }
@@ -103,13 +120,27 @@ void FlowControl::on_grant(Flow& flow, const wire::Grant& grant) {
   take_next_step(flow);
 }
 
+void FlowControl::forget(Flow& flow, const Message& held) {
+  if (const auto shard = held.handling().in_order_for; shard && --flow.held_by_shard_[*shard] == 0)
+    flow.held_by_shard_.erase(*shard);
+  flow.held_bytes_ -= sizeof held + held.payload_bytes;
+  held_bytes_ -= sizeof held + held.payload_bytes;
+}
+
+void FlowControl::discard(Flow& flow, const std::function<bool(const Message&)>& is_stale) {
+  std::deque<Flow::Held> kept;
+  for (Flow::Held& held : flow.held_)
+    if (!kept.empty() && is_stale(held.header))
+      forget(flow, held.header);
+    else
+      kept.push_back(std::move(held));
+  flow.held_ = std::move(kept);
+}
+
 void FlowControl::write_first(Flow& flow, Instant now) {
   const Flow::Held held = std::move(flow.held_.front());
   flow.held_.pop_front();
-  if (const auto shard = held.header.handling().in_order_for; shard && --flow.held_by_shard_[*shard] == 0)
-    flow.held_by_shard_.erase(*shard);
-  flow.held_bytes_ -= sizeof held.header + held.header.payload_bytes;
-  held_bytes_ -= sizeof held.header + held.header.payload_bytes;
+  forget(flow, held.header);
   if (is_bulk(held.header)) charge(flow, held.header, now);
   delay_ += (now - held.since - delay_) / 8;
   flow.write(held.header, held.payload.bytes());
@@ -161,6 +192,7 @@ void FlowControl::review(Instant now) {
   const auto still_owed = [](Flow& flow) { return flow.under_way_ = std::min(flow.under_way_, flow.unacknowledged()); };
   for (Budget<Flow>* budget : {&requests_, &replies_}) budget->review(now, now - limits_.patience, still_owed);
   receiving_.review(now, now - limits_.patience, [](Flow&) { return SIZE_MAX; });
+  for (Flow* flow : requests_.line()) set_window(*flow, now);
   most_replies_to_one_ = replies_.largest_share();
   const bool was_late = under_way() < before / 2;
   review_gap_ = std::clamp(was_late ? review_gap_ / 2 : review_gap_ * 2, kLeastReviewGap, kMostReviewGap);

@@ -12,11 +12,15 @@
 // writes and logs, down to a quarter of the sender's budget. With equal turns, the log of a hot shard would get one
 // part in hundreds, and hold up the fences of the whole job.
 //
+// On a slow link those bytes take seconds, and TCP cannot take any back. So a connection whose requests have waited for
+// a quarter of a lease gets only as many more as it has delivered in that time. The rest can still be discarded.
+//
 // Nothing can deadlock, because both budgets are refunded by the network and the transport alone, and never wait for
 // the protocol. Nothing can leak, because every charge belongs to a connection, and ends with it or by standing still.
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "core/view/view.h"
 #include "net/budget.h"
@@ -30,6 +34,7 @@ class Flow {
   const std::uint64_t machine;
 
   std::size_t held_bytes() const { return held_bytes_; }
+  bool is_clogged() const { return under_way_ >= window_; }
 
  protected:
   explicit Flow(std::uint64_t machine) : machine(machine) {}
@@ -54,6 +59,10 @@ class Flow {
   std::size_t under_way_ = 0;             // No less than the bulk data that is unacknowledged.
   std::size_t asked_ = 0, credit_ = 0;    // For the first held messages. One of the two is 0.
   std::optional<wire::Want> peer_wants_;  // If so, it has a turn to be granted some of that.
+  // Of bulk data: all that has been written, and the totals when the window was last set.
+  std::uint64_t written_ = 0, was_written_ = 0, was_delivered_ = 0;
+  std::size_t window_ = SIZE_MAX;
+  Instant window_set_at_;
 };
 
 struct FlowLimits {
@@ -76,6 +85,8 @@ class FlowControl {
   void on_message(Flow& flow, const Message& header, Instant now);
   void on_want(Flow& flow, const wire::Want& want, Instant now);
   void on_grant(Flow& flow, const wire::Grant& grant);
+  // Of the held requests, those that nobody wants any more. The first stays, since its turn or grant may be under way.
+  void discard(Flow& flow, const std::function<bool(const Message&)>& is_stale);
   // Forgets all about a connection that has ended, with what it held.
   void close(Flow& flow, Instant now);
 
@@ -95,6 +106,8 @@ class FlowControl {
   std::size_t under_way() const { return requests_.total() + replies_.total(); }
   bool needs_grant(Flow& flow, const Message& header);
   std::size_t sending_limit() const { return std::clamp(lately_sent_, limits_.least_sending, limits_.most_sending); }
+  void set_window(Flow& flow, Instant now) const;
+  void forget(Flow& flow, const Message& held);
   void charge(Flow& flow, const Message& header, Instant now);
   void take_next_step(Flow& flow);
   void write_first(Flow& flow, Instant now);

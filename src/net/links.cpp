@@ -39,6 +39,15 @@ bool limit_back_off(const Fd& socket) {
   return setsockopt(socket.get(), IPPROTO_TCP, newer_linux::kTcpRtoMaxMs, &most_ms, sizeof most_ms) == 0;
 }
 
+// Its stream or log has begun again in a later epoch, and awaits no answer. But a move hands the old log over.
+bool is_stale(const View& view, const Message& message) {
+  if (const auto write = message.as<wire::Write>()) return write->epoch < view.placement(write->shard).epoch;
+  const auto entry = message.as<wire::LogWrite>();
+  if (!entry) return false;
+  const Placement shard = view.placement(entry->at.shard);
+  return entry->at.epoch < shard.epoch && !shard.is_moving();
+}
+
 }  // namespace
 
 struct Links::Connection final : MessageChannel, Decoder::Sink, Flow {
@@ -98,6 +107,9 @@ void Links::on_view(const View& view) {
   for (auto& [node, peer] : peers_)
     for (Connection* connection : {peer.dialled.get(), peer.accepted.get()})
       if (connection && !view.is_live(node, connection->incarnation)) drop(*connection);
+  for (auto& [node, peer] : peers_)
+    if (peer.dialled && peer.dialled->held_bytes() > 0 && view.node(node).is_slow)
+      flow_control_.discard(*peer.dialled, std::bind_front(is_stale, std::cref(view)));
   // Now the links are idle. Once they are full, a handshake takes many long round trips, or a second for a lost packet.
   for (std::uint32_t node = 0; !had_started && has_started_ && node < view.layout().nodes(); ++node)
     if (is_controlled(NodeId{node}) && view.is_live(NodeId{node}) && !peers_[NodeId{node}].dialled) dial(NodeId{node});

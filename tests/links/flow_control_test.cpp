@@ -291,6 +291,43 @@ TEST_F(FlowControlTest, WhatIsLeftOverOfAGrantGoesBackWithTheNextWant) {
   }
 }
 
+TEST_F(FlowControlTest, WhatASlowLinkCannotCarrySoonCanBeDiscardedAndAMendedOneGetsAllAgain) {
+  Connection& slow = connect(1, 0);
+  FlowLimits generous = kLimits;
+  generous.least_sending = generous.most_sending = generous.allowance = 32 * MiB;
+  lanes_[1].set_limits(generous);
+  slow.pace = 100ms;
+  for (std::uint32_t i = 0; i < 200; ++i, run_for(25ms)) send_write(slow, kBlock, i % 2);
+  EXPECT_LE(slow.dialler.bytes, 8 * kBlock);  // Of the 150 that wait.
+
+  const auto is_for = [](ShardId shard) {
+    return [shard](const Message& message) { return message.as<wire::Write>()->shard == shard; };
+  };
+  lanes_[1].discard(slow.dialler, is_for(ShardId{1}));
+  slow.pace = 1ms;
+  run_for(1s);
+  EXPECT_EQ(std::ranges::count_if(slow.acceptor.received, is_for(ShardId{0})), 100);
+  EXPECT_LE(std::ranges::count_if(slow.acceptor.received, is_for(ShardId{1})), 28);
+  EXPECT_EQ(lanes_[1].held_bytes(), 0U);
+  for (int i = 0; i < 100; ++i) send_write(slow, kBlock);
+  EXPECT_EQ(slow.dialler.bytes, 100 * kBlock);
+}
+
+TEST_F(FlowControlTest, AGrantMayOutliveWhatItWasFor) {
+  Connection& connection = connect(1, 0);
+  for (int i = 0; i < 20; ++i) send_write(connection, kBlock);
+  while (connection.acceptor.received.empty()) step();
+  for (int steps = 0; steps < 20; ++steps, step()) {
+    lanes_[1].discard(connection.dialler, [](const Message&) { return true; });
+    if (steps % 4 == 0)
+      for (int i = 0; i < 8; ++i) send_write(connection, kBlock);
+  }
+  send_write(connection, kBlock);
+  run_for(100ms);
+  EXPECT_EQ(connection.acceptor.received.back().as<wire::Write>()->sequence, writes_);
+  EXPECT_EQ(lanes_[1].held_bytes(), 0U);
+}
+
 TEST_F(FlowControlTest, ConfirmationsPassRepliesHoweverMuchTheyList) {
   Connection& connection = connect(1, 0);
   for (int i = 0; i < 64; ++i) send(connection.acceptor, wire::Data{}, kBlock);
