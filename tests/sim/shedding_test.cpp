@@ -550,6 +550,8 @@ TEST_P(Shedding, ButNotJustBeforeTheFoldOfAPool) {
   set_lag({}, 1);
   work_for(19, kQuiet);
   EXPECT_EQ(roles_of(n1), 0U);
+  EXPECT_TRUE(shift.is_late);
+  work_for(2, kEven);
   EXPECT_FALSE(shift.is_late);
 }
 

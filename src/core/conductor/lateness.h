@@ -31,6 +31,7 @@ class Lateness : ConductorPart {
   Duration wait() const { return wait_; }
   Duration usual_wait() const { return usual_wait_; }  // Of its partners, like the rest.
   bool is_job_quiet() const { return 4 * usual_kib_s_ <= usual_best_kib_s_; }
+  bool receives_little() const { return 3 * inward_kib_s_ < usual_best_kib_s_; }
   std::uint64_t bytes_carried_in(Duration time) const { return usual_best_kib_s_ * KiB * (time / 1ms) / 1000; }
 
   bool is_far_quicker(NodeId partner) const;

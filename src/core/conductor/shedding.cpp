@@ -24,7 +24,8 @@ void Shedding::poll(Instant now) {
   if (lateness_.is_late() && lateness_.debt() >= kLeastPatience) late_at_ = now;
   if (lateness_.is_late() && may_shed) shed(now);
   Shift& shift = memory_.header().shift;
-  shift.is_late = is_slow() && now < late_at_ + lease();
+  // An idle link has no waits, however slow it is.
+  shift.is_late = is_slow() && (now < late_at_ + lease() || (shift.is_late && lateness_.receives_little()));
   if (!lateness_.is_job_quiet() || shift.is_open) busy_at_ = now;
   if (is_slow() && (now < recalled_until_ || may_return(now)))
     propose({.kind = EventKind::keeps_up, .epoch = view_.node(self_).verdicts}, now);
