@@ -55,9 +55,8 @@ If no host is left, the slow node's copy becomes dormant, and rejoins by its tai
 
 ## What remains
 
-- A shard waits for its whole copy, so outside a pool a large one stalls its users for seconds. The patience ignores its size.
+Lossy links, large shards and stale writes [have been seen to since](uneven-machines.md).
+
 - A link between a quarter and the whole of the usual speed loses shards only once its queue is four times the usual. Deals acted earlier, and gained [1.2 to 1.3 times](dealing.md) on such links. That case was not measured again.
-- A link that loses a tenth of its packets mostly keeps its shards, where the old rule took them.
 - A hot shard stays on a link that has been slow from the start, if no other has shown more.
-- Writes that are queued for the slow node still cross its link after the shard has left, and are refused there.
 - If four of eight machines are slow in turn, the others reach their bound before the first has been calm for long enough to host. One run without shards for sums then had a stall of 16 s, whose cause was not found.
