@@ -125,6 +125,7 @@ A page tells what was known when it was written. [The architecture](../docs/inte
 | [epoll-or-io-uring](epoll-or-io-uring.md) | Why lanes stay on epoll |
 | [mirror-operations-or-bytes](mirror-operations-or-bytes.md) | Sending the mirror each accumulate, or an image of a hot block |
 | [either-copy](either-copy.md) | Gets of sealed memory from the mirror, without a lease |
+| [uneven-machines](uneven-machines.md) | No slow or lost machine should set the pace: all parts of that design, measured together. Start here for the next five |
 | [shards-for-sums](shards-for-sums.md) | Shards for sums and for a pool's ledger; why default sums stay; the order of repairs |
 | [parking](parking.md) | A fence parks a copy of what is late |
 | [eviction](eviction.md) | A holder for which writes wait loses that shard, in place of deals, laggards and link tests |

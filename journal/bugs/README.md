@@ -517,6 +517,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A pool took the room that the repair of a group's segment needed](pool_takes_room_of_group.md)
 - [A pool's tallies took the room that a repair needed](pool_takes_room_of_repair.md)
 - [A task's sum was wrong if it only logged an error, or read in another thread](pool_trusts_whoever_asks.md)
+- [A pool waited for a silent holder without a word](pool_waits_in_silence.md)
 - [In Python, a pool's entry point hid a death from the next `ferry.admit`](pools_entry_point_hides_death.md)
 - [What a program printed went into a save](printing_into_a_save.md)
 - [A test of packing failed now and then](probes_count_as_packed_data.md)
