@@ -91,3 +91,34 @@ It passed 6,000 seeds. No ticket is late there: `tests/faults/tickets.cpp` cover
 | `ticket_needs_no_proof` | `--frozen` within 28 seeds, and the `Ticketed` stories |
 | `ticket_outlives_gate` | `--frozen` within 6 seeds, and `OldBytesAreFetchedAgainFromTheNewPrimary` |
 | `answer_proves_later_tickets` | Only `AnAnswerProvesNoLaterTicket`, by the time that a get takes. 2,000 seeds missed it, and so did a first story that tried to hold an answer back through a freeze |
+
+## Review
+
+A second reader looked for stale bytes, endless waits and wrong buffers, and found none. Nothing was changed.
+
+| Doubt | Finding |
+|---|---|
+| An answer to an earlier question | Each batch of tickets gets a new serial or log index, so no question that was already sent can have it |
+| A move away and back, an eviction, a gate that is reused | `Primary::stop` and the first step of a move close the gate. A spare gate keeps its counters, and `pass_all` runs on a doubted gate only while it is closed |
+| A sealed get without a ticket | Only `Reader::fetch` sets `Action::sealed`. A right guess skips the proof, but sealed gets are never guessed |
+| An unsealing or a free | Both wait for `copied_get` too. An abandoned fetch loses its handler with its ticket, so it fills no cache |
+| A get that falls back follows later writes | The model allows that of any get that has not completed |
+| Threads that sleep on a ticket which another reaps | Each has a copy of the ticket, gates stay mapped, and a sleep lasts one slice at most |
+| Unused staging | It costs only speed, and stays |
+
+| Run | Result |
+|---|---|
+| `scripts/check long --delay-ms 2 --jitter-ms 1`, seeds 7100 to 7105 | 64 faults, 3.3 million calls, no violation |
+| The same without delay, seeds 7200 to 7202 | 31 faults, 0.8 million calls, no violation, and the known `held-gets` three times |
+| `ferry-sim --frozen`, seeds 900000 to 901500 | Passed |
+| A throwaway program, below | 3.3 million gets and accesses, 19 freezes and 43 pauses: no wrong word and no error |
+
+The history check freezes no clock, hence that program. It had three nodes on one machine, with `FERRY_TRUST_CLOCK=off`. Four threads of one rank
+read its own memory, sealed and not: contiguous, strided and by vectors, with and without requests, into plain and registered buffers, and by direct access.
+Another rank rewrote that memory and fenced, froze the reader's node with its clock, and paused the third node for 0.25 or 1.6 s to make tickets late.
+With a trusted clock the same program read old bytes, so it can see them.
+
+`freezes.cpp` now sends only half of the sealed gets to the lane, and most local gets no longer reach it. All nine planted bugs of witnesses and tickets are still caught:
+six by `--frozen` within 57 seeds, and `witness_during_move`, `guess_without_witness` and `answer_proves_later_tickets` by their stories.
+
+**Gaps that remain.** The simulator has no late ticket, and its direct accesses draw none. No kept test freezes a clock under several threads.
