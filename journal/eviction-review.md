@@ -66,3 +66,19 @@ Their calls timed out, and they were given up before any fault or eviction. The 
 | `should_shed` in the check | Stricter. |
 | `faults.shedding.lossy` | As at `fb17c317` again. |
 | `faults.shedding.half_as_fast` | It demanded that no node is called slow. Now that one may be, since it loses copies where it used to deal them. No other may, and no copy may move twice. |
+
+## A second reading of the tests
+
+Somebody else then read every change to an older test. These are weaker than at `fb17c317`, and the design does not force it:
+
+| Test | What is lacking |
+|---|---|
+| `NothingMovesWhenAllAreEquallyNoisy` | It had been dropped because it fails. It is back, as `open.mild_spells_move_shards` |
+| `OneThatTakesMemoryStaysMeanwhile` | Its node allocates four times in a lease. With once, as before, it fails |
+| Five stories of lost packets | They are gone, though losses still evict. Nothing checks that losses on all links evict nobody |
+| `Cluster::run_until` | It looks once more at its limit, which gives each wait up to a sixteenth of a lease |
+| `faults.shedding.half_as_fast` | It accepts both that the link is called slow and that it is not |
+| The history check | One eviction that is left from an earlier fault satisfies `should_shed`. A host may take half its share more, where P122 said a quarter |
+| The simulator's pool checker | It excuses a loss by any rank's ledger, and not only by this pool's |
+| `model/parking.pml` | A task has two parts, where `ahead.pml` had three |
+| The fuzzers | They define no shard for sums or for a ledger |

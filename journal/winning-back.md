@@ -25,6 +25,19 @@ Each way to send fewer packets lost or gained nothing, and no standard cipher is
 
 Halcyon's gain is least in the quietest round, where it is 2%: the rules of polling mostly take away bad runs. Uniform traffic, `--full-precision` and NWChem were not timed again.
 
+### With the design for uneven machines
+
+`ed223b32` took turns with `fb17c317`, which has neither that design nor these changes. Thousands of operations a second, and after a slash the µs of CPU for each. The host held up the old code's first run.
+
+| | `fb17c317` | `ed223b32` |
+|---|---|---|
+| Halcyon 4×8 | 245/121, 308/99, 320/97 | 284/108, 322/98, 294/106 |
+| 16×16 | 154/142, 171/133, 171/128 | 146/176, 168/165, 154/178 |
+| `libarmci` 4×8 | 191, 214, 222 | 259, 289, 293 |
+| 16×16 | 120, 115, 127 | 127, 142, 139 |
+
+**So Halcyon has gained nothing in all, and at 16×16 it has lost about a tenth of its rate, for a third more CPU.** The second lane explains about half of that CPU. We have not taken the rest apart.
+
 ## Where the time goes
 
 Percent of the samples, in one profile each.

@@ -21,6 +21,10 @@ if(TARGET sim_scenarios)
            COMMAND sim_scenarios --gtest_also_run_disabled_tests --gtest_filter=*AnEvictionThatFoundNoHost*/0)
   set_tests_properties(open.eviction_without_host PROPERTIES PASS_REGULAR_EXPRESSION "the get waits for the paused node"
                                                              LABELS open)
+  add_test(NAME open.mild_spells_move_shards
+           COMMAND sim_scenarios --gtest_also_run_disabled_tests --gtest_filter=*NothingMovesWhenAllAreEquallyNoisy*)
+  set_tests_properties(open.mild_spells_move_shards PROPERTIES PASS_REGULAR_EXPRESSION "a mild spell has cost a shard"
+                                                               LABELS open)
 endif()
 
 # Of two nodes, one has a stuck lane for good, and their link is slow for a while. Strain in a silence excuses all of it

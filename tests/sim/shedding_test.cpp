@@ -109,6 +109,17 @@ class Shedding : public Scenario {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Shedding, testing::Combine(testing::Range(1, 4), testing::Values(true)));
 
+// An open bug, which tests/open expects. Each link has a mild spell in its turn, and none is slower on average.
+TEST_P(Shedding, DISABLED_NothingMovesWhenAllAreEquallyNoisy) {
+  start_six();
+  for (const NodeId node : nodes()) {
+    set_lag({node}, 2 * kBehind, 2);
+    ASSERT_EQ(work_for(4, kEven), 0U) << "a mild spell has cost a shard";
+    set_lag({}, 2, 2);
+    ASSERT_EQ(work_for(2, kEven), 0U) << "a mild spell has cost a shard";
+  }
+}
+
 // ---- Who is slow ----
 
 TEST_P(Shedding, ASlowNodeLosesItsCopiesAndGetsNoneBackUntilItHasMended) {
