@@ -28,7 +28,7 @@ On two cores of a machine with a load of 80 to 130, so the wall times are noisy.
 | As it is now: 50 pairs of 1.5 s, and 70 pairs of 1 s | 3.7% ± 1.3%, and 1.9% ± 1.7% |
 | The same by `perf`, as a share of all samples | 1.05% in the profile's functions, and about 0.6% in its writing threads, which overlap. The clock and the locks were lost in the noise. |
 
-So the samples say about 2%, and the wall clock 3% ± 1%. That it stays under 3% has yet to be shown on a quiet machine.
+So the samples say about 2%, and the wall clock 3% ± 1%. On a quiet machine of 32 cores, at `ed223b32`, it was **1.8% ± 0.5%**: 24 pairs of verified runs of 3 s at 4×8, by turns, with means of 463,000 and 454,000 operations a second. Those nodes did not count as machines, so nothing was encrypted.
 
 The first version kept spans in a heap, and locked its books at both ends of a call. Its functions took 1.4%, mostly in cache misses,
 since each block of 64 KiB evicts the books. Spans are now appended and halved now and then, and the program's time goes along with the next entry.
