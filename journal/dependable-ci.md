@@ -85,3 +85,8 @@ found all 30 files of two libraries, in 2 CPU seconds in place of 45. conda's pa
 `tests/support/state.sh` waits on the pid file and on `ferry status --json`. Converting a story showed, by reading, a wait that need not wait:
 `members_without_nodes_never_move_log` took "is mirrored, and has two copies" for the end of a repair, but `ferry status` says that of any part of the
 memory. It now demands that no byte is unprotected. The status does not say where the log is, so that is still read from the launchers' lines.
+
+## A failure that is not explained
+
+`launcher.Leaving.ThreeMachinesOutliveAMemberAndThenAnotherMachine` failed in one of three full runs, at `7f40ce5e`: a member of etcd was killed, and the log did not move within a minute. It then passed 96 times on an idle machine, 24 at once.
+`EtcdOutlivesACrashAfterOneMemberHasDiedAndOneHasLeft` has failed once too, under heavy load. Two guesses are untested: the member was started again before anybody missed it, or `9cd596ad`, by which a launcher leaves a late member, hides its death.
