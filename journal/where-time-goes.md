@@ -78,3 +78,11 @@ What can still gain is fewer bytes, and not waiting for the slowest. A claim tak
 | One of 16 is starved by 94% | 0.74, 0.61, 0.69 | 0.85 |
 | The stall when a machine loses power, with 32 MiB; with 512, s | 1.9, 1.9, 2.1; 2.6, 2.9, 2.9 | 1.5 |
 | With 16 nodes a machine; if it is only stopped | 3.1, 2.8, 3.0; 2.9, 3.7, 3.1 | 3 |
+
+## The design for uneven machines, on sixteen and 64
+
+**The questions.** Parking, eviction and resting have run only on the rig, whose links are even unless we say otherwise, cost no processor time and lose packets only when full.
+
+1. On sixteen real machines, whose speeds keep changing, do evictions gain or cost against `a449618c`? Does a healthy job move shards?
+2. How long is the stall when a machine with 16 GiB is destroyed at peak? The rig has room for a thirtieth of that.
+3. What does a machine make among 64, against among 16, and what holds it there? From 32 machines on, a node's buddies are no longer everybody.
