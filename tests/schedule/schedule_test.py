@@ -46,6 +46,12 @@ set_tests_properties(twin PROPERTIES TIMEOUT 60)
 RARELY = r"""
 add_test(rarely sh -c [[for n in 1 2 3 4 5; do mkdir @ROOT@/$n 2>&- && break; done; test $n != 3 || ! echo the third]])
 """
+EXCERPTS = r"""
+add_test(long sh -c [[echo early; echo 'a.cpp:1: Failure'; seq 100000; printf 'last \033\377 words'; false]])
+add_test(passes echo harmless)
+add_test(skips sh -c "echo harmless; exit 77")
+set_tests_properties(skips PROPERTIES SKIP_RETURN_CODE 77)
+"""
 CASES = """
 add_test(a @ROOT@/build/cases --gtest_filter=Suite.A)
 add_test(b @ROOT@/build/cases --gtest_filter=Of/Suite.B/0)
@@ -106,6 +112,15 @@ class Pool(unittest.TestCase):
         self.build("build", TWIN)
         self.build("build-tsan", TWIN)
         self.assertEqual(self.pool(32, "plain", "tsan"), {"twin": "Passed", "twin@tsan": "Passed"})
+
+    def test_a_run_ends_with_excerpts_of_its_failures(self):
+        self.build("build", EXCERPTS)
+        said = subprocess.run([sys.executable, "tests/schedule/report.py", "build"], cwd=self.root, capture_output=True,
+                              text=True)
+        self.assertNotEqual(said.returncode, 0)
+        end = said.stdout.partition("The following tests FAILED")[2]
+        self.assertRegex(end, r"output of long:\s+a.cpp:1: Failure[^:]*100000\s+last .* words\s+Failed:\s+long\n$")
+        self.assertLess(end.count("\n"), 40)
 
     def test_stress_counts_and_keeps_failures(self):
         self.build("build", RARELY)

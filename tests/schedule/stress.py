@@ -13,10 +13,10 @@ import subprocess
 import sys
 import tempfile
 from pathlib import Path
-from xml.etree import ElementTree
 
 import changes
 import plan
+import report
 
 LEAST_CORES = 0.15
 
@@ -63,20 +63,14 @@ def run(pool, tests, fixtures, suffix, numbers):
         for test in tests:
             pool.add(test, suffix, "", f"~{number}")
     pool.write()
-    report = pool.folder / "report.xml"
-    ctest = ["ctest", "--test-dir", pool.folder, "--parallel", "1000", "--timeout", "300", "--output-junit", report,
-             "--test-output-size-failed", str(1 << 24)]
+    ctest = report.ctest_for(pool.folder)
     with subprocess.Popen(ctest, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as running:
         for line in running.stdout:
             if "***" in line and "***Skipped" not in line:
                 print(line, end="", flush=True)
-    for case in ElementTree.parse(report).iter("testcase"):
-        name, skipped = case.get("name"), case.find("skipped")
-        verdict = "passed" if case.get("status") == "run" else "failed"
-        if skipped is not None and skipped.get("message").startswith("SKIP_"):
-            verdict = "skipped"
+    for name, verdict, output in report.results(pool.folder):
         if verdict == "failed":
-            (pool.folder.parent / f"{name.replace('/', '_')[-200:]}.log").write_text(case.findtext("system-out", ""))
+            (pool.folder.parent / f"{name.replace('/', '_')[-200:]}.log").write_text(output)
         if "~" in name:
             yield name.rpartition("~")[0], verdict
 
