@@ -18,7 +18,7 @@ def disturb(name):
 
 
 def add_and_look(name, add):
-    for _ in range(100):  # Until the pause falls within the other's write.
+    while True:  # Until the pause falls within the other's write, as one in twenty does.
         time.sleep(0.02)
         os.kill(pids[1], signal.SIGSTOP)
         time.sleep(0.02)
@@ -32,7 +32,7 @@ def add_and_look(name, add):
             outcome = "raised"
         has_waited = time.monotonic() - began > 0.2
         waking.cancel(), os.kill(pids[1], signal.SIGCONT), ferry.fence()
-        if has_waited:
+        if has_waited or outcome == "old values":
             print(f"{name}: {outcome}", flush=True)
             break
     open(name, "w").close()
