@@ -86,7 +86,17 @@ found all 30 files of two libraries, in 2 CPU seconds in place of 45. conda's pa
 `members_without_nodes_never_move_log` took "is mirrored, and has two copies" for the end of a repair, but `ferry status` says that of any part of the
 memory. It now demands that no byte is unprotected. The status does not say where the log is, so that is still read from the launchers' lines.
 
-## A failure that is not explained
+## Causes of failures by chance
 
-`launcher.Leaving.ThreeMachinesOutliveAMemberAndThenAnotherMachine` failed in one of three full runs, at `7f40ce5e`: a member of etcd was killed, and the log did not move within a minute. It then passed 96 times on an idle machine, 24 at once.
-`EtcdOutlivesACrashAfterOneMemberHasDiedAndOneHasLeft` has failed once too, under heavy load. Two guesses are untested: the member was started again before anybody missed it, or `9cd596ad`, by which a launcher leaves a late member, hides its death.
+CI shows only the end of its output, and so a failure once came without its reason. `tests/schedule/report.py` now ends a run with the last 20 lines of each
+failed test, and with the first complaint of GoogleTest or a sanitizer, which can lie far above those.
+
+| Test | Failed | Cause | Change |
+|---|---|---|---|
+| `stories.python_local_write_is_applied` | 4 of 128 runs under load | It had 100 tries to stop a rank within a write. One in 17 hit, and fewer under load. No answer was wrong. | It goes on until one hits. Old values now fail it in any try, and not only in the one that waited. |
+| `launcher.Leaving.ThreeMachinesOutliveAMemberAndThenAnotherMachine` | 1 of 150 | The killed member was the leader, and the election took so long that its launcher started it again. etcd was then whole, and the log rightly stayed. | A member that is to stay dead loses its disk too. |
+
+**The member that came back.** The failed run had the line of the restart. With the leader killed on purpose, 7 of 40 runs restarted it, and in 4 of those the log stayed. With another
+member paused until the restart, it stayed in 12 of 12. The guess that the others had to miss the member three times was wrong: its launcher announces the death, but in the log, which is silent just then.
+Nor did a launcher that leaves a late member hide anything. `EtcdOutlivesACrashAfterOneMemberHasDiedAndOneHasLeft` once waited in vain for three members, which a restart explains too, though that run's output is lost.
+To accept either outcome would have left the move untested in some runs. The restart has its own test, `ThreeMachinesOutliveAnotherMachineAfterAMemberHasStartedAgain`.

@@ -117,6 +117,12 @@ class Leaving : public testing::Test {
   void signal_member(int machine, int number) const {
     kill(std::stoi(shell(fmt::format("pgrep -x etcd -P {}", machines[machine].pid()))), number);
   }
+  // With its disk, or its launcher would start it again if etcd happened to be silent for two seconds.
+  void destroy_member(int machine) const {
+    shell(fmt::format("pid=$(pgrep -x etcd -P {}) && disk=$(readlink /proc/$pid/cwd)/etcd && kill -STOP $pid && "
+                      "rm -rf $disk && kill -KILL $pid",
+                      machines[machine].pid()));
+  }
   json ask_member(int machine, const std::string& question) const {
     const json decision = json::parse(shell("cat " + shared / ".ferry-*/*/.call"))["decision"];
     const Scratch files;
@@ -129,6 +135,17 @@ class Leaving : public testing::Test {
   bool leads_etcd(int machine) const {
     const json member = ask_member(machine, "maintenance/status");
     return member.value("leader", "") == member.at("header").at("member_id");
+  }
+  // The job starts as soon as most of them do.
+  void await_all_members_working() const {
+    for (int machine = 0; machine < count; ++machine)
+      await("a member to know its leader", [&] {
+        try {
+          return ask_member(machine, "maintenance/status").contains("leader");
+        } catch (const std::runtime_error&) {
+          return false;  // It does not listen yet.
+        }
+      });
   }
   json status() const { return json::parse(shell(FERRY_PROGRAM " status --json " + job)); }
   void await_outlook(const std::string& any) const {
@@ -473,8 +490,24 @@ TEST_F(Leaving, TheLogOutlivesTheMachineThatItHasMovedTo) {
 
 TEST_F(Leaving, ThreeMachinesOutliveAMemberAndThenAnotherMachine) {
   start_all(3, "FERRY_LEASE=3s");
-  signal_member(1, SIGKILL);
+  destroy_member(1);
   await_keeper();
+  crash(0, 2);
+  expect_success_on({1, 2});
+}
+
+// The pause keeps etcd silent, as a slow election does. The log may then stay in it.
+TEST_F(Leaving, ThreeMachinesOutliveAnotherMachineAfterAMemberHasStartedAgain) {
+  start_all(3, "FERRY_LEASE=3s FERRY_LOG=info");
+  await_all_members_working();
+  await("its launcher to hold its disk", [&] {
+    return shell(fmt::format("ls -l /proc/{}/fd || true", machines[1].pid())).find(".wal") != std::string::npos;
+  });
+  signal_member(0, SIGSTOP);
+  signal_member(1, SIGKILL);
+  machines[1].await_output("has started its member of etcd again");
+  signal_member(0, SIGCONT);
+  await_all_members_working();
   crash(0, 2);
   expect_success_on({1, 2});
 }
@@ -619,7 +652,7 @@ TEST_F(Leaving, TheLogStaysInEtcdWhenAllItsFirstMembersLeave) {
 // With the vote of the dead still counted, the crash would leave two members of four.
 TEST_F(Leaving, EtcdOutlivesACrashAfterOneMemberHasDiedAndOneHasLeft) {
   start_all(5, "FERRY_LEASE=3s");
-  signal_member(4, SIGKILL);
+  destroy_member(4);
   expect_to_leave({0});
   await("three members", [&] { return members_known_to(1).size() == 3; });
   crash(1, 2);
@@ -639,14 +672,7 @@ TEST_F(Leaving, TheLogStaysInEtcdIfTwoMembersAreOnlySlow) {
 // As logind empties /dev/shm when the user logs out. A member then ends itself within 30 s.
 TEST_F(Leaving, TheLogLeavesMembersWhoseFilesHaveBeenRemoved) {
   start_all(3, "FERRY_LEASE=3s");
-  for (int machine : {0, 1, 2})
-    await("a leader", [&] {
-      try {
-        return ask_member(machine, "maintenance/status").contains("leader");
-      } catch (const std::runtime_error&) {
-        return false;  // It does not listen yet.
-      }
-    });
+  await_all_members_working();
   for (int machine : {0, 1})
     shell(
         fmt::format("it=$(readlink /proc/$(pgrep -x etcd -P {})/cwd) && test -e $it/key.pem && mv $it $it- && "
@@ -778,7 +804,7 @@ TEST_F(Leaving, ALauncherThatStaysForItsMemberIsToldOfTheEnd) {
 // Their machines are still in the view, as are those that crashed a moment ago.
 TEST_F(Leaving, TheLogMovesIfTheMembersThatStayAreDead) {
   start_all(5, "FERRY_LEASE=3s");
-  for (int machine : {3, 4}) signal_member(machine, SIGKILL);
+  for (int machine : {3, 4}) destroy_member(machine);
   expect_to_leave({0});
   expect_success_on({1, 2, 3, 4});
 }
@@ -799,9 +825,10 @@ TEST_F(Leaving, TheLogStaysInAnEtcdThatStallsAsAWhole) {
 
 TEST_F(Leaving, EtcdsLeaderHandsOverToAMemberThatAnswers) {
   start_all(5, "FERRY_LEASE=3s");
+  await_all_members_working();
   int leader = 0;
   await("a leader", [&] { return leads_etcd(leader = (leader + 1) % count); });
-  signal_member(leader == 0 ? 1 : 0, SIGKILL);
+  destroy_member(leader == 0 ? 1 : 0);
   expect_to_leave({leader});
   program.finish();
   for (int machine = 0; machine < count; ++machine)
