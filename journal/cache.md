@@ -64,3 +64,34 @@ And the run must be long: on 16 real machines an earlier form hit 57% with and w
 - Adding sets used to move nearly every block. With linear hashing a new set takes half of one older set's blocks, and a look also tries those older sets. So no line is lost.
 - A recall comes up to 250 ms after the slack is touched, and a program can fill memory faster. So all caches of a machine together add at most half of its slack
   to their eighths, and none exceeds what its node exposes.
+
+## Later: half of the spare memory
+
+**Problem.** At the full size a machine has 32 GiB, of which about 14 are spare, and the cache took 1 GiB and then crept to 1.5 at 32 MiB a second. A node misses 150 MB a second.
+[Gets are over half of all bytes](bytes-of-an-operation.md).
+
+These figures are KiB of gets for each operation, with 208,000 gets of one node of 256 in each 40 s. They are from a model of the sets and the sketch, except the row that was chosen, which is the shipped class on 7 GiB of real memory.
+
+| | First 40 s | Second | Third | GiB after 40 s of uniform traffic |
+|---|--:|--:|--:|--:|
+| As it was | 21.6 | 19.5 | 18.8 | 1.5 |
+| The same pace, up to 12 GiB | 21.6 | 19.1 | 18.0 | 2.2 |
+| 4 GiB at the sealing | 20.2 | 18.2 | 17.7 | 4 |
+| Eight lines for each miss that finds its set full, up to 7 GiB | 20.4 | 17.4 | 16.8 | 7 |
+| **The same, but each 16 lines must be earned by the second request of a kept block** | **20.4** | **17.4** | **16.8** | 1.8 |
+| No limit at all | 19.9 | 16.3 | 15.1 | |
+
+**A wrong guess: that a cache could be warm within seconds.** The model of the whole job had 4 GiB take an operation from 39 KiB to 32, but it filled them for free with the most popular blocks. A block crosses
+the link when a node first reads it, whatever the cache, and in the first 40 s that is 47% of all gets. To fetch ahead would need the popularity, and 4 GiB take the link for 14 s. So the gain is 1.2 KiB at first, and 2 from then on.
+
+- **The bound was only half of the trouble, and the pace the other.** A block must find a free line at its first request, since a full set admits it only at its third.
+- Second requests alone were not enough. After a recall all blocks were popular already, none had a second request, and a test waited in vain for the cache in one run of six. So a miss of a block with eight requests earns too.
+- Linear hashing leaves old sets full while new ones are empty, so the cache must grow about twice as fast as blocks arrive. An index apart from the lines would mend that, and was not built: it could gain 0.5 KiB at first.
+- **First touches cost 2.5 s of a core for each GiB** on a virtual machine whose host must find the pages, and next to nothing if they were used before. A step of 8 MiB holds up one get for up to 0.1 s on a crowded host. That is why traffic which does not repeat earns nothing.
+- On the rig, with 8 machines of 4 ranks and 128 MiB a rank, two iterations sent 22.2 KiB an operation against 23.9, and hit 74% against 69%. All shared four busy cores, so the links were not full, and the rate *fell* by 6%, with 108 µs of processor time against 100. That is one run each.
+
+**How it gives way.** A recall comes when the slack is touched, which is too late for gigabytes. So the excess is kept below what the machine still has spare, and the agent looks every 20 ms while that matters. It gives back only the difference,
+without a recall, so that parking and buffers can go on borrowing. Giving back 7 GiB took 0.07 s in one process; small pages take far longer, so a rank whose steps get those stops growing the cache.
+`ferry_buffer_alloc` shrinks the cache itself, and a pool's tallies count the excess as room.
+
+**What is left.** Nodes that share a machine keep the old bound, since an allocation counts only its own node's cache as room. For the same reason another job's allocation can be refused beside a large cache. And an agent that is stopped gives nothing back.

@@ -7,6 +7,7 @@
 
 #include "agent/notices.h"
 #include "memory/node/liveness_lock.h"
+#include "memory/node/surplus.h"
 #include "memory/pages/cores.h"
 #include "memory/pages/process_limits.h"
 #include "net/descriptor_refusals.h"
@@ -92,7 +93,7 @@ int Agent::run() {
     if (conductor_.is_in_job() && shown_version_ != conductor_.view().version()) show_view();  // Another agent's news.
     conductor_.poll(now);
     if (!ranks_descriptors_.empty()) let_ranks_in(now);
-    const bool has_chores = file_.share_machine(now) || file_.memory().header().is_recalled;
+    const bool has_chores = file_.share_machine(now) || owes_memory(file_.memory());
     if (conductor_.take_roll_call() || has_chores)
       for (const auto& lane : lanes_) lane->ring();
     transport_->flush();
@@ -106,7 +107,8 @@ int Agent::run() {
       return *status;
     }
     const Instant look_at = conductor_.is_expelled() ? leave_at_ : orphan_detector_.next_poll();
-    const Instant due = std::min({conductor_.next_poll(), rank_listener_.next_poll(), absences_.next_poll(), look_at});
+    const Instant due = std::min(
+        {conductor_.next_poll(), rank_listener_.next_poll(), absences_.next_poll(), file_.next_share(), look_at});
     round_polling_.wait(due, [&] { sleep_until(due); });
   }
 }

@@ -18,6 +18,7 @@ target_compile_definitions(limits_test PRIVATE FERRY_PROGRAM="$<TARGET_FILE:ferr
                            CONFINED_PROGRAM="$<TARGET_FILE:confined>" LOCK_EVERYTHING="$<TARGET_FILE:lock_everything>"
                            FAILING_MALLOC="$<TARGET_FILE:failing_malloc>" LARGE_PAGES="$<TARGET_FILE:large_pages>"
                            CROWDED_PROGRAM="$<TARGET_FILE:crowded>"
+                           RIG_PROGRAM="${PROJECT_SOURCE_DIR}/scripts/rig --build ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}"
                            FAILING_THREADS="$<TARGET_FILE:failing_threads>" BARRIERS_PROGRAM="$<TARGET_FILE:barriers>")
 target_link_libraries(limits_test PRIVATE test_processes GTest::gtest_main)
 add_dependencies(limits_test ferry_cli ferry_agent confined lock_everything large_pages failing_malloc failing_threads

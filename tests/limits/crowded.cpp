@@ -297,6 +297,50 @@ void work_through_tides() {
   REQUIRE(comes_true([&] { return memory_of(agents) <= before - surplus + for_tables; }));
 }
 
+// Two machines have a rank each. Rank 0 holds 16 MiB, and reads the 256 MiB of rank 1 until its cache has them all.
+// Then each kind of claim is made that fits only in place of the cache. The group counts rank 0's node alone.
+void take_the_place_of_a_large_cache() {
+  constexpr std::size_t kBlock = MiB / 16, kWords = kBlock / 8, kBlocks = 4096;
+  ferry_segment sealed, segment;
+  OK(ferry_alloc(me == 0 ? 16 * MiB : kBlocks * kBlock, &kUnmirrored, &sealed));
+  std::vector<std::uint64_t> data(kWords);
+  for (std::size_t block = 0; block < kBlocks && me == 1; ++block) {
+    std::ranges::fill(data, block + 1);
+    OK(ferry_put({sealed, 1, block * kBlock}, data.data(), kBlock, nullptr));
+  }
+  OK(ferry_seal(sealed));
+  const std::vector<pid_t> agent{getpid()};  // The file is the same.
+  const std::size_t least = node_memory();
+  const auto cached = [&] { return node_memory() - least; };
+  const auto read = [&](std::size_t block) {
+    OK(ferry_get(data.data(), {sealed, 1, block * kBlock}, kBlock, nullptr));
+    REQUIRE(std::ranges::count(data, block + 1) == kWords);
+  };
+  // Leaves the group 480 MiB for the cache and for what is spare, of which the cache takes nearly half.
+  std::optional<TrueUse> use;
+  const auto warm_up = [&] {
+    use.emplace(agent, 448 * MiB - least);
+    for (std::size_t i = 0; cached() < 200 * MiB; ++i) read(i % kBlocks), read(i % kBlocks), REQUIRE(i < 100 * kBlocks);
+    for (std::size_t block = 0; block < kBlocks; ++block) read(block), read(block);
+    REQUIRE(cached() < 272 * MiB);
+  };
+  if (me == 0) {
+    warm_up();
+    use.emplace(agent, 648 * MiB - least);  // Another program has taken 200 MiB.
+    REQUIRE(comes_true([&] { return cached() < 170 * MiB; }));
+    REQUIRE(cached() > 16 * MiB);
+    warm_up();
+    void* buffer;
+    OK(ferry_buffer_alloc(400 * MiB, &buffer));
+    OK(ferry_buffer_free(buffer));
+    warm_up();
+  }
+  patiently(ferry_barrier);
+  OK(ferry_alloc(me == 0 ? 400 * MiB : 0, &kUnmirrored, &segment));
+  for (std::size_t block = 0; block < kBlocks; ++block) read(block);
+  REQUIRE(me != 0 || use->peak() <= 1024 * MiB);
+}
+
 // The kernel chooses its victim by this size. An agent's code and heap are about 6 MiB.
 bool is_small(pid_t agent) { return kib_in_status(agent, "VmRSS:") < 10 << 10; }
 
@@ -349,6 +393,7 @@ int main(int, char** argv) {
                                                  {"threads", count_threads},
                                                  {"repair", repair_in_place_of_surplus},
                                                  {"tides", work_through_tides},
+                                                 {"large-cache", take_the_place_of_a_large_cache},
                                                  {"small-when-full", shrink_agents_when_full},
                                                  {"small-when-alone", shrink_agents_when_alone}};
   setvbuf(stdout, nullptr, _IOLBF, 0);

@@ -60,6 +60,15 @@ TEST_F(InAControlGroup, SurplusGivesWayToAnotherProgramUnderLoad) {
   play(of(1024) + " env FERRY_LEASE=4s", "tides", "--nodes 3 --ranks-per-node 2");
 }
 
+TEST_F(InAControlGroup, ALargeCacheGivesWayToAnotherProgramToABufferAndToAnAllocation) {
+  Child job(fmt::format("exec {} " RIG_PROGRAM " --machines 2 --ranks-per-node 1 --mbit 20000 -- " CROWDED_PROGRAM
+                        " large-cache",
+                        of(1024)));
+  const int status = job.wait();
+  if (status == 77) GTEST_SKIP() << job.output();
+  EXPECT_EQ(status, 0) << job.output();
+}
+
 TEST_F(InAControlGroup, ThatIsFullAnAgentMakesItselfSmall) {
   play(of(1024) + " env FERRY_LEASE=4s", "small-when-full", "--nodes 2");
 }

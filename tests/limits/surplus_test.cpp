@@ -7,6 +7,7 @@
 #include <deque>
 #include <numeric>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "lib/node/op_pool.h"
@@ -84,7 +85,8 @@ TEST_F(Surplus, NoReaderTakesADiscardedLineForData) {
 // It starts with 4 MiB, which are 64 lines. Each block is full of its own number.
 class CrowdedCache : public testing::Test {
  protected:
-  CrowdedCache() {
+  explicit CrowdedCache(std::uint32_t nodes_on_machine = 2) {
+    for (std::uint32_t node = 0; node < nodes_on_machine; ++node) memory.entry(NodeId{node}).same_machine = true;
     memory.header().exposed = 32 * MiB;
     cache.grow();
   }
@@ -166,6 +168,58 @@ TEST_F(CrowdedCache, GoesBackAndStaysAwayWhileARepairLacksRoom) {
   while (file.heap().sweep()) hits_in_last_of(1, 400);
   EXPECT_EQ(hits_in_last_of(3, 400), 0);
   EXPECT_EQ(cache.bytes(), 0u);
+}
+
+// It may have 128 MiB, of which all beyond the first 32 are excess.
+class CacheOfALoneNode : public CrowdedCache {
+ protected:
+  CacheOfALoneNode() : CrowdedCache(1) { is_hurried = false; }
+  void SetUp() override {
+    bool are_huge;
+    ASSERT_TRUE(reserve_pages(memory.at(memory.cache()), kHugePageBytes, are_huge));
+    if (!are_huge) GTEST_SKIP() << "this kernel gives no huge pages";
+  }
+};
+
+// 1,000 blocks are 62 MiB, and the least misses are one for each.
+TEST_F(CacheOfALoneNode, KeepsUpWithBlocksThatAreAskedForAgain) {
+  std::vector<double> popularity(1000);
+  for (std::size_t block = 0; block < popularity.size(); ++block) popularity[block] = 1.0 / (block + 1);
+  std::discrete_distribution<int> zipf(popularity.begin(), popularity.end());
+  std::mt19937 random(popularity.size());
+  std::set<int> asked;
+  std::size_t misses = 0;
+  for (int i = 0; i < 10000; ++i) misses += !get(*asked.insert(zipf(random)).first);
+  EXPECT_LT(misses, asked.size() * 3 / 2);
+  EXPECT_GT(cache.excess(), 0u);
+}
+
+TEST_F(CacheOfALoneNode, TakesNoExcessForBlocksThatAreReadOnceBesideAHotOne) {
+  is_hurried = true;
+  for (int block = 1; block < 10000; ++block) get(0), get(block);
+  EXPECT_EQ(cache.excess(), 0u);
+}
+
+TEST_F(CacheOfALoneNode, GrowsForBlocksThatWerePopularWhileItCouldNot) {
+  memory.header().repair_lacks_room = true;
+  for (int i = 0; i < 100 * 800; ++i) get(i / 32 % 800);
+  memory.header().cache_credit = 0;
+  memory.header().repair_lacks_room = false;
+  for (int i = 0; i < 32 * 800; ++i) get(i / 32, i % 32 == 31);
+  EXPECT_GT(cache.bytes(), 50 * MiB);
+}
+
+TEST_F(CacheOfALoneNode, PaysBackOnlyWhatExceedsTheSpareMemoryAndRecallsNothingElse) {
+  hits_in_last_of(10, 1500);
+  const std::uint64_t excess = cache.excess();
+  ASSERT_GT(excess, 32 * MiB);
+  for (const std::uint64_t spare : {excess, 16 * MiB, 0 * MiB}) {
+    cache.fit_into(spare);
+    EXPECT_TRUE(may_borrow(memory, MiB));
+    while (file.heap().sweep()) continue;
+    EXPECT_EQ(cache.bytes(), 32 * MiB + spare);
+  }
+  EXPECT_GT(hits_in_last_of(1, 1500), 0);
 }
 
 // The parameter is FERRY_STAGING.

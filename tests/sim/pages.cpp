@@ -22,6 +22,11 @@ bool reserve_pages(std::byte*, std::size_t bytes) {
   return !sim::memory_is_short;
 }
 
+bool reserve_pages(std::byte* start, std::size_t bytes, bool& are_huge) {
+  are_huge = false;
+  return reserve_pages(start, bytes);
+}
+
 bool reserve_pages_in_parallel(std::byte* start, std::size_t bytes) { return reserve_pages(start, bytes); }
 
 // Pages that were never written stay untouched, since a fault costs more than the comparison.

@@ -49,9 +49,9 @@ const SettingDefinition kDefinitions[] = {
      "pay, or if two round trips to other nodes take over a third of this."},
     {"FERRY_STAGING", &Settings::staging, "8MiB", "1MiB..1GiB",
      "Each rank's bounce buffers, which hold its gets in flight and its writes until they are mirrored."},
-    {"FERRY_CACHE", &Settings::cache, "4GiB", "0B..1TiB",
-     "The most that a node's cache of sealed segments, and of what libarmci often gets, may take. It stays within "
-     "what the node exposes."},
+    {"FERRY_CACHE", &Settings::cache, "32GiB", "0B..1TiB",
+     "The most that a node's cache of sealed segments, and of what libarmci often gets, may take. It leaves at "
+     "least half of the machine's spare memory."},
     // A limit leaves memory for other programs; that gain was not measured. It is off because ferry cannot know what
     // they need, and a node that is full cannot take over mirrors. Set it on a shared machine. journal/little-memory.md
     // has what full nodes do, but nothing on this setting.

@@ -5,6 +5,7 @@
 #include "base/debug/check.h"
 #include "core/lane/any_lane_get.h"
 #include "core/replication/sealed_copy.h"
+#include "memory/node/surplus.h"
 
 namespace ferry {
 
@@ -329,7 +330,7 @@ bool Lane::awaits_peers() const {
 }
 
 bool Lane::has_work() const {
-  if (context_.inbox.ops.has_ops() || !context_.loopback.empty() || context_.memory.header().is_recalled) return true;
+  if (context_.inbox.ops.has_ops() || !context_.loopback.empty() || owes_memory(context_.memory)) return true;
   if (vouchers_.has_new_tickets()) return true;
   return context_.memory.header().exits != exits_seen_ || std::ranges::any_of(holdings_, [](const auto& entry) {
            return entry.second.primary() && entry.second.primary()->has_local_work();

@@ -8,6 +8,8 @@
 #include <tuple>
 #include <utility>
 
+#include "memory/node/surplus.h"
+
 namespace ferry {
 namespace {
 
@@ -32,7 +34,8 @@ Buffers::LeftOver& Buffers::left_over() {
 }
 
 Buffers::Buffers(const Attachment& attachment)
-    : file_(attachment.memory_file()),
+    : memory_(attachment.memory()),
+      file_(attachment.memory_file()),
       place_(attachment.memory().buffers(attachment.local_rank())),
       bytes_(attachment.memory().shape().buffer_bytes),
       window_(file_, raw(place_), bytes_, AddressRange::Access::write),
@@ -81,7 +84,7 @@ bool Buffers::free_if_left_over(void* buffer) {
 }
 
 Status Buffers::allocate(std::size_t bytes, void** buffer) {
-  if (!can_spare(bytes)) return explain(FERRY_ERR_NO_MEMORY, "the machine is too full");
+  if (!make_room(memory_, bytes)) return explain(FERRY_ERR_NO_MEMORY, "the machine is too full");
   bytes = round_up(std::max<std::size_t>(bytes, 1), kPageBytes);
   decltype(buffers_) entry{{nullptr, {}}};  // Nothing may throw once the pages have been taken.
   const std::lock_guard lock(mutex_);

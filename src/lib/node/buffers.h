@@ -43,6 +43,7 @@ class Buffers {
   [[gnu::constructor(101)]] static void watch_forks();
   Status back(std::uint64_t offset, std::size_t bytes);  // Maps a part of the window, and gives it memory.
 
+  const NodeMemory& memory_;
   const int file_;
   const Place place_;
   const std::size_t bytes_;

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "memory/node/cache.h"
 #include "memory/ops/mark_note.h"
 #include "memory/pages/pages.h"
 
@@ -21,7 +22,7 @@ std::uint64_t growth_that_spares_repairs(std::uint64_t bytes, std::uint64_t held
 // A pool gets only a sixteenth of what the node has left, and none that a repair would need.
 std::uint64_t affordable_growth(const Attachment& attachment, std::span<const std::uint64_t> shard_bytes) {
   const NodeMemory& memory = attachment.memory();
-  const std::uint64_t left = std::min(memory.header().allowance.get(), spare_memory());
+  const std::uint64_t left = std::min(memory.header().allowance.get(), spare_memory(Cache(memory, {}).excess()));
   const std::uint64_t held = 2 * memory.shape().local_ranks;
   std::uint64_t growth = left / 16 / held;
   for (const std::uint64_t bytes : shard_bytes)

@@ -15,6 +15,11 @@ constexpr std::uint64_t kMissesPerAgeing = 256;
 constexpr std::uint64_t kStepIfCrowded = 8 * MiB;
 constexpr Duration kBetweenSteps = 250ms, kBetweenPages = 10ms;
 constexpr std::uint64_t kHitsPerPage = 64;  // So many right guesses save what a fresh huge page costs.
+// Under Zipf, one kept block in eight is soon asked for again. New sets fill unevenly, so each such hit earns 16 lines.
+constexpr std::uint64_t kBytesPerCredit = 1 * MiB, kMissesPerEarnedStep = 16;
+// Small pages go back more slowly than a program can fill memory. So an excess may have only one such step in nine.
+constexpr int kLuckOfSmallPages = -8, kLeastLuck = -16;
+constexpr int kPagesPaidAtOnce = 8;
 
 std::uint64_t parent_of(std::uint64_t set) { return set - std::bit_floor(set); }
 
@@ -41,23 +46,53 @@ Cache::Cache(const NodeMemory& memory, IsCurrent is_current)
       sets_(reinterpret_cast<Set*>(lines_ + most_sets_ * kWays * kLineBytes)) {}
 
 // A recall comes only once the slack is touched, and a program may fill its memory faster than that. So what all the
-// caches of a machine add to their eighths would fit into half of the slack.
-void Cache::grow() {
+// caches of a machine add to their eighths in this way would fit into half of the slack.
+std::uint64_t Cache::modest_bytes() const {
   const std::uint64_t exposed = header_.exposed;
   static const std::uint64_t slack = slack_of_memory();
-  const std::uint64_t share = slack / 2 / nodes_on_machine(memory_);
-  sets_if_crowded_ = std::min(most_sets_, std::min(exposed, exposed / 8 + share) / kSetBytes);
-  header_.cache_sets_wanted = std::min(most_sets_, exposed / 8 / kSetBytes);
+  return std::min(exposed, exposed / 8 + slack / 2 / nodes_on_machine(memory_));
+}
+
+std::uint64_t Cache::excess() const {
+  const std::uint64_t all = bytes();
+  return all == 0 ? 0 : all - std::min(all, modest_bytes());
+}
+
+// An allocation counts only its own node's cache as room, so nodes that share a machine have no excess.
+void Cache::grow() {
+  may_exceed_ = nodes_on_machine(memory_) == 1;
+  huge_page_luck_ = std::max(huge_page_luck_.load(), kLeastLuck);
+  sets_if_crowded_ = std::min(most_sets_, modest_bytes() / kSetBytes);
+  header_.cache_sets_wanted = std::min(most_sets_, header_.exposed / 8 / kSetBytes);
   while (grow_towards(header_.cache_sets_wanted, kHugePageBytes)) continue;
 }
 
 bool Cache::grow_towards(std::uint64_t wanted, std::uint64_t step) {
-  std::uint64_t sets = header_.cache_sets;
-  if (sets >= wanted || !may_borrow(memory_, (wanted - sets) * kSetBytes)) return false;
+  const std::uint64_t sets = header_.cache_sets;
+  return sets < wanted && may_borrow(memory_, (wanted - sets) * kSetBytes) && add_sets(sets, wanted, step);
+}
+
+bool Cache::add_sets(std::uint64_t sets, std::uint64_t wanted, std::uint64_t step) {
   const std::uint64_t more = std::min(step / kSetBytes - sets % kSetsPerPage, wanted - sets);
   if (!header_.cache_sets.compare_exchange_strong(sets, sets + more)) return true;
   std::byte* const first = lines_ + sets * kSetBytes;
-  return memory_.keep(memory_.place_of(first), more * kSetBytes) && reserve_pages(first, more * kSetBytes);
+  bool are_huge;
+  if (!memory_.keep(memory_.place_of(first), more * kSetBytes) || !reserve_pages(first, more * kSetBytes, are_huge))
+    return false;
+  if (more * kSetBytes == kStepIfCrowded) huge_page_luck_ += are_huge ? 1 : kLuckOfSmallPages;
+  return true;
+}
+
+// Paying all of the difference leaves more spare than excess, since whoever took that memory may not have finished.
+void Cache::fit_into(std::uint64_t spare) {
+  const std::uint64_t held = excess();
+  header_.cache_pages_owed = round_up(held - std::min(held, spare), kHugePageBytes) / kHugePageBytes;
+}
+
+bool Cache::pay_back_some() {
+  int paid = 0;
+  while (paid < kPagesPaidAtOnce && header_.cache_pages_owed > 0 && header_.cache_pages_owed-- > 0) shrink(), ++paid;
+  return paid > 0;
 }
 
 // Each line is emptied as if it were being filled, so no reader takes the zeros for data. One that a rank is filling
@@ -82,8 +117,8 @@ bool Cache::shrink() {
 // A request counts in the set that holds the block, since that is where it must defend its line.
 Cache::Found Cache::look_up(const CacheKey& key) {
   const std::uint64_t hash = hash_of(key);
-  const Found found = find(key, hash);
-  if (found.set != nullptr) count(*found.set, hash);
+  Found found = find(key, hash);
+  if (found.set != nullptr) found.requests = count(*found.set, hash);
   if (found.tag == nullptr) on_miss(found.set);
   return found;
 }
@@ -117,12 +152,13 @@ bool Cache::map(std::uint64_t set) const {
          memory_.keep(memory_.place_of(sets_ + set), sizeof(Set));
 }
 
-void Cache::count(Set& set, std::uint64_t hash) {
+unsigned Cache::count(Set& set, std::uint64_t hash) {
   const unsigned least = frequency(set, hash);
-  if (least >= kMostCounted) return;
+  if (least >= kMostCounted) return least;
   const auto [first, second] = counters_of(set, hash);
   for (auto* counter : {first, second})
     if (counter->load(std::memory_order_relaxed) == least) counter->store(least + 1, std::memory_order_relaxed);
+  return least + 1;
 }
 
 unsigned Cache::frequency(const Set& set, std::uint64_t hash) const {
@@ -136,6 +172,7 @@ void Cache::on_miss(const Set* set) {
   const std::uint64_t wanted = header_.cache_sets_wanted.load(std::memory_order_relaxed);
   if (set == nullptr && wanted == 0) return;
   const std::uint64_t misses = header_.cache_clock.fetch_add(1, std::memory_order_relaxed);
+  if (misses % kMissesPerEarnedStep == 0 && set != nullptr) spend_credit(*set);
   if (misses % kMissesPerAgeing != 0) return;
   if (!grow_towards(wanted, kHugePageBytes) && set != nullptr) grow_if_full(*set);
   const std::uint64_t oldest = misses / kMissesPerAgeing % std::max<std::uint64_t>(header_.cache_sets, 1);
@@ -154,6 +191,24 @@ void Cache::grow_if_full(const Set& set) {
   if (now < header_.cache_grows_at.load()) return;
   header_.cache_grows_at = now + kBetweenSteps;
   grow_towards(sets_if_crowded_, kStepIfCrowded);
+}
+
+// What is saved up can no more than double the cache.
+void Cache::earn_credit() {
+  if (header_.cache_credit.load(std::memory_order_relaxed) < std::max(bytes(), kStepIfCrowded) / kBytesPerCredit)
+    header_.cache_credit.fetch_add(1, std::memory_order_relaxed);
+}
+
+// It stops an eighth short of where it would have to pay back. A step that is refused is paid for too, which spares the
+// kernel a question at every few misses.
+void Cache::spend_credit(const Set& set) {
+  constexpr std::uint64_t kPrice = kStepIfCrowded / kBytesPerCredit;
+  std::uint64_t credit = header_.cache_credit.load(std::memory_order_relaxed);
+  if (credit < kPrice || !may_exceed_ || huge_page_luck_ < kLeastLuck || !is_full(set)) return;
+  if (!header_.cache_credit.compare_exchange_strong(credit, credit - kPrice)) return;
+  const std::uint64_t sets = header_.cache_sets, excess_then = excess() + kStepIfCrowded;
+  if (sets < most_sets_ && may_borrow(memory_, kStepIfCrowded + excess_then + excess_then / 8))
+    add_sets(sets, most_sets_, kStepIfCrowded);
 }
 
 // -1 if the block is here already, or is not clearly more popular than every line of the set.

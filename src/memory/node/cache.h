@@ -5,7 +5,11 @@
 // blocks, and spares uniform traffic the copy into a line that nobody would read.
 //
 // Sets are added one by one, and each takes over half of the blocks of an older one, its parent (linear hashing). What
-// the parent holds stays there and is still found, so growing loses nothing. journal/cache.md has the measurements.
+// the parent holds stays there and is still found, so growing loses nothing.
+//
+// The only node of a machine may grow it beyond a modest size, by as much as the machine then still has spare. That
+// *excess* must be earned: by blocks that were kept at their first request, and then had a second, and by
+// popular ones that find no room. journal/cache.md has the measurements.
 #pragma once
 
 #include <functional>
@@ -35,12 +39,18 @@ class Cache {
   // Gives a huge page back, unless the cache is empty. Readers and writers may be at work in it.
   bool shrink();
   std::uint64_t bytes() const { return header_.cache_sets * kSetBytes; }
+  std::uint64_t excess() const;
+  // For the agent. The first notes what must go because the machine has less `spare` than the excess. The second gives
+  // some of that back, and returns whether there was any.
+  void fit_into(std::uint64_t spare);
+  bool pay_back_some();
 
   // Counts the request and, on a hit, calls copy(const std::byte* line). Unless this returns true, what was copied is
   // garbage.
   template <class Copy>
   [[nodiscard]] bool read(const CacheKey& key, Copy copy) {
     const Found found = look_up(key);
+    if (found.tag != nullptr ? found.requests == 2 : found.requests >= kOftenMissed) earn_credit();
     if (found.tag == nullptr) return false;
     copy(found.line);
     std::atomic_thread_fence(std::memory_order_acquire);
@@ -61,6 +71,7 @@ class Cache {
 
  private:
   static constexpr int kWays = 8;
+  static constexpr unsigned kOftenMissed = 8;  // Blocks that are read only once raise the sketch to about half of this.
   static constexpr std::size_t kSetBytes = kWays * kLineBytes, kSetsPerPage = kHugePageBytes / kSetBytes;
   static constexpr std::size_t kCountersPerSet = 32 * kWays;
 
@@ -83,7 +94,8 @@ class Cache {
     Tag* tag = nullptr;
     std::uint64_t version = 0;
     const std::byte* line = nullptr;
-    Set* set = nullptr;  // That holds the block, or else would.
+    Set* set = nullptr;     // That holds the block, or else would.
+    unsigned requests = 0;  // With this one, if it was counted.
   };
 
   // A block stays as popular from one sealing to the next.
@@ -94,15 +106,19 @@ class Cache {
   Found look_up(const CacheKey& key);
   // By one step of whole huge pages, if it may. Returns whether to go on.
   bool grow_towards(std::uint64_t wanted, std::uint64_t step);
+  bool add_sets(std::uint64_t sets, std::uint64_t wanted, std::uint64_t step);
   // Null if the cache is empty, or if this process cannot map the set.
   Set* set_of(std::uint64_t hash) const;
   bool map(std::uint64_t set) const;
   std::byte* line(const Set& set, int way) const { return lines_ + ((&set - sets_) * kWays + way) * kLineBytes; }
-  void count(Set& set, std::uint64_t hash);
+  unsigned count(Set& set, std::uint64_t hash);  // Returns the new frequency.
   unsigned frequency(const Set& set, std::uint64_t hash) const;
   void on_miss(const Set* set);
   bool is_full(const Set& set) const;
   void grow_if_full(const Set& set);
+  std::uint64_t modest_bytes() const;
+  void earn_credit();
+  void spend_credit(const Set& set);
   void grow_for_guesses();
   int victim(const Set& set, const CacheKey& key) const;
 
@@ -111,6 +127,8 @@ class Cache {
   IsCurrent is_current_;
   std::size_t most_sets_;
   std::atomic<std::uint64_t> sets_if_crowded_ = 0;
+  std::atomic<bool> may_exceed_ = false;
+  std::atomic<int> huge_page_luck_ = 0;  // Of this process's steps.
   std::byte* lines_;
   Set* sets_;
 };

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include "memory/node/cache.h"
 #include "memory/node/surplus.h"
 #include "memory/pages/process_limits.h"
 
@@ -72,7 +73,7 @@ NodeFile::Plan NodeFile::plan(NodeId node, const Layout& layout, const Settings&
                   .ops_per_rank = kOpsPerRank,
                   .staging_bytes = round_up(std::min(raw(settings.staging), most_staging), kMaxPayload),
                   .buffer_bytes = round_down(std::min<std::uint64_t>(512 * MiB, share / local_ranks), kHugePageBytes),
-                  .cache_bytes = std::min({raw(settings.cache), wanted / 8, share})};
+                  .cache_bytes = std::min({raw(settings.cache), wanted / (settings.memory == Size{} ? 2 : 8), share})};
   const std::uint64_t before_heap = NodeMemory::bytes_needed(shape);
   if (before_heap >= room) throw too_small(tightest);
   shape.heap_bytes = std::min(2 * wanted + 4 * GiB, room - before_heap);  // With room for gaps, if it can be had.
@@ -143,6 +144,11 @@ bool NodeFile::share_machine(Instant now) {
   if (nodes > 0 && plan_.shape.nodes > 1)
     header.queue_bytes.set(least_queues(plan_.shape) + connections * kEncryptedEndBytes);
   header.is_machine_full = spare_beside_queues(memory_) == 0;
+  // A program can fill the slack in less than the usual time between two looks.
+  Cache cache(memory_, {});
+  cache.fit_into(free - std::min(free, slack_ + header.promised));
+  is_watchful_ = cache.excess() > slack_ / 4;
+  if (is_watchful_) share_again_at_ = now + 20ms;
   if (free < slack_) recall_surplus(memory_);
   if (free < slack_ / 2) window_.begin_to_shed();
   return was_just_left || free < slack_;

@@ -27,6 +27,8 @@ class NodeFile {
   // All threads of the agent call this whenever they are awake. Now and then it asks the kernel, and gives memory back
   // to a machine that is short. Returns whether it has left the lanes something to sweep.
   bool share_machine(Instant now);
+  // When that must be called, even by an agent that has nothing else to do.
+  Instant next_share() const { return is_watchful_ ? share_again_at_.load() : kNever; }
   void count_lane() { ++lanes_; }
   std::optional<off_t> offset_of(const std::byte* pointer) const {
     const std::uint64_t offset =
@@ -49,7 +51,7 @@ class NodeFile {
   Heap heap_;
   const std::uint64_t slack_ = slack_of_memory();
   bool has_least_memory_ = false;
-  std::atomic<bool> is_alone_ = false;
+  std::atomic<bool> is_alone_ = false, is_watchful_ = false;
   std::atomic<std::uint64_t> lanes_ = 0;
   std::atomic<Instant> share_again_at_{};
   std::atomic<std::uint64_t> share_of_machine_ = UINT64_MAX;

@@ -193,10 +193,11 @@ struct NodeHeader {
   Counter failovers, evictions, shards_at_risk;
   Counter shards_astray, views_with_strays;  // As View::is_astray: how many are, and how many views have had any.
   Counter damaged_log_records;               // Between this node and the event log, either way.
-  std::atomic<std::uint64_t> exposed;        // By this node's ranks. These five are the Cache's.
+  std::atomic<std::uint64_t> exposed;        // By this node's ranks. These seven are the Cache's.
   std::atomic<std::uint64_t> cache_sets, cache_sets_wanted;
   std::atomic<Instant> cache_grows_at;
-  alignas(64) std::atomic<std::uint64_t> cache_clock;
+  std::atomic<std::int64_t> cache_pages_owed;
+  alignas(64) std::atomic<std::uint64_t> cache_clock, cache_credit;
   alignas(64) std::atomic<std::uint64_t> ranks_received;   // Bytes, on sockets of their own. No lane sees those.
   alignas(64) std::atomic<std::uint32_t> sightings[4096];  // Of blocks, by ranks that look for hot ones. Only hints.
   Shift shift;

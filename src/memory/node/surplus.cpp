@@ -45,8 +45,19 @@ std::uint64_t spare_for_copies(const NodeMemory& memory) {
   return spare_without(memory, memory.header().ranks_on_machine.get() * kLeastStaging);
 }
 
+bool make_room(const NodeMemory& memory, std::uint64_t bytes) {
+  if (can_spare(bytes)) return true;
+  Cache cache(memory, {});
+  const std::uint64_t room = spare_memory(cache.bytes());
+  if (bytes > room) return false;
+  while (cache.bytes() > room - bytes && cache.shrink()) continue;
+  return true;
+}
+
 bool give_back_some(const NodeMemory& memory) {
-  if (!memory.header().is_recalled.load(std::memory_order_relaxed)) return false;
+  if (!owes_memory(memory)) return false;
+  if (Cache(memory, {}).pay_back_some()) return true;
+  if (!memory.header().is_recalled) return false;
   for (std::uint32_t rank = 0; rank < memory.shape().local_ranks; ++rank) {
     ExtraBuffers& extra = memory.local_rank(rank).extra_buffers;
     if (extra.change(ExtraBuffers::in_use, ExtraBuffers::recalled) || extra.bytes() == 0) continue;

@@ -25,7 +25,14 @@ std::uint64_t spare_with_surplus(const NodeMemory& memory);
 // The same, without the least buffers and queues. A refused repair can lose data, and a full machine only a rank.
 std::uint64_t spare_for_copies(const NodeMemory& memory);
 
-// For the agent. One short step of a recall, if there is one. Returns whether more is left.
+// As can_spare (memory/pages/pages.h), for memory that a rank takes itself. It first shrinks the cache, if that helps.
+bool make_room(const NodeMemory& memory, std::uint64_t bytes);
+
+// For the agent: whether there is a recall, or the cache must pay back; and one short step of either, which returns
+// whether more is left.
+inline bool owes_memory(const NodeMemory& memory) {
+  return memory.header().is_recalled || memory.header().cache_pages_owed > 0;
+}
 bool give_back_some(const NodeMemory& memory);
 // For whoever has the rank's ExtraBuffers to itself. It leaves them idle.
 void discard_extra_buffers(const NodeMemory& memory, std::uint32_t local_rank);

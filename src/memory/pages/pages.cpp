@@ -85,6 +85,12 @@ struct Share {
 }  // namespace
 
 bool reserve_pages(std::byte* start, std::size_t bytes) {
+  bool are_huge;
+  return reserve_pages(start, bytes, are_huge);
+}
+
+bool reserve_pages(std::byte* start, std::size_t bytes, bool& are_huge) {
+  are_huge = false;
   if (is_small_and_backed(start, bytes)) return true;
   // Every process that touches a page pays a fault for it, so 512 times fewer pages matter. Collapsing needs Linux 6.1
   // and one page to start from; where it is refused, small pages do. Each call of it disturbs every core.
@@ -92,7 +98,7 @@ bool reserve_pages(std::byte* start, std::size_t bytes) {
   const std::size_t first = -reinterpret_cast<std::uintptr_t>(start) % kHugePageBytes;
   std::size_t end = first;
   while (end + kHugePageBytes <= bytes && madvise(start + end, kPageBytes, kPopulateWrite) == 0) end += kHugePageBytes;
-  if (end > first) madvise(start + first, end - first, kCollapse);
+  are_huge = end > first && madvise(start + first, end - first, kCollapse) == 0;
   if (madvise(start, round_up(bytes, kPageBytes), kPopulateWrite) == 0) return true;
   if (errno != EINVAL) return false;
   for (std::size_t at = 0; at < bytes; at += kPageBytes)  // Before Linux 5.14.

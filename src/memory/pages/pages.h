@@ -8,6 +8,8 @@ namespace ferry {
 
 // Backs a mapped range of the node's file with memory now, so that touching it later cannot fail. Its contents stay.
 [[nodiscard]] bool reserve_pages(std::byte* start, std::size_t bytes);
+// The same. `are_huge` says whether it has whole huge pages, and the kernel has made each of them one.
+[[nodiscard]] bool reserve_pages(std::byte* start, std::size_t bytes, bool& are_huge);
 // The same with a thread for each kReserveShare, so that more takes no longer. If none can be had, the caller does it.
 inline constexpr std::size_t kReserveShare = 4 * MiB;
 [[nodiscard]] bool reserve_pages_in_parallel(std::byte* start, std::size_t bytes);

@@ -67,6 +67,7 @@ void AddressRange::unmap(std::uint64_t, std::uint64_t) const {}
 std::string why_mapping_failed() { return "that is not the node's memory"; }
 
 bool reserve_pages(std::byte*, std::size_t) { return true; }
+bool reserve_pages(std::byte*, std::size_t, bool& are_huge) { return are_huge = false, true; }
 bool reserve_pages_in_parallel(std::byte*, std::size_t) { return true; }
 void discard_pages(std::byte* start, std::size_t bytes) { kernel->discard({start, bytes}); }
 std::uint64_t spare_memory(std::uint64_t) { return UINT64_MAX; }
