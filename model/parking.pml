@@ -4,13 +4,21 @@
  * It runs three tasks of two parts with two cells and two places for parcels. Each part goes to either of two shards,
  * and may be held back first. A tally is its last part alone, as beyond a window, and the window may move between two
  * parts. A fence may come at any time, and a parcel may arrive at any time or never. Successors may die too, and one
- * may find the copies unreadable.
+ * may find the copies unreadable. Another run may send the parts elsewhere, where a delivery does not look.
+ * long_tasks.pml and running_ahead.pml give it tasks of three parts.
  *
  * Whatever was fenced must be there after a replay, no finished task may need another run, and no part may count twice.
  * Each of the WITHOUT switches leaves out one safeguard. model/check demands an error for each, and none with them all.
  */
+#ifndef TASKS
 #define TASKS 3
 #define PARTS 2
+#endif
+#if TASKS * PARTS > 8
+#define SET short
+#else
+#define SET byte
+#endif
 #define NONE 255
 #define AT(c, s) (2 * c + s)
 #define BIT(part) (1 << (part))
@@ -19,17 +27,17 @@
 /* Mirrored memory. Sets of parts are bits. */
 byte counter;
 byte cell[2] = NONE;
-bool is_finished[2], is_adopted[2];
-byte added, home; /* The latter has the parts for shard 1. */
+bool is_finished[2], is_repeated[2];
+SET added, home, elsewhere; /* The second has the parts for shard 1. */
 byte tally_task[4] = NONE;
 byte tally_end[4], tally_window[4];
-byte parcel[2];
+SET parcel[2];
 
 /* The thread's own. */
-byte issued, flying, held, parked, waived, fenced;
-byte moved;   /* The parts whose window begins with themselves. */
-byte of_cell; /* The parts of tasks in cell 1. */
-byte needed[2];
+SET issued, flying, held, parked, waived, fenced;
+SET moved;   /* The parts whose window begins with themselves. */
+SET of_cell; /* The parts of tasks in cell 1. */
+SET needed[2];
 bool is_under_way[2];
 bool is_dead;
 
@@ -38,7 +46,11 @@ inline add(part, c, s) {
   added = added | BIT(part);
   if :: tally_task[AT(c, s)] != part / PARTS -> tally_end[AT(c, s)] = 0; tally_window[AT(c, s)] = 0 :: else fi;
   tally_task[AT(c, s)] = part / PARTS;
-  if :: moved & BIT(part) -> tally_window[AT(c, s)] = part :: else fi;
+  if
+  :: moved & BIT(part) -> tally_window[AT(c, s)] = part
+  :: !(moved & BIT(part)) && part % PARTS == 2 && moved & BIT(part - 1) -> tally_window[AT(c, s)] = part - 1
+  :: else
+  fi;
   if :: part >= tally_end[AT(c, s)] -> tally_end[AT(c, s)] = part + 1 :: else fi
 }
 
@@ -49,6 +61,10 @@ inline add(part, c, s) {
 #define UNCOVERED (flying & ~parked & ~waived)
 #ifdef WITHOUT_KEEPING_THE_CELL
 #define IS_FREE(c) (!(UNCOVERED & IN_CELL(c)))
+#elif defined(WITHOUT_KEEPING_THE_CELL_FOR_WHAT_IS_HELD)
+#define IS_FREE(c) (!(flying & ~held & IN_CELL(c)))
+#elif defined(WITHOUT_KEEPING_THE_CELL_IN_FLIGHT)
+#define IS_FREE(c) (!(held & IN_CELL(c)))
 #else
 #define IS_FREE(c) (!(flying & IN_CELL(c)))
 #endif
@@ -67,7 +83,12 @@ end:
        !is_dead && may_claim && counter < TASKS && (IS_FREE(0) || IS_FREE(1)) ->
        c = !IS_FREE(0); cell[c] = counter; is_finished[c] = false;
        if :: c -> of_cell = of_cell | OF_TASK(counter) :: else fi;
-       if :: waived = waived | OF_TASK(counter) :: skip fi;
+       if
+       :: waived = waived | OF_TASK(counter)
+#ifndef ALWAYS_AHEAD
+       :: skip
+#endif
+       fi;
        counter++; may_claim = false
      }
   :: atomic {
@@ -75,9 +96,11 @@ end:
        if :: skip :: part % PARTS == 1 -> home = home | BIT(part) fi;
        if
 #ifdef WITHOUT_KEEPING_THE_WINDOW_FOR_A_COPY
-       :: part % PARTS == 1 && !(UNCOVERED & IN_CELL(c)) && !(waived & BIT(part)) -> moved = moved | BIT(part)
+       :: part % PARTS > 0 && !(UNCOVERED & IN_CELL(c)) && !(waived & BIT(part)) -> moved = moved | BIT(part)
+#elif defined(WITHOUT_KEEPING_THE_WINDOW_FOR_WHAT_IS_HELD)
+       :: part % PARTS > 0 && !(flying & ~held & IN_CELL(c)) -> moved = moved | BIT(part)
 #else
-       :: part % PARTS == 1 && !(flying & IN_CELL(c)) -> moved = moved | BIT(part)
+       :: part % PARTS > 0 && !(flying & IN_CELL(c)) -> moved = moved | BIT(part)
 #endif
        :: skip
        fi;
@@ -139,7 +162,7 @@ end:
 
 active proctype Successor() {
   byte part, c;
-  bool may_die = true, is_unreadable, has_been_unreadable;
+  bool may_die = true, is_unreadable, has_been_unreadable, runs;
   d_step {
     is_dead = true;
     flying = 0; held = 0; parked = 0; waived = 0; needed[0] = 0; needed[1] = 0
@@ -154,9 +177,9 @@ again:
        c = (of_cell >> part) & 1;
        if
 #ifdef WITHOUT_ASKING_THE_TALLIES
-       :: IS_OPEN && !is_adopted[c] && (parcel[0] | parcel[1]) & BIT(part) -> add(part, c, HOME(part))
+       :: IS_OPEN && !is_repeated[c] && (parcel[0] | parcel[1]) & BIT(part) -> add(part, c, HOME(part))
 #else
-       :: IS_OPEN && !is_adopted[c] && (parcel[0] | parcel[1]) & BIT(part) && !IS_COUNTED -> add(part, c, HOME(part))
+       :: IS_OPEN && !is_repeated[c] && (parcel[0] | parcel[1]) & BIT(part) && !IS_COUNTED -> add(part, c, HOME(part))
 #endif
        :: else
        fi;
@@ -167,18 +190,22 @@ again:
 
     /* Another run adds exactly what the tallies lack. */
     part = 0;
+    if :: runs = false :: may_die && has_been_unreadable -> runs = true fi;
     do
     :: part == counter * PARTS -> break
     :: else ->
        c = (of_cell >> part) & 1;
-       assert(((added >> part) & 1) == (!IS_OPEN || IS_COUNTED));
+       assert(((added >> part) & 1) == (!IS_OPEN || IS_COUNTED || (elsewhere >> part) & 1));
        if
        :: IS_OPEN ->
           assert(has_been_unreadable || !is_finished[c]);
 #ifndef WITHOUT_UNFINISHING_BEFORE_ADOPTION
           is_finished[c] = false;
 #endif
-          is_adopted[c] = true
+#ifndef WITHOUT_MARKING_THE_REPEAT
+          is_repeated[c] = true;
+#endif
+          if :: runs && !(added & BIT(part)) -> added = added | BIT(part); elsewhere = elsewhere | BIT(part) :: else fi
        :: else
        fi;
        part++
