@@ -10,8 +10,8 @@ namespace {
 void check(const View& view) {
   if (!view.started()) return;
   FERRY_CHECK(view.rules().lanes >= 1 && view.rules().lanes <= kMaxLanes);
-  for (std::uint32_t rank = 0; rank < view.layout().ranks(); ++rank) {
-    const Placement shard = view.placement(shard_of(Rank{rank}));
+  for (const ShardId id : view.shards()) {
+    const Placement shard = view.placement(id);
     if (shard.state == PlacementState::lost) continue;
     FERRY_CHECK(shard.state == PlacementState::orphaned ? shard.previous != kNoNode || shard.retiring != kNoNode
                                                         : view.is_live(shard.primary));

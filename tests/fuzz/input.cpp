@@ -58,6 +58,7 @@ template <class Body>
 void steer(Body& body, Input& input) {
   if constexpr (wire::IsLogEntry<Body>) steer(body.at, input);
   if constexpr (requires { body.round; }) steer(body.round, input);
+  if constexpr (requires { body.shard; }) body.shard = ShardId(input.mostly(input.below(Victim::kShards)));
   if constexpr (requires { body.epoch; }) body.epoch = input.mostly(1);
   if constexpr (requires { body.failures; }) body.failures = input.mostly(0);
   if constexpr (requires { body.sequence; }) body.sequence = input.mostly(1);
@@ -107,7 +108,8 @@ Message Input::message(Kind kind, std::vector<std::byte>& payload) {
 }
 
 Event Input::event() {
-  return {.kind = EventKind(number() + below(8)),
+  return {.kind = EventKind(mostly(below(raw(EventKind::shun) + 1))),
+          .shard_kind = ShardKind(mostly(below(kShardKinds.size()))),
           .author = NodeId(number()),
           .incarnation = Incarnation{number()},
           .subject = NodeId(number()),

@@ -16,6 +16,7 @@ constexpr NodeShape kShape{.node = NodeId{0},
                            .ops_per_rank = Victim::kOps / 2,
                            .staging_bytes = Victim::kOps / 2 * Victim::kStagingPerOp,
                            .heap_bytes = 256 * MiB};
+static_assert(Victim::kShards == kShardKinds.size() * kShape.ranks);
 constexpr LaneLimits kLimits{.stream_window = 1000, .shard_quota = 2000, .repair_window = 1000};
 
 Event join_of(std::uint32_t node) {
@@ -33,20 +34,29 @@ Victim::Victim()
   conductor_.emplace(memory, heap, static_cast<Outbox&>(*this), View(kNodeOf), join_of(0));
   proposed_.clear();
   for (std::uint32_t node = 0; node < kShape.nodes; ++node) apply(join_of(node));
+  // It leads the first ledger, and mirrors the second. The others are left for the input to open.
+  for (const ShardId shard : {shard_of(Rank{0}, ShardKind::sums), shard_of(Rank{0}, ShardKind::ledger),
+                              shard_of(Rank{4}, ShardKind::ledger)})
+    apply(about(shard, {.kind = EventKind::open_shards, .author = NodeId{1}, .incarnation = Incarnation{1}}));
+  FERRY_CHECK(view().shards().size() == 2 * kShape.ranks + 2);
   poll();
-  for (const ShardId shard : {shard_of(Rank{0}), shard_of(Rank{0}, ShardKind::unmirrored), shard_of(Rank{1}),
-                              shard_of(Rank{1}, ShardKind::unmirrored)}) {
-    Op& op = *take_op();
-    op.shard = shard;
-    op.action = {.segment = kSegment, .offset = kSegmentBytes, .verb = Verb::define};
-    submit(op, 0);
-  }
-  poll();
-  for (const NodeId peer : {NodeId{1}, NodeId{2}}) {
+  for (const NodeId peer : {NodeId{1}, NodeId{2}})
     deliver(peer, wire::Pong{.ping_sent_at = now_, .grants_lease = true}, {});
-    deliver(peer, wire::Logged{.shard = shard_of(Rank{raw(peer) - 1}), .epoch = 1, .index = 1}, {});
-  }
+  for (const Rank rank : {Rank{0}, Rank{1}})
+    for (const ShardKind kind : kShardKinds)
+      if (kind == ShardKind::unmirrored || view().has_mirrored(shard_of(rank, kind))) define(shard_of(rank, kind));
+}
+
+void Victim::define(ShardId shard) {
+  Op& op = *take_op();
+  op.shard = shard;
+  op.action = {.segment = kSegment, .offset = kSegmentBytes, .verb = Verb::define};
+  submit(op, 0);
   poll();
+  if (view().has_mirrored(shard))
+    deliver(view().placement(shard).mirror, wire::Logged{.shard = shard, .epoch = 1, .index = 1}, {});
+  poll();
+  FERRY_CHECK(op.is_done() && lane->copy_of(shard)->segments().size() == 1);
 }
 
 // AddressSanitizer cannot see inside the node's memory.
@@ -54,7 +64,7 @@ Victim::~Victim() {
   FERRY_CHECK(memory.shape().heap_bytes == kShape.heap_bytes && memory.shape().ranks == kShape.ranks);
   for (std::uint32_t rank = 0; rank < kShape.ranks; ++rank)
     FERRY_CHECK(raw(memory.entry(Rank{rank}).home) == kNodeOf[rank]);
-  for (std::uint32_t shard = 0; lane && shard < kShardKinds.size() * kShape.ranks; ++shard)
+  for (std::uint32_t shard = 0; lane && shard < kShards; ++shard)
     if (const Replica* copy = lane->copy_of(ShardId{shard}))
       for (const auto& [segment, bytes] : copy->segments()) {
         static constexpr std::byte kZeros[kPageBytes] = {};
@@ -133,13 +143,12 @@ void Victim::stir(Input& input) {
       for (const Event& event : std::exchange(proposed_, {})) apply(event);
       return;
     case 4: {
-      const Rank rank{input.below(kShape.ranks)};
-      return apply({.kind = EventKind(raw(EventKind::promote) + input.below(5)),
-                    .author = input.peer(),
-                    .incarnation = Incarnation{1},
-                    .subject = NodeId{input.below(kShape.nodes)},
-                    .rank = rank,
-                    .epoch = conductor_->view().placement(shard_of(rank)).epoch});
+      const ShardId shard = view().shards()[input.below(view().shards().size())];
+      return apply(about(shard, {.kind = EventKind(raw(EventKind::promote) + input.below(5)),
+                                 .author = input.peer(),
+                                 .incarnation = Incarnation{1},
+                                 .subject = NodeId{input.below(kShape.nodes)},
+                                 .epoch = view().placement(shard).epoch}));
     }
     case 5: {
       std::vector<std::byte> payload;
@@ -148,7 +157,7 @@ void Victim::stir(Input& input) {
     }
     default:
       if (Op* op = take_op()) {
-        op->shard = ShardId{input.below(kShardKinds.size() * kShape.ranks)};
+        op->shard = ShardId{input.below(kShards)};
         op->action = {.segment = kSegment,
                       .bytes = 8,
                       .verb = Verb(input.below(raw(Verb::compare_swap) + 1)),

@@ -1,5 +1,5 @@
 // The agent under attack: a real Lane and Conductor on node 0 of three, in a job that has started.
-// It leads two shards, mirrors two more, and holds one segment on each of its own.
+// It leads and mirrors shards of every kind, and holds one segment on each of its own.
 #pragma once
 
 #include <fuzzer/FuzzedDataProvider.h>
@@ -33,6 +33,7 @@ class Victim : Outbox {
  public:
   static constexpr SegmentId kSegment{1};
   static constexpr std::uint32_t kSegmentBytes = 40, kOps = 8, kStagingPerOp = 4 * KiB;
+  static constexpr std::uint32_t kShards = 5 * kShardKinds.size();
 
   Victim();
   ~Victim() override;  // Checks that nothing was written outside its place.
@@ -59,6 +60,7 @@ class Victim : Outbox {
   std::function<void(const Message&, Bytes)> on_send;
 
  private:
+  void define(ShardId shard);
   void show_view();
   Instant now() override { return now_; }
   void send(NodeId to, const Message& message, Bytes payload) override;
