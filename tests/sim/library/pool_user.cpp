@@ -61,6 +61,23 @@ ferry_status PoolUser::collective(const char* name, Call body) {
   return status;
 }
 
+// If no lane has the new pool's ledger, it has no shard of its own, or has been lost already.
+std::set<Rank> PoolUser::find_ledger() const {
+  std::set<Rank> unseen;
+  for (const Rank host : ledger_hosts_) {
+    const ShardId shard = shard_of(host, ShardKind::ledger);
+    bool has_copy = false;
+    for (const Machine& machine : cluster_.machines)
+      for (const LaneThread& thread : machine.agents.back()->lanes)
+        if (const Replica* copy = thread.lane ? thread.lane->copy_of(shard) : nullptr) {
+          if (copy->segments().contains(SegmentId{pool_.id})) return {host};
+          has_copy = true;
+        }
+    if (!has_copy && cluster_.view().has_mirrored(shard)) unseen.insert(host);
+  }
+  return unseen;
+}
+
 // A further shard counts only if this pool can have something there.
 bool PoolUser::has_lost_memory() const {
   const bool has_sums_apart = std::ranges::any_of(script_.outputs, [](const PoolScript::Output& output) {
@@ -73,7 +90,7 @@ bool PoolUser::has_lost_memory() const {
     };
     return is_lost(ShardKind::general) || (is_lost(ShardKind::unmirrored) && script_.has_unmirrored_output()) ||
            (is_lost(ShardKind::sums) && has_sums_apart) ||
-           (is_lost(ShardKind::ledger) && !lost_ledgers_.contains(owner.rank));
+           (is_lost(ShardKind::ledger) && record_.ledger_hosts.value_or(ledger_hosts_).contains(owner.rank));
   });
 }
 
@@ -138,9 +155,6 @@ bool PoolUser::may_spare_the_last(std::int64_t task) const {
 // ---- The program ----
 
 bool PoolUser::run() {
-  for (const Process& owner : cluster_.processes)
-    if (!script_.admits && process_.agent().memory.entry(shard_of(owner.rank, ShardKind::ledger)).lost)
-      lost_ledgers_.insert(owner.rank);
   if (script_.admits && !catch_up()) return false;
   for (const PoolScript::Output& output : std::span(script_.outputs).subspan(outputs_.size())) {
     ferry_segment segment;
@@ -170,8 +184,11 @@ void PoolUser::run_pool() {
   const auto begin = [this] {
     return ferry_tasks_begin(script_.tasks.size(), outputs_.data(), outputs_.size(), &pool_);
   };
+  for (const Process& owner : cluster_.processes)
+    if (!process_.agent().memory.entry(shard_of(owner.rank, ShardKind::ledger)).lost) ledger_hosts_.insert(owner.rank);
   collective("ferry_tasks_begin", begin);
   if (pool_.id == 0) return;
+  if (!record_.ledger_hosts) record_.ledger_hosts = find_ledger();
   is_watched_ = int(rank_) % 4 == 3;  // The others get their timeouts, so that the program's repeats are tried too.
   if (!is_watched_) ferry_tasks_unwatch(pool_);
   if (script_.depth > 0) ferry_tasks_run_ahead(pool_, script_.depth);

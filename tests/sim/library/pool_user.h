@@ -24,6 +24,7 @@ struct PoolRecord {
   std::map<std::int64_t, Rank> runner;  // The latest of each task.
   std::set<std::int64_t> finished;      // As docs/pools.md has it, by threads that do not run ahead.
   std::map<Rank, Ending> endings;
+  std::optional<std::set<Rank>> ledger_hosts;  // Once the pool has begun, whose shard has its counter.
   std::map<Rank, Duration> further_thinking;  // Of that rank, in each task.
   std::set<std::pair<std::int64_t, const Process*>> runs;  // Who has begun which task.
   std::multiset<const Process*> asking;  // Once for each ferry_tasks_next that may have taken a task and not given it.
@@ -68,6 +69,7 @@ class PoolUser {
   ferry_status call(const char* name, Call body, Retry retry = Retry::after_any_timeout);
   template <class Call>
   ferry_status collective(const char* name, Call body);
+  std::set<Rank> find_ledger() const;
   bool has_lost_memory() const;
   bool has_cause(ferry_status status) const;
   bool has_failed(const Process& process) const { return cluster_.end_of(process) != UINT32_MAX; }
@@ -84,7 +86,7 @@ class PoolUser {
   const std::uint32_t rank_ = raw(process_.rank);
 
   std::vector<ferry_segment> outputs_;
-  std::set<Rank> lost_ledgers_;  // As this rank knew before the pool, which therefore uses none of them.
+  std::set<Rank> ledger_hosts_;  // Whose shard the pool might choose, as this rank knew when it began that.
   ferry_tasks pool_{};
   bool stayed_ = false;  // Some thread has been given -1.
   bool is_watched_ = false;
