@@ -104,6 +104,7 @@ WRONG_DATA |= {"firm-end"}  # The wrong data that follows from it needs a frozen
 PLANTS = {
     "no_duplicate_filter": [],
     "flush_without_mirror": [],
+    "fence_skips_newest_write": [],
     "no_direct_lease_check": [],
     "repair_without_filter": [],
     "guess_is_not_compared": [],

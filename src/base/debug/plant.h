@@ -63,7 +63,8 @@ enum class Bug {
   newcomer_skips_replay,
   evict_under_lease,
   guess_is_not_compared,
-  guess_without_witness
+  guess_without_witness,
+  fence_skips_newest_write
 };
 
 #ifdef FERRY_PLANT

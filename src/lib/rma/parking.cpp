@@ -55,7 +55,8 @@ void Parking::spare_from_merging(const Action& sum) {
 // ---- The fence ----
 
 Status Parking::await_cover(Lock& lock, std::optional<Rank> target) {
-  const auto is_covered = [target, last = in_flight_.last_serial()](const PendingOp& pending) {
+  const std::uint64_t last = in_flight_.last_serial() - (!target && planted(Bug::fence_skips_newest_write));
+  const auto is_covered = [target, last](const PendingOp& pending) {
     return pending.is_write() && pending.cover <= Cover::parkable && pending.serial <= last &&
            (!target || owner_of(pending.destination) == *target);
   };
