@@ -206,9 +206,15 @@ def _check_error(history: History, pool: Pool, marks: list[Call]):
     nobody_left = set(history.ranks) - set(pool.end.failed) <= pool.left
     if max(in_vain.values(), default=0) + len(claiming) >= TRIES or nobody_left or not _all_recorded(history, pool):
         return
-    runners = ({run.claim.rank for run in runs} for runs in group(unfinished, lambda run: run.claim.task).values())
-    if not any(_spares_the_last(history, pool, claiming | (ranks & pool.failed)) for ranks in [set(), *runners]):
+
+    def explain(runs: list[Run]) -> bool:
+        runners = ({run.claim.rank for run in some} for some in group(runs, lambda run: run.claim.task).values())
+        return any(_spares_the_last(history, pool, claiming | (ranks & pool.failed)) for ranks in [set(), *runners])
+
+    if not explain(unfinished):
         yield Violation("task-error", "no task was begun three times in vain, and ranks were left", (pool.end,))
+    elif not explain([run for run in unfinished if not run.quit]):
+        yield Violation("given-back", "a run that was given back has counted as a death", (pool.end,))
 
 
 def _spares_the_last(history: History, pool: Pool, victims: set[int]) -> bool:

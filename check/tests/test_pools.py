@@ -194,6 +194,15 @@ class Pools(Story):
         self.end("TASK", failed=[0, 2, 3])
         self.breaks()
 
+    def test_a_run_that_was_given_back_was_at_no_death(self):
+        self.call(0, "give_back", 2.5, 2.6, pool=1, thread=0)
+        self.crash(0, 3)
+        self.next(2, 4, 0)
+        self.crash(2, 5)
+        self.crash(3, 6)
+        self.end("TASK", failed=[0, 2, 3])
+        self.breaks("given-back")
+
     def test_but_not_two_that_leave_two_nodes(self):
         self.crash(0, 3)
         self.next(2, 4, 0)

@@ -97,10 +97,12 @@ def expel_by_cutting_off_store(n: Nemesis):
 
 def fill_link(n: Nemesis):
     """The load offers far more than the link carries, for longer than FERRY_EXPEL. No rank may fail."""
-    machine, mbit = shuffled_machines(n)[0], n.random.choice([30, 100])
+    machines, mbit = shuffled_machines(n), n.random.choice([30, 100])
     listed = {shard["rank"]: shard["primary"] for shard in n.note_shards() or ()}
+    machine = min(machines, key=lambda one: one in n.slow)
     serves = any(listed.get(rank, rank // n.shape.ranks_per_node) == machine for rank in n.cluster.ranks)
     may_shed = n.shape.nodes_per_launcher == 1 and len(n.nodes_up) >= 4 and not n.vacating and not n.shape.fullness
+    may_shed = may_shed and machine not in n.slow  # Or an eviction of an earlier fault would pass for one of this.
     with n.fault("fill_link", "slow", nodes=n.cluster.nodes_on(machine), mbit=mbit) as struck:
         with n.cluster.network.throttled(machine, mbit):
             struck()
