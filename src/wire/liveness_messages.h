@@ -18,6 +18,13 @@ struct TrialSigns {
   Flag crawls;
 };
 
+// Unless a node is well, it leaves pings unanswered on purpose, so nobody can vouch for it.
+enum class Health : std::uint32_t {
+  well,
+  blocked,  // Its connections move no data, which may be the doing of the network.
+  unfit,    // It has found the fault in itself (core/liveness/watchdog.h).
+};
+
 // Asks for a sign of life, and for a lease.
 struct Ping {
   Instant sent_at;            // By the sender's clock.
@@ -29,7 +36,7 @@ struct Ping {
   TrialSigns trials;
   Ways reached = 0;  // As `carries` in a pong, of which a blocked path has none.
   Flag is_strained;  // See core/liveness/strain.h.
-  Flag is_ailing;    // The sender leaves pings unanswered on purpose, so nobody can vouch for it.
+  Health health = Health::well;
 
   Handling handling() const { return {.is_datagram = is_repeat}; }
   bool is_valid(Bytes payload) const { return payload.empty(); }

@@ -95,7 +95,7 @@ bool Cluster::run_until(const std::function<bool()>& happened, Duration limit) {
   const Time end = world.time_without_thinking() + limit;
   for (; world.violation().empty() && world.time_without_thinking() < end; world.run_for(kLease / 16))
     if (happened()) return true;
-  return world.violation().empty() && world.time_without_thinking() == end && happened();
+  return false;
 }
 
 void Cluster::pause(NodeId node, Duration duration) {

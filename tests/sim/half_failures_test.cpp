@@ -165,6 +165,25 @@ TEST_P(Half, OfTwoNodesTheOneWithTheStuckLaneGoes) {
   expect_only_n0_is_expelled();
 }
 
+// Their link is strained until some time after that node has fallen silent.
+TEST_P(Half, StrainDoesNotExcuseAStuckLane) {
+  start({.node_of = {0, 1}});
+  job->half_fail(n0, stuck_lane, Cluster::kForGood, {});
+  issue(r1, get);
+  job->network.slow_down(n1, n0, kLease / 4);
+  pass(kShardsMoveWithin + 4 * kLease);
+  job->network.slow_down(n1, n0, {});
+  expect_only_n0_is_expelled();
+}
+
+TEST_P(Half, ItsShardsMoveALeaseAfterItHasFoundTheLaneStuck) {
+  start_ring(2);
+  job->half_fail(n0, stuck_lane, Cluster::kForGood, {});
+  const auto& ailment = job->agent(n0).memory.header().agent.ailment;
+  ASSERT_TRUE(job->run_until([&] { return ailment == Ailment::stuck_lane; }, kShardsMoveWithin));
+  EXPECT_TRUE(job->run_until([&] { return placement(r0).primary != n0; }, kLease * 5 / 4));
+}
+
 TEST_P(Half, ALoneNodeWithAStuckLaneKeepsItsMemory) {
   start({.node_of = {0}});
   job->half_fail(n0, stuck_lane, Cluster::kForGood, {});

@@ -157,8 +157,9 @@ bool Expulsions::may_be_needed(NodeId node, Instant now) const {
 
 bool Expulsions::must_give_way(NodeId node, Instant now) const {
   if (!hearing_.is_beyond_doubt(now)) return true;
-  // A connection can stay stuck for long after the strain that stopped it.
-  if (liveness_.strain().vouches_for(node, liveness_.silence(node, now) - 2 * lease(), now)) return true;
+  // A connection can stay stuck for long after the strain that stopped it. A stuck lane is no doing of that.
+  const Duration unheard_for = liveness_.silence(node, now) - 2 * lease();
+  if (!liveness_.is_unfit(node) && liveness_.strain().vouches_for(node, unheard_for, now)) return true;
   if (view_.node(node).has_ranks && !view_.node(self_).has_ranks) return true;  // This agent has no ranks to lose.
   // Of two machines that have lost touch, only one may go. A half-failure takes a while to silence each node.
   const auto lost = lost_to_.find(fault_domain(view_, node, self_));

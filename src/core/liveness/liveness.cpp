@@ -56,8 +56,8 @@ void Liveness::poll(Instant now, std::uint64_t lanes_version) {
     if (peer.offer_version <= lanes_version && peer.offer_until > held.load()) held = peer.offer_until;
     const Duration longest = (peer.is_vouched_for ? kLeasesVouchedFor : 1) * lease();
     const bool has_voucher = strain_.vouches_for(node, lease() + absent, now);
-    peer.is_vouched_for =
-        peer.watched && has_voucher && now - peer.heard_at < longest && !peer.is_ailing && !memory_.entry(node).blocked;
+    peer.is_vouched_for = peer.watched && has_voucher && now - peer.heard_at < longest &&
+                          peer.health == wire::Health::well && !memory_.entry(node).blocked;
     memory_.entry(node).vouched_for.store(has_voucher || strain_.is_strained(now), std::memory_order_relaxed);
     const bool silent = peer.watched && is_silent(node, now);
     memory_.entry(node).silent.store(silent, std::memory_order_relaxed);
@@ -112,6 +112,8 @@ Duration Liveness::between_repeats(NodeId node, const Peer& peer, Instant now) c
 void Liveness::ping(NodeId node, Instant now, bool repeat) {
   // A node that is strained, or in a flood of events, is always behind. A rumour for each ping would add to its load.
   const bool wants_rumours = !(is_flooded_ || strain_.is_strained(now)) || scramble(++pings_) % 8 == 0;
+  const Ailment ailment = memory_.header().agent.ailment;
+  const wire::Health unwell = ailment == Ailment::moves_no_data ? wire::Health::blocked : wire::Health::unfit;
   const wire::Ping ping{.sent_at = now,
                         .stalled = peer(node).stalled,
                         .is_repeat = repeat,
@@ -120,7 +122,7 @@ void Liveness::ping(NodeId node, Instant now, bool repeat) {
                         .trials = repeat ? wire::TrialSigns{} : crowding_.take_news_for(node),
                         .reached = crowding_.incoming(node, now).carries,
                         .is_strained = strain_.is_strained(now),
-                        .is_ailing = memory_.header().agent.ailment != Ailment::none};
+                        .health = ailment == Ailment::none ? wire::Health::well : unwell};
   outbox_.send(node, ping, {});
 }
 
@@ -128,11 +130,12 @@ void Liveness::on_ping(NodeId from, const wire::Ping& ping, bool may_grant, bool
   Peer& pinger = peer(from);
   const Instant now = outbox_.now();
   strain_.on_sign_of_life(from, ping.is_strained, now);
-  pinger.is_ailing = ping.is_ailing;
+  pinger.health = ping.health;
   // A node that we cannot reach may be about to lose its shards. Its own pings must not put that off for ever, and
-  // its repeats, which get through a one-way cut that stalls a connection, must hardly put it off at all.
+  // its repeats, which get through a one-way cut that stalls a connection, must hardly put it off at all. One that says that
+  // it is unfit wants to lose them.
   const bool is_brief = ping.is_repeat && !pinger.is_vouched_for;
-  const bool grant = may_grant && silence(from, now) < (is_brief ? lease() / 4 : lease());
+  const bool grant = may_grant && !is_unfit(from) && silence(from, now) < (is_brief ? lease() / 4 : lease());
   if (grant) pinger.granted_at = now;
   const wire::Pong pong{.ping_sent_at = ping.sent_at,
                         .lease_from_view = pinger.must_have_seen,
@@ -196,6 +199,11 @@ bool Liveness::is_steady(NodeId node, Instant now) const {
 bool Liveness::lacks_store(NodeId node) const {
   const auto found = peers_.find(node);
   return found != peers_.end() && found->second.watched && found->second.lacks_store;
+}
+
+bool Liveness::is_unfit(NodeId node) const {
+  const auto found = peers_.find(node);
+  return found != peers_.end() && found->second.health == wire::Health::unfit;
 }
 
 bool Liveness::is_connected(NodeId node, Instant now) const {

@@ -57,6 +57,7 @@ class Liveness : ConductorPart {
   }
   bool is_steady(NodeId node, Instant now) const;     // It has answered for a while, and follows the log.
   bool lacks_store(NodeId node) const;                // It is watched, and its last answer said so.
+  bool is_unfit(NodeId node) const;                   // Its last ping said so.
   bool is_connected(NodeId node, Instant now) const;  // It has answered over the connection just now.
   Instant answered_at(NodeId node) const;             // The time in the newest ping that it has answered.
   Instant all_answered_at() const;                    // The oldest of those, of all other live nodes, or kNever.
@@ -67,7 +68,8 @@ class Liveness : ConductorPart {
  private:
   struct Peer {
     Incarnation incarnation;
-    bool watched = false, partner = false, follows_log = false, lacks_store = false, is_ailing = false;
+    bool watched = false, partner = false, follows_log = false, lacks_store = false;
+    wire::Health health = wire::Health::well;
     std::uint32_t stalled = 0;
     int silences = 0;       // That followed each other closely.
     Instant doubted_until;  // For those it is not steady, unless an allocation needs its room.
