@@ -80,8 +80,11 @@ class LaneThread : public AgentThread {
   std::uint64_t trickle = 0;  // Bytes that each of its connections seems to carry in a lease, whatever arrives.
   std::set<NodeId> dry;       // But for those to these nodes.
   std::map<NodeId, int> way;  // 1 if they only go to that node, and -1 if they only come from it.
+  std::map<NodeId, PacketCounts> counted;  // How many packets seem to have been sent to that node, and lost.
 
-  PacketCounts packets(NodeId node) override { return {.bytes_outward = way[node] * std::int64_t(bytes_moved(node))}; }
+  PacketCounts packets(NodeId node) override {
+    return {counted[node].sent, counted[node].lost, {}, way[node] * std::int64_t(bytes_moved(node))};
+  }
   std::uint64_t bytes_moved(NodeId node) override {
     return dry.contains(node) ? 0 : trickle * (around_.world.now() - reset_at_[node]) / kLease;
   }

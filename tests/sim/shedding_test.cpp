@@ -46,9 +46,18 @@ class Shedding : public Scenario {
         Inbox& lane = job->agent(node).memory.header().inboxes[0];
         lane.bytes_sent += (node == n1 ? load.sent : load.of_others) * bytes_a_percent;
         lane.bytes_received += (node == n1 ? load.received : load.of_others) * bytes_a_percent;
+        for (const NodeId to : nodes()) count_packets(node, to, packets_a_step, percent_lost(node, to));
       }
     }
     return job->view().evictions() - before;
+  }
+  void count_packets(NodeId from, NodeId to, std::uint64_t sent, std::uint64_t percent) {
+    PacketCounts& counts = job->agent(from).lanes[0].counted[to];
+    counts.sent += sent;
+    counts.lost += sent * percent / 100;
+  }
+  void set_losses_of_n1(int percent) {
+    percent_lost = [=](NodeId from, NodeId) { return from == n1 ? percent : 0; };
   }
   void expect_two_copies() {
     for (const Process& process : job->processes) {
@@ -93,9 +102,16 @@ class Shedding : public Scenario {
   }
   std::uint32_t roles_of(NodeId node) { return job->view().roles_of(node); }
   bool is_slow(NodeId node) { return job->view().node(node).is_slow; }
+  std::uint32_t verdicts() {  // How often any node has said that it is slow, or well again.
+    std::uint32_t sum = 0;
+    for (const NodeId node : nodes()) sum += job->view().node(node).verdicts;
+    return sum;
+  }
 
   bool has_faults = false;
   std::uint64_t bytes_a_percent = 64 * KiB;  // In each eighth of a lease.
+  std::uint64_t packets_a_step = 100;  // On each connection.
+  std::function<int(NodeId from, NodeId to)> percent_lost = [](NodeId, NodeId) { return 0; };
   NodeId idle_node = kNoNode;
   std::optional<Rank> all_read_from;
   Segment read_segment = segment;
@@ -108,17 +124,6 @@ class Shedding : public Scenario {
   std::uint32_t puts_[kMostRanks] = {};
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Shedding, testing::Combine(testing::Range(1, 4), testing::Values(true)));
-
-// An open bug, which tests/open expects. Each link has a mild spell in its turn, and none is slower on average.
-TEST_P(Shedding, DISABLED_NothingMovesWhenAllAreEquallyNoisy) {
-  start_six();
-  for (const NodeId node : nodes()) {
-    set_lag({node}, 2 * kBehind, 2);
-    ASSERT_EQ(work_for(4, kEven), 0U) << "a mild spell has cost a shard";
-    set_lag({}, 2, 2);
-    ASSERT_EQ(work_for(2, kEven), 0U) << "a mild spell has cost a shard";
-  }
-}
 
 // ---- Who is slow ----
 
@@ -173,6 +178,25 @@ TEST_P(Shedding, NothingMovesIfAllLag) {
   EXPECT_EQ(work_for(20), 0U);
   set_lag({}, 1);
   EXPECT_EQ(work_for(4), 0U);
+}
+
+// Each link has a mild spell in its turn, and none is slower on average.
+TEST_P(Shedding, NothingMovesWhenAllAreEquallyNoisy) {
+  start_six();
+  for (const NodeId node : nodes()) {
+    set_lag({node}, 2 * kBehind, 2);
+    ASSERT_EQ(work_for(4, kEven), 0U);
+    set_lag({}, 2, 2);
+    ASSERT_EQ(work_for(2, kEven), 0U);
+  }
+  EXPECT_EQ(verdicts(), 0U);
+}
+
+TEST_P(Shedding, ButSuchASpellCountsIfItLasts) {
+  start_six();
+  set_lag({n1}, 2 * kBehind, 2);
+  work_for(6, kEven);
+  EXPECT_TRUE(is_slow(n1));
 }
 
 TEST_P(Shedding, NothingMovesForThreeTimesTheUsualWait) {
@@ -233,17 +257,24 @@ TEST_P(Shedding, AShardThatSlowsEachOfItsPrimariesMovesEverMoreRarely) {
 }
 
 TEST_P(Shedding, OneThatTakesMemoryStaysMeanwhile) {
-  start_six();
-  set_lag({n1}, kFarBehind);
-  Heap& heap = job->agent(n1).heap;
-  for (int step = 0; step < 4 * 12; ++step) {
-    Room none{};
-    const Place place = heap.allocate(MiB, none);
-    for (int mib = 0; mib < 32; ++mib) ASSERT_TRUE(heap.reserve(place, MiB, none));
-    heap.release(place, MiB);
-    EXPECT_EQ(work_for(0.25), 0U);
+  for (const int lag : {16, kFarBehind}) {
+    if (job) job->finish();
+    start_six();
+    set_lag({n1}, lag);
+    Heap& heap = job->agent(n1).heap;
+    for (int lease = 0; lease < 12; ++lease) {
+      Room none{};
+      const Place place = heap.allocate(MiB, none);
+      for (int mib = 0; mib < 64; ++mib) ASSERT_TRUE(heap.reserve(place, MiB, none));
+      heap.release(place, MiB);
+      EXPECT_EQ(work_for(1, {10, 45, 40}), 0U);
+    }
+    EXPECT_EQ(verdicts(), 0U);
+    work_for(5, {10, 30, 40});
+    EXPECT_TRUE(is_slow(n1));
+    if (lag != kFarBehind) work_for(3, {10, 30, 40});
+    EXPECT_EQ(job->view().evictions(), 4U);
   }
-  EXPECT_EQ(work_for(5), 4U);
 }
 
 TEST_P(Shedding, OneThatTakesALittleMemoryForWhatItParksGoesAsSoon) {
@@ -349,6 +380,76 @@ TEST_P(Shedding, OneThatKeepsItsRolesIsNotEvenCalledSlow) {
   set_lag({n1}, kFarBehind);
   EXPECT_EQ(work_for(8), 0U);
   EXPECT_FALSE(is_slow(n1));
+}
+
+// ---- Lost packets. No marker meets one here, so they show only in what the connections count ----
+
+TEST_P(Shedding, OneThatAloneLosesPacketsLosesItsCopies) {
+  start_six();
+  set_losses_of_n1(1);
+  EXPECT_EQ(work_for(4, kEven), 4U);
+  EXPECT_EQ(roles_of(n1), 0U);
+}
+
+TEST_P(Shedding, NothingMovesForLossesThatAreCommon) {
+  start_six();
+  set_lag({n1}, 5, 2);
+  for (const int percent : {1, 10, 0}) {
+    percent_lost = [=](NodeId, NodeId) { return percent; };
+    EXPECT_EQ(work_for(8, kEven), 0U);
+  }
+  EXPECT_EQ(verdicts(), 0U);
+}
+
+TEST_P(Shedding, LossesOnTheWayToAnotherNodeCountAgainstThatAlone) {
+  start_six();
+  set_lag({n1}, 5, 2);
+  for (const NodeId from : nodes()) job->network.slow_down(from, n5, 16 * kDelay);
+  percent_lost = [](NodeId, NodeId to) { return to == n5 ? 10 : 0; };
+  EXPECT_EQ(work_for(14, kEven), 4U);
+  EXPECT_EQ(roles_of(n5), 0U);
+  EXPECT_EQ(verdicts(), job->view().node(n5).verdicts);
+}
+
+// Its link dropped packets while it was full, and it has sent too few since then for another reading.
+TEST_P(Shedding, OneOldReadingOfLossesDoesNotPutOffAReturn) {
+  shed_n1();
+  packets_a_step = 0;
+  for (const NodeId to : nodes()) count_packets(n1, to, 100, 10);
+  set_lag({}, 1);
+  EXPECT_EQ(work_for(20, kQuiet), 0U);
+  EXPECT_FALSE(is_slow(n1));
+  EXPECT_EQ(roles_of(n1), 4U);
+}
+
+TEST_P(Shedding, ALinkThatHasBegunToKeepLosingPacketsStaysShed) {
+  shed_n1();
+  const std::uint32_t before = verdicts();
+  set_losses_of_n1(10);
+  set_lag({}, 1);
+  EXPECT_EQ(work_for(20, kQuiet) + work_for(20, kEven), 0U);
+  EXPECT_EQ(roles_of(n1), 0U);
+  EXPECT_EQ(verdicts(), before);
+}
+
+TEST_P(Shedding, ALossyLinkStaysShedWhenItsAgentIsRestarted) {
+  start_six();
+  set_losses_of_n1(10);
+  ASSERT_EQ(work_for(8, kEven), 4U);
+  const std::uint32_t before = verdicts();
+  has_faults = true;
+  job->crash(n1, true);
+  pass(4 * kLease);
+  job->restart(n1);
+  pass(kLease);
+  ASSERT_TRUE(job->view().is_live(n1));
+  work_for(20, kEven);
+  EXPECT_EQ(roles_of(n1), 0U);
+  EXPECT_EQ(verdicts(), before);
+  set_losses_of_n1(0);
+  work_for(40, kEven);
+  EXPECT_EQ(roles_of(n1), 4U);
+  EXPECT_EQ(verdicts(), before + 1);
 }
 
 // ---- What leaves it ----

@@ -8,7 +8,7 @@ namespace {
 
 constexpr int kLateBy = 4;                // Healthy machines differ by a factor of two.
 constexpr int kLeastWaitsInLease = 32;    // Shorter ones never count.
-constexpr double kLeastWeight = 1.0 / 6;  // See Lateness::debt.
+constexpr double kLeastWeight = 1.0 / 7;  // See Lateness::debt.
 constexpr std::uint64_t kReadingsRemembered = 256;
 constexpr std::uint64_t kTakenInPassing = 16 * MiB;  // Of the heap, between two readings.
 
@@ -45,13 +45,13 @@ void Lateness::poll(Instant now) {
   if (!has_compared) return;
   const double leases = std::min(1.0 * elapsed / lease(), 0.25);
   const bool waits = wait_ >= lease() / kLeastWaitsInLease && wait_ >= kLateBy * usual_wait_;
-  const bool is_late = waits && !is_hot() && !is_allocating_ && !heap_.is_taking();
+  const bool is_late = waits && !is_hot() && now >= allocates_until_ && !heap_.is_taking();
   if (!is_late) {
     debt_ = std::max(0.0, debt_ - leases * (debt_ + 2 * kLeastWeight));
     return;
   }
   const bool is_in_doubt = now < doubts_until_ || (2 * kib_s_ >= usual_kib_s_ && is_repairing());
-  weight_ = std::clamp(4.0 * wait_ / lease(), kLeastWeight, is_in_doubt ? kLeastWeight : 1.0);
+  weight_ = std::clamp(6.0 * wait_ / lease() - 0.5, kLeastWeight, is_in_doubt ? kLeastWeight : 1.0);
   debt_ += leases * weight_;
 }
 
@@ -79,9 +79,10 @@ void Lateness::measure_traffic(Instant now) {
   inward_kib_s_ = (3 * inward_kib_s_ + inward) / 4;
   record_kib_s_ = std::max(record_kib_s_ - record_kib_s_ / kReadingsRemembered, inward_kib_s_);
   // Caches and sums take some for bytes that arrive, and parking takes most when a node is slow. An allocation takes
-  // far more, and keeps lanes busy.
+  // far more, and keeps lanes busy. The waits that it causes are still reported when it is over.
   const std::uint64_t taken_before = std::exchange(heap_taken_, heap_.taken());
-  is_allocating_ = heap_taken_ - taken_before > traffic_.received - earlier.received + kTakenInPassing;
+  if (heap_taken_ - taken_before > traffic_.received - earlier.received + kTakenInPassing)
+    allocates_until_ = now + lease();
 }
 
 // Over the machines, each with the greatest figure of its nodes. Of an even number, the lower.

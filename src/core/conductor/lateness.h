@@ -24,8 +24,8 @@ class Lateness : ConductorPart {
   void poll(Instant now);  // Many times in a lease.
 
   bool is_late() const { return weight_ > 0; }
-  // For how many leases it has lately been so. That time counts in full while waits last a quarter of one, and at least
-  // by a sixth.
+  // For how many leases it has lately been so. That time counts in full while waits last a quarter of one, and by a
+  // seventh while they last up to a tenth: healthy links have such spells.
   double debt() const { return debt_; }
   double weight() const { return weight_; }  // By how much it counts just now.
   Duration wait() const { return wait_; }
@@ -61,8 +61,7 @@ class Lateness : ConductorPart {
   std::uint64_t kib_s_ = 0, inward_kib_s_ = 0, outward_kib_s_ = 0, record_kib_s_ = 0;
   std::uint64_t usual_kib_s_ = 0, usual_best_kib_s_ = 0;
   Duration wait_{}, usual_wait_{};
-  Instant polled_at_, doubts_until_;
-  bool is_allocating_ = false;
+  Instant polled_at_, doubts_until_, allocates_until_;
   double debt_ = 0, weight_ = 0;
 };
 

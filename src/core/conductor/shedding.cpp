@@ -15,6 +15,7 @@ constexpr double kLeastPatience = 0.75;  // What partners say of themselves is u
 }  // namespace
 
 void Shedding::poll(Instant now) {
+  if (!std::exchange(has_polled_, true) && is_slow()) blamed_at_ = late_at_ = now;  // Its node's last agent said so.
   follow_recalls(now);
   const bool may_shed = !memory_.header().keeps_roles && now >= recalled_until_;
   const bool was_in_debt = std::exchange(is_in_debt_, lateness_.debt() > 0);

@@ -37,7 +37,7 @@ class Shedding : ConductorPart {
 
   const Lateness& lateness_;
   std::map<std::pair<ShardId, bool>, Instant> asked_at_;  // With wire::Relieve::is_due.
-  bool is_in_debt_ = false, may_host_ = false;
+  bool has_polled_ = false, is_in_debt_ = false, may_host_ = false;
   bool has_been_calm_ = true;  // Since the last verdict, so that the next is a relapse.
   int relapses_ = 0;
   Instant late_at_, busy_at_, propose_at_, hosts_checked_at_;

@@ -5,7 +5,7 @@
 // control, both sockets, the link, and a lane without a core.
 //
 // One small marker seldom meets a lost packet, though most large writes on a lossy link do. So its wait counts as no
-// less than what the connection's losses cost such a write.
+// less than what the connection's losses cost such a write. That counts even in a round that finds no write waiting.
 #pragma once
 
 #include <map>
@@ -20,15 +20,19 @@ class QueueTimer {
 
   // In each round, for every stream and log, and then `on_round`.
   void note(NodeId node, ShardId shard, std::size_t unconfirmed) {
-    if (unconfirmed == 0 || node == kNoNode || !context_.memory.entry(node).is_timed) return;
+    if (node == kNoNode || !context_.memory.entry(node).is_timed) return;
     auto& heaviest = heaviest_[node];
     heaviest = std::max(heaviest, {unconfirmed, shard});
   }
   // The longest waits must count before they end.
   void on_round(Instant now) {
-    std::erase_if(unanswered_since_, [this](const auto& entry) { return !heaviest_.contains(entry.first); });
     for (const auto& [node, heaviest] : heaviest_) {
       losses_[node].read(context_.outbox.packets(node), now);
+      if (heaviest.first == 0 && cost_of_losses(node, now) > Duration{}) add_wait(node, now, now);
+    }
+    std::erase_if(heaviest_, [](const auto& entry) { return entry.second.first == 0; });
+    std::erase_if(unanswered_since_, [this](const auto& entry) { return !heaviest_.contains(entry.first); });
+    for (const auto& [node, heaviest] : heaviest_) {
       const auto [since, is_first] = unanswered_since_.try_emplace(node, now);
       if (!is_first) add_wait(node, since->second, now);
       context_.send(node, wire::Marker{.sent_at = now, .shard = heaviest.second});
@@ -57,10 +61,12 @@ class QueueTimer {
     }
   };
 
-  void add_wait(NodeId node, Instant since, Instant now) {
+  Duration cost_of_losses(NodeId node, Instant now) {
     const Losses& losses = losses_[node];
-    const bool is_fresh = now < losses.read_at + context_.view->rules().lease;
-    context_.memory.entry(node).queue_wait.add(std::max(now - since, is_fresh ? losses.cost : Duration{}));
+    return now < losses.read_at + context_.view->rules().lease ? losses.cost : Duration{};
+  }
+  void add_wait(NodeId node, Instant since, Instant now) {
+    context_.memory.entry(node).queue_wait.add(std::max(now - since, cost_of_losses(node, now)));
   }
 
   LaneContext& context_;

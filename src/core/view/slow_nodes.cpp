@@ -14,15 +14,14 @@ bool View::note_pace(const Event& event) {
   }
   if (event.epoch != info.verdicts) return false;
   ++info.verdicts;
-  if (event.kind == EventKind::keeps_up) return end_slowness(event.author), true;
-  info.is_slow = true;
-  info.slowness = slowness_in(event, info.slowness.evictions);
+  info.is_slow = event.kind != EventKind::keeps_up;
+  info.slowness = info.is_slow ? slowness_in(event, info.slowness.evictions) : Slowness{};
+  if (!info.is_slow) end_slowness(event.author);
   return true;
 }
 
 void View::end_slowness(NodeId id) {
   nodes_[raw(id)].is_slow = false;
-  nodes_[raw(id)].slowness = {};
   std::erase_if(shunned_, [id](const auto& entry) { return entry.first == id; });
 }
 

@@ -163,7 +163,9 @@ bool View::join(const Event& event) {
   info.gone = false;
   info.incarnation = event.incarnation;
   info.endpoint = event.endpoint;
-  info.machine = event.machine;
+  // Its link is no better for a new agent.
+  info.is_slow = std::exchange(info.machine, event.machine) == event.machine && info.slowness.wait_us > 0;
+  if (!info.is_slow) info.slowness = {};
   set_zone(event.author, event.zone);
   info.kernel = event.kernel;
   info.cores = event.cores;
