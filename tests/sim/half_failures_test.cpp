@@ -169,7 +169,6 @@ TEST_P(Half, OfTwoNodesTheOneWithTheStuckLaneGoes) {
 TEST_P(Half, StrainDoesNotExcuseAStuckLane) {
   start({.node_of = {0, 1}});
   job->half_fail(n0, stuck_lane, Cluster::kForGood, {});
-  issue(r1, get);
   job->network.slow_down(n1, n0, kLease / 4);
   pass(kShardsMoveWithin + 4 * kLease);
   job->network.slow_down(n1, n0, {});

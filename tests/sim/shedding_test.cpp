@@ -110,7 +110,7 @@ class Shedding : public Scenario {
 
   bool has_faults = false;
   std::uint64_t bytes_a_percent = 64 * KiB;  // In each eighth of a lease.
-  std::uint64_t packets_a_step = 100;  // On each connection.
+  std::uint64_t packets_a_step = 100;        // On each connection.
   std::function<int(NodeId from, NodeId to)> percent_lost = [](NodeId, NodeId) { return 0; };
   NodeId idle_node = kNoNode;
   std::optional<Rank> all_read_from;
