@@ -6,7 +6,7 @@ for its neighbours by a pointer or in a file, and was killed. The sum was 0 for 
 **Cause.** [A mark](../errors-in-tasks.md) was in private memory until the rank's [next write](marked_rank_leaves_wrong_input.md).
 
 **Fix.** The failing call records the mark in the ledger before it returns, or else in the event log, which needs no heap and no room.
-If it can do neither, [the rank ends](#the-rank-that-is-not-heard). At first the agent reported the mark with the rank's death instead of to the log.
+If it can do neither, it [waits](#ending-the-rank-only-once-it-is-lost), and in the end [the rank ends](#the-rank-that-is-not-heard). At first the agent reported the mark with the rank's death instead of to the log.
 
 **What lost.** The ledger alone: the likeliest errors are a lack of heap and a silent node, and just then the record may fail too.
 At first the call returned its error all the same. That left one case: the rank cannot reach the ledger, shares its value by a file with another node, and its whole node is then lost.
@@ -78,7 +78,7 @@ Each ran once, and ended well with a library that ignores the log's marks. Group
 **No test had needed the log.** `FailsItThoughItsNodeThenDiesButNotTheNext` passes with that library too: the record already lies in the paused counter's socket, and is applied on waking. So did my own first scenes.
 `FailsItByTheEventLogAlone` puts 32 MiB ahead of the record, and fails with that library.
 
-**The cost is more than one rank.** If all nodes are cut off or all agents stopped, every watched rank whose call times out ends, and the job's memory with them (`open.short_pause_ends_watched_job`). The release gave errors there, and kept the memory.
+**The cost is more than one rank.** If all nodes are cut off or all agents stopped, every watched rank whose call times out ends, and the job's memory with them (`short_pause_ends_watched_job`). The release gave errors there, and kept the memory.
 That breaks the promise that a short pause costs only time. Even one such rank gives a job under `--survive` the status 1, though its sums are right, and it is not started again.
 
 | Not built | Why |
@@ -91,3 +91,30 @@ That breaks the promise that a short pause costs only time. Even one such rank g
 A newcomer reads its predecessor's mark only from the ledger. So it may run tasks of a pool that is bound to fail, and its own mark may replace a loss in the log. The pool fails either way.
 
 Commit `3ce53e67` would let the check excuse a rank that ends unheard while its own node is silent. It is not merged, since the check may excuse no more than it did. Without it `check.machines` can blame such a rank, if a cut meets a watched pool.
+
+## Ending the rank only once it is lost
+
+**The mistake.** We had ranked a late error above an ended rank, since a deadline is a promise. But a process that ends gives no error in time either. Both break that promise, and only the end also loses memory.
+
+**Fix.** The call holds its error back, and says so, until the ledger or the log has the mark. It is the first of the options that were not built. The rank ends only where it would have been lost anyway:
+
+| It ends when | Why then |
+|---|---|
+| Its node is expelled, or its agent dies | Its task has been given away |
+| It has waited as long as a collective would | A rank that is cut off for good never hears of its expulsion |
+| Its own agent has been silent for `FERRY_EXPEL` | That agent cannot hear of the expulsion |
+
+The last row was not planned. Without it `stories.unheard_rank_leaves_wrong_file` ran into its limit of 140 s: the launcher knew of the expulsion, but tells no rank. That story is unchanged, and takes 77 s for 62.
+
+**Why not in time.** A machine that is cut off, returns an error, writes to a shared disk and loses power looks to the survivors just like one that lost power at the cut. They must fail the pool of the first and finish that of the second.
+So the error cannot be returned, and the choice is only between late and never.
+
+| Not built | Why |
+|---|---|
+| The launcher appends the mark for a stopped agent | The error would be in time, but only for that fault. A cut silences the launcher too, and MPI has none |
+| The launcher tells the ranks of a stopped agent that they are expelled | It would replace the last row, and save a job whose agents alone are all stopped for longer. It changes what every such rank sees in any call, and was not tried |
+| Holding for `FERRY_EXPEL` in every case | A blackout expels nobody, and may last longer |
+
+**What is left.** The error is late by the whole pause: `open.unheard_call_outlasts_timeout`. The independent check has no excuse for that, as it had none for the end. If all agents, and not their ranks, are stopped for longer than `FERRY_EXPEL`, the job is still lost.
+
+**Tests.** `stories.short_pause_ends_watched_job` and `stories.blackout_ends_watched_job`. Both demand that every rank lives, that the pool fails, and that the fenced words are there. Both fail on the code before.

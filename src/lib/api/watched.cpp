@@ -42,14 +42,24 @@ bool timeout_ends_task_call(const Attachment& attachment) {
          !may_be_crowded_out(attachment.memory(), Deadline::last_awaited());
 }
 
-// It has what is left of the failed call's deadline. If that is nothing, even a healthy node needs a moment to answer.
-bool is_mark_heard(Client& client, Status failure) {
-  constexpr Duration kMoment = 2s;
-  const bool has_timed_out = failure == FERRY_ERR_UNREACHABLE || failure == FERRY_ERR_TIMEOUT;
-  const Duration left = has_timed_out ? Duration{} : client.attachment.settings().timeout - Deadline::spent();
+// An agent that is stopped cannot say that its node has been expelled.
+bool must_be_expelled(const Attachment& attachment, Duration waited) {
+  const Duration agent_silent = Clock::now() - attachment.memory().header().agent.heartbeat.load();
+  return attachment.has_lost_agent() || std::min(waited, agent_silent) >= attachment.settings().expel;
+}
+
+// The rank outlasts a pause as a collective does, since all ranks may be in the same plight, and have all the memory.
+// Between two tries, another thread may end the pool or its watch.
+bool is_mark_heard(Client& client) {
+  constexpr Duration kTry = 2s;
+  const Attachment& attachment = client.attachment;
   bool is_logged = false;
-  const auto announce = [&] { return client.pool->announce_mark(Timeout(std::max(left, kMoment)), is_logged); };
-  return client.watch.record(announce) == FERRY_OK || is_logged;
+  const auto announce = [&] { return client.pool->announce_mark(Timeout(kTry), is_logged); };
+  for (Duration waited = kTry; client.watch.record(announce) != FERRY_OK && !is_logged; waited += kTry) {
+    if (waited >= time_to_leave(attachment.settings()) || must_be_expelled(attachment, waited)) return false;
+    say_still_waiting(attachment, "a call has failed, and its pool cannot be told of that yet");
+  }
+  return true;
 }
 
 }  // namespace
@@ -89,7 +99,7 @@ Status mark_rank(const char* call, Status failure) {
   the_client->watch.mark(call, failure);
   if (timeout_ends_task_call(the_client->attachment))
     add_to_report("set FERRY_GIVE_UP for tasks to wait longer than FERRY_TIMEOUT");
-  if (!is_mark_heard(*the_client, failure)) end_unheard();
+  if (!is_mark_heard(*the_client)) end_unheard();
   explain(FERRY_OK, "");  // A timeout on the way explains no later error.
   add_to_report("until its loop is over, that fails the open pool");
   add_to_report(kHowToUnwatch);

@@ -4,7 +4,7 @@
 // what it has made of them, or kept. So the failure marks the rank before the call returns, and a marked rank adds
 // nothing more. The pool then ends with an error even if the rank dies, since it may have shared what it made, by a
 // pointer or a file. So before the call returns, the mark is recorded in the pool's ledger, or else in the event log.
-// If neither answers in time, the process ends (unheard.h).
+// The call waits until one of them answers. If the rank is expelled or gives up first, the process ends (unheard.h).
 // journal/errors-in-tasks.md has the reasoning.
 #pragma once
 
