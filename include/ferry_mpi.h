@@ -10,8 +10,9 @@
 extern "C" {
 #endif
 #pragma GCC visibility push(default)
-/* For callers of ferry_init_with. From now on, any thread that waits in ferry calls `progress` about once a
- * millisecond, so that the program's own messages move on. It must not block or call ferry. NULL ends that. */
+/* For callers of ferry_init_with. From now on, any thread that waits for other ranks, in a collective, a pool, a lock
+ * or ferry_wait_until, calls `progress` about once a millisecond, so that the program's own messages move on. It must
+ * not wait for other ranks itself, but may make transfers and atomics. NULL ends that. */
 void ferry_set_progress(void (*progress)(void));
 #pragma GCC visibility pop
 #ifdef __cplusplus
@@ -41,9 +42,9 @@ static inline void ferry_mpi_progress_(void) {
 }
 
 /* Collective over comm, in place of ferry_init. Ranks keep the numbers that they have in comm. The first rank of each
- * machine starts that node's agent; FERRY_RANKS_PER_NODE splits a machine into several nodes. ferry's waits let
- * MPI make progress: on every thread with MPI_THREAD_MULTIPLE, on none with MPI_THREAD_SERIALIZED, and otherwise on the
- * main one. */
+ * machine starts that node's agent; FERRY_RANKS_PER_NODE splits a machine into several nodes. Waits for other ranks
+ * let MPI make progress: on every thread with MPI_THREAD_MULTIPLE, on none with MPI_THREAD_SERIALIZED, and otherwise on
+ * the main one. */
 static inline ferry_status ferry_init_mpi(MPI_Comm comm) {
   ferry_bootstrap bootstrap = {sizeof(ferry_bootstrap), 0, 0, &comm, ferry_mpi_allgather_, ferry_mpi_broadcast_};
   MPI_Comm_rank(comm, &bootstrap.rank);

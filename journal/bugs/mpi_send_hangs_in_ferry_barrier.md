@@ -5,8 +5,8 @@
 
 **Cause.** MPI moves a long message only while both ranks call it, and ferry slept.
 
-**Fix.** `ferry_init_mpi` gives the library a function that probes MPI. Every wait calls it after 200 µs, at each look at its clock.
-Waits for ranks, values and mutexes then nap for at most 1 ms; waits for an agent keep their 50 ms. The probe asks the rank itself for an
+**Fix.** `ferry_init_mpi` gives the library a function that probes MPI. Waits for ranks, values and mutexes call it after 200 µs, and
+then nap for at most 1 ms. At first every wait did, which [hung operators that call ferry](mpi_callback_deadlocks_in_wait.md). The probe asks the rank itself for an
 unlikely tag, so it needs no communicator of its own, and names no rank that may have failed. Python passes the addresses of MPI's
 functions, since a callback into Python would need the interpreter's lock, and swallow Ctrl-C. Fortran calls `ferry_set_progress`.
 

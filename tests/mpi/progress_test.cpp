@@ -80,4 +80,44 @@ TEST(MpiMovesOn, WhileAMutexIsAwaited) {
   while_a_message_is_open([&] { lock(), unlock(); }, [&] { ferry_rank() == 3 ? unlock() : void(); });
 }
 
+// Rank 3 lets rank 0's wait end only once that rank's callback has got and added, as an MPI operator might.
+std::int64_t callbacks_wanted = 0;
+ferry_address callbacks() { return {words, 3, 16}; }
+
+void count_callback() {
+  std::int64_t seen = 0;
+  EXPECT_EQ(ferry_get(&seen, callbacks(), sizeof seen, nullptr), FERRY_OK);
+  EXPECT_EQ(ferry_fetch_add(callbacks(), FERRY_INT64, callbacks_wanted - seen, &seen, nullptr), FERRY_OK);
+}
+
+void while_a_callback_calls_ferry(const auto& wait, const auto& release) {
+  ++callbacks_wanted;
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (ferry_rank() == 0) {
+    ferry_set_progress(count_callback);
+    wait();
+    return ferry_set_progress(ferry_mpi_progress_);
+  }
+  if (ferry_rank() == 3) {
+    EXPECT_EQ(ferry_wait_until(callbacks(), FERRY_INT64, FERRY_EQ, callbacks_wanted, 0, 3600, nullptr), FERRY_OK);
+  }
+  release();
+}
+
+TEST(MpiMovesOn, ThoughItsCallbackCallsFerry) {
+  const auto barrier = [] { EXPECT_EQ(ferry_barrier(), FERRY_OK); };
+  while_a_callback_calls_ferry(barrier, barrier);
+
+  const ferry_address word{words, 1, 24};
+  while_a_callback_calls_ferry(
+      [&] { EXPECT_EQ(ferry_wait_until(word, FERRY_INT64, FERRY_EQ, 1, 3, 3600, nullptr), FERRY_OK); },
+      [&] { EXPECT_EQ(ferry_rank() == 3 ? ferry_swap(word, FERRY_INT64, 1, nullptr, nullptr) : FERRY_OK, FERRY_OK); });
+
+  const ferry_address mutex{words, 1, 32};
+  const auto lock = [&] { EXPECT_EQ(ferry_lock(mutex), FERRY_OK); };
+  const auto unlock = [&] { EXPECT_EQ(ferry_unlock(mutex), FERRY_OK); };
+  if (ferry_rank() == 3) lock();
+  while_a_callback_calls_ferry([&] { lock(), unlock(); }, [&] { ferry_rank() == 3 ? unlock() : void(); });
+}
+
 }  // namespace

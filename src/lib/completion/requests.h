@@ -22,10 +22,12 @@ class Requests {
   // The same with no deadline, for a request that waits for ranks. Before each sleep, check() may end it for good.
   Status wait_for_ranks(RequestId id, auto check) {
     Lock lock = in_flight_.lock();
-    for (in_flight_.reap(); in_flight_.requests()[id].unfinished_ops > 0; in_flight_.reap()) {
+    const auto is_done = [&] { return in_flight_.reap(), in_flight_.requests()[id].unfinished_ops == 0; };
+    for (const Instant began = Clock::now(); !is_done();) {
       if (const Status status = check()) return abandon(lock, id), status;
       in_flight_.sleep_on(lock, **std::ranges::find(in_flight_.ops(), id, &PendingOp::request),
                           Progress::nap(Timeout::kSlice));
+      if (Progress::is_due(began) && !is_done()) Progress::make_without(lock);
     }
     return conclude(id);
   }

@@ -36,6 +36,14 @@ void say_still_waiting(const Attachment& attachment, const char* reason) {
   std::fprintf(stderr, "ferry: rank %u still waits: %s\n", raw(attachment.rank()), reason);
 }
 
+void Deadline::outside_call(void (*program)()) {
+  const Call call = call_;
+  const AmongRanks::Stage stage = std::exchange(AmongRanks::stage_, AmongRanks::Stage::outside);
+  program();
+  call_ = call;
+  AmongRanks::stage_ = stage;
+}
+
 Status Deadline::advance(const Attachment& attachment, std::optional<ShardId> shard, Duration step, Duration limit,
                          Waiting waiting) {
   if (!std::exchange(has_begun_, true) && (!shard || call_.answered_last != shard)) charged_ = call_.slowest_piece;

@@ -31,6 +31,7 @@ class Deadline {
  public:
   // `spent` has passed already, for no fault of any target.
   static void begin_call(Duration spent = {}) { call_ = {.spent = spent, .spent_at_start = spent}; }
+  static void outside_call(void (*program)());  // Calls that it makes have deadlines of their own.
   static void note_issue() { call_.has_issued = true; }
   static bool has_issued() { return call_.has_issued; }
   static void note_piece(std::optional<ShardId> shard) {
@@ -93,6 +94,7 @@ class AmongRanks {
   static Stage stage() { return stage_; }
 
  private:
+  friend class Deadline;
   [[gnu::tls_model("initial-exec")]] static inline constinit thread_local Stage stage_ = Stage::outside;
   Stage outer_;
 };

@@ -17,7 +17,6 @@ Duration Timeout::take_step() {
   last_check_ = now;
   waited_ += step;
   since_agent_seen_ += step;
-  if (waited_ >= Progress::kBeginsAfter) Progress::make();
   return step;
 }
 

@@ -17,7 +17,7 @@ class Timeout {
   void restart() { waited_ = {}, deadline_.extend(); }
   Duration limit() const { return limit_; }
   Duration waited() const { return waited_; }
-  Duration slice() const { return Progress::nap(std::min(kSlice, limit_ / 16)); }
+  Duration slice() const { return std::min(kSlice, limit_ / 16); }
   // To be called before each sleep. Gives FERRY_OK, FERRY_ERR_TIMEOUT or FERRY_ERR_EXPELLED.
   // This one goes by the wait's own limit alone.
   Status check(const Attachment& attachment);
@@ -36,7 +36,7 @@ class Timeout {
 
 // For a wait that nothing may wake. It then ends at most a quarter late, and looks seldom if it is long.
 inline Duration nap_after(Duration waited, Duration least = 20us) {
-  return Progress::nap(std::clamp(waited / 4, least, Timeout::kSlice));
+  return std::clamp(waited / 4, least, Timeout::kSlice);
 }
 
 // For a wait before acceptance, or for a blocking get. Nothing is left under way when those time out.

@@ -55,6 +55,7 @@ Status Mutexes::await_turn(const Target& target, std::size_t offset, Seat& seat,
   };
   Timeout timeout = Timeout::usual(attachment_);
   for (std::unique_lock lock(mutex_);; turn_ended_.wait_for(lock, Progress::nap(Timeout::kSlice))) {
+    if (timeout.waited() > Duration{}) Progress::make_without(lock);
     if (std::exchange(seat.has_moved_up, false)) held_since = Clock::now(), timeout.restart();
     const auto seats = seats_at(target, offset);
     if (std::none_of(seats[0], seats[1], goes_first)) return FERRY_OK;

@@ -58,6 +58,7 @@ class ValueWait {
         });
       }
       if (const Status status = agent_watch.check(attachment_)) return status;
+      if (Progress::is_due(began)) Progress::make();
       const Duration waited = Clock::now() - began;
       if (dead) {
         so_far_.found_dead_at = asked;
@@ -126,7 +127,7 @@ class ValueWait {
   // Only a write through an open gate of this node wakes anybody.
   void rest(LocalPath& path, std::uint64_t version, Duration waited) {
     const bool is_woken = path && path.is_open();
-    const Duration nap = std::min(nap_after(waited, is_woken ? 2ms : 10us), awaited_.limit - waited);
+    const Duration nap = Progress::nap(std::min(nap_after(waited, is_woken ? 2ms : 10us), awaited_.limit - waited));
     if (!is_woken) {
       Meters::sleeping_on_value(shard());
       return std::this_thread::sleep_for(nap);

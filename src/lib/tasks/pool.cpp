@@ -378,10 +378,7 @@ bool Pool::hire() {
 }
 
 void Pool::nap(std::unique_lock<std::mutex>& lock) {
-  if (changed_.wait_for(lock, Progress::nap(Timeout::kSlice)) != std::cv_status::timeout) return;
-  lock.unlock();
-  Progress::make();
-  lock.lock();
+  if (changed_.wait_for(lock, Progress::nap(Timeout::kSlice)) == std::cv_status::timeout) Progress::make_without(lock);
 }
 
 Status Pool::rest(std::unique_lock<std::mutex>& lock) {
