@@ -16,3 +16,9 @@ To leave a rounded total's key unmarked looked simpler. But once that total has 
 Now `ferry_catch_up` asks the shards, as the survivors' next collective would have. It gives `FERRY_ERR_INEXACT` with the save, and every get still works: `stories.heir_hears_of_sum_rounded_at_home`.
 
 It also confirmed that the mark outlasts its cause. A program that was told, and has put and fenced a new value, leaves its heirs a segment that they cannot read: `open.heir_is_refused_replaced_sum`. That takes `FERRY_PHASE_EXACT=on`, a sum out of range and the death of all ranks before the next entry point.
+
+**A second reader** asked why the sum that is rounded at home only warns, where the fold's is refused. A survivor gets just that: the bytes with `FERRY_OK`, and one warning. An heir cannot miss it, since it comes with the save.
+The shards know neither the segment nor the element, so a refusal must take all exact segments, from the last process that can read them. It stays a warning.
+
+But the warning could be lost. If the state had lacked room, `ferry_catch_up` gave `FERRY_ERR_LOST` and never asked the shards, so the heir got 2^53 for 2^53 + 1 without a word.
+Such an heir is now refused all exact segments, and still gets the others: `stories.heir_without_state_gets_rounded_sum`. So every heir is either warned or refused.

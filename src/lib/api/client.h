@@ -67,7 +67,7 @@ struct Client {
   // The others may have read it before their pool began, so a newcomer must not go on without.
   [[gnu::cold, gnu::noinline]] Status refuse_in_phase() {
     if (entrance.is_heir())
-      return explain(FERRY_ERR_STATE, "the segment's last phase is unfinished, or took an exact sum out of its range");
+      return explain(FERRY_ERR_STATE, "the segment's last phase is unfinished, or an exact sum may be out of its range");
     const Status status = explain(FERRY_ERR_STATE, "the segment takes only accumulates");
     return entrance.is_behind() ? entrance.turn_away(status) : status;
   }

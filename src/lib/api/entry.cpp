@@ -107,6 +107,16 @@ Status warning_for_heir(Client& client) {
   return explain(FERRY_ERR_INEXACT, "the failed ranks have made such a sum since their last entry point");
 }
 
+// For an heir that cannot be given that warning. Nothing reads a segment that is in a phase without partial sums.
+void refuse_exact_sums(Client& client) {
+  client.segments.for_each([&](const Segment& seen) {
+    if (seen.sums != FERRY_SUMS_EXACT) return;
+    Segment& segment = *client.segments.find(seen.id);
+    segment.accumulating = true;
+    segment.partial_sums.reset();
+  });
+}
+
 // The bindings make both kinds as one call, so their messages name that.
 Status pass_entry(bool tells_all, const ferry_segment* segments, int count, const void* state, size_t state_bytes) {
   return outlasting_timeouts("ferry_admit", [&](Client& client) {
@@ -137,7 +147,9 @@ ferry_status ferry_catch_up(const char* path, const ferry_saved** saved) {
     if (!is_newcomer) return FERRY_OK;
     expose_adopted(client);
     *saved = open_luggage(client);
-    if (!client.entrance.luggage().lacks_state) return warning_for_heir(client);
+    const Status warning = warning_for_heir(client);
+    if (!client.entrance.luggage().lacks_state) return warning;
+    if (warning != FERRY_OK) refuse_exact_sums(client);
     return explain(FERRY_ERR_LOST, "the last entry point's state, which had no room; this heir has only its segments");
   });
 }
