@@ -8,7 +8,7 @@ wrong answers, each of which needs an allocation to fail. The runs found none.
 | Promise | Tried | Result |
 |---|---|---|
 | Each task counts once, or the end says that it did not | All runs below; a heap that fails in a delivery or a scatter | **Broken three times,** and mended |
-| Fenced sums outlive one crash, and a finished task is not run again | The victim, its node, a zone, and the rank that delivers, in mid-delivery | Holds, unless that rank lacks heap |
+| Fenced sums outlive one crash, and a finished task is not run again | The victim, its node, a zone, and the rank that delivers, in mid-delivery | Holds, unless those who deliver lack heap |
 | A flush makes earlier writes visible, if they are not a task's sums | The history check, which now reads as soon as a flush returns | Holds |
 | Puts, signals and mutexes keep their order behind parked sums | The history check; by reading, no ordinary write is ever held or parked | Holds |
 | A newcomer joins an open pool, and nothing of its rank's earlier process appears | Newcomers that deliver; `scripts/check arrivals` | Holds |
@@ -20,7 +20,13 @@ The three bugs: [a newcomer overwrote copies](bugs/newcomer_overwrites_undeliver
 sum](bugs/late_delivery_doubles_a_repeated_sum.md), and [half a scatter passed for a task](bugs/half_a_scatter_passes_for_a_task.md).
 The first two have one root. A delivery that failed was taken to fail for good, as it does after two crashes, but a lack of heap passes.
 
-Still open: a rank that lacks heap to deliver has finished tasks run again (`tests/open/finished_tasks_run_again_without_heap.sh`).
+A rank that lacked heap to deliver had finished tasks run again. At a meeting it now declines the survey, and the last rank that is still in the loop tries once (`stories.finished_tasks_run_again_without_heap`).
+That waits for nothing, and a delivery could always be repeated by another rank. If that one lacks heap too, or a newcomer does, the tasks are still run again: `open.no_rank_has_heap_to_deliver`.
+
+| Not built | Why |
+|---|---|
+| Try again for `FERRY_TIMEOUT` | All ranks would wait for what they can recompute, and for heap that nobody frees during a meeting |
+| Deliver from room that the pool sets aside | A parcel is checked whole, and may be as large as `FERRY_STAGING`. Every rank of every pool would need that room, and an index of the pieces |
 
 ## The runs
 

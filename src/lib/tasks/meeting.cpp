@@ -12,7 +12,8 @@ constexpr std::size_t kOrphansAtOnce = 256;
 
 // What the first survivor has read in the cells. One rank reads and all hear of it, so that the cost is not squared.
 struct Meetings::Survey {
-  std::uint64_t taken = false;  // Not if that rank has failed.
+  std::uint64_t taken = false;     // Not if that rank has failed.
+  std::uint64_t declined = false;  // It lacked heap to deliver what is parked, so the last volunteer tries once.
   std::uint64_t counter_lost = false;
   std::uint64_t counter = 0;
   std::uint64_t inexact = false, has_met_loss = false;
@@ -65,9 +66,12 @@ Status Meetings::meet(Rounds& rounds, const Report& mine, std::span<const HeldTa
 }
 
 Status Meetings::take_survey(Rounds& rounds, bool willing, Survey& survey) {
-  survey = {};
-  if (rounds.first_survivor() == attachment_.rank()) {
-    if (const Status status = read_orphans(survey)) return status;
+  const bool was_declined = std::exchange(survey, {}).declined != 0;
+  if ((was_declined ? last_volunteer() : std::nullopt).value_or(rounds.first_survivor()) == attachment_.rank()) {
+    const Status delivery = replay_parked(attachment_, rma_, ledger_, parking_, count_, std::nullopt);
+    if (delivery == FERRY_ERR_EXPELLED) return delivery;
+    survey.declined = delivery == FERRY_ERR_NO_MEMORY && !was_declined;
+    if (const Status status = survey.declined ? FERRY_OK : read_orphans(survey)) return status;
   }
   const std::span words = room_.words;
   std::ranges::fill(words, 0);
@@ -79,16 +83,23 @@ Status Meetings::take_survey(Rounds& rounds, bool willing, Survey& survey) {
   return FERRY_OK;
 }
 
+bool Meetings::is_volunteer(std::uint32_t rank) const {
+  return (room_.words[sizeof(Survey) / 8 + rank / 64] >> rank % 64 & 1) != 0;
+}
+
 std::uint64_t Meetings::volunteers_below(std::uint32_t rank) const {
   std::uint64_t count = 0;
-  for (std::uint32_t other = 0; other < rank; ++other)
-    count += room_.words[sizeof(Survey) / 8 + other / 64] >> other % 64 & 1;
+  for (std::uint32_t other = 0; other < rank; ++other) count += is_volunteer(other);
   return count;
 }
 
+std::optional<Rank> Meetings::last_volunteer() const {
+  for (std::uint32_t rank = attachment_.ranks(); rank-- > 0;)
+    if (is_volunteer(rank)) return Rank{rank};
+  return std::nullopt;
+}
+
 Status Meetings::read_orphans(Survey& survey) {
-  if (replay_parked(attachment_, rma_, ledger_, parking_, count_, std::nullopt) == FERRY_ERR_EXPELLED)
-    return FERRY_ERR_EXPELLED;
   Ledger::Head head;
   Status status = ledger_.read(head);
   bool has_waited = false;

@@ -58,7 +58,10 @@ class Meetings {
  private:
   struct Survey;
   Status take_survey(Rounds& rounds, bool willing, Survey& survey);
-  std::uint64_t volunteers_below(std::uint32_t rank) const;  // In the last survey.
+  // These three are of the last survey.
+  bool is_volunteer(std::uint32_t rank) const;
+  std::uint64_t volunteers_below(std::uint32_t rank) const;
+  std::optional<Rank> last_volunteer() const;
   Status read_orphans(Survey& survey);
   Verdict blame_mark(std::uint64_t mark, const Report& mine) const;
   Verdict judge(const Survey& survey, bool any_stopped) const;

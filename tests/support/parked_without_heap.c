@@ -1,11 +1,5 @@
-#!/bin/bash
-# Rank 1 finishes 40 tasks whose sums are parked, and dies. Rank 0 lacks heap to read the copies, so all 40 are run again.
-# The sums are right. Cause: a delivery holds a rank's copies in the heap, and gives up at the first refusal. One that read
-# them piece by piece, into room that the pool has set aside, could not fail. With CONTROL=1 rank 0 has the heap.
-# shellcheck source=tests/support/scene.sh
-source "$(dirname "$0")/../support/scene.sh"
-in_own_namespaces "$@"
-cat >test.c <<'END'
+// Rank 1 finishes 40 tasks whose sums are parked, and dies. Unless CONTROL is 1, rank 0 lacks heap to read the copies,
+// and with the argument `all` so does every survivor.
 #include <ferry.h>
 #include <signal.h>
 #include <stdio.h>
@@ -20,7 +14,7 @@ void* malloc(size_t bytes) {  // A parked copy is a little longer than its terms
   return bytes > sizeof terms && bytes < sizeof terms + 256 && refusals-- > 0 ? NULL : __libc_malloc(bytes);
 }
 
-int main(void) {
+int main(int argc, char** argv) {
   ferry_segment sums;
   ferry_tasks pool;
   int64_t task;
@@ -32,7 +26,8 @@ int main(void) {
   if (ferry_tasks_begin(41, &sums, 1, &pool)) return 2;
   if (me == 1) kill(-slow_node, SIGSTOP);
   if (me != 1) flock(life, LOCK_SH);
-  refusals = me == 0 && !atoi(getenv("CONTROL"));
+  const char* control = getenv("CONTROL");
+  refusals = (me == 0 || (me != 1 && argc > 1 && argv[1][0] == 'a')) && !(control && *control == '1') ? 1000 : 0;
   while (ferry_tasks_next(pool, &task) == FERRY_OK && task >= 0) {
     if (me == 1 && task == 40) kill(-slow_node, SIGCONT), raise(SIGKILL);
     ferry_accumulate((ferry_address){sums, 3, 0}, terms, sizeof terms, FERRY_DOUBLE, NULL, NULL);
@@ -44,9 +39,3 @@ int main(void) {
   dprintf(1, "the sum is %g, with %d repeats\n", terms[0], (int)report.repeated);
   ferry_finalize();
 }
-END
-compile test
-FERRY_LEASE=10s FERRY_TIMEOUT=1min FERRY_EXPEL=1h FERRY_MIRROR_WIDTH=1 \
-  timeout -s INT -k 5 200 ferry run --nodes 6 --survive -- ./test &>log </dev/null
-grep -q '^the sum is 41,' log || broken "the job failed"
-grep -q ' with 1 repeats' log || fail "finished tasks were run again"
