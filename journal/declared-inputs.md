@@ -32,6 +32,15 @@ it, the ctime of the file and of each link on the way to it must be older than t
 | Refusing a newcomer whose input changed as it started | The file may be right now, as after a repair. So it ends as in a crash, and the next process has a clean view. |
 | Comparing a missing input as missing, with a warning | That was built first, for optional files. But a misspelt name then left the real file unchecked. A program that declares such a file only if it exists is as safe, since the lists then differ. |
 
+## Folders that are swapped
+
+The folders above an input were not looked at, since their times change with every new file, such as a log. That overlooked that a folder has two.
+A new file sets both. A move sets only its ctime, and the mtime of the folder above. So a folder on the way, or on the way to where a link leads, counts as changed if it shows just that since the process began.
+`stories.swapped_folder_hides_what_was_read` has three swaps, and folders that only get new files.
+
+The folder above is asked too, so that a `chmod` alone stops no job. A `chmod` beside a new file does, aloud. This is looked at only once: a folder that was moved before the start, and gets a file later, would seem to change between two looks.
+To count every folder with a new ctime whose parent has a new mtime would leave no gap. But it stops each job that writes a log beside its input while anything is made one folder up.
+
 ## Many ranks, large files
 
 A machine's ranks take turns under a lock on a file in the launcher's memory, and leave their digests there. One is used only
@@ -48,7 +57,7 @@ Commas, colons, semicolons and blanks all part names, but the longest run that n
 ## What is left
 
 - A program that declares too little, or reads an input that has changed since its first entry point.
-- Before the declaration: a folder above it that is swapped, or a change within the difference between the
+- Before the declaration: a folder above it that is swapped and also gains or loses a file (`open.swapped_busy_folder_hides_what_was_read`), or a change within the difference between the
   clocks of a machine and its file server. Declaring first closes these.
 - A wrapper that reads the file and starts the program as a child. The child's start is what counts.
 - Code is still guessed. `open.late_machine_meets_built_program`, `open.rewritten_script_keeps_newcomer_out` and

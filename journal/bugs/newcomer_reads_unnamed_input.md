@@ -13,7 +13,7 @@ added 1, and the job exited with 0.
 
 **Attack.** An independent test typed `FERRY_INPUTS` in 21 ways. A misspelt name, `(input)`, `a\ b`, curly quotes, a byte order mark, a no-break space and `off` each started the job with a warning, and left the real file unchecked. A missing input is now an error for the first ranks: `stories.inputs_are_listed_as_people_type`.
 
-A folder that is swapped between the reading and the declaration still lets a wrong newcomer in: `open.swapped_folder_hides_what_was_read`. A wrapper that copies the input and then uses `exec` gets the error on the first day, and one that starts the program as its child works.
+A folder that is swapped between the reading and the declaration let a wrong newcomer in, and [mostly no longer does](../declared-inputs.md#folders-that-are-swapped). A wrapper that copies the input and then uses `exec` gets the error on the first day, and one that starts the program as its child works.
 Two ranks began on a folder of 100,000 empty files in 6 s, on one crowded core. By the code, a newcomer that ends in doubt counts as a crash, so four such starts in ten minutes give its rank up.
 
 Halcyon verified under the rig's `--losses 2`, and the manual's examples ran. The last release's Python example got the error that says what to add, and ran with `FERRY_INPUTS=none`.

@@ -82,6 +82,7 @@ void examine(const fs::path& path, const LauncherLink& launcher, Input& input) {
   const auto is_new = [&](const Stamp& stamp) { return stamp.changed_at > started_at && stamp.changed_at <= now; };
   if (const auto changed = std::ranges::find_if(input.stamps, is_new); changed != input.stamps.end())
     return input.doubt(changed->path);
+  if (const auto folder = folder_moved_since(path, started_at, now)) return input.doubt(*folder / "");
   if (input.stamps.back().kind == Stamp::Kind::missing && !launcher.is_late())  // Misspelt, it would check nothing.
     input.problem = "there is no input " + path.string() +
                     ", and patterns and variables are not expanded. Declare an optional file only if it exists, and "

@@ -20,9 +20,8 @@ using Ancestors = std::vector<std::pair<dev_t, ino_t>>;
 
 constexpr std::size_t kBlockBytes = std::size_t{1} << 20;
 
-nanoseconds time_of_change(const struct stat& status) {
-  return std::chrono::seconds(status.st_ctim.tv_sec) + nanoseconds(status.st_ctim.tv_nsec);
-}
+nanoseconds time_of(const timespec& time) { return std::chrono::seconds(time.tv_sec) + nanoseconds(time.tv_nsec); }
+nanoseconds time_of_change(const struct stat& status) { return time_of(status.st_ctim); }
 
 nanoseconds time_of_link(const fs::path& path) {
   struct stat status {};
@@ -91,6 +90,20 @@ Survey survey(const fs::path& input) {
   Ancestors ancestors;
   add(input, linked_at, ancestors, stamps);
   return stamps;
+}
+
+// A new file sets both times of its folder. A move sets only the folder's ctime, and the mtime of the one above.
+std::optional<fs::path> folder_moved_since(const fs::path& input, nanoseconds since, nanoseconds now) {
+  const auto is_new = [&](const timespec& time) { return time_of(time) > since && time_of(time) <= now; };
+  std::error_code ignored;
+  for (const fs::path& end : {input, fs::canonical(input, ignored)})
+    for (fs::path way = end.parent_path(); way.has_relative_path(); way = way.parent_path()) {
+      struct stat own {};
+      struct stat above {};
+      if (stat(way.c_str(), &own) != 0 || stat((way / "..").c_str(), &above) != 0) continue;
+      if (is_new(own.st_ctim) && !is_new(own.st_mtim) && is_new(above.st_mtim)) return way;
+    }
+  return std::nullopt;
 }
 
 std::vector<std::uint64_t> digests_of(const Survey& stamps) {

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,10 @@ struct Stamp {
 // By name, and a folder comes after what is in it. So the input itself is the last. Links are followed.
 using Survey = std::vector<Stamp>;
 Survey survey(const std::filesystem::path& input);
+
+// A folder on the way to the input that has been given its name since then, as far as the disk still shows that.
+std::optional<std::filesystem::path> folder_moved_since(const std::filesystem::path& input,
+                                                        std::chrono::nanoseconds since, std::chrono::nanoseconds now);
 
 // Of each one's kind, and of all its bytes.
 std::vector<std::uint64_t> digests_of(const Survey& stamps);

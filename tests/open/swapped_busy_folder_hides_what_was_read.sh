@@ -1,7 +1,7 @@
 #!/bin/bash
-# A wrapper reads data/input. Before the program has declared it, `data` is swapped for an older folder with other bytes. The job takes those
-# for what it has read, so a newcomer that reads them is let in. With CONTROL=1 the folder stays.
-# Cause: only the times of the input and of links are looked at. Those of the folders above change with every new file.
+# A wrapper reads data/input. Before the program has declared it, `data` is swapped for an older folder with other bytes, and gets a new
+# file. The job takes those bytes for what it has read, so a newcomer that reads them is let in. With CONTROL=1 the folder stays.
+# Cause: the new file sets both of the folder's times, and so wipes out the trace of its move.
 source "$(dirname "$0")/../support/declared_inputs.sh"
 in_own_namespaces "$@"
 compile steps
@@ -11,6 +11,7 @@ program=(bash -c 'echo "read $(<data/input)"; while [[ -e held ]]; do sleep 0.1;
 FERRY_INPUTS=data/input ferry run --ranks-per-node 3 --survive --pid-file pids -- "${program[@]}" &>>log </dev/null &
 await 90 "((\$(grep -sc 'read 1' log) == 3))" || broken "the ranks are not started"
 ((CONTROL)) || { mv data old && mv next data; }
+touch data/new
 rm held
 says '^entered\|has changed since' || broken "the ranks reach no entry point"
 ! grep -q 'has changed since' log || exit 0
