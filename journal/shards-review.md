@@ -41,6 +41,12 @@ Across a network a pair takes at least a round trip. With a fence after each pai
 | A write names the one in the other shard that it follows, and both holders check that | It cures it while the shards share their holders. It changes the wire and both logs, and needs a model first |
 | Only a pool's beginning moves a segment apart | It cures it for all that is no output, and serves default sums too. This is the one to build |
 
+**An attempt.** A write did not wait if both shards had the same holders, since they then share a lane. That is one line in `PieceWriter::wait_for_other_shards`.
+A pair of 64 bytes took 1.9 to 2.4 µs, for 107 to 112 without it, in three runs each on two crowded cores. So the wait is all of the loss, and the fourth option could win it back.
+
+It was dropped, since by the code it loses the order in a crash. Each shard has its own log, and the mirror may have the later write without the earlier. If the writer dies with the primary, a flag then stays without its data for good.
+`FurtherShards.AFlagFollowsDataOfTheOtherKind` passed ten times with it, and crashes nothing. Whoever builds the fourth option first needs a test that does.
+
 ## Looked at, and left
 
 - **A newcomer's first write and its predecessor's last.** Each shard shuts the old process out by itself. So one that has been served in a general shard

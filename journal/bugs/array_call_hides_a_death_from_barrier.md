@@ -39,3 +39,13 @@ A save is refused once, which tells. A program that only repeats it has chosen t
 **A second reader** of the withdrawn mend agrees that the bug stays listed. The survivors make the same calls and see the same death, whether or not the dead rank would have written.
 So any rule that raises in the script also raises in some program to which the manual promises a sum. To count only writes of the dead rank fails too, since it died before its first.
 A warning on standard error would be sound, but is no fix. What is left is a break: to let `a.sum()` raise after every untold death, which would end the README's example at its first crash.
+
+**A third reader** looked for a place to tell that the manual has not promised away, and built nothing. The end of `ferry.session()` swallows `RanksFailed`, and could raise it instead:
+
+| It would raise, after an untold death, if | Why not |
+|---|---|
+| The rank has ever written by hand | A program whose ranks put their input, and then run only pools, would exit with 1 after every crash |
+| It has written since the last collective that had all ranks | So would one whose rank 0 sets an element in each step, though its answer is right |
+| Every survivor has accumulated since then | Few right programs do that, and the script would pass. But shares that are put, or that only some ranks have, stay silent, and every write and collective gains a note |
+
+All three come after the answer has been printed or written. A program that shares by rank is right today if it calls `ferry.barrier()` before it reads.

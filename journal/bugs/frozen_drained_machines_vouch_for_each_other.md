@@ -69,3 +69,6 @@ So only a word from outside the pair can stop them, and the operator may name an
 The patch also refused the unsealing for every later seal of the job that met any failure, since its note was never cleared. Firm seals are safe here, as they never end after a failure.
 
 The attempt is commit `6310adb2`.
+
+**A third reader** agrees, and looked for a sign of the freeze within the pair. A jump of the time of day or a reset connection would be one, but a virtual machine that is paused with its clocks has neither until it hears from outside.
+Nor does it help to make the order wait: however long the survivors wait, no time passes for the two.

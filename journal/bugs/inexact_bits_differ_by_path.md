@@ -38,3 +38,13 @@ It was not kept, since it covered only contiguous floats, and what is missing ch
 - Every merged sum would keep a copy of its first term, and its target would be read twice. A hot block that is beyond half its range would not merge at all, and would wait out a backoff for each try.
 
 So this fix still looks possible. The simulator would first need sums beyond half the range, with crashes between a sum and a put.
+
+**Fixes without a new mechanism** were looked for, on paper:
+
+| Option | Why not |
+|---|---|
+| Decide at a fence, a seal or the end of a phase | The single terms are gone by then, and a get may have read the sum |
+| Store NaN, or the range's end, once an element leaves it | Whether it leaves depends on the path too: x and -x pass when merged, and not one by one. And `FERRY_ERR_INEXACT` says that results are valid, so a sum that is wrong in its last bit would be lost whole |
+| Refuse the sum that would leave the range | The same dependence. The call has returned long before, and a merged sum would take other ranks' sound terms with it |
+
+**The second fix is not built.** Every run that shows this has been told `FERRY_ERR_INEXACT`, and `ferry.h` promises equal bits only within the range. The fix would put new state into every failover, where a mistake reorders writes silently, to steady the last bits of a sum that is known to be rounded.

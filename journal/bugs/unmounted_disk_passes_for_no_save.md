@@ -35,3 +35,6 @@ another's note, and a save there removes it.
 
 **A second attack,** on the missing parent, found nothing. Python's load and save refused eleven spellings, with `..`, `.`, doubled slashes, a blank, `~`, a dangling link and a file on the way, and made no folder.
 So did Fortran's open of a padded name, and `halcyon --save a/b`, while `b` and `c/` ran. The manual's examples name a single folder, so none lacks its parent.
+
+**A second reader** of what remains looked for a sign on the bare mount point, and found none that a first run lacks. It is empty, but so is the folder that `mkdir -p` or `mktemp -d` has just made, and the error for a missing parent asks for just that.
+It is often root's and closed to the user, but then the first save fails aloud, and the old one is unharmed. `/etc/fstab` would catch some, but would also bar for good a path below an entry that is left unmounted on purpose.
