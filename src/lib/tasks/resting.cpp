@@ -5,9 +5,9 @@
 namespace ferry {
 namespace {
 
-constexpr double kSlowFrom = 2.5, kAimedAt = 1.25;  // Times as long as is usual.
-constexpr std::uint32_t kSlowInARow = 3;            // One or two may have met another node's trouble.
-constexpr int kRestsForClaims = 4;                  // For the time of so many like the last.
+constexpr double kSlowFrom = 2.5, kQuickUpTo = 1.5, kAimedAt = 1.25;  // Times as long as is usual.
+constexpr std::uint32_t kSlowInARow = 3;                              // One or two may have met another node's trouble.
+constexpr int kRestsForClaims = 4;                                    // For the time of so many like the last.
 
 }  // namespace
 
@@ -45,7 +45,9 @@ void Resting::judge(Lap& lap, Duration took, Duration waited, double times_usual
     most = most != 0 ? std::min(most, enough) : enough;
   } else if (most == 0) {
     return;
-  } else if (!is_slow && (++most >= local_ranks() || (is_long && waited < took / 2))) {
+  } else if (!is_slow && is_long && waited < took / 2) {
+    most = 0;
+  } else if (!is_slow && (slowness <= kQuickUpTo || waited <= took / 2) && ++most >= local_ranks()) {
     most = 0;
   }
   shift_.rests_until = Clock::now() + kRestsForClaims * std::max(took, harmless);

@@ -5,7 +5,7 @@
 // the job, unless that thread is slower than the others. A claim is *slow* if the counter has run far further, and the
 // thread has spent most of the time in long waits for transfers. So a task that computes is never slow, however long.
 // After a few slow claims in a row, the node keeps only so many ranks at work as would be nearly as quick as the rest.
-// Each other claim lets one more work, and one that has long computed lets all.
+// Each claim that is about as quick as theirs lets one more work, and one that has long computed lets all.
 //
 // No task can be left undone by this. A rank that rests holds no task, and claims again afterwards, before it attends
 // a meeting. It rests only while others of its node are at work, and only for as long as those go on claiming.
