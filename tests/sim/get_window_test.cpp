@@ -111,5 +111,17 @@ TEST_P(NarrowWindow, IsNotBlockedByGetsWhoseHoldersAreBothSilent) {
   EXPECT_EQ(served_by(n2) + served_by(n3) - before, 1u);
 }
 
+TEST_P(NarrowWindow, StaysShutWhileItsOwnLinkBringsNothing) {
+  start_five();
+  for (NodeId holder : {n0, n1, n2, n3}) job->network.back_off(holder, n4, 2 * kLease);
+  const auto served = [&] { return served_by(n0) + served_by(n1) + served_by(n2) + served_by(n3); };
+  const std::uint64_t before = served();
+  fetch(r0, 1);
+  fetch(r2, 12);
+  pass(kLease * 7 / 8);
+  EXPECT_LE(served() - before, 4u);  // Each of the first two may have asked both holders.
+  await([&] { return is_idle(r4); });
+}
+
 }  // namespace
 }  // namespace ferry::sim

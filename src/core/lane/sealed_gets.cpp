@@ -1,5 +1,6 @@
 #include "core/lane/sealed_gets.h"
 
+#include <set>
 #include <utility>
 
 #include "base/debug/check.h"
@@ -7,8 +8,10 @@
 namespace ferry {
 namespace {
 
-constexpr int kLookBack = 32;  // For a fetch to share.
-constexpr int kLateAfter = 3;  // Times the wait that is expected of the other holder.
+constexpr int kLookBack = 32;           // For a fetch to share.
+constexpr int kLateAfter = 3;           // Times the wait that is expected of the other holder.
+constexpr int kPassedByIfSwamped = 16;  // So many answers tell that a get is held up elsewhere.
+constexpr int kLeasesIfSwamped = 4;     // Before a request counts as lost. Its connection has timed out by then.
 
 }  // namespace
 
@@ -18,7 +21,7 @@ bool SealedGets::submit(const Work& work) {
   const Instant now = context_.outbox.now();
   if (!may_trust_any_copy(work)) return false;
   if (share_fetch(work)) return true;
-  const NodeId holder = first_holder(work.shard, now);
+  const NodeId holder = choose_holder(work.shard, kNoNode, now);
   if (holder == kNoNode) return false;
   Fetch& fetch = fetches_[work.shard].emplace_back(Fetch{.work = work, .tag = context_.count_on(last_tag_)});
   if (holder == context_.self || window_.admits(work.local_rank))
@@ -59,6 +62,7 @@ void SealedGets::begin(Fetch& fetch, NodeId holder, std::uint32_t local_rank, In
     window_.enter(local_rank, fetch.weight());
   }
   fetch.began = now;
+  fetch.answers_before = answers_;
   fetch.may_be_refused = holder != context_.self && choose_holder(fetch.work.shard, holder, now) != kNoNode;
   ask(fetch, holder, now);
   if (look_at_ == kNever) look_at_ = context_.set_alarm(now + least_patience());
@@ -70,7 +74,7 @@ void SealedGets::begin_waiting() {
     const auto fetch = find(ticket->shard, ticket->tag);
     if (!fetch || !(*fetch)->is_waiting()) continue;
     const Instant now = context_.outbox.now();
-    const NodeId holder = first_holder(ticket->shard, now);
+    const NodeId holder = choose_holder(ticket->shard, kNoNode, now);
     if (holder == kNoNode)
       give_up(*fetch);
     else
@@ -84,13 +88,6 @@ void SealedGets::leave_window(Fetch& fetch) {
 }
 
 // ---- Choosing ----
-
-// None, if the get had better go to the stream.
-NodeId SealedGets::first_holder(ShardId shard, Instant now) {
-  const NodeId holder = choose_holder(shard, kNoNode, now);
-  // On a link that slow, a request could be taken for lost and would then travel twice.
-  return holder == kNoNode || expected_wait(holder, now) > lease() / 2 ? kNoNode : holder;
-}
 
 NodeId SealedGets::choose_holder(ShardId shard, NodeId except, Instant now) {
   const Placement placement = context_.view->placement(shard);
@@ -116,6 +113,22 @@ Duration SealedGets::silence_of(NodeId node, Instant now) {
   return known.requests.empty() ? Duration{} : now - std::max(known.heard_at, known.requests.front().sent_at);
 }
 
+// It takes three machines, since two may be the holders of one shard.
+void SealedGets::judge_own_link(Instant now) {
+  std::set<std::uint64_t> machines;
+  for (const auto& [node, known] : peers_)
+    if (silence_of(node, now) >= lease() / 8 && context_.view->are_apart(node, context_.self))
+      machines.insert(context_.view->node(node).machine);
+  is_swamped_ = (is_swamped_ || machines.size() >= 3) && now >= prompt_at_ + lease() / 8;
+}
+
+void SealedGets::time_own_link(NodeId from, Duration took, Instant now) {
+  if (!context_.view->are_apart(from, context_.self)) return;
+  ++answers_;
+  least_time_.add(took, now);
+  if (took < least_time_.get() + least_patience()) prompt_at_ = now;
+}
+
 void SealedGets::ask(Fetch& fetch, NodeId node, Instant now) {
   FERRY_CHECK(fetch.second == kNoNode);
   (fetch.first == kNoNode ? fetch.first : fetch.second) = node;
@@ -130,6 +143,7 @@ void SealedGets::ask(Fetch& fetch, NodeId node, Instant now) {
 void SealedGets::hedge(Fetch& fetch, Instant now) {
   const Duration waited = now - fetch.began;
   if (fetch.second != kNoNode || waited < least_patience()) return;
+  if (is_swamped_ && waited < lease() && answers_ < fetch.answers_before + kPassedByIfSwamped) return;
   const NodeId other = choose_holder(fetch.work.shard, fetch.first, now);
   if (other == kNoNode) return;
   const bool is_late = waited >= kLateAfter * std::max(expected_wait(other, now), usual_wait_);
@@ -143,12 +157,14 @@ void SealedGets::on_alarm(Instant now) {
     context_.set_alarm(look_at_);
     return;
   }
+  judge_own_link(now);
+  const Duration lost_after = (is_swamped_ ? kLeasesIfSwamped : 1) * lease();
   std::vector<NodeId> silent;
   for (const auto& [node, known] : peers_) {
     if (known.requests.empty()) continue;
     // A reply can be lost unnoticed, while those on a new connection come.
     const bool is_overtaken = known.requests.front().sent_at + lease() < known.answered;
-    if (silence_of(node, now) >= lease() || is_overtaken || !context_.view->is_live(node)) silent.push_back(node);
+    if (silence_of(node, now) >= lost_after || is_overtaken || !context_.view->is_live(node)) silent.push_back(node);
   }
   for (NodeId node : silent) on_reset(node);
   for (auto& [shard, fetches] : fetches_)
@@ -160,6 +176,7 @@ void SealedGets::on_alarm(Instant now) {
   begin_waiting();
   const bool awaits_replies =
       std::ranges::any_of(peers_, [](const auto& entry) { return !entry.second.requests.empty(); });
+  is_swamped_ &= awaits_replies;
   look_at_ = awaits_replies ? context_.set_alarm(now + least_patience() / 2) : kNever;
 }
 
@@ -190,8 +207,9 @@ void SealedGets::on_data(NodeId from, const wire::Data& data, Bytes payload) {
 }
 
 void SealedGets::finish(Fetches::iterator at, NodeId from, Bytes payload) {
+  const Peer& holder = peer(from);
+  time_own_link(from, holder.heard_at - holder.answered, holder.heard_at);
   if (at->counted_for) {
-    const Peer& holder = peer(from);
     const bool is_late = holder.heard_at - at->began > holder.least_time.get() + allowed_delay();
     window_.on_answer(*at->counted_for, at->weight(), is_late);
   }

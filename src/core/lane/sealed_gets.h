@@ -5,9 +5,14 @@
 // requests. No holder is asked twice. A get that both have failed goes to the shard's stream, which knows how to wait.
 //
 // In a large job a lane asks each node too seldom to know which is busy. So the first holder may refuse, if its own
-// link is full, and the second may not. One that has refused counts as not yet asked, since the other may be silent.
+// link is full or slow, and the second may not. One that has refused counts as not yet asked, since the other may be
+// silent.
 //
 // Gets may first wait in the lane's window. The holder is chosen when they leave it.
+//
+// A lane is *swamped* once several machines keep it waiting, and until any answers promptly. The fault is then its own
+// link's, and whatever it did about silence would overflow that. So no holder counts as silent, and all gets keep to
+// the window.
 #pragma once
 
 #include <deque>
@@ -46,6 +51,7 @@ class SealedGets {
     std::vector<Work> sharers;                 // Gets of the same range.
     std::uint64_t tag = 0;                     // Once the fetch is over, a late reply matches nothing.
     Instant began;                             // When the first holder was asked.
+    std::uint64_t answers_before = 0;          // And `answers_` then.
     NodeId first = kNoNode, second = kNoNode;  // Who has been asked.
     int awaited = 0;                           // How many of them may still answer.
     bool may_be_refused = false;               // By the first, and only once.
@@ -78,13 +84,14 @@ class SealedGets {
 
   bool may_trust_any_copy(const Work& get) const;
   bool share_fetch(const Work& get);
-  NodeId first_holder(ShardId shard, Instant now);
   void begin(Fetch& fetch, NodeId holder, std::uint32_t local_rank, Instant now);
   void begin_waiting();
   void leave_window(Fetch& fetch);
   Duration silence_of(NodeId node, Instant now);
   // Full links must not pass for silence, or they would get still more.
-  bool is_silent(NodeId node, Instant now) { return silence_of(node, now) >= lease() / 4; }
+  bool is_silent(NodeId node, Instant now) { return !is_swamped_ && silence_of(node, now) >= lease() / 4; }
+  void judge_own_link(Instant now);
+  void time_own_link(NodeId from, Duration took, Instant now);
   void finish(Fetches::iterator fetch, NodeId from, Bytes payload);
   NodeId choose_holder(ShardId shard, NodeId except, Instant now);
   Duration expected_wait(NodeId node, Instant now);
@@ -106,6 +113,10 @@ class SealedGets {
   std::unordered_map<ShardId, Fetches> fetches_;  // No list is empty.
   std::unordered_map<NodeId, Peer> peers_;
   Duration usual_wait_{};  // Over all peers. In a large job, each is asked too seldom for its own figure to say much.
+  LeastTime least_time_;       // Of all other machines, since some may never have been asked over an idle link.
+  Instant prompt_at_;          // When one of those last answered about as quickly.
+  std::uint64_t answers_ = 0;  // Of those.
+  bool is_swamped_ = false;
   GetWindow window_;
   std::uint64_t last_tag_ = 0;
   Instant look_at_ = kNever;  // For fetches that are late.

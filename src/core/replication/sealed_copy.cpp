@@ -16,7 +16,7 @@ Seal latest_seal(const LaneContext& context, ShardId shard, const Replica& copy)
 void answer_sealed_get(LaneContext& context, const Replica* copy, NodeId from, const wire::Get& get, Bytes runs) {
   const bool has_bytes = copy != nullptr && latest_seal(context, get.shard, *copy).covers(get.seal) &&
                          copy->find(get.action.segment, reach_of(get.action, runs)) != nullptr;
-  const bool is_busy = get.may_be_refused && context.outbox.is_link_full();
+  const bool is_busy = get.may_be_refused && (context.outbox.is_link_full() || context.memory.header().shift.is_late);
   if (!has_bytes || is_busy || context.outbox.congested(from)) return context.send(from, retry_of(get));
   context.inbox.requests_served += 1;
   const wire::Data reply{
