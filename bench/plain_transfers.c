@@ -1,5 +1,6 @@
-/* plain_transfers writes|reads SECONDS: programs without a pool, which bench/slow-links builds and runs.
+/* plain_transfers writes|tasks|reads SECONDS: programs without any option, which bench/slow-links builds and runs.
  * writes: each rank adds ones to blocks all over the job, with a fence after every few, and all ones must arrive.
+ * tasks: the same, but those few are a task of a pool.
  * reads: each rank fetches a few sealed blocks at a time from all over the job, and each must have its number. */
 #include <ferry.h>
 #include <stdint.h>
@@ -44,18 +45,33 @@ static int compare(const void* one, const void* other) {
   return (*(const double*)one > *(const double*)other) - (*(const double*)one < *(const double*)other);
 }
 
-/* Returns the number of blocks that it has added. */
+static void write_some(uint64_t* dice, ferry_segment segment) {
+  for (int i = 0; i < WRITES_PER_FENCE; ++i)
+    check(ferry_accumulate(address_of(segment, any_block(dice)), block, sizeof block, FERRY_DOUBLE, NULL, NULL));
+}
+
+/* These two return the number of blocks that they have added. */
 static int64_t write_until(double end, ferry_segment segment) {
   uint64_t dice = (uint64_t)ferry_rank();
   int64_t writes = 0;
-  for (int i = 0; i < ELEMENTS; ++i) block[i] = 1;
   for (; now() < end; writes += WRITES_PER_FENCE) {
-    for (int i = 0; i < WRITES_PER_FENCE; ++i) {
-      const ferry_address to = address_of(segment, any_block(&dice));
-      check(ferry_accumulate(to, block, sizeof block, FERRY_DOUBLE, NULL, NULL));
-    }
+    write_some(&dice, segment);
     patiently(ferry_fence);
   }
+  return writes;
+}
+
+static int64_t run_tasks_until(double end, ferry_segment segment) {
+  ferry_tasks pool;
+  int64_t writes = 0;
+  int64_t task = 0;
+  check(ferry_tasks_begin(INT32_MAX, &segment, 1, &pool));
+  for (; ferry_tasks_next(pool, &task) == FERRY_OK && task >= 0; writes += WRITES_PER_FENCE) {
+    uint64_t dice = (uint64_t)task * 0x9e3779b97f4a7c15U;
+    write_some(&dice, segment);
+    if (now() >= end) check(ferry_tasks_stop(pool));
+  }
+  check(ferry_tasks_end(pool));
   return writes;
 }
 
@@ -74,10 +90,11 @@ static int report(int64_t operations, double seconds, int is_right, const char* 
   return is_right;
 }
 
-static int write_for(double seconds, ferry_segment segment) {
+static int write_for(double seconds, ferry_segment segment, int in_a_pool) {
+  for (int i = 0; i < ELEMENTS; ++i) block[i] = 1;
   if (ferry_rank() == 0) (void)fputs("working\n", stderr);
   const double began = now();
-  const int64_t writes = write_until(began + seconds, segment);
+  const int64_t writes = (in_a_pool ? run_tasks_until : write_until)(began + seconds, segment);
   patiently(ferry_barrier);
   const double took = now() - began;
   int64_t totals[] = {writes, ones_here(segment)};
@@ -136,7 +153,9 @@ int main(int argc, char** argv) {
   ferry_segment segment;
   check(ferry_init());
   check(ferry_alloc(BLOCKS * sizeof block, NULL, &segment));
-  const int is_right = (strcmp(argv[1], "reads") == 0 ? read_for : write_for)(strtod(argv[2], NULL), segment);
+  const double seconds = strtod(argv[2], NULL);
+  const int is_right = strcmp(argv[1], "reads") == 0 ? read_for(seconds, segment)
+                                                     : write_for(seconds, segment, strcmp(argv[1], "tasks") == 0);
   check(ferry_finalize());
   return !is_right;
 }
