@@ -127,12 +127,6 @@ def check_reported(history: History):
     about_itself = ("read", "write", "count", "mixed", "put_signal", "wait_until", "wait_any", "wait_all", "try_lock")
     told = (call for call in history.calls if call.status == "LOST" and call.op not in about_itself)
     told = group(told, lambda call: call.rank)
-    # A pool keeps what its fences have met for its end, which the rank may not live to see.
-    ends = (call for call in history.of("collective") if call.name == "tasks_end")
-    no_loss = {(end.rank, end.pool) for end in ends if end.status in DONE | {"TASK"}}
-    for call in history.of("tasks_next"):
-        if (call.rank, call.pool) not in no_loss:
-            told[call.rank].append(call)
     for target in history.ranks:
         home = history.node_of[target]
         crash = next((f for f in history.faults if f.effect == "destroy" and home in f.nodes), None)

@@ -216,7 +216,7 @@ class Pools(Story):
         self.end("TASK", failed=[0, 1, 3])
         self.breaks("task-error")
 
-    def test_a_loss_that_its_fence_met_is_told_at_its_end(self):
+    def test_a_loss_that_it_tells_at_its_end_excuses_no_earlier_flush(self):
         self.crash(3, 3)
         self.write(0, 7, version=1, segment="unmirrored")
         self.call(0, "flush", 8.5, 8.6, target=3)
@@ -224,7 +224,7 @@ class Pools(Story):
         self.breaks("silent-loss")
         for rank in range(3):
             next(line for line in self.records[rank] if line.get("status") == "RANKS_FAILED")["status"] = "LOST"
-        self.breaks()
+        self.breaks("silent-loss")
 
     def test_an_end_that_blames_a_task_has_not_told_of_it(self):
         self.crash(3, 3)

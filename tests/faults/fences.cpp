@@ -231,6 +231,78 @@ void expect_loss_after_refusal(bool is_collective) {
 TEST(Fence, ReportsALossThatARefusedCollectiveCouldNot) { expect_loss_after_refusal(true); }
 TEST(Fence, ReportsALossThatARefusedUnlockCouldNot) { expect_loss_after_refusal(false); }
 
+// Rank 1 has lost a write, and another of its threads waits in a call whose opening fence has found that.
+class ALossThatACallHasFound : public testing::Test {
+ protected:
+  ALossThatACallHasFound() {
+    job.on(1, [word = word] { put_without_fence(word, 1); });
+    job.crash_node(0);
+    job.on_all([word = word] { expect_lost(word); });
+    job.await_mirrors();
+  }
+  void begin_in_other_thread(const char* name, auto call) {
+    job.on(1, [call] { other = std::thread(call); });
+    await(name, [&] { return job.status("").find(name) != std::string::npos; });
+  }
+
+  static inline std::thread other;
+  Job job{ring(4, 1)};
+  const ferry_address word = {job.allocate(8, {.unmirrored = 1}), 0, 0};
+  const ferry_address mutex = {job.allocate(8, {.unmirrored = 1}), 2, 0};
+};
+
+TEST_F(ALossThatACallHasFound, IsToldByAFenceBesideACollectiveThatWillBeRefused) {
+  const auto refused = [] {
+    EXPECT_STATUS(patiently([] { return ferry_alloc(8, nullptr, nullptr); }), FERRY_ERR_ARGUMENT);
+  };
+  begin_in_other_thread("ferry_alloc", refused);
+  job.on(1, [] { EXPECT_STATUS(patiently(ferry_fence), FERRY_ERR_LOST); });
+  job.on_all([=] { ferry_rank() == 1 ? other.join() : refused(); });
+  job.on_all([] {
+    EXPECT_OK(patiently(ferry_fence));
+    EXPECT_STATUS(patiently(ferry_barrier), FERRY_ERR_LOST);
+  });
+}
+
+TEST_F(ALossThatACallHasFound, IsToldByAFlushBesideAnUnlockThatWillBeRefused) {
+  job.pause_agent(2);
+  begin_in_other_thread("ferry_unlock", [mutex = mutex] {
+    EXPECT_STATUS(patiently([=] { return ferry_unlock(mutex); }), FERRY_ERR_STATE);
+  });
+  job.on(1, [] { EXPECT_STATUS(patiently([] { return ferry_flush(0); }), FERRY_ERR_LOST); });
+  job.resume(2);
+  job.on(1, [] { other.join(); });
+}
+
+// A pool tells only at its end what its claims and meetings have found. Rank 0 claims, and rank 1 only meets.
+TEST(Fence, ReportsALossThatAPoolHasFound) {
+  static ferry_tasks pool;
+  static int64_t task;
+  Job job(ring(4, 1));
+  const ferry_address word = {job.allocate(8, {.unmirrored = 1}), 3, 0};
+  const auto next = [] { EXPECT_OK(patiently([] { return ferry_tasks_next(pool, &task); })); };
+  job.on_all([] {
+    EXPECT_OK(patiently([] { return ferry_tasks_begin(2, nullptr, 0, &pool); }));
+    EXPECT_OK(ferry_tasks_unwatch(pool));
+  });
+  job.on(0, next);
+  for (const int rank : {0, 1}) job.on(rank, [=] { put_without_fence(word, 1); });
+  job.crash_node(3);
+  job.on_all([=] { expect_lost(word); });
+  job.on(0, [=] {
+    next();
+    EXPECT_STATUS(patiently(ferry_fence), FERRY_ERR_LOST);
+    EXPECT_OK(patiently(ferry_fence));
+  });
+  job.on_all([=] {
+    next();
+    EXPECT_EQ(task, -1);
+    EXPECT_STATUS(patiently(ferry_fence), ferry_rank() == 1 ? FERRY_ERR_LOST : FERRY_OK);
+    EXPECT_STATUS(patiently([] { return ferry_tasks_end(pool); }), FERRY_ERR_LOST);
+    EXPECT_OK(patiently(ferry_fence));
+  });
+}
+
 // The counter is on nodes 0 and 1, and the word on nodes 2 and 3.
 TEST(Fence, ThatOfATaskKeepsTheLossOfItsPutForTheEndOfThePool) {
   static ferry_tasks pool;

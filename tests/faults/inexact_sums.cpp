@@ -239,6 +239,22 @@ TEST(AnInexactSum, IsLeftToALaterFenceByAFlushOfALostRank) {
   });
 }
 
+// The barrier tells of the first sum. It had begun before the second.
+TEST(AnInexactSum, ThatComesDuringACollectiveIsLeftToALaterFence) {
+  static std::thread other;
+  Job job({.nodes = 2, .ranks_per_node = 1});
+  const ferry_address first = {job.allocate(16, kWholeNumbers), 1, 0}, second = {first.segment, 1, 8};
+  const auto barrier = [] { EXPECT_STATUS(patiently(ferry_barrier), FERRY_ERR_INEXACT); };
+  job.on(0, [=] { add(first, kTooLarge), get(first), other = std::thread(barrier); });
+  await("the barrier", [&] { return job.status("").find("ferry_barrier") != std::string::npos; });
+  job.on(0, [=] { add(second, kTooLarge), get(second); });
+  job.on_all([=] { ferry_rank() == 0 ? other.join() : barrier(); });
+  job.on_all([] {
+    EXPECT_STATUS(patiently(ferry_fence), ferry_rank() == 0 ? FERRY_ERR_INEXACT : FERRY_OK);
+    EXPECT_OK(patiently(ferry_fence));
+  });
+}
+
 // Only rank 0 has exact sums, so only it finds what the failed rank has left.
 TEST(InexactSumsOfAFailedRank, GiveTheMembersOfAnotherGroupOneOutcome) {
   Job job({.nodes = 3, .ranks_per_node = 1});

@@ -39,7 +39,7 @@ struct Outcome final : GetHandler {
 
 Status Rounds::begin() {
   if (is_world()) history_.era = history_.entered + 1;
-  const Status status = rma_.flusher.flush(std::nullopt, Flusher::Caller::collective, found_at_start_);
+  const Status status = rma_.flusher.flush(std::nullopt, Flusher::Caller::collective, found_);
   if (status == FERRY_ERR_TIMEOUT || status == FERRY_ERR_EXPELLED) return status;
   if (is_world()) history_.entered = history_.era;
   warn(status);
@@ -54,6 +54,7 @@ void Rounds::warn(Status status) {
 }
 
 Status Rounds::conclude(Status status) {
+  if (status == FERRY_OK || status == warning_) rma_.flusher.forget(std::nullopt, found_);
   status = choose_status(status);
   history_.news.note_status(team_, failures(), status);
   return status;
@@ -65,7 +66,6 @@ Status Rounds::choose_status(Status status) {
   if (inexact_ && warning_ != FERRY_ERR_INEXACT)
     rma_.flusher.report_later(shard_of(attachment_.rank()), FERRY_ERR_INEXACT);
   if (status == FERRY_OK) return warning_;
-  if (status != warning_) rma_.flusher.report_later(found_at_start_);  // A flush may come before the next collective.
   if (warning_ != FERRY_ERR_RANKS_FAILED) history_.unreported_warning = warning_;
   return status;
 }
@@ -75,12 +75,11 @@ Rank Rounds::first_survivor_of(const Team& team) const {
   return team.find([&](Rank rank) { return !went_without(rank); }).value_or(attachment_.rank());
 }
 
-Status Rounds::fence(Status* found) {
+Status Rounds::fence() {
   const AmongRanks among_ranks(AmongRanks::Stage::midway);
   Status status;
-  do status = rma_.flusher.flush(std::nullopt, Flusher::Caller::collective);
+  do status = rma_.flusher.flush(std::nullopt, Flusher::Caller::collective, found_);
   while (status == FERRY_ERR_TIMEOUT);  // A deferred write lacks heap.
-  if (found) *found = status;
   if (status == FERRY_ERR_EXPELLED) return status;
   warn(status);
   return FERRY_OK;

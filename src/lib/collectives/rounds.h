@@ -35,8 +35,8 @@ class Rounds {
 
   // The fence that a collective begins with. Unless this gives FERRY_OK, the collective has not been entered.
   Status begin();
-  // A fence between rounds, which gives no timeout. What it has `found` becomes a warning.
-  Status fence(Status* found = nullptr);
+  // A fence between rounds, which gives no timeout. What it finds becomes a warning.
+  Status fence();
   void warn(Status status);  // Every rank hears of it in the next round.
   // Makes the next round fail on every rank.
   void refuse(Status status) { refusal_ = std::max(refusal_, status); }
@@ -126,7 +126,7 @@ class Rounds {
   std::optional<std::uint64_t> uncompared_;  // The bits of the number beyond those in compared_.
   Status refusal_ = FERRY_OK, warning_ = FERRY_OK;
   bool inexact_ = false, inexact_first_ = false, has_news_ = false;
-  WriteErrors::Taken found_at_start_;
+  WriteErrors::Found found_;  // By its fences.
   CollectiveCall last_{};
 };
 

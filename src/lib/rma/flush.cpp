@@ -30,7 +30,7 @@ Status Flusher::settle(Lock& lock, std::optional<Rank> target, Caller caller) {
   return wait_for_writes(lock, target, caller);
 }
 
-Status Flusher::flush(std::optional<Rank> target, Caller caller, WriteErrors::Taken& taken) {
+Status Flusher::flush(std::optional<Rank> target, Caller caller, WriteErrors::Found& found) {
   const NodeMemory& memory = attachment_.memory();
   if (!has_nothing_to_cover() || memory.header().shards_at_risk.get() != 0) {
     Lock lock = in_flight_.lock();
@@ -42,7 +42,7 @@ Status Flusher::flush(std::optional<Rank> target, Caller caller, WriteErrors::Ta
     }
     ++coverings_;  // Before another thread can find nothing to cover.
     in_flight_.written().on_flush(target, in_flight_.ops());
-    if (const Status status = in_flight_.write_errors().take(target, attachment_, taken)) return status;
+    if (const Status status = in_flight_.write_errors().find(target, attachment_, found)) return status;
   }
   if (!writer_.has_written_mirrored_memory()) return FERRY_OK;
   if (const Status status = wait_for_right_to_confirm()) return status;
@@ -50,6 +50,20 @@ Status Flusher::flush(std::optional<Rank> target, Caller caller, WriteErrors::Ta
   const bool unprotected = target ? is_unprotected(ShardKind::general) || is_unprotected(ShardKind::sums)
                                   : memory.header().unprotected.load();
   return unprotected ? FERRY_ERR_UNPROTECTED : FERRY_OK;
+}
+
+void Flusher::forget(std::optional<Rank> target, const WriteErrors::Found& found) {
+  if (in_flight_.write_errors().is_empty()) return;
+  const Lock lock = in_flight_.lock();
+  in_flight_.write_errors().forget(target, found);
+}
+
+Status Flusher::flush(std::optional<Rank> target, Caller caller) {
+  WriteErrors::Found found;
+  const Status status = flush(target, caller, found);
+  if (caller == Caller::claim) found.errors = 0;
+  forget(target, found);
+  return status;
 }
 
 // Holders that are cut off together still confirm each other's writes, which the job may have given up.
@@ -124,11 +138,6 @@ bool Flusher::has_ever_written(ShardId shard) const {
 void Flusher::report_later(ShardId shard, Status status) {
   const Lock lock = in_flight_.lock();
   in_flight_.write_errors().add(shard, status);
-}
-
-void Flusher::report_later(WriteErrors::Taken& taken) {
-  const Lock lock = in_flight_.lock();
-  in_flight_.write_errors().put_back(taken);
 }
 
 Status Flusher::wait_for_writes(Lock& lock, std::optional<Rank> target, Caller caller) {

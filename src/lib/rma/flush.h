@@ -25,11 +25,12 @@ class Flusher {
   // Waits for the writes issued so far, to one target or to all, and gives the worst that they met.
   // If earlier writes have lost a copy, it waits for the new one, or warns that none can be had. If their last copy
   // goes meanwhile, and a flush has covered them before, it says so only to the program.
-  Status flush(std::optional<Rank> target, Caller caller, WriteErrors::Taken& taken);
-  Status flush(std::optional<Rank> target, Caller caller = Caller::program) {
-    WriteErrors::Taken taken;
-    return flush(target, caller, taken);
-  }
+  // Later flushes give the same, until the caller has them forget what it has `found`.
+  Status flush(std::optional<Rank> target, Caller caller, WriteErrors::Found& found);
+  // For a call whose status is about to tell the program.
+  void forget(std::optional<Rank> target, const WriteErrors::Found& found);
+  // Both at once. A claim keeps what it finds for the end of its pool, so it leaves errors for flushes to tell as well.
+  Status flush(std::optional<Rank> target, Caller caller = Caller::program);
   // Waits as a collective's fence does, but leaves what the writes met for a flush to report.
   Status settle();
   // How many writes have left the range of an exact sum so far, whichever flush has reported them.
@@ -37,7 +38,6 @@ class Flusher {
   bool has_ever_written(ShardId shard) const;
   // Keeps a status that the caller could not report for the next flush that covers the shard.
   void report_later(ShardId shard, Status status);
-  void report_later(WriteErrors::Taken& taken);
 
  private:
   bool has_nothing_to_cover() const;

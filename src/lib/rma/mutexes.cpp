@@ -207,7 +207,7 @@ Status Mutexes::unlock(const Target& target, std::size_t offset) {
 // A warning of the fence that this cannot give is kept for the next.
 Status Mutexes::release(const Target& target, std::size_t offset, MutexWord mine, Resumable& swap) {
   Status fenced = FERRY_OK, status;
-  WriteErrors::Taken found;
+  WriteErrors::Found found;
   try {
     fenced = rma_.flusher.flush(std::nullopt, Flusher::Caller::program, found);
     if (fenced == FERRY_ERR_TIMEOUT && swap.request == RequestId::none)
@@ -218,10 +218,11 @@ Status Mutexes::release(const Target& target, std::size_t offset, MutexWord mine
   } catch (const std::bad_alloc&) {
     status = FERRY_ERR_NO_MEMORY;
   }
-  if (is_done(status) && swap.old == mine.value()) return std::max(status, fenced);
-  rma_.flusher.report_later(found);
   if (!is_done(status)) return status;
-  return explain_if_possible(FERRY_ERR_STATE, [] { return "this rank does not hold the mutex"; });
+  if (swap.old != mine.value())
+    return explain_if_possible(FERRY_ERR_STATE, [] { return "this rank does not hold the mutex"; });
+  rma_.flusher.forget(std::nullopt, found);
+  return std::max(status, fenced);
 }
 
 // ---- Seats ----
