@@ -18,7 +18,7 @@ One hole had to be closed. When the last other machine left the view, the gets t
 | Option | Why not |
 |---|---|
 | Shorten etcd's election | Slow links and starved members would then unseat leaders. |
-| Let ranks read their cache and mirror without the word too | They fall back on the lane, which now answers. It would spare some bytes for two seconds. |
+| Let ranks read their cache and mirror without the word too | They fall back on the lane, which now answers. It would spare some bytes for two seconds. Under a firm seal the cache [does so after all](firm_get_misses_cache.md). |
 
 With `FERRY_TRUST_CLOCK=on` and an ordinary seal, nothing but the log vouches for a node, so those gets still wait.
 

@@ -155,7 +155,7 @@ Task Process::get(Order order, std::uint64_t sealing, Seal seal, bool is_firm) {
   const CacheKey key{order.segment.id, sealing, 0, raw(order.target)};
   Words words;
   const auto copy = [&](const std::byte* line) { words = load<Words>(line); };
-  if (route == GetRoute::cache && cache_.read(key, copy) && now() < memory_.header().in_job_until.load()) {
+  if (route == GetRoute::cache && cache_.read(key, copy) && (is_firm || now() < memory_.header().in_job_until.load())) {
     ++cache_hits;
     found = words;
   }

@@ -45,6 +45,8 @@ int main(void) {
     for (int rank = 0; rank < 3; ++rank) EXPECT(holds_7(firm, rank));
     EXPECT(holds_7(lone, 1));
     EXPECT(!ferry_access_begin(word, sizeof value, FERRY_READ, &pointer) && *(long*)pointer == 7);
+    sleep(3); // Its lease has now run out by its own clock too.
+    EXPECT(holds_7(firm, 2));
   } else {
     EXPECT(ferry_unseal(firm) == FERRY_ERR_STATE);
     EXPECT(is_done(ferry_seal(firm)) && is_done(ferry_seal_firmly(firm)) && ferry_unseal(firm) == FERRY_ERR_STATE);

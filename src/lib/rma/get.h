@@ -47,11 +47,10 @@ class Reader {
 
  private:
   bool may_have_unapplied_writes() const { return !deferred_.is_empty() || in_flight_.may_have_relayed_writes(); }
-  // Once this rank has entered an unsealing, the others may finish it at any time.
   bool skips_voucher(const Target& target) const {
     const NodeMemory& memory = attachment_.memory();
     return !ferry::needs_voucher(
-        !target.segment->is_in_doubt && target.segment->is_firm,
+        is_surely_firm(*target.segment),
         is_unmirrored(target.shard) && memory.entry(owner_of(target.shard)).home == memory.shape().node);
   }
   GetFacts local_facts(const Target& target, const LocalPath& path);

@@ -21,6 +21,7 @@ CacheRoute::CacheRoute(const Attachment& attachment, const SegmentTable& segment
 bool CacheRoute::has(const Target& target, std::uint64_t offset) const { return cache_.has(key_of(target, offset)); }
 
 // A node that has been expelled may have missed an unsealing, so a hit counts only while this one is known not to be.
+// But nobody misses the end of a firm seal.
 bool CacheRoute::get(const Target& target, const Piece& piece) {
   const NodeMemory& memory = attachment_.memory();
   const CacheKey key = key_of(target, piece);
@@ -28,7 +29,8 @@ bool CacheRoute::get(const Target& target, const Piece& piece) {
     const sanitizer::OptimisticReads optimistic;
     piece.copy_from(line, key.start);
   };
-  const bool hit = cache_.read(key, copy) && Clock::now() < memory.header().in_job_until.load();
+  const bool hit =
+      cache_.read(key, copy) && (is_surely_firm(*target.segment) || Clock::now() < memory.header().in_job_until.load());
   LocalRank& local_rank = memory.local_rank(attachment_.local_rank());
   auto& counter = hit ? local_rank.cache_hits : local_rank.cache_misses;
   counter.fetch_add(1, std::memory_order_relaxed);

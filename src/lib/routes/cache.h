@@ -10,6 +10,9 @@
 
 namespace ferry {
 
+// Once this rank has entered an unsealing, the others may finish it at any time.
+inline bool is_surely_firm(const Segment& segment) { return !segment.is_in_doubt && segment.is_firm; }
+
 class CacheRoute final : public GetHandler {
  public:
   CacheRoute(const Attachment& attachment, const SegmentTable& segments);
