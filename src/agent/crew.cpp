@@ -1,6 +1,5 @@
 #include "agent/crew.h"
 
-#include "base/x.h"
 #include <fmt/format.h>
 #include <sys/eventfd.h>
 
@@ -106,7 +105,7 @@ void Crew::run(Seat& self, ReadSet& watched) {
   bool is_polling = false;  // It has polled since it last slept, and has the slice that ranks have.
   const auto finds_work = [&] {
     if (!std::exchange(is_polling, true)) ask_for_short_slices(false);
-    return run_own_jobs(self) || ((ranks_compute_ || X("STANDIN", 0)) && stand_in(self)) || is_stopping_ || !may_poll_;
+    return run_own_jobs(self) || (ranks_compute_ && stand_in(self)) || is_stopping_ || !may_poll_;
   };
   Spinner spinner;
   while (!is_stopping_) {
@@ -187,7 +186,6 @@ void Crew::sleep(Seat& self, ReadSet& watched) {
   }
   if (!counted[self.index]) due = std::min(due, now + kRest);
   if (due > now) {
-    x_count(7);
     watched.wait(due - now);
     if (eventfd_t rings = 0; watched.has(self.bell.get())) eventfd_read(self.bell.get(), &rings);
   }

@@ -1,6 +1,5 @@
 #include "agent/lane_shell.h"
 
-#include "base/x.h"
 #include <utility>
 
 namespace ferry {
@@ -36,7 +35,6 @@ void LaneShell::fit_queues(Instant now) {
 bool LaneShell::take_turn(Instant now) {
   const bool has_heard = poller_.wait({}, [] {});
   if (!has_heard && now < next_turn()) return false;
-  x_count(3, 1, 2);
   fit_queues(now);
   bool again = lane_.poll(has_heard ? Clock::now() : now);
   again |= transport_->flush();

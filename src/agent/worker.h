@@ -2,7 +2,6 @@
 // core's Outbox.
 #pragma once
 
-#include "base/x.h"
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
@@ -41,7 +40,7 @@ class Worker : public Outbox, protected AgentTransport::Listener {
   bool is_link_full() final { return transport_->is_link_full(); }
   std::uint64_t bytes_moved(NodeId node) final { return transport_->bytes_moved(node); }
   PacketCounts packets(NodeId node) final { return transport_->packets(node); }
-  void wake(Op& op) final { x_count(8), wake_all(op.state); }
+  void wake(Op& op) final { wake_all(op.state); }
   void propose(Event event) final {
     event.author = name_.node;
     event.incarnation = name_.incarnation;

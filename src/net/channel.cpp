@@ -1,6 +1,5 @@
 #include "net/channel.h"
 
-#include "base/x.h"
 #include <sys/socket.h>
 
 #include <cerrno>
@@ -65,7 +64,6 @@ Reception Channel::receive(MutableBytes room, ByteReader& reader) {
   const MutableBytes window = records_ ? MutableBytes() : reader.window();
   std::array parts{iovec{window.data(), window.size()}, iovec{ahead.data(), ahead.size()}};
   msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-  x_count(5);
   const ssize_t count = recvmsg(socket.get(), &message, MSG_DONTWAIT);
   if (count <= 0) return {.has_ended = count == 0 || (errno != EAGAIN && errno != EINTR)};
 

@@ -1,6 +1,5 @@
 #include "net/links.h"
 
-#include "base/x.h"
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
@@ -66,7 +65,7 @@ struct Links::Connection final : MessageChannel, Decoder::Sink, Flow {
   void write(const Message& header, Bytes payload) override {
     if (state != State::dropped) links.write(*this, header, payload, nullptr);
   }
-  std::size_t unacknowledged() override { return x_count(10), unsent() + tcp_unacknowledged(socket.get()); }
+  std::size_t unacknowledged() override { return unsent() + tcp_unacknowledged(socket.get()); }
 
   Links& links;
   const NodeId node;
@@ -277,7 +276,6 @@ void Links::put(NodeId to, const Message& message, Bytes bytes, const NodeFile* 
   Connection* connection = (handling.is_reply ? peer.accepted : peer.dialled).get();
   if (connection == nullptr) return;
 
-  x_count(16 + raw(message.kind));
   if (handling.begins_bulk) send_unpaced(connection->socket);
 
   if (peer.mask != 0 && Clock::now() >= peer.mask_until) peer.mask = 0;
@@ -291,7 +289,7 @@ void Links::write(Connection& connection, const Message& header, Bytes payload, 
   const bool writable = connection.is_writable();
   connection.small_run = payload.size() >= kSendAtOnce ? 0 : connection.small_run + 1;
   connection.holds_echo |= header.is<wire::Echo>();
-  const bool at_once = writable && !(X("GATHER", 0) && payload.size() < 24 * KiB) && !(X("BATCH", 0) && !header.handling().is_reply && (X("BATCHLOG", 1) || header.is<wire::Write>())) && payload.size() >= kSendAtOnce;
+  const bool at_once = writable && payload.size() >= kSendAtOnce;
   connection.append(bytes_of(header));
   if (!at_once) connection.append(payload);
   backlog_ += sizeof header + (at_once ? 0 : payload.size());

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/x.h"
 #include <sys/epoll.h>
 
 #include <array>
@@ -75,7 +74,6 @@ class Poller {
     return true;
   }
   int collect(Duration limit) {
-    x_count(limit > Duration{} ? 7 : 6);
     epoll_event* const ready = ready_.data();
     const int room = std::ssize(ready_);
     if (limit > Duration{} && precise_) {

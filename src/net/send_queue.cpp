@@ -1,6 +1,5 @@
 #include "net/send_queue.h"
 
-#include "base/x.h"
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 
@@ -56,7 +55,6 @@ bool SendQueue::send(int fd, Bytes tail, int flags) {
     if (offered == size_ && !tail.empty()) offer(tail);
 
     const msghdr message{.msg_iov = parts, .msg_iovlen = count};
-    x_count(4);
     const ssize_t taken = sendmsg(fd, &message, flags | MSG_NOSIGNAL | MSG_DONTWAIT);
     if (taken < 0 && errno != EAGAIN && errno != EINTR) return false;
     if (taken < 0) break;

@@ -2,7 +2,6 @@
 // follows it. The header has its own because it says how long the payload is and where it lands.
 #pragma once
 
-#include "base/x.h"
 #include <vector>
 
 #include "base/data/checksum.h"
@@ -55,7 +54,7 @@ class Framer {
   // The same for an encrypted connection, which needs no sum and no mask. The copy keeps each word whole, which no
   // cipher promises to.
   Frame frame_for_tls(const Message& message, Bytes payload, bool is_in_shared_memory) {
-    const bool is_copied = !payload.empty() && !X("NOSNAP", 0) && !X("INPLACE", 0) && may_change(message, is_in_shared_memory);
+    const bool is_copied = !payload.empty() && may_change(message, is_in_shared_memory);
     return {unsummed_header_for(message, payload), is_copied ? copy_of(payload) : payload};
   }
 

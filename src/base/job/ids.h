@@ -1,7 +1,6 @@
 // The names of things. Distinct types, so that swapped arguments do not compile.
 #pragma once
 
-#include "base/x.h"
 #include <array>
 #include <cstdint>
 #include <type_traits>
@@ -33,7 +32,7 @@ constexpr ShardId shard_of(Rank rank, ShardKind kind = ShardKind::general) {
 constexpr Rank owner_of(ShardId shard) { return Rank(raw(shard) / kShardKinds.size()); }
 constexpr ShardKind kind_of(ShardId shard) { return ShardKind(raw(shard) % kShardKinds.size()); }
 constexpr bool is_unmirrored(ShardId shard) { return kind_of(shard) == ShardKind::unmirrored; }
-inline std::uint32_t lane_of(ShardId shard, std::uint32_t lanes) { return raw(owner_of(shard)) / X("BYNODE", 1) % lanes; }
+constexpr std::uint32_t lane_of(ShardId shard, std::uint32_t lanes) { return raw(owner_of(shard)) % lanes; }
 
 // The low bits are a slot in the segment tables. Slots are reused; the bits above them are not.
 enum class SegmentId : std::uint64_t {};

@@ -2,7 +2,6 @@
 // measured times. journal/polling-by-measure.md has the measurements.
 #pragma once
 
-#include "base/x.h"
 #include <sched.h>
 
 #include <algorithm>
@@ -80,7 +79,6 @@ class Spinner {
         return true;
       }
       const Instant before = Clock::now();
-      x_count(9);
       sched_yield();
       now = Clock::now();
       if (now - before < kTimeSlice) continue;

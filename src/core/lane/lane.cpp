@@ -21,10 +21,9 @@ void Lane::on_view(std::shared_ptr<const View> view) {
   for (auto& [shard, holding] : holdings_)
     if (holding.replica()) holding.replica()->close_mirror();
   const std::uint32_t lanes = context_.view->rules().lanes;
-  for (std::uint32_t rank = 0; rank < context_.view->layout().ranks(); ++rank)
+  for (std::uint32_t rank = context_.lane; rank < context_.view->layout().ranks(); rank += lanes)
     for (const ShardKind kind : kShardKinds) {
       const ShardId shard = shard_of(Rank{rank}, kind);
-      if (lane_of(shard, lanes) != context_.lane) continue;
       const Placement placement = context_.view->placement(shard);
       const bool is_involved = placement.involves(context_.self);
       if (!is_involved && !holdings_.contains(shard)) continue;

@@ -244,7 +244,6 @@ void InFlight::deliver_data(const PendingOp& pending) const {
 // Another thread may finish and reuse the op while the lock is dropped. Then this wakes too early or, within the limit,
 // too late; callers look again either way.
 void InFlight::sleep_on(Lock& lock, const PendingOp& pending, Duration limit) {
-  if (!pending.is_get()) submit_postponed();
   if (pending.is_held) return sleep_behind(lock, pending.slot.shard, limit);
   const LongWait long_wait(attachment_.settings().lease);
   Op& op = *pending.op;

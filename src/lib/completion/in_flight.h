@@ -58,12 +58,6 @@ class InFlight {
   void sleep_on(Lock& lock, const PendingOp& pending, Duration limit);
   Status report_silence(ShardId shard) const;
 
-  std::vector<Op*> postponed;
-  void submit_postponed() {
-    for (Op* op : postponed) attachment_.submit(*op, attachment_.channel_of(op->shard));
-    postponed.clear();
-  }
-
   // ---- What is in flight ----
 
   std::span<PendingOp* const> ops() const { return tracked_; }  // Oldest first.

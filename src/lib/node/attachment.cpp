@@ -1,6 +1,5 @@
 #include "lib/node/attachment.h"
 
-#include "base/x.h"
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
@@ -48,7 +47,7 @@ void Attachment::submit(Op& op, std::uint32_t channel) const {
 
 void Attachment::ring(std::uint32_t channel) const {
   if (memory_->header().inboxes[channel].asleep)
-    x_count(13), eventfd_write(ticket_->descriptors[channel == NodeHeader::kConductor ? 1 : 2 + channel].get(), 1);
+    eventfd_write(ticket_->descriptors[channel == NodeHeader::kConductor ? 1 : 2 + channel].get(), 1);
 }
 
 bool Attachment::ask_to_dial(DialRequest request) const {

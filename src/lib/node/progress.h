@@ -5,7 +5,6 @@
 // where a wait holds no lock, and no transfer is half issued.
 #pragma once
 
-#include "base/x.h"
 #include <algorithm>
 #include <atomic>
 #include <mutex>
@@ -39,7 +38,7 @@ class Progress {
 
   // How much of `wanted` a nap may take.
   static Duration nap(Duration wanted) {
-    return callback_.load(std::memory_order_relaxed) != nullptr ? std::min(wanted, X("NAP", 1) * kLongestNap) : wanted;
+    return callback_.load(std::memory_order_relaxed) != nullptr ? std::min(wanted, kLongestNap) : wanted;
   }
 
   // For a sleep that nothing ends early.

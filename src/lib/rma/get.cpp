@@ -3,7 +3,6 @@
 namespace ferry {
 
 Status Reader::get(const Target& target, const Patch& patch, RequestId* request) {
-  if (target.segment->sealing != 0 || is_unmirrored(target.shard)) x_count(0, 1, 1);
   // Deferred writes are to other segments than a sealed one, so its gets need not follow them.
   const bool may_pass = target.segment->sealing != 0 && !attachment_.is_lost(target.shard);
   Status status = may_pass ? FERRY_OK : deferred_.admit(target.shard);

@@ -1,6 +1,5 @@
 #include "lib/rma/piece_writer.h"
 
-#include "base/x.h"
 #include "base/data/checksum.h"
 #include "lib/rma/visitors.h"
 #include "memory/ops/arithmetic.h"
@@ -55,7 +54,6 @@ auto is_write_to(ShardId shard) {
 }  // namespace
 
 Status PieceWriter::write(const Write& write, const Piece& piece) {
-  if (X("PUTS", 0)) x_count(0, 1, 1);
   const Action action = piece.describe(write.model);
   Lock lock = in_flight_.lock();
   if (!write.is_unseen()) {
@@ -93,7 +91,6 @@ Status PieceWriter::write(const Write& write, const Piece& piece) {
   }
   stage(write, rest, *pending);
   send(*pending, RequestId::none);
-  if (X("RYIELD", 0)) sched_yield();
   try {
     return at_once ? in_flight_.wait(lock, timeout, is_write_to(write.shard)) : FERRY_OK;
   } catch (const std::bad_alloc&) {
@@ -184,7 +181,7 @@ void PieceWriter::stage(const Write& write, const Piece& piece, PendingOp& pendi
   if (pending.is_held) staged.flags &= ~Action::mergeable;  // Its copy goes when it is released.
   if (write.cover == Cover::parkable) parking_.spare_from_merging(staged);
   pending.op->action = staged;
-  if (!X("NOSUM", 0) && leaves_plain(attachment_, write.shard))
+  if (leaves_plain(attachment_, write.shard))
     pending.op->checksum = checksum_of({pending.buffer, staged.payload_bytes()});
 }
 
@@ -251,8 +248,7 @@ void PieceWriter::keep_pace(Lock& lock, ShardId shard, const Action& action) {
   }
   const NodeHeader& header = attachment_.memory().header();
   for (const Inbox& inbox : std::span(header.inboxes, header.lanes)) facts.of_node += inbox.bulk_writes.get();
-  if (X("THREE", 0)) facts.to_shard += X("TWO", 0) ? 4 : 3;
-  if (oldest && !X("NOPAUSE", 0) && should_pause(facts)) in_flight_.sleep_on(lock, *oldest, 1ms);
+  if (should_pause(facts)) in_flight_.sleep_on(lock, *oldest, 1ms);
 }
 
 WriteRoute PieceWriter::route(const LocalPath& path, ShardId shard, const Action& action) {
@@ -310,7 +306,7 @@ void PieceWriter::send(PendingOp& pending, RequestId request) {
   const Action& action = pending.op->action;
   const Bytes payload(pending.buffer, action.payload_bytes());
   LocalPath path = routes_.shared_memory.path_to(shard, action.segment, reach_of(action, payload));
-  const bool apply_here = !(X("RELAY", 0) && !action.receipt.is_empty() && kind_of(shard) == ShardKind::sums && action.bytes >= 16 * KiB) && route(path, shard, action) == WriteRoute::shared_memory_logged;
+  const bool apply_here = route(path, shard, action) == WriteRoute::shared_memory_logged;
   newest_write(pending.destination) = &pending;
   if (apply_here && routes_.shared_memory.write_logged(path, pending, request)) return;
   relay(pending, request);

@@ -3,11 +3,7 @@
 namespace ferry {
 
 void AgentRoute::send(PendingOp& pending, PendingOp::Kind kind, RequestId request) const {
-  const bool waits = X("HOLD", 0) && pending.issued_at != kNever && !pending.is_held && kind == PendingOp::Kind::relayed_write;
-  if (waits) in_flight_.postponed.push_back(pending.op);
-  if (waits && std::ssize(in_flight_.postponed) >= (X("FEW", 0) ? 4 : 64)) in_flight_.submit_postponed();
-  if (!waits && kind != PendingOp::Kind::get && kind != PendingOp::Kind::get_in_place) in_flight_.submit_postponed();
-  if (!pending.is_held && !waits) attachment_.submit(*pending.op, attachment_.channel_of(pending.slot.shard));
+  if (!pending.is_held) attachment_.submit(*pending.op, attachment_.channel_of(pending.slot.shard));
   in_flight_.track(pending, kind, request);
 }
 

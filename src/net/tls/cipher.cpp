@@ -1,6 +1,5 @@
 #include "net/tls/cipher.h"
 
-#include "base/x.h"
 #include <cstring>
 
 #include "net/tls/libssl.h"
@@ -78,21 +77,7 @@ std::unique_ptr<Cipher> make_openssl_cipher(const Cipher::Key& key, Cipher::Use 
   return std::make_unique<OpensslCipher>(key, use);
 }
 
-struct ByLot final : Cipher {
-  void begin(const Nonce& nonce, Bytes header) override { (now = X("LIBRARY", 0) ? other.get() : wide.get())->begin(nonce, header); }
-  void update(std::byte* to, Bytes from) override { now->update(to, from); }
-  bool seal(std::byte* tag) override { return now->seal(tag); }
-  bool verify(const std::byte* tag) override { return now->verify(tag); }
-  std::unique_ptr<Cipher> wide, other;
-  Cipher* now = nullptr;
-};
-
 std::unique_ptr<Cipher> Cipher::make(const Key& key, Use use) {
-  if (getenv("X_LIBRARY")) {
-    auto both = std::make_unique<ByLot>();
-    both->wide = make_vaes_cipher(key, use), both->other = make_ipsec_mb_cipher(key, use);
-    return both;
-  }
   if (uses_vaes()) return make_vaes_cipher(key, use);
   return (uses_ipsec_mb() ? make_ipsec_mb_cipher : make_openssl_cipher)(key, use);
 }

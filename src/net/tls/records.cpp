@@ -1,6 +1,5 @@
 #include "net/tls/records.h"
 
-#include "base/x.h"
 #include <algorithm>
 #include <cstring>
 #include <utility>
@@ -70,13 +69,11 @@ bool RecordWriter::write(Bytes& content, MutableBytes& room) try {
 }
 
 void RecordWriter::write_record(std::byte type, Bytes content, MutableBytes& room) {
-  x_count(11), x_count(12, content.size() / 64);
   const Header header = header_for(content.size());
   const std::size_t bytes = kBefore + content.size() + kAfter;
   std::byte* at = std::ranges::copy(bytes_of(CheckedLength::of(bytes - sizeof(CheckedLength))), room.data()).out;
   at = std::ranges::copy(header, at).out;
   Cipher& cipher = key_.begin_record(header);
-  if (X("INPLACE", 0) && !X("NOSNAP", 0)) std::memcpy(at, content.data(), content.size()), content = {at, content.size()};
   cipher.update(at, content);
   cipher.update(at + content.size(), {&type, 1});
   has_failed_ |= !cipher.seal(at + content.size() + 1);
