@@ -110,6 +110,7 @@ PLANTS = {
     "guess_is_not_compared": [],
     "repair_without_receipts": ["moves_under_task"],
     "replay_ignores_tallies": ["death_after_parking"],
+    "parcel_loses_place": ["death_after_parking"],
     "stale_bytes_kept": ["trouble_in_return"],
     "move_without_draining": ["trouble_in_drain"],
     "firm_seal_ends_after_failure": ["kill_rank"],

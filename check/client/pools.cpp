@@ -105,11 +105,12 @@ void Pools::get_input_in_vain() const {
 // A run that has missed its input goes on with wrong terms, as a program would that looks at no status.
 void Pools::run_task(Worker& worker, int thread, std::int64_t task, std::size_t steps, std::size_t pace_us) const {
   if (plot_ == Plot::long_task && task < kColumns && task % 2 == 0) add_and_take_back(task);
+  const bool gets = !exists(only_sums_);
   Word error = task == stray_task_;
   if (error != 0) get_input_in_vain();
   for (const Sum& sum : std::span(sums_).first(steps)) {
     if (task % sum.every != sum.from) continue;
-    if (error == 0 && worker.one_in(3) && !get_input(worker, thread, task)) error = 1;
+    if (error == 0 && gets && worker.one_in(3) && !get_input(worker, thread, task)) error = 1;
     // Terms that follow each other at once are likely to merge. No set of these adds up to nothing.
     for (const Word term : sum.name == "cold" ? std::vector<Word>{4, -2, -1} : std::vector<Word>{1})
       add(sum, task, term + error);
@@ -198,7 +199,7 @@ void Pools::run_one(std::size_t pace_us) {
   let_waits_spare_pool(watched_ || plot_of(mix(mix(seed_) + pool_ + 1)) == Plot::watched);
   stray_task_ = watches_all_ && mix(dice) % 12 == 0 ? (mix(dice) >> 8) % (count + 1) : -1;
   std::optional<Rest> rest;
-  if (watches_all_ && (mix(dice) >> 32) % 4 != 0) rest.emplace();
+  if (watches_all_ && ((mix(dice) >> 32) % 4 != 0 || exists(only_sums_))) rest.emplace();
 
   ferry_tasks pool{};
   collective_("tasks_begin", [&](Json& results) {

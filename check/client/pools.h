@@ -3,6 +3,8 @@
 // task counted there.
 #pragma once
 
+#include <filesystem>
+
 #include <optional>
 
 #include "phases.h"
@@ -11,8 +13,14 @@ namespace check {
 
 class Pools {
  public:
-  Pools(std::uint64_t seed, const Segment& input, bool watches_all, Collective collective)
-      : seed_(seed), input_(input), watches_all_(watches_all), collective_(std::move(collective)) {}
+  // While the file `only_sums` exists, tasks only add and the load rests, so that nothing but sums meets a silent node.
+  Pools(std::uint64_t seed, const Segment& input, bool watches_all, std::filesystem::path only_sums,
+        Collective collective)
+      : seed_(seed),
+        input_(input),
+        watches_all_(watches_all),
+        only_sums_(std::move(only_sums)),
+        collective_(std::move(collective)) {}
   // Begins, runs tasks on two threads, ends, and reads what was gained.
   void run_one(std::size_t pace_us);
 
@@ -49,6 +57,7 @@ class Pools {
   const std::uint64_t seed_;  // The same on every rank.
   const Segment& input_;
   const bool watches_all_;
+  const std::filesystem::path only_sums_;
   Collective collective_;
   ferry_segment outputs_[2]{};  // Of exact sums, and of serial ones.
   std::vector<Sum> sums_;

@@ -23,7 +23,7 @@ Rounds::Rounds(Memory& memory, const Options& options)
       worker_(mix(options.seed) - ferry_rank()),
       phases_(worker_, std::bind_front(&Rounds::collective, this)),
       pools_(options.seed, options.unmirrored_input ? memory.unmirrored : memory.mirrored, options.watched_pools,
-             std::bind_front(&Rounds::collective, this)),
+             options.records / "only-sums", std::bind_front(&Rounds::collective, this)),
       saves_(options.saves, mix(options.seed) % 3 != 0, std::bind_front(&Rounds::collective, this)),
       firm_seals_(memory.firm, options.seed, std::bind_front(&Rounds::collective, this)) {}
 

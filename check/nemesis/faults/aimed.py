@@ -126,19 +126,37 @@ def deaths_in_pool(n: Nemesis):
 
 def death_after_parking(n: Nemesis) -> None:
     """A node falls silent in a pool, so that fences park their sums for it. Another crashes before those can arrive."""
-    counters_home = min(n.survivors) // n.shape.ranks_per_node
-    second, silent = SecondFault(n), n.random.choice(sorted(set(n.nodes_up) - {counters_home}) or n.nodes_up)
-    victims = [node for node in n.nodes_up if node != silent and n.can_spare([node])]
+    ring, counters_home = sorted(n.nodes_up), min(n.survivors) // n.shape.ranks_per_node
+
+    def after(node: int) -> int:
+        """The likeliest mirror of its shards."""
+        return next((other for other in ring if other > node), ring[0])
+
+    # No claim ends while a holder of the counter is silent, and no parcel while its mirror is.
+    second, silent = SecondFault(n), n.random.choice(sorted(set(ring) - {counters_home, after(counters_home)}) or ring)
+    victims = [node for node in ring if node != silent and n.can_spare([node])]
     if not victims:
         return
-    victim = n.random.choice(victims)
-    _await_all_in(n, "tasks_begin")
-    _await_accumulate(n, n.random.choice(n.survivors))
+    victim = n.random.choice([node for node in victims if after(node) != silent] or victims)
+    only_sums = n.cluster.directory / "only-sums"
+    only_sums.touch()
+    _await_long_pool(n)
     with paused(n, "pause_for_parking", "hamper", second.old[silent], nodes=[silent]):
         time.sleep(n.random.uniform(0.3, 0.8) * n.shape.lease)
         second.crash("death_after_parking", victim)
+        only_sums.unlink()
         time.sleep(n.random.uniform(0, 1.5) * n.shape.lease)
     second.await_end()
+
+
+def _await_long_pool(n: Nemesis) -> None:
+    """Until one has begun whose threads get several tasks each."""
+    with following(n, [min(n.survivors)]) as news:
+        deadline = time.monotonic() + LONGEST_AIM
+        while time.monotonic() < deadline:
+            time.sleep(0.0002)
+            if any(b'"count"' in line and b'"pool"' in line and json.loads(line)["count"] >= 56 for _, line in news()):
+                return
 
 
 def cut_in_pool(n: Nemesis):
