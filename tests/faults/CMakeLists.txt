@@ -52,7 +52,7 @@ function(add_shedding_test name expected)
 endfunction()
 add_shedding_test(slow_and_mended slow,well --worse-mbit=40 --mend-after=6 --seconds=22)
 add_shedding_test(even_links "" --seconds=8)
-add_shedding_test(half_as_fast slow --worse-mbit=120 --seconds=8 --if-need-be)
+add_shedding_test(half_as_fast "" --worse-mbit=120 --seconds=8)
 add_shedding_test(lossy slow --worse-loss=10 --mtu=9000 --seconds=12)
 
 # Jobs on the rig, judged by what it counts.

@@ -4,7 +4,6 @@ It prints Halcyon's result, and when `ferry status` began and ceased to call a n
 """
 
 import argparse
-import json
 import re
 import subprocess
 import sys
@@ -37,7 +36,6 @@ def parse():
     parser.add_argument("--mend-after", type=float, help="seconds until that link is like the others again")
     parser.add_argument("--set", action="append", default=[], metavar="FERRY_NAME=VALUE")
     parser.add_argument("--expect", help="fail unless the changes in status are these, such as 'slow,well' or ''")
-    parser.add_argument("--if-need-be", action="store_true", help="or there are none; and no copy may move twice")
     return parser.parse_args()
 
 
@@ -53,17 +51,6 @@ def setup_of(options) -> Setup:
                  settings=dict(setting.split("=") for setting in options.set))  # fmt: skip
 
 
-def check_that_nothing_wanders(reports: list[dict], ranks_per_node: int):
-    """Only that node loses copies, each at most once, and none comes back."""
-    for report in reports:
-        entry = report["nodes"][WORSE]
-        assert report["evictions"] == entry.get("slow", {}).get("evictions", 0), report
-    # A rank has two shards, with two copies each, and the job one more for the pool's ledger.
-    assert reports[-1]["evictions"] <= 4 * ranks_per_node + 1, reports[-1]
-    roles = [report["nodes"][WORSE]["roles"] for report in reports if "slow" in report["nodes"][WORSE]]
-    assert roles == sorted(roles, reverse=True), roles
-
-
 def main(options, job: Job):
     def shape(mbit: int, loss: float = 0):
         job.network.cap(WORSE, link(options, mbit))
@@ -73,7 +60,7 @@ def main(options, job: Job):
     job.start()
     assert wait_until(lambda: "iteration 1" in job.output(), 120), job.output()
 
-    began, changes, slow, reports = time.monotonic(), [], "", []
+    began, changes, slow = time.monotonic(), [], ""
     shape(options.worse_mbit or options.mbit, options.worse_loss)
     mend_at = options.mend_after
     while (elapsed := time.monotonic() - began) < options.seconds:
@@ -82,9 +69,6 @@ def main(options, job: Job):
             mend_at = None
         status = subprocess.run([job.ferry, "status", job.name], capture_output=True, text=True).stdout
         now_slow = "; ".join(re.findall(r"node \d+ is slow", status))
-        asked = [job.ferry, "status", "--json", job.name]
-        if options.if_need_be and (report := subprocess.run(asked, capture_output=True).stdout):
-            reports.append(json.loads(report))
         if status and now_slow != slow:
             slow = now_slow
             changes.append("slow" if slow == f"node {WORSE} is slow" else slow or "well")
@@ -95,9 +79,7 @@ def main(options, job: Job):
     printed = job.output()
     print(*(line for line in printed.splitlines() if "verified=" in line), sep="\n")
     assert set(statuses) == {0} and "verified=yes" in printed, printed
-    assert options.expect in (None, ",".join(changes)) or (options.if_need_be and not changes), changes
-    if options.if_need_be:
-        check_that_nothing_wanders(reports, options.ranks_per_node)
+    assert options.expect in (None, ",".join(changes)), changes
 
 
 if __name__ == "__main__":

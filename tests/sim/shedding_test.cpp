@@ -183,20 +183,30 @@ TEST_P(Shedding, NothingMovesIfAllLag) {
 // Each link has a mild spell in its turn, and none is slower on average.
 TEST_P(Shedding, NothingMovesWhenAllAreEquallyNoisy) {
   start_six();
-  for (const NodeId node : nodes()) {
-    set_lag({node}, 2 * kBehind, 2);
-    ASSERT_EQ(work_for(4, kEven), 0U);
-    set_lag({}, 2, 2);
-    ASSERT_EQ(work_for(2, kEven), 0U);
-  }
+  for (const Load in_spell : {kEven, Load{17, 17, 17}})
+    for (const NodeId node : nodes()) {
+      set_lag({node}, 2 * kBehind, 2);
+      ASSERT_EQ(work_for(4, in_spell), 0U);
+      set_lag({}, 2, 2);
+      ASSERT_EQ(work_for(2, kEven), 0U);
+    }
   EXPECT_EQ(verdicts(), 0U);
 }
 
 TEST_P(Shedding, ButSuchASpellCountsIfItLasts) {
   start_six();
   set_lag({n1}, 2 * kBehind, 2);
-  work_for(6, kEven);
+  work_for(6, {17, 17, 100});
   EXPECT_TRUE(is_slow(n1));
+}
+
+TEST_P(Shedding, OneThatCarriesHalfAsMuchAsOthersMayWaitTwiceAsLong) {
+  start_six();
+  set_lag({n1}, 14, 2);
+  EXPECT_EQ(work_for(20, {55, 55, 100}), 0U);
+  EXPECT_EQ(verdicts(), 0U);
+  set_lag({n1}, 20, 2);
+  EXPECT_EQ(work_for(11, {55, 55, 100}), 4U);
 }
 
 TEST_P(Shedding, NothingMovesForThreeTimesTheUsualWait) {

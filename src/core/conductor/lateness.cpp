@@ -44,14 +44,16 @@ void Lateness::poll(Instant now) {
   if (!has_compared || elapsed > lease() / 2) doubts_until_ = now + lease();
   if (!has_compared) return;
   const double leases = std::min(1.0 * elapsed / lease(), 0.25);
-  const bool waits = wait_ >= lease() / kLeastWaitsInLease && wait_ >= kLateBy * usual_wait_;
+  // A link that is only a little slower than the others is full too, but the job loses little by it.
+  const Duration counted = 2 * kib_s_ >= usual_best_kib_s_ ? wait_ / 2 : wait_;
+  const bool waits = wait_ >= lease() / kLeastWaitsInLease && counted >= kLateBy * usual_wait_;
   const bool is_late = waits && !is_hot() && now >= allocates_until_ && !heap_.is_taking();
   if (!is_late) {
     debt_ = std::max(0.0, debt_ - leases * (debt_ + 2 * kLeastWeight));
     return;
   }
   const bool is_in_doubt = now < doubts_until_ || (2 * kib_s_ >= usual_kib_s_ && is_repairing());
-  weight_ = std::clamp(6.0 * wait_ / lease() - 0.5, kLeastWeight, is_in_doubt ? kLeastWeight : 1.0);
+  weight_ = std::clamp(6.0 * counted / lease() - 0.5, kLeastWeight, is_in_doubt ? kLeastWeight : 1.0);
   debt_ += leases * weight_;
 }
 
