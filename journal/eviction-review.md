@@ -24,9 +24,10 @@ One promise is smaller than it was. Shedding used to stop a shard for a few roun
 - **A drain never ended** if its node led a large shard that shunned its mirror, and no host was left. [Mended](bugs/drain_waits_for_shunned_mirror.md).
 - **A pause can cost its whole length** if it strikes the quick holder just after an eviction that found no host. The evicted copy is then dormant, and may not take over until it has rejoined across the slow link.
   Full nodes have long had that wait, but now a slow link alone leads there. Nothing is lost. It is open, as `open.eviction_without_host`. A host that set its room aside first would avoid it.
+  So might naming the slow node as the new mirror, since its old copy could then take over meanwhile. But that stops the shard for a whole copy across the slow link, whenever the hosts are at their bound. Neither was built.
 - **A job of two nodes can hang for good,** without any eviction, if a lane of one sticks for good and their link is slow for a while. `SIM_SLOW_LINKS` seeds 13679 and 14257 showed it, of about 20,000.
   Strain during a silence excuses all of it (`Expulsions::must_give_way`), and both seeds pass without that line. The stuck node has a dormant copy, so it does not expel itself, and its questions in the log pass for signs of life.
-  It is open, as `open.stuck_lane_after_strain`. We found no fixed story. To excuse no node that says that it ails should mend it, but a healthy machine whose connections are stuck after strain says the same, so the ping must tell which ailment.
+  [Mended](bugs/strain_excuses_stuck_lane.md).
 - **Evictions met only one kind of the simulator's faults.** `SIM_SLOW_LINKS` was part of `Nemesis`, so lost machines and zones, frozen clocks, faults in repairs and the stories of one crash had none.
   Those are the campaigns that demand that nothing is lost and no bystander expelled. All have them now.
 - **No seed caught a takeover under a live lease.** Probably the loser hears the news before the repair ends, so its ranks have no time to read old bytes. The audit now looks at the loser's lease at each eviction, and 48 of the first 100 seeds catch the plant.
@@ -69,16 +70,17 @@ Their calls timed out, and they were given up before any fault or eviction. The 
 
 ## A second reading of the tests
 
-Somebody else then read every change to an older test. These are weaker than at `fb17c317`, and the design does not force it:
+Somebody else then read every change to an older test, and found nine that were weaker than at `fb17c317`. A third person restored them.
 
-| Test | What is lacking |
-|---|---|
-| `NothingMovesWhenAllAreEquallyNoisy` | It had been dropped because it fails. It is back, as `open.mild_spells_move_shards` |
-| `OneThatTakesMemoryStaysMeanwhile` | Its node allocates four times in a lease. With once, as before, it fails |
-| Five stories of lost packets | They are gone, though losses still evict. Nothing checks that losses on all links evict nobody |
-| `Cluster::run_until` | It looks once more at its limit, which gives each wait up to a sixteenth of a lease |
-| `faults.shedding.half_as_fast` | It accepts both that the link is called slow and that it is not |
-| The history check | One eviction that is left from an earlier fault satisfies `should_shed`. A host may take half its share more, where P122 said a quarter |
-| The simulator's pool checker | It excuses a loss by any rank's ledger, and not only by this pool's |
-| `model/parking.pml` | A task has two parts, where `ahead.pml` had three |
-| The fuzzers | They define no shard for sums or for a ledger |
+| Test | What was lacking | Now, and what that found |
+|---|---|---|
+| `NothingMovesWhenAllAreEquallyNoisy` | It had been dropped because it failed | Back, and no node may even be called slow. It took [another weight for short waits](bugs/mild_spells_move_shards.md) |
+| `OneThatTakesMemoryStaysMeanwhile` | Its node allocated four times in a lease | Once, as before, at the old delay and at four times that. An allocation excused only its own quarter of a lease, though its waits are reported for longer. It now excuses a lease |
+| Five stories of lost packets | They were gone | Back, and one more. Two failed: [a lossy link got its copies back](bugs/lossy_link_returns_too_soon.md). Losses are now counted for each connection, so the story of another node's overflow loses only packets for that node |
+| `Cluster::run_until` | It looked once more at its limit | As before. The story that needed the look lost most of a lease to [a grant for a node that had given up](bugs/strain_excuses_stuck_lane.md) |
+| `faults.shedding.half_as_fast` | It accepted both that the link is called slow and that it is not | As before: it must not be. [That took a rule](bugs/mild_spells_move_shards.md) |
+| The history check's `should_shed` | An eviction of an earlier fault satisfied it | It strikes a node that is not slow yet, whose count starts from nothing |
+| The bound of P122 | A host may take half its share more, where it said a quarter | **Still a half.** The quarter was of dealt mirrors alone. A third of the nodes could shed everything besides, which is half as much again for the others. With a quarter, three hosts cannot empty a fourth machine. The history check has never judged either bound |
+| The simulator's pool checker | It excused a loss by any rank's ledger | Only by the shard in which the lanes have this pool's counter. While the pool begins, any that it could choose counts. Nothing was found |
+| `model/parking.pml` | A task had two parts, and no repeat wrote anything | `running_ahead.pml` has the three tasks of three parts, in 0.4 million states, and `long_tasks.pml` parks two such, in 11 million. Three such with parking were not tried. A repeat may send its parts elsewhere, and the model fails without the bit that marks it. So it does without each of the four safeguards of `ahead.pml` |
+| The fuzzers | They defined no shard for sums or for a ledger | The victim leads and mirrors both kinds, and events name them. Seven targets found nothing in 40 s each |

@@ -64,6 +64,7 @@ We made the library leave out a rank's newest write, in three ways, and ran the 
 So the gap was there. One word is watched closely, but only puts and flushes reach it, and all else was read by chance. A writer now tips off
 the cell's owner when its flush or fence returns (`check/client/tips.h`). A flag in ferry's memory would travel no faster than the write
 that it is to catch, so the tip goes by a mapped file. Real machines share none, and keep the gap.
+That bug is now the plant `fence_skips_newest_write`, which two short jobs caught 43 times.
 
 ## Suspicions that were not tried
 
@@ -71,4 +72,3 @@ that it is to catch, so the tip goes by a mapped file. Real machines share none,
   crash, the task is run again, so the sums stay right.
 - One lost area keeps all of a rank's copies from being delivered, even if it was lost before the pool began.
 - `model/parking.pml` has neither partial sums nor a delivery that fails only once, which is why it missed the first two bugs.
-- The early fence was planted by hand, and `scripts/check plants` does not have it yet.

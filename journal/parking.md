@@ -66,10 +66,12 @@ wandering link left 0.30 of the even rate, and 20 s of tasks left 15 s to drain.
 
 ## How it is checked
 
-- `model/parking.pml` holds in 14 million states, and fails without each of nine safeguards. It replaces `model/ahead.pml`.
+- `model/parking.pml` holds in 16 million states, and fails without each of thirteen safeguards. Two more files give it tasks of three parts. It replaces `model/ahead.pml`.
 - Every simulated pool may park, and no finished task may be handed out again unless memory was lost. `ParkedSumsOutliveTheirNode` catches
   `parcel_counts_at_once`, `parcel_loses_place`, `merged_sum_is_parked`, `replay_ignores_tallies` and `newcomer_skips_replay` within ten seeds.
   It missed `piece_passes_held`, which shows only once the budget is used up, and so has a story of its own.
 - `tests/faults/pool_parking.cpp` kills the rank, its node, its buddy and the slow home. The survivors then end the pool without asking for a task.
 - The history check's `death_after_parking` catches `replay_ignores_tallies` in both of two jobs. It missed `parcel_loses_place` in both, since
-  a rank seldom parks twice before a get of its task meets the silent node.
+  a rank seldom parks twice before a get of its task meets the silent node. Three such deaths left no finished task beside the silent node: the pool was
+  short, or the counter's mirror was the one that fell silent. The fault now waits for a long pool, has its tasks only add, and spares the counter's likeliest holders.
+  Six deaths then left 66 such tasks, and both of two jobs caught `parcel_loses_place`.
