@@ -2,6 +2,8 @@
 // hold for the log too. So while it is in the job's own etcd, a repair ends only once some member has vouched for the
 // log, in the log, after the failover that began it. Until then the agents' events stop here, on every machine alike.
 // If it can only say that the log is exposed, the repair ends too, and fences give FERRY_ERR_UNPROTECTED.
+//
+// An eviction needs no such word. Its node has asked for it, so the log has lost no more than in a move.
 #pragma once
 
 #include <map>
@@ -30,7 +32,8 @@ class RepairGate final : public EventLog {
 
   void on_event(const Event& event) {
     if (!is_in_own_etcd_) return;
-    if (event.kind == EventKind::promote || event.kind == EventKind::remirror) unvouched_[event.shard()] = ++failovers_;
+    const bool replaces_holder = event.kind == EventKind::promote || event.kind == EventKind::remirror;
+    if (replaces_holder && event.status != kTooSlow) unvouched_[event.shard()] = ++failovers_;
     if (event.kind == EventKind::vouch)
       std::erase_if(unvouched_, [&](const auto& entry) { return entry.second <= event.epoch; });
   }

@@ -6,7 +6,7 @@ add_executable(first_segment first_segment.c)
 target_link_libraries(first_segment PRIVATE ferry)
 
 add_executable(launcher_test one_machine_test.cpp survival_test.cpp machines_test.cpp folder_test.cpp leaving_test.cpp
-  stand_in_test.cpp newcomers_test.cpp)
+  stand_in_test.cpp newcomers_test.cpp repair_gate_test.cpp)
 target_compile_definitions(launcher_test PRIVATE FERRY_PROGRAM="$<TARGET_FILE:ferry_cli>"
                            BARRIERS_PROGRAM="$<TARGET_FILE:barriers>" HALCYON_PROGRAM="$<TARGET_FILE:halcyon>"
                            ADMITS_PROGRAM="$<TARGET_FILE:admits>"
