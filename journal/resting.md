@@ -18,6 +18,9 @@ A starved processor shows in the same way, since the node's agent is starved too
 Resting is advice. A rank that wakes always claims again before it attends a meeting, so no state in shared memory can leave a task undone. And a rest ends once the node has made no claim for four
 times as long as its last took, which covers a rank at work that is paused or has left the loop.
 
+**A quick claim** takes at most 1.5 times the usual. At first it was any that was not slow, so a node with a tenth of a link crept back to between six and nine ranks, whose claims the end then waited for, some 2 s.
+That change was measured only together with [another](uneven-machines.md#the-second-round), and has no test of its own.
+
 **One stall must not count.** All ranks of a node meet a stall together, which makes three slow claims in a row. That costs little where tasks are short. Where they compute for over half a second,
 a claim counts only if the same thread's last one was slow too.
 

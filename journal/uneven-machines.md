@@ -21,7 +21,7 @@ The 1.01 says that its even run was slow. On even links of 8 machines the rate w
 | A machine with 32 MiB loses power; with 512 MiB | **0.16; 0.52** | 1.5 |
 | One with 16 nodes loses power; is only stopped | 3.08; **2.71** | 3 |
 
-**So two of the three rates miss their goals.** The starved machine had no failover in these runs. It had up to 414 when eight jobs shared the host, but then even links had 120. Its earlier 36 were probably the host's doing.
+**So two of the three rates missed their goals,** and [still do](#the-second-round). The starved machine had no failover in these runs. It had up to 414 when eight jobs shared the host, but then even links had 120. Its earlier 36 were probably the host's doing.
 
 ## What changed, and what each gained
 
@@ -42,11 +42,68 @@ The 1.01 says that its even run was slow. On even links of 8 machines the rate w
 | Take a sealed get for lost later, when answers are slow | 6,930 against 8,450. Many gets still went to the streams. |
 | Let only the first of several gaps in hearing excuse waits | 0.92 for the starved machine, against 0.87 |
 
+## The second round
+
+The host's load was 75 to 200, and a job had three to five cores, so processor time bounded some runs. Builds took turns, and every run verified. The later build also has others' work on the cache.
+
+| Operations/s, and the longest stall in s | `c20a036c` | With [gets that keep to their window](bugs/slow_node_floods_its_own_link.md), and stricter [rests](resting.md) | The same, without holding back writes |
+|---|---|---|---|
+| One of 16 has a tenth of a link | 8,708; 4,434; 8,335 | **11,059; 10,197; 9,675** | 10,905; 8,985; 9,183 |
+| Its stall | 21; 26; 23 | **5.0; 5.3; 4.1** | 5.7; 8.7; 8.7 |
+| Its failovers; connections that timed out | 0 to 12; 24 to 36 | 0; 2 to 10 | 0; 8 to 14 |
+| A quarter of a link that wanders | 4,127; 3,961; 3,000 | 3,901; 4,173; 2,929 | 4,254; 3,850; 2,982 |
+
+**Holding back writes stays.** It won each of three pairs beside a tenth of a link, now that gets no longer hide it.
+
+| Of the same build's one run on even links | Even | Beside the slow link | Goal |
+|---|--:|--:|--:|
+| A tenth: the median of the three, and the worst | 12,667 | 0.81; 0.76 | 0.85 |
+| With uniform traffic, one run | 6,686 | **0.92** | 0.85 |
+| With full precision, one run | 3,983 | 0.96, but only since even links do badly: see below | 0.85 |
+| The wandering link: five later runs on four cores, and the worst | 8,030 | 0.54; 0.54 | 0.6 |
+
+**Both goals are still missed.** With a tenth, the other links are full from the fourth second on, and the rate is then 0.9 of even links'. The rest goes in the 2 s before the verdict, the second of the repairs, and the last claims.
+
+The wandering link gained nothing. Between evictions the rate is about 0.72, since mended machines hold no sums, and each of the four evictions costs about a second of the whole job.
+
+| Tried beside it, once each | Operations/s |
+|---|---|
+| No eviction at all | 3,019, against 4,033. The last spell left 10 s of sums to drain. |
+| Patiences of up to 3.75 leases, so that fewer shards leave | 3,346, against 3,453 |
+
+### The stalls
+
+- **14 s on even links, with full precision.** It came back in three runs of three: 7, 8 and 17 s. All nodes had writes of up to 8 s waiting for the same two shards, though they had slots for the hot blocks there.
+  By elimination, such terms use up a rank's share of an exact sum's range at once, and go home. One connection then carries a tenth of all sums to a mirror, and gets only a fair part of its link.
+  Parking lets the job run ahead of that for 20 s, and the end waits. So it is the load, and no fault. **A hot block with the default sums must do the same, the more so the larger the job.**
+- **5 to 11 s beside the wandering link.** Stalls of up to 7 s remain. In the one that we traced, a repair was going to the machine whose spell came next. A shard under repair is not evicted, so its writes waited for over 4 s.
+- **Its failovers.** In the one run that we traced, all seven replaced the receiver of a repair that an eviction had begun, within a second after [the log had left etcd](bugs/eviction_moves_log_out_of_etcd.md).
+  One later run of five still had two, 2 s after an eviction. We suppose that those were the rule for [stragglers](dealing.md), and have not shown it.
+
+### Claims
+
+On even links a claim takes 47 ms. It needs two round trips, and a ping's takes 36, so the links' own queues are all of that. A connection of its own would help only while the counter's machine is slow,
+which costs the wandering case some 3%. It was not built: the probes that find blocked paths would not cover it.
+
+Nor can the unstarted tasks of a slow machine's claims be handed on. A claim is one task to the pool, and all 16 are made before anything has been timed. Under the window, those that we timed ended after 6 to 13 s.
+
+### Programs without any option
+
+Eight machines of two ranks, of which one has a tenth of a link, for 15 s. One run each.
+
+| | Of even links | Why |
+|---|--:|---|
+| Sealed gets alone | 0.87 | |
+| A pool with the default sums | 0.57 | Those lie in general shards, which leave by moves. Parking let the queue grow, and the moves took 12 s to get through it. |
+| Writes outside a pool | 0.47 | The moves took 7 s. Then the rate was 0.85. |
+| A fill | 0.10 | Its own 64 MiB must cross its link to have two copies, which takes 27 s of the 28. |
+
+A trial let a shard fail over if its copy would take less than four of the slow node's waits. In the pool that made 989, 1,008 and 1,017 operations/s, or **0.76**, against 805, 757 and 770.
+Outside a pool it made 762 against 540, once. But there a large shard is promised to serve while it leaves.
+
 ## What remains
 
-- **The slow machine's own first claims.** With a tenth of a link the other links are nearly full after 3 s, but those claims need about 32 MB of gets, or 13 s, and take 25. Once a holder's answers take half a lease,
-  all waiting sealed gets go to the streams, which have no window. The link overflows, connections time out, and that node's view was seen 8 s behind.
-- For the last several seconds that link is not even full. We suspect TCP's estimates after so many losses, and have not shown it.
-- The wandering link still has stalls of 5 to 11 s, and at times 5 or 6 failovers. Neither is explained.
-- With full precision, even links of 16 machines had a stall of 14 s.
-- Claims still stand behind bulk data. A full link's own queue is 36 ms on the rig, which may be all of that.
+- Writers overflow a link of a tenth until their shards have left.
+- A hot home that cannot keep up is paid for at the pool's end, in one long wait.
+- A repair to a node that has just become slow is waited for.
+- Copies can set out for home during a fold, if their 24 leases end just then. That once made a fold take 3.9 s in place of 1.3.
