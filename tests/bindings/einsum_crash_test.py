@@ -20,7 +20,9 @@ s = ferry.array(S, tile=[[3, 5]] * 2, present=np.eye(2))
 """
 CALLS = {"ferry.einsum('ij,jk', a, s, out=c)": X @ S, "ferry.einsum('ik,jk', w, w)": W @ W.T,
          "ferry.einsum('ij,jk', s, s, out=s, scale=2, add=True)": S + 2 * S @ S,
-         "ferry.einsum('ij,kl->', a, w)": X.sum() * W.sum(), "ferry.einsum('ij,jk', a, c, out=c)": X @ X}
+         "ferry.einsum('ij,kl->', a, w)": X.sum() * W.sum(), "ferry.einsum('ij,jk', a, c, out=c)": X @ X,
+         # Without stealing, the partial sums travel in a round.
+         "vars(ferry.contraction_tasks).update(WORTH_STEALING=10**9) or w @ W.T": W @ W.T}
 
 
 def answer_after(call, victim, calls):

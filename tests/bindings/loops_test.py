@@ -1,6 +1,7 @@
 """Random loops on arrays with equal tiles, which ranks remember, against NumPy. Single ranks write in between,
 without a fence, and nodes are killed: loops_test.py [JOBS [FIRST SEED]]
 """
+import itertools
 import os
 import random
 import sys
@@ -43,6 +44,24 @@ def room(allocate, least=0, most=2**9):
         except ferry.NoMemory:
             most = middle
     return least
+"""
+DROPPED = """
+import ctypes
+x, dropped = ferry.zeros(6), [ferry.zeros(6) for _ in range(4)]
+handles = [each._segment._handle for each in dropped]
+left = lambda: sum(ferry._c.lib.ferry_segment_size(handle, 0, ctypes.c_size_t()) == 0 for handle in handles)
+"""
+INTERRUPTED_FREE = """
+import contextlib
+from unittest import mock
+def free(*arguments, call=ferry._c.lib.ferry_free_unused):
+    status = is_late and call(*arguments)
+    if ferry.rank() == 0 or not is_late:
+        raise KeyboardInterrupt
+    return status
+del dropped
+with mock.patch.object(ferry._c.lib, "ferry_free_unused", free), contextlib.suppress(KeyboardInterrupt):
+    x + 1
 """
 SLOW_READER = """
 import concurrent.futures, sys, threading
@@ -143,6 +162,40 @@ class Loops(unittest.TestCase):
         self.run_well(job, "x, p = ferry.zeros(4096), ferry.zeros(4096) + 1\nx += p")
         self.assertEqual(count_rounds(job, "for _ in range(10): x += p; x @ p"), {30})
         self.assertEqual(set(job.run("answer = x.sum()").values()), {4096 * 11})
+
+    def test_a_matrix_times_a_vector_needs_no_array_for_partial_sums(self):
+        job = self.start(4)
+        self.run_well(job, "a, x = ferry.zeros((1024, 1024)) + 1, ferry.zeros(1024) + 1\ny = a @ x")
+        self.assertEqual(count_rounds(job, "del y; y = a @ x"), {3})
+        self.assertEqual(set(job.run("answer = y.sum()").values()), {2**20})
+
+    def test_dropped_arrays_go_in_the_round_that_ends_a_call(self):
+        job = self.start(3)
+        self.run_well(job, DROPPED)
+        self.assertEqual(count_rounds(job, "del dropped; y = x + 1"), {2})
+        self.assertEqual(set(job.run("answer = left(), y.sum()").values()), {(1, 6)})
+
+    def test_dropped_arrays_leave_their_room_whenever_a_rank_dies(self):
+        """A death before the call takes no new path, so it shows how much room there should be."""
+        rooms = set()
+        for calls in itertools.count(0, 2):
+            with mock.patch.dict(os.environ, FERRY_MEMORY="32MiB"):
+                job = self.start(2, 2)
+            self.run_well(job, ROOM + DROPPED.replace("(6)", "(2**16)"))
+            job.run("ferry.barrier(); del dropped")
+            if len(job.run(f"ferry.rank() == 2 and crash_after({calls})\ny = x + 1; crash_after(np.inf)")) == 4:
+                break
+            self.assertEqual(set(job.run("answer = y.sum()").values()), {2**16}, calls)
+            rooms.add(job.run("y.free(); answer = left(), room(alone) if ferry.rank() == 0 else 0")[0])
+            self.doCleanups()
+        self.assertEqual([left for left, _ in rooms], [0], rooms)
+        self.assertGreater(calls, 8)
+
+    def test_an_interrupted_call_leaves_dropped_arrays_to_the_next(self):
+        job = self.start(2)
+        for is_late in False, True:
+            self.run_well(job, DROPPED + INTERRUPTED_FREE, is_late=is_late)
+            self.assertEqual(set(job.run("y = x + 1; answer = left(), y.sum()").values()), {(1, 6)})
 
     def test_a_loop_leaves_as_much_room_as_one_step(self):
         with mock.patch.dict(os.environ, FERRY_MEMORY="32MiB"):

@@ -16,6 +16,7 @@ lib = ctypes.CDLL(str(pathlib.Path(__file__).parent / PATH))
 
 DIMENSIONS = 8
 TYPES = [np.dtype(name) for name in ("int32", "int64", "float32", "float64", "complex64", "complex128")]
+INT64, SUM, MAX = 1, 0, 2  # A ferry_type, and two of ferry_reduction.
 
 
 def path(name):
@@ -120,6 +121,8 @@ _PARAMETERS = {
     "has_given_up": [],
     "lacks_part": [Handle, c_int],
     "free": [Handle],
+    "free_unused": [POINTER(c_uint64), c_size_t, c_void_p, c_size_t],
+    "size_if_whole": [],
     "save": [Handle, c_char_p],
     "restore": [c_char_p, _handle],
     "save_all": [_handle, c_int, c_char_p, c_size_t, c_char_p],
@@ -252,7 +255,7 @@ def _passing_on_unheard_status(call):
 COLLECTIVES = ("finalize", "alloc", "alloc_group", "free", "seal", "unseal", "accumulate_begin", "accumulate_end", "save",
                "save_all", "restore", "tasks_begin", "barrier", "allreduce", "admit", "admit_in_passing",
                "barrier_group", "allreduce_group", "allreduce_typed", "broadcast_typed", "allgather_typed",
-               "alloc_typed", "restore_typed", "allreduce_in_passing", "seal_firmly")
+               "alloc_typed", "restore_typed", "allreduce_in_passing", "seal_firmly", "free_unused")
 for _name in {*COLLECTIVES, "flush", "fence", "tasks_end", "saved_open", "saved_restore"} - {"finalize"}:
     setattr(lib, "ferry_" + _name, _passing_on_unheard_status(getattr(lib, "ferry_" + _name)))
 for _name in COLLECTIVES:

@@ -3,16 +3,17 @@
 from __future__ import annotations
 
 import collections
+import ctypes
 import itertools
 from typing import Any, Sequence
 
 import numpy as np
 
 from . import eras, failing, job
-from ._c import lib
+from ._c import INT64, MAX, lib
 from .bad_calls import refused_together
 from .digests import digest, in_words
-from .errors import ArgumentError
+from .errors import ArgumentError, check
 from .late_warnings import after_the_work
 from .survival import collective
 
@@ -57,8 +58,10 @@ def _difference(mine: int, description: Any) -> str:
 
 
 def _highest_of(*votes: int) -> Any:
+    words = (ctypes.c_int64 * len(votes))(*votes)
     try:
-        return collective(job.allreduce_in_passing, votes, "max").tolist()
+        collective(lambda: check(lib.ferry_allreduce_in_passing(words, len(votes), INT64, MAX)))
+        return words[:]
     except ArgumentError as refusal:
         raise ArgumentError("the ranks made different calls, or another rank's arguments are wrong") from refusal
 

@@ -76,17 +76,17 @@ def _computed(function: Kernel, operands: Sequence[Any], like: TiledArray, dtype
                 return
         _store_share(result, holder, lambda block: values(*parts(sources, block)))
 
-    result, may_swap = blueprint.begun(
-        describe(getattr(function, "__name__", ""), *operands, sample.dtype.str, replacing), replacing=replacing)
+    description = describe(getattr(function, "__name__", ""), *operands, sample.dtype.str, replacing)
+    result, may_swap, freeing = blueprint.begun(description, replacing=replacing, frees_later=True)
     # A function of the program's might change the tiles that are remembered.
     is_quick = (isinstance(function, np.ufunc) and model.shape == shape and _is_small(result._tiling, dtype, operands)
                 and _are_alike(operands, result._tiling, result._owners))
     sources = _readable(operands, result._tiling, result._owners)
     if replacing is not None and may_swap:
         _follow_where_absent(result, function, operands)
-        result._share_out(None, store, then=replacing._swapping_memory(result))
+        result._share_out(None, store, then=replacing._swapping_memory(result), freeing=freeing)
     else:
-        result._share_out(None, store)
+        result._share_out(None, store, freeing=freeing)
         _follow_where_absent(result, function, operands)
     return result, may_swap
 

@@ -16,6 +16,7 @@ from .tiled_array import Blueprint
 
 KEPT = 1 << 22  # Elements of the smaller factor that a rank keeps for its later tasks.
 WORTH_STEALING = 64  # Times LEAST, for each rank. Less work is over before the counters have been made and freed.
+CARRIED = 1 << 17  # Bytes of partial sums that may travel in a round, which is quicker than making an array for them.
 
 
 class Shelves:
@@ -112,18 +113,23 @@ class Multiplier:
 
 def number_of(plan: Plan, dtype: np.dtype[Any]) -> Any:
     """Collective, once the ranks have agreed. A result without axes, on every rank."""
+    with scratch.rooms() as rooms:
+        multiplier = Multiplier(plan, dtype, rooms)
+        terms = _on_every_rank(plan, lambda task: multiplier.product(plan.tasks[task].sides)[0, 0, 0], dtype)
+        return terms.sum(dtype=dtype)
+
+
+def _on_every_rank(plan: Plan, work: Callable[[int], Any], dtype: np.dtype[Any]) -> Any:
+    """Collective. The array of what work() gives for each task."""
     ranks, tasks = survival.survivors(), plan.tasks
     queues = stealing.queues_of([task.home for task in tasks], [task.cost for task in tasks], ranks)
     owners = [rank for _, rank in sorted((task, rank) for rank, queue in zip(ranks, queues) for task in queue)]
-    with scratch.rooms() as rooms:
-        multiplier = Multiplier(plan, dtype, rooms)
-        return sharing.share_out(len(tasks), lambda task: multiplier.product(tasks[task].sides)[0, 0, 0],
-                                 owners=owners, description=None, dtype=dtype).sum(dtype=dtype)
+    return sharing.share_out(len(tasks), work, owners=owners, description=None, dtype=dtype)
 
 
 def fill_result(plan: Plan, dtype: np.dtype[Any], scale: Array | None, addend: Any, *, may_refuse: bool) -> None:
     """Collective, once the ranks have agreed. Sets every element of the result, which is neither a factor nor the
-    `addend`. Partial sums go into an array of their own, and are then added in a fixed order."""
+    `addend`. Partial sums go into a round or an array of their own, and are then added in a fixed order."""
     tasks, by_result = plan.tasks, collections.defaultdict(list)
     for number, task in enumerate(tasks):
         by_result[task.sides[:INNER]].append(number)
@@ -131,6 +137,11 @@ def fill_result(plan: Plan, dtype: np.dtype[Any], scale: Array | None, addend: A
     places, end = {}, 0
     for number in sorted((number for numbers in sums for number in numbers), key=lambda number: tasks[number].home):
         places[number] = slice(end, end := end + math.prod(map(extent, tasks[number].sides[:INNER])))
+
+    costs = [task.cost for task in tasks]
+    may_steal = sum(costs) > WORTH_STEALING * contraction_plan.LEAST * len(survival.survivors())
+    longest = max([place.stop - place.start for place in places.values()], default=0)
+    are_carried = not may_steal and 0 < len(tasks) * longest * dtype.itemsize <= CARRIED
 
     def finish(sides: Sides, total: Array) -> None:
         if scale is not None and sides[INNER]:
@@ -142,16 +153,26 @@ def fill_result(plan: Plan, dtype: np.dtype[Any], scale: Array | None, addend: A
 
     def multiply(number: int) -> None:
         total = multiplier.product(tasks[number].sides)
-        if number in places:
-            partial[places[number]] = total.reshape(-1)
-        else:
+        if number not in places:
             finish(tasks[number].sides, total)
+        elif are_carried:
+            parcel[:total.size] = total.reshape(-1)
+        else:
+            partial[places[number]] = total.reshape(-1)
+
+    def carry(number: int) -> tuple[Array]:
+        patiently(multiply)(number)
+        return (parcel,)
+
+    def term_of(number: int) -> Any:
+        place = places[number]
+        return partial[number, :place.stop - place.start].copy() if are_carried else partial.get(place)
 
     def add(which: int) -> None:
         first, *others = sums[which]
-        total = partial.get(places[first])
+        total = term_of(first)
         for number in others:
-            total += partial.get(places[number])
+            total += term_of(number)
         finish(tasks[first].sides, total.reshape(list(map(extent, tasks[first].sides[:INNER]))))
 
     def patiently(work: Callable[[int], object]) -> Callable[[int], object]:
@@ -160,11 +181,13 @@ def fill_result(plan: Plan, dtype: np.dtype[Any], scale: Array | None, addend: A
 
     with contextlib.ExitStack() as stack:
         multiplier = Multiplier(plan, dtype, stack.enter_context(scratch.rooms()))
-        if sums:
-            partial = stack.enter_context(Blueprint(end, dtype).made(zeroed=False)._for_a_moment())
-        costs = [task.cost for task in tasks]
-        may_steal = sum(costs) > WORTH_STEALING * contraction_plan.LEAST * len(survival.survivors())
-        stealing.run([task.home for task in tasks], costs, patiently(multiply), may_steal=may_steal)
+        if are_carried:
+            parcel = np.zeros(longest, dtype)
+            partial = _on_every_rank(plan, carry, np.dtype([("terms", dtype, (longest,))]))["terms"]
+        else:
+            if sums:
+                partial = stack.enter_context(Blueprint(end, dtype).made(zeroed=False)._for_a_moment())
+            stealing.run([task.home for task in tasks], costs, patiently(multiply), may_steal=may_steal)
         if sums:
             stealing.run([tasks[numbers[0]].home for numbers in sums], list(map(len, sums)), patiently(add),
                          may_steal=False)

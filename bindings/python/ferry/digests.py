@@ -50,7 +50,7 @@ def _plain(item: Any) -> Any:
     if type(item) is Summary:
         return int(item)
     if isinstance(item, (tuple, list)):
-        return list(map(_plain, item))
+        return [each if type(each) in _PLAIN else _plain(each) for each in item]
     if isinstance(item, dict):
         return _plain(sorted(item.items()))
     if isinstance(item, np.dtype):

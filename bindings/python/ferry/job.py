@@ -156,9 +156,9 @@ def allreduce(values: ArrayLike, reduction: str = "sum", *, group: Sequence[int]
 
 
 @refused_together
-def allreduce_in_passing(values: ArrayLike, reduction: str = "sum", *, in_place: bool = False) -> Any:
+def allreduce_in_passing(values: ArrayLike, reduction: str = "sum") -> Any:
     """For calls that carry on through failures. Those that earlier ones have passed over stay due."""
-    result = (np.asarray if in_place else np.array)(values, order="C")
+    result = np.array(values, order="C")
     arguments = result.ctypes.data, result.size, _c.type_of(result.dtype), _c.choice(reduction, ("sum", "min", "max"))
     return check(lib.ferry_allreduce_in_passing(*arguments), result[()])
 

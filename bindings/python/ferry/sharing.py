@@ -6,9 +6,10 @@ from typing import Any, Callable, Sequence
 
 import numpy as np
 
-from . import eras, job, joint_errors, shortage
+from . import eras, job, joint_errors, shortage, unused
+from ._c import INT64, SUM, lib
 from .agreement import require_agreement
-from .errors import Error, Inexact, class_of, status_of
+from .errors import Error, Inexact, check, class_of, status_of
 from .late_warnings import after_the_work, hold
 from .survival import collective, survivors
 from .swallowed import Unswallowable
@@ -26,7 +27,7 @@ def workers_of(owners: Sequence[int]) -> list[int]:
 @after_the_work
 def share_out(count: int, work: Callable[[int], Any], *, owners: Sequence[int] | None = None, description: Any = (),
               dtype: np.dtype[Any] | None = None, fails_alike: bool = False,
-              then: Callable[[], None] = lambda: None) -> Any:
+              then: Callable[[], None] = lambda: None, freeing: Sequence[int] = ()) -> Any:
     """Collective. Calls work(i) for each i below `count`, on owners[i] if it lives, and again if its rank fails.
 
     So `work` must be safe to repeat. It begins after every rank has entered with the same description, and its writes
@@ -36,6 +37,7 @@ def share_out(count: int, work: Callable[[int], Any], *, owners: Sequence[int] |
     If `work` raises on one rank, this raises on all. That rank keeps its own error, unless the call `fails_alike`.
 
     then() is called on all survivors or on none, even if a signal's handler raises on one. It may be called twice.
+    Work without a `dtype` may take along the arrays that unused.py has left for `freeing`.
     """
     if description is not None:
         require_agreement(count, description)
@@ -45,7 +47,7 @@ def share_out(count: int, work: Callable[[int], Any], *, owners: Sequence[int] |
     left: Sequence[int] = range(count)
     error: Exception | None = None
     while left:
-        workers, sums = workers_of(owners), np.zeros_like(results)
+        workers, sums = workers_of(owners), np.zeros(len(results), np.int64)
         try:
             for item in left:
                 if workers[item] == job.rank():
@@ -63,7 +65,7 @@ def share_out(count: int, work: Callable[[int], Any], *, owners: Sequence[int] |
             news = eras.Round()
             sums[_WROTE], sums[_ENTERED] = news.vote, 1
             try:
-                collective(shortage.repeated, _add_up, sums)
+                collective(shortage.repeated, _add_up, sums, freeing)
                 if not (rest := _left_after(sums, left, workers)):
                     then()
             except BaseException:
@@ -83,9 +85,12 @@ def share_out(count: int, work: Callable[[int], Any], *, owners: Sequence[int] |
     return results[_WORDS:].view(np.uint8)[:count * itemsize].view(dtype) if itemsize else None
 
 
-def _add_up(sums: Any) -> None:
+def _add_up(sums: Any, freeing: Sequence[int]) -> None:
     """In place, so that a rank still has them after an interruption."""
-    job.allreduce_in_passing(sums, in_place=True)
+    if freeing:
+        unused.free(freeing, sums)
+    else:
+        check(lib.ferry_allreduce_in_passing(sums.ctypes.data, sums.size, INT64, SUM))
 
 
 def _left_after(sums: Any, items: Sequence[int], workers: Sequence[int]) -> Sequence[int]:

@@ -18,6 +18,8 @@ from .patience import Patience, persist
 
 def survivors():
     """The ranks that the whole job's last collective has counted. Every rank has the same list."""
+    if size := lib.ferry_size_if_whole():
+        return list(range(size))
     return [rank for rank in range(job.size()) if not lib.ferry_went_without(rank, True)]
 
 

@@ -28,7 +28,7 @@ from .request import run
 from .selection import Selection, point_of
 from .sparsity import digest_of, has_values
 from .swallowed import never_swallowed
-from .tiling import Tiling, checked_present, checked_tile, even_tile
+from .tiling import Tiling, checked_present, checked_tile, even_tile, shared_tiling
 from .values import NoValue, assigned, converted, terms_and_scale
 
 MAX_DIMENSIONS = _c.DIMENSIONS - 1
@@ -389,6 +389,10 @@ class Blueprint:
         return Summary.of(shape=self.shape, dtype=self.dtype, options=self.options, default_tiles=self.is_default,
                           present=digest_of(self.present))
 
+    @functools.cached_property
+    def _summary(self) -> Summary:
+        return Summary.of(kind=self._kind, tile=self.tile)
+
     def _tile_for(self, owners: Sequence[int]) -> tuple[Any, ...]:
         return tuple(even_tile(self.shape, len(owners)) if self.tile is None else self.tile)
 
@@ -398,16 +402,18 @@ class Blueprint:
         return self.begun(description, zeroed=zeroed)[0]
 
     @after_the_work
-    def begun(self, description: tuple[Any, ...], *, zeroed: bool = False,
-              replacing: TiledArray | None = None) -> tuple[Any, bool]:
-        """As made(). Also says whether the array may change memory with the one that it is `replacing`."""
+    def begun(self, description: tuple[Any, ...], *, zeroed: bool = False, replacing: TiledArray | None = None,
+              frees_later: bool = False) -> tuple[Any, bool, list[int]]:
+        """As made(). Also says whether the array may change memory with the one that it is `replacing`, and what a
+        caller that `frees_later` must pass to share_out()."""
         # The ranks need not agree on the survivors yet: a group hears only of its own members' failures.
         owners = survival.survivors()
         kind = None if zeroed else (self._kind, self._tile_for(owners))
         # Another thread may be about to read the old memory, which a later array will get.
         may_swap = (replacing is not None and unused.fits(replacing._name, kind, owners) and not blocks.open_blocks
                     and len(sys._current_frames()) == 1)
-        spare, must_copy = unused.agree_and_free((description, self._kind, {"tile": self.tile}), kind, not may_swap)
+        spare, must_copy, freeing = unused.agree_and_free((description, self._summary), kind, not may_swap,
+                                                          may_wait=frees_later)
         if spare:
             memory, tiling, holders = spare
             tiling.zero = None
@@ -415,13 +421,13 @@ class Blueprint:
         else:
             result = self._allocated()
         ahead.forget(result._name)
-        return result, not must_copy and result._owners == owners
+        return result, not must_copy and result._owners == owners, freeing
 
     def _allocated(self) -> TiledArray:
         """A rank that fails during the allocation gets no memory, so the others then begin again without it."""
         while True:
             owners = survival.survivors()
-            tiling = Tiling(self.shape, self._tile_for(owners), len(owners), self.present, is_default=self.is_default)
+            tiling = shared_tiling(self.shape, self._tile_for(owners), len(owners), self.present, self.is_default)
             mine = tiling.room_of(owners.index(job.rank())) * self.dtype.itemsize
             memory = survival.collective(segment.alloc_bytes, mine, **self.options)
             if survival.survivors() == owners:

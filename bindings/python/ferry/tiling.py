@@ -5,6 +5,7 @@ import functools
 import itertools
 import math
 import operator
+import weakref
 
 import numpy as np
 
@@ -175,6 +176,18 @@ class Tiling:
             rooms.append(ends.item(-1) if len(ends) else 0)
         holders[sizes == 0] = -1
         return holders, offsets, rooms
+
+
+_dense: weakref.WeakValueDictionary = weakref.WeakValueDictionary()
+
+
+def shared_tiling(shape, tile, holders, present, is_default):
+    """One without absent tiles never changes. So arrays share it, with all that has been worked out for it."""
+    if present is not None:
+        return Tiling(shape, tile, holders, present, is_default=is_default)
+    if (tiling := _dense.get(key := (shape, tile, holders, is_default))) is None:
+        tiling = _dense[key] = Tiling(shape, tile, holders, is_default=is_default)
+    return tiling
 
 
 def starts_of(shape, tile):

@@ -2,15 +2,17 @@
 
 Freeing is a collective, and each rank drops its objects at a moment of its own. So the ranks compare notes whenever
 they are about to make another array. If that is of the same kind as an unreachable one, it may have that one's memory.
+It then needs no room, so the others may go in the round that ends the call. journal/allocation.md has the figures.
 """
 
+import ctypes
 import weakref
 
 import numpy as np
 
 from . import _c, agreement, job, survival
 from ._c import lib
-from .errors import check
+from .errors import OK, check
 from .segment import Segment
 
 FITS, UNREACHABLE, REACHABLE = range(3)  # What a rank says of an array. The highest counts.
@@ -19,6 +21,7 @@ _BYTE = np.dtype(np.uint8)
 # Invariant: every survivor has the same keys in the same order, since only collectives change them.
 _watched: dict = {}  # (job, segment's id): a weak reference to the Segment
 _reusable: dict = {}  # By the same keys: the array's kind, owners and tiling. A newcomer knows none of earlier arrays.
+_leaving: list = []  # Keys that stay until the library has freed them, which it does on all ranks or on none.
 
 
 def watch(segment, kind, tiling, owners):
@@ -42,6 +45,10 @@ def forget(segment):
 
 
 def watched_ids():
+    for key in _leaving:
+        if key[0] != job.jobs_joined or lib.ferry_segment_size(_c.Handle(key[1]), 0, ctypes.c_size_t()) != OK:
+            _watched.pop(key, None)
+    _leaving.clear()
     return [key[1] for key in _watched if key[0] == job.jobs_joined]
 
 
@@ -56,16 +63,18 @@ def fits(segment_id, kind, owners):
     return _reusable.get((job.jobs_joined, segment_id), ())[:2] == (kind, owners)
 
 
-def agree_and_free(description, kind=None, vote=False):
+def agree_and_free(description, kind=None, vote=False, *, may_wait=False):
     """Collective, and requires agreement on the description. It keeps one unreachable array of that `kind`, if the
-    survivors are its owners. Returns its Segment, tiling and owners, or None; and whether any rank's `vote` is true."""
+    survivors are its owners. Returns its Segment, tiling and owners, or None; whether any rank's `vote` is true; and,
+    if one is kept and the others `may_wait`, their ids, which the caller must pass to free()."""
     def state_of(key):
         if _watched[key]() is not None:
             return REACHABLE
         return FITS if fits(key[1], kind, owners) else UNREACHABLE
 
-    keys, owners, spare = [key for key in reversed(_watched) if key[0] == job.jobs_joined], survival.survivors(), None
+    keys, owners = [(job.jobs_joined, each) for each in reversed(watched_ids())], survival.survivors()
     outcome, *verdicts = agreement.require_agreement(description, votes=[vote, *map(state_of, keys)])
+    spare, others = None, []
     for key, verdict in zip(keys, verdicts):
         if verdict == FITS and spare is None and survival.survivors() == owners:
             memory = Segment((0,), _BYTE)
@@ -73,11 +82,16 @@ def agree_and_free(description, kind=None, vote=False):
             memory.name = None
             _watched[key], spare = weakref.ref(memory), (memory, _reusable[key][2], owners)
         elif verdict != REACHABLE:
-            del _watched[key]
             _reusable.pop(key, None)
-            survival.collective(_free, key[1])
-    return spare, bool(outcome)
+            others.append(key[1])
+    if others and not (spare and may_wait):
+        survival.collective(free, others)
+        others = []
+    return spare, bool(outcome), others
 
 
-def _free(segment_id):
-    check(lib.ferry_free(_c.Handle(segment_id)))
+def free(ids, sums=None):
+    """Collective, in one round, which also adds up the int64 `sums` in place."""
+    _leaving.extend([(job.jobs_joined, each) for each in ids])
+    terms = (None, 0) if sums is None else (sums.ctypes.data, sums.size)
+    check(lib.ferry_free_unused((ctypes.c_uint64 * len(ids))(*ids), len(ids), *terms))

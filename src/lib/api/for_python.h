@@ -21,6 +21,14 @@ void ferry_keep_mpi_moving(void* iprobe, void* finalized, void* is_main, uintptr
 // As ferry_allreduce, for a caller that could not show the program what was passed over. That stays due.
 ferry_status ferry_allreduce_in_passing(void* values, size_t count, ferry_type type, ferry_reduction reduction);
 
+// Frees segments of the whole job in one round, which also adds up a few `sums`. An earlier collective must have shown
+// that no rank will use them again: even if this call is refused, their bytes may be gone. Those that have been freed
+// are passed over. A rank that fails during the call may have added its terms.
+ferry_status ferry_free_unused(const ferry_segment* segments, size_t count, int64_t* sums, size_t terms);
+
+// The job's size if its last collective has counted every rank, and otherwise 0.
+int ferry_size_if_whole();
+
 // The caller tells the program of the failed ranks that the whole job has passed over.
 ferry_status ferry_tell_of_failures();
 

@@ -198,6 +198,15 @@ int ferry_went_without(int rank, int whole_job) {
   return ask_of_rank(rank, was_absent, 0);
 }
 
+int ferry_size_if_whole() {
+  const auto size = [](Client& client) {
+    const std::uint32_t failures = client.history.absentees.of_job();
+    const auto was_absent = [&](Rank rank) { return client.attachment.has_failed(rank, failures); };
+    return failures != 0 && client.world.find(was_absent) ? 0 : int(client.attachment.ranks());
+  };
+  return ask(size, 0);
+}
+
 int ferry_rank_dead(int rank) {
   return ask_of_rank(
       rank, [=](Client& client) { return client.attachment.is_dead(Rank(rank)); }, 0);

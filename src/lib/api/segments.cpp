@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "lib/api/collective.h"
+#include "lib/api/for_python.h"
 #include "lib/api/groups.h"
 #include "lib/api/typed_collectives.h"
 #include "lib/collectives/absent_holders.h"
@@ -92,6 +93,51 @@ Status change(Segment& segment, auto run_rounds) {
   const Status status = run_rounds();
   segment.is_in_doubt = status == FERRY_ERR_EXPELLED;
   return status;
+}
+
+// The opposite of `expose`, once the segment has gone. This rank had so many bytes in it.
+void withdraw(Client& client, const Segment& segment, SegmentId id, std::uint64_t bytes) {
+  client.attachment.memory().header().exposed -= bytes;
+  exposure_of(client, segment).bytes -= bytes;
+  Meters::name(id, 0, "");
+  Profile::name(id, nullptr);
+}
+
+// The ranks' agreement stands for the first round of a free, and the round of the sums for the second. Its opening
+// fence waits for the drops together with the rank's writes. What one round cannot see to, `destroy` does afterwards.
+Status free_unused(Client& client, std::span<const ferry_segment> handles, std::span<std::int64_t> sums) {
+  const auto for_each = [&](auto visit) {
+    for (const ferry_segment handle : handles)
+      if (Segment* segment = client.segments.find(SegmentId{handle.id})) visit(*segment);
+  };
+  std::uint64_t signature = signature_of("free unused", sums.size());
+  bool is_in_use = false, needs_more = false;
+  for_each([&](const Segment& segment) {
+    signature = scramble(signature + raw(segment.id.load()));
+    is_in_use |= segment.team.id != client.world.id || segment.in_pool || client.accesses.is_writing(segment.id) ||
+                 client.accesses.may_read_in_place(segment.id);
+    needs_more |= segment.partial_sums || !segment.sizes.dense.empty() || segment.sizes.steps.size() > kInlineSteps;
+  });
+  for_each([&](const Segment& segment) {
+    if (!is_in_use) drop_part(client.attachment, client.rma, segment.id, segment, client.attachment.rank());
+  });
+  return collective(client, client.world, signature, [&](Rounds& rounds) {
+    if (is_in_use) rounds.refuse(explain(FERRY_ERR_STATE, "an array that nobody refers to is still in use"));
+    rounds.flags = needs_more;
+    Status status = rounds.run(Combine::sum, std::as_writable_bytes(sums));
+    const bool are_gone = rounds.flags == 0 && rounds.survivors() == client.attachment.ranks();
+    for_each([&](Segment& segment) {
+      const SegmentId id = segment.id;
+      const std::uint64_t mine = segment.sizes.of(client.attachment.rank());
+      if (status == FERRY_OK && !are_gone) status = destroy(client, rounds, segment);
+      if (status != FERRY_OK) return;
+      if (are_gone) client.attachment.memory().give_back(id);
+      segment.id = SegmentId{};
+      segment.has_pointer = false;
+      withdraw(client, segment, id, mine);
+    });
+    return status;
+  });
 }
 
 Status seal(Client& client, ferry_segment handle, bool firmly) {
@@ -360,10 +406,7 @@ ferry_status ferry_free(ferry_segment handle) {
       refuse_while_accessed(client, rounds, *segment);
       const Status status = change(*segment, [&] { return destroy(client, rounds, *segment); });
       if (status != FERRY_OK) return status;
-      client.attachment.memory().header().exposed -= mine;
-      exposure_of(client, *segment).bytes -= mine;
-      Meters::name(SegmentId{handle.id}, 0, "");
-      Profile::name(SegmentId{handle.id}, nullptr);
+      withdraw(client, *segment, SegmentId{handle.id}, mine);
       if (segment->team.id != client.world.id) {
         std::shift_right(client.freed.begin(), client.freed.end(), 1);
         client.freed[0] = {SegmentId{handle.id}, segment->team.id};
@@ -372,6 +415,10 @@ ferry_status ferry_free(ferry_segment handle) {
       return FERRY_OK;
     });
   });
+}
+
+ferry_status ferry_free_unused(const ferry_segment* segments, size_t count, int64_t* sums, size_t terms) {
+  return in_job("ferry_free", [&](Client& client) { return free_unused(client, {segments, count}, {sums, terms}); });
 }
 
 ferry_status ferry_seal(ferry_segment segment) {

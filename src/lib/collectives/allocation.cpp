@@ -47,7 +47,7 @@ Status Allocation::create(SegmentId id, Segment& segment, std::uint64_t bytes) {
   if (status == FERRY_OK || status == FERRY_ERR_EXPELLED) return status;
   if (status == FERRY_ERR_ARGUMENT) {  // The others may be in another call, so no further round is possible.
     memory.give_back(id);
-    drop(id, segment, attachment_.rank());
+    drop_part(attachment_, rma_, id, segment, attachment_.rank());
     drop_parts_of_failed(id, segment);
   } else if (destroy(id, segment) == FERRY_ERR_EXPELLED) {
     return FERRY_ERR_EXPELLED;
@@ -129,7 +129,7 @@ Status Allocation::reserve(SegmentId id, const Segment& segment, ShardId shard, 
 Status Allocation::destroy(SegmentId id, const Segment& segment) {
   if (const Status status = rounds_.release_sizes(id)) return status;
   if (!rma_.segments.shares_slot(id)) attachment_.memory().give_back(id);  // Mappings go slot by slot.
-  drop(id, segment, attachment_.rank());
+  drop_part(attachment_, rma_, id, segment, attachment_.rank());
   std::uint32_t failures;
   do {
     failures = rounds_.failures();
@@ -143,13 +143,13 @@ Status Allocation::destroy(SegmentId id, const Segment& segment) {
 void Allocation::drop_parts_of_failed(SegmentId id, const Segment& segment) {
   for (const RankRun& run : segment.team.runs)
     for (std::uint32_t rank = run.first; rank < run.first + run.count; ++rank)
-      if (rounds_.went_without(Rank{rank})) drop(id, segment, Rank{rank});
+      if (rounds_.went_without(Rank{rank})) drop_part(attachment_, rma_, id, segment, Rank{rank});
 }
 
-void Allocation::drop(SegmentId id, const Segment& segment, Rank rank) {
+void drop_part(const Attachment& attachment, Rma& rma, SegmentId id, const Segment& segment, Rank rank) {
   for (const ShardKind kind : kShardKinds)
-    if (const ShardId shard = shard_of(rank, kind); segment.is_in(kind) && attachment_.memory().has(shard))
-      rma_.routes.via_agent.send_control(shard, {.segment = id, .verb = Verb::drop}, {});
+    if (const ShardId shard = shard_of(rank, kind); segment.is_in(kind) && attachment.memory().has(shard))
+      rma.routes.via_agent.send_control(shard, {.segment = id, .verb = Verb::drop}, {});
 }
 
 }  // namespace ferry

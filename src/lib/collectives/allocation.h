@@ -5,6 +5,9 @@
 
 namespace ferry {
 
+// Not collective, and the next fence waits for it. Doing it twice does no harm.
+void drop_part(const Attachment& attachment, Rma& rma, SegmentId id, const Segment& segment, Rank rank);
+
 class Allocation {
  public:
   Allocation(const Attachment& attachment, Rma& rma, Rounds& rounds)
@@ -19,7 +22,6 @@ class Allocation {
  private:
   Status admit(const Segment& segment) const;
   void drop_parts_of_failed(SegmentId id, const Segment& segment);
-  void drop(SegmentId id, const Segment& segment, Rank rank);
 
   const Attachment& attachment_;
   Rma& rma_;
