@@ -89,5 +89,5 @@ def ccd() -> None:
 
 
 with ferry.session():
-    for name in sys.argv[1:]:
+    for name in sys.argv[2:]:
         rows(name) if name.endswith("rows") else globals()[name]()

@@ -124,5 +124,5 @@ def ccd() -> None:
     problems.check_energy(np.vdot(t, g["spun"]))
 
 
-for name in sys.argv[1:]:
+for name in sys.argv[2:]:
     rows(name) if name.endswith("rows") else globals()[name]()

@@ -1,6 +1,7 @@
-"""What both sides compute on, how a step is timed, and NumPy's answers."""
+"""What both sides compute on, how a step is timed, and the right answers."""
 
 import statistics
+import sys
 import time
 from typing import Any, Callable
 
@@ -9,9 +10,8 @@ import numpy as np
 LENGTH, EDGE = 4096, 2048  # Of the vectors, and of Jacobi's grid.
 SUMMED = 1 << 20
 TABLE, ROWS, WIDTH = 1 << 18, 16384, 64
-OCCUPIED, VIRTUAL, FITTING = 16, 80, 24
+OCCUPIED, VIRTUAL = 20, 76
 STEPS = {"axpy": 1000, "cg": 60, "jacobi": 20, "allreduce": 15, "add_rows": 15, "get_rows": 15, "ccd": 4}
-ENERGY = -0.37606531419  # Of CCD after so many steps, by NumPy alone.
 
 
 def timed(case: str, rank: int, barrier: Callable[[], object], step: Callable[[], object]) -> None:
@@ -80,18 +80,20 @@ def check_rows(rank: int, ranks: int, found: Any, times: int) -> None:
     assert np.all(found == times * counts[rows(rank), None])
 
 
-def integrals(spaces: str, index: tuple[slice, ...] = (slice(None),) * 4) -> Any:
-    """<pq|rs> with the symmetry of real ones, from made-up fitting coefficients. `spaces` is such as "oovv"."""
-    fitted = np.random.default_rng(1).normal(0, 0.01, (FITTING, OCCUPIED + VIRTUAL, OCCUPIED + VIRTUAL))
-    fitted += fitted.transpose(0, 2, 1)
-    p, q, r, s = ((np.arange(OCCUPIED) if space == "o" else OCCUPIED + np.arange(VIRTUAL))[side]
-                  for space, side in zip(spaces, index))
-    return np.tensordot(fitted[:, p][:, :, r], fitted[:, q][:, :, s], (0, 0)).transpose(0, 2, 1, 3).copy()
+def stored(name: str) -> Any:
+    """By integrals.py, in the folder that is the program's first argument."""
+    return np.load(f"{sys.argv[1]}/{name}.npy", mmap_mode="r")
+
+
+def integrals(spaces: str, index: tuple[slice, ...] = ()) -> Any:
+    """<pq|rs>, where `spaces` is such as "oovv"."""
+    return np.array(stored(spaces)[index])
 
 
 def denominators() -> Any:
-    gaps = np.add.outer(np.linspace(1, 2, OCCUPIED), np.linspace(1, 3, VIRTUAL))
-    return -(gaps[:, None, :, None] + gaps[None, :, None, :])
+    levels = np.array(stored("levels"))
+    gaps = np.subtract.outer(levels[:OCCUPIED], levels[OCCUPIED:])
+    return gaps[:, None, :, None] + gaps[None, :, None, :]
 
 
 def ccd_half(einsum: Callable[..., Any], t: Any, own: Any, g: dict[str, Any]) -> Any:
@@ -122,4 +124,4 @@ def ccd_constants(mine: slice = slice(None)) -> dict[str, Any]:
 
 
 def check_energy(energy: float) -> None:
-    assert abs(energy - ENERGY) < 1e-9, energy
+    assert abs(energy - stored("energy")) < 1e-8, (energy, stored("energy"))
