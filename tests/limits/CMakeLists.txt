@@ -26,6 +26,7 @@ add_dependencies(limits_test ferry_cli ferry_agent confined lock_everything larg
 gtest_discover_tests(limits_test TEST_PREFIX limits. DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 120 LABELS unsanitized)
 
 add_executable(cramped_heap_test cramped_heap_test.cpp pages_test.cpp poller_test.cpp rank_listener_test.cpp
-  surplus_test.cpp ${PROJECT_SOURCE_DIR}/src/lib/node/op_pool.cpp ${PROJECT_SOURCE_DIR}/src/agent/rank_listener.cpp)
+  surplus_test.cpp warm_blocks_test.cpp
+  ${PROJECT_SOURCE_DIR}/src/lib/node/op_pool.cpp ${PROJECT_SOURCE_DIR}/src/agent/rank_listener.cpp)
 target_link_libraries(cramped_heap_test PRIVATE ferry_net ferry_memory spdlog::spdlog GTest::gtest_main)
 gtest_discover_tests(cramped_heap_test TEST_PREFIX limits. DISCOVERY_MODE PRE_TEST PROPERTIES LABELS unsanitized)

@@ -419,6 +419,16 @@ void lock_in_a_phase() {
   OK(ferry_accumulate_end(segment));
 }
 
+// Nothing else wakes the agents meanwhile.
+void rest_after_a_free() {
+  join();
+  const std::size_t before = node_memory();
+  ferry_segment segment;
+  OK(ferry_alloc(24 * MiB, nullptr, &segment));
+  OK(ferry_free(segment));
+  REQUIRE(comes_true([&] { return node_memory() < before + 12 * MiB; }));
+}
+
 void look_from_outside() {
   join();
   if (me == 0) REQUIRE(std::system(("$STATUS local-" + std::to_string(getppid())).c_str()) == 0);
@@ -433,6 +443,7 @@ const std::map<std::string, void (*)()> kScenes{
     {"lock-put", lock_and_put},
     {"lock-in-phase", lock_in_a_phase},
     {"give-back", give_addresses_back},
+    {"rest", rest_after_a_free},
     {"no-addresses", run_out_of_addresses},
     {"outlive", [] { outlive_a_node(); }},
     {"outlive-with-sigwinch", [] { outlive_a_node(SIGWINCH); }},

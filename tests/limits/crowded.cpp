@@ -25,12 +25,6 @@ void patiently(Call call) {
   OK(status);
 }
 
-template <class Condition>
-bool comes_true(Condition condition) {
-  for (int tries = 0; tries < 3000 && !condition(); ++tries) std::this_thread::sleep_for(10ms);
-  return condition();
-}
-
 // By node. An agent leads the process group of its node.
 std::vector<pid_t> find_agents(int nodes) {
   std::vector<std::int64_t> agents(nodes);

@@ -64,6 +64,10 @@ TEST_P(Under, ARankThatStartsItsOwnAgentNamesTheLimit) {
 
 TEST(AddressSpace, ComesBackWhenASegmentIsFreed) { run("", "give-back"); }
 
+TEST(FreedMemory, GoesBackToTheMachineWhileTheJobRests) {
+  run("env FERRY_LEASE=1h", "rest", "--nodes 2 --ranks-per-node 1");
+}
+
 TEST(AddressSpace, ARankWithoutAnyGoesThroughItsAgent) {
   const std::string output = run("", "no-addresses");
   EXPECT_THAT(output, HasSubstr("slowly, through the agent: this process has reached ulimit -v"));

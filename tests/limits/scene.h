@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <fstream>
 #include <string>
+#include <thread>
 
 #define REQUIRE(condition) ((condition) ? void() : fail(#condition))
 #define OK(call) REQUIRE((call) == FERRY_OK)
@@ -20,6 +21,12 @@ inline int me, ranks;
 [[noreturn]] inline void fail(const char* what) {
   std::printf("rank %d: not so: %s; %s\n", ferry_rank(), what, ferry_last_error());
   std::exit(1);
+}
+
+template <class Condition>
+bool comes_true(Condition condition) {
+  for (int tries = 0; tries < 3000 && !condition(); ++tries) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  return condition();
 }
 
 // The memory that the node's file really takes. Nothing if the process has ended.

@@ -207,6 +207,7 @@ bool Lane::poll(Instant now) {
   worked |= deliver_loopback();
   vouchers_.poll(now);
   witnesses_.send_questions();
+  context_.set_alarm(context_.heap.cool(now));
   worked |= context_.heap.sweep();
   if (next_round_ == kNever && (awaits_peers() || prober_.any_open() || !old_copies_.empty() || any_lacks_gate()))
     next_round_ = now + context_.view->rules().lease / 4;

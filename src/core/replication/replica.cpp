@@ -133,6 +133,8 @@ void Replica::drop(SegmentId segment) {
   if (!entry) return;
   if (segment == receipts_.pool()) receipts_.reset();
   std::erase_if(stalled_, [&](const StalledWrite& write) { return write.shadow.range().segment == segment; });
+  const bool is_backed = backed_.at(segment) == Ranges{{0, entry.mapped()}} &&
+                         !unpopulated_.first_in({segment, 0, entry.mapped()});
   backed_.erase(segment);
   quanta_.erase(segment);
   partial_.drop(segment);
@@ -141,7 +143,7 @@ void Replica::drop(SegmentId segment) {
   bytes_ -= round_up(entry.mapped(), kPageBytes);
   Extent& extent = gate_.extents[slot_of(segment)];
   extent.segment = SegmentId{};
-  heap_.release(extent.place, entry.mapped());
+  heap_.release(extent.place, entry.mapped(), is_backed);
 }
 
 void Replica::record(NodeId origin, std::uint64_t sequence, std::uint64_t acked, Result result) {

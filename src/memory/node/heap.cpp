@@ -112,8 +112,8 @@ bool Heap::can_spare(std::uint64_t bytes, std::uint64_t at_once) {
   return true;
 }
 
-void Heap::release(Place place, std::uint64_t bytes) {
-  if (warm_.keep(place, round_up(bytes, kPageBytes))) return;
+void Heap::release(Place place, std::uint64_t bytes, bool is_backed) {
+  if (warm_.keep(place, round_up(bytes, kPageBytes), is_backed)) return;
   release_metadata(place, bytes);
   const std::lock_guard lock(mutex_);
   const std::uint64_t repaid = std::min(overdrawn_, round_up(bytes, kPageBytes));
@@ -230,8 +230,9 @@ void Heap::add_garbage(const Block& block) {
 }
 
 bool Heap::sweep() {
+  const bool owes = owes_memory(memory_);  // Asked first, or a recall could end without the warm blocks.
   if (memory_.header().is_recalled.load(std::memory_order_relaxed)) warm_.discard_all();
-  return sweep_garbage() || give_back_some(memory_) || memory_.shed_some();
+  return sweep_garbage() || (owes && give_back_some(memory_)) || memory_.shed_some();
 }
 
 bool Heap::sweep_garbage() {

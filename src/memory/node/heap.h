@@ -28,7 +28,9 @@ class Heap {
   // Both draw first on what the caller has `earmarked`.
   Place allocate(std::uint64_t bytes, Room& earmarked);
   [[nodiscard]] bool reserve(Place place, std::uint64_t bytes, Room& earmarked);
-  void release(Place place, std::uint64_t bytes);
+  // If all of it `is_backed` by memory, even a large block may stay warm, until `cool` finds it old.
+  void release(Place place, std::uint64_t bytes, bool is_backed = false);
+  Instant cool(Instant now) { return warm_.discard_old(now); }  // Returns when to call it again.
   // As allocate, but a little beyond the limit. What is released next pays that back.
   static constexpr std::uint64_t kOverdraftPerRank = 512 * KiB;
   Place overdraw(std::uint64_t bytes);

@@ -57,11 +57,16 @@ void unlock_mappings_around(const std::byte* start, std::size_t bytes) {
     }
 }
 
-// Asking about small pages costs far less than populating them again.
-bool is_small_and_backed(std::byte* start, std::size_t bytes) {
+// Asking about pages costs far less than populating them again.
+bool is_backed(std::byte* start, std::size_t bytes) {
   unsigned char pages[kHugePageBytes / kPageBytes]{};
-  if (bytes >= kHugePageBytes || mincore(start, bytes, pages) != 0) return false;
-  return std::all_of(pages, pages + round_up(bytes, kPageBytes) / kPageBytes, [](int page) { return page & 1; });
+  for (std::size_t at = 0; at < bytes; at += kHugePageBytes) {
+    const std::size_t part = std::min<std::size_t>(bytes - at, kHugePageBytes);
+    if (mincore(start + at, part, pages) != 0 ||
+        !std::all_of(pages, pages + round_up(part, kPageBytes) / kPageBytes, [](int page) { return page & 1; }))
+      return false;
+  }
+  return true;
 }
 
 // One thread's share of a reservation. A std::thread would come with megabytes of stack, and with an arena of malloc's,
@@ -91,7 +96,7 @@ bool reserve_pages(std::byte* start, std::size_t bytes) {
 
 bool reserve_pages(std::byte* start, std::size_t bytes, bool& are_huge) {
   are_huge = false;
-  if (is_small_and_backed(start, bytes)) return true;
+  if (bytes < kHugePageBytes && is_backed(start, bytes)) return true;
   // Every process that touches a page pays a fault for it, so 512 times fewer pages matter. Collapsing needs Linux 6.1
   // and one page to start from; where it is refused, small pages do. Each call of it disturbs every core.
   using newer_linux::kCollapse, newer_linux::kPopulateWrite;
@@ -107,6 +112,7 @@ bool reserve_pages(std::byte* start, std::size_t bytes, bool& are_huge) {
 }
 
 bool reserve_pages_in_parallel(std::byte* start, std::size_t bytes) {
+  if (bytes >= kHugePageBytes && is_backed(start, bytes)) return true;  // A warm block has had its huge pages made.
   std::vector<Share> shares;
   for (std::size_t at = 0; at < bytes; at += kReserveShare)
     shares.push_back({{start + at, std::min(bytes - at, kReserveShare)}});
