@@ -3,7 +3,7 @@
 **Problem.** On four machines a coupled-cluster step was no faster than one process of NumPy. `x += 2 * p` took six rounds, and
 sent three results to the mirror. A write of rows had an address for each element. Exact sums were added one by one.
 
-**No goal is met.** Rows, the allreduce and small arithmetic came to between 1.2 and 2 times their goals. The rest is far off.
+**No goal is met.** [A later page](allocation.md) makes allocating and freeing cheaper, and puts CCD on real integrals. Rows, the allreduce and small arithmetic came to between 1.2 and 2 times their goals. The rest is far off.
 The figures up to [the review](#what-a-review-took-out) are with idle arrays, which it removed.
 
 ## Figures

@@ -133,8 +133,8 @@ void Replica::drop(SegmentId segment) {
   if (!entry) return;
   if (segment == receipts_.pool()) receipts_.reset();
   std::erase_if(stalled_, [&](const StalledWrite& write) { return write.shadow.range().segment == segment; });
-  const bool is_backed = backed_.at(segment) == Ranges{{0, entry.mapped()}} &&
-                         !unpopulated_.first_in({segment, 0, entry.mapped()});
+  const bool is_backed =
+      backed_.at(segment) == Ranges{{0, entry.mapped()}} && !unpopulated_.first_in({segment, 0, entry.mapped()});
   backed_.erase(segment);
   quanta_.erase(segment);
   partial_.drop(segment);

@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::uint64_t kLargestBlock = 32 * MiB;  // A lane zeroes it in one step.
 constexpr std::uint64_t kSmallPerRank = 8 * MiB, kLargePerRank = 128 * MiB, kBlocksPerRank = 16;
-constexpr std::uint64_t kPlenty = 16;  // Times a pile's bytes, in what the node may still take and the machine can spare.
+constexpr std::uint64_t kPlenty = 16;  // Times a pile's bytes, in the room of the node and of the machine.
 
 // By the conductor's last look. Asking the kernel costs more than zeroing, and the block was in use until now anyway.
 bool has_plenty(const NodeHeader& header, std::uint64_t bytes) {
