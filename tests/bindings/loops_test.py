@@ -175,8 +175,7 @@ class Loops(unittest.TestCase):
         self.assertEqual(count_rounds(job, "del dropped; y = x + 1"), {2})
         self.assertEqual(set(job.run("answer = left(), y.sum()").values()), {(1, 6)})
 
-    def test_dropped_arrays_leave_their_room_whenever_a_rank_dies(self):
-        """A death before the call takes no new path, so it shows how much room there should be."""
+    def test_dropped_arrays_leave_the_same_room_whenever_a_rank_dies(self):
         rooms = set()
         for calls in itertools.count(0, 2):
             with mock.patch.dict(os.environ, FERRY_MEMORY="32MiB"):
