@@ -13,6 +13,7 @@ and whichever ends first finds the loss. One of them is usually the opening fenc
 | Many refused collectives at the end of each round | 7 | 0 |
 | The same, and many more unmirrored writes | 5 | 0 |
 | Those collectives at the start of each round, where the pause strikes | 3 | 1, whose rank was in such a collective |
+| The same, with the fix | 5 | 0 |
 
 We first suspected parking, merged accumulates and [discarded writes](../held-back-writes-review.md). None touches the marks by which a fence
 finds the loss. We also took it that writes to lost memory go on being accepted, which wasted two of the loads. That the first failure was
