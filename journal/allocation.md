@@ -80,8 +80,18 @@ A step on four nodes, in two runs each by turns:
 **None of this can reach a goal.** The profile of a small call is now flat: no function has over a tenth of Python's own time. Jacobi allocates nothing, and was not changed.
 CCD sends 230 MB a node in each step, of which the mirrors' share is inherent.
 
-CCD now runs on four water molecules in cc-pVDZ, with 96 functions, and both programs must give the energy of PySCF's own CCD. Its first figure, from one run on that
-crowded host, is 2.75 times mpi4py.
+CCD now runs on four water molecules in cc-pVDZ, with 96 functions, and both programs must give the energy of PySCF's own CCD.
+
+`bench/arrays/run` on those two cores, under a load of 70. Milliseconds, as the median and the range of five runs by turns. "Now" is `a2a2a797`, which has other changes too.
+
+| | Peer | Before | Now | Ratio before, now | Goal |
+|---|--:|--:|--:|--:|--:|
+| `x += 2 * p`, over `GA_Add` | 0.38 | 3.6 (2.9–3.9) | 2.4 (2.2–2.5) | 9.6, **6.4** | 3 |
+| CG | 3.9 | 32 (21–34) | 29 (20–31) | 8.1, 7.3 | 1.5 |
+| Jacobi | 7.6 | 56 (40–64) | 61 (55–82) | 7.4, 8.1 | 1.5 |
+| CCD | 1,150 | 2,960 (2,800–3,090) | 2,510 (2,480–2,730) | 2.6, **2.2** | 1.25 |
+
+The ranges of CG and of Jacobi overlap, so these runs show no change in either.
 
 ## Halcyon's phases at full size
 
