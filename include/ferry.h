@@ -165,8 +165,16 @@ typedef struct ferry_alloc_options {
   size_t size;    /* sizeof(ferry_alloc_options); in every other field zero means the default */
   int unmirrored; /* one copy, which never moves: it waits for a paused node, and is lost with a failed one */
   ferry_sums sums;
-  double quantum; /* a power of two; the default is 2^-30 */
+  /* A power of two. For exact sums the default is 2^-30. With other sums it declares a precision, and changes no value:
+   * multiples of it travel packed, in puts, gets and repairs, and whatever lies near other values travels whole. That
+   * halves the bytes of integrals at 2^-33. It is off because the program must round them. Set it for read-only data on
+   * several machines. See journal/precision.md. */
+  double quantum;
 } ferry_alloc_options;
+
+/* Rounds `count` local floating-point elements to the nearest multiples of `quantum`, a power of two, as the terms of
+ * an exact sum are. No result is -0, which would not pack. It needs no job. */
+ferry_status ferry_round(void* values, size_t count, ferry_type type, double quantum);
 
 /* Collective. Sizes may differ between ranks and may be 0; options may be NULL, and must agree. Memory is zeroed,
  * aligned to 4096 bytes and reserved, the mirror's too. If any rank's part is refused, every rank gets that error. */

@@ -20,6 +20,7 @@ The model of the whole job has 39, and the one real run had 42 with far fewer ta
 | Option | Gain | Verdict |
 |---|--:|---|
 | [A cache that keeps up with its misses](cache.md#later-half-of-the-spare-memory) | 1.2; from the second iteration on 2 | Built. It is the largest |
+| [A precision that the program declares](precision.md) | 12 for real integrals, 15 for Halcyon | Built. It is no default, since the program must round |
 | Hold sums back until a node's ranks can merge them | At most 1.5 | Not built. Ranks fence at different times, so each would have to wait for the others |
 | Four or sixteen times the slots | 0.3; 0.4 | Not built. The fold eats half of the gain |
 | Pack all sealed memory that happens to pack | 16 | No. Halcyon's input is small whole numbers, and real integrals do not pack unless they are rounded. That would be a gain for the benchmark alone |

@@ -11,7 +11,8 @@ Arena::Arena(Run& run, const Layout& layout)
       key_(apps::hash(0, ferry_rank())) {
   const int me = ferry_rank(), blocks = me < layout.targets ? layout.blocks_per_target : 0;
   known_ = patient::alloc(blocks * layout.block_bytes);
-  sums_ = patient::alloc(blocks * layout.block_bytes, {.sums = layout.sums, .quantum = 1});
+  const double quantum = layout.sums == FERRY_SUMS_EXACT ? 1 : 0;
+  sums_ = patient::alloc(blocks * layout.block_bytes, {.sums = layout.sums, .quantum = quantum});
   for (int block = 0; block < blocks; ++block) {
     known({me, block}).fill(scratch_);
     patient::put(address(known_, {me, block}), scratch_);

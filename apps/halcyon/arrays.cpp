@@ -36,7 +36,8 @@ Arrays::Arrays(const Options& options, std::optional<std::uint64_t> blocks, Time
   for (;;) {
     layout_.blocks_per_rank =
         blocks ? (*blocks + layout_.holders.count() - 1) / layout_.holders.count() : blocks_per_rank(options);
-    layout_.input = patient::alloc(layout_.blocks_per_rank * kBlockBytes, {.unmirrored = options.no_mirror});
+    layout_.input = patient::alloc(layout_.blocks_per_rank * kBlockBytes,
+                                   {.unmirrored = options.no_mirror, .quantum = options.pack_input ? 1.0 : 0});
     layout_.output = patient::alloc(layout_.blocks_per_rank * kBlockBytes,
                                     {.unmirrored = options.no_mirror,
                                      .sums = FERRY_SUMS_EXACT,

@@ -54,6 +54,11 @@ Options parse_options(int argc, char** argv) {
   app.add_flag(
       "--full-precision", options.full_precision,
       "Make contributions fill all 53 bits, so that they cannot be packed; the check then allows for rounding");
+  // Sends a quarter of the bytes for each get that misses. It is off because the input is small whole numbers, which
+  // pack twice as well as real integrals. Use it to see the most that a declared precision gains. See
+  // journal/precision.md.
+  app.add_flag("--pack-input", options.pack_input,
+               "Declare that the input is whole numbers, so that it travels packed");
   // Lets the work outlive the whole job; the time saved was not measured. It is off because it needs a shared folder,
   // and each iteration waits for the disk. Use it for runs that may be cut short. See journal/checkpoints.md.
   auto* save = app.add_option("--save", options.save, "Save the input and each iteration's end in this shared folder");

@@ -24,6 +24,7 @@ struct Options {
   Hot hot = Hot::phase;
   bool no_mirror = false;
   bool no_cache = false;
+  bool pack_input = false;
   bool full_precision = false;  // Contributions fill all 53 bits, so sums round and nothing can be packed.
   std::string save;             // A folder, or empty.
   bool resume = false;

@@ -101,6 +101,13 @@ ferry_status saved_read(const ferry_saved* saved, int index, int rank, std::size
   return no_memory();
 }
 
+ferry_status round_section(const CFI_cdesc_t& values, std::int64_t elements, ferry_type type, double quantum) {
+  const Packed local(values, elements);
+  const ferry_status status = ferry_round(local.data(), local.bytes() / values.elem_len, type, quantum);
+  if (status == FERRY_OK) local.unpack();
+  return status;
+}
+
 using Array = const CFI_cdesc_t*;
 using Address = const ferry_address*;
 using Count = std::int64_t;
@@ -189,6 +196,9 @@ extern "C" {
                                               int* stat) noexcept {                                                \
     ferry_fortran_insist_without(stat);                                                                            \
     ferry_fortran_report(scattered(call, segment, *ranks, *offsets, *values, elements, type, last), stat);         \
+  }                                                                                                                \
+  FERRY_EXPORT ferry_fortran_round_##name(Array values, Count elements, double quantum, int* stat) noexcept {      \
+    ferry_fortran_report(round_section(*values, elements, type, quantum), stat);                                   \
   }                                                                                                                \
   FERRY_EXPORT ferry_fortran_saved_read_##name(const ferry_saved* saved, int index, int rank, size_t offset,       \
                                                Array values, Count elements, int* stat) noexcept {                 \

@@ -6,7 +6,7 @@
   private
   public :: ferry_put, ferry_get, ferry_accumulate, ferry_start_put, ferry_start_get, ferry_start_accumulate, &
     ferry_accumulate_vector, ferry_access_begin, ferry_access_end, ferry_pointer, &
-    ferry_buffer_alloc, ferry_buffer_free, ferry_fill, ferry_saved_read
+    ferry_buffer_alloc, ferry_buffer_free, ferry_fill, ferry_saved_read, ferry_round
   public :: ferry_combine, ferry_gather, ferry_scatter, ferry_scatter_accumulate, ferry_scatter_combine
 
   integer, parameter :: gathers = 0, scatters = 1, accumulates = 2, combines = 3  ! As in sections.cpp.
@@ -67,6 +67,13 @@
       type(c_ptr), value :: last
       integer(c_int), intent(out), optional :: stat
     end subroutine
+    subroutine c_section_round(values, elements, quantum, stat) bind(c, name='ferry_fortran_round_'//TYPE_NAME)
+      import
+      ELEMENT, intent(inout) :: values(..)
+      integer(c_int64_t), value :: elements
+      real(c_double), value :: quantum
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
     subroutine c_section_saved_read(saved, index, rank, offset, values, elements, stat) &
         bind(c, name='ferry_fortran_saved_read_'//TYPE_NAME)
       import
@@ -114,6 +121,9 @@
   end interface
   interface ferry_scatter_combine
     module procedure typed_scatter_combine
+  end interface
+  interface ferry_round
+    module procedure typed_round
   end interface
   interface ferry_fill
     module procedure typed_fill
@@ -272,6 +282,13 @@ contains
     integer, intent(out), optional :: stat
     call c_section_saved_read(handle_of(saved), position - 1, rank, offset, values, &
       count_of(values, element_bytes), stat)
+  end subroutine
+
+  subroutine typed_round(values, quantum, stat)
+    ELEMENT, intent(inout) :: values(..)
+    real(c_double), intent(in) :: quantum
+    integer, intent(out), optional :: stat
+    call c_section_round(values, count_of(values, element_bytes), quantum, stat)
   end subroutine
 
   ! A count that no memory could hold gives a size that the library refuses, and not one that has wrapped around.

@@ -43,7 +43,7 @@ inline Scale scale_of(ferry_type type, const void* element) {
 
 inline Action describe_put(const Segment& segment) {
   const Action put{.segment = segment.id, .verb = Verb::put};
-  return segment.sums == FERRY_SUMS_EXACT ? as_packable(put, segment.quantum_exponent) : put;
+  return segment.has_quantum() ? as_packable(put, segment.quantum_exponent) : put;
 }
 
 // The size of the element divides that of a Pattern.

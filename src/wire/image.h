@@ -1,11 +1,14 @@
 // An image is some bytes of a segment on their way out of it: in the reply to a get, or in a repair. One that comes
-// from a segment of exact sums may be packed, just like a put of those bytes (memory/ops/packing.h). It keeps every
+// from a segment with a quantum may be packed, just like a put of those bytes (memory/ops/packing.h). It keeps every
 // bit.
 #pragma once
 
 #include "wire/payload.h"
 
 namespace ferry::wire {
+
+// The reader of fewer bytes waits for the round trip, and not for them.
+inline constexpr std::size_t kPackImagesFrom = 4 * KiB;
 
 // The quantum of a segment whose images are to be packed.
 struct Quantum {

@@ -31,7 +31,7 @@ behaviour_job(three_nodes_small_buffers 3 2 InJob.*:*/other_node*-${fill_traffic
 behaviour_job(partial_sums 4 2 InPhase.*:InPool.* FERRY_PHASE_NODES=2 FERRY_PHASE_EXACT=on)
 behaviour_job(direct_exact_sums 4 2 InPhase.*:InPool.* FERRY_PHASE_NODES=2 FERRY_PACK=on)
 behaviour_job(no_partial_sums 2 2 InPhase.*:InPool.* FERRY_PHASE_NODES=8)
-behaviour_job(packed 3 2 *Exact*:*HotBlock*:InPhase.*:InPool.*-With* FERRY_PACK=on FERRY_DIRECT_GETS=0 FERRY_PHASE_EXACT=on)
+behaviour_job(packed 3 2 *Exact*:Precision.*:*HotBlock*:InPhase.*:InPool.*-With* FERRY_PACK=on FERRY_DIRECT_GETS=0 FERRY_PHASE_EXACT=on)
 # These count the bytes sent. Once in a lease a collective brings probes of the paths, which must not count as data.
 behaviour_job(fill_traffic 2 2 ${fill_traffic} FERRY_DIRECT_GETS=64 FERRY_LEASE=1h)
 behaviour_job(fill_traffic_relayed 2 2 ${fill_traffic}/other_node* FERRY_DIRECT_GETS=0 FERRY_LEASE=1h)

@@ -547,6 +547,15 @@ contains
     call expect(ferry_status_name(FERRY_ERR_NOT_SAVED) == 'FERRY_ERR_NOT_SAVED', 'the last status')
     call ferry_put(there, [1, 2, 3], within=[2], stat=stat)
     call expect(stat == FERRY_ERR_ARGUMENT, 'a section larger than its array')
+    block
+      double precision :: grid(3, 2)
+      grid = 0.3d0
+      call ferry_round(grid(1:3:2, :), 0.25d0)
+      call expect(all(abs(grid(1:3:2, :) - 0.25d0) < 1d-9) .and. all(grid(2, :) > 0.29d0), 'rounding a section')
+      call ferry_round(grid(2:1, :), 0.25d0)
+      call ferry_round(grid, 0.1d0, stat=stat)
+      call expect(stat == FERRY_ERR_ARGUMENT, 'a quantum that is no power of two')
+    end block
     call ferry_seal(segment)
     call ferry_put(there, 1, stat=stat)
     call expect(stat == FERRY_ERR_STATE, 'sealing')

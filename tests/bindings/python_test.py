@@ -88,6 +88,17 @@ class Interface(unittest.TestCase):
             a.accumulate(..., 0.25)
             self.assertEqual(a.sum(), 0.25 * ferry.size())
 
+    def test_rounded_values_and_others_come_back_from_an_array_with_a_quantum(self):
+        values = np.sin(np.arange(20000.0)).reshape(2, -1).T
+        rounded = ferry.rounded(values, 2**-10)
+        assert_array_equal(rounded, np.rint(values * 1024) / 1024)
+        for given in rounded, values:
+            with ferry.array(given, quantum=2**-10) as a:
+                a.seal()
+                assert_array_equal(a.get(), given)
+        self.assertRaisesRegex(ferry.ArgumentError, "power of two", ferry.rounded, values, 1e-10)
+        self.assertRaisesRegex(ferry.ArgumentError, "floating-point", ferry.rounded, [1, 2], 1)
+
     def test_fill(self):
         for dtype in np.int8, np.int16, np.int32, np.float64, np.complex128, "S3":
             with ferry.alloc((4, 5, 6), dtype) as segment:

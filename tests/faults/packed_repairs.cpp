@@ -1,4 +1,4 @@
-// A repair packs segments of exact sums, and no others.
+// A repair packs segments that have a quantum, and no others.
 #include <cmath>
 #include <cstring>
 
@@ -21,8 +21,8 @@ std::vector<double> values_of(int rank) {
 
 class PackedRepair : public testing::Test {
  protected:
-  void fill(ferry_sums sums) {
-    segment = job.allocate(kBytes, {.sums = sums, .quantum = 1});
+  void fill(ferry_sums sums, double quantum = 1) {
+    segment = job.allocate(kBytes, {.sums = sums, .quantum = quantum});
     job.on_all([segment = segment] {
       EXPECT_OK(ferry_put({segment, ferry_rank(), 0}, values_of(ferry_rank()).data(), kBytes, nullptr));
       EXPECT_OK(patiently(ferry_barrier));
@@ -66,8 +66,18 @@ TEST_F(PackedRepair, KeepsEveryBitOfExactSums) {
   expect_every_bit();
 }
 
-TEST_F(PackedRepair, IsForNoOtherSegment) {
+TEST_F(PackedRepair, KeepsEveryBitOfSealedValuesWithAPrecision) {
   fill(FERRY_SUMS_SERIAL);
+  job.on_all([segment = segment] { EXPECT_OK(ferry_seal(segment)); });
+  EXPECT_LT(crash(0), kBytes);
+  expect_every_bit();
+  EXPECT_LT(crash(1), kBytes);
+  job.crash_node(2);
+  expect_every_bit();
+}
+
+TEST_F(PackedRepair, IsForNoOtherSegment) {
+  fill(FERRY_SUMS_SERIAL, 0);
   EXPECT_GE(crash(0), 2 * kBytes);
   expect_every_bit();
 }

@@ -896,6 +896,25 @@ TEST_F(Checkpoints, AreWholeAfterACrashAtEachStep) {
   }
 }
 
+TEST_F(Checkpoints, KeepAPrecisionAndTheValuesThatLackIt) {
+  Job job({.nodes = 2, .ranks_per_node = 2});
+  start_saving(job, {{allocate(job), allocate(job, {.quantum = 1})}}, 10);
+  ASSERT_EQ(finish_alike(job), FERRY_OK);
+  job.on_all([path = path] {
+    const ferry_saved* saved;
+    EXPECT_OK(ferry_saved_open(path.text, 0, &saved));
+    for (const int index : {0, 1}) {
+      ferry_alloc_options options{.size = sizeof options};
+      EXPECT_OK(ferry_saved_options(saved, index, &options));
+      EXPECT_EQ(std::pair(options.sums, options.quantum), std::pair(FERRY_SUMS_SERIAL, double(index)));
+    }
+    ferry_segment second;
+    EXPECT_OK(ferry_saved_restore(saved, 1, &second));
+    EXPECT_TRUE(holds_pattern({second, 3, 0}, size_of_part(3), 113));
+    ferry_saved_close(saved);
+  });
+}
+
 TEST_F(Checkpoints, AreReadInAnyRangeByAJobOfAnotherSize) {
   {
     Job job({.nodes = 2, .ranks_per_node = 2});

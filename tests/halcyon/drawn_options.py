@@ -45,6 +45,7 @@ def draw_options(dice, folder):
         "--no-mirror": among(None, None, True),
         "--no-cache": among(None, True),
         "--full-precision": among(None, None, True),
+        "--pack-input": True if tasks % 3 == 0 else None,
         "--save": save,
         "--resume": save and among(None, True),
         "--trace": among(None, True),

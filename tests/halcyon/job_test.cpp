@@ -158,7 +158,8 @@ TEST_P(HalcyonOptions, Verify) { expect_verified(run(GetParam())); }
 INSTANTIATE_TEST_SUITE_P(, HalcyonOptions,
                          testing::Values("--iterations 3", "--zipf 0 --seed 9", "--no-mirror", "--no-cache",
                                          "--prefetch 16", "--prefetch 2 --gets-per-task 5",
-                                         "--seconds 0.02 --iterations 2", "--full-precision --iterations 2"),
+                                         "--seconds 0.02 --iterations 2", "--full-precision --iterations 2",
+                                         "--pack-input"),
                          name_of);
 
 using HalcyonWrongAnswer = testing::TestWithParam<const char*>;

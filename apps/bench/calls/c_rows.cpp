@@ -103,6 +103,9 @@ void add_accesses() {
   row("ferry_access_begin ferry_access_end", "many open accesses", [](Scene& s) { store_tiles(s, true); });
   add({"one-at-a-time", kEverywhere, true}, "", "many open accesses", [](Scene& s) { store_tiles(s, false); });
   row("ferry_pointer", "get", [](Scene& s) { std::copy_n(pointer_to(s), s.count, s.local); }).only(kNearUnmirrored);
+  row("ferry_round", "local copy", [](Scene& s) {
+    std::copy_n(s.source, s.count, s.local), ok(ferry_round(s.local, s.count, FERRY_DOUBLE, 0x1p-20));
+  });
   row("ferry_buffer_alloc ferry_buffer_free", "local buffer", [](Scene& s) {
     void* buffer = nullptr;
     ok(ferry_buffer_alloc(s.bytes(), &buffer)), s.pass_through(buffer), ok(ferry_buffer_free(buffer));

@@ -71,6 +71,7 @@ contains
     call row('ferry_access_begin ferry_access_end', 'put', store_directly)
     call row('ferry_pointer', 'get', load_directly, places=near_unmirrored)
     call row('ferry_buffer_alloc ferry_buffer_free', 'local buffer', use_buffer)
+    call row('ferry_round', 'local copy', copy_and_round)
     call row('ferry_fetch_add', 'atomic', fetch_add)
     call add_signal_rows()
     call row('ferry_swap', 'atomic', swap)
@@ -367,6 +368,13 @@ contains
     call enter(s)
     call ferry_pointer(s%at, s%count, values)
     call copy(values, local)
+  end subroutine
+
+  subroutine copy_and_round(s) bind(c, name='')
+    type(scene), intent(inout) :: s
+    call enter(s)
+    call copy(source, local)
+    call ferry_round(local, 2d0**(-20))
   end subroutine
 
   subroutine use_buffer(s) bind(c, name='')

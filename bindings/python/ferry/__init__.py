@@ -30,7 +30,7 @@ from .remote import RemoteArray
 from .request import Request, wait_all, wait_any
 from .saved import SavedArray, SavedSegment
 from .saves import load, open_save, save
-from .segment import Segment, alloc, buffer, restore
+from .segment import Segment, alloc, buffer, restore, rounded
 from .signals import dead_ranks
 
 __all__ = ["ArgumentError", "BoundsError", "DiskError", "Error", "Expelled", "GlobalArray", "Inexact", "Lost",
@@ -39,7 +39,7 @@ __all__ = ["ArgumentError", "BoundsError", "DiskError", "Error", "Expelled", "Gl
            "failed_ranks", "fence", "finalize", "flush", "init", "load", "node_counters", "node_of", "rank", "restore",
            "session", "size", "tasks", "zeros"]
 __all__ += ["DeadRank", "dead_ranks", "wait_all", "wait_any"]
-__all__ += ["allgather", "broadcast"]
+__all__ += ["allgather", "broadcast", "rounded"]
 __all__ += ["einsum", "elementwise", "owner_of", "sum_over", "tiles_of", "linalg"]
 __all__ += ["GaveUp", "NotSaved", "SavedArray", "SavedSegment", "from_dataset", "open_save", "save", "to_hdf5",
             "to_zarr", "Conflict", "admit", "catch_up", "declare_inputs", "is_newcomer"]

@@ -159,6 +159,7 @@ _PARAMETERS = {
     "accumulate_end": [Handle],
     "segment_size": [Handle, c_int, POINTER(c_size_t)],
     "segment_name": [Handle, c_char_p],
+    "round": [c_void_p, c_size_t, c_int, c_double],
     "buffer_alloc": [c_size_t, _pointer],
     "buffer_free": [c_void_p],
     "fill": [Address, c_size_t, c_int, c_void_p, _handle],

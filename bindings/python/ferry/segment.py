@@ -11,7 +11,7 @@ import weakref
 from typing import Any, Iterator, Sequence
 
 import numpy as np
-from numpy.typing import DTypeLike
+from numpy.typing import ArrayLike, DTypeLike
 
 from . import _c, blocks, job, lost_stores
 from ._c import lib
@@ -149,6 +149,7 @@ def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: boo
     """Collective, among all ranks or those in `group`. Returns a Segment of zeros. Ranks may differ in shape[0].
 
     `sums` is "serial", "relaxed" or "exact", which rounds to multiples of `quantum`: see ferry_sums in ferry.h.
+    With other sums, a quantum only lets values that were `rounded` to it travel packed.
     `group` cannot be a remote view or a global array.
     """
     ranks = job.members_of(group)
@@ -207,6 +208,14 @@ def _away_from(folder: bytes) -> list[int] | None:
     note = ctypes.string_at(saved.contents.state, size)[len(AWAY_MARK):] if is_noted else b"null"
     lib.ferry_saved_close(saved)
     return json.loads(note)
+
+
+def rounded(values: ArrayLike, quantum: float) -> np.ndarray:
+    """A local copy, rounded to multiples of `quantum`, a power of two. In an array that was made with that quantum,
+    such values travel in fewer bytes."""
+    result = np.array(values, order="C")
+    check(lib.ferry_round(result.ctypes.data, result.size, _c.type_of(result.dtype), quantum))
+    return result
 
 
 def buffer(shape: int | Sequence[int], dtype: DTypeLike = float) -> np.ndarray:

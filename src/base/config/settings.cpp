@@ -60,7 +60,8 @@ const SettingDefinition kDefinitions[] = {
     {"FERRY_MERGE", &Settings::merge, "on", "",
      "Whether accumulates into the same range are added together before they travel, where that keeps their result."},
     {"FERRY_PACK", &Settings::pack, "auto", "auto|on|off",
-     "Whether exact sums travel at the width that they need. auto packs where that saves more than it costs."},
+     "Whether exact sums, and values with a declared precision, travel at the width that they need. auto packs where "
+     "that saves more than it costs."},
     // Takes load off the home of a hot block: on 64 machines a phase raised Halcyon from 278,000 to 346,000
     // operations/s, in one run each (journal/hot-blocks-at-scale.md). It is off because it can round a sum that is
     // beyond half its range. Turn it on for hot blocks whose sums are known to stay below that, as Halcyon does. See

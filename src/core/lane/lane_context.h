@@ -25,7 +25,7 @@ struct LaneLimits {
   bool keeps_leftovers = true;                // Of a copy that may come back, so that only what differs is fetched.
   std::size_t trial_bytes = 64 * KiB;         // The least in a probe that tries a path. It fills the largest packet.
   std::size_t least_get_window = 256 * KiB;   // However late the answers come.
-  std::size_t pack_images_from = 4 * KiB;     // The reader of fewer bytes waits for the round trip, and not for them.
+  std::size_t pack_images_from = wire::kPackImagesFrom;
   std::size_t lend_from = kLendFrom;
   Duration holder_patience = 10ms;  // How long a request waits for a stripe before the gate is barred.
 
@@ -124,6 +124,9 @@ class LaneContext {
   // kMaxPayload bytes, for the length of one call.
   const std::unique_ptr<std::byte[]> scratch = std::make_unique_for_overwrite<std::byte[]>(kMaxPayload);
 
+  bool may_pack_reply(NodeId to, const wire::Get& get) const {
+    return to != self && get.rank_connection == 0 && get.action.bytes >= limits.pack_images_from;
+  }
   bool owns(ShardId shard) const {
     return raw(owner_of(shard)) < view->layout().ranks() && lane_of(shard, view->rules().lanes) == lane;
   }

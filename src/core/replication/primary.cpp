@@ -465,10 +465,9 @@ bool Primary::try_get(NodeId from, const wire::Get& get, Bytes runs) {
   } else {
     context_.inbox.requests_served += found;
     Payload data = found ? read(action, runs) : Payload();
-    const bool may_pack = found && from != context_.self && get.rank_connection == 0;
     if (has_guessed(action, data.bytes()))
       reply.status = kGuessedRight, data = {};
-    else if (may_pack && action.bytes >= context_.limits.pack_images_from)
+    else if (found && context_.may_pack_reply(from, get))
       data = wire::pack_image(std::move(data), replica_.quantum_of(action.segment), reply.format);
     const bool needs_witness = has_lease && get.has_witness && doubts_clock() && can_leave_doubt_to_origin();
     const bool doubts_lease = !has_lease || (doubts_clock() && !needs_witness);

@@ -19,9 +19,12 @@ void answer_sealed_get(LaneContext& context, const Replica* copy, NodeId from, c
   const bool is_busy = get.may_be_refused && (context.outbox.is_link_full() || context.memory.header().shift.is_late);
   if (!has_bytes || is_busy || context.outbox.congested(from)) return context.send(from, retry_of(get));
   context.inbox.requests_served += 1;
-  const wire::Data reply{
+  wire::Data reply{
       .shard = get.shard, .epoch = kAnyEpoch, .tag = get.tag, .rank_connection = get.rank_connection, .sealed = true};
-  context.send(from, reply, copy->read(get.action, runs));
+  Payload data = copy->read(get.action, runs);
+  if (context.may_pack_reply(from, get))
+    data = wire::pack_image(std::move(data), copy->quantum_of(get.action.segment), reply.format);
+  context.send(from, reply, std::move(data));
 }
 
 // Ranks cannot see shadows. Only a primary makes them, so none can appear during an opening.

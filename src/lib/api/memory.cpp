@@ -1,6 +1,8 @@
 // The C interface: the sizes and names of segments, local buffers, and in-place access.
 #include "lib/api/for_python.h"
+#include "lib/api/quantum.h"
 #include "lib/api/watched.h"
+#include "memory/ops/arithmetic.h"
 #include "memory/pages/remap.h"
 
 using namespace ferry;
@@ -61,6 +63,19 @@ ferry_status ferry_buffer_alloc(size_t bytes, void** buffer) {
 ferry_status ferry_buffer_free(void* buffer) {
   if (Buffers::free_if_left_over(buffer)) return FERRY_OK;
   return in_job(__func__, [&](Client& client) { return buffer ? client.buffers.free(buffer) : FERRY_OK; });
+}
+
+ferry_status ferry_round(void* values, size_t count, ferry_type type, double quantum) {
+  return guarded(__func__, [&] {
+    const bool is_real = is_known(type, FERRY_COMPLEX_DOUBLE) && type >= FERRY_FLOAT;
+    if (const Status status = require(is_real, "the type is not a floating-point one")) return status;
+    if (const Status status = require(count <= PTRDIFF_MAX / size_of(type), "no array has that many elements"))
+      return status;
+    if (const Status status = require(values || count == 0, "the pointer to the values is null")) return status;
+    if (const Status status = check_quantum(quantum)) return status;
+    round_elements(type, std::ilogb(quantum), static_cast<std::byte*>(values), count * size_of(type));
+    return FERRY_OK;
+  });
 }
 
 int ferry_map_again(void* from, void* to, size_t bytes) { return remap(from, 0, to, bytes) ? 0 : errno; }

@@ -88,8 +88,7 @@ Status restore(Client& client, Rounds& rounds, const Saved& saved, std::size_t i
       return "the save is of " + std::to_string(ranks) + " ranks, and this job has " + std::to_string(ferry_size()) +
              "; ferry_saved_read can read it";
     });
-  const Manifest::Options& options = saved.manifest.options[index];
-  const SegmentKind kind{options.unmirrored != 0, ferry_sums(options.sums), int(options.quantum_exponent)};
+  const SegmentKind kind = saved.manifest.options[index].kind();
   const std::uint64_t bytes = saved.manifest.size(index, client.attachment.rank());
   Segment* segment;
   if (const Status status = create(client, client.world, rounds, kind, bytes, segment)) return status;
@@ -156,7 +155,7 @@ const ferry_saved* open_luggage(Client& client) {
   const Segment none;
   for (const SegmentId id : named) {
     const Segment& segment = id == SegmentId{} ? none : *client.segments.find(id);
-    manifest.options.push_back({segment.unmirrored, segment.sums, segment.quantum_exponent});
+    manifest.options.push_back(Manifest::Options::of(segment));
     for (std::uint32_t rank = 0; rank < manifest.header.ranks; ++rank)
       manifest.sizes.push_back(segment.sizes.of(Rank{rank}));
   }
@@ -247,9 +246,9 @@ ferry_status ferry_saved_options(const ferry_saved* saved, int index, ferry_allo
     const bool has_room = options && options->size >= sizeof *options;
     if (const Status status = std::max(check_part(saved, index, 0), require(has_room, "options->size is not set")))
       return status;
-    const auto [unmirrored, sums, exponent] = opened(saved).manifest.options[index];
-    const double quantum = sums == FERRY_SUMS_EXACT ? std::ldexp(1.0, int(exponent)) : 0;
-    *options = {options->size, int(unmirrored), ferry_sums(sums), quantum};
+    const SegmentKind kind = opened(saved).manifest.options[index].kind();
+    const double quantum = kind.has_quantum() ? std::ldexp(1.0, kind.quantum_exponent) : 0;
+    *options = {options->size, int(kind.unmirrored), kind.sums, quantum};
     return FERRY_OK;
   });
 }

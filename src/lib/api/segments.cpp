@@ -6,6 +6,7 @@
 #include "lib/api/collective.h"
 #include "lib/api/for_python.h"
 #include "lib/api/groups.h"
+#include "lib/api/quantum.h"
 #include "lib/api/typed_collectives.h"
 #include "lib/collectives/absent_holders.h"
 #include "lib/collectives/allocation.h"
@@ -21,15 +22,14 @@ constexpr std::uint64_t kGroupMark = std::uint64_t{0b0110} << 60, kMarkBits = st
 constexpr std::uint64_t kSerials = (std::uint64_t{1} << 60) / kSegmentSlots;  // That fit between those and the slot.
 
 Status read_options(const ferry_alloc_options* given, ferry_alloc_options& options) {
-  options = {.quantum = kDefaultQuantum};
+  options = {};
   if (given == nullptr) return FERRY_OK;
   if (given->size != 0 && given->size < sizeof(size_t)) return explain(FERRY_ERR_ARGUMENT, "options->size is wrong");
   ferry_alloc_options copy{};
   std::memcpy(&copy, given, given->size == 0 ? sizeof copy : std::min(given->size, sizeof copy));
   if (!is_known(copy.sums, FERRY_SUMS_RELAXED)) return explain(FERRY_ERR_ARGUMENT, "options->sums is unknown");
-  if (copy.quantum == 0) copy.quantum = kDefaultQuantum;
-  if (int exponent; std::frexp(copy.quantum, &exponent) != 0.5)
-    return explain(FERRY_ERR_ARGUMENT, "the quantum is not a power of two");
+  if (copy.quantum == 0 && copy.sums == FERRY_SUMS_EXACT) copy.quantum = kDefaultQuantum;
+  if (const Status status = copy.quantum == 0 ? FERRY_OK : check_quantum(copy.quantum)) return status;
   options = copy;
   return FERRY_OK;
 }
@@ -66,15 +66,16 @@ Status allocate(Client& client, const Team& team, std::size_t bytes, const ferry
                 ferry_segment* handle, std::uint64_t kind = 0) {
   ferry_alloc_options options;
   const Status refusal = std::max(read_options(given, options), require(handle, "the pointer to the segment is null"));
-  const int exponent = options.sums == FERRY_SUMS_EXACT ? std::ilogb(options.quantum) : 0;
+  SegmentKind wanted{options.unmirrored != 0, options.sums, options.quantum != 0 ? std::ilogb(options.quantum) : 0};
+  wanted.has_precision = options.quantum != 0 && options.sums != FERRY_SUMS_EXACT;
   return collective(
-      client, team, signature_of("alloc", options.unmirrored != 0, options.sums, exponent), [&](Rounds& rounds) {
+      client, team,
+      signature_of("alloc", wanted.unmirrored, wanted.sums, wanted.quantum_exponent, wanted.has_precision),
+      [&](Rounds& rounds) {
         rounds.refuse(refusal);
         if (kind != 0) rounds.compare(kind);
         Segment* segment;
-        if (const Status status =
-                create(client, team, rounds, {options.unmirrored != 0, options.sums, exponent}, bytes, segment))
-          return status;
+        if (const Status status = create(client, team, rounds, wanted, bytes, segment)) return status;
         if (const Status status = rounds.compare_in_full()) return status;
         if (rounds.numbers_differ())
           return destroy(client, rounds, *segment) == FERRY_ERR_EXPELLED ? FERRY_ERR_EXPELLED : types_differ();

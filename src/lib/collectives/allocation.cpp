@@ -97,7 +97,7 @@ Status Allocation::reserve(SegmentId id, const Segment& segment, ShardId shard, 
   if (bytes == 0) return FERRY_OK;
   Action define{.segment = id, .offset = bytes, .verb = Verb::define};
   if (segment.has_tallies()) define.flags = Action::receipts, segment.tallies.put_in(define.receipt);
-  if (segment.sums == FERRY_SUMS_EXACT && attachment_.settings().pack != Switch::off) {
+  if (segment.has_quantum() && attachment_.settings().pack != Switch::off) {
     define.flags = Action::exact;
     define.quantum_exponent = segment.quantum_exponent;
   }

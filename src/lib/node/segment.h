@@ -101,7 +101,9 @@ struct SegmentKind {
   // A pool's own may have further parts: the counter and the cells in its host's shard for a ledger, and room for
   // tallies in the general shards, if the outputs are in both kinds.
   bool has_ledger_apart = false, is_also_general = false;
+  bool has_precision = false;  // A quantum without exact sums. It only says which values can be packed.
 
+  bool has_quantum() const { return sums == FERRY_SUMS_EXACT || has_precision; }
   ShardKind shard_kind() const { return unmirrored ? ShardKind::unmirrored : mirrored_kind; }
   ShardId shard(Rank owner) const { return shard_of(owner, shard_kind()); }  // That holds the rank's part.
   bool is_in(ShardKind kind) const {

@@ -1,6 +1,20 @@
 #include "lib/rma/get.h"
 
+#include "wire/image.h"
+
 namespace ferry {
+namespace {
+
+// Only a reply to the agent is packed. Between machines that is worth the detour.
+bool gains_by_packing(const Attachment& attachment, const Target& target, const Action& get) {
+  if (!target.segment->has_precision || get.bytes < wire::kPackImagesFrom) return false;
+  const NodeId primary = attachment.holders_of(target.shard)[0];
+  const Switch setting = attachment.settings().pack;
+  return setting == Switch::on ||
+         (setting != Switch::off && primary != kNoNode && !attachment.memory().entry(primary).same_machine);
+}
+
+}  // namespace
 
 Status Reader::get(const Target& target, const Patch& patch, RequestId* request) {
   // Deferred writes are to other segments than a sealed one, so its gets need not follow them.
@@ -214,7 +228,8 @@ Status Reader::fetch(const Target& target, const Piece& piece, std::optional<Run
   if (request == RequestId::none) request = in_flight_.requests().open();
   if (needs_voucher(target)) pending->ticket = ask_voucher(target.shard);
   op.needs_no_log = sealing != 0 && (pending->ticket || skips_voucher(target));
-  send(*pending, in_place ? PendingOp::Kind::get_in_place : PendingOp::Kind::get, request, true);
+  send(*pending, in_place ? PendingOp::Kind::get_in_place : PendingOp::Kind::get, request,
+       !gains_by_packing(attachment_, target, action));
   return FERRY_OK;
 }
 

@@ -46,6 +46,17 @@ File open_part(const Saved& saved, Rank rank) {
 
 }  // namespace
 
+Manifest::Options Manifest::Options::of(const SegmentKind& kind) {
+  return {kind.unmirrored, kind.sums, kind.quantum_exponent + (kind.has_precision ? kPrecisionBias : 0)};
+}
+
+SegmentKind Manifest::Options::kind() const {
+  SegmentKind kind{unmirrored != 0, ferry_sums(sums), int(quantum_exponent)};
+  kind.has_precision = sums != FERRY_SUMS_EXACT && quantum_exponent > kPrecisionBias / 2;
+  if (kind.has_precision) kind.quantum_exponent -= kPrecisionBias;
+  return kind;
+}
+
 bool Manifest::is_of_format_1() const { return header.format == kFormat1; }
 
 std::vector<std::byte> Manifest::encode() const {

@@ -12,6 +12,7 @@
 #include <mutex>
 #include <set>
 
+#include "lib/node/segment.h"
 #include "lib/saves/folder.h"
 
 namespace ferry {
@@ -28,7 +29,11 @@ struct Manifest {
   } header;
   struct Options {
     std::uint32_t unmirrored, sums;
-    std::int64_t quantum_exponent;
+    std::int64_t quantum_exponent;  // Without exact sums it is 0, or else kPrecisionBias more than a precision's.
+
+    static constexpr int kPrecisionBias = 4096;
+    static Options of(const SegmentKind& kind);
+    SegmentKind kind() const;
   };
   std::vector<Options> options;      // By segment.
   std::vector<std::uint64_t> sizes;  // By segment, and then by rank.

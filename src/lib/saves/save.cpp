@@ -43,7 +43,7 @@ Manifest describe(std::span<const Segment* const> segments, Bytes state, std::ui
   Manifest manifest{
       {.identity = identity, .ranks = ranks, .segments = std::uint32_t(segments.size()), .state_bytes = state.size()}};
   for (const Segment* segment : segments) {
-    manifest.options.push_back({segment->unmirrored, std::uint32_t(segment->sums), segment->quantum_exponent});
+    manifest.options.push_back(Manifest::Options::of(*segment));
     for (std::uint32_t rank = 0; rank < ranks; ++rank) manifest.sizes.push_back(segment->sizes.of(Rank{rank}));
   }
   manifest.state.assign(state.begin(), state.end());

@@ -207,6 +207,16 @@ bool add_elements(const Action& action, std::byte* to, const std::byte* from, st
   });
 }
 
+void round_elements(ferry_type type, int quantum_exponent, std::byte* values, std::size_t bytes) {
+  alignas(64) static constexpr std::byte kZeros[4 * KiB] = {};
+  const Action sum{.verb = Verb::accumulate,
+                   .type = std::uint8_t(type),
+                   .flags = Action::exact,
+                   .quantum_exponent = quantum_exponent};
+  for (std::size_t at = 0; at < bytes; at += sizeof kZeros)
+    add_elements(sum, values + at, kZeros, std::min(bytes - at, sizeof kZeros));
+}
+
 void scale_elements(ferry_type type, const void* scale, std::byte* to, const std::byte* from, std::size_t bytes) {
   const DefaultRounding rounding;
   with_component(type, [&]<class T>(T) {

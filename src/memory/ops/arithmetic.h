@@ -15,6 +15,9 @@ namespace ferry {
 bool add_elements(const Action& action, std::byte* to, const std::byte* from, std::size_t bytes,
                   BeforeImage* before = nullptr);
 
+// As a term of an exact sum is rounded. The type is not an integer.
+void round_elements(ferry_type type, int quantum_exponent, std::byte* values, std::size_t bytes);
+
 // to = scale * from. This happens once, at the origin.
 void scale_elements(ferry_type type, const void* scale, std::byte* to, const std::byte* from, std::size_t bytes);
 

@@ -11,6 +11,7 @@ from cases import CASES, Action, Case, Plan, Prepared, add_numpy, numbers, same
 
 SIZES, SMALL, LARGE = ("small", "large"), ("small",), ("large",)
 IN_NUMPY: dict[str, Action] = {"ask": lambda s: s.source.shape,
+                               "local copy": lambda s: np.rint(s.source * 2.0**20) / 2.0**20,
                                "local buffer": lambda s: pass_through(s, np.empty(s.count))}
 
 
@@ -142,7 +143,7 @@ def call(plan: Plan, calls: str, work: str, action: Action, right: Action | None
          sizes: tuple[str, ...] = SMALL, before: Action = lambda s: None) -> None:
     """The scene has `source`, a `segment` that holds it on every rank, an integer `counter` and a `folder`.
     `right` gives the answer, if the call has one."""
-    place = "alone" if work in ("ask", "local buffer", "read a save") else "all"
+    place = "alone" if work in ("ask", "local buffer", "local copy", "read a save") else "all"
     reference = "NumPy" if work in IN_NUMPY else "plain" if work in ("save", "restore", "read a save") else "MPI"
 
     def add(size: str) -> None:
@@ -229,6 +230,7 @@ def add_rows(plan: Plan) -> None:
     call(plan, "Pool.unwatch", "long pool", lambda s: run_pool(s, False), lambda s: s.count, LARGE)
     call(plan, "Pool.run_ahead", "long pool", lambda s: run_pool(s, depth=16), lambda s: s.count, LARGE)
     call(plan, "buffer", "local buffer", lambda s: pass_through(s, ferry.buffer(s.count)), lambda s: s.source, SIZES)
+    call(plan, "rounded", "local copy", lambda s: ferry.rounded(s.source, 2.0**-20), lambda s: s.source, SIZES)
     call(plan, "Segment.save", "save", save, lambda s: s.source, SIZES)
     call(plan, "restore", "restore", lambda s: own_part(ferry.restore(s.folder)), lambda s: s.source, SIZES, save)
     call(plan, "open_save SavedSegment.__getitem__", "read a save", lambda s: ferry.open_save(s.folder)["x"][0][...],
