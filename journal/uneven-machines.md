@@ -21,7 +21,7 @@ The 1.01 says that its even run was slow. On even links of 8 machines the rate w
 | A machine with 32 MiB loses power; with 512 MiB | **0.16; 0.52** | 1.5 |
 | One with 16 nodes loses power; is only stopped | 3.08; **2.71** | 3 |
 
-**So two of the three rates missed their goals,** and [still do](#the-second-round). The starved machine had no failover in these runs. It had up to 414 when eight jobs shared the host, but then even links had 120. Its earlier 36 were probably the host's doing.
+**So two of the three rates missed their goals,** and [one still does](#the-second-round). The starved machine had no failover in these runs. It had up to 414 when eight jobs shared the host, but then even links had 120. Its earlier 36 were probably the host's doing.
 
 ## What changed, and what each gained
 
@@ -58,11 +58,12 @@ The host's load was 75 to 200, and a job had three to five cores, so processor t
 | Of the same build's one run on even links | Even | Beside the slow link | Goal |
 |---|--:|--:|--:|
 | A tenth: the median of the three, and the worst | 12,667 | 0.81; 0.76 | 0.85 |
+| The same on eight cores, by turns with three even runs, at `b0ecf2f3` | 13,210 | **0.89; 0.87** | 0.85 |
 | With uniform traffic, one run | 6,686 | **0.92** | 0.85 |
 | With full precision, one run | 3,983 | 0.96, but only since even links do badly: see below | 0.85 |
 | The wandering link: five later runs on four cores, and the worst | 8,030 | 0.54; 0.54 | 0.6 |
 
-**Both goals are still missed.** With a tenth, the other links are full from the fourth second on, and the rate is then 0.9 of even links'. The rest goes in the 2 s before the verdict, the second of the repairs, and the last claims.
+**A tenth of a link meets its goal where the rig has cores enough. The wandering link does not.** With a tenth, the other links are full from the fourth second on, and the rate is then 0.9 of even links'. The rest goes in the 2 s before the verdict, the second of the repairs, and the last claims.
 
 The wandering link gained nothing. Between evictions the rate is about 0.72, since mended machines hold no sums, and each of the four evictions costs about a second of the whole job.
 
