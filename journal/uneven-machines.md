@@ -99,8 +99,8 @@ Eight machines of two ranks, of which one has a tenth of a link, for 15 s. One r
 | Writes outside a pool | 0.47 | The moves took 7 s. Then the rate was 0.85. |
 | A fill | 0.10 | Its own 64 MiB must cross its link to have two copies, which takes 27 s of the 28. |
 
-A trial let a shard fail over if its copy would take less than four of the slow node's waits. In the pool that made 989, 1,008 and 1,017 operations/s, or **0.76**, against 805, 757 and 770.
-Outside a pool it made 762 against 540, once. But there a large shard is promised to serve while it leaves.
+So in a pool a shard now fails over if its copy would take less than four of the slow node's waits. That made 989, 1,008 and 1,017 operations/s, or **0.76**, against 805, 757 and 770.
+Outside a pool the same made 762 against 540, once. But there a large shard is promised to serve while it leaves, so that was not kept.
 
 ## What remains
 

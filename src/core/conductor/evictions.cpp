@@ -8,6 +8,7 @@ namespace ferry {
 namespace {
 
 constexpr std::uint64_t kShortCopy = 1 * MiB;  // On any link, even if the job has never filled one.
+constexpr int kWaitsInAMove = 4;               // So often a move waits behind the slow node's queue.
 
 }  // namespace
 
@@ -16,7 +17,7 @@ void Evictions::on_request(NodeId from, const wire::Relieve& request, Instant no
   if (!view_.has_mirrored(request.shard) || !holds(request.shard, noted)) return;
   if (request.if_used && !has_been_used(request.shard, now)) return;
   if (choose_host(request.shard, from, now) == kNoNode) return;
-  if (can_wait_for_copy(request.shard))
+  if (can_wait_for_copy(request.shard, from))
     requests_[request.shard] = noted;
   else if (request.is_due)
     shun(request.shard, from, request.epoch);
@@ -29,10 +30,13 @@ void Evictions::shun(ShardId id, NodeId slow, std::uint32_t epoch) {
   outbox_.propose(about(id, {.kind = EventKind::shun, .subject = slow, .epoch = epoch}));
 }
 
-// While a pool is open nobody can read its outputs, and fences park their sums.
-bool Evictions::can_wait_for_copy(ShardId id) const {
-  if (kind_of(id) != ShardKind::general && memory_.header().shift.is_open) return true;
-  return memory_.entry(id).copy_bytes <= std::max(kShortCopy, lateness_.bytes_carried_in(lease() / 4));
+// While a pool is open nobody can read its outputs, and fences park their sums. Outputs with the default sums lie
+// in general shards, and parking lets the queue for them grow, so that a move might never get through it.
+bool Evictions::can_wait_for_copy(ShardId id, NodeId slow) const {
+  const bool is_in_pool = memory_.header().shift.is_open;
+  if (kind_of(id) != ShardKind::general && is_in_pool) return true;
+  const Duration bearable = std::max(lease() / 4, is_in_pool ? kWaitsInAMove * lateness_.wait_of(slow) : 0s);
+  return memory_.entry(id).copy_bytes <= std::max(kShortCopy, lateness_.bytes_carried_in(bearable));
 }
 
 // Since the first of a series of requests.

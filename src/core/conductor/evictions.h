@@ -36,7 +36,7 @@ class Evictions : ConductorPart {
     Instant until;
   };
 
-  bool can_wait_for_copy(ShardId id) const;
+  bool can_wait_for_copy(ShardId id, NodeId slow) const;
   void shun(ShardId id, NodeId slow, std::uint32_t epoch);
   bool has_been_used(ShardId id, Instant now);
   bool holds(ShardId id, const Request& request) const;

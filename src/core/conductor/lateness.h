@@ -34,6 +34,8 @@ class Lateness : ConductorPart {
   bool receives_little() const { return 3 * inward_kib_s_ < usual_best_kib_s_; }
   std::uint64_t bytes_carried_in(Duration time) const { return usual_best_kib_s_ * KiB * (time / 1ms) / 1000; }
 
+  // As that partner has last said.
+  Duration wait_of(NodeId node) const { return partners_.contains(node) ? partners_.at(node).load.wait_us * 1us : 0us; }
   bool is_far_quicker(NodeId partner) const;
   std::vector<NodeId> willing_hosts(Instant now) const;
 
