@@ -16,8 +16,9 @@
 namespace ferry {
 namespace {
 
-constexpr std::size_t kReadBudget = 512 * KiB;  // For one connection in one turn, so that the others get theirs.
-constexpr std::size_t kSendAtOnce = 12 * KiB;   // From here on, a system call is cheaper than a copy.
+constexpr std::size_t kReadBudget = 512 * KiB;    // For one connection in one turn, so that the others get theirs.
+constexpr std::size_t kSendAtOnce = 12 * KiB;     // From here on, a system call is cheaper than a copy.
+constexpr std::size_t kEncryptAtOnce = 24 * KiB;  // The same for encrypted requests, which cannot be lent anyway.
 constexpr std::size_t kLightRun = 16;  // After so many small messages, a reply is unlikely to wait behind a large one.
 constexpr int kLeasesMasked = 2;       // And a second. What was lost has been sent again by then.
 constexpr Duration kBetweenCalls = 100ms, kKernelRepeatsEvery = 1s;
@@ -289,7 +290,8 @@ void Links::write(Connection& connection, const Message& header, Bytes payload, 
   const bool writable = connection.is_writable();
   connection.small_run = payload.size() >= kSendAtOnce ? 0 : connection.small_run + 1;
   connection.holds_echo |= header.is<wire::Echo>();
-  const bool at_once = writable && payload.size() >= kSendAtOnce;
+  const std::size_t at_once_from = connection.dialled && connection.is_encrypted() ? kEncryptAtOnce : kSendAtOnce;
+  const bool at_once = writable && payload.size() >= at_once_from;
   connection.append(bytes_of(header));
   if (!at_once) connection.append(payload);
   backlog_ += sizeof header + (at_once ? 0 : payload.size());
