@@ -36,7 +36,7 @@ Halcyon's gain is least in the quietest round, where it is 2%: the rules of poll
 | `libarmci` 4×8 | 191, 214, 222 | 259, 289, 293 |
 | 16×16 | 120, 115, 127 | 127, 142, 139 |
 
-**So Halcyon has gained nothing in all, and at 16×16 it has lost about a tenth of its rate, for a third more CPU.** The second lane explains about half of that CPU. We have not taken the rest apart.
+**So Halcyon has gained nothing in all, and at 16×16 it has lost about a tenth of its rate, for a third more CPU.** The second lane explains about half of that CPU. [The rest was calls of MPI](where-the-rest-goes.md).
 
 ## Where the time goes
 
@@ -123,3 +123,4 @@ We expected the first three together to save a fifth at 16×16, where the lanes 
 A grant that was held and then rode on the other connection hung the job, which the trial mends.
 
 **Not built:** one connection for all lanes of two nodes, which alone could make a claim's writes one batch, and by the profile would save about a tenth; ranks that serve while they wait; and a shorter fold, which takes 4% of these runs.
+[A later round](where-the-rest-goes.md) tried the first.

@@ -497,6 +497,30 @@ TEST(Pool, ARepeatThatTimesOutDoesNotAskForItsReceiptsAgain) {
   });
 }
 
+TEST(Pool, LeavesLongSumsOfItsOwnNodeToTheLanesIfEachRankHasOne) {
+  for (const int lanes : {1, 2}) {
+    Job job({2, 2, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_LANES=" + std::to_string(lanes)}});
+    const ferry_segment output = job.allocate(kPart, {.sums = FERRY_SUMS_RELAXED});
+    const auto served_for = [&](size_t bytes) {
+      const uint64_t before = job.counter(2, &ferry_counters::requests_served);
+      job.on(2, [=] {
+        add_pattern({output, 3, bytes}, bytes, 7);
+        EXPECT_OK(patiently(ferry_fence));
+      });
+      return job.counter(2, &ferry_counters::requests_served) - before;
+    };
+    job.on_all([=] { begin(output, 1); });
+    job.on(2, [] { EXPECT_TRUE(next()); });
+    EXPECT_EQ(served_for(8 * KiB), 0);
+    EXPECT_EQ(served_for(16 * KiB), lanes - 1);
+    job.on_all([=] {
+      EXPECT_FALSE(next());
+      EXPECT_OK(end());
+      for (const size_t bytes : {8 * KiB, 16 * KiB}) EXPECT_TRUE(holds_pattern({output, 3, bytes}, bytes, 7));
+    });
+  }
+}
+
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // They keep freed memory.
 size_t private_bytes_of(pid_t process) {
   std::ifstream status("/proc/" + std::to_string(process) + "/status");

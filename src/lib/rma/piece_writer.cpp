@@ -262,6 +262,11 @@ WriteRoute PieceWriter::route(const LocalPath& path, ShardId shard, const Action
       .log_open = !path.gate().log.is_closed() && !is_of_visitor(action.receipt),
       .behind_unapplied_write = in_flight_.has_relayed_writes(shard),
       .repeats_last_write = action.has(Action::mergeable) && in_flight_.last_write_is(shard, action),
+      .suits_lane = suits_lane({.is_of_task = !action.receipt.is_empty(),
+                                .in_shard_for_sums = kind_of(shard) == ShardKind::sums,
+                                .bytes = action.bytes,
+                                .lanes = attachment_.memory().header().lanes,
+                                .ranks = attachment_.memory().shape().local_ranks}),
   });
 }
 

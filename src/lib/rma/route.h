@@ -43,14 +43,28 @@ struct WriteFacts {
   bool log_open = false;  // The local log. It is closed while any rank here has a relayed write that is not applied.
   bool behind_unapplied_write = true;  // An earlier write of this rank to the shard is with the agent.
   bool repeats_last_write = false;     // A mergeable accumulate, just like this rank's last, which is still in flight.
+  bool suits_lane = false;             // As below.
 };
 
 constexpr WriteRoute route_of_write(const WriteFacts& write) {
   if (!write.served_here || write.behind_unapplied_write) return WriteRoute::via_agent;
   if (!write.logged) return WriteRoute::shared_memory;
   // The agent adds repeated sums together, and the mirror then hears of them once.
-  if (!write.log_open || write.repeats_last_write) return WriteRoute::via_agent;
+  if (!write.log_open || write.repeats_last_write || write.suits_lane) return WriteRoute::via_agent;
   return WriteRoute::shared_memory_logged;
+}
+
+struct SumFacts {
+  bool is_of_task = false;
+  bool in_shard_for_sums = false;  // So no get of the task's inputs has to follow it.
+  std::size_t bytes = 0;
+  std::uint32_t lanes = 0, ranks = 1;  // Of this node.
+};
+
+// A lane reads a logged write anyway. If it also adds it, no old bytes need saving, and a hot block stays in the cache
+// of one core. But a lane that serves many ranks has no time for that (journal/where-the-rest-goes.md).
+constexpr bool suits_lane(const SumFacts& sum) {
+  return sum.is_of_task && sum.in_shard_for_sums && sum.bytes >= 16 * KiB && sum.lanes >= sum.ranks;
 }
 
 // For a write that can be packed, and needs a bounce buffer anyway.
