@@ -4,7 +4,7 @@
 ipsec-mb have vector code only for AVX-512. [No library in Debian 12](winning-back.md#the-cipher) does better.
 
 **Outcome.** `net/tls/vaes_gcm.cpp` is the same AES-128-GCM for just those processors. It is about twice as quick, and its bytes are the same, so machines may differ.
-**The price** is 250 lines of cryptography that are ours to keep right. With AVX-512, without VAES, and in FIPS mode, nothing has changed.
+**The price** is 300 lines of cryptography that are ours to keep right. With AVX-512, without VAES, and in FIPS mode, nothing has changed.
 
 ## What it gains
 

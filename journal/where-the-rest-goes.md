@@ -3,10 +3,33 @@
 **Problem.** After [the first round](winning-back.md) every goal for speed was still missed, and Halcyon at 16×16 took a third more CPU than before. We blamed the design for uneven machines.
 
 **Outcome.** That guess was wrong: most of the loss was calls of MPI. Three changes stayed: [a cipher for 256-bit vectors](vector-gcm.md), a task's sums through the lane, and gathered writes of 16 KiB.
-A claim's writes as one batch gained nothing. **The goals are still missed.**
+A claim's writes as one batch gained nothing. **`libarmci` at 4×8 now meets its goal, and the others are still missed.**
 
 **How it was measured.** On virtual machines of 32 Zen 3 cores with emulated nodes, by `bench/engine-trial` of `e5bdf5b2` or its drafts. Percentages are [by lot within one run](cost-of-an-operation.md#how-it-was-measured)
 of 4 to 10 s, with standard errors of 0.5 to 2.5. Those marked † had a host that took half of the cores away, and errors of 2 to 7. Every run verified.
+
+## All together
+
+`scripts/compare --quick`, three rounds by turns on a quiet host, with a new seed each. Thousands of operations a second. The peers ran in the rounds of the new code, which is `5aac5c9d` with the two other changes.
+It also has all else that came in between, such as the waits that leave MPI alone, but not yet packed inputs.
+
+| | `c20a036c` | Now | Over the best peer | Goal |
+|---|---|---|---|--:|
+| Halcyon 4×8 | 289, 327, 336 | 337, 362, 336 | 1.60, 1.63, 1.52 | 2.0 |
+| With 200 µs of work | 186, 187, 197 | 201, 204, 210 | 1.41, 1.38, 1.34 | 1.5 |
+| 16×16 | 154, 158, 176 | 186, 186, 197 | 1.32, 1.27, 1.40 | 2.0 |
+| `--full-precision` | | 194, 214, 211 | 0.93, 0.94, 0.90 | |
+| `libarmci` 4×8 | 285, 295, 303 | 315, 349, 353 | **1.49, 1.57, 1.60** | 1.4 |
+| With 200 µs of work | 174, 179, 187 | 185, 192, 195 | 1.29, 1.30, 1.24 | |
+| 16×16 | 142, 143, 142 | 148, 145, 152 | 1.05, 0.99, 1.08 | 1.2 |
+
+Blocking transfers between nodes, over the best peer: the median of those rounds, and the worst. The goal is 0.9.
+
+| KiB | 16 | 64 | 256 | 1,024 | 4,096 | 16,384 |
+|---|--:|--:|--:|--:|--:|--:|
+| Get | 0.81, 0.70 | 0.93, 0.84 | 0.89, 0.80 | 0.83, 0.58 | 0.81, 0.60 | 0.85, 0.72 |
+| Put | 1.07, 1.01 | 0.50, 0.45 | **0.46, 0.38** | 0.49, 0.41 | 0.52, 0.48 | 0.55, 0.47 |
+| Accumulate | 1.14, 0.96 | 0.52, 0.45 | 0.47, 0.41 | 0.59, 0.49 | 0.66, 0.58 | 0.77, 0.73 |
 
 ## The loss at 16×16
 
@@ -68,10 +91,11 @@ Percent of the samples, in one profile each, before our cipher, which about halv
 | Packing, adding and multiplying | 10 | 8 | | | |
 | Polling, switching and waking | about 17 | about 10 | about 7 | about 11 | about 30 |
 
-- **Halcyon** must lose a quarter to a third of its time. Without any cipher it would lose under a tenth now, and a send fewer has never gained what it costs. Ranks that serve while they wait could save only part of the last row, and would put a lane's state at the mercy of a stopped rank. They were not built.
+- **Halcyon** must lose a fifth of its time at 4×8, and a third at 16×16. Without any cipher it would lose under a tenth now, and a send fewer has never gained what it costs. Ranks that serve while they wait could save only part of the last row, and would put a lane's state at the mercy of a stopped rank. They were not built.
 - **The start and the fold** take an eighth of the comparison's short runs, which the peers' warm-up spares them. The cache fills during the whole run, so at 16×16 the rate climbs by half. TLS handshakes are a tenth of the first 0.12 s at 4×8.
-  The fold takes 3 to 4% at 4×8, and 5% at 16×16. There a fifth of it is lanes giving its pages back, and about a tenth is waiting ranks that probe MPI. Naps of 10 ms shortened it from about 190 to 167 ms in one run, which is under 1% of the job.
-- **Large puts** pass over their bytes six times, and MPI-PR's twice. Unencrypted they make 17.5 GB/s, against 10 to 12. Envelopes would save two of the passes in part, or about 15%, and so were not built. Several lanes for one transfer cannot help where every core is busy.
+  The fold takes 3 to 4% at 4×8, and 5% at 16×16. There a fifth of its samples are the lanes' `madvise`, probably to give its pages back, and about a tenth are waiting ranks that probe MPI. Naps of 10 ms shortened it from about 190 to 167 ms in one run, which is under 1% of the job.
+- **Large puts** pass over their bytes six times, and MPI-PR's twice. Unencrypted they make 17.5 GB/s, against 10 to 12. That would be about 0.8 of the best peer. They stay at 11 GB/s from 16 KiB on, and a quicker cipher hardly helps, so we suspect the bytes' two moves between the caches of cores.
+  Envelopes would save one move, but [gained only a fifth](records.md#what-each-part-gains) in a trial, and were not built. Several lanes for one transfer cannot help where every core is busy.
 
 ## Blocking transfers
 
