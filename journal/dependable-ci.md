@@ -95,8 +95,13 @@ failed test, and with the first complaint of GoogleTest or a sanitizer, which ca
 |---|---|---|---|
 | `stories.python_local_write_is_applied` | 4 of 128 runs under load | It had 100 tries to stop a rank within a write. One in 17 hit, and fewer under load. No answer was wrong. | It goes on until one hits. Old values now fail it in any try, and not only in the one that waited. |
 | `launcher.Leaving.ThreeMachinesOutliveAMemberAndThenAnotherMachine` | 1 of 150 | The killed member was the leader, and the election took so long that its launcher started it again. etcd was then whole, and the log rightly stayed. | A member that is to stay dead loses its disk too. |
+| `stories.frozen_machine_reads_firm_seal` | 6 of 12, in one stall | [A fault of the cache](bugs/firm_get_misses_cache.md), which showed if the node was woken two seconds late. | The library is mended, and the story always shows that case. |
 
 **The member that came back.** The failed run had the line of the restart. With the leader killed on purpose, 7 of 40 runs restarted it, and in 4 of those the log stayed. With another
 member paused until the restart, it stayed in 12 of 12. The guess that the others had to miss the member three times was wrong: its launcher announces the death, but in the log, which is silent just then.
 Nor did a launcher that leaves a late member hide anything. `EtcdOutlivesACrashAfterOneMemberHasDiedAndOneHasLeft` once waited in vain for three members, which a restart explains too, though that run's output is lost.
 To accept either outcome would have left the move untested in some runs. The restart has its own test, `ThreeMachinesOutliveAnotherMachineAfterAMemberHasStartedAgain`.
+That test passed 30 runs and then failed 3 of 20: it asked the members for their leader, but the log had left them. It now asks `ferry status` what the job outlives.
+
+**The search.** About 1,500 tests ran some 8,000 times, on six cores that were booked one and a half times over, and found nothing else. The youngest 124 ran 22 times each, and the other new ones
+mostly 12 times. Older ones ran once, so this says little about any one of them. Two runs of ctest that discover a GoogleTest program's tests at the same moment list each test twice.

@@ -119,9 +119,10 @@ class Leaving : public testing::Test {
   }
   // With its disk, or its launcher would start it again if etcd happened to be silent for two seconds.
   void destroy_member(int machine) const {
-    shell(fmt::format("pid=$(pgrep -x etcd -P {}) && disk=$(readlink /proc/$pid/cwd)/etcd && kill -STOP $pid && "
-                      "rm -rf $disk && kill -KILL $pid",
-                      machines[machine].pid()));
+    shell(
+        fmt::format("pid=$(pgrep -x etcd -P {}) && disk=$(readlink -e /proc/$pid/cwd) && kill -STOP $pid && "
+                    "rm -rf $disk/etcd && kill -KILL $pid",
+                    machines[machine].pid()));
   }
   json ask_member(int machine, const std::string& question) const {
     const json decision = json::parse(shell("cat " + shared / ".ferry-*/*/.call"))["decision"];
@@ -507,7 +508,7 @@ TEST_F(Leaving, ThreeMachinesOutliveAnotherMachineAfterAMemberHasStartedAgain) {
   signal_member(1, SIGKILL);
   machines[1].await_output("has started its member of etcd again");
   signal_member(0, SIGCONT);
-  await_all_members_working();
+  await_outlook("machine");
   crash(0, 2);
   expect_success_on({1, 2});
 }
