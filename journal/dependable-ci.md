@@ -103,5 +103,5 @@ Nor did a launcher that leaves a late member hide anything. `EtcdOutlivesACrashA
 To accept either outcome would have left the move untested in some runs. The restart has its own test, `ThreeMachinesOutliveAnotherMachineAfterAMemberHasStartedAgain`.
 That test passed 30 runs and then failed 3 of 20: it asked the members for their leader, but the log had left them. It now asks `ferry status` what the job outlives.
 
-**The search.** About 1,500 tests ran some 8,000 times, on six cores that were booked one and a half times over, and found nothing else. The youngest 124 ran 22 times each, and the other new ones
+**The search.** Some 1,480 tests ran 8,900 times, a fifth of those under a sanitizer, on six cores that were overbooked, and found nothing else. The youngest 124 ran 22 times each, and the other new ones
 mostly 12 times. Older ones ran once, so this says little about any one of them. Two runs of ctest that discover a GoogleTest program's tests at the same moment list each test twice.
