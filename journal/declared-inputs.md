@@ -41,6 +41,11 @@ A new file sets both. A move sets only its ctime, and the mtime of the folder ab
 The folder above is asked too, so that a `chmod` alone stops no job. A `chmod` beside a new file does, aloud. This is looked at only once: a folder that was moved before the start, and gets a file later, would seem to change between two looks.
 To count every folder with a new ctime whose parent has a new mtime would leave no gap. But it stops each job that writes a log beside its input while anything is made one folder up.
 
+**A move is not alone in leaving those times.** An overlay that copies a folder up, and `tar`, put the mtime of the folder above it back. So in a container a log beside the input
+could stop a job every time: 6 of 6 such layouts were refused, and none before this rule. Both leave an entry that was born since the start, and a folder with one now counts as busy
+(`stories.new_file_on_overlay_passes_for_a_move`). Passing over all folders on an overlay would have missed swaps there, and still refused `tar`.
+`chmod`, `chown` and `cp -a` onto folders that exist leave nothing that tells them from a move: `open.chmod_passes_for_a_move`. A disk that keeps no time of birth still refuses `tar`.
+
 ## Many ranks, large files
 
 A machine's ranks take turns under a lock on a file in the launcher's memory, and leave their digests there. One is used only

@@ -28,6 +28,14 @@ nanoseconds time_of_link(const fs::path& path) {
   return lstat(path.c_str(), &status) == 0 && S_ISLNK(status.st_mode) ? time_of_change(status) : nanoseconds{};
 }
 
+// 0 if the disk does not tell.
+timespec time_of_birth(const fs::path& path) {
+  struct statx status {};
+  if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BTIME, &status) != 0) return {};
+  return (status.stx_mask & STATX_BTIME) != 0 ? timespec{status.stx_btime.tv_sec, status.stx_btime.tv_nsec}
+                                              : timespec{};
+}
+
 Fd open_to_read(const fs::path& path) {
   return Fd(or_throw(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), "the input " + path.string()));
 }
@@ -93,6 +101,7 @@ Survey survey(const fs::path& input) {
 }
 
 // A new file sets both times of its folder. A move sets only the folder's ctime, and the mtime of the one above.
+// But tar, and an overlay that copies something up, give a folder a new entry and then put its mtime back.
 std::optional<fs::path> folder_moved_since(const fs::path& input, nanoseconds since, nanoseconds now) {
   const auto is_new = [&](const timespec& time) { return time_of(time) > since && time_of(time) <= now; };
   std::error_code ignored;
@@ -101,7 +110,9 @@ std::optional<fs::path> folder_moved_since(const fs::path& input, nanoseconds si
       struct stat own {};
       struct stat above {};
       if (stat(way.c_str(), &own) != 0 || stat((way / "..").c_str(), &above) != 0) continue;
-      if (is_new(own.st_ctim) && !is_new(own.st_mtim) && is_new(above.st_mtim)) return way;
+      if (!is_new(own.st_ctim) || is_new(own.st_mtim) || !is_new(above.st_mtim)) continue;
+      const auto is_new_entry = [&](const std::string& name) { return is_new(time_of_birth(way / name)); };
+      if (std::ranges::none_of(list_folder(way, ignored), is_new_entry)) return way;
     }
   return std::nullopt;
 }
