@@ -1,0 +1,49 @@
+# A reading of the tests and promises that changed after `c20a036c`
+
+Somebody who wrote none of those changes read each one to an older test, checker, model or promise, and compared it with `c20a036c` and with the release, `a449618c`.
+
+## What was weaker
+
+**No test of an open bug existed.** `140e6021` meant to take two entries out of `tests/open/CMakeLists.txt`, and emptied it. Nothing failed, since the ordinary tests leave those out.
+Restored. Of the 74, 71 then passed and three did not show their bug. Two of those showed it in a second run. `half_failed_machine_keeps_a_node` did not, nor at `c20a036c`.
+
+## Where the release was stricter, and stays so
+
+| What | Why it is not restored |
+|---|---|
+| A watched task's call to a silent target fails after `FERRY_TIMEOUT` | It no longer does if the rank's own node reaches nobody. The release passes `open.unheard_call_outlasts_timeout`. It also promised that the pool fails though that rank dies, and [both cannot hold](bugs/pool_ends_well_with_wrong_shared_value.md#ending-the-rank-only-once-it-is-lost). The manual's page on faults now names the exception, and N25 no longer describes the rule before |
+| P122: mirrors return when "the agent is new" | The release said that of dealt mirrors, and demanded the opposite of a lossy link that is shed. Both are one mechanism now, and cannot both hold. `ANewAgentGetsTheCopiesOfItsNode` is unchanged, and still shows a return once the link is well |
+| The check fails a job for any early `TASK` | It has since excused a pool that spares its last ranks. `given-back` is cut out of that excuse, so it is stricter than `c20a036c`. But it is printed only, and the release would have failed the job |
+
+## As strict, or stricter
+
+| What | Verdict |
+|---|---|
+| `mpi_callback_deadlocks_in_wait` | Stricter: it checks the sum too. Its limit only tells a hang, and a hang has no end |
+| `short_pause_ends_watched_job` | Stricter: both ranks must live, the words be there, and the pool fail |
+| `finished_tasks_run_again_without_heap` | Stricter: a thousand refusals for one |
+| `swapped_folder_hides_what_was_read` | It demands the refusal, in three layouts. The sleep of 50 ms puts the swap beyond the tick in which the process began, and load only lengthens it. A swap within that tick goes unnoticed, as any change does |
+| Tests that take a member's disk | As strict: they want a member that stays dead. The member that starts again has a test of its own |
+| `python_local_write_is_applied` | Stricter: it tries until its job's limit, which is unchanged, and no longer passes over old values from a call that did not wait |
+| `fill_link` | Stricter: an earlier eviction no longer satisfies it. It demands nothing if every machine is slow already |
+| The stories of shedding, `half_as_fast`, `run_until`, the simulator's excuse for a lost ledger, the fuzzers | Stricter |
+| `check_reported` | Stricter: an excuse is gone |
+| `death_after_parking` | Aimed better. It no longer silences the likely mirror of the counter, with which nothing was parked |
+| `model/parking.pml` | More behaviours. Its assertion passes over parts that a repeat has sent elsewhere, which the model could not do before |
+| The test of both ciphers | Its successor has more lengths, cuts and changed bits |
+| `PackedRepair.IsForNoOtherSegment`, and the costs of serial sums | They now give no quantum, since one declares a precision. The limits are the same |
+| `Ping.health` | The protocol is 0x2a, and the release's 0x26 |
+
+**MPI moves on in waits for other ranks.** The release promised nothing here. Every other sleep in the library waits for an agent, a thread of the same rank, or for a limited time.
+The tests of an open message beside a collective, a pool, a value and a mutex pass with both MPIs, and so does the first report's program over TCP.
+A program that polls with gets or `ferry_try_lock` waits in no call, and must call MPI itself.
+
+## Attacks
+
+| On | Tried | Result |
+|---|---|---|
+| [Dropped arrays](allocation.md) | A rank ends at a random moment of `x += 2 * p + 0 * p`, 8 jobs. Nine kills with newcomers in 3 jobs. 36 ranks with uneven tiles, and a node's crash. A reading thread, groups' barriers, and a get under way from an array that is dropped | Right values, and the tables of arrays stay short |
+| The same | One rank catches an interrupt, and goes on | If that falls in an allocation, all later arrays are refused, as in the release: `open.python_interrupt_in_allocation_splits_ranks` |
+| Warm blocks | New arrays of 3 MiB a rank in place of filled ones, read after each of three crashes | Zeros |
+| The same | Eight nodes in the files of a control group of 1,500 MiB. Nearly the largest allocation, just after a free of six blocks | Granted 5 times of 5. The peak was 1,358 MiB. No real group was tried |
+| [Moved folders](declared-inputs.md#folders-that-are-swapped) | 17 changes that leave the input alone | 11 were refused. The six on an overlay and `tar` are mended. `chmod`, `chown`, `touch -a` and `cp -a` are refused still, if the folder above also changes. A bind mount, `touch` and new siblings pass |
