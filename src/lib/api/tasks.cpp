@@ -300,6 +300,8 @@ ferry_status ferry_tasks_end(ferry_tasks pool) {
   return with_pool(__func__, pool, [](Client& client, Pool& open) {
     const AmongRanks among_ranks;
     if (const Status status = open.leave()) return status;
+    for (const Segment* output : open.plan().outputs)
+      if (output->partial_sums) output->partial_sums->prepare_marked_slot();
     return collective(client, client.world, signature_of("end of tasks"),
                       [&](Rounds& rounds) { return end_pool(client, rounds); });
   });

@@ -96,13 +96,15 @@ PartialSums::Found PartialSums::find(const Write& write, std::uint64_t block, bo
   if (type >= FERRY_COMPLEX_FLOAT) type = type == FERRY_COMPLEX_FLOAT ? FERRY_FLOAT : FERRY_DOUBLE;
   const SlotKey key{SlotKey::ready, type, block, raw(target)};
   const std::uint32_t set = key.set(plan_.sets);
-  const bool hot = is_hot(scramble(scramble(key.word()) + raw(scratch_->id.load())));
-  bool timed_out = false;
-  if (hot && !known_way(set, key) && !is_full(set) && may_wait && !stalled_) {
-    const Status status = await_slot(set, key, write.is_unseen());
-    timed_out = status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_TIMEOUT;
-    if (timed_out) stalled_ = true;
+  const Heat heat = sight(scramble(scramble(key.word()) + raw(scratch_->id.load())));
+  Status status = FERRY_OK;
+  if (bool is_being_taken = false; may_wait && !stalled_) {
+    if (has_left_search_.load(std::memory_order_relaxed)) status = search(std::nullopt, Duration{}, is_being_taken);
+    if (status == FERRY_OK && heat != Heat::cold && !known_way(set, key) && !is_full(set))
+      status = await_slot(key, heat, write.is_unseen());
   }
+  const bool timed_out = status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_TIMEOUT;
+  if (timed_out) stalled_ = true;
   const auto way = known_way(set, key);
   if (!way) return {std::nullopt, timed_out};
   if (!used_) used_ = true;
@@ -114,7 +116,7 @@ PartialSums::Found PartialSums::find(const Write& write, std::uint64_t block, bo
 // over; so traffic that does not repeat never looks hot. Updates may be lost.
 // A block that repeats among the very first accumulates needs one sighting fewer, since each is a sum that every node
 // sends to one home at the same time.
-bool PartialSums::is_hot(std::uint64_t hash) {
+PartialSums::Heat PartialSums::sight(std::uint64_t hash) {
   const bool is_early = sightings_made_.load(std::memory_order_relaxed) < kFirstFew;
   if (is_early) ++sightings_made_;
   auto& sightings = attachment_.memory().header().sightings;
@@ -124,10 +126,11 @@ bool PartialSums::is_hot(std::uint64_t hash) {
   const bool same = old - count == tag;
   if (!same) {
     entry.store(count > 1 ? old - 1 : tag + 1, std::memory_order_relaxed);
-    return false;
+    return Heat::cold;
   }
   if (count < kMostSightings) entry.store(old + 1, std::memory_order_relaxed);
-  return count + 1 + is_early >= kHotAt;
+  if (count + 1 + is_early < kHotAt) return Heat::cold;
+  return is_early ? Heat::hot_at_once : count == kMostSightings ? Heat::very_hot : Heat::hot;
 }
 
 std::optional<std::uint32_t> PartialSums::known_way(std::uint32_t set, SlotKey key) const {
@@ -142,43 +145,52 @@ bool PartialSums::is_full(std::uint32_t set) const {
 
 // A phase begins with all ranks adding into the hottest blocks at once. If all but the taker sent theirs home
 // meanwhile, that node would hold up every fence. But a taker may have died, so only one wait is ever in vain.
-Status PartialSums::await_slot(std::uint32_t set, SlotKey key, bool may_leave) {
+// Later on, a taker may have left its search, so an unseen write waits for no other rank.
+Status PartialSums::await_slot(SlotKey key, Heat heat, bool may_leave) {
+  const Patience for_step = !may_leave ? Patience() : heat == Heat::hot ? Duration{} : patience(attachment_);
   for (const Instant end = Clock::now() + patience(attachment_);; std::this_thread::sleep_for(kLookAgainAfter)) {
     bool is_being_taken = false;
-    const Status status = look_or_take(set, key, may_leave, is_being_taken);
-    if (status != FERRY_OK || !is_being_taken || known_way(set, key) || has_waited_in_vain_) return status;
+    const Status status = search(key, for_step, is_being_taken);
+    if (status != FERRY_OK || !is_being_taken || known_way(key.set(plan_.sets), key)) return status;
+    if (has_waited_in_vain_ || (may_leave && heat != Heat::hot_at_once)) return FERRY_OK;
     if (Clock::now() >= end) has_waited_in_vain_ = true;
     const Lock lock = rma_.in_flight.lock();
     if (may_leave && rma_.in_flight.lags(scratch_->shard(Rank(key.rank)))) return FERRY_OK;  // The taker waits there.
   }
 }
 
-// Whatever goes wrong here, the block simply goes on without a slot.
-Status PartialSums::look_or_take(std::uint32_t set, SlotKey key, bool may_leave, bool& is_being_taken) {
+// Goes on with the search that was left, or else begins one for `key`. Whatever goes wrong here, the block simply goes
+// on without a slot.
+Status PartialSums::search(std::optional<SlotKey> key, Patience patience, bool& is_being_taken) {
   const std::unique_lock only_thread(taking_, std::try_to_lock);
-  const SetPlace place = place_of(*scratch_, plan_.hosts, set);
-  if (!only_thread || !place.exists()) return FERRY_OK;
+  if (!only_thread) return FERRY_OK;
   const auto is_under_way = [this](RequestId id) { return id != RequestId::none && !rma_.requests.is_complete(id); };
   if (std::ranges::any_of(search_.requests, is_under_way)) return FERRY_OK;
   if (search_.step == Search::over) {
-    search_ = {.set = set, .key = key};
+    if (!key) return FERRY_OK;
+    SetPlace place = place_of(*scratch_, plan_.hosts, key->set(plan_.sets));
+    if (!place.exists()) return FERRY_OK;
+    search_ = {.set = key->set(plan_.sets), .key = *key};
+    static_assert(kMostSets % kSetsInALook == 0);
+    place.index -= place.index % kSetsInALook;
     const Patch keys(&search_.keys, place.keys(), sizeof search_.keys);
     if (const Status status = rma_.reader.get(place.host, keys, search_.requests.data())) return status;
     search_.step = Search::looking;
   }
-  const Status status = go_on_searching(may_leave, is_being_taken);
+  const Status status = go_on_searching(patience, is_being_taken);
   if (status != FERRY_OK) drop_search();
+  has_left_search_ = search_.step != Search::over;
   return status;
 }
 
-Status PartialSums::go_on_searching(bool may_leave, bool& is_being_taken) try {
+Status PartialSums::go_on_searching(Patience patience, bool& is_being_taken) try {
   while (search_.step != Search::over) {
-    if (may_leave) {
+    if (patience) {
       const auto is_of_search = [this](const PendingOp& pending) {
         return pending.request != RequestId::none && std::ranges::count(search_.requests, pending.request) > 0;
       };
       Lock lock = rma_.in_flight.lock();
-      if (!rma_.in_flight.wait_briefly(lock, patience(attachment_), is_of_search)) return FERRY_OK;
+      if (!rma_.in_flight.wait_briefly(lock, *patience, is_of_search)) return FERRY_OK;
     }
     const Timeout timeout = Timeout::usual(attachment_);
     for (RequestId& request : search_.requests) {
@@ -194,13 +206,18 @@ Status PartialSums::go_on_searching(bool may_leave, bool& is_being_taken) try {
   return FERRY_ERR_NO_MEMORY;
 }
 
+// Or its block would seem to have lost a slot, if any set of that number is lost.
+void PartialSums::prepare_marked_slot() {
+  if (bool is_being_taken = false; search_.step == Search::marking) search(std::nullopt, Duration{}, is_being_taken);
+}
+
 void PartialSums::drop_search() {
   for (const RequestId request : std::exchange(search_.requests, {})) rma_.requests.abandon(request);
   search_.step = Search::over;
 }
 
 Status PartialSums::take_next_step(bool& is_being_taken) {
-  auto& [step, set, way, key, keys, old, requests] = search_;
+  auto& [step, set, way, key, seen, old, requests] = search_;
   const SetPlace place = place_of(*scratch_, plan_.hosts, set);
   const Search::Step finished = std::exchange(step, Search::over);
   if (finished == Search::taking) return old == 0 ? mark(key) : FERRY_OK;
@@ -209,8 +226,8 @@ Status PartialSums::take_next_step(bool& is_being_taken) {
     known_[set][way] = key.word();
     return FERRY_OK;
   }
-  for (way = 0; way < kWays; ++way)
-    if (keys[way].state == SlotKey::ready) known_[set][way] = keys[way].word();
+  learn_keys(place);
+  const SetKeys& keys = seen[place.index % kSetsInALook];
   for (way = 0; way < kWays; ++way) {
     const bool is_free = keys[way].state == SlotKey::free;
     if (!is_free && (keys[way].address() != key.address() || keys[way].type != key.type)) continue;
@@ -218,6 +235,16 @@ Status PartialSums::take_next_step(bool& is_being_taken) {
     return is_free ? take(place, way, key) : FERRY_OK;
   }
   return FERRY_OK;
+}
+
+void PartialSums::learn_keys(const SetPlace& place) {
+  const std::size_t hosts = plan_.hosts.size();
+  std::size_t set = search_.set - place.index % kSetsInALook * hosts;
+  for (const SetKeys& keys : search_.keys) {
+    for (std::uint32_t way = 0; way < kWays && set < plan_.sets; ++way)
+      if (keys[way].state == SlotKey::ready) known_[set][way] = keys[way].word();
+    set += hosts;
+  }
 }
 
 // An attempt that times out, or whose rank dies, wastes its slot and does no other harm.

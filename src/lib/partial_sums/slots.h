@@ -46,9 +46,12 @@ class PartialSums {
   bool may_hold(ferry_type type) const;
   // Counts an accumulate into the block, and gives the slot that it should go to instead, if any.
   // Looking for a new slot is done with ordinary gets and writes. It may take a whole timeout, and so needs `may_wait`.
-  // For an unseen write, a search that meets a slow shard is left for a later call, and no other begins meanwhile.
+  // An unseen write leaves its search for later calls to go on with, and no other begins meanwhile. It waits only if the
+  // block is very hot, and the search meets no slow shard (journal/round-trips-of-a-claim.md).
   Found find(const Write& write, std::uint64_t block, bool may_wait);
-  void drop_search();  // Before the fold, if any write was unseen.
+  // If any write was unseen, these come before the fold: the first between two fences, and then the second.
+  void prepare_marked_slot();
+  void drop_search();
   // Whether the rows may go to that slot, as RangeShares::spend.
   bool admit(const Slot& slot, const Write& write, std::span<const Rows> rows) {
     return shares_.spend(slot.number, write, rows);
@@ -60,24 +63,29 @@ class PartialSums {
   bool is_used() const { return used_; }  // By this rank.
 
  private:
+  enum class Heat : std::uint8_t { cold, hot, very_hot, hot_at_once };
+  using Patience = std::optional<Duration>;  // For each step of a search, which is then left. None: it is never left.
+  static constexpr std::uint32_t kSetsInALook = 16;
+
   // For the slot of one block. Its requests write into it.
   struct Search {
     enum Step : std::uint8_t { looking, taking, marking, preparing, over };
     Step step = over;
     std::uint32_t set = 0, way = 0;
     SlotKey key{};
-    SetKeys keys{};
+    std::array<SetKeys, kSetsInALook> keys{};  // Of that set and its neighbours on the same host.
     std::int64_t old = 0;
     std::array<RequestId, 2> requests{};
   };
 
-  bool is_hot(std::uint64_t hash);
+  Heat sight(std::uint64_t hash);
   std::optional<std::uint32_t> known_way(std::uint32_t set, SlotKey key) const;
   bool is_full(std::uint32_t set) const;
-  Status await_slot(std::uint32_t set, SlotKey key, bool may_leave);
-  Status look_or_take(std::uint32_t set, SlotKey key, bool may_leave, bool& is_being_taken);
-  Status go_on_searching(bool may_leave, bool& is_being_taken);
+  Status await_slot(SlotKey key, Heat heat, bool may_leave);
+  Status search(std::optional<SlotKey> key, Patience patience, bool& is_being_taken);
+  Status go_on_searching(Patience patience, bool& is_being_taken);
   Status take_next_step(bool& is_being_taken);
+  void learn_keys(const SetPlace& place);
   Status take(const SetPlace& place, std::uint32_t way, SlotKey key);
   Status mark(SlotKey key);
   Status prepare(const SetPlace& place, std::uint32_t way, SlotKey key);
@@ -92,6 +100,7 @@ class PartialSums {
   std::mutex taking_;
   Search search_;                                  // Guarded by that.
   std::atomic<std::uint32_t> sightings_made_ = 0;  // It stops at the first few.
+  std::atomic<bool> has_left_search_ = false;      // Only a hint.
   std::atomic<bool> used_ = false, has_waited_in_vain_ = false;
   std::atomic<bool> stalled_ = false;  // Finding a slot has timed out, so this phase looks for no more.
 };
