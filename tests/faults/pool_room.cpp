@@ -103,7 +103,33 @@ TEST(Room, APoolLeavesTheRoomThatARepairNeeds) {
   });
 }
 
-// The same, but the memory belongs to groups, so that no rank knows of all of it.
+// Each node has room for three more copies, and 64 KiB. A crash would bring it one.
+TEST(Room, APoolParksThoughFurtherCopiesWouldFillItsNodes) {
+  Job job(
+      {8,
+       2,
+       {"FERRY_MEMORY=57408KiB", "FERRY_TALLIES=64", "FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_MIRROR_WIDTH=1"}});
+  const ferry_address sum = {job.allocate(8 * MiB), 10, 0};
+  job.on_all([=] { ASSERT_EQ(ferry_tasks_begin(1, &sum.segment, 1, &pool), FERRY_OK) << ferry_last_error(); });
+  job.pause_agent(5);
+  job.on(4, [=] {
+    int64_t task, one = 1;
+    EXPECT_OK(ferry_tasks_unwatch(pool));
+    EXPECT_OK(ferry_tasks_next(pool, &task));
+    EXPECT_OK(ferry_accumulate(sum, &one, sizeof one, FERRY_INT64, nullptr, nullptr));
+    EXPECT_OK(ferry_fence());
+  });
+  job.resume(5);
+  job.on_all([=] {
+    int64_t task;
+    EXPECT_OK(patiently([&] { return ferry_tasks_next(pool, &task); }));
+    EXPECT_EQ(task, -1);
+    EXPECT_OK(patiently([] { return ferry_tasks_end(pool); }));
+    EXPECT_EQ(get(sum), 1U);
+  });
+}
+
+// As the first of these, but the memory belongs to groups, so that no rank knows of all of it.
 TEST(Room, APoolLeavesTheRoomThatTheRepairOfAGroupsSegmentNeeds) {
   Job job({3, 1, {"FERRY_MEMORY=12400KiB", "FERRY_PHASE_NODES=8"}});
   const ferry_segment output = job.allocate(8);

@@ -97,14 +97,22 @@ struct Offer {
   std::uint64_t bid;       // To be the host.
 };
 
+std::uint32_t cells_within(std::uint32_t room, TallyPlan::Job job) {
+  return room < Ledger::kLeastSharedRoom ? room : std::max(room, 2 * job.ranks);
+}
+
+TallyPlan tallies_within(std::uint32_t room, std::uint32_t resident, TallyPlan::Job job) {
+  return TallyPlan::within(room, cells_within(room, job), resident, job);
+}
+
 // It was only an offer: a node with no rank left has had no say, and a repair may have begun since.
 Status create_segment_that_fits(Client& client, Rounds& rounds, SegmentKind kind, Offer offer, Pool::Plan& plan) {
   const TallyPlan::Job job = Ledger::job_of(client.attachment);
   const std::uint32_t fewest = std::min(job.ranks, Ledger::kLeastSharedRoom);
   plan.area_bytes = offer.parking;
   for (std::uint32_t room = offer.tallies;;) {
-    plan.cells = room < Ledger::kLeastSharedRoom ? room : std::max(room, 2 * job.ranks);
-    if (offer.resident > 0) kind.tallies = TallyPlan::within(room, plan.cells, offer.resident, job);
+    plan.cells = cells_within(room, job);
+    if (offer.resident > 0) kind.tallies = tallies_within(room, offer.resident, job);
     const Status refusal = create_segment(client, rounds, kind, plan);
     if (refusal != FERRY_ERR_NO_MEMORY) return refusal;
     if (std::exchange(plan.area_bytes, 0) == 0) {
@@ -140,9 +148,13 @@ Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
   }
   const std::uint64_t kinds = kind.is_also_general ? 2 : 1;
   const std::uint64_t tallies = Ledger::affordable_tallies(client.attachment, shard_bytes, kinds);
-  const std::uint64_t parking = Ledger::affordable_parking(client.attachment, shard_bytes, kinds * tallies);
+  const TallyPlan::Job job = Ledger::job_of(client.attachment);
+  const std::uint64_t taken =
+      has_tallies ? tallies_within(tallies, client.attachment.settings().tallies, job).room(job) : 0;
+  const std::uint64_t parking = Ledger::affordable_parking(client.attachment, shard_bytes, kinds * taken);
   Offer offer{tallies, has_tallies ? client.attachment.settings().tallies : 0,
-              ParkingPlan::area_within(parking, client.attachment.memory().shape()), bid_to_host(client.attachment)};
+              ParkingPlan::area_within(parking, client.attachment.memory().shape()),
+              bid_to_host(client.attachment)};
   if (const Status status = rounds.run(Combine::min, std::as_writable_bytes(std::span(&offer, 1)))) return status;
   plan.host = bidder_of(offer.bid);
   if (const Status status = create_segment_that_fits(client, rounds, kind, offer, plan)) return status;

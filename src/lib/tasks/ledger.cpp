@@ -11,10 +11,19 @@ namespace {
 
 constexpr Duration kNapForLog = 5ms;
 
-// What each copy may grow by, so that as many more copies of a shard of that size fit into `left` as do now. A crash
-// brings a node no more copies than it has `held`. One share is for the pool's counter and cells.
-std::uint64_t growth_that_spares_repairs(std::uint64_t bytes, std::uint64_t held, std::uint64_t left) {
-  const std::uint64_t more = bytes == 0 ? 0 : std::min(left / bytes, held);
+// Three times this node's share of the copies that the crash of a machine takes, or of a node if there is one machine.
+std::uint64_t copies_that_crashes_bring(const NodeHeader& header, std::uint64_t held) {
+  const std::uint64_t ranks = header.shape.ranks, own = header.shape.local_ranks;
+  const std::uint64_t lost = header.ranks_on_machine.get() < ranks ? std::max(own, header.ranks_on_machine.get()) : own;
+  const std::uint64_t others = std::max<std::uint64_t>(ranks - lost, 1);
+  return std::min(std::max<std::uint64_t>((3 * held * lost + others - 1) / others, 2), held);
+}
+
+// What each copy may grow by, so that the `brought` copies of a shard of that size still fit into `left`, or as many as
+// do now. So do as many as it has `held`, which the loss of a zone can bring. One share is for the counter and cells.
+std::uint64_t growth_that_spares_repairs(std::uint64_t bytes, std::uint64_t held, std::uint64_t brought,
+                                         std::uint64_t left) {
+  const std::uint64_t fit = bytes == 0 ? 0 : left / bytes, more = fit >= held ? held : std::min(fit, brought);
   const std::uint64_t growth = (left - more * bytes) / (held + more + 1);
   return growth - growth % kPageBytes;
 }
@@ -24,9 +33,10 @@ std::uint64_t affordable_growth(const Attachment& attachment, std::span<const st
   const NodeMemory& memory = attachment.memory();
   const std::uint64_t left = std::min(memory.header().allowance.get(), spare_memory(Cache(memory, {}).excess()));
   const std::uint64_t held = 2 * memory.shape().local_ranks;
+  const std::uint64_t brought = copies_that_crashes_bring(memory.header(), held);
   std::uint64_t growth = left / 16 / held;
   for (const std::uint64_t bytes : shard_bytes)
-    growth = std::min(growth, growth_that_spares_repairs(bytes, held, left));
+    growth = std::min(growth, growth_that_spares_repairs(bytes, held, brought, left));
   return growth;
 }
 
