@@ -1,5 +1,6 @@
 // A node for which messages wait loses the copies that are in use. The simulated network has delays and no bandwidth,
 // so the stories say how long each link's queue is, and what it carries.
+#include "memory/node/quick_holders.h"
 #include "sim/scenario.h"
 
 namespace ferry::sim {
@@ -160,6 +161,21 @@ TEST_P(Shedding, ShortWaitsCountOnlyAfterSomeLeases) {
   }
   set_lag({n1}, kBehind);
   EXPECT_EQ(work_for(11), 4U);
+}
+
+TEST_P(Shedding, ACounterAvoidsBothCopiesOfANodeThatOnlyLags) {
+  start_six();
+  const auto slowness = [&](const Process& of) { return slowness_of_counter(of.agent().memory, of.rank, kLease); };
+  for (const Process& process : job->processes) EXPECT_EQ(slowness(process), 0U);
+  job->agent(n1).memory.header().keeps_roles = true;
+  set_lag({n1}, kFarBehind);
+  EXPECT_EQ(work_for(24), 0U);
+  std::set<std::uint64_t> with_n1, without;
+  for (const Process& process : job->processes) {
+    const Placement shard = placement(process.rank);
+    (shard.primary == n1 || shard.mirror == n1 ? with_n1 : without).insert(slowness(process));
+  }
+  EXPECT_GT(*with_n1.begin(), *without.rbegin());
 }
 
 TEST_P(Shedding, OneThatKeepsUpAfterLosingSomeKeepsTheRest) {

@@ -9,10 +9,18 @@ namespace {
 constexpr int kLateBy = 4;                // Healthy machines differ by a factor of two.
 constexpr int kLeastWaitsInLease = 32;    // Shorter ones never count.
 constexpr double kLeastWeight = 1.0 / 7;  // See Lateness::debt.
+constexpr int kLeasesInMean = 16;
 constexpr std::uint64_t kReadingsRemembered = 256;
 constexpr std::uint64_t kTakenInPassing = 16 * MiB;  // Of the heap, between two readings.
 
 std::uint32_t in_us(Duration wait) { return std::uint32_t(std::clamp<Duration>(wait, {}, 1h) / 1us); }
+
+// One pause must not outweigh all the rest.
+void add_to_mean(NodeEntry& node, Duration wait, double leases, Duration lease) {
+  const Duration before = node.mean_wait.load(std::memory_order_relaxed);
+  const auto step = (std::min(wait, lease / 4) - before) * leases / kLeasesInMean;
+  node.mean_wait.store(before + std::chrono::duration_cast<Duration>(step), std::memory_order_relaxed);
+}
 
 }  // namespace
 
@@ -44,6 +52,9 @@ void Lateness::poll(Instant now) {
   if (!has_compared || elapsed > lease() / 2) doubts_until_ = now + lease();
   if (!has_compared) return;
   const double leases = std::min(1.0 * elapsed / lease(), 0.25);
+  add_to_mean(memory_.entry(self_), wait_, leases, lease());
+  for (const auto& [node, partner] : partners_)
+    add_to_mean(memory_.entry(node), partner.load.wait_us * 1us, leases, lease());
   // A link that is only a little slower than the others is full too, but the job loses little by it.
   const Duration counted = 2 * kib_s_ >= usual_best_kib_s_ ? wait_ / 2 : wait_;
   const bool waits = wait_ >= lease() / kLeastWaitsInLease && counted >= kLateBy * usual_wait_;

@@ -154,7 +154,7 @@ Status begin_pool(Client& client, Rounds& rounds, Pool::Plan plan) {
   const std::uint64_t parking = Ledger::affordable_parking(client.attachment, shard_bytes, kinds * taken);
   Offer offer{tallies, has_tallies ? client.attachment.settings().tallies : 0,
               ParkingPlan::area_within(parking, client.attachment.memory().shape()),
-              bid_to_host(client.attachment)};
+              bid_to_host_counter(client.attachment)};
   if (const Status status = rounds.run(Combine::min, std::as_writable_bytes(std::span(&offer, 1)))) return status;
   plan.host = bidder_of(offer.bid);
   if (const Status status = create_segment_that_fits(client, rounds, kind, offer, plan)) return status;

@@ -140,6 +140,7 @@ struct NodeEntry {
   // The conductor wants the lanes to time their queues to that node, and they have (core/lane/queue_timer.h).
   std::atomic<bool> is_timed;
   TypicalWait queue_wait;
+  std::atomic<Duration> mean_wait;  // Of that node's messages, over some leases. Only for this one, and those timed.
   // For observers, as in NodeInfo.
   std::atomic<bool> is_slow;
   std::atomic<std::uint32_t> evictions, wait_us, usual_wait_us;
