@@ -565,6 +565,20 @@ TEST_P(Shedding, ALargeShardForSumsWaitsForItsCopyOnlyInAPool) {
   }
 }
 
+TEST_P(Shedding, InAPoolAnyShardWaitsForItsCopyIfAMoveWouldTakeLonger) {
+  for (const int lag : {kFarBehind, kFarBehind / 4}) {
+    if (lag != kFarBehind) job->finish(), segment = read_segment;
+    start_large();
+    set_pool_open(true);
+    bool has_waited = false;
+    job->on_placement = [&](const Placement& shard) { has_waited |= !shard.serves(); };
+    set_lag({n1}, lag);
+    EXPECT_EQ(work_for(24), 4U);
+    EXPECT_EQ(has_waited, lag == kFarBehind);
+    job->on_placement = [](const Placement&) {};
+  }
+}
+
 // ---- Where it goes ----
 
 TEST_P(Shedding, NothingMovesIfTheOthersLackRoom) {
