@@ -49,14 +49,20 @@ bool must_be_expelled(const Attachment& attachment, Duration waited) {
 }
 
 // The rank outlasts a pause as a collective does, since all ranks may be in the same plight, and have all the memory.
+// If the program has asked for deadlines, it has one try instead, with what is left of the failed call's.
 // Between two tries, another thread may end the pool or its watch.
-bool is_mark_heard(Client& client) {
+bool is_mark_heard(Client& client, Status failure) {
   constexpr Duration kTry = 2s;
   const Attachment& attachment = client.attachment;
+  const Settings& settings = attachment.settings();
+  const bool has_time_left =
+      settings.timeout_binds_tasks && failure != FERRY_ERR_UNREACHABLE && failure != FERRY_ERR_TIMEOUT;
+  const Duration patience = has_time_left ? std::max(settings.timeout - Deadline::spent(), kTry) : kTry;
   bool is_logged = false;
-  const auto announce = [&] { return client.pool->announce_mark(Timeout(kTry), is_logged); };
+  const auto announce = [&] { return client.pool->announce_mark(Timeout(patience), is_logged); };
   for (Duration waited = kTry; client.watch.record(announce) != FERRY_OK && !is_logged; waited += kTry) {
-    if (waited >= time_to_leave(attachment.settings()) || must_be_expelled(attachment, waited)) return false;
+    if (settings.timeout_binds_tasks || waited >= time_to_leave(settings) || must_be_expelled(attachment, waited))
+      return false;
     say_still_waiting(attachment, "a call has failed, and its pool cannot be told of that yet");
   }
   return true;
@@ -99,7 +105,7 @@ Status mark_rank(const char* call, Status failure) {
   the_client->watch.mark(call, failure);
   if (timeout_ends_task_call(the_client->attachment))
     add_to_report("set FERRY_GIVE_UP for tasks to wait longer than FERRY_TIMEOUT");
-  if (!is_mark_heard(*the_client)) end_unheard();
+  if (!is_mark_heard(*the_client, failure)) end_unheard();
   explain(FERRY_OK, "");  // A timeout on the way explains no later error.
   add_to_report("until its loop is over, that fails the open pool");
   add_to_report(kHowToUnwatch);

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Both agents of a job are paused for a few seconds, far less than FERRY_EXPEL, while its tasks get under a short FERRY_TIMEOUT.
+# Both agents of a job are paused for a few seconds, far less than FERRY_EXPEL, while its watched ranks get.
 # The pool fails, but the ranks and their memory stay. With CONTROL=1 the ranks are unwatched.
 # shellcheck source=tests/support/unheard_get.sh
 source "$(dirname "$0")/../support/unheard_get.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Two machines are cut off from each other and from their etcd, while their tasks get under a short FERRY_TIMEOUT.
+# Two machines are cut off from each other and from their etcd, while their watched ranks get.
 # The pool fails, but the ranks and their memory stay. With CONTROL=1 the ranks are unwatched.
 # shellcheck source=tests/support/unheard_get.sh
 source "$(dirname "$0")/../support/unheard_get.sh"
