@@ -11,7 +11,7 @@ of 4 to 10 s, with standard errors of 0.5 to 2.5. Those marked † had a host th
 ## All together
 
 `scripts/compare --quick`, three rounds by turns on a quiet host, with a new seed each. Thousands of operations a second. The peers ran in the rounds of the new code, which is `5aac5c9d` with the two other changes.
-It also has all else that came in between, such as the waits that leave MPI alone, but not yet packed inputs.
+It also has all else that came in between, such as the waits that leave MPI alone.
 
 | | `c20a036c` | Now | Over the best peer | Goal |
 |---|---|---|---|--:|
@@ -22,6 +22,8 @@ It also has all else that came in between, such as the waits that leave MPI alon
 | `libarmci` 4×8 | 285, 295, 303 | 315, 349, 353 | **1.49, 1.57, 1.60** | 1.4 |
 | With 200 µs of work | 174, 179, 187 | 185, 192, 195 | 1.29, 1.30, 1.24 | |
 | 16×16 | 142, 143, 142 | 148, 145, 152 | 1.05, 0.99, 1.08 | 1.2 |
+
+On another host `48956a8a` had 1.80 and 1.72 at 4×8, 1.40 and 1.43 with work, and 1.34 and 1.43 at 16×16. Halcyon was no quicker there, but MPICH was slower. A third round outlasted the time that we had given it, and left no figures.
 
 Blocking transfers between nodes, over the best peer: the median of those rounds, and the worst. The goal is 0.9.
 
