@@ -3,6 +3,9 @@
 **Problem.** The cipher took 15% of Halcyon's samples on Zen 3, and 30% of those of large transfers. Those processors have vector AES and vector carry-less multiplication, but no AVX-512, and OpenSSL and
 ipsec-mb have vector code only for AVX-512. [No library in Debian 12](winning-back.md#the-cipher) does better.
 
+**It was taken out again.** It gains Halcyon 4 or 5% and `libarmci` 11 to 15%, on one family of processors. For that, every user's traffic there would rest on cryptography that no library's readers have seen,
+and that CI runs in no whole job. `5aac5c9d` has the code. The way to this gain is a library that has it. The rest of this page is as it was written for that commit.
+
 **Outcome.** `net/tls/vaes_gcm.cpp` is the same AES-128-GCM for just those processors. It is about twice as quick, and its bytes are the same, so machines may differ.
 **The price** is 300 lines of cryptography that are ours to keep right. With AVX-512, without VAES, and in FIPS mode, nothing has changed.
 

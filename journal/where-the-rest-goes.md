@@ -5,6 +5,8 @@
 **Outcome.** That guess was wrong: most of the loss was calls of MPI. Three changes stayed: [a cipher for 256-bit vectors](vector-gcm.md), a task's sums through the lane, and gathered writes of 16 KiB.
 A claim's writes as one batch gained nothing. **`libarmci` at 4×8 now meets its goal, and the others are still missed.**
 
+**The cipher [did not stay](vector-gcm.md) after all,** and the figures below include its gain. [The manual](../docs/performance.md) has those without it.
+
 **How it was measured.** On virtual machines of 32 Zen 3 cores with emulated nodes, by `bench/engine-trial` of `e5bdf5b2` or its drafts. Percentages are [by lot within one run](cost-of-an-operation.md#how-it-was-measured)
 of 4 to 10 s, with standard errors of 0.5 to 2.5. Those marked † had a host that took half of the cores away, and errors of 2 to 7. Every run verified.
 

@@ -1,6 +1,6 @@
 # Nobody on the path between two machines can read or change what a job sends.
-add_executable(encryption_test cipher_test.cpp datagrams_test.cpp inquiry_test.cpp openssl_peer_test.cpp
-                               protection_test.cpp records_test.cpp riding_test.cpp tls_test.cpp)
+add_executable(encryption_test datagrams_test.cpp inquiry_test.cpp openssl_peer_test.cpp protection_test.cpp
+                               records_test.cpp riding_test.cpp tls_test.cpp)
 target_include_directories(encryption_test PRIVATE ..)
 target_link_libraries(encryption_test PRIVATE ferry_inspect ferry_store PkgConfig::ssl PkgConfig::crypto GTest::gtest_main)
 add_test(NAME encryption.parts COMMAND encryption_test --gtest_brief=1)

@@ -122,9 +122,7 @@ async def strict_policy(folder):
     strict = policy_of(folder, 3)
     bare = strict | {"LD_LIBRARY_PATH": ":".join(filter(None, [str(folder), os.environ.get("LD_LIBRARY_PATH")]))}
     assert "Encryption uses the AES-GCM of " in info_under(strict)
-    features = set(Path("/proc/cpuinfo").read_text().split())
-    is_own = {"vaes", "vpclmulqdq"} <= features and "avx512f" not in features
-    assert f"Encryption uses the AES-GCM of {'ferry itself' if is_own else 'OpenSSL'}" in info_under(bare)
+    assert "Encryption uses the AES-GCM of OpenSSL" in info_under(bare)
     stranger = Stranger(expects_tls=True)
     await stranger.listen()
 

@@ -152,5 +152,29 @@ TEST(OpensslPeer, ThatSharesNoGroupIsRefusedWithAReason) {
   EXPECT_EQ(end.channel.failure_to_secure(), "no suitable key share");
 }
 
+TEST(Cipher, BothLibrariesGiveTheSameBytesAndRefuseAChangedTag) {
+  Tls::prepare();
+  if (ipsec_mb_version().empty()) GTEST_SKIP() << "this build has no ipsec-mb";
+  const Cipher::Key key{std::byte{5}};
+  const Cipher::Nonce nonce{std::byte{9}};
+  for (const auto& [writes, reads] :
+       {std::pair(&make_openssl_cipher, &make_ipsec_mb_cipher), std::pair(&make_ipsec_mb_cipher, &make_openssl_cipher)})
+    for (std::size_t bytes = 1; bytes < 2000; ++bytes) {
+      const auto writer = writes(key, Cipher::Use::encrypt), reader = reads(key, Cipher::Use::decrypt);
+      const std::string text = numbers(bytes);
+      std::vector<std::byte> sealed(bytes), opened(bytes), tag(Cipher::kTagBytes);
+      writer->begin(nonce, bytes_of(bytes));
+      writer->update(sealed.data(), std::as_bytes(std::span(text)));
+      ASSERT_TRUE(writer->seal(tag.data()));
+      for (const bool is_intact : {true, false}) {
+        reader->begin(nonce, bytes_of(bytes));
+        reader->update(opened.data(), sealed);
+        ASSERT_EQ(reader->verify(tag.data()), is_intact);
+        ASSERT_EQ(text_of(opened), text);
+        tag[bytes % tag.size()] ^= std::byte{1};
+      }
+    }
+}
+
 }  // namespace
 }  // namespace ferry

@@ -98,7 +98,7 @@ TEST_F(Records, HaveCiphersThatTouchNoByteOutsideTheirBuffers) {
   auto* const pages = static_cast<std::byte*>(mmap(nullptr, 5 * page, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
   const MutableBytes plain(pages + page, page), sealed(pages + 3 * page, page);
   for (const MutableBytes open : {plain, sealed}) ASSERT_EQ(mprotect(open.data(), page, PROT_READ | PROT_WRITE), 0);
-  for (const auto make : {make_openssl_cipher, make_ipsec_mb_cipher, make_vaes_cipher}) {
+  for (const auto make : {make_openssl_cipher, make_ipsec_mb_cipher}) {
     const auto writes = make({}, Cipher::Use::encrypt), reads = make({}, Cipher::Use::decrypt);
     for (std::size_t bytes = 1; writes && bytes <= 2000; ++bytes)
       for (const std::size_t at : {std::size_t{0}, page - bytes}) {

@@ -43,8 +43,7 @@ foreach(target handshake own_sockets reception log)
   target_link_libraries(${target} PRIVATE core victim shell)
 endforeach()
 
-add_executable(records records.cpp ${tls}/records.cpp ${tls}/cipher.cpp ${tls}/tls.cpp ${tls}/vaes_gcm.cpp
-                       ${tls}/without_ipsec_mb.cpp)
+add_executable(records records.cpp ${tls}/records.cpp ${tls}/cipher.cpp ${tls}/tls.cpp ${tls}/without_ipsec_mb.cpp)
 target_link_libraries(records PRIVATE ${CMAKE_DL_LIBS})
 
 # These have a real file as the node's memory.

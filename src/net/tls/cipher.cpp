@@ -67,8 +67,7 @@ bool has_ordinary_aes() {
 
 bool is_slow_openssl() { return libssl::OpenSSL_version_num() < 0x30100000 && has_ordinary_aes(); }
 
-// These are asked for each key, since a rank's program may turn FIPS mode on at any time.
-bool uses_vaes() { return has_vaes_without_avx512() && has_ordinary_aes(); }
+// It is asked for each key, since a rank's program may turn FIPS mode on at any time.
 bool uses_ipsec_mb() { return is_slow_openssl() && !ipsec_mb_version().empty(); }
 
 }  // namespace
@@ -78,12 +77,10 @@ std::unique_ptr<Cipher> make_openssl_cipher(const Cipher::Key& key, Cipher::Use 
 }
 
 std::unique_ptr<Cipher> Cipher::make(const Key& key, Use use) {
-  if (uses_vaes()) return make_vaes_cipher(key, use);
   return (uses_ipsec_mb() ? make_ipsec_mb_cipher : make_openssl_cipher)(key, use);
 }
 
 std::string Cipher::source() {
-  if (uses_vaes()) return "ferry itself, for vector AES without AVX-512";
   if (uses_ipsec_mb()) return "ipsec-mb " + ipsec_mb_version();
   std::string openssl = libssl::OpenSSL_version(OPENSSL_VERSION);
 #ifdef __x86_64__

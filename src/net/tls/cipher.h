@@ -1,6 +1,5 @@
-// AES-128-GCM under one key, for one direction of a connection. It comes from OpenSSL, unless that leaves the
-// processor's vector AES unused: then from Intel's ipsec-mb with AVX-512, and from vaes_gcm.cpp without. All give the
-// same bytes, so machines may differ.
+// AES-128-GCM under one key, for one direction of a connection. It comes from OpenSSL, or from Intel's ipsec-mb where
+// OpenSSL is too old to use the processor's vector AES. Both give the same bytes, so machines may differ.
 #pragma once
 
 #include <array>
@@ -20,7 +19,7 @@ class Cipher {
 
   // Both need libssl::load. The first throws std::runtime_error or std::bad_alloc.
   static std::unique_ptr<Cipher> make(const Key& key, Use use);
-  static std::string source();  // Whose code `make` uses.
+  static std::string source();  // The library that `make` uses, and its version.
 
   virtual ~Cipher() = default;
 
@@ -32,13 +31,10 @@ class Cipher {
   [[nodiscard]] virtual bool verify(const std::byte* tag) = 0;
 };
 
-// The three that `make` chooses among. The second is null, and has no version, without that library. The third is null
-// on a processor without VAES.
+// The two that `make` chooses between. The second is null, and has no version, without that library.
 std::unique_ptr<Cipher> make_openssl_cipher(const Cipher::Key& key, Cipher::Use use);
 std::unique_ptr<Cipher> make_ipsec_mb_cipher(const Cipher::Key& key, Cipher::Use use);
-std::unique_ptr<Cipher> make_vaes_cipher(const Cipher::Key& key, Cipher::Use use);
 std::string ipsec_mb_version();
-bool has_vaes_without_avx512();
 
 using TrafficSecret = std::array<std::byte, 32>;
 
