@@ -3,8 +3,6 @@
 #include <set>
 #include <utility>
 
-#include "base/debug/trial.h"
-
 namespace ferry {
 namespace {
 
@@ -59,7 +57,7 @@ void Lateness::poll(Instant now) {
     add_to_mean(memory_.entry(node), partner.load.wait_us * 1us, leases, lease());
   // A link that is only a little slower than the others is full too, but the job loses little by it.
   const Duration counted = 2 * kib_s_ >= usual_best_kib_s_ ? wait_ / 2 : wait_;
-  const bool waits = wait_ >= lease() / kLeastWaitsInLease && counted >= (in_trial(4) ? 2.5 : kLateBy) * usual_wait_;
+  const bool waits = wait_ >= lease() / kLeastWaitsInLease && counted >= kLateBy * usual_wait_;
   const bool is_late = waits && !is_hot() && now >= allocates_until_ && !heap_.is_taking();
   if (!is_late) {
     debt_ = std::max(0.0, debt_ - leases * (debt_ + 2 * kLeastWeight));
@@ -146,7 +144,7 @@ bool Lateness::is_repairing() const {
 
 bool Lateness::is_far_quicker(NodeId partner) const {
   const auto found = partners_.find(partner);
-  return found != partners_.end() && found->second.load.wait_us * 1us * (in_trial(4) ? 2.5 : kLateBy) <= wait();
+  return found != partners_.end() && found->second.load.wait_us * 1us * kLateBy <= wait();
 }
 
 // A node of few ranks has few partners, so each also speaks for the other nodes of its machine.

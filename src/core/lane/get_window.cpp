@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/debug/check.h"
-#include "base/debug/trial.h"
 
 namespace ferry {
 
@@ -47,11 +46,6 @@ void GetWindow::leave(std::uint32_t local_rank, std::size_t bytes) {
 }
 
 void GetWindow::on_answer(std::uint32_t local_rank, std::size_t bytes, bool is_late) {
-  static thread_local std::uint16_t lately = 0;
-  lately = lately << 1 | is_late;
-  if (in_trial(0)) is_late = is_late && __builtin_popcount(lately) >= 13;
-  size_ = std::min<std::size_t>(size_, 6 << 20);
-  if (in_trial(1)) size_ = 6 << 20;
   askers_[local_rank].was_late = is_late;
   if (is_late) {
     is_doubling_ = false;

@@ -12,7 +12,6 @@ inline std::uint64_t bid_to_host(const Attachment& attachment) {
 }
 // For a pool's counter, a later rank wins if its holders are far quicker.
 inline std::uint64_t bid_to_host_counter(const Attachment& attachment) {
-  if (std::getenv("TRIAL_FIRST") != nullptr) return bid_to_host(attachment);
   constexpr std::uint64_t kAboveAnySlowness = 64;
   const Rank me = attachment.rank();
   return raw(me) + kMaxRanks * (attachment.lost_shard_of(me)

@@ -4,7 +4,6 @@
 #include <algorithm>
 
 #include "base/config/settings.h"
-#include "base/debug/trial.h"
 
 namespace ferry {
 
@@ -18,7 +17,7 @@ class Lateness {
     if (at_least > median_) median_ = std::min(median_ + median_ / kSteps, most_);
     if (at_most < median_) median_ = std::max(median_ - median_ / kSteps, least_ / 4);
   }
-  Duration limit() const { return in_trial(2) ? std::clamp(3 * median_ / 2, least_ / 2, most_) : std::clamp(3 * median_, least_, most_); }
+  Duration limit() const { return std::clamp(3 * median_, least_, most_); }
 
  private:
   static constexpr int kSteps = 16;

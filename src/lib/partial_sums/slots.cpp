@@ -3,8 +3,6 @@
 #include <map>
 #include <thread>
 
-#include "base/debug/trial.h"
-
 namespace ferry {
 namespace {
 
@@ -132,7 +130,7 @@ PartialSums::Heat PartialSums::sight(std::uint64_t hash) {
   }
   if (count < kMostSightings) entry.store(old + 1, std::memory_order_relaxed);
   if (count + 1 + is_early < kHotAt) return Heat::cold;
-  return is_early || in_trial(3) ? Heat::hot_at_once : count == kMostSightings ? Heat::very_hot : Heat::hot;
+  return is_early ? Heat::hot_at_once : count == kMostSightings ? Heat::very_hot : Heat::hot;
 }
 
 std::optional<std::uint32_t> PartialSums::known_way(std::uint32_t set, SlotKey key) const {
