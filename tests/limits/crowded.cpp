@@ -1,5 +1,6 @@
 // crowded SCENE: a rank on a machine that is short of memory. The machine is a control group of 1 GiB that the test has
 // made up, and whose slack is 96 MiB. Rank 0 prints "the scene is over" if all is as the scene expects.
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -326,6 +327,15 @@ void take_the_place_of_a_large_cache() {
     warm_up();
     void* buffer;
     OK(ferry_buffer_alloc(400 * MiB, &buffer));
+    OK(ferry_buffer_free(buffer));
+    warm_up();
+    OK(ferry_buffer_alloc(200 * MiB, &buffer));
+    for (std::size_t i = 0; cached() < 300 * MiB; ++i) read(i % kBlocks), read(i % kBlocks), REQUIRE(i < 100 * kBlocks);
+    *static_cast<char*>(buffer) = 1;
+    const pid_t child = fork();
+    if (child == 0) _exit(*static_cast<char*>(buffer) - 1);  // It dies if it has got no copy.
+    int status = -1;
+    REQUIRE(waitpid(child, &status, 0) == child && status == 0);
     OK(ferry_buffer_free(buffer));
     warm_up();
   }

@@ -40,7 +40,7 @@ Buffers::Buffers(const Attachment& attachment)
       bytes_(attachment.memory().shape().buffer_bytes),
       window_(file_, raw(place_), bytes_, AddressRange::Access::write),
       free_(0, bytes_),
-      shared_(window_.base(), bytes_) {
+      shared_(memory_, window_.base(), bytes_) {
   // Those that an earlier process of this rank has left.
   if (attachment.incarnation() != 0) fallocate(file_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, raw(place_), bytes_);
   const std::lock_guard lock(left_over().mutex);

@@ -10,6 +10,7 @@
 #include <tuple>
 #include <utility>
 
+#include "memory/node/cache.h"
 #include "memory/pages/pages.h"
 #include "memory/pages/remap.h"
 
@@ -88,8 +89,9 @@ class HeldSignals {
 }  // namespace
 
 // With calloc, only the part of the table that is used takes memory.
-SharedBuffers::SharedBuffers(std::byte* window, std::size_t bytes)
-    : owner_(static_cast<pid_t*>(map_private(kPageBytes)), [](pid_t* page) { munmap(page, kPageBytes); }),
+SharedBuffers::SharedBuffers(const NodeMemory& memory, std::byte* window, std::size_t bytes)
+    : memory_(memory),
+      owner_(static_cast<pid_t*>(map_private(kPageBytes)), [](pid_t* page) { munmap(page, kPageBytes); }),
       window_(window),
       lengths_(static_cast<std::uint32_t*>(std::calloc(bytes / kPageBytes + 1, sizeof(std::uint32_t))), std::free) {
   if (!owner_ || !lengths_) throw std::bad_alloc();
@@ -132,10 +134,12 @@ void SharedBuffers::make_private(std::byte* start, std::size_t bytes) {
   unlist(start);
 }
 
+// Shrinking the cache may take a lock. So that is left to the agent, as for the memory of any other program.
 void SharedBuffers::copy_all() const {
   std::size_t total = 0;
   for_each([&](std::byte*, std::size_t bytes) { total += bytes; });
-  if (total == 0 || forks_under_way > kDeepestFork || !can_spare(total)) return;
+  if (total == 0 || forks_under_way > kDeepestFork) return;
+  if (!can_spare(total) && total > spare_memory(Cache(memory_, {}).bytes())) return;
   Copies& copies = innermost_copies();
   copies.room = bytes_ever_used_ / kPageBytes;  // Other threads may list more meanwhile.
   copies.first = static_cast<Copy*>(map_private(copies.room * sizeof(Copy)));

@@ -14,10 +14,12 @@
 
 namespace ferry {
 
+class NodeMemory;
+
 // A process has one at a time. Its owner makes one call at a time.
 class SharedBuffers {
  public:
-  SharedBuffers(std::byte* window, std::size_t bytes);
+  SharedBuffers(const NodeMemory& memory, std::byte* window, std::size_t bytes);
   ~SharedBuffers();
 
   void list(std::byte* start, std::size_t bytes);
@@ -35,6 +37,7 @@ class SharedBuffers {
   void for_each(Visit visit) const;
   void copy_all() const;
 
+  const NodeMemory& memory_;
   // Only that process has the shared pages. A child, which may have the same number in another namespace, reads 0.
   const std::unique_ptr<pid_t, void (*)(pid_t*)> owner_;
   std::byte* const window_;
