@@ -135,6 +135,13 @@ A page tells what was known when it was written. [The architecture](../docs/inte
 | [eviction-review](eviction-review.md) | Trying to break eviction |
 | [guesses](guesses.md) | Gets that carry a fingerprint of a kept copy |
 | [parking-review](parking-review.md) | Trying to break parking, and a gap in the history check |
+| [held-back-writes-review](held-back-writes-review.md) | A second reading of the writes that are held back for a slow link |
+| [round-trips-of-a-claim](round-trips-of-a-claim.md) | What real machines showed: no room for parking, sums that waited for a slot, and the counter's place |
+| [bytes-of-an-operation](bytes-of-an-operation.md) | Where the bytes of an operation go, and a cache that uses spare memory |
+| [precision](precision.md) | A precision for read-only data |
+| [allocation](allocation.md) | What allocating and freeing cost, and what of Halcyon's phases is ferry's |
+| [vector-gcm](vector-gcm.md) | An AES-GCM of our own, what it gained, and why it did not stay |
+| [where-the-rest-goes](where-the-rest-goes.md) | The loss at 16×16, a claim's writes as one batch, and the roofline of each miss |
 | [shards-review](shards-review.md) | Trying to break the further shards |
 | [after-a-loss](after-a-loss.md) | Where a loss's stall goes, and what gets wait for |
 | [slow-machines](slow-machines.md) | Telling a slow link from a busy one, and shedding its roles |
@@ -164,3 +171,4 @@ A page tells what was known when it was written. [The architecture](../docs/inte
 | [bugs](bugs/README.md) | One page for each bug since `fb4f3ef`, mended or open |
 | [what-correctness-cost](what-correctness-cost.md) | The stalls and rates before and after those fixes |
 | [mended-before-6bee394d](mended-before-6bee394d.md) | Those fixes as users saw them |
+| [reading-of-changed-tests](reading-of-changed-tests.md) | A reading of the tests and promises that changed |

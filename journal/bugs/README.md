@@ -25,7 +25,6 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: ranks that run ahead keep their room in a pool](late_thread_finds_pool_without_room.md)
 - [Open: lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
 - [Open: a long collective keeps 4 MiB for each rank](long_collective_keeps_its_room.md)
-- [Open: an MPI operator that calls ferry hangs a wait](mpi_callback_deadlocks_in_wait.md)
 - [Open: a long put with an odd end waits for an overfull mirror](odd_row_waits_for_overfull_mirror.md)
 - [Open: an outage of the log and a crash stop the fences of healthy memory](outage_and_crash_stop_healthy_fences.md)
 - [Open: Python's writes, gathers, fences and collectives hear Ctrl-C only when they return](python_calls_miss_ctrl_c.md)
@@ -180,6 +179,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [When no rank survived, a slow launcher lost etcd before it heard of that](etcd_leaves_before_last_death_is_heard.md)
 - [An etcd that had gone back passed for one that cannot have](etcd_proves_too_much.md)
 - [A job that grew into other zones kept its log in the first](etcd_stays_in_first_zone.md)
+- [An eviction made the log leave etcd for good](eviction_moves_log_out_of_etcd.md)
 - [A rank that was frozen until its expulsion read old sealed bytes](expelled_frozen_rank_reads_sealed_bytes.md)
 - [A warned machine that was expelled exited with 0](expelled_leaver_exits_0.md)
 - [An export to `link/../x` went to another folder](export_goes_up_before_link.md)
@@ -203,6 +203,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Under mpirun, an agent ended in a long cut if its ranks and the filter of their errors had](filter_ends_agent_in_cut.md)
 - [Survivors got different statuses from `ferry_finalize`](finalize_differs_on_inexact_sum.md)
 - [ferry_finalize dropped an unfinished get from another node](finalize_drops_far_get.md)
+- [A get under a firm seal passed its cache by](firm_get_misses_cache.md)
 - [A firm seal could not end after the crash of a node without live ranks](firm_seal_outlasts_rankless_crash.md)
 - [A job whose log was silent at its first entry point had no heirs](first_entry_in_outage_leaves_no_heirs.md)
 - [A job's first fence could wait for a sixteenth of a lease](first_fence_waits_for_a_tick.md)
@@ -373,6 +374,8 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A long pause of a last holder lost its data](long_pause_of_last_holder_loses_data.md)
 - [A long put could tear a misaligned element](long_put_tears_misaligned_element.md)
 - [A long task could forget that it had differed from its last run](long_task_forgets_that_it_differed.md)
+- [A fence gave `FERRY_OK` for a lost write, while another call held the news](loss_held_by_a_refused_call.md)
+- [A link that still lost packets got its copies back](lossy_link_returns_too_soon.md)
 - [An argument in lost memory took one rank out of a Python collective alone](lost_argument_leaves_ranks_behind.md)
 - [A failed allocation turned some lost blocks into a lost segment](lost_blocks_without_heap.md)
 - [A group that lay in lost memory took one rank out of a Python `alloc` alone](lost_group_leaves_ranks_behind.md)
@@ -398,6 +401,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A mended node was judged by an old reading, and by its references' full links](mended_node_tests_badly.md)
 - [Merging rounded an exact sum that stayed in its range](merge_takes_exact_sum_out_of_range.md)
 - [A merge into a node without memory never ended](merge_without_memory_hangs.md)
+- [A mild spell cost a shard, and a link of half the speed was slow by chance](mild_spells_move_shards.md)
 - [Both copies stayed on one machine](mirror_stays_on_own_machine.md)
 - [A missed save was deleted in three more ways](missed_save_is_deleted_in_other_ways.md)
 - [A missed save with a lower number was deleted](missed_save_with_lower_number_is_deleted.md)
@@ -406,6 +410,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A move gave up a healthy mirror for a dead node](move_lands_on_dead_node.md)
 - [Nobody said that the log had moved](move_of_log_goes_untold.md)
 - [Two moves were begun and withdrawn for ever](moves_are_withdrawn_for_ever.md)
+- [An MPI operator that called ferry hung a wait](mpi_callback_deadlocks_in_wait.md)
 - [Under MPI, the job ended with its first agent](mpi_job_ends_with_first_agent.md)
 - [A job without a launcher was let in though it would run out of descriptors](mpi_job_outgrows_descriptors.md)
 - [An MPI job applied bytes that a relay had changed](mpi_job_takes_changed_traffic.md)
@@ -707,6 +712,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [Each use of a slow folder waited a lease for a machine that was dead](slow_folder_waits_anew_for_the_dead.md)
 - [A slow link hid that it damaged every large message](slow_link_hides_damage.md)
 - [A slow mirror never shed](slow_mirror_never_sheds.md)
+- [A slow node flooded its own link, and then took healthy nodes' shards](slow_node_floods_its_own_link.md)
 - [A node on a slow link shed late, or not at all](slow_node_sheds_late.md)
 - [A launcher that was noting a move of the log missed its warning](slow_note_of_move_hides_warning.md)
 - [With a slow store, a blackout expelled a healthy node](slow_store_hides_blackout.md)
@@ -731,6 +737,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A stopped rank blocked other bytes](stopped_rank_blocks_other_bytes.md)
 - [A rank that was stopped in a scatter held up its target's whole part](stopped_scatter_freezes_whole_part.md)
 - [A rank's own write landed on top of its later stores](store_lost_after_own_write.md)
+- [Strain kept a node with a stuck lane in its job for ever](strain_excuses_stuck_lane.md)
 - [Stranger forges log in etcd](stranger_forges_log_in_etcd.md)
 - [A `tail -f`, or a module that the job had written, kept a newcomer out](stranger_keeps_newcomer_out.md)
 - [A stranger on the path changes data](stranger_on_path_changes_data.md)
