@@ -11,7 +11,7 @@ Restored. Of the 74, 71 then passed and three did not show their bug. Two of tho
 
 | What | Why it is not restored |
 |---|---|
-| A watched task's call to a silent target fails after `FERRY_TIMEOUT` | It no longer does if the rank's own node reaches nobody. The release passes `open.unheard_call_outlasts_timeout`. It also promised that the pool fails though that rank dies, and [both cannot hold](bugs/pool_ends_well_with_wrong_shared_value.md#ending-the-rank-only-once-it-is-lost). The manual's page on faults now names the exception, and N25 no longer describes the rule before |
+| A watched task's call to a silent target fails after `FERRY_TIMEOUT` | It no longer does if the rank's own node reaches nobody. The release gave the error in time, and kept the job. Now the error is late or, with only `FERRY_TIMEOUT` set, the rank ends. So a short pause of all nodes can lose fenced memory, as at `c20a036c`. The release also promised that the pool fails though that rank dies, and [both cannot hold](bugs/pool_ends_well_with_wrong_shared_value.md#ending-the-rank-only-once-it-is-lost). The manual's page on faults now names the exception |
 | P122: mirrors return when "the agent is new" | The release said that of dealt mirrors, and demanded the opposite of a lossy link that is shed. Both are one mechanism now, and cannot both hold. `ANewAgentGetsTheCopiesOfItsNode` is unchanged, and still shows a return once the link is well |
 | The check fails a job for any early `TASK` | It has since excused a pool that spares its last ranks. `given-back` is cut out of that excuse, so it is stricter than `c20a036c`. But it is printed only, and the release would have failed the job |
 
@@ -20,7 +20,7 @@ Restored. Of the 74, 71 then passed and three did not show their bug. Two of tho
 | What | Verdict |
 |---|---|
 | `mpi_callback_deadlocks_in_wait` | Stricter: it checks the sum too. Its limit only tells a hang, and a hang has no end |
-| `short_pause_ends_watched_job` | Stricter: both ranks must live, the words be there, and the pool fail |
+| `short_pause_ends_watched_job` | Open, and as at `c20a036c`. For some time it was a story. `pause_spares_watched_job` and `blackout_spares_watched_job` demand more of the outcome, but set `FERRY_GIVE_UP` and get without a task, so they do not replace it |
 | `finished_tasks_run_again_without_heap` | Stricter: a thousand refusals for one |
 | `swapped_folder_hides_what_was_read` | It demands the refusal, in three layouts. The sleep of 50 ms puts the swap beyond the tick in which the process began, and load only lengthens it. A swap within that tick goes unnoticed, as any change does |
 | Tests that take a member's disk | As strict: they want a member that stays dead. The member that starts again has a test of its own |
@@ -30,7 +30,7 @@ Restored. Of the 74, 71 then passed and three did not show their bug. Two of tho
 | `check_reported` | Stricter: an excuse is gone |
 | `death_after_parking` | Aimed better. It no longer silences the likely mirror of the counter, with which nothing was parked |
 | `model/parking.pml` | More behaviours. Its assertion passes over parts that a repeat has sent elsewhere, which the model could not do before |
-| The test of both ciphers | Its successor has more lengths, cuts and changed bits |
+| The tests of the ciphers | As at `c20a036c` again |
 | `PackedRepair.IsForNoOtherSegment`, and the costs of serial sums | They now give no quantum, since one declares a precision. The limits are the same |
 | `Ping.health` | The protocol is 0x2a, and the release's 0x26 |
 
