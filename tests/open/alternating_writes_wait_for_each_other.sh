@@ -4,6 +4,7 @@
 # Cause: the two lie in different shards, and only the rank's wait keeps their order (PieceWriter::wait_for_other_shards).
 # Fix: let a write name the one in the other shard that it follows, or move only a pool's outputs apart (journal/shards-review.md).
 # CONTROL=1: both segments are default.
+# That is 58 us a pair, where it was 1.5 with one shard for both.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"

@@ -3,6 +3,7 @@
 # FERRY_ERR_UNREACHABLE, though all nodes are healthy. With CONTROL=1 the machine has room.
 # Cause: the pieces of such a get must agree where they meet, and only a copy of the row ensures that.
 # See journal/bugs/odd_row_without_copy_cannot_be_read.md.
+# A row of over 64 MiB gets no copy even where there is room.
 # shellcheck source=tests/support/full_group.sh
 source "$(dirname "$0")/../support/full_group.sh"
 in_own_namespaces "$@"

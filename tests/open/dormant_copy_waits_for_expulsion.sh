@@ -3,6 +3,8 @@
 # whole copy, but answers no get until the other is expelled. Breaks "the others carry on after about one lease".
 # Cause: a node that serves alone needs no lease from the dormant copy's node, so nothing short of its expulsion stops it (Placement::successor).
 # Fix: perhaps a takeover that the view store grants; see the journal. With the argument `control`, there is no first pause.
+# The same wait can follow an eviction that finds no host, if the quick holder falls silent before the slow one has
+# rejoined.
 dir=$(mktemp -d); trap 'rm -rf "$dir"' EXIT; cd "$dir" || exit 2
 cat >test.c <<'END'
 #include <fcntl.h>

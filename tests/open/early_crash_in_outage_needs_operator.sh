@@ -2,6 +2,9 @@
 # The etcd of --etcd is down for more than half of FERRY_EXPEL, and one of two machines loses power early on. etcd comes
 # back whole, but the survivor waits until it is told `ferry drain --gone`. (CONTROL=1: etcd stays up.)
 # Cause: it would see the same if the other machine had expelled it and gone on, and etcd had then been restored.
+# So it is whenever half of the machines die while the rest are paused or lack the store for half of FERRY_EXPEL. If
+# most die, a lease is enough. An election counts as such a time if --etcd names too few of the members, or their
+# /metrics are hidden.
 # shellcheck source=tests/support/word_job.sh
 source "$(dirname "$0")/../support/word_job.sh"
 in_own_namespaces "$@"

@@ -2,6 +2,7 @@
 # At each TCP port of a job, one caller takes its time over the handshake, as a member does that is far away. Others at
 # its address open more connections than the port keeps, and it is pushed out: only a proof in the first packet would tell
 # them apart. With CONTROL=1 they have another address.
+# A flood from about as many addresses as the port keeps callers does the same.
 # shellcheck source=tests/support/fleet.sh
 source "$(dirname "$0")/../support/fleet.sh"
 in_own_namespaces "$@"

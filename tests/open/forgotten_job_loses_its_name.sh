@@ -1,6 +1,7 @@
 #!/bin/bash
 # A job's only launcher is suspended while its folder is emptied. Nothing tells a new machine of that job, so it begins
 # a second one of the same name. With CONTROL=1 the folder stays as it is.
+# So it is if all of a job's launchers cannot reach the store.
 source "$(dirname "$0")/../support/fleet.sh"
 in_own_namespaces "$@"
 compile steps

@@ -3,6 +3,8 @@
 # of it. Breaks "Healthy memory carries on": errors are for unreachable targets.
 # Cause: the write waits for its second copy, and a rank's gets of a part follow its writes to that part.
 # Fix: none that keeps their order. With the argument `control`, nothing is put.
+# Gets also wait if a rank fails during the pause and the memory is the paused node's, or if a write to their bytes was
+# under way.
 dir=$(mktemp -d); trap 'rm -rf "$dir"' EXIT; cd "$dir" || exit 2
 cat >test.c <<'END'
 #include <ferry.h>

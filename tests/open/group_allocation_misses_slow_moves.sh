@@ -3,6 +3,7 @@
 # that sends them gives FERRY_ERR_NO_MEMORY meanwhile. Here a drain has taken them away; a slow node's copies go back by the same rule.
 # With CONTROL=1 the group has all ranks, and waits.
 # Cause: a rank sees the progress only of the copies that its own node sends. See journal/bugs/group_allocation_misses_slow_moves.md.
+# It takes moves that last for over FERRY_TIMEOUT.
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
 cat >test.c <<'END'

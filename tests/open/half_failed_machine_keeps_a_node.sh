@@ -2,6 +2,7 @@
 # One of three machines, of eight nodes each, stops receiving large packets. In about one job of fifteen, one of its nodes is
 # still in the job after nearly three times FERRY_EXPEL, and collectives wait for it. The cause is not known.
 # With CONTROL=1 the same ranks are in one node a machine.
+# It has been seen on machines that were short of cores.
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
 machines 3

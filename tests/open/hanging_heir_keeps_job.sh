@@ -2,6 +2,7 @@
 # Both ranks are killed, and their heirs hang. The job still runs after five times FERRY_GIVE_UP. With CONTROL=1 they exit.
 # Cause: nothing limits an heir's time, since one that hangs looks like one that is slow to save the only copy.
 # See journal/bugs/waiting_heir_keeps_job.md.
+# An heir that polls by anything but gets and ferry_wait_until, or ignores their errors, keeps the job too.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"

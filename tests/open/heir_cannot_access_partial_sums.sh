@@ -2,6 +2,7 @@
 # Each of two ranks adds 21 to a word in an accumulate-only phase, and both are killed after a barrier. The heirs' accesses give
 # FERRY_ERR_STATE. With CONTROL=1 the phase has no partial sums.
 # Cause: only gets add the partial sums. See journal/bugs/partial_sums_out_of_reach.md.
+# An open pool's output is such a segment. Gets fail too if the last rank died just as the partial sums were freed.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"

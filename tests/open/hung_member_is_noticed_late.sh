@@ -1,6 +1,7 @@
 #!/bin/bash
 # One of three members of the job's etcd hangs while its node works. For a minute the log stays there, so the crash
 # of another machine then stops the job. With CONTROL=1 no member hangs.
+# A failover moves the log sooner. `ferry status` says that another crash would stop the job.
 # shellcheck source=tests/support/fleet.sh
 source "$(dirname "$0")/../support/fleet.sh"
 in_own_namespaces "$@"

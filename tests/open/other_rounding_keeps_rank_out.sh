@@ -2,6 +2,8 @@
 # One of the first ranks rounds the last bit of a C program's state differently. No rank passes the entry point. A newcomer would fail
 # alone, as would one in Python whose eigenvector has the other sign. With CONTROL=1 all round alike.
 # Cause: the state is constant and has no types, and the program may hold more that it has computed from it.
+# In C and Fortran any bit of the state counts. In Python, so do a residual, an eigenvector's sign, and an argument of a
+# global array's call. A newcomer then fails alone; if the first ranks differ, all get an error.
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
 cat >test.c <<'END'

@@ -2,6 +2,8 @@
 # Without a launcher or mpirun, node 0's rank dies and the job goes on. Later the others lose power, which ends the job.
 # Node 0's agent stays until it is killed, and says so.
 # Cause: it sees just what it would in a long cut, after which the job would need the log that it keeps.
+# So does one with last copies. It does not happen under `ferry run`, nor under an Open MPI that reads the ranks'
+# errors.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"

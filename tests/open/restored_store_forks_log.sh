@@ -2,6 +2,8 @@
 # Two machines of three are paused while machine 0 appends. That is paused in turn, the etcd of --etcd is restored from a
 # backup, and the two append. Both sides have acted on histories that differ, so when they meet, the job ends, though
 # nothing has crashed. With CONTROL=1 etcd comes back with its own disk.
+# It takes a failover or an expulsion that lands in the place of lost events, or a machine with memory that acts on what
+# has. The job ends with a message.
 # shellcheck source=tests/support/word_job.sh
 source "$(dirname "$0")/../support/word_job.sh"
 in_own_namespaces "$@"

@@ -8,6 +8,7 @@
 # Cause: a silence ends only with an answer. A silent node is called eight times in a lease, and a path that was blocked by a
 # half-failure opens only once a stalled connection has sent again, or has timed out and been replaced.
 # Might mend it: call more often, and try a blocked path over a new connection as well. Some respite will always be too short.
+# Too short is under an eighth of a lease after a cut, or a lease or two after a half-failure.
 work=$(mktemp -d) && cd "$work" || exit 2
 trap 'rm -rf "$work"' EXIT
 cat >put.c <<'C'
