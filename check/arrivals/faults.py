@@ -1,14 +1,17 @@
 """Losses, and the arrivals that make up for them. None may lose data, and all ranks must be back after each."""
 
+import json
 import time
 from collections.abc import Callable
 from itertools import product
 
-from rig.network import End
+from rig.network import End, Link
+from rig.processes import wait_until
 
 from .fleet import EXPEL, LEASE, Fleet
 
 MOST_RESTARTS = 3  # Of a rank on its node.
+SLOW_MBIT = 5
 STAGES = ["init", "catch_up", "trespass", "admit", "begin"]
 
 
@@ -187,15 +190,49 @@ def replace_all(fleet: Fleet) -> None:
     brake.unlink()
 
 
-def lose_zone(fleet: Fleet) -> None:
-    if fleet.shape.zones == 1:
-        raise NoVictim
+def _take_zone(fleet: Fleet) -> list[int]:
     zone = fleet.random.randrange(fleet.shape.zones)
     numbers = [number for number in fleet.present if number % fleet.shape.zones == zone]
     _take(fleet, numbers, fleet.random.choice(["cut", "cut", "kill"]))
+    return numbers
+
+
+def lose_zone(fleet: Fleet) -> None:
+    if fleet.shape.zones == 1:
+        raise NoVictim
+    numbers = _take_zone(fleet)
     if fleet.random.random() < 0.5:
         fleet.await_steps(_others(fleet, *numbers))
     fleet.arrive(numbers)
+
+
+def _beside_eviction(fleet: Fleet, fault: Callable[[Fleet], None]) -> None:
+    """The fault comes once a machine with a slow link has lost a shard for it, and may strike that machine too."""
+    place = fleet.places[fleet.random.choice(fleet.present)]
+    asked = next(fleet.places[number] for number in fleet.present if fleet.places[number] != place)
+
+    def has_evicted() -> bool:
+        status = json.loads(fleet.ask(asked, "status", "--json") or "{}")
+        return any(node.get("slow", {}).get("evictions") for node in status.get("nodes", ()))
+
+    fleet.network.cap(place, Link(SLOW_MBIT, queue_bytes=128 << 10, burst_kib=64))
+    try:
+        fleet.log(note="eviction", came=wait_until(has_evicted, 2 * EXPEL, every=0.2))
+        fault(fleet)
+        time.sleep(EXPEL)  # No step need end meanwhile: that machine's own ranks send all their bytes on its link.
+    finally:
+        fleet.network.cap(place, fleet.setup.links[place])
+
+
+def replace_beside_eviction(fleet: Fleet) -> None:
+    """A machine that is warned may not leave until the link mends (tests/open/drain_copies_through_slow_link.sh)."""
+    _beside_eviction(fleet, fleet.random.choice([replace_cut, replace_killed, restart_node]))
+
+
+def lose_zone_beside_eviction(fleet: Fleet) -> None:
+    if fleet.shape.zones == 1:
+        raise NoVictim
+    _beside_eviction(fleet, lambda fleet: fleet.arrive(_take_zone(fleet)))
 
 
 # How often each is drawn.
@@ -215,4 +252,5 @@ WEIGHTS: dict[Callable[[Fleet], None], float] = {
     replace_all: 0.7,
     lose_zone: 6,
 }
-BY_NAME = {fault.__name__: fault for fault in WEIGHTS}
+NEVER_DRAWN = [replace_beside_eviction, lose_zone_beside_eviction]  # That would change what every seed means.
+BY_NAME = {fault.__name__: fault for fault in [*WEIGHTS, *NEVER_DRAWN]}

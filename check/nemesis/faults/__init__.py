@@ -162,6 +162,7 @@ NEVER_DRAWN += [storms.crash_two_in_storm, storms.power_off_in_storm]
 NEVER_DRAWN += [stale.echo_into_cut, stale.hold_packets, stale.restore_old_etcd, stale.restore_old_folder]
 # Drawing these would change what every seed means.
 NEVER_DRAWN += [aimed.death_after_parking]
+NEVER_DRAWN += [uneven.saves_beside_eviction, uneven.drains_beside_eviction, uneven.pools_beside_eviction]
 UNEVEN = [uneven.trouble_with_uneven_links, uneven.trouble_with_starved_machine, uneven.trouble_with_slow_link]
 BY_NAME = {
     fault.__name__: fault

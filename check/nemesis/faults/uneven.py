@@ -4,11 +4,13 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
+from functools import partial
 from signal import SIGCONT, SIGSTOP
 
 from rig.processes import wait_until
 
 from ..nemesis import Nemesis
+from . import aimed, drains
 from .passing import any_node, send, shuffled_machines
 from .repairing import SecondFault
 
@@ -82,14 +84,19 @@ def _strike_in_move(
     second.await_end()
 
 
+def _quick_machine(n: Nemesis) -> int:
+    return min(shuffled_machines(n), key=lambda machine: n.cluster.nodes_on(machine)[0] in n.vacating | set(n.slow))
+
+
+def _sheds(n: Nemesis, machine: int) -> bool:
+    n.note_shards()
+    return any(n.evictions.get(node, 0) > 0 for node in n.cluster.nodes_on(machine))
+
+
 def _trouble_in_shedding(n: Nemesis, kind: str, its_link: float, stops: float, other_links: float = 2) -> None:
-    slow = min(shuffled_machines(n), key=lambda machine: n.cluster.nodes_on(machine)[0] in n.vacating | set(n.slow))
-
-    def sheds() -> bool:
-        n.note_shards()
-        return any(n.evictions.get(node, 0) > 0 for node in n.cluster.nodes_on(slow))
-
-    _strike_in_move(n, f"shedding_by_{kind}", slow, _uneven(n, kind, slow, its_link, other_links, stops), sheds)
+    slow = _quick_machine(n)
+    trouble = _uneven(n, kind, slow, its_link, other_links, stops)
+    _strike_in_move(n, f"shedding_by_{kind}", slow, trouble, lambda: _sheds(n, slow))
 
 
 def trouble_with_uneven_links(n: Nemesis) -> None:
@@ -103,3 +110,26 @@ def trouble_with_slow_link(n: Nemesis) -> None:
 def trouble_with_starved_machine(n: Nemesis) -> None:
     """Its link is slowed too, since the kernel of a machine that lacks cores would be."""
     _trouble_in_shedding(n, "starved_machine", its_link=0.3, stops=0.9)
+
+
+def _beside_eviction(n: Nemesis, *others: Callable[[Nemesis], None]) -> None:
+    """Each of them comes at a machine's first eviction. No round need end on the slow link: after a death, each rank
+    reads all that the dead had written, and one on that link takes minutes for it."""
+    for fault in others:
+        slow = _quick_machine(n)
+        with _uneven(n, "slow_link", slow, its_link=0.15, other_links=2):
+            n.log(note="eviction", came=wait_until(partial(_sheds, n, slow), 2 * n.shape.expel, every=0.1))
+            fault(n)
+        n.await_recovery()
+
+
+def saves_beside_eviction(n: Nemesis) -> None:
+    _beside_eviction(n, aimed.trouble_in_save, aimed.trouble_at_unseal)
+
+
+def drains_beside_eviction(n: Nemesis) -> None:
+    _beside_eviction(n, drains.trouble_in_drain, drains.crash_drained_and_another)
+
+
+def pools_beside_eviction(n: Nemesis) -> None:
+    _beside_eviction(n, aimed.deaths_in_pool, aimed.kill_in_phase)
