@@ -1,5 +1,5 @@
 #!/bin/bash
-# Node 0 is drained just as node 1, which mirrors its shard, has been found slow. The drain then makes node 1 the primary, so the
+# Node 1 is slow, and still mirrors the shard of node 0, which nobody writes to. A drain of node 0 makes node 1 the primary, so the
 # new copy crosses the slow link, and all calls on that shard do. A machine that has been warned leaves as late.
 # With CONTROL=1 node 3 is drained, which shares no shard with node 1.
 # Cause: View::fitness_to_lead ranks a vacating node below a slow one. The slow copy could be replaced first, from the
@@ -19,7 +19,7 @@ int main(void) {
   if (ferry_alloc(sizeof bytes, NULL, &to.segment) || ferry_put(to, bytes, sizeof bytes, NULL) || ferry_barrier()) return 2;
   dprintf(1, "at work\n");
   for (;; usleep(10000)) {
-    for (to.rank = 0; to.rank < ferry_size(); ++to.rank) ferry_put(to, bytes, 64 << 10, NULL);
+    for (to.rank = 1; to.rank < ferry_size(); ++to.rank) ferry_put(to, bytes, 64 << 10, NULL);
     ferry_fence();
   }
 }
