@@ -119,7 +119,8 @@ So the error cannot be returned, and the choice is only between late and never.
 
 **`check.machines` could meet that.** Its seed 2 has watched pools in rounds 15, 19 and 21. Its `expel_by_cut` struck in rounds 15 to 28 of eight jobs, and three times just as a pool began, though never a watched one. Aimed at a watched pool, that cut broke `deadline` in both of two jobs, and not in one job of the code before: ranks that are about to be expelled may end, but not linger. An aimed cut of 4.8 s also broke `lock-timeout`. Seed 1 has such a cut in round 5, far from its first watched pool in round 15.
 
-**So a program that sets only `FERRY_TIMEOUT` keeps the end.** It has asked for deadlines. The check's jobs also set `FERRY_GIVE_UP`, so they [still meet the late error](../eviction-histories.md#found). The other ways out were to excuse the late error in the check, or to lose jobs under the defaults again.
-Under the defaults, and with `FERRY_GIVE_UP`, the rank waits. Each mode has its open script: `open.short_pause_ends_watched_job` and `open.unheard_call_outlasts_timeout`.
+**So a program that sets `FERRY_TIMEOUT` keeps the end.** It has asked for deadlines, as the check's jobs do. The other ways out were to excuse the late error in the check, to leave a check that fails by chance, or to lose jobs under the defaults again.
+Under the defaults the rank waits. Each mode has its open script: `open.short_pause_ends_watched_job` and `open.unheard_call_outlasts_timeout`. **That is a choice between two broken promises, and no fix.**
+We first drew the line at `FERRY_TIMEOUT` without `FERRY_GIVE_UP`, in the belief that the check sets only the first. [It sets both](../eviction-histories.md#found).
 
 **Tests.** `stories.pause_spares_watched_job` and `stories.blackout_spares_watched_job`, whose gets are made without a task, since a task's would keep trying. Both demand that every rank lives, that the pool fails, and that the fenced words are there. Both fail on the code before.

@@ -2,8 +2,9 @@
 # Scenes in which the watched ranks of both nodes get while nobody can be told that this has failed. The program is unheard_get.c.
 source "$(dirname "${BASH_SOURCE[0]}")/scene.sh"
 
-# Tasks then keep trying, as by default. So the gets are made without one.
-export FERRY_TIMEOUT=2s FERRY_GIVE_UP=5min FERRY_EXPEL=10min
+# By default a task keeps trying, so the gets are made without one.
+unset FERRY_TIMEOUT
+export FERRY_EXPEL=10min
 
 await_tasks() { await 100 "(( \$(grep -c '^ready' log) == 2 ))" || broken "the job has not begun"; }
 

@@ -244,7 +244,7 @@ Settings Settings::from_environment() { return from(environ); }
 
 Settings Settings::from(const char* const* environment) {
   Settings settings{};
-  bool expel_was_given = false, give_up_was_given = false, timeout_was_given = false;
+  bool expel_was_given = false, give_up_was_given = false;
   for (const auto& definition : kDefinitions) assign(settings, definition, definition.fallback);
   for (; environment && *environment; ++environment) {
     const std::string_view entry = *environment, name = entry.substr(0, entry.find('='));
@@ -258,13 +258,13 @@ Settings Settings::from(const char* const* environment) {
       assign(settings, *known, value);
     settings.lease_was_given |= name == "FERRY_LEASE";
     expel_was_given |= name == "FERRY_EXPEL";
-    timeout_was_given |= name == "FERRY_TIMEOUT";
+    settings.timeout_was_given |= name == "FERRY_TIMEOUT";
     give_up_was_given |= name == "FERRY_GIVE_UP";
   }
   settings.profile = profile_folder(settings.profile);
   if (!expel_was_given) settings.expel = std::max<Duration>(settings.expel, 4 * settings.lease);
   settings.longest_wait = give_up_was_given ? settings.give_up : std::max(settings.give_up, 4 * settings.expel);
-  settings.timeout_binds_tasks = timeout_was_given && !give_up_was_given;
+  settings.timeout_binds_tasks = settings.timeout_was_given && !give_up_was_given;
   // A node is pinged four times in a lease, and the time between two answers counts as silence.
   if (settings.expel < 2 * settings.lease)
     throw std::invalid_argument("FERRY_EXPEL must be at least twice FERRY_LEASE, or healthy nodes would be expelled");

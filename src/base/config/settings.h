@@ -21,7 +21,7 @@ struct Settings {
   Duration longest_wait;     // give_up, whose default here leaves time for a silent node to be expelled.
   Size staging, cache, memory;
   std::uint32_t lanes, direct_gets, mirror_width, ranks_per_node, port, phase_nodes, tallies;
-  bool lease_was_given;
+  bool lease_was_given, timeout_was_given;
   bool shed;
   Switch trust_clock;
   bool merge, phase_exact;

@@ -56,12 +56,12 @@ bool is_mark_heard(Client& client, Status failure) {
   const Attachment& attachment = client.attachment;
   const Settings& settings = attachment.settings();
   const bool has_time_left =
-      settings.timeout_binds_tasks && failure != FERRY_ERR_UNREACHABLE && failure != FERRY_ERR_TIMEOUT;
+      settings.timeout_was_given && failure != FERRY_ERR_UNREACHABLE && failure != FERRY_ERR_TIMEOUT;
   const Duration patience = has_time_left ? std::max(settings.timeout - Deadline::spent(), kTry) : kTry;
   bool is_logged = false;
   const auto announce = [&] { return client.pool->announce_mark(Timeout(patience), is_logged); };
   for (Duration waited = kTry; client.watch.record(announce) != FERRY_OK && !is_logged; waited += kTry) {
-    if (settings.timeout_binds_tasks || waited >= time_to_leave(settings) || must_be_expelled(attachment, waited))
+    if (settings.timeout_was_given || waited >= time_to_leave(settings) || must_be_expelled(attachment, waited))
       return false;
     say_still_waiting(attachment, "a call has failed, and its pool cannot be told of that yet");
   }
