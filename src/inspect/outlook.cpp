@@ -20,6 +20,23 @@ void note_needs(const Machines& machines, std::size_t least, Outlook::Places& ne
   }
 }
 
+// Reports are not of one instant. So one holder of a shard that has just been opened can name it before the other has
+// heard of it. Nothing is in it until both have.
+bool is_being_opened(const Snapshot& job, ShardId shard) {
+  const auto shown = job.view.shards.find(raw(owner_of(shard)));
+  const bool is_mirrored = shown == job.view.shards.end() ||
+                           (shown->second.state == PlacementState::serving && shown->second.mirror != kNobody);
+  if (kind_of(shard) == ShardKind::general || !is_mirrored) return false;
+  int holders = 0;
+  for (std::uint32_t id = 0; id < job.view.nodes; ++id) {
+    if (job.view.failed_nodes.contains(id) || job.view.vacant_nodes.contains(id)) continue;
+    const auto report = job.nodes.find(id);
+    if (report == job.nodes.end()) return false;
+    holders += int(report->second.copies.contains(shard));
+  }
+  return holders < 2;
+}
+
 // The machines that are up and have a whole copy, for each shard that is not lost. The view shows a rank's worst one.
 std::map<ShardId, Machines> holders_of_shards(const Snapshot& job) {
   const auto shown = [&](Rank rank) {
@@ -40,6 +57,7 @@ std::map<ShardId, Machines> holders_of_shards(const Snapshot& job) {
         machines.emplace(node.machine.number, node.machine.zone);
     }
   }
+  std::erase_if(holders, [&](const auto& one) { return one.second.size() < 2 && is_being_opened(job, one.first); });
   return holders;
 }
 

@@ -1,5 +1,6 @@
 // No command calls memory mirrored unless it has two copies.
 #include "inspect/headroom.h"
+#include "inspect/outlook.h"
 #include "inspect/stage.h"
 #include "inspect/status.h"
 
@@ -85,6 +86,26 @@ TEST(Copies, AShardOfUnknownSizeIsNamed) {
   job.view.nodes = job.view.ranks = 2;
   job.view.shards[1] = {.home = 1, .primary = 1, .state = PlacementState::orphaned};
   EXPECT_THAT(inspect::status_text(job, 1), HasSubstr("the memory of rank 1, of unknown size, is unprotected"));
+}
+
+// Node 0 has opened a shard for a pool's counter, and node 1 has yet to hear of it.
+TEST(Outlook, CountsAShardWithOneHolderOnlyIfTheOtherMayBeGone) {
+  inspect::Snapshot job;
+  job.view.nodes = job.view.ranks = 3;
+  for (const std::uint32_t node : {0, 1, 2}) {
+    job.nodes[node].machine.number = node;
+    job.nodes[node].ranks.push_back({.rank = node, .mirrored_bytes = MiB});
+    job.nodes[node].copies = {{shard_of(Rank{node}), MiB}, {shard_of(Rank{(node + 2) % 3}), MiB}};
+  }
+  job.nodes[0].copies[shard_of(Rank{0}, ShardKind::ledger)] = 0;
+  EXPECT_EQ(inspect::outlook_of(job).value().any, "machine");
+  job.view.shards[0] = {.home = 0, .primary = 0, .mirror = 1, .state = PlacementState::repairing};
+  EXPECT_EQ(inspect::outlook_of(job).value().any, "nothing");
+  job.view.shards.clear();
+  job.nodes.erase(1);
+  job.nodes[0].silent_nodes.insert(1);
+  job.nodes[2].copies[shard_of(Rank{0})] = job.nodes[0].copies[shard_of(Rank{1})] = MiB;
+  EXPECT_EQ(inspect::outlook_of(job).value().any, "nothing");
 }
 
 // Node 2 mirrors rank 0's shard, which node 0 is copying to node 1. That has taken all of node 1's room.
