@@ -15,8 +15,9 @@ fill the link that the others' sums must cross, and the slow node then gets a fu
 
 A starved processor shows in the same way, since the node's agent is starved too. If the tasks compute, fewer ranks would only do less, so nobody rests.
 
-Resting is advice. A rank that wakes always claims again before it attends a meeting, so no state in shared memory can leave a task undone. And a rest ends once the node has made no claim for four
-times as long as its last took, which covers a rank at work that is paused or has left the loop.
+Resting is advice. A rank that wakes always claims again before it attends a meeting, so no state in shared memory can leave a task undone. And a rest ends once the node has made no claim for eight
+times as long as its last took, which covers a rank at work that is paused or has left the loop. It was four until [sums stopped waiting for their slots](round-trips-of-a-claim.md), which made some claims far shorter than others.
+A simulated story then failed by one seed. Over 60 seeds, a rest of the slow node lapsed ten times with four, four times if the time was never shortened, and never with eight.
 
 **A quick claim** takes at most 1.5 times the usual. At first it was any that was not slow, so a node with a tenth of a link crept back to between six and nine ranks, whose claims the end then waited for, some 2 s.
 That change was measured only together with [another](uneven-machines.md#the-second-round), and has no test of its own.

@@ -7,7 +7,7 @@ namespace {
 
 constexpr double kSlowFrom = 2.5, kQuickUpTo = 1.5, kAimedAt = 1.25;  // Times as long as is usual.
 constexpr std::uint32_t kSlowInARow = 3;                              // One or two may have met another node's trouble.
-constexpr int kRestsForClaims = 4;                                    // For the time of so many like the last.
+constexpr int kRestsForClaims = 8;                                    // For the time of so many like the last.
 
 }  // namespace
 
