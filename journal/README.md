@@ -171,4 +171,5 @@ A page tells what was known when it was written. [The architecture](../docs/inte
 | [bugs](bugs/README.md) | One page for each bug since `fb4f3ef`, mended or open |
 | [what-correctness-cost](what-correctness-cost.md) | The stalls and rates before and after those fixes |
 | [mended-before-6bee394d](mended-before-6bee394d.md) | Those fixes as users saw them |
+| [eviction-histories](eviction-histories.md) | Recorded histories beside evictions |
 | [reading-of-changed-tests](reading-of-changed-tests.md) | A reading of the tests and promises that changed |

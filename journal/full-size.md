@@ -161,7 +161,7 @@ the log of later writes, so to spread them over connections is a change of proto
 
 [The rule was rewritten](laggards.md), and deals come later. Does a starved machine still shed, and do the defaults now cost healthy machines nothing?
 
-This was `97b4ce60`, on links of 295 MB/s. The file is `machines/starved`.
+This was `97b4ce60`, on links of 295 MB/s. The file is `machines/released/starved`.
 
 | Operations/s a machine, by turns | Healthy, 20 s | One loses 94% of each core, 35 s |
 |---|---|---|
@@ -179,7 +179,7 @@ The manual must give this code's figures, with the frozen job's 16 GiB on each n
 2. On the same: do 1,024 nodes still have needless failovers in a loss?
 3. On 16: does the loss of one stall 256 nodes for under 5 s *in every run*? And how long do collectives wait if its processes are killed?
 
-The code was `e609ddb1`, and the files are `machines/64` and `machines/16`. Every run that ended was verified. [The manual](../docs/scaling.md) has the figures; here is the rest.
+The code was `e609ddb1`, and the files are `64` and `16` in `machines/released`. Every run that ended was verified. [The manual](../docs/scaling.md) has the figures; here is the rest.
 
 | 64 machines, by turns | Operations/s a machine | Allocating, s | Filling, s | Nodes that began to shed |
 |---|---|---|---|---|

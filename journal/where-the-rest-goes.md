@@ -121,3 +121,14 @@ One run each of 120,000 encrypted requests of 4 KiB a second, at 9×16. All were
 | Cores | 1.01 | 2.01 | 5.2 |
 | 99% are answered within, ms | 3.8 | 1.5 | 0.9 |
 | Thousands a second, unpaced | 242 | 400 | 985 |
+
+## Without our cipher
+
+`5f67f8c9` took turns with `c20a036c`, on a host where MPICH was slow: 131 to 182 thousand operations a second at 4×8, against 205 to 220 on the others. So its ratios in the manual flatter ferry by about a fifth.
+
+| Thousands of operations a second | `c20a036c` | `5f67f8c9` |
+|---|---|---|
+| Halcyon 4×8 | 262, 301, 328 | 322, 328, 337 |
+| 16×16 | 168, 160, 165 | 183, 186, 181 |
+| `libarmci` 4×8 | 255, 253, 288 | 255, 279, 292 |
+| 16×16 | 151, 144, 145 | 151, 143, 141 |

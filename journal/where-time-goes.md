@@ -86,3 +86,48 @@ What can still gain is fewer bytes, and not waiting for the slowest. A claim tak
 1. On sixteen real machines, whose speeds keep changing, do evictions gain or cost against `a449618c`? Does a healthy job move shards?
 2. How long is the stall when a machine with 16 GiB is destroyed at peak? The rig has room for a thirtieth of that.
 3. What does a machine make among 64, against among 16, and what holds it there? From 32 machines on, a node's buddies are no longer everybody.
+
+**The runs.** Five clusters of virtual machines, for 340 core-hours in all. The first four led to [three changes](round-trips-of-a-claim.md). The last had 16 and 64 machines of 6 cores side by side,
+and ran `5f67f8c9` by turns with `a449618c`. [The manual](../docs/scaling.md) has its rates, and `bench/scale/results/machines` the records. **The larger is a quarter of the full size, with the full size's memory on each machine.**
+
+| With the defaults | Found | Goal |
+|---|---|--:|
+| Share of the average link on 16 machines: the median run; the worst | **80%**; 42% | 70%; 55% |
+| On 64: two runs | 64%; 59% | 70%; 55% |
+| A machine among 64 over one among 16, at equal links and bytes | 0.77 | 0.9 |
+| The longest stall when a machine with 16 GiB is destroyed; one run, on 16 | 2.6 s | 2 s |
+| Healthy nodes expelled | **0** | 0 |
+
+The three pairs on 16 machines gave 0.94, 1.43 and 1.31 times the release's rate, and the one whole pair on 64 gave 1.48. An earlier pair on 64, with 32 MiB a rank, gave 1.28.
+In the worst run on 16 the typical claim took 66 ms, and machine 1 had lost half of its cores. We infer that it held a copy of the counter.
+
+The second run on 64 made 4.8 million operations in 22.1 s, for which its links needed 14. Seconds from its start:
+
+| Phase | Began | Half had finished | 90% | The last | Tail |
+|---|--:|--:|--:|--:|--:|
+| Start | 0 | 3.4 | 3.5 | 3.5 | 0.1 |
+| Allocate | 3.3 | 68.4 | 68.5 | 68.6 | 0.1 |
+| Fill | 68.4 | 109.9 | 127.6 | 129.2 | 1.6 |
+| Clear | 131.1 | 136.1 | 136.9 | 137.4 | 0.5 |
+| Tasks | 138.3 | 158.5 | 158.5 | 158.7 | 0.1 |
+| Drain and fold | 158.6 | 159.8 | 159.9 | 159.9 | 0 |
+| Check | 159.8 | 203.5 | 218.1 | 241.1 | **23.0** |
+
+| Request | Typical | Slowest 1% | Share of the ranks' time |
+|---|--:|--:|---|
+| Get | 19 µs | 61 ms | 34% waiting, 2% starting |
+| Accumulate | 17 µs | 2 ms | 3% |
+| Claim | 29 ms | 93 ms | 15% |
+| Fence | 58 ms | 141 ms | 27% |
+| Computing; resting or idle; collectives; disk | | | 0.1%; 12%; 8%; none |
+
+**Why the last were last.** Their hosts took 30 to 50% of their cores, against 16% for the median machine. A probe showed what is taken: eight threads that spin lost under a core on most machines,
+and eight that sleep and wake lost two to four. So these hosts punish wake-ups, and a tunnel makes many. Cold pages come at about 1 GB/s, so 16 GiB need 16 s on a healthy machine.
+Up to 33 shards failed over while a starved machine only allocated.
+
+**Our limit of 330 s ended one run of each version on 64 machines, in its check.** That is the third time that a limit of ours was too short, and the last run of the release was then not made. By their samples the two had made
+about 2,650 and 1,100 operations/s a machine, unverified. The check fetched one block at a time, each with a round trip to the mirror. It now keeps 16 gets under way: on the rig with 5 ms of delay, 0.18 s for 2.9.
+
+**The answers.** Shards do leave machines whose hosts take half of their cores, and the new code is quicker than the release in four pairs of five. A loss halves the rate for 7 s, where it stopped the job for 9.
+The rate is still that of the links, and what they lack goes to machines that are two or three times as slow as the rest, of which there are always several. **Next are those, and a counter that can leave one.**
+At 37 KiB and these links, 256 machines would make about 0.85 million operations a second.

@@ -321,6 +321,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A job that was killed while it saved could leave no room for any later save](killed_save_fills_disk.md)
 - [At the limit on threads, one crash or one warning ended every launcher](lack_of_threads_ends_launchers.md)
 - [A lane could keep its 2 MiB after a recall](lanes_keep_pages_after_recall.md)
+- [A large cache left a forked child without its buffers](large_cache_leaves_child_no_buffers.md)
 - [Pages of 64 KiB aborted the agent](large_pages_abort_agent.md)
 - [A large ulimit -s ended the agents](large_stack_limit_ends_both_holders.md)
 - [A large stack limit killed the job's etcd](large_stack_limit_kills_own_etcd.md)
