@@ -35,3 +35,11 @@ In all three jobs of `arrivals` whose logs were read, the log left the job's etc
 | A search for a slot is left to later calls | A key that turns ready between the fold's staging and its commit, which would put an empty twin home. The swap is a write, so the opening fence of `ferry_tasks_end` waits for it |
 | The cache grows into spare memory | Each claim on memory that takes the cache for used. Only the fork did. **No run had a repair beside a large cache** |
 | No lease for an unfit node; sealed gets of a swamped lane; the cache under a firm seal; the counter's host; room for parking | Only the differences were read. The records do not say which rank had a pool's counter |
+
+## After the last changes
+
+Another tester ran the check on `d2393e67`, mostly with 2 to 3 ms of delay: 13 jobs, 73 faults and 5.1 million calls, and no wrong value. One job broke `progress`, since
+[a blackout aimed at a watched pool ended it](bugs/pool_ends_well_with_wrong_shared_value.md#ending-the-rank-only-once-it-is-lost). A cut aimed there now passes.
+
+Beside a slow link on machine 0, a pool's counter went to rank 1 in three jobs of four. That machine was then killed once and lost its power once, and every sum was right.
+The five faults beside evictions note whether an eviction came, but do not demand it.

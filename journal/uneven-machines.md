@@ -23,6 +23,18 @@ The 1.01 says that its even run was slow. On even links of 8 machines the rate w
 
 **So two of the three rates missed their goals,** and [one still does](#the-second-round). The starved machine had no failover in these runs. It had up to 414 when eight jobs shared the host, but then even links had 120. Its earlier 36 were probably the host's doing.
 
+At `0bf458ad`, after [the second round](#the-second-round), three runs on a quiet host with four jobs at once gave these. All verified.
+
+| With the defaults | Runs | Goal |
+|---|---|--:|
+| A quarter of a link that wanders | 0.52, 0.56, 0.54 | 0.6 |
+| One of 16 has a tenth of a link | **0.86, 0.91, 0.90,** with 11 to 19 failovers | 0.85 |
+| One of 16 is starved by 94% | **0.97, 0.90, 0.89** | 0.85 |
+| The stall when a machine with 512 MiB loses power, s | **0.42, 0.44, 0.22** | 1.5 |
+| One with 16 nodes; if it is only stopped | 3.96, 3.33, 3.30; 4.17, 4.39, 3.33 | 3 |
+
+The last row is worse than in the single runs above, and we do not know why.
+
 ## What changed, and what each gained
 
 | Change | Why | By itself |

@@ -123,4 +123,8 @@ So the error cannot be returned, and the choice is only between late and never.
 Under the defaults the rank waits. Each mode has its open script: `open.short_pause_ends_watched_job` and `open.unheard_call_outlasts_timeout`. **That is a choice between two broken promises, and no fix.**
 We first drew the line at `FERRY_TIMEOUT` without `FERRY_GIVE_UP`, in the belief that the check sets only the first. [It sets both](../eviction-histories.md#found).
 
+**A second reader disagrees, and would always wait.** On this code a blackout aimed at a watched pool ended all four ranks of a job of the check, and broke `progress` six times. With the wait, it broke only deadlines.
+The reader also found that the two stories below had been moved to the settings that pass. Their earlier form is now `open.give_up_spares_no_watched_job`.
+We kept the end since the wait fails `stories.sealed_get_in_task_never_gives_up` in every run. Not tried: the ranks of one node wait while all others end, which would keep the memory and make only that node late.
+
 **Tests.** `stories.pause_spares_watched_job` and `stories.blackout_spares_watched_job`, whose gets are made without a task, since a task's would keep trying. Both demand that every rank lives, that the pool fails, and that the fenced words are there. Both fail on the code before.
