@@ -305,6 +305,7 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A machine that held back from etcd took its own hold for an absence](hold_renews_itself.md)
 - [A test's two holders outlived their loss of power](holders_outlive_their_loss_of_power.md)
 - [A hot block flooded its link](hot_block_floods_its_link.md)
+- [Two hot blocks that shared a counter never got partial sums](hot_blocks_wear_each_other_down.md)
 - [A hung disk under `--pid-file` blocked the launcher](hung_pid_file_blocks_launcher.md)
 - [A rank's death stopped its launcher while the program's disk hung](hung_program_disk_stops_launcher.md)
 - [Idle callers push out a launcher's tether](idle_callers_push_out_tether.md)

@@ -113,15 +113,22 @@ PartialSums::Found PartialSums::find(const Write& write, std::uint64_t block, bo
 }
 
 // The node's ranks count together. An entry is a tag and a count, which other blocks wear down before one takes it
-// over; so traffic that does not repeat never looks hot. Updates may be lost.
+// over; so traffic that does not repeat never looks hot. Updates may be lost. A block has two entries to choose from,
+// or two that came by turns would wear each other down for ever.
 // A block that repeats among the very first accumulates needs one sighting fewer, since each is a sum that every node
 // sends to one home at the same time.
 PartialSums::Heat PartialSums::sight(std::uint64_t hash) {
   const bool is_early = sightings_made_.load(std::memory_order_relaxed) < kFirstFew;
   if (is_early) ++sightings_made_;
   auto& sightings = attachment_.memory().header().sightings;
-  std::atomic<std::uint32_t>& entry = sightings[hash % std::size(sightings)];
-  const std::uint32_t tag = hash >> 32 & ~kMostSightings, old = entry.load(std::memory_order_relaxed);
+  const std::uint32_t tag = hash >> 32 & ~kMostSightings;
+  const auto worth = [tag](const std::atomic<std::uint32_t>& one) {
+    const std::uint32_t word = one.load(std::memory_order_relaxed);
+    return (word & ~kMostSightings) == tag ? 0 : 1 + (word & kMostSightings);
+  };
+  auto &first = sightings[hash % std::size(sightings)], &second = sightings[(hash >> 16) % std::size(sightings)];
+  std::atomic<std::uint32_t>& entry = worth(second) < worth(first) ? second : first;
+  const std::uint32_t old = entry.load(std::memory_order_relaxed);
   const std::uint32_t count = old & kMostSightings;
   const bool same = old - count == tag;
   if (!same) {
