@@ -126,28 +126,6 @@ void Arrays::clear_output() {
   } while (!finish_and_meet());
 }
 
-// A get of mirrored memory takes a round trip even on its own node, so several are under way at once.
-void Arrays::read_my_output(const std::function<void(Block, std::span<double>)>& visit) const {
-  constexpr std::size_t kAtOnce = 16;
-  static std::vector<double> room(kAtOnce * kBlockLength);  // It outlives the gets that an error leaves open.
-  std::array<std::pair<Block, ferry_request>, kAtOnce> gets{};
-  std::size_t started = 0, visited = 0;
-  const auto values = [](std::size_t get) {
-    return std::span(room).subspan(get % kAtOnce * kBlockLength, kBlockLength);
-  };
-  const auto visit_oldest = [&] {
-    auto& [block, request] = gets[visited % kAtOnce];
-    patient::wait(request);
-    visit(block, values(visited++));
-  };
-  for_my_blocks([&](Block block) {
-    if (started == visited + kAtOnce) visit_oldest();
-    gets[started % kAtOnce] = {block, patient::start_get(values(started), output(block))};
-    ++started;
-  });
-  while (visited < started) visit_oldest();
-}
-
 // The totals also show that every block was looked at, and that every rank expected the same tasks.
 std::int64_t Arrays::count_wrong(const Problem& problem) {
   timeline_.begin(Phase::check);
@@ -156,8 +134,10 @@ std::int64_t Arrays::count_wrong(const Problem& problem) {
   std::array<std::int64_t, 3> totals;
   do {
     std::int64_t checked = wrong = 0;
-    read_my_output([&](Block block, std::span<double> values) {
-      const std::size_t here = problem.count_wrong(block, values);
+    for_my_blocks([&](Block block) {
+      ferry_request request = patient::start_get(scratch_, output(block));
+      patient::wait(request);
+      const std::size_t here = problem.count_wrong(block, scratch_);
       if (here > 0 && wrong == 0)
         fmt::print(stderr, "halcyon: {} wrong elements in the output block at byte {} of rank {}\n", here,
                    output(block).offset, output(block).rank);

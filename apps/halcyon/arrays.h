@@ -48,7 +48,6 @@ class Arrays {
  private:
   ferry_address address(ferry_segment segment, Block block) const;
   void for_my_blocks(const std::function<void(Block)>& visit) const;
-  void read_my_output(const std::function<void(Block, std::span<double>)>& visit) const;
   bool finish_and_meet();
 
   Timeline& timeline_;
