@@ -6,4 +6,6 @@
 That dial begins only at a pong from a node that counts as connected. The release has the same code.
 
 **What is not.** We infer that the first pong came too early, and that the next ping would have mended it. That is a quarter of a lease later, and the test's lease is ten minutes. We did not wait to see it.
-A ping at once to a partner that has connected, or a dial at that moment, should mend it. Neither was tried.
+
+**An attempt.** In `733666ec` a restarted agent dials those watches itself. The wait then never showed in 2,783 runs, sixty at once, where about ten were due. But three of them failed in another way, and their output was not kept.
+It was taken back until those are explained and somebody else has read it. A dial that fails there also puts off the next for `FERRY_EXPEL`.

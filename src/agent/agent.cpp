@@ -180,13 +180,7 @@ void Agent::let_ranks_in(Instant now) {
   const auto is_awaited = [&](NodeId node) {
     return !exit_watch_.has_dialled(node) && !std::ranges::count(silent, node);
   };
-  if (!conductor_.is_in_job()) return;
-  // A watch otherwise begins at a partner's answer, and the next may be a quarter of a lease away.
-  const View& view = conductor_.view();
-  for (const NodeId node : conductor_.partners())
-    if (!view.node(file_.memory().shape().node).original && view.is_live(node) && is_awaited(node))
-      exit_watch_.watch(node, now);
-  if (std::ranges::any_of(conductor_.partners(), is_awaited)) return;
+  if (!conductor_.is_in_job() || std::ranges::any_of(conductor_.partners(), is_awaited)) return;
   rank_listener_.open(std::exchange(ranks_descriptors_, {}));
 }
 
