@@ -1,7 +1,6 @@
 #include "halcyon/arrays.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <utility>
 
@@ -58,23 +57,22 @@ ferry_address Arrays::address(ferry_segment segment, Block block) const {
           number % layout_.blocks_per_rank * kBlockBytes};
 }
 
-// Each survivor looks after its own blocks, and those of failed ranks are dealt out among all survivors.
-void Arrays::for_my_blocks(const std::function<void(Block)>& visit) const {
-  const auto visit_at = [&](int rank, std::uint64_t i) {
-    if (const std::uint64_t number = layout_.holders.index_of(rank) * layout_.blocks_per_rank + i;
-        number < layout_.blocks)
-      visit(Block{number});
-  };
-  if (layout_.holders.contains(ferry_rank()))
-    for (std::uint64_t i = 0; i < layout_.blocks_per_rank; ++i) visit_at(ferry_rank(), i);
+std::uint64_t Arrays::blocks_of(int rank) const {
+  if (!layout_.holders.contains(rank)) return 0;
+  const auto first = static_cast<std::uint64_t>(block_of(rank, 0));
+  return std::min(layout_.blocks_per_rank, layout_.blocks - std::min(first, layout_.blocks));
+}
 
-  const Survivors survivors;
-  std::uint64_t i = survivors.index_of(ferry_rank());
-  for (int rank : survivors.failed()) {
-    if (!layout_.holders.contains(rank)) continue;
-    for (; i < layout_.blocks_per_rank; i += survivors.count()) visit_at(rank, i);
-    i -= layout_.blocks_per_rank;
-  }
+Block Arrays::block_of(int rank, std::uint64_t index) const {
+  return Block{layout_.holders.index_of(rank) * layout_.blocks_per_rank + index};
+}
+
+// They are dealt by their numbers in the whole array, so that the shares of many ranks' blocks are even too.
+void Arrays::for_my_share(int rank, std::uint64_t first, const Survivors& among,
+                          const std::function<void(std::uint64_t)>& visit) const {
+  const std::uint64_t ranks = among.count(), number = static_cast<std::uint64_t>(block_of(rank, first));
+  const std::uint64_t skipped = (among.index_of(ferry_rank()) + ranks - number % ranks) % ranks;
+  for (std::uint64_t index = first + skipped; index < blocks_of(rank); index += ranks) visit(index);
 }
 
 // The barrier would begin with the fence, but here this rank's own part can be timed apart.
@@ -86,11 +84,14 @@ bool Arrays::finish_and_meet() {
 
 void Arrays::fill_input(const std::function<void(Block, std::span<double>)>& fill) {
   timeline_.begin(Phase::fill);
+  const auto fill_at = [&](int rank, std::uint64_t index) {
+    fill(block_of(rank, index), scratch_);
+    patient::put(input(block_of(rank, index)), scratch_);
+  };
   do {
-    for_my_blocks([&](Block block) {
-      fill(block, scratch_);
-      patient::put(input(block), scratch_);
-    });
+    for (std::uint64_t index = 0; index < blocks_of(ferry_rank()); ++index) fill_at(ferry_rank(), index);
+    const Survivors survivors;
+    for (int rank : survivors.failed()) for_my_share(rank, 0, survivors, std::bind_front(fill_at, rank));
   } while (!finish_and_meet());
 }
 
@@ -124,34 +125,6 @@ void Arrays::clear_output() {
       if (layout_.holders.contains(rank) && survivors.rank_at(rank % survivors.count()) == ferry_rank())
         clear_part_of(rank);
   } while (!finish_and_meet());
-}
-
-// The totals also show that every block was looked at, and that every rank expected the same tasks.
-std::int64_t Arrays::count_wrong(const Problem& problem) {
-  timeline_.begin(Phase::check);
-  const std::int64_t tasks = problem.tasks_done();
-  std::int64_t wrong;
-  std::array<std::int64_t, 3> totals;
-  do {
-    std::int64_t checked = wrong = 0;
-    for_my_blocks([&](Block block) {
-      ferry_request request = patient::start_get(scratch_, output(block));
-      patient::wait(request);
-      const std::size_t here = problem.count_wrong(block, scratch_);
-      if (here > 0 && wrong == 0)
-        fmt::print(stderr, "halcyon: {} wrong elements in the output block at byte {} of rank {}\n", here,
-                   output(block).offset, output(block).rank);
-      wrong += here;
-      ++checked;
-    });
-    timeline_.finish();
-    totals = {wrong, checked, tasks};
-  } while (!patient::allreduce(totals, FERRY_SUM));
-  const auto [all_wrong, all_checked, all_tasks] = totals;
-  if (all_wrong >= wrong && std::cmp_equal(all_checked, blocks()) && all_tasks == tasks * Survivors().count())
-    return all_wrong;
-  if (is_leader()) fmt::print(stderr, "halcyon: the ranks' checks do not add up to one of the whole output\n");
-  return blocks() * kBlockLength;
 }
 
 }  // namespace halcyon

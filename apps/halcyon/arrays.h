@@ -36,18 +36,21 @@ class Arrays {
   void seal_input();
   ferry_tasks begin_pool(std::int64_t claims);  // Of tasks that add to the output.
   void clear_output();
-  std::int64_t count_wrong(const Problem& problem);  // All of them, if the check itself is in doubt.
 
   const Layout& layout() const { return layout_; }
   const Survivors& holders() const { return layout_.holders; }
   std::uint64_t blocks() const { return layout_.blocks; }
+  std::uint64_t blocks_of(int rank) const;
+  Block block_of(int rank, std::uint64_t index) const;
+  // Deals out that rank's blocks from `first` on, and visits the indexes of those that fall to the caller.
+  void for_my_share(int rank, std::uint64_t first, const Survivors& among,
+                    const std::function<void(std::uint64_t)>& visit) const;
   ferry_address input(Block block) const { return address(layout_.input, block); }
   ferry_address output(Block block) const { return address(layout_.output, block); }
   ferry_address reported() const { return {layout_.words, layout_.holders.rank_at(0), 0}; }
 
  private:
   ferry_address address(ferry_segment segment, Block block) const;
-  void for_my_blocks(const std::function<void(Block)>& visit) const;
   bool finish_and_meet();
 
   Timeline& timeline_;

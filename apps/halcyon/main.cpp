@@ -14,6 +14,7 @@
 
 #include "common/patient.h"
 #include "halcyon/arrays.h"
+#include "halcyon/check.h"
 #include "halcyon/checkpoint.h"
 #include "halcyon/entry_point.h"
 #include "halcyon/meter.h"
@@ -148,7 +149,7 @@ class Job {
     problem.stop_after(done);
     standing_.tasks_done += done;
     ++standing_.iteration;
-    if (arrays_.count_wrong(problem) != 0) return false;
+    if (count_wrong(arrays_, problem, timeline_) != 0) return false;
     if (!options_.save.empty()) checkpoint_.save_progress(standing_.iteration);
     return true;
   }

@@ -14,7 +14,7 @@ class Survivors {
     for (int rank = 0; rank < ferry_size(); ++rank)
       if (ferry_rank_failed(rank)) failed_.push_back(rank);
   }
-  explicit Survivors(std::vector<int> failed) : failed_(std::move(failed)) {}  // Of an earlier job.
+  explicit Survivors(std::vector<int> failed) : failed_(std::move(failed)) {}  // Any other set, by whom it lacks.
 
   int count() const { return ferry_size() - static_cast<int>(failed_.size()); }
   const std::vector<int>& failed() const { return failed_; }

@@ -5,7 +5,7 @@ gtest_discover_tests(halcyon_problem_test)
 add_executable(halcyon_sabotaged sabotage.cpp)
 target_link_libraries(halcyon_sabotaged PRIVATE halcyon_job)
 foreach(call admit alloc put fill seal_firmly barrier allreduce finalize accumulate tasks_begin tasks_next tasks_end
-             save save_all)
+             save save_all get)
   target_link_options(halcyon_sabotaged PRIVATE LINKER:--wrap=ferry_${call})
 endforeach()
 

@@ -181,6 +181,14 @@ TEST(Halcyon, NoticesAReductionThatLosesTheRanksVerdicts) {
   EXPECT_THAT(run("", "-1 allreduce 2 zero").output, HasSubstr("verified=no"));
 }
 
+TEST(Halcyon, LeavesTheCheckOfASlowRankToTheOthers) { expect_verified(run("--iterations 1", "4 tasks_end 1 lag")); }
+
+TEST(Halcyon, NoticesAWrongElementThatASlowRankHasLeft) {
+  EXPECT_THAT(run("--iterations 1 2>&1", "4 tasks_end 1 lag spoil").output,
+              testing::AllOf(HasSubstr("1 wrong elements in the output block at byte 983040 of rank 4"),
+                             HasSubstr("verified=no")));
+}
+
 TEST(Halcyon, RepeatsARefusedAccumulateAndNotAnAcceptedOne) { expect_verified(run("", "1 accumulate 3 time-out")); }
 
 // With two iterations a rank's barriers end: the filling, the two clearings, the printing.

@@ -7,7 +7,9 @@
 //   lose, double, nudge   (accumulate) drops it, repeats it, or changes one element;
 //   time-out              (accumulate) refuses it once, and then accepts it with FERRY_ERR_TIMEOUT;
 //   shorten               (tasks_begin) makes a pool of one task;
-//   zero                  (allreduce) gives zeros.
+//   zero                  (allreduce) gives zeros;
+//   lag                   (tasks_end) makes the next get take 11 s, and fails any later get before a barrier;
+//   lag spoil             the same, after a change to the last element of this rank's part of the output.
 // A RANK of -1 means every rank. Newcomers are spared.
 #include <ferry.h>
 #include <signal.h>
@@ -31,6 +33,9 @@ struct Plan {
 } plan;
 
 ferry_segment last_segment;  // It has a word on each rank, of which Halcyon uses the first.
+
+int slow_gets = -1;          // Counts them once the rank lags.
+ferry_address last_of_output;
 
 std::string_view action_for(std::string_view call) {
   if (call != plan.call || (plan.rank != -1 && ferry_rank() != plan.rank) || --plan.countdown != 0) return "";
@@ -58,8 +63,6 @@ WRAP(put, (ferry_address to, const void* from, size_t bytes, ferry_request* requ
 WRAP(fill, (ferry_address to, size_t bytes, ferry_type type, const void* value, ferry_request* request),
      (to, bytes, type, value, request))
 WRAP(seal_firmly, (ferry_segment segment), (segment))
-WRAP(barrier, (), ())
-WRAP(tasks_end, (ferry_tasks pool), (pool))
 WRAP(save, (ferry_segment segment, const char* path), (segment, path))
 WRAP(save_all, (const ferry_segment* segments, int count, const void* state, size_t bytes, const char* path),
      (segments, count, state, bytes, path))
@@ -70,7 +73,32 @@ extern "C" ferry_status __wrap_ferry_alloc(size_t bytes, const ferry_alloc_optio
   action_for("alloc");
   const ferry_status status = __real_ferry_alloc(bytes, options, segment);
   last_segment = *segment;
+  if (options->sums == FERRY_SUMS_EXACT) last_of_output = {*segment, ferry_rank(), bytes - sizeof(double)};
   return status;
+}
+
+extern "C" decltype(ferry_tasks_end) __real_ferry_tasks_end;
+extern "C" ferry_status __wrap_ferry_tasks_end(ferry_tasks pool) {
+  const bool lags = action_for("tasks_end") == "lag";
+  const ferry_status status = __real_ferry_tasks_end(pool);
+  const double wrong = 0.25;
+  if (lags && plan.folder == "spoil") __real_ferry_put(last_of_output, &wrong, sizeof wrong, nullptr), ferry_fence();
+  if (lags) slow_gets = 0;
+  return status;
+}
+
+extern "C" decltype(ferry_get) __real_ferry_get;
+extern "C" ferry_status __wrap_ferry_get(void* to, ferry_address from, size_t bytes, ferry_request* request) {
+  if (slow_gets >= 0 && slow_gets++ > 0) return FERRY_ERR_ARGUMENT;
+  if (slow_gets > 0) sleep(11);
+  return __real_ferry_get(to, from, bytes, request);
+}
+
+extern "C" decltype(ferry_barrier) __real_ferry_barrier;
+extern "C" ferry_status __wrap_ferry_barrier() {
+  action_for("barrier");
+  slow_gets = -1;
+  return __real_ferry_barrier();
 }
 
 extern "C" decltype(ferry_admit) __real_ferry_admit;
