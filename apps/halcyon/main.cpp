@@ -88,7 +88,10 @@ class Job {
       return true;
     }
     bool is_right = true;
-    while (is_right && standing_.iteration < options_.iterations) is_right = iterate();
+    while (is_right && standing_.iteration < options_.iterations) {
+      is_right = iterate();
+      if (options_.report_each && is_right && standing_.iteration < options_.iterations) report_so_far();
+    }
     report(is_right);
     return is_right;
   }
@@ -171,16 +174,26 @@ class Job {
     return report;
   }
 
-  // Tasks that had to be redone take time, and are counted once.
+  // Collective. Tasks that had to be redone take time, and are counted once.
+  std::string figures(bool is_right) const {
+    const int iterations = standing_.iteration - standing_.first_iteration;
+    const double operations = static_cast<double>(standing_.tasks_done) * (options_.gets_per_task + 1);
+    return fmt::format("{} iteration_seconds={:.3f} clear_ms={:.0f} fold_ms={:.0f} redone={} verified={}",
+                       meter_.summarise(operations, standing_.working), standing_.iterating / 1e9 / iterations,
+                       standing_.clearing / 1e6 / iterations, standing_.folding / 1e6, standing_.redone,
+                       is_right ? "yes" : "no");
+  }
+
+  void report_so_far() const {
+    if (options_.trace) fmt::print(stderr, "halcyon: so far: rank={} {}\n", ferry_rank(), timeline_.describe());
+    say("so far: {}", figures(true));
+  }
+
   void report(bool is_right) {
     trace(options_, "end");
     if (options_.trace) fmt::print(stderr, "halcyon: rank={} {}\n", ferry_rank(), timeline_.describe());
-    const int iterations = standing_.iteration - standing_.first_iteration;
-    const double operations = static_cast<double>(standing_.tasks_done) * (options_.gets_per_task + 1);
-    print_once(arrays_, fmt::format("{} iteration_seconds={:.3f} clear_ms={:.0f} fold_ms={:.0f} redone={} verified={}",
-                                    meter_.summarise(operations, standing_.working),
-                                    standing_.iterating / 1e9 / iterations, standing_.clearing / 1e6 / iterations,
-                                    standing_.folding / 1e6, standing_.redone, is_right ? "yes" : "no"));
+    meter_.stop_watching();
+    print_once(arrays_, figures(is_right));
   }
 
   const Options& options_;

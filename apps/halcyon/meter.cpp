@@ -12,7 +12,7 @@ using apps::Clock;
 
 namespace {
 
-void add_up(std::span<apps::Histogram[2]> kinds) {
+void add_up(std::span<std::array<apps::Histogram, 2>> kinds) {
   std::vector<std::int64_t> counts;
   for (auto& histograms : kinds)
     for (apps::Histogram& histogram : histograms) std::ranges::copy(histogram.counts(), std::back_inserter(counts));
@@ -38,7 +38,7 @@ void Meter::watch_repairs(std::stop_token stop) {
   ferry_counters counters{.size = sizeof counters};
   while (!stop.stop_requested() && ferry_node_counters(&counters) == FERRY_OK) {
     const auto now = Clock::now();
-    if (since) longest_repair_ = std::max(longest_repair_, now - *since);
+    if (since) longest_repair_ = std::max(longest_repair_.load(), now - *since);
     since = counters.shards_at_risk > 0 ? std::optional(since.value_or(now)) : std::nullopt;
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
   }
@@ -71,9 +71,7 @@ void Meter::add_readings(int sign) {
   add(totals_.received, node.bytes_received);
 }
 
-std::string Meter::summarise(double operations, std::int64_t own_wall_ns) {
-  watcher_ = {};
-
+std::string Meter::summarise(double operations, std::int64_t own_wall_ns) const {
   const std::int64_t once = patient::leads_node();  // What belongs to the node counts once.
   std::int64_t sums[] = {totals_.rank_cpu_ns + once * totals_.agent_cpu_ns,
                          once * totals_.cache_hits,
@@ -85,15 +83,16 @@ std::string Meter::summarise(double operations, std::int64_t own_wall_ns) {
                            longest_stall_.count(),
                            longest_get_.count(),
                            expulsion_wait_.count(),
-                           longest_repair_.count(),
+                           longest_repair_.load().count(),
                            static_cast<std::int64_t>(patient::node_counters().failovers),
                            totals_.sent,
                            totals_.received};
   patient::allreduce(sums, FERRY_SUM);
   patient::allreduce(maxima, FERRY_MAX);
-  add_up(std::span(waits_).first(2));  // In halves, of 35 kB each.
-  add_up(std::span(waits_).last(2));
-  const auto& [gets, fences, accumulates, claims] = waits_;
+  Waits waits = waits_;
+  add_up(std::span(waits).first(2));  // In halves, of 35 kB each.
+  add_up(std::span(waits).last(2));
+  const auto& [gets, fences, accumulates, claims] = waits;
   const auto percentile_us = [](const auto& kind, int percent) { return (kind[0] + kind[1]).percentile_us(percent); };
 
   const auto [cpu_ns, hits, misses, merges, sent, nodes] = sums;

@@ -3,6 +3,8 @@
 #include <ferry.h>
 
 #include <algorithm>
+#include <array>
+#include <atomic>
 #include <cstdint>
 #include <string>
 #include <thread>
@@ -32,13 +34,15 @@ class Meter {
   // For a time that this rank spent out of work, until failed ranks were reported.
   void record_expulsion_wait(apps::Duration wait) { expulsion_wait_ = std::max(expulsion_wait_, wait); }
 
-  // Collective, and the meter's last call. Returns the whole job's figures as key=value pairs.
-  std::string summarise(double operations, std::int64_t own_wall_ns);
+  // Collective. Returns the whole job's figures so far, as key=value pairs.
+  std::string summarise(double operations, std::int64_t own_wall_ns) const;
+  void stop_watching() { watcher_ = {}; }
 
  private:
   struct Totals {
     std::int64_t rank_cpu_ns, agent_cpu_ns, cache_hits, cache_misses, merges, sent, received;
   };
+  using Waits = std::array<std::array<apps::Histogram, 2>, 4>;
   static constexpr std::chrono::milliseconds kSuspicious{10};
 
   void look_for_failover();
@@ -47,10 +51,10 @@ class Meter {
 
   Timeline& timeline_;
   Totals totals_{};
-  bool disturbed_ = false;       // This rank has heard of a failover.
-  apps::Histogram waits_[4][2];  // By kind; before that, and after.
+  bool disturbed_ = false;  // This rank has heard of a failover.
+  Waits waits_;             // By kind; before that, and after.
   apps::Duration longest_stall_{}, longest_get_{}, expulsion_wait_{};
-  apps::Duration longest_repair_{};  // The watcher's, until it has been joined.
+  std::atomic<apps::Duration> longest_repair_{};
   std::jthread watcher_;
 };
 

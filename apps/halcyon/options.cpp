@@ -70,6 +70,9 @@ Options parse_options(int argc, char** argv) {
   // Shows which phase sent the bytes; there is no gain to measure. It is off because every node prints a line for each
   // phase, and every rank one. The rig and bench/scale turn it on, for their tables. See journal/where-time-goes.md.
   app.add_flag("--trace", options.trace, "Have nodes print their counters at each phase, and ranks their times");
+  // Keeps a calm iteration's figures apart from those of a later one with a fault. It is off because it adds four
+  // reductions to each. Use it where one job must serve for both. See journal/where-time-goes.md.
+  app.add_flag("--report-each", options.report_each, "After each iteration, print the figures so far to stderr");
   apps::parse_or_exit(app, argc, argv);
   return options;
 }

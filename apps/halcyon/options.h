@@ -29,6 +29,7 @@ struct Options {
   std::string save;             // A folder, or empty.
   bool resume = false;
   bool trace = false;
+  bool report_each = false;
 };
 
 // Ends the program on a mistake, or after --help.

@@ -189,6 +189,13 @@ TEST(Halcyon, NoticesAWrongElementThatASlowRankHasLeft) {
                              HasSubstr("verified=no")));
 }
 
+TEST(Halcyon, ReportsEachIterationIfAsked) {
+  const std::string output = run("--iterations 2 --report-each 2>&1").output;
+  EXPECT_THAT(output,
+              ContainsRegex("iteration 1 of 2.*so far: ops_per_s=[0-9]+ [^\n]* verified=yes\n.*iteration 2 of 2"));
+  EXPECT_THAT(output, ContainsRegex("\nops_per_s=[0-9]+ [^\n]* verified=yes\n"));
+}
+
 TEST(Halcyon, RepeatsARefusedAccumulateAndNotAnAcceptedOne) { expect_verified(run("", "1 accumulate 3 time-out")); }
 
 // With two iterations a rank's barriers end: the filling, the two clearings, the printing.
@@ -197,8 +204,7 @@ using HalcyonCrash = testing::TestWithParam<const char*>;
 TEST_P(HalcyonCrash, IsSurvived) { expect_verified(run("--iterations 2", GetParam(), "--survive")); }
 INSTANTIATE_TEST_SUITE_P(, HalcyonCrash,
                          testing::Values("0 alloc 1 kill-node", "3 alloc 2 kill-node", "0 alloc 3 kill-rank",
-                                         "0 put 5 kill-node", "0 seal_firmly 1 kill-node",
-                                         "0 accumulate 5 kill-node",
+                                         "0 put 5 kill-node", "0 seal_firmly 1 kill-node", "0 accumulate 5 kill-node",
                                          "3 accumulate 5 kill-rank", "0 allreduce 2 kill-node", "0 fill 1 kill-node",
                                          "0 fill 2 kill-node", "0 allreduce 5 kill-node", "0 allreduce 8 kill-rank",
                                          "0 tasks_next 1 kill-node", "0 tasks_end 2 kill-node", "0 barrier 4 kill-node",

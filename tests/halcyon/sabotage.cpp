@@ -34,7 +34,7 @@ struct Plan {
 
 ferry_segment last_segment;  // It has a word on each rank, of which Halcyon uses the first.
 
-int slow_gets = -1;          // Counts them once the rank lags.
+int slow_gets = -1;  // Counts them once the rank lags.
 ferry_address last_of_output;
 
 std::string_view action_for(std::string_view call) {
