@@ -37,8 +37,6 @@ const SettingDefinition kDefinitions[] = {
     {"FERRY_TRUST_CLOCK", &Settings::trust_clock, "auto", "auto|on|off",
      "Whether a frozen node's clock keeps running. If off, each get of mirrored or sealed memory asks another "
      "node. auto asks only nodes of other machines."},
-    // On, it spares a copy of each write access, but a dead rank's stores may stay. Turn it on only if no rank's death
-    // is survived: journal/bugs/atomic_keeps_dead_ranks_store.md.
     {"FERRY_LANES", &Settings::lanes, "0", "0..16",
      "The most threads that move data in each agent. 0 chooses from the cores and ranks of the first machine."},
     {"FERRY_DIRECT_GETS", &Settings::direct_gets, "32", "0..4096",
