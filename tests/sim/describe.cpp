@@ -60,11 +60,11 @@ std::string describe(const Message& message) {
 
 std::string describe(const Event& event) {
   constexpr const char* kKinds[] = {
-      "join",        "expel",     "rank_failed", "node_done",  "promote",      "remirror",     "move",       "invite",
-      "handed_over", "repaired",  "decline",     "offer",      "agent_exited", "node_gone",    "abort",      "deserted",
-      "rejoin",      "turn",      "vacate",      "reoccupy",   "launcher",     "log_moves",    "vouch",      "miss",
-      "present",     "retire",    "stand_in",    "claim",      "pass_over",    "ranks_wanted", "rank_waits", "admit",
-      "lags",        "keeps_up",  "recall",      "expect",     "rank_notes",   "open_shards",  "shun"};
+      "join",        "expel",    "rank_failed", "node_done", "promote",      "remirror",     "move",       "invite",
+      "handed_over", "repaired", "decline",     "offer",     "agent_exited", "node_gone",    "abort",      "deserted",
+      "rejoin",      "turn",     "vacate",      "reoccupy",  "launcher",     "log_moves",    "vouch",      "miss",
+      "present",     "retire",   "stand_in",    "claim",     "pass_over",    "ranks_wanted", "rank_waits", "admit",
+      "lags",        "keeps_up", "recall",      "expect",    "rank_notes",   "open_shards",  "shun"};
   static_assert(std::size(kKinds) == raw(EventKind::shun) + 1);
   return fmt::format("{} by {}: rank {} ({}) epoch {} subject {}", kKinds[raw(event.kind)], describe(event.author),
                      raw(event.rank), describe(event.shard()), event.epoch, describe(event.subject));

@@ -246,17 +246,23 @@ TEST_P(Shedding, AHotShardsPrimaryStays) {
 }
 
 TEST_P(Shedding, AHotShardsMirrorStays) {
-  start_six();
-  set_lag({n1}, kBehind);
-  EXPECT_EQ(work_for(12, {10, 90, 20}), 0U);
+  for (const int lag : {kBehind, 16}) {
+    if (job) job->finish();
+    start_six();
+    set_lag({n1}, lag);
+    EXPECT_EQ(work_for(12, {10, 90, 20}), 0U);
+  }
 }
 
 TEST_P(Shedding, OneWhoseRanksFillItsLinkWithTheirOwnGetsStays) {
-  start_six();
-  set_lag({n1}, kBehind);
-  for (int step = 0; step < 8 * 12; ++step) {
-    job->agent(n1).memory.header().ranks_received += 85 * bytes_a_percent;
-    EXPECT_EQ(work_for(0.125, {10, 10, 20}), 0U);
+  for (const int lag : {kBehind, 16}) {
+    if (job) job->finish();
+    start_six();
+    set_lag({n1}, lag);
+    for (int step = 0; step < 8 * 12; ++step) {
+      job->agent(n1).memory.header().ranks_received += 85 * bytes_a_percent;
+      EXPECT_EQ(work_for(0.125, {10, 10, 20}), 0U);
+    }
   }
 }
 
@@ -390,14 +396,17 @@ TEST_P(Shedding, AllNodesOfASlowMachineLoseTheirCopies) {
 
 // Its waits may be the fault of what ails it, and not of its link.
 TEST_P(Shedding, OneThatLacksDescriptorsStaysMeanwhile) {
-  start_six();
-  set_lag({n1}, kBehind);
-  EXPECT_EQ(work_for(2), 0U);
-  for (int step = 0; step < 10; ++step) {
-    job->network.refuse_descriptor(n1);
-    EXPECT_EQ(work_for(0.5), 0U);
+  for (const int lag : {kBehind, 16}) {
+    if (job) job->finish();
+    start_six();
+    set_lag({n1}, lag);
+    EXPECT_EQ(work_for(2), 0U);
+    for (int step = 0; step < 10; ++step) {
+      job->network.refuse_descriptor(n1);
+      EXPECT_EQ(work_for(0.5), 0U);
+    }
+    EXPECT_EQ(work_for(5), 4U);
   }
-  EXPECT_EQ(work_for(5), 4U);
 }
 
 TEST_P(Shedding, OneThatKeepsItsRolesIsNotEvenCalledSlow) {
