@@ -1,6 +1,8 @@
-# A reading of the tests and promises that changed after `c20a036c`
+# A reading of the tests and promises that changed after `a449618c`
 
-Somebody who wrote none of those changes read each one to an older test, checker, model or promise, and compared it with `c20a036c` and with the release, `a449618c`.
+There were two readings. [The second](#all-changes-since-the-release) covers all that the first had left.
+
+In the first, somebody who wrote none of the changes after `c20a036c` read each one to an older test, checker, model or promise, and compared it with `c20a036c` and with the release, `a449618c`.
 
 ## What was weaker
 
@@ -47,3 +49,66 @@ A program that polls with gets or `ferry_try_lock` waits in no call, and must ca
 | Warm blocks | New arrays of 3 MiB a rank in place of filled ones, read after each of three crashes | Zeros |
 | The same | Eight nodes in the files of a control group of 1,500 MiB. Nearly the largest allocation, just after a free of six blocks | Granted 5 times of 5. The peak was 1,358 MiB. No real group was tried |
 | [Moved folders](declared-inputs.md#folders-that-are-swapped) | 17 changes that leave the input alone | 11 were refused. The six on an overlay and `tar` are mended. `chmod`, `chown`, `touch -a` and `cp -a` are refused still, if the folder above also changes. A bind mount, `touch` and new siblings pass |
+
+## All changes since the release
+
+Another reader, who wrote none of them, went through `git diff a449618c a403c81a -- tests check model`: every deleted file, every hunk that takes a line out, and
+additions of up to five lines. Longer additions, `costs.tsv` and `check/RESULTS.md` were left out. No bug was planted, so "as strict" is a judgement from the text.
+
+### Weaker, and restored
+
+Three stories of the release said that a node stays though it has 16 times the usual delay. Their successors gave it only six times:
+`AHotShardsMirrorStays`, `OneWhoseRanksFillItsLinkWithTheirOwnGetsStays` and `OneThatLacksDescriptorsStaysMeanwhile`. They now run with both, and pass.
+The last still allows five leases for the eviction that follows, where the release allowed two.
+
+### Weaker, since the rule has changed
+
+[Eviction](eviction.md) goes by waits, where the release also tested the link. These four stories of the release were run again with their old numbers, and each fails on all three seeds.
+
+| The release kept the shards of a node with 16 times the delay | Now | What is demanded instead |
+|---|---|---|
+| For four spells of three leases | One leaves | Nothing moves for such spells at six times |
+| If it carries 45% of what others do | All four leave | At 55% it may wait seven times as long, and `faults.shedding.half_as_fast` is unchanged |
+| If it is a hot primary, whose link carries a quarter of what others have | All leave | That they leave. They stay if it carries as much as others have |
+| If all links are nearly idle | All leave | They stay if the delay is distance, and no queue |
+
+The other changes of a rule all have their step in [the changelog](../CHANGELOG.md):
+
+| Test | What it no longer demands |
+|---|---|
+| `empty_store_and_crash_pass_for_end` | That the sleeper goes on at its operator's word. It must refuse, and go on once the files are back |
+| The stories of inputs | That a file counts because the command names it, and that a log in an input's folder does not. Declared inputs are tried in more ways. `own_disk_passes_for_shared_folder` and `own_folder_passes_for_jobs_output` went with the guessing, and `late_machine_takes_output_for_input` has late machines with their own copies |
+| `ASecondRankDiesWhileItRunsTheTaskAgain`, and the simulator's `may_spare_the_last` | That the last rank runs a task that was at two deaths. The excuse needs two ranks that may have had that task |
+| `copies_of_accesses_leave_room` | That every access opens. It has gained a lower bound |
+| `BehindALinkToADiskThatIsAwayAreNotMissing` | That a path without its parent passes for no save |
+| P47 | That a small shard serves while it is shed |
+| `pause_spares_watched_job`, `blackout_spares_watched_job` | That the job outlives the pause with `FERRY_TIMEOUT` set. The earlier settings are now `open.give_up_spares_no_watched_job` |
+
+### Gone with their mechanism
+
+| Tests | Mechanism | Remark |
+|---|---|---|
+| `KeptCopies`, `LendingReplies`, `LentReply`, `open.lanes_keep_pages_after_recall` | Lent replies | Lent writes keep all of theirs |
+| `Dealing`, the stories of link tests, four of `TwoRepairs` | Deals, link tests, right of way | `BulkDataWaitsOnlyForItsOwn` demands more |
+| The two behaviour jobs `*_in_place`, five stories of the simulator, and the ends of accesses that had to time out | Stores in place | The successors demand that the flush times out, and that the store outlives a crash. `RankKilledInAWriteAccessLeavesNoStoreInEitherCopy` can hardly fail now, since the simulated rank stores nothing there; `write_access_needs_room_for_a_copy` and the check's `open-access` test the library |
+| `model/ahead.pml` | The backlog | `running_ahead.pml` has its three tasks of three parts |
+
+### As strict, or stricter
+
+| What | Verdict |
+|---|---|
+| The check's `open-access` and `silent-loss` | Stricter: each has lost an excuse. `STATE` from a firm seal is judged by a rule of its own |
+| The 14 tests that are gone from `tests/open` | All but the one above are stories now, or part of one. That of etcd's election has no limit of 0.8 s, but its etcd never comes back, so a get that waited would not end |
+| Waits for a number of failovers | They count the further shards, and wait for the same moment |
+| `SwapsWithAMirrorThatHasLostTheStore`, `ForAThreadBehindAWriteThatWaitsForAnotherShard`, three stories of moves and swaps | They hold the moment open by other means, and demand the same |
+| `faults.shedding.*` | The driver has moved to `tests/faults/shedding.py`, with the same options and assertions |
+| `TheOtherNodesEndOnceTheStoreIsGone`, `JobEndsWithMostOfItsMembers` | They kill the standby, or take the disks, too. The old faults must now be outlived |
+| Python's calls that had to raise `TypeError` | Those that now work are replaced by others that must raise |
+| The schedule | The simulator no longer runs under ThreadSanitizer, and has one thread. Every other test runs, with its own limit |
+
+The simulator's trace had no name for the event `shun`, and read past its table. That is mended.
+
+### `f35d0e1c`, two counters for a hot block
+
+It changes only a hint, so no sum can become wrong. The two places and the tag come from different bits of the hash, and a lost update costs one sighting.
+It mends the test, whose job is new. [In a table that has filled it changes nothing](bugs/hot_blocks_wear_each_other_down.md).

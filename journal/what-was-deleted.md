@@ -1,5 +1,7 @@
 # What was deleted
 
+This tells of a reading of all of `src/` at 35,096 lines, and then of [what went after the release `a449618c`](#since-the-release-a449618c).
+
 **Problem.** `src/` had grown to 35,096 lines, against a goal of 32,400. Denser code, fewer comments, and dropping what users
 had asked for were all ruled out. So each folder was read from end to end, as a newcomer would read it.
 
@@ -114,3 +116,33 @@ together. Older pages of this journal may use the old names.
 | strays | `core/liveness/store_monitor.h` |
 | vigil | `agent/orphan_detector.h` |
 | witness | `memory/node/liveness_lock.h` |
+
+## Since the release `a449618c`
+
+Each new design was to replace something. 5,128 lines of `src/` went and 11,321 came, counting changed lines in both. So **it grew by 9%, from 65,999 lines to 72,192** at `a403c81a`.
+
+| What went | In its place | Lines that the commit took out of `src/`, and put in |
+|---|---|---|
+| Deals, laggards, link tests and their meters | [Eviction](eviction.md) | 1,285 and 813, in `0b2b4ad9` |
+| Guessing a job's inputs from its command and by inotify | [Declared inputs](declared-inputs.md) | 791 and 842, in `f4636b1c` |
+| OpenSSL's record layer | [One channel, with records of ferry's own](records.md) | 561 and 1,154, in `8c9bbbb5` |
+| [Lent replies](lending-replies.md), and the lanes' kept copies | Nothing | 436 and 42, in `722210d9` |
+| The backlog of tasks that run ahead | [Parking](parking.md), with held sums | 392 and 1,135, in `00f2f180` |
+| Stores in place in mirrored memory, and fetching bytes back after a death. `FERRY_WRITE_IN_PLACE` followed | [A copy, or a refusal](bugs/atomic_keeps_dead_ranks_store.md) | 333 and 94, in `4869b3bf` |
+| [An AES-GCM of our own](vector-gcm.md), which was never released | A library's | 321 and 6, in `0efa398e` |
+| Dummy gets, and gets that the lane held | [Tickets](tickets.md) | 117 and 312, in `2b2dbd58` |
+| Right of way, by which requests waited for other shards' repairs | [An order of repairs](shards-for-sums.md) | A header of 43 lines, and its uses |
+
+| Folder | Then | Now | Folder | Then | Now |
+|---|--:|--:|---|--:|--:|
+| `lib` | 20,046 | 23,720 | `inspect` | 2,654 | 3,301 |
+| `core` | 13,959 | 13,819 | `agent` | 2,188 | 2,510 |
+| `launcher` | 7,006 | 6,814 | `armci` | 2,329 | 2,454 |
+| `memory` | 5,292 | 6,014 | `base` | 1,931 | 2,322 |
+| `store` | 4,577 | 4,645 | `cli` | 1,580 | 1,665 |
+| `net` | 3,295 | 3,795 | `wire` | 1,127 | 1,118 |
+
+`core`, `wire` and `launcher` shrank, and three fifths of the growth is in the library.
+
+**A search for repeated code** found no run of six lines that is the same to the letter, and 14 pairs of the same shape. Those are includes, members, tables and the frame of a command, as in
+`cli/profile.cpp` and `cli/status.cpp`, whose options and work differ. Twelve pairs share four or five lines, such as the checks with which two calls begin. None was merged, since a shared function would be no shorter.
