@@ -1,6 +1,6 @@
 # A CI that holds
 
-**Problem.** CI refused three of five submissions, for seven failures. Three faults came before their scene was ready, two tests
+**Problem.** CI refused three of five versions, for seven failures. Three faults came before their scene was ready, two tests
 were starved of cores, one verdict was a line of a log, and one limit lay inside the noise. Two of them found real faults, so
 failed tests are not retried. The flakes failed in 1 to 5% of runs, and one green run says little about such a test. But no
 test could run beside itself, so 300 runs of one that sleeps for 20 s took 100 minutes.
@@ -67,7 +67,7 @@ The goal was 15 minutes, from 25. These are from a model that packs the times of
 ctest itself, with sleeps for tests, took 396 and 685 s for the third row's phases, on a busy machine at eight times the speed.
 
 So about 20 minutes are to be expected, and the goal is missed. Builds and tests are still near 30,000 CPU seconds, which is 15 minutes with
-no core idle. The last two rows would spend the slack whose lack refused submissions.
+no core idle. The last two rows would spend the slack whose lack made CI refuse those.
 
 The simulator is also a quarter of ThreadSanitizer's build. CI had no ccache, so pip compiled everything again, for 1,020 CPU seconds. In a trial it
 found all 30 files of two libraries, in 2 CPU seconds in place of 45. conda's packages now arrive during the builds.
