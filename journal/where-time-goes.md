@@ -134,3 +134,14 @@ Only blocks that the rank's own node serves should be fetched ahead.
 **The answers.** Shards do leave machines whose hosts take half of their cores, and the new code is quicker than the release in four pairs of five. A loss halves the rate for 7 s, where it stopped the job for 9.
 The rate is still that of the links, and what they lack goes to machines that are two or three times as slow as the rest, of which there are always several. **Next are those, and a counter that can leave one.**
 At 37 KiB and these links, 256 machines would make about 0.85 million operations a second.
+
+## The full size
+
+**The questions.** We know why 64 machines miss their goals: the slower ones set the pace of fences, and the counter stays where it began. Only 256 can say the rest.
+
+1. What rate and share of the links does the frozen job reach, now that a sick machine is evicted? The last run at this size made 0.2 million operations a second, and we expect 0.85.
+2. Does the counter become the limit? It must answer four times as many claims as among 64.
+3. How long is the stall when one of 256 is destroyed, and is any healthy node expelled?
+
+The budget holds 256 machines of 6 cores for 25 minutes, once. So one job has both iterations, and `--report-each` keeps their figures apart. The plan was rehearsed on six addresses of one host,
+and 4,096 ranks lost a node on 32 cores, three times.
