@@ -1,4 +1,5 @@
 // A mutex is held only by a call that said so.
+#include <array>
 #include <bit>
 #include <thread>
 
@@ -210,6 +211,97 @@ TEST(Mutexes, ASecondHoldGivesAWaiterNoSecondTimeout) {
     EXPECT_OK(lock_patiently(mutex));
   });
   job.finish(1);
+}
+
+// The ranks of a test share one clock. A step's result is a number.
+int64_t now_ns() { return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count(); }
+
+// Rank 1 waits for a mutex on rank 0 that it will not get.
+class AWaiter : public testing::Test {
+ protected:
+  static constexpr int64_t kSecond = 1'000'000'000;
+
+  void launch(const std::string& timeout) {
+    job.emplace(Shape{2, 1, {"FERRY_TIMEOUT=" + timeout, "FERRY_LEASE=10min", "FERRY_EXPEL=1h"}});
+    mutex = {job->allocate(8, {.unmirrored = true}), 0, 0};
+    job->on(0, [mutex = mutex] { await_in_place(mutex); });
+  }
+  void begin_to_wait() {
+    began = now_ns();
+    job->start(1, [mutex = mutex] { return ferry_lock(mutex) == FERRY_ERR_UNREACHABLE ? now_ns() : 0; });
+  }
+  // Rank 0 locks. Returns the word of that hold.
+  int64_t hold() {
+    return job->on(0, [mutex = mutex] {
+      EXPECT_OK(lock_patiently(mutex));
+      return get(mutex);
+    });
+  }
+  std::array<int64_t, 2> hold_twice() {
+    const int64_t first = hold();
+    job->on(0, [mutex = mutex] { unlock(mutex); });
+    return {first, hold()};
+  }
+  // All that a waiter sees of a rank that lets go and is back before its next attempt, whoever came in between.
+  void change_hold(int64_t word) {
+    job->on(0, [mutex = mutex, word] {
+      int64_t old;
+      EXPECT_OK(ferry_swap(mutex, FERRY_INT64, word, &old, nullptr));
+    });
+  }
+  // A hold counts in full only if it is seen in the first second, which a busy machine may prevent.
+  void expect_whole_timeout_for(auto begin_hold) {
+    std::this_thread::sleep_for(300ms);
+    const int64_t not_yet_held = now_ns();
+    begin_hold();
+    const bool is_in_time = now_ns() - began < kSecond;
+    EXPECT_GE(job->finish(1), (is_in_time ? not_yet_held : began) + 2 * kSecond);
+  }
+
+  std::optional<Job> job;
+  ferry_address mutex{};
+  int64_t began = 0;
+};
+
+TEST_F(AWaiter, CountsFromAHoldThatBeganDuringItsFirstAttempt) {
+  launch("2s");
+  job->pause_agent(1);
+  begin_to_wait();
+  expect_whole_timeout_for([&] { hold(), job->resume(1); });
+}
+
+TEST_F(AWaiter, CountsFromAHoldThatFollowedAShortOneOfTheSameRank) {
+  launch("2s");
+  const auto words = hold_twice();
+  begin_to_wait();
+  expect_whole_timeout_for([&] { change_hold(words[0]); });
+}
+
+TEST_F(AWaiter, GivesNoSecondTimeoutToARankThatLocksAgainAndAgain) {
+  launch("10s");
+  const auto words = hold_twice();
+  begin_to_wait();
+  for (size_t holds = 0; !job->has_finished(1) && now_ns() - began < 17 * kSecond; ++holds) {
+    change_hold(words[holds % 2]);
+    std::this_thread::sleep_for(50ms);
+  }
+  const int64_t waited = job->finish(1) - began;
+  EXPECT_GE(waited, 10 * kSecond);
+  EXPECT_LT(waited, 17 * kSecond);
+}
+
+// No waiter sleeps for more than a sixteenth of the timeout.
+TEST(Mutexes, ARankThatKeptOneForLongLetsEveryWaiterAskBeforeItLocksAgain) {
+  Job job(without_failover(1));
+  const ferry_address mutex = {job.allocate(8), 0, 0};
+  job.on(0, [=] {
+    EXPECT_OK(lock_patiently(mutex));
+    std::this_thread::sleep_for(500ms);
+    const auto still_held = std::chrono::steady_clock::now();
+    unlock(mutex);
+    EXPECT_OK(lock_patiently(mutex));
+    EXPECT_GE(std::chrono::steady_clock::now() - still_held, 125ms);
+  });
 }
 
 }  // namespace

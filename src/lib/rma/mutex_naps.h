@@ -14,9 +14,10 @@ namespace ferry {
 
 class MutexNaps {
  public:
+  MutexNaps(std::uint32_t ranks, Duration timeout) : ranks_(ranks), longest_(longest(timeout)) {}
+
   // A timeout has many attempts in any case.
-  MutexNaps(std::uint32_t ranks, Duration timeout)
-      : ranks_(ranks), longest_(std::clamp<Duration>(timeout / 16, kShort, 250ms)) {}
+  static Duration longest(Duration timeout) { return std::clamp<Duration>(timeout / 16, kShort, 250ms); }
 
   // What an attempt has found, beside the one before. To lose a race is the only sign of a crowd. The guess
   // grows slowly, so that a run of bad luck among a few rivals does not starve a waiter.

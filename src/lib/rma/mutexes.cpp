@@ -30,7 +30,9 @@ Status Mutexes::lock(const Target& target, std::size_t offset, bool* is_busy) {
   // Its next unlock must not be taken for the rest of one that timed out.
   if (const auto earlier = find_seat(target, offset, Seat::unlocking, true); earlier != seats_.end()) leave(earlier);
   const auto seat = take_seat(target, offset, Seat::locking);
+  const Duration rest = is_busy == nullptr ? rest_before(seat) : Duration{};
   lock.unlock();
+  if (rest > Duration{}) Progress::sleep_for(rest);
   const Status status = acquire(target, offset, seat, is_busy);
   lock.lock();
   turn_ended_.notify_all();
@@ -40,9 +42,17 @@ Status Mutexes::lock(const Target& target, std::size_t offset, bool* is_busy) {
   }
   // Another thread seems to hold it only if the program has cleared the word meanwhile.
   if (const auto former = find_seat(target, offset, Seat::held, false); former != seats_.end()) leave(former);
-  seat->second.state = Seat::held;
+  seat->second.state = Seat::held, seat->second.since = Clock::now();
   note_new_holder(target, offset);
   return status;
+}
+
+// Waiters for a long hold ask seldom. Were its rank back before each had asked, they would find that rank again, and
+// give up on a mutex that had been free, or even with another rank. A free word cannot say whether anybody waits.
+Duration Mutexes::rest_before(Seats::iterator seat) const {
+  const auto& [segment, shard, offset, number] = seat->first;
+  if (std::tuple(segment, shard, offset) != last_long_hold_.mutex) return {};
+  return last_long_hold_.ended + 2 * MutexNaps::longest(attachment_.settings().timeout) - seat->second.since;
 }
 
 // Strict turns would cost a sleep for each of them, so they begin only once a thread has been unlucky.
@@ -73,6 +83,10 @@ Status Mutexes::acquire(const Target& target, std::size_t offset, Seats::iterato
   std::int64_t expected = 0, old;
   MutexWord hold(0);
   Instant held_since = seat->second.since;
+  // A hold counts from the answer that first shows it, since it may have only just begun. This bounds what a slow
+  // answer, or a rank that locks again and again, can add to the timeout.
+  const Duration leeway = std::min<Duration>(timeout / 2, 1s);
+  Instant counts_by = held_since + leeway;
   bool is_retaken = false;  // The holder's rank has let go and locked again, unseen.
   for (MutexNaps naps(attachment_.ranks(), timeout);;) {
     if (const Status status = is_busy != nullptr ? FERRY_OK : await_turn(target, offset, seat->second, held_since))
@@ -111,13 +125,14 @@ Status Mutexes::acquire(const Target& target, std::size_t offset, Seats::iterato
     const MutexWord former = std::exchange(hold, found);
     if (former.is_locked() && former.rank() != hold.rank()) {
       naps.on_another_rank();
-      held_since = Clock::now(), is_retaken = false;
+      counts_by = Clock::now() + leeway, is_retaken = false;
       const std::lock_guard lock(mutex_);
       note_new_holder(target, offset);
     } else if (former.is_locked() && former.value() != hold.value()) {
       naps.on_same_rank_again();
       is_retaken = true;
     }
+    if (former.value() != hold.value()) held_since = std::max(held_since, std::min(Clock::now(), counts_by));
     naps.on_hold_of(asked - held_since);
     const Duration nap = naps.next(threads_at(target, offset), is_retaken);
     if ((nap >= 500us || asked - held_since >= timeout) && attachment_.has_lost_agent()) return FERRY_ERR_EXPELLED;
@@ -197,10 +212,13 @@ Status Mutexes::unlock(const Target& target, std::size_t offset) {
   const Status status = release(target, offset, word_of(at->first), seat.swap);
   lock.lock();
   if (seat.swap.request != RequestId::none) return status;
-  if (was_held && (status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_NO_MEMORY))
-    seat = {Seat::held, locker};
-  else
-    leave(at);
+  if (was_held && (status == FERRY_ERR_UNREACHABLE || status == FERRY_ERR_NO_MEMORY)) {
+    seat = {Seat::held, locker, {}, seat.since};
+    return status;
+  }
+  if (const Instant now = Clock::now(); now - seat.since >= attachment_.settings().timeout / 2)
+    last_long_hold_ = {{target.segment->id, target.shard, offset}, now};
+  leave(at);
   return status;
 }
 

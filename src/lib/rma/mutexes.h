@@ -3,6 +3,7 @@
 // A lock that fails leaves nothing held: a swap that is not answered in time is followed by one that undoes it.
 //
 // Waiters poll, in no order. But a thread that has waited for long goes before those of its rank that came later.
+// And a rank that has kept a mutex for long lets every waiter ask before it locks again.
 #pragma once
 
 #include <condition_variable>
@@ -29,18 +30,19 @@ class Mutexes {
     enum State { locking, held, unlocking } state;
     std::uint64_t thread;  // Whose call it is. While the mutex is held, the one that locked it.
     Resumable swap;        // Under way between calls only after an unlock has timed out.
-    Instant since;         // When it was taken.
+    Instant since;         // When it was taken, and then when the mutex was.
     bool has_moved_up;     // The mutex has changed hands since its thread last looked.
   };
   using Key = std::tuple<SegmentId, ShardId, std::size_t, std::uint32_t>;  // The last is the seat's number.
   using Seats = std::map<Key, Seat>;
 
-  // These five need `mutex_`.
+  // These six need `mutex_`.
   std::array<Seats::iterator, 2> seats_at(const Target& target, std::size_t offset);  // The first, and the end.
   Seats::iterator find_seat(const Target& target, std::size_t offset, Seat::State state, bool of_this_thread);
   Seats::iterator take_seat(const Target& target, std::size_t offset, Seat::State state);
   void leave(Seats::iterator seat);
   void note_new_holder(const Target& target, std::size_t offset);
+  Duration rest_before(Seats::iterator seat) const;  // How long its lock leaves the mutex to others, if positive.
 
   std::int64_t threads_at(const Target& target, std::size_t offset);
   Status await_turn(const Target& target, std::size_t offset, Seat& seat, Instant& held_since);
@@ -62,6 +64,10 @@ class Mutexes {
   std::condition_variable turn_ended_;
   Seats seats_;
   std::uint32_t next_seat_ = 0;  // Numbers go round, so that a waiter can tell one hold from the next.
+  struct {
+    std::tuple<SegmentId, ShardId, std::size_t> mutex;
+    Instant ended;
+  } last_long_hold_{};  // Of half a timeout or more. Among nested mutexes that is the outermost.
 };
 
 }  // namespace ferry
