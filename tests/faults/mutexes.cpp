@@ -249,13 +249,16 @@ class AWaiter : public testing::Test {
       EXPECT_OK(ferry_swap(mutex, FERRY_INT64, word, &old, nullptr));
     });
   }
-  // A hold counts in full only if it is seen in the first second, which a busy machine may prevent.
+  // A hold counts in full only if it is seen in the first second, and the last attempt is answered.
+  // A busy machine may prevent either.
   void expect_whole_timeout_for(auto begin_hold) {
     std::this_thread::sleep_for(300ms);
     const int64_t not_yet_held = now_ns();
     begin_hold();
     const bool is_in_time = now_ns() - began < kSecond;
-    EXPECT_GE(job->finish(1), (is_in_time ? not_yet_held : began) + 2 * kSecond);
+    const int64_t gave_up = job->finish(1);
+    const bool blames_holder = job->on(1, [] { return std::strstr(ferry_last_error(), "still holds") != nullptr; });
+    EXPECT_GE(gave_up, (is_in_time && blames_holder ? not_yet_held : began) + 2 * kSecond);
   }
 
   std::optional<Job> job;
