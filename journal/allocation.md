@@ -99,7 +99,7 @@ The ranges of CG and of Jacobi overlap, so these runs show no change in either.
 |---|---|---|
 | Filling, 13 s | Each machine sends 4.3 GB to mirrors, at 330 MB/s. Its link carried 274 to 315 with no protocol. | Nothing, but for sending fewer bytes. At full size, 8.6 GB in 72 s are 120 MB/s, and the slowest machine decides. |
 | Allocating, 2.5 s | Each machine takes 16 GiB of pages, and twice that at full size | [On cold machines](cold-memory.md#on-real-machines) eight processes needed 3 s for 8 GiB, so 12 s of the 68 are a typical machine's. Waiting for a step's slowest thread may be a third. We take the rest for the slowest host, and have not shown it. |
-| Checking, 20 s | Each rank gets its 4,096 blocks one at a time, and each get [waits for its mirror's word](tickets.md): 4.9 ms a block | By that arithmetic nearly all. With 64 gets at once `bench/local-gets` takes 87 µs for one, against 2,440. Halcyon's check is frozen, and no rate includes it. |
+| Checking, 20 s | Each rank gets its 4,096 blocks one at a time, and each get [waits for its mirror's word](tickets.md): 4.9 ms a block | By that arithmetic nearly all. With 64 gets at once `bench/local-gets` takes 87 µs for one, against 2,440. [It now makes larger gets](halcyon-check.md#on-slow-machines), and no rate includes it. |
 
 We looked for what grows with the nodes, with one rank on each:
 

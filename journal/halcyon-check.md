@@ -66,6 +66,21 @@ The check used to ask the pool how many tasks it had handed out, so a pool that 
 is expected, unless the rank's own clock stopped the pool; then the pool's count is a claim that the elements must bear out. The
 ranks also add up how many blocks they checked and how many tasks they expected, so a reduction that gives zeros is noticed too.
 
+## On slow machines
+
+The check got a rank's 4,096 blocks one at a time, and a get of the node's own memory waits for its mirror's word. On 64 real machines that took 80 s and more, and ended two runs at our time limit.
+A machine whose shards have been evicted is worse: its ranks pull their own blocks back through the link that was too slow.
+
+| Option | Verdict |
+|---|---|
+| Keep 16 gets under way (`d2393e67`) | It spares the round trips, but an evicted machine still fetches 4 GiB, and more at once. Taken back |
+| Seal the output firmly, or open it with `ferry_access_begin` | The same, and the second needs a copy of 4 GiB there |
+| Deal all blocks by a pool | No tail, but the whole terabyte crosses the network: 20 s at best, and longer from a slow holder |
+| **Own blocks in gets that double while they are quick, for 10 s. The ranks that have finished then share what is left** | Chosen. A calm job has the same collectives as before |
+
+With 10 ms of delay on the rig and 64 MiB a rank, it took 0.45 s for 10.9; no rank was slow there, so that is the larger gets alone. At the full size half of the machines had finished after 1.3 s and the last after 9.3.
+In the second iteration some ranks were behind after 10 s, and the others finished their blocks in 2.6 s more. The release's check, on the same machines, took over 90 s.
+
 ## Printing once
 
 The lowest survivor prints the last line and then sets a mirrored flag. If it dies before printing, the next one

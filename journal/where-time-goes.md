@@ -145,3 +145,66 @@ At 37 KiB and these links, 256 machines would make about 0.85 million operations
 
 The budget holds 256 machines of 6 cores for 25 minutes, once. So one job has both iterations, and `--report-each` keeps their figures apart. The plan was rehearsed on six addresses of one host,
 and 4,096 ranks lost a node on 32 cores, three times.
+
+**The runs.** One cluster, for 514 core-hours, of which starting it took 82. The code was `b1c1b61c`, and `bench/scale/results/machines/256.jsonl.gz` has the records. [The manual](../docs/scaling.md#the-full-size) has the rates.
+Every run verified. **Each was made once,** and the release ran last and not by turns, so its 0.73 of this code's rate is one pair. The ceiling was 249, 222 and 222 MB/s, and 84, 81 and 43 on the slowest machine.
+
+| With the defaults | Found | Goal |
+|---|--:|--:|
+| Operations a second | 887,000 | 2,000,000 |
+| Share of the roofline, which is 256 links of 235 MB/s over 37.6 KiB, or 1.57 million | 57% | 60% |
+| The same from 4 to 44 s, while all ranks had tasks | 1,080,000, or 69% | |
+| A machine among 256 over one among 64; their links and bytes were about equal | 1.03 | |
+| The job's worst second after the loss, of its rate before | 80% | |
+| Healthy nodes expelled | 0 | 0 |
+
+The first iteration made 47.9 million operations in **54.1 s, for which its links needed 30.6.** Seconds from the job's start:
+
+| Phase | Began | Half had finished | 90% | The last | Tail | The limit, and how it is counted |
+|---|--:|--:|--:|--:|--:|---|
+| Start | 0 | 5.6 | 6.0 | 6.1 | 0.1 | |
+| Allocate | 5.4 | 53.1 | 53.1 | 53.3 | 0.2 | 17: cold pages at 1 GB/s. It is collective, so all wait for the last |
+| Fill | 53.1 | 79.6 | 86.6 | 102.3 | **15.7** | 18: 4.3 GB to the mirrors |
+| Clear | 104.0 | 107.5 | 109.7 | 110.2 | 0.5 | |
+| Tasks | 111.2 | 156.3 | 156.4 | 159.8 | **3.4** | 30.6, with the next row |
+| Drain and fold | 159.8 | 164.7 | 164.7 | 164.8 | 0 | |
+| Check | 164.8 | 166.1 | 166.9 | 174.1 | **7.2** | |
+
+| Request | Typical | Slowest 1% | Share of the ranks' time |
+|---|--:|--:|---|
+| Get | 18 µs | 44 ms | 29% waiting, 1% starting |
+| Accumulate | 16 µs | 0.4 ms | 1% |
+| Claim | **40 ms** | 136 ms | 22% |
+| Fence | 53 ms | 141 ms | 26% |
+| Computing; resting or idle; collectives; disk | | | 0.05%; 13%; 7%; none |
+
+**Why the last were last.** They were slower machines. While all others had allocated, `ferry status` showed them waiting for machine 199, whose host took 48% of its cores, against 4% for the median one.
+It was also last in the check, and did a tenth of the median's tasks. The last in the fill and in the tasks had lost 15 to 35%, or were their neighbours. Seven machines were slow at some time in the first iteration, and up to six at once.
+**None of them set the pace:** the rate stayed between 0.96 and 1.16 million from the third second on, where the last run at this size had stood still for 49 s.
+
+**The loss.** Machine 255 was destroyed about 17 s into the second iteration, and expelled 30 s later. Sixteen claims were run again. The slowest 1% of fences took 108 ms after it, and 136 before.
+We have no figure for the longest call of that iteration: the meter's maximum is of both, and the first had 12.1 s without any fault. Every run had such a call, of 7 to 16 s. It was no get, since those took 1.2 s at most, and it held few ranks, since the rate shows no dip. We do not know what it was.
+
+### The next bottleneck is the counter
+
+We had expected `--pack-input` to raise the rate by half, as on 16 machines. **It gained nothing,** though an operation sent 21 KiB for 38. The time went to claims instead.
+
+| | Operations/s while all had tasks | Claims a second | Typical claim, ms | Claims' share of the time | MB/s: the counter's machine; the median one |
+|---|--:|--:|--:|--:|---|
+| Even popularity | 0.7 million | 15,000 | 49 | 21% | 93; 176 |
+| The defaults | 1.08 | 22,000 | 40 | 22% | 87; 147 |
+| `--pack-input` | 0.7 to 1.14 | 15,000 to 24,000 | **89** | **49%** | 44; 83 |
+| The same with 16 MiB a rank | 1.0 | 21,000 | 100 | | 26; 52 |
+| And with `--run-ahead 4`, so that no fence is waited for | 1.2 | 25,000 | 68 | | 59; 87 |
+
+So the counter's machine answers 21,000 to 25,000 claims a second, whatever else is spared, and sends only half to two thirds of what the others do. Its agent took 0.6 of a core, and the machine 2.6 of six.
+We infer that its tunnel is full of small packets: each claim and each answer is one, since a node's ranks claim at different times. The idle machine that answered 42,000 had no other traffic.
+
+| What could lift it | Expected | Why it is not built |
+|---|---|---|
+| A node sends its claims together, every 25 ms while they are slow | 2.4 times fewer packets, for 12 ms more | With default bytes a claim would fall only from 40 ms to about the 29 of 64 machines, plus that wait. It pays with packed input or better links, and the budget had no second run to show it |
+| Several counters, each with a range of the tasks | No limit | A pool that is stopped promises that the tasks below `claimed` have all counted. Ranges break that, or need a round to even them |
+| A node claims for all its ranks | 16 times fewer | A node's death would then cost tasks that no rank had begun, and the record of who runs what is each rank's own |
+
+**What stands between this and 2 million** is then, in order: these links, which carry 1.57 million at today's bytes; the counter, at about 1.15; the pool's end, which took 9 s of 54, of which 3.4 were slow ranks' last claims and 3 the fold;
+and the slower machines' queues, which hold a machine at 69 to 76% of its link.
