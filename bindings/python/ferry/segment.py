@@ -166,10 +166,10 @@ def alloc(shape: int | Sequence[int], dtype: DTypeLike = float, *, mirrored: boo
 
 
 @refused_together
-def alloc_bytes(nbytes: int, **options: Any) -> Segment:
-    """Collective. The memory of a global array, on whose type the ranks have agreed."""
-    segment = Segment(*layout(nbytes, np.uint8)[:2], away=[])
-    return check(lib.ferry_alloc(nbytes, _options(**options), segment._handle), segment)
+def alloc_bytes(memory: Segment, **options: Any) -> Segment:
+    """Collective. Allocates the `memory` of a global array, on whose type the ranks have agreed."""
+    nbytes = layout(memory._shape, memory.dtype)[2]
+    return check(lib.ferry_alloc(nbytes, _options(**options), memory._handle), memory)
 
 
 def _options(mirrored: bool, sums: str, quantum: float) -> _c.AllocOptions:

@@ -429,8 +429,10 @@ class Blueprint:
             owners = survival.survivors()
             tiling = shared_tiling(self.shape, self._tile_for(owners), len(owners), self.present, self.is_default)
             mine = tiling.room_of(owners.index(job.rank())) * self.dtype.itemsize
-            memory = survival.collective(segment.alloc_bytes, mine, **self.options)
+            memory = segment.Segment((mine,), np.dtype(np.uint8), away=[])
+            unused.expect(memory)
+            survival.collective(segment.alloc_bytes, memory, **self.options)
             if survival.survivors() == owners:
-                unused.watch(memory, (self._kind, tiling.tile), tiling, owners)
+                unused.allow_reuse(memory, (self._kind, tiling.tile), tiling, owners)
                 return TiledArray.made_as(memory, self.dtype, tiling, owners)
-            survival.collective(memory.free)
+            survival.collective(unused.free, [memory._handle.id])

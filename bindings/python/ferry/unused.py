@@ -22,10 +22,23 @@ _BYTE = np.dtype(np.uint8)
 _watched: dict = {}  # (job, segment's id): a weak reference to the Segment
 _reusable: dict = {}  # By the same keys: the array's kind, owners and tiling. A newcomer knows none of earlier arrays.
 _leaving: list = []  # Keys that stay until the library has freed them, which it does on all ranks or on none.
+_coming: list = []  # Job, handle and weak reference of memory that the library may have allocated, likewise.
 
 
-def watch(segment, kind, tiling, owners):
-    _watched[job.jobs_joined, segment._handle.id] = weakref.ref(segment)
+def expect(segment):
+    """Before its allocation, since a signal's handler may raise on one rank as soon as the library returns."""
+    _watch_what_has_come()
+    _coming.append((job.jobs_joined, segment._handle, weakref.ref(segment)))
+
+
+def _watch_what_has_come():
+    for its_job, handle, reference in _coming:
+        if handle.id:
+            _watched[its_job, handle.id] = reference
+    _coming.clear()
+
+
+def allow_reuse(segment, kind, tiling, owners):
     _reusable[job.jobs_joined, segment._handle.id] = kind, owners, tiling
 
 
@@ -40,11 +53,13 @@ def never_reuse_named(handles):
 
 
 def forget(segment):
+    _watch_what_has_come()
     never_reuse(segment)
     _watched.pop((job.jobs_joined, segment._handle.id), None)
 
 
 def watched_ids():
+    _watch_what_has_come()
     for key in _leaving:
         if key[0] != job.jobs_joined or lib.ferry_segment_size(_c.Handle(key[1]), 0, ctypes.c_size_t()) != OK:
             _watched.pop(key, None)

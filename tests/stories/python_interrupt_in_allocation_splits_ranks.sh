@@ -1,6 +1,6 @@
 #!/bin/bash
-# One rank is interrupted as a new array's memory is allocated. It catches that, and all ranks drop the array. Every later array is refused.
-# Cause: that rank never notes the memory among the arrays that ranks compare. With CONTROL=1 both ranks are interrupted.
+# One rank is interrupted as a new array's memory is allocated. It catches that, and all ranks drop the array.
+# They must be able to make further arrays. With CONTROL=1 both ranks are interrupted.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
