@@ -402,7 +402,8 @@ int ferry_rank_failed(int rank);
  *    pool then ends on every rank with FERRY_ERR_LOST if that was the error, and with FERRY_ERR_TASK otherwise.
  *    It does so even if that rank has died meanwhile. So the call first tells the pool or the event log. If
  *    neither answers before its node is lost, or a collective would give up, it ends the process with 1. If
- *    FERRY_TIMEOUT is set, it does so within the call's timeout, or within 2 s if less is left.
+ *    FERRY_TIMEOUT is set, it does so within the call's timeout, or within 2 s if less is left. Only a pause of its own
+ *    agent is still waited out, and 10 s more.
  *
  * Any number of threads may call ferry_tasks_next at once, and each gets tasks of its own. One pool is open at a time,
  * and no rank may enter another collective between its first ferry_tasks_next and ferry_tasks_end. */

@@ -87,7 +87,6 @@ int Agent::run() {
   read_lifeline();
   for (;;) {
     const Instant now = Clock::now();
-    file_.memory().header().agent.heartbeat.store(now, std::memory_order_relaxed);
     slack_.refill();
     if (take_descriptor_refusal()) conductor_.on_descriptor_refused();
     if (conductor_.is_in_job() && shown_version_ != conductor_.view().version()) show_view();  // Another agent's news.

@@ -117,6 +117,7 @@ void Conductor::handle(NodeId from, const wire::Pong& pong, Bytes) {
 }
 
 void Conductor::poll(Instant now) {
+  memory_.header().agent.heartbeat.store(now, std::memory_order_relaxed);
   const Duration lease = is_in_job() ? view_.rules().lease : join_.rules.lease;
   if (now >= confirm_at_) {
     confirm_at_ = now + lease / 4;

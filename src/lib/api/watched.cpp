@@ -44,25 +44,28 @@ bool timeout_ends_task_call(const Attachment& attachment) {
 
 // An agent that is stopped cannot say that its node has been expelled.
 bool must_be_expelled(const Attachment& attachment, Duration waited) {
-  const Duration agent_silent = Clock::now() - attachment.memory().header().agent.heartbeat.load();
-  return attachment.has_lost_agent() || std::min(waited, agent_silent) >= attachment.settings().expel;
+  return attachment.has_lost_agent() || std::min(waited, attachment.agent_silence()) >= attachment.settings().expel;
 }
 
 // The rank outlasts a pause as a collective does, since all ranks may be in the same plight, and have all the memory.
-// If the program has asked for deadlines, it has one try instead, with what is left of the failed call's.
+// If the program has asked for deadlines, it has one try instead, with what is left of the failed call's. But a try
+// without its agent says nothing of the others, and an agent that wakes needs time to reach them.
 // Between two tries, another thread may end the pool or its watch.
 bool is_mark_heard(Client& client, Status failure) {
-  constexpr Duration kTry = 2s;
+  constexpr Duration kTry = 2s, kTimeToWake = 10s;
   const Attachment& attachment = client.attachment;
   const Settings& settings = attachment.settings();
   const bool has_time_left =
       settings.timeout_was_given && failure != FERRY_ERR_UNREACHABLE && failure != FERRY_ERR_TIMEOUT;
-  const Duration patience = has_time_left ? std::max(settings.timeout - Deadline::spent(), kTry) : kTry;
-  bool is_logged = false;
-  const auto announce = [&] { return client.pool->announce_mark(Timeout(patience), is_logged); };
-  for (Duration waited = kTry; client.watch.record(announce) != FERRY_OK && !is_logged; waited += kTry) {
-    if (settings.timeout_was_given || waited >= time_to_leave(settings) || must_be_expelled(attachment, waited))
-      return false;
+  const Duration pause = std::max<Duration>(kTry / 2, attachment.memory().header().agent.lease / 4);
+  Duration patience = has_time_left ? std::max(settings.timeout - Deadline::spent(), kTry) : kTry;
+  Duration waited{}, allowed = settings.timeout_was_given ? patience : Duration::max();
+  Ledger::Announcement announcement;
+  const auto announce = [&] { return client.pool->announce_mark(Timeout(patience), announcement); };
+  while (client.watch.record(announce) != FERRY_OK && !announcement.is_logged) {
+    waited += std::exchange(patience, kTry);
+    if (std::exchange(announcement.agent_silent, {}) >= pause) allowed = std::max(allowed, waited + kTimeToWake);
+    if (waited >= std::min(allowed, time_to_leave(settings)) || must_be_expelled(attachment, waited)) return false;
     say_still_waiting(attachment, "a call has failed, and its pool cannot be told of that yet");
   }
   return true;

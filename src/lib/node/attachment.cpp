@@ -84,7 +84,7 @@ bool Attachment::has_lost_agent() const {
 std::string Attachment::describe(ShardId shard) const {
   const NodeId home = memory_->entry(owner_of(shard)).home, primary = holders_of(shard)[0];
   std::string where = "on node " + std::to_string(raw(primary == kNoNode ? home : primary));
-  if (const AgentInfo& agent = memory_->header().agent; Clock::now() - agent.heartbeat.load() > agent.lease / 4)
+  if (agent_silence() > memory_->header().agent.lease / 4)
     where += "; this rank's own agent, on node " + std::to_string(raw(memory_->shape().node)) + ", is silent";
   return "rank " + std::to_string(raw(owner_of(shard))) + " (" + where + ")";
 }

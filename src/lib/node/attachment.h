@@ -64,6 +64,7 @@ class Attachment {
   }
   // Costs a system call, but also notices an agent that was killed.
   bool has_lost_agent() const;
+  Duration agent_silence() const { return Clock::now() - memory_->header().agent.heartbeat.load(); }
   // Whether it can be used no more. An unmirrored one serves again once its rank is back, but without its old parts.
   bool is_lost(ShardId shard) const { return memory_->entry(shard).lost; }
   // The rank's general shard or its shard for sums, if either is lost.

@@ -134,10 +134,11 @@ bool Ledger::has_log_kept(Status failure) const {
   return Status(note.failure) == failure && note.pool == name_in_notes() && place().logged_note == word;
 }
 
-Status Ledger::announce_mark(Status failure, Timeout patience, bool& is_logged) {
+Status Ledger::announce_mark(Status failure, Timeout patience, Announcement& announcement) {
   Resumable swap;
   Status status = FERRY_ERR_UNREACHABLE;
-  while (!(is_logged = has_log_kept(failure)) && patience.check(attachment_) == FERRY_OK) {
+  while (!(announcement.is_logged = has_log_kept(failure)) && patience.check(attachment_) == FERRY_OK) {
+    announcement.agent_silent = std::max(announcement.agent_silent, attachment_.agent_silence());
     Deadline::begin_call();
     Deadline::cut_short(Timeout::kSlice);
     status = swap_mark(failure, swap);

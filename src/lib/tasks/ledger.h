@@ -18,6 +18,10 @@ class Ledger {
     Counted counted;
     std::set<ShardId> only;  // Unless it is empty, no others are asked, except as archives.
   };
+  struct Announcement {
+    bool is_logged = false;
+    Duration agent_silent{};  // The longest that this rank's own agent was seen to have stood still.
+  };
   struct Head {
     std::uint64_t counter = 0;
     bool inexact = false, has_met_loss = false;
@@ -67,7 +71,7 @@ class Ledger {
   // These may be called again after FERRY_ERR_UNREACHABLE.
   Status record_mark(Status failure);  // After FERRY_OK, a survey finds that or the ledger lost.
   // The same, but if the ledger is slow the event log is asked too. It ends as soon as either has the mark.
-  Status announce_mark(Status failure, Timeout patience, bool& is_logged);
+  Status announce_mark(Status failure, Timeout patience, Announcement& announcement);
   Status erase_mark();  // From both.
   // These four apply before this rank's next claim or store.
   Status record_inexact();

@@ -450,8 +450,8 @@ Status Pool::unwatch() {
 
 Status Pool::record_mark() { return ledger_.record_mark(watch_.failure()); }
 
-Status Pool::announce_mark(Timeout patience, bool& is_logged) {
-  return ledger_.announce_mark(watch_.failure(), patience, is_logged);
+Status Pool::announce_mark(Timeout patience, Ledger::Announcement& announcement) {
+  return ledger_.announce_mark(watch_.failure(), patience, announcement);
 }
 
 void Pool::stop() {

@@ -71,7 +71,7 @@ class Pool {
   void run_ahead(std::uint32_t depth) { depth_ = depth; }
   // These two are for Watch::record, and as in Ledger.
   Status record_mark();
-  Status announce_mark(Timeout patience, bool& is_logged);
+  Status announce_mark(Timeout patience, Ledger::Announcement& announcement);
   void stop();
   ferry_tasks_report report();
 

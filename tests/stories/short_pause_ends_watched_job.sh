@@ -1,7 +1,6 @@
 #!/bin/bash
 # Both agents of a job are paused for a few seconds, far less than FERRY_EXPEL, while its tasks get under a short FERRY_TIMEOUT.
-# Every rank ends, and the job's memory with them. With CONTROL=1 the ranks are unwatched, and only get an error.
-# Cause: a rank that can tell nobody of a failed call must end, and cannot know that nobody else could go on without it.
+# The job must outlive that. With CONTROL=1 the ranks are unwatched.
 # shellcheck source=tests/support/scene.sh
 source "$(dirname "$0")/../support/scene.sh"
 in_own_namespaces "$@"
