@@ -10,7 +10,7 @@ from typing import Any, Iterator, Sequence
 import numpy as np
 from numpy.typing import ArrayLike
 
-from . import _c, failing, lost_stores
+from . import _c, by_hand, failing, lost_stores
 from ._c import lib
 from .bad_calls import refused_together
 from .digests import digest
@@ -96,6 +96,7 @@ def node_of(rank: int) -> int:
 
 def failed_ranks() -> list[int]:
     """The ranks that had failed at the last collective."""
+    by_hand.is_death_untold = False
     return [rank for rank in range(size()) if lib.ferry_rank_failed(rank)]
 
 
@@ -138,6 +139,8 @@ def barrier(*, group: Sequence[int] | None = None) -> None:
     """Collective, among all ranks or those in `group`. Like every collective, it begins with a fence.
     It raises RanksFailed once for each failure, even one that a pool or a global array has carried on through."""
     ranks = members_of(group)
+    if ranks is None:
+        by_hand.has_written = by_hand.is_death_untold = False
     check(lib.ferry_barrier() if ranks is None else lib.ferry_barrier_group(ranks, len(ranks)))
 
 

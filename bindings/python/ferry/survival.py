@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import numpy as np
 
-from . import job
+from . import by_hand, job
 from ._c import lib
 from .errors import Inexact, Lost, RanksFailed, Timeout, Unreachable, check
 from .late_warnings import after_the_work, hold
@@ -29,7 +29,9 @@ def collective(call, *arguments, **options):
     patience = Patience()
     while True:
         try:
-            return call(*arguments, **options)
+            result = call(*arguments, **options)
+            by_hand.end_round(job.absentees)
+            return result
         except Timeout as timeout:
             patience.bear(timeout)
         except (Inexact, Lost) as warning:
@@ -47,6 +49,7 @@ def collective(call, *arguments, **options):
 def pass_over():
     """A call here keeps the library's report from the program, so the calls that tell of failures still must."""
     check(lib.ferry_pass_over(False))
+    by_hand.is_death_untold = True
 
 
 def require_no_news() -> None:

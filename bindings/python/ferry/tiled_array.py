@@ -12,7 +12,7 @@ from typing import Any, Callable, ClassVar, ContextManager, Iterable, Iterator, 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _c, ahead, blocks, job, lost_stores, segment, sharing, shortage, statements, survival, unused
+from . import _c, ahead, blocks, by_hand, job, lost_stores, segment, sharing, shortage, statements, survival, unused
 from .bad_calls import refused_together
 from .digests import Summary
 from .errors import ArgumentError, StateError, TaskError, check
@@ -116,6 +116,7 @@ class TiledArray(NoValue, Collective):
         return statements.watched(result, self._element_at(point))
 
     def __setitem__(self, index: Any, values: ArrayLike) -> None:
+        by_hand.note_write()
         if (point := point_of(index, self._tiling.shape)) is not None and isinstance(values, _NUMBERS):
             statements.refuse_writing_back(values, self._element_at(point))
             return self._write_one(_c.lib.ferry_put_strided, point, assigned(values, self._dtype))
@@ -132,6 +133,7 @@ class TiledArray(NoValue, Collective):
     def accumulate(self, index: Any, values: ArrayLike, scale: complex | None = None, reduction: str = "sum") -> None:
         """Adds scale * values to a[index], exactly once. It loses no other rank's sum, as `a[index] += values` would.
         `reduction` is as in RemoteArray.accumulate(). np.add.at(), np.minimum.at() and np.maximum.at() come here."""
+        by_hand.note_write()
         values, scale = terms_and_scale(local(values), scale, reduction, self.dtype)
         terms = converted(values, self.dtype)
         if (point := point_of(index, self._tiling.shape)) is not None and not terms.shape:
