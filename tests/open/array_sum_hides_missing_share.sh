@@ -1,6 +1,6 @@
 #!/bin/bash
 # Each rank adds its share to a global array, and one has died before. The program reads the array by sum(), which carries on
-# through failures, and makes no call that tells of them. It prints 0.75 for 1, and ends well. With CONTROL=1 nobody dies.
+# through failures, and makes no call that tells of them. It logs a warning, prints 0.75 for 1, and ends well. With CONTROL=1 nobody dies.
 # Cause: nobody knows whether the dead rank would have written. Programs in which it would not are promised their sum.
 # A barrier, ferry.allreduce, an entry point, a save or an export would tell.
 source "$(dirname "$0")/../support/scene.sh"
