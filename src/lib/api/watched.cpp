@@ -65,7 +65,6 @@ bool is_mark_heard(Client& client, Status failure) {
   while (client.watch.record(announce) != FERRY_OK && !announcement.is_logged) {
     waited += std::exchange(patience, kTry);
     if (std::exchange(announcement.agent_silent, {}) >= pause) allowed = std::max(allowed, waited + kTimeToWake);
-    if (settings.timeout_was_given && !attachment.has_lost_agent()) return true;  // Its next write tells the pool.
     if (waited >= std::min(allowed, time_to_leave(settings)) || must_be_expelled(attachment, waited)) return false;
     say_still_waiting(attachment, "a call has failed, and its pool cannot be told of that yet");
   }
