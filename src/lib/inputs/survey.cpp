@@ -112,8 +112,6 @@ std::optional<fs::path> folder_moved_since(const fs::path& input, nanoseconds si
       if (stat(way.c_str(), &own) != 0 || stat((way / "..").c_str(), &above) != 0) continue;
       if (!is_new(own.st_ctim) || is_new(own.st_mtim) || !is_new(above.st_mtim)) continue;
       const auto is_new_entry = [&](const std::string& name) { return is_new(time_of_birth(way / name)); };
-      const auto explains_above = [&](const std::string& name) { return is_new(time_of_birth(way / ".." / name)); };
-      if (std::ranges::any_of(list_folder(way / "..", ignored), explains_above)) continue;
       if (std::ranges::none_of(list_folder(way, ignored), is_new_entry)) return way;
     }
   return std::nullopt;
