@@ -16,7 +16,7 @@ from typing import Any, Callable, Iterator, Sequence
 
 import numpy as np
 
-from . import agreement, ahead, by_hand, eras, job, sharing, shortage, survival
+from . import agreement, ahead, eras, job, sharing, shortage, survival
 from .bad_calls import refused_together
 from .late_warnings import after_the_work
 from .reading import Reading
@@ -139,9 +139,6 @@ def reduction(name: Any, function: Kernel, *operands: Any, like: TiledArray, com
             partials = partials[[tiling.room_of(share) > 0 for share in range(job.size())]]
         return combine.reduce(partials, dtype=wide).astype(dtype)
 
-    has_added = any(isinstance(x, TiledArray) and x._name in by_hand.added_to for x in operands)
-    if agreement.agree(has_added):  # Every survivor has, so a dead rank would have too.
-        survival.require_no_news()
     description: Any = describe(name, like, *operands)
     if _is_small(tiling, wide, operands):
         if (partials := _in_one_round(description, term, joined, operands, tiling, wide)) is not None:

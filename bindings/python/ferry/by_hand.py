@@ -12,12 +12,6 @@ from .errors import held
 
 has_written = False  # Since the last barrier, or round of the package's own.
 is_death_untold = False  # One has been passed over since the last warning, barrier or failed_ranks().
-added_to: set[int] = set()  # The arrays that this rank has accumulated into since then.
-
-
-def note_sum(name: int) -> None:
-    if not open_pools and held.warnings is None:
-        added_to.add(name)
 
 
 def note_write() -> None:
@@ -27,7 +21,6 @@ def note_write() -> None:
 
 def end_round(absentees: Callable[[], list[int]]) -> None:
     global has_written, is_death_untold
-    added_to.clear()
     is_in_doubt, has_written = has_written and is_death_untold, False
     if is_in_doubt and (absent := absentees()):
         is_death_untold = False

@@ -134,7 +134,6 @@ class TiledArray(NoValue, Collective):
         """Adds scale * values to a[index], exactly once. It loses no other rank's sum, as `a[index] += values` would.
         `reduction` is as in RemoteArray.accumulate(). np.add.at(), np.minimum.at() and np.maximum.at() come here."""
         by_hand.note_write()
-        by_hand.note_sum(self._name)
         values, scale = terms_and_scale(local(values), scale, reduction, self.dtype)
         terms = converted(values, self.dtype)
         if (point := point_of(index, self._tiling.shape)) is not None and not terms.shape:
