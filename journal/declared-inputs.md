@@ -46,6 +46,10 @@ could stop a job every time: 6 of 6 such layouts were refused, and none before t
 (`stories.new_file_on_overlay_passes_for_a_move`). Passing over all folders on an overlay would have missed swaps there, and still refused `tar`.
 `chmod`, `chown` and `cp -a` onto folders that exist leave nothing that tells them from a move: `open.chmod_passes_for_a_move`. A disk that keeps no time of birth still refuses `tar`.
 
+A mend was built and taken back: no folder counts as moved if the one above has an entry that was born since the start. The script passed, and so did the story of the swaps.
+But `mv data old; mv next data; touch output` was then accepted, which trades a loud refusal for a wrong answer. The story has that swap now.
+Only a look before the process starts could tell the two apart. The launcher could take it, but it does not know what a call or a wrapper will declare, and must not wait for an input's disk.
+
 ## Many ranks, large files
 
 A machine's ranks take turns under a lock on a file in the launcher's memory, and leave their digests there. One is used only

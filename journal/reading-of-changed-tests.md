@@ -45,7 +45,7 @@ A program that polls with gets or `ferry_try_lock` waits in no call, and must ca
 | On | Tried | Result |
 |---|---|---|
 | [Dropped arrays](allocation.md) | A rank ends at a random moment of `x += 2 * p + 0 * p`, 8 jobs. Nine kills with newcomers in 3 jobs. 36 ranks with uneven tiles, and a node's crash. A reading thread, groups' barriers, and a get under way from an array that is dropped | Right values, and the tables of arrays stay short |
-| The same | One rank catches an interrupt, and goes on | If that falls in an allocation, all later arrays are refused, as in the release: `open.python_interrupt_in_allocation_splits_ranks` |
+| The same | One rank catches an interrupt, and goes on | If that falls in an allocation, all later arrays are refused, as in the release. Since mended, by noting the memory before the call: `stories.python_interrupt_in_allocation_splits_ranks` |
 | Warm blocks | New arrays of 3 MiB a rank in place of filled ones, read after each of three crashes | Zeros |
 | The same | Eight nodes in the files of a control group of 1,500 MiB. Nearly the largest allocation, just after a free of six blocks | Granted 5 times of 5. The peak was 1,358 MiB. No real group was tried |
 | [Moved folders](declared-inputs.md#folders-that-are-swapped) | 17 changes that leave the input alone | 11 were refused. The six on an overlay and `tar` are mended. `chmod`, `chown`, `touch -a` and `cp -a` are refused still, if the folder above also changes. A bind mount, `touch` and new siblings pass |

@@ -49,3 +49,17 @@ A warning on standard error would be sound, but is no fix. What is left is a bre
 | Every survivor has accumulated since then | Few right programs do that, and the script would pass. But shares that are put, or that only some ranks have, stay silent, and every write and collective gains a note |
 
 All three come after the answer has been printed or written. A program that shares by rank is right today if it calls `ferry.barrier()` before it reads.
+
+**The last unbuilt rule** was then built and taken back: a reduction to a number raises for an untold death if every survivor has accumulated into one of its operands since the last round.
+
+| Program, of four ranks of which the last has died | Without it | With it |
+|---|---|---|
+| Each accumulates a quarter: the open script | 0.75 | `RanksFailed` |
+| Each puts a quarter | 0.75 | 0.75 |
+| The first three accumulate a third each, which is right | 1 | `RanksFailed` |
+
+It would have closed the script, and not the bug, at the price of the promise that arrays carry on.
+
+**A warning** is all that is sound, so there is one now (`by_hand.py`). A rank that has written to a global array outside pools and collectives logs a line in its next round, if a death has been passed over and a rank is away.
+It covers puts, derived arrays and gets too, takes no round, and comes once for each death. A barrier or `failed_ranks()` prevents it. A right program may get it, and a share that only the dead rank had gets none.
+The answer is as wrong as it was, so the bug stays listed. `stories.array_call_warns_of_missing_share` has two programs that are warned, and three that are not.

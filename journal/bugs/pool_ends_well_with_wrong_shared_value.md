@@ -128,3 +128,22 @@ The reader also found that the two stories below had been moved to the settings 
 We kept the end since the wait fails `stories.sealed_get_in_task_never_gives_up` in every run. Not tried: the ranks of one node wait while all others end, which would keep the memory and make only that node late.
 
 **Tests.** `stories.pause_spares_watched_job` and `stories.blackout_spares_watched_job`, whose gets are made without a task, since a task's would keep trying. Both demand that every rank lives, that the pool fails, and that the fenced words are there. Both fail on the code before.
+
+## A paused agent is no cut
+
+With `FERRY_TIMEOUT` set, a rank ended for two different reasons: its agent could reach nobody, or its agent did not run. The rank can tell those apart, by the agent's heartbeat.
+And what had ruled out waiting was only ever a cut: `stories.sealed_get_in_task_never_gives_up`, and the check's `expel_by_cut`. A rank that is cut off may never hear of its expulsion. One whose agent is stopped knows it after `FERRY_EXPEL`.
+
+**Fix.** A try during which the rank's own agent stood still for a second ends no rank. The rank goes on until the agent has run again for 10 s, or is bound to be expelled.
+Its error is then late, as under the defaults. Before, there was no error at all, and no rank. The heartbeat is now the conductor's, so that the simulator's agents have one too.
+
+| Tried, or weighed | Result |
+|---|---|
+| This | `short_pause_ends_watched_job` and `give_up_spares_no_watched_job` pass unchanged, 20 runs of 20 each under load. `long --watched-pools` had no violation in two jobs: six pauses of an agent and an expelling cut (1,123,256 calls), and ten drawn faults (312,525) |
+| The error in time, and the mark with the rank's next write | Built. A blackout then spares the job, but `stories.unheard_rank_leaves_wrong_file` gives the wrong sum: a file needs no call. Taken back |
+| Counting only the 2 s for which the agent runs | An agent that wakes on a loaded machine may need longer, and its ranks have missed their deadline anyway |
+| The ranks of one node wait through a cut | A cut of that node alone would break the check's `deadline`, now and then |
+| Keeping the memory for heirs | Only a program with entry points has heirs, and they cannot carry on |
+
+**What is left.** A cut still ends such a rank, and a blackout the job: `open.blackout_ends_watched_job`, which is `stories.blackout_spares_watched_job` with the two settings.
+A pause of an agent can make an error late under any setting, and the check has no excuse for that. Its longest such pause is 4.8 s in a job whose calls may take 5 s.

@@ -24,5 +24,6 @@ job_says() {
 job_says '^entered' data/deep/input 'touch data/new data/deep/new && mkdir data/more && mv data/more data/other'
 ((CONTROL)) && exit
 job_says 'data/ has changed since' data/deep/input 'mv data old && mv next data'
+job_says 'data/ has changed since' data/deep/input 'mv data old && mv next data && touch output'
 job_says 'deep/ has changed since' data/deep/input 'mv data/deep old && mv next/deep data'
 job_says 'data/ has changed since' link/input 'mv data old && mv next data'
