@@ -108,6 +108,7 @@ void Links::on_view(const View& view) {
   for (auto& [node, peer] : peers_)
     for (Connection* connection : {peer.dialled.get(), peer.accepted.get()})
       if (connection && !view.is_live(node, connection->incarnation)) drop(*connection);
+  for (auto& [node, call] : std::exchange(early_calls_, {})) adopt(std::move(call.socket), call.hello);
   for (auto& [node, peer] : peers_)
     if (peer.dialled && peer.dialled->held_bytes() > 0 && view.node(node).is_slow)
       flow_control_.discard(*peer.dialled, std::bind_front(is_stale, std::cref(view)));
@@ -240,8 +241,18 @@ void Links::end_late_handshakes(Instant now) {
   }
 }
 
+// A new agent calls as soon as it has read of its own joining, which may be before this one has. A lane asks again
+// after a reset. But a conductor's next ping is a quarter of a lease away, and until then it would have no lease from
+// this node, and keep its ranks waiting.
+void Links::keep_if_early(Fd socket, const Hello& hello) {
+  const NodeId node = hello.from.node;
+  if (self_.channel != NodeHeader::kConductor || raw(node) >= view_->layout().nodes()) return;
+  const bool has_failed = view_->node(node).incarnation == hello.from.incarnation;
+  if (!has_failed) early_calls_[node] = {std::move(socket), hello};
+}
+
 void Links::adopt(Fd socket, const Hello& hello) {
-  if (!view_->is_live(hello.from.node, hello.from.incarnation)) return;
+  if (!view_->is_live(hello.from.node, hello.from.incarnation)) return keep_if_early(std::move(socket), hello);
   auto& accepted = peers_[hello.from.node].accepted;
   if (accepted && accepted->dial > hello.dial) return;
   if (accepted) drop(*accepted);

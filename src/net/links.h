@@ -33,7 +33,7 @@ class Links {
 
   // Drops the connections of agents that have failed. The view must stay valid until the next call.
   void on_view(const View& view);
-  // A connection that another agent dialled, after its handshake.
+  // A connection that another agent dialled, after its handshake. A conductor's may come before the view that has it.
   void adopt(Fd socket, const Hello& hello);
 
   // As in Outbox. Small messages wait for flush, so that many share a system call.
@@ -58,7 +58,12 @@ class Links {
     std::optional<Incarnation> unanswered;  // The last dial to that agent has failed, so the next waits for its turn.
     int late_handshakes = 0;                // In a row.
   };
+  struct EarlyCall {
+    Fd socket;
+    Hello hello;
+  };
 
+  void keep_if_early(Fd socket, const Hello& hello);
   std::unique_ptr<Connection> open(Fd socket, NodeId node, bool dialled);
   bool is_controlled(NodeId node) const;
   void watch(const Fd& socket, Connection& connection);
@@ -91,6 +96,7 @@ class Links {
   const View* view_ = nullptr;
   bool has_started_ = false;
   std::unordered_map<NodeId, Peer> peers_;
+  std::unordered_map<NodeId, EarlyCall> early_calls_;  // Unread. A node's next call replaces its last.
   std::vector<Connection*> unflushed_;
   std::vector<std::unique_ptr<Connection>> dropped_;  // Until the next flush.
   std::size_t backlog_ = 0;                           // Of all send queues.

@@ -116,6 +116,74 @@ TEST_F(LinksAtTheStart, TheConductorDialsNobody) {
   for (const std::uint32_t node : {0, 1, 2}) EXPECT_FALSE(take_call(node, 0)) << node;
 }
 
+// Node 1's first agent has failed, and the view has yet to show its second.
+class EarlyCalls : public testing::Test, public Links::Listener {
+ protected:
+  static constexpr std::uint32_t kNodeOf[] = {0, 1};
+  static constexpr NodeId kPeer{1};
+
+  EarlyCalls() {
+    for (std::uint32_t id : kNodeOf)
+      view.apply({.kind = EventKind::join, .author = NodeId{id}, .incarnation = Incarnation{1}});
+    fail(Incarnation{1});
+  }
+  void on_message(NodeId, const Message& message, Payload) override { pings += message.is<wire::Ping>(); }
+
+  void join(Incarnation agent) {
+    view.apply({.kind = EventKind::join, .author = kPeer, .incarnation = agent, .epoch = view.node(kPeer).joins});
+  }
+  void fail(Incarnation agent) {
+    view.apply({.kind = EventKind::node_gone, .subject = kPeer, .subject_incarnation = agent});
+  }
+  // Returns the caller's end, which has sent a ping.
+  Fd call(Incarnation agent, NodeId node = kPeer) {
+    int pair[2];
+    EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair), 0);
+    const Message ping = header_for(wire::Ping{}, {});
+    EXPECT_EQ(write(pair[1], &ping, sizeof ping), ssize_t(sizeof ping));
+    links.adopt(Fd(pair[0]), {.from = {node, NodeHeader::kConductor, agent}});
+    return Fd(pair[1]);
+  }
+  int pings_after_view() {
+    links.on_view(view);
+    poller.wait({}, [] {});
+    return pings;
+  }
+  static bool has_ended(const Fd& end) {
+    pollfd look{.fd = end.get(), .events = POLLRDHUP};
+    return poll(&look, 1, 0) == 1;
+  }
+
+  View view{kNodeOf};
+  NodeFile file{NodeId{0}, Layout(kNodeOf), {.staging = Size{1}, .memory = Size{16 * MiB}}};
+  const Secret secret{"secret", "job"};
+  Poller poller;
+  Links links{poller, secret, {NodeId{0}, NodeHeader::kConductor, Incarnation{1}}, file, *this};
+  int pings = 0;
+};
+
+TEST_F(EarlyCalls, AreReadOnceTheViewHasTheirAgentAndNotBefore) {
+  links.on_view(view);
+  const Fd early = call(Incarnation{3});
+  EXPECT_TRUE(has_ended(call(Incarnation{1})));
+  EXPECT_TRUE(has_ended(call(Incarnation{3}, NodeId{2})));
+  EXPECT_EQ(pings_after_view(), 0);
+  join(Incarnation{3});
+  EXPECT_EQ(pings_after_view(), 1);
+  EXPECT_FALSE(has_ended(early));
+}
+
+TEST_F(EarlyCalls, EndUnreadAtTheNodesNextCallOrTheirAgentsFailure) {
+  links.on_view(view);
+  const Fd first = call(Incarnation{3}), second = call(Incarnation{3});
+  EXPECT_TRUE(has_ended(first));
+  EXPECT_FALSE(has_ended(second));
+  join(Incarnation{3});
+  fail(Incarnation{3});
+  EXPECT_EQ(pings_after_view(), 0);
+  EXPECT_TRUE(has_ended(second));
+}
+
 // The end of the other connection would lose it, and nothing would then move the requests that wait for it.
 TEST(Links, AGrantTakesTheConnectionOfItsWantAndRidesOnNoOther) {
   constexpr std::uint32_t kNodeOf[] = {0, 1};
