@@ -129,9 +129,15 @@ pid_t Cluster::process_of(int rank) const {
   return entry(rank / shape_.ranks_per_node).at("ranks").at(rank % shape_.ranks_per_node);
 }
 
-// A process can be at work before the pid file has it. A fault would then be aimed at the one before.
+// A process can be at work before the pid file has it. A fault would then be aimed at the one before, or under a new
+// agent at none.
 void Cluster::note_return(int rank) {
-  if (killed_ranks_.erase(rank) > 0) await("the pid file", [&] { return !is_in(process_of(rank), "ZX"); });
+  if (killed_ranks_.erase(rank) == 0) return;
+  await("the pid file", [&] {
+    nlohmann::json listed = entry(rank / shape_.ranks_per_node).at("ranks");
+    const nlohmann::json process = listed[rank % shape_.ranks_per_node];  // Null if there is none yet.
+    return !process.is_null() && !is_in(process, "ZX");
+  });
 }
 
 void Cluster::note_crash(int node) {
