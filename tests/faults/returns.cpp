@@ -535,6 +535,44 @@ TEST(Restart, AnEmptyAgentEndsTheLackOfProtection) {
   job.on(0, [=] { EXPECT_TRUE(holds_pattern(memory, MiB, added)); });
 }
 
+// No lease runs out here. So only the proof that the old agent's processes have gone lets node 2 take over.
+class RestartBeforeTakeover : public testing::Test {
+ protected:
+  RestartBeforeTakeover() {
+    job.on(1, [word = word] { put(word, 42), flush(1); });
+  }
+  void expect_takeover() {
+    job.on(0, [word = word] {
+      uint64_t value = 0;
+      EXPECT_OK(patiently([&] { return ferry_get(&value, word, sizeof value, nullptr); }));
+      EXPECT_EQ(value, 42u);
+    });
+    job.await_mirrors();
+  }
+
+  Job job{{4, 1, {"FERRY_LEASE=10min", "FERRY_EXPEL=1h", "FERRY_MIRROR_WIDTH=1"}, true}};
+  const ferry_address word{job.allocate(8), 1, 0};
+  const pid_t old_agent = job.agent(1);
+};
+
+TEST_F(RestartBeforeTakeover, CostsNoLeaseIfTheMirrorHearsOfBothAtOnce) {
+  job.pause_agent(2);
+  job.crash_node(1);
+  job.await_restart(1, old_agent);
+  job.resume(2);
+  expect_takeover();
+}
+
+TEST_F(RestartBeforeTakeover, CostsNoLeaseIfAnOldRankLastsUntilAfterIt) {
+  const pid_t old_rank = job.process_of(1);
+  job.pause_rank(1);
+  job.crash_agent(1);
+  job.await_restart(1, old_agent);
+  await("the mirror to wait for that rank", [&] { return job.counter(2, &ferry_counters::shards_at_risk) > 0; });
+  kill(old_rank, SIGKILL);
+  expect_takeover();
+}
+
 // In the end, two of the three agents have only what they caught up on.
 TEST(Restart, EmptyAgentsCatchUpUnderLoad) {
   Shape shape = ring(3, 2);

@@ -72,6 +72,32 @@ TEST(Expulsion, IsVoidIfItsSubjectHasTheCopyOfAnOrphanedShard) {
   EXPECT_FALSE(expel(n1));
 }
 
+TEST(ProofThatANodeHasGone, OutlastsItsNextAgentsJoiningButNotItsFailure) {
+  const std::uint32_t node_of[] = {0, 1, 2};
+  for (const bool comes_late : {false, true}) {
+    View view(node_of);
+    const auto join = [&](NodeId node, std::uint32_t agent) {
+      view.apply({.kind = EventKind::join, .author = node, .incarnation = Incarnation{agent}, .epoch = agent - 1});
+    };
+    const auto report = [&](EventKind kind, std::uint32_t agent) {
+      return view.apply({.kind = kind, .subject = n0, .subject_incarnation = Incarnation{agent}});
+    };
+    for (NodeId node : {n0, n1, n2}) join(node, 1);
+    EXPECT_FALSE(report(EventKind::node_gone, 0));
+    EXPECT_TRUE(report(EventKind::agent_exited, 1));
+    if (comes_late) join(n0, 2);
+    EXPECT_FALSE(report(EventKind::node_gone, 9));
+    EXPECT_FALSE(view.node(n0).gone);
+    EXPECT_TRUE(report(EventKind::node_gone, 1));
+    if (!comes_late) join(n0, 2);
+    EXPECT_TRUE(view.node(n0).gone);
+    EXPECT_TRUE(view.is_live(n0, Incarnation{2}));
+    EXPECT_TRUE(report(EventKind::agent_exited, 2));
+    EXPECT_FALSE(report(EventKind::node_gone, 1));
+    EXPECT_FALSE(view.node(n0).gone);
+  }
+}
+
 // Each half has both copies of some shard, so either would lose data by expelling the other.
 TEST_P(Expelling, TwoHalvesThatReachTheStoreWaitForEachOther) {
   start_ring(4);

@@ -160,7 +160,6 @@ bool View::join(const Event& event) {
   const bool first = info.state == NodeState::absent;
   if (info.state == NodeState::live) fail_node(event.author, info.incarnation, false);
   info.state = NodeState::live;
-  info.gone = false;
   info.incarnation = event.incarnation;
   info.endpoint = event.endpoint;
   // Its link is no better for a new agent.
@@ -199,14 +198,17 @@ bool View::fail_node(NodeId id, Incarnation incarnation, bool gone) {
   if (raw(id) >= nodes_.size()) return false;
   NodeInfo& info = nodes_[raw(id)];
   const NodeState was = info.state;
-  if (was != NodeState::absent && info.incarnation != incarnation) return false;
-  if (was == NodeState::live)
-    info.has_old_orphans = std::ranges::any_of(placements_, [id](const Placement& shard) {
-      return shard.state == PlacementState::orphaned && shard.primary == id;
-    });
-  const bool news = gone && !info.has_old_orphans && !std::exchange(info.gone, true);
-  if (was == NodeState::failed) return news;
+  const auto note_if_gone = [&] { return gone && !info.has_old_orphans && !std::exchange(info.gone, true); };
+  // The next agent may have joined meanwhile. It has no part in the orphaned shards.
+  if (was == NodeState::failed || (was == NodeState::live && info.incarnation != incarnation))
+    return incarnation == info.last_failed && note_if_gone();
 
+  info.last_failed = incarnation;
+  info.gone = false;
+  info.has_old_orphans = std::ranges::any_of(placements_, [id](const Placement& shard) {
+    return shard.state == PlacementState::orphaned && shard.primary == id;
+  });
+  note_if_gone();
   busy_ -= info.is_busy();
   info.state = NodeState::failed;
   info.vacancies &= ~raw(Vacancy::leaving);
