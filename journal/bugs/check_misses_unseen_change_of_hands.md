@@ -17,3 +17,9 @@ So this false alarm can come again. It has been seen twice, each time beside oth
 - A free mutex could name its last holder. But it would no longer be 0, and the first attempt of most locks would fail.
 
 An independent run of the check saw a related false alarm, in `long` 550109. Two threads of one rank held a mutex in turn, and the rule dated their hold from the later one's lock.
+
+**Made rare since.** [Two changes](lock_gives_up_too_soon.md) cover a first hold that lasts half a timeout or more, as in this case, and one that the waiter sees for well under a second.
+What is left needs a hold between those lengths, or a waiter that is kept from running throughout the holder's rest. The check's load has such holds only when it cuts one short, or in a fault.
+
+**No exact cure keeps a free mutex at 0.** If B locks and unlocks between two holds of A, it finds 0 and leaves 0. A and the waiter then see just what they would have seen without B, and B does not know of them.
+The waiter would have to leave a mark in A's word, and A a trace of it in the free one. That needs a second swap in the unlock, and leaves a free word that is not 0 if the waiter dies.
