@@ -43,9 +43,9 @@ struct NodeInfo {
   std::uint32_t second_tries = 0;  // How often a copy that failed despite room has set that, since a node last failed.
   std::uint32_t vacancies = 0;     // The set of reasons why it should neither serve nor mirror, each a Vacancy.
   std::uint32_t neighbours_expelled = 0;  // How many nodes of its machine or zone other ones have expelled.
-  bool is_slow = false;                   // No copy goes back to it, and repairs avoid it.
+  bool is_slow = false;  // No copy goes back to it, and repairs avoid it.
   Slowness slowness;
-  std::uint32_t verdicts = 0;      // How often it has said that it lags, or keeps up.
+  std::uint32_t verdicts = 0;  // How often it has said that it lags, or keeps up.
   std::uint32_t expectations = 0;  // How often its agent has begun or ceased to expect a newcomer.
 
   bool expects_newcomer() const { return state == NodeState::live && expectations % 2 == 1; }
@@ -99,7 +99,7 @@ class View {
   bool has_mirrored(ShardId shard) const { return index_of(shard) < placements_.size(); }
   // A further shard begins empty, on the holders of its rank's general one. So that must have two, unless it is lost.
   bool may_open(ShardId shard) const;
-  Placement placement(ShardId shard) const;                      // One that the job does not have is lost, in epoch 0.
+  Placement placement(ShardId shard) const;  // One that the job does not have is lost, in epoch 0.
   NodeId buddy(Rank rank) const { return buddies_[raw(rank)]; }  // Where its shards' mirrors belong, if anywhere.
   // Whether it is serving, and its mirror would be the better primary.
   bool should_swap(ShardId id) const;
@@ -206,8 +206,8 @@ class View {
   std::uint64_t version_ = 0, failovers_ = 0, evictions_ = 0, moves_decided_ = 0;
   std::uint32_t failures_ = 0, admissions_ = 0, waiting_ranks_ = 0, recalls_ = 0;
   std::uint32_t absent_;
-  std::uint32_t busy_ = 0;            // As NodeInfo::is_busy.
-  std::uint32_t packing_ = 1;         // Nodes this far apart are on different machines.
+  std::uint32_t busy_ = 0;     // As NodeInfo::is_busy.
+  std::uint32_t packing_ = 1;  // Nodes this far apart are on different machines.
   std::vector<std::uint32_t> turns_;  // By rank, in a job that began with zones: see choose_buddies.
 };
 
