@@ -47,4 +47,4 @@ Three of 2,783 runs with `733666ec` had failed "in another way", and their outpu
 
 ## Afterwards
 
-No failure in 1,506 runs of the test, sixteen at once beside a build, nor in 607 of each `RestartBeforeTakeover`. All of `sim.*` passes.
+No failure in 3,054 runs of the test on five cores, half of them sixteen at once and half sixty, nor in 607 of each `RestartBeforeTakeover`. All of `sim.*` passes.
