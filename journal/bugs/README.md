@@ -25,7 +25,6 @@ These are the [known issues](../../docs/known-issues.md).
 - [Open: ranks that run ahead keep their room in a pool](late_thread_finds_pool_without_room.md)
 - [Open: lone copy needs store for gets](lone_copy_needs_store_for_gets.md)
 - [Open: a long collective keeps 4 MiB for each rank](long_collective_keeps_its_room.md)
-- [Open: a new agent's rank waits for a watch on another agent](newcomer_waits_for_a_watch.md)
 - [Open: a long put with an odd end waits for an overfull mirror](odd_row_waits_for_overfull_mirror.md)
 - [Open: an outage of the log and a crash stop the fences of healthy memory](outage_and_crash_stop_healthy_fences.md)
 - [Open: Python's writes, gathers, fences and collectives hear Ctrl-C only when they return](python_calls_miss_ctrl_c.md)
@@ -831,3 +830,5 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A write appeared after a group had reported its rank](write_appears_after_group_has_reported_its_rank.md)
 - [A write under the rank's own access waited without limit](write_under_access_never_times_out.md)
 - [A write waited for two timeouts](write_waits_two_timeouts.md)
+- [A lock gave up before any hold had lasted a timeout](lock_gives_up_too_soon.md)
+- [A restarted node waited for a share of a lease, in two ways](newcomer_waits_for_a_watch.md)
