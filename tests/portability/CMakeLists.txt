@@ -10,6 +10,7 @@ find_program(PYTHON python3 HINTS /usr/bin REQUIRED)
 add_test(NAME old_glibc COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/old_glibc.py ${binaries})
 add_test(NAME unknown_package COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/unknown-package)
 add_test(NAME clashing_fmt COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/clashing-fmt)
+add_test(NAME mpi_without_headers COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/mpi-without-headers)
 add_test(NAME new_fmt COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/new-fmt)
 
 # Other suites again. Every allocation and every wait takes a fallback, and so does every death of a rank.
