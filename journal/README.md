@@ -173,7 +173,7 @@ A page tells what was known when it was written. [The architecture](../docs/inte
 | Where the time goes | |
 |---|---|
 | [baseline](baseline.md) | The first version that ran, `ab4fde2`, for comparison |
-| [where-time-goes](where-time-goes.md) | Measuring the phases, waits and last machines of a run of Halcyon |
+| [where-time-goes](where-time-goes.md) | Measuring the phases, waits and last machines of a run of Halcyon, up to the full size, where the pool's counter is the next limit |
 | [legs-of-a-request](legs-of-a-request.md) | The legs of a request, and what bounds each job |
 | [cost-of-an-operation](cost-of-an-operation.md) | Twenty ideas for fewer packets and passes, each measured by lot within one run |
 | [winning-back](winning-back.md) | Where the time goes with a cipher; polling, lanes, OCB, and batches that lost |
@@ -193,7 +193,7 @@ A page tells what was known when it was written. [The architecture](../docs/inte
 | [second-round-at-scale](second-round-at-scale.md) | What `d9f0e9b` and the versions before it showed on 16 and 64 machines |
 | [links-at-scale](links-at-scale.md) | Each goal on 16 and 64 machines, with its figure |
 | [sixteen-machines](sixteen-machines.md) | The crew, the mended verdict and ranks that come back, on real machines |
-| [full-size](full-size.md) | The full size, and the way there |
+| [full-size](full-size.md) | The first run at the full size, and the way there |
 
 | Built, and taken out again | |
 |---|---|
@@ -224,6 +224,7 @@ A page tells what was known when it was written. [The architecture](../docs/inte
 | [simulator](simulator.md) | The simulator, the Spin models and the fuzzers |
 | [mixed-loads](mixed-loads.md) | Loads that mix everything on the same words, a bound on a lane's turn, and a stricter audit of losses |
 | [independent-check](independent-check.md) | Recorded histories under faults, checked against each promise |
+| [final-check](final-check.md) | Old examples and saves, other codes, fresh installations and the fuzzers, on the last code |
 | [rig](rig.md) | One rig for machines on one machine, the figures of `6bee394d` on it, and the collapse |
 | [ci-time](ci-time.md) | One pool of tests for all flavours |
 | [dependable-ci](dependable-ci.md) | Tests that can run beside themselves, two phases, and stress for new ones |
