@@ -1,7 +1,7 @@
 # Histories beside evictions, and a reading of the last changes
 
 Saves, drains, zones and newcomers had met evictions only in the simulator. Somebody who wrote none of that code ran them on the real system, and read
-the changes of the same day. [The results](../check/RESULTS.md#beside-evictions) have the counts. No job gave a wrong value or lost what it should have kept.
+the changes of the same day. [The results](independent-check.md#beside-evictions) have the counts. No job gave a wrong value or lost what it should have kept.
 
 ## Found
 

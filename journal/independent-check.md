@@ -1019,9 +1019,171 @@ Somebody who wrote none of the code checked 76 histories with 1,133 faults, abou
 
 ## At `3cdeb43a`
 
-Somebody who wrote none of the code since `a449618c` ran 88 jobs with 2,327 faults, at a load of 40 to 115. [The results](../check/RESULTS.md) have them. No value was wrong.
+Somebody who wrote none of the code since `a449618c` ran 88 jobs with 2,327 faults, at a load of 40 to 115. [The results](#the-runs-at-3cdeb43a) have them. No value was wrong.
 
 - Drawn faults missed [ranks that end unheard](bugs/pool_ends_well_with_wrong_shared_value.md) altogether, even 24 cuts that were aimed at watched pools. The load rests in most of those, and elsewhere they take about 1 or 2% of the time.
   It took a fault at its longest, in a pool whose load ran on.
 - A lock that gives up just at its timeout came once more, and had met one rank that locked twice. `Mutexes::acquire` counts from the call's start until it sees a second holder, which is what `ferry.h` says, so it was left alone.
 - `ferry-sim --returns --seed 900151` ends with "no progress: rank 0 waits for think". The ranks still finish rounds then: the seed's own pauses outlast the time that the simulator allows for settling. That was not changed.
+
+## From e586ab23 to 0bb85cde
+
+This is what `check/RESULTS.md` said of the runs of 9 and 10 January 2027. Models that did not write the code ran it on new seeds, with every
+machine emulated on one computer of 32 cores, at a load of up to about 160.
+
+**No run gave a wrong value. One that was aimed at it lost its job:** [a blackout in a watched pool](#aimed-at-ranks-that-end-unheard) ends every rank.
+Of the other 354 jobs none lost memory that it should have kept, and 26 raised [alarms](#the-alarms-of-those-runs), about waits, a warning, or which call reports a death.
+
+### Beside evictions
+
+These came after the runs below, and are not in their totals. All had 2 to 3 ms of delay, and three or four ran at once on five cores. None gave a wrong value, or lost what it should have kept.
+Most shapes and aims were chosen by hand, so a seed alone does not give the job again. [The journal](eviction-histories.md) has what was found.
+
+| Commit | Runs | Seeds | Jobs | Faults | Calls | Jobs with alarms |
+|---|---|---|--:|--:|--:|--:|
+| a07d2635 | `uneven`; `long --watched-pools` | 710001, 710002, 710003, 720001, 720002 | 5 | 42 | 2,185,495 | 0 |
+| a07d2635 | Beside evictions: `arrivals`; `long` | 730002, 730003, 730005, 740001, 740002 | 5 | 17 | 1,516,053 | 4 |
+| 541f5c3a with the changes of 40d17040 to 7f3b93fd | `uneven`; `long --watched-pools`; `arrivals` and `long` beside evictions | 710011, 710012, 720011, 720012, 730008, 730009, 730010, 730014, 730015, 750001, 750002 | 11 | 73 | 4,008,147 | 1 |
+| a539a1df | `long` beside evictions, and with blackouts and cuts in pools | 760001, 760002, 760011, 760012, 760021 | 5 | 38 | 1,593,278 | 1 |
+| 0bb85cde | `uneven`; `long`; `arrivals`; blackouts and a cut in watched pools | 710021, 710024, 720022, 730020, 730021, 770001, 770011 | 7 | 36 | 2,858,091 | 3 |
+| All |  |  | 33 | 206 | 12,161,064 | 9 |
+
+| Alarm | Cause |
+|---|---|
+| `progress` and `dead-sender`, 730002 | The product: [a warned machine's shards crossed the slow link](../tests/open/drain_copies_through_slow_link.sh), and it had not left after 53 s. The check gave up before it had noted that machine's rank as dead |
+| `deadline`, 770001 and 770011; `lock-timeout`, 770001 | The product: [the late error of a rank that nobody hears](../tests/open/unheard_call_outlasts_timeout.sh). The blackouts cost no rank |
+| `progress`, 730003, 730005, 740002 and 750002 | The first version of the faults, which wanted rounds to end on the slow link. Calls were being answered |
+| `progress`, 710024 and 760021 | Probably the load, since builds or other tests shared the cores. After the deaths the ranks took 48 and 41 s to read all that the dead had written, and then went on. Neither was run again |
+
+### The runs
+
+| Commit | What it changes | Jobs | Faults | Calls | Jobs with alarms |
+|---|---|--:|--:|--:|--:|
+| e586ab23 | | 23 | 473 | 11,428,920 | 0 |
+| c2e2fe5a | No rumours on a path that moves no data | 71 | 1,649 | 30,155,600 | 4 |
+| 83dbc953 | Vouchers for sealed gets; errors of inputs | 44 | 839 | 18,443,292 | 4 |
+| 86877f89 | Only the journal | 9 | 267 | 5,738,600 | 0 |
+| b93c313a | Errors of inputs in a named folder | 10 | 148 | 4,375,798 | 1 |
+| 4394bb9c | One line of `einsum` | 38 | 946 | 13,928,819 | 4 |
+| fbf075c8 | One line about a save's folder | 38 | 1,966 | 15,775,108 | 5 |
+| b6993468 | The rule for sealed gets, unsealing after a node's failure, and the fold, among others | 33 | 1,331 | 15,618,826 | 2 |
+| 3cdeb43a | Encryption, firm seals, witnesses, the empty fence, and marks in the event log | 88 | 2,327 | 35,600,514 | 6 |
+| All | | 354 | 9,946 | 151,065,477 | 26 |
+
+Only the jobs of 3cdeb43a ran the agents and library of that day. A restart counts as a fault, and so does each short fault of a storm. The load of `long` always has sealed gets.
+The simulator, the fuzzers and the planted bugs were not part of these runs.
+
+#### The runs at 3cdeb43a
+
+| Run | Seeds | Jobs | With delay | Faults | Calls | Jobs with alarms |
+|---|---|--:|--:|--:|--:|--:|
+| `long` | 18 of 610002 to 610074 | 18 | 9 | 180 | 8,341,062 | 1 |
+| `long`, aimed | 610004, 610016, 610021, 610033, 610038, 610050, 610055, 610067, 610072 | 9 | 9 | 99 | 4,675,079 | 0 |
+| `long`, without ipsec-mb | 610010, 610027, 610044, 610061 | 4 | 0 | 39 | 1,562,423 | 0 |
+| `long --watched-pools` | 9 of 610001 to 610069; 620001, 620002, 620004 | 12 | 4 | 120 | 5,222,751 | 0 |
+| `long --large-machines` | 610007, 610024, 610041, 610058, 610075 | 5 | 5 | 69 | 1,341,718 | 0 |
+| `arrivals` | 13 of 610003 to 610071 | 13 | 9 | 130 | 3,053,154 | 0 |
+| `storms` | 610005, 610013, 610022, 610030, 610039, 610047, 610056, 610064, 610073 | 9 | 4 | 1,496 | 5,533,043 | 3 |
+| `contractions` | 610012, 610029, 610046, 610063 | 4 | 0 | 35 | 7,007 | 0 |
+| `uneven` | 610014, 610031, 610048, 610065 | 4 | 0 | 40 | 2,031,091 | 0 |
+| `known`, with `--seed` 631028, and then 632000 to 640000 by thousands | 631056, 632013, 633024, 634029, 635025, 636010, 637018, 638005, 639030, 640016 | 10 | 8 | 119 | 3,833,186 | 2 |
+
+The delay was `--delay-ms 2 --jitter-ms 1`. `--faults` and `--per-job` were 8, but 10 in `arrivals` and 6 in `contractions`; the three jobs from 620001 had only `cut_in_pool`, eight times.
+An aimed job began with damaged bytes, a fault at an unsealing, a failover that was held up and a rank's death; or with a pause, two cuts, a fault in a drain and a machine's loss.
+
+All were encrypted, and judged 10,350 firm seals that ended, 942 that were kept, 148,612 firmly sealed gets in a fault, and 254 newcomers.
+Witnesses (P134) and the empty fence (P135) are the default paths, and the rules for data judge them. But no record says which path a call took, and no fault freezes a clock.
+Not run: FIPS mode or machines that differ in cipher (P136), P137, P140's refusals, and P141. No fault was aimed at P138.
+
+##### Aimed at ranks that end unheard
+
+No rank ended unheard in those jobs. So three more struck just as a watched pool began whose load was not resting, with the shapes of the short runs.
+
+| Fault, with a timeout of 2 s | What happened |
+|---|---|
+| An agent is paused for 4.8 s, twice | Its three ranks end each time, as P86 says and P36 does not. The survivors' results are right |
+| A machine is cut off for 4.8 s, twice | The same |
+| A blackout | All 12 ranks end, and the job's memory is lost. That is [since mended](bugs/pool_ends_well_with_wrong_shared_value.md#ending-the-rank-only-once-it-is-lost) |
+
+#### At b6993468
+
+| Run | Seeds | Jobs | Faults | Calls | Jobs with alarms |
+|---|---|--:|--:|--:|--:|
+| `long` | 540005, 540012, 540019, 540026 | 4 | 41 | 1,760,956 | 0 |
+| `long`, aimed | 540000, 540006, 540007, 540013, 540014, 540020, 540021, 540027, 540028 | 9 | 137 | 4,930,428 | 1 |
+| `long --mode local`, aimed | 540001, 540008, 540015, 540022, 540029 | 5 | 76 | 1,214,531 | 0 |
+| `arrivals` | 540002, 540009, 540016, 540023, 540030 | 5 | 60 | 1,625,953 | 0 |
+| `uneven` | 540004, 540011, 540018, 540025, 540032 | 5 | 46 | 3,996,969 | 0 |
+| `storms` | 540003, 540010, 540017, 540024, 540031 | 5 | 971 | 2,089,989 | 1 |
+
+`--faults` and `--per-job` were 10, but 12 in `arrivals`. An aimed job began with a drain, the loss of a node or machine, and three faults in drains, phases or pools,
+with `trouble_at_unseal` once before the loss and three times after it.
+
+#### At fbf075c8
+
+| Run | Seeds | Jobs | Faults | Calls | Jobs with alarms |
+|---|---|--:|--:|--:|--:|
+| `long`, five rarely drawn faults first | 510000, 510003, 510007, 510012, 510015, 510019, 510024, 510027, 510031, 510036 | 10 | 90 | 4,603,930 | 1 |
+| `long`, nodes 80 to 95% full | 513011, 513023, 513035 | 3 | 34 | 861,870 | 0 |
+| `long --large-machines` | 510009, 510021, 510033 | 3 | 38 | 633,373 | 2 |
+| `arrivals` | 510011, 510023, 510035 | 3 | 36 | 719,556 | 0 |
+| `uneven` | 510004, 510016, 510028 | 3 | 26 | 3,081,173 | 0 |
+| `contractions` | 510002, 510014, 510026 | 3 | 37 | 5,219 | 0 |
+| `known --seed` 521000, 522200 and 523400 | 521005, 522202, 523406 | 3 | 19 | 356,264 | 0 |
+| `storms` | 510013, 510037, 511009, 511177 | 4 | 646 | 2,674,996 | 2 |
+| `storms --large-machines` | 510005, 510017, 510029 | 3 | 523 | 1,366,204 | 0 |
+| `storms --mode local` | 510008, 510020, 510032 | 3 | 517 | 1,472,523 | 0 |
+
+`--faults` and `--per-job` of `long` were 8, but 10 on full nodes.
+
+A separate load, which is not in the repository, allocated, filled and freed segments on nodes that were 50 to 90% full. Its 17 jobs had 740 faults and 38,045 allocations,
+and broke none of P10, P13, P34 and P37. It left P25 undecided: 1,290 of 79,214 waits ended late, by up to 63 ms, which at this load cannot be told from scheduling.
+
+#### At e586ab23 to 4394bb9c
+
+| Run | Seeds | Jobs | Faults | Calls | Jobs with alarms |
+|---|---|--:|--:|--:|--:|
+| `long` | 410001 to 410030 | 30 | 479 | 18,556,931 | 1 |
+| `long --watched-pools` | 420001 to 420019 | 19 | 278 | 12,112,506 | 4 |
+| `long --large-machines` | 430001 to 430010 | 10 | 158 | 3,301,236 | 2 |
+| `long --mode local` | 440001 to 440010 | 10 | 162 | 4,222,022 | 0 |
+| `long`, half-failures first | 490001 to 490010 | 10 | 146 | 8,533,960 | 0 |
+| `long --large-machines`, half-failures first | 495001 to 495009 | 9 | 102 | 2,368,186 | 0 |
+| `arrivals` | 450001 to 450049 | 49 | 784 | 18,689,839 | 1 |
+| `uneven` | 460001 to 460009 | 9 | 85 | 4,668,451 | 0 |
+| `contractions` | 470001 to 470011 | 11 | 191 | 50,974 | 0 |
+| `known --seed 500001` | 28 of its 32 | 28 | 200 | 6,438,322 | 2 |
+| `storms` | 480001 to 480010 | 10 | 1,737 | 5,128,602 | 3 |
+
+`--faults` and `--per-job` were 14, but 16 in `arrivals` and 12 on large machines.
+With half-failures first they were 10, and 6 on large machines. Those jobs began with lost large packets, pauses, and an expulsion for a half-failure.
+On small machines they also had stuck lanes, exhausted descriptors and faults at an unsealing.
+
+### The alarms of those runs
+
+| Where | What happened | Cause |
+|---|---|---|
+| `sealed-prompt`, 420010 | On two nodes, one of them cut off, a sealed get of memory that was already lost gave `FERRY_ERR_LOST` only after a timeout | The product. Such a get waits behind its rank's deferred writes |
+| `deadline`, 410019 | Four calls took up to 11.7 s to give a timeout of 6 s, after both holders of some memory had lost power | The product. A failover probably restarts the wait for buffers. Three shorter runs of that seed did not show it |
+| `repair`, 410019 and 500025 | Shards whose holders had both lost power stayed at risk between two orders of `ferry drain --gone` | The rule: they had no copy to repair from. But an order takes about 6 s, where 9c759a98 took under one |
+| `carry-on`, 420006 | On two nodes, gets waited for 5 s when the store went just after a pause | A [known issue](../docs/known-issues.md) |
+| `needless-timeout`, 430005, 430008, 510009 and 510033 | On the last machine, gets timed out during twice `FERRY_EXPEL` | A known issue: they wait behind their own rank's held writes |
+| `progress`, 420009 and 420013 | A machine that was cut off from the store alone was not expelled | The fault. `expel_by_cutting_off_store` heals as soon as the job makes progress, which it does throughout. It fails on 9c759a98 too. A longer cut got the machine expelled after about 45 s, without an alarm |
+| `lock-timeout`, 480007 | A lock took 10.1 s to give a timeout of 6 s | Probably the rule. It ended 6 s after a cut had healed, when it could first see a new holder |
+| `needless-timeout`, 500004 | The last of three machines waited for twice `FERRY_EXPEL` | The rule, which allows that of a last machine. It took this one for given up, since its link had flapped |
+| `deadline`, 480010 and 510037 | In a storm, an access with a timeout of 2 s took 5.1 s to give the right bytes, and another 5.6 s to time out | The rule, most probably also in 480010. The target kept answering, and `ferry.h` counts from its last answer. The rule allows 3 s for all such progress |
+| `unprotected`, 480009 | On nodes that were 90% full, calls gave `FERRY_ERR_UNPROTECTED` from two crashes until the job ended, 5 s after both nodes were back | The warning was true: both copies of one shard were on one machine, which the rule does not look at. They [can stay there](../tests/open/full_nodes_keep_mirror_on_own_machine.sh), a known issue, if no node has room for the third copy that a move needs |
+| `unreported`, 450015 | The job's next collective gave `FERRY_OK` after a death | The rule. A group of all ranks had just reported that death to every survivor |
+| `needless-timeout`, 511009 | In a storm, calls to the ranks of a machine without power timed out until it was expelled, after 35 s with a `FERRY_EXPEL` of 30 s | Probably known issues: cuts delay an expulsion, and calls wait behind their rank's writes to that machine's unmirrored memory |
+| `progress`, 510036 | On two nodes with links of 50 Mbit/s, two rounds did not end in the time allowed | The rule, or slowness. Calls and collectives went on throughout, but one `ferry_accumulate_end` took 23 s |
+| `needless-timeout`, 540007 | While memory returned after a pause, a lock gave up after its timeout of 0.75 s, and named a holder that had had the mutex for 0.3 s by the record | Probably the rule, which counts a hold from the return of the holder's lock. Calls took up to 1.7 s then, so every attempt may have found that holder. The seed did not show it again, on this commit or on fbf075c8 |
+| `deadline`, 540031 | In a storm with a crash, two unlocks took 9.5 s with a timeout of 6 s, and succeeded | Probably the rule, as in 510037. Their ranks' other calls were answered throughout. Which answers the unlocks waited for is not in the record |
+| `needless-timeout` and `deadline`, 610005 | On nodes that were 90% full, calls to the memory of a machine without power timed out for 60 s, with a `FERRY_EXPEL` of 30 s | The rule allows one `FERRY_EXPEL`. One neighbour had been restarted empty and both had just been cut off, for which [two are documented](../docs/faults.md). That gets wait meanwhile on full nodes is a known issue |
+| `lock-timeout`, 610005 | A lock gave up 11.9 s after the holder had taken the mutex, with a timeout of 6 s | As in 480007. Its rank had no answer from that memory for the first 5.8 s, and gave up 6.1 s after it could see the new holder |
+| `repair`, 610036 and 633024 | A shard whose holders had both lost power stayed at risk between two orders of `ferry drain --gone` | The rule, as in 410019 |
+| `deadline`, 610039 | In a storm, calls took up to 5.4 s with a timeout of 2 s | The rule, as in 510037. For the rank that was looked at, both targets answered other requests midway |
+| `lock-timeout`, 610064 | In a storm, a lock took 5.02 s to give a timeout of 2 s, where the rule allows 5 | Not established. Its node was paused just before the timeout, its target was then cut off from it, and it ended one timeout after the pause |
+| `needless-timeout`, 639030 | Three locks gave up after just their timeout of 6 s, though neither of two holds covered that | The rule. One rank had both holds, with 5 ms between them, so every attempt found that rank, as `ferry.h` allows. The rule lets a second hold count only 3 s back |
+
+The rule [`unreported`](bugs/check_overlooks_group_of_all_ranks.md) and the fault [`expel_by_cutting_off_store`](bugs/check_heals_store_cut_too_soon.md) have since been mended. The other rules and faults have not been changed for these. 19 jobs showed the known `held-gets`, which fails none.
+An earlier run, `long` 2002, has the returning node that receives more than it holds.

@@ -209,6 +209,25 @@ TEST_P(Half, BetweenTwoStrangersOneOfThemGoes) {
   EXPECT_EQ(job->view().failures(), 1);
 }
 
+// An expected failure: journal/bugs/passing_strain_excuses_for_good.md.
+TEST_P(Half, DISABLED_OneOfTwoStrangersGoesThoughTheirMachinesWereStrainedForAWhile) {
+  Config config{.node_of = {0, 1, 2, 3}, .nodes_per_machine = 2};
+  config.rules.mirror_width = 1;
+  start(config);
+  job->half_fail(n0, loses_large, Cluster::kForGood, {.peer = n3});
+  issue(r3, get);
+  const auto delay_machines_by = [&](Duration delay) {
+    for (const NodeId from : {n0, n1})
+      for (const NodeId to : {n2, n3}) job->network.slow_down(from, to, delay);
+  };
+  pass(kNothingMovesBefore + kLease);
+  delay_machines_by(kLease / 4);
+  pass(4 * kLease);
+  delay_machines_by({});
+  EXPECT_TRUE(job->run_until([&] { return job->view().failures() > 0; }, 100 * kLease + 2 * job->config.rules.expel))
+      << "both are still in the job";
+}
+
 TEST_P(Half, ShardsStayAwayUntilDataMovesAgain) {
   start_ring();
   job->half_fail(n0, loses_large, 28 * kLease, {});
