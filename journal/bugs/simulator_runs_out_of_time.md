@@ -10,10 +10,10 @@
 
 **Fix.** None has been tried, and the audit allows no more than it did. They have no test but those seeds.
 
-## Two more, at `a403c81a`
+## Three more, at `a403c81a`
 
-`SIM_SLOW_LINKS=1 ferry-sim --seed 410318290`, and the same with `SIM_LARGE_SHARDS=1` and `--seed 410049866`, report "rank 0 failed for another's fault". No memory is lost, and no value is wrong.
+`SIM_SLOW_LINKS=1 ferry-sim --seed 410318290`, and the same with `SIM_LARGE_SHARDS=1` and `--seed 410049866`, report "rank 0 failed for another's fault". `SIM_SLOW_LINKS=1 ferry-sim --machines --seed 410825441` is alike. No memory is lost, and no value is wrong.
 
-One node of three can send nothing for 97% or 89% of a `FERRY_EXPEL` of two or four leases, while links are slow. When the cut heals, one partner's answer comes first,
+One node of three can send nothing for 87 to 97% of a `FERRY_EXPEL` of two or four leases, while links are slow. When the cut heals, one partner's answer comes first,
 and the node expels the other, which is healthy. Probably strain had vouched for both until then, which it does for four leases, so the node never doubted its own hearing.
 That would need a `FERRY_EXPEL` of about four leases or less, where the default is 30.
