@@ -1187,3 +1187,12 @@ On small machines they also had stuck lanes, exhausted descriptors and faults at
 
 The rule [`unreported`](bugs/check_overlooks_group_of_all_ranks.md) and the fault [`expel_by_cutting_off_store`](bugs/check_heals_store_cut_too_soon.md) have since been mended. The other rules and faults have not been changed for these. 19 jobs showed the known `held-gets`, which fails none.
 An earlier run, `long` 2002, has the returning node that receives more than it holds.
+
+## At `a403c81a` and `e71f5139`
+
+[The results](../check/RESULTS.md) have the counts: 88 jobs and 3,479 faults on eight cores, without a wrong value.
+
+- Six jobs at once filled those cores, and by a mistake thirteen ran for some minutes. That gave no more faults a minute: 15 jobs gave up on `progress`, several before their first fault. One job for two cores is a better bound.
+- A job of 16 machines made 4.75 million calls, and took longer to judge than to run.
+- `flush_without_mirror` shows only if a primary dies with a write that its mirror lacks, since gets wait for the mirror. Delay on the links widens that window. The early fence needs no fault.
+- The first three scenarios for [the passing strain](bugs/passing_strain_excuses_for_good.md) passed, since they had one node a machine.
