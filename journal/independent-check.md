@@ -1196,3 +1196,4 @@ An earlier run, `long` 2002, has the returning node that receives more than it h
 - A job of 16 machines made 4.75 million calls, and took longer to judge than to run.
 - `flush_without_mirror` shows only if a primary dies with a write that its mirror lacks, since gets wait for the mirror. Delay on the links widens that window. The early fence needs no fault.
 - The first three scenarios for [the passing strain](bugs/passing_strain_excuses_for_good.md) passed, since they had one node a machine.
+- A further batch of the simulator's seeds is not counted, since it ran on a build that still had the trial bound on strain. There `SIM_SLOW_LINKS=1 SIM_LARGE_SHARDS=1` with seed 411201029 gave "rank 0 failed for another's fault", which was not traced.
