@@ -5,6 +5,8 @@ One page for each bug: how it showed, its cause, its fix, its test, what the fix
 
 ## Open
 
+- [Open: a passing strain keeps a half-failed node in the job for good](passing_strain_excuses_for_good.md)
+- [Open: the check takes a rank's two shards for one memory](check_takes_two_shards_for_one.md)
 These are the [known issues](../../docs/known-issues.md).
 
 - [Open: the zeros of absent tiles have one sign](absent_tiles_have_one_sign.md)
