@@ -1443,3 +1443,25 @@ Nothing was found in these, which were only read:
 
 Not changed then: if a rank's mirrored memory is lost while its node lives, `ferry_flush` of that rank gives `FERRY_ERR_LOST` in place of a
 warning about its unmirrored memory, and forgets the warning. [A later review](#saves-and-the-bindings-an-eighth-time) fixed that.
+
+## The proof that a node has gone, a paused agent, locks and Halcyon's check (`a403c81a..a0cb41b6`)
+
+No wrong answer and no loss was found, and no test that is less strict than before.
+
+| Change | Tried | Result |
+|---|---|---|
+| A takeover without a lease after a restart (`3dbdcacb`) | 300,000 random logs of late joins, exits, expulsions, claims, swaps and takeovers, beside a record of which agent led each orphaned shard | The lease could be skipped in 3.5 million states, 738,031 of them beside a live successor, and always on that very agent's proof. Without the comparison to `last_failed`, 30,430 were wrong |
+| The same | Three real jobs with an old rank stopped, through four restarts of its agent | The mirror waited throughout. After a second restart it waits for the lease even once that rank has gone, as before |
+| A new agent's first call (`59dbb080`) | Read | It is read only once its agent is live. A call from an agent before the last stays open, unread, at one descriptor for each node |
+| A paused agent (`4a24a775`) | Read | The error is still returned only after the mark is kept. The agent's loop calls `Conductor::poll` in every state, and the heartbeat is its first line |
+| Locks (`c7b7a5f8`) | Read | The rest counts within the timeout, and the word is as it was |
+| Python's new arrays (`0a60c4ce`) | 24 jobs in which a rank died just before or after an allocation, among 40 rounds of new, dropped and freed arrays | Right sums, and the same arrays on all survivors |
+| Halcyon's check (`3ca6d450`) | 41 jobs with one to four slow ranks of six. Most had a death before or in the sharing, or one changed element, and 20 were resumed with uneven parts | Each changed element was found, and all other jobs were verified. Newcomers were only read |
+
+**Two deadlines have given way.** `ferry.h` now makes an exception for a pause of the rank's own agent, where the rank used to end in time, and the job with it.
+And behind a rank that locks again, a lock can give up a second later than `ferry.h` says. Both are known issues.
+
+**By chance.** A rank cannot tell a starved agent from a paused one. If a cut-off rank's agent gets no core for a second of its one try, the rank stays 10 s longer.
+In `check.machines` that would break `deadline`, if the cut also met a watched pool. It has not been seen.
+
+The new tests of real processes passed 9 to 100 times each beside other load. Those of locks and takeovers also passed under both sanitizers, and two of Halcyon's under ThreadSanitizer.
