@@ -173,6 +173,7 @@ A page tells what was known when it was written. [The architecture](../docs/inte
 | Where the time goes | |
 |---|---|
 | [baseline](baseline.md) | The first version that ran, `ab4fde2`, for comparison |
+| [final-figures](final-figures.md) | The runs behind the manual's figures, and each goal for speed with its figure |
 | [where-time-goes](where-time-goes.md) | Measuring the phases, waits and last machines of a run of Halcyon, up to the full size, where the pool's counter is the next limit |
 | [legs-of-a-request](legs-of-a-request.md) | The legs of a request, and what bounds each job |
 | [cost-of-an-operation](cost-of-an-operation.md) | Twenty ideas for fewer packets and passes, each measured by lot within one run |
