@@ -49,6 +49,7 @@ def draw_options(dice, folder):
         "--save": save,
         "--resume": save and among(None, True),
         "--trace": among(None, True),
+        "--report-each": True if tasks % 5 == 0 else None,
     }
 
 
@@ -81,7 +82,8 @@ def complaint_about(programs, seed):
             with Job(setup) as job:
                 job.start()
                 statuses, output = job.wait(240), job.output()
-            if set(statuses) != {0} or re.findall(r"verified=(\w+)", output) != ["yes"]:
+            reports = 1 + (output.count("so far: ops_per_s=") if one["--report-each"] else 0)
+            if set(statuses) != {0} or re.findall(r"verified=(\w+)", output) != ["yes"] * reports:
                 return f"{setup}\nended with {statuses}:\n{output}"
     return None
 
