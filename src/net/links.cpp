@@ -21,7 +21,7 @@ constexpr std::size_t kSendAtOnce = 12 * KiB;     // From here on, a system call
 constexpr std::size_t kEncryptAtOnce = 24 * KiB;  // The same for encrypted requests, which cannot be lent anyway.
 constexpr std::size_t kLightRun = 16;  // After so many small messages, a reply is unlikely to wait behind a large one.
 constexpr int kLeasesMasked = 2;       // And a second. What was lost has been sent again by then.
-constexpr Duration kBetweenCalls = 100ms, kKernelRepeatsEvery = 1s;
+constexpr Duration kBetweenCalls = 100ms, kKernelRepeatsEvery = 1s, kBetweenChecksOfPace = 500ms;
 constexpr std::size_t kPeerBacklog = 256 * KiB, kTotalBacklog = 64 * MiB;
 
 // A dialler that awaits a step of the handshake sends nothing, so only this tells it that the other end gave up
@@ -83,6 +83,7 @@ struct Links::Connection final : MessageChannel, Decoder::Sink, Flow {
   std::unique_ptr<Handshake> handshake;
   bool listed = false;                       // In unflushed_.
   bool full = false;                         // Waiting for the socket to take more.
+  bool may_be_sending = false;               // Payloads, to another machine.
   std::size_t small_run = 0;                 // Messages sent since the last large one.
   std::optional<std::uint64_t> carried_for;  // The dial of the accepted connection whose replies this one has taken.
   bool holds_echo = false;  // It must follow the replies before it, whose fate it tells, and so may not ride.
@@ -301,6 +302,10 @@ void Links::write(Connection& connection, const Message& header, Bytes payload, 
   const bool writable = connection.is_writable();
   connection.small_run = payload.size() >= kSendAtOnce ? 0 : connection.small_run + 1;
   connection.holds_echo |= header.is<wire::Echo>();
+  if (connection.is_controlled && !payload.empty()) {
+    connection.may_be_sending = true;
+    if (check_paces_at_ == kNever) check_paces_at_ = Clock::now() + kBetweenChecksOfPace;
+  }
   const std::size_t at_once_from = connection.dialled && connection.is_encrypted() ? kEncryptAtOnce : kSendAtOnce;
   const bool at_once = writable && payload.size() >= at_once_from;
   connection.append(bytes_of(header));
@@ -348,6 +353,18 @@ bool Links::congested(NodeId node) {
   return accepted && accepted->unsent() + accepted->held_bytes() >= kPeerBacklog;
 }
 
+void Links::check_paces(Instant now) {
+  check_paces_at_ = kNever;
+  for (auto& [node, peer] : peers_)
+    for (Connection* connection : {peer.dialled.get(), peer.accepted.get()}) {
+      if (connection == nullptr || !connection->may_be_sending) continue;
+      connection->may_be_sending = connection->unacknowledged() > 0;
+      if (!connection->may_be_sending) continue;
+      end_a_crawl(connection->socket);
+      check_paces_at_ = now + kBetweenChecksOfPace;
+    }
+}
+
 // A lane that is busy with small requests spends most of its time on system calls, and this halves them.
 void Links::carry_replies(Connection& dialled) {
   Connection* accepted = peers_[dialled.node].accepted.get();
@@ -362,6 +379,7 @@ bool Links::flush() {
   const Instant now = Clock::now();
   if (now >= call_at_) call_again(now);
   if (now >= open_by_) end_late_handshakes(now);
+  if (now >= check_paces_at_) check_paces(now);
   for (Connection* connection : unflushed_)
     if (connection->dialled && connection->is_writable()) carry_replies(*connection);
   flow_control_.poll(now);  // Only now, since a Grant must not ride: nothing would make up for its loss.

@@ -46,7 +46,7 @@ class Links {
   bool awaits_turn(NodeId node);  // Whether its requests are queued for a call that has yet to be made.
   // Also reports resets, and returns whether there were any. Not to be called from a handler.
   bool flush();
-  Instant next_flush() const { return std::min({flow_control_.next_poll(), call_at_, open_by_}); }
+  Instant next_flush() const { return std::min({flow_control_.next_poll(), call_at_, open_by_, check_paces_at_}); }
 
  private:
   struct Connection;
@@ -73,6 +73,7 @@ class Links {
   bool settle_calls(Connection& connection);
   void allow_time_to_open(Connection& connection, Instant now);
   void end_late_handshakes(Instant now);
+  void check_paces(Instant now);
   void on_ready(Connection& connection, std::uint32_t events);
   void shake_hands(Connection& connection);
   void secure(Connection& connection);
@@ -104,6 +105,7 @@ class Links {
   std::uint64_t dials_ = 0, masks_ = 0;
   Instant call_at_ = kNever;  // When call_again is due. A conductor looks only as often as it ticks.
   Instant open_by_ = kNever;  // The same for end_late_handshakes.
+  Instant check_paces_at_ = kNever;
   std::unordered_map<std::uint64_t, Instant> next_turn_;  // When each machine may be called again,
   std::unordered_set<std::uint64_t> answering_;           // and those that have just answered, which need no turn.
   LaneRoom room_;

@@ -25,6 +25,16 @@ std::size_t tcp_unacknowledged(int socket) {
   return bytes;
 }
 
+bool tcp_pace_crawls(int socket) {
+  constexpr std::uint64_t kCrawl = 64'000, kFarBelow = 8;  // The first is in bytes a second.
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  const std::uint64_t pace = info.tcpi_pacing_rate, window = std::uint64_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss;
+  const bool is_slow = pace != 0 && pace < kCrawl;  // At 0 it is not paced.
+  return is_slow && info.tcpi_notsent_bytes > 0 && kFarBelow * pace * info.tcpi_rtt < window * 1'000'000;
+}
+
 // A packet that was sent again and arrived twice was only late. Linux tells of those from 4.19 on.
 PacketCounts tcp_packets(int socket) {
   struct {
