@@ -74,6 +74,7 @@ struct Links::Connection final : MessageChannel, Decoder::Sink, Flow {
   std::uint64_t dial = 0;
   bool dialled = false;
   bool is_controlled = false;  // By flow control: it is a lane's, and leads to another machine.
+  bool is_slow = false;        // As it was when its patience was set.
   Fd scout;  // A later call, while the first is unanswered. Whichever is answered first becomes the socket.
   Instant call_at = kNever;  // From then on it waits for its turn: to get a socket, or else a scout.
   Instant open_by = kNever;
@@ -108,7 +109,10 @@ void Links::on_view(const View& view) {
   flow_control_.set_limits(FlowLimits::of(view, self_.node));
   for (auto& [node, peer] : peers_)
     for (Connection* connection : {peer.dialled.get(), peer.accepted.get()})
-      if (connection && !view.is_live(node, connection->incarnation)) drop(*connection);
+      if (connection && !view.is_live(node, connection->incarnation))
+        drop(*connection);
+      else if (connection && connection->socket && connection->is_slow != crosses_slow_link(*connection))
+        set_patience(connection->socket, *connection);
   for (auto& [node, call] : std::exchange(early_calls_, {})) adopt(std::move(call.socket), call.hello);
   for (auto& [node, peer] : peers_)
     if (peer.dialled && peer.dialled->held_bytes() > 0 && view.node(node).is_slow)
@@ -133,13 +137,23 @@ std::unique_ptr<Links::Connection> Links::open(Fd socket, NodeId node, bool dial
   return connection;
 }
 
-void Links::watch(const Fd& socket, Connection& connection) {
-  // After a long cut, TCP's own back-off would keep the connection silent for as long again. A new one is quicker.
-  // But it sends all again, which on a full link ends others. So where the back-off is limited, it gets more time.
+bool Links::crosses_slow_link(const Connection& connection) const {
+  return connection.is_controlled && (view_->node(connection.node).is_slow || view_->node(self_.node).is_slow);
+}
+
+// After a long cut, TCP's own back-off would keep the connection silent for as long again. A new one is quicker.
+// But it sends all again, which on a full link ends others. So where the back-off is limited, it gets more time, and
+// most where the link is known to be slow.
+void Links::set_patience(const Fd& socket, Connection& connection) {
+  connection.is_slow = crosses_slow_link(connection);
   const bool is_dear = connection.is_controlled || file_.memory().entry(connection.node).vouched_for;
-  const Duration patience = view_->rules().lease * (limit_back_off(socket) && is_dear ? 8 : 3) / 2;
-  const unsigned patience_ms = std::max<Duration>(patience, 1s) / 1ms;
+  const int half_leases = !limit_back_off(socket) || !is_dear ? 3 : connection.is_slow ? 32 : 8;
+  const unsigned patience_ms = std::max<Duration>(view_->rules().lease * half_leases / 2, 1s) / 1ms;
   setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience_ms, sizeof patience_ms);
+}
+
+void Links::watch(const Fd& socket, Connection& connection) {
+  set_patience(socket, connection);
   if (view_->node(connection.node).kernel == view_->node(self_.node).kernel) skip_pacing_without_a_wire(socket);
   poller_.add(socket.get(), connection.handler);
 }

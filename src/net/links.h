@@ -66,6 +66,8 @@ class Links {
   void keep_if_early(Fd socket, const Hello& hello);
   std::unique_ptr<Connection> open(Fd socket, NodeId node, bool dialled);
   bool is_controlled(NodeId node) const;
+  bool crosses_slow_link(const Connection& connection) const;
+  void set_patience(const Fd& socket, Connection& connection);
   void watch(const Fd& socket, Connection& connection);
   void dial(NodeId node);
   void call(Connection& connection, Instant now, bool may_scout = false);
