@@ -128,8 +128,8 @@ Up to 33 shards failed over while a starved machine only allocated.
 **Our limit of 330 s ended one run of each version on 64 machines, in its check.** That is the third time that a limit of ours was too short, and the last run of the release was then not made. By their samples the two had made
 about 2,650 and 1,100 operations/s a machine, unverified. The check fetches one block at a time, each with a round trip to the mirror. `d2393e67` kept 16 gets under way, and on the rig with 5 ms of delay took 0.18 s for 2.9.
 **It was taken back.** `faults.full_link_expels_nobody` had taken 77 to 113 s in four full runs, and then took 125 and over its limit of 150, the second time beside other load. We suspect that the gets flooded the slow link, since unsealed ones have no window.
-That is not shown: without them, two runs side by side ended after 59 and 130 s, of which the check took 10 and 64. So the test is near its limit either way.
-Only blocks that the rank's own node serves should be fetched ahead.
+That is not shown: without them, two runs side by side ended after 59 and 130 s, of which the check took 10 and 64. So the test was near its limit either way, for [two other reasons](bugs/bbr_keeps_connection_crawling.md).
+The check [has been mended since](halcyon-check.md#on-slow-machines).
 
 **The answers.** Shards do leave machines whose hosts take half of their cores, and the new code is quicker than the release in four pairs of five. A loss halves the rate for 7 s, where it stopped the job for 9.
 The rate is still that of the links, and what they lack goes to machines that are two or three times as slow as the rest, of which there are always several. **Next are those, and a counter that can leave one.**

@@ -834,3 +834,4 @@ Each page has the argument. Users find these under [what is not promised](../../
 - [A write waited for two timeouts](write_waits_two_timeouts.md)
 - [A lock gave up before any hold had lasted a timeout](lock_gives_up_too_soon.md)
 - [A restarted node waited for a share of a lease, in two ways](newcomer_waits_for_a_watch.md)
+- [An overloaded link stayed slow after its overload](bbr_keeps_connection_crawling.md)
