@@ -24,12 +24,17 @@ Those were far slower than any others, though, and three did not end in 200 s. T
 ## Resets fed on each other
 
 A connection that stood still for four leases was replaced, and the new one sent all again. A run had about 1,000 such resets, and each further 60 cost it about a second.
-A connection now has sixteen leases while either of its nodes is marked slow. Such a node is known to live, and a path that is truly blocked is found by the probes, which are unchanged.
+A connection now has up to sixteen leases while either of its nodes is marked slow, since such a node is known to live.
+
+Somebody else read that, and found its price. A connection that dies alone, as when a router forgets it, used to be replaced before its path counted as cut, at seven leases. Now its shards fail over first, and with a short `FERRY_EXPEL`
+a healthy node could have been expelled. So the patience also ends halfway from those seven leases to an expulsion, which is 19 s in this test.
 
 | Eight to fourteen runs at once | Runs | Resets | Seconds until the check had ended |
 |---|--:|---|---|
 | Neither change | 28 | 341 to 3,635 | 55 to 112, and once over 200 |
-| Both | 32 | 11 to 78 | 50 to 75 |
+| Both, with sixteen leases | 32 | 11 to 78 | 50 to 75 |
+| Both, as they are | 12 | 13 to 385 | 53 to 72 |
 
-**What is left.** Calls still wait up to 37 s there. The machine's ranks have 48 MB under way when its link shrinks, which is 20 s of it. The longer patience was not measured without the first change,
+**What is left.** Calls still wait up to 37 s there. The machine's ranks have 48 MB under way when its link shrinks, which is 20 s of it. A connection that has only headers to send, or that a repair has switched to cubic in mid-crawl, is not helped. Neither change has a test but this one.
+The longer patience was not measured without the first change,
 and neither on real machines. The calls of 7 to 16 s [at the full size](../where-time-goes.md#the-full-size) might be such crawls; that is a guess.

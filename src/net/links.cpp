@@ -9,6 +9,7 @@
 
 #include "base/debug/check.h"
 #include "base/sys/newer_linux.h"
+#include "core/liveness/path_monitor.h"
 #include "net/pacing.h"
 #include "net/socket.h"
 #include "net/tcp_progress.h"
@@ -143,12 +144,15 @@ bool Links::crosses_slow_link(const Connection& connection) const {
 
 // After a long cut, TCP's own back-off would keep the connection silent for as long again. A new one is quicker.
 // But it sends all again, which on a full link ends others. So where the back-off is limited, it gets more time, and
-// most where the link is known to be slow.
+// most where the link is known to be slow. One that has died alone must still be replaced before anybody is expelled.
 void Links::set_patience(const Fd& socket, Connection& connection) {
   connection.is_slow = crosses_slow_link(connection);
   const bool is_dear = connection.is_controlled || file_.memory().entry(connection.node).vouched_for;
-  const int half_leases = !limit_back_off(socket) || !is_dear ? 3 : connection.is_slow ? 32 : 8;
-  const unsigned patience_ms = std::max<Duration>(view_->rules().lease * half_leases / 2, 1s) / 1ms;
+  const JobRules& rules = view_->rules();
+  const Duration longest = std::min(16 * rules.lease, stall_limit(rules) + rules.expel / 2);
+  const Duration if_dear = connection.is_slow ? longest : 4 * rules.lease;
+  const Duration patience = limit_back_off(socket) && is_dear ? if_dear : rules.lease * 3 / 2;
+  const unsigned patience_ms = std::max<Duration>(patience, 1s) / 1ms;
   setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &patience_ms, sizeof patience_ms);
 }
 
