@@ -17,7 +17,7 @@ from .nemesis.nemesis import Nemesis, Stuck
 
 EXAMPLES_PER_RULE = 3
 # These break a promise. They are printed, but fail no job.
-KNOWN_ISSUES = {"held-gets", "given-back"}
+KNOWN_ISSUES = {"held-gets"}
 
 
 @dataclass

@@ -15,7 +15,7 @@ Restored. Of the 74, 71 then passed and three did not show their bug. Two of tho
 |---|---|
 | A watched task's call to a silent target fails after `FERRY_TIMEOUT` | It no longer does if the rank's own node reaches nobody. The release gave the error in time, and kept the job. Now the error is late or, with only `FERRY_TIMEOUT` set, the rank ends. So a short pause of all nodes can lose fenced memory, as at `c20a036c`. The release also promised that the pool fails though that rank dies, and [both cannot hold](bugs/pool_ends_well_with_wrong_shared_value.md#ending-the-rank-only-once-it-is-lost). The manual's page on faults now names the exception |
 | P122: mirrors return when "the agent is new" | The release said that of dealt mirrors, and demanded the opposite of a lossy link that is shed. Both are one mechanism now, and cannot both hold. `ANewAgentGetsTheCopiesOfItsNode` is unchanged, and still shows a return once the link is well |
-| The check fails a job for any early `TASK` | It has since excused a pool that spares its last ranks. `given-back` is cut out of that excuse, so it is stricter than `c20a036c`. But it is printed only, and the release would have failed the job |
+| The check fails a job for any early `TASK` | It has since excused a pool that spares its last ranks. `given-back` is cut out of that excuse, so it is stricter than `c20a036c`. It was printed only, and now fails the job again, as in the release |
 
 ## As strict, or stricter
 

@@ -28,6 +28,7 @@ A connection now has up to sixteen leases while either of its nodes is marked sl
 
 Somebody else read that, and found its price. A connection that dies alone, as when a router forgets it, used to be replaced before its path counted as cut, at seven leases. Now its shards fail over first, and with a short `FERRY_EXPEL`
 a healthy node could have been expelled. So the patience also ends halfway from those seven leases to an expulsion, which is 19 s in this test.
+A second reader found two limits. The patience is never under 1 s, which is too long if seven leases and `FERRY_EXPEL` together are less. And the new connection must still open within the other half.
 
 | Eight to fourteen runs at once | Runs | Resets | Seconds until the check had ended |
 |---|--:|---|---|

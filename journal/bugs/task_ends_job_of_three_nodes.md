@@ -60,4 +60,4 @@ A run that was given back does count once its rank has died (`open.given_back_ta
 
 The simulator's excuse and the check's each ask for two failed ranks that had begun one task, and for a job that is down to its last. Both are wider than "at two deaths" in two ways.
 A rank that died inside `ferry_tasks_next` counts for any task, since its claim is not on record. And a run that was given back counts if its rank has died, so neither would notice the second of those bugs.
-The check has since learnt to tell that case apart. It prints it as the known issue `given-back`, and fails no job for it while the bug is open.
+The check has since learnt to tell that case apart. It fails such a job by the rule `given-back`, as the release did. For a time it only printed that.
